@@ -16,7 +16,7 @@ async function once(send, ...command) {
     try {
       return await send(["ONCE", token, ...command]);
     } catch (error) {
-      const isFinal = /: (ERR|WRONGTYPE|NOPERM|NOAUTH|CROSSSLOT|MISCONF|OOM) /.test(String(error));
+      const isFinal = /: (ERR|WRONGTYPE|NOPERM|NOAUTH|CROSSSLOT|MISCONF|OOM|SHORT|EXECABORT) /.test(String(error));
       if (isFinal || Date.now() > deadline) throw error;
     }
     await sleep(500);

@@ -18,7 +18,7 @@ async function once(...command) {
       return await client.call("MESH", ["ONCE", token, ...command]);
     } catch (error) {
       if (String(error).includes("write has run")) return null;
-      const isFinal = /: (ERR|WRONGTYPE|NOPERM|NOAUTH|CROSSSLOT|MISCONF|OOM) /.test(String(error));
+      const isFinal = /: (ERR|WRONGTYPE|NOPERM|NOAUTH|CROSSSLOT|MISCONF|OOM|SHORT|EXECABORT) /.test(String(error));
       if (isFinal || Date.now() > deadline) throw error;
     }
     await sleep(500);

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use cellmesh_harness::{Cluster, Command, Cut, ReplyExt, Shape, command, render};
+use futures_util::future::try_join_all;
+use itertools::Itertools;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::sleep;
@@ -79,6 +81,60 @@ async fn a_paused_cell_drops_the_write_of_a_client_that_gave_up_and_runs_that_of
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_that_waited_in_the_socket_until_its_client_is_about_to_send_it_again_does_not_start() -> Result<()> {
+    let cluster = start(1, 0).await?;
+    let writes = ["INCR rice", "MESH ONCE t INCR rice", "MULTI,INCR rice,EXEC", "INCR rice,INCR rice,INCR rice"];
+    let mut clients = Vec::new();
+    for (library, writes) in ["redis-py", "go-redis(,go1.22)"].into_iter().cartesian_product(writes) {
+        let mut client = cluster.connect("core-1").await?;
+        client.run(format!("CLIENT SETINFO LIB-NAME {library}")).await?;
+        clients.push((client.split(), writes.split(',').map(Command::from).collect_vec()));
+    }
+    cluster.pause("core-1")?;
+    sleep(Duration::from_millis(100)).await;
+    for ((requests, _), writes) in &mut clients {
+        writes.iter().for_each(|write| requests.push(write));
+        requests.flush().await?;
+    }
+    sleep(Duration::from_millis(4500)).await;
+    cluster.resume("core-1")?;
+    for ((_, replies), writes) in &mut clients {
+        let mut last = replies.next().await?;
+        for _ in 1..writes.len() {
+            last = replies.next().await?;
+        }
+        assert_eq!(last.error_code(), Some("BEHIND"), "{}", render(&last));
+    }
+    assert_eq!(cluster.run("core-1", "INCR rice").await?, "1");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_clean_stop_runs_a_pipeline_only_if_it_answers_all_of_it() -> Result<()> {
+    let cluster = &start(1, 0).await?;
+    let pipeline = &vec![Command::from("INCR rice"); 3000];
+    let count = async |_| {
+        let (mut client, mut answered) = (cluster.connect("core-1").await?, 0);
+        while client.pipeline(pipeline).await.is_ok_and(|replies| replies.iter().all(|it| it.error_code().is_none())) {
+            answered += pipeline.len();
+        }
+        anyhow::Ok(answered)
+    };
+    let stop = async {
+        let is_loaded = || async {
+            ensure!(cluster.run("core-1", "INCRBY rice 0").await?.len() > 5);
+            Ok(())
+        };
+        cluster.wait_for("some pipelines", is_loaded).await?;
+        cluster.stop("core-1").await
+    };
+    let (answered, _) = tokio::try_join!(try_join_all((0..8).map(count)), stop)?;
+    cluster.serve("core-1").await?;
+    assert_eq!(cluster.run("core-1", "GET rice").await?, answered.iter().sum::<usize>().to_string());
+    Ok(())
+}
+
 /// Makes syncs hang for as long as a file exists.
 const STALLING_DISK: &str = r#"
 #define _GNU_SOURCE
@@ -107,6 +163,8 @@ async fn a_cell_whose_disk_hangs_says_so_and_keeps_no_client_waiting() -> Result
     std::fs::write(&stall, "")?;
     let mut client = cluster.connect("core-1").await?;
     let replies = client.pipeline(&["INCRBY rice 40", "GET rice", "GET beans"].map(Command::from)).await?;
+    // The manual's `once` for cluster clients takes these words for success.
+    assert!(!render(&replies[0]).contains("write has run"));
     let replies = replies.iter().map(|reply| reply.error_code().map_or_else(|| render(reply), str::to_owned));
     assert_eq!(Vec::from_iter(replies), ["UNCERTAIN", "BEHIND", "7"]);
     std::fs::remove_file(&stall)?;

@@ -100,7 +100,8 @@ pub struct Process {
     pub(crate) woken: mpsc::Receiver<Task>,
     /// The oracle's operations that wait for their sync.
     pub(crate) unsaved: Vec<(Lsn, usize)>,
-    pub(crate) paused_until: Duration,
+    /// It runs nothing before then.
+    pub paused_until: Duration,
     started_at: Duration,
 }
 

@@ -16,6 +16,14 @@ const YEAR_MS: i64 = 365 * 86_400_000;
 const CLOCK_ERRORS_MS: [i64; 6] = [0, 30_000, -30_000, 3_600_000, 10 * YEAR_MS, -60 * YEAR_MS];
 
 impl World {
+    /// Freezes a cell that is awake.
+    pub fn pause(&mut self, cell: usize, time: Duration) {
+        if self.awake(cell).is_some() {
+            self.process(cell).paused_until = self.now + time;
+            self.doubt_connections();
+        }
+    }
+
     pub(crate) fn inflict(&mut self, action: Action, cell: usize, second: usize, third: usize) {
         let other = second % self.cells.len();
         let others = (0..self.cells.len()).filter(move |&other| other != cell);
@@ -34,10 +42,7 @@ impl World {
                 self.crash(cell);
                 self.start(cell);
             }
-            Action::Pause if self.awake(cell).is_some() => {
-                self.process(cell).paused_until = self.now + Duration::from_millis(second as u64);
-                self.doubt_connections();
-            }
+            Action::Pause => self.pause(cell, Duration::from_millis(second as u64)),
             Action::Backup => self.back_up(cell),
             Action::Restore => {
                 if let Some(Backup { disk, place, on_disk }) = &self.cells[cell].backup {

@@ -21,6 +21,9 @@ pub trait Work: Serialize + DeserializeOwned {
     /// Whether it only adds to numbers, so that it ends the same before and after other such work.
     fn is_sum(&self) -> bool;
 
+    /// Whether it only sets values, so that of two such the later wins, also if it has not seen the other.
+    fn is_assignment(&self) -> bool;
+
     /// Whether its replica may have to ask other cells before it can start.
     fn is_slow_to_start(&self) -> bool;
 
@@ -95,7 +98,7 @@ impl<W: Work> Job<W> {
 
     /// What to remember for `WAIT`, if the job wrote.
     pub fn written(&self, writer: &CellId, dot: Option<Dot>) -> Option<Written> {
-        Some(Written { dot: dot?, positions: self.positions.clone(), writer: writer.clone() })
+        Some(Written { dots: SmallVec::from_elem(dot?, 1), positions: self.positions.clone(), writer: writer.clone() })
     }
 }
 
@@ -104,8 +107,8 @@ impl<W: Work> Job<W> {
 pub struct Written {
     /// The cell that saved it.
     pub writer: CellId,
-    /// Its name.
-    pub dot: Dot,
+    /// Its name. One that changed nothing has that cell's last writes instead, since they may have done its work.
+    pub dots: SmallVec<[Dot; 1]>,
     /// Where its keys lie.
     pub positions: SmallVec<[Position; 2]>,
 }
@@ -140,7 +143,9 @@ pub enum Failure {
     OutOfReach,
     #[error("BEHIND the cell that holds the key is too far behind with earlier writes")]
     Busy,
-    #[error("BEHIND an earlier write to this key was given up, and may still run")]
+    #[error("BEHIND the write has waited so long that its client would send it again")]
+    TooLate,
+    #[error("BEHIND an earlier write to this key was given up, and its outcome is not known yet")]
     Fenced,
     #[error("BEHIND the link to the cell that holds the key broke")]
     Interrupted,

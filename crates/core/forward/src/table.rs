@@ -35,6 +35,15 @@ impl Table {
         self.local[self.index_of(stretch.start)..=self.index_of(stretch.end)].contains(&true)
     }
 
+    /// This table, but with only those ranges local that were so all over by an earlier one.
+    #[must_use]
+    pub fn narrowed(&self, earlier: &Self) -> Self {
+        let was_local =
+            |at: Stretch| !earlier.local[earlier.index_of(at.start)..=earlier.index_of(at.end)].contains(&false);
+        let local = self.local.iter().enumerate().map(|(index, is_local)| *is_local && was_local(self.stretch(index)));
+        Self { starts: self.starts.clone(), local: local.collect() }
+    }
+
     /// The positions of a range.
     pub fn stretch(&self, index: usize) -> Stretch {
         let end = self.starts.get(index + 1).map_or(u64::MAX, |next| next.0 - 1);

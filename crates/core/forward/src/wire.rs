@@ -111,7 +111,8 @@ pub struct Run<W> {
     pub may_wait: bool,
     /// For a write, how many milliseconds longer than its message's lease it may take to start.
     pub(crate) grace_ms: Option<u16>,
-    /// Whether it is a write that waits for the need only if it also reads.
+    /// Whether it is a write that waits for the need only if it also reads, or a listing whose session has no part in its
+    /// cell's backlog.
     pub is_spared: bool,
     /// The index of its user, if the asking cell is not trusted to have checked that.
     pub login: Option<u16>,

@@ -33,6 +33,15 @@ impl cellmesh_forward::Work for Work {
         commands.peek().is_some() && commands.all(|command| command.is_of_stock() || SUMS.contains(&command.name))
     }
 
+    fn is_assignment(&self) -> bool {
+        self.commands().filter(|(command, _)| command.is_write).all(|(command, args)| {
+            matches!(
+                (command.name, args.len()),
+                ("set", 3) | ("zadd", 4) | ("append" | "mset" | "hset" | "sadd" | "edge.add", _)
+            )
+        }) && !self.is_walk()
+    }
+
     fn is_slow_to_start(&self) -> bool {
         // This is asked of every write, so only one with that word is parsed.
         let may_name_stock = |request: &Blob| request.windows(6).take(24).any(|it| it.eq_ignore_ascii_case(b"stock."));

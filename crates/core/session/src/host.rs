@@ -55,4 +55,9 @@ pub trait Host: Send + Sync {
 
     /// Asks for saved writes to be sent on at once, because a client waits for that.
     fn hurry(&self);
+
+    /// The same for one linked cell. Unless the host tells links apart, it is for all.
+    fn hurry_to(&self, _cell: &CellId) {
+        self.hurry();
+    }
 }

@@ -1,7 +1,7 @@
 //! What all connections of a cell share.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::task::Waker;
 
 use cellmesh_ahead::ReadAhead;
@@ -46,12 +46,15 @@ pub struct Service {
     notifier: Mutex<Notifier>,
     leases: Mutex<Leases>,
     pub(crate) counts: Counts,
+    pub(crate) is_stopping: AtomicBool,
     pub(crate) directory: Arc<Directory>,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Counts {
     pub connections: AtomicUsize,
+    /// Those that no longer hold up a stop.
+    pub parted: AtomicUsize,
     /// What connections buffer beyond their free share.
     pub buffered_bytes: AtomicUsize,
     pub commands: AtomicU64,
@@ -81,6 +84,7 @@ impl Service {
             joins: Joins::default(),
             leases: Mutex::default(),
             counts: Counts::default(),
+            is_stopping: AtomicBool::new(false),
             directory: Arc::default(),
         }))
     }
@@ -134,6 +138,16 @@ impl Service {
         let mut transmits = self.forwarder.poll(waker, now);
         transmits.wake_at = transmits.wake_at.into_iter().chain(leases_at).min();
         transmits
+    }
+
+    /// Has each connection, from its next turn on, answer the pipeline that it has begun and start no other.
+    pub fn begin_stop(&self) {
+        self.is_stopping.store(true, Ordering::Release);
+    }
+
+    /// Whether they have all done that.
+    pub fn may_stop(&self) -> bool {
+        self.counts.parted.load(Ordering::Acquire) >= self.counts.connections.load(Ordering::Acquire)
     }
 
     /// Its keyspace notifications.

@@ -35,5 +35,5 @@ pub use error::NetError;
 pub use link::{Handler, Lane, Link, LinkId};
 pub use lobby::Lobby;
 pub use network::{Network, PAUSE_AFTER_ACCEPT_ERROR, PeerStatus, PendingListener, Want};
-pub use tcp_info::quiet_time_before_close;
+pub use tcp_info::{quiet_time_before_close, time_since_last_data};
 pub use tls::crypto_provider;

@@ -146,6 +146,10 @@ impl Host for CellHost {
     fn hurry(&self) {
         self.syncer.hurry();
     }
+
+    fn hurry_to(&self, cell: &CellId) {
+        self.syncer.hurry_to(cell);
+    }
 }
 
 /// It leaves out the program's own pages, which all cells on a machine share.

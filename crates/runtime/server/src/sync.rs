@@ -119,10 +119,12 @@ impl Syncer {
 
     /// Sends all that is synced so far without waiting for windows to close, since somebody waits on it.
     pub fn hurry(&self) {
-        for connection in self.0.state.read().connections.values() {
-            connection.link.hurry();
-            connection.wake(Half::Send);
-        }
+        self.0.state.read().connections.values().for_each(|connection| connection.hurry());
+    }
+
+    /// The same for the link to one peer.
+    pub fn hurry_to(&self, peer: &CellId) {
+        self.0.state.read().connections.get(peer).inspect(|connection| connection.hurry());
     }
 
     /// What a linked peer is known to have on its disk.
@@ -321,6 +323,11 @@ impl Shared {
 }
 
 impl Connection {
+    fn hurry(&self) {
+        self.link.hurry();
+        self.wake(Half::Send);
+    }
+
     pub fn path(&self, lane: Lane) -> Path {
         Path {
             round_trip: self.socket.round_trip(),

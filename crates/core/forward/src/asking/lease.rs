@@ -62,7 +62,7 @@ impl Leases {
         self.reading.map_or(0, |(reading, heard_at)| reading.unix_ms.saturating_add(ms_since(heard_at)))
     }
 
-    /// The lease of messages with this many bytes that leave now.
+    /// The lease of a message with this many bytes that leaves now.
     ///
     /// A write that outlasts it is only sent again, but one that is given up holds up its keys until it ends. So it is
     /// short, but for what the link and its queue are known to need.

@@ -11,8 +11,9 @@ use itertools::Itertools;
 use rangemap::RangeMap;
 use slab::Slab;
 
-use super::fences::{self, Fence, Fences};
+use super::fences::{self, DoubtId, Fence, Fences};
 use super::lease::Leases;
+use super::peers::PeerIndex;
 use super::session::Request;
 use crate::wire::{self, FlightId, Order};
 use crate::{Ask, Config, Failure, Login, Run, STREAMS, Work};
@@ -22,6 +23,9 @@ pub(super) const OWN_LINK: u64 = u64::MAX;
 
 /// A link with nothing outstanding keeps room for this many asks.
 const IDLE_ASKS_MAX: usize = 8192;
+
+/// A replica starts no request until all of its message has come, and the replies of a long pipeline must keep coming.
+const MESSAGE_BYTES_ENOUGH: usize = 16 << 10;
 
 /// What the driver knows of a link that has come up.
 #[derive(Clone, Debug)]
@@ -45,9 +49,9 @@ pub(super) struct LinkForwarder<W> {
     pub request_bytes_max: Option<usize>,
     pub leases: Leases,
     streams: [Stream; STREAMS],
-    /// The messages that have their lease, and the numbers of the writes that have none yet.
+    /// The messages that have ended, and those that also have their lease.
+    ended: Vec<Draft>,
     sealed: Vec<Vec<u8>>,
-    unsealed_writes: Vec<usize>,
     /// The unanswered asks by number.
     sent: Slab<Sent<W>>,
     abandoned_count: usize,
@@ -55,10 +59,16 @@ pub(super) struct LinkForwarder<W> {
     quiet_since: Option<Duration>,
 }
 
+/// A message with no lease yet, and the numbers of its writes.
+#[derive(Default)]
+struct Draft {
+    message: Vec<u8>,
+    writes: Vec<usize>,
+}
+
 #[derive(Default)]
 struct Stream {
-    /// The message being filled.
-    outgoing: Vec<u8>,
+    outgoing: Draft,
     logins: BTreeSet<u16>,
     /// The time that it has been told its writes are to be later than.
     after_ms: u64,
@@ -72,11 +82,13 @@ pub(super) enum Sent<W> {
     Probe(Position, u64),
     /// It was given up, and keeps its number in case the answer still comes. A write has its fences, and whether it is a sum.
     Abandoned(Vec<Option<Position>>, bool),
+    /// A probe that is to settle these.
+    Doubts(Vec<DoubtId>),
 }
 
 impl<W: Work> LinkForwarder<W> {
     pub fn new(facts: LinkFacts) -> Self {
-        let (shown, request_bytes_max, leases, streams, sealed, unsealed_writes, sent) = Default::default();
+        let (shown, request_bytes_max, leases, streams, ended, sealed, sent) = Default::default();
         Self {
             facts,
             shown,
@@ -84,7 +96,7 @@ impl<W: Work> LinkForwarder<W> {
             leases,
             streams,
             sealed,
-            unsealed_writes,
+            ended,
             sent,
             abandoned_count: 0,
             quiet_since: None,
@@ -144,7 +156,11 @@ impl<W: Work> LinkForwarder<W> {
             work: &request.job.work,
         };
         self.push(stream, &Order::Ask(Ask::Run(run)));
-        self.unsealed_writes.extend(request.job.is_write.then(|| self.sent.vacant_key()));
+        let draft = &mut self.streams[stream].outgoing;
+        draft.writes.extend(request.job.is_write.then(|| self.sent.vacant_key()));
+        if draft.message.len() >= MESSAGE_BYTES_ENOUGH {
+            self.ended.push(take(draft));
+        }
         self.sent.insert(Sent::Request(request));
     }
 
@@ -173,15 +189,15 @@ impl<W: Work> LinkForwarder<W> {
         self.push(stream, &Order::Withdraw(flight));
     }
 
-    pub fn probe(&mut self, stretch: Stretch, round: u64) {
-        let number = self.sent.insert(Sent::Probe(stretch.start, round));
+    pub fn probe(&mut self, stretch: Stretch, purpose: Sent<W>) {
+        let number = self.sent.insert(purpose);
         self.push(0, &Order::Ask(Ask::Probe(number as u64, stretch)));
     }
 
     #[inline]
     fn push(&mut self, stream: usize, order: &Order<&W>) {
-        wire::start_asks(&mut self.streams[stream].outgoing, stream);
-        wire::push(&mut self.streams[stream].outgoing, order);
+        wire::start_asks(&mut self.streams[stream].outgoing.message, stream);
+        wire::push(&mut self.streams[stream].outgoing.message, order);
     }
 
     /// Sends an empty message if answers are overdue, and returns when to call again.
@@ -196,7 +212,7 @@ impl<W: Work> LinkForwarder<W> {
         let (since, wait) = (self.quiet_since.get_or_insert(now), interval + self.facts.round_trip * 2);
         if now >= *since + wait {
             *since = now;
-            wire::start_asks(&mut self.streams[0].outgoing, 0);
+            wire::start_asks(&mut self.streams[0].outgoing.message, 0);
         }
         Some(*since + wait)
     }
@@ -207,19 +223,19 @@ impl<W: Work> LinkForwarder<W> {
 
     /// Ends the messages that are being filled, and gives them their lease.
     fn seal(&mut self, config: &Config, now: Duration) {
-        let bytes = self.streams.iter().map(|stream| stream.outgoing.len()).sum();
-        if bytes == 0 {
-            return;
-        }
-        let lease = self.leases.grant(bytes, self.facts.round_trip, config, now);
-        let end = if self.facts.id == OWN_LINK { lease.ends_at } else { self.leases.peer_uptime_at(lease.ends_at) };
-        for stream in self.streams.iter_mut().filter(|stream| !stream.outgoing.is_empty()) {
-            wire::set_lease(&mut stream.outgoing, end);
-            self.sealed.push(take(&mut stream.outgoing));
-        }
-        for number in self.unsealed_writes.drain(..) {
-            if let Some(Sent::Request(request)) = self.sent.get_mut(number) {
-                request.lease = lease;
+        let open = self.streams.iter_mut().map(|stream| &mut stream.outgoing).filter(|it| !it.message.is_empty());
+        for Draft { mut message, writes } in self.ended.drain(..).chain(open.map(take)) {
+            let lease = self.leases.grant(message.len(), self.facts.round_trip, config, now);
+            let is_own = self.facts.id == OWN_LINK;
+            wire::set_lease(
+                &mut message,
+                if is_own { lease.ends_at } else { self.leases.peer_uptime_at(lease.ends_at) },
+            );
+            self.sealed.push(message);
+            for number in writes {
+                if let Some(Sent::Request(request)) = self.sent.get_mut(number) {
+                    request.lease = lease;
+                }
             }
         }
     }
@@ -260,7 +276,7 @@ impl<W: Work> LinkForwarder<W> {
     pub fn abandon(
         &mut self,
         is_chosen: impl Fn(&Sent<W>) -> bool,
-        (fences, config): (&mut Fences, &Config),
+        (peer, fences, config): (PeerIndex, &mut Fences, &Config),
         now: Duration,
     ) -> Vec<Request<W>> {
         self.seal(config, now);
@@ -271,9 +287,11 @@ impl<W: Work> LinkForwarder<W> {
                 return None;
             };
             if request.job.is_write {
-                let (places, is_sum) = (fences::places(&request.job), request.job.work.is_sum());
-                let ends_at = request.lease.ends_at + request.grace;
-                let fence = Fence { ends_at, end_ms: self.leases.peer_unix_ms_at(ends_at), is_sum };
+                let (places, work) = (fences::places(&request.job), &request.job.work);
+                let (ends_at, session) = (request.lease.ends_at + request.grace, request.session);
+                let (end_ms, is_sum, is_assignment) =
+                    (self.leases.peer_unix_ms_at(ends_at), work.is_sum(), work.is_assignment());
+                let fence = Fence { ends_at, end_ms, peer, session, is_sum, is_assignment };
                 fences.raise(&places, (self.facts.id, number as u64), fence);
                 *sent = Sent::Abandoned(places, is_sum);
             }

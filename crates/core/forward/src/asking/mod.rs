@@ -128,9 +128,9 @@ impl<W: Work> Forwarder<W> {
         self.router.lock().shown(span)
     }
 
-    /// Owes this cell's clients what another cell may have shown them.
-    pub fn owe(&self, source: &CellId, shown: &Knowledge, now: Now) {
-        self.with_router(now, |router| router.owe(source, shown, now));
+    /// Owes this cell's clients what another cell may have shown them, in the ranges that it forwards.
+    pub fn owe_where_forwarded(&self, source: &CellId, shown: &Knowledge, now: Now) {
+        self.with_router(now, |router| router.owe_where_forwarded(source, shown, now));
     }
 
     /// A link came up.

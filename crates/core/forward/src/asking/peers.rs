@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use cellmesh_crdt::{CellId, Knowledge, Tier};
+use cellmesh_crdt::{CellId, Knowledge, Position, Tier};
 
 use super::Census;
-use super::fences::Fences;
+use super::fences::{DoubtId, Fences};
 use super::ledger::{Reports, Stamp};
 use super::link::{LinkForwarder, OWN_LINK, Sent};
 use super::session::Request;
@@ -124,7 +124,16 @@ impl<W: Work> Destinations<W> {
     /// Expects no answer to these asks on a link in use, and returns their requests in order.
     pub fn abandon(&mut self, peer: PeerIndex, is_chosen: impl Fn(&Sent<W>) -> bool, now: Duration) -> Vec<Request<W>> {
         let link = self.list[peer].link.as_mut();
-        link.map(|link| link.abandon(is_chosen, (&mut self.fences, &self.config), now)).unwrap_or_default()
+        link.map(|link| link.abandon(is_chosen, (peer, &mut self.fences, &self.config), now)).unwrap_or_default()
+    }
+
+    /// Takes the doubts that are to be settled now, and forgets those that `stays` turns down.
+    pub fn take_due_doubts(
+        &mut self,
+        stays: impl Fn(PeerIndex, Position) -> bool,
+        now: Duration,
+    ) -> Vec<(PeerIndex, DoubtId)> {
+        self.fences.take_due(stays, |peer| self.list[peer].link.is_some(), now)
     }
 
     /// Notes that the peer's answers from now on may show this.

@@ -16,6 +16,7 @@ use super::lease::Lease;
 use super::ledger::Stamp;
 use super::link::Sent;
 use super::peers::{Destinations, HERE, PeerIndex};
+use super::route::Spared;
 use super::routes::{Routes, Way};
 use crate::wire::{QUESTION_STREAM, QUICK_STREAMS, WALK_STREAM};
 use crate::{Failure, Goal, Job, Login, Mailbox, Outcome, SessionId, Ticket, Work};
@@ -167,7 +168,18 @@ impl<W: Work> Session<W> {
             return None;
         }
         if request.job.is_write {
-            let is_fenced = peers.fences.hold_up(&request.job);
+            let mut is_fenced = peers.fences.hold_up(&request.job);
+            for doubt in peers.fences.doubts_for(&request.job, peer) {
+                let is_own = doubt.session == self.id;
+                is_own.then(|| peers.want(doubt.peer, now));
+                is_fenced |= peers.is_linked(doubt.peer) || (is_own && peers.is_dialing(doubt.peer, now));
+                if is_own && !is_fenced {
+                    // It cannot follow its own past, which a new session need not.
+                    self.mailbox.end();
+                    self.fail(&request, Failure::Fenced);
+                    return None;
+                }
+            }
             if is_fenced && !request.may_wait {
                 self.fail(&request, Failure::Fenced);
                 return None;
@@ -206,7 +218,13 @@ impl<W: Work> Session<W> {
         let is_spared = peer == HERE
             && request.job.is_write
             && !self.has_asked_by_name
-            && indexes.iter().all(|it| routes.list[*it].spares_writes);
+            && indexes.iter().all(|it| match routes.list[*it].spared {
+                Spared::Sums => request.job.work.is_sum(),
+                spared => spared == Spared::All,
+            });
+        let is_newcomer = || indexes.iter().all(|it| routes.list[*it].last_local_session < self.id);
+        let is_spared = is_spared
+            || (peers.is_field && peer != HERE && !request.job.is_write && request.job.work.is_walk() && is_newcomer());
         indexes.iter().for_each(|index| routes.tell_need(*index, (peer, flight.stream), peers, now));
         peers.want(peer, now);
         let user = peers.is_field.then_some(&*self.user);

@@ -50,6 +50,9 @@ fn prepare(session: &Session, token: &[u8], command: &Command, call: &[&[u8]]) -
 
 pub(super) fn start(session: &mut Session, (attempt, job): (Attempt, Job), now: Now) -> Next {
     let executor = session.service.executor.clone();
+    if session.is_too_late_to_write(now) {
+        return Reply::from(Failure::TooLate).into();
+    }
     if session.is_local(&job.positions) && executor.tokens.claim([&attempt.token]) {
         let is_unbound = executor.tokens.binding(&attempt).is_ok_and(|binding| binding.is_none());
         let outcome = is_unbound.then(|| executor.run_own(&job, session.protocol, now));
@@ -86,7 +89,9 @@ impl Session {
         let batch = &self.once_batch;
         // A write over several ranges keeps its place only by running alone.
         let keeps_order = [&batch.writes[0].1, &job].iter().all(|job| self.is_one_range(&job.positions));
+        // A write to a held key must not share the wait for a link.
         let fits = keeps_order
+            && self.is_local(&job.positions) == self.is_local(&batch.writes[0].1.positions)
             && batch.request_bytes < self.service.config.output_bytes_max
             && !batch.tokens.contains(&attempt.token);
         if fits {

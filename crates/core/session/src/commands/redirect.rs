@@ -2,16 +2,17 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::task::Waker;
 use std::time::Duration;
 
-use cellmesh_crdt::{Now, Position};
+use cellmesh_crdt::{Blob, Border, Now, Position};
 use cellmesh_map::Stretch;
 use cellmesh_resp::Reply;
 use cellmesh_types::Command;
 use itertools::Itertools;
 use smallvec::SmallVec;
 
-use super::{error, transaction};
+use super::{Transaction, error, transaction};
 use crate::connection::{Ending, Next, Session, Task};
 use crate::leaders::{Layout, Lead, handover};
 
@@ -34,6 +35,8 @@ pub(crate) enum Detour {
     Refusal(Reply),
     /// The lead with this index has to be confirmed first.
     Handover(usize),
+    /// This leader lacks some of what the keys have shown before.
+    Debt,
     /// Commands that passed under an older layout have to end first.
     Later,
 }
@@ -53,7 +56,7 @@ impl Session {
     }
 
     /// What keeps a command on the cluster port from running. One that is wrong anyway is left to get its error.
-    pub fn detour(&mut self, args: &[&[u8]], now: Now) -> Option<Detour> {
+    pub fn detour(&mut self, args: &[&[u8]], waker: &Waker, now: Now) -> Option<Detour> {
         self.user.as_ref()?;
         let call = match args {
             [mesh, once, _, call @ ..] if mesh.eq_ignore_ascii_case(b"mesh") && once.eq_ignore_ascii_case(b"once") => {
@@ -65,15 +68,19 @@ impl Session {
         if let Some(command) = Command::find(name) {
             command.check_arity(call.len()).ok()?;
             let positions: SmallVec<[_; 2]> = command.key_positions(call).map(|at| Position::of(call[at])).collect();
-            return self.detour_for(&positions, now);
+            let keys = |_: &Self| command.keys(call).into_iter().map(Blob::from).collect();
+            return self.detour_for_keys(&positions, keys, waker, now);
         }
         if self.transaction.is_none() && LISTINGS.iter().any(|listing| name.eq_ignore_ascii_case(listing.as_bytes())) {
             let Some(checked_at) = self.check_pass(now) else { return Some(Detour::Later) };
             let is_own = |lead: &Lead| lead.leader.cell == self.service.executor.cell;
-            return self.handover_among(self.pass.layout.as_ref()?.leads.iter().positions(is_own), checked_at);
+            let leads = &self.pass.layout.as_ref()?.leads;
+            let debt = || leads.iter().any(|lead| lead.debt.holds_up_listings()).then_some(Detour::Debt);
+            return self.handover_among(leads.iter().positions(is_own), checked_at).or_else(debt);
         }
         let positions = self.transaction.as_ref().filter(|_| name.eq_ignore_ascii_case(b"exec"))?.positions()?.to_vec();
-        let detour = self.detour_for(&positions, now);
+        let keys = |session: &Self| session.transaction.iter().flat_map(Transaction::keys).collect();
+        let detour = self.detour_for_keys(&positions, keys, waker, now);
         self.transaction.take_if(|_| matches!(detour, Some(Detour::Refusal(_))));
         detour
     }
@@ -98,9 +105,27 @@ impl Session {
     #[inline]
     fn handover_among(&self, mut indexes: impl Iterator<Item = usize>, now: Duration) -> Option<Detour> {
         let leads = &self.pass.layout.as_ref()?.leads;
-        let unconfirmed = indexes.find(|index| !leads[*index].is_confirmed(now)).map(Detour::Handover);
-        // What a handover has added to the cell's debts shows only in the latest table.
-        unconfirmed.or_else(|| self.has_missed_table().then_some(Detour::Later))
+        indexes.find(|index| !leads[*index].is_confirmed(now)).map(Detour::Handover)
+    }
+
+    /// Lets keys pass a debt that does not concern them, and has the others fetched.
+    #[inline]
+    fn detour_for_keys(
+        &mut self,
+        positions: &[Position],
+        keys: impl FnOnce(&Self) -> Vec<Blob>,
+        waker: &Waker,
+        now: Now,
+    ) -> Option<Detour> {
+        let detour = self.detour_for(positions, now)?;
+        let (Detour::Debt, Some(layout)) = (&detour, &self.pass.layout) else { return Some(detour) };
+        let lacks = |key: &&Blob| {
+            let position = Position::of(key);
+            let owed =
+                layout.leads[layout.index_of(position.hash_slot())].debt.within(&Border::around_key(position, key));
+            !self.service.executor.poll_cover(key, &owed, self.id, waker, now)
+        };
+        (keys(self).iter().filter(lacks).count() > 0).then_some(detour)
     }
 
     pub fn detour_for(&mut self, positions: &[Position], now: Now) -> Option<Detour> {
@@ -118,21 +143,25 @@ impl Session {
             )));
         }
         let moved = || Detour::Refusal(Reply::error(format!("MOVED {hash_slot} {}:{}", leader.host, leader.port)));
-        self.handover_among(indexes(), checked_at).or_else(|| (leader.cell != self.service.executor.cell).then(moved))
+        let detour = self.handover_among(indexes(), checked_at);
+        let detour = detour.or_else(|| (leader.cell != self.service.executor.cell).then(moved));
+        if detour.is_some() {
+            return detour;
+        }
+        self.holding.note_keys(positions);
+        indexes().any(|index| layout.leads[index].debt.is_owed()).then_some(Detour::Debt)
     }
 
     pub fn take_detour(&mut self, detour: Detour, args: &[&[u8]], now: Now) -> Next {
+        let is_refused =
+            matches!(detour, Detour::Handover(_) | Detour::Debt) && self.is_settled() && self.must_stop_waiting(now);
         match (detour, self.pass.layout.clone()) {
             (Detour::Refusal(reply), _) => transaction::refuse(self, reply).into(),
+            _ if is_refused => {
+                self.transaction.take_if(|_| args.last().is_some_and(|word| word.eq_ignore_ascii_case(b"exec")));
+                transaction::refuse(self, error("BEHIND this key's leader has not taken over yet")).into()
+            }
             (Detour::Handover(index), Some(layout)) if self.is_settled() => {
-                if self.must_stop_waiting(now) {
-                    self.transaction.take_if(|_| args.last().is_some_and(|word| word.eq_ignore_ascii_case(b"exec")));
-                    return transaction::refuse(
-                        self,
-                        error("BEHIND the homes have not agreed on this key's leader yet"),
-                    )
-                    .into();
-                }
                 if layout.leads[index].leader.cell == self.service.executor.cell {
                     self.service.executor.leaders.await_lease();
                     return self.try_again_soon(now);

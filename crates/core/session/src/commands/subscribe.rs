@@ -63,10 +63,11 @@ pub(super) fn subscribe(session: &mut Session, names: &[&[u8]], is_pattern: bool
     for &name in names {
         let topic = Topic { is_pattern, name: name.into() };
         if !session.subscriptions.topics.contains_key(&topic) {
-            session.service.notifier().subscribe(session.id, &user, &topic);
-            session.subscriptions.topics.insert(topic.clone(), user.index);
+            let key = (user.index, session.is_on_cluster_port(), topic.clone());
+            session.service.notifier().subscribe(session.id, &user, &key);
+            session.subscriptions.topics.insert(topic, user.index);
             session.subscriptions.name_bytes += name.len();
-            awaited.push((user.index, topic));
+            awaited.push(key);
         }
         confirmation(session, word, Reply::bulk(name)).write(session.protocol, &mut replies);
     }
@@ -121,6 +122,8 @@ impl Session {
         let messages = self.service.notifier().collect(self.id, self.protocol, bytes_max, waker);
         match messages {
             Some(messages) => self.replies.append(|out| out.extend_from_slice(&messages)),
+            // The error would take the place of that command's reply.
+            None if self.has_task() && !self.may_wait_for_ever() => {}
             None => self.close_with(&error("ERR this subscriber has missed notifications")),
         }
     }
@@ -134,7 +137,7 @@ impl Session {
     fn drop_subscription(&mut self, topic: &Topic) {
         if let Some((topic, user)) = self.subscriptions.topics.remove_entry(topic) {
             self.subscriptions.name_bytes -= topic.name.len();
-            self.service.notifier().unsubscribe(self.id, user, topic);
+            self.service.notifier().unsubscribe(self.id, (user, self.is_on_cluster_port(), topic));
         }
     }
 }

@@ -33,6 +33,11 @@ impl Transaction {
         (!self.is_spoiled).then_some(&self.positions)
     }
 
+    pub(super) fn keys(&self) -> Vec<Blob> {
+        let script = Script { steps: self.steps.clone(), is_transaction: true, attempt: None, reads: Reads::default() };
+        Work::Script(Box::new(script)).keys()
+    }
+
     pub(super) fn add_command(&mut self, command: &Command, args: &[&[u8]], keys: &[&[u8]]) {
         self.positions.extend(keys.iter().map(|key| Position::of(key)));
         self.is_write |= command.is_write;

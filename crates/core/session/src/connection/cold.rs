@@ -55,7 +55,8 @@ impl Cold {
 impl Session {
     /// Takes a command that waits for the disk, if the deadline has run out. One that needs its keys is refused.
     pub(super) fn run_without_disk(&mut self, args: &[&[u8]], waker: &Waker, now: Now) -> bool {
-        if !self.deadline.has_given_up(now.uptime) {
+        if self.has_time_for_disk(now) {
+            self.deadline.has_given_up(now.uptime).then(|| self.try_again_soon(now));
             return false;
         }
         let needs_keys = match (&self.transaction, args.first(), args.last()) {

@@ -16,6 +16,8 @@ use std::time::Duration;
 
 /// The time for refusals to come back. With `wait_max` it stays under the 3 s of go-redis.
 const GRACE: Duration = Duration::from_millis(250);
+/// What is left of 2.9 s after that, but for the time to send a reply.
+const LAST_MOMENT: Duration = Duration::from_millis(40);
 /// What a client sends without such a pause it has sent at once: the parts of a pipeline, or a request and, as `nc` does,
 /// the end of its input.
 pub(super) const PAUSE: Duration = Duration::from_millis(100);
@@ -42,6 +44,8 @@ pub(crate) struct Deadline {
     wait_max: Duration,
     /// Whether the client is known not to time a pipeline as a whole.
     pub(super) times_each_reply: bool,
+    /// For a client that is known to send a write again, the wait after which none of its writes may start.
+    pub(super) patience: Option<Duration>,
     /// Since when some request has been unanswered, and no reply has been made.
     since: Option<Duration>,
     reply_bytes: u64,
@@ -86,6 +90,14 @@ impl Deadline {
         self.pipeline.iter_mut().for_each(|pipeline| pipeline.bytes += bytes);
     }
 
+    /// The input that was just taken has been waiting in the socket since then.
+    pub(super) fn backdate(&mut self, arrived_at: Duration) {
+        if self.since.is_none() {
+            self.since = Some(arrived_at);
+            self.pipeline.iter_mut().for_each(|pipeline| pipeline.began_at = pipeline.began_at.min(arrived_at));
+        }
+    }
+
     #[inline]
     pub(super) fn note_write(&mut self) {
         self.pipeline.iter_mut().for_each(|pipeline| pipeline.has_write = true);
@@ -121,6 +133,10 @@ impl Deadline {
     /// Whether the present run has rung twice, so that no time is left for a round trip or the disk.
     pub(super) fn has_given_up(&self, now: Duration) -> bool {
         self.present_run_out(now).is_some_and(|run_out| run_out.has_given_up)
+    }
+
+    pub(super) fn has_last_moment(&self, now: Duration) -> bool {
+        now < self.due_at(now) + GRACE + LAST_MOMENT
     }
 
     fn present_run_out(&self, now: Duration) -> Option<RunOut> {

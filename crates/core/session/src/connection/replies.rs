@@ -208,8 +208,10 @@ impl Replies {
         self.unsaved.forget_before(self.released);
     }
 
-    pub fn sendable(&self) -> &[u8] {
-        &self.bytes[self.sent..self.released]
+    /// What may go now, of the first `free_bytes` that were ever made.
+    pub fn sendable(&self, free_bytes: u64) -> &[u8] {
+        let end = free_bytes.saturating_sub(self.removed_bytes).clamp(self.sent as u64, self.released as u64);
+        &self.bytes[self.sent..end as usize]
     }
 
     pub fn consume(&mut self, count: usize) {

@@ -15,6 +15,7 @@ use cellmesh_types::Command;
 
 use super::ahead::Ahead;
 use super::deadline::Deadline;
+use super::holding::Holding;
 use super::keepalive;
 use super::replies::Replies;
 use super::split::Join;
@@ -53,6 +54,7 @@ pub(crate) struct Session {
     pub address: String,
     pub entrance: Option<Entrance>,
     pub pass: Pass,
+    pub holding: Holding,
     pub listing: Listing,
     pub user: Option<Arc<User>>,
     pub protocol: Protocol,
@@ -63,10 +65,11 @@ pub(crate) struct Session {
     /// `MESH ONCE` writes that will be forwarded together, when another command comes or the turn ends.
     pub once_batch: Batch,
     pub replies: Replies,
-    /// The table that commands run by. It changes only while nothing is outstanding, or a later command could run
-    /// here before an earlier one that waits in the router.
+    /// The table that commands run by. A range becomes local in it only while nothing is outstanding, or a later command
+    /// could run here before an earlier one that waits in the router.
     pub(super) table: Arc<Table>,
-    is_table_stale: bool,
+    /// The table that was published when the turn began.
+    pub(super) latest_table: Arc<Table>,
     /// Whether a command that was to run here went to the router, so that later ones must follow it there.
     pub(super) is_diverted: bool,
     /// Whether it has given up writes that the router has yet to fence. Until then their keys must not become local.
@@ -91,17 +94,20 @@ pub(crate) struct Session {
     /// It exists once the router knows the session.
     pub(super) mailbox: Option<Arc<Mailbox>>,
     pub(super) is_closing: bool,
+    /// Whether its cell is stopping, which ends it too.
+    pub(super) is_parting: bool,
 }
 
 impl Session {
     pub fn new(service: Arc<Service>, address: String) -> Self {
-        let id = service.forwarder.start_session();
+        let (id, table) = (service.forwarder.start_session(), service.executor.table.load_full());
         Self {
             id,
             listing: service.directory.add(id, address.clone()),
             address,
             entrance: None,
             pass: Pass::default(),
+            holding: Holding::default(),
             user: service.executor.users.anonymous(),
             protocol: Protocol::default(),
             name: None,
@@ -110,8 +116,8 @@ impl Session {
             subscriptions: Subscriptions::default(),
             once_batch: Batch::default(),
             replies: Replies::new(service.config.output_bytes_max),
-            table: service.executor.table.load_full(),
-            is_table_stale: false,
+            table: table.clone(),
+            latest_table: table,
             is_diverted: false,
             awaits_fences: false,
             streak: Streak::default(),
@@ -127,6 +133,7 @@ impl Session {
             has_ended: false,
             mailbox: None,
             is_closing: false,
+            is_parting: false,
             service,
         }
     }
@@ -135,6 +142,7 @@ impl Session {
     pub fn reset(&mut self) {
         let mut fresh = Self::new(self.service.clone(), self.address.clone());
         std::mem::swap(&mut fresh.replies, &mut self.replies);
+        std::mem::swap(&mut fresh.holding, &mut self.holding);
         std::mem::swap(&mut fresh.deadline, &mut self.deadline);
         (fresh.presence, fresh.waited_since, fresh.entrance) = (self.presence, self.waited_since, self.entrance);
         *self = fresh;
@@ -164,6 +172,10 @@ impl Session {
         self.task.is_some()
     }
 
+    pub fn may_wait_for_ever(&self) -> bool {
+        self.task.as_ref().is_some_and(|task| !task.has_deadline())
+    }
+
     /// Whether every earlier command has ended. A job that nobody waits for does not count, nor do the questions of a
     /// command that may wait for ever.
     pub fn is_settled(&self) -> bool {
@@ -178,8 +190,8 @@ impl Session {
 
     /// Whether a table has been published since the turn began.
     #[inline]
-    pub fn has_missed_table(&self) -> bool {
-        !self.is_table_stale && !Arc::ptr_eq(&self.service.executor.table.load(), &self.table)
+    fn has_missed_table(&self) -> bool {
+        !Arc::ptr_eq(&self.service.executor.table.load(), &self.latest_table)
     }
 
     /// Leaves a command for later, when nothing will wake the connection for it.
@@ -193,7 +205,7 @@ impl Session {
         let is_full = self.replies.is_full() || self.replies.awaited_count() >= self.service.config.awaited_replies_max;
         // A session that went on following a diverted command might never come back.
         let follows_diverted = self.is_diverted && (self.awaits_fences || !self.is_settled());
-        !(self.is_closing || self.task.is_some() || self.is_table_stale || follows_diverted || is_full)
+        !(self.is_closing || self.task.is_some() || follows_diverted || is_full)
     }
 
     pub(super) fn begin_turn(&mut self, waker: &Waker, now: Now) {
@@ -205,18 +217,18 @@ impl Session {
             self.deliver(ticket, outcome);
         }
         self.check_deadline(now);
-        let latest = self.service.executor.table.load();
-        self.is_table_stale = !Arc::ptr_eq(&latest, &self.table);
-        self.has_ended = self.service.forwarder.has_ended(self.id, self.mailbox.as_deref());
+        if self.has_missed_table() {
+            self.latest_table = self.service.executor.table.load_full();
+            self.table = Arc::new(self.latest_table.narrowed(&self.table));
+        }
+        self.has_ended = self.is_parting || self.service.forwarder.has_ended(self.id, self.mailbox.as_deref());
         if self.is_settled() && !self.awaits_fences {
             self.is_diverted = false;
-            if std::mem::take(&mut self.is_table_stale) {
-                self.table = Arc::clone(&latest);
+            if !Arc::ptr_eq(&self.table, &self.latest_table) {
+                self.table = self.latest_table.clone();
             }
         }
-        if !self.is_table_stale {
-            self.poll_task(waker, now);
-        }
+        self.poll_task(waker, now);
     }
 
     pub(super) fn end_turn(&mut self, waker: &Waker, now: Now) -> Option<Duration> {
@@ -225,6 +237,7 @@ impl Session {
         }
         if self.is_on_cluster_port() {
             self.return_pass(!self.is_settled() || self.task.as_ref().is_some_and(Task::has_deadline));
+            self.hold_replies(now);
         }
         self.collect_messages(waker);
         if self.has_missed_table() {
@@ -246,7 +259,7 @@ impl Session {
     #[inline]
     pub(super) fn run(&mut self, args: &[&[u8]], waker: &Waker, now: Now) -> bool {
         let Some(name) = args.first() else { return true };
-        let detour = self.is_on_cluster_port().then(|| self.detour(args, now)).flatten();
+        let detour = self.is_on_cluster_port().then(|| self.detour(args, waker, now)).flatten();
         if !self.once_batch.is_empty() {
             let is_added = detour.is_none() && self.extend_once_batch(args);
             if !is_added {
@@ -371,7 +384,7 @@ impl Session {
             self.deadline.note_write();
             self.task.iter_mut().for_each(|task| task.basis.is_write = true);
         }
-        let is_too_late = (job.is_write && self.presence == Presence::HasGivenUp)
+        let is_too_late = (job.is_write && (self.presence == Presence::HasGivenUp || self.is_too_late_to_write(now)))
             || (is_remote && self.deadline.has_given_up(now.uptime));
         match &job.goal {
             _ if is_too_late => {
@@ -406,10 +419,11 @@ impl Session {
         let mut needed = Lsn::default();
         match &outcome {
             Outcome::Done { lsn, written, .. } => {
-                let note = |Written { writer, dot, positions }: &_| {
-                    self.service.executor.answered.note(writer, *dot, positions, &self.table)
-                };
-                needed = written.as_ref().map_or(*lsn, |written| note(written).max(*lsn));
+                needed = *lsn;
+                if let Some(Written { writer, dots, positions }) = written {
+                    needed =
+                        dots.iter().map(|dot| self.note_write(Some(writer), *dot, positions)).fold(needed, Lsn::max);
+                }
             }
             Outcome::Failed(_) => self.note_obstacle(),
             Outcome::Chosen(_) => {}

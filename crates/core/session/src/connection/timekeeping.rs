@@ -12,6 +12,10 @@ use crate::forward::Letter;
 /// These wait for a pipeline for as long as replies keep coming. Any other may be like go-redis.
 const LIBRARIES_THAT_TIME_EACH_REPLY: [&str; 3] = ["redis-py", "ioredis", "node-redis"];
 
+/// These send a request again after 5 s and 3 s. A write that started after this long might be answered too late.
+const LIBRARIES_THAT_RESEND: [(&str, Duration); 2] =
+    [("redis-py", Duration::from_secs(4)), ("go-redis", Duration::from_millis(2900))];
+
 /// What a client's socket says of the client.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Presence {
@@ -28,6 +32,8 @@ impl Session {
     pub fn note_library(&mut self, name: &[u8]) {
         self.deadline.times_each_reply =
             LIBRARIES_THAT_TIME_EACH_REPLY.iter().any(|it| name.starts_with(it.as_bytes()));
+        let resending = LIBRARIES_THAT_RESEND.iter().find(|(it, _)| name.starts_with(it.as_bytes()));
+        self.deadline.patience = resending.map(|(_, patience)| *patience);
     }
 
     /// Whether the command at hand may wait for a replica.
@@ -45,9 +51,22 @@ impl Session {
     /// The same for a write that the replica is too busy for. At a field cell only the disk can be the cause, so the write
     /// does not pay for an earlier command's wait for a link.
     pub(super) fn must_stop_waiting_for_disk(&mut self, now: Now) -> bool {
-        let has_time = self.presence == Presence::There && !self.deadline.has_given_up(now.uptime);
+        let has_time = self.presence == Presence::There && self.has_time_for_disk(now);
         self.is_waiting_here = !self.must_stop_waiting(now) || (self.service.executor.is_field() && has_time);
         !self.is_waiting_here
+    }
+
+    /// Whether a command may still wait for the disk. At a field cell a link may have used up all but a last moment.
+    pub(super) fn has_time_for_disk(&self, now: Now) -> bool {
+        !self.deadline.has_given_up(now.uptime)
+            || (self.service.executor.is_field() && self.deadline.has_last_moment(now.uptime))
+    }
+
+    /// Whether the client is about to send a write again, so that it must not start.
+    #[inline]
+    pub fn is_too_late_to_write(&self, now: Now) -> bool {
+        let has_waited = |limit| self.service.executor.host.uptime(now) >= self.waited_since + limit;
+        self.deadline.patience.is_some_and(has_waited)
     }
 
     /// The commands behind one that cannot run at once have been waiting too.
@@ -110,6 +129,7 @@ impl Session {
             Some(Alarm::GiveUp) => {
                 probe!("session: a connection answers for what has not come");
                 self.awaits_fences |= self.mailbox.is_some() && !self.is_settled();
+                self.holding.give_up();
                 self.replies.give_up(self.service.executor.replica.synced(), self.protocol);
                 self.task.iter().filter(|task| task.has_deadline()).for_each(Task::give_up);
                 self.service.forwarder.post(Letter::GiveUp(self.id));

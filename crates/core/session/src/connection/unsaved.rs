@@ -7,7 +7,7 @@ use std::ops::Range;
 use cellmesh_replica::Lsn;
 use cellmesh_resp::{Protocol, Reply, parse_reply};
 
-const UNSAVED_WRITE: &str = "UNCERTAIN the write has run, but the cell's disk has not saved it in time";
+const UNSAVED_WRITE: &str = "UNCERTAIN the cell's disk has not saved the write in time";
 pub(super) const SLOW_DISK: &str = "BEHIND the cell's disk has not answered in time";
 
 /// What a reply rests on.

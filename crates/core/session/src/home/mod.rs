@@ -159,7 +159,14 @@ impl Home {
         }
         // Fetches are shared out among the connections of all cells.
         let reader = self.peer_hash ^ run.session;
-        let result = match readiness::check((&asked, run), reader, &self.inbox, &self.service.executor, waker, now) {
+        let result = match readiness::check(
+            (&asked, run),
+            (&self.peer, reader),
+            &self.inbox,
+            &self.service.executor,
+            waker,
+            now,
+        ) {
             Readiness::Ready(keys) => self.run((run, asked.starts_by), &keys, batch, (reader, waker), now),
             Readiness::Never(stop) => Err(stop),
             Readiness::Waits | Readiness::Lacks if !run.may_wait => Err(Failure::Behind.to_string().into()),

@@ -2,8 +2,8 @@
 
 use std::task::{Poll, Waker};
 
-use cellmesh_crdt::{Blob, Border, Knowledge, Now, Position, Vector};
-use cellmesh_forward::{Asked, Inbox, Run, is_one_key};
+use cellmesh_crdt::{Blob, CellId, Dot, Knowledge, Now, Position, Vector};
+use cellmesh_forward::{Asked, Inbox, Run, Work as _, is_one_key};
 
 use crate::work::{Executor, Stop, Work};
 
@@ -29,13 +29,14 @@ pub(super) fn positions(work: &Work) -> Vec<Position> {
 #[inline]
 pub(super) fn check(
     (asked, run): (&Asked<Work>, &Run<Work>),
-    reader: u64,
+    (peer, reader): (&CellId, u64),
     inbox: &Inbox<Work>,
     executor: &Executor,
     waker: &Waker,
     now: Now,
 ) -> Readiness {
-    let need = inbox.need(asked.stream).filter(|_| !run.is_spared || !run.work.reads().keys.is_empty());
+    let need =
+        inbox.need(asked.stream).filter(|_| !run.is_spared || run.work.is_walk() || !run.work.reads().keys.is_empty());
     if need.is_none() && !inbox.holds_any() && !executor.ahead.is_active() && !run.work.is_strict() {
         return Readiness::Ready(Vec::new());
     }
@@ -49,12 +50,17 @@ pub(super) fn check(
     }
     let freshness = run.work.reads().poll(executor, (reader, asked.arrived_at), waker, now);
     let lacks = |need: &Knowledge| match scanned {
-        // A listing does not wait for a backlog, so not for keys that were read ahead of one.
+        // A listing does not wait for a backlog, so not for keys that were read ahead of one, nor for the asking cell's own.
         Some(stretch) => {
             let (known, need) = (executor.replica.latest(&stretch.span()).0, need.within(&stretch.span()));
-            known.gains(&need).any(|(span, ..)| !is_one_key(&span))
+            let is_backlog = |dot: Dot| {
+                run.is_spared && !matches!(&run.work, Work::Scan(scan) if scan.is_strict) && dot.actor.is_of(peer)
+            };
+            let matters =
+                |(span, has, needs): (_, &Vector, &Vector)| !is_one_key(&span) && !needs.beyond(has).all(is_backlog);
+            known.gains(&need).any(matters)
         }
-        None => keys.iter().filter(|key| !poll_cover(key, need, reader, executor, waker, now)).count() > 0,
+        None => keys.iter().filter(|key| !executor.poll_cover(key, need, reader, waker, now)).count() > 0,
     };
     match freshness {
         _ if need.is_some_and(lacks) => Readiness::Lacks,
@@ -64,18 +70,4 @@ pub(super) fn check(
         },
         _ => Readiness::Waits,
     }
-}
-
-/// Whether the replica and what it has read ahead cover the need at this key. If not, it is fetched if it can be.
-fn poll_cover(key: &[u8], need: &Knowledge, reader: u64, executor: &Executor, waker: &Waker, now: Now) -> bool {
-    let span = Border::around_key(Position::of(key), key);
-    let need = need.within(&span);
-    if need.stretch_count() == 0 {
-        return true;
-    }
-    let mut known = executor.ahead.knowledge_of(key);
-    known.join(&executor.replica.latest(&span).0);
-    // A fetch may also show that the key has not changed.
-    let seen = || need.iter().fold(Vector::default(), |all, (_, vector)| all.join(vector));
-    known.covers_all(&need) || executor.ahead.poll_cover(key, &seen(), reader, waker, now).is_ready()
 }

@@ -1,7 +1,7 @@
 //! What a cell makes sure of before it answers for hash slots whose leader has changed.
 //!
-//! The new leader waits until the other homes and the former leaders name it and have stopped, and owes its clients all
-//! that they may have shown. A cell that is out of reach is left out once its [lease](super::lease) must have ended.
+//! The new leader waits until the other homes and the former leaders name it and have stopped, and [owes](super::debt) its
+//! cluster clients all that they may have shown. A cell that is out of reach is left out once its [lease](super::lease) must have ended.
 //! Any other cell waits until the new leader names itself, so that no client is sent back and forth.
 
 use std::collections::BTreeMap;
@@ -14,6 +14,7 @@ use cellmesh_map::Stretch;
 use cellmesh_replica::Lsn;
 use serde::{Deserialize, Serialize};
 
+use super::debt::Owed;
 use super::lease::LEASE;
 use super::{Layout, Lead};
 use crate::Service;
@@ -36,8 +37,9 @@ pub(crate) struct Claim {
 pub(super) struct Consent {
     /// For how long it has consented to no other.
     age: Duration,
-    /// In a takeover, all that cluster clients may have been shown there, as far as it knows.
-    shown: Knowledge,
+    /// In a takeover, what its replica has there, and what else it may have shown as their leader.
+    merged: Knowledge,
+    fetched: Knowledge,
 }
 
 /// What has become of a claim at one cell.
@@ -55,18 +57,17 @@ pub(crate) fn answer(claims: &[Claim], leader: &CellId, service: &Service, now: 
         (!hash_slots.is_empty() && *hash_slots.end() < HASH_SLOTS).then_some(())?;
         let age = now.uptime.saturating_sub(executor.leaders.agreed_since(hash_slots, leader)?);
         if !is_takeover {
-            return Some(Consent { age, shown: Knowledge::default() });
+            return Some(Consent { age, merged: Knowledge::default(), fetched: Knowledge::default() });
         }
         let span = Stretch::from(Position::of_hash_slots(hash_slots.clone())).span();
-        let mut shown = Knowledge::default();
+        let mut fetched = Knowledge::default();
         for led in executor.leaders.led_parts(&span) {
-            shown.join(&executor.ahead.knowledge(&led));
-            shown.join(&service.forwarder.shown(&led));
+            fetched.join(&executor.ahead.knowledge(&led));
+            fetched.join(&service.forwarder.shown(&led));
         }
-        let (known, known_at) = executor.replica.latest(&span);
-        lsn = lsn.max(known_at);
-        shown.join(&known);
-        Some(Consent { age, shown })
+        let (merged, merged_at) = executor.replica.latest(&span);
+        lsn = lsn.max(merged_at);
+        Some(Consent { age, fetched: fetched.beyond(&merged), merged })
     }));
     if claims.iter().any(|claim| claim.is_takeover) {
         // The new leader's clients may wait for what this says.
@@ -90,7 +91,14 @@ pub(super) fn take_over(
     if !words.values().all(|word| matches!(word, Word::Yes(_)) || (matches!(word, Word::Silent) && !may_another_lead)) {
         return false;
     }
-    consents().for_each(|(cell, consent)| service.forwarder.owe(cell, &consent.shown, now));
+    let mut owed = Owed { since: now.uptime, ..Owed::default() };
+    for (cell, Consent { merged, fetched, .. }) in consents() {
+        service.forwarder.owe_where_forwarded(cell, &Knowledge::joined([merged, fetched]), now);
+        owed.merged.join(merged);
+        owed.fetched.join(fetched);
+    }
+    lead.debt.replace(owed);
+    lead.debt.pay(&lead.stretch().span(), &service.executor, now.uptime);
     service.executor.leaders.note_led(lead);
     true
 }

@@ -1,13 +1,15 @@
 //! Which core cell leads each of Redis' hash slots.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use cellmesh_crdt::{CellId, HASH_SLOTS, Position};
+use cellmesh_crdt::{CellId, HASH_SLOTS, Position, Spans, overlap};
 use cellmesh_map::{Cell, Map, Slot, Stretch};
 use itertools::Itertools;
+
+use super::debt::Debt;
 
 /// A cell, and where cluster clients reach it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -26,6 +28,7 @@ pub(crate) struct Lead {
     pub former: BTreeSet<CellId>,
     /// The uptime since which this cell has named no other leader for them.
     pub named_at: Duration,
+    pub debt: Debt,
     /// In milliseconds of uptime, or 0 before the handover. For this cell's own lead, it is the end of its lease.
     confirmed_until: AtomicU64,
 }
@@ -43,6 +46,11 @@ impl Lead {
 
     pub fn confirm_until(&self, end: Duration) {
         self.confirmed_until.fetch_max(end.as_millis().try_into().unwrap_or(u64::MAX), Ordering::AcqRel);
+    }
+
+    /// A debt is not carried into a new layout, since the cell that has it may be gone. The handover is done again.
+    fn settled_until_ms(&self) -> u64 {
+        Some(self.confirmed_until_ms()).filter(|_| !self.debt.is_owed()).unwrap_or(0)
     }
 
     #[inline]
@@ -74,8 +82,8 @@ impl Layout {
             false => Err((first, next)),
         });
         let lead = |(hash_slots, leader)| {
-            let (former, named_at, confirmed_until) = Default::default();
-            Lead { hash_slots, leader, former, named_at, confirmed_until }
+            let (former, named_at, debt, confirmed_until) = Default::default();
+            Lead { hash_slots, leader, former, named_at, debt, confirmed_until }
         };
         Self { leads: joined.map(lead).collect() }
     }
@@ -84,13 +92,24 @@ impl Layout {
     pub fn follow(&mut self, earlier: &Self, may_keep: impl Fn(&Lead) -> bool, now: Duration) {
         for lead in &mut self.leads {
             let before = earlier.leads_in(&lead.hash_slots);
-            let unconfirmed = before.iter().filter(|old| old.confirmed_until_ms() == 0).flat_map(|old| &old.former);
+            let unconfirmed = before.iter().filter(|old| old.settled_until_ms() == 0).flat_map(|old| &old.former);
             lead.former = before.iter().map(|old| &old.leader.cell).chain(unconfirmed).cloned().collect();
             let kept = || before.iter().map(|old| Some(old).filter(|old| old.leader == lead.leader));
             lead.named_at = kept().map(|old| old.map_or(now, |old| old.named_at)).max().unwrap_or(now);
-            let until_ms = kept().map(|old| old.map_or(0, Lead::confirmed_until_ms)).min().filter(|_| may_keep(lead));
+            let until_ms = kept().map(|old| old.map_or(0, Lead::settled_until_ms)).min().filter(|_| may_keep(lead));
             *lead.confirmed_until.get_mut() = until_ms.unwrap_or(0);
         }
+    }
+
+    /// Where each leader answers from its own replica. Only that replica knows when a cluster client can read a change.
+    pub fn own_parts(&self, map: &Map) -> BTreeMap<CellId, Spans> {
+        let mut parts = BTreeMap::<CellId, Spans>::new();
+        for lead in &self.leads {
+            let (cell, span) = (&lead.leader.cell, lead.stretch().span());
+            let held = map.ranges_in(lead.stretch()).filter(|range| range.active_homes().contains(cell));
+            parts.entry(cell.clone()).or_default().extend(held.filter_map(|range| overlap(&range.span(), &span)));
+        }
+        parts
     }
 
     pub fn has_same_leaders(&self, other: &Self) -> bool {

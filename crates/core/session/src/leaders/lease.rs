@@ -124,6 +124,7 @@ impl Leases {
         self.rounds.retain(|_, round| round.layout.as_ptr() == Arc::as_ptr(&layout));
         let (mut bids, mut questions) = (BTreeMap::new(), BTreeMap::<CellId, Vec<usize>>::new());
         for (index, lead) in layout.leads.iter().enumerate().filter(|(_, lead)| lead.leader.cell == executor.cell) {
+            lead.debt.is_owed().then(|| lead.debt.pay(&lead.stretch().span(), executor, now.uptime));
             // The answers to a takeover may be large.
             let is_under_way = |round: &Round| round.bids.get(&index).is_some_and(|bid| bid.is_takeover);
             let is_takeover = !lead.is_confirmed(now.uptime) && !self.rounds.values().any(is_under_way);

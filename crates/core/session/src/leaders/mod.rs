@@ -3,6 +3,8 @@
 //! Such a client changes cells without a word, so its session cannot travel with it. Instead a slot passes from one
 //! leader to the next by a [`handover`], and a leader keeps it by a [`lease`]. It runs commands like any cell, and forwards those that it must.
 
+mod copies;
+mod debt;
 pub(crate) mod handover;
 mod layout;
 mod lease;
@@ -19,6 +21,8 @@ use arc_swap::ArcSwap;
 use cellmesh_crdt::{CellId, Span, Spans, overlap};
 use cellmesh_map::Map;
 use cellmesh_mesh::Fleet;
+use copies::Copies;
+pub(crate) use copies::Uncopied;
 pub(crate) use layout::{Layout, Lead, Node};
 pub(crate) use lease::Leases;
 use parking_lot::Mutex;
@@ -27,6 +31,7 @@ pub(crate) struct Leaders {
     cell: CellId,
     /// A session holds on to it for as long as commands that it let pass are under way.
     pub layout: ArcSwap<Layout>,
+    pub copies: Copies,
     facts: Mutex<Facts>,
     /// Whether a cluster client has come since the leases were last polled, and whether one waits for a lease.
     is_used: AtomicBool,
@@ -45,12 +50,14 @@ struct Facts {
     earlier: Vec<Weak<Layout>>,
     /// All that this cell has led since its start.
     led: Spans,
+    /// It is woken for each new layout.
+    watcher: Option<Waker>,
 }
 
 impl Leaders {
     pub fn new(cell: CellId) -> Self {
-        let (layout, facts, is_used, is_awaited, waker) = Default::default();
-        Self { cell, layout, facts, is_used, is_awaited, waker }
+        let (layout, copies, facts, is_used, is_awaited, waker) = Default::default();
+        Self { cell, layout, copies, facts, is_used, is_awaited, waker }
     }
 
     /// Has this cell's leases kept for a while longer.
@@ -74,6 +81,12 @@ impl Leaders {
         self.waker.lock().get_or_insert_with(|| waker.clone());
         let is_awaited = self.is_awaited.swap(false, Ordering::AcqRel);
         (self.is_used.swap(false, Ordering::Relaxed) || is_awaited, is_awaited)
+    }
+
+    /// The layout. `waker` is woken when there is another.
+    pub fn watch(&self, waker: &Waker) -> Arc<Layout> {
+        self.facts.lock().watcher = Some(waker.clone());
+        self.layout.load_full()
     }
 
     fn note_led(&self, lead: &Lead) {
@@ -137,6 +150,7 @@ impl Leaders {
             facts.earlier.retain(|earlier| earlier.strong_count() > 0);
             facts.earlier.push(Arc::downgrade(&old));
             self.layout.store(Arc::new(layout));
+            facts.watcher.take().into_iter().for_each(Waker::wake);
         }
         facts.up = up;
     }

@@ -15,6 +15,8 @@ use crate::access::User;
 pub(super) struct Interest {
     pub topic: Topic,
     pub user: Arc<User>,
+    /// Whether its subscribers are cluster clients, which read at the leaders.
+    pub is_led: bool,
     spans: Spans,
     /// The part that each replica has been asked for.
     sources: BTreeMap<CellId, Spans>,
@@ -28,9 +30,9 @@ pub(super) struct Interest {
 }
 
 impl Interest {
-    pub fn new(topic: Topic, user: Arc<User>) -> Self {
+    pub fn new(topic: Topic, user: Arc<User>, is_led: bool) -> Self {
         let (sources, begun, resumable, told, refusing) = Default::default();
-        Self { spans: topic.spans(), topic, user, sources, begun, resumable, told, refusing }
+        Self { spans: topic.spans(), topic, user, is_led, sources, begun, resumable, told, refusing }
     }
 
     /// Whether all of it is being announced, or all that lies in these spans.
@@ -39,17 +41,33 @@ impl Interest {
         within.map_or(missing.is_empty(), |within| (&missing & within).is_empty())
     }
 
-    /// Asks a replica for each part that has none, this cell's own if it can. Returns the cells to keep links to.
-    pub fn cover(&mut self, id: InterestId, view: &View, own: &Spans, post: &mut Post) -> BTreeSet<CellId> {
+    /// Asks a replica for each part that has none: the one that its subscribers read at, and where `readers` names none,
+    /// any home. Returns the cells to keep links to.
+    pub fn cover(
+        &mut self,
+        id: InterestId,
+        view: &View,
+        readers: &BTreeMap<CellId, Spans>,
+        post: &mut Post,
+    ) -> BTreeSet<CellId> {
         let mut missing = self.spans.clone();
         for (source, spans) in &self.sources {
             missing = without(&missing, spans);
-            if *source != view.cell && !(spans & own).is_empty() {
-                post.ask(source, id, Ask::Stop(spans & own));
+            let others = readers.iter().filter(|(reader, _)| *reader != source);
+            let misplaced = Spans::from_iter(others.flat_map(|(_, theirs)| spans & theirs));
+            if !misplaced.is_empty() {
+                post.ask(source, id, Ask::Stop(misplaced));
             }
         }
-        let (mut chosen, mut wanted) = (BTreeMap::from([(view.cell.clone(), &missing & own)]), BTreeSet::new());
-        let elsewhere = without(&missing, own);
+        let (mut chosen, mut wanted, mut elsewhere) = (BTreeMap::new(), BTreeSet::new(), missing.clone());
+        for (reader, spans) in readers.iter().map(|(reader, spans)| (reader, &missing & spans)) {
+            elsewhere = without(&elsewhere, &spans);
+            if *reader == view.cell || (post.is_linked(reader) && !self.refusing.contains(reader)) {
+                chosen.insert(reader.clone(), spans);
+            } else if !spans.is_empty() {
+                wanted.insert(reader.clone());
+            }
+        }
         for range in view.map.iter().flat_map(|map| map.ranges_over(&elsewhere)) {
             let homes = view.homes(range.stretch.start);
             match homes.iter().find(|home| post.is_linked(home) && !self.refusing.contains(home)) {

@@ -3,7 +3,8 @@
 //! They come from a replica's history, not from commands. So merged writes are announced like local ones, nothing is
 //! announced before it is on disk, and a cell with no listener pays nothing.
 //!
-//! A cell listens to one replica for each part of a topic: its own where it has one, and otherwise a home. A replica
+//! A cell listens to one replica for each part of a topic: its own where it has one, and otherwise a home. For cluster
+//! clients it is the leader. A replica
 //! that stops, as in a move, says what knowledge it has announced, and the next one starts from there. When that cannot
 //! be done, as after a broken link, the topic's subscribers are closed as soon as another replica begins.
 
@@ -13,8 +14,9 @@ mod subscribers;
 mod topic;
 mod wire;
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
@@ -29,6 +31,7 @@ use wire::{Ask, InterestId, Message, Outbox, Tell};
 
 use crate::access::{Checks, User};
 use crate::forward::SessionId;
+use crate::leaders::Layout;
 use crate::work::Executor;
 
 /// A home that the map lists may not have heard that map yet, and nothing says when it has.
@@ -36,6 +39,9 @@ const REFUSAL_PAUSE: Duration = Duration::from_millis(250);
 
 /// The asks that may wait behind a cell's passwords. More than this close its link.
 const WAITING_ASKS_MAX: usize = 1 << 16;
+
+/// What subscribers that share an interest have in common: their user, whether they are cluster clients, and the topic.
+pub(crate) type InterestKey = (u16, bool, Topic);
 
 /// What [`Notifier::poll`] wants from its driver.
 #[derive(Debug, Default)]
@@ -95,7 +101,8 @@ pub struct Notifier {
     view: Arc<View>,
     announcer: Announcer,
     interests: BTreeMap<InterestId, Interest>,
-    ids: BTreeMap<(u16, Topic), InterestId>,
+    ids: BTreeMap<InterestKey, InterestId>,
+    layout: Weak<Layout>,
     next_id: InterestId,
     /// The interests that may have a part with no replica.
     unsettled: BTreeSet<InterestId>,
@@ -119,6 +126,7 @@ impl Notifier {
             announcer,
             interests,
             ids,
+            layout: Weak::new(),
             next_id,
             unsettled,
             wanted,
@@ -134,10 +142,10 @@ impl Notifier {
         self.driver.as_ref().inspect(|driver| driver.wake_by_ref());
     }
 
-    pub(crate) fn subscribe(&mut self, session: SessionId, user: &Arc<User>, topic: &Topic) {
-        let id = *self.ids.entry((user.index, topic.clone())).or_insert_with(|| {
+    pub(crate) fn subscribe(&mut self, session: SessionId, user: &Arc<User>, key @ (_, is_led, topic): &InterestKey) {
+        let id = *self.ids.entry(key.clone()).or_insert_with(|| {
             self.next_id += 1;
-            self.interests.insert(self.next_id, Interest::new(topic.clone(), user.clone()));
+            self.interests.insert(self.next_id, Interest::new(topic.clone(), user.clone(), *is_led));
             self.unsettled.insert(self.next_id);
             self.next_id
         });
@@ -145,8 +153,7 @@ impl Notifier {
         self.wake();
     }
 
-    pub(crate) fn unsubscribe(&mut self, session: SessionId, user: u16, topic: Topic) {
-        let key = (user, topic);
+    pub(crate) fn unsubscribe(&mut self, session: SessionId, key: InterestKey) {
         let Some(id) = self.ids.get(&key).copied().filter(|id| self.subscribers.remove(session, *id)) else { return };
         self.ids.remove(&key);
         self.interests.remove(&id).into_iter().for_each(|interest| interest.end(id, &mut self.post));
@@ -157,7 +164,7 @@ impl Notifier {
     /// Counts the session as subscribed, if every later change will be announced or it has waited long enough.
     ///
     /// A field cell in the dark does not wait for what it does not hold.
-    pub(crate) fn confirm(&mut self, session: SessionId, key: &(u16, Topic), is_late: bool, waker: &Waker) -> bool {
+    pub(crate) fn confirm(&mut self, session: SessionId, key: &InterestKey, is_late: bool, waker: &Waker) -> bool {
         let Some(&id) = self.ids.get(key) else { return true };
         let reaches_core =
             self.post.tier == Tier::Core || self.post.links.values().any(|(tier, _)| *tier == Tier::Core);
@@ -236,7 +243,7 @@ impl Notifier {
             self.take_asks(waker, now);
         }
         self.take_tells();
-        let wanted = self.cover(now);
+        let wanted = self.cover(waker, now);
         if was_needed && self.announcer.is_idle() {
             replica.follow_history(false);
         }
@@ -315,18 +322,31 @@ impl Notifier {
     }
 
     /// Finds replicas for the unsettled interests. Returns the cells to keep links to, unless there were none.
-    fn cover(&mut self, now: Now) -> Option<BTreeSet<CellId>> {
+    fn cover(&mut self, waker: &Waker, now: Now) -> Option<BTreeSet<CellId>> {
+        let layout = self.executor.leaders.watch(waker);
+        if self.layout.as_ptr() != Arc::as_ptr(&layout) {
+            self.layout = Arc::downgrade(&layout);
+            self.unsettled.extend(self.interests.iter().filter(|(_, it)| it.is_led).map(|(id, _)| *id));
+        }
         if self.retry_at.take_if(|at| *at <= now.uptime).is_some() {
             self.interests.values_mut().for_each(|interest| interest.refusing.clear());
             self.unsettled.extend(self.interests.keys());
         }
         let own = if self.unsettled.is_empty() { return None } else { own_spans(&self.view) };
+        let led = LazyCell::new(|| {
+            let mut led = self.view.map.as_ref().map(|map| layout.own_parts(map)).unwrap_or_default();
+            let rest = led.values().fold(own.clone(), |rest, spans| without(&rest, spans));
+            led.entry(self.view.cell.clone()).or_default().extend(rest);
+            led
+        });
+        let here = BTreeMap::from([(self.view.cell.clone(), own.clone())]);
         for id in std::mem::take(&mut self.unsettled) {
             let Some(interest) = self.interests.get_mut(&id) else {
                 self.wanted.remove(&id);
                 continue;
             };
-            self.wanted.insert(id, interest.cover(id, &self.view, &own, &mut self.post));
+            let readers = if interest.is_led { &*led } else { &here };
+            self.wanted.insert(id, interest.cover(id, &self.view, readers, &mut self.post));
             if !interest.refusing.is_empty() {
                 self.retry_at.get_or_insert(now.uptime + REFUSAL_PAUSE);
             }

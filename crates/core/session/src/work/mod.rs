@@ -2,6 +2,7 @@
 
 mod answered;
 mod changes;
+mod cover;
 mod executor;
 mod scan;
 mod stock;

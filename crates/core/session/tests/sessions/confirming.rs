@@ -6,7 +6,7 @@ use cellmesh_crdt::Spans;
 use cellmesh_map::Change;
 use cellmesh_mesh::{Fate, Finding, LostDisk, LostDisks, View};
 
-use crate::world::{FIELD, World};
+use crate::world::{FIELD, STEP, World};
 
 #[test]
 fn wait_confirms_no_lost_write_when_its_cell_hears_of_the_retirement_before_a_home_does() {
@@ -49,5 +49,30 @@ fn wait_follows_every_kind_of_write() {
         assert_eq!(world.run_at(FIELD, "WAIT 1 200"), "0", "{write}");
         copy_all(&mut world);
         assert_eq!(world.run_at(FIELD, "WAIT 1 200"), "1", "{write}");
+    }
+}
+
+#[test]
+fn wait_follows_a_write_whose_second_try_found_nothing_to_do() {
+    for is_restarted in [false, true] {
+        let mut world = World::new();
+        let ([first, second], client) = (world.homes("k"), world.connect(FIELD));
+        assert_eq!(world.run(client, "SADD k a b"), "2");
+        world.replicate(first, second);
+        world.isolate(second);
+        world.muted.insert(first);
+        world.send(client, "SREM k a");
+        world.pass(STEP * 10);
+        world.isolate(first);
+        assert_eq!(world.receive(client, 1), "-UNCERTAIN");
+        if is_restarted {
+            world.restart(first)
+        } else {
+            world.rejoin(first)
+        }
+        world.isolate(second);
+        assert_eq!(world.run_at(FIELD, "SREM k a"), "0");
+        world.rejoin(second);
+        assert_eq!(world.run_at(FIELD, "WAIT 1 200"), "0");
     }
 }

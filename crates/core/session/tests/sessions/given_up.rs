@@ -105,3 +105,45 @@ fn a_write_that_outlasts_its_lease_at_a_home_in_reach_runs_once() {
     drop(hold);
     assert_eq!(world.receive(client, 3), "1; 2; ab");
 }
+
+/// A write runs at the first home of `k`, whose link ends before the answer.
+fn lose_answer(world: &mut World, client: Client, write: &str) -> [&'static str; 2] {
+    let [first, second] = world.homes("k");
+    assert_eq!(world.run(client, "EXISTS k"), "0");
+    world.muted.insert(first);
+    world.send(client, write);
+    world.pass(STEP * 10);
+    world.isolate(first);
+    assert_eq!(world.receive(client, 1), "-UNCERTAIN");
+    [first, second]
+}
+
+#[test]
+fn one_that_ran_unheard_is_taken_by_a_later_removal_once_its_home_is_back() {
+    for (write, next, read, end) in [
+        ("SADD k a", "SREM k a", "SCARD k", "0"),
+        ("SET k a", "DEL k", "GET k", "nil"),
+        ("INCRBY k 5", "SET k 0", "GET k", "0"),
+    ] {
+        let mut world = World::new();
+        let client = world.connect(FIELD);
+        let [first, second] = lose_answer(&mut world, client, write);
+        assert_eq!(world.run(client, "EXISTS k"), "0");
+        world.rejoin(first);
+        assert!(!world.run(client, next).starts_with('-'), "{next}");
+        world.replicate(first, second);
+        world.replicate(second, first);
+        assert_eq!(world.run_at(second, read), end, "{write}");
+    }
+}
+
+#[test]
+fn a_session_that_cannot_follow_its_own_is_closed_and_others_go_on() {
+    let mut world = World::new();
+    let client = world.connect(FIELD);
+    lose_answer(&mut world, client, "SADD k a");
+    assert_eq!(world.run(client, "SADD k b; SREM k a"), "1; -BEHIND");
+    world.pass(Duration::from_secs(1));
+    assert!(world.is_closed(client));
+    assert_eq!(world.run_at(FIELD, "SREM k b"), "1");
+}

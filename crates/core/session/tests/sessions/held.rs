@@ -221,3 +221,17 @@ fn a_new_home_takes_over_the_parts_of_a_split_tag_together() {
     world.muted.extend(homes);
     assert_eq!(world.run(client, "MULTI; INCR {t}j; INCR {t}k; EXEC"), "OK; QUEUED; QUEUED; [3 3]");
 }
+
+#[test]
+fn a_read_of_several_held_keys_is_one_request_while_a_range_owes_something() {
+    let mut world = World::new();
+    let [home, _] = world.homes("{new}k");
+    assert_eq!(world.run_at(FIELD, "INCR {new}k"), "1");
+    hold(&mut world, "{new}");
+    let reader = world.connect(FIELD);
+    world.send(reader, "MGET {new}k {own}k");
+    world.pass(STEP * 10);
+    assert_eq!(world.run_at(FIELD, "INCR {own}k"), "1");
+    world.replicate(home, FIELD);
+    assert_eq!(world.receive(reader, 1), "[1 1]");
+}

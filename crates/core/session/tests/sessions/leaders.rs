@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use cellmesh_map::Change;
+use cellmesh_sim::TaskKind;
 
-use crate::world::{CORES, FIELD, World, core_besides};
+use crate::world::{CORES, FIELD, STEP, World, core_besides};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -87,4 +88,66 @@ fn a_new_leader_shows_what_the_last_had_read_ahead_of_a_backlog() {
     });
     assert_eq!(values.find(|value| value != "OK; -MOVED").as_deref(), Some("OK; 11"));
     assert_eq!(world.run_at(FIELD, "GET {own}k"), "11");
+}
+
+#[test]
+fn what_a_leader_has_shown_outlives_it() {
+    for command in ["INCR k", "MULTI; INCR k; EXEC", "MESH ONCE t INCR k", "INCRBY k 0; INCRBY k 0; INCR k", "GET k"] {
+        let mut world = World::meshed(3);
+        let old = leader_among(&mut world, &CORES, "k");
+        if command == "GET k" {
+            let writer = world.connect_to_cluster_port(old);
+            world.send(writer, "INCR k");
+        }
+        assert!(run_at_cluster_port(&mut world, old, command).trim_end_matches(']').ends_with('1'), "{command}");
+        world.crash(old);
+        let new = leader_among(&mut world, &others(old), "k");
+        assert_eq!(run_at_cluster_port(&mut world, new, "GET k"), "1", "{command}");
+    }
+}
+
+#[test]
+fn homes_that_confirm_nothing_hold_up_one_reply_for_a_moment_and_no_other() {
+    let mut world = World::meshed(3);
+    let leader = leader_among(&mut world, &CORES, "k");
+    let client = world.connect_to_cluster_port(leader);
+    others(leader).into_iter().for_each(|home| world.hold(home, TaskKind::Receive, true));
+    for (count, wait) in [("1", SECOND / 2), ("2", STEP * 2), ("3", STEP * 2)] {
+        world.send(client, "INCR k");
+        world.pass(wait);
+        assert_eq!(world.take(client), count);
+    }
+}
+
+#[test]
+fn a_cluster_client_hears_of_a_change_only_once_it_can_read_it() {
+    let mut world = World::meshed(3);
+    let leader = leader_among(&mut world, &CORES, "k");
+    let (other, subscriber) = (others(leader)[0], world.connect_to_cluster_port(others(leader)[0]));
+    world.run(subscriber, "SUBSCRIBE __keyspace@0__:k");
+    world.hold(leader, TaskKind::Receive, true);
+    assert_eq!(world.run_at(other, "SET k 1"), "OK");
+    for is_readable in [false, true] {
+        world.hold(leader, TaskKind::Receive, !is_readable);
+        world.pass(SECOND / 2);
+        let page = run_at_cluster_port(&mut world, other, "MESH CHANGES 0");
+        let value = run_at_cluster_port(&mut world, leader, "GET k");
+        assert_eq!([value == "1", page.contains(r#"["k"]"#), !world.take(subscriber).is_empty()], [is_readable; 3]);
+    }
+}
+
+#[test]
+fn what_a_new_leader_lacks_holds_up_only_cluster_clients() {
+    let mut world = World::meshed(3);
+    let leader = leader_among(&mut world, &CORES, "k");
+    // Its lease lapses, and it has to take over anew.
+    world.pass(SECOND * 65);
+    [TaskKind::Receive, TaskKind::Ahead].into_iter().for_each(|kind| world.hold(leader, kind, true));
+    assert_eq!(world.run_at(others(leader)[0], "SET k 1"), "OK");
+    assert_eq!(run_at_cluster_port(&mut world, leader, "GET k"), "-BEHIND");
+    let client = world.connect(leader);
+    world.cut(leader, &others(leader));
+    world.send(client, "INCR {k}j");
+    world.pass(STEP * 2);
+    assert_eq!(world.take(client), "1");
 }

@@ -196,3 +196,36 @@ fn a_forwarded_key_stands_out_however_it_is_sent() {
         assert!(world.run_at(FIELD, "MESH HOTKEYS").contains("\"key\":\"k\""), "{commands}");
     }
 }
+
+#[test]
+fn a_client_that_would_give_up_sending_is_read_on_while_its_requests_wait_for_a_link() {
+    let mut world = World::new();
+    let (mut connection, request) = (world.connection(FIELD), format!("SET k {}\n", "x".repeat(10_000)));
+    world.muted.extend(crate::world::CORES);
+    connection.poll(b"CLIENT SETINFO LIB-NAME redis-py\n", Waker::noop(), world.clock(FIELD));
+    for count in 0..1000 {
+        assert!(connection.wants_input(), "after {count} requests");
+        connection.poll(request.as_bytes(), Waker::noop(), world.clock(FIELD));
+    }
+}
+
+#[test]
+fn a_long_pipeline_of_writes_crosses_in_messages_that_can_be_answered_one_by_one() {
+    let mut world = World::new();
+    let client = world.connect(FIELD);
+    assert_eq!(world.run(client, "SET k 1"), "OK");
+    let count_before = world.message_count();
+    assert_eq!(world.run(client, &vec![format!("SET k {}", "x".repeat(10_000)); 60].join(";")), ["OK"; 60].join("; "));
+    assert!(world.message_count() - count_before >= 30);
+}
+
+#[test]
+#[should_panic(expected = "the client's second try counted too")]
+fn a_write_whose_reply_is_held_up_past_its_clients_timeout_counts_once() {
+    let mut world = World::new();
+    let client = world.connect(FIELD);
+    assert_eq!(world.run(client, "CLIENT SETINFO LIB-NAME redis-py"), "OK");
+    world.send(client, "INCR {own}k");
+    world.sleep(std::time::Duration::from_secs(6));
+    assert_eq!(world.run_at(FIELD, "INCR {own}k"), "1", "the client's second try counted too");
+}

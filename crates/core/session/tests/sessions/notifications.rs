@@ -158,3 +158,16 @@ fn a_subscriber_that_falls_behind_is_closed() {
     world.pass(STEP * 2);
     assert_eq!((&*world.take(listener), world.is_closed(listener)), ("-ERR", true));
 }
+
+#[test]
+fn a_subscriber_that_has_missed_events_first_gets_the_reply_to_its_write() {
+    let mut world = World::new();
+    let ([home, _], client) = (world.homes("k"), world.connect(FIELD));
+    world.run(client, "HELLO 3; SUBSCRIBE __keyspace@0__:k");
+    world.stick_disk(FIELD, true);
+    world.send(client, "MESH ONCE t INCR j");
+    world.isolate(home);
+    world.pass(STEP * 20);
+    world.stick_disk(FIELD, false);
+    assert_eq!(world.receive(client, 2), "1; -ERR");
+}

@@ -208,6 +208,21 @@ impl World {
         self.sim.limits.session = config;
     }
 
+    pub fn pause(&mut self, name: &str, time: Duration) {
+        self.sim.pause(self.number(name), time);
+    }
+
+    /// Whether a cell's connections stand still. After a pause they go on a moment before the rest of it.
+    pub fn is_paused(&self, name: &str) -> bool {
+        is_paused(&self.sim, self.number(name))
+    }
+
+    /// Kills a cell, with all that it has under way.
+    pub fn crash(&mut self, name: &'static str) {
+        self.isolate(name);
+        self.sim.crash(self.number(name));
+    }
+
     pub fn restart(&mut self, name: &'static str) {
         self.start(name, self[name].disk.copy(), self.users.clone());
     }
@@ -282,14 +297,21 @@ impl World {
     pub fn step(&mut self) {
         self.sim.network.muted = self.muted.iter().map(|name| self.number(name)).collect();
         // What clients have sent leaves now, and arrives with the step.
-        self.sim.all().for_each(|cell| self.sim.follow_replica(cell));
+        let running = self.sim.cells.iter().positions(|cell| cell.process.is_some()).collect_vec();
+        running.iter().for_each(|cell| self.sim.follow_replica(*cell));
         self.sim.run_for(Duration::ZERO);
         self.sim.tick(&[Task::Route, Task::Notify]);
-        let is_stuck = |name: &&str| self[name].ends.values().any(|end| end.home.is_log_stuck(self.clock(name)));
+        let is_stuck = |name: &&str| {
+            running.contains(&self.number(name))
+                && self[name].ends.values().any(|end| end.home.is_log_stuck(self.clock(name)))
+        };
         if let Some(name) = CORES.into_iter().chain([FIELD]).find(is_stuck) {
             self.isolate(name);
         }
         for (connection, cell, received, replies) in &mut self.clients {
+            if is_paused(&self.sim, *cell) {
+                continue;
+            }
             connection.poll(&[], Waker::noop(), self.sim.clock(*cell));
             let output = connection.output();
             let count = output.len();
@@ -361,6 +383,10 @@ impl World {
     pub fn is_closed(&self, client: Client) -> bool {
         self.clients[client.0].0.is_finished()
     }
+}
+
+fn is_paused(sim: &cellmesh_sim::World, cell: usize) -> bool {
+    sim.cells[cell].process.as_ref().is_some_and(|process| process.paused_until > sim.now + STEP * 2)
 }
 
 /// A reply in short. An error shows only its code.

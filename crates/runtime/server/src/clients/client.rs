@@ -15,6 +15,8 @@ use crate::workers::{Duty, Wait};
 /// Closing a socket with unread bytes resets it, and the client may lose the error that says why. So after the last
 /// reply its input is thrown away for this long, unless it closes first.
 const CLOSING_TIME: Duration = Duration::from_secs(2);
+/// A shorter wait in the socket is not worth asking the kernel about.
+const NOTABLE_WAIT: Duration = Duration::from_millis(20);
 
 pub(super) struct Client {
     socket: Socket,
@@ -28,6 +30,8 @@ pub(super) struct Client {
     wake_at: Option<Duration>,
     /// Set once the last reply has gone.
     closes_at: Option<Duration>,
+    /// When it was last sent anything.
+    answered_at: Duration,
 }
 
 impl Duty for Client {
@@ -57,6 +61,7 @@ impl Duty for Client {
                 Some(read) => {
                     self.is_readable = read == bytes_max || self.has_hung_up || !self.socket.short_read_drains();
                     count = read;
+                    self.date_input(now)?;
                 }
             }
         }
@@ -67,7 +72,7 @@ impl Duty for Client {
     }
 
     fn send(&mut self, now: Now) -> Option<Wait> {
-        let must_poll = self.write().ok()?;
+        let must_poll = self.write(now).ok()?;
         if self.connection.is_finished() && self.finish(now) {
             return None;
         }
@@ -84,8 +89,29 @@ impl Drop for Client {
 
 impl Client {
     pub fn new(socket: Socket, connection: Connection) -> Self {
-        let (is_readable, is_writable, has_hung_up, has_just_hung_up, wake_at, closes_at) = Default::default();
-        Self { socket, connection, is_readable, is_writable, has_hung_up, has_just_hung_up, wake_at, closes_at }
+        let (is_readable, is_writable, has_hung_up, has_just_hung_up, wake_at, closes_at, answered_at) =
+            Default::default();
+        Self {
+            socket,
+            connection,
+            is_readable,
+            is_writable,
+            has_hung_up,
+            has_just_hung_up,
+            wake_at,
+            closes_at,
+            answered_at,
+        }
+    }
+
+    /// A cell that is paused or has no processor to spare reads a request long after its client began to wait.
+    fn date_input(&mut self, now: Now) -> io::Result<()> {
+        let unanswered = now.uptime.saturating_sub(self.answered_at);
+        if unanswered >= NOTABLE_WAIT {
+            let waited = cellmesh_net::time_since_last_data(&self.socket.stream)?.min(unanswered);
+            (waited >= NOTABLE_WAIT).then(|| self.connection.note_arrival(now.uptime - waited));
+        }
+        Ok(())
     }
 
     /// Ends a finished connection. Returns whether its socket can be closed.
@@ -99,7 +125,7 @@ impl Client {
     }
 
     /// Writes until the socket is full. Returns whether that let the connection go on with its commands.
-    fn write(&mut self) -> io::Result<bool> {
+    fn write(&mut self, now: Now) -> io::Result<bool> {
         let mut must_poll = false;
         loop {
             let output = self.connection.output();
@@ -108,7 +134,10 @@ impl Client {
             }
             match unless_blocked(self.socket.write(output))? {
                 Some(0) if !output.is_empty() => return Err(ErrorKind::WriteZero.into()),
-                Some(count) => must_poll |= self.connection.sent(count),
+                Some(count) => {
+                    must_poll |= self.connection.sent(count);
+                    self.answered_at = now.uptime;
+                }
                 None => self.is_writable = false,
             }
         }

@@ -27,6 +27,8 @@ const EVENTS_MAX: usize = 1024;
 /// How many of a loop's duties may be in long turns on threads of their own. With more, the loop waits for a turn.
 const AWAY_MAX: usize = 8;
 const BELL: Token = Token(usize::MAX);
+/// Stands for the keys of all duties.
+const ALL: usize = usize::MAX;
 const NO_LSN: Lsn = Lsn(u64::MAX);
 
 /// What other threads see of a worker.
@@ -85,6 +87,11 @@ impl Worker {
     pub fn adopt(&self, mut duty: Box<dyn Duty>) {
         self.duty_counts[usize::from(duty.socket().is_some())].fetch_add(1, SeqCst);
         self.arrivals.lock().push(duty);
+        self.ring();
+    }
+
+    pub fn wake_all(&self) {
+        self.woken.lock().push(ALL);
         self.ring();
     }
 
@@ -249,7 +256,10 @@ impl EventLoop {
         }
         let arrivals = std::mem::take(&mut *self.worker.arrivals.lock());
         arrivals.into_iter().for_each(|duty| self.admit(duty));
-        let woken = std::mem::take(&mut *self.worker.woken.lock());
+        let mut woken = std::mem::take(&mut *self.worker.woken.lock());
+        if woken.contains(&ALL) {
+            woken = self.slots.iter().map(|(key, _)| key).collect();
+        }
         woken.into_iter().for_each(|key| self.make_due(key));
         while let Some(&(_, key)) = self.timers.first().filter(|(at, _)| *at <= self.clock.now().uptime) {
             self.timers.pop_first();

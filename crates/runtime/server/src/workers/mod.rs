@@ -59,6 +59,11 @@ impl Workers {
         Ok(Self { storage, clock, threads_max, relief: Relief::start()?, started: Mutex::default() })
     }
 
+    /// Gives every duty a turn.
+    pub fn wake_all(&self) {
+        self.started.lock().iter().for_each(|worker| worker.wake_all());
+    }
+
     /// Gives the duty to the thread that has fewest of its kind.
     pub fn adopt(&self, mut duty: Box<dyn Duty>) -> io::Result<()> {
         let mut started = self.started.lock();

@@ -137,10 +137,20 @@ impl Checker<'_> {
                 (_, Outcome::Read(shown)) => Past { added: shown.elements, removed: known & !shown.elements },
                 _ => Past::default(),
             };
-            ranking.place(effect.added, known);
+            ranking.place(effect.added, known | self.given_up_before(index));
             effects.push(effect);
         }
         Ok(())
+    }
+
+    /// The uncertain writes that a saved one of the same session must beat. One with a token may be sent again later.
+    fn given_up_before(&self, index: usize) -> Elements {
+        let write = &self.events[index];
+        let is_given_up = |other: &&Event| other.source == write.source && other.outcome == Outcome::Uncertain;
+        let added = |all: Elements, event: &Event| all | event.action.adds();
+        let given_up = self.events[..index].iter().filter(is_given_up).fold(0, added);
+        let repeated = self.events.iter().filter(|event| event.is_repeat).fold(0, added);
+        if write.is_saved() && !write.is_repeat { given_up & !repeated } else { 0 }
     }
 
     /// Saved writes that `is_owed` picks count as settled too.

@@ -20,8 +20,11 @@ impl Checker<'_> {
         let outlives = |(dead, period): &(usize, std::ops::Range<_>)| {
             let failed_over = period.start + FAILOVER_BOUND + slack;
             // A session that used the home's last writes cannot go on without going back, so it may be closed.
-            let is_failed =
-                is_refused || event.outcome == Outcome::Uncertain && !(event.is_broken && opened < failed_over);
+            // So may one whose next write to a key would have to see an uncertain one there.
+            let is_closed = event.is_broken
+                || matches!(&event.outcome, Outcome::Refused(text) if text.contains("earlier write to this key was given up"));
+            let is_uncertain = event.outcome == Outcome::Uncertain;
+            let is_failed = (is_refused || is_uncertain) && !(is_closed && opened < failed_over);
             // Only the dead home may know what became of a token.
             is_failed && !event.is_repeat && *dead != cell && failed_over <= event.sent && event.answered < period.end
         };

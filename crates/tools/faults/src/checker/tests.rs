@@ -100,6 +100,15 @@ fn sessions_and_pools_never_go_back() {
 }
 
 #[test]
+fn an_uncertain_assignment_never_beats_a_later_one_of_its_session() {
+    let ends_with_first = |source| {
+        let steps = [(CORE, Add(0), Outcome::Uncertain), (source, Add(1), SAVED), (ALL, Read, shows(1))];
+        broken_under(&Conditions::default(), Model::Text, &steps)
+    };
+    assert_eq!([CORE, FIELD].map(ends_with_first), [Some(SavedWritesSurvive), None]);
+}
+
+#[test]
 fn assignments_rank_in_one_order() {
     let broken = |steps| broken_under(&Conditions::default(), Model::Text, steps);
     let concurrent = [(CORE, Add(0), SAVED), (FIELD, Add(1), SAVED), (FIELD, Read, shows(1)), (ALL, Read, shows(1))];

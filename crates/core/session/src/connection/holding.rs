@@ -1,0 +1,94 @@
+//! On the cluster port, holds replies back until a second home has the writes that they show.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use cellmesh_crdt::{CellId, Dot, Now, Position};
+use cellmesh_replica::Lsn;
+
+use super::Session;
+use crate::leaders::Uncopied;
+
+/// A home that needs longer than this is not waited for.
+const HOLD_MAX: Duration = Duration::from_millis(400);
+
+#[derive(Default)]
+pub(crate) struct Holding {
+    /// The keys of the commands whose replies have yet to be given to a hold.
+    positions: Vec<Position>,
+    /// How many bytes of replies had been made before those.
+    made_bytes: u64,
+    holds: VecDeque<Hold>,
+}
+
+/// The replies of one turn.
+struct Hold {
+    first_byte: u64,
+    writes: Vec<Uncopied>,
+    ends_at: Duration,
+}
+
+impl Holding {
+    #[inline]
+    pub fn note_keys(&mut self, positions: &[Position]) {
+        if self.positions.last().is_none_or(|last| positions != [*last]) {
+            self.positions.extend_from_slice(positions);
+        }
+    }
+
+    /// How many of the bytes that were ever made may go to the client.
+    #[inline]
+    pub(super) fn free_bytes(&self) -> u64 {
+        self.holds.front().map_or(u64::MAX, |hold| hold.first_byte)
+    }
+
+    /// Lets every reply go.
+    pub(super) fn give_up(&mut self) {
+        self.holds.clear();
+    }
+}
+
+impl Session {
+    /// Notes a write of this cell, or of that other. Its reply may leave once the returned place in the log is synced.
+    #[inline]
+    pub(super) fn note_write(&mut self, writer: Option<&CellId>, dot: Dot, positions: &[Position]) -> Lsn {
+        let executor = &self.service.executor;
+        if self.is_on_cluster_port() && dot.actor == executor.replica.actor() {
+            positions.iter().for_each(|position| executor.leaders.copies.note(*position, dot.sequence));
+            self.holding.note_keys(positions);
+        }
+        executor.answered.note(writer.unwrap_or(&executor.cell), dot, positions, &self.table)
+    }
+
+    /// Ends a turn: holds its replies, and lets those go that need wait no longer.
+    pub(super) fn hold_replies(&mut self, now: Now) {
+        let (executor, is_settled) = (&self.service.executor, self.is_settled() && !self.has_task());
+        let Holding { positions, made_bytes, holds } = &mut self.holding;
+        let first_byte = std::mem::replace(made_bytes, self.replies.made_bytes());
+        if first_byte < *made_bytes {
+            let writes = Vec::from_iter(positions.iter().filter_map(|at| executor.leaders.copies.shown_at(*at)));
+            let ends_at = (now.uptime + HOLD_MAX).min(self.waited_since + self.service.config.forward.wait_max);
+            holds.extend((!writes.is_empty()).then_some(Hold { first_byte, writes, ends_at }));
+        }
+        // Commands that are still unanswered are among the last.
+        let kept_count = if is_settled { 0 } else { 2 * self.service.config.awaited_replies_max };
+        positions.drain(..positions.len().saturating_sub(kept_count));
+        while let Some(hold) = holds.front_mut() {
+            let Some(write) = hold.writes.pop() else {
+                holds.pop_front();
+                continue;
+            };
+            if now.uptime >= hold.ends_at {
+                executor.note_late_copy(write);
+                continue;
+            }
+            let homes = executor.homes_to_await(write);
+            if !homes.is_empty() {
+                hold.writes.push(write);
+                homes.iter().for_each(|home| executor.host.hurry_to(home));
+                self.wake_at = self.wake_at.into_iter().chain([now.uptime + self.service.config.tick / 2]).min();
+                return;
+            }
+        }
+    }
+}

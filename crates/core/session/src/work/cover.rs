@@ -1,0 +1,23 @@
+//! Whether a key shows what a session has seen elsewhere.
+
+use std::task::Waker;
+
+use cellmesh_crdt::{Border, Knowledge, Now, Position, Vector};
+
+use super::Executor;
+
+impl Executor {
+    /// Whether the replica and what it has read ahead cover the need at this key. If not, it is fetched if it can be.
+    pub fn poll_cover(&self, key: &[u8], need: &Knowledge, reader: u64, waker: &Waker, now: Now) -> bool {
+        let span = Border::around_key(Position::of(key), key);
+        let need = need.within(&span);
+        if need.stretch_count() == 0 {
+            return true;
+        }
+        let mut known = self.ahead.knowledge_of(key);
+        known.join(&self.replica.latest(&span).0);
+        // A fetch may also show that the key has not changed.
+        let seen = || need.iter().fold(Vector::default(), |all, (_, vector)| all.join(vector));
+        known.covers_all(&need) || self.ahead.poll_cover(key, &seen(), reader, waker, now).is_ready()
+    }
+}

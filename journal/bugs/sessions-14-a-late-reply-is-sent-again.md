@@ -1,0 +1,18 @@
+# sessions-14: with no processor to spare, a reply comes after the client's timeout
+
+From the list of known bugs. The manual had it as a known failure.
+
+**How it showed.** A stock client sent its write again, and an increment counted twice.
+
+**Cause.** The 2.9 s counted from when the cell read a request, which may be seconds after it came. And a write started however long it had waited, unless its client had hung up already.
+
+**Fix.** The time counts from when the kernel received the request. No write starts that has waited 4 s for redis-py, which gives up after 5 s, or 2.9 s for go-redis, which does after 3 s. It gets `BEHIND`.
+
+The limit holds only for clients that name one of those libraries, as both do by default. To any other, a refusal after a pause would be a held write refused for nothing.
+
+**What is left.** A cell that stops running between the start of a write and its reply, for the rest of the client's timeout. No server can close that gap, since the write has then run and the client cannot be told.
+A token does close it. The kernel also knows only when the *last* data came, so a client that keeps sending hides the age of its first request.
+
+**Tests.** `deadlines::a_write_that_waited_in_the_socket_until_its_client_is_about_to_send_it_again_does_not_start`. `limits::a_write_whose_reply_is_held_up_past_its_clients_timeout_counts_once` in the `sessions` tests shows the gap, and is expected to fail.
+
+**Cost.** One more system call for a request that follows 20 ms of silence, and a reading of the clock for each write of those two libraries.
