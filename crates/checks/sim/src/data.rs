@@ -1,7 +1,7 @@
 //! Writes straight to a replica, where each one's true past is known, and checks replicas against the oracle.
 
 use cellmesh_crdt::{Border, Dot, Knowledge};
-use cellmesh_replica::{Access, Executed};
+use cellmesh_replica::{Access, Executed, Refusal};
 use cellmesh_resp::Reply;
 use cellmesh_types::{Command, testing};
 use itertools::Itertools;
@@ -25,7 +25,9 @@ impl World {
         let executed = replica.execute(&command.keys(&arguments), access, self.cells[cell].now(self.now), |keys, _| {
             (command.run(&arguments, keys), keys[0].hybrid_time_ms())
         });
-        executed.ok()
+        // A reply waits for its place in the log, which a failed disk never reaches.
+        let has_failed = matches!(replica.health(), Err(Refusal::Stopped(_)));
+        executed.ok().filter(|executed| !has_failed || executed.lsn <= replica.synced())
     }
 
     pub(crate) fn read(&self, cell: usize, line: &str) -> Option<String> {
