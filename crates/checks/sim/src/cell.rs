@@ -76,6 +76,8 @@ pub struct Process {
     pub budget: Arc<Budget>,
     /// Its links, by the index of the peer.
     pub ends: BTreeMap<usize, End>,
+    /// By peer: since when nothing has come that it said, though its link still brings bytes.
+    pub unheard_since: BTreeMap<usize, Duration>,
     /// Its reading ahead.
     pub ahead: Arc<ReadAhead>,
     /// What its sessions share.
@@ -237,6 +239,7 @@ impl World {
             replica,
             budget: Budget::new(self.limits.sync.share_bytes_max * 2),
             ends: BTreeMap::new(),
+            unheard_since: BTreeMap::new(),
             dials: BTreeSet::new(),
             due: BTreeMap::new(),
             replica_events,

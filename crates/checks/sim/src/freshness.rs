@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use cellmesh_ahead::{Freshness, Mode, Read};
 use cellmesh_crdt::{Border, Span, Vector, probe};
+use cellmesh_map::Status;
 use cellmesh_sync::Half;
 use itertools::Itertools;
 use rand::RngExt;
@@ -24,10 +25,14 @@ const STEPS: usize = 100;
 const TRICKLES_BYTES_PER_SECOND: [u64; 2] = [10, 60];
 const FETCH_DELAY_MAX: Duration = Duration::from_secs(4);
 
-/// A link that works still joins two cells for this long after it has stopped syncing a key.
+/// A link that works joins two replicas of a key, and any two cells for this long after it has stopped syncing the key.
 const HANDOVER: Duration = Duration::from_secs(1);
 
-const ACTIONS: [Action; 6] = [Action::Move, Action::Move, Action::Split, Action::Hold, Action::Release, Action::Reset];
+const CHANGES: [Action; 5] = [Action::Move, Action::Move, Action::Split, Action::Hold, Action::Release];
+const FAULTS: [Action; 8] = {
+    use Action::*;
+    [Reset, Reset, Restart, Restart, Cut, Heal, Fill, FailSync]
+};
 
 /// A time, the writes in reach then, and the most links on their way.
 type Sample = (Duration, Vector, u32);
@@ -46,7 +51,8 @@ pub fn shorten(config: &mut cellmesh_ahead::Config) {
 }
 
 impl World {
-    /// Lets the cells return over links that carry next to nothing, while keys are written and the map changes.
+    /// Lets the cells return over links that carry next to nothing, while keys are written, the map changes and
+    /// things fail.
     pub(crate) fn read_behind_backlogs(&mut self) {
         self.trace(format_args!("BACKLOGS"));
         (0..self.cells.len()).for_each(|cell| self.burst(cell, 8));
@@ -59,11 +65,15 @@ impl World {
         for _ in 0..STEPS {
             self.limit_links(trickle, is_core_slow);
             let [cell, second, third] = [self.cells.len(), 840, 840].map(|most| self.random.random_range(0..most));
-            match ACTIONS.get(self.random.random_range(0..change_odds)) {
-                Some(Action::Reset) => self.inflict(Action::Reset, cell, second, third),
+            match CHANGES.get(self.random.random_range(0..change_odds)) {
                 Some(action) => self.operate(*action, cell, second, third),
                 None => self.burst(cell, second % 3),
             }
+            if let Some(fault) = FAULTS.get(self.random.random_range(0..FAULTS.len() + 2 * change_odds)) {
+                self.trace(format_args!("FAULT {fault:?} {cell} {}", second % self.cells.len()));
+                self.inflict(*fault, cell, second, third);
+            }
+            self.ping();
             if self.random.random_ratio(1, 4) {
                 let (until, peer) = (self.now + self.up_to(FETCH_DELAY_MAX), third % self.cells.len());
                 self.cells[cell].ends.contains_key(&peer).then(|| self.hold_back(peer, cell, &[SimLane::Fetch], until));
@@ -94,16 +104,37 @@ impl World {
         }
     }
 
+    /// Whether bytes cross between the two, both ways.
+    pub(crate) fn has_working_link(&self, from: usize, to: usize) -> bool {
+        let connection = |from: usize, to| Some(self.awake(from)?.ends.get(&to)?.connection);
+        self.reaches(from, to) && connection(from, to).is_some() && connection(from, to) == connection(to, from)
+    }
+
+    /// A real link that works is never silent for long.
+    fn ping(&mut self) {
+        for (cell, peer) in self.all().cartesian_product(self.all()) {
+            if self.has_working_link(cell, peer) {
+                let now = self.now;
+                self.process(cell).ends.entry(peer).and_modify(|end| end.heard_at = now);
+            }
+        }
+    }
+
     fn in_reach(&self, reach: &mut Reach, cell: usize, index: usize) -> Sample {
-        let span = span_of(self.keys.get(index));
+        let (span, position) = (span_of(self.keys.get(index)), self.keys.get(index).position);
+        let is_replica = |cell: usize| {
+            let member = self.map.range_at(position).member(&self.cells[cell].spec.name);
+            member.is_some_and(|member| member.status == Status::Active)
+                && self.awake(cell).is_some_and(|process| process.view().serves(position))
+        };
         let mut joins = |from: usize, to: usize| {
             let end = |from: usize, to| self.awake(from)?.ends.get(&to);
             let Some((near, far)) = end(from, to).zip(end(to, from)) else { return false };
             if [near, far].iter().all(|end| end.link.shared().contains(&span.start)) {
                 reach.synced_at.insert((from, to, index), self.now);
             }
-            let synced_at = reach.synced_at.get(&(from, to, index));
-            near.connection == far.connection && synced_at.is_some_and(|at| self.now <= *at + HANDOVER)
+            let has_synced = reach.synced_at.get(&(from, to, index)).is_some_and(|at| self.now <= *at + HANDOVER);
+            self.has_working_link(from, to) && (has_synced || [from, to].into_iter().all(is_replica))
         };
         let (mut found, mut next, mut writes) = (vec![(cell, 0, false)], 0, Vector::default());
         while let Some(&(from, links, came_from_core)) = found.get(next) {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, mpsc};
 use std::task::{Wake, Waker};
+use std::time::Duration;
 
 use cellmesh_ahead::{Neighbor, ReadAhead};
 use cellmesh_crdt::{CellId, Knowledge};
@@ -10,12 +11,14 @@ use cellmesh_map::{CellSpec, Change};
 use cellmesh_mesh::ProposalError;
 use cellmesh_replica::Replica;
 use cellmesh_session::{Config, Direction, Host, Pending, Service, Setup, Users};
-use cellmesh_sync::{Half, LinkSync};
+use cellmesh_sync::{Error, Half, LinkSync};
 use parking_lot::Mutex;
 
 use crate::driver::Task;
 use crate::network::SimLane;
 use crate::world::World;
+
+const FOR_EVER: Duration = Duration::from_hours(1_000_000);
 
 /// What sessions see of the rest of their cell.
 pub struct Surroundings {
@@ -135,17 +138,27 @@ impl World {
     /// Sends and answers fetches.
     pub(crate) fn poll_ahead(&mut self, cell: usize) {
         let (now, time) = (self.clock(cell), self.now);
-        let process = &mut *self.cells[cell];
-        let neighbors = process.ends.values();
-        let neighbors = Vec::from_iter(neighbors.map(|end| Neighbor {
+        // No pings are simulated, so only a link that is broken or held back misses one.
+        let is_pinged = |peer| {
+            self.has_working_link(cell, peer)
+                && self.cells[cell].ends[&peer].incoming[SimLane::Goals as usize].1 <= time
+        };
+        let pauses = self.all().map(|peer| if is_pinged(peer) { FOR_EVER } else { self.limits.ahead.silence });
+        let (pauses, process) = (Vec::from_iter(pauses), &mut *self.cells[cell]);
+        let neighbors = Vec::from_iter(process.ends.iter().map(|(peer, end)| Neighbor {
             id: end.connection,
             link: &end.link,
             path: self.limits.path(end.fetches_free_at.saturating_sub(time)),
             silence: time - end.heard_at,
+            pause_max: pauses[*peer],
+            delay: process.unheard_since.get(peer).map_or(Duration::ZERO, |since| end.heard_at.saturating_sub(*since)),
         }));
         let (messages, waker) = (std::mem::take(&mut process.fetch_messages), process.surroundings.waker(Task::Ahead));
         let step = process.ahead.poll(messages, &neighbors, &waker, now);
-        assert!(step.failures.is_empty(), "cell {cell} refused fetches: {:?}", step.failures);
+        let is_withheld = |(_, error): &(u64, Error)| matches!(error, Error::Withheld);
+        assert!(step.failures.iter().all(is_withheld), "cell {cell} refused fetches: {:?}", step.failures);
+        let shunned = process.ends.iter().filter(|(_, end)| step.failures.iter().any(|(id, _)| *id == end.connection));
+        let shunned = Vec::from_iter(shunned.map(|(&peer, _)| peer));
         process.ahead_awaits_log = step.on_synced.is_some() || step.on_history;
         let hurried = process.ends.iter().filter(|(_, end)| step.hurried.contains(&end.connection));
         Vec::from_iter(hurried.map(|(&peer, _)| peer))
@@ -156,6 +169,22 @@ impl World {
             self.send_over(cell, connection, lane, message);
         }
         self.run_again(cell, Task::Ahead, step.again);
+        shunned.into_iter().for_each(|peer| self.close_end(cell, peer));
+    }
+
+    /// Says whether bytes from the peer now come without its word, as they do from a full buffer or a cell with no CPU.
+    pub fn note_late_bytes(&mut self, cell: usize, peer: usize, are_late: bool) {
+        let now = self.now;
+        let Some(process) = &mut self.cells[cell].process else { return };
+        let (end, mut has_changed) = (process.ends.get_mut(&peer).filter(|_| are_late), false);
+        if let Some(end) = end {
+            let since = *process.unheard_since.entry(peer).or_insert(now);
+            let earlier = std::mem::replace(&mut end.heard_at, now).saturating_sub(since);
+            has_changed |= earlier.as_secs() != (now - since).as_secs();
+        } else {
+            has_changed |= process.unheard_since.remove(&peer).is_some();
+        }
+        has_changed.then(|| self.run_soon(cell, Task::Ahead));
     }
 
     fn send_over(&mut self, cell: usize, connection: u64, lane: SimLane, message: bytes::Bytes) {

@@ -47,6 +47,11 @@ impl Config {
         2 * self.strict
     }
 
+    /// A field cell that has withheld its word for this long is disconnected, and is then kept out for `merged`.
+    pub(crate) fn withholding_max(&self) -> Duration {
+        self.merged + 2 * self.patience()
+    }
+
     /// A peer is told of what it has not confirmed after half of the strict bound. The rest is for the way there.
     pub(crate) fn lag(&self) -> Duration {
         self.strict / 2

@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 pub(crate) struct Packed(#[serde(with = "cellmesh_crdt::Packed")] pub Knowledge);
 
 /// Where a goal names writes, and whose.
-pub(crate) fn outline(goal: &Knowledge) -> (Spans, BTreeSet<Actor>) {
+pub(crate) type Outline = (Spans, BTreeSet<Actor>);
+
+pub(crate) fn outline(goal: &Knowledge) -> Outline {
     (goal.spans(), goal.iter().flat_map(|(_, vector)| vector.dots()).map(|dot| dot.actor).collect())
 }
 

@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellmesh_crdt::{Blob, Border, Frame, Knowledge, Now, Vector};
-use cellmesh_replica::Lsn;
+use cellmesh_replica::{Lsn, Replica};
 use cellmesh_sync::fetch::{Carried, Stream};
 use cellmesh_sync::{Error, Malformed};
 use serde::{Deserialize, Serialize};
 
 use crate::fetches::{Ask, Claim, Fetcher, Note, Progress, Said};
-use crate::goals::{Announcement, Announcer, Greeting, Own, Reach, Source, Tenures};
+use crate::goals::{Announcement, Announcer, Darkness, Holdings, Own, Reach, Source, Tenure, Tenures};
 use crate::lists::{Lister, MARK_BYTES, Page, Rounds};
 use crate::share::bytes_per_second;
 use crate::{AheadLane, LaneMessage, Neighbor, ReadAhead, Step, name_of};
@@ -30,7 +30,9 @@ const TIDY_STEPS: usize = 16;
 /// A message on either lane.
 #[derive(Serialize, Deserialize)]
 enum Message {
-    Greeting(Greeting),
+    /// What a cell says first.
+    Greeting(Tenure),
+    Holdings(Holdings),
     Announcement(Announcement),
     Page(Page),
     /// One for each of the message's frames.
@@ -43,6 +45,8 @@ struct Channel {
     /// By lane.
     streams: [Stream; 2],
     announcer: Announcer,
+    /// What the peer was last told that this cell holds.
+    holdings: Option<Holdings>,
     lister: Lister,
     fetcher: Fetcher,
     /// What has come on the fetch lane and waits for a turn: the rest of one message's keys, and the messages after it.
@@ -85,6 +89,9 @@ impl Channel {
 pub(crate) struct Worker {
     channels: BTreeMap<u64, Channel>,
     tenures: Tenures,
+    darkness: Darkness,
+    /// The field cells that have withheld their word, and until when they are kept out.
+    shunned: BTreeMap<cellmesh_replica::Source, Duration>,
     own: Own,
     /// What the replica knew when the reach was last worked out.
     known: Arc<Knowledge>,
@@ -99,6 +106,14 @@ pub(crate) struct Worker {
 }
 
 impl Worker {
+    pub fn start(reach: &mut Reach, replica: &Replica) -> Self {
+        let darkness = Darkness::recall(replica);
+        // Nothing says how old these writes are. The tenure of a link tells if they cannot be due over it yet.
+        reach.timeline.due = (*replica.published().knowledge).clone();
+        let tenures = Tenures::after_start(darkness.forgets_until(replica, &reach.config));
+        Self { darkness, tenures, ..Self::default() }
+    }
+
     pub fn poll(&mut self, ahead: &ReadAhead, messages: Vec<LaneMessage>, neighbors: &[Neighbor], now: Now) -> Step {
         let (config, mut step, uptime) = (&ahead.config, Step::default(), now.uptime);
         let have_links_changed = self.follow_links(ahead, neighbors, uptime);
@@ -128,6 +143,8 @@ impl Worker {
         if is_due || have_links_changed || is_late || has_fallen_silent {
             self.forget_dropped_spans(ahead);
             self.has_news |= ahead.update_reach(neighbors, uptime) || have_links_changed;
+            self.tell_holdings(ahead, neighbors);
+            self.shun_withholders(ahead, neighbors, &mut step, uptime);
         }
         if is_due {
             (self.has_heard, self.announced_at) = (false, uptime);
@@ -144,6 +161,8 @@ impl Worker {
         let keys_each = self.keys_each(|channel| channel.fetcher.is_busy());
         let cut_short = neighbors.iter().filter(|to| self.send(ahead, to, keys_each, &mut step, now)).count();
         self.plan_next(ahead, neighbors, &mut step, uptime);
+        let dark_at = self.darkness.follow(!neighbors.is_empty(), &ahead.overlay.replica, config, uptime);
+        step.again = step.again.into_iter().chain(dark_at).min();
         if cut_short > 0 || self.channels.values().any(Channel::has_unread) || ahead.wants.lock().has_news() {
             step.again = Some(uptime);
         }
@@ -184,12 +203,34 @@ impl Worker {
         old.iter().for_each(|neighbor| _ = self.tenures.note(neighbor, false, &ahead.config, now));
         for to in &new {
             let tenure = self.tenures.note(to, true, &ahead.config, now);
-            ahead.reach.write().sources.insert(to.id, Source::new(to, tenure, ahead.config, now));
-            let holds = ahead.overlay.replica.accepted().into_iter().filter(|_| to.link.is_uplink()).collect();
-            let greeting = Message::Greeting(Greeting { tenure, holds });
-            self.channels.entry(to.id).or_default().send(&greeting, Vec::new(), ahead);
+            let source = Source::new(to, tenure, ahead.config, now);
+            ahead.reach.write().sources.insert(to.id, source);
+            self.channels.entry(to.id).or_default().send(&Message::Greeting(tenure), Vec::new(), ahead);
         }
         !new.is_empty() || old.len() < count
+    }
+
+    fn tell_holdings(&mut self, ahead: &ReadAhead, neighbors: &[Neighbor]) {
+        let holdings = ahead.reach.read().holdings.clone();
+        for to in neighbors.iter().filter(|to| !to.link.is_to_holder()) {
+            let channel = self.channel(to);
+            if channel.holdings.as_ref() != Some(&holdings) {
+                channel.send(&Message::Holdings(holdings.clone()), Vec::new(), ahead);
+                channel.holdings = Some(holdings.clone());
+            }
+        }
+    }
+
+    /// Reads wait at every replica while one is late with its word, so a field cell must not go on like that.
+    fn shun_withholders(&mut self, ahead: &ReadAhead, neighbors: &[Neighbor], step: &mut Step, now: Duration) {
+        self.shunned.retain(|_, until| now < *until);
+        let reach = ahead.reach.read();
+        for from in neighbors.iter().filter(|from| !from.link.is_uplink() && !from.link.is_in_core()) {
+            if reach.sources[&from.id].withholds(now) {
+                self.shunned.insert(from.link.source(), now + ahead.config.merged);
+            }
+            step.failures.extend(self.shunned.contains_key(&from.link.source()).then_some((from.id, Error::Withheld)));
+        }
     }
 
     /// Lists and answers leave out what the replica had, so they say nothing where it has since dropped that.
@@ -223,7 +264,8 @@ impl Worker {
         let source = sources.get_mut(&from.id).expect("every link is a source");
         self.has_heard |= lane == AheadLane::Goals;
         match message {
-            Message::Greeting(greeting) => source.handle_greeting(greeting),
+            Message::Greeting(tenure) => source.handle_greeting(tenure),
+            Message::Holdings(said) => source.handle_holdings(said, now.uptime),
             Message::Announcement(said) => {
                 let known = ahead.overlay.replica.published().knowledge;
                 self.has_news |= source.handle_announcement(said, from, &known, timeline, now.uptime)
@@ -369,7 +411,7 @@ impl Worker {
         };
         let is_idle = || {
             let has_said_all = neighbors.is_empty() || (self.own.is_settled(&known) && neighbors.iter().all(is_quiet));
-            has_said_all && reach.is_idle() && ahead.overlay.is_idle() && ahead.evidence.lock().is_empty()
+            has_said_all && reach.is_idle() && !ahead.overlay.has_keys() && ahead.evidence.lock().is_empty()
         };
         if self.has_news || self.has_heard || !ahead.wants.lock().is_empty() || neighbors.iter().any(is_busy) {
             step.again = Some(self.tick_at.min(now + config.look()));

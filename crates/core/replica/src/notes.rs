@@ -177,6 +177,12 @@ impl Replica {
         Ok(self.log_notes(notes))
     }
 
+    /// The same, also on a disk that counts as full. The caller must bound what it takes of the reserve.
+    pub fn put_notes_in_reserve(&self, notes: Vec<Note>) -> Result<Lsn, Refusal> {
+        self.health.check_not_stopped()?;
+        Ok(self.log_notes(notes))
+    }
+
     pub(crate) fn log_notes(&self, notes: Vec<Note>) -> Lsn {
         self.log_notes_with(|_| notes)
     }

@@ -48,6 +48,9 @@ pub enum Error {
     /// The peer broke the protocol.
     #[error("bad sync message: {0}")]
     Malformed(#[from] Malformed),
+    /// A field cell has kept reads waiting for too long.
+    #[error("the field cell has not said in time what it has, and counts as dark for a while")]
+    Withheld,
     /// The disk failed under a frame that crosses in pieces.
     #[error("cannot keep a large value while it arrives: {0}")]
     Spool(#[from] std::io::Error),

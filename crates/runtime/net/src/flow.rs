@@ -14,7 +14,9 @@ const ACK_DELAY_MAX: Duration = Duration::from_millis(400);
 /// The same for a client's request, whose sender soon takes silence for a stall.
 const ACK_DELAY_MAX_URGENT: Duration = Duration::from_millis(100);
 /// A ping and its answer take about 220 bytes of IP, so an idle link costs 4.7 MB a day.
-const PING_INTERVAL: Duration = Duration::from_secs(4);
+pub(crate) const PING_INTERVAL: Duration = Duration::from_secs(4);
+/// A ping or its answer may be this much later than usual.
+pub(crate) const PING_SLACK: Duration = Duration::from_millis(250);
 /// The side that accepted pings a little later, and so only when the dialer has stopped.
 const PING_INTERVAL_ACCEPTOR: Duration = Duration::from_secs(5);
 /// A second connection is pinged this much less often: only so that no router on the way forgets it.

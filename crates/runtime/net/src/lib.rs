@@ -13,6 +13,7 @@ mod buffers;
 mod congestion;
 mod connection;
 mod connector;
+mod delay;
 mod dial;
 mod error;
 mod flow;

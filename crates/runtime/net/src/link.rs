@@ -11,6 +11,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
 use crate::buffers::{Account, Buffers};
+use crate::flow::{PING_INTERVAL, PING_SLACK};
 use crate::order::Order;
 use crate::outbox::Outbox;
 
@@ -82,6 +83,14 @@ pub trait Handler: Send + Sync {
     /// [`Link::is_stalled`] changed.
     fn stall_changed(&self, _link: &Link) {}
 
+    /// The whole seconds of [`Link::delay`] changed.
+    fn delay_changed(&self, _link: &Link) {}
+
+    /// For the handler of `Goals`: since when it may have had something to say that it has not yet sent.
+    fn spoken_until(&self) -> Option<Instant> {
+        None
+    }
+
     /// An attempt to dial a wanted cell failed. One that goes unanswered fails only after many seconds.
     fn dial_failed(&self, _cell: &CellId) {}
 
@@ -114,6 +123,7 @@ pub(crate) struct LinkState {
     /// Whether both ends are core cells.
     pub(crate) is_in_core: bool,
     pub(crate) heard_at: Instant,
+    pub(crate) delay: Duration,
     pub(crate) is_lossy: bool,
     /// When a client last waited for a fetch, and all the bytes that the second connection has sent.
     pub(crate) fetch_awaited_at: Option<Instant>,
@@ -141,6 +151,7 @@ impl Link {
             is_awaited: false,
             is_in_core: false,
             heard_at: Instant::now(),
+            delay: Duration::ZERO,
             is_lossy: false,
             fetch_awaited_at: None,
             second_sent_bytes: 0,
@@ -216,6 +227,17 @@ impl Link {
     /// The time since any byte came from the peer. On an idle link that is up to four seconds and a round trip.
     pub fn silence(&self) -> Duration {
         self.state().heard_at.elapsed()
+    }
+
+    /// The longest [silence](Self::silence) of an idle link that works.
+    pub fn pause_max(&self) -> Duration {
+        PING_INTERVAL + PING_SLACK + self.state().round_trip
+    }
+
+    /// How late the last bytes from the peer were: the time that they spent in queues, and that by which it had fallen
+    /// behind with [its word](Handler::spoken_until).
+    pub fn delay(&self) -> Duration {
+        self.state().delay
     }
 
     /// Gets the [urgent lanes](Lane::URGENT) a connection of their own. A link that loses packets does this by itself.

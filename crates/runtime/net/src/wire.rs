@@ -22,7 +22,10 @@ const PING: u8 = 0x80;
 const ACK: u8 = 0x81;
 const RELEASE: u8 = 0x82;
 const LOSSY: u8 = 0x83;
+const CLOCK: u8 = 0x84;
 const ACK_BYTES: u16 = 20;
+/// Milliseconds, for 34 years.
+const CLOCK_BYTES: u16 = 5;
 
 /// The receiver's report on its progress.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -51,6 +54,8 @@ pub(crate) enum Piece {
     Ack(Ack),
     /// The sender has seen packets lost, and asks for a second connection.
     Lossy,
+    /// The sender had said all that it knew this long after the link came up. Like an `Ack`, it is not acknowledged.
+    Clock(Duration),
 }
 
 pub(crate) fn put_data(out: &mut BytesMut, lane: Lane, last: bool, payload: &[u8]) {
@@ -66,6 +71,12 @@ pub(crate) fn put_ping_or_release(out: &mut BytesMut, wanted: bool) {
 
 pub(crate) fn put_lossy(out: &mut BytesMut) {
     out.put_slice(&[LOSSY, 0, 0]);
+}
+
+pub(crate) fn put_clock(out: &mut BytesMut, reading: Duration) {
+    out.put_u8(CLOCK);
+    out.put_u16(CLOCK_BYTES);
+    out.put_uint(reading.as_millis() as u64, CLOCK_BYTES.into());
 }
 
 pub(crate) fn put_number(out: &mut BytesMut, lane: Lane, number: u64) {
@@ -103,6 +114,7 @@ impl Decoder {
             (PING, 0) => Piece::Ping,
             (RELEASE, 0) => Piece::Release,
             (LOSSY, 0) => Piece::Lossy,
+            (CLOCK, CLOCK_BYTES) => Piece::Clock(Duration::from_millis(payload.get_uint(CLOCK_BYTES.into()))),
             (NUMBER..PING, 8) => {
                 let lane = lane_of(kind & !NUMBER)?;
                 self.numbers[lane as usize] = payload.get_u64();

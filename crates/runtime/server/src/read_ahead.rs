@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::task::Waker;
+use std::time::Instant;
 
 use bytes::Bytes;
 use cellmesh_ahead::{Config, Neighbor, ReadAhead, Step};
@@ -29,6 +30,8 @@ struct Driver {
     clock: Clock,
     /// Messages with their links' ids, and the bytes of all that have not been handled yet.
     inbox: Mutex<(Vec<Message>, usize)>,
+    /// Since when a turn has been due or under way.
+    turn_since: Mutex<Option<Instant>>,
     waker: Waker,
 }
 
@@ -43,8 +46,14 @@ pub(crate) fn start(
     let memory_bytes = (options.memory_bytes / MEMORY_DIVISOR) as usize;
     let config = Config { memory_bytes, ..Config::default() };
     let (ahead, (woken, waker)) = (ReadAhead::new(config, storage.replica().clone()), notifying_waker());
-    let driver =
-        Arc::new(Driver { ahead: ahead.clone(), syncer: syncer.clone(), clock, inbox: Mutex::default(), waker });
+    let driver = Arc::new(Driver {
+        ahead: ahead.clone(),
+        syncer: syncer.clone(),
+        clock,
+        inbox: Mutex::default(),
+        turn_since: Mutex::default(),
+        waker,
+    });
     syncer.report_spans_to(ahead.clone());
     network.add_handler(&[Lane::Goals, Lane::Fetch], driver.clone());
     tokio::spawn(driver.run(woken, storage.clone()));
@@ -54,6 +63,14 @@ pub(crate) fn start(
 impl Handler for Driver {
     fn link_up(&self, _: &Link) {
         self.waker.wake_by_ref();
+    }
+
+    fn delay_changed(&self, _: &Link) {
+        self.waker.wake_by_ref();
+    }
+
+    fn spoken_until(&self) -> Option<Instant> {
+        *self.turn_since.lock()
     }
 
     fn message(&self, link: &Link, lane: Lane, message: Bytes) {
@@ -75,12 +92,14 @@ impl Driver {
         let mut published = storage.watch_published();
         loop {
             published.mark_unchanged();
+            *self.turn_since.lock() = Some(Instant::now());
             let driver = self.clone();
             let Ok(Step { again, on_history, on_synced, .. }) =
                 tokio::task::spawn_blocking(move || driver.poll()).await
             else {
                 return;
             };
+            *self.turn_since.lock() = None;
             tokio::select! {
                 () = woken.notified() => (),
                 () = pending_changed.notified() => (),
@@ -99,6 +118,8 @@ impl Driver {
             link: &connection.link,
             path: connection.path(Lane::Fetch),
             silence: connection.socket.silence(),
+            pause_max: connection.socket.pause_max(),
+            delay: connection.socket.delay(),
         });
         let mut step = self.ahead.poll(messages, &neighbors.collect_vec(), &self.waker, self.clock.now());
         {

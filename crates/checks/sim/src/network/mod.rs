@@ -52,7 +52,7 @@ pub struct End {
     /// What the sending and the receiving half asked for at their last polls.
     pub(crate) waits: [Step; 2],
     /// What is on its way to this end, and the time before which none of it arrives.
-    incoming: [(VecDeque<Bytes>, Duration); SimLane::COUNT],
+    pub(crate) incoming: [(VecDeque<Bytes>, Duration); SimLane::COUNT],
 }
 
 impl End {
@@ -302,6 +302,7 @@ impl World {
         if std::mem::replace(&mut end.is_stalled, is_stalled) != is_stalled {
             process.service.handle_link_stall(&name, is_stalled, now);
             self.run_soon(cell, Task::Route);
+            self.run_soon(cell, Task::Ahead);
         }
     }
 }

@@ -182,11 +182,15 @@ impl Fetcher {
                 if replica.add_closings(&closings).is_err() || !fetch::save_receipts(receipts, from.link, replica, now)
                 {
                     Vector::default()
-                } else if ahead.overlay.absorb(&Fetched::new(key.clone(), base.clone(), upto, units), now) {
-                    news.join(&more)
                 } else {
-                    self.ask_for_frames(&key);
-                    return Ok(());
+                    match ahead.overlay.absorb(&Fetched::new(key.clone(), base.clone(), upto, units), now) {
+                        Ok(true) => news.join(&more),
+                        Ok(false) => {
+                            self.ask_for_frames(&key);
+                            return Ok(());
+                        }
+                        Err(_) => Vector::default(),
+                    }
                 }
             }
         };

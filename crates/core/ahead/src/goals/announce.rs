@@ -9,7 +9,7 @@ use cellmesh_replica::Replica;
 
 use super::source::Source;
 use super::{Announcement, Goal, Reach};
-use crate::knowledge::{Packed, outline};
+use crate::knowledge::{Outline, Packed};
 use crate::share::Share;
 use crate::{Config, Neighbor};
 
@@ -62,7 +62,7 @@ impl Own {
         self.samples.back().map(|(_, known)| known.clone()).unwrap_or_default()
     }
 
-    /// Adds it to the timeline, every other tick. After a restart, the peers remember how old the writes are that they lack.
+    /// Adds it to the timeline, every other tick.
     pub fn date(&mut self, reach: &mut Reach, now: Duration) {
         let (config, (at, dated)) = (reach.config, self.dated.clone().unwrap_or_default());
         if self.dated.is_none() || now >= at + 2 * config.tick() {
@@ -101,9 +101,10 @@ pub(crate) struct Announcer {
     /// What the link synced at the last announcement, and the part that this spoke for.
     shared: Spans,
     spans: Spans,
-    /// All the writes of the last goal, and its doubts.
+    /// All the writes of the last goal, its outline, and its doubts.
     pub told: Knowledge,
-    doubts: Knowledge,
+    outline: Vec<Outline>,
+    doubts: Goal,
     told_at: Duration,
     /// Whether it said that another would follow.
     goes_on: bool,
@@ -135,8 +136,7 @@ impl Announcer {
     fn goal(&self, to: &Neighbor, spans: &Spans, own: &Own, confirmed: &Knowledge, reach: &Reach) -> Goal {
         let mut named = spans.clone();
         if to.link.is_uplink() {
-            let homes =
-                reach.sources.iter().filter(|(id, source)| **id != to.id && !source.is_down && !source.has_ended);
+            let homes = reach.sources.iter().filter(|(id, source)| **id != to.id && source.is_working());
             let taken_over = homes.flat_map(|(_, source)| &source.spoken & &source.synced).collect();
             named.extend(without(&(&self.told.spans() & &own.accepted), &taken_over));
         }
@@ -167,7 +167,7 @@ impl Announcer {
         }
         let (shared, confirmed, others) = (to.link.shared(), to.link.confirmed(), || reach.working(Some(to.id)));
         // A cell cannot speak for a span that it has yet to hear of on another link.
-        let awaited = others().flat_map(|source| source.awaited.clone()).collect();
+        let awaited = others().filter(|it| !it.is_overdue(now)).flat_map(|it| it.awaited.clone()).collect();
         let spans = without(&shared, &without(&awaited, &self.spans));
         let goal = self.goal(to, &spans, own, &confirmed, reach);
         let lateness = Knowledge::joined(others().map(|source| &source.lateness)).over(spans.iter());
@@ -176,9 +176,8 @@ impl Announcer {
         let told = goal.all();
 
         // A peer must hear at once of a cell that has come or gone, but not of each write.
-        let is_news = (&shared, &spans) != (&self.shared, &self.spans)
-            || outline(&told) != outline(&self.told)
-            || doubts.all() != self.doubts;
+        let is_news =
+            (&shared, &spans) != (&self.shared, &self.spans) || goal.outline() != self.outline || doubts != self.doubts;
         // While writes go on, so do announcements. A peer can then tell a cell that has no backlog from one that is held up.
         // They also go on while this cell depends on the peer's: its network confirms them, so a link that works is never silent.
         let depends = |source: &Source| !source.goal.all().is_empty() || !source.unspoken.is_empty();
@@ -199,8 +198,8 @@ impl Announcer {
             self.retold_at = now;
         }
         dates.extend((!due.is_empty()).then_some((Duration::ZERO, Packed(due))));
-        (self.shared, self.spans, self.told, self.doubts) = (shared, spans, told, doubts.all());
-        (self.goes_on, self.told_at) = (goes_on, now);
+        (self.shared, self.spans, self.told, self.doubts) = (shared, spans, told, doubts.clone());
+        (self.outline, self.goes_on, self.told_at) = (goal.outline(), goes_on, now);
         Some(Announcement { at: now, spans: self.spans.iter().cloned().collect(), goal, doubts, dates, goes_on })
     }
 }

@@ -4,6 +4,9 @@
 //! Only writes that have waited for a while are named, so a link that keeps up carries no goals at all. Reach belongs to
 //! links, and age to writes. So a backlog that changes links keeps its age, and any link may bring it.
 //!
+//! A read needs a recent word from each linked replica that nothing else joins to this cell. On a link that has nothing to
+//! announce, that word is the peer's clock, which comes with all its bytes and stands still while it has more to say.
+//!
 //! Slowness must never pass for darkness, so three rules keep a goal while its links work:
 //!
 //! - A link that has not spoken for a span, or whose word is late, puts the span in *doubt*. Doubts are passed on like
@@ -13,6 +16,8 @@
 //! - A goal that leaves a link is *parked* for longer than any link may be slow to speak, and for as long as one is.
 
 mod announce;
+mod darkness;
+mod expected;
 mod reach;
 mod source;
 mod tenure;
@@ -24,11 +29,13 @@ use cellmesh_crdt::{Actor, Dot, Knowledge, Span, Spans, Vector};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::announce::{Announcer, Own};
+pub(crate) use self::darkness::Darkness;
+pub(crate) use self::expected::Holdings;
 pub(crate) use self::reach::{Reach, Watch};
 pub(crate) use self::source::Source;
 pub(crate) use self::tenure::{Tenure, Tenures};
 use crate::Mode;
-use crate::knowledge::Packed;
+use crate::knowledge::{Outline, Packed, outline};
 
 /// Links form a tree, but may hold a cycle. A goal whose writes have gone out of reach dies after this many links.
 const HOPS_MAX: usize = 10;
@@ -70,6 +77,11 @@ impl Goal {
         Self(self.by_hops().map(|writes| Packed(writes.over(spans.iter()))).collect())
     }
 
+    /// What peers must hear of at once when it changes. A goal that only goes round a cycle is further away each time.
+    fn outline(&self) -> Vec<Outline> {
+        self.by_hops().map(outline).collect()
+    }
+
     fn all(&self) -> Knowledge {
         Knowledge::joined(self.by_hops())
     }
@@ -83,14 +95,6 @@ fn doubt(mode: Mode) -> Vector {
 /// Where these doubts hold up reads of this mode.
 fn doubted(doubts: &Knowledge, mode: Mode) -> Spans {
     doubts.iter().filter(|(_, level)| level.covers(&doubt(mode))).map(|(span, _)| span.clone()).collect()
-}
-
-/// What a cell says first on a link.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Greeting {
-    pub tenure: Tenure,
-    /// What a field cell holds. The link may soon sync any of it.
-    pub holds: Vec<Span>,
 }
 
 /// A goal on the wire. It replaces the last.

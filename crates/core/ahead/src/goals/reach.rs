@@ -6,9 +6,9 @@ use std::time::Duration;
 use cellmesh_crdt::{Knowledge, Span, Spans, Vector, without};
 use cellmesh_replica::Replica;
 
-use super::doubted;
 use super::source::Source;
 use super::timeline::Timeline;
+use super::{Holdings, doubted};
 use crate::knowledge::outline;
 use crate::{Config, Mode, Neighbor};
 
@@ -20,6 +20,9 @@ pub(crate) struct Reach {
     pub timeline: Timeline,
     /// What the replica lacked of the writes in reach.
     pub in_reach: Knowledge,
+    pub holdings: Holdings,
+    /// Where `MERGED` reads were in doubt because of a link that has since gone, and until when that counts.
+    left_in_doubt: (Spans, Duration),
     /// Where a read of each mode cannot tell what it must show, until a peer has spoken.
     unheard_merged: Spans,
     unheard_strict: Spans,
@@ -37,7 +40,7 @@ pub(crate) struct Watch {
     /// The spans that peers have spoken for, and others that a link has begun to sync since this was worked out.
     pub heard: Spans,
     pub unexamined: Spans,
-    /// When an announcement is late. From then on this may be out of date for a `STRICT` read.
+    /// When an announcement or a ping is late. From then on this may be out of date for a `STRICT` read.
     pub strict_until: Option<Duration>,
 }
 
@@ -53,13 +56,37 @@ impl Reach {
             self.listening_since = now;
         }
         let links = BTreeMap::from_iter(neighbors.iter().map(|neighbor| (neighbor.id, neighbor)));
-        let (lost, can_ask) = (self.timeline.lost_due_spans(known), replica.health().is_ok());
+        if now >= self.left_in_doubt.1 {
+            self.left_in_doubt.0.clear();
+        }
         for (id, source) in &mut self.sources {
+            let was_working = source.is_working();
             source.follow(links.get(id).copied(), accepted, self.listening_since, now);
+            if was_working && !source.is_working() {
+                let left = doubted(&Knowledge::joined(source.all_doubts()), Mode::Merged);
+                if !left.is_empty() {
+                    self.left_in_doubt = (&self.left_in_doubt.0 | &left, now + config.gap());
+                }
+            }
+        }
+        let placed = Spans::from_iter(self.sources.values().flat_map(|source| source.placed(now)));
+        let is_unsettled = self.sources.values().any(|source| source.is_failing(now) && !source.synced.is_empty());
+        self.holdings = Holdings::new(accepted, &placed, is_unsettled);
+        let leaving = self.sources.values().filter(|source| !source.is_working()).map(|source| &source.writes);
+        let leaving = Knowledge::joined(leaving).meet(&self.timeline.due).lacked_by(known).spans();
+        let lost = &(&self.timeline.lost_due_spans(known) | &leaving) | &self.left_in_doubt.0;
+        let can_ask = replica.health().is_ok();
+        for source in self.sources.values_mut() {
+            source.expect(accepted, &placed, is_unsettled, now);
             source.judge_lateness(&lost, can_ask, now);
         }
         let mut kept = self.find_unheard(accepted, now);
-        let is_stuck = |it: &&Source| !it.is_holder && it.announced_at.is_some_and(|at| now >= at + config.patience());
+        if !can_ask {
+            // Other cells need not wait for this one.
+            let unspoken = self.working(None).filter(|it| now >= it.grace_until).flat_map(|it| it.unspoken.clone());
+            self.unheard_merged = &self.unheard_merged | &unspoken.collect();
+        }
+        let is_stuck = |it: &&Source| !it.is_holder && it.word_at().is_some_and(|at| now >= at + config.patience());
         kept.extend(self.working(None).filter(is_stuck).flat_map(|source| source.spoken.clone()));
         let awaits = |source: &&Source| !source.is_holder || source.is_slow(now);
         kept.extend(self.working(None).filter(awaits).flat_map(|source| source.unspoken.clone()));
@@ -70,21 +97,23 @@ impl Reach {
         self.timeline.advance(&self.in_reach, &in_reach, known, config.gap(), now);
         self.in_reach = in_reach;
         let announced_at = self.working(None).filter_map(|source| source.announced_at);
+        let announced_by = announced_at.map(|at| at + config.strict - config.lag());
+        let pinged_by = self.sources.values().filter(|it| it.is_core && !it.has_ended).map(|source| source.pinged_by);
         Watch {
             behind: &(&self.in_reach.spans() | &self.unheard_strict) | &self.unheard_merged,
             heard: self.heard.clone(),
             unexamined: Spans::new(),
-            strict_until: announced_at.min().map(|at| at + config.strict - config.lag()).filter(|at| *at > now),
+            strict_until: announced_by.chain(pinged_by).filter(|at| *at > now).min(),
         }
     }
 
     /// Those of the sources [behind](Self::behind) a link whose own links work.
     pub(super) fn working(&self, link: Option<u64>) -> impl Iterator<Item = &Source> {
-        self.behind(link).map(|(_, source)| source).filter(|source| !source.is_down && !source.has_ended)
+        self.behind(link).map(|(_, source)| source).filter(|source| source.is_working())
     }
 
     fn doubts(&self) -> Knowledge {
-        Knowledge::joined(self.working(None).flat_map(|source| source.doubts.by_hops().chain([&source.lateness])))
+        Knowledge::joined(self.working(None).flat_map(Source::all_doubts))
     }
 
     /// Returns all the spans that are in doubt for `MERGED` reads, also those that this cell only passes on.
@@ -99,14 +128,17 @@ impl Reach {
         self.heard = &(&heard | &without(&by_homes, &unspoken)) & accepted;
         for source in self.sources.values_mut() {
             // A span that is new to this cell may have a backlog that is due elsewhere.
-            let is_awaited = !source.is_holder && now >= source.grace_until;
+            let is_awaited = (!source.is_holder || source.follows_start) && now >= source.grace_until;
             source.awaited = if is_awaited { without(&source.unspoken, &self.heard) } else { Spans::new() };
         }
         let doubts = self.doubts();
         let (mut merged, mut strict) = (doubted(&doubts, Mode::Merged), doubted(&doubts, Mode::Strict));
-        for Source { is_holder, expected, awaited, unspoken, .. } in self.working(None) {
+        for Source { expected, awaited, unspoken, follows_start, grace_until, .. } in self.working(None) {
             merged.extend(awaited.clone());
-            strict.extend(unspoken | &if *is_holder { expected.clone() } else { without(expected, &by_homes) });
+            if *follows_start && now >= *grace_until {
+                merged.extend(without(&expected.spans, &self.heard));
+            }
+            strict.extend(unspoken | &expected.spans);
         }
         (self.unheard_merged, self.unheard_strict) = (&merged & accepted, &strict & accepted);
         merged

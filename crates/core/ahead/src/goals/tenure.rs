@@ -1,12 +1,10 @@
 //! For how long two cells have been joined. No write has been in reach over their link for longer.
 //!
 //! A gap starts the tenure again. What was in reach before a short one keeps its age all the same, since the timelines
-//! remember it.
+//! remember it. A restart loses those, and so starts nothing again.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cellmesh_replica::Source;
 use serde::{Deserialize, Serialize};
 
 use crate::{Config, Neighbor};
@@ -15,40 +13,56 @@ use crate::{Config, Neighbor};
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Tenure {
     /// A cell that changes homes stays joined to the core, which counts as one.
-    pub with_core: Duration,
-    /// Across short gaps, for a peer that has lost its timeline in a restart. None if they have not met.
-    pub with_peer: Option<Duration>,
+    with_core: Duration,
+    /// The same across short gaps, for a peer that has lost its timeline.
+    across_gaps: Duration,
+    /// Whether this end may just have lost its own.
+    pub has_forgotten: bool,
 }
 
 impl Tenure {
+    /// The same end, if it had been joined for long.
+    pub fn unbroken(self) -> Self {
+        Self { with_core: Duration::MAX, across_gaps: Duration::MAX, ..self }
+    }
+
     pub fn agreed_with(self, other: Self) -> Duration {
-        self.with_core.min(other.with_core).max(self.with_peer.xor(other.with_peer).unwrap_or_default())
+        let towards = |own: Self, peer: Self| if peer.has_forgotten { own.across_gaps } else { own.with_core };
+        towards(self, other).min(towards(other, self))
     }
 }
 
-/// By peer, and under no name for the core: when the cell was joined to it, and when it last heard from it.
 #[derive(Default)]
-pub(crate) struct Tenures(BTreeMap<Option<Source>, (Duration, Duration)>);
+pub(crate) struct Tenures {
+    /// A link that comes before this may be bringing back a backlog of any age.
+    forgets_until: Duration,
+    /// When the cell last heard from the core.
+    heard_at: Option<Duration>,
+    /// When it was joined to it, by each of the two counts. None if that was before the start.
+    since: [Option<Duration>; 2],
+}
 
 impl Tenures {
+    pub fn after_start(forgets_until: Duration) -> Self {
+        Self { forgets_until, ..Self::default() }
+    }
+
     /// Notes a link that is up. Give the old ones first, since only a new one can follow a gap.
     pub fn note(&mut self, neighbor: &Neighbor, is_new: bool, config: &Config, now: Duration) -> Tenure {
-        let (link, has_met) = (neighbor.link, self.0.contains_key(&Some(neighbor.link.source())));
-        let mut tenure = |name, gap: Duration| {
-            let (since, heard_at) = self.0.entry(name).or_insert((now, now));
-            if is_new && now >= *heard_at + gap {
-                *since = now;
+        let (link, has_forgotten) = (neighbor.link, now < self.forgets_until);
+        let unbroken = Tenure { has_forgotten, ..Tenure::default() }.unbroken();
+        if !link.is_uplink() && !link.is_in_core() {
+            let is_joined = link.is_to_holder() || has_forgotten;
+            return if is_joined { unbroken } else { Tenure { with_core: Duration::ZERO, ..unbroken } };
+        }
+        // An idle link is silent for as long as one that is down.
+        for (since, gap) in self.since.iter_mut().zip([config.silence * 5 / 4, config.gap()]) {
+            if is_new && !has_forgotten && self.heard_at.is_none_or(|at| now >= at + gap) {
+                *since = Some(now);
             }
-            *heard_at = now.saturating_sub(neighbor.silence).max(*heard_at);
-            now - *since
-        };
-        let with_peer = Some(tenure(Some(link.source()), config.gap())).filter(|_| has_met);
-        let with_core = match link.is_to_holder() {
-            true => config.merged,
-            // An idle link is silent for as long as one that is down.
-            false if link.is_uplink() || link.is_in_core() => tenure(None, config.silence * 5 / 4),
-            false => Duration::ZERO,
-        };
-        Tenure { with_core, with_peer }
+        }
+        self.heard_at = self.heard_at.max(Some(now.saturating_sub(neighbor.silence)));
+        let [with_core, across_gaps] = self.since.map(|since| since.map_or(Duration::MAX, |since| now - since));
+        Tenure { with_core, across_gaps, has_forgotten }
     }
 }

@@ -111,6 +111,18 @@ fn a_field_cell_attaches_to_both_sides_of_a_split_core_but_only_once_to_each() {
 }
 
 #[test]
+fn a_field_cell_attaches_to_a_full_home_that_no_other_reaches() {
+    for full in ["c0", "c1"] {
+        let mut world = World::new(2, 2, &[field("ship", &["{east}"])]);
+        break_disk(&mut world, full, Fault::Full);
+        world.run_for(A_WHILE);
+        assert_eq!(world.partners("ship", KEY).len(), 1);
+        cut(&mut world, &[("c0", "c1")]);
+        world.run_until(|world| world.partners("ship", KEY).len() == 2);
+    }
+}
+
+#[test]
 fn neighbours_sync_exactly_while_no_home_joins_them() {
     let mut world = World::new(2, 2, &neighbors());
     cut(&mut world, &[("c0", "c1"), ("ship", "c1"), ("truck", "c0")]);

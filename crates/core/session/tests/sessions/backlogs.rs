@@ -15,7 +15,8 @@ fn await_backlog(world: &World, cell: &str) {
     let link = LinkSync::new(&"silent".into(), Config::default(), &Budget::new(1 << 20));
     link.set_spans(Spans::from_iter([RING.clone()]));
     for uptime in [world.clock(cell).uptime, world.clock(cell).uptime + Duration::from_secs(60)] {
-        let neighbor = Neighbor { id: 1, link: &link, path: Path::default(), silence: Duration::ZERO };
+        let [silence, pause_max, delay] = [0, 4, 0].map(Duration::from_secs);
+        let neighbor = Neighbor { id: 1, link: &link, path: Path::default(), silence, pause_max, delay };
         world[cell].ahead.poll(Vec::new(), &[neighbor], Waker::noop(), Now { uptime, ..world.clock(cell) });
     }
 }

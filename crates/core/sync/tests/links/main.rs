@@ -16,3 +16,4 @@ mod receipts;
 mod recovery;
 mod throttle;
 mod versions;
+mod words;

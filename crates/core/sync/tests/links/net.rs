@@ -173,10 +173,9 @@ impl Net {
         for cell in self.all() {
             self.world.slow(cell, TaskKind::Receive, self.merges_every.get(&cell).copied());
             self.world.hold(cell, TaskKind::Ahead, lasts(self.starved_until.get(&cell)));
-            for (from, end) in &mut self.world.cells[cell].ends {
-                if lasts(self.congested_until.get(&(*from, cell))) || lasts(self.starved_until.get(from)) {
-                    end.heard_at = now;
-                }
+            for from in self.all() {
+                let are_late = lasts(self.congested_until.get(&(from, cell))) || lasts(self.starved_until.get(&from));
+                self.world.note_late_bytes(cell, from, are_late);
             }
         }
         self.world.tick(&[]);

@@ -1,0 +1,75 @@
+//! Where a linked replica must speak before reads go on, though its link syncs nothing there yet.
+//!
+//! A span is *placed* at a cell while some core cell speaks for it there. If it is not placed at one end of a link and the
+//! other holds it too, nothing may join them but that link, and it is about to sync the span.
+
+use std::time::Duration;
+
+use cellmesh_crdt::{RING, Span, Spans, without};
+use serde::{Deserialize, Serialize};
+
+use crate::Config;
+
+/// What a cell holds, and the part of that which is not placed. It replaces the last.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Holdings {
+    held: Vec<Span>,
+    unplaced: Vec<Span>,
+    /// Whether a failing link still has spans, which go to another only when it has ended.
+    is_unsettled: bool,
+}
+
+impl Holdings {
+    pub fn new(held: &Spans, placed: &Spans, is_unsettled: bool) -> Self {
+        Self {
+            held: held.iter().cloned().collect(),
+            unplaced: without(held, placed).into_iter().collect(),
+            is_unsettled,
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Expected {
+    pub spans: Spans,
+    has_heard: bool,
+    held: Spans,
+    unplaced: Spans,
+    is_unsettled: bool,
+    /// What the peer has just placed, and when its word there will have come by way of that home.
+    placing: (Spans, Duration),
+    /// All that the link may come to sync, and until when. By then the two cells have agreed that it does not.
+    open: (Spans, Duration),
+}
+
+impl Expected {
+    /// A peer may hold anything until it has said otherwise. A core cell never says so to a field cell.
+    pub fn new(is_uplink: bool) -> Self {
+        let (held, unplaced) =
+            (Spans::from_iter([RING.clone()]), (!is_uplink).then(|| RING.clone()).into_iter().collect());
+        Self { held, unplaced, ..Self::default() }
+    }
+
+    pub fn handle_holdings(&mut self, said: Holdings, config: &Config, now: Duration) {
+        let [held, unplaced] =
+            [said.held, said.unplaced].map(|all| all.into_iter().filter(|it| !it.is_empty()).collect());
+        let placed = without(&std::mem::replace(&mut self.unplaced, unplaced), &self.unplaced);
+        if std::mem::replace(&mut self.has_heard, true) && !placed.is_empty() {
+            self.placing = (&self.placing.0 | &placed, now + config.tick());
+        }
+        (self.held, self.is_unsettled) = (held, said.is_unsettled);
+    }
+
+    /// Takes in what this cell holds and has placed, and what the peer speaks for. Cells that are held up agree on nothing.
+    pub fn follow(&mut self, [held, placed, spoken]: [&Spans; 3], is_held_up: bool, config: &Config, now: Duration) {
+        if now >= self.placing.1 {
+            self.placing.0.clear();
+        }
+        let unplaced = &(&self.unplaced | &self.placing.0) | &without(&self.held, placed);
+        let open = without(&(&unplaced & held), spoken);
+        let is_news =
+            !without(&open, &self.open.0).is_empty() || ((is_held_up || self.is_unsettled) && !self.spans.is_empty());
+        self.open = (open, if is_news { now + config.silence } else { self.open.1 });
+        self.spans = if now < self.open.1 { self.open.0.clone() } else { Spans::new() };
+    }
+}

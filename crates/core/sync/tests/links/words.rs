@@ -1,0 +1,217 @@
+//! A read needs a recent word from the replicas in reach, whatever has restarted, queued or fallen silent.
+
+use std::task::Poll;
+use std::time::Duration;
+
+use cellmesh_ahead::{Config, Freshness, Mode};
+use cellmesh_crdt::{Blob, Spans};
+use cellmesh_replica::memory::MemoryDisk;
+
+use crate::ahead::{FAR, HOME, SHIP, SHORT_HISTORY, add_camp, late, read_in, ship_just_linked};
+use crate::bounds::overdue;
+use crate::net::{LANES, Net, TICK, everything};
+
+fn seconds(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+/// Restarts these cells together. Their links are back after the gap.
+fn restart(net: &mut Net, cells: &[usize], gap: Duration) {
+    let links = Vec::from_iter(net.all().flat_map(|from| (0..from).map(move |to| (to, from))));
+    let links = Vec::from_iter(links.into_iter().filter(|(from, to)| net.is_linked(*from, *to)));
+    cells.iter().for_each(|cell| net.restart(*cell, net.cells[*cell].disk.clone()));
+    net.run(gap);
+    for (from, to) in links.into_iter().filter(|(from, to)| cells.contains(from) || cells.contains(to)) {
+        net.connect(from, to);
+    }
+    net.tick();
+}
+
+fn sync(net: &mut Net, (left, right): (usize, usize), spans: Spans) {
+    net.link(left, right).set_spans(spans.clone());
+    net.link(right, left).set_spans(spans);
+}
+
+fn answers_at_once(net: &Net, cell: usize, key: &str, mode: Mode) -> bool {
+    net.poll_read(cell, key, mode, (0, net.now)) == Poll::Ready(Freshness::Current)
+}
+
+/// For this long, a read either waits or gives the new value.
+fn assert_never_old(net: &mut Net, mode: Mode, cells: &[usize], key: &str, time: Duration) {
+    let start = net.now;
+    while net.now < start + time {
+        for &cell in cells.iter().filter(|cell| answers_at_once(net, **cell, key, mode)) {
+            assert_eq!(net.payloads(cell, key), [Blob::from("new")], "{mode:?} at {cell} after {:?}", net.now - start);
+        }
+        net.run(4 * TICK);
+    }
+}
+
+/// A ship, its home and a far home that have long agreed on the key.
+fn calm(key: &str) -> Net {
+    let mut net = Net::new(3, SHORT_HISTORY);
+    (net.ships, net.config.is_in_core) = (vec![SHIP], true);
+    net.set(SHIP, key, b"old");
+    net.connect(SHIP, HOME);
+    net.connect(HOME, FAR);
+    net.catch_up();
+    net.run(seconds(70));
+    net
+}
+
+#[test]
+fn no_sequence_of_restarts_starts_the_minute_again() {
+    let sequences: [&[&[usize]]; 5] =
+        [&[&[SHIP, HOME]], &[&[HOME], &[SHIP]], &[&[SHIP], &[HOME]], &[&[HOME], &[FAR]], &[&[SHIP, HOME, FAR]]];
+    for sequence in sequences {
+        let (mut net, [key]) = overdue();
+        for cells in sequence {
+            net.run(seconds(10));
+            restart(&mut net, cells, seconds(1));
+        }
+        assert_never_old(&mut net, Mode::Merged, &[HOME], &key, seconds(1));
+        for cell in [HOME, FAR] {
+            assert_eq!(read_in(Mode::Merged, &mut net, cell, &key).0, [Blob::from("new")], "after {sequence:?}");
+        }
+    }
+}
+
+#[test]
+fn a_bystander_that_restarts_and_comes_back_to_another_home_gets_no_new_minute() {
+    let [key] = late();
+    let mut net = ship_just_linked(Config::default(), |net| net.set(SHIP, &key, b"new"));
+    let camp = add_camp(&mut net);
+    net.run(seconds(60));
+    net.restart(camp, net.cells[camp].disk.clone());
+    net.run(seconds(3));
+    net.connect(camp, HOME);
+    net.tick();
+    assert_eq!(read_in(Mode::Merged, &mut net, camp, &key).0, [Blob::from("new")]);
+}
+
+#[test]
+fn a_cell_that_was_dark_has_its_minute_though_it_restarts_as_it_returns() {
+    let ([key], mut net) = (late(), ship_just_linked(Config::default(), |_| ()));
+    net.cut(SHIP, HOME);
+    net.set(SHIP, &key, b"new");
+    net.run(seconds(30));
+    restart(&mut net, &[SHIP], TICK);
+    net.connect(SHIP, HOME);
+    for _ in 0..40 {
+        net.run(seconds(1));
+        assert!(net.all().all(|cell| answers_at_once(&net, cell, &key, Mode::Merged)));
+    }
+}
+
+#[test]
+fn a_cell_that_reaches_nobody_answers_at_once_also_just_after_a_restart() {
+    let (mut net, [key]) = overdue();
+    net.restart(HOME, net.cells[HOME].disk.clone());
+    net.restart(SHIP, MemoryDisk::default());
+    for _ in 0..300 {
+        for mode in [Mode::Merged, Mode::Strict] {
+            assert!([SHIP, HOME].iter().all(|cell| answers_at_once(&net, *cell, &key, mode)));
+        }
+        net.set(HOME, "written in the dark", b"1");
+        net.run(20 * TICK);
+    }
+}
+
+#[test]
+fn the_first_write_on_an_idle_link_is_not_missed_behind_a_full_buffer() {
+    let [key] = late();
+    let mut net = calm(&key);
+    net.congest(SHIP, HOME, seconds(70));
+    net.set(SHIP, &key, b"new");
+    net.run(seconds(5));
+    assert_never_old(&mut net, Mode::Strict, &[HOME, FAR], &key, seconds(55));
+    assert_never_old(&mut net, Mode::Merged, &[HOME, FAR], &key, seconds(15));
+    assert_eq!(read_in(Mode::Merged, &mut net, FAR, &key), (vec!["new".into()], Duration::ZERO));
+}
+
+#[test]
+fn a_field_cell_that_goes_on_withholding_its_word_is_disconnected() {
+    let [key] = late();
+    let mut net = calm(&key);
+    net.congest(SHIP, HOME, seconds(1000));
+    net.run(seconds(60));
+    assert!(net.is_linked(HOME, SHIP) && !answers_at_once(&net, FAR, &key, Mode::Merged));
+    net.run(seconds(30));
+    assert!(!net.is_linked(HOME, SHIP));
+    assert!([HOME, FAR].iter().all(|cell| answers_at_once(&net, *cell, &key, Mode::Merged)));
+}
+
+#[test]
+fn a_linked_home_must_speak_first_when_the_link_that_synced_its_range_ends_or_falls_silent() {
+    for is_closed in [false, true] {
+        let [key] = late();
+        let mut net = calm(&key);
+        let reader = net.add_cell();
+        [HOME, FAR].into_iter().for_each(|home| net.connect(reader, home));
+        sync(&mut net, (reader, FAR), Spans::new());
+        net.run(seconds(70));
+        // Pings keep the idle link from falling silent.
+        let run = |net: &mut Net, ticks| {
+            for _ in 0..ticks {
+                net.congest(FAR, reader, 2 * TICK);
+                (!is_closed).then(|| net.set(HOME, "steady", b"1"));
+                net.run(4 * TICK);
+            }
+        };
+        run(&mut net, 50);
+        let until = net.now + seconds(100);
+        if is_closed {
+            net.congest(HOME, reader, seconds(100))
+        } else {
+            net.hold_back(HOME, reader, &LANES, until)
+        };
+        net.set(FAR, &key, b"new");
+        run(&mut net, 250);
+        is_closed.then(|| net.cut(HOME, reader));
+        assert_never_old(&mut net, Mode::Strict, &[reader], &key, seconds(1));
+        sync(&mut net, (reader, FAR), everything());
+        assert_eq!(read_in(Mode::Strict, &mut net, reader, &key).0, [Blob::from("new")]);
+    }
+}
+
+#[test]
+fn so_it_must_when_that_link_was_idle_and_has_missed_a_ping() {
+    let [key] = late();
+    let mut net = calm(&key);
+    net.connect(SHIP, FAR);
+    sync(&mut net, (SHIP, FAR), Spans::new());
+    net.run(seconds(70));
+    net.congest(HOME, SHIP, 2 * TICK);
+    net.run(4 * TICK);
+    let until = net.now + seconds(100);
+    net.hold_back(HOME, SHIP, &LANES, until);
+    net.set(FAR, &key, b"new");
+    for second in 0..8 {
+        net.congest(FAR, SHIP, 2 * TICK);
+        net.set(SHIP, "steady", b"1");
+        if second < 5 {
+            net.run(seconds(1))
+        } else {
+            assert_never_old(&mut net, Mode::Strict, &[SHIP], &key, seconds(1))
+        }
+    }
+}
+
+#[test]
+fn strict_reads_wait_for_a_ship_from_the_moment_that_it_is_linked_again() {
+    for (darkness, restarts) in [(2, false), (2, true), (12, true), (30, true)] {
+        let [key] = late();
+        let mut net = calm(&key);
+        net.cut(SHIP, HOME);
+        net.set(SHIP, &key, b"new");
+        net.run(seconds(darkness));
+        restarts.then(|| restart(&mut net, &[SHIP], TICK));
+        net.delay = 60 * TICK;
+        net.connect(SHIP, HOME);
+        sync(&mut net, (SHIP, HOME), Spans::new());
+        net.tick();
+        assert_never_old(&mut net, Mode::Strict, &[HOME], &key, seconds(1));
+        sync(&mut net, (SHIP, HOME), everything());
+        assert_eq!(read_in(Mode::Strict, &mut net, HOME, &key).0, [Blob::from("new")]);
+    }
+}

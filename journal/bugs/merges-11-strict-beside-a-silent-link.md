@@ -1,0 +1,17 @@
+# merges-11: `STRICT` is stale when a link between homes goes silent or closes
+
+Found by the list of known bugs.
+
+**How it showed.** A read lacked a write for up to 6.5 s beside a silent link, and for 9.4 s when a congested one closed. Another home had the write, and a working link to the reader.
+
+**Cause.** The old link's doubts ended at once, and the next link raised none until it synced the range.
+
+**Fix.** A range is *placed* at a cell while a working core cell speaks for it there. Where it is not placed at either end of a link, the peer must speak before `STRICT` reads go on
+(`goals/expected.rs`). Cells tell each other what they hold and have not placed. If the link does not take the range up within 4 s, they have agreed that it has no part in it.
+
+The simulator found two holes in the first version. An idle link that broke kept its ranges placed until it ended, so one now fails when it misses a ping. And the 4 s could pass
+before the failing link had ended and let go of its ranges, so they now count from its end.
+
+**Tests.** In `words`: `a_linked_home_must_speak_first_when_the_link_that_synced_its_range_ends_or_falls_silent` and `so_it_must_when_that_link_was_idle_and_has_missed_a_ping`.
+
+**Cost.** A new message. `STRICT` reads wait for up to 8 s while a range changes links, also when the other linked cell turns out not to hold it. A cell with no working link does not wait.
