@@ -9,9 +9,11 @@ destroyed, and `RECOVER` was refused because the map still called them active.
 so the only whole disk cannot leave first. `RECOVER` becomes `RecoverAt`, with the homes that are out of reach and an heir that is in reach. The heir catches up with the
 linked holders before it serves. The first try judged reach at once, and was refused just after the homes had died, so it now waits 3.5 s for the news.
 
+A tester of the core found a fourth way: a slot whose homes never started stayed down after they were retired. A range that was never served is now founded by any running home that it is given.
+
 The simulator's ending sends `RECOVER` only for a range that no disk has whole.
 
 **Tests.** In `comebacks::` of `crates/core/mesh`: `the_only_home_serves_from_its_backup`, `a_slot_whose_move_the_voters_have_forgotten` and
-`a_slot_whose_homes_are_destroyed`. All fail without the fix.
+`a_slot_whose_homes_are_destroyed`. All fail without the fix. For the fourth way, `a_slot_whose_homes_never_started` in `crates/core/map`.
 
 **Cost.** One new variant of `Change`. `MESH RECOVER` takes 3.5 s.

@@ -212,3 +212,25 @@ async fn a_transaction_on_a_split_tag_holds_up_nothing_while_the_map_has_no_majo
     assert_eq!([render(&replies[3]), render(&replies[4])], ["[1, 1]", "OK"]);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn readers_that_ask_for_more_than_a_link_carries_share_it() -> Result<()> {
+    const READERS: usize = 8;
+    const PIPELINE: usize = 10;
+    const ROUNDS: usize = 3;
+    let cluster = Cluster::start(plan(1, 0).with(CellPlan::field("ship", ["{own}"]))).await?;
+    let value = String::from_iter((0..20_000).map(|_| rand::random_range('a'..='z')));
+    cluster.run("core-1", format!("SET far {value}")).await?;
+    cluster.relay.shape("ship", crate::leaving::SLOW);
+    let read = async |_| {
+        let (mut client, mut count) = (cluster.connect("ship").await?, 0);
+        for _ in 0..ROUNDS {
+            let replies = client.pipeline(&vec![Command::from("GET far"); PIPELINE]).await?;
+            count += replies.iter().filter(|reply| render(reply) == value).count();
+        }
+        anyhow::Ok(count)
+    };
+    let counts = try_join_all((0..READERS).map(read)).await?;
+    ensure!(counts.iter().sum::<usize>() > READERS * ROUNDS * PIPELINE / 2, "the readers got {counts:?} values");
+    Ok(())
+}

@@ -215,6 +215,14 @@ impl Inquiry {
         self.doubt == Doubt::Lost || (local.is_copy() && !self.question.needs_vouch)
     }
 
+    /// An old disk's map may have overruled one in which other core cells were homes. Those come back to hand over, or to
+    /// join a home that takes itself for the only one.
+    pub fn may_have_been_home(&self, cell: &CellId, range: &Range, own: &Member, local: &Local) -> bool {
+        let is_stray = range.member(cell).is_some_and(|member| !member.home);
+        let is_likely = is_stray || self.asks(cell) || range.active_homes().eq([&own.cell]);
+        self.doubt > Doubt::Stopped && own.home && is_core(cell, local) && is_likely
+    }
+
     /// A home asks every active home in reach, and a holder the one that fills it. With none, a cell that is filled
     /// already asks whoever else syncs the range with it, and a home that is not asks every replica.
     pub fn whom_to_ask(&self, map: &Map, range: &Range, own: &Member, tree: &Tree, local: &Local) -> Vec<CellId> {
@@ -227,6 +235,7 @@ impl Inquiry {
             let syncs = peer.attached_in.0.contains(&start) || peer.attached_out.0.contains(&start);
             let is_holder = !member.home && member.status == Status::Active;
             is_guide(member)
+                || self.may_have_been_home(&member.cell, range, own, local)
                 || (own.home && is_holder && self.asks_holders(local))
                 || match self.question.needs_vouch {
                     true => own.home && has_no_home,

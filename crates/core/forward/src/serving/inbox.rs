@@ -2,7 +2,7 @@
 //!
 //! A held request holds up only the later ones of its own session on the same keys.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use cellmesh_crdt::{Knowledge, Now, Position};
@@ -15,6 +15,7 @@ const HELD_MAX: usize = 4096;
 /// Looking at a held request takes some microseconds. With more than a few, that is kept to a small share of the thread.
 const HELD_FEW: usize = 32;
 const REST_PER_HELD: Duration = Duration::from_micros(20);
+const QUEUE_SHORT: usize = 4096;
 /// A cell stops using a flight within a round trip of the first request that is sent back.
 const REFUSED_FLIGHTS_MAX: usize = 4096;
 
@@ -25,7 +26,7 @@ pub struct Asked<W> {
     pub ask: Ask<W>,
     /// The stream that it came on.
     pub stream: usize,
-    /// The uptime at which it came.
+    /// The uptime at which it came, or at which its session last had a turn on a crowded link.
     pub arrived_at: Duration,
     /// For a write, the uptime from which on it must not start. Its cell may then let later writes to its keys run.
     pub starts_by: Option<Duration>,
@@ -50,6 +51,8 @@ pub struct Inbox<W> {
     after_ms: Option<u64>,
     /// The numbers of withdrawn requests that have yet to be sent back.
     withdrawn: Vec<u64>,
+    /// The flight of the request that was taken last, unless it has passed its turn on.
+    in_turn: Option<FlightId>,
 }
 
 impl<W> Run<W> {
@@ -76,6 +79,7 @@ impl<W: Work> Inbox<W> {
             refusals,
             after_ms,
             withdrawn,
+            in_turn: None,
         }
     }
 
@@ -111,6 +115,30 @@ impl<W: Work> Inbox<W> {
         self.queue.is_empty() || self.held.len() >= HELD_MAX
     }
 
+    /// Whether few asks wait for their turn.
+    pub fn is_short(&self) -> bool {
+        self.queue.len() < QUEUE_SHORT
+    }
+
+    /// Puts the session that has just been served behind the others. Behind that go those that have waited so long that a
+    /// reply would probably come too late. A token keeps its place, since no question about it may pass it.
+    pub fn pass_turn(&mut self, now: Now) {
+        let Some(served) = self.in_turn.take() else { return };
+        let mut ranks = BTreeMap::new();
+        for asked in &mut self.queue {
+            let Ask::Run(run) = &asked.ask else { continue };
+            let is_served = run.flight() == served;
+            if is_served {
+                asked.arrived_at = now.uptime;
+            }
+            let is_late = now.uptime >= asked.arrived_at + self.wait_max * 3 / 4;
+            let rank = ranks.entry(run.flight()).or_insert(if is_late { 2 } else { u8::from(is_served) });
+            *rank *= u8::from(!run.work.has_token());
+        }
+        let rank = |asked: &Asked<W>| if let Ask::Run(run) = &asked.ask { ranks[&run.flight()] } else { 0 };
+        self.queue.make_contiguous().sort_by_cached_key(rank);
+    }
+
     /// Takes the numbers of the requests that have been withdrawn.
     pub fn take_withdrawn(&mut self) -> Vec<u64> {
         std::mem::take(&mut self.withdrawn)
@@ -141,7 +169,11 @@ impl<W: Work> Inbox<W> {
     /// Takes the first of them.
     #[inline]
     pub fn pop(&mut self) -> Option<Asked<W>> {
-        self.queue.pop_front_if(|_| self.held.len() < HELD_MAX)
+        let asked = self.queue.pop_front_if(|_| self.held.len() < HELD_MAX)?;
+        if let Ask::Run(run) = &asked.ask {
+            self.in_turn = Some(run.flight());
+        }
+        Some(asked)
     }
 
     /// What a stream's requests need, unless that is nothing.

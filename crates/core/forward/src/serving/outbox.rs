@@ -34,6 +34,7 @@ pub struct Batch {
     pub has_walked: bool,
     /// The start of the message, with the replies so far.
     message: Vec<u8>,
+    bytes_max: usize,
 }
 
 impl Batch {
@@ -48,7 +49,7 @@ impl Batch {
     /// Whether it takes no more answers.
     #[inline]
     pub fn is_full(&self) -> bool {
-        self.message.len() >= MESSAGE_BYTES_MAX || self.answers.len() >= ANSWERS_MAX
+        self.message.len() >= self.bytes_max || self.answers.len() >= ANSWERS_MAX
     }
 }
 
@@ -61,6 +62,7 @@ pub struct Outbox {
     unsent_bytes: usize,
     /// The mean size of the last message's answers. The next are likely as large.
     answer_bytes: usize,
+    message_bytes_max: usize,
 }
 
 struct Unsent {
@@ -73,7 +75,13 @@ struct Unsent {
 impl Outbox {
     /// An outbox whose messages are overdue once they have waited this long for the log.
     pub fn new(disk_wait: Duration) -> Self {
-        Self { disk_wait, reported: Knowledge::default(), unsent: VecDeque::new(), unsent_bytes: 0, answer_bytes: 0 }
+        let (reported, unsent, unsent_bytes, answer_bytes) = Default::default();
+        Self { disk_wait, reported, unsent, unsent_bytes, answer_bytes, message_bytes_max: MESSAGE_BYTES_MAX }
+    }
+
+    /// Ends the next batches at this size, if that is below the usual.
+    pub fn limit_messages(&mut self, bytes: usize) {
+        self.message_bytes_max = bytes.min(MESSAGE_BYTES_MAX);
     }
 
     /// Whether another batch may be made.
@@ -83,8 +91,9 @@ impl Outbox {
 
     /// Starts a batch for up to this many answers.
     pub fn start(&self, ask_count: usize) -> Batch {
-        let expected_bytes = (ask_count.min(ANSWERS_MAX) * self.answer_bytes).min(MESSAGE_BYTES_MAX);
-        Batch { message: wire::start_answers(expected_bytes * 9 / 8), ..Batch::default() }
+        let bytes_max = self.message_bytes_max;
+        let expected_bytes = (ask_count.min(ANSWERS_MAX) * self.answer_bytes).min(bytes_max);
+        Batch { message: wire::start_answers(expected_bytes * 9 / 8), bytes_max, ..Batch::default() }
     }
 
     /// Makes the batch a message.

@@ -111,3 +111,13 @@ fn joining_a_tag_gives_all_its_pieces_the_homes_of_the_first() {
     assert_eq!((Some(beyond.stretch.start), beyond.stretch.end), (tag.next(), whole.stretch.end));
     assert_eq!(beyond.homes, Vec::from_iter(other));
 }
+
+#[test]
+fn a_slot_whose_homes_never_started_is_served_by_those_that_replace_them() {
+    let cells = Vec::from_iter((0..4).map(core));
+    let mut map = Map::first(cellmesh_map::ClusterId(1), 1, &cells, &cellmesh_map::first_voters(&cells));
+    cells[..3].iter().for_each(|spec| announce(&mut map, spec, 1));
+    assert!(map.ranges().any(|range| range.active_homes().next().is_none()));
+    map.apply(&Change::Retire("c3".into())).unwrap();
+    assert!(map.ranges().all(|range| range.active_homes().count() == 1));
+}

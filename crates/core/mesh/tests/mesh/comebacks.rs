@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use cellmesh_crdt::Position;
-use cellmesh_map::{Change, Stretch};
+use cellmesh_crdt::{Position, Tier};
+use cellmesh_map::{CellSpec, Change, Stretch};
 use cellmesh_replica::memory::MemoryDisk;
 
 use crate::world::{World, field};
@@ -136,4 +136,21 @@ fn a_slot_whose_homes_are_destroyed_is_refilled_from_a_field_cell() {
         world.run_until(|world| world.serves(&heir, KEY));
         assert_eq!(world.known_writes(&heir, KEY), 1);
     }
+}
+
+#[test]
+fn a_field_cell_whose_core_was_replaced_in_the_dark_finds_the_new_one_in_its_settings() {
+    let mut world = World::new(1, 1, &[field("ship", &["{east}"])]);
+    world.dark.insert("ship".into());
+    world.write("ship", KEY);
+    let unsent = std::mem::take(&mut world.oracle);
+    world.add(CellSpec::new("c1", Tier::Core));
+    world.settle();
+    world.propose("c1", Change::Drain("c0".into())).unwrap();
+    world.settle();
+    world.propose("c1", Change::Retire("c0".into())).unwrap();
+    world.kill("c0");
+    world.restart("ship");
+    (world.oracle, world.dark) = (unsent, Default::default());
+    world.run_until(|world| world.known_writes("c1", KEY) == 1);
 }

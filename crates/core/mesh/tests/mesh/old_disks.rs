@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use cellmesh_crdt::Tier;
+use cellmesh_map::CellSpec;
 use cellmesh_replica::memory::MemoryDisk;
 
 use crate::world::{TICK, World, field};
@@ -122,4 +124,24 @@ fn steady_writes_keep_no_old_disk_out_and_a_later_darkness_stops_no_home() {
         world.tick();
         assert!(homes.iter().all(|home| world.serves(home, KEY)));
     }
+}
+
+#[test]
+fn a_copy_of_a_lone_home_whose_map_wins_catches_up_with_the_cells_that_came_later() {
+    let mut world = World::new(1, 2, &[]);
+    let (backup, mut map) = (world.backup("c0"), world.map.clone());
+    ["c1", "c2"].into_iter().for_each(|name| world.add(CellSpec::new(name, Tier::Core)));
+    world.settle();
+    world.write(&world.homes(KEY)[1], KEY);
+    world.settle();
+    world.dark.insert("c0".into());
+    map.refound(vec!["c0".into()]);
+    world.map = map;
+    world.cell("c0").place += 1;
+    world.start_on("c0", backup);
+    world.run_until(|world| world.serves("c0", KEY));
+    world.clogged = std::mem::take(&mut world.dark);
+    world.run_until(|world| !world.serves("c0", KEY));
+    serve_only_with_the_write(&mut world, &["c0"]);
+    world.settle();
 }

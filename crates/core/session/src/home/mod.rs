@@ -88,6 +88,19 @@ impl Home {
         self.inbox.wants_input()
     }
 
+    /// Whether it has room for messages that it does not need yet.
+    pub fn takes_early_input(&self) -> bool {
+        self.inbox.is_short()
+    }
+
+    /// Limits the next messages to about this size. On a crowded link the peer's sessions take turns, one message each.
+    pub fn share_line(&mut self, message_bytes: usize, is_crowded: bool, now: Now) {
+        self.outbox.limit_messages(message_bytes);
+        if is_crowded {
+            self.inbox.pass_turn(now);
+        }
+    }
+
     /// Runs requests until a message is full. It may read the disk. Returns the uptime at which to call it again.
     pub fn poll(&mut self, waker: &Waker, now: Now) -> Option<Duration> {
         let service = self.service.clone();

@@ -1,5 +1,6 @@
 //! Drives forwarding: one task sends this cell's requests, and the workers serve the streams of each link.
 
+mod pace;
 mod stream;
 
 use std::collections::BTreeMap;

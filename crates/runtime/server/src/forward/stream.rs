@@ -1,5 +1,6 @@
 //! The requests that a peer forwards over one link, on their way to the workers that run them.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::{Arc, OnceLock};
 use std::task::Waker;
@@ -9,16 +10,19 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use cellmesh_crdt::Now;
 use cellmesh_net::{Lane, Link};
-use cellmesh_session::{Home, OwnHome, STREAMS, Service};
+use cellmesh_session::{Home, OwnHome, STREAMS, Service, WireError};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::pace::{self, Pace};
 use crate::workers::{Duty, Wait, Workers};
 
 /// The requests of one link that may wait for their turn. A link that would add more is closed.
 const QUEUED_BYTES_MAX: usize = 1 << 30;
 /// A stream stands for many clients, so its turn is longer than one message.
 const MESSAGES_PER_TURN: usize = 8;
+/// Behind a crowded lane, messages up to this size are read before their turn, since they may withdraw requests.
+const EARLY_BYTES_MAX: usize = 16 << 10;
 
 /// A link and its streams. Each gets a worker with its first request.
 pub(super) struct Streams {
@@ -29,7 +33,7 @@ pub(super) struct Streams {
 
 #[derive(Default)]
 struct Inbox {
-    messages: Mutex<Vec<(Bytes, OwnedSemaphorePermit)>>,
+    messages: Mutex<VecDeque<(Bytes, OwnedSemaphorePermit)>>,
     /// Set at the start of the stream's first turn, which needs no waking.
     waker: OnceLock<Waker>,
 }
@@ -51,11 +55,12 @@ impl Streams {
         let permit = permit.context("too many forwarded requests are waiting")?;
         let is_new = self.inboxes[stream].get().is_none();
         let inbox = self.inboxes[stream].get_or_init(Arc::default);
-        inbox.messages.lock().push((message, permit));
+        inbox.messages.lock().push_back((message, permit));
         inbox.wake();
         if is_new {
             let home = Home::new(service.clone(), self.link.peer().clone(), self.link.peer_tier());
-            let stream = Stream { home, link: self.link.clone(), inbox: inbox.clone(), wake_at: None };
+            let (link, pace) = (self.link.clone(), Pace::default());
+            let stream = Stream { home, link, pace, inbox: inbox.clone(), wake_at: None };
             workers.adopt(Box::new(stream)).context("cannot start a thread for forwarded requests")?;
         }
         Ok(())
@@ -70,6 +75,7 @@ impl Streams {
 struct Stream {
     home: Home,
     link: Link,
+    pace: Pace,
     inbox: Arc<Inbox>,
     wake_at: Option<Duration>,
 }
@@ -79,11 +85,27 @@ impl Stream {
         self.link.queued_bytes(Lane::Forward) <= Link::READY_BYTES
     }
 
-    fn transmit(&mut self) {
+    fn take_messages(&mut self, now: Now) -> Result<(), WireError> {
+        if self.home.wants_input() {
+            let messages = std::mem::take(&mut *self.inbox.messages.lock());
+            return messages.iter().try_for_each(|(message, _)| self.home.handle_asks(message, now));
+        }
+        let next = || self.inbox.messages.lock().pop_front_if(|(message, _)| message.len() <= EARLY_BYTES_MAX);
+        while self.home.takes_early_input()
+            && self.pace.was_crowded
+            && let Some((message, _)) = next()
+        {
+            self.home.handle_asks(&message, now)?;
+        }
+        Ok(())
+    }
+
+    fn transmit(&mut self, now: Now) {
         while self.has_room()
             && let Some(message) = self.home.poll_transmit()
         {
             self.link.send(Lane::Forward, message);
+            self.pace.note_sent(&self.link, now.uptime);
             if !self.home.wants_input() {
                 self.wake_at = Some(Duration::ZERO);
             }
@@ -98,13 +120,14 @@ impl Duty for Stream {
             if !self.link.is_open() {
                 break;
             }
-            if self.home.wants_input() {
-                let messages = std::mem::take(&mut *self.inbox.messages.lock());
-                let taken = messages.iter().try_for_each(|(message, _)| self.home.handle_asks(message, now));
-                taken.inspect_err(|error| self.link.close(error)).map_err(io::Error::other)?;
+            self.take_messages(now).inspect_err(|error| self.link.close(error)).map_err(io::Error::other)?;
+            self.wake_at = self.pace.held_until(&self.link, now.uptime);
+            if self.wake_at.is_some() {
+                break;
             }
+            self.home.share_line(pace::message_bytes(&self.link), self.pace.was_crowded, now);
             self.wake_at = self.home.poll(waker, now);
-            self.transmit();
+            self.transmit(now);
             if self.wake_at.is_none_or(|at| at > now.uptime) {
                 break;
             }
@@ -118,8 +141,8 @@ impl Duty for Stream {
         Ok(())
     }
 
-    fn send(&mut self, _: Now) -> Option<Wait> {
-        self.transmit();
+    fn send(&mut self, now: Now) -> Option<Wait> {
+        self.transmit(now);
         let synced = self.home.awaited_lsn().filter(|_| self.has_room());
         self.link.is_open().then_some(Wait { turn_at: self.wake_at, synced })
     }

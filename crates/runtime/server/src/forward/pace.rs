@@ -1,0 +1,47 @@
+//! Keeps a stream from making replies long before a thin link can carry them. By then nobody would be waiting for them.
+
+use std::time::Duration;
+
+use cellmesh_net::{Lane, Link};
+
+/// A lane is crowded with more than its link carries in this time.
+const QUEUE_TIME: Duration = Duration::from_millis(200);
+/// One session's replies hold the link for about this long, before another has its turn.
+const MESSAGE_TIME: Duration = Duration::from_millis(50);
+const MESSAGE_BYTES_MIN: usize = 8 << 10;
+/// The estimate of the rate may be far too low, so a stream that waits looks again this often, and waits this long at most.
+const LOOK_PERIOD: Duration = Duration::from_millis(10);
+const WAIT_MAX: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Pace {
+    /// When the stream's last message will have left. It then has a turn, whatever else fills the lane.
+    free_at: Duration,
+    /// Whether that message found the lane crowded.
+    pub was_crowded: bool,
+}
+
+fn bytes_in(time: Duration, link: &Link) -> usize {
+    ((link.rate_bytes_per_second() as f64 * time.as_secs_f64()) as usize).max(MESSAGE_BYTES_MIN)
+}
+
+pub(super) fn message_bytes(link: &Link) -> usize {
+    bytes_in(MESSAGE_TIME, link)
+}
+
+fn is_crowded(link: &Link) -> bool {
+    link.queued_bytes(Lane::Forward) > bytes_in(QUEUE_TIME, link)
+}
+
+impl Pace {
+    pub fn note_sent(&mut self, link: &Link, now: Duration) {
+        let seconds = link.queued_bytes(Lane::Forward) as f64 / link.rate_bytes_per_second().max(1) as f64;
+        self.free_at = now + Duration::from_secs_f64(seconds).min(WAIT_MAX);
+        self.was_crowded = is_crowded(link);
+    }
+
+    /// When to look again, if the stream must run nothing now.
+    pub fn held_until(&self, link: &Link, now: Duration) -> Option<Duration> {
+        (now < self.free_at && is_crowded(link)).then_some(now + LOOK_PERIOD)
+    }
+}

@@ -1,0 +1,13 @@
+# merges-2: the storm's collapse
+
+**How it showed.** It came from the list of known bugs of 0.3.0. On a machine short of CPU, refusals went from 1.6% to 41% once reads began to wait, also for keys that no ship held.
+
+**Cause.** A loop. A late worker made every default read `STRICT`. Those reads waited and left wants behind, and a turn of the worker took all wants, so it grew to 30 s.
+
+**Fix.** A read works out from the timeline what is due, and keeps its mode. A turn takes about a thousand keys. The fetch of a refused read is withdrawn to the background,
+at both ends. The first of these alone left 17% refused.
+
+**Tests.** In `links`: `a_default_read_that_lacks_nothing_due`, `a_default_read_waits_for_a_write_that_falls_due`, `the_fetches_of_refused_reads_hold_up_no_later_read`
+and `a_turn_of_reading_ahead_is_short`.
+
+**Cost.** The fetch lane has one new note, `Withdraw`. The reproduction, with 16 cells on 3 processors of a busy machine, still refused 4.3% at first and 9.7% later.

@@ -1,0 +1,15 @@
+# merges-6: forwarded reads collapse
+
+**How it showed.** It came from the list of known bugs of 0.3.0. Eight readers of 20 kB values filled a line of 2 Mbit/s. It carried 374 values in 30 s, and they got none.
+
+**Cause.** A home made over 4 s of replies in advance, first come first served, and read no withdrawal until it had run every request before it.
+
+**Fix.** A stream runs nothing while its last message waits in a lane with over 0.2 s in it, and a message holds the link for 50 ms. On such a link sessions take turns, and
+withdrawals are read at once. A session that has nearly run out of time goes last, so that overload refuses some and serves the rest.
+
+Pacing the lane alone changed nothing. The first version of the turns asked whether the lane was crowded just after waiting until it was not, and so took none. Putting sessions last after half of their time
+refused some in each first burst.
+
+**Test.** `forwarding::readers_that_ask_for_more_than_a_link_carries_share_it`. On 0.3.0 the readers get 38 of 240 values.
+
+**Cost.** Replies go in smaller messages until a link has shown its rate.
