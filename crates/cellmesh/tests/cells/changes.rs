@@ -228,3 +228,61 @@ async fn exports_since_a_cursor_keep_another_cluster_equal() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_mirror_drops_removed_keys_after_a_call_at_a_cell_that_had_none_of_them() -> Result<()> {
+    let (cluster, mut mirror) = (start(1, 1).await?, Mirror::from("0"));
+    cluster.wait_until_caught_up().await?;
+    cluster.relay.isolate("field-1", Cut::Reset);
+    let keys = (0..200).map(|number| format!("{{east}}{number}")).collect_vec();
+    run_all(&cluster, "field-1", keys.iter().map(|key| command!["SET", key, 1])).await?;
+    assert_eq!(mirror.follow(&cluster, "field-1").await?.len(), 200);
+    assert_eq!(mirror.follow(&cluster, "core-1").await?, names(&[]));
+    run_all(&cluster, "field-1", keys[1..].iter().map(|key| command!["DEL", key])).await?;
+    // After a restart the backlog is read from the store, and names few removals.
+    cluster.kill("field-1").await?;
+    cluster.serve("field-1").await?;
+    cluster.relay.heal();
+    cluster.wait_until_caught_up().await?;
+    mirror.follow(&cluster, "core-1").await?;
+    assert!(mirror.values.keys().eq(&keys[..1]), "it has {} keys", mirror.values.len());
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_mirror_at_a_depot_gives_up_a_write_that_it_read_from_a_ship_which_then_lost_its_disk() -> Result<()> {
+    let (cluster, mut mirror) = (start_unbalanced(3, 1, 1).await?, Mirror::from("0"));
+    cluster.run("field-1", "SET rice old").await?;
+    cluster.wait_until_caught_up().await?;
+    let home = placement(&cluster, "rice").await?.1.remove(0);
+    let depot = if home == "core-1" { "core-2" } else { "core-1" };
+    cluster.kill(&home).await?;
+    cluster.run("field-1", "SET rice lost").await?;
+    cluster.wait_for_reply(depot, "GET rice", "lost").await?;
+    mirror.follow(&cluster, depot).await?;
+    assert_eq!(mirror.values["rice"], "lost");
+    cluster.kill("field-1").await?;
+    cluster.wipe("field-1")?;
+    cluster.serve(&home).await?;
+    cluster.serve("field-1").await?;
+    cluster.wait_until_caught_up().await?;
+    cluster.wait_for_reply(depot, "GET rice", "old").await?;
+    mirror.follow(&cluster, depot).await?;
+    assert_eq!(mirror.values["rice"], "old");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_call_that_has_blocked_says_that_more_is_to_come() -> Result<()> {
+    let (cluster, mut mirror) = (start(1, 0).await?, Mirror::from("$"));
+    let mut client = cluster.connect("core-1").await?;
+    mirror.page(&mut client, "").await?;
+    let write = async {
+        // Any pause will do, since a call that does not block must say the same.
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        cluster.run("core-1", format!("MSET {}", (0..500).map(|key| format!("{{east}}{key} 1")).join(" "))).await
+    };
+    let ((keys, page), _) = tokio::try_join!(mirror.page(&mut client, "COUNT 10 BLOCK 0"), write)?;
+    assert!(keys.len() < 500 && page["more"] == true, "{} keys, and more is {}", keys.len(), page["more"]);
+    Ok(())
+}

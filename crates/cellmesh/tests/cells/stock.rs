@@ -302,3 +302,19 @@ async fn clients_at_every_cell_issue_no_more_than_there_is_through_cuts_crashes_
     assert_eq!(cluster.run("core-1", "MESH CONFLICTS water").await?, "[]");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn flushall_deletes_the_stock_that_the_core_has_and_counts_the_keys_that_stay() -> Result<()> {
+    let cluster = &start(3, 1).await?;
+    cluster.wait_until_caught_up().await?;
+    for core in ["core-1", "core-2", "core-3"] {
+        cluster.run(core, "STOCK.ADD oil 10").await?;
+    }
+    for write in ["STOCK.ADD rice 10", "STOCK.GIVE rice field-1 4", "SET plain 1"] {
+        cluster.run("core-1", write).await?;
+    }
+    cluster.wait_for_reply_everywhere("STOCK.SHARES oil", "[*, 30]").await?;
+    let reply = cluster.connect("core-1").await?.show("FLUSHALL").await?;
+    assert!(reply.starts_with("ERR 1 stock keys stay"), "{reply}");
+    cluster.wait_for_reply_everywhere("KEYS *", "[rice]").await
+}

@@ -81,7 +81,8 @@ impl World {
         let closings = sender.replica.closings_between(&record.span, &base, &upto);
         let known = vec![(record.span.clone(), upto.clone())].into();
         let receipts = sender.replica.receipts_in(&known).try_for_each(|page| receiver.replica.add_receipts(&page?));
-        if receipts.is_err() || receiver.replica.add_closings(&closings).is_err() {
+        let floor = receiver.replica.raise_floor(&sender.replica.floor_between(&Default::default(), &known));
+        if receipts.and(floor).is_err() || receiver.replica.add_closings(&closings).is_err() {
             return;
         }
         let frame = record.frame(record.span.clone());

@@ -73,6 +73,11 @@ pub enum Refusal {
     /// The write was undone, because a value would have grown past this many bytes.
     #[error("the value would be larger than the limit of {0} bytes, so nothing was written")]
     ValueTooLarge(usize),
+    /// The write was undone, because its receipt at one key would have had more than this many bytes.
+    #[error(
+        "a token's record of its increments to one key would pass {0} bytes, so nothing was written; split the transaction"
+    )]
+    ReceiptTooLarge(usize),
     /// The disk failed, and the cell must be restarted.
     #[error("this cell has stopped, because {0}")]
     Stopped(StorageError),
@@ -85,7 +90,7 @@ impl Refusal {
             Self::NotServed | Self::NotAccepted | Self::Busy => None,
             Self::DiskFull | Self::Stopped(_) => Some(format!("MISCONF {self}")),
             Self::NoRoom => Some(format!("OOM {self}")),
-            Self::ValueTooLarge(_) => Some(format!("ERR {self}")),
+            Self::ValueTooLarge(_) | Self::ReceiptTooLarge(_) => Some(format!("ERR {self}")),
         }
     }
 }

@@ -72,6 +72,11 @@ impl Replica {
         Ok(executed)
     }
 
+    /// Waits for the commands that are running on keys at these positions.
+    pub fn wait_for_commands(&self, positions: &[Position]) {
+        drop(self.cache.lock_many(positions.iter().copied()));
+    }
+
     /// The common case, which allocates nothing and leaves the key where it is.
     fn execute_on_one<R>(
         &self,
@@ -166,11 +171,13 @@ impl Replica {
         let value = value.and_then(|value| {
             open.iter_mut().for_each(OpenKey::catch_up);
             let is_too_large = open.iter().any(|key| key.has_grown_past(bytes_max));
-            if is_too_large { Err(Refusal::ValueTooLarge(bytes_max)) } else { Ok(value) }
+            if is_too_large {
+                return Err(Refusal::ValueTooLarge(bytes_max));
+            }
+            notes.write_receipts(changed(open).map(|key| key.entry.position)).map(|()| value)
         });
         let value = value.inspect_err(|_| self.undo(open))?;
         self.health.check_readable()?;
-        notes.write_receipts(changed(open).map(|key| key.entry.position));
         if notes.written.is_empty() && !open.iter().any(OpenKey::is_changed) {
             let lsn = open.iter().map(|key| key.entry.lsn).fold(notes.read_lsn.get(), Lsn::max);
             return Ok((Executed { value, lsn, dot: None }, None));

@@ -2,11 +2,12 @@
 
 use bytes::Bytes;
 use cellmesh_crdt::{Blob, Border, Closing, Frame, Now, RING, Span, Unit, Vector, overlap};
-use cellmesh_replica::{Receipt, Replica};
+use cellmesh_replica::Replica;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::fingerprint::Fingerprinter;
+pub use crate::receipts::Receipts;
 use crate::wire::{self, Compressor, Decompressor, Effort, FrameCodec, Parcel};
 use crate::{Error, LinkSync, Malformed};
 
@@ -91,15 +92,12 @@ pub fn digest(unit: &Unit) -> u64 {
 }
 
 /// The receipts that must go with a key, since the peer may merge it. None if they cannot be read or do not fit.
-pub fn receipts(frame: &Frame, link: &LinkSync, room_bytes: usize, replica: &Replica) -> Option<Vec<Receipt>> {
+pub fn receipts(frame: &Frame, link: &LinkSync, room_bytes: usize, replica: &Replica) -> Option<Receipts> {
     crate::receipts::of_fetch(frame, link.is_to_holder(), room_bytes, replica)
 }
 
 /// Logs the receipts that came with a key. Returns whether that worked.
-pub fn save_receipts(mut receipts: Vec<Receipt>, link: &LinkSync, replica: &Replica, now: Now) -> bool {
-    receipts.is_empty() || {
-        let spans = link.spans();
-        receipts.retain(|receipt| spans.contains(&Border::before(receipt.position)));
-        replica.add_receipts(&receipts).inspect(|()| replica.settle_repeats(None, now)).is_ok()
-    }
+pub fn save_receipts(mut receipts: Receipts, link: &LinkSync, replica: &Replica, now: Now) -> bool {
+    (receipts.is_empty() && !receipts.has_floor())
+        || receipts.save(&link.spans(), replica).inspect(|()| replica.settle_repeats(None, now)).is_ok()
 }

@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellmesh_crdt::{CellId, Knowledge, Now, Span, Spans, Vector};
-use cellmesh_replica::{Lsn, Replica, Source, Taker};
+use cellmesh_replica::{Lsn, ReceiptFloor, Replica, Source, Taker};
 use parking_lot::Mutex;
 
 use crate::budget::{Outrun, Share};
 use crate::far_end::FarEnd;
 use crate::flow::{Flow, Gauge};
-use crate::receipts::{self, Page, ReceiptSender};
+use crate::receipts::{self, Page, ReceiptSender, Refill};
 use crate::receive::{self, Receiver};
 use crate::send::{self, Sender};
 use crate::spans::Priorities;
@@ -89,6 +89,7 @@ pub struct LinkSync {
     inbox: Mutex<Inbox>,
     sender: Mutex<Sender>,
     receipts: Mutex<ReceiptSender>,
+    refill: Mutex<Refill>,
     receiver: Mutex<Receiver>,
     gauge: Mutex<Gauge>,
 }
@@ -120,6 +121,7 @@ struct Inbox {
     /// What the peer's earlier links were sent the receipts of, and whether this end has said the same.
     receipts_sent_before: Knowledge,
     has_told_of_receipts: bool,
+    receipts_wanted: Option<ReceiptFloor>,
     /// All that the link has ever synced.
     spans_so_far: Spans,
     /// The bytes of batches that the receiving half had left packed at its last poll, and of those since.
@@ -145,6 +147,7 @@ impl LinkSync {
             sender: Mutex::new(Sender::new(config.clone(), source, peer.clone(), Share::new(budget.clone()))),
             receiver: Mutex::new(Receiver::new(config.clone(), source, peer.clone(), Share::new(budget.clone()))),
             receipts,
+            refill: Mutex::default(),
             budget: budget.clone(),
             inbox: Mutex::default(),
             gauge: Mutex::default(),
@@ -229,6 +232,10 @@ impl LinkSync {
                 self.inbox.lock().receipts_sent_before = complete;
                 return Ok(Half::Send);
             }
+            Message::ReceiptsWanted(floor) => {
+                self.inbox.lock().receipts_wanted = self.config.is_in_core.then_some(floor);
+                return Ok(Half::Send);
+            }
             Message::Receipts(page) => {
                 self.count_packed(bytes.len())?;
                 self.inbox.lock().receipts.push_back(page);
@@ -300,9 +307,21 @@ impl LinkSync {
         let pending_changed = events
             .iter()
             .any(|event| matches!(event, send::Event::Spans(_) | send::Event::Wanted(..) | send::Event::Stopped(_)));
-        let step =
+        let mut step =
             receipts.precede(sender.poll(events, replica, path, now.uptime)?, replica, &self.peer, path, now.uptime)?;
+        self.refill_receipts(replica, path, now, &mut step)?;
         Ok(self.judge_flow(Step { pending_changed: pending_changed || step.pending_changed, ..step }, path, now))
+    }
+
+    fn refill_receipts(&self, replica: &Replica, path: Path, now: Now, step: &mut Step) -> Result<(), Error> {
+        if !self.config.is_in_core {
+            return Ok(());
+        }
+        let wanted = self.inbox.lock().receipts_wanted.take();
+        let mut refill = self.refill.lock();
+        wanted.inspect(|floor| refill.handle_wanted(&floor.over(self.spans().iter()), replica));
+        refill.ask(|| self.shared(), replica, now.uptime, step);
+        refill.answer((replica, self.config.receipts_per_read), path, now.uptime, step)
     }
 
     fn judge_flow(&self, mut step: Step, path: Path, now: Now) -> Step {
@@ -327,17 +346,20 @@ impl LinkSync {
     pub fn poll_lightly(&self, half: Half, replica: &Replica, path: Path, now: Now) -> Result<Option<Step>, Error> {
         let inbox = self.inbox.lock();
         let has_events = match half {
-            Half::Send => !inbox.for_sender.is_empty(),
+            Half::Send => !inbox.for_sender.is_empty() || inbox.receipts_wanted.is_some(),
             Half::Receive => !inbox.for_receiver.is_empty() || !inbox.receipts.is_empty(),
         };
         drop(inbox);
         let step = match half {
             _ if has_events => Ok(None),
+            Half::Send if self.refill.lock().is_answering() => Ok(None),
             Half::Send => {
                 let (mut sender, mut receipts) = (self.sender.lock(), self.receipts.lock());
                 let step = if receipts.is_holding() { None } else { sender.poll_lightly(replica, path, now.uptime)? };
                 let step = step.map(|step| receipts.precede(step, replica, &self.peer, path, now.uptime));
-                Ok(step.transpose()?.map(|step| self.judge_flow(step, path, now)))
+                let mut step = step.transpose()?;
+                step.iter_mut().try_for_each(|step| self.refill_receipts(replica, path, now, step))?;
+                Ok(step.map(|step| self.judge_flow(step, path, now)))
             }
             Half::Receive => self.receiver.lock().poll_lightly(replica, now),
         };
@@ -363,7 +385,7 @@ impl LinkSync {
         let (spans, packed_bytes) =
             (if pages.is_empty() { Spans::new() } else { inbox.spans_so_far.clone() }, inbox.packed_bytes);
         drop(inbox);
-        receipts::save(&mut pages, &spans, self.source, replica)?;
+        receipts::save(&mut pages, &spans, (self.source, self.config.is_in_core), replica, now)?;
         let mut inbox = self.inbox.lock();
         if !pages.is_empty() {
             pages.append(&mut inbox.receipts);

@@ -43,7 +43,7 @@ fn names_of(kind: Kind) -> [&'static str; 3] {
     }
 }
 
-/// The event for one unit, and whether it is a removal. Collection changes no value, and has none.
+/// The event for one unit, and whether it is a removal. A fold may bring increments that this cell never had.
 fn change(unit: &Unit) -> Option<(&'static str, bool)> {
     let is_assigned = unit.parts.iter().any(|part| !is_number_part(part) && !part.versions.is_empty());
     if *unit.name == *EXPIRY_UNIT {
@@ -54,10 +54,9 @@ fn change(unit: &Unit) -> Option<(&'static str, bool)> {
     let has = |role| Item::all(number_parts(unit)).any(|item| item.role == role);
     if is_assigned {
         Some((assigned, false))
-    } else if has(Role::Run) || has(Role::Void) {
+    } else if [Role::Run, Role::Void, Role::Fold].into_iter().any(has) {
         Some((incremented, false))
     } else {
-        (![Role::Fold, Role::Anchor, Role::Mark, Role::Notch, Role::Rerun].into_iter().any(has))
-            .then_some((removed, true))
+        (![Role::Anchor, Role::Mark, Role::Notch, Role::Rerun].into_iter().any(has)).then_some((removed, true))
     }
 }

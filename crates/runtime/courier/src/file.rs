@@ -5,7 +5,7 @@
 
 use std::io::{Read, Write};
 
-use cellmesh_crdt::{Border, CellId, Spans};
+use cellmesh_crdt::{Border, CellId, Knowledge, Spans};
 use cellmesh_replica::Receipt;
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce};
 use ring::hkdf::{HKDF_SHA256, Salt};
@@ -69,6 +69,8 @@ pub enum Record<C = Chunk> {
     Chunk(C),
     /// Those of writes in the chunks that follow.
     Receipts(Vec<Receipt>),
+    /// The writes in those chunks whose receipts may be missing.
+    Floor(Knowledge),
 }
 
 impl Record {
@@ -83,6 +85,7 @@ impl Record {
             Self::End => Spans::new(),
             Self::Chunk(chunk) => Spans::from_iter([chunk.span.clone()]),
             Self::Receipts(receipts) => receipts.iter().map(|it| Border::around(it.position..=it.position)).collect(),
+            Self::Floor(floor) => floor.spans(),
         }
     }
 }
@@ -131,6 +134,11 @@ impl<W: Write> Writer<W> {
     /// Adds receipts, which must come before the chunks that have their writes.
     pub fn write_receipts(&mut self, receipts: Vec<Receipt>) -> Result<(), Error> {
         self.write_sealed(&Record::Receipts(receipts))
+    }
+
+    /// Adds a floor of receipts, unless it is empty. It too must come before the chunks.
+    pub fn write_floor(&mut self, floor: Knowledge) -> Result<(), Error> {
+        if floor.is_empty() { Ok(()) } else { self.write_sealed(&Record::Floor(floor)) }
     }
 
     /// Writes the end mark, and gives the output back.

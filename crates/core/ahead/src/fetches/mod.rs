@@ -8,7 +8,7 @@ mod wants;
 mod wishes;
 
 use cellmesh_crdt::Vector;
-use cellmesh_replica::Receipt;
+use cellmesh_sync::fetch::Receipts;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::channel::{Ask, Fetcher};
@@ -51,7 +51,7 @@ pub(crate) enum Note {
     /// You lack none of the frame's `upto` in this key, unless you have a version of those that its `base` lacks.
     Same,
     /// The frame is the key, and it lacks none of these writes either. The receipts are those of its writes beyond the `base`.
-    State(Vector, Vec<Receipt>),
+    State(Vector, Receipts),
     /// Nobody waits any more for my fetch of this key, so answer it in the background.
     Withdraw,
 }

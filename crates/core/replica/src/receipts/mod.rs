@@ -2,8 +2,9 @@
 //!
 //! A write has a receipt at each key that it changed, since its keys travel apart. They are saved in the write's own
 //! record, and links send them ahead of the first frame that may carry the write. A key that is fetched comes with its
-//! receipts. So they need no sync of their own.
+//! receipts. So they need no sync of their own, but for those under a [`ReceiptFloor`].
 
+mod floor;
 mod repeats;
 mod rows;
 
@@ -11,6 +12,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cellmesh_crdt::{Actor, Blob, Dot, Knowledge, Position, RING, Span, Vector};
+use floor::OwnFloor;
+pub use floor::ReceiptFloor;
 use itertools::Itertools;
 use repeats::Repeats;
 pub use repeats::Settle;
@@ -24,8 +27,8 @@ use crate::{Note, Notes, Refusal, Replica, Source};
 const PAGE_EFFECT_BYTES: usize = 256 << 10;
 /// How many receipts are read from the store at a time, whatever their size.
 const READ_AT_ONCE: usize = 512;
-/// Only keys that were made to share one position can pass this. Their receipt then leaves some out.
-const EFFECT_BYTES_MAX: usize = 256 << 10;
+/// A receipt must fit a message, so a write with more effects at one position is refused.
+const EFFECT_BYTES_MAX: usize = 1 << 20;
 
 /// For each actor, the stretch of its receipts that is still to be read.
 #[derive(Clone, Debug, Default)]
@@ -63,6 +66,7 @@ pub(crate) struct ReceiptIndex {
     sent_ahead: BTreeMap<Source, Knowledge>,
     actors: BTreeMap<Actor, Latest>,
     repeats: Repeats,
+    floor: OwnFloor,
 }
 
 /// The highest sequence numbers among an actor's receipts.
@@ -95,8 +99,12 @@ impl Notes<'_> {
 
     /// The dot of the token's write to these keys, wherever it ran.
     pub fn receipt(&self, token: TokenId, positions: &[Position]) -> Option<Dot> {
-        let name = |&position| Use { position, fingerprint: token.fingerprint }.note_name(BY_TOKEN);
-        positions.iter().find_map(|position| decode_dots(self.get(&name(position))).first().copied())
+        positions.iter().find_map(|position| self.receipts(token, *position).first().copied())
+    }
+
+    /// The dots of all the token's writes to one position.
+    pub fn receipts(&self, token: TokenId, position: Position) -> Dots {
+        decode_dots(self.get(&Use { position, fingerprint: token.fingerprint }.note_name(BY_TOKEN)))
     }
 
     /// Whether the token has a receipt at any key.
@@ -105,29 +113,38 @@ impl Notes<'_> {
     }
 
     /// Adds the notes that stand for the receipts in the record of a write to these positions.
-    pub(crate) fn write_receipts(&mut self, changed: impl Iterator<Item = Position>) {
-        let Some((token, effects)) = self.receipt.take() else { return };
+    pub(crate) fn write_receipts(&mut self, changed: impl Iterator<Item = Position>) -> Result<(), Refusal> {
+        let Some((token, effects)) = self.receipt.take() else { return Ok(()) };
         let seconds = self.replica.receipts.read().seconds;
         let mut effects = effects.into_iter().into_group_map_by(|effect| Position::of(&effect.key));
+        let mut notes = Vec::new();
         for position in changed.unique() {
-            let (mut effects, mut bytes) = (effects.remove(&position).unwrap_or_default(), 0);
-            effects.retain(|effect| {
-                bytes += effect.key.len() + effect.summary.len();
-                bytes <= EFFECT_BYTES_MAX
-            });
-            self.written.push(Saved { seconds, token, effects }.note(&name_under(OF_THIS_WRITE, [position.0])));
+            let effects = effects.remove(&position).unwrap_or_default();
+            if effects.iter().map(Effect::bytes).sum::<usize>() > EFFECT_BYTES_MAX {
+                return Err(Refusal::ReceiptTooLarge(EFFECT_BYTES_MAX));
+            }
+            // The token's earlier writes go into the record, since filing does not read the store.
+            let earlier = self.receipts(token, position);
+            notes
+                .extend((!earlier.is_empty()).then(|| Use { position, fingerprint: token.fingerprint }.note(&earlier)));
+            notes.push(Saved { seconds, token, effects }.note(&name_under(OF_THIS_WRITE, [position.0])));
         }
+        self.written.extend(notes);
+        Ok(())
     }
 }
 
 impl Replica {
     /// Files the receipts among a write's notes under the write's dot.
     pub(crate) fn file_receipts(&self, notes: &mut Vec<Note>, dot: Dot, unstored: &UnstoredNotes) {
+        let earlier = notes.iter().filter(|note| note.name.starts_with(BY_TOKEN)).cloned();
+        let mut earlier = BTreeMap::from_iter(earlier.map(|note| (note.name, note.value)));
         for note in notes.extract_if(.., |note| note.name.starts_with(OF_THIS_WRITE)).collect_vec() {
             if let Some(Ok(saved)) = note.value.as_deref().map(Saved::decode) {
                 let (seconds, receipt) = (saved.seconds, saved.at(dot, Position(words_in::<1>(&note.name)[0])));
-                // There was none when the command began, but a link may have brought one since.
-                let mut dots = decode_dots(unstored.get(&receipt.token_use().note_name(BY_TOKEN)).flatten());
+                // A link may have brought another since the command ended.
+                let name = receipt.token_use().note_name(BY_TOKEN);
+                let mut dots = decode_dots(unstored.get(&name).or_else(|| earlier.remove(&name)).flatten());
                 notes.extend(self.receipts.write().file(&receipt, seconds, &mut dots));
             }
         }
@@ -183,9 +200,10 @@ impl Replica {
         complete.clone()
     }
 
-    /// Whether there may be any.
+    /// Whether there may be any, or a floor.
     pub fn has_receipts(&self) -> bool {
-        !self.receipts.read().actors.is_empty()
+        let index = self.receipts.read();
+        !index.actors.is_empty() || !index.floor.is_empty()
     }
 
     /// The stretches that may have receipts which `upto` covers and `base` does not. With a taker, only that one's count.
@@ -307,6 +325,7 @@ impl Replica {
             let Some(next) = actor.0.checked_add(1) else { break };
             from = Cursor::before(Actor(next), 0);
         }
+        self.load_floor()?;
         self.load_repeats()
     }
 
@@ -327,6 +346,7 @@ impl Replica {
 
     /// Deletes up to so many receipts that were saved before this running time.
     pub fn expire_receipts(&self, cutoff: Duration, count_max: usize) -> Result<(), Refusal> {
+        self.expire_floor(cutoff.as_secs())?;
         let (actors, mut deletions) = (Vec::from_iter(self.receipts.read().actors.keys().copied()), Vec::new());
         let is_old = |(_, seconds): &(Receipt, u64)| *seconds < cutoff.as_secs();
         for actor in actors {

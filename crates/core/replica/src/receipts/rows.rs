@@ -56,6 +56,12 @@ pub struct Effect {
     pub summary: Blob,
 }
 
+impl Effect {
+    pub(super) fn bytes(&self) -> usize {
+        self.key.len() + self.summary.len()
+    }
+}
+
 /// Says that a token's write has run.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
@@ -106,7 +112,7 @@ pub(super) struct Use {
 }
 
 /// The writes of one [`Use`]. There are several only if the token ran again after a disk was lost.
-pub(super) type Dots = SmallVec<[Dot; 2]>;
+pub type Dots = SmallVec<[Dot; 2]>;
 
 impl Use {
     pub fn note_name(self, prefix: &[u8]) -> Blob {
@@ -195,6 +201,6 @@ impl Receipt {
 
     /// The bytes of its keys and their effects.
     pub fn effect_bytes(&self) -> usize {
-        self.effects.iter().map(|effect| effect.key.len() + effect.summary.len()).sum()
+        self.effects.iter().map(Effect::bytes).sum()
     }
 }

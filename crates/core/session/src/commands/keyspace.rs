@@ -10,7 +10,8 @@ pub(super) use walk::{Walk, wait_for_backlog};
 
 use super::{SYNTAX, error, integer, keyword};
 use crate::connection::{Next, ReadMode, Session};
-use crate::work::{CURSOR_STEP, Filter, Purpose};
+use crate::forward::{Failure, Job};
+use crate::work::{CURSOR_STEP, Filter, Purpose, Work, encode_request};
 
 const DEFAULT_COUNT: usize = 10;
 
@@ -111,5 +112,20 @@ pub(super) fn flush(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Nex
         return Err(error("NOPERM No permissions to access all keys"));
     }
     let walk = Walk::everything(Filter::default(), Purpose::Delete).of(session);
-    Ok(session.task(async |port| walk.run(&port, ReadMode::Local).await.map(|_| Reply::OK.into())))
+    Ok(session.task(async |port| {
+        let mut kept_count = 0;
+        // A stock key goes only once the core's share has been gathered, as a `DEL` has it.
+        for key in walk.run(&port, ReadMode::Local).await?.keys {
+            let delete = Job::read(Work::Command(encode_request(&[b"del", &key])), Position::of(&key));
+            let reply = port.run(Job { is_write: true, ..delete }).await.into_reply().or(Err(Failure::Uncertain))?;
+            kept_count += usize::from(reply.starts_with(b"-"));
+            port.renew_deadline();
+        }
+        let kept = || {
+            format!(
+                "ERR {kept_count} stock keys stay, since other cells have some of their stock; the rest are deleted"
+            )
+        };
+        Ok(if kept_count == 0 { Reply::OK } else { Reply::error(kept()) }.into())
+    }))
 }

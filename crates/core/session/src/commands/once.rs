@@ -1,7 +1,7 @@
 //! `MESH ONCE`: a write that the client may send again.
 //!
 //! A token is bound to one replica on this cell's disk before the write leaves. It moves to another replica only
-//! when the first says, from the same disk, that it never ran the write.
+//! when the first says, from the same disk, that it never ran the write and never will.
 
 use std::collections::BTreeSet;
 
@@ -15,7 +15,7 @@ use super::transaction::{self, Transaction};
 use super::{Builtin, NOT_AUTHENTICATED, error, wrong_arity};
 use crate::connection::{Ending, Next, Port, Session};
 use crate::forward::{Failure, Goal, Job, Outcome};
-use crate::work::{Attempt, Binding, Recalled, Token, Work, encode_reply};
+use crate::work::{Attempt, Recalled, Sent, Token, Work, encode_reply};
 
 pub(super) fn once(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Next, Reply> {
     let [token, call @ ..] = args else { return Err(wrong_arity("mesh|once")) };
@@ -121,7 +121,7 @@ impl Batch {
         self.writes.push((attempt, job));
     }
 
-    pub async fn forward(self, port: Port) -> Result<Ending, Failure> {
+    pub async fn forward(mut self, port: Port) -> Result<Ending, Failure> {
         while !port.service.executor.tokens.claim(&self.tokens) {
             if port.now().uptime >= port.deadline() {
                 // Another try is still under way.
@@ -131,11 +131,12 @@ impl Batch {
             port.sleep(port.service.config.tick).await;
         }
         let _claim = Claim(&port, &self.tokens);
-        let (mut outcomes, mut lsn) = (Vec::new(), Lsn::default());
-        for (attempt, job) in &self.writes {
-            let earlier = earlier_reply(&port, attempt, job).await;
-            lsn = lsn.max(earlier.as_ref().map_or(lsn, |(_, lsn)| *lsn));
-            outcomes.push(earlier.map(|(reply, _)| reply).transpose());
+        let (outcomes, lsn) = earlier_replies(&port, &self.writes).await;
+        for (attempt, job) in &mut self.writes {
+            attempt.ticket = Some(port.service.executor.tokens.new_ticket());
+            if let Work::Script(script) = &mut job.work {
+                script.attempt = Some(attempt.clone());
+            }
         }
         let new = self.writes.iter().zip(&outcomes).filter(|(_, outcome)| outcome.is_none()).map(|(write, _)| write);
         let mut sent = send(&port, new.collect()).await.into_iter();
@@ -145,22 +146,59 @@ impl Batch {
     }
 }
 
-/// The reply of an earlier try, if there was one that ran, and the place in the log that it waits for.
-async fn earlier_reply(port: &Port, attempt: &Attempt, job: &Job) -> Result<(Option<Blob>, Lsn), Failure> {
+/// What this cell knows of a token.
+enum Past {
+    /// It has not run, or has this reply.
+    Settled(Option<Blob>),
+    /// Another cell may have run it.
+    Sent(Sent),
+}
+
+/// For each write, what to answer instead of sending it, and the place in the log that these wait for.
+async fn earlier_replies(port: &Port, writes: &[(Attempt, Job)]) -> (Vec<Option<Result<Blob, Failure>>>, Lsn) {
+    let mut lsn = Lsn::default();
+    let pasts = writes.iter().map(|(attempt, job)| look_up(port, attempt, job, &mut lsn)).collect_vec();
+    let recalls = writes.iter().zip(&pasts).filter_map(|((attempt, job), past)| {
+        let Ok(Past::Sent((binding, ticket))) = past else { return None };
+        probe!("session: a token is recalled from another cell");
+        let attempt = Attempt { ticket: *ticket, ..attempt.clone() }.into();
+        let work = Work::Recall { attempt, positions: job.positions.to_vec() };
+        Some(Job { positions: job.positions.clone(), ..Job::ask(work, binding.cell.clone()) })
+    });
+    let recalls = recalls.collect_vec();
+    let mut answers = if recalls.is_empty() { Vec::new() } else { port.run_all(recalls).await }.into_iter();
+    let replies = writes.iter().zip(pasts).map(|((attempt, _), past)| match past? {
+        Past::Settled(reply) => Ok(reply),
+        Past::Sent((binding, _)) => match answers.next().map(Outcome::into_value) {
+            Some(Ok(Recalled::Reply(reply))) => Ok(Some(reply)),
+            Some(Ok(Recalled::Missing(disk))) if disk.is_some() && disk == binding.disk => {
+                port.service.executor.tokens.unbind(&attempt.token)?;
+                Ok(None)
+            }
+            _ => Err(Failure::Uncertain),
+        },
+    });
+    (replies.map(Result::transpose).collect(), lsn)
+}
+
+/// Raises `lsn` to the place in the log that a saved reply waits for.
+fn look_up(port: &Port, attempt: &Attempt, job: &Job, lsn: &mut Lsn) -> Result<Past, Failure> {
     let executor = &port.service.executor;
-    let Executed { value, lsn, dot } =
-        executor.tokens.recall(&executor.cell, attempt, &job.positions, port.protocol, &executor.view.load())?;
+    let sent = executor.tokens.binding(attempt)?;
+    let own = sent.iter().flatten().find(|(binding, _)| binding.cell == executor.cell);
+    let own_try = Attempt { ticket: own.and_then(|(_, ticket)| *ticket), ..attempt.clone() };
+    let Executed { value, lsn: read_at, dot } =
+        executor.recall(&executor.cell, &own_try, &job.positions, port.protocol, port.now())?;
     if let Recalled::Reply(reply) = value {
         let noted = dot.map(|dot| executor.answered.note(&executor.cell, dot, &job.positions, &executor.table.load()));
-        return Ok((Some(reply), lsn.max(noted.unwrap_or_default())));
+        *lsn = read_at.max(noted.unwrap_or_default()).max(*lsn);
+        return Ok(Past::Settled(Some(reply)));
     }
-    if let Some(binding) = executor.tokens.binding(attempt)? {
-        if let Some(reply) = recall(port, attempt, job, binding.map_err(str::to_owned)?).await? {
-            return Ok((Some(reply), Lsn::default()));
-        }
-        executor.tokens.unbind(&attempt.token)?;
+    match sent {
+        None => Ok(Past::Settled(None)),
+        Some(_) if own.is_some() => Ok(executor.tokens.unbind(&attempt.token).map(|_| Past::Settled(None))?),
+        Some(sent) => Ok(Past::Sent(sent.map_err(str::to_owned)?)),
     }
-    Ok((None, Lsn::default()))
 }
 
 /// Runs writes that have not run anywhere, each at the cell that its token is bound to by then.
@@ -194,18 +232,4 @@ async fn send(port: &Port, writes: Vec<&(Attempt, Job)>) -> Vec<Result<Blob, Fai
         }
     }
     outcomes.into_iter().map(Outcome::into_reply).collect()
-}
-
-/// What the cell that a token was bound to replied, or none if the write surely did not run.
-async fn recall(port: &Port, attempt: &Attempt, job: &Job, binding: Binding) -> Result<Option<Blob>, Failure> {
-    if binding.cell == port.service.executor.cell {
-        return Ok(None);
-    }
-    probe!("session: a token is recalled from another cell");
-    let work = Work::Recall { attempt: attempt.clone().into(), positions: job.positions.to_vec() };
-    match port.fetch(Job { positions: job.positions.clone(), ..Job::ask(work, binding.cell.clone()) }).await {
-        Ok(Recalled::Reply(reply)) => Ok(Some(reply)),
-        Ok(Recalled::Missing(disk)) if disk.is_some() && disk == binding.disk => Ok(None),
-        Ok(Recalled::Missing(_)) | Err(_) => Err(Failure::Uncertain),
-    }
 }

@@ -58,7 +58,7 @@ impl Transaction {
     /// The same for a write with a token.
     pub(super) fn into_attempt(self, is_transaction: bool, token: Token) -> (Attempt, Job) {
         let script = Script { steps: self.steps, is_transaction, attempt: None, reads: self.reads };
-        let attempt = Attempt { token, digest: script.digest() };
+        let attempt = Attempt { token, digest: script.digest(), ticket: None };
         (attempt.clone(), job_of(Script { attempt: Some(attempt), ..script }, self.positions, true))
     }
 }

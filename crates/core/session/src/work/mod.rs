@@ -6,6 +6,7 @@ mod cover;
 mod executor;
 mod scan;
 mod stock;
+mod tickets;
 mod tokens;
 
 use std::ops::RangeInclusive;
@@ -22,7 +23,7 @@ pub(crate) use executor::{Caller, Executor, Holding, Ran, Stop, encode_reply};
 pub(crate) use scan::{CURSOR_STEP, Filter, Page, Purpose, Scan, is_at_cursor};
 use serde::{Deserialize, Serialize};
 pub(crate) use stock::is_short;
-pub(crate) use tokens::{Attempt, Binding, Recalled, Token, Tokens};
+pub(crate) use tokens::{Attempt, Recalled, Sent, Token, Tokens};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::connection::{BEHIND_A_BACKLOG, ReadMode, Reads};

@@ -13,7 +13,7 @@ use cellmesh_mesh::View;
 use cellmesh_replica::Source;
 use cellmesh_replica::memory::MemoryDisk;
 use cellmesh_resp::{Reply, parse_reply};
-use cellmesh_session::{Account, Config, Connection, Entrance, Passwords, Pending, RulesError, Users};
+use cellmesh_session::{Account, Config, Connection, Entrance, Home, Passwords, Pending, RulesError, Users};
 use cellmesh_sim::{Cell, Limits, SimLane, Task, TaskKind, Timing};
 use itertools::Itertools;
 
@@ -183,6 +183,13 @@ impl World {
     /// Keeps these tasks of a cell from running, or lets them go on.
     pub fn hold(&mut self, name: &str, kind: TaskKind, is_held: bool) {
         self.sim.hold(self.number(name), kind, is_held);
+    }
+
+    /// Takes the requests that a cell has got from a peer and not yet run, as a stream does that outlives its link.
+    pub fn take_requests(&mut self, name: &str, peer: &str) -> Home {
+        let empty = Home::new(self[name].service.clone(), peer.into(), Tier::Field);
+        let (cell, peer) = (self.number(name), self.number(peer));
+        std::mem::replace(&mut self.sim.cells[cell].ends.get_mut(&peer).unwrap().home, empty)
     }
 
     /// How many messages forwarding has sent.

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use cellmesh_crdt::{Actor, Dot, Knowledge, Packed, Position};
-use cellmesh_replica::{Effect, Receipt, Taker, TokenId};
+use cellmesh_replica::{Effect, Receipt, ReceiptFloor, Taker, TokenId};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -10,7 +10,7 @@ use crate::wire::Malformed;
 
 /// Compressing less saves too little.
 const COMPRESSED_BYTES_MIN: usize = 256;
-/// Several times what a replica reads at once.
+/// More than a replica reads at once, with the largest receipt.
 const PLAIN_BYTES_MAX: usize = 2 << 20;
 const MALFORMED: Malformed = Malformed("a page of receipts is malformed");
 
@@ -20,10 +20,22 @@ pub(crate) enum Page {
     Compressed(Bytes),
 }
 
+/// What a page says beside its receipts.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Claims {
+    /// Writes that may follow without their receipts.
+    #[serde(with = "Packed")]
+    pub floor: Knowledge,
+    /// What the peer has been sent or spared the receipts of, once it has this page.
+    #[serde(with = "Packed")]
+    pub complete: Knowledge,
+    /// A part of the peer's floor, of which it then has every receipt.
+    pub filled: Option<ReceiptFloor>,
+}
+
 #[derive(Serialize, Deserialize)]
 struct Columns {
-    #[serde(with = "Packed")]
-    complete: Knowledge,
+    claims: Claims,
     fingerprints: Vec<[u8; 8]>,
     /// Each with how many receipts in a row have it.
     actors: Vec<(usize, Actor)>,
@@ -35,11 +47,10 @@ struct Columns {
 }
 
 impl Page {
-    /// `complete` is what the peer lacks no receipt of once it has these.
-    pub fn pack(receipts: Vec<Receipt>, complete: Knowledge) -> Self {
+    pub fn pack(receipts: Vec<Receipt>, claims: Claims) -> Self {
         let sequences = [0].into_iter().chain(receipts.iter().map(|it| it.dot.sequence));
         let columns = Columns {
-            complete,
+            claims,
             fingerprints: receipts.iter().map(|it| it.token.fingerprint.to_le_bytes()).collect(),
             actors: receipts.iter().map(|it| it.dot.actor).dedup_with_count().collect(),
             takers: receipts.iter().map(|it| it.token.taker).dedup_with_count().collect(),
@@ -54,7 +65,7 @@ impl Page {
         }
     }
 
-    pub fn unpack(&self) -> Result<(Vec<Receipt>, Knowledge), Malformed> {
+    pub fn unpack(&self) -> Result<(Vec<Receipt>, Claims), Malformed> {
         let plain = match self {
             Self::Plain(plain) if plain.len() <= PLAIN_BYTES_MAX => plain.clone(),
             Self::Plain(_) => return Err(MALFORMED),
@@ -74,7 +85,7 @@ impl Page {
                 effects,
             })
         });
-        Ok((receipts.collect::<Option<_>>().ok_or(MALFORMED)?, columns.complete))
+        Ok((receipts.collect::<Option<_>>().ok_or(MALFORMED)?, columns.claims))
     }
 }
 

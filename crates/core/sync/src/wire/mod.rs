@@ -58,6 +58,8 @@ pub(crate) enum Message {
     Receipts(Page),
     /// Your earlier links have sent me the receipts of all this.
     ReceiptsHad(#[serde(with = "Packed")] Knowledge),
+    /// I may lack these receipts. Send those that you can vouch for.
+    ReceiptsWanted(cellmesh_replica::ReceiptFloor),
 }
 
 /// Frames, packed. Batches are numbered by their order on the bulk lane.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use cellmesh_crdt::{Border, Frame, Position};
 use cellmesh_replica::{Access, Source, TokenId};
+use cellmesh_sync::{Pace, fetch};
 
 use crate::net::Net;
 
@@ -108,4 +109,101 @@ fn a_key_that_was_merged_on_its_own_is_passed_on_with_its_receipts() {
     net.run(Duration::from_secs(3));
     assert!(net.cells[THIRD_HOME].replica.latest(&span).0.least(&span).has(home.last_dot()));
     assert_eq!(count(&net, THIRD_HOME, b"stock", HOME, 0..1), 1);
+}
+
+fn has_floor(net: &Net, cell: usize) -> bool {
+    net.cells[cell].replica.may_lack_receipts(&[Position::of(b"stock")])
+}
+
+/// The holder has 4,000 writes of the home, and none of their receipts.
+fn spare_the_holder(cells: usize) -> Net {
+    let mut net = Net::new(cells, 64 << 20);
+    (net.ships, net.config.receipts_at_once, net.config.is_in_core) = (vec![HOLDER], 0, true);
+    net.connect(HOME, SECOND_HOME);
+    net.connect(HOME, HOLDER);
+    write(&mut net, &[b"stock"], HOME, 0..4000);
+    assert_eq!(count(&net, HOLDER, b"stock", HOME, 0..4000), 0);
+    net
+}
+
+#[test]
+fn homes_that_get_writes_through_a_spared_holder_know_it_until_another_home_has_sent_the_receipts() {
+    const LATE: [usize; 2] = [3, 4];
+    let mut net = spare_the_holder(5);
+    net.restart(HOLDER, net.cells[HOLDER].disk.copy());
+    net.connect(HOLDER, LATE[0]);
+    net.connect(LATE[0], LATE[1]);
+    net.run(Duration::from_secs(3));
+    assert!(net.is_caught_up());
+    assert_eq!(
+        [HOME, SECOND_HOME, HOLDER, LATE[0], LATE[1]].map(|cell| has_floor(&net, cell)),
+        [false, false, true, true, true]
+    );
+
+    net.connect(SECOND_HOME, LATE[1]);
+    net.run(Duration::from_secs(5));
+    assert_eq!(
+        LATE.map(|cell| (has_floor(&net, cell), count(&net, cell, b"stock", HOME, 0..4000))),
+        [(false, 4000); 2]
+    );
+}
+
+#[test]
+fn a_spared_holder_gives_no_floor_to_a_home_that_has_its_writes() {
+    let mut net = spare_the_holder(3);
+    net.cut(HOME, HOLDER);
+    net.cut(HOME, SECOND_HOME);
+    net.set(HOLDER, "stock", b"from the ship");
+    net.connect(SECOND_HOME, HOLDER);
+    net.run(Duration::from_secs(3));
+    assert!(net.is_caught_up() && !has_floor(&net, SECOND_HOME));
+}
+
+#[test]
+fn a_key_that_is_fetched_without_its_receipts_brings_a_floor() {
+    const LATE: usize = 3;
+    let mut net = spare_the_holder(4);
+    net.connect(HOLDER, LATE);
+    let span = Border::around_key(Position::of(b"stock"), b"stock");
+    let [holder, late] = [HOLDER, LATE].map(|cell| net.cells[cell].replica.clone());
+    let records = holder.history(holder.published().history.start, usize::MAX).unwrap();
+    let frame = records.iter().rfind(|record| !record.keys.is_empty()).unwrap().frame(span);
+    let receipts = fetch::receipts(&frame, net.link(HOLDER, LATE), 1 << 20, &holder).unwrap();
+    let now = net.clock(LATE);
+    assert!(fetch::save_receipts(receipts, net.link(LATE, HOLDER), &late, now) && has_floor(&net, LATE));
+}
+
+#[test]
+fn a_counter_with_20_000_tokens_a_second_from_200_cells_fits_a_holders_thin_link() {
+    const WRITERS: usize = 200;
+    const SECONDS: usize = 3;
+    let mut net = spare_the_holder(3 + WRITERS);
+    let window = Duration::from_secs(1);
+    net.link(HOME, HOLDER).set_pace(Pace::FIELD);
+    let (home, mut carried) = (net.cells[HOME].replica.clone(), Vec::new());
+    for second in 0..SECONDS {
+        for (writer, now) in (3..3 + WRITERS).map(|writer| (writer, net.clock(writer))).collect::<Vec<_>>() {
+            let replica = &net.cells[writer].replica;
+            let (before, start) = (replica.published().knowledge, replica.published().history.end);
+            for number in second * 100..(second + 1) * 100 {
+                let written = replica.execute(&[b"stock"], Access::Write, now, |keys, notes| {
+                    keys[0].put(b"", &writer.to_be_bytes(), 1, number.to_string().as_bytes().into());
+                    notes.put_receipt(token(writer, number), Vec::new());
+                });
+                written.unwrap();
+            }
+            replica.settle().unwrap();
+            let mut unread = replica.receipt_stretches(&before, &replica.published().knowledge, None);
+            home.add_receipts(&replica.read_receipts(&mut unread, 100).unwrap()).unwrap();
+            for record in replica.history(start, usize::MAX).unwrap() {
+                home.accept(&record.frame(record.span.clone()), Source(1), now).unwrap();
+            }
+        }
+        net.take_bytes();
+        net.run(window);
+        carried.push(net.network.carried[&(HOME, HOLDER)]);
+    }
+    net.run(window);
+    assert!(net.is_caught_up() && has_floor(&net, HOLDER));
+    assert!(carried[1..].iter().all(|bytes| bytes * 8 < 100_000), "a quarter of 400 kbit/s is passed: {carried:?}");
 }

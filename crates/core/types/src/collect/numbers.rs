@@ -84,9 +84,8 @@ pub(super) fn collect(unit: &Unit, closings: &[Closing], stable: &Stable, plan: 
             old_runs(&number, stable.round).for_each(|run| _ = live_runs.remove(&run.first));
         }
         // What shows that a twin was removed may go now.
-        let is_due = |void: &Void| void.terms != Terms::Sure && live_runs.contains(&void.run) && void.holds(&number);
-        let due = number.voids().map(|(_, void)| void).filter(is_due);
-        plan.puts.extend(due.map(|void| Void { terms: Terms::Sure, ..void }.encode(place)));
+        let due = number::made_sure(&number).into_iter().filter(|void| live_runs.contains(&void.run));
+        plan.puts.extend(due.map(|void| void.encode(place)));
         let is_garbage = |item: &Item| {
             match item.role {
             Role::Run => Run::decode(*item).is_some_and(|run| !live_runs.contains(&run.first)),
@@ -97,7 +96,7 @@ pub(super) fn collect(unit: &Unit, closings: &[Closing], stable: &Stable, plan: 
             Role::Void | Role::Pairing => Void::decode(item).is_some_and(|void| {
                 let is_twin_folded = |twin| number.runs.iter().any(|run| run.first == twin && !live_runs.contains(&twin));
                 (!live_runs.contains(&void.run) && (stable.has)(item.version.dot))
-                    || matches!(void.terms, Terms::WithRemovalOf(twin) if void.holds(&number) || is_twin_folded(twin.run))
+                    || matches!(void.terms, Terms::WithRemovalOf(twin) if void.terms.hold(&number) || is_twin_folded(twin.run))
             }),
             Role::Rerun => false,
             Role::Stub => new_anchor.is_some() || (stable.has)(item.version.dot),

@@ -5,8 +5,9 @@ use std::cell::OnceCell;
 use cellmesh_crdt::{Closing, Dot, Unit, Vector, Version};
 use smallvec::SmallVec;
 
-use super::parts::{Fold, Item, Role, Run, is_number_part};
+use super::parts::{Fold, Item, Role, Run, is_number_part, number_parts};
 use super::{Amount, Increment, Point, Terms, Void, voids};
+use crate::kind::Kind;
 use crate::payload::Buffer;
 
 /// The sum of the increments at one place, or `None` if none counts.
@@ -82,10 +83,11 @@ impl<'a> Number<'a> {
     /// Whether a deadline that covers these writes would take anything from the number.
     pub(crate) fn loses_to(&self, is_covered: impl Fn(Dot) -> bool) -> bool {
         let seen_by = |run: &Run, role| run.highest(role, self.unit).map(|cut| cut.seen_sequence);
+        let pairings = self.voids().filter(|(item, _)| item.role == Role::Pairing).map(|(_, void)| void);
         self.counted().any(|(version, _)| is_covered(version.dot))
             || self.counted_anchors().any(|anchor| anchor.ends_with().any(&is_covered))
             || self.runs.iter().any(|run| seen_by(run, Role::Mark) > seen_by(run, Role::Cut))
-            || self.voids().any(|(_, void)| {
+            || pairings.flat_map(Void::split).any(|void| {
                 matches!(void.terms, Terms::WithRemovalOf(twin) if is_covered(twin.dot()) && self.holds_uncut(twin))
             })
     }
@@ -101,7 +103,11 @@ impl<'a> Number<'a> {
 
     /// Whether the number shows that this write has arrived, even if it has been removed since.
     pub(super) fn has_had(&self, write: Increment) -> bool {
-        let witnessed = || Vec::from_iter(self.items().flat_map(|item| item.witnessed())).into();
+        let witnessed = || {
+            // The twin of an addition to stock may lie in another purse.
+            let purses = if Kind::of(self.unit) == Some(Kind::Stock) { number_parts(self.unit) } else { &[] };
+            Vec::from_iter(self.items().chain(Item::all(purses)).flat_map(|item| item.witnessed())).into()
+        };
         write.run_among(&self.runs).is_some() || self.witnessed.get_or_init(witnessed).has(write.dot())
     }
 

@@ -34,6 +34,7 @@ struct Summary {
     digest: [u8; 2],
     /// By the writer's clock.
     minute: u64,
+    /// In order of unit.
     additions: Vec<Addition>,
     /// The first command that did something else.
     other: Option<Rerun>,
@@ -77,13 +78,16 @@ impl Addition {
         probe!("types: a repeated increment is void");
         let from = self.before.as_ref().map(|(_, point)| point.clone()).unwrap_or_default();
         let to = Point { sequence: dot.sequence, total: &from.total + &self.amount };
-        Void { run: self.by(dot).run, from, to, terms }
+        Void::new(self.by(dot).run, from, to, terms)
     }
 
-    /// What another write of the token added to the same number.
-    fn twin_in<'a>(&self, (dot, summary): &'a Write) -> Option<(Dot, &'a Self)> {
-        let mut additions = summary.iter().flat_map(|summary| &summary.additions);
-        Some((*dot, additions.find(|twin| (&twin.unit, &twin.place) == (&self.unit, &self.place))?))
+    /// What another write of the token added to the same number or, for stock, to any purse.
+    fn twin_in<'a>(&self, (dot, summary): &'a Write) -> Option<(Increment, &'a [u8])> {
+        let all = &summary.as_ref()?.additions;
+        let mut in_unit =
+            all[all.partition_point(|it| it.unit < self.unit)..].iter().take_while(|it| it.unit == self.unit);
+        let in_any_purse = in_unit.clone().next().filter(|_| *self.unit == [Kind::Stock.tag()]);
+        in_unit.find(|twin| twin.place == self.place).or(in_any_purse).map(|twin| (twin.by(*dot), &*twin.place))
     }
 }
 
@@ -97,26 +101,34 @@ struct Repeat<'a> {
 }
 
 impl Repeat<'_> {
-    fn twins(&self, writes: &[&Write]) -> Vec<Increment> {
-        writes.iter().filter_map(|write| self.addition.twin_in(write)).map(|(dot, twin)| twin.by(dot)).collect()
-    }
-
-    fn voids(&self, number: &Number, seen: &Vector) -> Vec<Void> {
-        let (earlier, later) = (self.twins(&self.earlier), self.twins(&self.later));
-        // Whoever removed a later one had seen this increment, if only in its other copy.
-        let is_sure = self.earlier.iter().any(|(dot, _)| seen.has(*dot))
-            || later.iter().any(|twin| seen.has(twin.dot()) && number.has_removed(*twin));
-        if is_sure {
-            let is_gone = seen.has(self.dot) && number.has_removed(self.addition.by(self.dot));
-            return Vec::from_iter((!is_gone).then(|| self.addition.void(self.dot, Terms::Sure)));
+    /// `number` is the addition's own, in this unit.
+    fn voids<'u>(&self, unit: &'u Unit, number: &Number<'u>, seen: &Vector) -> Vec<Void> {
+        let (addition, own) = (self.addition, self.addition.by(self.dot));
+        let (has_come, is_in_run) = (seen.has(self.dot), own.run_among(&number.runs).is_some());
+        if has_come && !is_in_run {
+            return Vec::new();
         }
-        let arrival = (!earlier.is_empty()).then_some(Terms::WithArrivalOf(earlier));
-        later
-            .into_iter()
-            .map(Terms::WithRemovalOf)
-            .chain(arrival)
-            .map(|terms| self.addition.void(self.dot, terms))
-            .collect()
+        let [earlier, later] = [&self.earlier, &self.later]
+            .map(|writes| writes.iter().filter_map(|it| addition.twin_in(it)).collect_vec());
+        let ends_this = |&(twin, place): &(Increment, &[u8]), is_first: bool| {
+            let other_purse = (*place != *addition.place).then(|| Number::read(unit, place, &[]));
+            let number = other_purse.as_ref().unwrap_or(number);
+            // Whoever removed it had seen this increment, if only in its other copy. A fold that had not seen this one
+            // has counted the first that it had, for good.
+            let is_folded = twin.run_among(&number.runs).is_none();
+            number.has_removed(twin) || (is_first && is_folded && !is_in_run)
+        };
+        let arrived = later.iter().filter(|(twin, _)| seen.has(twin.dot()));
+        let is_sure = self.earlier.iter().any(|(dot, _)| seen.has(*dot))
+            || arrived.enumerate().any(|(index, twin)| ends_this(twin, index == 0));
+        if is_sure {
+            let is_gone = has_come && number.has_removed(own);
+            return Vec::from_iter((!is_gone).then(|| addition.void(self.dot, Terms::Sure)));
+        }
+        let arrival = (!earlier.is_empty()).then(|| Terms::WithArrivalOf(earlier.iter().map(|it| it.0).collect()));
+        let removals =
+            later.iter().filter(|(_, place)| **place == *addition.place).map(|it| Terms::WithRemovalOf(it.0));
+        removals.chain(arrival).map(|terms| addition.void(self.dot, terms)).collect()
     }
 }
 
@@ -147,8 +159,9 @@ pub fn settle_repeats(key: &mut dyn Key, tokens: &[Vec<Encoded>]) {
     let no_unit = Unit::default();
     for ((unit, place), repeats) in numbers {
         let voids = {
-            let number = Number::read(key.unit(unit).unwrap_or(&no_unit), place, &[]);
-            repeats.iter().flat_map(|repeat| repeat.voids(&number, &seen)).collect()
+            let unit = key.unit(unit).unwrap_or(&no_unit);
+            let number = Number::read(unit, place, &[]);
+            repeats.iter().flat_map(|repeat| repeat.voids(unit, &number, &seen)).collect()
         };
         add_voids(key, unit, place, voids);
     }

@@ -10,9 +10,7 @@ use crate::kind::Kind;
 use crate::number::{Point, Run, is_run_name};
 use crate::{Command, payload};
 
-/// Every replica is sent the summary. With a longer one, the write is only reported if it runs twice.
-const SUMMARY_BYTES_MAX: usize = 64 << 10;
-/// How much of a unit's name is kept to show where that was.
+/// How much of a unit's name is kept to show where a command ran twice.
 const NAME_BYTES_MAX: usize = 64;
 
 /// A locked key that notes what is done to it.
@@ -23,28 +21,34 @@ pub struct Recorder<'a> {
     /// The first unit of a value that the running command changed, or an empty name if it changed something else.
     changed: Option<Blob>,
     has_added: bool,
-    /// The first command that added to a number, and the first that did something else.
-    adding: Option<Rerun>,
+    adds_stock: bool,
+    /// The first command that did something else than add to a number.
     other: Option<Rerun>,
 }
 
 impl<'a> Recorder<'a> {
     /// Starts to watch a key.
     pub fn new(key: &'a mut dyn Key) -> Self {
-        Self { key, runs: BTreeMap::new(), changed: None, has_added: false, adding: None, other: None }
+        Self { key, runs: BTreeMap::new(), changed: None, has_added: false, adds_stock: false, other: None }
     }
 
     /// Says that this command has run on the key.
     pub fn end_command(&mut self, command: &Command) {
-        let first = if std::mem::take(&mut self.has_added) { &mut self.adding } else { &mut self.other };
-        if let Some(unit) = self.changed.take() {
-            first.get_or_insert_with(|| Rerun { command: command.name.into(), unit });
+        let is_stock_added = command.name == "stock.add";
+        let has_added = std::mem::take(&mut self.has_added) && (is_stock_added || !command.is_of_stock());
+        self.adds_stock |= has_added && is_stock_added;
+        if let Some(unit) = self.changed.take().filter(|_| !has_added) {
+            self.other.get_or_insert_with(|| Rerun { command: command.name.into(), unit });
         }
     }
 
     /// What the commands did, unless they changed nothing. Equal commands must have equal digests.
-    pub fn summary(self, digest: u64) -> Option<Blob> {
-        self.other.as_ref().or(self.adding.as_ref())?;
+    pub fn summary(mut self, digest: u64) -> Option<Blob> {
+        // Stock that was taken or given twice may have been issued since, so that alone is reported and not made void.
+        self.runs.retain(|(unit, _), _| self.adds_stock || **unit != [Kind::Stock.tag()]);
+        if self.other.is_none() && self.runs.is_empty() {
+            return None;
+        }
         let (digest, minute) = ((digest as u16).to_le_bytes(), self.key.clock_ms() / 60_000);
         let addition = |((unit, part), before): ((Blob, Blob), Option<(Dot, Point)>)| {
             let run = Run::named(self.key.unit(&unit)?, &part)?;
@@ -57,16 +61,8 @@ impl<'a> Recorder<'a> {
                 unit,
             })
         };
-        let summary = Summary {
-            digest,
-            minute,
-            additions: self.runs.into_iter().filter_map(addition).collect(),
-            other: self.other,
-        };
-        let brief =
-            |summary: Summary| Summary { additions: Vec::new(), other: summary.other.or(self.adding), ..summary };
-        let bytes = payload::encode(&summary);
-        Some(if bytes.len() <= SUMMARY_BYTES_MAX { bytes } else { payload::encode(&brief(summary)) })
+        let additions = self.runs.into_iter().filter_map(addition).collect();
+        Some(payload::encode(&Summary { digest, minute, additions, other: self.other }))
     }
 
     fn note_change(&mut self, unit: &[u8]) {
@@ -80,8 +76,7 @@ impl<'a> Recorder<'a> {
 impl Key for Recorder<'_> {
     fn put(&mut self, unit: &[u8], part: &[u8], time_ms: u64, payload: Blob) {
         self.note_change(unit);
-        // Stock that was added or given twice may have been issued since, so it is reported and not made void.
-        if is_run_name(part) && unit != [Kind::Stock.tag()] {
+        if is_run_name(part) {
             self.has_added = true;
             let before = || {
                 Run::named(self.key.unit(unit)?, part)

@@ -1,8 +1,9 @@
 //! Rounds on keys that have deadlines. The same history must give the same answers with rounds as without.
 
-use cellmesh_crdt::{Actor, Closing, Dot, Vector};
+use cellmesh_crdt::{Actor, Closing, Dot, KeyDelta, Position, Vector};
 use cellmesh_types::collect::{self, census};
 use cellmesh_types::testing::{Cell, cells, merge_all};
+use cellmesh_types::{Kind, events};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::select;
@@ -155,4 +156,15 @@ fn a_fold_that_outlives_a_deadline_from_an_old_disk_is_a_conflict() {
         assert_eq!((keeper.run("GET k"), keeper.conflicts("k")), ("11".to_owned(), vec!["=11".to_owned()]));
         assert_eq!((keeper.run("INCR k"), keeper.conflicts("k")), ("12".to_owned(), vec!["=11".to_owned()]));
     }
+}
+
+#[test]
+fn increments_that_arrive_as_a_fold_have_an_event() {
+    let mut cells = cells::<3>();
+    cells.iter_mut().for_each(|cell| _ = cell.run("INCR k"));
+    run_round(&mut cells);
+    assert_eq!(cells[0].with_key("k", census).runs, 0);
+    let units = cells[0].units("k").into_iter().collect();
+    let delta = KeyDelta { position: Position::of(b"k"), key: b"k".into(), whole: false, units };
+    assert_eq!(events(&delta, || Some(Kind::String)), ["incrby"]);
 }

@@ -63,6 +63,7 @@ impl Intake {
                 let receipts = receipts.iter().filter(|receipt| kept.contains(&Border::before(receipt.position)));
                 replica.add_receipts(&Vec::from_iter(receipts.cloned()))?;
             }
+            Record::Floor(floor) => replica.raise_floor(&floor.over(kept.iter()))?,
             Record::Chunk(chunk) => {
                 // The link to the writer then knows not to send these changes back.
                 let source = cellmesh_sync::source_of(&share.writer);

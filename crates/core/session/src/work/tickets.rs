@@ -1,0 +1,54 @@
+//! Names each try of a token that is bound to a replica, so that the replica can promise never to run it.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use cellmesh_crdt::CellId;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// Far longer than any write's lease.
+const BARRED_FOR: Duration = Duration::from_secs(600);
+/// A stolen cell could ask about any number.
+const BARRED_MAX: usize = 1 << 18;
+
+/// One try.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Ticket {
+    /// Stands for one run of the cell that took the token.
+    pub run: u64,
+    /// It rises within the run, from 1.
+    pub number: u64,
+}
+
+impl Ticket {
+    /// As a replica keeps it. No cell can then speak of another's.
+    pub fn of(self, origin: &CellId) -> Self {
+        Self { run: xxh3_64_with_seed(origin.as_str().as_bytes(), self.run), ..self }
+    }
+}
+
+/// The tries that must not run. Memory is enough, since no request outlives its replica's process.
+#[derive(Default)]
+pub(super) struct Barred {
+    tickets: BTreeSet<Ticket>,
+    /// The same, oldest first, each with the uptime at which it was barred.
+    by_age: VecDeque<(Duration, Ticket)>,
+}
+
+impl Barred {
+    pub fn has(&self, ticket: Ticket) -> bool {
+        self.tickets.contains(&ticket)
+    }
+
+    /// Returns whether there was room.
+    pub fn add(&mut self, ticket: Ticket, uptime: Duration) -> bool {
+        while let Some((_, old)) = self.by_age.pop_front_if(|(since, _)| *since + BARRED_FOR < uptime) {
+            self.tickets.remove(&old);
+        }
+        if self.tickets.len() < BARRED_MAX && self.tickets.insert(ticket) {
+            self.by_age.push_back((uptime, ticket));
+        }
+        self.has(ticket)
+    }
+}
