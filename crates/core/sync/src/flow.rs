@@ -10,6 +10,9 @@ use crate::{Path, Step};
 
 /// How long a batch may be unconfirmed, beyond a few round trips, before its link is slow.
 const SLOW_AFTER: Duration = Duration::from_millis(300);
+/// How long a peer that is busy merging may confirm nothing. A way round it doubles its load, and looks like a backlog to the
+/// throttle, which then lets its writers go.
+const BUSY_SLOW_AFTER: Duration = Duration::from_secs(2);
 /// How long the peer may confirm nothing before the link is stuck.
 const STUCK_AFTER: Duration = Duration::from_secs(4);
 const ROUND_TRIPS: u32 = 4;
@@ -35,6 +38,8 @@ pub(crate) struct Gauge {
     sent: VecDeque<(u64, Duration)>,
     /// How many the peer has confirmed, and since when.
     confirmed: (u64, Duration),
+    /// Until when the peer counts as busy merging.
+    busy_until: Duration,
 }
 
 impl Gauge {
@@ -48,13 +53,17 @@ impl Gauge {
         if self.confirmed.0 < confirmed {
             self.confirmed = (confirmed, now);
         }
-        let has_backlog = peer.outgoing.milliseconds > BACKLOG_MS_MAX && !peer.load.has_batches_waiting;
+        if peer.load.has_batches_waiting {
+            self.busy_until = now + BUSY_SLOW_AFTER;
+        }
+        let is_busy = now < self.busy_until;
+        let has_backlog = peer.outgoing.milliseconds > BACKLOG_MS_MAX && !is_busy;
         let mut flow = if has_backlog { Flow::Slow } else { Flow::Sound };
         if let Some(&(_, oldest)) = self.sent.front() {
             // A peer that is busy merging would be no quicker over another link, for as long as it confirms anything.
             let silent_since = oldest.max(self.confirmed.1);
-            let late_since = if peer.load.has_batches_waiting { silent_since } else { oldest };
-            for (since, worse) in [(late_since + SLOW_AFTER, Flow::Slow), (silent_since + STUCK_AFTER, Flow::Stuck)] {
+            let slow_at = if is_busy { silent_since + BUSY_SLOW_AFTER } else { oldest + SLOW_AFTER };
+            for (since, worse) in [(slow_at, Flow::Slow), (silent_since + STUCK_AFTER, Flow::Stuck)] {
                 let at = since + path.round_trip * ROUND_TRIPS;
                 if now >= at { flow = worse } else { step.again_at(at) }
             }
