@@ -122,6 +122,23 @@ fn a_field_cell_attaches_to_a_full_home_that_no_other_reaches() {
     }
 }
 
+/// A known bug: only a range's replicas pass its writes on.
+#[test]
+#[should_panic(expected = "no write crosses a core cell that is no replica")]
+fn a_field_cell_that_reaches_none_of_its_homes_syncs_through_another_core_cell() {
+    let mut world = World::new(5, 3, &[field("ship", &["{east}"])]);
+    let homes = world.homes(KEY);
+    cut(&mut world, &homes.iter().map(|home| ("ship", home.as_str())).collect_vec());
+    world.run_for(A_WHILE);
+    assert!(world.write("ship", KEY) && world.write(&homes[0], KEY));
+    world.run_for(Duration::from_secs(60));
+    let ship = world.index("ship");
+    assert!(world.links().any(|(from, _)| from == ship));
+    let count = world.oracle.operations().len();
+    let has_all = ["ship", &homes[0]].map(|cell| world.known_writes(cell, KEY) == count);
+    assert_eq!(has_all, [true; 2], "no write crosses a core cell that is no replica");
+}
+
 #[test]
 fn neighbours_sync_exactly_while_no_home_joins_them() {
     let mut world = World::new(2, 2, &neighbors());

@@ -1,0 +1,15 @@
+# shortcuts-3: a link that drops after many reads takes replicas past their memory
+
+Found by the list of known bugs. **It is open.** The options below were weighed on paper, and none was built.
+
+**How it shows.** A depot reads 41,000 keys ahead of a ship's backlog, and the ship goes dark. Depots with 256 MiB then peak at up to 446, and a ship with 64 MiB at up to 256.
+
+**Cause.** 16 s after their source has gone, fetched keys are merged one by one, so that all replicas agree. Each leaves two stretches of knowledge at every replica, of some kilobytes each.
+
+| option | why not |
+| --- | --- |
+| Leave the keys on disk until the ship is back or retired. | Linked replicas would give different values for days, and for good if the ship is restored and attaches elsewhere. That trades memory for a wrong answer. |
+| Count each fetched key against the limit of the range's smallest holder. | No cell knows another's memory. With a ship of 64 MiB, depots could fetch about 4,000 keys, and would refuse the rest. |
+| Make a stretch cheaper, by sharing knowledge between its many copies. | This is the likely fix. It changes the type that every merge rests on. |
+
+**Test.** The links' `ahead::a_ship_that_goes_dark_after_many_reads_takes_no_replica_past_its_memory` is expected to fail. It counts stretches, since the simulator has no resident size.
