@@ -95,11 +95,21 @@ fn what_a_leader_has_shown_outlives_it() {
     for command in ["INCR k", "MULTI; INCR k; EXEC", "MESH ONCE t INCR k", "INCRBY k 0; INCRBY k 0; INCR k", "GET k"] {
         let mut world = World::meshed(3);
         let old = leader_among(&mut world, &CORES, "k");
+        world.hold(old, TaskKind::Send, true);
         if command == "GET k" {
             let writer = world.connect_to_cluster_port(old);
             world.send(writer, "INCR k");
         }
-        assert!(run_at_cluster_port(&mut world, old, command).trim_end_matches(']').ends_with('1'), "{command}");
+        let client = world.connect_to_cluster_port(old);
+        world.send(client, command);
+        world.pass(SECOND / 10);
+        // It dies as soon as it has answered.
+        let mut replies = world.take(client);
+        if replies.is_empty() {
+            world.hold(old, TaskKind::Send, false);
+            replies = world.receive(client, command.split(';').count());
+        }
+        assert!(replies.trim_end_matches(']').ends_with('1'), "{command}");
         world.crash(old);
         let new = leader_among(&mut world, &others(old), "k");
         assert_eq!(run_at_cluster_port(&mut world, new, "GET k"), "1", "{command}");

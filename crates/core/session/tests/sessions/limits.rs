@@ -203,6 +203,8 @@ fn a_client_that_would_give_up_sending_is_read_on_while_its_requests_wait_for_a_
     let (mut connection, request) = (world.connection(FIELD), format!("SET k {}\n", "x".repeat(10_000)));
     world.muted.extend(crate::world::CORES);
     connection.poll(b"CLIENT SETINFO LIB-NAME redis-py\n", Waker::noop(), world.clock(FIELD));
+    assert_eq!(connection.output(), b"+OK\r\n");
+    connection.sent(5);
     for count in 0..1000 {
         assert!(connection.wants_input(), "after {count} requests");
         connection.poll(request.as_bytes(), Waker::noop(), world.clock(FIELD));
