@@ -1,5 +1,7 @@
 # A longer life keeps the old data
 
+This is how it was up to 0.3.0. [the-rule-for-deadlines.md](the-rule-for-deadlines.md) has what changed since.
+
 ## Problem
 
 `SET k 100 EX 6`, then `PERSIST` ‖ `INCRBY 10` and an `INCR` after the 6 s gave 1, with no conflict. The first write to an expired key

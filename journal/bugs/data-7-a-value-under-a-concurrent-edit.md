@@ -15,3 +15,5 @@ edits of earlier releases, which name no texts.
 `merging::what_a_new_text_has_under_a_concurrent_edit_is_a_conflict`.
 
 **Cost.** 12 B for an edit of a member that its text has, and 3 B for a new member. Earlier releases cannot read such an edit.
+
+**Found** in the list of known bugs. Two rows of `merge_table` had expected no conflict here, and now expect the covered value.

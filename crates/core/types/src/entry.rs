@@ -5,12 +5,12 @@
 use std::ops::ControlFlow;
 use std::rc::Rc;
 
-use cellmesh_crdt::{Actor, Blob, Closing, Closings, Dot, Key, Memo, NAME_BYTES, Unit, Vector, Version};
+use cellmesh_crdt::{Actor, Blob, Closing, Closings, Key, Memo, NAME_BYTES, Unit, Vector, Version};
 
-use crate::expiry::{self, EXPIRY_UNIT, Expiry, Survivors};
+use crate::expiry::{self, EXPIRY_UNIT, Expiry, Origin, Survivors};
 use crate::failure::{Failure, Outcome};
 use crate::kind::{Kind, Tags, for_each_unit, member_of};
-use crate::{index, removal, value};
+use crate::{index, json, removal, value};
 
 /// A locked key behind the rules of type and expiry.
 pub(crate) struct Entry<'a> {
@@ -177,26 +177,25 @@ impl<'a> Entry<'a> {
 
     /// When the key expires, unless it never does.
     pub(crate) fn deadline_ms(&mut self) -> Option<u64> {
-        (self.tags.has_expiry() && !self.is_stock()).then(|| expiry::end_of_key_ms(self.shown()))?
+        (self.tags.has_expiry() && !self.is_stock()).then(|| expiry::end_of_key_ms(self.stored, &mut self.survivors))?
     }
 
     /// Gives the key this life, whatever it had. `None` is `PERSIST`.
     pub(crate) fn set_deadline(&mut self, deadline_ms: Option<u64>) {
-        let origin = self.tags.has(Kind::String).then(|| expiry::origin_in_transaction(self.stored)).flatten();
-        self.set_deadline_after(origin, deadline_ms);
+        self.set_deadline_after(None, deadline_ms);
     }
 
-    /// The key's earliest known write, to be read before the key is replaced.
-    pub(crate) fn origin(&mut self) -> Option<Dot> {
-        (self.tags != Tags::default() || self.survivors.is_some()).then(|| expiry::origin(self.stored))?
+    /// What a deadline needs of the key that its value replaces, to be read before that.
+    pub(crate) fn origin(&mut self) -> Origin {
+        if self.exists() { expiry::origin(self.stored, &mut self.survivors) } else { Origin::NEW }
     }
 
     /// Sets the deadline of a value that has replaced a key with this origin.
-    pub(crate) fn set_deadline_after(&mut self, origin: Option<Dot>, deadline_ms: Option<u64>) {
+    pub(crate) fn set_deadline_after(&mut self, origin: Option<Origin>, deadline_ms: Option<u64>) {
         self.begin_write();
         let clock_ms = self.clock_ms();
         let deadline_ms = deadline_ms.map(|deadline| if deadline <= clock_ms { expiry::LONG_AGO_MS } else { deadline });
-        expiry::set_deadline(self.stored, self.survivors.as_deref_mut(), origin, deadline_ms);
+        expiry::set_deadline(self.stored, &mut self.survivors, origin, deadline_ms);
         self.tags.add(EXPIRY_UNIT);
         self.expiry = None;
     }
@@ -217,7 +216,7 @@ impl<'a> Entry<'a> {
     /// Deletes what has expired, for a write that replaces the whole key.
     fn delete_ended(&mut self) {
         if self.survivors.take().is_some() {
-            let (expiry, clock_ms) = (expiry::revise_lapse(self.stored), self.clock_ms());
+            let (expiry, clock_ms) = (expiry::read(self.stored), self.clock_ms());
             expiry::delete_ended(self.stored, &expiry, clock_ms);
             (self.tags, self.expiry) = (index::tags(self.stored), None);
             if std::mem::take(&mut self.is_writing) {
@@ -233,6 +232,17 @@ impl<'a> Entry<'a> {
             let (expiry, clock_ms) = (expiry::read(self.stored), self.stored.clock_ms());
             expiry::expire_place(self.stored, unit, place, &expiry, clock_ms);
             survivors.note_change(unit);
+        }
+    }
+
+    /// Keeps a longer life from bringing back what a document's ended texts have where this part was changed.
+    fn hide_ended_texts(&mut self, unit: &[u8], part: &[u8]) {
+        if self.survivors.is_some() && unit == [Kind::Document.tag()] {
+            let (expiry, clock_ms) = (expiry::read(self.stored), self.stored.clock_ms());
+            let has_ended = |dot| expiry.has_ended(dot, clock_ms);
+            if let Some((part, names)) = self.stored.unit(unit).and_then(|it| json::marker_for(it, part, has_ended)) {
+                self.stored.put(unit, &part, 0, names);
+            }
         }
     }
 
@@ -302,6 +312,7 @@ impl Key for Entry<'_> {
         self.tags.add(unit);
         self.has_added = true;
         self.stored.put(unit, part, time_ms, payload);
+        self.hide_ended_texts(unit, part);
     }
 
     fn retain(&mut self, unit: &[u8], part: &[u8], keep: &dyn Fn(&Version) -> bool) {
@@ -309,6 +320,7 @@ impl Key for Entry<'_> {
         self.survivors.iter_mut().for_each(|survivors| survivors.note_change(unit));
         self.has_removed = true;
         self.stored.retain(unit, part, keep);
+        self.hide_ended_texts(unit, part);
     }
 
     fn clear(&mut self) {

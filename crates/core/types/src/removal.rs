@@ -11,7 +11,7 @@ use crate::{expiry, index, number, payload};
 
 /// Removes all that this cell sees of a unit.
 pub(crate) fn remove_unit(key: &mut dyn Key, unit_name: &[u8]) {
-    remove_plain_versions(key, unit_name, b"", |_| true);
+    remove_plain_versions(key, unit_name, b"", |_, _| true);
     number::reset(key, unit_name, &[number::WHOLE_UNIT]);
 }
 
@@ -20,13 +20,14 @@ pub(crate) fn remove_plain_versions(
     key: &mut dyn Key,
     unit_name: &[u8],
     place: &[u8],
-    is_chosen: impl Fn(Dot) -> bool,
+    is_chosen: impl Fn(&[u8], Dot) -> bool,
 ) {
     let Some(unit) = key.unit(unit_name) else { return };
     let plain_parts = payload::parts_under(&unit.parts, place).iter().filter(|part| !number::is_number_part(part));
-    let chosen_parts = plain_parts.filter(|part| part.versions.iter().any(|version| is_chosen(version.dot)));
+    let chosen_parts =
+        plain_parts.filter(|part| part.versions.iter().any(|version| is_chosen(&part.name, version.dot)));
     for part in chosen_parts.map(|part| part.name.clone()).collect::<SmallVec<[Blob; 2]>>() {
-        key.retain(unit_name, &part, &|version| !is_chosen(version.dot));
+        key.retain(unit_name, &part, &|version| !is_chosen(&part, version.dot));
     }
 }
 

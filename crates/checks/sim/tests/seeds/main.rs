@@ -13,7 +13,7 @@ const TIMINGS: u64 = 16;
 /// Rare paths that the slice must reach, or it has stopped testing them.
 const PROBES: [&str; 13] = [
     "an expired key started anew",
-    "a lapse met a concurrent life",
+    "a longer life kept what had lapsed",
     "sim: a read was current though its replica was not",
     "a frame is merged in pieces",
     "a swept frame scans",

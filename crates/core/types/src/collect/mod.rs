@@ -81,7 +81,7 @@ pub fn needs_old_closings(unit: &Unit, closings: &[Closing]) -> bool {
 ///
 /// `expiry` is the key's unit of deadlines, if it has one.
 pub fn due_at_ms(unit: &Unit, expiry: Option<&Unit>, closings: &[Closing], is_retired: IsRetired) -> Option<u64> {
-    let setting = Setting { closings, expiry: &expiry.map(|unit| Expiry::read(unit, u64::MAX)).unwrap_or_default() };
+    let setting = Setting { closings, expiry: &expiry.map(Expiry::read).unwrap_or_default() };
     let everything = Stable { round: u64::MAX, has: &|_| true };
     let mut plan = Plan::default();
     numbers::anchor(unit, &setting, everything.round, is_retired, &mut plan);

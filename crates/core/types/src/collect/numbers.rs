@@ -32,7 +32,7 @@ fn common_fate(item: &Item, expiry: &Expiry) -> Option<Dot> {
 /// One such write for all that a fold would take in, if all of that ends together.
 fn fate_of_fold(number: &Number, round: u64, expiry: &Expiry) -> Option<Dot> {
     let items = old_runs(number, round).map(|run| &run.item).chain(number.counted_anchors());
-    let is_whole = old_runs(number, round).flat_map(|run| number.notched(run)).all(|dot| !expiry.has_own_end(dot));
+    let is_whole = old_runs(number, round).flat_map(|run| number.notched(run)).all(|dot| expiry.has_common_fate(dot));
     items.map(|item| common_fate(item, expiry)).reduce(Option::and)?.filter(|_| is_whole)
 }
 

@@ -55,7 +55,7 @@ fn replace(entry: &mut Entry, text: &[u8], life: Life) {
     if life == Life::Endless && entry.deadline_ms().is_some() {
         entry.set_deadline(None);
     }
-    let origin = matches!(life, Life::Until(_)).then(|| entry.origin()).flatten();
+    let origin = matches!(life, Life::Until(_)).then(|| entry.origin());
     entry.make_way_for(Kind::String, life == Life::Kept);
     value::assign(entry, STRING_UNIT, text.into());
     if let Life::Until(deadline_ms) = life {

@@ -6,11 +6,12 @@
 //! While a cell is dark no note can go, and a rate limit may start its key anew every second. So the notes lie in
 //! *tiers* of growing size, one part each, and adding one seldom rewrites the older ones.
 
-use cellmesh_crdt::{Dot, Key, Part, Unit, probe};
+use cellmesh_crdt::{Dot, Key, Part, Unit, Vector, probe};
 use serde::{Deserialize, Serialize};
 
-use super::EXPIRY_UNIT;
-use super::stored::Dots;
+use super::life::Life;
+use super::record::{Dots, NEVER, distinct};
+use super::{EXPIRY_UNIT, has_passed};
 use crate::payload;
 
 /// The most notes in the first tier.
@@ -41,6 +42,23 @@ pub(super) struct Retired {
 }
 
 impl Retired {
+    /// The note that a cell leaves when it deletes these lives. The first and only one of a line needs none.
+    pub(super) fn of(lives: &[&Life], last_write: impl FnOnce() -> Dot) -> Option<Self> {
+        if lives.len() <= 1 && lives.iter().all(|life| *life.record.roots == [life.record.dot]) {
+            return None;
+        }
+        let seen = || lives.iter().flat_map(|life| life.all_seen());
+        // A deadline of this very transaction came after all of the actor's others.
+        let own = seen().any(|dot| dot.is_pending()).then(last_write);
+        Some(Self {
+            needed_until_ms: lives.iter().map(|life| life.latest_ms).max()?,
+            at_ms: lives.iter().map(|life| life.record.end_ms).max().filter(|end_ms| *end_ms != NEVER),
+            roots: distinct(lives.iter().flat_map(|life| &life.record.roots)),
+            deadlines: distinct(lives.iter().map(|life| &life.record.dot)),
+            seen: Vector::from(Vec::from_iter(seen().filter(|dot| !dot.is_pending()).chain(own))).dots().collect(),
+        })
+    }
+
     pub(super) fn read_all(expiry: &Unit) -> impl Iterator<Item = Self> {
         let versions = expiry.parts.iter().filter(|part| holds_notes(part)).flat_map(|part| &part.versions);
         versions.filter_map(payload::decode::<Vec<Self>>).flatten()
@@ -66,8 +84,11 @@ impl Retired {
     /// The recent notes of endless lives, such as `SET` leaves, and the others in their tier. The next deadline goes on
     /// with the lines of the former, and so says all that they did.
     pub(super) fn recent(key: &mut dyn Key) -> (Vec<Self>, Vec<Self>) {
+        let clock_ms = key.clock_ms();
         let versions = key.unit(EXPIRY_UNIT).map_or(&[][..], |unit| unit.versions(&tier_name(0)));
-        versions.iter().filter_map(payload::decode::<Vec<Self>>).flatten().partition(|note| note.at_ms.is_none())
+        // A keeper may or may not have removed one whose time has passed.
+        let goes_on = |note: &Self| note.at_ms.is_none() && !has_passed(note.needed_until_ms, clock_ms);
+        versions.iter().filter_map(payload::decode::<Vec<Self>>).flatten().partition(goes_on)
     }
 
     pub(super) fn replace_recent(key: &mut dyn Key, notes: Vec<Self>) {
@@ -77,8 +98,10 @@ impl Retired {
         }
     }
 
-    pub(super) fn replaced(&self, deadline: Dot) -> bool {
-        !self.deadlines.contains(&deadline)
+    /// Whether they took the place of a deadline of this line.
+    pub(super) fn replaced(&self, deadline: Dot, roots: &Dots) -> bool {
+        roots.iter().any(|root| self.roots.contains(root))
+            && !self.deadlines.contains(&deadline)
             && self.seen.iter().any(|last| last.actor == deadline.actor && last.sequence >= deadline.sequence)
     }
 }

@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use cellmesh_crdt::{Blob, Key};
 
-use super::{EXPIRY_UNIT, deadline_ms, expire_unit, has_passed, revise_lapse};
+use super::{EXPIRY_UNIT, deadline_ms, expire_unit, has_passed, read_settled};
 use crate::index;
 use crate::kind::Kind;
 
@@ -23,8 +23,7 @@ pub fn delete_some_expired(key: &mut dyn Key, settled_ms: u64, from: &[u8]) -> O
         index::for_each_numbered(key, tags, |_| count += 1);
         (count > UNITS_PER_STEP).then_some(())?;
     }
-    let mut expiry = revise_lapse(key);
-    expiry.lapse.take_if(|lapse| !has_passed(lapse.past.ended_ms, settled_ms));
+    let expiry = read_settled(key, settled_ms);
     (!expiry.ended(settled_ms).is_empty()).then_some(())?;
     let mut names = Vec::new();
     key.scan(from, &mut |unit| {

@@ -3,18 +3,31 @@
 use cellmesh_crdt::Dot;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 /// One actor's writes, from a first sequence number to a last dot.
 pub(super) type Stretch = (u64, Dot);
 
 /// The stretches are in order of dot, and no two touch.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Stretches(Vec<Stretch>);
+pub(super) struct Stretches(SmallVec<[Stretch; 2]>);
+
+/// One write.
+pub(super) fn only(dot: Dot) -> Stretch {
+    (dot.sequence, dot)
+}
+
+/// An actor's writes up to this one.
+pub(super) fn up_to(last: Dot) -> Stretch {
+    (1, last)
+}
 
 impl FromIterator<Stretch> for Stretches {
     fn from_iter<T: IntoIterator<Item = Stretch>>(stretches: T) -> Self {
-        let stretches = stretches.into_iter().filter(|(first, last)| *first <= last.sequence);
-        let joined = stretches.sorted_by_key(|(first, last)| (last.actor, *first)).coalesce(|left, right| {
+        let mut all = SmallVec::<[Stretch; 8]>::from_iter(stretches);
+        all.retain(|(first, last)| *first <= last.sequence);
+        all.sort_unstable_by_key(|(first, last)| (last.actor, *first));
+        let joined = all.into_iter().coalesce(|left, right| {
             let touch = left.1.actor == right.1.actor && right.0 <= left.1.sequence.saturating_add(1);
             if touch { Ok((left.0, left.1.max(right.1))) } else { Err((left, right)) }
         });
@@ -32,20 +45,59 @@ impl Stretches {
     }
 
     pub(super) fn has(&self, dot: Dot) -> bool {
-        self.has_all((dot.sequence, dot))
+        self.has_all(only(dot))
     }
 
     pub(super) fn has_all(&self, (first, last): Stretch) -> bool {
-        let found = self.0.get(self.0.partition_point(|(_, own_last)| *own_last < last));
-        found.is_some_and(|(own_first, own_last)| own_last.actor == last.actor && *own_first <= first)
+        self.inside((first, last)).next() == Some((first, last))
     }
 
     pub(super) fn covers(&self, other: &Self) -> bool {
         other.iter().all(|stretch| self.has_all(stretch))
     }
 
+    pub(super) fn meets(&self, other: &Self) -> bool {
+        other.iter().any(|stretch| self.inside(stretch).next().is_some())
+    }
+
     pub(super) fn common(&self, other: &Self) -> Self {
-        let pairs = self.iter().cartesian_product(other.iter()).filter(|(own, theirs)| own.1.actor == theirs.1.actor);
-        pairs.map(|(own, theirs)| (own.0.max(theirs.0), own.1.min(theirs.1))).collect()
+        Self(other.iter().flat_map(|stretch| self.inside(stretch)).collect())
+    }
+
+    pub(super) fn with(&self, other: &Self) -> Self {
+        self.iter().chain(other.iter()).collect()
+    }
+
+    pub(super) fn without(&self, other: &Self) -> Self {
+        let mut left = SmallVec::new();
+        for (first, last) in self.iter() {
+            let mut next = Some(first);
+            for (from, to) in other.inside((first, last)) {
+                left.extend(next.filter(|next| *next < from).map(|next| (next, Dot { sequence: from - 1, ..last })));
+                next = to.sequence.checked_add(1);
+            }
+            left.extend(next.filter(|next| *next <= last.sequence).map(|next| (next, last)));
+        }
+        Self(left)
+    }
+
+    /// One stretch for each actor, from its first write to its last.
+    pub(super) fn without_gaps(&self) -> Self {
+        let join = |left: Stretch, right: Stretch| {
+            if left.1.actor == right.1.actor { Ok((left.0, right.1)) } else { Err((left, right)) }
+        };
+        Self(self.iter().coalesce(join).collect())
+    }
+
+    /// The first write of each stretch.
+    pub(super) fn firsts(&self) -> impl Iterator<Item = Dot> {
+        self.iter().map(|(sequence, last)| Dot { sequence, ..last })
+    }
+
+    /// What lies inside one stretch.
+    fn inside(&self, (first, last): Stretch) -> impl Iterator<Item = Stretch> {
+        let start = self.0.partition_point(|(_, own)| *own < Dot { sequence: first, ..last });
+        let met = self.0[start..].iter().take_while(move |(from, to)| to.actor == last.actor && *from <= last.sequence);
+        met.map(move |(from, to)| (first.max(*from), last.min(*to)))
     }
 }

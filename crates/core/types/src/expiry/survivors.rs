@@ -7,7 +7,7 @@ use cellmesh_crdt::{Blob, Key, Unit};
 use super::stretches::Stretches;
 use super::{EXPIRY_UNIT, Expiry, expire_unit, has_all_ended, may_survive, stored};
 use crate::kind::{Kind, for_each_unit};
-use crate::memory_key::{MemoryKey, Surroundings};
+use crate::memory_key::MemoryKey;
 use crate::{index, number};
 
 pub(crate) struct Survivors {
@@ -37,12 +37,12 @@ impl Survivors {
     pub(crate) fn renew(kept: Option<Box<Self>>, key: &mut dyn Key) -> Option<Box<Self>> {
         let clock_ms = key.clock_ms();
         let unit = key.unit(EXPIRY_UNIT).filter(|unit| stored::may_have_ended(unit, clock_ms))?;
-        let expiry = Expiry::read(unit, clock_ms);
+        let expiry = Expiry::read(unit);
         let (ended, has_deadline_passed) = (expiry.ended(clock_ms), expiry.has_deadline_passed(clock_ms));
         if ended.is_empty() {
             return None;
         }
-        let mut survivors = match kept.filter(|kept| ended.covers(&kept.ended)) {
+        let survivors = match kept.filter(|kept| ended.covers(&kept.ended)) {
             // What had ended still has, so only what is left need be looked at.
             Some(mut kept) => {
                 if (&kept.ended, kept.has_deadline_passed) != (&ended, has_deadline_passed) {
@@ -66,11 +66,6 @@ impl Survivors {
                 new
             }
         };
-        // Asking takes a lock that all keys share, and the answer only bears on other cells' new deadlines.
-        let Surroundings { actor, seen, .. } = &mut survivors.key.surroundings;
-        if !survivors.expiry.is_set_within(|dot| dot.actor == *actor || seen.has(dot)) {
-            *seen = key.seen();
-        }
         Some(survivors)
     }
 

@@ -55,8 +55,6 @@ pub(crate) struct Indexes {
     pub(crate) cursors: Option<Box<Cursors>>,
     /// The name of a unit that the deadlines covered when last asked.
     pub(crate) covered_unit: Option<Blob>,
-    /// When the key ends though it has no deadline, if that has been worked out.
-    pub(crate) own_end_ms: Option<Option<u64>>,
     /// What an expired key still shows.
     pub(crate) survivors: Option<Box<Survivors>>,
     /// The unit name and value of the counter with many runs that was used last.
@@ -231,9 +229,6 @@ impl Memo for Indexes {
     }
 
     fn after_change(&mut self, unit: &Unit) {
-        // A write made here keeps that time, but a merge or a removal may not.
-        let versions = || unit.parts.iter().flat_map(|part| &part.versions);
-        self.own_end_ms.take_if(|_| !versions().any(|version| version.dot.is_pending()));
         self.has_misjudged_unit.iter_mut().for_each(|found| *found |= stored::is_misjudged(unit, &self.closings));
         self.tags.iter_mut().for_each(|tags| tags.add(&unit.name));
         self.count_with(unit).into_iter().for_each(|count| *count += 1);

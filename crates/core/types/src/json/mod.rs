@@ -9,6 +9,7 @@ mod canonical;
 mod conflicts;
 mod counts;
 mod edit;
+mod live_texts;
 mod node;
 mod path;
 mod place;
@@ -26,6 +27,7 @@ use cellmesh_crdt::{Blob, Closing, Part, Unit};
 
 pub(crate) use self::conflicts::conflicts;
 pub(crate) use self::counts::Counts;
+pub(crate) use self::live_texts::{LiveTexts, marker_for};
 use self::stored::Document;
 use crate::Kind;
 use crate::arguments::{self, Args};

@@ -86,7 +86,10 @@ impl<'a> Number<'a> {
         let pairings = self.voids().filter(|(item, _)| item.role == Role::Pairing).map(|(_, void)| void);
         self.counted().any(|(version, _)| is_covered(version.dot))
             || self.counted_anchors().any(|anchor| anchor.ends_with().any(&is_covered))
-            || self.runs.iter().any(|run| seen_by(run, Role::Mark) > seen_by(run, Role::Cut))
+            || self.runs.iter().any(|run| {
+                let mut points = run.all(Role::Mark, self.unit).chain(run.notches(self.unit));
+                points.any(|point| Some(point.seen_sequence) > seen_by(run, Role::Cut) && is_covered(point.seen()))
+            })
             || pairings.flat_map(Void::split).any(|void| {
                 matches!(void.terms, Terms::WithRemovalOf(twin) if is_covered(twin.dot()) && self.holds_uncut(twin))
             })

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use cellmesh_crdt::Actor;
-use cellmesh_types::testing::{Cell, cells, merge_all};
+use cellmesh_types::testing::{Cell, START_MS, cells, merge_all};
 use cellmesh_types::{Command, delete_expired, key_rests_on};
 use itertools::Itertools;
 use rand::rngs::StdRng;
@@ -220,6 +220,7 @@ fn an_endless_life_keeps_all_that_its_cell_had_not_seen_end() {
             if step == dark_from {
                 merge_all(&mut cells);
                 add(&mut cells[0], step);
+                merge_all(&mut cells);
                 cells[0].run("PERSIST k");
                 expected = added(&mut cells[0]);
                 continue;
@@ -243,4 +244,69 @@ fn an_endless_life_keeps_all_that_its_cell_had_not_seen_end() {
             assert_eq!(added(cell), expected, "seed {seed}, {}", if is_counter { "counter" } else { "set" });
         }
     }
+}
+
+#[test]
+fn an_endless_life_keeps_a_counter_whose_deadline_a_third_cell_saw_end() {
+    let start = "a: INCRBY k 100; merge; a: EXPIRE k 6; b hears a; a: INCRBY k 10; c: PERSIST k; wait 7; b: INCR k = 1";
+    play(&format!("{start}; all: GET k = 111; all: TTL k = -1"));
+    play(&format!("{start}; b: EXPIRE k 6; all: GET k = 111; wait 7; all: GET k = 111"));
+}
+
+#[test]
+fn an_endless_life_counts_though_other_data_had_just_ended() {
+    play(
+        "b: SADD k temp; b: EXPIRE k 10; a: SADD k ann; merge; a: SADD k bo; a: EXPIRE k 1; wait 11; b: PERSIST k; \
+         all: SMEMBERS k = [ann, bo]",
+    );
+}
+
+#[test]
+fn a_member_has_the_longer_life_though_its_own_was_deleted() {
+    play(
+        "a: SADD k first; a: EXPIRE k 15; b hears a; a: SADD k late; c: SADD k truck; c: EXPIRE k 1000; b: DEL k; \
+         wait 16; all: SMEMBERS k = [late, truck]; a: EXPIRE k 1000; all: SMEMBERS k = [late, truck]",
+    );
+}
+
+#[test]
+fn what_a_longer_life_brought_back_ends_with_it() {
+    play(
+        "a: SADD k m; a: EXPIRE k 12; b: SADD k expired; b: EXPIRE k 1; wait 2; b: SADD k new; all: SCARD k = 3; \
+         wait 11; all: SMEMBERS k = [new]",
+    );
+    play(
+        "a: INCR k; merge; a: INCRBY k 10; b hears a; c: EXPIRE k 14; b: EXPIRE k 1; wait 2; b: INCRBY k 100; \
+         all: GET k = 111; wait 13; all: GET k = 100; a: INCRBY k 1000 = 1100; all: GET k = 1100",
+    );
+}
+
+#[test]
+fn a_key_shows_a_deadline_while_anything_of_it_is_to_end() {
+    play(
+        "a: SADD k ann; a: EXPIRE k 15; merge; a: SREM k ann; a: SADD k bo; b: SADD k cy; all: TTL k = 15; wait 16; \
+         all: SMEMBERS k = [bo]; all: TTL k = -1",
+    );
+    let midnight = format!("PEXPIREAT k {}", START_MS + 15_000);
+    play(&format!(
+        "a: INCRBY k 100; merge; a: {midnight}; b hears a; a: DEL k; b: INCR k; c: {midnight}; all: TTL k = 15"
+    ));
+}
+
+/// The keeper may delete such a key while the other cell is dark.
+#[test]
+fn a_counter_or_a_string_that_was_made_apart_keeps_its_own_life() {
+    play("a: INCR k; a: EXPIRE k 6; b: INCRBY k 10; b: EXPIRE k 50; all: TTL k = 50; wait 7; all: GET k = 10");
+    play("b: SET k dark EX 50; a: SET k core EX 6; all: GET k = core; wait 7; all: GET k = dark");
+    play("a: INCR k; a: EXPIRE k 6; b: INCRBY k 10; b: EXPIRE k 50; merge; a: INCR k; wait 7; all: GET k = 12");
+}
+
+#[test]
+fn a_deadline_takes_no_edit_from_a_text_that_outlives_it() {
+    play(
+        r#"a: JSON.SET k $ {"id":7}; merge; a: EXPIRE k 12; b: JSON.SET k $.o {"s":"open","p":5,"t":[1,2],"n":10};
+           merge; a: JSON.SET k $.o.s "paid"; a: JSON.DEL k $.o.p; a: JSON.ARRPOP k $.o.t 0;
+           a: JSON.NUMINCRBY k $.o.n -10; wait 13; all: JSON.GET k = {"o":{"s":"paid","t":[2],"n":0}};
+           a: EXPIRE k 5; all: JSON.GET k = {"o":{"s":"paid","t":[2],"n":0}}; wait 6; all: EXISTS k = 0"#,
+    );
 }

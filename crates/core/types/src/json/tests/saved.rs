@@ -148,3 +148,8 @@ fn check_histories(has_deadlines: bool) {
 fn each_value_shows_or_is_listed_until_a_write_that_saw_it_takes_its_place() {
     check_histories(false);
 }
+
+#[test]
+fn a_deadline_brings_back_no_value_that_was_replaced_or_removed() {
+    check_histories(true);
+}

@@ -1,0 +1,90 @@
+//! What a key held when a life was set, by which cells tell whether two lives are about the same key.
+//!
+//! An assignment or a member may have taken the place of older ones without a trace. So only two kinds of key are
+//! *dated*, and can show when they began: a string that `SET … EX` made, and a small key of increments alone. Only a
+//! cell that has one of its writes can lengthen the life of a dated key, so no other dark cell delays its deletion.
+
+use std::ops::ControlFlow;
+
+use cellmesh_crdt::{Dot, Key, Unit};
+
+use super::record::Record;
+use super::retired::Retired;
+use super::stretches::{Stretch, Stretches, only};
+use super::{EXPIRY_UNIT, Expiry};
+use crate::kind::{Kind, for_each_unit, scan_prefix};
+use crate::number::{self, Cut, Item, Number, Role, Run};
+
+/// The values of a key.
+pub(super) struct Held {
+    /// For each actor, from the first of its writes that count to the last.
+    pub writes: Stretches,
+    pub is_dated: bool,
+}
+
+/// What a `SET … EX` knows of the key that it replaces.
+#[derive(Clone, Copy)]
+pub(crate) struct Origin {
+    /// One early write of it, if it existed.
+    pub(super) write: Option<Dot>,
+    pub(super) is_dated: bool,
+}
+
+impl Origin {
+    /// That of a key that does not exist.
+    pub(crate) const NEW: Self = Self { write: None, is_dated: true };
+}
+
+impl Held {
+    /// Reads the key as it shows.
+    pub fn read(shown: &mut dyn Key, expiry: &Expiry) -> Self {
+        let (closings, clock_ms, mut writes) = (shown.closings(), shown.clock_ms(), Vec::new());
+        let lives = || expiry.running_lives(clock_ms).map(|life| &life.record);
+        let mut is_dated = lives().all(|life| life.is_dated);
+        for_each_unit(shown, b"", |unit| {
+            let Some(kind) = Kind::of(unit) else { return };
+            for version in unit.parts.iter().filter(|part| !number::is_number_part(part)).flat_map(|it| &it.versions) {
+                is_dated &= kind == Kind::String && lives().any(|life| life.held.has(version.dot));
+                writes.push(only(version.dot));
+            }
+            for place in number::places(unit) {
+                let number = Number::read(unit, place, &closings);
+                writes.extend(number.runs.iter().map(|run| uncut(run, unit)));
+                writes.extend(number.anchors.iter().flat_map(Item::ends_with).map(only));
+            }
+        });
+        Self { writes: Stretches::from_iter(writes).without(&expiry.ended(clock_ms)).without_gaps(), is_dated }
+    }
+
+    pub fn into_origin(self, expiry: &Expiry, clock_ms: u64) -> Origin {
+        let inherited = expiry.running_lives(clock_ms).find_map(|life| life.origin);
+        let write = inherited.or_else(|| self.writes.firsts().next()).filter(|dot| !dot.is_pending());
+        Origin { write, is_dated: self.is_dated }
+    }
+}
+
+/// The increments of a run that no cut has taken.
+fn uncut(run: &Run, unit: &Unit) -> Stretch {
+    let cut = run.highest(Role::Cut, unit);
+    (cut.map_or(run.first.sequence, |cut| cut.seen_sequence.saturating_add(1)), run.item.version.dot)
+}
+
+/// Whether a cell that has the chosen writes could lengthen a life of the key.
+pub fn key_rests_on(key: &mut dyn Key, is_chosen: &dyn Fn(Dot) -> bool) -> bool {
+    scan_prefix(
+        key,
+        b"",
+        |unit| if rests_on(unit, is_chosen) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) },
+    )
+}
+
+/// Whether one unit shows that it could.
+pub fn rests_on(unit: &Unit, is_chosen: &dyn Fn(Dot) -> bool) -> bool {
+    let run_of = |item| Run::decode(item).map(|run| run.first).or_else(|| Cut::decode(item).map(|cut| cut.run));
+    let may_be_known = |it: &Record| !it.is_dated || it.held.firsts().chain(it.roots.clone()).any(is_chosen);
+    unit.parts.iter().flat_map(|part| &part.versions).any(|version| is_chosen(version.dot))
+        || Item::all(number::number_parts(unit)).filter_map(run_of).any(is_chosen)
+        || (*unit.name == *EXPIRY_UNIT
+            && (Expiry::read(unit).records().any(may_be_known)
+                || Retired::read_all(unit).flat_map(|note| note.roots).any(is_chosen)))
+}

@@ -1,0 +1,124 @@
+//! Setting a life, which replaces every record that the cell has seen.
+
+use cellmesh_crdt::{Dot, Key, Vector, probe};
+
+use super::held::{Held, Origin};
+use super::lapse::{EARLIER_PAST, LAPSES, Lapse, Past};
+use super::life::{DEADLINES, NewLife};
+use super::record::distinct;
+use super::retired::{Retired, holds_notes};
+use super::stretches::{Stretches, only, up_to};
+use super::traces::{leaving_traces, remove_parts};
+use super::{EXPIRY_UNIT, Expiry, LONG_AGO_MS, Survivors, expire_unit, has_passed, read, shown};
+use crate::index::{self, Writers};
+use crate::number;
+
+/// What a `SET … EX` must know of a key that exists, before it replaces it.
+pub(crate) fn origin(key: &mut dyn Key, survivors: &mut Option<Box<Survivors>>) -> Origin {
+    if key.index().is_some() {
+        return Origin { write: None, is_dated: false };
+    }
+    let expiry = read(key);
+    Held::read(shown(key, survivors), &expiry).into_origin(&expiry, key.clock_ms())
+}
+
+/// `None` is `PERSIST`, and only `SET … EX` has an origin.
+pub(crate) fn set_deadline(
+    key: &mut dyn Key,
+    survivors: &mut Option<Box<Survivors>>,
+    origin: Option<Origin>,
+    at_ms: Option<u64>,
+) {
+    let (replaced, clock_ms, actor) = (read(key), key.clock_ms(), key.actor());
+    let held = key.index().is_none().then(|| Held::read(shown(key, survivors), &replaced));
+    let past = past(key, survivors, &replaced);
+    let mut seen = mark_numbers(key, survivors, &replaced, at_ms.is_some());
+
+    let lives = || replaced.running_lives(clock_ms);
+    // The notes of a line that spared a claim must not reach the writes under this life.
+    let claims = || replaced.claims.iter().filter(|it| !it.is_spared() && !replaced.has_ended(it.last, clock_ms));
+    let running = || lives().map(|life| &life.record).chain(claims().map(|claim| &claim.record));
+    let (lifted, other_notes) = Retired::recent(key);
+    seen.extend(lives().flat_map(|life| life.all_seen()).chain(running().flat_map(|record| record.named.clone())));
+    seen.extend(lifted.iter().flat_map(|note| &note.seen));
+    seen.retain(|dot| dot.actor != actor);
+    let seen = Vector::from(seen);
+
+    let is_dated = origin.map_or(held.as_ref().is_some_and(|held| held.is_dated), |origin| origin.is_dated);
+    let held = held.map_or_else(|| seen.dots().chain([Dot::pending(actor)]).map(up_to).collect(), |held| held.writes);
+    let held: Stretches = held.iter().chain(lives().flat_map(|life| life.record.held.iter())).collect();
+    let times_ms = lifted.iter().map(|note| note.needed_until_ms).chain(lives().map(|life| life.latest_ms));
+    let life = NewLife {
+        at_ms,
+        roots: distinct(running().flat_map(|it| &it.roots).chain(lifted.iter().flat_map(|note| &note.roots))),
+        seen: seen.dots().collect(),
+        is_dated,
+        held: held.without_gaps(),
+        latest_ms: times_ms.chain(at_ms).max().unwrap_or_default(),
+        origin: origin.and_then(|origin| origin.write).or_else(|| lives().find_map(|life| life.origin)),
+        past,
+    };
+    let began_ms = lives().map(|life| life.began_ms).min().unwrap_or(clock_ms);
+    leaving_traces(key, |key| {
+        remove_parts(key, |part| !holds_notes(part) && ![LAPSES, EARLIER_PAST].contains(&&*part.name));
+        write_lapse(key, &replaced, &life.past);
+        if !lifted.is_empty() {
+            Retired::replace_recent(key, other_notes);
+        }
+        key.put(EXPIRY_UNIT, DEADLINES, began_ms, life.encode());
+    });
+}
+
+/// Notes how far each run has come, and returns the highest dot of each other actor in the key.
+fn mark_numbers(
+    key: &mut dyn Key,
+    survivors: &mut Option<Box<Survivors>>,
+    replaced: &Expiry,
+    has_time: bool,
+) -> Vec<Dot> {
+    let clock_ms = key.clock_ms();
+    let has_ended = |dot| replaced.has_ended(dot, clock_ms);
+    for unit_name in survivors.as_mut().map(|left| left.watched(key)).into_iter().flatten() {
+        number::renew_notches(key, unit_name, has_ended);
+    }
+    let (seen, unmarked) = match index::tags(key).has_collection() {
+        true => index::writers(key).summary(),
+        false => Writers::read(key).summary(),
+    };
+    for unit_name in unmarked.into_iter().filter(|_| has_time) {
+        number::mark(key, &unit_name, has_ended);
+        survivors.iter_mut().for_each(|left| left.note_change(&unit_name));
+    }
+    seen
+}
+
+/// What this cell takes for ended. Anchors are named, since they go by the lives that are being replaced.
+fn past(key: &mut dyn Key, survivors: &mut Option<Box<Survivors>>, replaced: &Expiry) -> Past {
+    let (clock_ms, closings, mut anchors) = (key.clock_ms(), key.closings(), Vec::new());
+    let Some(survivors) = survivors else { return Past::default() };
+    for name in survivors.watched(key) {
+        match key.unit(name).map(|unit| number::anchors_at_end(unit, &closings, replaced, clock_ms)) {
+            Some(None) if replaced.has_deadline_passed(clock_ms) => expire_unit(key, name, replaced, clock_ms),
+            ended => anchors.extend(ended.flatten().unwrap_or_default()),
+        }
+    }
+    let writes = replaced.ended(clock_ms).iter().chain(anchors.into_iter().map(only)).collect();
+    let is_over = |end_ms: &u64| has_passed(*end_ms, clock_ms);
+    let is_deleted = replaced.lives.iter().any(|life| replaced.end_ms(life.record.dot) == LONG_AGO_MS);
+    let ends_ms = replaced.ends_ms().filter(is_over).chain(replaced.lapses.iter().map(|lapse| lapse.ended_ms));
+    let ended_ms = ends_ms.chain(is_deleted.then_some(clock_ms)).max().unwrap_or_default();
+    Past { ended_ms, restarted_ms: 0, writes }
+}
+
+fn write_lapse(key: &mut dyn Key, replaced: &Expiry, past: &Past) {
+    if past.writes.is_empty() {
+        return remove_parts(key, |part| [LAPSES, EARLIER_PAST].contains(&&*part.name));
+    }
+    if !matches!(&replaced.lapses[..], [lapse] if lapse.record.writes == past.writes) {
+        probe!("an expired key started anew");
+        let held: Stretches = replaced.records().flat_map(|record| record.held.iter()).collect();
+        let ends_ms = replaced.lapses.iter().flat_map(|lapse| [lapse.earlier_ended_ms, lapse.ended_ms]);
+        let earlier_ms = ends_ms.filter(|end_ms| *end_ms < past.ended_ms).max().unwrap_or_default();
+        key.put(EXPIRY_UNIT, LAPSES, 0, Lapse::encode(past, earlier_ms, &held.without_gaps().common(&past.writes)));
+    }
+}

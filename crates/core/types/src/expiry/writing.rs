@@ -1,0 +1,150 @@
+//! The time that a key shows, under which its new writes fall.
+
+use std::ops::ControlFlow;
+
+use cellmesh_crdt::{Closing, Dot, Key, Unit, probe};
+
+use super::claim::{Claim, Terms};
+use super::record::{NEVER, Record, distinct};
+use super::stretches::{Stretch, Stretches};
+use super::traces::{keep_ends, leaving_traces, remove_records};
+use super::{EXPIRY_UNIT, Expiry, Survivors, delete_ended, has_passed, read, shown};
+use crate::kind::{Kind, scan_prefix};
+use crate::number::{self, Number};
+use crate::{index, value};
+
+/// Which of a place's concurrent values to look at.
+#[derive(Clone, Copy, PartialEq)]
+enum Values {
+    Winning,
+    All,
+}
+
+/// The key's deadline: the last time at which anything that shows ends.
+pub(crate) fn end_of_key_ms(key: &mut dyn Key, survivors: &mut Option<Box<Survivors>>) -> Option<u64> {
+    let expiry = read(key);
+    shown_end_ms(key, survivors, &expiry)
+}
+
+fn shown_end_ms(key: &mut dyn Key, survivors: &mut Option<Box<Survivors>>, expiry: &Expiry) -> Option<u64> {
+    coming_ms(expiry, key.clock_ms()).find(|end_ms| ends_anything(key, survivors, expiry, *end_ms, Values::Winning))
+}
+
+fn coming_ms(expiry: &Expiry, clock_ms: u64) -> impl Iterator<Item = u64> {
+    expiry.ends_ms().take_while(move |end_ms| !has_passed(*end_ms, clock_ms))
+}
+
+/// What a write falls under. Later times that would take nothing are removed, since other writes have replaced all
+/// that they were set for.
+pub(crate) fn read_for_write(key: &mut dyn Key, survivors: &mut Option<Box<Survivors>>) -> Expiry {
+    let (mut expiry, clock_ms, actor) = (read(key), key.clock_ms(), key.actor());
+    // A transaction's writes share one dot, so those after its own deadline could not be told from those before.
+    if expiry.has_ended(Dot::pending(actor), clock_ms) {
+        delete_ended(key, &expiry, clock_ms);
+        (expiry, *survivors) = (read(key), Survivors::renew(None, key));
+    }
+    let under_ms = shown_end_ms(key, survivors, &expiry);
+    let later_ms = coming_ms(&expiry, clock_ms).take_while(|end_ms| Some(*end_ms) != under_ms);
+    let void_ms = Vec::from_iter(later_ms.filter(|at_ms| !ends_anything(key, survivors, &expiry, *at_ms, Values::All)));
+    if !void_ms.is_empty() {
+        probe!("a deadline that covers nothing removed");
+        let seen = key.seen();
+        let has_come = |(_, last): Stretch| last.actor == actor || seen.has(last);
+        let ending = expiry.ends.iter().filter(|(end_ms, _)| void_ms.contains(end_ms));
+        let ending: Stretches = ending.flat_map(|(_, writes)| writes.iter()).collect();
+        let void = expiry.records().filter(|it| ending.covers(&it.writes) && it.writes.iter().all(has_come));
+        leaving_traces(key, |key| remove_records(key, void));
+        keep_ends(key, &expiry, |end_ms| !void_ms.contains(&end_ms));
+        survivors.iter_mut().for_each(|left| left.note_change(EXPIRY_UNIT));
+        expiry = read(key);
+    }
+    Expiry { under_ms, ..expiry }
+}
+
+/// Whether anything that shows ends at this time.
+fn ends_anything(
+    key: &mut dyn Key,
+    survivors: &mut Option<Box<Survivors>>,
+    expiry: &Expiry,
+    end_ms: u64,
+    values: Values,
+) -> bool {
+    let (closings, ends_then) = (key.closings(), |dot| expiry.end_ms(dot) == end_ms);
+    let loses = |unit: &Unit| value::is_visible(unit, &closings) && loses_to(unit, &closings, values, ends_then);
+    let left = shown(key, survivors);
+    // Every write under a deadline asks this, and a scan of a large key reads the disk.
+    let last_found = index::existing(left).and_then(|indexes| indexes.covered_unit.clone());
+    if last_found.is_some_and(|name| left.unit(&name).is_some_and(loses)) {
+        return true;
+    }
+    let mut found = None;
+    let is_found = scan_prefix(left, b"", |unit| {
+        found = loses(unit).then(|| unit.name.clone());
+        if found.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    });
+    if let Some(indexes) = index::existing(left).filter(|_| is_found) {
+        indexes.covered_unit = found;
+    }
+    // A frame may have been cut inside the key, with what the deadlines cover still to come.
+    is_found || {
+        let (actor, seen) = (key.actor(), key.seen());
+        !expiry.is_set_within(|dot| !ends_then(dot) || dot.actor == actor || seen.has(dot))
+    }
+}
+
+fn loses_to(unit: &Unit, closings: &[Closing], values: Values, is_chosen: impl Fn(Dot) -> bool + Copy) -> bool {
+    let mut plain_parts = unit.parts.iter().filter(|part| !number::is_number_part(part));
+    Kind::of(unit) != Some(Kind::Stock)
+        && (plain_parts.any(|part| match values {
+            Values::Winning => value::winner(&part.versions).is_some_and(|winner| is_chosen(winner.dot)),
+            Values::All => part.versions.iter().any(|version| is_chosen(version.dot)),
+        }) || number::places(unit).into_iter().any(|place| Number::read(unit, place, closings).loses_to(is_chosen)))
+}
+
+/// Puts the present write under the key's deadline, and keeps it out of the actor's other claims.
+pub(crate) fn claim(key: &mut dyn Key, expiry: &Expiry) {
+    let (actor, clock_ms) = (key.actor(), key.clock_ms());
+    if expiry.lives.iter().any(|life| life.record.dot.is_pending()) {
+        return;
+    }
+    let own = || expiry.claims.iter().filter(|claim| claim.last.actor == actor);
+    let open = || own().filter(|claim| claim.is_open && !claim.is_spared());
+    let terms = expiry.under_ms.map(|under_ms| terms_under(expiry, under_ms, clock_ms));
+    let goes_on = |Claim { record, last, .. }: &Claim| {
+        let fits = |terms: &Terms| {
+            expiry.end_ms(*last) == terms.end_ms && record.named.iter().all(|life| terms.named.contains(life))
+        };
+        terms.as_ref().is_some_and(fits) && !expiry.has_ended_some(record, clock_ms)
+    };
+    let extended = open().find(|claim| goes_on(claim));
+    for claim in open().filter(|claim| !claim.last.is_pending() && extended.is_none_or(|it| it.last != claim.last)) {
+        key.remove(EXPIRY_UNIT, &claim.record.part);
+        Terms::of(&claim.record, claim.record.end_ms).put_closed(key, claim.dots());
+    }
+    let is_setter = || expiry.lives.iter().any(|life| life.has_time() && life.record.dot.actor == actor);
+    let terms = match terms {
+        Some(terms) => terms,
+        // See `Expiry::has_ended_all_up_to`.
+        None if is_setter() && own().next().is_none() => Terms { end_ms: NEVER, ..Terms::default() },
+        None => return,
+    };
+    let is_free = |name: &_| own().all(|claim| claim.record.part != *name);
+    if let Some(name) = extended.map(|it| it.record.part.clone()).or_else(|| Claim::open_names(actor).find(is_free)) {
+        key.put(EXPIRY_UNIT, &name, 0, terms.encode(extended.map(|claim| claim.first_sequence)));
+    }
+}
+
+/// A write is under each running life that ends by then. If none ends just then, it shares the claims that do.
+fn terms_under(expiry: &Expiry, end_ms: u64, clock_ms: u64) -> Terms {
+    let is_under = |life: &&Record| life.end_ms == end_ms || expiry.end_ms(life.dot) <= end_ms;
+    let lives = || expiry.running_lives(clock_ms).map(|life| &life.record).filter(is_under);
+    let is_of_a_life = lives().any(|life| expiry.end_ms(life.dot) >= end_ms);
+    let shared = expiry.claims.iter().filter(|it| !is_of_a_life && !it.is_spared() && expiry.end_ms(it.last) == end_ms);
+    let records = smallvec::SmallVec::<[&Record; 2]>::from_iter(lives().chain(shared.map(|claim| &claim.record)));
+    Terms {
+        end_ms,
+        named: distinct(records.iter().flat_map(|record| &record.named)),
+        roots: distinct(records.iter().flat_map(|record| &record.roots)),
+        is_dated: records.iter().all(|record| record.is_dated),
+    }
+}

@@ -1,0 +1,42 @@
+# One rule for when a write ends
+
+## Problem
+
+Up to 0.3.0 a key had one deadline, the longest that was stored, and claims and lapses were fitted to it case by case. Removing a
+deadline cut the link between a write and the life that had overruled it. Random histories broke five promises, in up to 1 of 175.
+
+## The rule
+
+`expiry/ends.rs` gives each write an end from the stored records, and reads no clock. Lives, claims and lapses are all records: some
+writes and a time. A life also keeps the records that are about the same key. `docs/merging.md` says it for users.
+
+- Adding to an expired key writes no lapse any more. The deadline stays until the next life, so it still says what it covered.
+- A lapse is never revised. What a life keeps of it ends with that life.
+- `PERSIST` says what it saw, like any life.
+- Whatever removes a record without deleting its writes compares the ends before and after, and claims the difference.
+
+## Which records are about the same key
+
+| option | fault |
+| --- | --- |
+| all that are concurrent | The keeper must keep every expired key while a cell is dark, and rate limits revive each other's windows. |
+| a life keeps only what it saw | `PERSIST` ‖ `EXPIRE`, `INCRBY` loses the increment, and a counter's run cannot end in its middle. |
+| lives that overlap in time | `SADD m` again at another cell leaves no trace of the first, so a later `EXPIRE` on the first would lose `m`. |
+| those that held a write in common, and all for a key that cannot show its age (chosen) | Two counters that were made apart keep their own lives. |
+
+The keeper asks the same records whether a dark cell can hold any of their writes, so it deletes early only what no life can keep.
+
+## Wrong turns
+
+Each was found by `random_lives`.
+
+- The keeper put what was kept of a spent record in a new lapse. That tied unrelated lives together.
+- Claims were links between the lives that they name. A write then gave a shorter life a way to data that had ended.
+- A life's own dot counted as held. The stretch of a run after a cut can contain the dot of an earlier deadline.
+- Closed claims had one name for each last dot, and overwrote each other.
+
+## Cost
+
+A life stores one more stretch for each writer, about 12 B each, and `SET … EX` on a new key 1 B. `PERSIST` is as large as `EXPIRE`. Setting a life
+reads a key that is too small to have an index. A large key of increments now waits for dark cells, as do lives that earlier releases set.
+Earlier releases cannot read the new records.
