@@ -1,4 +1,4 @@
-# tools-5: an import that is cut off and run again leaves a key with no deadline
+# tools-5 and tools-10: an import that is cut off and run again leaves a key with no deadline
 
 **Found by** the tester of the operator's tools.
 
@@ -6,8 +6,11 @@
 
 **Cause.** The fix of data-10. The second run found the key, and `PEXPIREAT … GT` does nothing to a key with no deadline.
 
-**Fix.** After each batch, a collection with no deadline and no members but the file's gets the file's deadline.
+**A failed attempt.** A collection with no deadline and no members but the file's was given the file's deadline. The same tester showed that this is the usual state of a key
+after `PERSIST`, which was then deleted (tools-10).
 
-**Test.** `transfer::an_old_export_shortens_the_life_of_no_live_key`, with the key `gone`.
+**Fix.** A new collection's first member and its deadline go in one `MULTI`.
 
-**Cost.** A live collection that has only members of the file takes the file's deadline, as a string does.
+**Tests.** In `transfer`: `an_import_that_is_cut_off_at_any_line_leaves_no_collection_without_its_deadline`, and the key `kept` in `an_old_export_shortens_the_life_of_no_live_key`.
+
+**Cost.** The importing user needs `@transaction` for such rows, and the balancer no longer splits their tags.

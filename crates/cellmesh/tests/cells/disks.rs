@@ -248,6 +248,9 @@ async fn every_disk_is_wiped_and_the_cluster_starts_empty_only_when_an_operator_
         never_denies(&cluster, "last").await?;
         cluster.run("core-1", "MESH RESTOREVOTERS").await?;
         assert_eq!(run_when_ready(&cluster, "core-1", "EXISTS last").await?, "0");
+        if is_ship_running {
+            cluster.wait_until_caught_up().await?;
+        }
     }
     Ok(())
 }

@@ -8,6 +8,8 @@ use anyhow::{Result, ensure};
 use cellmesh_harness::{Cluster, Command, Cut, Shape, command};
 use itertools::Itertools;
 use rand::distr::{Alphanumeric, SampleString};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::data::{Crates, run_all};
 use crate::{cellmesh, plan, start};
@@ -237,8 +239,7 @@ async fn an_old_export_shortens_the_life_of_no_live_key() -> Result<()> {
     for key in ["renewed", "endless", "longer", "shorter", "freed"] {
         cluster.run(CELL, command!["SADD", key, "live"]).await?;
     }
-    // An import that was cut off has left this one without its deadline.
-    cluster.run(CELL, "SADD gone a").await?;
+    cluster.run(CELL, "SADD kept old").await?;
     cluster.run(CELL, "SET note live").await?;
     cluster.run(CELL, "JSON.SET form $ 1").await?;
     for (key, deadline) in [("renewed", LATE), ("longer", LATE), ("shorter", SOON), ("freed", SOON), ("form", SOON)] {
@@ -247,19 +248,54 @@ async fn an_old_export_shortens_the_life_of_no_live_key() -> Result<()> {
     let file = folder.path().join("monday.csv");
     let rows = format!(
         "key,type,member,value,expires_at_ms\nrenewed,set,old,,1000\nnote,string,,old,1000\nendless,set,old,,{SOON}\n\
-         longer,set,old,,{SOON}\nshorter,set,old,,{LATE}\nfreed,set,old,,\nform,json,,2,\ngone,set,a,,{SOON}\ngone,set,b,,{SOON}\n"
+         longer,set,old,,{SOON}\nshorter,set,old,,{LATE}\nfreed,set,old,,\nform,json,,2,\ngone,set,a,,{SOON}\ngone,set,b,,{SOON}\nkept,set,old,,{SOON}\n"
     );
     fs::write(&file, rows)?;
-    assert_eq!(transfer(&cluster, "import", &file, &[]).await?, "imported 7 rows; 2 more had expired\n");
+    assert_eq!(transfer(&cluster, "import", &file, &[]).await?, "imported 8 rows; 2 more had expired\n");
     let lives = ["renewed", "longer", "shorter"].map(|key| (key, LATE)).into_iter();
     for (key, deadline) in
-        lives.chain(["note", "endless", "freed", "form"].map(|key| (key, "-1"))).chain([("gone", SOON)])
+        lives.chain(["note", "endless", "freed", "form", "kept"].map(|key| (key, "-1"))).chain([("gone", SOON)])
     {
         assert_eq!(cluster.run(CELL, command!["PEXPIRETIME", key]).await?, deadline, "{key}");
     }
     assert_eq!(cluster.run(CELL, "SMEMBERS renewed").await?, "[live]");
     assert_eq!(cluster.run(CELL, "GET note").await?, "live");
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_import_that_is_cut_off_at_any_line_leaves_no_collection_without_its_deadline() -> Result<()> {
+    let (cluster, folder) = (start(1, 0).await?, tempfile::tempdir()?);
+    let file = folder.path().join("passes.csv");
+    fs::write(&file, "key,type,member,value,expires_at_ms\npass,hash,name,ana,4000000000000\n")?;
+    for lines_max in 0..200 {
+        let line = TcpListener::bind("127.0.0.1:0").await?;
+        let (mut import, port) = (cellmesh(), line.local_addr()?.port().to_string());
+        let import = import.arg("import").arg(&file).args(["--host", "127.0.0.1", "--port", &port]).output();
+        let carry = async {
+            let (mut tool, mut cell) = (line.accept().await?.0, TcpStream::connect(cluster.address(CELL)?).await?);
+            let ((from_tool, mut to_tool), (mut from_cell, mut to_cell)) = (tool.split(), cell.split());
+            let requests = async {
+                let mut from_tool = BufReader::new(from_tool).split(b'\n');
+                for _ in 0..lines_max {
+                    let Some(text) = from_tool.next_segment().await? else { break };
+                    to_cell.write_all(&[&text, &b"\n"[..]].concat()).await?;
+                }
+                to_cell.shutdown().await
+            };
+            _ = tokio::join!(requests, tokio::io::copy(&mut from_cell, &mut to_tool));
+            anyhow::Ok(())
+        };
+        let (output, carried) = tokio::join!(import, carry);
+        let (is_done, deadline) = (output?.status.success(), cluster.run(CELL, "PEXPIRETIME pass").await?);
+        carried?;
+        assert!(deadline == "4000000000000" || (deadline == "-2" && !is_done), "{deadline} after {lines_max} lines");
+        if is_done {
+            return Ok(());
+        }
+        cluster.run(CELL, "DEL pass").await?;
+    }
+    anyhow::bail!("the import never got through")
 }
 
 #[tokio::test(flavor = "multi_thread")]

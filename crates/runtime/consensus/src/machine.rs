@@ -12,6 +12,32 @@ use tokio::sync::watch;
 use crate::ledger::{Ledger, Saved};
 use crate::types::{Command, MapState, Outcome, Types};
 
+fn version(map: &MapState) -> u64 {
+    map.as_ref().map_or(0, |map| map.version())
+}
+
+fn run(command: Command, state: &mut MapState) -> Outcome {
+    match (command, &mut *state) {
+        (Command::Change(change), Some(map)) => return Arc::make_mut(map).apply(&change),
+        (Command::Change(_), None) => unreachable!("a leader has a map adopted before it writes a change"),
+        (Command::Adopt(offered), Some(map)) if offered.version() <= map.version() => {}
+        (Command::Adopt(offered), map) => *map = Some(offered),
+        (Command::Wake, _) => {}
+    }
+    Ok(version(state))
+}
+
+/// The map that a disk's whole log leads to, with the entries that it does not know to be committed.
+pub fn logged_map(saved: &Saved) -> MapState {
+    let (applied, mut map) = saved.snapshot.clone().unwrap_or_default();
+    for entry in saved.entries.values().filter(|entry| Some(&entry.log_id) > applied.last_log_id.as_ref()) {
+        if let EntryPayload::Normal(command) = &entry.payload {
+            _ = run(command.clone(), &mut map);
+        }
+    }
+    map
+}
+
 #[derive(Clone)]
 pub struct Machine {
     ledger: Arc<Ledger>,
@@ -30,28 +56,12 @@ impl Machine {
 
     fn publish(&self) {
         self.committed.send_if_modified(|published| {
-            let version = |map: &MapState| map.as_ref().map(|map| map.version());
             let changed = !self.ledger.is_closed() && version(published) != version(&self.map);
             if changed {
                 published.clone_from(&self.map);
             }
             changed
         });
-    }
-
-    fn version(&self) -> u64 {
-        self.map.as_ref().map_or(0, |map| map.version())
-    }
-
-    fn run(&mut self, command: Command) -> Outcome {
-        match (command, &mut self.map) {
-            (Command::Change(change), Some(map)) => return Arc::make_mut(map).apply(&change),
-            (Command::Change(_), None) => unreachable!("a leader has a map adopted before it writes a change"),
-            (Command::Adopt(offered), Some(map)) if offered.version() <= map.version() => {}
-            (Command::Adopt(offered), map) => *map = Some(offered),
-            (Command::Wake, _) => {}
-        }
-        Ok(self.version())
     }
 
     async fn save(&self) -> io::Result<SnapshotOf<Types, MapState>> {
@@ -91,11 +101,11 @@ impl RaftStateMachine<Types> for Machine {
         while let Some((entry, responder)) = entries.try_next().await? {
             self.applied.last_log_id = Some(entry.log_id.clone());
             let outcome = match entry.payload {
-                EntryPayload::Normal(command) => self.run(command),
-                EntryPayload::Blank => Ok(self.version()),
+                EntryPayload::Normal(command) => run(command, &mut self.map),
+                EntryPayload::Blank => Ok(version(&self.map)),
                 EntryPayload::Membership(membership) => {
                     self.applied.last_membership = StoredMembership::new(Some(entry.log_id), membership);
-                    Ok(self.version())
+                    Ok(version(&self.map))
                 }
             };
             answers.extend(responder.map(|responder| (responder, outcome)));

@@ -24,6 +24,8 @@ pub struct Envelope<Body> {
 #[derive(Serialize, Deserialize)]
 pub enum Request {
     Greet,
+    /// Asks for the map that the cell's whole log leads to.
+    ShowLog,
     /// Asks the cell to write the command as leader. With `elect` it stands for election if it does not lead.
     Lead {
         command: Command,
@@ -44,6 +46,7 @@ pub enum RaftRequest {
 #[derive(Serialize, Deserialize)]
 pub enum Answer {
     Greeting(Greeting),
+    Logged(MapState),
     Written(Outcome),
     Append(Appended),
     Vote(VoteResponse<Types>),

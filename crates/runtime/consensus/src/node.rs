@@ -19,7 +19,7 @@ use tokio::sync::{Notify, watch};
 
 use crate::ledger::{Ledger, Saved, Stamps, join_stamps};
 use crate::log::Log;
-use crate::machine::Machine;
+use crate::machine::{Machine, logged_map};
 use crate::message::{Answer, Envelope, Greeting, RaftRequest, Request};
 use crate::pace::{ANSWER_TIME_MAX, Pace, Wait};
 use crate::remote_voter::RemoteVoters;
@@ -40,6 +40,8 @@ pub struct Node {
     pub has_warned: AtomicBool,
     /// Keeps the duties from taking an operator's half-founded group for a failed one.
     pub founding: tokio::sync::Mutex<()>,
+    /// What the logs of the group that this cell last replaced led to.
+    pub inherited: Mutex<MapState>,
     transport: Arc<dyn Transport>,
     life: watch::Sender<Life>,
     starting: tokio::sync::Mutex<()>,
@@ -73,6 +75,7 @@ impl Node {
             started_at: Instant::now(),
             founding: tokio::sync::Mutex::new(()),
             has_warned: AtomicBool::new(false),
+            inherited: Mutex::default(),
             transport,
             life,
             starting: tokio::sync::Mutex::new(()),
@@ -250,6 +253,7 @@ impl Node {
         let saved = ledger.saved();
         let answer = match envelope.body {
             Request::Greet => Some(Answer::Greeting(self.greeting())),
+            Request::ShowLog => Some(Answer::Logged(logged_map(&saved))),
             Request::Lead { command, elect } => self.lead(command, elect).await.map(Answer::Written),
             Request::Raft(id, request) if id == saved.id && envelope.group == saved.group => {
                 let answer = self.answer_raft(&ledger, request).await;

@@ -97,7 +97,8 @@ impl Node {
 
     /// The map that the log must have before any change, unless it has it already.
     fn map_to_adopt(&self, generation: u64) -> Option<Arc<Map>> {
-        let mut map = self.newest_map().unwrap_or_else(|| Arc::new((self.options.first_map)()));
+        let newest = self.newest_map().into_iter().chain(self.inherited.lock().clone()).max_by_key(|map| map.version());
+        let mut map = newest.unwrap_or_else(|| Arc::new((self.options.first_map)()));
         while map.generation() < generation {
             let voters = self.greeting().voters.into_iter().flatten().map(|id| id.cell).collect();
             Arc::make_mut(&mut map).refound(voters);

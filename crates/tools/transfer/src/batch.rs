@@ -1,6 +1,6 @@
 //! Sending an import's rows, each with what its deadline needs.
 
-use std::collections::BTreeMap;
+use std::collections::HashSet;
 
 use anyhow::{Context, Result, bail};
 use cellmesh_resp::Reply;
@@ -38,53 +38,40 @@ impl Batch {
             let now_ms = time_of(connection)?;
             self.expired_count += rows.extract_if(.., |(_, write)| write.has_expired(now_ms)).count() as u64;
         }
-        let (mut requests, mut last, mut collections) = (Vec::new(), None, BTreeMap::<_, Collection>::new());
+        let mut absent = absent_collections(&rows, connection)?;
+        let (mut requests, mut last) = (Vec::new(), None);
         for (line, write) in rows {
             let key = write.key().to_vec();
-            let is_like_the_last = last.replace((key.clone(), write.life)) == Some((key.clone(), write.life));
-            let lifetime = match write.life {
-                Life::Settled => None,
-                Life::Endless => (!is_like_the_last).then(|| request(&[b"PERSIST", &key])),
-                Life::Until(deadline_ms) => Some(expire(&key, deadline_ms)),
-                Life::AtLeast(deadline_ms) => {
-                    let first = Collection { line, counter: write.counter(), members: 0, deadline_ms };
-                    let collection = collections.entry(key.clone()).or_insert(first);
-                    collection.members += 1;
-                    collection.deadline_ms = collection.deadline_ms.max(deadline_ms);
-                    (!is_like_the_last).then(|| [expire(&key, deadline_ms), request(&[b"GT"])].concat())
-                }
-            };
-            if !matches!(write.life, Life::AtLeast(_)) {
-                collections.remove(&key);
+            let is_new = absent.remove(&key);
+            if write.request[0] == b"DEL" {
+                absent.insert(key.clone());
             }
-            requests.extend([Some(write.request), lifetime].into_iter().flatten().map(|request| (line, request)));
+            let is_like_the_last = last.replace((key.clone(), write.life)) == Some((key.clone(), write.life));
+            let until = |deadline_ms: i64| request(&[b"PEXPIREAT", &key, deadline_ms.to_string().as_bytes()]);
+            let steps = match write.life {
+                // Cut off between the two, it would pass for a live key that has no deadline.
+                Life::AtLeast(deadline_ms) if is_new => {
+                    vec![request(&[b"MULTI"]), write.request, until(deadline_ms), request(&[b"EXEC"])]
+                }
+                Life::Settled => vec![write.request],
+                Life::Endless | Life::AtLeast(_) if is_like_the_last => vec![write.request],
+                Life::Endless => vec![write.request, request(&[b"PERSIST", &key])],
+                Life::AtLeast(deadline_ms) => vec![write.request, [until(deadline_ms), request(&[b"GT"])].concat()],
+                Life::Until(deadline_ms) => vec![write.request, until(deadline_ms)],
+            };
+            requests.extend(steps.into_iter().map(|step| (line, step)));
         }
-        send(connection, requests)?;
-        give_first_deadlines(&collections, connection)
+        send(connection, requests).map(drop)
     }
 }
 
-/// The rows of one batch that add members with a deadline to one key.
-struct Collection {
-    line: u64,
-    /// The command that counts the key's members.
-    counter: &'static [u8],
-    members: i64,
-    deadline_ms: i64,
-}
-
-/// A collection with no deadline gets the file's unless it has other members. That also ends an import that was cut off.
-fn give_first_deadlines(collections: &BTreeMap<Vec<u8>, Collection>, connection: &mut dyn Connection) -> Result<()> {
-    let questions = collections.iter().map(|(key, it)| (it.line, request(&[it.counter, key])));
-    let counted = collections.iter().zip(send(connection, questions.collect())?);
-    let only_imported = counted.filter(|((_, it), count)| count.as_integer() <= Some(it.members));
-    let lifetimes =
-        only_imported.map(|((key, it), _)| (it.line, [expire(key, it.deadline_ms), request(&[b"NX"])].concat()));
-    send(connection, lifetimes.collect()).map(drop)
-}
-
-fn expire(key: &[u8], deadline_ms: i64) -> Request {
-    request(&[b"PEXPIREAT", key, deadline_ms.to_string().as_bytes()])
+/// The keys of the members with a deadline that do not exist yet.
+fn absent_collections(rows: &[(u64, Write)], connection: &mut dyn Connection) -> Result<HashSet<Vec<u8>>> {
+    let members = rows.iter().filter(|(_, write)| matches!(write.life, Life::AtLeast(_)));
+    let members = members.unique_by(|(_, write)| write.key()).collect_vec();
+    let questions = members.iter().map(|(line, write)| (*line, request(&[b"EXISTS", write.key()])));
+    let answers = members.iter().zip(send(connection, questions.collect())?);
+    Ok(answers.filter(|(_, count)| count.as_integer() == Some(0)).map(|((_, write), _)| write.key().to_vec()).collect())
 }
 
 /// Deadlines go by the cell's clock.
@@ -100,7 +87,7 @@ fn send(connection: &mut dyn Connection, requests: Vec<(u64, Request)>) -> Resul
     let (lines, requests): (Vec<_>, Vec<_>) = requests.into_iter().unzip();
     let replies = connection::send(connection, &requests)?;
     for (line, reply) in lines.into_iter().zip(&replies) {
-        if let Reply::Error(text) = reply {
+        if let Reply::Error(text) = reply.as_list().and_then(<[Reply]>::first).unwrap_or(reply) {
             bail!("line {line}: {text}");
         }
     }

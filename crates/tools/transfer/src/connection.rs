@@ -35,8 +35,11 @@ pub(crate) fn send(connection: &mut dyn Connection, requests: &[Request]) -> Res
             Some(bytes) => (retries_left, least_backlog) = (RETRIES_MAX, bytes),
             None => retries_left -= 1,
         }
-        replies.truncate(first_failed);
-        replies.extend(connection.pipeline(&requests[first_failed..])?);
+        // A transaction goes again whole.
+        let border = requests[..first_failed].iter().rposition(|request| matches!(&*request[0], b"MULTI" | b"EXEC"));
+        let from = border.filter(|border| requests[*border][0] == b"MULTI").unwrap_or(first_failed);
+        replies.truncate(from);
+        replies.extend(connection.pipeline(&requests[from..])?);
     }
     Ok(replies)
 }

@@ -30,16 +30,6 @@ impl Write {
         &self.request[1]
     }
 
-    /// The command that counts the members of the collection that it adds to.
-    pub fn counter(&self) -> &'static [u8] {
-        match &*self.request[0] {
-            b"HSET" => b"HLEN",
-            b"SADD" => b"SCARD",
-            b"ZADD" => b"ZCARD",
-            _ => b"EDGE.COUNT",
-        }
-    }
-
     /// Its deadline would delete whatever the key holds now.
     pub fn has_expired(&self, now_ms: i64) -> bool {
         matches!(self.life, Life::Until(deadline_ms) | Life::AtLeast(deadline_ms) if deadline_ms <= now_ms)

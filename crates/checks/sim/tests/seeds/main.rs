@@ -58,10 +58,13 @@ fn roll_calls_end_though_an_answer_takes_longer_than_the_gap_between_two() {
 
 #[test]
 fn a_handover_is_confirmed_by_a_home_that_had_a_lost_map_when_it_was_asked() {
-    let script = "seed 2000002426 cores 5 fields 2 copies 2 keys 4 members 2: isolate 355 32 24; hold 506 59 35; \
+    let script = "cores 5 fields 2 copies 2 keys 4 members 2: isolate 355 32 24; hold 506 59 35; \
                   release 660 26 25; wait 536; isolate 546 3 4; hold 834 39 16; wait 653; release 163 18 7; wait 845; \
                   isolate 284 8 35; refound 833 57 5; wait 1021";
-    run(&script.parse().unwrap(), false).unwrap();
+    // About one seed in thirty gives the order of messages that matters.
+    for seed in [161, 190, 262, 270, 304, 306, 326, 328, 360, 366, 381, 390, 396, 420, 489, 493, 552, 569, 2000002426] {
+        run(&format!("seed {seed} {script}").parse().unwrap(), false).unwrap();
+    }
 }
 
 #[test]

@@ -143,6 +143,13 @@ async fn a_witness_that_stops_at_once_still_knows_that_a_disk_is_old() {
         cluster.stop(witness).await;
         let outcome = cluster.mark(2, 3).await;
         assert!(outcome.is_err() || cluster.map_at(2).unwrap().priorities().count() == 3, "a change was undone");
+        cluster.heal();
+        cluster.start(witness);
+        let is_marked = async { while cluster.mark(2, 3).await.is_err() {} };
+        tokio::time::timeout(Duration::from_secs(60), is_marked).await.unwrap();
+        for cell in 0..3 {
+            cluster.until_marked(cell, 3).await;
+        }
     };
     tokio::join!(exposes(0, 1), exposes(1, 0));
 }
@@ -255,6 +262,22 @@ async fn an_operator_restores_the_voters_after_the_loss_of_a_majority() {
     cluster.start(1);
     cluster.mark(0, 3).await.unwrap();
     cluster.until_marked(2, 3).await;
+}
+
+#[tokio::test]
+async fn restored_voters_keep_a_change_that_only_their_logs_have() {
+    let mut cluster = Cluster::formed(3).await;
+    let known = watch::Sender::new(cluster.map_at(0));
+    cluster.mark(0, 1).await.unwrap();
+    for cell in 0..3 {
+        cluster.stop(cell).await;
+    }
+    // Neither can vote without the third, so neither applies its log.
+    cluster.start_knowing(1, known.subscribe());
+    cluster.start_knowing(2, known.subscribe());
+    assert_eq!(cluster.cell(2).restore_voters().await.map(|voters| voters.len()), Ok(2));
+    cluster.mark(2, 2).await.unwrap();
+    cluster.until_marked(1, 2).await;
 }
 
 #[tokio::test]
