@@ -14,7 +14,7 @@ use futures_util::future::join_all;
 use itertools::Itertools;
 use tokio::time::sleep;
 
-use crate::data::{Crates, run_when_ready};
+use crate::data::{Crates, run_all, run_when_ready};
 use crate::{cellmesh, plan, start};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -465,4 +465,34 @@ async fn a_conflict_names_its_writer_among_cells_with_like_names() {
     let conflicts = conflicts.await.expect("the cluster works");
     assert_eq!(conflicts[0]["value"], "earlier");
     assert_eq!(conflicts[0]["cell"], LIKE_NAMES[1], "the conflict names the wrong cell");
+}
+
+/// No peer can tell such a snapshot from a disk that was only stopped, so one of those stands in for it.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_snapshot_that_nothing_gives_away_answers_no_read_with_an_old_value() -> Result<()> {
+    let cluster = start(2, 1).await?;
+    cluster.change_map("core-1", "MESH PRIORITY {crates} 1").await?;
+    for (cell, writer) in [("field-1", "core-1"), ("core-2", "core-1")] {
+        let keys = Vec::from_iter((0..20).map(|index| format!("{{crates}}:{cell}:{index}")));
+        let set_all =
+            |value: &'static str| run_all(&cluster, writer, keys.iter().map(move |key| command!["SET", key, value]));
+        set_all("old").await?;
+        cluster.wait_until_caught_up().await?;
+        cluster.kill(cell).await?;
+        Crates { count: 2000, size_bytes: 3000 + cell.len() }.write(&cluster, writer).await?;
+        set_all("new").await?;
+        cluster.kill(writer).await?;
+        cluster.serve(writer).await?;
+        cluster.wait_for_reply(writer, command!["GET", &keys[0]], "new").await?;
+        cluster.relay.shape(cell, Shape { bytes_per_second: Some(50e3), ..Shape::default() });
+        cluster.serve(cell).await?;
+        // By now it has stopped waiting for its backlog, and has forwarded nothing that it would remember.
+        sleep(Duration::from_secs(12)).await;
+        for key in &keys {
+            let reply = cluster.connect(cell).await?.show(command!["GET", key]).await?;
+            ensure!(reply != "old", "{cell} gives an old value");
+        }
+        cluster.relay.shape(cell, Shape::default());
+    }
+    Ok(())
 }

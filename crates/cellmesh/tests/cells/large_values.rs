@@ -1,6 +1,6 @@
 //! Values that need longer than their link stays up, and values of which only a little has changed.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use cellmesh_harness::{Cluster, Command, Cut, Shape, Traffic, command};
 
 use crate::data::{Crates, noise, run_all};
@@ -60,6 +60,31 @@ async fn so_does_a_document_of_many_edits() -> Result<()> {
     let writes = || std::iter::once("JSON.SET log $ {}".into()).chain((0..100).map(edit)).collect();
     let cross = |from, to| cross_in_spells(from, to, writes(), "JSON.GET log".into());
     tokio::try_join!(cross(SHIP, DEPOT), cross(DEPOT, SHIP)).map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_value_resumes_after_its_receiver_is_killed_or_stopped() -> Result<()> {
+    const BYTES: usize = 4_000_000;
+    let cluster = start(1, 1).await?;
+    cluster.relay.shape(SHIP, Shape { bytes_per_second: Some(250e3), ..Shape::default() });
+    let (value, value_bytes) = (noise(0, BYTES), (BYTES as f64 * NOISE_SHARE) as u64);
+    cluster.run(DEPOT, command!["SET", "film", value.clone()]).await?;
+    let carried_bytes = || total(cluster.relay.traffic(SHIP));
+    for thirds in [1, 2] {
+        let is_due = || async { (carried_bytes() > value_bytes * thirds / 3).then_some(()).context("too few") };
+        cluster.wait_for("more bytes to cross", is_due).await?;
+        match thirds {
+            1 => cluster.kill(SHIP).await?,
+            _ => ensure!(cluster.stop(SHIP).await?.success()),
+        }
+        cluster.serve(SHIP).await?;
+    }
+    cluster.wait_until_caught_up().await?;
+    shows(&cluster, SHIP, &"GET film".into(), &value).await?;
+    ensure!(carried_bytes() < value_bytes * 13 / 10, "{} bytes crossed for {value_bytes}", carried_bytes());
+    let mut left = std::fs::read_dir(cluster.folder(SHIP).join("data"))?.flatten();
+    ensure!(!left.any(|entry| entry.file_name().to_string_lossy().starts_with("arriving-")), "its pieces are left");
+    Ok(())
 }
 
 /// The ship makes the first writes, and then the second in the dark. Every cell is restarted before the links return.

@@ -32,7 +32,7 @@ pub use config::{Config, Pace};
 pub use estimate::backlog_bytes;
 pub use flow::Flow;
 pub use link::{Half, LinkSync, Path, Step, SyncLane, source_of};
-pub use spool::{Scratch, Spool};
+pub use spool::{Scratch, Scratches, Spool};
 pub use status::{Backlog, Counters, Status};
 pub use wire::Malformed;
 

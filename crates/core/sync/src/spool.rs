@@ -1,4 +1,4 @@
-//! Where a cell keeps oversize frames while they arrive, and what has arrived of those whose link was cut.
+//! Where a cell keeps oversize frames while they arrive, and what has arrived of those whose link was cut or whose cell stopped.
 
 use std::collections::VecDeque;
 use std::io::{self, Cursor, Read, Seek, Write};
@@ -16,11 +16,15 @@ pub trait Scratch: Read + Write + Seek + Send {}
 
 impl<T: Read + Write + Seek + Send> Scratch for T {}
 
-type NewScratch = Box<dyn Fn() -> io::Result<Box<dyn Scratch>> + Send + Sync>;
+/// The two files of one frame: what it is built from, and what has arrived.
+pub type Scratches = [Box<dyn Scratch>; 2];
+
+/// It is given a label, which a driver with a disk keeps for [`Spool::recall`].
+type NewScratches = Box<dyn Fn(&[u8]) -> io::Result<Scratches> + Send + Sync>;
 
 /// The room for oversize frames, over all the links of one cell.
 pub struct Spool {
-    new_scratch: NewScratch,
+    new_scratches: NewScratches,
     unpacked_bytes_max: usize,
     unpacked_bytes: Arc<Mutex<usize>>,
     shelf: Mutex<VecDeque<Partial>>,
@@ -49,24 +53,37 @@ impl Drop for Reserved {
 }
 
 impl Default for Spool {
-    /// For a driver with no disk.
     fn default() -> Self {
-        Self::new(|| Ok(Box::new(Cursor::new(Vec::new()))), 64 << 20)
+        Self::in_memory(64 << 20)
     }
 }
 
 impl Spool {
     /// Whole frames are taken into memory up to `unpacked_bytes_max` together, or else one at a time.
     pub fn new(
-        new_scratch: impl Fn() -> io::Result<Box<dyn Scratch>> + Send + Sync + 'static,
+        new_scratches: impl Fn(&[u8]) -> io::Result<Scratches> + Send + Sync + 'static,
         unpacked_bytes_max: usize,
     ) -> Self {
         let (unpacked_bytes, shelf) = Default::default();
-        Self { new_scratch: Box::new(new_scratch), unpacked_bytes_max, unpacked_bytes, shelf }
+        Self { new_scratches: Box::new(new_scratches), unpacked_bytes_max, unpacked_bytes, shelf }
     }
 
-    pub(crate) fn scratch(&self) -> io::Result<Box<dyn Scratch>> {
-        (self.new_scratch)()
+    /// The same for a driver with no disk.
+    pub fn in_memory(unpacked_bytes_max: usize) -> Self {
+        Self::new(|_| Ok([(); 2].map(|()| Box::new(Cursor::new(Vec::new())) as _)), unpacked_bytes_max)
+    }
+
+    /// Takes back the files of an earlier run. They need not be whole, since every frame has a checksum.
+    pub fn recall(&self, label: &[u8], [basis, arrived]: Scratches) {
+        if let Ok((key, unit, dot)) = postcard::from_bytes(label) {
+            self.shelve(Partial { key, unit, dot, basis, arrived });
+        }
+    }
+
+    pub(crate) fn begin(&self, key: Blob, unit: Blob, dot: Option<Dot>) -> io::Result<Partial> {
+        let label = postcard::to_stdvec(&(&key, &unit, dot)).map_err(io::Error::other)?;
+        let [basis, arrived] = (self.new_scratches)(&label)?;
+        Ok(Partial { key, unit, dot, basis, arrived })
     }
 
     pub(crate) fn reserve(&self, bytes: usize) -> Option<Reserved> {

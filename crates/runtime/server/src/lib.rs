@@ -18,6 +18,7 @@ mod notify;
 mod read_ahead;
 mod scheduling;
 mod spec;
+mod spool;
 mod status;
 mod storage;
 mod sync;

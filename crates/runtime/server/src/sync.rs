@@ -9,7 +9,7 @@ use bytes::Bytes;
 use cellmesh_crdt::{CellId, Knowledge, Span, Spans, Tier, Vector};
 use cellmesh_map::Map;
 use cellmesh_net::{Handler, Lane, Network};
-use cellmesh_sync::{Budget, Config, Error, Half, LinkSync, MIND_EVERY, Path, Spool, Status, Step};
+use cellmesh_sync::{Budget, Config, Error, Half, LinkSync, MIND_EVERY, Path, Status, Step};
 use parking_lot::RwLock;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit, watch};
@@ -17,7 +17,7 @@ use tokio::sync::{Notify, Semaphore, SemaphorePermit, watch};
 use crate::background::NiceThreads;
 use crate::link_policy::LinkPolicy;
 use crate::storage::link_bytes;
-use crate::{Clock, Options, Storage};
+use crate::{Clock, Options, Storage, spool};
 
 /// Moves data between this cell and its peers.
 #[derive(Clone)]
@@ -80,7 +80,7 @@ impl Syncer {
             runtime: Handle::current(),
             cell: network.identity().name.clone(),
             tier,
-            budget: Budget::with(link_bytes(options.memory_bytes as usize), background.clone(), spool(options)),
+            budget: Budget::with(link_bytes(options.memory_bytes as usize), background.clone(), spool::open(options)),
             background,
             receiving_turns: Semaphore::new(turns),
             sending_turns: [(); 2].map(|()| Semaphore::new(turns)),
@@ -184,12 +184,6 @@ impl Syncer {
 }
 
 /// Large values wait in files with no name beside the data, so nothing is left of them however the cell ends.
-fn spool(options: &Options) -> Spool {
-    let (folder, memory_bytes) = (options.folder.data_path(), options.memory_bytes as usize);
-    let new_file = move || Ok(Box::new(tempfile::tempfile_in(&folder)?) as _);
-    Spool::new(new_file, link_bytes(memory_bytes))
-}
-
 impl Handler for Syncer {
     fn link_up(&self, socket: &cellmesh_net::Link) {
         self.0.connect(socket);

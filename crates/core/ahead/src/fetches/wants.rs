@@ -160,13 +160,15 @@ impl Wants {
         self.note_news(name);
     }
 
-    /// So many of the keys with news, and the next few others if `with_others`.
-    pub fn next_keys(&mut self, count: usize, with_others: bool) -> BTreeSet<Name> {
-        let mut names = BTreeSet::from_iter(self.news.drain(..count.min(self.news.len())));
-        names.iter().for_each(|name| _ = self.changed.remove(name));
+    /// So many of the keys with news, and the next few others if `with_others`. A pipeline is answered in order, so no key
+    /// with news passes an earlier one.
+    pub fn next_keys(&mut self, count: usize, with_others: bool) -> Vec<Name> {
+        let mut names = Vec::from_iter(self.news.drain(..count.min(self.news.len())));
+        let taken = BTreeSet::from_iter(names.iter().filter_map(|name| self.changed.take(name)));
         if with_others {
             let mut others = self.keys.range(std::mem::take(&mut self.cursor)..).map(|(name, _)| name.clone());
-            names.extend(others.by_ref().take(KEYS_PER_STEP));
+            let has_no_news = |name: &Name| !taken.contains(name) && !self.changed.contains(name);
+            names.extend(others.by_ref().take(KEYS_PER_STEP).filter(has_no_news));
             self.cursor = others.next().unwrap_or_default();
         }
         names

@@ -80,24 +80,23 @@ impl Intake {
         let is_wanted = wanted.contains(&Border::at(Position::of(&key), &key, &unit));
         let shelved = is_wanted.then(|| self.spool.unshelve(&key, &unit)).flatten();
         let own = if is_wanted && shelved.is_none() { replica.unit(&key, &unit)? } else { None };
-        let (basis, signature) = threads.get(|| {
-            let mut basis = match shelved {
-                Some(Partial { mut basis, mut arrived, .. }) => {
-                    // What lies beyond may be from an attempt that got further, or from this cell's own version.
-                    basis.rewind()?;
-                    arrived.rewind()?;
-                    io::copy(&mut arrived, &mut basis)?;
-                    basis
-                }
-                None => self.spool.scratch()?,
+        let (partial, signature) = threads.get(|| {
+            let mut partial = match shelved {
+                Some(partial) => Partial { dot, ..partial },
+                None => self.spool.begin(key.clone(), unit.clone(), dot)?,
             };
+            // What lies beyond may be from an attempt that got further, or from this cell's own version.
+            let Partial { basis, arrived, .. } = &mut partial;
+            basis.rewind()?;
+            arrived.rewind()?;
+            io::copy(arrived, basis)?;
+            arrived.rewind()?;
             let mut versions = own.iter().flat_map(|unit| &unit.parts).flat_map(|part| &part.versions);
-            let mut buffered = io::BufWriter::new(&mut basis);
+            let mut buffered = io::BufWriter::new(&mut *basis);
             versions.try_for_each(|version| io::Write::write_all(&mut buffered, &version.payload))?;
             buffered.into_inner()?;
-            Signature::of(&mut basis, seed).map(|signature| (basis, signature))
+            Signature::of(basis, seed).map(|signature| (partial, signature))
         })?;
-        let partial = Partial { key, unit, dot, basis, arrived: self.spool.scratch()? };
         self.arriving.insert(id, Arriving { partial, left_bytes: bytes as u64, bytes, weight });
         Ok(Some((id, Response { seed, signature })))
     }

@@ -2,6 +2,7 @@
 
 mod ahead;
 mod bounds;
+mod bulk_reads;
 mod costs;
 mod faults;
 mod forgotten;
