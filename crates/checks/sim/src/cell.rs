@@ -92,7 +92,8 @@ pub struct Process {
     pub(crate) ahead_awaits_log: bool,
     pub(crate) notifier_awaits_log: bool,
     pub(crate) own_home: OwnHome,
-    pub(crate) surroundings: Arc<Surroundings>,
+    /// What its sessions see of the rest of it.
+    pub surroundings: Arc<Surroundings>,
     pub(crate) sessions: BTreeMap<usize, Session>,
     /// What each session's client has sent since the session's last poll.
     pub(crate) inputs: BTreeMap<usize, Vec<u8>>,

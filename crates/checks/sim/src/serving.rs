@@ -8,6 +8,7 @@ use std::time::Duration;
 use cellmesh_ahead::{Neighbor, ReadAhead};
 use cellmesh_crdt::{CellId, Knowledge};
 use cellmesh_map::{CellSpec, Change};
+use cellmesh_mesh::Fleet;
 use cellmesh_mesh::ProposalError;
 use cellmesh_replica::Replica;
 use cellmesh_session::{Config, Direction, Host, Pending, Service, Setup, Users};
@@ -23,13 +24,15 @@ const FOR_EVER: Duration = Duration::from_hours(1_000_000);
 /// What sessions see of the rest of their cell.
 pub struct Surroundings {
     pub links: Mutex<BTreeMap<usize, (CellId, Arc<LinkSync>)>>,
+    /// It is empty unless a test says otherwise.
+    pub fleet: Mutex<Arc<Fleet>>,
     woken: mpsc::Sender<Task>,
     has_mesh: bool,
 }
 
 impl Surroundings {
     pub fn new(woken: mpsc::Sender<Task>, has_mesh: bool) -> Arc<Self> {
-        Arc::new(Self { links: Mutex::default(), woken, has_mesh })
+        Arc::new(Self { links: Mutex::default(), fleet: Mutex::default(), woken, has_mesh })
     }
 
     pub fn service(
@@ -74,6 +77,10 @@ impl Host for Surroundings {
 
     fn restore_voters(&self) -> Pending<Result<Vec<CellId>, &'static str>> {
         unreachable!("simulated clients send no commands that change the map")
+    }
+
+    fn fleet(&self) -> Arc<Fleet> {
+        self.fleet.lock().clone()
     }
 
     fn status(&self) -> serde_json::Map<String, serde_json::Value> {

@@ -41,7 +41,7 @@ pub struct Setup {
 pub struct Service {
     pub(crate) config: Config,
     pub(crate) executor: Arc<Executor>,
-    pub(crate) forwarder: Forwarder<Work>,
+    pub(crate) forwarder: Arc<Forwarder<Work>>,
     pub(crate) joins: Joins,
     notifier: Mutex<Notifier>,
     leases: Mutex<Leases>,
@@ -68,17 +68,17 @@ impl Service {
         let config = setup.config;
         let executor = Arc::new(Executor::new(setup)?);
         let own = executor.clone();
-        let forwarder = Forwarder::new(cellmesh_forward::Setup {
+        let forwarder = Arc::new(Forwarder::new(cellmesh_forward::Setup {
             cell: executor.cell.clone(),
             tier: executor.tier,
             config: config.forward,
             table: executor.table.clone(),
             own_knowledge: Box::new(move |span| own.knowledge_shown(span)),
             earlier_writes: executor.answered.forwarded(&executor.cell),
-        });
+        }));
         Ok(Arc::new(Self {
             config,
-            notifier: Mutex::new(Notifier::new(executor.clone())),
+            notifier: Mutex::new(Notifier::new(executor.clone(), forwarder.clone())),
             executor,
             forwarder,
             joins: Joins::default(),
@@ -158,7 +158,7 @@ impl Service {
     /// Ages `MESH ONCE` tokens and what `WAIT` follows. Call it about once a minute. It reads the disk.
     pub fn maintain(&self, now: Now) -> Result<(), Refusal> {
         self.executor.answered.close_idle(&self.executor.view.load().lost_disks);
-        self.executor.tokens.maintain(now)
+        self.executor.tokens.maintain(&self.executor.host.fleet(), &self.executor.view.load(), now)
     }
 
     /// The reply to `MESH STATUS`.

@@ -66,8 +66,8 @@ impl Suite {
         }
     }
 
-    /// For keys that have just settled.
-    pub fn check_mirrors(&self, keys: &[Key]) -> Vec<Breach> {
+    /// For keys that have just settled. Each breach comes with its key.
+    pub fn check_mirrors(&self, keys: &[Key]) -> Vec<(Key, Breach)> {
         let (history, mirrors) = (self.history.lock(), self.mirrors.lock());
         let mut breaches = Vec::new();
         for key in keys.iter().filter(|key| is_followed(key) && self.key_named(&key.name()).is_some()) {
@@ -80,7 +80,7 @@ impl Suite {
                 if copy != shown.elements {
                     let (name, copy) = (&self.cells[*cell].name, each(copy).join(" "));
                     let words = format!("{key}: a consumer at {name} has [{copy}]: {}", settled.describe(&self.cells));
-                    breaches.push((Promise::FollowersEndEqual, words));
+                    breaches.push((*key, (Promise::FollowersEndEqual, words)));
                 }
             }
         }

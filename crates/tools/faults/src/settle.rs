@@ -81,8 +81,16 @@ impl Suite {
             return breaches;
         }
         let unheard = self.insist(deadline, async || Ok(self.check_subscribers(&keys))).await;
-        let unfollowed = self.insist(deadline, async || Ok(self.check_mirrors(&keys))).await;
+        let unfollowed = self.insist(deadline, async || self.compare_mirrors(&keys).await).await;
         [self.check_pairs(&keys), unheard, unfollowed].concat()
+    }
+
+    /// A write that got `UNCERTAIN` may land after the replicas were read, so they are read again where a consumer differs.
+    /// The new reading must be legal too.
+    async fn compare_mirrors(&self, keys: &[Key]) -> Result<Vec<Breach>> {
+        let mut differing = self.check_mirrors(keys).into_iter().map(|(key, _)| key).dedup().collect_vec();
+        let unsettled = if differing.is_empty() { Vec::new() } else { self.try_settling(&mut differing).await? };
+        Ok(unsettled.into_iter().chain(self.check_mirrors(keys).into_iter().map(|(_, breach)| breach)).collect())
     }
 
     /// Repeats a check of the replicas until it finds nothing, or `deadline` has passed.

@@ -72,6 +72,7 @@ struct Census {
     last: AtomicU64,
     /// All sessions up to this one are ended.
     last_ended: AtomicU64,
+    waivers: AtomicU64,
 }
 
 /// One cell's forwarding. All methods may be called from any thread.
@@ -131,6 +132,16 @@ impl<W: Work> Forwarder<W> {
     /// Owes this cell's clients what another cell may have shown them, in the ranges that it forwards.
     pub fn owe_where_forwarded(&self, source: &CellId, shown: &Knowledge, now: Now) {
         self.with_router(now, |router| router.owe_where_forwarded(source, shown, now));
+    }
+
+    /// Has later reads show the writes that another cell has announced to this one's subscribers.
+    pub fn note_announced(&self, source: &CellId, announced: &Knowledge, now: Now) {
+        self.with_router(now, |router| router.note_announced(source, announced, now));
+    }
+
+    /// How often this run has given up something that its clients were shown, because no cell in reach had it.
+    pub fn waiver_count(&self) -> u64 {
+        self.census.waivers.load(Ordering::Acquire)
     }
 
     /// A link came up.

@@ -60,6 +60,8 @@ impl UnreadReceipts {
 #[derive(Default)]
 pub(crate) struct ReceiptIndex {
     seconds: u64,
+    /// The running time before which a saved receipt has had its life.
+    ended_before: u64,
     /// What some other core cell has been seen to have on its disk.
     copied: Knowledge,
     /// The writes whose receipts each peer has sent ahead of a backlog.
@@ -102,8 +104,17 @@ impl Notes<'_> {
         positions.iter().find_map(|position| self.receipts(token, *position).first().copied())
     }
 
-    /// The dots of all the token's writes to one position.
+    /// The dots of the token's writes to one position, but for those that have had their life.
     pub fn receipts(&self, token: TokenId, position: Position) -> Dots {
+        let mut dots = self.all_receipts(token, position);
+        dots.retain(|dot| {
+            let saved = self.get(&Cursor::at(*dot, position).note_name()).and_then(|it| Saved::decode(&it).ok());
+            saved.is_none_or(|saved| saved.seconds >= self.replica.receipts.read().ended_before)
+        });
+        dots
+    }
+
+    fn all_receipts(&self, token: TokenId, position: Position) -> Dots {
         decode_dots(self.get(&Use { position, fingerprint: token.fingerprint }.note_name(BY_TOKEN)))
     }
 
@@ -124,7 +135,7 @@ impl Notes<'_> {
                 return Err(Refusal::ReceiptTooLarge(EFFECT_BYTES_MAX));
             }
             // The token's earlier writes go into the record, since filing does not read the store.
-            let earlier = self.receipts(token, position);
+            let earlier = self.all_receipts(token, position);
             notes
                 .extend((!earlier.is_empty()).then(|| Use { position, fingerprint: token.fingerprint }.note(&earlier)));
             notes.push(Saved { seconds, token, effects }.note(&name_under(OF_THIS_WRITE, [position.0])));
@@ -339,22 +350,31 @@ impl Replica {
         self.receipts.read().copied.over(spans)
     }
 
-    /// Says how long the cell has run over all its starts, which new receipts are marked with.
-    pub fn set_running_time(&self, running_time: Duration) {
-        self.receipts.write().seconds = running_time.as_secs() + 1;
+    /// Says how long the cell has run over all its starts, which new receipts are marked with. One that has had its
+    /// `life` stops no token.
+    pub fn set_running_time(&self, running_time: Duration, life: Duration) {
+        let mut index = self.receipts.write();
+        (index.seconds, index.ended_before) = (running_time.as_secs() + 1, running_time.saturating_sub(life).as_secs());
     }
 
     /// Deletes up to so many receipts that were saved before this running time.
     pub fn expire_receipts(&self, cutoff: Duration, count_max: usize) -> Result<(), Refusal> {
-        self.expire_floor(cutoff.as_secs())?;
+        let ended_before = self.receipts.read().ended_before;
+        self.expire_floor(ended_before)?;
         let (actors, mut deletions) = (Vec::from_iter(self.receipts.read().actors.keys().copied()), Vec::new());
         let is_old = |(_, seconds): &(Receipt, u64)| *seconds < cutoff.as_secs();
         for actor in actors {
             if self.receipts_of(actor, 0, 1)?.first().is_some_and(is_old) {
                 let page = self.receipts_of(actor, 0, count_max - deletions.len() / 3)?;
-                let notes =
-                    page.into_iter().take_while(is_old).flat_map(|(receipt, seconds)| receipt.notes(seconds, &[]));
-                deletions.extend(notes.map(|note| Note { value: None, ..note }));
+                for (receipt, seconds) in page.into_iter().take_while(is_old) {
+                    // The token may have been used again since.
+                    let mut later = Notes::new(self).receipts(receipt.token, receipt.position);
+                    later.retain(|dot| *dot != receipt.dot);
+                    let is_kept = |note: &Note| !later.is_empty() && note.name.starts_with(BY_TOKEN);
+                    let notes = receipt.notes(seconds, &later).into_iter();
+                    deletions
+                        .extend(notes.map(|note| if is_kept(&note) { note } else { Note { value: None, ..note } }));
+                }
             }
         }
         if deletions.is_empty() { Ok(()) } else { self.put_notes(deletions).map(drop) }

@@ -68,12 +68,22 @@ impl Announcer {
             return true;
         };
         self.position += records.len() as u64;
-        for delta in records.iter().flat_map(|record| &record.keys) {
-            for event in events_of(delta, replica, now) {
-                for id in self.feeds_matching(&event).filter(|id| self.feeds[id].wants(delta)).cloned().collect_vec() {
-                    match post.has_room(&id.0) {
-                        true => post.tell(&id, Tell::Event(event.clone())),
-                        false => self.abandon(&id, post),
+        for record in &records {
+            let mut told = BTreeSet::new();
+            for delta in &record.keys {
+                for event in events_of(delta, replica, now) {
+                    for id in
+                        self.feeds_matching(&event).filter(|id| self.feeds[id].wants(delta)).cloned().collect_vec()
+                    {
+                        if !post.has_room(&id.0) {
+                            self.abandon(&id, post);
+                            continue;
+                        }
+                        if post.is_linked(&id.0) && told.insert(id.clone()) {
+                            let gain = record.after.beyond(&record.before).collect();
+                            post.tell(&id, Tell::Reached(vec![(record.span.clone(), gain)].into()));
+                        }
+                        post.tell(&id, Tell::Event(event.clone()));
                     }
                 }
             }
@@ -98,6 +108,9 @@ impl Announcer {
     pub fn listen(&mut self, id: FeedId, feed: Feed, since: Option<Knowledge>, at: (&Replica, Now), post: &mut Post) {
         let missed = since.and_then(|since| self.records_after(&since, &feed.spans, at.0));
         post.tell(&id, Tell::Begun { spans: feed.spans.clone(), is_gapless: missed.is_some() });
+        if post.is_linked(&id.0) && missed.as_ref().is_some_and(|missed| !missed.is_empty()) {
+            post.tell(&id, Tell::Reached(self.target.knowledge.over(feed.spans.iter())));
+        }
         let deltas = missed.iter().flatten().flat_map(|record| &record.keys).filter(|delta| feed.wants(delta));
         let mut missed = deltas.flat_map(|delta| events_of(delta, at.0, at.1));
         let has_fitted = missed.all(|event| {

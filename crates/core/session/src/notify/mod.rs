@@ -21,7 +21,8 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use announcer::{Announcer, Feed, FeedId, own_spans};
-use cellmesh_crdt::{CellId, Now, Tier, without};
+use cellmesh_crdt::{CellId, Knowledge, Now, Tier, without};
+use cellmesh_forward::Forwarder;
 use cellmesh_mesh::View;
 use cellmesh_resp::Protocol;
 use interest::Interest;
@@ -32,7 +33,7 @@ use wire::{Ask, InterestId, Message, Outbox, Tell};
 use crate::access::{Checks, User};
 use crate::forward::SessionId;
 use crate::leaders::Layout;
-use crate::work::Executor;
+use crate::work::{Executor, Work};
 
 /// A home that the map lists may not have heard that map yet, and nothing says when it has.
 const REFUSAL_PAUSE: Duration = Duration::from_millis(250);
@@ -98,6 +99,7 @@ impl Post {
 /// One cell's subscriptions, and what it announces to other cells' subscribers.
 pub struct Notifier {
     executor: Arc<Executor>,
+    forwarder: Arc<Forwarder<Work>>,
     view: Arc<View>,
     announcer: Announcer,
     interests: BTreeMap<InterestId, Interest>,
@@ -112,16 +114,18 @@ pub struct Notifier {
     post: Post,
     checks: Checks,
     driver: Option<Waker>,
+    polled_at: Now,
 }
 
 impl Notifier {
-    pub(crate) fn new(executor: Arc<Executor>) -> Self {
+    pub(crate) fn new(executor: Arc<Executor>, forwarder: Arc<Forwarder<Work>>) -> Self {
         let (announcer, interests, ids, next_id, unsettled, wanted, retry_at, subscribers, driver) = Default::default();
         let (links, asks, tells) = Default::default();
         let post = Post { cell: executor.cell.clone(), tier: executor.tier, links, asks, tells };
         let view = executor.view.load_full();
         Self {
             executor,
+            forwarder,
             view,
             announcer,
             interests,
@@ -135,6 +139,7 @@ impl Notifier {
             post,
             checks: Checks::default(),
             driver,
+            polled_at: Now::default(),
         }
     }
 
@@ -199,7 +204,7 @@ impl Notifier {
     /// The link to this cell ended.
     pub fn handle_link_down(&mut self, peer: &CellId) {
         // What it said before still counts.
-        self.take_tells();
+        self.take_tells(self.polled_at);
         self.post.links.remove(peer);
         self.post.asks.retain(|((listener, _), _)| listener != peer);
         self.checks.forget(peer);
@@ -228,7 +233,7 @@ impl Notifier {
     ///
     /// Call it again after each new view and each other call.
     pub fn poll(&mut self, view: &Arc<View>, waker: &Waker, now: Now) -> NotifierOutput {
-        self.driver = Some(waker.clone());
+        (self.driver, self.polled_at) = (Some(waker.clone()), now);
         let was_needed = !self.announcer.is_idle() || !self.post.asks.is_empty();
         let replica = self.executor.replica.clone();
         if self.announcer.is_idle() && !self.post.asks.is_empty() {
@@ -242,7 +247,7 @@ impl Notifier {
             }
             self.take_asks(waker, now);
         }
-        self.take_tells();
+        self.take_tells(now);
         let wanted = self.cover(waker, now);
         if was_needed && self.announcer.is_idle() {
             replica.follow_history(false);
@@ -296,7 +301,8 @@ impl Notifier {
         }
     }
 
-    fn take_tells(&mut self) {
+    fn take_tells(&mut self, now: Now) {
+        let mut reached = BTreeMap::<_, Knowledge>::new();
         while let Some((source, id, tell)) = self.post.tells.pop_front() {
             let Some(interest) = self.interests.get_mut(&id).filter(|it| it.listens_to(&source)) else { continue };
             match tell {
@@ -317,8 +323,11 @@ impl Notifier {
                     self.unsettled.insert(id);
                 }
                 Tell::Denied => self.subscribers.close(id),
+                Tell::Reached(writes) => reached.entry(source).or_default().join(&writes),
             }
         }
+        // No subscriber has the events yet, and its reads may go to another replica.
+        reached.iter().for_each(|(source, writes)| self.forwarder.note_announced(source, writes, now));
     }
 
     /// Finds replicas for the unsettled interests. Returns the cells to keep links to, unless there were none.

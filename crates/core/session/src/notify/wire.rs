@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use cellmesh_crdt::{Knowledge, Spans, Tier};
+use cellmesh_crdt::{Knowledge, Packed, Spans, Tier};
 use serde::{Deserialize, Serialize};
 
 use super::topic::{Event, Topic};
@@ -38,6 +38,8 @@ pub(super) enum Tell {
     NotServed(Spans),
     /// The replica does not take the login, or no more topics from this cell.
     Denied,
+    /// The events that follow may come from these writes.
+    Reached(#[serde(with = "Packed")] Knowledge),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

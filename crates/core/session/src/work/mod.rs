@@ -1,5 +1,6 @@
 //! The work that a replica does for a session, whether the session is on this cell or another.
 
+mod absences;
 mod answered;
 mod changes;
 mod cover;

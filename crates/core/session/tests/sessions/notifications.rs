@@ -171,3 +171,19 @@ fn a_subscriber_that_has_missed_events_first_gets_the_reply_to_its_write() {
     world.stick_disk(FIELD, false);
     assert_eq!(world.receive(client, 2), "1; -ERR");
 }
+
+#[test]
+fn a_read_that_follows_an_event_shows_its_change_whichever_home_answered_reads_before() {
+    let mut world = World::new();
+    let ([first, second], listener, reader) = (world.homes("k"), world.connect(FIELD), world.connect(FIELD));
+    world.isolate(first);
+    world.run(listener, WATCH);
+    world.rejoin(first);
+    assert_eq!(world.run(reader, "SET k old"), "OK");
+    assert_eq!(world.run_at(first, "GET k"), "old");
+    world.replicate(first, second);
+    assert_eq!(heard(&mut world, listener), "set");
+    world.run_at(second, "SET k new");
+    world.receive(listener, 1);
+    assert_eq!(world.run(reader, "GET k"), "new");
+}
