@@ -20,6 +20,7 @@ mod config;
 mod damage;
 mod error;
 mod execute;
+mod fetched;
 #[cfg(test)]
 mod fuzz;
 mod health;
@@ -54,6 +55,7 @@ pub use config::{Config, JournalLimits, LargeKeys};
 pub use damage::{Loss, mark_all_damaged, salvage};
 pub use error::{Refusal, StorageError};
 pub use execute::{Access, Executed};
+pub use fetched::FetchedWrites;
 pub use health::Event;
 pub use history::{Origin, Published, Record, Source};
 pub use hold::WriteHold;

@@ -20,6 +20,7 @@
 //! A keeper that restarts, stops serving the range or hears of a later round after the close gives up folding, and the
 //! next round does the work.
 
+mod absent;
 mod exposure;
 mod keeper;
 mod pass;
@@ -33,6 +34,7 @@ use std::time::Duration;
 use cellmesh_crdt::{CellId, Position};
 use cellmesh_map::{Change, Stretch};
 
+use self::absent::Losses;
 use self::exposure::Exposure;
 pub use self::exposure::note_courier_file;
 use self::keeper::{Keeper, begin_keeping};
@@ -104,6 +106,7 @@ pub(crate) struct Collection {
     reports: Reports,
     saved: SavedRounds,
     exposure: Exposure,
+    losses: Losses,
     pace: Pace,
     next_proposal_at: Duration,
     pub status: Vec<RoundStatus>,
@@ -116,6 +119,7 @@ impl Collection {
             reports: Reports::default(),
             saved: SavedRounds::read(replica)?,
             exposure: Exposure::at_start(replica),
+            losses: Losses::read(replica)?,
             pace: Pace::default(),
             next_proposal_at: Duration::ZERO,
             status: Vec::new(),
@@ -140,6 +144,9 @@ impl Collection {
     pub fn poll(&mut self, catch_up: &CatchUp, proposals: &mut Proposals, roster: &Roster, local: &mut Local) {
         let Some(map) = local.own_map() else { return };
         self.exposure.follow(&local.replica, local.listed.iter().map(|stretch| map.range_at(stretch.start)));
+        if local.is_core() {
+            self.losses.follow(&map, local);
+        }
         self.reports.answer_roll_calls(&map, &self.exposure, local);
         self.reports.pass_reports_on(&map, local);
 
@@ -151,6 +158,9 @@ impl Collection {
                 let same = earlier.remove(&stretch.start).filter(|keeper| keeper.stretch == stretch);
                 let mut keeper = same.unwrap_or_else(|| begin_keeping(range, &self.saved, local));
                 steps.extend(keeper.keep(range, catch_up, &self.reports, roster, local));
+                if let Some(pass) = keeper.surveys.pass.as_mut().filter(|pass| pass.waits_for_absent()) {
+                    pass.absent = Some(self.losses.absent(&map, range, &self.reports, local));
+                }
                 keepers.insert(stretch.start, keeper);
             }
         }

@@ -9,8 +9,11 @@ use std::time::Duration;
 use cellmesh_crdt::{Blob, Border, Key, Knowledge, Position, Span, Unit, probe};
 use cellmesh_map::Range;
 use cellmesh_replica::{Access, Refusal, Snapshot, StoredUnit};
-use cellmesh_types::{EXPIRY_UNIT, collect, deadline_ms, delete_expired, delete_some_expired, key_rests_on, rests_on};
+use cellmesh_types::{
+    EXPIRY_UNIT, LONG_BEFORE, collect, deadline_ms, delete_expired, delete_some_expired, key_rests_on, rests_on,
+};
 
+use super::absent::Absent;
 use super::keeper::{Keeper, Step};
 use super::surveys::Settlement;
 use crate::local::Local;
@@ -54,6 +57,8 @@ pub(super) struct Findings {
 pub(super) struct Pass {
     pub work: Work,
     pub findings: Findings,
+    /// A walk that deletes is told this before its first step.
+    pub absent: Option<Absent>,
     /// How many units it has passed, and in how many keys it deleted something.
     pub units: usize,
     pub deletions: usize,
@@ -108,6 +113,10 @@ impl Pace {
 }
 
 impl Pass {
+    pub fn waits_for_absent(&self) -> bool {
+        matches!(self.work, Work::Expire(_)) && self.absent.is_none()
+    }
+
     /// Returns for how many units it must pause.
     fn step_pass(&mut self, local: &Local) -> Result<usize, Refusal> {
         let (units_before, deletions_before) = (self.units, self.deletions);
@@ -165,16 +174,19 @@ impl Pass {
         let expiry = snapshot.load(stored, |_| true)?;
         let mut next_ms = deadline_ms(&expiry);
         if let Work::Expire(Settlement { before_ms, exposed }) = &self.work
+            && let Some(absent) = &self.absent
             && next_ms.is_some_and(|at_ms| at_ms < *before_ms)
         {
             let exposed = exposed.as_ref().map(|known| known.within(&Border::around_key(stored.position, &stored.key)));
-            let is_exposed = |dot| exposed.iter().flat_map(Knowledge::iter).any(|(_, known)| known.has(dot));
-            if exposed.is_none() || !rests_on(&expiry, &is_exposed) {
+            let was_passed = |known: &Knowledge, dot| dot == LONG_BEFORE || known.iter().any(|(_, it)| it.has(dot));
+            let is_exposed = |dot| absent.may_have(dot) || exposed.as_ref().is_some_and(|it| was_passed(it, dot));
+            let is_none_exposed = exposed.is_none() && absent.is_empty();
+            if is_none_exposed || !rests_on(&expiry, &is_exposed) {
                 let next_member = self.next_member.as_ref().filter(|(key, _)| *key == stored.key);
                 let from = next_member.map_or(&[][..], |(_, member)| member);
                 let written = local.replica.execute(&[&stored.key], Access::Upkeep, local.now, |keys, _| {
                     let (key, mut next) = (&mut *keys[0], None);
-                    if exposed.is_none() || !key_rests_on(key, &is_exposed) {
+                    if is_none_exposed || !key_rests_on(key, &is_exposed) {
                         probe!("rounds: deleted an expired key");
                         next = delete_some_expired(key, *before_ms, from);
                         next.is_none().then(|| delete_expired(key, *before_ms));
@@ -220,7 +232,7 @@ pub(super) fn begin_pass(range: &Range, work: Work, settled_ms: u64, local: &Loc
     let rest = range.span();
     let findings = Findings { known: local.replica.published().knowledge.within(&rest), ..Findings::default() };
     let (units, deletions, stepped_at, expiry, next_member) = Default::default();
-    Box::new(Pass { work, findings, units, deletions, settled_ms, stepped_at, rest, expiry, next_member })
+    Box::new(Pass { work, findings, absent: None, units, deletions, settled_ms, stepped_at, rest, expiry, next_member })
 }
 
 /// Returns when the next such step is due.

@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use cellmesh_crdt::{Border, Frame, KeyDelta, Position, Vector};
+use cellmesh_map::Change;
+use cellmesh_mesh::RoundsConfig;
 use cellmesh_replica::memory::MemoryDisk;
 use cellmesh_replica::{Access, Source};
 use cellmesh_types::{Command, EXPIRY_UNIT};
@@ -51,4 +53,32 @@ fn calls_die_down_for_a_key_that_waits_for_lost_writes_and_hold_up_no_other() {
     set_for_a_second(&mut world, "c0", OTHER_KEY);
     world.run_for(Duration::from_mins(3));
     assert!(deadlines(&mut world, "c0", OTHER_KEY).is_none());
+}
+
+#[test]
+fn a_key_that_a_lost_replica_had_is_kept_for_the_horizon() {
+    for is_retired in [true, false] {
+        let mut world = World::new(1, 1, &[field("ship", &["{east}"])]);
+        world.limits.mesh.as_mut().unwrap().rounds = RoundsConfig::for_horizon(Duration::from_mins(10));
+        world.restart("c0");
+        world.settle();
+        world.dark.insert("ship".into());
+        world.tick();
+        set_for_a_second(&mut world, "c0", KEY);
+        if is_retired {
+            world.propose("c0", Change::Retire("ship".into())).unwrap();
+        } else {
+            world.start_on("ship", MemoryDisk::default());
+            world.dark.clear();
+        }
+        world.run_for(Duration::from_mins(3));
+        set_for_a_second(&mut world, "c0", OTHER_KEY);
+        world.run_for(Duration::from_mins(3));
+        assert!(deadlines(&mut world, "c0", OTHER_KEY).is_none());
+        world.restart("c0");
+        world.run_for(Duration::from_mins(3));
+        assert!(deadlines(&mut world, "c0", KEY).is_some());
+        world.run_for(Duration::from_mins(12));
+        assert!(deadlines(&mut world, "c0", KEY).is_none());
+    }
 }

@@ -6,7 +6,7 @@
 
 use std::ops::ControlFlow;
 
-use cellmesh_crdt::{Dot, Key, Unit};
+use cellmesh_crdt::{Actor, Dot, Key, Unit};
 
 use super::record::Record;
 use super::retired::Retired;
@@ -14,6 +14,9 @@ use super::stretches::{Stretch, Stretches, only};
 use super::{EXPIRY_UNIT, Expiry};
 use crate::kind::{Kind, for_each_unit, scan_prefix};
 use crate::number::{self, Cut, Item, Number, Role, Run};
+
+/// Stands for the first write of a key that is not dated. Every cell has this dot.
+pub const LONG_BEFORE: Dot = Dot { actor: Actor::ROUND, sequence: 0 };
 
 /// The values of a key.
 pub(super) struct Held {
@@ -81,7 +84,9 @@ pub fn key_rests_on(key: &mut dyn Key, is_chosen: &dyn Fn(Dot) -> bool) -> bool 
 /// Whether one unit shows that it could.
 pub fn rests_on(unit: &Unit, is_chosen: &dyn Fn(Dot) -> bool) -> bool {
     let run_of = |item| Run::decode(item).map(|run| run.first).or_else(|| Cut::decode(item).map(|cut| cut.run));
-    let may_be_known = |it: &Record| !it.is_dated || it.held.firsts().chain(it.roots.clone()).any(is_chosen);
+    let may_be_known = |it: &Record| {
+        it.held.firsts().chain(it.roots.clone()).chain((!it.is_dated).then_some(LONG_BEFORE)).any(is_chosen)
+    };
     unit.parts.iter().flat_map(|part| &part.versions).any(|version| is_chosen(version.dot))
         || Item::all(number::number_parts(unit)).filter_map(run_of).any(is_chosen)
         || (*unit.name == *EXPIRY_UNIT

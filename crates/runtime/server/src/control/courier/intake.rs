@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use cellmesh_courier::{Chunk, Limits, Record, frames};
-use cellmesh_crdt::{Border, CellId, Frame, Span, Spans};
+use cellmesh_crdt::{Border, CellId, Frame, Knowledge, Span, Spans};
 use cellmesh_map::Map;
-use cellmesh_mesh::View;
+use cellmesh_mesh::{View, note_courier_file};
 use cellmesh_replica::{Refusal, Source, Verdict};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
@@ -65,6 +65,9 @@ impl Intake {
             }
             Record::Floor(floor) => replica.raise_floor(&floor.over(kept.iter()))?,
             Record::Chunk(chunk) => {
+                let mut known = Knowledge::default();
+                kept.iter().for_each(|span| known.raise(span, chunk.known()));
+                note_courier_file(replica, &known)?;
                 // The link to the writer then knows not to send these changes back.
                 let source = cellmesh_sync::source_of(&share.writer);
                 for range in map.ranges_over(&kept) {
