@@ -228,3 +228,57 @@ async fn a_long_command_holds_up_no_other_client_of_its_thread() -> Result<()> {
     ensure!(answered > 20, "only {answered} reads were answered meanwhile");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn merging_a_deletion_that_saw_little_of_a_large_key_stays_within_memory() -> Result<()> {
+    let serve_arguments = vec!["--threads=2".into(), "--memory=256MiB".into()];
+    let cluster = Cluster::start(ClusterPlan { serve_arguments, ..plan(1, 1) }).await?;
+    cluster.run("field-1", "HSET log seen 1").await?;
+    cluster.wait_for_reply("core-1", "HLEN log", "1").await?;
+    cluster.relay.isolate("field-1", Cut::Reset);
+    assert_eq!(cluster.run("field-1", "DEL log").await?, "1");
+    run_all(&cluster, "core-1", (0..200_000).map(|field| command!["HSET", "log", field, noise(field, 500)])).await?;
+    cluster.relay.heal();
+    cluster.wait_for_reply("core-1", "HEXISTS log seen", "0").await?;
+    cluster.wait_for_reply_everywhere("HLEN log", "200000").await?;
+    let peak = peak_mebibytes(&cluster, "core-1")?;
+    ensure!(peak < 256 + 64, "the cell took {peak} MiB");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_path_takes_a_cell_far_past_its_memory() -> Result<()> {
+    let serve_arguments = vec!["--threads=2".into(), "--memory=256MiB".into()];
+    let cluster = Cluster::start(ClusterPlan { serve_arguments, ..plan(1, 0) }).await?;
+    let list = |item: &str, count: usize| vec![item; count].join(",");
+    let members = Vec::from_iter((0..5000).map(|key| format!("\"{key}\":0"))).join(",");
+    let documents = [
+        ("series", format!("[{}]", list("1", 3_000_000))),
+        ("named", format!("{{\"{}\":[{}]}}", "k".repeat(50_000), list("0", 20_000))),
+        ("wide", format!("[{{{members}}}]")),
+    ];
+    let mut client = cluster.connect("core-1").await?;
+    for (key, text) in documents {
+        client.run(command!["JSON.SET", key, "$", text]).await?;
+    }
+    let patterns = vec![r#"@=~"\w{100}""#; 200].join("||");
+    let commands = [
+        (command!["JSON.ARRAPPEND", "series", "$", 2], "[3000001]"),
+        (command!["JSON.ARRAPPEND", "named", "$.*", 2], "[20001]"),
+        (command!["JSON.GET", "series"], "[1,1,"),
+        (command!["JSON.ARRINDEX", "series", "$", 2], "[3000000]"),
+        (command!["JSON.TYPE", "named", "$..nope"], "[]"),
+        (command!["MESH", "CONFLICTS"], "{"),
+        (command!["JSON.ARRTRIM", "series", "$", 0, 0], "OOM"),
+        (command!["JSON.DEL", "named", "$.*[*]"], "OOM"),
+        (command!["JSON.OBJKEYS", "wide", format!("$[{}]", list("0", 3000))], "OOM"),
+        (command!["JSON.GET", "missing", format!("${}", ".a".repeat(4_000_000))], "ERR bad path"),
+        (command!["JSON.GET", "missing", format!("$[?{patterns}]")], "nil"),
+    ];
+    for (command, start) in commands {
+        let reply = client.show(command).await?;
+        let peak = peak_mebibytes(&cluster, "core-1")?;
+        ensure!(reply.starts_with(start) && peak < 256 + 64, "{reply:.60} for {start}, and the cell took {peak} MiB");
+    }
+    Ok(())
+}

@@ -206,6 +206,13 @@ impl World {
                     self.wake_link(cell, peer);
                 }
             }
+            Effect::Withhold(name, spans) => {
+                let peer = self.index_of(&name);
+                if let Some(end) = self.process(cell).ends.get_mut(&peer) {
+                    end.link.set_withheld(spans);
+                    self.wake_link(cell, peer);
+                }
+            }
             Effect::Close(name, _) => self.close_end(cell, self.index_of(&name)),
             Effect::Propose(ticket, change) => self.propose(cell, ticket, change),
             Effect::Outcome(ticket, outcome) => _ = self.process(cell).outcomes.insert(ticket, outcome),

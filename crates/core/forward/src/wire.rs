@@ -19,6 +19,8 @@ const VERSION: u8 = 3;
 const HEADER_BYTES: usize = 3;
 const REPLIES_START: usize = HEADER_BYTES + size_of::<u32>();
 const ORDERS_START: usize = HEADER_BYTES + size_of::<u64>();
+/// Far more than a sender puts in a message. An item takes up to forty times its bytes once it is decoded.
+const ITEMS_MAX: usize = 1 << 17;
 
 /// How many threads of a home one link can keep busy.
 pub const STREAMS: usize = QUICK_STREAMS + 2;
@@ -53,6 +55,9 @@ pub enum WireError {
     /// It is shorter than the replies that it names.
     #[error("a forwarding message lacks replies")]
     Short,
+    /// It has more items than any sender puts in one.
+    #[error("a forwarding message has too many items")]
+    Long,
     /// An answer's bytes are not one whole reply.
     #[error("a forwarded reply is malformed")]
     BadReply,
@@ -249,10 +254,13 @@ pub(crate) fn read_answers(message: &[u8]) -> Result<Vec<(Item, Blob)>, WireErro
 }
 
 fn read<T: DeserializeOwned>(mut rest: &[u8], mut take: impl FnMut(T)) -> Result<(), WireError> {
-    while !rest.is_empty() {
+    for _ in 0..=ITEMS_MAX {
+        if rest.is_empty() {
+            return Ok(());
+        }
         let (item, after) = postcard::take_from_bytes(rest)?;
         take(item);
         rest = after;
     }
-    Ok(())
+    Err(WireError::Long)
 }

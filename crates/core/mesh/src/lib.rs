@@ -13,6 +13,7 @@ mod catch_up;
 mod clock;
 mod config;
 mod fleet;
+mod forgeries;
 mod gossip;
 mod handover;
 mod homecoming;

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::{CellId, Now, Tier};
+use cellmesh_crdt::{Actor, CellId, Now, Tier};
 use cellmesh_map::{Cell, Map, Member, Range, Status, Stretch, Version, generation_of};
 use cellmesh_replica::Replica;
 use itertools::Itertools;
@@ -262,6 +262,13 @@ impl Local {
             self.wake_by(uptime);
         }
         uptime <= self.now.uptime
+    }
+
+    /// Makes all later writes in the name of a new actor.
+    pub fn renew_actor(&mut self) {
+        let actor = Actor::of_cell(&self.name().clone(), self.random());
+        self.replica.renew_actor(actor);
+        self.notebook.state.actors.push(actor);
     }
 
     pub fn random(&mut self) -> u64 {

@@ -16,6 +16,8 @@ pub struct Config {
     pub room_bytes: usize,
     /// No write may make a value larger than this, since each replica must hold all of it in memory.
     pub value_bytes_max: usize,
+    /// No write may add a member with a longer name. The store keeps names in memory, outside any budget.
+    pub name_bytes_max: usize,
     /// Writes wait while this much is changed and not yet in the store. Half of it makes a write-back due.
     pub unwritten_bytes_max: usize,
     /// Writes wait while this much of the log is not yet published.
@@ -83,6 +85,7 @@ impl Config {
             cache_bytes: bytes / 16 * 9,
             room_bytes: (bytes / 2 * 3).max(32 * MIB),
             value_bytes_max: 512 * MIB,
+            name_bytes_max: 64 * KIB,
             // A key is stored once for each epoch, so longer ones cost far less. A small cell has no room for their batches.
             unwritten_bytes_max: (bytes / 8).max(bytes.saturating_sub(64 * MIB) / 3).min(256 * MIB),
             unpublished_bytes_max: (bytes / 32).min(32 * MIB),

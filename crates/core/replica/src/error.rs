@@ -73,6 +73,9 @@ pub enum Refusal {
     /// The write was undone, because a value would have grown past this many bytes.
     #[error("the value would be larger than the limit of {0} bytes, so nothing was written")]
     ValueTooLarge(usize),
+    /// The write was undone, because it added a unit whose name has more than this many bytes.
+    #[error("a member, a field or an edge's nodes would be longer than the limit of {0} bytes, so nothing was written")]
+    NameTooLong(usize),
     /// The write was undone, because its receipt at one key would have had more than this many bytes.
     #[error(
         "a token's record of its increments to one key would pass {0} bytes, so nothing was written; split the transaction"
@@ -90,7 +93,7 @@ impl Refusal {
             Self::NotServed | Self::NotAccepted | Self::Busy => None,
             Self::DiskFull | Self::Stopped(_) => Some(format!("MISCONF {self}")),
             Self::NoRoom => Some(format!("OOM {self}")),
-            Self::ValueTooLarge(_) | Self::ReceiptTooLarge(_) => Some(format!("ERR {self}")),
+            Self::ValueTooLarge(_) | Self::NameTooLong(_) | Self::ReceiptTooLarge(_) => Some(format!("ERR {self}")),
         }
     }
 }

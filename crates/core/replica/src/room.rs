@@ -30,7 +30,7 @@ pub(crate) struct Allowance<'a> {
 }
 
 /// What an abandoned command unwinds with.
-struct Abandoned;
+struct Abandoned(Refusal);
 
 impl<'a> Allowance<'a> {
     pub fn new(replica: &'a Replica, room_bytes: usize) -> Self {
@@ -46,7 +46,7 @@ impl<'a> Allowance<'a> {
     #[inline]
     pub fn run<R>(&self, command: impl FnOnce() -> R) -> Result<R, Refusal> {
         catch_unwind(AssertUnwindSafe(command)).map_err(|cause| match cause.downcast::<Abandoned>() {
-            Ok(_) => Refusal::NoRoom,
+            Ok(abandoned) => abandoned.0,
             Err(panic) => resume_unwind(panic),
         })
     }
@@ -71,7 +71,15 @@ impl<'a> Allowance<'a> {
         let is_large = refusable_bytes > self.room_bytes / STEPS && !self.is_deleting.get();
         let is_too_much = |bytes: usize| is_large && bytes.saturating_sub(self.deletion_bytes.get()) > self.room_bytes;
         if is_too_much(bytes) || is_too_much(self.replica.lend(self.taken_bytes.replace(bytes), bytes)) {
-            resume_unwind(Box::new(Abandoned));
+            resume_unwind(Box::new(Abandoned(Refusal::NoRoom)));
+        }
+    }
+
+    /// Abandons a client's command. The cell's own work and deletions go on.
+    #[cold]
+    pub fn refuse(&self, refusal: Refusal) {
+        if self.room_bytes != usize::MAX && !self.is_deleting.get() {
+            resume_unwind(Box::new(Abandoned(refusal)));
         }
     }
 }

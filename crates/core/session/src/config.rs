@@ -41,6 +41,8 @@ pub struct Config {
     pub token_life: Duration,
     /// The length of a `MESH ONCE` token.
     pub token_bytes_max: usize,
+    /// Whether other hosts can link to this cell. A field cell that does may be stolen.
+    pub has_remote_peers: bool,
 }
 
 impl Config {
@@ -78,6 +80,7 @@ impl Default for Config {
             tick: Duration::from_millis(2),
             token_life: Duration::from_secs(7 * 24 * 3600),
             token_bytes_max: 256,
+            has_remote_peers: false,
         }
     }
 }

@@ -15,7 +15,7 @@ use crate::flow::{Flow, Gauge};
 use crate::receipts::{self, Page, ReceiptSender, Refill};
 use crate::receive::{self, Receiver};
 use crate::send::{self, Sender};
-use crate::spans::Priorities;
+use crate::spans::{Priorities, without};
 use crate::wire::{self, Malformed, Message, ToReceiver, ToSender, span_set};
 use crate::{Budget, Config, Error, Pace, Status};
 
@@ -112,6 +112,8 @@ fn count_waiting(waiting_bytes: &mut usize, bytes: usize, bytes_max: usize) -> R
 #[derive(Default)]
 struct Inbox {
     spans: Spans,
+    /// What the peer is sent nothing of.
+    withheld: Spans,
     priorities: Vec<(Span, i64)>,
     /// What goes before any priority.
     urgent: Spans,
@@ -131,6 +133,14 @@ struct Inbox {
 }
 
 impl Inbox {
+    fn sent_spans(&self) -> Spans {
+        without(&self.spans, &self.withheld)
+    }
+
+    fn tell_sender_of_spans(&mut self) {
+        self.for_sender.push(send::Event::Spans(self.sent_spans()));
+    }
+
     fn reorder(&mut self) {
         let urgent = self.urgent.iter().map(|span| (span.clone(), i64::MAX));
         let priorities = self.priorities.iter().cloned().chain(urgent).collect();
@@ -163,11 +173,18 @@ impl LinkSync {
     pub fn set_spans(&self, spans: Spans) {
         let mut inbox = self.inbox.lock();
         if inbox.spans != spans {
-            inbox.for_sender.push(send::Event::Spans(spans.clone()));
             inbox.for_receiver.push(receive::Event::Spans(spans.clone()));
             inbox.spans_so_far.extend(spans.clone());
             inbox.spans = spans;
+            inbox.tell_sender_of_spans();
         }
+    }
+
+    /// Sets the spans in which frames only come, whatever the peer asks for.
+    pub fn set_withheld(&self, spans: Spans) {
+        let mut inbox = self.inbox.lock();
+        inbox.withheld = spans;
+        inbox.tell_sender_of_spans();
     }
 
     /// Sets the order in which this end sends a backlog, highest first. The default is 0, and later entries win.
@@ -455,6 +472,11 @@ impl LinkSync {
         self.inbox.lock().spans.gaps(span).next().is_none()
     }
 
+    /// Whether the peer may be sent all of the span.
+    pub fn sends(&self, span: &Span) -> bool {
+        self.syncs(span) && !self.inbox.lock().withheld.overlaps(span)
+    }
+
     /// Whether it leads from a field cell to the core.
     pub fn is_uplink(&self) -> bool {
         self.config.shares_line
@@ -470,9 +492,10 @@ impl LinkSync {
         self.config.is_in_core
     }
 
-    /// The spans that both ends want.
+    /// The spans that both ends want, and that the peer may be sent.
     pub fn shared(&self) -> Spans {
-        &self.spans() & &self.peer.lock().wanted
+        let sent = self.inbox.lock().sent_spans();
+        &sent & &self.peer.lock().wanted
     }
 
     /// The time that the longer of the two backlogs is expected to take.

@@ -449,6 +449,9 @@ impl Driver {
                         .extend(connections.find(|open| open.socket.id() == link.id()).map(|open| (cell, open)));
                 }
             }
+            Effect::Withhold(cell, spans) => {
+                self.links.get(&cell).inspect(|link| self.syncer.set_withheld(link, spans));
+            }
             Effect::Close(cell, reason) => {
                 self.syncing.remove(&cell);
                 self.links.remove(&cell).inspect(|link| link.close(reason));

@@ -105,6 +105,14 @@ impl Syncer {
         }
     }
 
+    /// Sets the spans of which a link's peer is sent nothing.
+    pub fn set_withheld(&self, socket: &cellmesh_net::Link, spans: Spans) {
+        if let Some(connection) = self.0.connect(socket) {
+            connection.link.set_withheld(spans);
+            connection.wake(Half::Send);
+        }
+    }
+
     /// Sets the links' priorities, paces and limits as the map says.
     pub fn adopt(&self, map: &Map) {
         let (policy, mut state) = (LinkPolicy::of(map, &self.0.cell), self.0.state.write());

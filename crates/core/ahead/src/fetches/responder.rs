@@ -80,7 +80,7 @@ impl Responder {
         let (Request { key, base, digest, .. }, replica) = (request, &*ahead.overlay.replica);
         let span = Border::around_key(Position::of(key), key);
         let refusal = || Some(Said::same(key, base, base));
-        if !to.link.syncs(&span) {
+        if !to.link.sends(&span) {
             return refusal();
         }
         // A key only gains, so this is read before it.
@@ -120,7 +120,7 @@ impl Responder {
         let mut answers = Vec::new();
         let has_arrived = |goal: &Knowledge| goal.iter().all(|(span, known)| to.link.confirms(span, known));
         let has_ended = |_: &Blob, (goal, answer): &mut (Knowledge, Said)| {
-            let is_synced = to.link.syncs(&answer.frame.span);
+            let is_synced = to.link.sends(&answer.frame.span);
             if !is_synced {
                 answer.frame.upto = answer.frame.base.clone();
             }

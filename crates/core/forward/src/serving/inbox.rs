@@ -16,6 +16,8 @@ const HELD_MAX: usize = 4096;
 const HELD_FEW: usize = 32;
 const REST_PER_HELD: Duration = Duration::from_micros(20);
 const QUEUE_SHORT: usize = 4096;
+/// An ask takes up to forty times its bytes, so further messages wait as they came.
+const QUEUE_MAX: usize = 1 << 15;
 /// A cell stops using a flight within a round trip of the first request that is sent back.
 const REFUSED_FLIGHTS_MAX: usize = 4096;
 
@@ -112,7 +114,7 @@ impl<W: Work> Inbox<W> {
 
     /// Whether to give it the next messages. While it is stuck they may be what frees it.
     pub fn wants_input(&self) -> bool {
-        self.queue.is_empty() || self.held.len() >= HELD_MAX
+        self.queue.is_empty() || (self.held.len() >= HELD_MAX && self.queue.len() < QUEUE_MAX)
     }
 
     /// Whether few asks wait for their turn.

@@ -227,7 +227,7 @@ impl Keeper {
                 // A map that was restored from a backup may have forgotten rounds that the data has been through.
                 let known = local.replica.published().knowledge.within(&range.span());
                 let known = known.iter().map(|(_, vector)| vector.get(Actor::ROUND));
-                return Ok(Step::Opening(known.fold(range.rounds.latest, u64::max) + 1));
+                return Ok(Step::Opening(known.fold(range.rounds.latest, u64::max).saturating_add(1)));
             }
         }
         Ok(Step::Resting)

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::{Position, Tier};
+use cellmesh_crdt::{Dot, Frame, Position, Tier, Vector};
 use cellmesh_map::{CellSpec, Change, Stretch};
 use cellmesh_mesh::Proof;
-use cellmesh_replica::Note;
 use cellmesh_replica::memory::MemoryDisk;
+use cellmesh_replica::{Access, Note, Source};
+use cellmesh_sim::TaskKind;
 
 use crate::world::{World, field};
 
@@ -79,4 +80,79 @@ fn a_field_cell_that_joins_later_gets_only_holds_that_it_has_a_permit_for() {
     world.settle();
     assert_eq!(world.map.cells().filter(|cell| cell.spec.tier == Tier::Field).count(), 3);
     assert_eq!(["ship", "truck", "camp"].map(|cell| held(&world, cell)), [true, false, false]);
+}
+
+const KEY: &str = "{east}stock";
+
+/// Has the thief's cell know of the victim's future writes, and so tell whomever it syncs with.
+fn claim_future_writes(world: &mut World, victim: &str) {
+    let upto = Vector::from_iter([Dot { actor: world.cell(victim).replica.actor(), sequence: 1 << 40 }]);
+    let (span, (base, keys, removals)) = ("{east}".parse::<Stretch>().unwrap().span(), Default::default());
+    let frame = Frame { span, base, upto, keys, removals, swept: false };
+    let now = world.clock("thief");
+    world.cell("thief").replica.accept(&frame, Source(1), now).unwrap();
+    world.run_for(A_WHILE);
+}
+
+fn has_key(world: &mut World, cell: &str) -> bool {
+    let (replica, now) = (world.cell(cell).replica.clone(), world.clock(cell));
+    let look = replica.execute(&[KEY.as_bytes()], Access::Relay, now, |keys, _| keys[0].unit(b"unit").is_some());
+    look.unwrap().value
+}
+
+#[test]
+fn a_cell_that_sees_its_future_writes_claimed_writes_under_a_new_name() {
+    let mut world = World::new(3, 3, &[field("thief", &["{east}"])]);
+    claim_future_writes(&mut world, "c0");
+    assert!(world.write("c0", KEY));
+    world.run_for(A_WHILE);
+    assert_eq!(["c1", "c2"].map(|cell| has_key(&mut world, cell)), [true; 2]);
+}
+
+#[test]
+fn a_cell_that_has_heard_of_a_thiefs_retirement_writes_under_a_new_name() {
+    let mut world = World::new(3, 3, &[field("thief", &["{east}"]), field("ship", &["{east}"])]);
+    world.clogged.insert("ship".into());
+    claim_future_writes(&mut world, "ship");
+    world.propose("c0", Change::RetireByForce("thief".into())).unwrap();
+    world.run_for(A_WHILE);
+    assert!(world.write("ship", KEY));
+    world.clogged.clear();
+    world.run_for(A_WHILE);
+    assert!(has_key(&mut world, "c0"));
+}
+
+/// A known bug: see `journal/bugs/guards-1-forged-knowledge.md`.
+#[test]
+#[should_panic(expected = "the dark ship's write never arrived")]
+fn a_dark_cell_whose_future_writes_a_thief_has_claimed_still_hands_them_over() {
+    let mut world = World::new(3, 3, &[field("thief", &["{east}"]), field("ship", &["{east}"])]);
+    world.dark.insert("ship".into());
+    claim_future_writes(&mut world, "ship");
+    world.propose("c0", Change::RetireByForce("thief".into())).unwrap();
+    assert!(world.write("ship", KEY));
+    world.dark.clear();
+    world.run_for(A_WHILE);
+    assert!(has_key(&mut world, "c0"), "the dark ship's write never arrived");
+}
+
+#[test]
+fn a_cell_that_has_released_a_range_is_sent_none_of_it_and_still_hands_over() {
+    let mut world = World::new(1, 1, &[field("thief", &["{east}"])]);
+    let east: Stretch = "{east}".parse().unwrap();
+    world.dark.insert("thief".into());
+    assert!(world.write("thief", "{east}late"));
+    world.propose("c0", Change::Release("thief".into(), east)).unwrap();
+    assert!(world.write("c0", KEY));
+    world.clogged.insert("c0".into());
+    world.dark.clear();
+    world.run_for(A_WHILE);
+    // Its mesh is stopped, and it asks for frames as a leaver never does.
+    let (thief, home) = (world.index("thief"), world.index("c0"));
+    world.hold(thief, TaskKind::Mesh, true);
+    world.cells[thief].replica.set_accepted([east.span()].into_iter().collect());
+    world.wake_link(thief, home);
+    world.clogged.clear();
+    world.run_for(A_WHILE);
+    assert_eq!((world.known_writes("thief", KEY), world.known_writes("c0", "{east}late")), (0, 1));
 }

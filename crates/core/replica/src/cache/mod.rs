@@ -25,6 +25,7 @@ mod through;
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering};
+use std::time::Duration;
 
 use cellmesh_crdt::{Blob, Position, probe};
 use crossbeam_utils::CachePadded;
@@ -59,6 +60,8 @@ const COMMAND_KEYS_USUAL: usize = 16;
 const BUDGET_KEPT_DIVISOR: usize = 8;
 /// How often to let go before waiting for a busy shard with the others held.
 const LOCK_RESTARTS: usize = 16;
+/// How long whoever gathers figures waits for the first busy shard.
+const FIGURES_WAIT_MAX: Duration = Duration::from_millis(50);
 
 /// Where keys come from and go to.
 pub(crate) struct Backing {
@@ -77,6 +80,8 @@ pub(crate) struct Backing {
 pub(crate) struct Cache {
     pub backing: Backing,
     shards: Box<[CachePadded<Mutex<Shard>>]>,
+    /// Each shard's count of uses, as it was last read.
+    use_counts: Box<[AtomicU64]>,
     annexes: Annexes,
     pub long_holds: LongHolds,
     budget_bytes: AtomicUsize,
@@ -97,6 +102,7 @@ impl Cache {
         Self {
             backing,
             shards: (0..count).map(|_| Mutex::new(Shard::new(layout.clone())).into()).collect(),
+            use_counts: (0..count).map(|_| AtomicU64::new(0)).collect(),
             annexes,
             long_holds: LongHolds::default(),
             lent_bytes: AtomicUsize::new(0),
@@ -208,19 +214,32 @@ impl Cache {
         LockedShard { shard, evict: EvictOnDrop { cache: self, added_bytes: 0, heavy: None } }
     }
 
+    /// The shards with their indexes, but for those that a long command holds. Figures need not wait for that.
+    fn shards_at_hand(&self) -> impl Iterator<Item = (usize, MutexGuard<'_, Shard>)> {
+        let mut patience = FIGURES_WAIT_MAX;
+        self.shards.iter().enumerate().filter_map(move |(index, shard)| {
+            let locked = shard.try_lock_for(patience);
+            patience /= if locked.is_some() { 1 } else { 2 };
+            Some((index, locked?))
+        })
+    }
+
     pub fn use_count(&self) -> u64 {
-        self.shards.iter().map(|shard| shard.lock().ledger.use_count).sum()
+        for (index, shard) in self.shards_at_hand() {
+            self.use_counts[index].store(shard.ledger.use_count, Ordering::Relaxed);
+        }
+        self.use_counts.iter().map(|count| count.load(Ordering::Relaxed)).sum()
     }
 
     /// Takes each shard's count of uses, with the position of its last one.
     pub fn take_heat(&self) -> Vec<(Position, u32)> {
-        let heat = self.shards.iter().map(|shard| std::mem::take(&mut shard.lock().ledger.heat));
+        let heat = self.shards_at_hand().map(|(_, mut shard)| std::mem::take(&mut shard.ledger.heat));
         heat.filter(|(_, uses)| *uses > 0).collect()
     }
 
     /// Each shard's most used key in that second of uptime.
     pub fn hot_keys(&self, second: u32) -> impl Iterator<Item = (Blob, u32)> {
-        self.shards.iter().filter_map(move |shard| shard.lock().hot_key(second))
+        self.shards_at_hand().filter_map(move |(_, shard)| shard.hot_key(second))
     }
 
     /// Says that a key is about to gain this many parts, so that no other key need wait for that.

@@ -14,6 +14,9 @@ use crate::scope::Layout;
 use crate::store::Batch;
 use crate::{Lsn, Positions, StorageError};
 
+/// Work on this much of a value, such as a document, can take as long as work on one part.
+const BYTES_PER_PART: usize = 256;
+
 /// For how many seconds after its last use a very large key keeps its memo and what it knows of its units.
 const COSTLY_KEY_SECONDS: u32 = 60;
 
@@ -95,7 +98,8 @@ impl Ledger {
         if bytes != entry.usage.charged_bytes {
             self.bytes = self.bytes + bytes - entry.usage.charged_bytes;
             entry.usage.charged_bytes = bytes;
-            self.largest = self.largest.max(Some((entry.size(), entry.position)));
+            self.largest =
+                self.largest.max(Some((entry.size().max(entry.row_bytes() / BYTES_PER_PART), entry.position)));
         }
     }
 

@@ -112,3 +112,15 @@ fn a_value_may_not_grow_past_the_limit_but_one_that_was_merged_may_shrink() {
     cell.merge_all(&other.frames());
     assert_eq!([put(&cell, "a", 4001), put(&cell, "a", 3000)], [Some(Refusal::ValueTooLarge(5000)), None]);
 }
+
+#[test]
+fn a_long_name_cannot_be_added_but_one_that_was_merged_can_be_changed_and_removed() {
+    let (cell, other) = (Cell::open(MemoryDisk::default(), Config { name_bytes_max: 100, ..tiny() }, 1), Cell::new(2));
+    let put = |bytes| cell.try_write("k", |key| key.put(&vec![b'm'; bytes], b"", 0, "new".into())).err();
+    assert_eq!([put(200), put(100)], [Some(Refusal::NameTooLong(100)), None]);
+    other.put("k", &"m".repeat(200), "old");
+    cell.merge_all(&other.frames());
+    assert_eq!(put(200), None);
+    cell.write("k", |key| key.remove(&[b'm'; 200], b""));
+    assert_eq!(cell.units("k").len(), 1);
+}

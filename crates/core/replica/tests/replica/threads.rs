@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use cellmesh_crdt::{Actor, Key, RING, Unit};
 
-use crate::support::{Cell, frame_of};
+use crate::support::{Cell, NOW, frame_of};
 
 const WRITERS: u64 = 3;
 const WRITES: u64 = 3000;
@@ -93,4 +93,18 @@ fn work_on_a_heavy_key_holds_up_no_other_key() {
     cell.write("heavy", |_| std::thread::scope(|scope| _ = scope.spawn(write_others)));
     cell.write_back().unwrap();
     assert_eq!((cell.show("heavy").len(), cell.show("7").len()), (5000, 1));
+}
+
+#[test]
+fn figures_do_not_wait_for_a_long_command() {
+    let cell = std::sync::Arc::new(Cell::new(1));
+    cell.put("k", "", "v");
+    let before = cell.use_count();
+    cell.write("k", |_| {
+        let (sender, figures) = std::sync::mpsc::channel();
+        let replica = cell.clone();
+        std::thread::spawn(move || sender.send((replica.use_count(), replica.hot_keys(NOW), replica.take_heat())));
+        let (uses, ..) = figures.recv_timeout(std::time::Duration::from_secs(60)).expect("they came meanwhile");
+        assert_eq!(uses, before);
+    });
 }

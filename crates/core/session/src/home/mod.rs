@@ -254,6 +254,11 @@ impl Home {
                 let args: Vec<&[u8]> = args.iter().map(Blob::as_ref).collect();
                 let command = MapCommand::parse(&args)?;
                 executor.permit(caller, None, |user| user.check(Builtin::mesh_action(args[0])))?;
+                if !caller.is_trusted && self.anonymous.is_some() && self.service.config.has_remote_peers {
+                    return Err("NOPERM with no password, the map can be changed only at a core cell"
+                        .to_owned()
+                        .into());
+                }
                 let MapCommand::Change(change) = command else {
                     return Err("ERR MESH SPLIT needs a position".to_owned().into());
                 };

@@ -146,3 +146,12 @@ fn strangers_are_closed_only_when_they_crowd_clients_out() {
     world.connect(FIELD);
     assert_eq!(closed_later(&mut world), [false, true]);
 }
+
+#[test]
+fn with_no_password_a_field_cell_on_another_host_cannot_change_the_map() {
+    for (has_remote_peers, reply) in [(false, "OK"), (true, "-NOPERM")] {
+        let mut world = World::with(Config { has_remote_peers, ..Config::default() }, &[]);
+        assert_eq!(world.run_at(FIELD, "MESH BALANCE OFF; SET k v"), format!("{reply}; OK"));
+        assert_eq!(world.run_at("a", "MESH BALANCE ON"), "OK");
+    }
+}

@@ -29,7 +29,11 @@ pub(super) fn random_members(entry: &mut Entry, args: Args, kind: Kind, values_k
     if !has_values {
         return Ok(Reply::Array(members::replies(drawn)));
     }
-    let with_value = |member: Blob| (member.clone().into(), members::value_of(entry, kind, &member));
+    let with_value = |member: Blob| {
+        let value = members::value_of(entry, kind, &member);
+        entry.take_room(1, 2 * size_of::<Reply>() + value.wire_bytes());
+        (member.into(), value)
+    };
     Ok(Reply::Pairs(drawn.into_iter().map(with_value).collect()))
 }
 

@@ -12,13 +12,16 @@ use crate::edge::{self, Edge};
 use crate::entry::Entry;
 use crate::failure::{Failure, Outcome};
 use crate::kind::{Kind, for_each_unit, member_of, scan_prefix};
-use crate::{glob_matches, index, value};
+use crate::{check_pattern, glob_matches, index, value};
 
 /// As in Redis, a collection this small comes in one page whatever the count, unless its members are large.
 const ONE_PAGE_MEMBERS_MAX: usize = 128;
 
 /// A page ends once it has this much, so that large members cannot make it too large to send.
 const PAGE_BYTES: usize = 4 << 20;
+
+/// So many steps of matching count as one of those bytes, so that no pattern can make a page take long.
+const MATCH_STEPS_PER_BYTE: usize = 16;
 
 const DEFAULT_COUNT: usize = 10;
 
@@ -32,8 +35,8 @@ pub(super) fn scan(entry: &mut Entry, args: Args, kind: Kind) -> Outcome {
     let options = Options::parse(if size == 0 { &[] } else { &args[1..] }, kind)?;
     let (closings, mut found, mut next_cursor) = (entry.closings(), Vec::with_capacity(2 * DEFAULT_COUNT), 0);
     let describe = |unit: &Unit| options.describe(kind, unit, &closings, &mut found);
-    if had_pages || size > ONE_PAGE_MEMBERS_MAX || fills_a_page(entry, kind) {
-        next_cursor = page(entry, kind, cursor, options.count, describe);
+    if had_pages || size > ONE_PAGE_MEMBERS_MAX || fills_a_page(entry, kind, &options) {
+        next_cursor = page(entry, kind, cursor, &options, describe);
     } else if kind == Kind::Ranked {
         for item in
             index::by_score(entry.shown()).range(0..size).into_iter().filter(|item| options.matches(&item.member))
@@ -47,10 +50,10 @@ pub(super) fn scan(entry: &mut Entry, args: Args, kind: Kind) -> Outcome {
     Ok(Reply::Array(vec![Reply::bulk(itoa::Buffer::new().format(next_cursor)), Reply::Array(found)]))
 }
 
-fn fills_a_page(entry: &mut Entry, kind: Kind) -> bool {
+fn fills_a_page(entry: &mut Entry, kind: Kind, options: &Options) -> bool {
     let mut bytes = 0;
     scan_prefix(entry, &[kind.tag()], |unit| {
-        bytes += unit.content_bytes();
+        bytes += options.weight(unit);
         if bytes < PAGE_BYTES { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     });
     bytes >= PAGE_BYTES
@@ -62,8 +65,8 @@ fn number(float: f64) -> Reply {
 }
 
 /// Visits this many units or a page's bytes, and returns the next cursor.
-fn page(entry: &mut Entry, kind: Kind, cursor: u64, count: usize, mut visit: impl FnMut(&Unit)) -> u64 {
-    let (from, mut left, mut next) = (index::resume(entry.shown(), kind, cursor), count, None);
+fn page(entry: &mut Entry, kind: Kind, cursor: u64, options: &Options, mut visit: impl FnMut(&Unit)) -> u64 {
+    let (from, mut left, mut next) = (index::resume(entry.shown(), kind, cursor), options.count, None);
     let mut bytes = 0;
     entry.scan(&from, &mut |unit| {
         let is_member = Kind::of(unit) == Some(kind);
@@ -71,7 +74,7 @@ fn page(entry: &mut Entry, kind: Kind, cursor: u64, count: usize, mut visit: imp
             next = is_member.then(|| unit.name.clone());
             return ControlFlow::Break(());
         }
-        (left, bytes) = (left - 1, bytes + unit.content_bytes());
+        (left, bytes) = (left - 1, bytes + options.weight(unit));
         visit(unit);
         ControlFlow::Continue(())
     });
@@ -90,7 +93,7 @@ impl<'a> Options<'a> {
         let mut words = words.iter();
         while let Some(word) = words.next() {
             match (&*keyword(word), kind) {
-                (b"match", _) => options.pattern = Some(value_of(&mut words)?),
+                (b"match", _) => options.pattern = Some(check_pattern(value_of(&mut words)?)?),
                 (b"count", _) => {
                     let count = usize::try_from(integer(value_of(&mut words)?)?);
                     options.count = count.ok().filter(|count| *count > 0).ok_or(Failure::SYNTAX)?;
@@ -102,6 +105,12 @@ impl<'a> Options<'a> {
             }
         }
         Ok(options)
+    }
+
+    /// How much of a page the unit takes.
+    fn weight(&self, unit: &Unit) -> usize {
+        let steps = self.pattern.map_or(0, |pattern| pattern.len().min(unit.name.len()) * unit.name.len());
+        unit.content_bytes() + steps / MATCH_STEPS_PER_BYTE
     }
 
     fn matches(&self, name: &[u8]) -> bool {

@@ -34,8 +34,7 @@ pub fn insert(entry: &mut Entry, args: Args) -> Outcome {
         }
         let at = clamp_index(index, length);
         let first = at.saturating_sub(NEIGHBOURS);
-        let neighbours =
-            Vec::from_iter(array.slots_in(first..length.min(at + NEIGHBOURS)).into_iter().map(|slot| slot.0));
+        let neighbours = Vec::from_iter(array.slots_in(first..length.min(at + NEIGHBOURS)).map(|slot| slot.0));
         let (before, after) = neighbours.split_at(neighbours.len().min(at - first));
         edits.insert(array, Opening::between(before, after), &values)?;
         Ok(Reply::count(length + values.len()))
@@ -57,7 +56,7 @@ pub fn pop(entry: &mut Entry, args: Args) -> Outcome {
     write_each(entry, &parse_path(path)?, Shape::Array, |array, edits| {
         let length = array.length();
         let popped = array.element(clamp_index(index, length).min(length.saturating_sub(1)) as i64);
-        Ok(popped.inspect(|element| edits.remove(element)).map_or(Reply::Null, |element| Reply::bulk(element.json())))
+        popped.map_or(Ok(Reply::Null), |element| edits.remove(&element).map(|()| Reply::bulk(element.json())))
     })
 }
 
@@ -68,7 +67,7 @@ pub fn trim(entry: &mut Entry, args: Args) -> Outcome {
         let length = array.length();
         let kept = clamp_index(start, length)..length.min(clamp_index(stop, length) + 1);
         for dropped in [0..kept.start, kept.end.max(kept.start)..length] {
-            array.elements_in(dropped).for_each(|element| edits.remove(&element));
+            array.elements_in(dropped).try_for_each(|element| edits.remove(&element))?;
         }
         Ok(Reply::count(kept.len()))
     })
@@ -76,7 +75,7 @@ pub fn trim(entry: &mut Entry, args: Args) -> Outcome {
 
 /// `JSON.ARRLEN key [path]`
 pub fn length(entry: &mut Entry, args: Args) -> Outcome {
-    read_each(entry, optional_path(args)?, Shape::Array, |array| Reply::count(array.length()))
+    read_each(entry, optional_path(args)?, Shape::Array, |array| Ok(Reply::count(array.length())))
 }
 
 /// `JSON.ARRINDEX key path json [start [stop]]`. The stop is not searched, and 0 stands for the end.
@@ -91,7 +90,7 @@ pub fn index(entry: &mut Entry, args: Args) -> Outcome {
     read_each(entry, args[0], Shape::Array, |array| {
         let length = array.length();
         let (start, stop) = (clamp_index(start, length), if stop == 0 { length } else { clamp_index(stop, length) });
-        let found = array.elements_in(start..stop).position(|element| is_same(&element.json(), &wanted.text));
-        found.map_or(Reply::Integer(-1), |offset| Reply::count(start + offset))
+        let found = array.slots_in(start..stop).position(|slot| is_same(&array.json_of(slot), &wanted.text));
+        Ok(found.map_or(Reply::Integer(-1), |offset| Reply::count(start + offset)))
     })
 }

@@ -1,9 +1,12 @@
 //! The writes that a command plans while it reads a document, and makes once all of them are known to be allowed.
 
+use std::rc::Rc;
+
 use cellmesh_crdt::{Blob, Key};
 
 use super::canonical::{Canonical, DEPTH_MAX};
 use super::counts::Counts;
+use super::meter::Meter;
 use super::node::Node;
 use super::place::rank::Opening;
 use super::place::{END, Place, Step};
@@ -20,6 +23,8 @@ use crate::payload::{self, parts_under};
 pub struct Edits {
     planned: Vec<(Place, Edit)>,
     bytes: usize,
+    largest_bytes: usize,
+    meter: Rc<Meter>,
     /// Each object that gains a member, with the member's order.
     new_members: Vec<(Place, u64)>,
     /// Each array once for every element that it loses.
@@ -93,6 +98,10 @@ impl Target {
 }
 
 impl Edits {
+    pub fn new(meter: Rc<Meter>) -> Self {
+        Self { meter, ..Self::default() }
+    }
+
     /// Replaces a value where it stands.
     pub fn assign(&mut self, node: &Node<'_>, value: &Canonical) -> Outcome<()> {
         self.write(Target::of(node), value, Grain::Whole)
@@ -151,7 +160,8 @@ impl Edits {
     }
 
     /// Removes a value and all that is under it.
-    pub fn remove(&mut self, node: &Node<'_>) {
+    pub fn remove(&mut self, node: &Node<'_>) -> Outcome<()> {
+        self.count_bytes(node.place.len())?;
         let covered = node.covered.iter().filter_map(Value::decode);
         let hidden_names = match node.step() {
             Some(Step::Original { origin, .. }) => origin.to_vec(),
@@ -163,6 +173,7 @@ impl Edits {
         if node.is_parent_implied {
             self.planned.push((Place::from_slice(node.parent_place()), Edit::Mark(Role::Kept)));
         }
+        Ok(())
     }
 
     /// Brings a number to `result` by an increment, which adds up with concurrent ones.
@@ -170,6 +181,7 @@ impl Edits {
         let are_increments_set_aside = number.sum.is_none() && number.increments().is_some();
         let ends = number.amount().zip(Amount::parse(&result.text)).filter(|_| !are_increments_set_aside);
         let Some((start, end)) = ends else { return self.assign(number, result) };
+        self.count_bytes(number.place.len())?;
         self.planned.push((number.place.clone(), Edit::Increment(&end - &start)));
         let becomes_float = Shape::of(number.text) == Shape::Integer && Shape::of(&result.text) == Shape::Float;
         if becomes_float && !number.own.is_float {
@@ -190,7 +202,10 @@ impl Edits {
         if self.bytes > BYTES_MAX {
             return Err(Failure::new("ERR the write is too large, with all the places that it writes"));
         }
-        Ok(())
+        // As in a reply, one value can be written whatever its size.
+        let smaller = bytes.min(self.largest_bytes);
+        self.largest_bytes = bytes.max(self.largest_bytes);
+        self.meter.hold(size_of::<(Place, Edit)>() + smaller)
     }
 
     /// Makes the writes. One that replaces a place overrules those under it.

@@ -2,12 +2,13 @@
 
 use std::rc::Rc;
 
-use regex::Regex;
-
 use super::canonical::{Canonical, spell_key};
+use super::pattern::SOURCE_BYTES_MAX;
 
 /// Filters and brackets may lie this deep inside one another, which bounds the recursion over them.
 const NESTING_MAX: usize = 32;
+/// The selectors and conditions that all paths of one command may have. Each takes up to a hundred times its text.
+const STEPS_MAX: usize = 1 << 16;
 /// The marks that a key may have without quotes, beside letters, digits and all that is not ASCII.
 const KEY_MARKS: &[u8] = b"_-+#$%/:^`~";
 
@@ -49,7 +50,7 @@ pub enum Filter {
     Not(Box<Filter>),
     Exists(Operand),
     Compare(Operand, Comparison, Operand),
-    Matches(Operand, Regex),
+    Matches(Operand, String),
     /// The same, with a pattern that is in the document.
     MatchesFound(Operand, Operand),
 }
@@ -76,16 +77,27 @@ impl<'a> Path<'a> {
     pub const DEFAULT: &'static [u8] = b".";
 
     pub fn parse(source: &'a [u8]) -> Result<Self, String> {
+        Self::parse_within(source, &mut { STEPS_MAX })
+    }
+
+    /// Paths that one command keeps at once.
+    pub fn parse_all(sources: &[&'a [u8]]) -> Result<Vec<Self>, String> {
+        let mut steps_left = STEPS_MAX;
+        sources.iter().map(|source| Self::parse_within(source, &mut steps_left)).collect()
+    }
+
+    fn parse_within(source: &'a [u8], steps_left: &mut usize) -> Result<Self, String> {
         let source = str::from_utf8(source).map_err(|_| "the path is not valid UTF-8")?;
         if source.is_empty() {
             return Err("bad path: it is empty".into());
         }
         let is_legacy = !matches!(source.as_bytes(), [b'$'] | [b'$', b'.' | b'[', ..]);
         let rest = if is_legacy && source != "." { source } else { &source[1..] };
-        let mut parser = Parser { rest, nesting: 0 };
+        let mut parser = Parser { rest, nesting: 0, steps_left: *steps_left };
         let segments = parser.path(is_legacy).map_err(|expected| {
             format!("bad path: expected {expected} at byte {}", source.len() - parser.rest.len() + 1)
         })?;
+        *steps_left = parser.steps_left;
         Ok(Self { source, is_legacy, segments })
     }
 }
@@ -106,10 +118,12 @@ type Parsed<T> = Result<T, &'static str>;
 struct Parser<'a> {
     rest: &'a str,
     nesting: usize,
+    steps_left: usize,
 }
 
 impl<'a> Parser<'a> {
     fn path(&mut self, is_legacy: bool) -> Parsed<Vec<Segment>> {
+        self.count_steps(1)?;
         let mut segments = Vec::new();
         if is_legacy && !self.rest.is_empty() && !self.rest.starts_with(['.', '[']) {
             segments.push(Segment { descends: false, selectors: self.dotted()? });
@@ -130,7 +144,13 @@ impl<'a> Parser<'a> {
         }
     }
 
+    fn count_steps(&mut self, count: usize) -> Parsed<()> {
+        self.steps_left = self.steps_left.checked_sub(count).ok_or("fewer steps or shorter regular expressions")?;
+        Ok(())
+    }
+
     fn dotted(&mut self) -> Parsed<Vec<Selector>> {
+        self.count_steps(1)?;
         if self.take("*") {
             return Ok(vec![Selector::All]);
         }
@@ -192,7 +212,9 @@ impl<'a> Parser<'a> {
         if self.token("=~") {
             return match self.operand()? {
                 Operand::Literal(text) => {
-                    let pattern = serde_json::from_slice::<String>(&text).ok().and_then(|text| Regex::new(&text).ok());
+                    self.count_steps(text.len().saturating_mul(STEPS_MAX / SOURCE_BYTES_MAX))?;
+                    let pattern = serde_json::from_slice::<String>(&text).ok();
+                    let pattern = pattern.filter(|source| regex_syntax::parse(source).is_ok());
                     Ok(Filter::Matches(left, pattern.ok_or("a regular expression in quotes")?))
                 }
                 path => Ok(Filter::MatchesFound(left, path)),
@@ -252,8 +274,10 @@ impl<'a> Parser<'a> {
     }
 
     fn separated<T>(&mut self, separator: &str, item: impl Fn(&mut Self) -> Parsed<T>) -> Parsed<Vec<T>> {
+        self.count_steps(1)?;
         let mut items = vec![item(self)?];
         while self.token(separator) {
+            self.count_steps(1)?;
             items.push(item(self)?);
         }
         Ok(items)

@@ -6,8 +6,9 @@ use itertools::Itertools;
 use super::canonical::spell;
 use super::node::Node;
 use super::path::Path;
-use super::text::{self, Layout, Shape};
-use super::visit::{find, no_document, no_match, parse_path, read_each, with_root};
+use super::select::select;
+use super::text::{Layout, Shape};
+use super::visit::{find_first, map_matches, no_document, no_match, parse_path, read_each, refusal, with_root};
 use super::{BYTES_MAX, optional_path};
 use crate::arguments::{Args, value_of};
 use crate::command::Keys;
@@ -30,12 +31,13 @@ pub fn get(entry: &mut Entry, args: Args) -> Outcome {
             // Old clients still send it, and nothing is escaped without need anyway.
             word if word.eq_ignore_ascii_case(b"NOESCAPE") => continue,
             path => {
-                paths.push(parse_path(path)?);
+                paths.push(*path);
                 continue;
             }
         };
         *option = value_of(&mut args)?;
     }
+    let paths = Path::parse_all(&paths).map_err(refusal)?;
     with_root(entry, |root, _| {
         let Some(root) = root else { return Ok(Reply::Null) };
         let json = if paths.is_empty() { root.json() } else { gather(&root, &paths)?.into() };
@@ -57,37 +59,45 @@ pub fn get_many(keys: &mut Keys, args: Args) -> Outcome {
 /// The matches of one path, or an object with those of each path.
 fn gather(root: &Node<'_>, paths: &[Path<'_>]) -> Outcome<Vec<u8>> {
     let is_legacy = paths.iter().all(|path| path.is_legacy);
-    let mut out = Vec::new();
+    let (mut out, mut counted) = (Vec::new(), 0);
     if let [path] = paths {
-        return write_matches(root, path, is_legacy, &mut out).map(|()| out);
+        return write_matches(root, path, is_legacy, &mut out, &mut counted).map(|()| out);
     }
     for path in paths.iter().unique_by(|path| path.source) {
         out.push(if out.is_empty() { b'{' } else { b',' });
         out.extend(spell(path.source));
         out.push(b':');
-        write_matches(root, path, is_legacy, &mut out)?;
+        write_matches(root, path, is_legacy, &mut out, &mut counted)?;
     }
     out.push(b'}');
     Ok(out)
 }
 
-fn write_matches(root: &Node<'_>, path: &Path<'_>, is_legacy: bool, out: &mut Vec<u8>) -> Outcome<()> {
-    let matches = find(root, &path.segments)?;
-    // The last match is not counted, so that one value can be read whatever its size.
-    let mut fits = true;
+/// `counted` is how much of the reply has room. The last match needs none, so one value can be read whatever its size.
+fn write_matches(
+    root: &Node<'_>,
+    path: &Path<'_>,
+    is_legacy: bool,
+    out: &mut Vec<u8>,
+    counted: &mut usize,
+) -> Outcome<()> {
     let mut write = |node: &Node<'_>, out: &mut Vec<u8>| {
-        fits &= out.len() <= BYTES_MAX;
-        if fits {
-            node.write(out);
+        if out.len() > BYTES_MAX {
+            return Err(too_large());
         }
+        node.meter().hold(out.len() - std::mem::replace(counted, out.len()))?;
+        out.reserve(node.text.len() + b",".len());
+        node.write(out);
+        Ok(())
     };
-    out.reserve(matches.first().map_or(0, |first| first.text.len()) + b"[]".len());
     if is_legacy {
-        write(matches.first().ok_or_else(|| no_match(path))?, out);
-    } else {
-        text::write_list(*b"[]", &matches, out, write);
+        return write(&find_first(root, &path.segments)?.ok_or_else(|| no_match(path))?, out);
     }
-    fits.then_some(()).ok_or_else(too_large)
+    out.push(b'[');
+    select(root, &path.segments, &mut |node| write(node, out).map(|()| out.push(b',')))?;
+    out.pop_if(|last| *last == b',');
+    out.push(b']');
+    Ok(())
 }
 
 fn too_large() -> Failure {
@@ -99,8 +109,10 @@ pub fn type_name(entry: &mut Entry, args: Args) -> Outcome {
     let path = parse_path(optional_path(args)?)?;
     let names = with_root(entry, |root, _| {
         let Some(root) = root else { return Ok(Reply::Null) };
-        let mut names = find(&root, &path.segments)?.into_iter().map(|node| Reply::bulk(node.shape().name()));
-        Ok(if path.is_legacy { names.next().unwrap_or(Reply::Null) } else { Reply::Array(names.collect()) })
+        let names = map_matches(&root, &path.segments, |node| {
+            node.meter().hold(2 * size_of::<Reply>()).map(|()| Reply::bulk(node.shape().name()))
+        })?;
+        Ok(if path.is_legacy { names.into_iter().next().unwrap_or(Reply::Null) } else { Reply::Array(names) })
     })?;
     // RESP3 clients expect one more array around the answer.
     Ok(Reply::ByProtocol(Box::new([names.clone(), Reply::Array(vec![names])])))
@@ -110,11 +122,13 @@ pub fn type_name(entry: &mut Entry, args: Args) -> Outcome {
 pub fn object_keys(entry: &mut Entry, args: Args) -> Outcome {
     read_each(entry, optional_path(args)?, Shape::Object, |object| {
         let decoded = |key: &[u8]| serde_json::from_slice::<String>(&[b"\"", key, b"\""].concat()).ok();
-        Reply::Array(object.children().iter().filter_map(|member| decoded(member.key()?)).map(Reply::bulk).collect())
+        let keys = object.child_slots().filter_map(|(step, ..)| decoded(step.key()?));
+        let replies = keys.map(|key| object.meter().hold(size_of::<Reply>() + key.len()).map(|()| Reply::bulk(key)));
+        replies.try_collect().map(Reply::Array)
     })
 }
 
 /// `JSON.OBJLEN key [path]`
 pub fn object_length(entry: &mut Entry, args: Args) -> Outcome {
-    read_each(entry, optional_path(args)?, Shape::Object, |object| Reply::count(object.member_count()))
+    read_each(entry, optional_path(args)?, Shape::Object, |object| Ok(Reply::count(object.member_count())))
 }

@@ -86,7 +86,7 @@ pub fn append(entry: &mut Entry, args: Args) -> Outcome {
 /// `JSON.STRLEN key [path]`, in bytes.
 pub fn length(entry: &mut Entry, args: Args) -> Outcome {
     read_each(entry, optional_path(args)?, Shape::String, |string| {
-        decode::<String>(string.text).map_or(Reply::Null, |string| Reply::count(string.len()))
+        Ok(decode::<String>(string.text).map_or(Reply::Null, |string| Reply::count(string.len())))
     })
 }
 

@@ -1,14 +1,17 @@
 //! The parts that a document's unit holds, and their payloads.
 
 use std::cell::RefCell;
+use std::rc::Rc;
 
 use cellmesh_crdt::{Actor, Blob, Closing, NAME_BYTES, Part, Unit, Version};
 use itertools::Itertools;
 use smallvec::SmallVec;
 
 use super::counts::Counts;
+use super::meter::Meter;
 use super::place::{END, Name, Place, Step, extended};
 use super::text::Shape;
+use crate::failure::Outcome;
 use crate::number::{self, Amount, Item};
 use crate::payload::{self, parts_under};
 use crate::value;
@@ -172,11 +175,17 @@ pub struct Document<'a> {
     unit: &'a Unit,
     closings: &'a [Closing],
     pub counts: RefCell<Counts>,
+    pub meter: Rc<Meter>,
 }
 
 impl<'a> Document<'a> {
     pub fn new(unit: &'a Unit, closings: &'a [Closing]) -> Self {
-        Self { unit, closings, counts: RefCell::default() }
+        Self { unit, closings, counts: RefCell::default(), meter: Rc::default() }
+    }
+
+    /// Counts bytes of it that a command reads or copies.
+    pub fn pass(&self, bytes: usize) -> Outcome<()> {
+        self.meter.pass(bytes, || self.unit.content_bytes())
     }
 
     pub fn whole(&self) -> Region<'_> {
@@ -197,6 +206,10 @@ pub struct Region<'a> {
 impl<'a> Region<'a> {
     pub fn is_empty(&self) -> bool {
         self.parts.is_empty() && self.numbers.is_empty()
+    }
+
+    pub fn part_count(&self) -> usize {
+        self.parts.len() + self.numbers.len()
     }
 
     /// The region of a place in this one.

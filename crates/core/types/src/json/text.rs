@@ -59,7 +59,7 @@ pub fn elements(array: &[u8]) -> impl Iterator<Item = &[u8]> {
 }
 
 /// The members of an object: each key as it is spelled, without its quotes, and its value.
-pub fn members(object: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
+pub fn members(object: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> + Clone {
     let mut rest = inside(object);
     std::iter::from_fn(move || Some((inside(take_value(&mut rest)?), take_value(&mut rest)?)))
 }

@@ -103,9 +103,10 @@ pub fn merge(entry: &mut Entry, args: Args) -> Outcome {
 
 fn merge_into(node: &Node<'_>, patch: &[u8], edits: &mut Edits) -> Outcome<()> {
     match (node.shape(), Shape::of(patch)) {
-        (_, Shape::Null) if node.key().is_some() => edits.remove(node),
+        (_, Shape::Null) if node.key().is_some() => edits.remove(node)?,
         (Shape::Object, Shape::Object) => {
-            let member = node.member_finder(text::members(patch).count());
+            node.pass(patch.len() + text::members(patch).count() * node.place.len())?;
+            let member = node.member_finder(text::members(patch).map(|(key, _)| key));
             for (order, (key, patch)) in (node.next_order()..).zip(text::members(patch)) {
                 match member(key) {
                     Some(member) => merge_into(&member, patch, edits)?,
@@ -147,8 +148,8 @@ pub fn delete(entry: &mut Entry, args: Args) -> Outcome {
                 .is_some_and(|_| matches.iter().all(|node| node.depth == 1) && !root.has_more_than(matches.len()))
         };
         match root.filter(is_emptied) {
-            Some(root) => edits.remove(&root),
-            None => matches.iter().for_each(|node| edits.remove(node)),
+            Some(root) => edits.remove(&root)?,
+            None => matches.iter().try_for_each(|node| edits.remove(node))?,
         }
         Ok(Reply::count(matches.len()))
     })

@@ -87,3 +87,12 @@ fn a_number_whose_every_slot_a_peer_has_filled_still_counts() {
         assert_eq!([cell.run("INCR k"), cell.run("GET k")], [sum, sum]);
     }
 }
+
+#[test]
+fn no_pattern_makes_a_page_take_long() {
+    let [mut cell] = cells();
+    (0..20).for_each(|member| _ = cell.run(&format!("SADD k {member}{}", "a".repeat(60_000))));
+    assert!(cell.run(&format!("SSCAN k 0 MATCH *{}b", "a".repeat(30_000))).starts_with("ERR a pattern"));
+    let page = cell.run(&format!("SSCAN k 0 COUNT 1000 MATCH *{}b", "a".repeat(1000)));
+    assert!(!page.starts_with("[0,") && !page.starts_with("ERR"), "{page}");
+}

@@ -87,8 +87,13 @@ impl Stream {
 
     fn take_messages(&mut self, now: Now) -> Result<(), WireError> {
         if self.home.wants_input() {
-            let messages = std::mem::take(&mut *self.inbox.messages.lock());
-            return messages.iter().try_for_each(|(message, _)| self.home.handle_asks(message, now));
+            let next = || self.inbox.messages.lock().pop_front();
+            while (self.home.wants_input() || self.home.takes_early_input())
+                && let Some((message, _)) = next()
+            {
+                self.home.handle_asks(&message, now)?;
+            }
+            return Ok(());
         }
         let next = || self.inbox.messages.lock().pop_front_if(|(message, _)| message.len() <= EARLY_BYTES_MAX);
         while self.home.takes_early_input()

@@ -224,6 +224,18 @@ fn a_small_request_cannot_build_a_huge_reply() {
 }
 
 #[test]
+fn a_small_request_cannot_ask_for_endless_work() {
+    let (firsts, patterns) = (vec!["0"; 20_000].join(","), vec!["@=~'x{50000}y'"; 100].join("||"));
+    on_one_cell(&format!(
+        "JSON.SET d $ [[\"{}\",1]]
+        JSON.TYPE d $[{firsts}][1] -> ERR the path visits too many values
+        JSON.GET d $[0][?{patterns}] -> ERR the path visits too many values
+        JSON.GET d $[0][?@=~'^x+y'] -> []",
+        "x".repeat(100_000),
+    ));
+}
+
+#[test]
 fn an_edit_is_a_small_part_beside_the_untouched_text() {
     let [mut cell] = cells();
     check(&mut cell, &format!(r#"JSON.SET d $ {{"notes":"{}","status":"new"}}"#, "x".repeat(5_000)));
