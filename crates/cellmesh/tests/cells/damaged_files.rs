@@ -4,7 +4,7 @@ use std::fs;
 use std::ops::Range;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use cellmesh_harness::{Cluster, Cut, ReplyExt, command};
 use itertools::Itertools;
 use rand::rngs::StdRng;
@@ -47,6 +47,21 @@ async fn write(cluster: &Cluster, ship: &str, indexes: Range<usize>) -> Result<(
     run_all(cluster, ship, indexes.map(|index| command!["SET", format!("{ship}:{index}"), value(index)])).await
 }
 
+/// A file gets its spare a moment after it is written.
+async fn kill_once_spared(cluster: &Cluster, ship: &str) -> Result<()> {
+    let store = cluster.folder(ship).join("data/store");
+    cluster.pause(ship)?;
+    let lacks_spare = |file: &fs::DirEntry| {
+        let (name, bytes) = (file.file_name().display().to_string(), file.metadata().map_or(0, |file| file.len()));
+        (name.ends_with(".sst") || name.starts_with("MANIFEST"))
+            && !store.join(format!("spares/{name}@{bytes}")).exists()
+    };
+    match fs::read_dir(&store)?.flatten().find(lacks_spare) {
+        Some(file) => cluster.resume(ship).and(Err(anyhow!("{file:?} has none"))),
+        None => cluster.kill(ship).await,
+    }
+}
+
 /// Harms the file of this kind that holds the most.
 fn harm(data: &Path, kind: &str, harm: Harm, random: &mut StdRng) -> Result<()> {
     let is_of_kind = |path: &str| path.contains(kind) && path.contains("spares/") == (kind == "spares/");
@@ -81,7 +96,7 @@ async fn each_write_arrives_or_lay_in_the_damage_and_is_reported(how: Harm) -> R
         cluster.serve(ship).await?;
         run_when_ready(&cluster, ship, "GET nothing").await?;
         write(&cluster, ship, LOGGED).await?;
-        cluster.kill(ship).await?;
+        cluster.wait_for("the spares", || kill_once_spared(&cluster, ship)).await?;
         harm(&cluster.folder(ship).join("data"), kind, how, &mut random).context(*kind)?;
         cluster.serve(ship).await?;
     }

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::SessionId;
 
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 const HEADER_BYTES: usize = 3;
 const REPLIES_START: usize = HEADER_BYTES + size_of::<u32>();
 const ORDERS_START: usize = HEADER_BYTES + size_of::<u64>();

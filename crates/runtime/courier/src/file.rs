@@ -14,8 +14,9 @@ use serde::{Deserialize, Serialize};
 use crate::{Chunk, Error};
 
 const MAGIC: &[u8; 16] = b"cellmesh courier";
-/// Format 1 had no receipts, and those of format 2 had no effects. Neither named removals.
-pub(crate) const VERSION: u8 = 3;
+/// Format 1 had no receipts, and those of format 2 had no effects. Neither named removals. Format 4 adds floors,
+/// and items that an earlier release would misread.
+pub(crate) const VERSION: u8 = 4;
 const LABEL_BYTES_MAX: u32 = 1024;
 /// Room for the largest value that a client may send.
 const RECORD_BYTES_MAX: u32 = 1 << 30;
