@@ -54,6 +54,7 @@ fn of_concurrent_openings_the_latest_counts() {
         "{both}; a: STOCK.TAKE k 30 = 70; merge; a: STOCK.TAKE k 1 = {SHORT}; b: STOCK.TAKE k 71 = {SHORT}; \
          b: STOCK.TAKE k 70 = 30; all: STOCK.SHARES k = [*, 0, a, -30, b, 30]"
     ));
+    play(&format!("{both}; a: STOCK.GIVE k c 100; merge; c: STOCK.TAKE k 100 = 0; b: STOCK.TAKE k 1 = {SHORT}"));
     play(
         "a: STOCK.ADD k 9 NX; a: STOCK.TAKE k 4; a: DEL k = 1; a: STOCK.ADD k 2 NX = 2; all: STOCK.SHARES k = [*, 0, a, 2]",
     );
