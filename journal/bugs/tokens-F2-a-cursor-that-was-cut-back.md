@@ -1,0 +1,15 @@
+# tokens-F2: a consumer keeps deleted keys for good
+
+**Found by.** The list of known bugs of 0.3.0.
+
+**How it showed.** A consumer read 200 keys at a dark ship, and made one call at a depot. The ship deleted 199 and returned, and the consumer kept
+200.
+
+**Cause.** The depot cut the cursor down to nothing, and later took it for a new consumer, which needs no `rescan`.
+
+**Fix.** The cursor keeps the spans where it was cut back to nothing. A `rescan` at every cut was rejected, since any replica that lags would cause
+one.
+
+**Tests.** `changes::a_mirror_drops_removed_keys_after_a_call_at_a_cell_that_had_none_of_them` in `cells`. It fails on 0.3.0.
+
+**Cost.** A few bytes at the end of a cursor. Cursors of 0.3.0 still work.
