@@ -125,6 +125,7 @@ fn report(entry: &mut Entry, origin_ms: u64, unit_ms: i64) -> Outcome {
     if !entry.exists() {
         return Ok(NO_KEY.into());
     }
+    let rounded = |left_ms: i64| left_ms / unit_ms + i64::from(2 * (left_ms % unit_ms) >= unit_ms);
     let left_ms = entry.deadline_ms().map(|deadline| deadline.saturating_sub(origin_ms).cast_signed());
-    Ok(left_ms.map_or(NO_DEADLINE, |left_ms| left_ms.saturating_add(unit_ms / 2) / unit_ms).into())
+    Ok(left_ms.map_or(NO_DEADLINE, rounded).into())
 }

@@ -98,3 +98,10 @@ fn a_small_collection_combines_with_a_large_one() {
          a: ZINTER 2 large ranked WITHSCORES = [000, 3, 499, 6]"
     ));
 }
+
+#[test]
+fn a_bound_may_lie_beyond_the_floats() {
+    crate::script::play(
+        "a: ZADD k 0 m; a: ZCOUNT k -1e400 1e400 = 1; a: ZCOUNT k 1e-400 1 = 1; a: ZCOUNT k (1e-400 1 = 0",
+    );
+}

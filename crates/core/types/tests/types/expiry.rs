@@ -234,3 +234,8 @@ fn an_endless_life_that_was_deleted_does_not_reach_a_later_deadline() {
     let spared = "a: SADD k m; a: EXPIRE k 10; merge; b: SADD k n; a: PERSIST k; a: DEL k; merge";
     play(&format!("{spared}; a: EXPIRE k 10; merge; b: SADD k doomed; a: DEL k; wait 11; all: EXISTS k = 0"));
 }
+
+#[test]
+fn the_largest_deadline_is_rounded_as_in_valkey() {
+    play("a: SET k 1; a: PEXPIREAT k 9223372036854775807; a: EXPIRETIME k = 9223372036854776");
+}

@@ -164,3 +164,8 @@ fn a_bounded_increment_is_judged_on_what_its_cell_has_seen_and_merges_as_an_incr
     );
     play("a: SET k 5; merge; a: INCREX k BYINT -4 LBOUND 0; b: INCREX k BYINT -4 LBOUND 0 = [1, -4]; all: GET k = -3");
 }
+
+#[test]
+fn an_increment_of_an_infinite_score_is_no_assignment() {
+    play("a: ZADD k inf m; merge; a: ZADD k 5 m; b: ZINCRBY k 2 m = inf; all: ZSCORE k m = 7; all: CONFLICTS k = []");
+}

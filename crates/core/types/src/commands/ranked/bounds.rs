@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::arguments::{self, integer};
+use crate::arguments::integer;
 use crate::failure::{Failure, Outcome};
 use crate::index::{Border, Ranking};
 
@@ -47,8 +47,9 @@ impl<'a> Stretch<'a> {
 impl<'a> Border<'a> {
     fn score(text: &[u8], is_high: bool) -> Outcome<Self> {
         let (is_excluded, text) = text.strip_prefix(b"(").map_or((false, text), |rest| (true, rest));
-        let score = if text.is_empty() { Ok(0.0) } else { arguments::float(text) };
-        let score = score.map_err(|_| Failure::new("ERR min or max is not a float"))?;
+        // Unlike a score, a bound may be too large or too small to hold.
+        let score = if text.is_empty() { Some(0.0) } else { str::from_utf8(text).ok().and_then(|it| it.parse().ok()) };
+        let score = score.filter(|score: &f64| !score.is_nan()).ok_or(Failure::new("ERR min or max is not a float"))?;
         Ok(Self::Score { score, is_after: is_high != is_excluded })
     }
 

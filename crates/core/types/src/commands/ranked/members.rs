@@ -81,7 +81,7 @@ fn add(entry: &mut Entry, args: Args) -> Outcome {
         let old = entry.read(&unit_name, value::score);
         if options.increments {
             let new = old.map_or(given, |old| old + given);
-            return if options.allow(old, new) { increment(entry, &unit_name, new) } else { Ok(Reply::Null) };
+            return if options.allow(old, new) { increment(entry, &unit_name, given, new) } else { Ok(Reply::Null) };
         }
         // An unchanged score is written too, so that the member outlives a concurrent removal.
         if options.allow(old, given) {
@@ -92,14 +92,18 @@ fn add(entry: &mut Entry, args: Args) -> Outcome {
     Ok(counted.into())
 }
 
-/// Stores the exact step from the present score to `new`. There is no such step to or from an infinity.
-fn increment(entry: &mut Entry, unit_name: &[u8], new: f64) -> Outcome {
+/// Stores the exact step from the present score to `new`. An infinity hides the step as given, and there is none to one.
+fn increment(entry: &mut Entry, unit_name: &[u8], given: f64, new: f64) -> Outcome {
     if new.is_nan() {
         return Err(Failure::new("ERR resulting score is not a number (NaN)"));
     }
     let old = entry.read(unit_name, |unit, closings| Some(value::exact_score(unit, closings)));
-    match Amount::from_f64(new).zip(old.unwrap_or(Some(Amount::ZERO))) {
-        Some((new, old)) => number::increment(entry, unit_name, WHOLE_UNIT, &(&new - &old)),
+    let step = match old.unwrap_or(Some(Amount::ZERO)) {
+        Some(old) => Amount::from_f64(new).map(|new| &new - &old),
+        None => Amount::from_f64(given),
+    };
+    match step {
+        Some(step) => number::increment(entry, unit_name, WHOLE_UNIT, &step),
         None => value::assign(entry, unit_name, value::encode_score(new)),
     }
     Ok(Reply::Double(new))
