@@ -9,7 +9,7 @@ use bytes::Bytes;
 use cellmesh_ahead::ReadAhead;
 use cellmesh_crdt::{Actor, CellId, Knowledge, Now, RING, Tier};
 use cellmesh_map::{CellSpec, Map, Version};
-use cellmesh_mesh::{Identity, Mesh, Proof, ProposalError, Ticket, View};
+use cellmesh_mesh::{Boot, Identity, Mesh, Proof, ProposalError, Ticket, View};
 use cellmesh_replica::memory::{Fault, MemoryDisk};
 use cellmesh_replica::{Lsn, Replica};
 use cellmesh_session::{OwnHome, Service, Users};
@@ -34,6 +34,8 @@ pub struct Cell {
     pub place: u64,
     /// How far its wall clock is ahead.
     pub clock_error_ms: i64,
+    /// Whether its machine runs on while the cell is down.
+    pub keeps_running: bool,
     /// None while it is down.
     pub process: Option<Process>,
     pub(crate) on_disk: OnDisk,
@@ -135,6 +137,7 @@ impl Cell {
             disk: MemoryDisk::default(),
             place: 0,
             clock_error_ms: 0,
+            keeps_running: true,
             process: None,
             on_disk: OnDisk::default(),
             backup: None,
@@ -211,8 +214,9 @@ impl World {
         let replica = Arc::new(replica.unwrap_or_else(|error| panic!("{} does not start: {error}", cell.spec.name)));
         let (announce, replica_events) = mpsc::channel();
         replica.observe(move |event| _ = announce.send(event));
-        let (proof, entropy) = (cell.proof.clone(), self.random.random());
-        let identity = Identity { spec: cell.spec.clone(), seeds, proof, place: cell.place, entropy };
+        let (proof, entropy) = (cell.proof.clone(), self.random.random::<u64>());
+        let boot = Boot { id: if cell.keeps_running { 0 } else { entropy.into() }, age: self.now };
+        let identity = Identity { spec: cell.spec.clone(), seeds, proof, place: cell.place, boot, entropy };
         let open = |config| Mesh::open(config, identity, replica.clone(), cell.now(self.now));
         let mesh = self.limits.mesh.clone().map(open).transpose();
         cell.on_disk.durable = replica.published().knowledge;

@@ -11,6 +11,7 @@ use cellmesh_crdt::{CellId, Now, Tier, probe};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use crate::kept_time::KeptTime;
 use crate::local::Local;
 use crate::message::Message;
 
@@ -21,7 +22,7 @@ const TOLERANCE_MS: u64 = 4000;
 const EARLIEST_UNIX_MS: Origin = 1_767_225_600_000;
 
 /// A clock's reading less this cell's uptime. It stays the same while both run on.
-type Origin = i64;
+pub(crate) type Origin = i64;
 
 /// What a core cell says of the time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,14 +30,6 @@ pub(crate) struct Reading {
     own_ms: u64,
     /// The time that it goes by, unless too few core cells have confirmed that.
     agreed_ms: Option<u64>,
-}
-
-/// A correction as it is kept for a start in the dark.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Correction {
-    shift_ms: i64,
-    /// The corrected time when it was made.
-    made_at_ms: u64,
 }
 
 #[derive(Default)]
@@ -51,26 +44,35 @@ pub(crate) struct Clocks {
     agreed_by: BTreeMap<CellId, Origin>,
     /// What the peers were last told: this cell's own clock and the agreed one.
     told: (Origin, Option<Origin>),
+    kept: Option<KeptTime>,
 }
 
-fn origin(unix_ms: u64, uptime: Duration) -> Origin {
+pub(crate) fn origin(unix_ms: u64, uptime: Duration) -> Origin {
     i64::try_from(unix_ms).unwrap_or(i64::MAX) - uptime.as_millis() as i64
 }
 
-fn is_near(left: Origin, right: Origin) -> bool {
+pub(crate) fn is_near(left: Origin, right: Origin) -> bool {
     left.abs_diff(right) < TOLERANCE_MS
 }
 
 impl Clocks {
-    /// The clock may be as wrong as before, or may have been set right since. Time has not gone back, so this takes the
-    /// earliest guess that is not before the correction.
-    pub fn start(saved: Option<Correction>, now: Now) -> Self {
-        let guess = |saved: Correction| {
-            let guesses = [now.unix_ms, now.unix_ms.saturating_add_signed(saved.shift_ms)];
-            guesses.into_iter().filter(|guess| *guess >= saved.made_at_ms).min().unwrap_or(saved.made_at_ms)
+    pub fn start(mut kept: Option<KeptTime>, now: Now) -> Self {
+        let own = origin(now.unix_ms, now.uptime).max(0);
+        let corrected = kept.as_mut().map(|kept| kept.guess(own)).filter(|guess| !is_near(*guess, own));
+        Self { own, corrected, told: (own, None), kept, ..Self::default() }
+    }
+
+    /// A time that has surely come, for deleting what expired before it. A wrong clock may hide a key, but never delete it.
+    pub fn sure_ms(&self, local: &Local) -> u64 {
+        let gone_by = self.corrected.unwrap_or(self.own);
+        let sure = match self.kept {
+            // Nobody else can check the clock of a lone core cell.
+            _ if !local.is_core() && has_lone_core(local) && self.own >= EARLIEST_UNIX_MS => self.own,
+            _ if !local.is_core() => gone_by,
+            Some(kept) => kept.floor,
+            None => self.heard.values().copied().min().unwrap_or(0),
         };
-        let corrected = saved.map(guess).filter(|guess| *guess != now.unix_ms).map(|guess| origin(guess, now.uptime));
-        Self { corrected, told: (origin(now.unix_ms, now.uptime), None), ..Self::default() }
+        local.now.corrected(Some(sure.min(gone_by))).unix_ms.min(local.now.unix_ms)
     }
 
     pub fn forget(&mut self, cell: &CellId) {
@@ -81,9 +83,11 @@ impl Clocks {
     /// Of two clocks that disagree, the one that still shows the time that was last agreed on, or else the only one that
     /// can be right.
     fn steady_one(&self, clocks: [Origin; 2]) -> Option<Origin> {
-        let earlier = self.told.1.iter().chain(self.agreed_by.values()).collect_vec();
+        let kept = self.kept.filter(|kept| kept.is_exact).map(|kept| kept.floor);
+        let earlier = kept.iter().chain(self.agreed_by.values()).collect_vec();
         let is_steady = |clock: &Origin| earlier.iter().any(|earlier| is_near(**earlier, *clock));
-        let possible = || clocks.into_iter().filter(|clock| *clock >= EARLIEST_UNIX_MS).exactly_one().ok();
+        let is_possible = |clock: &Origin| *clock >= EARLIEST_UNIX_MS && self.kept.is_none_or(|it| it.allows(*clock));
+        let possible = || clocks.into_iter().filter(is_possible).exactly_one().ok();
         clocks.into_iter().filter(is_steady).exactly_one().ok().or_else(possible)
     }
 
@@ -106,6 +110,7 @@ impl Clocks {
         if local.peers[from].tier != Tier::Core {
             return;
         }
+        local.peer_mut(from).has_told_time = true;
         let round_trip = local.now.uptime.saturating_sub(asked_at);
         if round_trip > Duration::from_millis(TOLERANCE_MS) {
             return ask_time(from, local);
@@ -124,29 +129,32 @@ impl Clocks {
     fn agreed_clock(&self, own: Origin, local: &Local) -> Option<Origin> {
         let heard = self.heard.values().copied();
         let clocks = heard.chain(local.is_core().then_some(own)).sorted().collect_vec();
+        local.map()?;
         let middles = clocks.get(clocks.len().saturating_sub(1) / 2..=clocks.len() / 2)?;
-        let is_alone = local.map()?.cells().filter(|cell| cell.is_core() && !cell.is_retired()).nth(1).is_none();
         let is_enough = match clocks[..] {
-            [_] => !local.is_core() || is_alone,
+            [clock] if local.is_core() => has_lone_core(local) && (clock >= EARLIEST_UNIX_MS || self.kept.is_none()),
             [first, second] if !is_near(first, second) => return self.steady_one([first, second]),
             _ => true,
         };
         middles.iter().copied().min_by_key(|middle| middle.abs_diff(own)).filter(|_| is_enough)
     }
 
-    /// With nothing to go by, an earlier correction stays.
     pub fn correct(&mut self, local: &mut Local) {
         let own = self.own;
         let agreed = self.agreed_clock(own, local).map(|agreed| if is_near(agreed, own) { own } else { agreed });
-        if let Some(agreed) = agreed
-            && (!is_near(agreed, self.corrected.unwrap_or(own)) || agreed == own)
-        {
-            self.corrected = (agreed != own).then_some(agreed);
-            local.now = local.now.corrected(Some(agreed));
-            local.notebook.state.correction = self.corrected.map(|agreed| {
+        if let Some(agreed) = agreed {
+            self.kept = Some(KeptTime::agreed(self.kept, agreed, own));
+        }
+        if let Some(kept) = &mut self.kept {
+            let clock = agreed.unwrap_or_else(|| kept.guess(own));
+            if is_near(clock, own) {
+                self.corrected = None;
+            } else if !self.corrected.is_some_and(|corrected| is_near(clock, corrected)) {
                 probe!("mesh: corrected a wrong clock");
-                Correction { shift_ms: agreed.saturating_sub(own), made_at_ms: local.now.unix_ms }
-            });
+                self.corrected = Some(clock);
+            }
+            local.now = local.now.corrected(Some(self.corrected.unwrap_or(own)));
+            kept.save(local);
         }
         let (told_own, told_agreed) = self.told;
         // A clock that goes from one wrong time to another changes nobody's median.
@@ -160,6 +168,10 @@ impl Clocks {
             }
         }
     }
+}
+
+fn has_lone_core(local: &Local) -> bool {
+    local.map().is_some_and(|map| map.cells().filter(|cell| cell.is_core() && !cell.is_retired()).nth(1).is_none())
 }
 
 pub(crate) fn ask_time(cell: &CellId, local: &mut Local) {

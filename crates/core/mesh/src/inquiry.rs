@@ -265,6 +265,7 @@ pub(crate) fn has_other_home(range: &Range, local: &Local) -> bool {
 
 /// Whether a core cell has linked, and what it knows of this disk, or its later map, is still on its way.
 pub(crate) fn is_meeting_core(local: &Local) -> bool {
-    let is_new = |peer: &Peer| peer.disk.is_none() || peer.first_version > local.notebook.version();
+    let is_new =
+        |peer: &Peer| peer.disk.is_none() || !peer.has_told_time || peer.first_version > local.notebook.version();
     local.peers.values().any(|peer| peer.tier == Tier::Core && is_new(peer))
 }

@@ -18,6 +18,7 @@ mod gossip;
 mod handover;
 mod homecoming;
 mod inquiry;
+mod kept_time;
 mod lineage;
 mod local;
 mod lost_maps;
@@ -41,6 +42,7 @@ pub use config::Config;
 pub use fleet::{
     Contact, Fate, Finding, Fleet, LinkBacklog, Loss, LostDisk, LostDisks, Objection, Row, UNSENT_WRITES_KNOWN_AFTER,
 };
+pub use kept_time::{Boot, TIME_SAVE_PERIOD};
 pub use mesh::{Effect, Identity, Mesh};
 pub use notebook::NotebookError;
 pub use proposals::Ticket;

@@ -12,7 +12,7 @@ use rangemap::RangeMap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::clock::Correction;
+use crate::kept_time::Correction;
 use crate::lineage::Stamp;
 use crate::marks::Mark;
 use crate::seal::Seal;
@@ -42,7 +42,7 @@ pub(crate) struct State {
     pub is_behind: bool,
     /// The hash slots that the map has yet to pin.
     pub pins: BTreeSet<u16>,
-    /// How the wall clock was last corrected, if it was far off.
+    /// How a release up to 0.3 last corrected the wall clock, if it was far off.
     pub correction: Option<Correction>,
     /// The actors of the latest run.
     pub actors: Vec<Actor>,

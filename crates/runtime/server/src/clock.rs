@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use cellmesh_crdt::Now;
+use cellmesh_mesh::Boot;
 use rustix::time::{ClockId, clock_gettime};
 
 const UNCORRECTED: i64 = i64::MIN;
@@ -41,6 +42,13 @@ impl Clock {
     pub(crate) fn uncorrected(&self) -> Now {
         let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         Now { uptime: self.uptime(), unix_ms: (since_1970.as_millis() as u64).saturating_add_signed(self.shift_ms) }
+    }
+
+    /// The present run of the machine. If it cannot be told from others, each start of the cell counts as a new one.
+    pub(crate) fn boot(&self) -> Boot {
+        let text = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+        let id = u128::from_str_radix(&text.trim().replace('-', ""), 16).unwrap_or_else(|_| rand::random());
+        Boot { id, age: self.started }
     }
 
     /// Reads only the uptime.

@@ -92,7 +92,7 @@ impl MeshHandle {
         };
         let place = folder.place();
         let spec = CellSpec { cluster_address, ..spec_of(settings.cell())? };
-        let identity = Identity { spec, seeds, proof, place, entropy: rand::random() };
+        let identity = Identity { spec, seeds, proof, place, boot: clock.boot(), entropy: rand::random() };
         let config = Config { rounds: RoundsConfig::for_horizon(settings.cluster.horizon), ..Config::default() };
         let mut mesh = Mesh::open(config, identity, storage.replica().clone(), clock.uncorrected())
             .context("reading the map from the data folder")?;
@@ -308,7 +308,8 @@ impl Driver {
         synced.mark_changed();
         let (mut health, mut is_healthy) = (self.storage.watch_synced(), true);
         loop {
-            let wake_at = self.mesh.wake_at().map(|uptime| self.clock.instant_at(uptime));
+            let latest = self.clock.uptime() + cellmesh_mesh::TIME_SAVE_PERIOD;
+            let wake_at = self.clock.instant_at(self.mesh.wake_at().map_or(latest, |uptime| uptime.min(latest)));
             let replica_moved = async {
                 tokio::select! { _ = synced.changed() => {}, _ = published.changed() => {} }
                 sleep(REPLICA_LOOK_GAP).await;
@@ -318,7 +319,7 @@ impl Driver {
                 () = self.syncer.flow_changed() => {}
                 _ = health.wait_for(|_| self.storage.replica().health().is_ok() != is_healthy) => {}
                 _ = queue.recv_many(&mut inputs, usize::MAX) => {}
-                () = sleep_until(wake_at.unwrap_or_else(Instant::now).into()), if wake_at.is_some() => {}
+                () = sleep_until(wake_at.into()) => {}
                 () = replica_moved, if self.mesh.watches_replica() => {}
             }
             is_healthy = self.storage.replica().health().is_ok();

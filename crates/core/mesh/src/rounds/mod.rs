@@ -141,13 +141,21 @@ impl Collection {
         bundles.into_iter().for_each(|bundle| self.reports.hear(from, bundle, local));
     }
 
-    pub fn poll(&mut self, catch_up: &CatchUp, proposals: &mut Proposals, roster: &Roster, local: &mut Local) {
+    /// `sure_ms` is a time that has surely come.
+    pub fn poll(
+        &mut self,
+        sure_ms: u64,
+        catch_up: &CatchUp,
+        proposals: &mut Proposals,
+        roster: &Roster,
+        local: &mut Local,
+    ) {
         let Some(map) = local.own_map() else { return };
         self.exposure.follow(&local.replica, local.listed.iter().map(|stretch| map.range_at(stretch.start)));
         if local.is_core() {
             self.losses.follow(&map, local);
         }
-        self.reports.answer_roll_calls(&map, &self.exposure, local);
+        self.reports.answer_roll_calls(&map, &self.exposure, sure_ms, local);
         self.reports.pass_reports_on(&map, local);
 
         let mut earlier = std::mem::take(&mut self.keepers);

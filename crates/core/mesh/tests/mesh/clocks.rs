@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use cellmesh_replica::memory::MemoryDisk;
 use cellmesh_sim::World as Simulator;
 
 use crate::world::{World, field};
@@ -53,11 +54,54 @@ fn two_core_cells_that_never_agreed_correct_only_a_clock_that_cannot_be_right() 
         let mut world = World::new(2, 2, &[]);
         world.kill("c1");
         world.cell("c0").clock_error_ms = error_ms;
-        ["c0", "c1"].into_iter().for_each(|cell| world.restart(cell));
+        ["c0", "c1"].into_iter().for_each(|cell| world.start_on(cell, MemoryDisk::default()));
         world
     };
     assert_all_on_time(&mut start_with(AT_1970_MS));
     let mut world = start_with(TEN_YEARS_MS);
     world.run_for(Duration::from_secs(2));
     assert_eq!(["c0", "c1"].map(|cell| world.view(cell).clock_origin_ms), [None; 2]);
+}
+
+#[test]
+fn a_restart_in_the_dark_keeps_the_time() {
+    for keeps_running in [true, false] {
+        for (before_ms, after_ms) in [(-20_000, -20_000), (0, AT_1970_MS), (TEN_YEARS_MS, 0), (AT_1970_MS, 0)] {
+            let mut world = World::new(1, 1, &[field("ship", &["*"])]);
+            (world.cell("ship").keeps_running, world.cell("ship").clock_error_ms) = (keeps_running, before_ms);
+            world.restart("ship");
+            world.run_for(Duration::from_secs(30));
+            world.dark.insert("ship".into());
+            world.run_for(Duration::from_secs(200));
+            world.kill("ship");
+            world.cell("ship").clock_error_ms = after_ms;
+            world.restart("ship");
+            world.run_for(Duration::from_secs(2));
+            let error_ms =
+                world.clock("ship").corrected(world.view("ship").clock_origin_ms).unix_ms.abs_diff(world.true_ms());
+            let error_ms_max = if keeps_running || after_ms != AT_1970_MS { 500 } else { 61_000 };
+            assert!(error_ms < error_ms_max, "{error_ms} ms off, from {before_ms} to {after_ms}");
+        }
+    }
+}
+
+#[test]
+fn two_core_cells_that_both_restart_keep_the_time() {
+    let mut world = World::new(2, 1, &[]);
+    world.run_for(Duration::from_secs(2));
+    ["c0", "c1"].into_iter().for_each(|cell| world.kill(cell));
+    world.cell("c0").clock_error_ms = TEN_YEARS_MS;
+    ["c0", "c1"].into_iter().for_each(|cell| world.restart(cell));
+    assert_all_on_time(&mut world);
+}
+
+#[test]
+fn a_sole_home_serves_only_with_the_time_of_the_core_cells_in_reach() {
+    let mut world = World::new(3, 1, &[]);
+    let home = world.homes("key").remove(0);
+    world.kill(&home);
+    (world.cell(&home).keeps_running, world.cell(&home).clock_error_ms) = (false, TEN_YEARS_MS);
+    world.restart(&home);
+    world.run_until(|world| world.serves(&home, "key"));
+    assert!(world.view(&home).clock_origin_ms.is_some());
 }

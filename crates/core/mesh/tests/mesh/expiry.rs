@@ -14,13 +14,16 @@ use crate::world::{World, field};
 const KEY: &[u8] = b"{east}lease";
 const OTHER_KEY: &[u8] = b"{east}other";
 
-fn set_for_a_second(world: &mut World, cell: &str, key: &[u8]) {
+fn run(world: &mut World, cell: &str, args: [&[u8]; 3]) {
     let (now, cell) = (world.clock(cell), world.cell(cell));
-    for args in [[b"SET", key, b"text"], [b"PEXPIRE", key, b"1000"]] {
-        let (command, site) = (Command::find(args[0]).unwrap(), &**cell.view());
-        cell.replica.execute(&[key], Access::Write, now, |keys, _| command.run_at(site, &args, keys)).unwrap();
-    }
+    let (command, site) = (Command::find(args[0]).unwrap(), &**cell.view());
+    cell.replica.execute(&[args[1]], Access::Write, now, |keys, _| command.run_at(site, &args, keys)).unwrap();
     cell.replica.settle().unwrap();
+}
+
+fn set_for_a_second(world: &mut World, cell: &str, key: &[u8]) {
+    run(world, cell, [b"SET", key, b"text"]);
+    run(world, cell, [b"PEXPIRE", key, b"1000"]);
 }
 
 /// The key's deadlines as a frame that ends before its value, if it has any.
@@ -80,5 +83,25 @@ fn a_key_that_a_lost_replica_had_is_kept_for_the_horizon() {
         assert!(deadlines(&mut world, "c0", KEY).is_some());
         world.run_for(Duration::from_mins(12));
         assert!(deadlines(&mut world, "c0", KEY).is_none());
+    }
+}
+
+#[test]
+fn a_clock_that_no_other_core_cell_confirms_deletes_nothing() {
+    for (cores, fields) in [(2, vec![]), (1, vec![field("ship", &["{east}"])])] {
+        let mut world = World::new(cores, 1, &fields);
+        let home = world.homes("{east}").remove(0);
+        run(&mut world, &home, [b"SET", KEY, b"text"]);
+        run(&mut world, &home, [b"EXPIRE", KEY, b"3600"]);
+        let names = Vec::from_iter((0..cores).map(|index| format!("c{index}")));
+        world.run_for(Duration::from_secs(5));
+        names.iter().for_each(|name| world.kill(name));
+        world.cell(&home).clock_error_ms = 86_400_000;
+        for name in &names {
+            world.cell(name).keeps_running = false;
+            world.restart(name);
+        }
+        world.run_for(Duration::from_mins(5));
+        assert!(deadlines(&mut world, &home, KEY).is_some());
     }
 }
