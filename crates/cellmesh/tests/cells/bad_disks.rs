@@ -243,3 +243,15 @@ async fn a_cell_on_an_old_kernel_gets_past_a_bad_sector() -> Result<()> {
     assert!(fs::read_to_string(data.join("store.damaged/cause"))?.contains("Input/output error"));
     cluster.wait_until_caught_up().await
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_of_a_damaged_store_is_not_reported_as_done() -> Result<()> {
+    let cluster = start(1, 0).await?;
+    Crates { count: 100, size_bytes: 20_000 }.write(&cluster, "core-1").await?;
+    cluster.stop("core-1").await?;
+    damage_largest(&cluster, "core-1", "blob")?;
+    let [dir, to] = ["core-1", "backup"].map(|name| cluster.folder(name).display().to_string());
+    let complaint = crate::complaint_of(&["backup", "--dir", &dir, "--to", &to]).await?;
+    assert!(complaint.contains("is not whole"), "{complaint}");
+    Ok(())
+}

@@ -154,3 +154,24 @@ async fn wait_confirms_nothing_after_damage_took_a_write_until_that_is_accepted(
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "half a transaction is not in lost_writes")]
+async fn a_transaction_that_damage_tears_is_listed_with_its_range() {
+    const SHIP: &str = "field-1";
+    let status = async {
+        let cluster = start(1, 1).await?;
+        cluster.relay.isolate(SHIP, Cut::Reset);
+        cluster.run(SHIP, command!["MSET", "{t}photo", value(0), "{t}photos", "1"]).await?;
+        cluster.stop(SHIP).await?;
+        harm(&cluster.folder(SHIP).join("data"), ".blob", Harm::Remove, &mut StdRng::seed_from_u64(0))?;
+        cluster.serve(SHIP).await?;
+        cluster.relay.heal();
+        cluster.wait_for_reply(DEPOT, "MGET {t}photo {t}photos", "[nil, 1]").await?;
+        cluster.wait_until_caught_up().await?;
+        tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+        cluster.connect(DEPOT).await?.run("MESH STATUS").await?.json::<Value>()
+    };
+    let status = status.await.expect("the cluster works");
+    assert_ne!(status["lost_writes"], Value::Array(Vec::new()), "half a transaction is not in lost_writes");
+}

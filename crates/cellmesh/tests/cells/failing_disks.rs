@@ -80,3 +80,42 @@ async fn a_cell_that_was_short_of_files_writes_again_by_itself() -> Result<()> {
     run_when_ready(&cluster, SHIP, "GET probe").await?;
     CRATES.check(&cluster, SHIP, |_| true).await
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_read_of_a_write_that_was_never_saved_is_refused_and_keeps_its_connection() -> Result<()> {
+    let (cluster, _scratch) = failed_ship(rustix::io::Errno::IO).await?;
+    let mut client = cluster.connect(SHIP).await?;
+    for read in ["GET probe", "DBSIZE"] {
+        let reply = client.show(read).await?;
+        assert!(reply.starts_with("MISCONF"), "{read}: {reply}");
+    }
+    Ok(())
+}
+
+/// The ballast has room for 900 KiB, and as on ext4 nothing is taken of a write that does not fit.
+const WHOLE_WRITES: &str = r#"
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+ssize_t write(int file, const void *from, size_t count) {
+    char link[32], path[4096] = "";
+    sprintf(link, "/proc/self/fd/%d", file);
+    int is_ballast = readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/ballast");
+    if (is_ballast && lseek(file, 0, SEEK_CUR) + count > 900 << 10) return errno = ENOSPC, -1;
+    return ((typeof(&write))dlsym(RTLD_NEXT, "write"))(file, from, count);
+}
+"#;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_ballast_takes_what_room_there_is() -> Result<()> {
+    let (cluster, scratch) = (Cluster::provision(plan(1, 0)).await?, tempfile::tempdir()?);
+    let mut command = Command::new(PROGRAM);
+    command.env("LD_PRELOAD", shims::compile(WHOLE_WRITES, scratch.path())?);
+    cluster.spawn_through(DEPOT, command)?;
+    run_when_ready(&cluster, DEPOT, "GET nothing").await?;
+    assert_eq!(fs::metadata(cluster.folder(DEPOT).join("data/ballast"))?.len(), 900 << 10);
+    Ok(())
+}

@@ -180,6 +180,10 @@ impl Replica {
         self.health.check_readable()?;
         if notes.written.is_empty() && !open.iter().any(OpenKey::is_changed) {
             let lsn = open.iter().map(|key| key.entry.lsn).fold(notes.read_lsn.get(), Lsn::max);
+            // The reply would wait for a write that a failed disk will never save.
+            if lsn > self.synced() {
+                self.health.check_not_stopped()?;
+            }
             return Ok((Executed { value, lsn, dot: None }, None));
         }
         let (appended, dot) = match open {

@@ -28,6 +28,11 @@ impl Archive {
         Ok(Self { disk, now: Now { unix_ms, ..Now::default() } })
     }
 
+    /// Fails if any of the data is damaged.
+    pub fn check(&self) -> Result<()> {
+        Ok(self.disk.read_all()?)
+    }
+
     /// About `count` names from this position on, less those that do not match, and where the next page starts. Some may be of keys that have gone.
     pub fn names(&self, from: u64, pattern: &[u8], count: usize) -> Result<(Vec<Blob>, Option<u64>)> {
         let page = self.disk.replica().scan_keys(Position(from)..=Position(u64::MAX), count)?;
