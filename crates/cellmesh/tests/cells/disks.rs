@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use cellmesh_harness::{
-    CellPlan, Client, Cluster, Cut, Reply, ReplyExt, Shape, Tier, command, render, unused_loopback,
+    CellPlan, Client, Cluster, Cut, Reply, ReplyExt, Shape, Tier, command, may_fail, render, unused_loopback,
 };
 use futures_util::FutureExt;
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use itertools::Itertools;
 use tokio::time::sleep;
 
@@ -495,4 +495,33 @@ async fn a_snapshot_that_nothing_gives_away_answers_no_read_with_an_old_value() 
         cluster.relay.shape(cell, Shape::default());
     }
     Ok(())
+}
+
+/// A known bug, which shows only on a machine with no processor time to spare.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_depot_catches_up_while_clients_write_as_fast_as_they_can() -> Result<()> {
+    const AWAITED: &str = "the restored depot to catch up";
+    let cluster = start(3, 1).await?;
+    let old = cluster.back_up("core-2").await?;
+    Crates { count: 5000, size_bytes: 2000 }.write(&cluster, "core-1").await?;
+    cluster.wait_until_caught_up().await?;
+    let write = async |cell| -> Result<()> {
+        let mut client = cluster.connect(cell).await?;
+        let increments = Vec::from_iter((0..200).map(|index| command!["INCR", format!("count:{index}")]));
+        loop {
+            client.pipeline(&increments).await?;
+        }
+    };
+    let restore = async {
+        cluster.restore("core-2", &old).await?;
+        let is_caught_up = || async {
+            ensure!(cluster.connect("core-2").await?.status().await?.caught_up, "it is behind");
+            Ok(())
+        };
+        may_fail(AWAITED, cluster.wait_for(AWAITED, is_caught_up).await)
+    };
+    tokio::select! {
+        outcome = restore => outcome,
+        ended = try_join_all(["core-1", "core-3", "field-1"].map(write)) => ended.map(drop),
+    }
 }
