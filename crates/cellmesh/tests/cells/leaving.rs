@@ -321,3 +321,22 @@ async fn a_ship_that_is_linked_to_none_of_its_homes_is_not_retired() -> Result<(
     assert!(reply.contains("not to the homes of all that it holds"), "{reply}");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dark_home_is_not_retired_once_the_home_that_had_its_writes_is_restored() -> Result<()> {
+    let cluster = start_unbalanced(5, 0, 2).await?;
+    let (_, homes, others) = placement(&cluster, "stock").await?;
+    let old = cluster.back_up(&homes[1]).await?;
+    run_when_ready(&cluster, &homes[0], "SET stock 100").await?;
+    cluster.wait_for_reply(&homes[0], "WAIT 1 1000", "1").await?;
+    // It has then told the fleet that the other has its writes.
+    tokio::time::sleep(Duration::from_secs(7)).await;
+    cluster.kill(&homes[0]).await?;
+    cluster.restore(&homes[1], &old).await?;
+    let is_listed = || async {
+        ensure!(cluster.run(&others[0], "MESH STATUS").await?.contains("restored"));
+        Ok(())
+    };
+    cluster.wait_for("the restore to be listed", is_listed).await?;
+    refuses_to_retire(&cluster, &others[0], &homes[0]).await
+}

@@ -42,7 +42,7 @@ pub enum Error {
     Behind,
     /// The writer's store is behind its log, and its memory does not have all that lies between.
     #[error(
-        "the file would lack the latest writes, which this cell's disk keeps out of its store; make room or replace the disk"
+        "the file would lack the latest writes, which this cell's disk keeps out of its store; make room, or copy data/ to a sound disk"
     )]
     Unstored,
     /// The cell's own replica cannot go on.

@@ -80,6 +80,8 @@ fn database(config: &StoreConfig) -> Options {
     options.set_avoid_unnecessary_blocking_io(true);
     // An idle cell stays small and quiet.
     options.set_manifest_preallocation_size(64 * KIB);
+    // Each flush adds to the manifest, and copies it to its spare. RocksDB raises this for a store that needs more.
+    options.set_max_manifest_file_size(128 * KIB);
     options.set_max_total_wal_size(64 * KIB as u64);
     options.set_stats_dump_period_sec(0);
     options.set_stats_persist_period_sec(0);

@@ -7,6 +7,7 @@ use cellmesh_map::{Cell, Map, Range, Status, Stretch};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use super::LostDisks;
 use super::links::{LinkState, Parting, Sighting, Sightings};
 use super::report::{Contact, Loss};
 use super::sole::{Testimonies, Testimony};
@@ -89,7 +90,7 @@ impl Board {
     /// What is known of each of these cells, of which those in `linked` can be reached.
     pub fn contacts<'a>(
         &self,
-        map: &Map,
+        (map, lost): (&Map, &LostDisks),
         cells: impl Iterator<Item = &'a Cell>,
         linked: &BTreeSet<CellId>,
     ) -> BTreeMap<CellId, Contact> {
@@ -115,7 +116,7 @@ impl Board {
                 true => linked.contains(teller),
                 false => map.cell(teller).is_some_and(|teller| !teller.is_retired()),
             };
-            let has_sole_writes = self.testimonies.show_sole_writes(name, map, is_believed);
+            let has_sole_writes = self.testimonies.show_sole_writes(name, (map, lost), is_believed);
             let is_unheard = |(range, _): (&Range, _)| {
                 !range
                     .members()

@@ -286,6 +286,7 @@ impl Roster {
     fn publish_lost_disks(&mut self, around: &Surroundings) {
         if self.found_disks != *self.lost_disks {
             self.lost_disks = Arc::new(self.found_disks.clone());
+            (self.is_changed, self.sole_writes.needs_reading) = (true, around.own.is_core());
             // A full disk refuses it, and the peers tell it again after a restart.
             write(around.replica, LOST_DISKS_NOTE, &self.found_disks).ok();
         }
@@ -300,7 +301,7 @@ impl Roster {
         self.board.unsent.review(around);
         self.is_changed |= self.board.unsent.has_news();
         if around.own.is_core() {
-            self.sole_writes.take_reading(&self.reviewed, &mut self.board.testimonies, around);
+            self.sole_writes.take_reading(&self.reviewed, &mut self.board.testimonies, &self.lost_disks, around);
             self.is_changed |= self.board.testimonies.has_news();
         }
         self.reviewed = around.known.clone();
@@ -360,7 +361,7 @@ impl Roster {
     fn publish(&mut self, around: &Surroundings) {
         let (map, is_core) = (around.map, around.own.is_core());
         let is_shown = |cell: &&Cell| is_core || self.linked.contains(cell.name()) || around.dials.wants(cell.name());
-        let cells = self.board.contacts(map, map.cells().filter(is_shown), &self.linked);
+        let cells = self.board.contacts((map, &self.lost_disks), map.cells().filter(is_shown), &self.linked);
         let losses = if is_core { self.board.losses(map) } else { self.told_losses.clone() };
         let fleet = Fleet { cells, losses, tags: self.board.named_tags() };
         if fleet != *self.fleet {

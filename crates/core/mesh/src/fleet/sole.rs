@@ -8,11 +8,21 @@ use cellmesh_crdt::{CellId, Knowledge};
 use cellmesh_map::{Map, Member, Range, Version};
 use serde::{Deserialize, Serialize};
 
-use super::Surroundings;
 use super::table::{Fact, Table};
+use super::{LostDisks, Surroundings};
 
-/// For each part of a cell's data, the other homes that have it, each with the version that announced its disk.
-type Copies = BTreeSet<BTreeSet<(CellId, Version)>>;
+/// The version that announced a cell's disk, and how often that cell has found a disk restored or damaged.
+type Life = (Version, usize);
+
+/// For each part of a cell's data, the other homes that have it.
+type Copies = BTreeSet<Homes>;
+type Homes = BTreeSet<(CellId, Life)>;
+
+/// A retired cell has none.
+fn life_of(cell: &CellId, map: &Map, lost: &LostDisks) -> Option<Life> {
+    let setbacks = lost.iter().filter(|(disk, _)| disk.cell == *cell && disk.fate.is_found_by_its_cell());
+    map.cell(cell).filter(|cell| !cell.is_retired()).map(|cell| (cell.announced, setbacks.count()))
+}
 
 /// What a core cell says of itself or of a field cell. Only it changes that, each time to a higher version.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -34,10 +44,13 @@ pub(super) type Testimonies = Table<(CellId, CellId), Testimony>;
 
 impl Testimonies {
     /// Whether some of the cell's data has no other copy on this map, by the word of a cell that is believed.
-    pub fn show_sole_writes(&self, cell: &CellId, map: &Map, is_believed: impl Fn(&CellId) -> bool) -> bool {
-        let is_there = |(home, announced): &(CellId, Version)| {
-            map.cell(home).is_some_and(|home| !home.is_retired() && home.announced == *announced)
-        };
+    pub fn show_sole_writes(
+        &self,
+        cell: &CellId,
+        (map, lost): (&Map, &LostDisks),
+        is_believed: impl Fn(&CellId) -> bool,
+    ) -> bool {
+        let is_there = |(home, life): &(CellId, Life)| life_of(home, map, lost) == Some(*life);
         let about_it = self.from((cell.clone(), "".into())).take_while(|((about, _), _)| about == cell);
         let mut parts = about_it.filter(|((_, teller), _)| is_believed(teller)).flat_map(|(_, said)| &said.copies);
         parts.any(|homes| !homes.iter().any(is_there))
@@ -54,8 +67,8 @@ impl Testimonies {
 
 #[derive(Default)]
 pub(super) struct SoleWrites {
-    /// What each cell has confirmed, and the version that announced that disk. It stays while it may matter.
-    confirmed: BTreeMap<CellId, (Version, Knowledge)>,
+    /// What each cell has confirmed, and in which life. It stays while it may matter.
+    confirmed: BTreeMap<CellId, (Life, Knowledge)>,
     /// What this home lacked of each field cell at the last reading.
     lacked: BTreeMap<CellId, Knowledge>,
     /// Whether the next reading may differ though no disk has changed since the last.
@@ -65,18 +78,27 @@ pub(super) struct SoleWrites {
 impl SoleWrites {
     pub fn note_confirmed(&mut self, cell: &CellId, theirs: &Knowledge, around: &Surroundings) {
         if let Some(announced) = around.announced(cell) {
-            self.confirmed.insert(cell.clone(), (announced, theirs.clone()));
+            let setbacks = self.confirmed.get(cell).map_or(0, |((_, setbacks), _)| *setbacks);
+            self.confirmed.insert(cell.clone(), ((announced, setbacks), theirs.clone()));
             self.needs_reading = true;
         }
     }
 
     /// `earlier` is what this disk had at the last reading.
-    pub fn take_reading(&mut self, earlier: &Knowledge, testimonies: &mut Testimonies, around: &Surroundings) {
+    pub fn take_reading(
+        &mut self,
+        earlier: &Knowledge,
+        testimonies: &mut Testimonies,
+        lost: &LostDisks,
+        around: &Surroundings,
+    ) {
         let (own, map) = (around.own.name(), around.map);
         let is_core = |cell: &CellId| map.cell(cell).is_some_and(|cell| cell.is_core());
-        self.confirmed.retain(|cell, (announced, _)| {
-            map.cell(cell).is_some_and(|cell| cell.announced == *announced && !cell.is_retired())
-                && (is_core(cell) || around.peers.contains_key(cell) || self.lacked.contains_key(cell))
+        self.confirmed.retain(|cell, (life, _)| {
+            let (is_linked, now) = (around.peers.contains_key(cell), life_of(cell, map, lost));
+            // A cell finds its disk restored or damaged at a start, so a link that is up has confirmed what it has since.
+            life.1 = now.filter(|_| is_linked).map_or(life.1, |(_, setbacks)| setbacks);
+            now == Some(*life) && (is_core(cell) || is_linked || self.lacked.contains_key(cell))
         });
         let lacked_before = std::mem::take(&mut self.lacked);
         for (holder, (_, theirs)) in self.confirmed.iter().filter(|(cell, _)| !is_core(cell)) {
@@ -95,18 +117,13 @@ impl SoleWrites {
     }
 
     /// The other homes that have all of this in the range, unless it is nothing. The map refuses to retire an only home.
-    fn homes_with(
-        &self,
-        range: &Range,
-        known: &Knowledge,
-        around: &Surroundings,
-    ) -> Option<BTreeSet<(CellId, Version)>> {
+    fn homes_with(&self, range: &Range, known: &Knowledge, around: &Surroundings) -> Option<Homes> {
         let is_other_home = |member: &&Member| member.is_staying_home() && member.cell != *around.own.name();
         let (mut homes, known) = (range.members().iter().filter(is_other_home).peekable(), known.within(&range.span()));
         homes.peek().filter(|_| !known.is_empty())?;
         let with_all = |home: &Member| {
-            let (announced, theirs) = self.confirmed.get(&home.cell)?;
-            theirs.covers_all(&known).then(|| (home.cell.clone(), *announced))
+            let (life, theirs) = self.confirmed.get(&home.cell)?;
+            theirs.covers_all(&known).then(|| (home.cell.clone(), *life))
         };
         Some(homes.filter_map(with_all).collect())
     }

@@ -258,3 +258,17 @@ fn a_file_of_the_third_release_is_read_with_its_removals() {
     depot.unpack(include_bytes!("release-0.3.0.courier")).unwrap();
     assert_eq!(["GET stock", "EXISTS depot"].map(|line| depot.run(line)), [Reply::bulk("8"), Reply::Integer(0)]);
 }
+
+#[test]
+#[should_panic(expected = "Unstored")]
+fn a_file_has_a_burst_that_outran_history_before_the_disk_failed() {
+    let disk = MemoryDisk::default();
+    let ship = Cell::on(&disk, 1);
+    let value = "v".repeat(1 << 20);
+    for _ in 0..=Config::default().history_bytes >> 20 {
+        ship.run(&format!("SET photo {value}"));
+        ship.0.settle().unwrap();
+    }
+    disk.set_fault(Fault::Full);
+    assert!(ship.pack().len() > 100);
+}

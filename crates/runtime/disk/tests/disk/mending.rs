@@ -173,3 +173,17 @@ fn a_row_that_passes_its_checksum_and_does_not_decode_stops_the_start() {
     assert!(matches!(refusal, Some(StorageError::Malformed(_))), "{refusal:?}");
     assert!(!folder.path().join("store.damaged").exists());
 }
+
+#[test]
+fn the_manifest_that_each_flush_copies_stays_small() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = open(folder.path(), 1);
+    // A table's first and last keys stand in the manifest.
+    for flush in 0..150 {
+        let name = format!("{flush}{}", "z".repeat(8000));
+        disk.replica().put_notes(vec![Note { name: format!("z{name}").into(), value: None }]).unwrap();
+        disk.replica().trim_log().unwrap();
+    }
+    drop(disk);
+    assert!(fs::metadata(store_file(folder.path(), "MANIFEST")).unwrap().len() < 512 << 10);
+}
