@@ -157,7 +157,10 @@ impl Service {
 
     /// Ages `MESH ONCE` tokens and what `WAIT` follows. Call it about once a minute. It reads the disk.
     pub fn maintain(&self, now: Now) -> Result<(), Refusal> {
-        self.executor.answered.close_idle(&self.executor.view.load().lost_disks);
+        let (answered, bounds, view) =
+            (&self.executor.answered, self.forwarder.take_bounds(), self.executor.view.load());
+        view.map.as_ref().inspect(|map| answered.bound(&bounds, map, &view.lost_disks));
+        answered.close_idle(&view.lost_disks);
         self.executor.tokens.maintain(&self.executor.host.fleet(), &self.executor.view.load(), now)
     }
 

@@ -23,7 +23,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use cellmesh_crdt::{CellId, Dot, Knowledge, Now, Span, Tier};
+use cellmesh_crdt::{CellId, Dot, Knowledge, Now, Span, Tier, Vector};
 use cellmesh_map::Stretch;
 use cellmesh_mesh::View;
 pub use check::is_one_key;
@@ -142,6 +142,11 @@ impl<W: Work> Forwarder<W> {
     /// How often this run has given up something that its clients were shown, because no cell in reach had it.
     pub fn waiver_count(&self) -> u64 {
         self.census.waivers.load(Ordering::Acquire)
+    }
+
+    /// Takes what the writers of [`Setup::earlier_writes`] have said that they have, which is no less than they wrote.
+    pub fn take_bounds(&self) -> Vec<(CellId, Stretch, Vector)> {
+        self.router.lock().take_bounds()
     }
 
     /// A link came up.

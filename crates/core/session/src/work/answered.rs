@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use cellmesh_crdt::{Actor, CellId, Dot, Position, RING, Spans};
+use cellmesh_crdt::{Actor, CellId, Dot, Position, RING, Spans, Vector};
 use cellmesh_map::{Map, Stretch, Version};
 use cellmesh_mesh::LostDisks;
 use cellmesh_replica::{Lsn, Note, Refusal, Replica, StorageError};
@@ -211,6 +211,26 @@ impl Answered {
                 (entry.sequence, entry.copies) = (sequence, copies.max(entry.copies));
             }
         }
+    }
+
+    /// Keeps how far entries that were open at the last stop can have gone, by what their writers have in these stretches.
+    /// Otherwise each later start would owe all that those have written since.
+    pub fn bound(&self, bounds: &[(CellId, Stretch, Vector)], map: &Map, lost: &LostDisks) {
+        let mut state = if bounds.is_empty() { return } else { self.gather() };
+        self.cut_by_ranges(&mut state, map);
+        let mut changed = Vec::new();
+        for (&(stretch, actor), entry) in state.entries.iter_mut().filter(|(_, entry)| entry.is_unknown) {
+            let covers = |(writer, whole, _): &&(_, Stretch, _)| {
+                *writer == entry.writer && whole.contains(stretch.start) && whole.contains(stretch.end)
+            };
+            if let Some((.., known)) = bounds.iter().find(covers).filter(|_| !lost.may_have_taken(actor)) {
+                // Unless it has been written in this run, it is closed too.
+                entry.opened.take_if(|_| entry.sequence == 0);
+                (entry.sequence, entry.is_unknown) = (known.get(actor).max(entry.sequence), false);
+                changed.push((stretch, actor));
+            }
+        }
+        self.save(&state, changed);
     }
 
     /// Closes the entries that have been idle since the last call, and drops those that a later run of their writer
