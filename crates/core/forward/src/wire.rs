@@ -177,6 +177,8 @@ pub enum Answer {
 pub struct Sight {
     /// Whether it answers for all of the range.
     pub serves: bool,
+    /// Whether its disk is full or has failed.
+    pub is_unwritable: bool,
     /// What it has on its disk.
     pub known: Knowledge,
     /// What it lacks, and can fetch for any one key.

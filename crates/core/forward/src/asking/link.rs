@@ -47,6 +47,8 @@ pub(super) struct LinkForwarder<W> {
     pub shown: Knowledge,
     /// What the peer has said that it has memory for.
     pub request_bytes_max: Option<usize>,
+    /// Whether its last word was that its disk takes no writes.
+    pub is_unwritable: bool,
     pub leases: Leases,
     streams: [Stream; STREAMS],
     /// The messages that have ended, and those that also have their lease.
@@ -93,6 +95,7 @@ impl<W: Work> LinkForwarder<W> {
             facts,
             shown,
             request_bytes_max,
+            is_unwritable: false,
             leases,
             streams,
             sealed,

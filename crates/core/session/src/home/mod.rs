@@ -220,7 +220,15 @@ impl Home {
         }
         batch.lsn = batch.lsn.max(lsn);
         let serves = executor.view.load().served.gaps(&span).next().is_none();
-        batch.answers.push((number, Answer::Probed(Sight { serves, known, fetchable: executor.ahead.goal(&span) })));
+        batch.answers.push((
+            number,
+            Answer::Probed(Sight {
+                serves,
+                is_unwritable: executor.replica.health().is_err(),
+                known,
+                fetchable: executor.ahead.goal(&span),
+            }),
+        ));
     }
 
     /// The answer, unless it comes later. It may show these keys from ahead of a backlog.

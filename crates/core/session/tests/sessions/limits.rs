@@ -235,7 +235,8 @@ fn a_write_whose_reply_is_held_up_past_its_clients_timeout_counts_once() {
 #[test]
 fn a_home_takes_no_flood_of_tiny_asks() {
     let world = World::new();
-    let logins = |count: usize| [&[3, 0, 0][..], &[0; 8], &[0, 1, 0, 0].repeat(count)].concat();
+    let version = cellmesh_session::greeting(world.clock("a"))[0];
+    let logins = |count: usize| [&[version, 0, 0][..], &[0; 8], &[0, 1, 0, 0].repeat(count)].concat();
     let mut home = cellmesh_session::Home::new(world["a"].service.clone(), FIELD.into(), cellmesh_crdt::Tier::Field);
     assert_eq!(home.handle_asks(&logins(10), world.clock("a")), Ok(()));
     assert!(home.handle_asks(&logins(1 << 20), world.clock("a")).is_err());
