@@ -37,6 +37,14 @@ Each was found by `random_lives`.
 
 ## Cost
 
-A life stores one more stretch for each writer, about 12 B each, and `SET … EX` on a new key 1 B. `PERSIST` is as large as `EXPIRE`. Setting a life
-reads a key that is too small to have an index. A large key of increments now waits for dark cells, as do lives that earlier releases set.
+A life stores one more stretch for each writer, about 12 B each, and `SET … EX` on a new key 1 B. `PERSIST` is as large as `EXPIRE`. The first life of
+a line reads a key that is too small to have an index, and each later one up to 16 members. A key of more counters than that now waits for dark cells, as do lives that earlier releases set.
 Earlier releases cannot read the new records.
+
+## Checks
+
+`rule_of_lives` computes the rule from the whole history of a set, and compares every cell after every step. Of 80,000 histories 2 differed, with seeds
+33538 and 49819, and those were not traced. `random_lives` checks promises on counters and hashes with removals too.
+
+20,000 merged keys that 0.3.0's rules had written were read by the new one. At the time of the merge 84 showed less and 104 more. Those that were looked
+at in the first group had data that a timed life had brought back for good, which now ends with that life.

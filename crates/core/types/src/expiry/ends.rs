@@ -11,6 +11,7 @@ use cellmesh_crdt::probe;
 use itertools::Itertools;
 use smallvec::SmallVec;
 
+use super::LONG_AGO_MS;
 use super::claim::Claim;
 use super::lapse::Lapse;
 use super::life::Life;
@@ -77,9 +78,14 @@ fn kept_by<'a>(
     let (past, began_ms) = (&life.past, life.began_ms);
     let keeps_all = life.is_of_0_3 && !life.has_time();
     let may_be_same = |record: &Record| (keeps_all || !record.is_dated) && !past.writes.meets(&record.held);
-    let is_kept_anyway = |other: &Life| {
-        let is_outrun = other.is_of_0_3 && other.past.restarted_ms.max(other.record.end_ms) < past.restarted_ms;
-        may_be_same(&other.record) && !is_outrun
+    let is_kept_anyway = |other: &Life| match (life.is_of_0_3 && other.is_of_0_3, other.record.end_ms) {
+        (false, _) => may_be_same(&other.record),
+        (true, LONG_AGO_MS) => true,
+        // Those releases gave a key one deadline, but for a life that had ended before the other's cell started anew.
+        (true, end_ms) => {
+            let is_outrun = other.past.restarted_ms.max(end_ms) < past.restarted_ms;
+            !is_outrun || (end_ms > past.ended_ms && (keeps_all || began_ms <= end_ms))
+        }
     };
     let is_revived_anyway = |lapse: &Lapse| {
         let unseen_end_ms = [lapse.earlier_ended_ms, lapse.ended_ms].into_iter().find(|end_ms| *end_ms > past.ended_ms);

@@ -6,17 +6,20 @@
 
 use std::ops::ControlFlow;
 
-use cellmesh_crdt::{Actor, Dot, Key, Unit};
+use cellmesh_crdt::{Actor, Dot, Key, Unit, Vector};
 
 use super::record::Record;
 use super::retired::Retired;
 use super::stretches::{Stretch, Stretches, only};
 use super::{EXPIRY_UNIT, Expiry};
-use crate::kind::{Kind, for_each_unit, scan_prefix};
+use crate::kind::{Kind, scan_prefix};
 use crate::number::{self, Cut, Item, Number, Role, Run};
 
 /// Stands for the first write of a key that is not dated. Every cell has this dot.
 pub const LONG_BEFORE: Dot = Dot { actor: Actor::ROUND, sequence: 0 };
+
+/// The most members of a key that is dated, or that is read for each new life.
+const SMALL_KEY_UNITS: usize = 16;
 
 /// The values of a key.
 pub(super) struct Held {
@@ -39,13 +42,19 @@ impl Origin {
 }
 
 impl Held {
-    /// Reads the key as it shows.
-    pub fn read(shown: &mut dyn Key, expiry: &Expiry) -> Self {
+    /// Reads the key as it shows, unless it has many members and a life that has read them.
+    pub fn read(shown: &mut dyn Key, expiry: &Expiry) -> Option<Self> {
         let (closings, clock_ms, mut writes) = (shown.closings(), shown.clock_ms(), Vec::new());
         let lives = || expiry.running_lives(clock_ms).map(|life| &life.record);
         let mut is_dated = lives().all(|life| life.is_dated);
-        for_each_unit(shown, b"", |unit| {
-            let Some(kind) = Kind::of(unit) else { return };
+        let (has_life, mut count) = (lives().next().is_some(), 0);
+        let has_stopped = scan_prefix(shown, b"", |unit| {
+            let Some(kind) = Kind::of(unit) else { return ControlFlow::Continue(()) };
+            count += 1;
+            is_dated &= count <= SMALL_KEY_UNITS;
+            if has_life && count > SMALL_KEY_UNITS {
+                return ControlFlow::Break(());
+            }
             for version in unit.parts.iter().filter(|part| !number::is_number_part(part)).flat_map(|it| &it.versions) {
                 is_dated &= kind == Kind::String && lives().any(|life| life.held.has(version.dot));
                 writes.push(only(version.dot));
@@ -55,8 +64,17 @@ impl Held {
                 writes.extend(number.runs.iter().map(|run| uncut(run, unit)));
                 writes.extend(number.anchors.iter().flat_map(Item::ends_with).map(only));
             }
+            ControlFlow::Continue(())
         });
-        Self { writes: Stretches::from_iter(writes).without(&expiry.ended(clock_ms)).without_gaps(), is_dated }
+        let writes = Stretches::from_iter(writes).without(&expiry.ended(clock_ms)).without_gaps();
+        (!has_stopped).then_some(Self { writes, is_dated })
+    }
+
+    /// For a key that is not read: all that each actor has written since a life saw it or its writes ended.
+    pub fn since(expiry: &Expiry, highest: impl Iterator<Item = Dot>, clock_ms: u64) -> Self {
+        let (ended, seen) = (expiry.ended(clock_ms), expiry.running_lives(clock_ms).flat_map(|life| life.all_seen()));
+        let before = Vector::from(Vec::from_iter(ended.iter().map(|(_, last)| last).chain(seen)));
+        Self { writes: highest.map(|last| (before.get(last.actor).saturating_add(1), last)).collect(), is_dated: false }
     }
 
     pub fn into_origin(self, expiry: &Expiry, clock_ms: u64) -> Origin {

@@ -7,7 +7,7 @@ use super::lapse::{EARLIER_PAST, LAPSES, Lapse, Past};
 use super::life::{DEADLINES, NewLife};
 use super::record::distinct;
 use super::retired::{Retired, holds_notes};
-use super::stretches::{Stretches, only, up_to};
+use super::stretches::{Stretches, only};
 use super::traces::{leaving_traces, remove_parts};
 use super::{EXPIRY_UNIT, Expiry, LONG_AGO_MS, Survivors, expire_unit, has_passed, read, shown};
 use crate::index::{self, Writers};
@@ -15,11 +15,9 @@ use crate::number;
 
 /// What a `SET … EX` must know of a key that exists, before it replaces it.
 pub(crate) fn origin(key: &mut dyn Key, survivors: &mut Option<Box<Survivors>>) -> Origin {
-    if key.index().is_some() {
-        return Origin { write: None, is_dated: false };
-    }
     let expiry = read(key);
-    Held::read(shown(key, survivors), &expiry).into_origin(&expiry, key.clock_ms())
+    let held = key.index().is_none().then(|| Held::read(shown(key, survivors), &expiry)).flatten();
+    held.map_or(Origin { write: None, is_dated: false }, |held| held.into_origin(&expiry, key.clock_ms()))
 }
 
 /// `None` is `PERSIST`, and only `SET … EX` has an origin.
@@ -30,7 +28,7 @@ pub(crate) fn set_deadline(
     at_ms: Option<u64>,
 ) {
     let (replaced, clock_ms, actor) = (read(key), key.clock_ms(), key.actor());
-    let held = key.index().is_none().then(|| Held::read(shown(key, survivors), &replaced));
+    let held = key.index().is_none().then(|| Held::read(shown(key, survivors), &replaced)).flatten();
     let past = past(key, survivors, &replaced);
     let mut seen = mark_numbers(key, survivors, &replaced, at_ms.is_some());
 
@@ -44,9 +42,9 @@ pub(crate) fn set_deadline(
     seen.retain(|dot| dot.actor != actor);
     let seen = Vector::from(seen);
 
-    let is_dated = origin.map_or(held.as_ref().is_some_and(|held| held.is_dated), |origin| origin.is_dated);
-    let held = held.map_or_else(|| seen.dots().chain([Dot::pending(actor)]).map(up_to).collect(), |held| held.writes);
-    let held: Stretches = held.iter().chain(lives().flat_map(|life| life.record.held.iter())).collect();
+    let held = held.unwrap_or_else(|| Held::since(&replaced, seen.dots().chain([Dot::pending(actor)]), clock_ms));
+    let is_dated = origin.map_or(held.is_dated, |origin| origin.is_dated);
+    let held: Stretches = held.writes.iter().chain(lives().flat_map(|life| life.record.held.iter())).collect();
     let times_ms = lifted.iter().map(|note| note.needed_until_ms).chain(lives().map(|life| life.latest_ms));
     let life = NewLife {
         at_ms,

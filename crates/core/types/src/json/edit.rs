@@ -10,7 +10,7 @@ use super::meter::Meter;
 use super::node::Node;
 use super::place::rank::Opening;
 use super::place::{END, Place, Step};
-use super::stored::{Names, Role, Value, names_of};
+use super::stored::{Names, Role, Value, name_from, names_of};
 use super::text::{self, Shape};
 use super::{BYTES_MAX, UNIT};
 use crate::entry::Entry;
@@ -275,7 +275,14 @@ impl Piece {
     fn put(&self, entry: &mut Entry) {
         match &self.text {
             Some(text) => put_value(entry, &Role::Assigned.at(&self.place), self.order, self.over.as_ref(), text),
-            None => entry.put(UNIT, &Role::Kept.at(&self.place), 0, payload::encode(&self.order)),
+            None => {
+                // It has taken the place of the edits of texts that lost, and one of those may yet show.
+                if let Some(over) = self.over.as_ref().filter(|over| !over.is_empty()) {
+                    let names = Vec::from_iter(over.iter().flat_map(|(actor, count)| name_from(*actor, *count)));
+                    entry.put(UNIT, &Role::Absent.at(&self.place), 0, names.into());
+                }
+                entry.put(UNIT, &Role::Kept.at(&self.place), 0, payload::encode(&self.order));
+            }
         }
     }
 }

@@ -59,7 +59,7 @@ pub fn names_of(texts: &[Version]) -> Names {
         .collect()
 }
 
-fn name_from(actor: Actor, count: u64) -> Name {
+pub fn name_from(actor: Actor, count: u64) -> Name {
     (u128::from(actor.0) << u64::BITS | u128::from(count)).to_be_bytes()
 }
 

@@ -310,3 +310,13 @@ fn a_deadline_takes_no_edit_from_a_text_that_outlives_it() {
            a: EXPIRE k 5; all: JSON.GET k = {"o":{"s":"paid","t":[2],"n":0}}; wait 6; all: EXISTS k = 0"#,
     );
 }
+
+#[test]
+fn a_set_of_many_members_has_the_same_lives() {
+    let many = |prefix: &str| (0..40).map(|index| format!("{prefix}{index}")).join(" ");
+    let day = |cell: &str, name: &str| format!("{cell}: SADD k {}; {cell}: EXPIRE k 6; {cell}: EXPIRE k 6", many(name));
+    let start = format!("{}; merge; a: TTL k; a: SADD k late; merge", day("a", "m"));
+    let (first, second) = (day("b", "n"), day("b", "o"));
+    play(&format!("{start}; a: PERSIST k; wait 7; {first}; wait 7; {second}; all: SCARD k = 121"));
+    play(&format!("{start}; wait 7; {first}; wait 7; {second}; {}; all: SCARD k = 80", day("a", "p")));
+}

@@ -210,3 +210,16 @@ fn what_a_new_text_has_under_a_concurrent_edit_is_a_conflict() {
     merge_all(&mut cells);
     expect(&mut cells, "n", "6", &[]);
 }
+
+#[test]
+fn a_merged_object_hides_what_a_losing_text_has_there() {
+    let [mut loser, mut winner] = cells();
+    check(&mut loser, "JSON.SET d $ {\"o\":{\"a\":1,\"b\":2}}\nJSON.DEL d $.o.a");
+    winner.clock_ms += 1_000;
+    check(&mut winner, r#"JSON.SET d $ {"n":1}"#);
+    loser.hear(&winner);
+    check(&mut loser, r#"JSON.MERGE d $.o {"c":3}"#);
+    check(&mut winner, "DEL d");
+    loser.hear(&winner);
+    check(&mut loser, r#"JSON.GET d -> {"o":{"c":3}}"#);
+}

@@ -1,0 +1,153 @@
+//! The rule of `docs/merging.md` for when a write ends, computed from a whole history. Cells must always show its result.
+//!
+//! The histories add members to a set, and give it lives. A set of steps is a number with a bit for each.
+
+use cellmesh_types::testing::cells;
+
+use crate::random_lives::{Step, Verdict, check, hear, life_ms, pass, play_histories};
+
+const NEVER: u64 = u64::MAX;
+
+#[derive(Clone, Copy, Default)]
+struct Event {
+    bit: u64,
+    is_life: bool,
+    /// A life's own end, or the one that `TTL` showed for a write.
+    end_ms: u64,
+    /// For a life, when the first of those was set that it goes on from.
+    began_ms: u64,
+    /// The steps that its cell had heard of, and those of them that had not ended there.
+    heard: u64,
+    live: u64,
+    /// For a write, the lives that it was made under.
+    under: u64,
+    /// Its cell's last writes under a deadline. It says their time again, or gives them its own if it goes on with them.
+    follows: u64,
+    goes_on: bool,
+    /// The write that last said its time.
+    last_word: u64,
+}
+
+fn bits<'a>(events: impl IntoIterator<Item = &'a Event>) -> u64 {
+    events.into_iter().fold(0, |all, event| all | event.bit)
+}
+
+/// The lives that no other has replaced.
+fn standing(events: &[Event]) -> impl Iterator<Item = &Event> + Clone {
+    events.iter().filter(|life| life.is_life && !events.iter().any(|it| it.is_life && it.heard & life.bit != 0))
+}
+
+/// Whether a write still has the time that it was made under: no life has seen it, and some of its own stand.
+fn has_own_time(write: &Event, events: &[Event]) -> bool {
+    let lives = || events.iter().filter(|it| it.is_life);
+    let replaced = lives().fold(0, |all, life| all | life.live);
+    !write.is_life && write.under & !replaced != 0 && lives().all(|life| life.heard & write.last_word == 0)
+}
+
+/// What a life keeps: all that is about the same key, but for what its cell saw end.
+fn kept_by(life: &Event, events: &[Event]) -> u64 {
+    let (writes, ended) = (bits(events.iter().filter(|it| !it.is_life)), life.heard & !life.live);
+    let mut kept = life.bit | life.live;
+    for other in standing(events).cycle().take(standing(events).count().pow(2) + 1) {
+        let expired = other.heard & !other.live;
+        if expired & kept & writes != 0 {
+            kept |= other.bit | other.heard;
+        }
+        if other.live & writes & kept != 0 || other.live & writes & ended == 0 {
+            kept |= other.bit | other.live;
+        }
+        kept &= !ended;
+    }
+    let is_kept =
+        |write: &&Event| write.under & kept != 0 || (write.under & ended == 0 && life.began_ms <= write.end_ms);
+    (kept | bits(events.iter().filter(|it| has_own_time(it, events)).filter(is_kept))) & !ended
+}
+
+fn end_ms(event: &Event, events: &[Event]) -> u64 {
+    let kept = standing(events).filter(|life| kept_by(life, events) & event.bit != 0).map(|life| life.end_ms);
+    let is_timed = has_own_time(event, events);
+    let lapsed = standing(events).any(|life| life.heard & event.bit != 0).then_some(0);
+    // A write also gives its time to all that its lives cover, unless a cell has seen that end.
+    let is_expired = standing(events).any(|life| life.heard & !life.live & event.bit != 0);
+    let covers = |life: &&Event| (life.bit | life.live) & event.bit != 0 || (is_timed && event.under & life.bit != 0);
+    let covering = bits(standing(events).filter(covers).filter(|_| !is_expired));
+    let shared =
+        events.iter().filter(|it| has_own_time(it, events) && (it.under & covering != 0 || it.bit == event.bit));
+    kept.chain(lapsed).chain(shared.map(|write| write.end_ms)).max().unwrap_or(NEVER)
+}
+
+/// The events that a cell has heard of.
+fn known(heard: u64, events: &[Event]) -> Vec<Event> {
+    let known = events.iter().filter(|it| heard & it.bit != 0);
+    let mut known = Vec::from_iter(known.copied());
+    for later in known.clone() {
+        for write in known.iter_mut().filter(|write| later.follows & write.bit != 0) {
+            write.last_word = later.bit;
+            if later.goes_on {
+                (write.under, write.end_ms) = (later.under, later.end_ms);
+            }
+        }
+    }
+    known
+}
+
+fn shows_what_the_rule_gives(steps: &[Step], deletes: bool) -> Verdict {
+    let (mut cells, mut heard, mut events) = (cells::<3>(), [0_u64; 3], Vec::<Event>::new());
+    let mut last_writes = [0; 3];
+    for (index, &step) in steps.iter().enumerate() {
+        let (bit, now_ms) = (1 << index, cells[0].clock_ms);
+        let live = |known: &[Event], now_ms| bits(known.iter().filter(|it| end_ms(it, known) >= now_ms));
+        if let Step::Add(here, _) | Step::Expire(here, _) | Step::Persist(here) = step {
+            let known = known(heard[here], &events);
+            let mut event =
+                Event { bit, last_word: bit, heard: heard[here], live: live(&known, now_ms), ..Event::default() };
+            let shown = known.iter().filter(|it| !it.is_life && event.live & it.bit != 0);
+            let deadline_ms = shown.clone().map(|it| end_ms(it, &known)).filter(|end_ms| *end_ms != NEVER).max();
+            let line;
+            (line, event.end_ms) = match step {
+                Step::Expire(_, 0) => ("PEXPIRE k 0".to_owned(), 0),
+                Step::Expire(_, time) => (format!("PEXPIRE k {}", life_ms(time, index)), now_ms + life_ms(time, index)),
+                Step::Persist(_) => ("PERSIST k".to_owned(), NEVER),
+                _ => (format!("SADD k {index}"), deadline_ms.unwrap_or(NEVER)),
+            };
+            let running = standing(&known).filter(|life| event.live & life.bit != 0);
+            event.began_ms = running.clone().map(|life| life.began_ms).min().unwrap_or(now_ms);
+            event.is_life = !matches!(step, Step::Add(..));
+            if !event.is_life && deadline_ms.is_some() {
+                event.under = bits(running.filter(|life| life.end_ms != NEVER));
+            }
+            let last = known.iter().find(|it| it.bit == last_writes[here] && has_own_time(it, &known));
+            if let Some(last) = last.filter(|_| !event.is_life) {
+                event.follows = last.bit | if last.goes_on { last.follows } else { 0 };
+                event.goes_on = last.under & !event.under == 0 && end_ms(last, &known) == event.end_ms;
+            }
+            last_writes[here] = if event.is_life { last_writes[here] } else { bit };
+            cells[here].run(&line);
+            if !event.is_life || shown.count() > 0 {
+                heard[here] |= bit;
+                events.push(event);
+            }
+        } else {
+            if let Step::Restart(here) = step {
+                last_writes[here] = 0;
+            }
+            pass(step, index, &mut cells, deletes);
+            hear(step, &mut heard);
+        }
+        for (cell, heard) in cells.iter_mut().zip(heard) {
+            let known = known(heard, &events);
+            let members = cell.run("SMEMBERS k");
+            let shown = members.split(['[', ',', ' ', ']']).flat_map(str::parse::<u32>).map(|index| 1_u64 << index);
+            let due = live(&known, cell.clock_ms) & bits(known.iter().filter(|it| !it.is_life));
+            check(shown.sum::<u64>() == due, "a cell shows what the rule gives")?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn cells_show_what_the_rule_gives() {
+    let is_played =
+        |step: &Step| !matches!(step, Step::Assign(..) | Step::Remove(..) | Step::Delete(_) | Step::Replace(..));
+    play_histories(is_played, shows_what_the_rule_gives);
+}
