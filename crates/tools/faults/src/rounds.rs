@@ -214,11 +214,17 @@ impl Suite {
     async fn check_round(&self, began: Time, stopped: Time) -> Vec<Breach> {
         let keys = std::mem::take(&mut *self.touched.lock()).into_iter().collect_vec();
         self.log(format_args!("all is healed and writes have stopped; checking {} keys", keys.len()));
-        let breaches = self.check_record(&keys, began);
+        let mut breaches = self.check_record(&keys, began);
         if breaches.is_empty() {
             return self.settle(keys, stopped + self.options.patience).await;
         }
         _ = self.log_later_reads(&breaches).await;
+        // Only the replicas tell whether what a read lacked was late or is lost.
+        let is_stale = |(promise, _): &Breach| *promise == Promise::ReadsAreFresh;
+        if breaches.iter().all(is_stale) {
+            let lasting = self.settle(keys, self.now() + self.options.patience).await;
+            breaches.extend(lasting.into_iter().filter(|breach| !is_stale(breach)));
+        }
         breaches
     }
 

@@ -88,8 +88,16 @@ pub struct Checker<'a> {
 }
 
 impl Checker<'_> {
-    /// The first violation, if any.
+    /// The first violation, if any. But a stale read may be only the first sign of a lost write, which is then named instead.
     pub fn check(&self) -> Result<(), Violation> {
+        self.first_violation(true).map_err(|first| {
+            let is_loss = |it: &Violation| matches!(it.promise, Promise::SavedWritesSurvive | Promise::RemovalsStay);
+            let later = (first.promise == Promise::ReadsAreFresh).then(|| self.first_violation(false).err());
+            later.flatten().filter(is_loss).unwrap_or(first)
+        })
+    }
+
+    fn first_violation(&self, minds_freshness: bool) -> Result<(), Violation> {
         // What each earlier request did or showed.
         let mut effects = Vec::with_capacity(self.events.len());
         let mut ranking = Ranking::default();
@@ -99,7 +107,7 @@ impl Checker<'_> {
             let verdict = match &event.outcome {
                 Outcome::Read(shown) => self.check_read(event, *shown, duties, &ranking).and_then(|()| {
                     self.check_order(index, *shown, duties.session)?;
-                    self.check_freshness(event, *shown, &effects, &ranking)
+                    if minds_freshness { self.check_freshness(event, *shown, &effects, &ranking) } else { Ok(()) }
                 }),
                 Outcome::NoDocument => self.check_read(event, Shown::default(), duties, &ranking),
                 Outcome::Nonsense(_) => Err((Promise::RepliesMakeSense, "it is no legal reply", 0)),

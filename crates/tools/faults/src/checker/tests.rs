@@ -235,3 +235,18 @@ fn a_cell_that_reaches_all_others_does_not_blame_a_link() {
         assert_eq!(broken(&steps), None);
     }
 }
+
+#[test]
+fn a_stale_read_does_not_hide_that_its_write_was_lost() {
+    let (at, mut conditions) = (Duration::from_secs, Conditions::default());
+    conditions.note_backlog(at(0), at(100)..at(1000));
+    for (in_the_end, broken) in [(1, ReadsAreFresh), (0, SavedWritesSurvive)] {
+        let events = [
+            Event::new(CORE, Add(0), at(1)..at(1), SAVED),
+            Event::new(FIELD, Read, at(200)..at(200), shows(0)),
+            Event::new(ALL, Read, at(1100)..at(1100), shows(in_the_end)),
+        ];
+        let check = |checker: Checker<'_>| Checker { events: &events, ..checker }.check().err();
+        assert_eq!(with_checker(&conditions, Model::Set, &[], check).map(|it| it.promise), Some(broken));
+    }
+}
