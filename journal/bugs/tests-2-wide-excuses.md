@@ -14,17 +14,17 @@ that must get no excuse. It also fails if a promise is neither judged nor tried.
 
 | exception | granted only if |
 | --- | --- |
-| X14 | The lost disk may have had the write first, no other home surely had it by then, and it did not survive. |
+| X14 | The lost disk may have had the write first, no other home surely had it by then, and it did not survive. It never excuses a token's second reply. |
 | X18 | The transaction may be lost, and its cell restarted, had a backlog or was damaged, or its keys were in different slots. |
 | X21 | That cell's copy or retirement is older than the horizon, and `MESH CONFLICTS` lists the amount or the number was deleted since. |
 | X26 | The client's own cell was down, or may have lost a home, during the request. |
 | X27, X30 | The token's own cell lost its disk between the tries; or a cluster client's tries went to different cells. |
-| X31 | A cell that may have run the write is out of reach, and no home in reach surely has it. |
+| X31 | A cell that may have run the write is out of reach, and no home in reach surely has it. A home with a lost disk counts again once it has refilled. |
 | X32 | The same, and no second home may have confirmed the write in time, or two homes are out of reach. |
 | X37 | The restored cell may have answered, and reached no home. |
-| X38, X41 | The snapshot had been linked for under 2 s since it was made. |
+| X38, X41 | The snapshot had been linked for under 2 s since it was made. For X38, another replica was also out of its reach. |
 | X40 | The cell that answered `WAIT` lost its own disk, or as for X38. |
-| X42, X44 | A snapshot started alone or lacked only unsent takes; the excess is no more than the takes that may be lost. |
+| X42 | A snapshot started alone, or lacked only unsent takes. |
 | X45 | A refused listing: a link among its cell and the depots had trouble in the last 16 s, or one of them is refilling. |
 | X53 | A cell that it may forward to, or read ahead from, went out of its reach. |
 | X54 to X56 | The cell has just started, or has not said `caught_up` since it lost its disk. |
@@ -32,11 +32,14 @@ that must get no excuse. It also fails if a promise is neither judged nor tried.
 | X60 to X63, X71 | The trouble is among the asked cell and the key's replicas, and at most 12 to 30 s old. A dark cell has no excuse for a refused read. |
 | X9, X11, X12 | The machine had no CPU to spare during that request. These still fail the run. |
 
-X1 to X8 and X13 are never granted.
+X1 to X8, X13, X20, X28, X39 and X44 are never granted. A total of stock that differs by writes that were lost with a disk falls under X14.
 
 A second reading against the traced list left three gaps, which are closed: a refused listing was not judged, X18 followed from any split in the round,
-and P40 neither counted the homes nor compared the depots' maps. It also found two false alarms. X31 was denied if any depot was in reach, though that
-was no home of the key. And a token's repeat had to get the first reply even if the first run had gone with its home's disk (X14), when that reply would be untrue.
+and P40 neither counted the homes nor compared the depots' maps. It also found a false alarm: X31 was denied if any depot was in reach, though that
+was no home of the key.
+
+That reading made two excuses too wide, as a third showed with doctored records. X31 left out every home that had ever lost a disk, and X14 was
+granted for a token's second reply, which it does not cover. Both are narrowed again, and those records are in `selftest.py`.
 
 A record does not say which home ran a forwarded request. So X14, X31, X53 and X71 are granted whenever they *may* apply, and are still wider
 than their exceptions. Refusals of stock commands, and of redis-py's requests, are not judged.
