@@ -51,6 +51,7 @@ async fn with_280_cells_a_phone_opens_on_what_needs_attention_and_a_merge_is_plo
 
     cluster.relay.shape("field-1", Shape::default());
     tab.wait_for_text("#merge-summary", "No linked cell has a backlog").await?;
+    tab.wait_for_text("#merge-summary", "with 1 cell unfinished").await?;
     let heights =
         tab.evaluate("Array.from(document.querySelector('#plot polyline').points, (point) => point.y)").await?;
     let heights: Vec<f64> = serde_json::from_value(heights)?;
@@ -147,4 +148,53 @@ async fn a_user_is_told_which_parts_are_not_for_them() -> Result<()> {
     assert!(!tab.text("body").await?.contains("0 slots"));
     tab.wait_for_text("#state", "caught up").await?;
     up.stop().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retired_cells_page_says_so_until_it_is_admitted() -> Result<()> {
+    let cluster = Cluster::start(with_pages(plan(4, 1))).await?;
+    let (ship, depot) = (open(&cluster, "field-1", DESK).await?, open(&cluster, "core-4", DESK).await?);
+    cluster.change_map("core-1", "MESH RETIRE field-1 FORCE").await?;
+    ship.wait_for_text("#state", "retired").await?;
+    ship.wait_for_text("#attention", "This cell is retired").await?;
+    depot.wait_for_text("#losses", "are gone").await?;
+    cluster.change_map("core-1", "MESH ADMIT field-1").await?;
+    ship.wait_for_text("#state", "caught up").await?;
+    assert!(!depot.wait_for_text("#losses", "admitted again").await?.contains("are gone"));
+
+    cluster.change_map("core-1", "MESH DRAIN core-4").await?;
+    depot.wait_for_text("#attention", "it can be stopped and retired").await?;
+    cluster.change_map("core-1", "MESH RETIRE core-4 FORCE").await?;
+    depot.wait_for_text("#state", "retired").await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_page_makes_up_no_date_no_link_and_no_refusal() -> Result<()> {
+    let cluster = Cluster::start(with_pages(plan(3, 1))).await?;
+    cluster.relay.isolate("field-1", Cut::Reset);
+    cluster.run("field-1", "INCRBY k 7").await?;
+    cluster.run("core-1", "SET k abc").await?;
+    cluster.relay.heal();
+    cluster.wait_for_reply_everywhere("GET k", "abc").await?;
+    cluster.wait_until_caught_up().await?;
+    let tab = open(&cluster, "core-1", DESK).await?;
+    tab.click("#search").await?;
+    tab.wait_for_text("#conflict-summary", "1 key with conflicts").await?;
+    let written = tab.text("#conflicts td:last-child").await?;
+    assert!(!written.contains(':'), "{written}");
+
+    for cell in ["core-2", "core-3", "field-1"] {
+        cluster.kill(cell).await?;
+    }
+    tab.wait_for_text("#counts", "3 dark").await?;
+    cluster.wipe("field-1")?;
+    cluster.spawn("field-1")?;
+    tab.wait_for_text("#attention", "field-1 merging").await?;
+    // Any new link counts as merging for a moment.
+    tokio::time::sleep(Duration::from_secs(8)).await;
+    tab.wait_for_text("#attention", "field-1 merging").await?;
+
+    cluster.kill("core-1").await?;
+    tab.click("#search").await?;
+    tab.wait_for_text("#conflict-summary", "The cell does not answer.").await.map(drop)
 }

@@ -99,7 +99,7 @@ impl Replica {
         let mut open = [OpenKey::new((self, &allowance), entry, served, ledger.epoch, now)];
         let mut notes = Notes::new(self);
         let value = allowance.run(|| command(&mut [&mut open[0]], &mut notes));
-        let outcome = self.finish(&mut open, notes, value);
+        let outcome = self.finish(&mut open, notes, (value, &allowance));
         ledger.account(open[0].entry);
         outcome
     }
@@ -144,7 +144,7 @@ impl Replica {
         let (mut open, mut notes) = (open.collect_vec(), Notes::new(self));
         let mut keys = open.iter_mut().map(|key| key as &mut dyn Key).collect_vec();
         let value = allowance.run(|| command(&mut keys, &mut notes));
-        let outcome = self.finish(&mut open, notes, value);
+        let outcome = self.finish(&mut open, notes, (value, &allowance));
         let stays = open.into_iter().map(|key| key.residence == Residence::Cached || key.entry.unwritten).collect_vec();
         for ((entry, _), _) in entries.into_iter().zip(stays).filter(|(_, stays)| *stays) {
             shards.shard(entry.position).put_back(entry);
@@ -166,7 +166,12 @@ impl Replica {
     }
 
     /// Logs what the command changed, if anything.
-    fn finish<R>(&self, open: &mut [OpenKey], mut notes: Notes, value: Result<R, Refusal>) -> Outcome<'_, R> {
+    fn finish<R>(
+        &self,
+        open: &mut [OpenKey],
+        mut notes: Notes,
+        (value, allowance): (Result<R, Refusal>, &Allowance),
+    ) -> Outcome<'_, R> {
         let bytes_max = self.config.value_bytes_max;
         let value = value.and_then(|value| {
             open.iter_mut().for_each(OpenKey::catch_up);
@@ -192,6 +197,9 @@ impl Replica {
         };
         if let Some(dot) = dot {
             changed(open).for_each(|key| key.stamp(dot, appended.lsn));
+        }
+        if allowance.is_large_deletion() {
+            self.log.excuse_deletion();
         }
         Ok((Executed { value, lsn: appended.lsn, dot }, Some(appended)))
     }

@@ -42,6 +42,13 @@ impl<'a> Allowance<'a> {
         self.is_deleting.set(is_deleting);
     }
 
+    /// Whether a client's command has deleted more than the disk takes in its stride.
+    #[inline]
+    pub fn is_large_deletion(&self) -> bool {
+        let bytes = self.deletion_bytes.get();
+        bytes > self.room_bytes / STEPS && bytes > self.replica.log.reserve_bytes()
+    }
+
     /// Runs a command, unless it is abandoned.
     #[inline]
     pub fn run<R>(&self, command: impl FnOnce() -> R) -> Result<R, Refusal> {
@@ -67,6 +74,10 @@ impl<'a> Allowance<'a> {
 
     #[cold]
     fn take_step(&self, bytes: usize) {
+        // Other writes go on after a large deletion, but two of those would take twice the memory.
+        if self.is_large_deletion() && self.replica.log.has_excused_deletion() {
+            resume_unwind(Box::new(Abandoned(Refusal::Busy)));
+        }
         let refusable_bytes = bytes.saturating_sub(self.deletion_bytes.get());
         let is_large = refusable_bytes > self.room_bytes / STEPS && !self.is_deleting.get();
         let is_too_much = |bytes: usize| is_large && bytes.saturating_sub(self.deletion_bytes.get()) > self.room_bytes;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cellmesh_ahead::ReadAhead;
-use cellmesh_crdt::{CellId, Knowledge, Now, Position, Vector};
+use cellmesh_crdt::{CellId, Knowledge, Now, Position, Tier, Vector};
 use cellmesh_map::Change;
 use cellmesh_mesh::{Finding, Fleet, Loss, LostDisk, ProposalError, Shortage};
 use cellmesh_net::{Network, PeerStatus};
@@ -97,7 +97,15 @@ impl Host for CellHost {
             .iter()
             .filter(|peer| peer.link.is_some() || peer.wanted || peer.failure.is_some())
             .filter(|peer| !is_retired(&peer.name));
+        // The others shut a retired cell out before it can hear of the map, so only their refusals may tell it.
+        let own = self.mesh.view().borrow().cell.clone();
+        let refusals = [format!("{own} is retired"), "it is retired".into()];
+        let says_so = |failure: &String| refusals.iter().any(|refusal| failure.ends_with(refusal));
+        let is_refused = peers.clone().any(|peer| peer.failure.as_ref().is_some_and(says_so));
+        let has_core_link =
+            peers.clone().filter_map(|peer| peer.link.as_ref()).any(|link| link.peer_tier() == Tier::Core);
         let fields = [
+            ("retired", json!(is_retired(&own) || (is_refused && !has_core_link))),
             ("caught_up", json!(caught_up)),
             ("level", json!(caught_up && is_level)),
             ("backlog_bytes", json!(backlog_bytes)),

@@ -34,9 +34,9 @@ pub(super) struct Line {
 }
 
 impl Line {
-    /// A new link has yet to show that it has no backlog.
+    /// A new link has yet to show that it has no backlog. A disk that the map does not have yet is still to be filled.
     pub fn link(&self) -> LinkState {
-        let is_merging = self.readings < 2 || self.is_overdue || self.backlog.seconds > 0;
+        let is_merging = self.readings < 2 || self.announced.is_none() || self.is_overdue || self.backlog.seconds > 0;
         let incoming_bytes = if self.is_incoming_known { self.backlog.incoming_bytes } else { 0 };
         LinkState { is_merging, backlog: LinkBacklog { incoming_bytes, ..self.backlog } }
     }

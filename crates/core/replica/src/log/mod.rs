@@ -35,14 +35,27 @@ pub(crate) struct Log {
     synced_commits: Mutex<Vec<Commit>>,
     busy: AtomicBool,
     is_reserve_used_up: AtomicBool,
+    has_excused_deletion: AtomicBool,
 }
 
 impl Log {
     /// A log that this actor goes on with after the store's place.
     pub fn new(config: Config, health: Arc<Health>, segments: Segments, actor: Actor, stored: Lsn) -> Self {
-        let (inlets, writer, synced_commits, busy, is_reserve_used_up) = Default::default();
+        let (inlets, writer, synced_commits, busy, is_reserve_used_up, has_excused_deletion) = Default::default();
         let (tail, synced) = (Mutex::new(Tail::new(actor, stored)).into(), stored.0.into());
-        Self { config, health, inlets, tail, writer, segments, synced, synced_commits, busy, is_reserve_used_up }
+        Self {
+            config,
+            health,
+            inlets,
+            tail,
+            writer,
+            segments,
+            synced,
+            synced_commits,
+            busy,
+            is_reserve_used_up,
+            has_excused_deletion,
+        }
     }
 
     /// Goes on after the entries that were recovered.

@@ -238,8 +238,7 @@ impl Log {
         if self.is_behind(tail) {
             self.busy.store(true, Ordering::Relaxed);
             // Merges have stopped, but they overshoot by a frame each. Clients have a reserve, so as not to wait for that.
-            let reserve_bytes = (self.config.unwritten_bytes_max / 4).min(self.config.unpublished_bytes_max);
-            let is_used_up = tail.count_written(0) > reserve_bytes || self.is_log_too_long();
+            let is_used_up = tail.count_written(0) > self.reserve_bytes() || self.is_log_too_long();
             self.is_reserve_used_up.store(is_used_up, Ordering::Relaxed);
         }
         [was_cut.then_some(Event::Changed), (!was_due && tail.dirty_bytes > due_bytes).then_some(Event::WriteBackDue)]
@@ -314,9 +313,30 @@ impl Log {
             || self.segments.closed_bytes() / 3 > self.config.log_trim_bytes
     }
 
+    /// Gives clients their reserve anew after a deletion that is larger than it, which they must not wait for.
+    pub fn excuse_deletion(&self) {
+        let mut tail = self.lock_tail();
+        if self.is_busy() {
+            tail.written = Written { cut: tail.cut, ..Written::default() };
+            self.is_reserve_used_up.store(self.is_log_too_long(), Ordering::Relaxed);
+            self.has_excused_deletion.store(true, Ordering::Relaxed);
+        }
+    }
+
+    /// Whether the disk is still behind since such a deletion.
+    pub fn has_excused_deletion(&self) -> bool {
+        self.has_excused_deletion.load(Ordering::Relaxed)
+    }
+
+    /// What clients may write while the disk is behind.
+    pub fn reserve_bytes(&self) -> usize {
+        (self.config.unwritten_bytes_max / 4).min(self.config.unpublished_bytes_max)
+    }
+
     /// Lets writes in again, if a step has caught up far enough.
     pub fn relieve(&self, tail: MutexGuard<Tail>) {
         let relieved = !self.is_behind(&tail) && self.busy.swap(false, Ordering::Relaxed);
+        self.has_excused_deletion.fetch_and(!relieved, Ordering::Relaxed);
         drop(tail);
         if relieved {
             self.health.announce(Event::Relieved);

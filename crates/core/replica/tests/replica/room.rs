@@ -1,8 +1,8 @@
 //! Commands that are undone, because they would not fit in memory.
 
-use cellmesh_crdt::{Blob, Key, Unit};
+use cellmesh_crdt::{Blob, Derived, Key, Unit};
 use cellmesh_replica::memory::MemoryDisk;
-use cellmesh_replica::{Access, Config, Refusal};
+use cellmesh_replica::{Access, Config, LargeKeys, Refusal};
 use proptest::prelude::*;
 
 use crate::support::{Cell, NOW, tiny};
@@ -123,4 +123,40 @@ fn a_long_name_cannot_be_added_but_one_that_was_merged_can_be_changed_and_remove
     assert_eq!(put(200), None);
     cell.write("k", |key| key.remove(&[b'm'; 200], b""));
     assert_eq!(cell.units("k").len(), 1);
+}
+
+#[test]
+fn only_another_large_deletion_waits_until_the_store_has_a_large_deletion() {
+    let config = Config { room_bytes: 1 << 20, unwritten_bytes_max: 64 << 10, ..tiny() };
+    let cell = Cell::open(MemoryDisk::default(), config, 1);
+    let delete = |name| {
+        let written = cell.try_write(name, |key| {
+            key.set_deleting(true);
+            (0..5000_u16).for_each(|unit| key.put(&unit.to_be_bytes(), b"stub", 0, "".into()));
+        });
+        written.err()
+    };
+    assert_eq!(delete("a"), None);
+    assert_eq!(cell.try_write("a", |key| key.put(b"", b"", 0, "v".into())).err(), None);
+    assert_eq!((delete("b"), cell.units("b").len()), (Some(Refusal::Busy), 0));
+    cell.write_back().unwrap();
+    assert_eq!(delete("b"), None);
+}
+
+/// A known bug: see `journal/bugs/storage-14-a-first-index-overruns-memory.md`.
+#[test]
+#[should_panic(expected = "the index was built in one piece")]
+fn a_large_key_gets_its_first_index_within_memory() {
+    let config = Config { room_bytes: 1 << 20, ..Config::for_memory(8 << 20) };
+    let cell = Cell::open(MemoryDisk::default(), config.clone(), 1);
+    for unit in 0..50_000 {
+        cell.put("k", &format!("{unit:x<200}"), "v");
+        (unit % 500 == 499).then(|| cell.write_back().unwrap());
+    }
+    cell.trim_log().unwrap();
+    let derive = |unit: &Unit| Derived { tallies: 0, entries: unit.parts.iter().map(|_| unit.name.clone()).collect() };
+    let large_keys = LargeKeys { derive: Some(derive), ..config.large_keys };
+    let cell = Cell::open(cell.disk.copy(), Config { large_keys, ..config }, 2);
+    cell.write("k", |key| key.ensure_index());
+    assert!(cell.cache_bytes() < 8 << 20, "the index was built in one piece of {} bytes", cell.cache_bytes());
 }

@@ -108,3 +108,19 @@ fn figures_do_not_wait_for_a_long_command() {
         assert_eq!(uses, before);
     });
 }
+
+/// A known bug: see `journal/bugs/guards-3-one-slow-read.md`.
+#[test]
+#[should_panic(expected = "another key waited for the long command")]
+fn a_long_command_holds_up_only_its_own_key() {
+    let cell = std::sync::Arc::new(Cell::new(1));
+    let has_ended = cell.write("k", |_| {
+        let (sender, ended) = std::sync::mpsc::channel();
+        let others = cell.clone();
+        std::thread::spawn(move || {
+            sender.send((0..100).map(|key| others.units(&key.to_string()).len()).sum::<usize>())
+        });
+        ended.recv_timeout(std::time::Duration::from_secs(3)).is_ok()
+    });
+    assert!(has_ended.value, "another key waited for the long command");
+}

@@ -57,6 +57,8 @@ fn window_bytes(tiers: [Tier; 2]) -> usize {
 
 /// The windows' worth of events that may wait, before their subscribers count as having fallen behind.
 const QUEUED_WINDOWS_MAX: usize = 32;
+/// More than those windows have room for.
+const QUEUED_MESSAGES_MAX: usize = 1 << 20;
 
 /// The messages for one link.
 pub(super) struct Outbox {
@@ -90,6 +92,9 @@ impl Outbox {
             let (message, rest) = postcard::take_from_bytes(batch)?;
             if let Message::Taken(bytes) = message {
                 self.in_flight_bytes = self.in_flight_bytes.saturating_sub(bytes);
+            } else if self.taken_bytes >= self.window_bytes || self.queue.len() > QUEUED_MESSAGES_MAX {
+                // The peer has passed its window, or asks on and takes no answers.
+                return Err(postcard::Error::DeserializeBadEncoding);
             } else {
                 self.taken_bytes += batch.len() - rest.len();
                 messages.push(message);
@@ -117,4 +122,17 @@ impl Outbox {
 
 fn encode(message: &Message) -> Vec<u8> {
     postcard::to_stdvec(message).expect("a vector takes any message")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_may_fill_its_window_and_no_more() {
+        let [mut sender, mut receiver] = [(); 2].map(|()| Outbox::new([Tier::Core, Tier::Field]));
+        (0..100_000).for_each(|id| sender.push(&Message::Ask(id, Ask::Stop(Spans::new()))));
+        let batch = sender.poll_transmit().unwrap();
+        assert!(receiver.receive(&batch).is_ok() && receiver.receive(&batch).is_err());
+    }
 }

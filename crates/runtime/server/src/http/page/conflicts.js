@@ -9,7 +9,7 @@ let search;
 
 function rowsOf({ key, losers }) {
   if (losers.error) return [[data(key), "", element("span", "quiet", refusal(losers)), ""]];
-  const written = ({ cell, time }) => [cell, moment(time)].filter(Boolean).join(", ");
+  const written = ({ cell, time }) => [cell, time && moment(time)].filter(Boolean).join(", ");
   return losers.map((loser) => [data(key), data(loser.path ?? ""), data(String(loser.value)), written(loser)]);
 }
 
@@ -29,7 +29,8 @@ export async function searchConflicts() {
       : "";
     summary = element("span", "", `${found}${search.isDone ? "" : " so far"}.${scope}`);
   } catch (error) {
-    summary = element("span", "bad", refusal({ error: error.message }));
+    const isRefusal = error.name === "Error";
+    summary = element("span", "bad", isRefusal ? refusal({ error: error.message }) : "The cell does not answer.");
   }
   byId("conflict-summary").replaceChildren(summary);
   byId("conflicts").replaceChildren(

@@ -58,13 +58,17 @@ function attentionGroup(state, cells, { now_ms: nowMs, merge }) {
   return element("ul", "", ...rows);
 }
 
-function lostDiskNotice({ cell, fate, time, last_heard: heard }) {
+function lostDiskNotice({ cell, fate, time, last_heard: heard }, fleet) {
+  if (fate === "retired" && fleet.some(({ name, state }) => name === cell && state !== "retired")) {
+    const advice = `If it has the same disk, it loses nothing, and MESH ACCEPTLOSS ${cell} ends this notice.`;
+    return element("p", "quiet", `${cell} was retired on ${moment(time)}, and has been admitted again. ${advice}`);
+  }
   const since = heard === null ? "" : ` It was last heard on ${moment(heard)}.`;
   const advice = `Any writes that it had not sent are gone.${since} MESH ACCEPTLOSS ${cell} gives them up.`;
   return element("p", "notice", element("b", "busy", `The disk of ${cell} was ${fate} on ${moment(time)}.`), ` ${advice}`);
 }
 
-function showLosses({ lost_writes: losses, lost_disks: disks }) {
+function showLosses({ lost_writes: losses, lost_disks: disks }, fleet) {
   const byDisk = new Map();
   for (const loss of losses) {
     const words = `${loss.cell} lost saved writes with its disk on ${moment(loss.time)}.`;
@@ -75,7 +79,7 @@ function showLosses({ lost_writes: losses, lost_disks: disks }) {
     const where = `Transactions may be half applied in ${ranges.slice(0, 2).join(", ")}${more}.`;
     return element("p", "notice", element("b", "bad", words), ` ${where}`);
   });
-  byId("losses").replaceChildren(...notices, ...disks.map(lostDiskNotice));
+  byId("losses").replaceChildren(...notices, ...disks.map((disk) => lostDiskNotice(disk, fleet)));
 }
 
 function showAllCells({ fleet, now_ms: nowMs }) {
@@ -96,9 +100,10 @@ function showAllCells({ fleet, now_ms: nowMs }) {
 export function showFleet(answer) {
   latest = answer;
   const { status, fleet } = answer;
-  showLosses(status);
-  if (fleet.error) {
-    for (const id of ["attention", "cells"]) byId(id).replaceChildren(element("p", "quiet", refusal(fleet)));
+  showLosses(status, fleet.error ? [] : fleet);
+  if (status.retired || fleet.error) {
+    const words = status.retired ? "This cell is retired, so it hears nothing of the others." : refusal(fleet);
+    for (const id of ["attention", "cells"]) byId(id).replaceChildren(element("p", "quiet", words));
     byId("counts").replaceChildren();
     return;
   }

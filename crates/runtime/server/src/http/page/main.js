@@ -24,7 +24,8 @@ function showSummary(status, earlier) {
   byId("name").textContent = status.name;
   byId("subtitle").textContent =
     `${status.tier} cell · map ${status.map_version} · up ${duration(status.uptime_seconds)}`;
-  if (!status.writable) showState("bad", status.disk);
+  if (status.retired) showState("bad", "retired: its writes reach no other cell");
+  else if (!status.writable) showState("bad", status.disk);
   else if (status.caught_up) showState("good", "caught up");
   else if (status.attached) showState("busy", "merging");
   else showState("bad", "not linked for all it holds");

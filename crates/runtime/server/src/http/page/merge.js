@@ -22,9 +22,12 @@ export function showMerge({ fleet, merge, now_ms: nowMs }) {
 
   const merging = fleet.filter((cell) => cell.state !== "dark" && cell.backlog_bytes > 0);
   const slowest = Math.max(0, ...merging.map((cell) => cell.seconds_left));
+  const cutOff = fleet.filter((cell) => cell.state === "dark" && cell.backlog_bytes > 0 && merge.peaks[cell.name]);
   const took = duration((endMs - startMs) / 1000);
+  const ending =
+    cutOff.length > 0 ? `was cut off after ${took}, with ${count(cutOff.length, "cell")} unfinished` : `took ${took}`;
   byId("merge-summary").textContent =
     left > 0
       ? `${bytes(left)} to go at ${count(merging.length, "cell")}, after ${took}. The slowest needs about ${duration(slowest)} more.`
-      : `No linked cell has a backlog. The last one took ${took}.`;
+      : `No linked cell has a backlog. The last one ${ending}.`;
 }

@@ -1,0 +1,15 @@
+# guards-8: a field cell takes a home past its memory on two lanes
+
+**Found by** the list of known bugs of 0.3.0.
+
+**How it showed.** 40 MiB of logins took a home to 1,040 MiB, and 16 MiB of stops to 1,337 MiB.
+
+**Cause.** Any number of tiny items was decoded into large structs.
+
+**Fix.** A forwarding message has at most 131,072 items, and messages are decoded only while the queue is short. On the notify lane a peer that passes its window, or takes no answers, loses its link.
+
+**Test.** `limits::a_home_takes_no_flood_of_tiny_asks`, `notify::wire::tests::a_peer_may_fill_its_window_and_no_more`.
+
+**Cost.** None for an honest peer.
+
+**Still open.** A list inside one ask, such as a transaction's steps, still decodes to about 25 times its bytes. `limits::a_home_takes_no_ask_that_is_many_times_its_size_in_memory` is expected to fail. A cap on each list would break the link under a large honest transaction, and a message can hold many lists, so it needs a metered decoder. That was not reached, nor was the knowledge that piles up from `Want` and `Need`, which was only read.
