@@ -12,6 +12,13 @@ Found by the list of known bugs.
 The simulator found two holes in the first version. An idle link that broke kept its ranges placed until it ended, so one now fails when it misses a ping. And the 4 s could pass
 before the failing link had ended and let go of its ranges, so they now count from its end.
 
+A third: other replicas did not wait while a ship's writes were between two links. That is now passed on as a doubt.
+
+**Still open.** A home that dies may be last heard a little later at a ship than at the other homes. They forget the ship's backlog after 4 s, and the ship misses its home only after that.
+`STRICT` reads can lack the backlog in between, for 1.5 s in `words::a_backlog_stays_in_reach_while_its_ship_has_yet_to_find_that_its_home_is_gone`, which is expected to fail. Keeping the goal for longer
+would hold reads past the promised 4 s whenever a ship goes dark. Asking each linked holder for a fresh word would close it, and was not built. The simulator found this, and now takes
+a link that syncs nothing for reach only while neither end has a dead link that it has not noticed.
+
 **Tests.** In `words`: `a_linked_home_must_speak_first_when_the_link_that_synced_its_range_ends_or_falls_silent` and `so_it_must_when_that_link_was_idle_and_has_missed_a_ping`.
 
 **Cost.** A new message. `STRICT` reads wait for up to 8 s while a range changes links, also when the other linked cell turns out not to hold it. A cell with no working link does not wait.

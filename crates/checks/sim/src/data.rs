@@ -27,7 +27,7 @@ impl World {
         });
         // A reply waits for its place in the log, which a failed disk never reaches.
         let has_failed = matches!(replica.health(), Err(Refusal::Stopped(_)));
-        executed.ok().filter(|executed| !has_failed || executed.lsn <= replica.synced())
+        executed.ok().filter(|executed| !has_failed || executed.lsn <= replica.published().lsn)
     }
 
     pub(crate) fn read(&self, cell: usize, line: &str) -> Option<String> {

@@ -108,8 +108,7 @@ pub(crate) struct Worker {
 impl Worker {
     pub fn start(reach: &mut Reach, replica: &Replica) -> Self {
         let darkness = Darkness::recall(replica);
-        // Nothing says how old these writes are. The tenure of a link tells if they cannot be due over it yet.
-        reach.timeline.due = (*replica.published().knowledge).clone();
+        reach.timeline.undated = (*replica.published().knowledge).clone();
         let tenures = Tenures::after_start(darkness.forgets_until(replica, &reach.config));
         Self { darkness, tenures, ..Self::default() }
     }

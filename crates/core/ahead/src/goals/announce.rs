@@ -192,7 +192,10 @@ impl Announcer {
         let (dated, timeline) = (Knowledge::joined([&self.told, &confirmed]), &reach.timeline);
         let mut dates = timeline.dates(&told, dated, config, now);
         // A new home passes on what it has been filled with, and a peer may have forgotten an age that this cell has not.
-        let mut due = timeline.due.over(without(&spans, &self.spans).iter().filter(|_| to.link.is_in_core()));
+        let new_spans = if to.link.is_in_core() { without(&spans, &self.spans) } else { Spans::new() };
+        let mut due = timeline.due.over(new_spans.iter());
+        let undated = Knowledge::joined([&told.meet(&timeline.undated), &timeline.undated.over(new_spans.iter())]);
+        let undated = Packed(undated.lacked_by(&timeline.due));
         if now >= self.retold_at + config.round() {
             due.join(&told.meet(&timeline.due));
             self.retold_at = now;
@@ -200,6 +203,14 @@ impl Announcer {
         dates.extend((!due.is_empty()).then_some((Duration::ZERO, Packed(due))));
         (self.shared, self.spans, self.told, self.doubts) = (shared, spans, told, doubts.clone());
         (self.outline, self.goes_on, self.told_at) = (goal.outline(), goes_on, now);
-        Some(Announcement { at: now, spans: self.spans.iter().cloned().collect(), goal, doubts, dates, goes_on })
+        Some(Announcement {
+            at: now,
+            spans: self.spans.iter().cloned().collect(),
+            goal,
+            doubts,
+            dates,
+            undated,
+            goes_on,
+        })
     }
 }

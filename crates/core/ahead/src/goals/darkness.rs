@@ -9,19 +9,24 @@ use cellmesh_replica::{Note, Replica};
 
 use crate::Config;
 
+/// Empty while the cell is dark, and `LINKED` at other times.
 const NOTE: &[u8] = b"dark";
+const LINKED: &[u8] = b"no";
 
 #[derive(Default)]
 pub(crate) struct Darkness {
+    /// Whether the disk says so.
     is_noted: bool,
     /// Since when it has had no link.
     since: Option<Duration>,
 }
 
 impl Darkness {
+    /// A new disk has had no link, and so has forgotten nothing.
     pub fn recall(replica: &Replica) -> Self {
+        let is_new = replica.published().knowledge.is_empty();
         // A failed read is in the replica's health.
-        Self { is_noted: replica.note(NOTE).is_ok_and(|note| note.is_some()), since: None }
+        Self { is_noted: replica.note(NOTE).is_ok_and(|note| note.map_or(is_new, |it| it.is_empty())), since: None }
     }
 
     /// Until when a cell that has just started may have forgotten a backlog. A full disk may have kept an outdated note.
@@ -34,7 +39,7 @@ impl Darkness {
         self.since = (!has_links).then(|| self.since.unwrap_or(now));
         let dark_at = self.since.map(|since| since + config.patience());
         let is_dark = dark_at.is_some_and(|at| self.is_noted || now >= at);
-        let note = || vec![Note { name: NOTE.into(), value: is_dark.then(Default::default) }];
+        let note = || vec![Note { name: NOTE.into(), value: Some(if is_dark { &[][..] } else { LINKED }.into()) }];
         if is_dark != self.is_noted && replica.put_notes(note()).is_ok() {
             self.is_noted = is_dark;
         }

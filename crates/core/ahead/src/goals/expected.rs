@@ -35,7 +35,7 @@ pub(super) struct Expected {
     has_heard: bool,
     held: Spans,
     unplaced: Spans,
-    is_unsettled: bool,
+    pub is_unsettled: bool,
     /// What the peer has just placed, and when its word there will have come by way of that home.
     placing: (Spans, Duration),
     /// All that the link may come to sync, and until when. By then the two cells have agreed that it does not.

@@ -16,6 +16,7 @@
 //! - A goal that leaves a link is *parked* for longer than any link may be slow to speak, and for as long as one is.
 
 mod announce;
+mod blanks;
 mod darkness;
 mod expected;
 mod reach;
@@ -108,6 +109,8 @@ pub(crate) struct Announcement {
     doubts: Goal,
     /// Some of its writes, with the time until they are due: at least those that the last one did not name.
     dates: Vec<timeline::Dated>,
+    /// Those that the sender had at its start, so that they may be older than their dates.
+    undated: Packed,
     /// Whether another follows within two ticks.
     goes_on: bool,
 }

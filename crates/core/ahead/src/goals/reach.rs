@@ -6,6 +6,7 @@ use std::time::Duration;
 use cellmesh_crdt::{Knowledge, Span, Spans, Vector, without};
 use cellmesh_replica::Replica;
 
+use super::blanks::Blanks;
 use super::source::Source;
 use super::timeline::Timeline;
 use super::{Holdings, doubted};
@@ -21,6 +22,7 @@ pub(crate) struct Reach {
     /// What the replica lacked of the writes in reach.
     pub in_reach: Knowledge,
     pub holdings: Holdings,
+    blanks: Blanks,
     /// Where `MERGED` reads were in doubt because of a link that has since gone, and until when that counts.
     left_in_doubt: (Spans, Duration),
     /// Where a read of each mode cannot tell what it must show, until a peer has spoken.
@@ -59,7 +61,9 @@ impl Reach {
         if now >= self.left_in_doubt.1 {
             self.left_in_doubt.0.clear();
         }
+        let blanks = self.blanks.follow(accepted, &doubted(&self.doubts(), Mode::Strict), &config, now);
         for (id, source) in &mut self.sources {
+            source.date_the_forgotten(&blanks, &mut self.timeline);
             let was_working = source.is_working();
             source.follow(links.get(id).copied(), accepted, self.listening_since, now);
             if was_working && !source.is_working() {
@@ -166,11 +170,17 @@ impl Reach {
         if mode == Mode::Strict { &self.unheard_strict } else { &self.unheard_merged }.overlaps(span)
     }
 
-    /// The sources that a link's peer hears of through this cell. Homes hear of each other without a field cell between them.
+    /// The sources that a link's peer hears of through this cell. Homes hear of each other without a field cell between them,
+    /// unless they are so far apart that it syncs a span with both.
     pub fn behind(&self, link: Option<u64>) -> impl Iterator<Item = (u64, &Source)> {
-        let is_uplink = link.and_then(|link| self.sources.get(&link)).is_some_and(|source| source.is_uplink);
+        let uplink = link.and_then(|link| self.sources.get(&link)).filter(|source| source.is_uplink);
+        let is_passed_on = move |source: &Source| {
+            let is_bridged =
+                |to: &Source| !source.has_ended && source.synced.iter().any(|span| to.synced.overlaps(span));
+            !source.is_uplink || uplink.is_none_or(is_bridged)
+        };
         let sources = self.sources.iter().map(|(id, source)| (*id, source));
-        sources.filter(move |(id, source)| Some(*id) != link && !(is_uplink && source.is_uplink))
+        sources.filter(move |(id, source)| Some(*id) != link && is_passed_on(source))
     }
 
     /// What is in reach in the span, for this cell or through it for a link's peer.

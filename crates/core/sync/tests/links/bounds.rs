@@ -11,9 +11,6 @@ use crate::costs::fill;
 use crate::net::{LANES, Net, everything, tag};
 use crate::versions::Change;
 
-/// A cell that is linked sooner after its start cannot tell that it was dark.
-const DARK: Duration = Duration::from_secs(11);
-
 fn seconds(seconds: u64) -> Duration {
     Duration::from_secs(seconds)
 }
@@ -125,7 +122,6 @@ fn a_second_ship_has_a_minute_of_its_own_both_ways() {
     net.ships.push(second);
     fill(&mut net, second, "more", 2000, 5000);
     net.write(second, &fetched, Change::Put(1, 0, "second".into()));
-    net.run(DARK);
     net.connect(second, HOME);
     net.run(seconds(5));
     assert_eq!(merged(&mut net, FAR, &fetched), at_once("new"));
@@ -230,7 +226,6 @@ fn strict_reads_show_what_either_end_saved_from_the_moment_that_the_link_is_up()
     net.set(SHIP, &up, b"the ship's");
     net.set(HOME, &down, b"the home's");
     net.ships.push(SHIP);
-    net.run(DARK);
     net.connect(SHIP, HOME);
     [(SHIP, HOME), (HOME, SHIP)].into_iter().for_each(|(from, to)| net.link(from, to).set_spans(Spans::new()));
     net.run(seconds(1));

@@ -9,6 +9,7 @@ use cellmesh_replica::memory::MemoryDisk;
 
 use crate::ahead::{FAR, HOME, SHIP, SHORT_HISTORY, add_camp, late, read_in, ship_just_linked};
 use crate::bounds::overdue;
+use crate::costs::fill;
 use crate::net::{LANES, Net, TICK, everything};
 
 fn seconds(seconds: u64) -> Duration {
@@ -101,6 +102,89 @@ fn a_cell_that_was_dark_has_its_minute_though_it_restarts_as_it_returns() {
         net.run(seconds(1));
         assert!(net.all().all(|cell| answers_at_once(&net, cell, &key, Mode::Merged)));
     }
+}
+
+#[test]
+fn a_restart_does_not_end_the_minute_at_cells_that_remember_when_it_began() {
+    let [key] = late();
+    let mut net = ship_just_linked(Config::default(), |net| net.set(SHIP, &key, b"new"));
+    net.run(seconds(15));
+    restart(&mut net, &[SHIP], seconds(1));
+    net.run(seconds(5));
+    assert!([HOME, FAR].iter().all(|cell| answers_at_once(&net, *cell, &key, Mode::Merged)));
+}
+
+#[test]
+fn a_ship_that_restarts_before_its_late_word_has_come_gets_no_new_minute() {
+    let [key] = late();
+    let mut net = calm(&key);
+    net.congest(SHIP, HOME, seconds(40));
+    fill(&mut net, SHIP, "bulk", 1000, 5000);
+    net.set(SHIP, &key, b"new");
+    net.run(seconds(39));
+    net.bytes_per_second = 20_000;
+    restart(&mut net, &[SHIP], seconds(2));
+    net.run(seconds(19));
+    assert_eq!(read_in(Mode::Merged, &mut net, FAR, &key).0, [Blob::from("new")]);
+}
+
+/// A known bug. The ship's home dies, and is last heard a second later at the ship than at the far home, to which the ship has
+/// an idle link. Reads wait at every replica once the ship has missed its home, but the backlog is forgotten before that.
+#[test]
+#[should_panic(expected = "stale until the ship missed its home")]
+fn a_backlog_stays_in_reach_while_its_ship_has_yet_to_find_that_its_home_is_gone() {
+    let [key] = late();
+    let mut net = ship_just_linked(Config::default(), |net| net.set(SHIP, &key, b"new"));
+    let (camp, third_home) = (add_camp(&mut net), net.add_cell());
+    [third_home, SHIP].into_iter().for_each(|cell| net.connect(cell, FAR));
+    sync(&mut net, (SHIP, FAR), Spans::new());
+    net.delay = TICK;
+    net.run(seconds(15));
+    net.cut(HOME, FAR);
+    net.run(seconds(1));
+    let until = net.now + seconds(100);
+    net.hold_back(HOME, SHIP, &LANES, until);
+    let (start, mut stale) = (net.now, Duration::ZERO);
+    while net.now < start + seconds(7) {
+        // Pings keep the idle links from falling silent.
+        [(SHIP, FAR), (third_home, FAR)].into_iter().for_each(|(from, to)| net.congest(from, to, 2 * TICK));
+        net.run(4 * TICK);
+        let is_stale =
+            answers_at_once(&net, camp, &key, Mode::Strict) && net.payloads(camp, &key) != [Blob::from("new")];
+        stale += 4 * TICK * u32::from(is_stale);
+    }
+    assert!(stale < seconds(2), "reads were stale until the ship's link ended");
+    assert!(stale.is_zero(), "reads were stale until the ship missed its home, for {stale:?}");
+}
+
+#[test]
+fn homes_hear_of_each_others_backlog_through_a_ship_that_syncs_with_both() {
+    let [key] = late();
+    let mut net = calm(&key);
+    net.cut(HOME, FAR);
+    net.connect(SHIP, FAR);
+    net.bytes_per_second = 50_000;
+    net.run(seconds(5));
+    fill(&mut net, HOME, "bulk", 2000, 5000);
+    net.set(HOME, &key, b"new");
+    net.run(seconds(10));
+    assert_eq!(read_in(Mode::Strict, &mut net, FAR, &key).0, [Blob::from("new")]);
+    assert!(!net.is_caught_up());
+}
+
+/// A known bug. Each waits for the others' word before it gives its own, and their doubts then go round.
+#[test]
+#[should_panic(expected = "dark neighbours still wait for each other")]
+fn neighbours_in_a_cycle_that_restart_together_soon_answer_again() {
+    let ([key], mut net) = (late(), Net::new(4, SHORT_HISTORY));
+    net.set(0, &key, b"old");
+    net.all().for_each(|from| (0..from).for_each(|to| net.connect(from, to)));
+    net.catch_up();
+    net.delay = 60 * TICK;
+    restart(&mut net, &[0, 1, 2, 3], TICK);
+    net.run(seconds(4));
+    let do_all_answer = net.all().all(|cell| answers_at_once(&net, cell, &key, Mode::Merged));
+    assert!(do_all_answer, "dark neighbours still wait for each other");
 }
 
 #[test]
@@ -202,6 +286,8 @@ fn strict_reads_wait_for_a_ship_from_the_moment_that_it_is_linked_again() {
     for (darkness, restarts) in [(2, false), (2, true), (12, true), (30, true)] {
         let [key] = late();
         let mut net = calm(&key);
+        net.set(SHIP, "last heard", b"1");
+        net.run(seconds(1));
         net.cut(SHIP, HOME);
         net.set(SHIP, &key, b"new");
         net.run(seconds(darkness));
