@@ -12,8 +12,9 @@ check at start waited for a core cell's hello, and not for its time.
 floor. A link to a core cell counts as new until its time has come. A roll call reports a time that has surely come: the floor, or with a lone core cell
 a field cell's own clock.
 
-After a reboot, a clock that was slow and is now past the floor may have been set right, or may be as slow as before. A lag of under a day is taken to
-last, since a time that is too late only hides keys at this cell.
+After a reboot, a clock that was slow and is now past the floor may have been set right, or may be as slow as before. The first fix took a lag of under a day to
+last. A tester showed that a ship whose clock was set right then ran an hour fast, and its `EXPIRE` replaced a live key. Now only a lag of under a minute
+is taken to last, so the error is at most a minute or the time that the machine was down.
 
 **What cannot be known.** A cell whose machine restarts alone in the dark with a new wrong clock has only the floor. A lone core cell is believed about
 keys that no field cell holds.

@@ -18,8 +18,9 @@ const NOTE: &str = "mesh/time";
 /// How often the time is saved, if the mesh is polled at least as often.
 pub const TIME_SAVE_PERIOD: Duration = Duration::from_secs(60);
 
-/// A clock that was slow by more than this, and is no longer before the floor, has been set right.
-const LASTING_LAG_MS: i64 = 86_400_000;
+/// The floor is too coarse to show a lag of up to this, so such a lag is taken to last. A clock that was slower, and is
+/// no longer before the floor, is believed: a time that is too late would let writes replace live keys.
+const LASTING_LAG_MS: i64 = TIME_SAVE_PERIOD.as_millis() as i64;
 
 /// One run of the machine.
 #[derive(Clone, Copy, Debug)]

@@ -66,7 +66,14 @@ fn two_core_cells_that_never_agreed_correct_only_a_clock_that_cannot_be_right() 
 #[test]
 fn a_restart_in_the_dark_keeps_the_time() {
     for keeps_running in [true, false] {
-        for (before_ms, after_ms) in [(-20_000, -20_000), (0, AT_1970_MS), (TEN_YEARS_MS, 0), (AT_1970_MS, 0)] {
+        for (before_ms, after_ms) in [
+            (-20_000, -20_000),
+            (-3_600_000, 0),
+            (-3_600_000, -3_600_000),
+            (0, AT_1970_MS),
+            (TEN_YEARS_MS, 0),
+            (AT_1970_MS, 0),
+        ] {
             let mut world = World::new(1, 1, &[field("ship", &["*"])]);
             (world.cell("ship").keeps_running, world.cell("ship").clock_error_ms) = (keeps_running, before_ms);
             world.restart("ship");

@@ -7,6 +7,7 @@ use cellmesh_crdt::{Blob, Dot, Unit, Version};
 use serde::{Deserialize, Serialize};
 
 use super::LONG_AGO_MS;
+use super::life::Life;
 use super::record::{Dots, Record};
 use super::stretches::Stretches;
 use crate::payload;
@@ -47,12 +48,14 @@ pub(super) struct Lapse {
 type Claimed = (Stretches, Dots, Dots);
 
 impl Lapse {
-    /// `is_replaced` tells of a life and its roots whether another took its place.
-    pub fn decode(version: &Version, is_replaced: impl Fn(Dot, &Dots) -> bool) -> Option<Self> {
+    /// `is_replaced` tells of a life and its roots whether another took its place. That spares no write which one of
+    /// the lives saw end.
+    pub fn decode(version: &Version, lives: &[Life], is_replaced: impl Fn(Dot, &Dots) -> bool) -> Option<Self> {
         let ((past, earlier_ended_ms, (claimed, named, roots)), rest): ((Past, u64, Claimed), _) =
             postcard::take_from_bytes(&version.payload).ok()?;
         let is_spared = !named.is_empty() && named.iter().all(|life| is_replaced(*life, &roots));
-        let writes = if is_spared { past.writes } else { past.writes.with(&claimed) };
+        let spared = lives.iter().fold(claimed.clone(), |left, life| left.without(&life.past.writes));
+        let writes = past.writes.with(&if is_spared { claimed.without(&spared) } else { claimed });
         let record = Record {
             part: Blob::new(LAPSES),
             dot: version.dot,

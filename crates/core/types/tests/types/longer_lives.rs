@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use cellmesh_crdt::Actor;
+use cellmesh_crdt::{Actor, Dot};
 use cellmesh_types::testing::{Cell, START_MS, cells, merge_all};
-use cellmesh_types::{Command, delete_expired, key_rests_on};
+use cellmesh_types::{Command, EXPIRY_UNIT, delete_expired, key_rests_on};
 use itertools::Itertools;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -319,4 +319,20 @@ fn a_set_of_many_members_has_the_same_lives() {
     let (first, second) = (day("b", "n"), day("b", "o"));
     play(&format!("{start}; a: PERSIST k; wait 7; {first}; wait 7; {second}; all: SCARD k = 121"));
     play(&format!("{start}; wait 7; {first}; wait 7; {second}; {}; all: SCARD k = 80", day("a", "p")));
+}
+
+/// The records are those of 0.3.0: a lapse with a write under its last life, and a `PERSIST` of that line.
+#[test]
+fn a_stored_life_spares_no_write_that_its_cell_saw_end() {
+    let [_, mut b, _] = play("a: TTL k; a: SADD k expired; b: SADD k new; merge");
+    let [life, write] = [1, 2].map(|sequence| Dot { actor: Actor(1), sequence });
+    let (ended, claimed) = (vec![(1_u64, life)], vec![(2_u64, write)]);
+    let lapse = ((START_MS, START_MS, &ended), 0_u64, &claimed, (vec![life], vec![life]));
+    let persist =
+        ((None::<u64>, vec![life], vec![write]), START_MS, None::<Dot>, (START_MS, START_MS, vec![(1_u64, write)]));
+    b.with_key("k", |key| {
+        key.put(EXPIRY_UNIT, &[0; 3], 0, postcard::to_stdvec(&lapse).unwrap().into());
+        key.put(EXPIRY_UNIT, b"", START_MS, postcard::to_stdvec(&persist).unwrap().into());
+    });
+    assert_eq!(b.run("SMEMBERS k"), "[new]");
 }
