@@ -336,3 +336,13 @@ fn a_stored_life_spares_no_write_that_its_cell_saw_end() {
     });
     assert_eq!(b.run("SMEMBERS k"), "[new]");
 }
+
+/// The writes of a key can end at different times, and `TTL` shows only the last.
+#[test]
+#[should_panic(expected = "SMEMBERS k at cell")]
+fn known_bug_a_member_ends_at_its_own_deadline_while_ttl_shows_a_later_one() {
+    play(
+        "a: SADD k m; a: EXPIRE k 1000; b hears a; b: SADD k n; a: DEL k; a: SADD k o; a: EXPIRE k 9; \
+         all: TTL k = 1000; wait 10; all: SMEMBERS k = [n, o]",
+    );
+}
