@@ -5,11 +5,16 @@
 **Cause.** A home made over 4 s of replies in advance, first come first served, and read no withdrawal until it had run every request before it.
 
 **Fix.** A stream runs nothing while its last message waits in a lane with over 0.2 s in it, and a message holds the link for 50 ms. On such a link sessions take turns, and
-withdrawals are read at once. A session that has nearly run out of time goes last, so that overload refuses some and serves the rest.
+withdrawals are read at once. Sessions whose reply may come too late go last, the youngest first, so that overload refuses some and serves the rest.
 
 Pacing the lane alone changed nothing. The first version of the turns asked whether the lane was crowded just after waiting until it was not, and so took none. Putting sessions last after half of their time
-refused some in each first burst.
+refused some in each first burst. With a fixed three quarters, a tester of reads still got the collapse over a round trip of 0.6 s, since each request was served just too late. So the time
+on the way now counts.
 
-**Test.** `forwarding::readers_that_ask_for_more_than_a_link_carries_share_it`. On 0.3.0 the readers get 38 of 240 values.
+**Test.** `forwarding::readers_that_ask_for_more_than_a_link_carries_share_it`. On 0.3.0 the readers get 38 of 240 values. For the far link,
+`forwarding::most_values_that_cross_a_far_link_are_read`, in which the first fix gave 48 of 300.
+
+**Left.** A link that has just become far slower is paced at its old rate for up to 20 s. The first test shaped a link that was up, and failed for that reason in two runs of six. At 400 kbit/s the line's own
+queue takes half of the deadline, so under overload about half of the 20 kB values that cross are still late.
 
 **Cost.** Replies go in smaller messages until a link has shown its rate.

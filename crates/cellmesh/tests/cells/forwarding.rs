@@ -213,15 +213,27 @@ async fn a_transaction_on_a_split_tag_holds_up_nothing_while_the_map_has_no_majo
     Ok(())
 }
 
+const FAR_VALUE_BYTES: u64 = 20_000;
+
+/// A ship behind a link of this shape, and the value of `far`, which it does not hold.
+async fn with_a_far_value(shape: Shape) -> Result<(Cluster, String)> {
+    let cluster = Cluster::start(plan(1, 0).with(CellPlan::field("ship", ["{own}"]))).await?;
+    let value = String::from_iter((0..FAR_VALUE_BYTES).map(|_| rand::random_range('a'..='z')));
+    cluster.run("core-1", format!("SET far {value}")).await?;
+    // A link remembers its old rate for up to 20 s, so this one begins anew.
+    cluster.kill("ship").await?;
+    cluster.relay.shape("ship", shape);
+    cluster.serve("ship").await?;
+    cluster.wait_for_reply("ship", "GET far", &value).await?;
+    Ok((cluster, value))
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn readers_that_ask_for_more_than_a_link_carries_share_it() -> Result<()> {
     const READERS: usize = 8;
     const PIPELINE: usize = 10;
     const ROUNDS: usize = 3;
-    let cluster = Cluster::start(plan(1, 0).with(CellPlan::field("ship", ["{own}"]))).await?;
-    let value = String::from_iter((0..20_000).map(|_| rand::random_range('a'..='z')));
-    cluster.run("core-1", format!("SET far {value}")).await?;
-    cluster.relay.shape("ship", crate::leaving::SLOW);
+    let (cluster, value) = with_a_far_value(crate::leaving::SLOW).await?;
     let read = async |_| {
         let (mut client, mut count) = (cluster.connect("ship").await?, 0);
         for _ in 0..ROUNDS {
@@ -232,5 +244,27 @@ async fn readers_that_ask_for_more_than_a_link_carries_share_it() -> Result<()> 
     };
     let counts = try_join_all((0..READERS).map(read)).await?;
     ensure!(counts.iter().sum::<usize>() > READERS * ROUNDS * PIPELINE / 2, "the readers got {counts:?} values");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn most_values_that_cross_a_far_link_are_read_though_it_has_too_many_readers() -> Result<()> {
+    const CARRIED_VALUES: u64 = 300;
+    let shape = Shape { round_trip: Duration::from_millis(600), ..crate::leaving::SLOW };
+    let (cluster, value) = with_a_far_value(shape).await?;
+    let carried = || {
+        let traffic = cluster.relay.traffic("ship");
+        (traffic.sent_bytes + traffic.received_bytes) / FAR_VALUE_BYTES
+    };
+    let read = async |index: u32| {
+        sleep(Duration::from_millis(50) * index).await;
+        let (mut client, mut count) = (cluster.connect("ship").await?, 0);
+        while carried() < CARRIED_VALUES {
+            count += u64::from(client.show("GET far").await? == value);
+        }
+        anyhow::Ok(count)
+    };
+    let count: u64 = try_join_all((0..40).map(read)).await?.into_iter().sum();
+    ensure!(count > CARRIED_VALUES / 2, "the readers got {count} of {CARRIED_VALUES} values");
     Ok(())
 }

@@ -34,6 +34,14 @@ pub struct Asked<W> {
     pub starts_by: Option<Duration>,
 }
 
+/// The order of sessions on a crowded link.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Turn {
+    Next,
+    Served,
+    Late(Duration),
+}
+
 /// The asks of one link, or of some of its streams.
 #[derive(Debug)]
 pub struct Inbox<W> {
@@ -122,23 +130,29 @@ impl<W: Work> Inbox<W> {
         self.queue.len() < QUEUE_SHORT
     }
 
-    /// Puts the session that has just been served behind the others. Behind that go those that have waited so long that a
-    /// reply would probably come too late. A token keeps its place, since no question about it may pass it.
-    pub fn pass_turn(&mut self, now: Now) {
+    /// Puts the session that has just been served behind the others. Behind that go those whose reply may come too late
+    /// after `transit` on the way, the youngest first. A token keeps its place, since no question about it may pass it.
+    pub fn pass_turn(&mut self, transit: Duration, now: Now) {
         let Some(served) = self.in_turn.take() else { return };
-        let mut ranks = BTreeMap::new();
+        let mut turns = BTreeMap::new();
         for asked in &mut self.queue {
             let Ask::Run(run) = &asked.ask else { continue };
             let is_served = run.flight() == served;
             if is_served {
                 asked.arrived_at = now.uptime;
             }
-            let is_late = now.uptime >= asked.arrived_at + self.wait_max * 3 / 4;
-            let rank = ranks.entry(run.flight()).or_insert(if is_late { 2 } else { u8::from(is_served) });
-            *rank *= u8::from(!run.work.has_token());
+            let waited = now.uptime.saturating_sub(asked.arrived_at);
+            let turn = turns.entry(run.flight()).or_insert(match waited + transit >= self.wait_max {
+                true => Turn::Late(waited),
+                false if is_served => Turn::Served,
+                false => Turn::Next,
+            });
+            if run.work.has_token() {
+                *turn = Turn::Next;
+            }
         }
-        let rank = |asked: &Asked<W>| if let Ask::Run(run) = &asked.ask { ranks[&run.flight()] } else { 0 };
-        self.queue.make_contiguous().sort_by_cached_key(rank);
+        let turn = |asked: &Asked<W>| if let Ask::Run(run) = &asked.ask { turns[&run.flight()] } else { Turn::Next };
+        self.queue.make_contiguous().sort_by_cached_key(turn);
     }
 
     /// Takes the numbers of the requests that have been withdrawn.

@@ -93,11 +93,12 @@ impl Home {
         self.inbox.is_short()
     }
 
-    /// Limits the next messages to about this size. On a crowded link the peer's sessions take turns, one message each.
-    pub fn share_line(&mut self, message_bytes: usize, is_crowded: bool, now: Now) {
+    /// Limits the next messages to about this size. A crowded link has a `transit` time, and the peer's sessions then take
+    /// turns, one message each.
+    pub fn share_line(&mut self, message_bytes: usize, transit: Option<Duration>, now: Now) {
         self.outbox.limit_messages(message_bytes);
-        if is_crowded {
-            self.inbox.pass_turn(now);
+        if let Some(transit) = transit {
+            self.inbox.pass_turn(transit, now);
         }
     }
 

@@ -12,13 +12,16 @@ const MESSAGE_BYTES_MIN: usize = 8 << 10;
 /// The estimate of the rate may be far too low, so a stream that waits looks again this often, and waits this long at most.
 const LOOK_PERIOD: Duration = Duration::from_millis(10);
 const WAIT_MAX: Duration = Duration::from_secs(1);
+/// What is sent can wait on the line itself for a round trip, and for this long or these bytes more.
+const LINE_QUEUE: Duration = Duration::from_millis(500);
+const LINE_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
 pub(super) struct Pace {
     /// When the stream's last message will have left. It then has a turn, whatever else fills the lane.
     free_at: Duration,
-    /// Whether that message found the lane crowded.
-    pub was_crowded: bool,
+    /// If that message found the lane crowded: about the most that a request and such a reply spend on the way.
+    pub transit: Option<Duration>,
 }
 
 fn bytes_in(time: Duration, link: &Link) -> usize {
@@ -35,9 +38,10 @@ fn is_crowded(link: &Link) -> bool {
 
 impl Pace {
     pub fn note_sent(&mut self, link: &Link, now: Duration) {
-        let seconds = link.queued_bytes(Lane::Forward) as f64 / link.rate_bytes_per_second().max(1) as f64;
-        self.free_at = now + Duration::from_secs_f64(seconds).min(WAIT_MAX);
-        self.was_crowded = is_crowded(link);
+        let time_for = |bytes| Duration::from_secs_f64(bytes as f64 / link.rate_bytes_per_second().max(1) as f64);
+        let in_lane = time_for(link.queued_bytes(Lane::Forward));
+        self.free_at = now + in_lane.min(WAIT_MAX);
+        self.transit = is_crowded(link).then(|| in_lane + link.round_trip() * 2 + LINE_QUEUE.max(time_for(LINE_BYTES)));
     }
 
     /// When to look again, if the stream must run nothing now.

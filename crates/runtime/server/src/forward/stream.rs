@@ -97,7 +97,7 @@ impl Stream {
         }
         let next = || self.inbox.messages.lock().pop_front_if(|(message, _)| message.len() <= EARLY_BYTES_MAX);
         while self.home.takes_early_input()
-            && self.pace.was_crowded
+            && self.pace.transit.is_some()
             && let Some((message, _)) = next()
         {
             self.home.handle_asks(&message, now)?;
@@ -130,7 +130,7 @@ impl Duty for Stream {
             if self.wake_at.is_some() {
                 break;
             }
-            self.home.share_line(pace::message_bytes(&self.link), self.pace.was_crowded, now);
+            self.home.share_line(pace::message_bytes(&self.link), self.pace.transit, now);
             self.wake_at = self.home.poll(waker, now);
             self.transmit(now);
             if self.wake_at.is_none_or(|at| at > now.uptime) {
