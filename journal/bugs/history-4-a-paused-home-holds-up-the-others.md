@@ -11,7 +11,8 @@ Found by the list of known bugs.
 
 The first version also went round a home that was only short of processor time. Its ranges then changed links every few seconds, each change looked like a backlog, and writers
 were no longer slowed: it lacked two thirds of the writes in `slow_homes`, where it had lacked 8%. A peer that says that it is busy merging now has 2 s to confirm something.
+That still failed now and then, since a peer says so only once batches queue. So the 2 s also hold for 10 s after a link has had 32 KiB in flight.
 
 **Test.** `relays::two_homes_go_round_a_third_that_is_paused_or_congested_within_a_second_or_two`. In the reproduction the longest delay is now 0.3 s.
 
-**Cost.** While a link is slow, some writes cross twice. A home that is paused while it is behind with merging holds the others up for 2 s.
+**Cost.** While a link is slow, some writes cross twice. A home that is paused under heavy load holds the others up for 2 s.
