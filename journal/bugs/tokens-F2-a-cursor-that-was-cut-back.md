@@ -13,3 +13,6 @@ one.
 **Tests.** `changes::a_mirror_drops_removed_keys_after_a_call_at_a_cell_that_had_none_of_them` in `cells`. It fails on 0.3.0.
 
 **Cost.** A few bytes at the end of a cursor. Cursors of 0.3.0 still work.
+
+The simulator's consumers later showed a like case. A `rescan` names whole positions, so it can take in the key that the page before ended with. Read again at
+a cell that lagged, that key stayed old. The cursor now forgets it, and lists it again. The script is among the simulator's known cases.

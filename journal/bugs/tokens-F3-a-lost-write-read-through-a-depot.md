@@ -13,3 +13,7 @@ field cell's loss would fail every `export --since` whenever a ship gets a new d
 **Tests.** `changes::a_mirror_at_a_depot_gives_up_a_write_that_it_read_from_a_ship_which_then_lost_its_disk` in `cells`. It fails on 0.3.0.
 
 **Cost.** Such a cursor gets a `rescan` for each later loss of a field cell's disk.
+
+The simulator's consumers later showed one more way. A cursor that had met a ship's retirement was used at that ship, which had not heard of it, and
+the ship's disk was then lost. A cell that does not know of its own retirement now takes that loss out of the cursor, so it is met again. The script is among the
+simulator's known cases.

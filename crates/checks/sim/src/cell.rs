@@ -88,6 +88,8 @@ pub struct Process {
     pub dials: BTreeSet<CellId>,
     /// The same for forwarding.
     pub(crate) forwards_to: BTreeSet<CellId>,
+    /// The same for notifications.
+    pub(crate) listens_to: BTreeSet<CellId>,
     pub(crate) run: u64,
     /// What has arrived for reading ahead, by connection, and whether that waits for the log.
     pub(crate) fetch_messages: Vec<(u64, cellmesh_ahead::AheadLane, Bytes)>,
@@ -166,6 +168,11 @@ impl Cell {
 }
 
 impl Process {
+    /// Whether any part of it wants a link to this cell.
+    pub(crate) fn wants(&self, cell: &CellId) -> bool {
+        [&self.dials, &self.forwards_to, &self.listens_to].iter().any(|wanted| wanted.contains(cell))
+    }
+
     /// Its duties under the map. After a change to it, [`Task::Mesh`] is due.
     pub fn mesh(&mut self) -> &mut Mesh {
         self.mesh.as_mut().expect("the cell has a mesh")
@@ -238,6 +245,7 @@ impl World {
             sessions: BTreeMap::new(),
             inputs: BTreeMap::new(),
             forwards_to: BTreeSet::new(),
+            listens_to: BTreeSet::new(),
             woken,
             run: self.random.random(),
             mesh: mesh.unwrap_or_else(|error| panic!("{} does not start: {error}", cell.spec.name)),

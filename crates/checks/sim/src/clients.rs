@@ -80,6 +80,8 @@ pub struct Clients {
     /// Whether any cell has been out of reach, and whether any disk has been replaced.
     pub had_faults: bool,
     pub had_disk_loss: bool,
+    /// Whether an old copy of a disk has started in the place of the original.
+    pub had_snapshot: bool,
 }
 
 impl Session {

@@ -19,7 +19,8 @@ const SPELLS_MAX: usize = 4;
 const IDLE_BYTES_MAX: usize = 3300;
 
 impl World {
-    pub(crate) fn end(&mut self) {
+    /// Ends all faults, and waits for the replicas to agree.
+    pub(crate) fn heal(&mut self) {
         self.trace(format_args!("HEAL"));
         self.is_healed = true;
         self.network.blocked.clear();
@@ -38,6 +39,10 @@ impl World {
             }
         }
         self.demand_convergence();
+    }
+
+    pub(crate) fn end(&mut self) {
+        self.heal();
         self.repeat_every_token();
         self.run_for(SETTLING);
         self.ask_everywhere();

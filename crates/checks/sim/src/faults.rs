@@ -47,6 +47,7 @@ impl World {
             Action::Restore => {
                 if let Some(Backup { disk, place, on_disk }) = &self.cells[cell].backup {
                     let place = place + second as u64 % 2;
+                    self.clients.had_snapshot |= place == self.cells[cell].place;
                     self.swap_disk(cell, Backup { disk: disk.copy(), place, on_disk: on_disk.clone() });
                 }
             }

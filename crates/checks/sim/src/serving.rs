@@ -139,6 +139,10 @@ impl World {
             .messages
             .into_iter()
             .for_each(|(to, message)| self.send(cell, self.index_of(&to), SimLane::Notify, message.into()));
+        if let Some(wanted) = output.wanted {
+            self.dial_newcomers(cell, &wanted);
+            self.process(cell).listens_to = wanted;
+        }
         self.run_again(cell, Task::Notify, output.wake_at);
     }
 

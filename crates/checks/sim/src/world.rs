@@ -59,6 +59,8 @@ pub struct World {
     pub(crate) round_steps: u64,
     pub(crate) keys: Keys,
     pub(crate) clients: Clients,
+    /// When each key was last added to, unless something was removed from it later. Only watched runs note it.
+    pub(crate) last_saved_writes: BTreeMap<usize, Duration>,
     /// Whether faults have ended.
     pub(crate) is_healed: bool,
     /// By time, rank within a tick, and order of scheduling.
@@ -87,6 +89,7 @@ impl World {
             round_steps: 0,
             keys: Keys::new(0, 0),
             clients: Clients::default(),
+            last_saved_writes: BTreeMap::new(),
             is_healed: false,
             queue: BTreeMap::new(),
             scheduled: 0,

@@ -117,7 +117,7 @@ impl World {
     /// Dials those of these cells that nothing wanted so far.
     pub(crate) fn dial_newcomers(&mut self, cell: usize, names: &BTreeSet<CellId>) {
         let process = self.process(cell);
-        for name in names - &(&process.dials | &process.forwards_to) {
+        for name in names.iter().filter(|name| !process.wants(name)).cloned().collect::<Vec<_>>() {
             let at = self.arrival();
             self.run_at(cell, Task::Dial(self.index_of(&name)), at);
         }
@@ -126,7 +126,7 @@ impl World {
     pub(crate) fn dial(&mut self, cell: usize, peer: usize) {
         let name = self.cells[peer].spec.name.clone();
         let process = self.process(cell);
-        if !(process.dials.contains(&name) || process.forwards_to.contains(&name)) || process.ends.contains_key(&peer) {
+        if !process.wants(&name) || process.ends.contains_key(&peer) {
             return;
         }
         if self.reaches(cell, peer) {

@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 
 use cellmesh_crdt::planted::{self, Bug};
-use cellmesh_sim::{KNOWN_CASES, KnownCase, Script, run};
+use cellmesh_sim::{FIRST_WATCHED_SEED, KNOWN_CASES, KnownCase, Script, run};
 use rayon::prelude::*;
 
 const SEEDS: u64 = 1000;
+const WATCHED_SEEDS: u64 = 100;
 /// Any change to the code shifts a run's timing, so each known case runs with this many.
 const TIMINGS: u64 = 16;
 
@@ -35,6 +36,16 @@ fn the_first_seeds_pass_and_reach_the_rare_paths() {
     };
     let reached: BTreeSet<_> = (0..SEEDS).into_par_iter().flat_map_iter(probes_of).collect();
     assert_eq!(Vec::from_iter(PROBES.iter().filter(|probe| !reached.contains(*probe))), [&""; 0]);
+}
+
+#[test]
+fn consumers_subscribers_and_stock_end_right_in_the_first_watched_seeds() {
+    let issues_stock = |seed| match run(&Script::from_seed(seed), false) {
+        Ok(report) => report.probes.contains_key("sim: a cell has stock to issue"),
+        Err(failure) => panic!("seed {seed}: {failure}"),
+    };
+    let seeds = (FIRST_WATCHED_SEED..FIRST_WATCHED_SEED + WATCHED_SEEDS).into_par_iter();
+    assert!(seeds.filter(|seed| issues_stock(*seed)).count() > 0);
 }
 
 #[test]
