@@ -8,6 +8,9 @@
 
 **Fix.** No void is written for an increment that has come and whose run is gone.
 
+That was only half of it, as the script showed. A repeat whose write was lost waits for ever, and was settled again each minute, and by each frame of the range
+that ended just before its key. It is now settled again only around a frame that has that write at that key.
+
 **Tests.** `repeats::receipts_that_are_settled_after_a_fold_of_both_runs_write_nothing` in `types`. It fails without the fix. The script that showed
 it is among the simulator's known cases.
 

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cellmesh_crdt::{Dot, Frame, Key, Now, Position, probe};
+use cellmesh_crdt::{Border, Dot, Frame, Key, Now, Position, probe};
 use itertools::Itertools;
 
 use super::rows::{BY_TOKEN, Cursor, Dots, Saved, Use, decode_dots, words_in};
@@ -40,7 +40,9 @@ impl Repeats {
         let Some(start) = frame.span.start.position() else { return };
         let end = frame.span.end.position().unwrap_or(Position(u64::MAX));
         let within = Use { position: start, fingerprint: 0 }..=Use { position: end, fingerprint: u64::MAX };
-        let woken = self.waiting.extract_if(within, |_, awaited| awaited.iter().any(|dot| frame.upto.has(*dot)));
+        let woken = self.waiting.extract_if(within, |repeat, awaited| {
+            Border::before(repeat.position) < frame.span.end && awaited.iter().any(|dot| frame.upto.has(*dot))
+        });
         self.due.extend(woken.map(|(repeat, _)| repeat));
     }
 }
@@ -63,17 +65,24 @@ impl Replica {
         self.set_served_after(ranges, || self.retry_repeats(now));
     }
 
-    /// Looks at every unsettled repeat again. Call it now and then.
+    /// Looks again at the repeats whose keys were not served, or whose receipts have expired. Call it now and then.
+    ///
+    /// The others wait for a frame. Their writes may be lost, and each round would clear away their voids anew.
     pub fn retry_repeats(&self, now: Now) {
         {
             let _settling = self.settling.lock();
+            let mut again = self.receipts.read().repeats.waiting.clone();
+            let is_single =
+                |repeat: &Use| self.note(&repeat.note_name(BY_TOKEN)).is_ok_and(|it| decode_dots(it).len() < 2);
+            again.retain(|repeat, awaited| awaited.is_empty() || is_single(repeat));
             let repeats = &mut self.receipts.write().repeats;
-            repeats.due.extend(std::mem::take(&mut repeats.waiting).into_keys());
+            repeats.waiting.retain(|repeat, _| !again.contains_key(repeat));
+            repeats.due.extend(again.into_keys());
         }
         self.settle_repeats(None, now);
     }
 
-    /// Settles those that are due, or have become so with a frame that was just merged.
+    /// Settles those that are due, or have become so with a frame that is about to be merged, or just was.
     pub fn settle_repeats(&self, merged: Option<&Frame>, now: Now) {
         let _settling = self.settling.lock();
         let is_idle = |repeats: &Repeats| repeats.due.is_empty() && repeats.waiting.is_empty();

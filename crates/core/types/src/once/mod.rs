@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::inspect::Conflict;
 use crate::kind::Kind;
 use crate::number::{Amount, Increment, Item, Number, Point, Role, Terms, Void, WHOLE_UNIT, add_voids};
-use crate::payload;
+use crate::{payload, stock};
 
 /// A token is free again after 7 days, while other cells may still have its receipt. Writes that are further apart than
 /// any receipt lives only show that a clock is wrong.
@@ -164,6 +164,10 @@ pub fn settle_repeats(key: &mut dyn Key, tokens: &[Vec<Encoded>]) {
             repeats.iter().flat_map(|repeat| repeat.voids(unit, &number, &seen)).collect()
         };
         add_voids(key, unit, place, voids);
+        let twins = repeats.iter().flat_map(|it| it.earlier.iter().filter_map(|write| it.addition.twin_in(write)));
+        for other_purse in twins.map(|(_, at)| at).filter(|at| **at != **place).unique() {
+            stock::add_surety(key, place, other_purse);
+        }
     }
 }
 

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::commands::{COMMANDS, OPERATORS_COMMANDS, check_deletion, protect};
 use self::ledger::Till;
-pub(crate) use self::ledger::{holder_at, is_visible, overdrafts};
+pub(crate) use self::ledger::{add_surety, holder_at, is_visible, overdrafts};
 use crate::entry::Entry;
 use crate::kind::Kind;
 

@@ -1,0 +1,12 @@
+# values-4: a folder that is moved holds its cell's stock back (a cost that stays)
+
+**Found by.** The tester of values, who was trying to break the fix of [S4](tokens-S4-a-restored-ship-takes-again.md).
+
+**How it showed.** After `cp -a` or `chown -R` of a stopped ship's folder, its share was `SHORT` until an operator reclaimed it and gave it back. Nothing was lost or issued twice.
+
+**Cause.** A cell tells a copy by a file's inode and change time, and cannot tell a move from a restore. A copy now begins a new purse.
+
+**Fix.** None in the cell, since the original may still be issuing. The manual now says what a move of the folder takes. A word from the operator that this is the only copy
+would be a new command.
+
+**Tests.** `stock::a_restored_ship_issues_its_old_share_only_once_that_is_reclaimed` in `cells` shows the same path.
