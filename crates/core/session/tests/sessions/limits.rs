@@ -249,7 +249,8 @@ fn a_home_takes_no_ask_that_is_many_times_its_size_in_memory() {
     let world = World::new();
     // A run of a change to the map, with 2^21 empty arguments.
     let run = [0, 0, 1, 1, 0, 1, 0, 0, 0, 0, 11, 0x80, 0x80, 0x80, 1];
-    let message = [&[3, 0, 0][..], &[0; 8], &run, &vec![0; 1 << 21]].concat();
+    let version = cellmesh_session::greeting(world.clock("a"))[0];
+    let message = [&[version, 0, 0][..], &[0; 8], &run, &vec![0; 1 << 21]].concat();
     let mut home = cellmesh_session::Home::new(world["a"].service.clone(), FIELD.into(), cellmesh_crdt::Tier::Field);
     assert!(home.handle_asks(&message, world.clock("a")).is_err(), "a list of empty items was decoded");
 }
