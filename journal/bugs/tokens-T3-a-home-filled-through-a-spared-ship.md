@@ -8,7 +8,7 @@ ended at 19,904.
 **Cause.** Sparing left no record, and every link took a peer's knowledge as proof that it had the receipts.
 
 **Fix.** A holder that is spared gets a *floor*: for each span and writer, the last write whose receipt may be missing. It is saved, and goes ahead of
-those writes on links, with fetched keys and in courier files. A home with a floor asks its linked homes twice a second, and one that has the writes
+those writes on links, with fetched keys and in courier files. A home with a floor tells its linked homes, and one that has the writes
 and no floor over them sends the receipts. Meanwhile an unknown token gets `UNCERTAIN` there if it is shared, or if its taker has lost a disk within a
 token's life. A field cell never refuses its own clients. A floor expires as a receipt does.
 
@@ -16,6 +16,8 @@ Sparing nobody would take 1.8 Mbit/s of each holder's link under the hot counter
 batch, but no home could ever fill it after a holder had stood in for a second home.
 
 Ships that 0.3.0 spared have no floor for that time.
+
+The first version asked again twice a second. The simulator showed that a floor which nobody can fill then keeps an idle link busy.
 
 **Tests.** In `links`: `receipts::homes_that_get_writes_through_a_spared_holder_know_it_until_another_home_has_sent_the_receipts` and
 `receipts::a_key_that_is_fetched_without_its_receipts_brings_a_floor`. In `sessions`:

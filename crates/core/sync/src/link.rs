@@ -336,7 +336,7 @@ impl LinkSync {
         }
         let wanted = self.inbox.lock().receipts_wanted.take();
         let mut refill = self.refill.lock();
-        wanted.inspect(|floor| refill.handle_wanted(&floor.over(self.spans().iter()), replica));
+        wanted.into_iter().for_each(|floor| refill.handle_wanted(floor));
         refill.ask(|| self.shared(), replica, now.uptime, step);
         refill.answer((replica, self.config.receipts_per_read), path, now.uptime, step)
     }

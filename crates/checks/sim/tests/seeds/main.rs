@@ -10,6 +10,8 @@ const SEEDS: u64 = 1000;
 const WATCHED_SEEDS: u64 = 100;
 /// Any change to the code shifts a run's timing, so each known case runs with this many.
 const TIMINGS: u64 = 16;
+/// A case that only one timing in ten takes down its path goes on until one has. Each of those must pass too.
+const TIMINGS_MAX: u64 = 160;
 
 /// Rare paths that the slice must reach, or it has stopped testing them.
 const PROBES: [&str; 13] = [
@@ -56,7 +58,9 @@ fn the_known_cases_pass_and_still_reach_what_they_were_kept_for() {
             run(&script, false).unwrap_or_else(|failure| panic!("{script}: {failure}")).probes.into_keys()
         };
         let reached: BTreeSet<_> = (script.seed..script.seed + TIMINGS).flat_map(probes_of).collect();
-        assert!(probe.is_none_or(|probe| reached.contains(probe)), "{script} no longer reaches {probe:?}");
+        let mut later = (script.seed + TIMINGS..script.seed + TIMINGS_MAX).flat_map(probes_of);
+        let is_reached = |probe| reached.contains(probe) || later.any(|other| other == probe);
+        assert!(probe.is_none_or(is_reached), "{script} no longer reaches {probe:?}");
     });
 }
 

@@ -39,6 +39,12 @@ impl ReceiptFloor {
         Self { upto: self.upto.over(spans), after: self.after.clone() }
     }
 
+    /// Takes away a part, where that reaches back as far.
+    pub fn lower(&mut self, filled: &Self) {
+        let filled = retained(&filled.upto, |dot| filled.after.get(dot.actor) <= self.after.get(dot.actor));
+        self.upto = self.upto.beyond(&filled);
+    }
+
     /// Whether the receipt may be one of them.
     pub fn may_have(&self, receipt: &Receipt) -> bool {
         receipt.may_be_in(&self.upto) && !self.after.has(receipt.dot)
@@ -145,10 +151,7 @@ impl Replica {
 
     /// Takes away a part of the floor, whose receipts have all been saved.
     pub fn lower_floor(&self, filled: &ReceiptFloor) -> Result<(), Refusal> {
-        self.change_floor(|OwnFloor { floor, .. }, _| {
-            let filled = retained(&filled.upto, |dot| filled.after.get(dot.actor) <= floor.after.get(dot.actor));
-            floor.upto = floor.upto.beyond(&filled);
-        })
+        self.change_floor(|own, _| own.floor.lower(filled))
     }
 
     /// Drops the parts that last rose before this running time.

@@ -207,3 +207,14 @@ fn a_counter_with_20_000_tokens_a_second_from_200_cells_fits_a_holders_thin_link
     assert!(net.is_caught_up() && has_floor(&net, HOLDER));
     assert!(carried[1..].iter().all(|bytes| bytes * 8 < 100_000), "a quarter of 400 kbit/s is passed: {carried:?}");
 }
+
+#[test]
+fn a_floor_that_no_home_can_fill_costs_an_idle_link_nothing() {
+    let mut net = spare_the_holder(5);
+    net.connect(HOLDER, 3);
+    net.connect(3, 4);
+    net.run(Duration::from_secs(10));
+    net.take_bytes();
+    net.run(Duration::from_secs(10));
+    assert!(has_floor(&net, 4) && net.take_bytes() < 500);
+}
