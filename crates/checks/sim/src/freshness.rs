@@ -162,7 +162,9 @@ impl World {
         let links = samples.iter().map(|(.., links)| *links).max().unwrap_or(0).max(1);
         let bound = if mode == Mode::Strict { config.strict * links } else { config.merged };
         let first = samples.iter().rposition(|(at, ..)| *at + bound <= self.now);
-        if let (Poll::Ready(Freshness::Current), Some(first)) = (poll, first) {
+        // A failed disk holds back a reply that shows what it has not synced.
+        let is_answered = self.read(cell, &key.count()).is_some();
+        if let (Poll::Ready(Freshness::Current), Some(first), true) = (poll, first, is_answered) {
             let due = samples.range(first..).fold(samples[first].1.clone(), |due, (_, writes, _)| due.meet(writes));
             let mut shown = process.ahead.knowledge_of(key.name.as_bytes());
             let known = process.replica.latest(&span_of(key)).0;
