@@ -13,6 +13,9 @@ use crate::{Command, payload};
 /// How much of a unit's name is kept to show where a command ran twice.
 const NAME_BYTES_MAX: usize = 64;
 
+/// A unit of no type, which is never stored.
+const SCRATCH_UNIT: &[u8] = &[u8::MAX];
+
 /// A locked key that notes what is done to it.
 pub struct Recorder<'a> {
     key: &'a mut dyn Key,
@@ -40,6 +43,18 @@ impl<'a> Recorder<'a> {
         if let Some(unit) = self.changed.take().filter(|_| !has_added) {
             self.other.get_or_insert_with(|| Rerun { command: command.name.into(), unit });
         }
+    }
+
+    /// Whether the commands have changed the key.
+    pub fn has_changed(&self) -> bool {
+        self.other.is_some() || !self.runs.is_empty()
+    }
+
+    /// Has a command that changed nothing count as a write to the key, so that it gets a dot and a receipt.
+    pub fn touch(&mut self, command: &Command) {
+        self.put(SCRATCH_UNIT, b"", 0, Blob::default());
+        self.remove(SCRATCH_UNIT, b"");
+        self.end_command(command);
     }
 
     /// What the commands did, unless they changed nothing. Equal commands must have equal digests.
