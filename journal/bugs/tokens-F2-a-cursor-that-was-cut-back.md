@@ -15,4 +15,5 @@ one.
 **Cost.** A few bytes at the end of a cursor. Cursors of 0.3.0 still work.
 
 The simulator's consumers later showed a like case. A `rescan` names whole positions, so it can take in the key that the page before ended with. Read again at
-a cell that lagged, that key stayed old. The cursor now forgets it, and lists it again. The script is among the simulator's known cases.
+a cell that lagged, that key stayed old. The cursor now forgets it, and lists it again.
+`changes::a_key_that_a_rescan_has_had_read_at_a_cell_that_lagged_is_listed_again` in `sessions` fails without that.

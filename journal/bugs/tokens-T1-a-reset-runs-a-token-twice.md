@@ -10,7 +10,7 @@ running or had queued.
 **Fix.** Each try that is bound to a replica has a ticket, which is saved with the binding. A recall bars that ticket, waits for the keys' locks, and
 only then looks for a reply. A write checks the bar under the same locks. The same holds for a binding to the cell itself.
 
-The bar is only in memory, since no request outlives its replica's process, and it lasts ten minutes, which is far longer than a write's lease. Only
+The bar is only in memory, since no request outlives its replica's process, and it lasts ten minutes, which is far longer than a request may wait there. Only
 waiting for running writes was rejected, because a queued one would still pass. Relying on the lease alone was too, because increments do not fence
 each other.
 

@@ -7,7 +7,7 @@ use cellmesh_crdt::CellId;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// Far longer than any write's lease.
+/// Far longer than a request may wait at its replica.
 const BARRED_FOR: Duration = Duration::from_secs(600);
 /// A stolen cell could ask about any number.
 const BARRED_MAX: usize = 1 << 18;

@@ -2,6 +2,7 @@
 
 use serde_json::Value;
 
+use crate::once::tell_of_loss;
 use crate::world::{FIELD, World};
 
 fn page(world: &mut World, cursor: &Value) -> Value {
@@ -29,4 +30,23 @@ fn a_page_comes_again_if_its_keys_may_have_been_read_at_a_home_that_lacked_their
         assert_eq!(again["keys"][0], "{t}k");
         assert!(page(&mut world, &again["cursor"])["keys"][0].is_null());
     }
+}
+
+#[test]
+fn a_key_that_a_rescan_has_had_read_at_a_cell_that_lagged_is_listed_again() {
+    let mut world = World::new();
+    let [first, second] = world.homes("{t}k");
+    let page_at = |world: &mut World, cell: &str, last: &Value| -> Value {
+        let command = format!("MESH CHANGES {} MATCH {{t}}* COUNT 1", last["cursor"].as_str().unwrap_or("0"));
+        serde_json::from_str(&world.run_at(cell, &command)).unwrap()
+    };
+    let start = page_at(&mut world, first, &Value::Null);
+    world.run_at(first, "MSET {t}k new {t}l new {t}m new");
+    [first, second].into_iter().for_each(|home| tell_of_loss(&mut world, home, first));
+    let listed = page_at(&mut world, first, &start);
+    assert!(listed["keys"][0].is_string() && listed["more"] == true);
+    let rest = page_at(&mut world, second, &listed);
+    assert_eq!(rest["rescan"][0]["start"], listed["rescan"][0]["end"], "both name the key's position");
+    world.replicate(first, second);
+    assert_eq!(page_at(&mut world, second, &rest)["keys"][0], listed["keys"][0]);
 }
