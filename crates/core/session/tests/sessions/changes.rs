@@ -45,8 +45,11 @@ fn a_key_that_a_rescan_has_had_read_at_a_cell_that_lagged_is_listed_again() {
     [first, second].into_iter().for_each(|home| tell_of_loss(&mut world, home, first));
     let listed = page_at(&mut world, first, &start);
     assert!(listed["keys"][0].is_string() && listed["more"] == true);
+    // A page with no keys would go round the ring, and find what this cell lacks.
+    world.run_at(second, "MSET {t}u 1 {t}v 1 {t}w 1 {t}x 1 {t}y 1 {t}z 1");
     let rest = page_at(&mut world, second, &listed);
     assert_eq!(rest["rescan"][0]["start"], listed["rescan"][0]["end"], "both name the key's position");
     world.replicate(first, second);
-    assert_eq!(page_at(&mut world, second, &rest)["keys"][0], listed["keys"][0]);
+    let later = std::iter::successors(Some(rest), |last| Some(page_at(&mut world, second, last)));
+    assert!(later.take(20).any(|page| page["keys"][0] == listed["keys"][0]));
 }
