@@ -185,6 +185,7 @@ async fn a_retired_homes_stock_passes_on_only_when_it_is_reclaimed() -> Result<(
     cluster.wait_for_reply("core-1", "STOCK.GET rice", "[40, 40]").await?;
     // Its writes may come before it has announced its disk, which ends another term and would outdate a reclaim.
     cluster.wait_until_caught_up().await?;
+    assert!(reply(cluster, "core-1", "STOCK.TAKE rice 40").await?.starts_with("SHORT"));
     assert_eq!(cluster.run("core-1", "STOCK.RECLAIM rice core-3").await?, "40");
     cluster.wait_for_reply("core-1", "STOCK.TAKE rice 40", "0").await
 }

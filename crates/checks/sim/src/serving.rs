@@ -155,7 +155,8 @@ impl World {
                 && self.cells[cell].ends[&peer].incoming[SimLane::Goals as usize].1 <= time
         };
         let pauses = self.all().map(|peer| if is_pinged(peer) { FOR_EVER } else { self.limits.ahead.silence });
-        let (pauses, process) = (Vec::from_iter(pauses), &mut *self.cells[cell]);
+        let (pauses, may_withhold) = (Vec::from_iter(pauses), self.may_withhold);
+        let process = &mut *self.cells[cell];
         let neighbors = Vec::from_iter(process.ends.iter().map(|(peer, end)| Neighbor {
             id: end.connection,
             link: &end.link,
@@ -166,7 +167,7 @@ impl World {
         }));
         let (messages, waker) = (std::mem::take(&mut process.fetch_messages), process.surroundings.waker(Task::Ahead));
         let step = process.ahead.poll(messages, &neighbors, &waker, now);
-        let is_withheld = |(_, error): &(u64, Error)| matches!(error, Error::Withheld);
+        let is_withheld = |(_, error): &(u64, Error)| may_withhold && matches!(error, Error::Withheld);
         assert!(step.failures.iter().all(is_withheld), "cell {cell} refused fetches: {:?}", step.failures);
         let shunned = process.ends.iter().filter(|(_, end)| step.failures.iter().any(|(id, _)| *id == end.connection));
         let shunned = Vec::from_iter(shunned.map(|(&peer, _)| peer));

@@ -51,6 +51,8 @@ pub struct World {
     pub map: Map,
     /// Whether the voters can commit at all, as they cannot before Raft has formed.
     pub is_formed: bool,
+    /// Whether a field cell may be disconnected for withholding its word. A test that makes one do so sets it.
+    pub may_withhold: bool,
     /// The writes, and what they must add up to.
     pub oracle: Oracle,
     pub(crate) timing: Timing,
@@ -83,6 +85,7 @@ impl World {
             network: Network::default(),
             map: Map::first(ClusterId(1), copies, specs, &first_voters(specs)),
             is_formed: true,
+            may_withhold: false,
             oracle: Oracle::default(),
             timing,
             random: Random::seed_from_u64(0),

@@ -94,12 +94,14 @@ fn a_restart_in_the_dark_keeps_the_time() {
 
 #[test]
 fn two_core_cells_that_both_restart_keep_the_time() {
-    let mut world = World::new(2, 1, &[]);
-    world.run_for(Duration::from_secs(2));
-    ["c0", "c1"].into_iter().for_each(|cell| world.kill(cell));
-    world.cell("c0").clock_error_ms = TEN_YEARS_MS;
-    ["c0", "c1"].into_iter().for_each(|cell| world.restart(cell));
-    assert_all_on_time(&mut world);
+    for error_ms in [TEN_YEARS_MS, AT_1970_MS] {
+        let mut world = World::new(2, 1, &[]);
+        world.run_for(Duration::from_secs(2));
+        ["c0", "c1"].into_iter().for_each(|cell| world.kill(cell));
+        world.cell("c0").clock_error_ms = error_ms;
+        ["c0", "c1"].into_iter().for_each(|cell| world.restart(cell));
+        assert_all_on_time(&mut world);
+    }
 }
 
 #[test]

@@ -217,6 +217,7 @@ fn the_first_write_on_an_idle_link_is_not_missed_behind_a_full_buffer() {
 fn a_field_cell_that_goes_on_withholding_its_word_is_disconnected() {
     let [key] = late();
     let mut net = calm(&key);
+    net.may_withhold = true;
     net.congest(SHIP, HOME, seconds(1000));
     net.run(seconds(60));
     assert!(net.is_linked(HOME, SHIP) && !answers_at_once(&net, FAR, &key, Mode::Merged));
