@@ -42,7 +42,7 @@ impl Origin {
 }
 
 impl Held {
-    /// Reads the key as it shows, unless it has many members and a life that has read them.
+    /// Reads the key as it shows, unless it has many members or edits and a life that has read them.
     pub fn read(shown: &mut dyn Key, expiry: &Expiry) -> Option<Self> {
         let (closings, clock_ms, mut writes) = (shown.closings(), shown.clock_ms(), Vec::new());
         let lives = || expiry.running_lives(clock_ms).map(|life| &life.record);
@@ -52,7 +52,8 @@ impl Held {
             let Some(kind) = Kind::of(unit) else { return ControlFlow::Continue(()) };
             count += 1;
             is_dated &= count <= SMALL_KEY_UNITS;
-            if has_life && count > SMALL_KEY_UNITS {
+            let edits = if kind == Kind::Document { unit.parts.len() } else { 0 };
+            if has_life && count.max(edits) > SMALL_KEY_UNITS {
                 return ControlFlow::Break(());
             }
             for version in unit.parts.iter().filter(|part| !number::is_number_part(part)).flat_map(|it| &it.versions) {

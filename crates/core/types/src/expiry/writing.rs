@@ -1,24 +1,13 @@
 //! The time that a key shows, under which its new writes fall.
 
-use std::ops::ControlFlow;
-
-use cellmesh_crdt::{Closing, Dot, Key, Unit, probe};
+use cellmesh_crdt::{Dot, Key, probe};
 
 use super::claim::{Claim, Terms};
 use super::record::{NEVER, Record, distinct};
+use super::searches::{Values, holds_any};
 use super::stretches::{Stretch, Stretches};
 use super::traces::{keep_ends, leaving_traces, remove_records};
 use super::{EXPIRY_UNIT, Expiry, Survivors, delete_ended, has_passed, read, shown};
-use crate::kind::{Kind, scan_prefix};
-use crate::number::{self, Number};
-use crate::{index, value};
-
-/// Which of a place's concurrent values to look at.
-#[derive(Clone, Copy, PartialEq)]
-enum Values {
-    Winning,
-    All,
-}
 
 /// The key's deadline: the last time at which anything that shows ends.
 pub(crate) fn end_of_key_ms(key: &mut dyn Key, survivors: &mut Option<Box<Survivors>>) -> Option<u64> {
@@ -69,36 +58,14 @@ fn ends_anything(
     end_ms: u64,
     values: Values,
 ) -> bool {
-    let (closings, ends_then) = (key.closings(), |dot| expiry.end_ms(dot) == end_ms);
-    let loses = |unit: &Unit| value::is_visible(unit, &closings) && loses_to(unit, &closings, values, ends_then);
-    let left = shown(key, survivors);
-    // Every write under a deadline asks this, and a scan of a large key reads the disk.
-    let last_found = index::existing(left).and_then(|indexes| indexes.covered_unit.clone());
-    if last_found.is_some_and(|name| left.unit(&name).is_some_and(loses)) {
-        return true;
-    }
-    let mut found = None;
-    let is_found = scan_prefix(left, b"", |unit| {
-        found = loses(unit).then(|| unit.name.clone());
-        if found.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-    });
-    if let Some(indexes) = index::existing(left).filter(|_| is_found) {
-        indexes.covered_unit = found;
-    }
+    let ends_then = |dot| expiry.end_ms(dot) == end_ms;
+    let mut ending = expiry.ends.iter().filter(|(at_ms, _)| *at_ms == end_ms);
+    let is_found = ending.any(|(_, writes)| holds_any(shown(key, survivors), values, writes));
     // A frame may have been cut inside the key, with what the deadlines cover still to come.
     is_found || {
         let (actor, seen) = (key.actor(), key.seen());
         !expiry.is_set_within(|dot| !ends_then(dot) || dot.actor == actor || seen.has(dot))
     }
-}
-
-fn loses_to(unit: &Unit, closings: &[Closing], values: Values, is_chosen: impl Fn(Dot) -> bool + Copy) -> bool {
-    let mut plain_parts = unit.parts.iter().filter(|part| !number::is_number_part(part));
-    Kind::of(unit) != Some(Kind::Stock)
-        && (plain_parts.any(|part| match values {
-            Values::Winning => value::winner(&part.versions).is_some_and(|winner| is_chosen(winner.dot)),
-            Values::All => part.versions.iter().any(|version| is_chosen(version.dot)),
-        }) || number::places(unit).into_iter().any(|place| Number::read(unit, place, closings).loses_to(is_chosen)))
 }
 
 /// Puts the present write under the key's deadline, and keeps it out of the actor's other claims.

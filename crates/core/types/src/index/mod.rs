@@ -28,7 +28,7 @@ use self::remains::Occupied;
 pub(crate) use self::remains::{few_occupied, note_vacancy};
 pub use self::stored::derive;
 pub(crate) use self::writers::Writers;
-use crate::expiry::Survivors;
+use crate::expiry::{Searches, Survivors};
 use crate::kind::{Kind, Tags, for_each_unit, scan_prefix};
 use crate::number::{self, Amount};
 use crate::{json, value};
@@ -53,8 +53,8 @@ pub(crate) struct Indexes {
     /// Whether the closings give some unit another worth than the stored index does, if that has been looked into.
     has_misjudged_unit: Option<bool>,
     pub(crate) cursors: Option<Box<Cursors>>,
-    /// The name of a unit that the deadlines covered when last asked.
-    pub(crate) covered_unit: Option<Blob>,
+    /// What the deadlines covered when last asked.
+    pub(crate) searches: Searches,
     /// What an expired key still shows.
     pub(crate) survivors: Option<Box<Survivors>>,
     /// The unit name and value of the counter with many runs that was used last.
@@ -237,6 +237,7 @@ impl Memo for Indexes {
         self.milestones.iter_mut().for_each(|milestones| milestones.count(unit, &self.closings, 1));
         self.by_target.iter_mut().for_each(|order| order.after_change(unit, &self.closings));
         self.writers.iter_mut().for_each(|writers| writers.note(unit));
+        self.searches.after_change(unit, &self.closings);
         self.occupied.take_if(|occupied| !occupied.note(unit));
     }
 

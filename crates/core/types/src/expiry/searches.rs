@@ -1,0 +1,82 @@
+//! Whether a deadline would take anything from a key.
+//!
+//! Every write under a deadline asks this, and a scan of a large key reads the disk. So what a scan found is kept.
+
+use std::ops::ControlFlow;
+
+use cellmesh_crdt::{Blob, Closing, Key, Unit};
+
+use super::stretches::Stretches;
+use crate::kind::{Kind, scan_prefix};
+use crate::number::{self, Number};
+use crate::{index, value};
+
+/// A write asks about each of the key's deadlines, and those are few.
+const FOUND_UNITS_MAX: usize = 4;
+
+/// Up to this many units are scanned again, which costs no more than to watch their changes.
+const RESCANNED_UNITS_MAX: usize = 16;
+
+/// Which of a place's concurrent values to look at.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Values {
+    Winning,
+    All,
+}
+
+/// What earlier scans of a key found.
+#[derive(Default)]
+pub(crate) struct Searches {
+    /// The names of units that a deadline covered, the latest first.
+    found: Vec<Blob>,
+    /// Writes of which no value wins.
+    losers: Option<Box<Stretches>>,
+}
+
+impl Searches {
+    pub(crate) fn after_change(&mut self, unit: &Unit, closings: &[Closing]) {
+        self.losers.take_if(|losers| loses_to(unit, closings, Values::Winning, losers));
+    }
+}
+
+/// Whether the key would lose a value with these writes.
+pub(super) fn holds_any(key: &mut dyn Key, values: Values, writes: &Stretches) -> bool {
+    let closings = key.closings();
+    let loses = |unit: &Unit| loses_to(unit, &closings, values, writes);
+    if let Some(Searches { found, losers }) = index::existing(key).map(|indexes| &indexes.searches) {
+        if values == Values::Winning && losers.as_ref().is_some_and(|losers| losers.covers(writes)) {
+            return false;
+        }
+        if found.clone().iter().any(|name| key.unit(name).is_some_and(loses)) {
+            return true;
+        }
+    }
+    let (mut found, mut count) = (None, 0);
+    let is_found = scan_prefix(key, b"", |unit| {
+        (found, count) = (loses(unit).then(|| unit.name.clone()), count + 1);
+        if found.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    });
+    if let Some(searches) = index::existing(key).map(|indexes| &mut indexes.searches) {
+        // A pending dot gets its number without notice.
+        let can_be_watched = || writes.iter().all(|(_, last)| !last.is_pending());
+        if let Some(name) = found {
+            searches.found.truncate(FOUND_UNITS_MAX - 1);
+            searches.found.insert(0, name);
+        } else if values == Values::Winning && count > RESCANNED_UNITS_MAX && can_be_watched() {
+            let losers = searches.losers.get_or_insert_default();
+            **losers = losers.with(writes);
+        }
+    }
+    is_found
+}
+
+fn loses_to(unit: &Unit, closings: &[Closing], values: Values, writes: &Stretches) -> bool {
+    let mut plain_parts = unit.parts.iter().filter(|part| !number::is_number_part(part));
+    let is_chosen = |dot| writes.has(dot);
+    value::is_visible(unit, closings)
+        && Kind::of(unit) != Some(Kind::Stock)
+        && (plain_parts.any(|part| match values {
+            Values::Winning => value::winner(&part.versions).is_some_and(|winner| is_chosen(winner.dot)),
+            Values::All => part.versions.iter().any(|version| is_chosen(version.dot)),
+        }) || number::places(unit).into_iter().any(|place| Number::read(unit, place, closings).loses_to(is_chosen)))
+}

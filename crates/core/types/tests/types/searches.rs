@@ -1,0 +1,96 @@
+//! How much of a large key a write under a deadline reads.
+
+use std::ops::ControlFlow;
+
+use cellmesh_crdt::{Actor, Blob, Key, Memo, NAME_BYTES, Unit, Vector, Version};
+use cellmesh_types::Command;
+use cellmesh_types::testing::Cell;
+use itertools::Itertools;
+
+use crate::script::play;
+
+/// Counts the units that scans visit.
+struct Counting<'a>(&'a mut dyn Key, usize);
+
+impl Key for Counting<'_> {
+    fn scan(&mut self, from: &[u8], visit: &mut dyn FnMut(&Unit) -> ControlFlow<()>) {
+        self.0.scan(from, &mut |unit| {
+            self.1 += 1;
+            visit(unit)
+        });
+    }
+    fn unit(&mut self, name: &[u8]) -> Option<&Unit> {
+        self.0.unit(name)
+    }
+    fn put(&mut self, unit: &[u8], part: &[u8], time_ms: u64, payload: Blob) {
+        self.0.put(unit, part, time_ms, payload);
+    }
+    fn retain(&mut self, unit: &[u8], part: &[u8], keep: &dyn Fn(&Version) -> bool) {
+        self.0.retain(unit, part, keep);
+    }
+    fn clear(&mut self) {
+        self.0.clear();
+    }
+    fn memo(&mut self) -> &mut Option<Box<dyn Memo>> {
+        self.0.memo()
+    }
+    fn actor(&self) -> Actor {
+        self.0.actor()
+    }
+    fn round(&mut self) -> u64 {
+        self.0.round()
+    }
+    fn seen(&mut self) -> Vector {
+        self.0.seen()
+    }
+    fn hybrid_time_ms(&mut self) -> u64 {
+        self.0.hybrid_time_ms()
+    }
+    fn clock_ms(&self) -> u64 {
+        self.0.clock_ms()
+    }
+    fn fresh_name(&mut self) -> [u8; NAME_BYTES] {
+        self.0.fresh_name()
+    }
+}
+
+fn units_scanned(cell: &mut Cell, line: &str) -> usize {
+    let args = line.split(' ').map(str::as_bytes).collect_vec();
+    cell.with_key("k", |key| {
+        let mut counting = Counting(key, 0);
+        Command::find(args[0]).unwrap().run(&args, &mut [&mut counting]);
+        counting.1
+    })
+}
+
+/// A long list, in which the only score with a deadline has lost.
+fn list_with_a_loser() -> String {
+    let members = (0..500).map(|index| format!("{index} m{index}")).join(" ");
+    format!("b: ZADD k 1 z; b: EXPIRE k 1000; a: ZADD k {members} 2 z; a hears b; a: TTL k = -1")
+}
+
+#[test]
+fn a_deadline_of_a_losing_value_makes_only_one_write_scan_the_key() {
+    let [mut a, ..] = play(&format!("{}; a: ZADD k 1 first", list_with_a_loser()));
+    for index in 0..10 {
+        let count = units_scanned(&mut a, &format!("ZADD k 1 n{index}"));
+        assert!(count < 50, "{count} units scanned");
+    }
+}
+
+#[test]
+fn a_losing_value_that_comes_to_win_shows_its_deadline() {
+    let members = (0..500).map(|index| format!("{index} m{index}")).join(" ");
+    play(&format!(
+        "b: ZADD k 1 z; b: EXPIRE k 1000; c: ZADD k {members} 2 z; a hears b; a hears c; a: TTL k = -1; \
+         c: ZREM k z; a hears c; a: ZSCORE k z = 1; a: TTL k = 1000"
+    ));
+}
+
+#[test]
+fn a_much_edited_document_has_the_longer_life() {
+    let edits = (0..40).map(|index| format!("a: JSON.SET k $.f{index} 1")).join("; ");
+    let start = format!("a: JSON.SET k $ {{}}; a: EXPIRE k 6; {edits}; a: EXPIRE k 6; merge");
+    let shorter = "a: JSON.SET k $.late 1; a: EXPIRE k 6; wait 7; a: EXISTS k = 0";
+    play(&format!("{start}; b: EXPIRE k 50; {shorter}; all: JSON.OBJLEN k = 41; wait 50; all: EXISTS k = 0"));
+}
