@@ -1,4 +1,4 @@
-# values-4: a folder that is moved holds its cell's stock back (a cost that stays)
+# values-4: a folder that is moved holds its cell's stock back (open)
 
 **Found by.** The tester of values, who was trying to break the fix of [S4](tokens-S4-a-restored-ship-takes-again.md).
 
@@ -9,4 +9,7 @@
 **Fix.** None in the cell, since the original may still be issuing. The manual now says what a move of the folder takes. A word from the operator that this is the only copy
 would be a new command.
 
-**Tests.** `stock::a_restored_ship_issues_its_old_share_only_once_that_is_reclaimed` in `cells` shows the same path.
+Two ways were thought through, and neither was built. Going by the inode alone would spare `chown`, but an older copy that is written over the files in place keeps the inode too,
+and would issue its share again. A mark of a clean stop would spare `cp -a`, but every backup of a stopped cell has that mark.
+
+**Tests.** `stock::a_ship_whose_files_were_given_their_mode_again_issues_its_share` in `cells` is expected to fail.

@@ -240,6 +240,30 @@ async fn a_restored_ship_issues_its_old_share_only_once_that_is_reclaimed() -> R
     Ok(())
 }
 
+/// A known bug: a cell cannot tell this from an older copy that was written over its files.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the share is held back")]
+async fn a_ship_whose_files_were_given_their_mode_again_issues_its_share() {
+    let take = async {
+        let cluster = &start(1, 1).await?;
+        cluster.run("field-1", "STOCK.ADD tents 50").await?;
+        cluster.wait_for_reply("field-1", "STOCK.TAKE tents 10", "40").await?;
+        cluster.wait_for_reply_everywhere("STOCK.SHARES tents", "[*, 0, field-1, 40]").await?;
+        cluster.stop("field-1").await?;
+        cluster.relay.isolate("field-1", Cut::Reset);
+        for file in std::fs::read_dir(cluster.folder("field-1").join("data"))? {
+            let file = file?;
+            std::fs::set_permissions(file.path(), file.metadata()?.permissions())?;
+        }
+        cluster.serve("field-1").await?;
+        cluster.wait_for_reply("field-1", "STOCK.GET tents", "[40, 40]").await?;
+        reply(cluster, "field-1", "STOCK.TAKE tents 1").await
+    };
+    let taken = take.await.unwrap();
+    assert!(!taken.starts_with("SHORT this cell's disk is a copy"), "the share is held back: {taken}");
+    assert_eq!(taken, "39");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_reclaimed_share_that_was_issued_twice_shows_as_a_conflict() -> Result<()> {
     let cluster = &start(1, 1).await?;

@@ -234,6 +234,21 @@ impl World {
         self.start(name, self[name].disk.copy(), self.users.clone());
     }
 
+    /// Starts a cell of a meshed world that was killed, and lets it catch up.
+    pub fn start_meshed(&mut self, name: &str) {
+        self.sim.start(self.number(name));
+        self.cut(name, &[]);
+        self.pass(Duration::from_secs(15));
+    }
+
+    /// Restarts a cell of a meshed world on what it takes for a copy of its disk.
+    pub fn restore_in_place(&mut self, name: &str) {
+        let cell = self.number(name);
+        self.sim.crash(cell);
+        self.sim.cells[cell].place += 1;
+        self.start_meshed(name);
+    }
+
     /// Lets every joining replica serve, with whatever it has.
     pub fn activate_all(&mut self) {
         let members = self.map.ranges().flat_map(|range| range.members().iter().map(|member| (range.stretch, member)));
