@@ -92,6 +92,25 @@ fn a_restart_in_the_dark_keeps_the_time() {
     }
 }
 
+/// The cell reads the same clock and note as one that is still 20 s fast and was off for 5 s.
+#[test]
+#[should_panic(expected = "ms behind")]
+fn known_bug_a_fast_clock_that_is_set_right_while_the_machine_is_off_leaves_the_cell_behind() {
+    let mut world = World::new(1, 1, &[field("ship", &["*"])]);
+    (world.cell("ship").keeps_running, world.cell("ship").clock_error_ms) = (false, 20_000);
+    world.restart("ship");
+    world.run_for(Duration::from_secs(30));
+    world.dark.insert("ship".into());
+    world.kill("ship");
+    world.run_for(Duration::from_secs(25));
+    world.cell("ship").clock_error_ms = 0;
+    world.restart("ship");
+    world.run_for(Duration::from_secs(2));
+    let time_ms = world.clock("ship").corrected(world.view("ship").clock_origin_ms).unix_ms;
+    let lag_ms = world.true_ms().saturating_sub(time_ms);
+    assert!(lag_ms < 500, "{lag_ms} ms behind");
+}
+
 #[test]
 fn two_core_cells_that_both_restart_keep_the_time() {
     for error_ms in [TEN_YEARS_MS, AT_1970_MS] {

@@ -198,11 +198,29 @@ fn a_key_rests_on_what_a_dark_cell_had_of_it_whatever_came_since() {
     assert!(a.with_key("k", |key| key_rests_on(key, &|dot| b.known.has(dot))), "in one transaction");
 }
 
-/// One cell gives the key an endless life in the dark. The others add to it, slide its deadline and let it expire.
-/// In the end it holds all that was added, but for what that cell saw as ended.
 #[test]
 fn an_endless_life_keeps_all_that_its_cell_had_not_seen_end() {
-    for (seed, is_counter) in (0..700).cartesian_product([false, true]) {
+    for is_counter in [false, true] {
+        check_endless_lives(is_counter, true);
+    }
+}
+
+#[test]
+#[should_panic(expected = ", counter")]
+fn known_bug_an_endless_life_loses_counts_if_no_other_cell_heard_its_last_write() {
+    check_endless_lives(true, false);
+}
+
+#[test]
+#[should_panic(expected = ", set")]
+fn known_bug_an_endless_life_loses_members_if_no_other_cell_heard_its_last_write() {
+    check_endless_lives(false, false);
+}
+
+/// One cell gives the key an endless life in the dark. The others add to it, slide its deadline and let it expire.
+/// In the end it holds all that was added, but for what that cell saw as ended.
+fn check_endless_lives(is_counter: bool, is_last_write_shared: bool) {
+    for seed in 0..700 {
         let (mut random, mut cells) = (StdRng::seed_from_u64(seed), cells::<3>());
         let add = |cell: &mut Cell, step: u32| match is_counter {
             true => cell.run(&format!("INCRBY k {}", 1_u64 << step)),
@@ -220,7 +238,9 @@ fn an_endless_life_keeps_all_that_its_cell_had_not_seen_end() {
             if step == dark_from {
                 merge_all(&mut cells);
                 add(&mut cells[0], step);
-                merge_all(&mut cells);
+                if is_last_write_shared {
+                    merge_all(&mut cells);
+                }
                 cells[0].run("PERSIST k");
                 expected = added(&mut cells[0]);
                 continue;
@@ -345,4 +365,47 @@ fn known_bug_a_member_ends_at_its_own_deadline_while_ttl_shows_a_later_one() {
         "a: SADD k m; a: EXPIRE k 1000; b hears a; b: SADD k n; a: DEL k; a: SADD k o; a: EXPIRE k 9; \
          all: TTL k = 1000; wait 10; all: SMEMBERS k = [n, o]",
     );
+}
+
+#[test]
+#[should_panic(expected = "GET k at cell")]
+fn known_bug_a_counter_that_was_made_apart_lacks_the_longer_life() {
+    play("a: INCR k; a: EXPIRE k 12; b: INCRBY k 10; b: EXPIRE k 1000; all: TTL k = 1000; wait 13; all: GET k = 11");
+}
+
+#[test]
+#[should_panic(expected = "ZRANGE k 0 -1 at cell")]
+fn known_bug_scores_that_were_counted_apart_lack_the_endless_life() {
+    play(
+        "a: ZINCRBY k 1 ann; a: EXPIRE k 12; b: ZINCRBY k 1 bo; b: PERSIST k; all: ZCARD k = 2; wait 13; \
+         all: ZRANGE k 0 -1 = [ann, bo]",
+    );
+}
+
+#[test]
+#[should_panic(expected = "left: \"earlier\"")]
+fn known_bug_a_string_that_had_lost_shows_once_the_winners_shorter_life_ends() {
+    play("b: SET k earlier EX 1000; a: SET k later EX 12; all: GET k = later; wait 13; all: GET k = later");
+}
+
+#[test]
+#[should_panic(expected = "left: \"100\"")]
+fn known_bug_a_shared_counter_that_was_deleted_and_made_again_lacks_the_longer_life() {
+    play(
+        "a: HINCRBY k f 1; merge; a: DEL k; a: HINCRBY k f 10; a: EXPIRE k 10; b: HINCRBY k f 100; b: EXPIRE k 1000; \
+         all: HGET k f = 110; wait 11; all: HGET k f = 110",
+    );
+}
+
+#[test]
+#[should_panic(expected = "left: \"[new]\"")]
+fn known_bug_a_past_deadline_with_a_write_after_it_in_one_transaction_beats_a_longer_life() {
+    let [mut a, mut b, _] = play("a: SADD k old; merge; a: PERSIST k");
+    b.with_key("k", |key| {
+        for args in [[&b"EXPIRE"[..], b"k", b"0"], [b"SADD", b"k", b"new"]] {
+            Command::find(args[0]).unwrap().run(&args, &mut [&mut *key]);
+        }
+    });
+    a.hear(&b);
+    assert_eq!(a.run("SMEMBERS k"), "[new, old]");
 }

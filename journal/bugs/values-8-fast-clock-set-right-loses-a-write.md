@@ -1,0 +1,15 @@
+# A fast clock that is set right while the machine is off leaves the cell behind
+
+**Open. Found** by the tester of values. 0.3.0 has it too.
+
+**How it shows.** A ship's clock is 20 s fast while it is linked. The machine is off for 25 s, and starts in the dark with a right clock. The cell still
+takes 20 s off, so its `SET k v EX 18` has expired when it reaches the depot.
+
+**Cause.** `KeptTime::guess` keeps the last correction of a fast clock, if the result is not before the saved floor.
+
+**Why no guess is right.** A ship whose clock is still 20 s fast, and that was off for 5 s, starts with the same note, the same clock and a new boot id.
+Nothing that it can read in the dark tells the two apart. To believe the clock would put that ship 20 s ahead, where it takes live keys for expired and its
+writes replace them. That loss was seen with a slow clock, in [mesh-4](mesh-4-a-restart-forgets-the-time.md). To refuse deadlines until a link returns
+would stop a dark ship's writes after each reboot. A lifetime that the receiver dates anew would need another format, and was not tried.
+
+**Test.** The mesh's `clocks::known_bug_a_fast_clock_that_is_set_right_while_the_machine_is_off_leaves_the_cell_behind`.
