@@ -147,6 +147,8 @@ pub enum Failure {
     TooLate,
     #[error("BEHIND an earlier write to this key was given up, and its outcome is not known yet")]
     Fenced,
+    #[error("BEHIND this session's uncertain write to this key is out of reach, so its connection is about to close")]
+    OwnOutOfReach,
     #[error("BEHIND the link to the cell that holds the key broke")]
     Interrupted,
     #[error("NOTREADY no cell in reach is ready to answer for this key yet")]

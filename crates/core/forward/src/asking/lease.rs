@@ -26,7 +26,7 @@ pub(super) struct Leases {
     answered: Option<(Lease, Duration)>,
 }
 
-/// The terms on which a write left, in this cell's uptime.
+/// The terms on which a request left, in this cell's uptime.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Lease {
     /// From then on it cannot start.
@@ -65,22 +65,36 @@ impl Leases {
     /// The lease of a message with this many bytes that leaves now.
     ///
     /// A write that outlasts it is only sent again, but one that is given up holds up its keys until it ends. So it is
-    /// short, but for what the link and its queue are known to need.
+    /// short, but for what the link and its queue are known to need, and never outlasts the wait for a reply.
     pub fn grant(&mut self, bytes: usize, round_trip: Duration, config: &Config, now: Duration) -> Lease {
         self.sent_bytes += bytes as u64;
+        let ((took, rate), queued_bytes) = (self.pace(config, now), self.sent_bytes - self.arrived_bytes);
+        let transit = Duration::from_secs_f64(queued_bytes as f64 / rate);
+        let wait = (config.write_lease + took.max(round_trip) * 2 + transit).min(config.wait_max + round_trip);
+        Lease { ends_at: now + wait, sent_at: now, end_bytes: self.sent_bytes, queued_bytes }
+    }
+
+    /// Whether a write behind this many more bytes might not arrive within the longest lease.
+    #[inline]
+    pub fn is_crowded(&self, unsent_bytes: usize, round_trip: Duration, config: &Config, now: Duration) -> bool {
+        let queued_bytes = (self.sent_bytes - self.arrived_bytes) as f64 + unsent_bytes as f64;
+        queued_bytes > self.pace(config, now).1 * (config.wait_max + round_trip).as_secs_f64()
+    }
+
+    /// How long a write has lately taken, and half of the bytes a second that the link carried meanwhile.
+    #[inline]
+    fn pace(&self, config: &Config, now: Duration) -> (Duration, f64) {
         let recent = self.answered.filter(|(_, at)| now < *at + config.wait_max);
         let (took, carried) = recent.map(|(lease, at)| (at - lease.sent_at, lease.queued_bytes)).unwrap_or_default();
-        let rate = (carried as f64 / took.max(Duration::from_millis(1)).as_secs_f64() / 2.0).max(BYTES_PER_SECOND_MIN);
-        let queued_bytes = self.sent_bytes - self.arrived_bytes;
-        let wait = (config.write_lease + took.max(round_trip) * 2).min(config.wait_max + round_trip);
-        let ends_at = now + wait + Duration::from_secs_f64(queued_bytes as f64 / rate);
-        Lease { ends_at, sent_at: now, end_bytes: self.sent_bytes, queued_bytes }
+        (took, (carried as f64 / took.max(Duration::from_millis(1)).as_secs_f64()).max(BYTES_PER_SECOND_MIN) / 2.0)
     }
 
     #[inline]
-    pub fn note_answer(&mut self, lease: Lease, now: Duration) {
+    pub fn note_answer(&mut self, lease: Lease, is_write: bool, now: Duration) {
         self.arrived_bytes = self.arrived_bytes.max(lease.end_bytes);
-        self.answered = Some((lease, now.max(lease.sent_at)));
+        if is_write {
+            self.answered = Some((lease, now.max(lease.sent_at)));
+        }
     }
 
     /// Every ask has been answered.

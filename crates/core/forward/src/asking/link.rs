@@ -54,6 +54,7 @@ pub(super) struct LinkForwarder<W> {
     /// The messages that have ended, and those that also have their lease.
     ended: Vec<Draft>,
     sealed: Vec<Vec<u8>>,
+    ended_bytes: usize,
     /// The unanswered asks by number.
     sent: Slab<Sent<W>>,
     abandoned_count: usize,
@@ -61,11 +62,11 @@ pub(super) struct LinkForwarder<W> {
     quiet_since: Option<Duration>,
 }
 
-/// A message with no lease yet, and the numbers of its writes.
+/// A message with no lease yet, and the numbers of its requests.
 #[derive(Default)]
 struct Draft {
     message: Vec<u8>,
-    writes: Vec<usize>,
+    requests: Vec<usize>,
 }
 
 #[derive(Default)]
@@ -100,6 +101,7 @@ impl<W: Work> LinkForwarder<W> {
             streams,
             sealed,
             ended,
+            ended_bytes: 0,
             sent,
             abandoned_count: 0,
             quiet_since: None,
@@ -110,6 +112,12 @@ impl<W: Work> LinkForwarder<W> {
     #[inline]
     pub fn takes_writes(&self) -> bool {
         self.leases.knows_clock() || self.facts.id == OWN_LINK
+    }
+
+    /// Whether so much is under way that a further write might outlast its lease.
+    #[inline]
+    pub fn is_crowded(&self, config: &Config, now: Duration) -> bool {
+        self.facts.id != OWN_LINK && self.leases.is_crowded(self.ended_bytes, self.facts.round_trip, config, now)
     }
 
     /// Has a stream's next writes get a later time than this.
@@ -160,8 +168,9 @@ impl<W: Work> LinkForwarder<W> {
         };
         self.push(stream, &Order::Ask(Ask::Run(run)));
         let draft = &mut self.streams[stream].outgoing;
-        draft.writes.extend(request.job.is_write.then(|| self.sent.vacant_key()));
+        draft.requests.push(self.sent.vacant_key());
         if draft.message.len() >= MESSAGE_BYTES_ENOUGH {
+            self.ended_bytes += draft.message.len();
             self.ended.push(take(draft));
         }
         self.sent.insert(Sent::Request(request));
@@ -227,7 +236,8 @@ impl<W: Work> LinkForwarder<W> {
     /// Ends the messages that are being filled, and gives them their lease.
     fn seal(&mut self, config: &Config, now: Duration) {
         let open = self.streams.iter_mut().map(|stream| &mut stream.outgoing).filter(|it| !it.message.is_empty());
-        for Draft { mut message, writes } in self.ended.drain(..).chain(open.map(take)) {
+        self.ended_bytes = 0;
+        for Draft { mut message, requests } in self.ended.drain(..).chain(open.map(take)) {
             let lease = self.leases.grant(message.len(), self.facts.round_trip, config, now);
             let is_own = self.facts.id == OWN_LINK;
             wire::set_lease(
@@ -235,7 +245,7 @@ impl<W: Work> LinkForwarder<W> {
                 if is_own { lease.ends_at } else { self.leases.peer_uptime_at(lease.ends_at) },
             );
             self.sealed.push(message);
-            for number in writes {
+            for number in requests {
                 if let Some(Sent::Request(request)) = self.sent.get_mut(number) {
                     request.lease = lease;
                 }
@@ -254,10 +264,8 @@ impl<W: Work> LinkForwarder<W> {
     pub fn take(&mut self, number: u64, now: Duration) -> Option<Sent<W>> {
         let sent = self.sent.try_remove(usize::try_from(number).ok()?)?;
         self.abandoned_count -= usize::from(matches!(sent, Sent::Abandoned(..)));
-        if let Sent::Request(request) = &sent
-            && request.job.is_write
-        {
-            self.leases.note_answer(request.lease, now);
+        if let Sent::Request(request) = &sent {
+            self.leases.note_answer(request.lease, request.job.is_write, now);
         }
         if self.sent.is_empty() {
             self.leases.note_idle();

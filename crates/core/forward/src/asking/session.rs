@@ -40,7 +40,7 @@ pub(super) struct Request<W> {
     pub is_overdue: bool,
     /// Whether it was sent to the server of its routes.
     pub is_usual: bool,
-    /// For a write that has left: the lease of its message, and how much longer it has.
+    /// Once it has left: the lease of its message, and how much longer a write has.
     pub lease: Lease,
     pub grace: Duration,
     pub has_come_back: bool,
@@ -177,7 +177,7 @@ impl<W: Work> Session<W> {
                 if is_own && !is_fenced {
                     // It cannot follow its own past, which a new session need not.
                     self.mailbox.end();
-                    self.fail(&request, Failure::Fenced);
+                    self.fail(&request, Failure::OwnOutOfReach);
                     return None;
                 }
             }
@@ -203,6 +203,11 @@ impl<W: Work> Session<W> {
             let has_same_servers = || indexes.iter().all(|index| routes.list[*index].left_at < flight.since);
             let keeps_order = flight.peers[..] == [peer] || (is_usual && !flight.has_detour && has_same_servers());
             if flight.is_closed || !keeps_order || stream.is_some_and(|stream| stream != flight.stream) {
+                return Some(request);
+            }
+            // A long pipeline leaves as its answers come, so that no lease has to be long.
+            if request.job.is_write && peers[peer].link.as_ref().is_some_and(|link| link.is_crowded(&peers.config, now))
+            {
                 return Some(request);
             }
         }

@@ -147,3 +147,23 @@ fn a_session_that_cannot_follow_its_own_is_closed_and_others_go_on() {
     assert!(world.is_closed(client));
     assert_eq!(world.run_at(FIELD, "SREM k b"), "1");
 }
+
+#[test]
+fn the_bytes_before_it_on_the_link_do_not_keep_its_key_refused() {
+    let set = |size: usize| format!("*3\r\n$3\r\nSET\r\n$6\r\n{{t}}big\r\n${size}\r\n{}\r\n", "v".repeat(size));
+    for bulk in [set(2 << 20), set(10_000).repeat(200)] {
+        let mut world = World::new();
+        let ([first, second], [loader, client]) = (world.homes("{t}k"), [(); 2].map(|()| world.connect(FIELD)));
+        assert_eq!(world.run(client, "SET {t}k start"), "OK");
+        world.replicate(first, second);
+        world.hold(first, TaskKind::Home, true);
+        world.send_bytes(loader, bulk.as_bytes());
+        world.pass(STEP * 10);
+        world.send(client, "SET {t}k late");
+        world.pass(STEP * 10);
+        world.crash(first);
+        assert_eq!(world.receive(client, 1), "-UNCERTAIN");
+        world.pass(Duration::from_secs(1));
+        assert_eq!(world.run_at(FIELD, "SET {t}k next"), "OK");
+    }
+}
