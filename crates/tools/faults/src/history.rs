@@ -75,6 +75,8 @@ pub struct Event {
     pub waited: Duration,
     /// The connection broke before its pipeline was answered.
     pub is_broken: bool,
+    /// Its connection has been told `UNCERTAIN` for one of its command's keys.
+    pub follows_uncertain: bool,
     /// It sends the token of an earlier request again.
     pub is_repeat: bool,
     pub outcome: Outcome,
@@ -94,6 +96,7 @@ impl Event {
             answered,
             waited,
             is_broken: false,
+            follows_uncertain: false,
             is_repeat: false,
             outcome,
         }

@@ -1,5 +1,6 @@
 //! One client of one cell: sends its workload, connects again when it must, and records every answer.
 
+use std::collections::BTreeSet;
 use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -34,6 +35,18 @@ struct Connection {
     waits: Vec<Duration>,
     /// The client's timeout ended the last pipeline.
     has_timed_out: bool,
+    /// The keys of the commands that got `UNCERTAIN`.
+    uncertain: BTreeSet<Key>,
+}
+
+impl Connection {
+    /// Takes a parcel's replies from those of its pipeline.
+    fn unpack(&mut self, parcel: &Parcel, all: &mut IntoIter<Reply>) -> Vec<Reply> {
+        let own = parcel.unpack(all);
+        let uncertain = parcel.requests.iter().zip(&own).filter(|(_, reply)| reply.error_code() == Some("UNCERTAIN"));
+        self.uncertain.extend(uncertain.map(|(request, _)| request.key));
+        own
+    }
 }
 
 /// A `MESH ONCE` request, with its replies if it was saved.
@@ -112,7 +125,15 @@ impl Session {
             _ => None,
         };
         let (requests, replies) = client.split();
-        Ok(Connection { requests, replies, opened, other, waits: Vec::new(), has_timed_out: false })
+        Ok(Connection {
+            requests,
+            replies,
+            opened,
+            other,
+            waits: Vec::new(),
+            has_timed_out: false,
+            uncertain: BTreeSet::new(),
+        })
     }
 
     fn source(&self, opened: Time) -> Source {
@@ -141,8 +162,10 @@ impl Session {
             let mut waits = take(&mut connection.waits).into_iter();
             for parcel in turn {
                 let waited = waits.by_ref().take(parcel.command_count()).max().unwrap_or_default();
-                let own = replies.as_mut().map(|all| parcel.unpack(all));
+                let own = replies.as_mut().map(|all| connection.unpack(&parcel, all));
                 let (has_read, spans_tags) = (parcel.has_read(), parcel.spans_tags());
+                let follows_uncertain =
+                    parcel.requests.iter().any(|request| connection.uncertain.contains(&request.key));
                 let mut events = Vec::new();
                 for (index, request @ Request { key, action }) in parcel.requests.iter().copied().enumerate() {
                     let outcome = match &own {
@@ -160,6 +183,7 @@ impl Session {
                         answered,
                         waited,
                         is_broken,
+                        follows_uncertain,
                         is_repeat: false,
                         outcome,
                     });
@@ -206,7 +230,7 @@ impl Session {
         }
         let (mut replies, is_copied) = self.send(connection, self.unanswered.iter().map(|(parcel, _)| parcel)).await;
         for (parcel, mut events) in take(&mut self.unanswered) {
-            let own = replies.as_mut().map(|all| parcel.unpack(all));
+            let own = replies.as_mut().map(|all| connection.unpack(&parcel, all));
             let is_saved = own.as_ref().is_ok_and(|own| !own.iter().any(Reply::is_error));
             if is_saved {
                 self.suite.tally("answered on a second try");
@@ -231,7 +255,7 @@ impl Session {
         let sent = self.suite.now();
         let mut replies = self.exchange(connection, &commands).await.map(Vec::into_iter);
         for (parcel, first) in take(&mut self.saved) {
-            let own = replies.as_mut().map(|all| parcel.unpack(all));
+            let own = replies.as_mut().map(|all| connection.unpack(&parcel, all));
             for (index, Request { key, action }) in parcel.requests.into_iter().enumerate() {
                 let outcome = match own.as_ref().map(|own| (own, outcome(key, action, &own[index], false))) {
                     Ok((own, Outcome::Saved { .. } | Outcome::NoDocument)) => {

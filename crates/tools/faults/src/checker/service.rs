@@ -11,6 +11,8 @@ use crate::history::{Event, Outcome, Source};
 const REPLY_BOUND: Duration = Duration::from_secs(4);
 /// This long after a home has died, its keys are served again.
 pub const FAILOVER_BOUND: Duration = Duration::from_secs(2);
+/// A connection that is about to close answers nothing that is sent this much later.
+const CLOSING_BOUND: Duration = Duration::from_secs(1);
 
 impl Checker<'_> {
     /// The promise that one request breaks, if any. `slack` is added to each time limit.
@@ -20,9 +22,7 @@ impl Checker<'_> {
         let outlives = |(dead, period): &(usize, std::ops::Range<_>)| {
             let failed_over = period.start + FAILOVER_BOUND + slack;
             // A session that used the home's last writes cannot go on without going back, so it may be closed.
-            // So may one whose next write to a key would have to see an uncertain one there.
-            let is_closed = event.is_broken
-                || matches!(&event.outcome, Outcome::Refused(text) if text.contains("earlier write to this key was given up"));
+            let is_closed = event.is_broken || self.is_closed_for_own_write(event, slack);
             let is_uncertain = event.outcome == Outcome::Uncertain;
             let is_failed = (is_refused || is_uncertain) && !(is_closed && opened < failed_over);
             // Only the dead home may know what became of a token.
@@ -37,5 +37,15 @@ impl Checker<'_> {
         } else {
             (is_refused && self.reaches_all(event)).then_some(Promise::MovesRefuseNothing)
         }
+    }
+
+    /// Whether it was refused for its session's own uncertain write to the key, and that session then ended.
+    fn is_closed_for_own_write(&self, event: &Event, slack: Duration) -> bool {
+        let goes_on = |later: &Event| {
+            later.source == event.source && !later.is_broken && later.sent > event.answered + CLOSING_BOUND + slack
+        };
+        matches!(&event.outcome, Outcome::Refused(text) if text.contains("this session's uncertain write"))
+            && event.follows_uncertain
+            && !self.events.iter().any(goes_on)
     }
 }

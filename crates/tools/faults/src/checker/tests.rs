@@ -198,6 +198,21 @@ fn a_running_cell_answers_in_time_and_outlives_a_home() {
     );
     let uncertain = |is_broken| Event { is_broken, outcome: Outcome::Uncertain, ..refused(150) };
     assert_eq!([false, true].map(uncertain).map(check), [Some(PoolsOutliveAHome), None]);
+    let told = |text: &str, follows_uncertain| Event {
+        follows_uncertain,
+        outcome: Outcome::Refused(text.into()),
+        ..refused(150)
+    };
+    let (closing, fenced) =
+        ("BEHIND this session's uncertain write", "BEHIND an earlier write to this key was given up");
+    assert_eq!(
+        [told(closing, true), told(closing, false), told(fenced, true)].map(check),
+        [None, Some(PoolsOutliveAHome), Some(PoolsOutliveAHome)]
+    );
+    let left_open = with_checker(&conditions, Model::Set, &[], |checker| {
+        Checker { events: &[slow(160, 0)], ..checker }.check_service(&told(closing, true), at(0))
+    });
+    assert_eq!(left_open, Some(PoolsOutliveAHome));
 }
 
 #[test]
