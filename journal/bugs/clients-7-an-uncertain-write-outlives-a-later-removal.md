@@ -7,7 +7,7 @@ Found by the tester of stock clients, in trying to break the fix of [sessions-1]
 **Cause.** A fence only waited until the write could no longer *start*. One that had run was in no debt, and a removal takes only what it has seen.
 
 **Fix.** A fence leaves a doubt. A later write that has to see the first has that home probed, and owes what it has of the key. If the home stays out of reach for a second more, the session that made the first write gets `BEHIND` and is closed.
-Other sessions go on, as they do without any write that is out of reach. Sums, and an assignment after an assignment, end the same either way and do not wait.
+Other sessions go on, as they do without any write that is out of reach. Pairs that end the same either way do not wait. [sess-2](sess-2-an-uncertain-write-undoes-a-later-one.md) narrowed those.
 
 Probing as soon as the home is back was tried first. It made reads wait for writes that nobody had been told of, so a doubt that no write meets is settled only after a minute.
 

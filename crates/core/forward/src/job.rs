@@ -21,8 +21,11 @@ pub trait Work: Serialize + DeserializeOwned {
     /// Whether it only adds to numbers, so that it ends the same before and after other such work.
     fn is_sum(&self) -> bool;
 
-    /// Whether it only sets values, so that of two such the later wins, also if it has not seen the other.
-    fn is_assignment(&self) -> bool;
+    /// The name of its command, if it only sets values with that one.
+    fn assignment(&self) -> Option<&'static str>;
+
+    /// Whether it ends as if it ran after an [assignment](Self::assignment) of this name, also if it has not seen that.
+    fn overrides(&self, assignment: &str) -> bool;
 
     /// Whether its replica may have to ask other cells before it can start.
     fn is_slow_to_start(&self) -> bool;

@@ -5,6 +5,7 @@ pub(crate) use cellmesh_forward::{
     Failure, Goal, Mailbox, Outcome, SessionId, Submission, Table, Ticket, Written, decode_value,
 };
 use cellmesh_resp::is_one_reply;
+use itertools::Itertools;
 
 use crate::access::User;
 use crate::work::Work;
@@ -33,13 +34,18 @@ impl cellmesh_forward::Work for Work {
         commands.peek().is_some() && commands.all(|command| command.is_of_stock() || SUMS.contains(&command.name))
     }
 
-    fn is_assignment(&self) -> bool {
-        self.commands().filter(|(command, _)| command.is_write).all(|(command, args)| {
-            matches!(
-                (command.name, args.len()),
-                ("set", 3) | ("zadd", 4) | ("append" | "mset" | "hset" | "sadd" | "edge.add", _)
-            )
-        }) && !self.is_walk()
+    fn assignment(&self) -> Option<&'static str> {
+        let writes = self.commands().filter(|(command, _)| command.is_write);
+        let mut names = writes.map(|(command, args)| match (command.name, args.len()) {
+            ("set", 3) | ("mset", _) => Some("set"),
+            ("zadd", 4) | ("append" | "hset" | "sadd" | "edge.add", _) => Some(command.name),
+            _ => None,
+        });
+        names.all_equal_value().ok().flatten()
+    }
+
+    fn overrides(&self, assignment: &str) -> bool {
+        self.assignment().is_some_and(|own| own == assignment || own == "set")
     }
 
     fn is_slow_to_start(&self) -> bool {

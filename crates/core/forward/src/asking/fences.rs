@@ -28,7 +28,7 @@ pub(super) struct Fence {
     pub peer: PeerIndex,
     pub session: SessionId,
     pub is_sum: bool,
-    pub is_assignment: bool,
+    pub assignment: Option<&'static str>,
 }
 
 #[derive(Debug, Default)]
@@ -81,7 +81,7 @@ impl Fences {
 
     /// The given-up writes that this one has to see if it runs at that replica. Their own are then to be asked at once.
     ///
-    /// A sum adds to whatever it meets, and of two assignments the later wins.
+    /// Only a sum after a sum, and an assignment after one that it overrides, end the same unseen.
     #[inline]
     pub fn doubts_for<W: Work>(&mut self, job: &Job<W>, server: PeerIndex) -> Vec<Fence> {
         let mut found = Vec::new();
@@ -91,7 +91,9 @@ impl Fences {
         for &first in &job.positions {
             let last = if job.work.is_walk() { Position(u64::MAX) } else { first };
             for (_, (fence, due_at)) in self.doubts.range_mut((first, (0, 0))..=(last, (u64::MAX, u64::MAX))) {
-                if fence.peer != server && !job.work.is_sum() && !(fence.is_assignment && job.work.is_assignment()) {
+                let may_pass = (fence.is_sum && job.work.is_sum())
+                    || fence.assignment.is_some_and(|earlier| job.work.overrides(earlier));
+                if fence.peer != server && !may_pass {
                     *due_at = due_at.and(Some(Duration::ZERO));
                     found.push(*fence);
                 }

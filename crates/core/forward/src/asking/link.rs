@@ -300,9 +300,9 @@ impl<W: Work> LinkForwarder<W> {
             if request.job.is_write {
                 let (places, work) = (fences::places(&request.job), &request.job.work);
                 let (ends_at, session) = (request.lease.ends_at + request.grace, request.session);
-                let (end_ms, is_sum, is_assignment) =
-                    (self.leases.peer_unix_ms_at(ends_at), work.is_sum(), work.is_assignment());
-                let fence = Fence { ends_at, end_ms, peer, session, is_sum, is_assignment };
+                let (end_ms, is_sum, assignment) =
+                    (self.leases.peer_unix_ms_at(ends_at), work.is_sum(), work.assignment());
+                let fence = Fence { ends_at, end_ms, peer, session, is_sum, assignment };
                 fences.raise(&places, (self.facts.id, number as u64), fence);
                 *sent = Sent::Abandoned(places, is_sum);
             }

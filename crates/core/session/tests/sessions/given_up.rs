@@ -167,3 +167,21 @@ fn the_bytes_before_it_on_the_link_do_not_keep_its_key_refused() {
         assert_eq!(world.run_at(FIELD, "SET {t}k next"), "OK");
     }
 }
+
+#[test]
+fn one_that_ran_unheard_does_not_undo_a_later_write_of_another_kind() {
+    for (write, next, reply) in [
+        ("SET k abc", "INCR k", "-ERR"),
+        ("SET k 100", "INCR k", "101"),
+        ("SET k v", "HSET k g 2", "-WRONGTYPE"),
+        ("SET k b", "APPEND k c", "2"),
+        ("JSON.SET k $ 7", "JSON.NUMINCRBY k $ 5", "[12]"),
+    ] {
+        let mut world = World::new();
+        let client = world.connect(FIELD);
+        let [first, _] = lose_answer(&mut world, client, write);
+        assert_eq!(world.run(client, "EXISTS k"), "0");
+        world.rejoin(first);
+        assert_eq!(world.run(client, next), reply, "{write}; {next}");
+    }
+}
