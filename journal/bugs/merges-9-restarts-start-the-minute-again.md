@@ -22,5 +22,4 @@ check of reads now runs through restarts, cuts, and full and failed disks.
 **Cost.** A cell that was switched off while linked, and is linked within 10 s of its start, has no minute: its default reads of changed keys wait for a fetch at once. A new note, `dark`, and a changed greeting and announcement.
 Dark neighbours that restart together wait for each other: see [reads-2](reads-2-a-dark-convoy-refuses-reads.md).
 
-**Not traced.** With the second version, on an overloaded machine, the fault suite still saw default reads of held keys refused. With seed 51009 it was at ships, 10 to 20 s after two depots
-were killed, under crawling links and pauses; an earlier run of that seed had passed. With `--only removal --seed 58003` it was about 3 s before the suite allows it, and an earlier run had passed too.
+The fix also caused [restarts-1](restarts-1-no-minute-after-a-short-blackout.md) and [restarts-2](restarts-2-one-slow-word-stops-all-reads.md).

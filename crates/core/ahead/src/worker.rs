@@ -109,7 +109,7 @@ impl Worker {
     pub fn start(reach: &mut Reach, replica: &Replica) -> Self {
         let darkness = Darkness::recall(replica);
         reach.timeline.undated = (*replica.published().knowledge).clone();
-        let tenures = Tenures::after_start(darkness.forgets_until(replica, &reach.config));
+        let tenures = darkness.tenures(replica, &reach.config);
         Self { darkness, tenures, ..Self::default() }
     }
 
@@ -160,7 +160,12 @@ impl Worker {
         let keys_each = self.keys_each(|channel| channel.fetcher.is_busy());
         let cut_short = neighbors.iter().filter(|to| self.send(ahead, to, keys_each, &mut step, now)).count();
         self.plan_next(ahead, neighbors, &mut step, uptime);
-        let dark_at = self.darkness.follow(!neighbors.is_empty(), &ahead.overlay.replica, config, uptime);
+        let owes = |to: &Neighbor| {
+            let announcer = &self.channels[&to.id].announcer;
+            !announcer.told.is_empty() || announcer.is_outdated(to)
+        };
+        let is_level = ahead.reach.read().is_level() && !self.has_heard && !neighbors.iter().any(owes);
+        let dark_at = self.darkness.follow(neighbors, is_level, &ahead.overlay.replica, config, uptime);
         step.again = step.again.into_iter().chain(dark_at).min();
         if cut_short > 0 || self.channels.values().any(Channel::has_unread) || ahead.wants.lock().has_news() {
             step.again = Some(uptime);

@@ -27,6 +27,10 @@ impl Holdings {
             is_unsettled,
         }
     }
+
+    pub(super) fn are_placed(&self) -> bool {
+        self.unplaced.is_empty()
+    }
 }
 
 #[derive(Default)]

@@ -35,7 +35,6 @@ pub(crate) use self::expected::Holdings;
 pub(crate) use self::reach::{Reach, Watch};
 pub(crate) use self::source::Source;
 pub(crate) use self::tenure::{Tenure, Tenures};
-use crate::Mode;
 use crate::knowledge::{Outline, Packed, outline};
 
 /// Links form a tree, but may hold a cycle. A goal whose writes have gone out of reach dies after this many links.
@@ -88,14 +87,23 @@ impl Goal {
     }
 }
 
-/// A doubt travels as a write that nobody has. One that holds up `MERGED` reads holds up `STRICT` ones too.
-fn doubt(mode: Mode) -> Vector {
-    Vector::from_iter([Dot { actor: Actor::ROUND, sequence: if mode == Mode::Strict { 1 } else { 2 } }])
+/// Which reads a doubt holds up. Each includes those before it.
+#[derive(Clone, Copy)]
+enum Doubt {
+    Strict = 1,
+    /// Its sender has yet to hear of the span, so its word there counts as none. `MERGED` reads wait where they need one.
+    Unheard,
+    Merged,
 }
 
-/// Where these doubts hold up reads of this mode.
-fn doubted(doubts: &Knowledge, mode: Mode) -> Spans {
-    doubts.iter().filter(|(_, level)| level.covers(&doubt(mode))).map(|(span, _)| span.clone()).collect()
+/// A doubt travels as a write that nobody has.
+fn doubt(level: Doubt) -> Vector {
+    Vector::from_iter([Dot { actor: Actor::ROUND, sequence: level as u64 }])
+}
+
+/// Where these doubts are of at least this level.
+fn doubted(doubts: &Knowledge, level: Doubt) -> Spans {
+    doubts.iter().filter(|(_, said)| said.covers(&doubt(level))).map(|(span, _)| span.clone()).collect()
 }
 
 /// A goal on the wire. It replaces the last.

@@ -9,7 +9,7 @@ use cellmesh_replica::Replica;
 use super::blanks::Blanks;
 use super::source::Source;
 use super::timeline::Timeline;
-use super::{Holdings, doubted};
+use super::{Doubt, Holdings, doubted};
 use crate::knowledge::outline;
 use crate::{Config, Mode, Neighbor};
 
@@ -61,13 +61,13 @@ impl Reach {
         if now >= self.left_in_doubt.1 {
             self.left_in_doubt.0.clear();
         }
-        let blanks = self.blanks.follow(accepted, &doubted(&self.doubts(), Mode::Strict), &config, now);
+        let blanks = self.blanks.follow(accepted, &doubted(&self.doubts(), Doubt::Strict), &config, now);
         for (id, source) in &mut self.sources {
             source.date_the_forgotten(&blanks, &mut self.timeline);
             let was_working = source.is_working();
             source.follow(links.get(id).copied(), accepted, self.listening_since, now);
             if was_working && !source.is_working() {
-                let left = doubted(&Knowledge::joined(source.all_doubts()), Mode::Merged);
+                let left = doubted(&Knowledge::joined(source.all_doubts()), Doubt::Merged);
                 if !left.is_empty() {
                     self.left_in_doubt = (&self.left_in_doubt.0 | &left, now + config.gap());
                 }
@@ -94,6 +94,7 @@ impl Reach {
         kept.extend(self.working(None).filter(is_stuck).flat_map(|source| source.spoken.clone()));
         let awaits = |source: &&Source| !source.is_holder || source.is_slow(now);
         kept.extend(self.working(None).filter(awaits).flat_map(|source| source.unspoken.clone()));
+        kept.extend(self.working(None).flat_map(Source::unsure));
         self.sources.values_mut().for_each(|source| source.unpark(&kept, now));
         self.sources.retain(|_, source| !source.is_spent(now));
 
@@ -125,7 +126,7 @@ impl Reach {
         let towards_core = || self.working(None).filter(|source| !source.is_holder);
         let by_homes = Spans::from_iter(towards_core().flat_map(|source| source.spoken.clone()));
         // The first to speak may be as new here as this cell is.
-        let unspoken = Spans::from_iter(towards_core().flat_map(|source| source.unspoken.clone()));
+        let unspoken = Spans::from_iter(towards_core().flat_map(|source| &source.unspoken | &source.unsure()));
         // What was heard before a blackout or a long silence no longer counts, on whichever link the span is next.
         let outdated = towards_core().filter(|source| now < source.grace_until || source.is_slow(now));
         let heard = without(&self.heard, &outdated.flat_map(|source| source.unspoken.clone()).collect());
@@ -136,9 +137,12 @@ impl Reach {
             source.awaited = if is_awaited { without(&source.unspoken, &self.heard) } else { Spans::new() };
         }
         let doubts = self.doubts();
-        let (mut merged, mut strict) = (doubted(&doubts, Mode::Merged), doubted(&doubts, Mode::Strict));
-        for Source { expected, awaited, unspoken, follows_start, grace_until, .. } in self.working(None) {
+        let (mut merged, mut strict) = (doubted(&doubts, Doubt::Merged), doubted(&doubts, Doubt::Strict));
+        for source @ Source { expected, awaited, unspoken, follows_start, grace_until, .. } in self.working(None) {
             merged.extend(awaited.clone());
+            if now >= *grace_until {
+                merged.extend(without(&source.unsure(), &self.heard));
+            }
             if *follows_start && now >= *grace_until {
                 merged.extend(without(&expected.spans, &self.heard));
             }
@@ -186,6 +190,12 @@ impl Reach {
     /// What is in reach in the span, for this cell or through it for a link's peer.
     pub fn within(&self, span: &Span, link: Option<u64>) -> Vector {
         self.behind(link).fold(Vector::default(), |all, (_, source)| all.join(&source.writes.most(span)))
+    }
+
+    /// Whether the cell is in the field, has its homes' word for all that it holds, and has heard of no backlog.
+    pub fn is_level(&self) -> bool {
+        let is_placed = self.holdings.are_placed() && self.working(None).any(|source| source.is_uplink);
+        is_placed && self.unheard_strict.is_empty() && self.in_reach.is_empty() && !self.timeline.has_lost_writes()
     }
 
     /// Whether time alone changes nothing.

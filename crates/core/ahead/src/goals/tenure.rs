@@ -40,11 +40,17 @@ pub(crate) struct Tenures {
     heard_at: Option<Duration>,
     /// When it was joined to it, by each of the two counts. None if that was before the start.
     since: [Option<Duration>; 2],
+    /// For how long it counts as joined already, when its first link comes soon after the start.
+    head_start: Duration,
 }
 
 impl Tenures {
     pub fn after_start(forgets_until: Duration) -> Self {
         Self { forgets_until, ..Self::default() }
+    }
+
+    pub fn resumed(head_start: Duration) -> Self {
+        Self { head_start, ..Self::default() }
     }
 
     /// Notes a link that is up. Give the old ones first, since only a new one can follow a gap.
@@ -55,6 +61,9 @@ impl Tenures {
             let is_joined = link.is_to_holder() || has_forgotten;
             return if is_joined { unbroken } else { Tenure { with_core: Duration::ZERO, ..unbroken } };
         }
+        if is_new && self.heard_at.map_or(now >= config.patience(), |at| now >= at + config.gap()) {
+            self.head_start = Duration::ZERO;
+        }
         // An idle link is silent for as long as one that is down.
         for (since, gap) in self.since.iter_mut().zip([config.silence * 5 / 4, config.gap()]) {
             if is_new && !has_forgotten && self.heard_at.is_none_or(|at| now >= at + gap) {
@@ -62,7 +71,8 @@ impl Tenures {
             }
         }
         self.heard_at = self.heard_at.max(Some(now.saturating_sub(neighbor.silence)));
-        let [with_core, across_gaps] = self.since.map(|since| since.map_or(Duration::MAX, |since| now - since));
+        let [with_core, across_gaps] =
+            self.since.map(|since| since.map_or(Duration::MAX, |since| now - since + self.head_start));
         Tenure { with_core, across_gaps, has_forgotten }
     }
 }

@@ -7,7 +7,7 @@ use cellmesh_ahead::{Config, Freshness, Mode};
 use cellmesh_crdt::{Blob, Spans};
 use cellmesh_replica::memory::MemoryDisk;
 
-use crate::ahead::{FAR, HOME, SHIP, SHORT_HISTORY, add_camp, late, read_in, ship_just_linked};
+use crate::ahead::{FAR, HOME, SHIP, SHORT_HISTORY, add_camp, late, late_keys, read_in, ship_just_linked};
 use crate::bounds::overdue;
 use crate::costs::fill;
 use crate::net::{LANES, Net, TICK, everything};
@@ -102,6 +102,90 @@ fn a_cell_that_was_dark_has_its_minute_though_it_restarts_as_it_returns() {
         net.run(seconds(1));
         assert!(net.all().all(|cell| answers_at_once(&net, cell, &key, Mode::Merged)));
     }
+}
+
+/// The ship loses its link, and writes the key behind much else. Three seconds later every cell restarts.
+fn restart_all_in_a_short_blackout(net: &mut Net, key: &str) {
+    net.cut(SHIP, HOME);
+    fill(net, SHIP, "dark", 2000, 5000);
+    net.set(SHIP, key, b"new");
+    net.run(seconds(3));
+    restart(net, &[SHIP, HOME, FAR], seconds(1));
+    net.bytes_per_second = 50_000;
+    net.connect(SHIP, HOME);
+}
+
+#[test]
+fn a_ship_that_had_no_backlog_has_grace_though_every_cell_restarts_in_a_short_blackout() {
+    let [key] = late();
+    let mut net = calm(&key);
+    net.set(SHIP, "last heard", b"1");
+    net.congest(HOME, SHIP, 2 * TICK);
+    net.run(seconds(1));
+    restart_all_in_a_short_blackout(&mut net, &key);
+    // Reads would fetch the key.
+    for (second, unread) in (0..38).zip(late_keys().skip(1)) {
+        net.run(seconds(1));
+        assert!(net.all().all(|cell| answers_at_once(&net, cell, &unread, Mode::Merged)), "after {second} s");
+    }
+    net.run(seconds(6));
+    assert_never_old(&mut net, Mode::Merged, &[HOME, FAR], &key, seconds(1));
+}
+
+#[test]
+fn a_ship_that_had_an_old_backlog_has_none() {
+    let (mut net, [key, other]) = overdue();
+    restart_all_in_a_short_blackout(&mut net, &other);
+    net.run(seconds(1));
+    assert_never_old(&mut net, Mode::Merged, &[HOME, FAR], &key, seconds(5));
+}
+
+#[test]
+fn a_home_that_waits_for_a_word_holds_up_default_reads_only_at_cells_that_have_heard_none() {
+    let [key] = late();
+    let mut net = calm(&key);
+    let third_home = net.add_cell();
+    net.connect(third_home, HOME);
+    net.run(seconds(70));
+    let camp = add_camp(&mut net);
+    net.run(seconds(70));
+    [third_home, camp].into_iter().for_each(|cell| net.restart(cell, net.cells[cell].disk.clone()));
+    [HOME, FAR, camp].into_iter().for_each(|cell| net.connect(third_home, cell));
+    net.congest(HOME, third_home, seconds(20));
+    for second in 0..8 {
+        net.set(FAR, "steady", b"1");
+        net.run(seconds(1));
+        assert!([SHIP, FAR].iter().all(|cell| answers_at_once(&net, *cell, &key, Mode::Merged)), "after {second} s");
+        assert!([third_home, camp].iter().all(|cell| !answers_at_once(&net, *cell, &key, Mode::Merged)));
+    }
+}
+
+/// A known bug. No cell remembers when the merge began, so all take it for overdue.
+#[test]
+#[should_panic(expected = "the minute ended early")]
+fn a_young_backlog_keeps_its_minute_though_every_cell_restarts() {
+    let [key] = late();
+    let mut net = ship_just_linked(Config::default(), |net| net.set(SHIP, &key, b"new"));
+    net.run(seconds(5));
+    restart(&mut net, &[SHIP, HOME, FAR], seconds(1));
+    net.run(seconds(5));
+    assert!(answers_at_once(&net, FAR, &key, Mode::Merged), "the minute ended early");
+}
+
+/// A known bug. The cluster is younger than a minute, but a restarted cell cannot tell, and its doubt counts everywhere.
+#[test]
+#[should_panic(expected = "a bystander waits though nothing can be due")]
+fn a_slow_link_between_restarted_homes_holds_up_no_read_in_a_ships_first_minute() {
+    let ([key], mut net) = (late(), Net::new(3, SHORT_HISTORY));
+    (net.ships, net.config.is_in_core) = (vec![SHIP], true);
+    net.set(SHIP, &key, b"old");
+    net.connect(SHIP, HOME);
+    net.connect(HOME, FAR);
+    net.catch_up();
+    restart(&mut net, &[HOME, FAR], seconds(1));
+    net.congest(FAR, HOME, seconds(20));
+    net.run(seconds(12));
+    assert!(answers_at_once(&net, SHIP, &key, Mode::Merged), "a bystander waits though nothing can be due");
 }
 
 #[test]
