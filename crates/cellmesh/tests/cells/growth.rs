@@ -294,3 +294,16 @@ async fn deleting_very_many_counters_stays_within_memory() {
     let peak = peak_mebibytes(&cluster, "core-1").unwrap();
     assert!(peak < 128 + 64, "the deletion took the cell past its memory, to {peak} MiB");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pattern_takes_its_room_once_for_all_the_documents_of_a_command() -> Result<()> {
+    let cluster = crate::start(1, 0).await?;
+    let mut read = cellmesh_harness::Command::from("JSON.MGET");
+    for key in (0..100).map(|number| format!("{{crew}}{number}")) {
+        cluster.run("core-1", command!["JSON.SET", &key, "$", r#"[{"mail":"ann@sea"}]"#]).await?;
+        read = read.with(key);
+    }
+    let reply = cluster.run("core-1", read.with(r#"$[?(@.mail=~"^\\w{1,30}@")].mail"#)).await?;
+    assert_eq!(reply.matches("ann@sea").count(), 100, "{reply}");
+    Ok(())
+}

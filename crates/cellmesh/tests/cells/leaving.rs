@@ -340,3 +340,19 @@ async fn a_dark_home_is_not_retired_once_the_home_that_had_its_writes_is_restore
     cluster.wait_for("the restore to be listed", is_listed).await?;
     refuses_to_retire(&cluster, &others[0], &homes[0]).await
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ship_that_was_released_in_the_dark_is_not_retired_while_it_hands_over() -> Result<()> {
+    let (cluster, crates) = (start(1, 1).await?, Crates { count: 1500, size_bytes: 5000 });
+    cluster.relay.isolate("field-1", Cut::Reset);
+    crates.write(&cluster, "field-1").await?;
+    cluster.change_map("core-1", "MESH RELEASE field-1 *").await?;
+    cluster.relay.shape("field-1", Shape { bytes_per_second: Some(50e3), ..SLOW });
+    cluster.relay.heal();
+    let has_begun = || async {
+        ensure!(cluster.connect_local("core-1").await?.show("DBSIZE").await? != "0");
+        Ok(())
+    };
+    cluster.wait_for("the first keys", has_begun).await?;
+    refuses_to_retire(&cluster, "core-1", "field-1").await
+}

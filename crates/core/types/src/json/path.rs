@@ -1,5 +1,8 @@
 //! Reads paths in RedisJSON's two dialects: JSONPath, which starts with `$`, and the legacy one, which does not.
 
+use std::cell::OnceCell;
+
+use super::pattern::Pattern;
 use std::rc::Rc;
 
 use super::canonical::{Canonical, spell_key};
@@ -50,7 +53,8 @@ pub enum Filter {
     Not(Box<Filter>),
     Exists(Operand),
     Compare(Operand, Comparison, Operand),
-    Matches(Operand, String),
+    /// The pattern is compiled at its first use, once for all the keys of a command.
+    Matches(Operand, String, OnceCell<Option<Rc<Pattern>>>),
     /// The same, with a pattern that is in the document.
     MatchesFound(Operand, Operand),
 }
@@ -215,7 +219,7 @@ impl<'a> Parser<'a> {
                     self.count_steps(text.len().saturating_mul(STEPS_MAX / SOURCE_BYTES_MAX))?;
                     let pattern = serde_json::from_slice::<String>(&text).ok();
                     let pattern = pattern.filter(|source| regex_syntax::parse(source).is_ok());
-                    Ok(Filter::Matches(left, pattern.ok_or("a regular expression in quotes")?))
+                    Ok(Filter::Matches(left, pattern.ok_or("a regular expression in quotes")?, OnceCell::new()))
                 }
                 path => Ok(Filter::MatchesFound(left, path)),
             };

@@ -14,6 +14,7 @@ const COMPILED_BYTES_PER_VISIT: usize = 32;
 /// A step of a match can take as long as a pass over this many bytes.
 const BYTES_PER_STEP: usize = 4;
 
+#[derive(Debug)]
 pub struct Pattern {
     regex: Regex,
     /// How many places in it a match may be trying at once.

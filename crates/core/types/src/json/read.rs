@@ -1,9 +1,12 @@
 //! The commands that read any value: `JSON.GET`, `MGET`, `TYPE`, `OBJKEYS` and `OBJLEN`.
 
+use std::cell::OnceCell;
+
 use cellmesh_resp::Reply;
 use itertools::Itertools;
 
 use super::canonical::spell;
+use super::meter::TOO_BROAD;
 use super::node::Node;
 use super::path::Path;
 use super::select::select;
@@ -53,7 +56,18 @@ pub fn get_many(keys: &mut Keys, args: Args) -> Outcome {
     let (names, path) = args.split_at(args.len() - 1);
     let paths = [parse_path(path[0])?];
     let read = |entry: &mut Entry| with_root(entry, |root, _| gather(&root.ok_or_else(no_document)?, &paths));
-    keys.gather(names, |entry| read(entry).map_or(Reply::Null, Reply::bulk))
+    // Nil says that there is no such value, so a read that was given up must not pass for that.
+    let given_up = OnceCell::new();
+    let reply = keys.gather(names, |entry| match read(entry) {
+        Ok(text) => Reply::bulk(text),
+        Err(failure) => {
+            if failure == TOO_BROAD || failure == too_large() {
+                given_up.get_or_init(|| failure);
+            }
+            Reply::Null
+        }
+    });
+    given_up.into_inner().map_or(reply, Err)
 }
 
 /// The matches of one path, or an object with those of each path.

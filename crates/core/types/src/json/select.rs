@@ -1,6 +1,6 @@
 //! Finds the values that a path matches.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -23,8 +23,8 @@ type Found<'f, 'a> = &'f mut dyn FnMut(&Node<'a>) -> Outcome<()>;
 
 /// Visits the matches of a path, in the order that its selectors give.
 pub fn select<'a>(root: &Node<'a>, segments: &[Segment], found: Found<'_, 'a>) -> Outcome<()> {
-    let (recursion, from_root, patterns, last_pattern) = Default::default();
-    Search { root, recursion, from_root, patterns, last_pattern }.follow(root, segments, found)
+    let (recursion, from_root, last_pattern) = Default::default();
+    Search { root, recursion, from_root, last_pattern }.follow(root, segments, found)
 }
 
 type Json = Rc<[u8]>;
@@ -34,8 +34,6 @@ struct Search<'r, 'a> {
     recursion: Cell<usize>,
     /// The values of the operands that are the same for every child, by the operand's address.
     from_root: RefCell<BTreeMap<*const Operand, Option<Json>>>,
-    /// The path's own patterns, by the filter's address.
-    patterns: RefCell<BTreeMap<*const Filter, Option<Rc<Pattern>>>>,
     last_pattern: RefCell<Option<(String, Option<Rc<Pattern>>)>>,
 }
 
@@ -116,8 +114,8 @@ impl<'a> Search<'_, 'a> {
             Filter::Not(filter) => !self.passes(filter, node)?,
             Filter::Exists(Operand::Literal(text)) => **text != *b"false",
             Filter::Exists(operand) => self.value(operand, node)?.is_some(),
-            Filter::Matches(operand, source) => match self.string(operand, node)? {
-                Some(string) => self.is_match(self.own_pattern(filter, source)?, &string)?,
+            Filter::Matches(operand, source, compiled) => match self.string(operand, node)? {
+                Some(string) => self.is_match(self.own_pattern(source, compiled)?, &string)?,
                 None => false,
             },
             Filter::MatchesFound(operand, source) => match (self.string(operand, node)?, self.string(source, node)?) {
@@ -173,15 +171,14 @@ impl<'a> Search<'_, 'a> {
         Ok(self.value(operand, node)?.and_then(|text| serde_json::from_slice(&text).ok()))
     }
 
-    fn own_pattern(&self, filter: &Filter, source: &str) -> Outcome<Option<Rc<Pattern>>> {
-        let (mut patterns, meter) = (self.patterns.borrow_mut(), self.root.meter());
-        if let Some(pattern) = patterns.get(&std::ptr::from_ref(filter)) {
+    fn own_pattern(&self, source: &str, compiled: &OnceCell<Option<Rc<Pattern>>>) -> Outcome<Option<Rc<Pattern>>> {
+        if let Some(pattern) = compiled.get() {
             return Ok(pattern.clone());
         }
+        let meter = self.root.meter();
         // It is compiled both forwards and backwards.
         let pattern = Pattern::compile(source, meter, |bytes| meter.hold(2 * bytes))?.map(Rc::new);
-        patterns.insert(filter, pattern.clone());
-        Ok(pattern)
+        Ok(compiled.get_or_init(|| pattern).clone())
     }
 
     /// Only one of these is kept at a time.

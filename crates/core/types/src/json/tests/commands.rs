@@ -230,6 +230,7 @@ fn a_small_request_cannot_ask_for_endless_work() {
         "JSON.SET d $ [[\"{}\",1]]
         JSON.TYPE d $[{firsts}][1] -> ERR the path visits too many values
         JSON.GET d $[0][?{patterns}] -> ERR the path visits too many values
+        JSON.MGET d missing $[{firsts}][1] -> ERR the path visits too many values
         JSON.GET d $[0][?@=~'^x+y'] -> []",
         "x".repeat(100_000),
     ));
