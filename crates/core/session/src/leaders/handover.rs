@@ -15,7 +15,7 @@ use cellmesh_replica::Lsn;
 use serde::{Deserialize, Serialize};
 
 use super::debt::Owed;
-use super::lease::LEASE;
+use super::lease::{LEASE, LEASE_MAX};
 use super::{Layout, Lead};
 use crate::Service;
 use crate::connection::Port;
@@ -30,6 +30,7 @@ const DRIFT: Duration = Duration::from_millis(10);
 pub(crate) struct Claim {
     pub hash_slots: RangeInclusive<u16>,
     pub is_takeover: bool,
+    pub term: Duration,
 }
 
 /// A cell's word that it names the asking one for them, and has stopped leading them.
@@ -53,9 +54,10 @@ pub(super) enum Word {
 /// Answers another cell's claims.
 pub(crate) fn answer(claims: &[Claim], leader: &CellId, service: &Service, now: Now) -> Ran {
     let (executor, mut lsn) = (&service.executor, Lsn::default());
-    let consents = Vec::from_iter(claims.iter().map(|Claim { hash_slots, is_takeover }| {
-        (!hash_slots.is_empty() && *hash_slots.end() < HASH_SLOTS).then_some(())?;
-        let age = now.uptime.saturating_sub(executor.leaders.agreed_since(hash_slots, leader)?);
+    let consents = Vec::from_iter(claims.iter().map(|Claim { hash_slots, is_takeover, term }| {
+        (!hash_slots.is_empty() && *hash_slots.end() < HASH_SLOTS && *term <= LEASE_MAX).then_some(())?;
+        let bound_until = executor.host.uptime(now) + term.saturating_sub(LEASE);
+        let age = now.uptime.saturating_sub(executor.leaders.agree(hash_slots, leader, bound_until)?);
         if !is_takeover {
             return Some(Consent { age, merged: Knowledge::default(), fetched: Knowledge::default() });
         }

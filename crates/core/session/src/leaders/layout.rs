@@ -10,6 +10,7 @@ use cellmesh_map::{Cell, Map, Slot, Stretch};
 use itertools::Itertools;
 
 use super::debt::Debt;
+use super::lease::{LEASE, LEASE_MAX};
 
 /// A cell, and where cluster clients reach it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -26,8 +27,10 @@ pub(crate) struct Lead {
     pub leader: Node,
     /// The cells that led any of them when this one last let a client pass.
     pub former: BTreeSet<CellId>,
-    /// The uptime since which this cell has named no other leader for them.
+    /// The uptime since which this cell has named no other leader for them. After consent to a long lease, it may lie ahead.
     pub named_at: Duration,
+    /// In milliseconds of uptime. The leases that this cell has consented to end within one [`LEASE`] from then.
+    bound_until: AtomicU64,
     pub debt: Debt,
     /// In milliseconds of uptime, or 0 before the handover. For this cell's own lead, it is the end of its lease.
     confirmed_until: AtomicU64,
@@ -46,6 +49,14 @@ impl Lead {
 
     pub fn confirm_until(&self, end: Duration) {
         self.confirmed_until.fetch_max(end.as_millis().try_into().unwrap_or(u64::MAX), Ordering::AcqRel);
+    }
+
+    pub fn bind_until(&self, end: Duration) {
+        self.bound_until.fetch_max(end.as_millis() as u64, Ordering::AcqRel);
+    }
+
+    fn bound_until(&self) -> Duration {
+        Duration::from_millis(self.bound_until.load(Ordering::Acquire))
     }
 
     /// A debt is not carried into a new layout, since the cell that has it may be gone. The handover is done again.
@@ -82,8 +93,8 @@ impl Layout {
             false => Err((first, next)),
         });
         let lead = |(hash_slots, leader)| {
-            let (former, named_at, debt, confirmed_until) = Default::default();
-            Lead { hash_slots, leader, former, named_at, debt, confirmed_until }
+            let (former, named_at, bound_until, debt, confirmed_until) = Default::default();
+            Lead { hash_slots, leader, former, named_at, bound_until, debt, confirmed_until }
         };
         Self { leads: joined.map(lead).collect() }
     }
@@ -95,7 +106,13 @@ impl Layout {
             let unconfirmed = before.iter().filter(|old| old.settled_until_ms() == 0).flat_map(|old| &old.former);
             lead.former = before.iter().map(|old| &old.leader.cell).chain(unconfirmed).cloned().collect();
             let kept = || before.iter().map(|old| Some(old).filter(|old| old.leader == lead.leader));
-            lead.named_at = kept().map(|old| old.map_or(now, |old| old.named_at)).max().unwrap_or(now);
+            let named_at = |old: &Lead| match old.leader == lead.leader {
+                true => old.named_at,
+                false => now.max(old.named_at).max(old.bound_until()),
+            };
+            // An earlier run may have consented to the longest lease.
+            lead.named_at = before.iter().map(named_at).max().unwrap_or(now + LEASE_MAX - LEASE);
+            kept().flatten().for_each(|old| lead.bind_until(old.bound_until()));
             let until_ms = kept().map(|old| old.map_or(0, Lead::settled_until_ms)).min().filter(|_| may_keep(lead));
             *lead.confirmed_until.get_mut() = until_ms.unwrap_or(0);
         }

@@ -1,6 +1,6 @@
 //! A leader answers only while the homes keep saying that they name it.
 //!
-//! A home's consent holds for one [`LEASE`] from when the leader *asked*, by the leader's clock. It needs that of most homes,
+//! A home's consent holds for the term that the leader asks for, from when it *asked*, by its own clock. It needs that of most homes,
 //! or of all that are not [dark](super::silence). A lease that has lapsed is not renewed: the leader takes over anew.
 //! Only a cell that has had cluster clients lately asks.
 
@@ -22,7 +22,11 @@ use crate::Service;
 use crate::forward::{Failure, Job, Letter, Mailbox, Outcome, SessionId, Submission, Ticket};
 use crate::work::Work;
 
+/// The usual term. A leader whose answers come slowly asks for more, and the next has to wait that much longer.
 pub(super) const LEASE: Duration = Duration::from_secs(1);
+pub(super) const LEASE_MAX: Duration = Duration::from_secs(4);
+/// For how long a slow round keeps the terms long.
+const DELAY_MEMORY: Duration = Duration::from_secs(10);
 /// The time between two rounds, and the same while a client waits.
 pub(super) const RENEWAL: Duration = Duration::from_millis(250);
 const RETRY: Duration = Duration::from_millis(25);
@@ -40,12 +44,15 @@ pub(crate) struct Leases {
     asked_at: Option<Duration>,
     used_at: Option<Duration>,
     is_awaited: bool,
+    /// The longest that a recent round has been open, and when that was.
+    delay: (Duration, Duration),
 }
 
 /// One question to each cell, about all the leads that concern it.
 struct Round {
     layout: Weak<Layout>,
     asked_at: Duration,
+    term: Duration,
     /// By the index of their lead.
     bids: BTreeMap<usize, Bid>,
     /// Each cell, with the leads that it was asked about.
@@ -139,9 +146,11 @@ impl Leases {
             bids.insert(index, bid);
         }
         self.round_count += 1;
+        let term = (self.delay.0 * 3).clamp(LEASE, LEASE_MAX);
         let claim = |index: &usize| Claim {
             hash_slots: layout.leads[*index].hash_slots.clone(),
             is_takeover: bids[index].is_takeover,
+            term,
         };
         let jobs = Vec::from_iter(questions.iter().enumerate().map(|(place, (cell, leads))| {
             let job = Job::ask(Work::Leads(leads.iter().map(claim).collect()), cell.clone());
@@ -159,8 +168,10 @@ impl Leases {
             made_at: now.uptime,
         }));
         let questions = questions.into_iter().collect();
-        self.rounds
-            .insert(self.round_count, Round { layout: Arc::downgrade(&layout), asked_at: now.uptime, bids, questions });
+        self.rounds.insert(
+            self.round_count,
+            Round { layout: Arc::downgrade(&layout), asked_at: now.uptime, term, bids, questions },
+        );
     }
 
     /// Gives leases to the bids that have enough consent, and forgets those that are decided.
@@ -168,7 +179,10 @@ impl Leases {
         let own = &service.executor.cell;
         self.rounds.retain(|_, round| {
             let Some(layout) = round.layout.upgrade() else { return false };
-            let ends_at = round.asked_at + LEASE;
+            let (ends_at, delay) = (round.asked_at + round.term, now.uptime.saturating_sub(round.asked_at));
+            if delay >= self.delay.0 || now.uptime >= self.delay.1 + DELAY_MEMORY {
+                self.delay = (delay, now.uptime);
+            }
             round.bids.retain(|index, bid| {
                 let (lead, is_carried) = (&layout.leads[*index], bid.is_carried(own, &self.silence));
                 let is_open = bid.words.values().any(|word| matches!(word, Word::Awaited));

@@ -120,13 +120,16 @@ impl Leaders {
     }
 
     /// Since when this cell has named that one for all these hash slots, if it has finished what it began as their leader.
-    pub fn agreed_since(&self, hash_slots: &RangeInclusive<u16>, leader: &CellId) -> Option<Duration> {
+    /// It then counts as naming that one until `bound_until` at least.
+    pub fn agree(&self, hash_slots: &RangeInclusive<u16>, leader: &CellId, bound_until: Duration) -> Option<Duration> {
         let (facts, layout) = (self.facts.lock(), self.layout.load());
         let has_led = |old: Arc<Layout>| old.leads_in(hash_slots).iter().any(|lead| lead.leader.cell == self.cell);
         let leads = layout.leads_in(hash_slots);
         let agrees = leads.iter().all(|lead| lead.leader.cell == *leader)
             && (*leader == self.cell || !facts.earlier.iter().filter_map(Weak::upgrade).any(has_led));
-        leads.iter().map(|lead| lead.named_at).max().filter(|_| agrees)
+        agrees.then_some(())?;
+        leads.iter().for_each(|lead| lead.bind_until(bound_until));
+        leads.iter().map(|lead| lead.named_at).max()
     }
 
     fn renew(&self, facts: &mut Facts, just_linked: Option<&CellId>, is_new_map: bool, now: Duration) {

@@ -161,3 +161,51 @@ fn what_a_new_leader_lacks_holds_up_only_cluster_clients() {
     world.pass(STEP * 2);
     assert_eq!(world.take(client), "1");
 }
+
+/// Has the other homes take 1.2 s to answer, this many times, and returns how many of a client's reads had to wait.
+fn answer_slowly(world: &mut World, leader: &'static str, count: usize) -> usize {
+    let (client, mut waited_count) = (world.connect_to_cluster_port(leader), 0);
+    for _ in 0..count {
+        others(leader).into_iter().for_each(|home| world.hold(home, TaskKind::Home, true));
+        world.pass(SECOND * 6 / 5);
+        world.send(client, "EXISTS k");
+        world.step();
+        let has_waited = world.take(client).is_empty();
+        others(leader).into_iter().for_each(|home| world.hold(home, TaskKind::Home, false));
+        world.pass(SECOND / 5);
+        has_waited.then(|| world.receive(client, 1));
+        waited_count += usize::from(has_waited);
+    }
+    waited_count
+}
+
+#[test]
+fn a_leader_whose_homes_answer_slowly_keeps_its_lease() {
+    let mut world = World::meshed(3);
+    let leader = leader_among(&mut world, &CORES, "k");
+    answer_slowly(&mut world, leader, 1);
+    assert_eq!(answer_slowly(&mut world, leader, 20), 0);
+}
+
+#[test]
+fn a_long_lease_ends_before_the_next_leader_begins() {
+    let mut world = World::meshed(3);
+    let old = leader_among(&mut world, &CORES, "k");
+    answer_slowly(&mut world, old, 2);
+    world.cut(old, &others(old));
+    others(old).into_iter().for_each(|other| world.tell_link_down(other, old));
+    let clients = Vec::from_iter(others(old).into_iter().map(|cell| world.connect_to_cluster_port(cell)));
+    let mut has_new_leader = false;
+    for _ in 0..100 {
+        clients.iter().for_each(|client| world.send(*client, "EXISTS k"));
+        world.pass(SECOND / 10);
+        has_new_leader = clients.iter().any(|client| world.take(*client).contains('0'));
+        if has_new_leader {
+            break;
+        }
+    }
+    let reader = world.connect_to_cluster_port(old);
+    world.send(reader, "EXISTS k");
+    world.pass(STEP * 2);
+    assert_eq!((has_new_leader, world.take(reader).as_str()), (true, ""));
+}

@@ -1,0 +1,14 @@
+# sess-8: a bulk load on thin links between depots makes leaders refuse cluster clients
+
+Found by the tester of sessions. The fix of [sessions-3](sessions-3-an-old-leader-answers.md) caused it.
+
+**How it showed.** With 1 Mbit/s between depots and one client loading in bulk, a `GET` on a cluster port got `BEHIND` for over half of the time.
+
+**Cause.** The link's queue held about a second, and a lease or a takeover needed its answers within 1 s of the question.
+
+**Fix.** A leader asks for a term of three times its slowest round of the last 10 s, from 1 s to 4 s. A home that consents to more than 1 s counts as naming the next leader only that much later.
+A home that has just started assumes that it consented to the longest. A lease of 4 s for all was rejected, since every failover would then outlast a request's wait.
+
+**Tests.** In the `sessions` tests, `leaders::a_leader_whose_homes_answer_slowly_keeps_its_lease` and `leaders::a_long_lease_ends_before_the_next_leader_begins`.
+
+**Cost.** A failover takes up to 4 s in place of 1 s after slow answers, and just after a home's start. A claim on the forwarding lane has its term. Round trips of about 2 s and more still lapse the lease.
