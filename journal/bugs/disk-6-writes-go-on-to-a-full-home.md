@@ -6,7 +6,7 @@ Found by the tester of disks.
 
 **Cause.** The choice of a home did not know that one takes no writes.
 
-**Fix.** After a `MISCONF`, a cell leaves that home wherever another in reach serves, until a probe finds it writable. The writes that were under way still get the error: sent again, they could run after their session's later reads.
+**Fix.** After a `MISCONF`, a cell leaves that home wherever another in reach serves, until a probe finds it writable, unless only that home has what clients were shown ([sess-7](sess-7-reads-leave-a-full-home.md)). The writes that were under way still get the error: sent again, they could run after their session's later reads.
 
 **Test.** `detours::a_home_whose_disk_is_full_is_left_for_one_that_takes_writes` in the `sessions` tests.
 

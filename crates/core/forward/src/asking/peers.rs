@@ -69,6 +69,14 @@ impl<W> IndexMut<PeerIndex> for Destinations<W> {
     }
 }
 
+impl<W> Destinations<W> {
+    /// Whether it is another cell, and its last word was that its disk takes no writes.
+    #[inline]
+    pub fn is_unwritable(&self, peer: PeerIndex) -> bool {
+        peer != HERE && self[peer].link.as_ref().is_some_and(|link| link.is_unwritable)
+    }
+}
+
 impl<W: Work> Destinations<W> {
     pub fn new(cell: CellId, tier: Tier, config: Config, census: Arc<Census>) -> Self {
         let (list, indexes, is_field) = (Vec::new(), BTreeMap::new(), tier == Tier::Field);

@@ -10,17 +10,24 @@ use std::time::Duration;
 const PAUSE: Duration = Duration::from_millis(100);
 /// A client that never pauses multiplexes its callers, and sends again only what was not answered.
 const PAUSES_MAX: u32 = 4;
+/// For a library that is known to send whole pipelines again. It leaves a cell that stops the time to answer.
+const RESENDER_PAUSES_MAX: u32 = 28;
 
 #[derive(Debug)]
 pub(super) struct Farewell {
-    began_at: Duration,
+    ends_by: Duration,
     heard_at: Duration,
     has_paused: bool,
 }
 
 impl Farewell {
-    pub fn new(now: Duration) -> Self {
-        Self { began_at: now, heard_at: now, has_paused: false }
+    pub fn new(resends_pipelines: bool, now: Duration) -> Self {
+        let ends_by = now + PAUSE * if resends_pipelines { RESENDER_PAUSES_MAX } else { PAUSES_MAX };
+        Self { ends_by, heard_at: now, has_paused: false }
+    }
+
+    pub fn awaits_pause(&self) -> bool {
+        !self.has_paused
     }
 
     /// Takes a turn, and returns until when commands must wait, if they must.
@@ -28,7 +35,7 @@ impl Farewell {
         if has_heard {
             self.heard_at = now;
         }
-        let until = (self.heard_at + PAUSE).min(self.began_at + PAUSE * PAUSES_MAX);
+        let until = (self.heard_at + PAUSE).min(self.ends_by);
         self.has_paused |= now >= until;
         (!self.has_paused).then_some(until)
     }

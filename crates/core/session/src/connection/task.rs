@@ -4,7 +4,9 @@
 //! runtime and replays exactly. The connection runs no later command meanwhile.
 
 use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
@@ -148,6 +150,17 @@ impl Port {
     /// Lets the task wait for as long as it likes, while its client is there.
     pub fn lift_deadline(&self) {
         self.exchange.lock().is_lifted = true;
+    }
+
+    /// Whether the cell is stopping. It waits for no task without a deadline, so one that can should answer now.
+    pub fn is_stopping(&self) -> bool {
+        self.service.is_stopping.load(Ordering::Acquire)
+    }
+
+    /// Waits for this, or until the cell is stopping.
+    pub async fn until_stop(&self, wait: impl Future<Output = ()>) {
+        let mut wait = pin!(wait);
+        poll_fn(|context| if self.is_stopping() { Poll::Ready(()) } else { wait.as_mut().poll(context) }).await;
     }
 
     /// Runs the jobs side by side. Their outcomes come in the same order.

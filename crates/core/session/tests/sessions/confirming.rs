@@ -6,7 +6,7 @@ use cellmesh_crdt::Spans;
 use cellmesh_map::Change;
 use cellmesh_mesh::{Fate, Finding, LostDisk, LostDisks, View};
 
-use crate::world::{FIELD, STEP, World};
+use crate::world::{FIELD, STEP, World, core_besides};
 
 #[test]
 fn wait_confirms_no_lost_write_when_its_cell_hears_of_the_retirement_before_a_home_does() {
@@ -75,4 +75,23 @@ fn wait_follows_a_write_whose_second_try_found_nothing_to_do() {
         world.rejoin(second);
         assert_eq!(world.run_at(FIELD, "WAIT 1 200"), "0");
     }
+}
+
+#[test]
+fn wait_follows_a_write_whose_second_try_ran_at_another_home() {
+    let mut world = World::meshed(3);
+    let ([first, second], client) = (world.homes("k"), world.connect(FIELD));
+    let third = core_besides([first, second]);
+    world.cut(FIELD, &[second, third]);
+    world.pass(STEP * 2000);
+    assert_eq!(world.run(client, "SADD k a b"), "2");
+    world.cut(FIELD, &[]);
+    assert_eq!(world.run(client, "WAIT 2 0"), "2");
+    world.cut(third, &[first, second, FIELD]);
+    world.pass(STEP * 2000);
+    assert_eq!(world.run(client, "SCARD k"), "2");
+    world.hold_answers(first, FIELD, STEP * 1000);
+    assert_eq!(world.run(client, "SREM k a"), "-UNCERTAIN");
+    world.pass(STEP * 2000);
+    assert_eq!(world.run_at(FIELD, "SREM k a; WAIT 2 2000"), "0; 1");
 }

@@ -209,3 +209,14 @@ fn a_long_lease_ends_before_the_next_leader_begins() {
     world.pass(STEP * 2);
     assert_eq!((has_new_leader, world.take(reader).as_str()), (true, ""));
 }
+
+#[test]
+#[should_panic(expected = "a home with a full disk still leads")]
+fn a_leader_whose_disk_is_full_gives_way_to_a_home_that_takes_writes() {
+    let mut world = World::meshed(3);
+    let old = leader_among(&mut world, &CORES, "k");
+    world.fill_disk(old);
+    world.pass(SECOND * 30);
+    let new = leader_among(&mut world, &CORES, "k");
+    assert_eq!(run_at_cluster_port(&mut world, new, "SET k 1"), "OK", "a home with a full disk still leads");
+}

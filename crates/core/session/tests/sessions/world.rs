@@ -11,7 +11,7 @@ use cellmesh_crdt::{CellId, Now, Position, RING, Spans, Tier};
 use cellmesh_map::{CellSpec, Change, Claim, DiskId, Map, Status};
 use cellmesh_mesh::View;
 use cellmesh_replica::Source;
-use cellmesh_replica::memory::MemoryDisk;
+use cellmesh_replica::memory::{Fault, MemoryDisk};
 use cellmesh_resp::{Reply, parse_reply};
 use cellmesh_session::{Account, Config, Connection, Entrance, Home, Passwords, Pending, RulesError, Users};
 use cellmesh_sim::{Cell, Limits, SimLane, Task, TaskKind, Timing};
@@ -178,6 +178,24 @@ impl World {
     /// Keeps a cell's log from syncing, or lets it go on.
     pub fn stick_disk(&mut self, name: &str, is_stuck: bool) {
         self.sim.hold(self.number(name), TaskKind::WriteLog, is_stuck);
+    }
+
+    /// Has a cell find its disk full.
+    pub fn fill_disk(&self, name: &str) {
+        self[name].disk.set_fault(Fault::Full);
+        assert!(self[name].replica.trim_log().is_err() && self[name].replica.health().is_err());
+    }
+
+    /// Delays the answers to what a peer has forwarded to a cell.
+    pub fn hold_answers(&mut self, name: &str, peer: &str, time: Duration) {
+        let lanes = [SimLane::Forward, SimLane::FirstStream];
+        self.sim.hold_back(self.number(name), self.number(peer), &lanes, self.sim.now + time);
+    }
+
+    /// Kills a cell of a meshed world, and starts it again.
+    pub fn reboot(&mut self, name: &str) {
+        self.sim.crash(self.number(name));
+        self.sim.start(self.number(name));
     }
 
     /// Keeps these tasks of a cell from running, or lets them go on.

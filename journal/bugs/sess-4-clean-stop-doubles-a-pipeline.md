@@ -1,0 +1,13 @@
+# sess-4: a clean stop makes redis-py count twice
+
+Found by the tester of sessions.
+
+**How it showed.** Under SIGTERM, 10 increments with a `WAIT` behind them counted 20. So did a part of a pipeline that took 1.8 s to arrive.
+
+**Cause.** The stop did not wait for a command without a deadline, so its reply was never sent. And a client that had not paused within 0.4 s was taken for one that multiplexes.
+
+**Fix.** A stop ends `WAIT` at once with its present count, and a blocked `MESH CHANGES` with its present page. A client that has named itself redis-py or go-redis is read until it pauses, for up to 2.8 s.
+
+**Tests.** `stops::` in the `sessions` tests.
+
+**Cost.** At a stop, `WAIT` may give fewer copies than were asked for before its time is up, even with a timeout of 0. A pipeline that takes over 2.8 s to arrive is still cut, as is one that waits for a change of the map.
