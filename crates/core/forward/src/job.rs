@@ -101,17 +101,18 @@ impl<W: Work> Job<W> {
 
     /// What to remember for `WAIT`, if the job wrote.
     pub fn written(&self, writer: &CellId, dot: Option<Dot>) -> Option<Written> {
-        Some(Written { dots: SmallVec::from_elem(dot?, 1), positions: self.positions.clone(), writer: writer.clone() })
+        Some(Written {
+            dots: SmallVec::from_buf([dot.map(|dot| (writer.clone(), dot))?]),
+            positions: self.positions.clone(),
+        })
     }
 }
 
 /// A saved write.
 #[derive(Clone, Debug)]
 pub struct Written {
-    /// The cell that saved it.
-    pub writer: CellId,
-    /// Its name. One that changed nothing has that cell's last writes instead, since they may have done its work.
-    pub dots: SmallVec<[Dot; 1]>,
+    /// The cell that saved it, and its name. One that changed nothing has the last writes that may have done its work.
+    pub dots: SmallVec<[(CellId, Dot); 1]>,
     /// Where its keys lie.
     pub positions: SmallVec<[Position; 2]>,
 }

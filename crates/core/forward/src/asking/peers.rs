@@ -32,6 +32,8 @@ pub(super) struct Remote<W> {
     pub silent_link: Option<LinkForwarder<W>>,
     pub want: Option<Want>,
     pub reports: Reports,
+    /// Whether a write that was sent to it has been given up. Its second try may run at any replica.
+    pub has_unanswered_writes: bool,
 }
 
 /// The wish for a link.
@@ -90,8 +92,8 @@ impl<W: Work> Destinations<W> {
 
     pub fn index_of(&mut self, name: &CellId) -> PeerIndex {
         *self.indexes.entry(name.clone()).or_insert_with(|| {
-            let (link, silent_link, want, reports) = Default::default();
-            self.list.push(Remote { name: name.clone(), link, silent_link, want, reports });
+            let (link, silent_link, want, reports, has_unanswered_writes) = Default::default();
+            self.list.push(Remote { name: name.clone(), link, silent_link, want, reports, has_unanswered_writes });
             self.list.len() - 1
         })
     }
@@ -132,7 +134,15 @@ impl<W: Work> Destinations<W> {
     /// Expects no answer to these asks on a link in use, and returns their requests in order.
     pub fn abandon(&mut self, peer: PeerIndex, is_chosen: impl Fn(&Sent<W>) -> bool, now: Duration) -> Vec<Request<W>> {
         let link = self.list[peer].link.as_mut();
-        link.map(|link| link.abandon(is_chosen, (peer, &mut self.fences, &self.config), now)).unwrap_or_default()
+        let requests =
+            link.map(|link| link.abandon(is_chosen, (peer, &mut self.fences, &self.config), now)).unwrap_or_default();
+        self[peer].has_unanswered_writes |= requests.iter().any(|request| request.job.is_write);
+        requests
+    }
+
+    /// The cells where a write may have run unheard.
+    pub fn with_unanswered_writes(&self) -> impl Iterator<Item = &CellId> {
+        self.list.iter().filter(|peer| peer.has_unanswered_writes).map(|peer| &peer.name)
     }
 
     /// Takes the doubts that are to be settled now, and forgets those that `stays` turns down.

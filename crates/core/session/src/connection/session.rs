@@ -420,9 +420,9 @@ impl Session {
         match &outcome {
             Outcome::Done { lsn, written, .. } => {
                 needed = *lsn;
-                if let Some(Written { writer, dots, positions }) = written {
-                    needed =
-                        dots.iter().map(|dot| self.note_write(Some(writer), *dot, positions)).fold(needed, Lsn::max);
+                if let Some(Written { dots, positions }) = written {
+                    let noted = dots.iter().map(|(writer, dot)| self.note_write(Some(writer), *dot, positions));
+                    needed = noted.fold(needed, Lsn::max);
                 }
             }
             Outcome::Failed(_) => self.note_obstacle(),

@@ -92,6 +92,7 @@ fn wait_follows_a_write_whose_second_try_ran_at_another_home() {
     assert_eq!(world.run(client, "SCARD k"), "2");
     world.hold_answers(first, FIELD, STEP * 1000);
     assert_eq!(world.run(client, "SREM k a"), "-UNCERTAIN");
+    world.crash(first);
     world.pass(STEP * 2000);
     assert_eq!(world.run_at(FIELD, "SREM k a; WAIT 2 2000"), "0; 1");
 }
