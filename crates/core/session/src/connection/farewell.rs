@@ -26,10 +26,6 @@ impl Farewell {
         Self { ends_by, heard_at: now, has_paused: false }
     }
 
-    pub fn awaits_pause(&self) -> bool {
-        !self.has_paused
-    }
-
     /// Takes a turn, and returns until when commands must wait, if they must.
     pub fn wait(&mut self, has_heard: bool, now: Duration) -> Option<Duration> {
         if has_heard {

@@ -1,5 +1,7 @@
 //! A cell that stops answers the pipelines that have begun, since their clients would send them again whole.
 
+use std::task::Waker;
+
 use crate::world::{FIELD, STEP, World};
 
 #[test]
@@ -32,4 +34,22 @@ fn a_stop_answers_all_of_a_pipeline_that_is_slow_to_arrive() {
     world.pass(STEP * 100);
     assert_eq!(world.take(client), Vec::from_iter((2..=101).map(|count| count.to_string())).join("; "));
     assert!(world.is_closed(client));
+}
+
+#[test]
+#[should_panic(expected = "closed in mid-pipeline")]
+fn a_stop_answers_all_of_a_long_pipeline_that_is_slow_to_arrive() {
+    let mut world = World::new();
+    let mut connection = world.connection(FIELD);
+    connection.poll(b"CLIENT SETINFO LIB-NAME redis-py\n", Waker::noop(), world.clock(FIELD));
+    world[FIELD].service.begin_stop();
+    let mut parts = vec!["INCR {own}k\n".repeat(200); 80];
+    for step in 0..700 {
+        let part = parts.pop_if(|_| step % 4 == 0 && connection.wants_input()).unwrap_or_default();
+        connection.poll(part.as_bytes(), Waker::noop(), world.clock(FIELD));
+        world.step();
+        let count = connection.output().len();
+        connection.sent(count);
+        assert!(parts.is_empty() || !connection.is_finished(), "closed in mid-pipeline");
+    }
 }
