@@ -343,10 +343,14 @@ async fn a_dark_home_is_not_retired_once_the_home_that_had_its_writes_is_restore
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_ship_that_was_released_in_the_dark_is_not_retired_while_it_hands_over() -> Result<()> {
-    let (cluster, crates) = (start(1, 1).await?, Crates { count: 1500, size_bytes: 5000 });
+    let ship = cellmesh_harness::CellPlan::field("field-1", ["{crates}", "{crew}"]);
+    let (cluster, crates) =
+        (Cluster::start(crate::plan(3, 0).with(ship)).await?, Crates { count: 1500, size_bytes: 5000 });
     cluster.relay.isolate("field-1", Cut::Reset);
     crates.write(&cluster, "field-1").await?;
-    cluster.change_map("core-1", "MESH RELEASE field-1 *").await?;
+    // It has then counted those writes as told.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    cluster.change_map("core-1", "MESH RELEASE field-1 {crates}").await?;
     cluster.relay.shape("field-1", Shape { bytes_per_second: Some(50e3), ..SLOW });
     cluster.relay.heal();
     let has_begun = || async {
