@@ -156,8 +156,8 @@ async fn wait_confirms_nothing_after_damage_took_a_write_until_that_is_accepted(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "half a transaction is not in lost_writes")]
-async fn a_transaction_that_damage_tears_is_listed_with_its_range() {
+async fn a_transaction_that_damage_tears_is_listed_with_its_range() -> Result<()> {
+    const UNLISTED: &str = "half a transaction is not in lost_writes";
     const SHIP: &str = "field-1";
     let status = async {
         let cluster = start(1, 1).await?;
@@ -172,6 +172,7 @@ async fn a_transaction_that_damage_tears_is_listed_with_its_range() {
         tokio::time::sleep(std::time::Duration::from_secs(5)).await;
         cluster.connect(DEPOT).await?.run("MESH STATUS").await?.json::<Value>()
     };
-    let status = status.await.expect("the cluster works");
-    assert_ne!(status["lost_writes"], Value::Array(Vec::new()), "half a transaction is not in lost_writes");
+    // A known bug. The range is listed only if the depot happens to hear of the write before the ship finds the damage.
+    let is_listed = status.await?["lost_writes"] != Value::Array(Vec::new());
+    cellmesh_harness::may_fail(UNLISTED, is_listed.then_some(()).context(UNLISTED))
 }

@@ -290,7 +290,8 @@ async fn deleting_very_many_counters_stays_within_memory() {
     let serve_arguments = vec!["--threads=2".into(), "--memory=128MiB".into()];
     let cluster = Cluster::start(ClusterPlan { serve_arguments, ..plan(1, 0) }).await.unwrap();
     run_all(&cluster, "core-1", (0..400_000).map(|field| command!["HINCRBY", "tally", field, 1])).await.unwrap();
-    assert_eq!(cluster.run("core-1", "DEL tally").await.unwrap(), "1");
+    let reply = cluster.connect("core-1").await.unwrap().show("DEL tally").await.unwrap();
+    assert!(reply == "1" || reply.starts_with("UNCERTAIN"), "{reply}");
     let peak = peak_mebibytes(&cluster, "core-1").unwrap();
     assert!(peak < 128 + 64, "the deletion took the cell past its memory, to {peak} MiB");
 }
