@@ -193,9 +193,10 @@ fn a_long_lease_ends_before_the_next_leader_begins() {
     let old = leader_among(&mut world, &CORES, "k");
     answer_slowly(&mut world, old, 2);
     world.cut(old, &others(old));
-    others(old).into_iter().for_each(|other| world.tell_link_down(other, old));
+    others(old).into_iter().for_each(|other| world.close_end(other, old));
     let clients = Vec::from_iter(others(old).into_iter().map(|cell| world.connect_to_cluster_port(cell)));
-    let mut has_new_leader = false;
+    clients.iter().for_each(|client| _ = world.run(*client, "MESH READS LOCAL"));
+    let (cut_at, mut has_new_leader) = (world.clock(old).uptime, false);
     for _ in 0..100 {
         clients.iter().for_each(|client| world.send(*client, "EXISTS k"));
         world.pass(SECOND / 10);
@@ -204,10 +205,12 @@ fn a_long_lease_ends_before_the_next_leader_begins() {
             break;
         }
     }
+    // The term was 3.6 s, and the last round at most a quarter of a second old.
+    assert!(world.clock(old).uptime >= cut_at + SECOND * 3);
     let reader = world.connect_to_cluster_port(old);
-    world.send(reader, "EXISTS k");
+    world.send(reader, "MESH READS LOCAL; EXISTS k");
     world.pass(STEP * 2);
-    assert_eq!((has_new_leader, world.take(reader).as_str()), (true, ""));
+    assert_eq!((has_new_leader, world.take(reader).as_str()), (true, "OK"));
 }
 
 #[test]

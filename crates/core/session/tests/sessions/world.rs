@@ -137,6 +137,11 @@ impl World {
         self[name].service.handle_link_down(&peer.into(), self.clock(name));
     }
 
+    /// Ends a link at this cell, and tells its peer nothing.
+    pub fn close_end(&mut self, name: &str, peer: &str) {
+        self.sim.close_end(self.number(name), self.number(peer));
+    }
+
     /// Has the field cell of a meshed world run commands in the dark, and return with them behind a backlog.
     pub fn return_with(&mut self, commands: &str) {
         self.cut(FIELD, &CORES);
