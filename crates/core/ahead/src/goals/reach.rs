@@ -54,8 +54,8 @@ impl Reach {
     /// Works out what follows from all that was heard.
     pub fn update(&mut self, neighbors: &[Neighbor], replica: &Replica, now: Duration) -> Watch {
         let (config, known, accepted) = (self.config, &*replica.published().knowledge, &replica.accepted());
-        // A long pause of this cell's own is not held against its peers.
-        if now >= self.updated_at + config.patience() {
+        // Neither a long pause of this cell's own nor its disk's trouble is held against its peers.
+        if now >= self.updated_at + config.patience() || replica.health().is_err() {
             self.sources.values_mut().for_each(|source| source.withholds_since = None);
         }
         if now > std::mem::replace(&mut self.updated_at, now) + 2 * config.tick() {
