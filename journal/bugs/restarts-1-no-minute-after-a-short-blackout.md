@@ -17,3 +17,5 @@ After a restart it counts as joined for 12.5 s, so reads answer at once for 41 s
 
 **Still open.** Such a ship has 41 s and not 54. There is no grace where every cell that knew a backlog's age restarts while it is linked, or before it has missed a ping. That would need ages on disk, which was not tried.
 `words::a_young_backlog_keeps_its_minute_though_every_cell_restarts` is expected to fail.
+
+The fix did not change the drill that showed the bug: on an idle machine, three runs with 300 MB still had a p99 of 440 to 840 ms. Its blackout is presumably too short there for the note, but that was not traced.
