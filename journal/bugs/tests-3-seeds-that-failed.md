@@ -11,3 +11,7 @@
 **Test.** Seed 77003439 is a known case of the simulator.
 
 **Cost.** None.
+
+**Still open.** 20,000 fresh seeds from 131,000,000 ran on 875f03a, and 6 failed: one with a stale `STRICT` read, two with rounds or moves that never ended, and three that did not converge in time
+(131007940, 131009297, 131012134). None is traced. On 0.4.0 two of the six still fail, and the others may only have another timing.
+`a_strict_read_is_fresh_in_seed_131019915` and `rounds_and_moves_end_in_seed_131007018` are expected to fail.
