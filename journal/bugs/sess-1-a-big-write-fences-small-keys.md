@@ -17,6 +17,3 @@ Ending a fence when its home has restarted was left out, since the limit leaves 
 
 **The fault suite** had excused every refusal for a given-up write in older sessions, which hid this bug. The refusal that closes a connection now has its own text. `pools_outlive_a_home` excuses only that one,
 only after an `UNCERTAIN` for one of the command's keys on that connection, and only if the connection answers nothing on the key that is sent a second later.
-
-The narrowed `pools_outlive_a_home` at first excused only the command whose key had the uncertain write. A session that closes refuses the rest of that pipeline too, which failed one run of the tests.
-It now excuses those as well, as it always has all of a pipeline whose connection broke.

@@ -75,7 +75,7 @@ pub struct Event {
     pub waited: Duration,
     /// The connection broke before its pipeline was answered.
     pub is_broken: bool,
-    /// Its connection has been told `UNCERTAIN` before.
+    /// Its connection has been told `UNCERTAIN` for one of its command's keys.
     pub follows_uncertain: bool,
     /// It sends the token of an earlier request again.
     pub is_repeat: bool,

@@ -1,5 +1,6 @@
 //! One client of one cell: sends its workload, connects again when it must, and records every answer.
 
+use std::collections::BTreeSet;
 use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -34,15 +35,16 @@ struct Connection {
     waits: Vec<Duration>,
     /// The client's timeout ended the last pipeline.
     has_timed_out: bool,
-    /// Whether a command has got `UNCERTAIN`.
-    was_uncertain: bool,
+    /// The keys of the commands that got `UNCERTAIN`.
+    uncertain: BTreeSet<Key>,
 }
 
 impl Connection {
     /// Takes a parcel's replies from those of its pipeline.
     fn unpack(&mut self, parcel: &Parcel, all: &mut IntoIter<Reply>) -> Vec<Reply> {
         let own = parcel.unpack(all);
-        self.was_uncertain |= own.iter().any(|reply| reply.error_code() == Some("UNCERTAIN"));
+        let uncertain = parcel.requests.iter().zip(&own).filter(|(_, reply)| reply.error_code() == Some("UNCERTAIN"));
+        self.uncertain.extend(uncertain.map(|(request, _)| request.key));
         own
     }
 }
@@ -130,7 +132,7 @@ impl Session {
             other,
             waits: Vec::new(),
             has_timed_out: false,
-            was_uncertain: false,
+            uncertain: BTreeSet::new(),
         })
     }
 
@@ -162,7 +164,8 @@ impl Session {
                 let waited = waits.by_ref().take(parcel.command_count()).max().unwrap_or_default();
                 let own = replies.as_mut().map(|all| connection.unpack(&parcel, all));
                 let (has_read, spans_tags) = (parcel.has_read(), parcel.spans_tags());
-                let follows_uncertain = connection.was_uncertain;
+                let follows_uncertain =
+                    parcel.requests.iter().any(|request| connection.uncertain.contains(&request.key));
                 let mut events = Vec::new();
                 for (index, request @ Request { key, action }) in parcel.requests.iter().copied().enumerate() {
                     let outcome = match &own {

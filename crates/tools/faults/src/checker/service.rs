@@ -39,7 +39,7 @@ impl Checker<'_> {
         }
     }
 
-    /// Whether it was refused for an uncertain write of its own session, which then ended. The rest of a pipeline goes with it.
+    /// Whether it was refused for its session's own uncertain write to the key, and that session then ended.
     fn is_closed_for_own_write(&self, event: &Event, slack: Duration) -> bool {
         let goes_on = |later: &Event| {
             later.source == event.source && !later.is_broken && later.sent > event.answered + CLOSING_BOUND + slack
