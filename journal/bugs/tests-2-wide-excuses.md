@@ -22,10 +22,10 @@ that must get no excuse. It also fails if a promise is neither judged nor tried.
 | X31 | A cell that may have run the write is out of reach, and no home in reach surely has it. A home with a lost disk counts again once it has refilled. |
 | X32 | The same, and no second home may have confirmed the write in time, or two homes are out of reach. |
 | X37 | The restored cell may have answered, and reached no home. |
-| X38, X41 | The snapshot had been linked for under 2 s since it was made. For X38, another replica was also out of its reach. |
-| X40 | The cell that answered `WAIT` lost its own disk, or as for X38. |
+| X38, X41 | The snapshot had been linked for under 2 s since it was made. For X38, another replica was also out of its reach; for X41, it is a replica of the key. |
+| X40 | Between the write and `WAIT`, the cell that answered lost its own disk, or one that may have run the write did as for X38. |
 | X42 | A snapshot started alone, or lacked only unsent takes. |
-| X45 | A refused listing: a link among its cell and the depots had trouble in the last 16 s, or one of them is refilling. |
+| X45 | A refused listing: a link among its cell and the tag's homes had trouble in the last 16 s, or one of them is refilling. |
 | X53 | A cell that it may forward to, or read ahead from, went out of its reach. |
 | X54 to X56 | The cell has just started, or has not said `caught_up` since it lost its disk. |
 | X57, X59, X65 | An earlier read of the pipeline waited for over 1 s; the cell had just forwarded the key; data of a split tag is moving. |
@@ -43,6 +43,13 @@ granted for a token's second reply, which it does not cover. Both are narrowed a
 
 A record does not say which home ran a forwarded request. So X14, X31, X53 and X71 are granted whenever they *may* apply, and are still wider
 than their exceptions. Refusals of stock commands, and of redis-py's requests, are not judged.
+
+## False alarms
+
+- The relay chose a piece's size before it waited for data. So the first piece after a cap began could hold the line for 16 s, and the cells
+  rightly closed links that the judge took for slow. It now cuts the piece afterwards. At 4 kB/s and 14 streams the longest silence fell from 17 s to 0.35 s, at the same rate.
+- A consumer ended on a listing that had begun before the replicas agreed. It now ends on one that began after.
+- A reply counted as late when the checker's own process had stood still. A late reply is now dated by when the socket last received data.
 
 ## What covers each promise
 

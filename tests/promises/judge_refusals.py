@@ -44,7 +44,7 @@ class RefusalJudge:
         time = self.time
         if not op.reply.startswith(REFUSALS):
             return
-        cells = {op.cell, *CORES, *(ship for ship in SHIPS if op.mode == "STRICT")}
+        cells = {op.cell, *time.homes_of_tag(op.key[:3]), *(ship for ship in SHIPS if op.mode == "STRICT")}
         trouble = time.faults(cells, op.sent - AFTERMATH, op.done, TROUBLE) or time.refilling(cells, op.sent, op.done)
         is_behind = op.mode == "STRICT" and time.is_moving(op.sent - GRACE, op.done)
         excuse = "X45" if trouble or is_behind else "X57" * follows_a_wait or self.excuse_for_crowding(op)
