@@ -19,7 +19,7 @@ that must get no excuse. It also fails if a promise is neither judged nor tried.
 | X21 | That cell's copy or retirement is older than the horizon, and `MESH CONFLICTS` lists the amount or the number was deleted since. |
 | X26 | The client's own cell was down, or may have lost a home, during the request. |
 | X27, X30 | The token's own cell lost its disk between the tries; or a cluster client's tries went to different cells. |
-| X31 | A cell that may have run the write is out of reach, and no home in reach surely has it. A home with a lost disk counts again once it has refilled. |
+| X31 | A cell that may have run the write is out of reach, or lost it with its disk while another home is; and no home in reach surely has it. A home with a lost disk counts again once it has refilled. |
 | X32 | The same, and no second home may have confirmed the write in time, or two homes are out of reach. |
 | X37 | The restored cell may have answered, and reached no home. |
 | X38, X41 | The snapshot had been linked for under 2 s since it was made. For X38, another replica was also out of its reach; for X41, it is a replica of the key. |
