@@ -30,6 +30,7 @@ that must get no excuse. It also fails if a promise is neither judged nor tried.
 | X54 to X56 | The cell has just started, or has not said `caught_up` since it lost its disk. |
 | X57, X59, X65 | An earlier read of the pipeline waited for over 1 s; the cell had just forwarded the key; data of a split tag is moving. |
 | X60 to X63, X71 | The trouble is among the asked cell and the key's replicas, and at most 12 to 30 s old. A dark cell has no excuse for a refused read. |
+| X71, too | A forwarded request is refused behind a forwarded write of its pipeline, which waited all 2.6 s for a home in trouble. |
 | X9, X11, X12 | The machine had no CPU to spare during that request. These still fail the run. |
 
 X1 to X8, X13, X20, X28, X39 and X44 are never granted. A total of stock that differs by writes that were lost with a disk falls under X14.

@@ -10,6 +10,7 @@ from verdicts import Verdicts
 
 REFUSALS = ("NOREPLICA", "BEHIND", "NOTREADY", "UNCERTAIN")
 WRITES = ("add", "remove", "clear", "bulk", "stock-add")
+DEADLINE = 3.2  # 2.9 s, and some slack for the checker's own turn on a processor
 AFTERMATH = 16  # for how long reads may wait after a link's trouble, by docs/reading-ahead.md
 
 
@@ -17,7 +18,8 @@ class RefusalJudge:
     def __init__(self, time: Timeline, out: Verdicts) -> None:
         self.time, self.out = time, out
 
-    def judge(self, op: Op, follows_a_wait: bool) -> None:
+    def judge(self, op: Op, follows_a_wait: bool, spender: Op | None) -> None:
+        """`spender` is a write of the same pipeline that used up the time which that gets as a whole."""
         if op.verb == "list":
             return self.judge_listing(op, follows_a_wait)
         if op.verb not in (*WRITES, "read"):
@@ -35,6 +37,8 @@ class RefusalJudge:
         excuse = self.excuse_for_held(op) if is_held else self.excuse_for_forwarded(op)
         if not excuse and follows_a_wait and not op.reply.startswith("NOREPLICA"):
             excuse = "X57"
+        if not excuse and spender and not is_held and op.reply.startswith(("BEHIND", "UNCERTAIN")):
+            excuse = "X71" * (self.excuse_for_forwarded(spender) == "X71" and op.done - op.sent < DEADLINE)
         excuse = excuse or self.excuse_for_transaction(op) or self.excuse_for_crowding(op)
         what = "a cell refuses a key that it holds" if is_held else "a request is refused, with its replicas sound"
         self.out.broken(promise, excuse, what, op)
