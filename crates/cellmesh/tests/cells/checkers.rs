@@ -83,32 +83,15 @@ async fn the_storm_catches_a_doubled_increment() -> Result<()> {
 async fn every_promise_holds_in_a_short_run_of_faults() -> Result<()> {
     let report = report(&format!("{FAULTS} --round 5s --duration 30s"), "").await?;
     let saved = ["saved", "saved and confirmed by WAIT"].map(|kind| report["requests"][kind].as_u64().unwrap_or(0));
-    assert!(saved[0] + saved[1] > 1000, "{report:#}");
-    passes_but_for_the_known_refusal(&report)
-}
-
-/// A known bug, which shows only now and then: see `journal/bugs/closing-1-a-refusal-after-failover.md`.
-fn passes_but_for_the_known_refusal(report: &Value) -> Result<()> {
-    const KNOWN: &str = "a session was closed for an uncertain write that the suite had not seen";
-    if report["passed"] == true {
-        return Ok(());
-    }
-    let is_closing = |example: &Value| example.as_str().is_some_and(|it| it.contains("this session's uncertain write"));
-    let examples = report["broken"]["pools_outlive_a_home"]["examples"].as_array();
-    let is_known = report["broken"].as_object().is_some_and(|broken| broken.len() == 1)
-        && examples.is_some_and(|examples| examples.iter().all(is_closing));
-    cellmesh_harness::may_fail(
-        KNOWN,
-        Err(anyhow::anyhow!("{}: {report:#}", if is_known { KNOWN } else { "it failed" })),
-    )
+    assert!(report["passed"] == true && saved[0] + saved[1] > 1000, "{report:#}");
+    Ok(())
 }
 
 #[tokio::test]
 async fn a_dead_home_a_restore_in_the_dark_and_longer_lives_lose_and_double_nothing() -> Result<()> {
     for fault in ["dead-home", "dark-restore", "longer-lives"] {
         let report = report(&format!("{FAULTS} --round 5s --duration 1ms --only {fault},move"), "").await?;
-        assert!(report["faults"][fault] == 1, "{report:#}");
-        passes_but_for_the_known_refusal(&report)?;
+        assert!(report["passed"] == true && report["faults"][fault] == 1, "{report:#}");
     }
     Ok(())
 }

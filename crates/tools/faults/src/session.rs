@@ -35,17 +35,30 @@ struct Connection {
     waits: Vec<Duration>,
     /// The client's timeout ended the last pipeline.
     has_timed_out: bool,
-    /// The keys of the commands that got `UNCERTAIN`.
-    uncertain: BTreeSet<Key>,
+    uncertain: UncertainKeys,
 }
 
 impl Connection {
     /// Takes a parcel's replies from those of its pipeline.
     fn unpack(&mut self, parcel: &Parcel, all: &mut IntoIter<Reply>) -> Vec<Reply> {
         let own = parcel.unpack(all);
-        let uncertain = parcel.requests.iter().zip(&own).filter(|(_, reply)| reply.error_code() == Some("UNCERTAIN"));
-        self.uncertain.extend(uncertain.map(|(request, _)| request.key));
+        self.uncertain.note(parcel, &own);
         own
+    }
+}
+
+/// The keys of the commands that got `UNCERTAIN`, by the names that the cell knows. Many keys of the record may be parts of one.
+#[derive(Default)]
+struct UncertainKeys(BTreeSet<String>);
+
+impl UncertainKeys {
+    fn note(&mut self, parcel: &Parcel, replies: &[Reply]) {
+        let uncertain = parcel.requests.iter().zip(replies).filter(|(_, it)| it.error_code() == Some("UNCERTAIN"));
+        self.0.extend(uncertain.map(|(request, _)| request.key.name()));
+    }
+
+    fn concern(&self, parcel: &Parcel) -> bool {
+        !self.0.is_empty() && parcel.requests.iter().any(|request| self.0.contains(&request.key.name()))
     }
 }
 
@@ -132,7 +145,7 @@ impl Session {
             other,
             waits: Vec::new(),
             has_timed_out: false,
-            uncertain: BTreeSet::new(),
+            uncertain: UncertainKeys::default(),
         })
     }
 
@@ -164,8 +177,7 @@ impl Session {
                 let waited = waits.by_ref().take(parcel.command_count()).max().unwrap_or_default();
                 let own = replies.as_mut().map(|all| connection.unpack(&parcel, all));
                 let (has_read, spans_tags) = (parcel.has_read(), parcel.spans_tags());
-                let follows_uncertain =
-                    parcel.requests.iter().any(|request| connection.uncertain.contains(&request.key));
+                let follows_uncertain = connection.uncertain.concern(&parcel);
                 let mut events = Vec::new();
                 for (index, request @ Request { key, action }) in parcel.requests.iter().copied().enumerate() {
                     let outcome = match &own {
@@ -362,5 +374,27 @@ pub fn outcome(key: Key, action: Action, reply: &Reply, is_copied: bool) -> Outc
             key.shown(reply).map_or_else(|error| Outcome::Nonsense(error.to_string().into()), Outcome::Read)
         }
         (None, _) => Outcome::Saved { is_copied },
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::keys::{Large, Model, Tag};
+    use crate::parcel::Packing;
+
+    #[test]
+    fn an_uncertain_write_concerns_all_parts_of_its_key_and_no_other_key() {
+        let write = |(tag, model, number)| {
+            Parcel::new(Packing::Single, [Request { key: Key { tag, model, number }, action: Action::Add(0) }])
+        };
+        let (mut uncertain, large) = (UncertainKeys::default(), Model::Within(Large::Set));
+        uncertain.note(&write((Tag::Stock, large, 1)), &[Reply::error("UNCERTAIN it was lost")]);
+        uncertain.note(&write((Tag::Stock, Model::Set, 1)), &[Reply::error("UNCERTAIN it was lost")]);
+        uncertain.note(&write((Tag::Spare, large, 1)), &[Reply::error("BEHIND it did not run")]);
+        let same = [(Tag::Stock, large, 2), (Tag::Stock, Model::Set, 1)];
+        let others = [(Tag::Stock, Model::Within(Large::Hash), 1), (Tag::Stock, Model::Set, 2), (Tag::Spare, large, 1)];
+        assert_eq!(same.map(|key| uncertain.concern(&write(key))), [true; 2]);
+        assert_eq!(others.map(|key| uncertain.concern(&write(key))), [false; 3]);
     }
 }
