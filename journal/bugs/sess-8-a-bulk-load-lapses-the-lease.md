@@ -11,4 +11,4 @@ A home that has just started assumes that it consented to the longest. A lease o
 
 **Tests.** In the `sessions` tests, `leaders::a_leader_whose_homes_answer_slowly_keeps_its_lease` and `leaders::a_long_lease_ends_before_the_next_leader_begins`.
 
-**Cost.** A failover takes up to 4 s in place of 1 s after slow answers, and just after a home's start. A claim on the forwarding lane has its term. Round trips of about 2 s and more still lapse the lease.
+**Cost.** A failover takes up to 4 s in place of 1 s after slow answers, and if a home starts while the leader is silent. A claim on the forwarding lane has its term. Round trips of about 2 s and more still lapse the lease.

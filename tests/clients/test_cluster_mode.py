@@ -124,11 +124,7 @@ class ClusterMode(unittest.TestCase):
             self.await_orders()
         orders, counts = self.dismiss()
         self.assertEqual([order for order in orders["ok"] + orders["stale"] if order not in counts], [])
-        failed = [order for order in orders["failed"] if "/once/" in order]
-        self.assertEqual([order for order in failed if order not in counts], [])
-        if failed:
-            # A known bug, which shows only now and then: see journal/bugs/closing-2-a-slow-takeover.md.
-            print("failed as expected: the read after these orders was refused:", failed)
+        self.assertEqual([order for order in orders["failed"] if "/once/" in order], [])
         doubled = [order for order, count in counts.items() if count != 1]
         self.assertEqual([order for order in doubled if "/once/" in order], [])
         # Only an order that was under way at a death can be sent again, or be on the dead cell alone.

@@ -106,7 +106,7 @@ impl Service {
         self.executor.leaders.handle_fleet(fleet, now.uptime);
     }
 
-    /// A link came up.
+    /// A link came up. Call it before any answer leaves on that link, the greeting included.
     pub fn handle_link_up(&self, link: LinkFacts, now: Now) {
         let peer = link.peer.clone();
         self.forwarder.handle_link_up(link, now);
@@ -129,6 +129,7 @@ impl Service {
 
     /// Takes a message whose [`Direction`](crate::Direction) is `Answers`. After an error the link must be closed.
     pub fn handle_answers(&self, peer: &CellId, message: &[u8], now: Now) -> Result<(), WireError> {
+        self.executor.leaders.note_heard(peer, now.uptime);
         self.forwarder.handle_answers(peer, message, now)
     }
 

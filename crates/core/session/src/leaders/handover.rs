@@ -4,7 +4,7 @@
 //! cluster clients all that they may have shown. A cell that is out of reach is left out once its [lease](super::lease) must have ended.
 //! Any other cell waits until the new leader names itself, so that no client is sent back and forth.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,6 +24,8 @@ use crate::work::{Ran, Work};
 
 /// Far more than two clocks drift apart in one lease.
 const DRIFT: Duration = Duration::from_millis(10);
+/// An earlier run may have consented to the longest lease, just before this one began.
+pub(super) const EARLIER_RUNS_BIND_UNTIL: Duration = LEASE_MAX.saturating_add(DRIFT);
 
 /// Hash slots that the asking cell means to lead.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,6 +40,8 @@ pub(crate) struct Claim {
 pub(super) struct Consent {
     /// For how long it has consented to no other.
     age: Duration,
+    /// In a takeover just after its start, the only cells that are known to have no lease from an earlier run of it.
+    released: Option<BTreeSet<CellId>>,
     /// In a takeover, what its replica has there, and what else it may have shown as their leader.
     merged: Knowledge,
     fetched: Knowledge,
@@ -59,7 +63,7 @@ pub(crate) fn answer(claims: &[Claim], leader: &CellId, service: &Service, now: 
         let bound_until = executor.host.uptime(now) + term.saturating_sub(LEASE);
         let age = now.uptime.saturating_sub(executor.leaders.agree(hash_slots, leader, bound_until)?);
         if !is_takeover {
-            return Some(Consent { age, merged: Knowledge::default(), fetched: Knowledge::default() });
+            return Some(Consent { age, released: None, merged: Knowledge::default(), fetched: Knowledge::default() });
         }
         let span = Stretch::from(Position::of_hash_slots(hash_slots.clone())).span();
         let mut fetched = Knowledge::default();
@@ -69,7 +73,8 @@ pub(crate) fn answer(claims: &[Claim], leader: &CellId, service: &Service, now: 
         }
         let (merged, merged_at) = executor.replica.latest(&span);
         lsn = lsn.max(merged_at);
-        Some(Consent { age, fetched: fetched.beyond(&merged), merged })
+        let released = executor.leaders.released_by_earlier_runs(now.uptime);
+        Some(Consent { age, released, fetched: fetched.beyond(&merged), merged })
     }));
     if claims.iter().any(|claim| claim.is_takeover) {
         // The new leader's clients may wait for what this says.
@@ -89,8 +94,14 @@ pub(super) fn take_over(
     let consents =
         || words.iter().filter_map(|(cell, word)| if let Word::Yes(it) = word { Some((cell, it)) } else { None });
     let mut ages = consents().map(|(_, consent)| consent.age).chain([asked_at.saturating_sub(lead.named_at)]);
-    let may_another_lead = ages.any(|age| age < LEASE + DRIFT);
-    if !words.values().all(|word| matches!(word, Word::Yes(_)) || (matches!(word, Word::Silent) && !may_another_lead)) {
+    let is_recent = ages.any(|age| age < LEASE + DRIFT);
+    let released_here = service.executor.leaders.released_by_earlier_runs(asked_at);
+    let released = || consents().flat_map(|(_, consent)| &consent.released).chain(&released_here);
+    let may_lead = |cell: &CellId| is_recent || released().any(|cells| !cells.contains(cell));
+    if !words
+        .iter()
+        .all(|(cell, word)| matches!(word, Word::Yes(_)) || (matches!(word, Word::Silent) && !may_lead(cell)))
+    {
         return false;
     }
     let mut owed = Owed { since: now.uptime, ..Owed::default() };

@@ -10,7 +10,6 @@ use cellmesh_map::{Cell, Map, Slot, Stretch};
 use itertools::Itertools;
 
 use super::debt::Debt;
-use super::lease::{LEASE, LEASE_MAX};
 
 /// A cell, and where cluster clients reach it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,7 +28,7 @@ pub(crate) struct Lead {
     pub former: BTreeSet<CellId>,
     /// The uptime since which this cell has named no other leader for them. After consent to a long lease, it may lie ahead.
     pub named_at: Duration,
-    /// In milliseconds of uptime. The leases that this cell has consented to end within one [`LEASE`] from then.
+    /// In milliseconds of uptime. The leases that this cell has consented to end within one [`LEASE`](super::lease::LEASE) from then.
     bound_until: AtomicU64,
     pub debt: Debt,
     /// In milliseconds of uptime, or 0 before the handover. For this cell's own lead, it is the end of its lease.
@@ -110,8 +109,7 @@ impl Layout {
                 true => old.named_at,
                 false => now.max(old.named_at).max(old.bound_until()),
             };
-            // An earlier run may have consented to the longest lease.
-            lead.named_at = before.iter().map(named_at).max().unwrap_or(now + LEASE_MAX - LEASE);
+            lead.named_at = before.iter().map(named_at).max().unwrap_or(now);
             kept().flatten().for_each(|old| lead.bind_until(old.bound_until()));
             let until_ms = kept().map(|old| old.map_or(0, Lead::settled_until_ms)).min().filter(|_| may_keep(lead));
             *lead.confirmed_until.get_mut() = until_ms.unwrap_or(0);

@@ -47,6 +47,8 @@ struct Facts {
     reported: BTreeSet<CellId>,
     /// The core cells that are either, and this one.
     up: BTreeSet<CellId>,
+    /// The cells that were heard soon after this one's start.
+    greeted: BTreeSet<CellId>,
     earlier: Vec<Weak<Layout>>,
     /// All that this cell has led since its start.
     led: Spans,
@@ -113,6 +115,19 @@ impl Leaders {
         let facts = &mut *self.facts.lock();
         _ = if is_up { facts.linked.insert(peer.clone()) } else { facts.linked.remove(peer) };
         self.renew(facts, Some(peer).filter(|_| is_up), false, now);
+    }
+
+    /// A peer has answered, so it has given up the leases that an earlier run of this cell consented to.
+    #[inline]
+    pub fn note_heard(&self, peer: &CellId, now: Duration) {
+        if now < handover::EARLIER_RUNS_BIND_UNTIL {
+            self.facts.lock().greeted.insert(peer.clone());
+        }
+    }
+
+    /// The only cells that are known to have no such lease, unless none can have one any more.
+    fn released_by_earlier_runs(&self, now: Duration) -> Option<BTreeSet<CellId>> {
+        (now < handover::EARLIER_RUNS_BIND_UNTIL).then(|| self.facts.lock().greeted.clone())
     }
 
     fn is_up(&self, cell: &CellId) -> bool {

@@ -214,6 +214,36 @@ fn a_long_lease_ends_before_the_next_leader_begins() {
 }
 
 #[test]
+fn a_leader_that_dies_just_after_another_homes_start_is_replaced_within_a_requests_wait() {
+    for place in 0..2 {
+        let mut world = World::meshed(3);
+        let old = leader_among(&mut world, &CORES, "k");
+        world.reboot(others(old)[place]);
+        world.pass(SECOND / 2);
+        assert_eq!(run_at_cluster_port(&mut world, old, "SET k 1"), "OK");
+        world.crash(old);
+        world.pass(SECOND / 10);
+        let clients = Vec::from_iter(others(old).into_iter().map(|cell| world.connect_to_cluster_port(cell)));
+        clients.iter().for_each(|client| world.send(*client, "GET k"));
+        let mut replies = Vec::from_iter(clients.iter().map(|client| world.receive(*client, 1)));
+        replies.sort();
+        assert_eq!(replies, ["-MOVED", "1"]);
+    }
+}
+
+#[test]
+fn a_long_lease_that_restarted_homes_have_forgotten_ends_before_the_next_leader_begins() {
+    let mut world = World::meshed(3);
+    let old = leader_among(&mut world, &CORES, "k");
+    answer_slowly(&mut world, old, 2);
+    world.cut(old, &others(old));
+    let cut_at = world.clock(old).uptime;
+    others(old).into_iter().for_each(|home| world.reboot(home));
+    leader_among(&mut world, &others(old), "k");
+    assert!(world.clock(old).uptime >= cut_at + SECOND * 4);
+}
+
+#[test]
 #[should_panic(expected = "a home with a full disk still leads")]
 fn a_leader_whose_disk_is_full_gives_way_to_a_home_that_takes_writes() {
     let mut world = World::meshed(3);

@@ -154,13 +154,13 @@ impl Forwarding {
 impl Handler for Forwarding {
     fn link_up(&self, link: &Link) {
         let id = link.id().0;
+        self.links.write().insert(id, Streams::new(link.clone()));
+        let facts = LinkFacts { id, peer: link.peer().clone(), tier: link.peer_tier(), round_trip: link.round_trip() };
+        self.service.handle_link_up(facts, self.clock.now());
         link.send(Lane::Forward, greeting(self.clock.now()));
         if link.peer_tier() == Tier::Field {
             link.send(Lane::Forward, limit_requests(self.request_bytes_max));
         }
-        self.links.write().insert(id, Streams::new(link.clone()));
-        let facts = LinkFacts { id, peer: link.peer().clone(), tier: link.peer_tier(), round_trip: link.round_trip() };
-        self.service.handle_link_up(facts, self.clock.now());
     }
 
     fn message(&self, link: &Link, _: Lane, message: Bytes) {
