@@ -15,6 +15,7 @@ use itertools::Itertools;
 use tokio::time::sleep;
 
 use crate::data::{Crates, run_all, run_when_ready};
+use crate::forwarding::wait_until_cut_off;
 use crate::{cellmesh, plan, start};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -322,10 +323,14 @@ async fn a_token_is_not_applied_again_after_the_disk_that_had_it_is_lost() -> Re
         let cluster = start(cores, 1).await?;
         let old = cluster.back_up(cell).await?;
         run_when_ready(&cluster, cell, "MESH ONCE first INCR stock").await?;
+        // Until then the cell may forward, and a write that the cut catches on its way is uncertain.
+        cluster.wait_until_caught_up().await?;
         // More than one message of receipts waits behind the cut.
         cluster.relay.isolate(cell, Cut::Reset);
         let commands: Vec<_> = (0..TOKENS).map(|token| format!("MESH ONCE {token} INCR stock").into()).collect();
-        cluster.connect(cell).await?.pipeline(&commands).await?;
+        for reply in cluster.connect(cell).await?.pipeline(&commands).await? {
+            reply.accepted()?;
+        }
         cluster.relay.heal();
         cluster.wait_for_reply_everywhere("GET stock", &(TOKENS + 1).to_string()).await?;
         if is_wiped {
@@ -351,6 +356,8 @@ async fn a_token_counts_once_though_the_only_home_that_has_its_write_is_out_of_r
         for other in ["core-2", "core-3"] {
             ["core-1", "ship"].into_iter().for_each(|cell| cluster.relay.separate(cell, other, Cut::Reset));
         }
+        // A token that has left for a home stays uncertain until that home is back.
+        wait_until_cut_off(&cluster, "ship", &["core-2".into(), "core-3".into()]).await?;
         let write = "MESH ONCE order-1 INCR stock";
         cluster.wait_for("the write", || cluster.run("ship", write)).await?;
         cluster.wait_for_reply("core-1", "GET stock", "1").await?;

@@ -211,7 +211,8 @@ async fn an_upload_that_ends_after_a_crash_leaves_no_loss_when_the_disk_is_repla
     cluster.wipe("field-1")?;
     cluster.serve("field-1").await?;
     cluster.wait_until_caught_up().await?;
-    cluster.change_map("core-1", "MESH RETIRE field-1").await?;
+    // The homes tell each other only now and then which writes have arrived.
+    cluster.wait_for_reply("core-1", "MESH RETIRE field-1", "OK").await?;
     for cell in ["core-1", "core-2", "core-3"] {
         assert!(lost_writes(&cluster, cell).await?.is_empty() && !cluster.log(cell)?.contains("lost writes"));
     }
