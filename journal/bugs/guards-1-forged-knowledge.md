@@ -3,13 +3,27 @@
 **Found by** the list of known bugs of 0.3.0.
 
 **How it showed.** A stolen cell sent an empty frame that claimed 2^40 writes of a depot's actor. Even after `RETIRE`, that depot's writes reached no other home, and `WAIT` confirmed them.
+After the first fix, a dark ship still lost all that it wrote in the thief's ranges until it returned.
 
 **Cause.** A field cell may rightly pass on any cell's dots, so a replica takes any `upto`. Later writes of that actor count as held.
 
-**Fix.** A cell takes a new actor when its own knowledge is beyond its counter, and when it adopts a map that retires a field cell which was granted any of its ranges (`mesh/src/forgeries.rs`). A forged round no longer overflows.
+**Fix.** A cell takes a new actor when it adopts a map that retires a field cell which was granted any of its ranges (`mesh/src/forgeries.rs`), and as soon as a peer or a frame claims
+more than it has written (`replica/src/forgeries.rs`). It then adds a *retraction* to its knowledge (`crdt/src/retraction.rs`): an entry with a random id, which says that a vector without it
+is not to be believed beyond the last write that was truly confirmed. Merges and sweeps lower such a vector first, so the hidden writes and removals cross with their own dots. A frame that would
+bring the entry without them is rejected.
 
-**Test.** `trust::a_cell_that_sees_its_future_writes_claimed_writes_under_a_new_name` and `a_cell_that_has_heard_of_a_thiefs_retirement_writes_under_a_new_name`.
+**Considered.** Writing the changes again under a new actor: counters' runs, deadlines and receipts name dots in their payloads, so it would count twice and lose deadlines. A new actor for each
+blackout: vectors would grow with every lost link. Treating any claim to an unsent write as forged: a copy of a running cell's folder makes such claims honestly, and deleted data would return.
 
-**Cost.** One more actor for each such cell at each retirement, as at a restart.
+**Test.** `trust::a_forged_claim_changes_nothing_in_how_a_dark_cells_writes_merge`, `a_dark_cell_whose_future_writes_a_thief_has_claimed_still_hands_them_over`, and the two tests of a new name.
 
-**Still open.** Writes between the forgery and the new actor stay unsynced. At a dark ship that is all it writes in the thief's ranges until it returns: `trust::a_dark_cell_whose_future_writes_a_thief_has_claimed_still_hands_them_over` is expected to fail. Refusing the claim would stop relays, and no bound on a rise is safe, since dots in a range have gaps. It needs signed dots, or writing those changes again under the new actor. Neither was tried. A forged round of 2^64 - 1 would still stop collection in its range; that was only read.
+**Cost.** One more actor for each such cell at each retirement, as at a restart. A retraction costs one entry and one sweep on each link. What another cell had removed of the writes that were
+not yet confirmed can come back. No format changed.
+
+**Still open.** A cell can tell only a claim beyond the last write of its present run.
+
+- After a restart, a claim to more of the earlier run is just what a snapshot of the disk would meet, where offering the writes again would bring deleted data back.
+  `trust::a_dark_cell_that_has_restarted_since_its_writes_were_claimed_still_hands_them_over` is expected to fail.
+- A claim that the cell's writes have overtaken by its return goes unseen. So do the writes that a linked cell sends in the moment before it hears of the claim.
+
+Closing those needs each cell to sign its dots for each span, and what earlier releases stored has no signatures. A forged round of 2^64 - 1 would still stop collection in its range; that was only read.

@@ -15,6 +15,7 @@ mod knowledge;
 mod packed;
 pub mod planted;
 mod removal;
+mod retraction;
 mod ring;
 mod stretches;
 mod tier;

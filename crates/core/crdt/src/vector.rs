@@ -28,7 +28,13 @@ impl Actor {
 
     /// A new actor of a cell: a hash of the cell's name, then 44 random bits. So a conflict can name its writer.
     pub fn of_cell(cell: &CellId, random_bits: u64) -> Self {
-        Self::from_random(xxh3_64(cell.as_str().as_bytes()) & Self::CELL_MASK | random_bits & !Self::CELL_MASK)
+        Self(xxh3_64(cell.as_str().as_bytes())).successor(random_bits)
+    }
+
+    /// Another actor of the same cell.
+    #[must_use]
+    pub fn successor(self, random_bits: u64) -> Self {
+        Self::from_random(self.0 & Self::CELL_MASK | random_bits & !Self::CELL_MASK)
     }
 
     /// Whether [`Actor::of_cell`] made it for this cell. It is wrong for one other name in a million.

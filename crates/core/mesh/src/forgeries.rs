@@ -3,10 +3,19 @@
 //! A field cell may rightly pass on any cell's dots, so no replica can refuse its claim to have writes that an actor has
 //! yet to make. Those would then count as held, and never be sent. Nobody can claim the writes of a new actor.
 
-use cellmesh_crdt::{Knowledge, probe};
+use cellmesh_crdt::probe;
 use cellmesh_map::Map;
+use cellmesh_replica::Replica;
 
+use crate::Identity;
 use crate::local::Local;
+use crate::notebook::encode;
+
+/// The entropy alone will not do, since a disk is named after that of its first run.
+pub(crate) fn give_secret(identity: &Identity, replica: &Replica) {
+    let half = |half: u8| u64::from(identity.proof.sign_for_itself(&encode(&(identity.entropy, half))));
+    replica.set_secret(half(0) << 32 | half(1));
+}
 
 /// A field cell that the next map retires may have been stolen, and may have made such a claim where this cell cannot see.
 pub(crate) fn before_map(next: &Map, local: &mut Local) {
@@ -19,10 +28,9 @@ pub(crate) fn before_map(next: &Map, local: &mut Local) {
     }
 }
 
-/// Looks for such a claim in this cell's own knowledge.
-pub(crate) fn review(known: &Knowledge, local: &mut Local) {
-    let last = local.replica.last_dot();
-    if known.iter().any(|(_, vector)| vector.get(last.actor) > last.sequence) {
-        local.renew_actor();
-    }
+/// Lists the actors that the replica has taken because it saw such a claim.
+pub(crate) fn note_actors(local: &mut Local) {
+    let listed = &mut local.notebook.state.actors;
+    let new = Vec::from_iter(local.replica.own_writes().into_iter().filter(|dot| !listed.contains(&dot.actor)));
+    listed.extend(new.into_iter().map(|dot| dot.actor));
 }

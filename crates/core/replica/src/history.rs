@@ -29,6 +29,8 @@ pub enum Origin {
     },
     /// The span was dropped, so no window may reach back across this record.
     Drop,
+    /// The knowledge gained a [retraction](cellmesh_crdt::Dot::retraction). Only a sweep has the writes that must go with it.
+    Retraction,
 }
 
 /// One step of the knowledge over a span, with the items that it touched.

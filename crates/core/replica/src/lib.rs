@@ -10,7 +10,7 @@
 //! | [`Replica::write_back`] | writes the changed keys to the store, as of one place in the log |
 //! | [`Replica::trim_log`] | flushes the store, and frees the log below that place |
 //!
-//! Locks are taken in this order: span, closings, key shards, knowledge, notes, removals, log tail, inlets, receipts.
+//! Locks are taken in this order: span, forgeries, closings, key shards, knowledge, notes, removals, log tail, inlets, receipts.
 
 mod accept;
 mod browse;
@@ -21,6 +21,7 @@ mod damage;
 mod error;
 mod execute;
 mod fetched;
+mod forgeries;
 #[cfg(test)]
 mod fuzz;
 mod health;

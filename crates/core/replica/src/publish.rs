@@ -211,9 +211,9 @@ impl Publisher {
             self.knowledge.set(span.clone(), after.clone());
             let record = Record {
                 span,
+                origin: if after.retracts_from(&before) { Origin::Retraction } else { origin.clone() },
                 before,
                 after,
-                origin: origin.clone(),
                 keys,
                 removals,
                 has_transaction: false,

@@ -138,7 +138,10 @@ impl Replica {
         let mut shards = self.cache.lock_all();
         // An actor that ended with a different entry in each range would keep them apart for ever.
         self.raise_own_entry_over(&shards[0].ledger.layout);
-        self.log.lock_tail().last_dot = Dot { actor, sequence: 0 };
+        let mut tail = self.log.lock_tail();
+        let last = std::mem::replace(&mut tail.last_dot, Dot { actor, sequence: 0 });
+        tail.ended.push(last);
+        drop(tail);
         change_layout(&mut shards, |layout| layout.actor = actor);
         self.note_served(&shards[0].ledger.layout);
     }
@@ -193,7 +196,7 @@ impl Replica {
         Ok(self.appended())
     }
 
-    fn raise(&self, knowledge: &mut Knowledge, span: Span, dot: Dot) {
+    pub(crate) fn raise(&self, knowledge: &mut Knowledge, span: Span, dot: Dot) {
         let vector = Vector::from_iter([dot]);
         if !knowledge.covers(&span, &vector) {
             knowledge.raise(&span, &vector);

@@ -119,6 +119,7 @@ impl Replica {
         shards.iter_mut().for_each(|shard| shard.cut());
         // With these two held as well, nothing else can be logged.
         let (knowledge, mut notes) = (self.knowledge.lock(), self.notes.lock());
+        let next_knowledge = knowledge.clone();
         notes.cut();
         let removals = take(&mut *self.removals.lock());
         let lsn = place(self.log.lock_tail());
@@ -138,6 +139,7 @@ impl Replica {
             store: &*backing.store,
             codec: &backing.codec,
             knowledge: &stored.knowledge,
+            next_knowledge: &next_knowledge,
             was_flushed: self.write_backs.was_flushed.swap(false, Ordering::Relaxed),
             dropped: &dropped,
             limits: self.config.journal,

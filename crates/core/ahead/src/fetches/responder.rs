@@ -6,7 +6,7 @@ use cellmesh_crdt::{Blob, Border, Frame, Knowledge, Now, Position, Spans, Vector
 use cellmesh_sync::fetch;
 
 use super::{Claim, Note};
-use crate::overlay::{bare, versions};
+use crate::overlay::{Fetched, bare, versions};
 use crate::share::bytes_per_second;
 use crate::{Neighbor, ReadAhead, name_of};
 
@@ -85,7 +85,9 @@ impl Responder {
         }
         // A key only gains, so this is read before it.
         let shown = ahead.shown(&name_of(key), &ahead.reach.read()).beyond;
-        if let Some(mine) = digest.and_then(|_| ahead.overlay.look(key, now)) {
+        // Only frames take back a forged claim.
+        let agrees = |mine: &Fetched| !mine.frame.upto.retracts_from(base) && !base.retracts_from(&mine.frame.upto);
+        if let Some(mine) = digest.and_then(|_| ahead.overlay.look(key, now)).filter(agrees) {
             let shown = shown.join(&mine.frame.upto);
             if *digest == Some(mine.digest()) {
                 return Some(Said::same(key, base, &shown));

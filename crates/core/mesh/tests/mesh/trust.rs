@@ -1,14 +1,16 @@
 //! What a field cell in a thief's hands cannot make other cells believe.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::{Dot, Frame, Position, Tier, Vector};
+use cellmesh_crdt::{Dot, Frame, Key, Now, Position, Tier, Unit, Vector};
 use cellmesh_map::{CellSpec, Change, Stretch};
 use cellmesh_mesh::Proof;
 use cellmesh_replica::memory::MemoryDisk;
 use cellmesh_replica::{Access, Note, Source};
 use cellmesh_sim::TaskKind;
+use itertools::Itertools;
 
 use crate::world::{World, field};
 
@@ -122,9 +124,7 @@ fn a_cell_that_has_heard_of_a_thiefs_retirement_writes_under_a_new_name() {
     assert!(has_key(&mut world, "c0"));
 }
 
-/// A known bug: see `journal/bugs/guards-1-forged-knowledge.md`.
 #[test]
-#[should_panic(expected = "the dark ship's write never arrived")]
 fn a_dark_cell_whose_future_writes_a_thief_has_claimed_still_hands_them_over() {
     let mut world = World::new(3, 3, &[field("thief", &["{east}"]), field("ship", &["{east}"])]);
     world.dark.insert("ship".into());
@@ -134,6 +134,82 @@ fn a_dark_cell_whose_future_writes_a_thief_has_claimed_still_hands_them_over() {
     world.dark.clear();
     world.run_for(A_WHILE);
     assert!(has_key(&mut world, "c0"), "the dark ship's write never arrived");
+}
+
+fn change(world: &mut World, cell: &str, key: &str, change: impl Fn(&mut dyn Key)) {
+    let replica = world.cell(cell).replica.clone();
+    replica.execute(&[key.as_bytes()], Access::Write, Now::default(), |keys, _| change(keys[0])).unwrap();
+    replica.settle().unwrap();
+}
+
+fn put(world: &mut World, cell: &str, key: &str, member: &str) {
+    change(world, cell, key, |key| key.put(member.as_bytes(), &[0], 0, cell.into()));
+}
+
+/// Each member, with the cell that wrote each of its versions.
+fn content(world: &mut World, cell: &str, key: &str) -> Vec<String> {
+    let (replica, mut content) = (world.cell(cell).replica.clone(), Vec::new());
+    let mut visit = |unit: &Unit| {
+        let by = unit.parts[0].versions.iter().map(|it| String::from_utf8_lossy(&it.payload)).sorted().join(", ");
+        content.push(format!("{} by {by}", String::from_utf8_lossy(&unit.name)));
+        ControlFlow::Continue(())
+    };
+    replica.execute(&[key.as_bytes()], Access::Relay, Now::default(), |keys, _| keys[0].scan(&[], &mut visit)).unwrap();
+    content
+}
+
+#[test]
+fn a_forged_claim_changes_nothing_in_how_a_dark_cells_writes_merge() {
+    let fields = ["thief", "ship", "truck"].map(|name| field(name, &["{east}"]));
+    for (is_retired, is_truck_late) in [(false, false), (true, false), (true, true)] {
+        let mut world = World::new(3, 3, &fields);
+        ["kept", "gone-ashore", "gone-aboard", "both"].iter().for_each(|it| put(&mut world, "ship", KEY, it));
+        put(&mut world, "c1", "{east}deleted", "old");
+        world.run_for(A_WHILE);
+        world.dark.insert("ship".into());
+        world.run_for(A_WHILE);
+        claim_future_writes(&mut world, "ship");
+        if is_retired {
+            world.propose("c0", Change::RetireByForce("thief".into())).unwrap();
+        }
+        ["new", "both"].iter().for_each(|member| put(&mut world, "ship", KEY, member));
+        change(&mut world, "ship", KEY, |key| key.remove(b"gone-aboard", &[0]));
+        change(&mut world, "ship", "{east}deleted", |key| key.clear());
+        put(&mut world, "c2", KEY, "both");
+        change(&mut world, "c2", KEY, |key| key.remove(b"gone-ashore", &[0]));
+        world.run_for(A_WHILE);
+
+        world.dark.clear();
+        world.dark.extend(is_truck_late.then(|| "truck".into()));
+        world.run_for(A_WHILE);
+        put(&mut world, "truck", KEY, "other");
+        put(&mut world, "ship", KEY, "later");
+        world.run_for(A_WHILE);
+        ["ship", "c0", "c1", "c2"].iter().for_each(|cell| world.restart(cell));
+        world.dark.clear();
+        world.run_for(A_WHILE);
+        for cell in ["c0", "c1", "c2", "ship", "truck"] {
+            let due = ["both by c2, ship", "kept by ship", "later by ship", "new by ship", "other by truck"];
+            assert_eq!(content(&mut world, cell, KEY), due, "at {cell}");
+            assert_eq!(content(&mut world, cell, "{east}deleted"), [""; 0], "at {cell}");
+            assert_eq!(world.cell(cell).replica.journal_faults(), 0);
+        }
+    }
+}
+
+/// A known bug: see `journal/bugs/guards-1-forged-knowledge.md`.
+#[test]
+#[should_panic(expected = "the earlier run's write never arrived")]
+fn a_dark_cell_that_has_restarted_since_its_writes_were_claimed_still_hands_them_over() {
+    let mut world = World::new(3, 3, &[field("thief", &["{east}"]), field("ship", &["{east}"])]);
+    world.dark.insert("ship".into());
+    claim_future_writes(&mut world, "ship");
+    world.propose("c0", Change::RetireByForce("thief".into())).unwrap();
+    assert!(world.write("ship", KEY));
+    world.restart("ship");
+    world.dark.clear();
+    world.run_for(A_WHILE);
+    assert!(has_key(&mut world, "c0"), "the earlier run's write never arrived");
 }
 
 #[test]

@@ -118,6 +118,7 @@ impl Snapshot {
         const PLACES_MAX: usize = 4096;
         let (stored, journals) = (&*self.stored, &self.stored.journals);
         let (mut span, upto) = self.knowledge().first_piece(span);
+        let base = &base.believed_by(&upto);
         let written = match base.is_empty() {
             true => None,
             false => Some(journals.written.find(stored, &span, (base, &upto), PLACES_MAX)?),

@@ -144,6 +144,8 @@ pub(crate) struct Before<'a> {
     pub store: &'a dyn Store,
     pub codec: &'a RowCodec,
     pub knowledge: &'a Knowledge,
+    /// The knowledge at the batch's end.
+    pub next_knowledge: &'a Knowledge,
     /// Whether it was flushed since the last batch.
     pub was_flushed: bool,
     /// Whether the written marks were found to be wrong.
@@ -174,7 +176,8 @@ impl Journals {
     ) -> Result<Self, StorageError> {
         let mut known = before.knowledge.clone();
         before.dropped.iter().for_each(|span| known.set(span.clone(), Vector::default()));
-        let Written { marks: mut written, floor: mut unmarked, sizes } = written::marks(batch, before, &known)?;
+        let Written { marks: mut written, floor: mut unmarked, sizes } =
+            written::marks(batch, before, &known.believed_by(before.next_knowledge))?;
         // The step read the rows before the drop.
         let (step, is_new) = (step.filter(|_| before.dropped.is_empty()), self.written.leaves.is_empty());
         let begins = is_new && known.stretch_count() > 0;

@@ -65,6 +65,8 @@ pub(crate) struct Tail {
     commit: Commit,
     /// The actor, with the number of its last write.
     pub last_dot: Dot,
+    /// The same for the earlier actors of this run.
+    pub ended: Vec<Dot>,
     pub rises: Rises,
     /// The place of the last cut, or of the store when the replica was opened.
     pub cut: Lsn,
@@ -91,6 +93,7 @@ impl Tail {
         Self {
             commit: Commit { block: Block::new(stored, Vec::new()), merged: Vec::new() },
             last_dot: Dot { actor, sequence: 0 },
+            ended: Vec::new(),
             rises: Rises::default(),
             cut: stored,
             dirty_bytes: 0,

@@ -140,7 +140,7 @@ impl Tail {
             probe!("sync: the peer forgot its own frame");
         }
         match &record.origin {
-            Origin::Drop => return false,
+            Origin::Drop | Origin::Retraction => return false,
             Origin::Local | Origin::Frame { swept: false, .. } => match echo {
                 Some(upto) => self.window.add_echo(record, span, upto),
                 None => self.window.add(record, span),
