@@ -15,4 +15,8 @@ A disk that never went back keeps its plain name, so no format changes.
 **Cost.** A token that had left for a home before its restore, damage or move to another folder, and has no reply there, stays `UNCERTAIN`, even if it never ran.
 So does one that left before its cell had heard of that, and one that 0.3.0 bound to a home with such a past.
 
-**Limit.** It rests on the cell finding out that its disk went back. From the code: a device snapshot that no linked cell can tell from the present disk still vouches.
+**A snapshot that nobody detects** still vouched. So the taker now notes in its binding that the write was answered, and then believes no denial. A home that has the reply and has
+lost the write says so in a message of its own, `Recalled::Dropped`. `once::a_home_on_a_snapshot_that_nobody_detects_is_not_believed_about_a_write_that_it_has_answered` fails without that.
+It costs one more note for each forwarded token, which no reply waits for.
+
+If the answer was lost too, no cell in reach has a trace of the first run, and the write runs again as after a plain restart. Should the first turn up, their receipts meet.

@@ -1,24 +1,25 @@
-# tokens-T8: a clock that is 30 days off hides a repeat (open)
+# tokens-T8: a clock that is 30 days off hides a repeat
 
 **Found by.** The list of known bugs of 0.3.0.
 
 **How it showed.** A ship was restored in the dark with its clock 30 days ahead, and repeated an order. The total was -80 for -40.
 
-**Cause.** A token is free again after 7 days, and only the writers' clocks tell such a new use from a repeat.
+**Cause.** A token is free again after 7 days, and only the writers' clocks told such a new use from a repeat.
 
-**Fix.** None. Three ways were worked through on paper, and none was built.
+**Fix.** A receipt says whether its own cell wrote it with no core cell linked. When the other run's receipt reaches that cell, it dates the write again from the present time
+and its running time: exactly if it has not restarted, and otherwise no later than is possible. It also takes the other run for no later than its arrival. If the runs are then within 7 days, it voids
+one, and that spreads like any write. It tries again each minute until it has the core's time. With right clocks nothing changes.
 
-Deciding by cause calls every run a repeat that had not seen the first. But a ship that is restored from an old backup and rightly uses the token
-again after 7 days has not seen the first either, and its saved write would be voided. Until it links, it has the same bytes and the same clock as in
-this bug.
+**Rejected.** Deciding by cause calls every run a repeat that had not seen the first, and so voids a right new use at a restored ship. Letting every replica bound the gap by
+when the receipts came does so at a home that is refilled. Forbidding a second use would turn uses that work today into lost writes.
 
-Bounding the gap by the clock of the cell that settles mends only a clock that is ahead, and lets a settling cell whose clock is behind void a right
-write.
+**What stays open.** The running time does not count while a cell is off. Take a ship whose clock is 30 days ahead at the repeat on day 1, and that is then off until day 31, when its clock is right.
+Every cell then has the same bytes and clocks as if the ship had rightly used the token anew on day 31, which must count. So no rule is right for both. The same goes for a clock that was behind before a restart,
+which looks like time spent off, and for the first run's clock if its disk is gone: only the arrival of its receipt bounds it.
 
-Forbidding a second use of any token would turn such uses, which work today, into lost writes.
+**Tests.** In `sessions`: `once::a_repeat_counts_once_though_the_restored_cells_clock_is_30_days_off` fails without the fix, and
+`once::a_new_use_of_a_token_counts_though_the_restored_cells_clock_is_30_days_off` shows the other side.
+`once::a_repeat_counts_once_though_the_clock_is_set_right_while_its_cell_is_off_for_as_long` is expected to fail.
 
-What might work is to correct the minutes in a ship's unsent receipts when it learns the agreed time.
-
-**Tests.** `once::a_repeat_counts_once_though_the_restored_cells_clock_is_30_days_ahead` in `sessions` is expected to fail.
-
-**Cost.** None.
+**Cost.** One byte after each stored receipt. A home shows such a repeat twice until the ship's void has come. If the first run's clock was ahead, a right new use at a restored
+ship is voided if the ship hears of the first within 7 days.

@@ -34,7 +34,7 @@ pub use packed::Packed;
 pub use removal::{Removal, Removals};
 pub use ring::{Border, HASH_SLOTS, Position, RING, Span, Spans, hash_tag, overlap, without};
 pub use tier::Tier;
-pub use time::Now;
+pub use time::{Age, Now};
 pub use vector::{Actor, Dot, Vector};
 
 /// Immutable bytes: inline up to 20, and shared beyond that.

@@ -19,3 +19,12 @@ impl Now {
         Self { unix_ms: origin_ms.map_or(self.unix_ms, since_origin), ..self }
     }
 }
+
+/// How long ago something happened, by a cell's running time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Age {
+    /// It was in this run.
+    Exactly(Duration),
+    /// The cell may have been off since, or have heard of it late.
+    AtLeast(Duration),
+}

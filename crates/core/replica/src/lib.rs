@@ -64,7 +64,7 @@ pub use journal::{BLOCK_UNITS, Block, ChangedKeys, Difference, Sample};
 pub use loading::{Loading, Readers, Wanted};
 pub use log::{LogDevice, Lsn};
 pub use notes::{Note, Notes};
-pub use receipts::{Effect, Receipt, ReceiptFloor, Settle, Taker, TokenId, UnreadReceipts};
+pub use receipts::{Effect, Receipt, ReceiptFloor, Settle, Taker, TokenId, TokenWrite, UnreadReceipts};
 pub use replica::Replica;
 pub use snapshot::{Snapshot, StoredUnit};
 pub use store::{Batch, Change, Hop, HopVisitor, RowVisitor, Rows, Store, Table};

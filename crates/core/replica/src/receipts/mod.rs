@@ -16,7 +16,7 @@ use floor::OwnFloor;
 pub use floor::ReceiptFloor;
 use itertools::Itertools;
 use repeats::Repeats;
-pub use repeats::Settle;
+pub use repeats::{Settle, TokenWrite};
 use rows::{BY_POSITION, BY_TOKEN, Cursor, Dots, OF_THIS_WRITE, Saved, Use, decode_dots, name_under, words_in};
 pub use rows::{Effect, Receipt, Taker, TokenId};
 
@@ -62,6 +62,9 @@ pub(crate) struct ReceiptIndex {
     seconds: u64,
     /// The running time before which a saved receipt has had its life.
     ended_before: u64,
+    /// Where the last pass over the old receipts stopped.
+    expire_from: Cursor,
+    is_clock_checked: bool,
     /// What some other core cell has been seen to have on its disk.
     copied: Knowledge,
     /// The writes whose receipts each peer has sent ahead of a backlog.
@@ -81,7 +84,12 @@ struct Latest {
 
 impl ReceiptIndex {
     /// Takes in a receipt, given the token's earlier writes at its position, and returns the notes to save.
-    fn file(&mut self, receipt: &Receipt, seconds: u64, dots: &mut Dots) -> impl Iterator<Item = Note> + use<> {
+    fn file(
+        &mut self,
+        receipt: &Receipt,
+        (seconds, is_undated): (u64, bool),
+        dots: &mut Dots,
+    ) -> impl Iterator<Item = Note> + use<> {
         let latest = self.actors.entry(receipt.dot.actor).or_default();
         for sequence in [&mut latest.of_all, latest.since_start.entry(receipt.token.taker).or_default()] {
             *sequence = receipt.dot.sequence.max(*sequence);
@@ -89,7 +97,7 @@ impl ReceiptIndex {
         let is_new = !dots.contains(&receipt.dot);
         dots.extend(is_new.then_some(receipt.dot));
         let repeat = (is_new && dots.len() > 1).then(|| self.repeats.add(receipt.token_use()));
-        receipt.notes(seconds, dots).into_iter().chain(repeat)
+        receipt.notes(seconds, is_undated, dots).into_iter().chain(repeat)
     }
 }
 
@@ -126,7 +134,10 @@ impl Notes<'_> {
     /// Adds the notes that stand for the receipts in the record of a write to these positions.
     pub(crate) fn write_receipts(&mut self, changed: impl Iterator<Item = Position>) -> Result<(), Refusal> {
         let Some((token, effects)) = self.receipt.take() else { return Ok(()) };
-        let seconds = self.replica.receipts.read().seconds;
+        let (seconds, is_undated) = {
+            let index = self.replica.receipts.read();
+            (index.seconds, !index.is_clock_checked)
+        };
         let mut effects = effects.into_iter().into_group_map_by(|effect| Position::of(&effect.key));
         let mut notes = Vec::new();
         for position in changed.unique() {
@@ -138,7 +149,7 @@ impl Notes<'_> {
             let earlier = self.all_receipts(token, position);
             notes
                 .extend((!earlier.is_empty()).then(|| Use { position, fingerprint: token.fingerprint }.note(&earlier)));
-            notes.push(Saved { seconds, token, effects }.note(&name_under(OF_THIS_WRITE, [position.0])));
+            notes.push(Saved { seconds, token, effects, is_undated }.note(&name_under(OF_THIS_WRITE, [position.0])));
         }
         self.written.extend(notes);
         Ok(())
@@ -152,11 +163,12 @@ impl Replica {
         let mut earlier = BTreeMap::from_iter(earlier.map(|note| (note.name, note.value)));
         for note in notes.extract_if(.., |note| note.name.starts_with(OF_THIS_WRITE)).collect_vec() {
             if let Some(Ok(saved)) = note.value.as_deref().map(Saved::decode) {
-                let (seconds, receipt) = (saved.seconds, saved.at(dot, Position(words_in::<1>(&note.name)[0])));
+                let (when, receipt) =
+                    ((saved.seconds, saved.is_undated), saved.at(dot, Position(words_in::<1>(&note.name)[0])));
                 // A link may have brought another since the command ended.
                 let name = receipt.token_use().note_name(BY_TOKEN);
                 let mut dots = decode_dots(unstored.get(&name).or_else(|| earlier.remove(&name)).flatten());
-                notes.extend(self.receipts.write().file(&receipt, seconds, &mut dots));
+                notes.extend(self.receipts.write().file(&receipt, when, &mut dots));
             }
         }
     }
@@ -189,8 +201,8 @@ impl Replica {
                         .for_each(|newer| *dots = decode_dots(newer));
                 }
                 let mut index = self.receipts.write();
-                let seconds = index.seconds;
-                new.iter().flat_map(|it| index.file(it, seconds, known.entry(it.token_use()).or_default())).collect()
+                let when = (index.seconds, false);
+                new.iter().flat_map(|it| index.file(it, when, known.entry(it.token_use()).or_default())).collect()
             });
         }
         Ok(is_saved)
@@ -282,7 +294,7 @@ impl Replica {
             if next_actor == actor {
                 for (name, value) in self.notes_between(&name_at(from), &name_at(until), count_max - receipts.len())? {
                     let dot = Dot { actor: Actor(actor), sequence: words_in::<1>(&name)[0] };
-                    let (token, effects) = rows::decode_token_and_effects(&value)?;
+                    let (token, effects, _) = rows::take_token_and_effects(&value)?;
                     receipts.push(Receipt { dot, position, token, effects });
                 }
             }
@@ -357,26 +369,47 @@ impl Replica {
         (index.seconds, index.ended_before) = (running_time.as_secs() + 1, running_time.saturating_sub(life).as_secs());
     }
 
-    /// Deletes up to so many receipts that were saved before this running time.
-    pub fn expire_receipts(&self, cutoff: Duration, count_max: usize) -> Result<(), Refusal> {
+    /// Says whether a core cell is linked, so that a wrong clock has been corrected.
+    pub fn set_clock_checked(&self, is_checked: bool) {
+        self.receipts.write().is_clock_checked = is_checked;
+    }
+
+    /// Goes over up to so many receipts that were saved before this running time, and deletes them. `is_kept` spares
+    /// some, by their taker and the running time at which they were saved.
+    pub fn expire_receipts(
+        &self,
+        cutoff: Duration,
+        count_max: usize,
+        is_kept: impl Fn(Taker, Duration) -> bool,
+    ) -> Result<(), Refusal> {
         let ended_before = self.receipts.read().ended_before;
         self.expire_floor(ended_before)?;
-        let (actors, mut deletions) = (Vec::from_iter(self.receipts.read().actors.keys().copied()), Vec::new());
-        let is_old = |(_, seconds): &(Receipt, u64)| *seconds < cutoff.as_secs();
-        for actor in actors {
-            if self.receipts_of(actor, 0, 1)?.first().is_some_and(is_old) {
-                let page = self.receipts_of(actor, 0, count_max - deletions.len() / 3)?;
-                for (receipt, seconds) in page.into_iter().take_while(is_old) {
+        let (mut from, mut left, mut deletions) = (self.receipts.read().expire_from, count_max, Vec::new());
+        let mut uses = BTreeMap::new();
+        while left > 0 {
+            let Some((first, seconds)) = self.saved_receipts(from, Cursor::END, 1)?.pop() else {
+                from = Cursor::default();
+                break;
+            };
+            let end = Cursor::before(first.dot.actor, u64::MAX);
+            let page = if seconds < cutoff.as_secs() { self.saved_receipts(from, end, left)? } else { Vec::new() };
+            for (receipt, seconds) in page.into_iter().take_while(|(_, seconds)| *seconds < cutoff.as_secs()) {
+                (from, left) = (Cursor::after(&receipt), left - 1);
+                if !is_kept(receipt.token.taker, Duration::from_secs(seconds)) {
                     // The token may have been used again since.
-                    let mut later = Notes::new(self).receipts(receipt.token, receipt.position);
+                    let later = uses.entry(receipt.token_use());
+                    let later = later.or_insert_with(|| Notes::new(self).all_receipts(receipt.token, receipt.position));
                     later.retain(|dot| *dot != receipt.dot);
-                    let is_kept = |note: &Note| !later.is_empty() && note.name.starts_with(BY_TOKEN);
-                    let notes = receipt.notes(seconds, &later).into_iter();
-                    deletions
-                        .extend(notes.map(|note| if is_kept(&note) { note } else { Note { value: None, ..note } }));
+                    let stays = |note: &Note| !later.is_empty() && note.name.starts_with(BY_TOKEN);
+                    let notes = receipt.notes(seconds, false, later).into_iter();
+                    deletions.extend(notes.map(|note| if stays(&note) { note } else { Note { value: None, ..note } }));
                 }
             }
+            if left > 0 {
+                from = Cursor::after_all_of(first.dot.actor);
+            }
         }
+        self.receipts.write().expire_from = from;
         if deletions.is_empty() { Ok(()) } else { self.put_notes(deletions).map(drop) }
     }
 }

@@ -4,8 +4,9 @@
 //! time that one of its writes arrives. Every replica that has both receipts does so, and all come to the same result.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use cellmesh_crdt::{Border, Dot, Frame, Key, Now, Position, probe};
+use cellmesh_crdt::{Age, Border, Dot, Frame, Key, Now, Position, probe};
 use itertools::Itertools;
 
 use super::rows::{BY_TOKEN, Cursor, Dots, Saved, Use, decode_dots, words_in};
@@ -14,16 +15,20 @@ use crate::{Access, Note, Positions, Receipt, Refusal, Replica};
 /// Then the token's fingerprint and the position. The note is there until all the token's writes have been settled.
 const UNSETTLED: &[u8] = b"receipt1/unsettled/";
 
-/// Makes up for the repeats in one key. Each list has one token's writes, with their effects' summaries if they have any.
-pub type Settle = fn(&mut dyn Key, &[Vec<Write>]);
+/// Makes up for the repeats in one key. Each list has one token's writes.
+pub type Settle = fn(&mut dyn Key, &[Vec<TokenWrite>]);
 
-type Write<'a> = (Dot, Option<&'a [u8]>);
+/// A write, its effect's summary if it has any, and its age by the running time if its own clock is in doubt.
+pub type TokenWrite<'a> = (Dot, Option<&'a [u8]>, Option<Age>);
+
+/// A receipt, with the same age.
+type Dated = (Receipt, Option<Age>);
 
 #[derive(Default)]
 pub(super) struct Repeats {
     settle: Option<Settle>,
     due: BTreeSet<Use>,
-    /// Each with the writes that have yet to arrive. One whose key is not served has none.
+    /// Each with the writes that have yet to arrive. One whose key is not served, or that waits for the time, has none.
     waiting: BTreeMap<Use, Dots>,
 }
 
@@ -65,7 +70,8 @@ impl Replica {
         self.set_served_after(ranges, || self.retry_repeats(now));
     }
 
-    /// Looks again at the repeats whose keys were not served, or whose receipts have expired. Call it now and then.
+    /// Looks again at the repeats whose keys were not served, that waited for the time, or whose receipts have expired.
+    /// Call it now and then.
     ///
     /// The others wait for a frame. Their writes may be lost, and each round would clear away their voids anew.
     pub fn retry_repeats(&self, now: Now) {
@@ -111,7 +117,7 @@ impl Replica {
     fn settle_at(&self, position: Position, repeats: &[Use], settle: Settle, now: Now) -> Result<(), Refusal> {
         self.check_writable()?;
         let tokens: Vec<_> = repeats.iter().map(|repeat| self.receipts_with(*repeat)).try_collect()?;
-        let keys = tokens.iter().flatten().flat_map(|receipt| &receipt.effects).map(|effect| &*effect.key);
+        let keys = tokens.iter().flatten().flat_map(|(receipt, _)| &receipt.effects).map(|effect| &*effect.key);
         let keys = keys.unique().filter(|key| Position::of(key) == position).collect_vec();
         let settled = self.execute(&keys, Access::Upkeep, now, |locked, notes| {
             for (key, name) in locked.iter_mut().zip(&keys) {
@@ -121,11 +127,13 @@ impl Replica {
             }
             // No merge of these keys can come before the repeats wait again, since they are locked.
             let seen = locked.iter_mut().map(|key| key.seen()).collect_vec();
-            let Repeats { due, waiting, .. } = &mut self.receipts.write().repeats;
+            let index = &mut *self.receipts.write();
+            let Repeats { due, waiting, .. } = &mut index.repeats;
             for (repeat, receipts) in repeats.iter().zip(&tokens) {
-                let dots = receipts.iter().map(|receipt| receipt.dot);
+                let dots = receipts.iter().map(|(receipt, _)| receipt.dot);
                 let awaited: Dots = dots.filter(|dot| !seen.iter().all(|seen| seen.has(*dot))).collect();
-                if !awaited.is_empty() {
+                let awaits_the_time = !index.is_clock_checked && receipts.iter().any(|(_, age)| age.is_some());
+                if awaits_the_time || !awaited.is_empty() {
                     waiting.insert(*repeat, awaited);
                 } else if !due.contains(repeat) {
                     waiting.remove(repeat);
@@ -136,11 +144,18 @@ impl Replica {
         settled.map(drop)
     }
 
-    fn receipts_with(&self, token: Use) -> Result<Vec<Receipt>, Refusal> {
-        let mut receipts = Vec::new();
+    fn receipts_with(&self, token: Use) -> Result<Vec<Dated>, Refusal> {
+        let (mut receipts, mut is_in_doubt) = (Vec::new(), false);
+        let running_seconds = self.receipts.read().seconds;
+        // They are in the order in which they came. An undated write may repeat those that it had not seen.
         for dot in decode_dots(self.note(&token.note_name(BY_TOKEN))?) {
             if let Some(value) = self.note(&Cursor::at(dot, token.position).note_name())? {
-                receipts.push(Saved::decode(&value)?.at(dot, token.position));
+                let saved = Saved::decode(&value)?;
+                let time = Duration::from_secs(running_seconds.saturating_sub(saved.seconds));
+                let is_exact = dot.actor == self.actor();
+                is_in_doubt |= saved.is_undated;
+                let age = is_in_doubt.then_some(if is_exact { Age::Exactly(time) } else { Age::AtLeast(time) });
+                receipts.push((saved.at(dot, token.position), age));
             }
         }
         Ok(receipts)
@@ -148,7 +163,7 @@ impl Replica {
 }
 
 /// The receipt's write with its effect on this key, unless it surely had none.
-fn write_to<'a>(key: &[u8], receipt: &'a Receipt) -> Option<Write<'a>> {
+fn write_to<'a>(key: &[u8], (receipt, age): &'a Dated) -> Option<TokenWrite<'a>> {
     let summary = receipt.effects.iter().find(|effect| *effect.key == *key).map(|effect| &*effect.summary);
-    (summary.is_some() || receipt.effects.is_empty()).then_some((receipt.dot, summary))
+    (summary.is_some() || receipt.effects.is_empty()).then_some((receipt.dot, summary, *age))
 }

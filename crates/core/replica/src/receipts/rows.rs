@@ -81,17 +81,19 @@ pub(super) struct Saved {
     pub seconds: u64,
     pub token: TokenId,
     pub effects: Vec<Effect>,
+    /// Whether this cell made the write while no core cell checked its clock. Release 0.3.0 did not say.
+    pub is_undated: bool,
 }
 
 impl Saved {
     pub fn note(&self, name: &[u8]) -> Note {
-        Note::encoding(name, &(self.seconds, self.token, &self.effects))
+        Note::encoding(name, &(self.seconds, self.token, &self.effects, self.is_undated))
     }
 
     pub fn decode(value: &[u8]) -> Result<Self, StorageError> {
         let (seconds, rest) = postcard::take_from_bytes(value)?;
-        let (token, effects) = decode_token_and_effects(rest)?;
-        Ok(Self { seconds, token, effects })
+        let (token, effects, rest) = take_token_and_effects(rest)?;
+        Ok(Self { seconds, token, effects, is_undated: !rest.is_empty() && postcard::from_bytes(rest)? })
     }
 
     pub fn at(self, dot: Dot, position: Position) -> Receipt {
@@ -99,9 +101,10 @@ impl Saved {
     }
 }
 
-pub(super) fn decode_token_and_effects(value: &[u8]) -> Result<(TokenId, Vec<Effect>), StorageError> {
+pub(super) fn take_token_and_effects(value: &[u8]) -> Result<(TokenId, Vec<Effect>, &[u8]), StorageError> {
     let (token, rest) = postcard::take_from_bytes(value)?;
-    Ok((token, if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest)? }))
+    let (effects, rest) = if rest.is_empty() { (Vec::new(), rest) } else { postcard::take_from_bytes(rest)? };
+    Ok((token, effects, rest))
 }
 
 /// A token at one position.
@@ -152,6 +155,10 @@ impl Cursor {
         Self([receipt.dot.actor.0, receipt.dot.sequence.saturating_add(carry.into()), position])
     }
 
+    pub fn after_all_of(actor: Actor) -> Self {
+        Self([actor.0, u64::MAX, u64::MAX])
+    }
+
     pub fn dot(self) -> Dot {
         Dot { actor: Actor(self.0[0]), sequence: self.0[1] }
     }
@@ -176,10 +183,10 @@ impl Receipt {
     }
 
     /// Its notes, given all the writes of its token there.
-    pub(super) fn notes(&self, seconds: u64, dots: &[Dot]) -> [Note; 3] {
+    pub(super) fn notes(&self, seconds: u64, is_undated: bool, dots: &[Dot]) -> [Note; 3] {
         let Self { dot, position, token, effects } = self;
         [
-            Note::encoding(&Cursor::at(*dot, *position).note_name(), &(seconds, token, effects)),
+            Note::encoding(&Cursor::at(*dot, *position).note_name(), &(seconds, token, effects, is_undated)),
             self.token_use().note(dots),
             Note::encoding(&name_under(BY_POSITION, [position.0, dot.actor.0, dot.sequence]), &(token, effects)),
         ]

@@ -3,7 +3,7 @@
 //! A token is bound to one replica on this cell's disk before the write leaves. It moves to another replica only
 //! when the first says, from the same disk, that it never ran the write and never will.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cellmesh_crdt::{Blob, Now, probe};
 use cellmesh_replica::{Executed, Lsn};
@@ -167,18 +167,27 @@ async fn earlier_replies(port: &Port, writes: &[(Attempt, Job)]) -> (Vec<Option<
     });
     let recalls = recalls.collect_vec();
     let mut answers = if recalls.is_empty() { Vec::new() } else { port.run_all(recalls).await }.into_iter();
-    let replies = writes.iter().zip(pasts).map(|((attempt, _), past)| match past? {
-        Past::Settled(reply) => Ok(reply),
-        Past::Sent((binding, _)) => match answers.next().map(Outcome::into_value) {
-            Some(Ok(Recalled::Reply(reply))) => Ok(Some(reply)),
-            Some(Ok(Recalled::Missing(disk))) if disk.is_some() && disk == binding.disk => {
-                port.service.executor.tokens.unbind(&attempt.token)?;
-                Ok(None)
+    let (tokens, mut answered) = (&port.service.executor.tokens, Vec::new());
+    let replies = writes.iter().zip(pasts).map(|((attempt, _), past)| {
+        let (binding, ticket) = match past? {
+            Past::Settled(reply) => return Ok(reply),
+            Past::Sent(sent) => sent,
+        };
+        match answers.next().map(Outcome::into_value) {
+            Some(Ok(Recalled::Reply(reply))) => {
+                answered.extend(binding.disk.map(|_| (Attempt { ticket, ..attempt.clone() }, binding.cell)));
+                return Ok(Some(reply));
             }
-            _ => Err(Failure::Uncertain),
-        },
+            Some(Ok(Recalled::Missing(disk))) if disk.is_some() && disk == binding.disk => {}
+            Some(Ok(Recalled::Dropped)) => {}
+            _ => return Err(Failure::Uncertain),
+        }
+        tokens.unbind(&attempt.token)?;
+        Ok(None)
     });
-    (replies.map(Result::transpose).collect(), lsn)
+    let replies = replies.map(Result::transpose).collect();
+    tokens.note_answered(answered.iter().map(|(attempt, cell)| (attempt, cell)), port.now());
+    (replies, lsn)
 }
 
 /// Raises `lsn` to the place in the log that a saved reply waits for.
@@ -205,6 +214,7 @@ fn look_up(port: &Port, attempt: &Attempt, job: &Job, lsn: &mut Lsn) -> Result<P
 async fn send(port: &Port, writes: Vec<&(Attempt, Job)>) -> Vec<Result<Blob, Failure>> {
     let executor = &port.service.executor;
     let mut outcomes = port.run_all(writes.iter().map(|(_, job)| job.choice()).collect()).await;
+    let mut sent_to = BTreeMap::new();
     loop {
         let chosen = outcomes.iter().enumerate().filter_map(|(index, outcome)| match outcome {
             Outcome::Chosen(cell) => Some((index, cell.clone())),
@@ -214,6 +224,7 @@ async fn send(port: &Port, writes: Vec<&(Attempt, Job)>) -> Vec<Result<Blob, Fai
         if indexes.is_empty() {
             break;
         }
+        sent_to.extend(indexes.iter().copied().zip(cells.iter().cloned()));
         let bindings = indexes.iter().map(|index| &writes[*index].0).zip(&cells);
         let bound = executor.tokens.bind(bindings, &executor.view.load(), port.now());
         let jobs =
@@ -231,5 +242,7 @@ async fn send(port: &Port, writes: Vec<&(Attempt, Job)>) -> Vec<Result<Blob, Fai
             drop(executor.tokens.unbind(&attempt.token));
         }
     }
+    sent_to.retain(|index, _| matches!(outcomes[*index], Outcome::Done { written: Some(_), .. }));
+    executor.tokens.note_answered(sent_to.iter().map(|(index, cell)| (&writes[*index].0, cell)), port.now());
     outcomes.into_iter().map(Outcome::into_reply).collect()
 }

@@ -180,6 +180,11 @@ impl World {
         self.sim.cells[cell].clock_error_ms += time.as_millis() as i64;
     }
 
+    pub fn set_clock_error(&mut self, name: &str, error_ms: i64) {
+        let cell = self.number(name);
+        self.sim.cells[cell].clock_error_ms = error_ms;
+    }
+
     /// Keeps a cell's log from syncing, or lets it go on.
     pub fn stick_disk(&mut self, name: &str, is_stuck: bool) {
         self.sim.hold(self.number(name), TaskKind::WriteLog, is_stuck);

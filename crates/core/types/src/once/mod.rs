@@ -9,8 +9,9 @@ mod recorder;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Dot, Key, Unit, Vector, probe};
+use cellmesh_crdt::{Age, Blob, Dot, Key, Unit, Vector, probe};
 use itertools::Itertools;
 pub use recorder::Recorder;
 use serde::{Deserialize, Serialize};
@@ -23,6 +24,9 @@ use crate::{payload, stock};
 /// A token is free again after 7 days, while other cells may still have its receipt. Writes that are further apart than
 /// any receipt lives only show that a clock is wrong.
 const REUSE_MINUTES: Range<u64> = 7 * 24 * 60 - 1..365 * 24 * 60;
+
+/// An age is known only to some minutes, so it corrects a clock only if that was further off than this.
+const MISDATED_MINUTES: u64 = 60;
 
 /// Each slows the reads of a string, and more would tell an operator nothing new.
 const RERUNS_MAX: usize = 1000;
@@ -38,6 +42,9 @@ struct Summary {
     additions: Vec<Addition>,
     /// The first command that did something else.
     other: Option<Rerun>,
+    /// By the clock of the cell that settles, if the write's age shows that the writer's was wrong.
+    #[serde(skip)]
+    true_minute: Option<u64>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -59,12 +66,23 @@ struct Rerun {
 /// One of a token's writes. Release 0.2.0 kept no summary.
 type Write = (Dot, Option<Summary>);
 
-/// The same, as its receipt has it.
-type Encoded<'a> = (Dot, Option<&'a [u8]>);
+/// The same, as its receipt has it, with its age if its writer's clock is in doubt.
+type Encoded<'a> = (Dot, Option<&'a [u8]>, Option<Age>);
 
 impl Summary {
     fn repeats(&self, other: &Self) -> bool {
-        self.digest == other.digest && !REUSE_MINUTES.contains(&self.minute.abs_diff(other.minute))
+        let [own, others] = [self, other].map(|it| it.true_minute.unwrap_or(it.minute));
+        let gaps = [self.minute.abs_diff(other.minute), own.abs_diff(others)];
+        self.digest == other.digest && gaps.iter().any(|gap| !REUSE_MINUTES.contains(gap))
+    }
+
+    fn dated(self, age: Option<Age>, now_ms: u64) -> Self {
+        let minute = |age: Duration| (now_ms / 60_000).saturating_sub(age.as_secs() / 60);
+        let minute = age.map(|age| match age {
+            Age::Exactly(age) => minute(age),
+            Age::AtLeast(age) => minute(age).min(self.minute),
+        });
+        Self { true_minute: minute.filter(|minute| minute.abs_diff(self.minute) > MISDATED_MINUTES), ..self }
     }
 }
 
@@ -137,7 +155,10 @@ impl Repeat<'_> {
 /// The first write in a fixed order is the one that counts, so cells that know of different writes never void them all.
 /// The others are void for good only once it has arrived, since it may have been lost after its receipt had left.
 pub fn settle_repeats(key: &mut dyn Key, tokens: &[Vec<Encoded>]) {
-    let read = |&(dot, summary): &Encoded| (dot, summary.and_then(|it| postcard::from_bytes(it).ok()));
+    let now_ms = key.clock_ms();
+    let read = |&(dot, summary, age): &Encoded| {
+        (dot, summary.and_then(|it| postcard::from_bytes(it).ok()).map(|it: Summary| it.dated(age, now_ms)))
+    };
     let in_order =
         |writes: &Vec<Encoded>| writes.iter().map(read).sorted_by_key(|(dot, it): &Write| (it.is_some(), *dot));
     let tokens = tokens.iter().map(|writes| in_order(writes).collect_vec()).collect_vec();
