@@ -10,4 +10,4 @@
 
 **Test.** `stock::of_concurrent_openings_the_latest_counts` in the types, and `transfer::stock_that_two_cells_import_apart_is_there_once`.
 
-**Cost.** A new part in a stock key's stored form. Two dark cells that each began a key with `NX` no longer add up, and what the earlier one issued shows as an overdraft.
+**Cost.** A new part in a stock key's stored form. Two dark cells that each began a key with `NX` no longer add up, and what the earlier one issued comes out of the later: see [data-9b](data-9b-two-openings-overdraw.md).

@@ -3,6 +3,9 @@
 use cellmesh_crdt::CellId;
 use cellmesh_types::collect::census;
 use cellmesh_types::stock::{Gone, Holder, Site};
+use cellmesh_types::testing::merge_all;
+use proptest::collection::vec;
+use proptest::prelude::*;
 
 use crate::folding::run_round;
 use crate::script::play;
@@ -52,12 +55,51 @@ fn of_concurrent_openings_the_latest_counts() {
     play(&format!("{both}; c: STOCK.ADD k 5; all: STOCK.SHARES k = [*, 0, b, 100, c, 5]; all: CONFLICTS k = [a=100]"));
     play(&format!(
         "{both}; a: STOCK.TAKE k 30 = 70; merge; a: STOCK.TAKE k 1 = {SHORT}; b: STOCK.TAKE k 71 = {SHORT}; \
-         b: STOCK.TAKE k 70 = 30; all: STOCK.SHARES k = [*, 0, a, -30, b, 30]"
+         b: STOCK.TAKE k 70 = 0; all: STOCK.SHARES k = [*, 0]; all: CONFLICTS k = [a=100]"
     ));
     play(&format!("{both}; a: STOCK.GIVE k c 100; merge; c: STOCK.TAKE k 100 = 0; b: STOCK.TAKE k 1 = {SHORT}"));
     play(
         "a: STOCK.ADD k 9 NX; a: STOCK.TAKE k 4; a: DEL k = 1; a: STOCK.ADD k 2 NX = 2; all: STOCK.SHARES k = [*, 0, a, 2]",
     );
+}
+
+#[test]
+fn concurrent_openings_that_were_both_issued_leave_nothing_below_zero() {
+    let both = "a: STOCK.ADD k 100 NX; wait 1; b: STOCK.ADD k 100 NX; a: STOCK.TAKE k 70; b: STOCK.TAKE k 80";
+    play(&format!("{both}; all: STOCK.SHARES k = [*, 0]; all: CONFLICTS k = [a=100, =-50]; c: STOCK.GET k = [0, 0]"));
+    play(&format!(
+        "{both}; merge; a: STOCK.ADD k 5 = 5; b: STOCK.ADD k 7 = 7; all: STOCK.SHARES k = [*, 0, a, 5, b, 7]; \
+         a: STOCK.GIVE k b 5; merge; b: STOCK.TAKE k 12 = 0; b: STOCK.TAKE k 1 = {SHORT}; all: CONFLICTS k = [a=100, =-50]"
+    ));
+}
+
+proptest! {
+    /// Cells open the key, take, give, add and hear each other, in any order.
+    #[test]
+    fn no_share_of_a_key_that_several_cells_opened_is_below_zero_or_made_up(
+        steps in vec((0..3_usize, 0..3_usize, 0..10, 1..60_i64), 0..40),
+    ) {
+        let (mut cells, mut left) = (play("merge"), 0);
+        for (cell, other, kind, amount) in steps {
+            let (line, change) = match kind {
+                7.. => {
+                    cells.get_disjoint_mut([cell, other]).into_iter().for_each(|[own, other]| own.hear(other));
+                    ("STOCK.TAKE k 0".into(), 0)
+                }
+                _ if cells[cell].run("EXISTS k") == "0" => (format!("STOCK.ADD k {} NX", 2 * amount), 2 * amount),
+                0 => (format!("STOCK.ADD k {amount}"), amount),
+                1..5 => (format!("STOCK.TAKE k {amount}"), -amount),
+                _ => (format!("STOCK.GIVE k {} {amount}", ["a", "b", "c"][other]), 0),
+            };
+            left += if cells[cell].run(&line) == SHORT { 0 } else { change };
+            let shares = cells[cell].run("STOCK.SHARES k");
+            prop_assert!(!shares.contains('-') && left >= 0, "{shares}");
+        }
+        merge_all(&mut cells);
+        let shares = cells[0].run("STOCK.SHARES k");
+        let total: i64 = shares.split([' ', ',', ']']).filter_map(|word| word.parse::<i64>().ok()).sum();
+        prop_assert!((0..=left).contains(&total), "{shares}");
+    }
 }
 
 #[test]
