@@ -1,6 +1,6 @@
 //! Stock on real cells: nothing is issued twice, and what is in reach can be issued.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::time::Duration;
 
@@ -240,26 +240,51 @@ async fn a_restored_ship_issues_its_old_share_only_once_that_is_reclaimed() -> R
     Ok(())
 }
 
-/// A known bug: a cell cannot tell this from an older copy that was written over its files.
+/// What a ship with a share of 40 replies to a take of 1 in the dark, after this was done to its `data/`.
+async fn take_after(handle: impl FnOnce(&Path) -> Result<()>) -> Result<String> {
+    let cluster = &start(1, 1).await?;
+    cluster.run("field-1", "STOCK.ADD tents 50").await?;
+    cluster.wait_for_reply("field-1", "STOCK.TAKE tents 10", "40").await?;
+    cluster.wait_for_reply_everywhere("STOCK.SHARES tents", "[*, 0, field-1, 40]").await?;
+    cluster.stop("field-1").await?;
+    cluster.relay.isolate("field-1", Cut::Reset);
+    handle(&cluster.folder("field-1").join("data"))?;
+    cluster.serve("field-1").await?;
+    cluster.wait_for_reply("field-1", "STOCK.GET tents", "[40, 40]").await?;
+    reply(cluster, "field-1", "STOCK.TAKE tents 1").await
+}
+
+fn shell(data: &Path, script: &str) -> Result<()> {
+    ensure!(std::process::Command::new("sh").args(["-ec", script]).current_dir(data.join("..")).status()?.success());
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ship_whose_files_were_given_their_mode_again_issues_its_share() -> Result<()> {
+    const HAS_SEALS: &str =
+        "touch t; fallocate -n -l 65536 t; [ $(stat -c %b t) -ge 128 ]; : >t; [ $(stat -c %b t) -lt 128 ]";
+    let mut has_seals = false;
+    let taken = take_after(|data| {
+        has_seals = shell(data, HAS_SEALS).is_ok();
+        shell(data, "rm t; chmod -R u+rw .; chown -R $(id -u) .; mv data moved; mv moved data")
+    });
+    let taken = taken.await?;
+    assert!(if has_seals { taken == "39" } else { taken.starts_with("SHORT") }, "{taken}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_that_is_written_over_a_ships_files_issues_nothing() -> Result<()> {
+    let taken = take_after(|data| shell(data, "cp -a data copy; cp -a copy/. data")).await?;
+    assert!(taken.starts_with("SHORT this cell's disk is a copy"), "{taken}");
+    Ok(())
+}
+
+/// A known bug: the copy cannot tell whether the original has issued since.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the share is held back")]
-async fn a_ship_whose_files_were_given_their_mode_again_issues_its_share() {
-    let take = async {
-        let cluster = &start(1, 1).await?;
-        cluster.run("field-1", "STOCK.ADD tents 50").await?;
-        cluster.wait_for_reply("field-1", "STOCK.TAKE tents 10", "40").await?;
-        cluster.wait_for_reply_everywhere("STOCK.SHARES tents", "[*, 0, field-1, 40]").await?;
-        cluster.stop("field-1").await?;
-        cluster.relay.isolate("field-1", Cut::Reset);
-        for file in std::fs::read_dir(cluster.folder("field-1").join("data"))? {
-            let file = file?;
-            std::fs::set_permissions(file.path(), file.metadata()?.permissions())?;
-        }
-        cluster.serve("field-1").await?;
-        cluster.wait_for_reply("field-1", "STOCK.GET tents", "[40, 40]").await?;
-        reply(cluster, "field-1", "STOCK.TAKE tents 1").await
-    };
-    let taken = take.await.unwrap();
+async fn a_ship_whose_folder_was_moved_by_copying_issues_its_share() {
+    let taken = take_after(|data| shell(data, "mv data old; cp -a old data; rm -r old")).await.unwrap();
     assert!(!taken.starts_with("SHORT this cell's disk is a copy"), "the share is held back: {taken}");
     assert_eq!(taken, "39");
 }

@@ -10,6 +10,7 @@ mod error;
 mod files;
 mod folder;
 mod identity;
+mod place;
 mod provision;
 mod user;
 mod validate;
