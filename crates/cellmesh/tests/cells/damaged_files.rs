@@ -4,7 +4,7 @@ use std::fs;
 use std::ops::Range;
 use std::path::Path;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use cellmesh_harness::{Cluster, Cut, ReplyExt, command};
 use itertools::Itertools;
 use rand::rngs::StdRng;
@@ -157,22 +157,24 @@ async fn wait_confirms_nothing_after_damage_took_a_write_until_that_is_accepted(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_transaction_that_damage_tears_is_listed_with_its_range() -> Result<()> {
-    const UNLISTED: &str = "half a transaction is not in lost_writes";
-    const SHIP: &str = "field-1";
-    let status = async {
-        let cluster = start(1, 1).await?;
-        cluster.relay.isolate(SHIP, Cut::Reset);
-        cluster.run(SHIP, command!["MSET", "{t}photo", value(0), "{t}photos", "1"]).await?;
-        cluster.stop(SHIP).await?;
-        harm(&cluster.folder(SHIP).join("data"), ".blob", Harm::Remove, &mut StdRng::seed_from_u64(0))?;
-        cluster.serve(SHIP).await?;
+    for (damaged, cores, fields) in [("field-1", 1, 1), ("core-2", 2, 0)] {
+        let cluster = start(cores, fields).await?;
+        cluster.relay.isolate(damaged, Cut::Reset);
+        cluster.run(damaged, command!["MSET", "{t}photo", value(0), "{t}photos", "1"]).await?;
+        cluster.stop(damaged).await?;
+        harm(&cluster.folder(damaged).join("data"), ".blob", Harm::Remove, &mut StdRng::seed_from_u64(0))?;
+        cluster.serve(damaged).await?;
         cluster.relay.heal();
         cluster.wait_for_reply(DEPOT, "MGET {t}photo {t}photos", "[nil, 1]").await?;
-        cluster.wait_until_caught_up().await?;
-        tokio::time::sleep(std::time::Duration::from_secs(5)).await;
-        cluster.connect(DEPOT).await?.run("MESH STATUS").await?.json::<Value>()
-    };
-    // A known bug. The range is listed only if the depot happens to hear of the write before the ship finds the damage.
-    let is_listed = status.await?["lost_writes"] != Value::Array(Vec::new());
-    cellmesh_harness::may_fail(UNLISTED, is_listed.then_some(()).context(UNLISTED))
+        let place: Value = cluster.connect(DEPOT).await?.run("MESH LOCATE {t}photo").await?.json()?;
+        let is_listed = || async {
+            let status: Value = cluster.connect(DEPOT).await?.run("MESH STATUS").await?.json()?;
+            let [loss] = &status["lost_writes"].as_array().context("there is no list")?[..] else { bail!("{status}") };
+            let stretch = loss["start"].as_str()..=loss["end"].as_str();
+            ensure!(loss["cell"] == damaged && stretch.contains(&place["position"].as_str()), "{loss}");
+            Ok(())
+        };
+        cluster.wait_for("the range in lost_writes", is_listed).await?;
+    }
+    Ok(())
 }

@@ -215,6 +215,11 @@ impl Replica {
         self.decoded_note(LOSS)
     }
 
+    /// The writes that a salvage dropped, where no refill has brought them back, unless they were given up.
+    pub fn dropped_writes(&self) -> Result<Knowledge, Refusal> {
+        Ok(self.loss()?.map(|loss| loss.forgotten.lacked_by(&self.published().knowledge)).unwrap_or_default())
+    }
+
     /// Whether damage may have taken writes that no refill has brought back, and that were not given up.
     pub fn may_lack_saved_writes(&self) -> Result<bool, Refusal> {
         let is_back = |loss: &Loss| !loss.is_unbounded && self.published().knowledge.covers_all(&loss.forgotten);

@@ -42,7 +42,7 @@ pub(crate) enum Message {
     Saved(#[serde(with = "Packed")] Knowledge),
     /// At the start of a link: all the writes of its own that the sender has.
     Own(#[serde(with = "Packed")] Knowledge),
-    /// From a field cell: the writes that it knows its neighbours to have saved, and does not have.
+    /// From a field cell: the writes that it knows itself or its neighbours to have saved, and does not have.
     Hearsay(Hearsay),
     /// The sender has noted those.
     Noted(Hearsay),

@@ -60,6 +60,7 @@ pub(crate) struct Roster {
     has_noted_restore: bool,
     /// The run that found damage, until the loss is accepted.
     damaged_run: Option<Actor>,
+    has_noted_dropped: bool,
     /// They are saved and published at the next poll, without waiting for other news.
     found_disks: LostDisks,
     pub lost_disks: Arc<LostDisks>,
@@ -208,14 +209,14 @@ impl Roster {
             Message::Own(writes) => self.note_saved(from, &backlog_elsewhere(from, &writes, around), around),
             Message::Hearsay(hearsay) => {
                 let near = map.neighborhood(from);
-                for (run, writes) in hearsay.iter().filter(|(run, _)| near.contains(&run.cell)) {
-                    self.board.unsent.note_hearsay(run, writes, around);
+                for told in hearsay.iter().filter(|(run, ..)| near.contains(&run.cell)) {
+                    self.board.unsent.note_hearsay(told, around);
                 }
                 self.outbox.push((from.clone(), Message::Noted(hearsay)));
             }
             Message::Noted(_) if around.own.is_core() => {}
             Message::Noted(noted) => {
-                noted.into_iter().for_each(|(run, writes)| self.board.unsent.note_passed_on(run, writes))
+                noted.into_iter().for_each(|(run, writes, _)| self.board.unsent.note_passed_on(run, writes))
             }
             Message::Forgotten(runs) => self.board.unsent.note_forgotten(from, &runs, around.now.unix_ms),
             Message::Relayed(cells) => {
@@ -243,6 +244,7 @@ impl Roster {
         let uptime = around.now.uptime;
         self.follow_map(around);
         self.publish_lost_disks(around);
+        self.note_dropped(around);
         for (cell, line) in &mut self.lines {
             let urgent = [line.told.own_writes(cell, around), line.told.lost_disks(cell, &self.lost_disks, around)];
             self.outbox.extend(urgent.into_iter().flatten().map(|message| (cell.clone(), message)));
@@ -289,6 +291,18 @@ impl Roster {
             (self.is_changed, self.sole_writes.needs_reading) = (true, around.own.is_core());
             // A full disk refuses it, and the peers tell it again after a restart.
             write(around.replica, LOST_DISKS_NOTE, &self.found_disks).ok();
+        }
+    }
+
+    /// Once the refill has ended, what it did not bring back is lost.
+    fn note_dropped(&mut self, around: &Surroundings) {
+        if self.damaged_run.is_some()
+            && !self.has_noted_dropped
+            && around.replica.damaged().is_empty()
+            && let Ok(dropped) = around.replica.dropped_writes()
+        {
+            self.board.unsent.note_dropped(&dropped, around);
+            (self.has_noted_dropped, self.is_changed) = (true, true);
         }
     }
 

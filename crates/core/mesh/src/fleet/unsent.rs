@@ -96,8 +96,8 @@ pub(super) fn backlog_elsewhere(peer: &CellId, theirs: &Knowledge, around: &Surr
     Vec::from_iter(elsewhere.iter().map(|(span, vector)| (span.clone(), of_runs(vector)))).into()
 }
 
-/// The writes that a field cell passes on the news of.
-pub(crate) type Hearsay = Vec<(Run, Knowledge)>;
+/// The writes that a field cell passes on the news of, and whether they are lost.
+pub(crate) type Hearsay = Vec<(Run, Knowledge, bool)>;
 
 /// One run of a cell, on one disk.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -186,11 +186,15 @@ impl Unsent {
     /// What this field cell knows to be missing of cells other than the peer.
     pub fn hearsay_for(&self, peer: &CellId) -> Hearsay {
         let awaited = self.iter().filter(|(run, awaited)| run.cell != *peer && !awaited.has_arrived());
-        awaited.map(|(run, awaited)| (run.clone(), awaited.saved.over(awaited.missing().iter()))).collect()
+        awaited
+            .map(|(run, awaited)| {
+                (run.clone(), awaited.saved.over(awaited.missing().iter()), awaited.lost_ms.is_some())
+            })
+            .collect()
     }
 
-    /// Notes what a field cell says of one of its neighbours.
-    pub fn note_hearsay(&mut self, run: &Run, writes: &Knowledge, around: &Surroundings) {
+    /// Notes what a field cell says of itself, or of one of its neighbours.
+    pub fn note_hearsay(&mut self, (run, writes, are_lost): &(Run, Knowledge, bool), around: &Surroundings) {
         if let Some(cell) =
             around.map.cell(&run.cell).filter(|cell| run.announced <= cell.announced && run.actor.is_of(&run.cell))
         {
@@ -198,7 +202,20 @@ impl Unsent {
             let dot = |span: &Span| Dot { actor: run.actor, sequence: writes.least(span).get(run.actor) };
             let saved = Vec::from_iter(ranges.map(|span| (span.clone(), Vector::from_iter([dot(&span)]))));
             self.note_saved(&run.cell, run.announced, &saved.into(), around.now.unix_ms);
+            if *are_lost {
+                self.note_forgotten(&run.cell, &[run.actor], around.now.unix_ms);
+            }
         }
+    }
+
+    /// Notes this cell's own among the writes that damage has taken from its disk.
+    pub fn note_dropped(&mut self, dropped: &Knowledge, around: &Surroundings) {
+        let (name, spans) = (around.own.name(), dropped.iter().map(|(span, _)| span.clone()).collect());
+        let own = |span| Vector::from_iter(dropped.most(&span).dots().filter(|dot| dot.actor.is_of(name)));
+        let writes = Vec::from_iter(around.map.ranges_over(&spans).map(|range| (range.span(), own(range.span()))));
+        let runs = Vec::from_iter(writes.iter().flat_map(|(_, own)| own.dots()).map(|dot| dot.actor));
+        self.note_saved(name, around.own.announced, &writes.into(), around.now.unix_ms);
+        self.note_forgotten(name, &runs, around.now.unix_ms);
     }
 
     /// A cell nearer to the core has noted these, so this field cell need not keep them.
