@@ -1,5 +1,7 @@
 //! `MESH CHANGES` at a cell that forwards.
 
+use std::collections::BTreeSet;
+
 use serde_json::Value;
 
 use crate::once::tell_of_loss;
@@ -52,4 +54,30 @@ fn a_key_that_a_rescan_has_had_read_at_a_cell_that_lagged_is_listed_again() {
     world.replicate(first, second);
     let later = std::iter::successors(Some(rest), |last| Some(page_at(&mut world, second, last)));
     assert!(later.take(20).any(|page| page["keys"][0] == listed["keys"][0]));
+}
+
+#[test]
+fn each_listing_that_is_paged_to_its_end_has_all_that_changed_before_it() {
+    let mut world = World::new();
+    let (home, mut cursor) = (world.homes("{t}k")[0], "0".to_owned());
+    let write_all = (0..8).map(|key| format!("INCR {{t}}{key}")).collect::<Vec<_>>().join("; ");
+    // A write before each page in turn, and then a listing with no write beside it.
+    for busy_page in (0..12).flat_map(|page| [Some(page), None]) {
+        world.run_at(home, &write_all);
+        let mut listed = BTreeSet::new();
+        for number in 0.. {
+            if busy_page == Some(number) {
+                world.run_at(home, &write_all);
+            }
+            let page: Value =
+                serde_json::from_str(&world.run_at(home, &format!("MESH CHANGES {cursor} MATCH {{t}}* COUNT 1")))
+                    .unwrap();
+            listed.extend(page["keys"].as_array().unwrap().iter().map(Value::to_string));
+            page["cursor"].as_str().unwrap().clone_into(&mut cursor);
+            if page["more"] == false {
+                break;
+            }
+        }
+        assert_eq!(listed.len(), 8, "{busy_page:?}");
+    }
 }
