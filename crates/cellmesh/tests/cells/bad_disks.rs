@@ -245,6 +245,23 @@ async fn a_cell_on_an_old_kernel_gets_past_a_bad_sector() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_backup_of_a_running_cell_with_a_damaged_manifest_is_not_reported_as_done() -> Result<()> {
+    let cluster = start(1, 0).await?;
+    let [dir, first, second] = ["core-1", "first", "second"].map(|name| cluster.folder(name).display().to_string());
+    cluster.run("core-1", "SET early 1").await?;
+    ensure!(crate::cellmesh().args(["backup", "--dir", &dir, "--to", &first]).output().await?.status.success());
+    let store = cluster.folder("core-1").join("data/store");
+    let manifest = store.join(std::fs::read_to_string(store.join("CURRENT"))?.trim());
+    let bytes = std::fs::read(&manifest)?;
+    let file = std::fs::File::options().write(true).open(manifest)?;
+    std::os::unix::fs::FileExt::write_all_at(&file, &[bytes[bytes.len() - 1] ^ 1], bytes.len() as u64 - 1)?;
+    cluster.run("core-1", "SET late 1").await?;
+    let complaint = crate::complaint_of(&["backup", "--dir", &dir, "--to", &second]).await?;
+    assert!(complaint.contains("is not whole"), "{complaint}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_backup_of_a_damaged_store_is_not_reported_as_done() -> Result<()> {
     let cluster = start(1, 0).await?;
     Crates { count: 100, size_bytes: 20_000 }.write(&cluster, "core-1").await?;

@@ -44,12 +44,14 @@ pub(crate) fn sound_bytes(store: &Path, name: &str) -> io::Result<u64> {
 ///
 /// That manifest may end too early. The log is trimmed only behind a synced record, so after a loss of power it has the
 /// rest, and after damage its replay finds a gap. Until that is known, the tables are kept as they were found.
-pub(crate) fn prepare(store: &Path, as_found: &AsFound) -> Result<(), StorageError> {
+///
+/// Returns whether it has cut an end off the manifest of a store with rows.
+pub(crate) fn prepare(store: &Path, as_found: &AsFound) -> Result<bool, StorageError> {
     let (files, spares, named) = (names_in(store)?, Spares::of(store)?, current(store)?);
     let mut known = Vec::from_iter(files.iter().chain(spares.files()).filter(|name| number(name).is_some()));
     known.sort_by_key(|name| (named.as_ref() == Some(name), number(name)));
     let has_rows = files.iter().chain(spares.files()).any(|name| holds_rows(name));
-    let Some(name) = known.pop() else { return give_up(store, has_rows) };
+    let Some(name) = known.pop() else { return give_up(store, has_rows).map(|()| false) };
     if spares.mend(name)? {
         tracing::error!(file = name, "a damaged file of the store is mended from its spare");
     }
@@ -57,7 +59,7 @@ pub(crate) fn prepare(store: &Path, as_found: &AsFound) -> Result<(), StorageErr
     let bytes = read(&path)?;
     let (sound, rest) = bytes.split_at(sound_end(&bytes));
     if sound.is_empty() {
-        return give_up(store, has_rows);
+        return give_up(store, has_rows).map(|()| false);
     }
     if !is_named || !rest.is_empty() || !spares.files().any(|spared| spared == name) {
         as_found.keep_tables(store, &files)?;
@@ -73,7 +75,7 @@ pub(crate) fn prepare(store: &Path, as_found: &AsFound) -> Result<(), StorageErr
         fs::write(store.join(CURRENT), format!("{name}\n"))?;
         sync(&store.join(CURRENT)).and_then(|()| sync(store))?;
     }
-    Ok(())
+    Ok(has_rows && !rest.is_empty())
 }
 
 /// A store with no rows is made anew, as the first start may have been cut off while it made it.
