@@ -299,6 +299,40 @@ async fn an_import_that_is_cut_off_at_any_line_leaves_no_collection_without_its_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_collection_that_ends_during_an_import_does_not_stay_for_ever() -> Result<()> {
+    let (cluster, folder) = (start(1, 0).await?, tempfile::tempdir()?);
+    let file = folder.path().join("passes.csv");
+    let now_ms = std::time::UNIX_EPOCH.elapsed()?.as_millis();
+    let row = |(member, (key, life_ms))| format!("{key},hash,{member},x,{}\n", now_ms + life_ms);
+    let rows = ["first", "second"].into_iter().cartesian_product([("soon", 4000), ("later", 14_000)]).map(row).join("");
+    fs::write(&file, format!("key,type,member,value,expires_at_ms\n{rows}"))?;
+    let line = TcpListener::bind("127.0.0.1:0").await?;
+    let (mut import, port) = (cellmesh(), line.local_addr()?.port().to_string());
+    let import = import.arg("import").arg(&file).args(["--host", "127.0.0.1", "--port", &port]).output();
+    let carry = async {
+        let (mut tool, mut cell) = (line.accept().await?.0, TcpStream::connect(cluster.address(CELL)?).await?);
+        let ((from_tool, mut to_tool), (mut from_cell, mut to_cell)) = (tool.split(), cell.split());
+        let requests = async {
+            let mut from_tool = BufReader::new(from_tool).split(b'\n');
+            while let Some(text) = from_tool.next_segment().await? {
+                if text == b"second\r" {
+                    let left_ms = (now_ms + 14_100).saturating_sub(std::time::UNIX_EPOCH.elapsed()?.as_millis());
+                    tokio::time::sleep(std::time::Duration::from_millis(left_ms as u64)).await;
+                }
+                to_cell.write_all(&[&text, &b"\n"[..]].concat()).await?;
+            }
+            anyhow::Ok(to_cell.shutdown().await?)
+        };
+        tokio::join!(requests, tokio::io::copy(&mut from_cell, &mut to_tool)).0
+    };
+    let (output, carried) = tokio::join!(import, carry);
+    let output = carried.and(Ok(output?))?;
+    ensure!(output.status.success(), "{output:?}");
+    assert_eq!([cluster.run(CELL, "TTL soon").await?, cluster.run(CELL, "TTL later").await?], ["-2"; 2]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_export_gives_each_value_its_own_deadline() -> Result<()> {
     let (cluster, folder) = (start(1, 0).await?, tempfile::tempdir()?);
     let file = folder.path().join("all.jsonl");

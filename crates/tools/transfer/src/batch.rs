@@ -1,6 +1,6 @@
 //! Sending an import's rows, each with what its deadline needs.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 
 use anyhow::{Context, Result, bail};
 use cellmesh_resp::Reply;
@@ -11,6 +11,8 @@ use crate::write::{Life, Write};
 
 const ROWS_MAX: usize = 2_000;
 const BYTES_MAX: usize = 4 << 20;
+/// A batch seldom takes this long. Keys that end later get their deadline back afterwards, if it did.
+const SOON_MS: i64 = 10_000;
 
 /// Rows that wait to be sent, each with its line.
 #[derive(Default)]
@@ -34,44 +36,78 @@ impl Batch {
     pub fn send(&mut self, connection: &mut dyn Connection) -> Result<()> {
         let mut rows = std::mem::take(&mut self.rows);
         self.bytes = 0;
-        if rows.iter().any(|(_, write)| write.has_expired(i64::MAX)) {
-            let now_ms = time_of(connection)?;
-            self.expired_count += rows.extract_if(.., |(_, write)| write.has_expired(now_ms)).count() as u64;
-        }
-        let mut absent = absent_collections(&rows, connection)?;
-        let (mut requests, mut last) = (Vec::new(), None);
+        let has_deadlines = rows.iter().any(|(_, write)| write.has_expired(i64::MAX));
+        let now_ms = if has_deadlines { time_of(connection)? } else { 0 };
+        self.expired_count += rows.extract_if(.., |(_, write)| write.has_expired(now_ms)).count() as u64;
+        let mut ends = ends_of_collections(&rows, connection)?;
+        let (mut requests, mut last, mut at_risk) = (Vec::new(), None, HashMap::new());
         for (line, write) in rows {
             let key = write.key().to_vec();
-            let is_new = absent.remove(&key);
-            if write.request[0] == b"DEL" {
-                absent.insert(key.clone());
-            }
             let is_like_the_last = last.replace((key.clone(), write.life)) == Some((key.clone(), write.life));
-            let until = |deadline_ms: i64| request(&[b"PEXPIREAT", &key, deadline_ms.to_string().as_bytes()]);
-            let steps = match write.life {
-                // Cut off between the two, it would pass for a live key that has no deadline.
-                Life::AtLeast(deadline_ms) if is_new => {
-                    vec![request(&[b"MULTI"]), write.request, until(deadline_ms), request(&[b"EXEC"])]
+            let until = |deadline_ms: i64, condition: &[&[u8]]| {
+                [request(&[b"PEXPIREAT", &key, deadline_ms.to_string().as_bytes()]), request(condition)].concat()
+            };
+            let atomic = |steps: [Request; 2]| [&[request(&[b"MULTI"])], &steps[..], &[request(&[b"EXEC"])]].concat();
+            let end = ends.get(&key).copied().unwrap_or(End::Never);
+            let end_after = match (write.life, end) {
+                _ if write.request[0] == b"DEL" => End::Absent,
+                (Life::AtLeast(deadline_ms), End::Absent) => End::At(deadline_ms),
+                (Life::AtLeast(deadline_ms), End::At(end_ms)) => End::At(end_ms.min(deadline_ms)),
+                _ => End::Never,
+            };
+            ends.insert(key.clone(), end_after);
+            match (write.life, end_after) {
+                (Life::AtLeast(deadline_ms), End::At(end_ms)) => {
+                    at_risk.insert(key.clone(), (end_ms, (line, until(deadline_ms, &[b"NX"]))))
                 }
-                Life::Settled => vec![write.request],
-                Life::Endless | Life::AtLeast(_) if is_like_the_last => vec![write.request],
-                Life::Endless => vec![write.request, request(&[b"PERSIST", &key])],
-                Life::AtLeast(deadline_ms) => vec![write.request, [until(deadline_ms), request(&[b"GT"])].concat()],
-                Life::Until(deadline_ms) => vec![write.request, until(deadline_ms)],
+                _ => at_risk.remove(&key),
+            };
+            let steps = match (write.life, end, end_after) {
+                // Cut off between the two, it would pass for a live key that has no deadline.
+                (Life::AtLeast(deadline_ms), End::Absent, _) => atomic([write.request, until(deadline_ms, &[])]),
+                // So would a key that ends before this row has run.
+                (Life::AtLeast(deadline_ms), _, End::At(end_ms)) if end_ms < now_ms + SOON_MS => {
+                    [atomic([write.request, until(deadline_ms, &[b"NX"])]), vec![until(deadline_ms, &[b"GT"])]].concat()
+                }
+                (Life::Settled, ..) => vec![write.request],
+                (Life::Endless | Life::AtLeast(_), ..) if is_like_the_last => vec![write.request],
+                (Life::Endless, ..) => vec![write.request, request(&[b"PERSIST", &key])],
+                (Life::AtLeast(deadline_ms), ..) => vec![write.request, until(deadline_ms, &[b"GT"])],
+                (Life::Until(deadline_ms), ..) => vec![write.request, until(deadline_ms, &[])],
             };
             requests.extend(steps.into_iter().map(|step| (line, step)));
         }
-        send(connection, requests).map(drop)
+        send(connection, requests)?;
+        if !at_risk.is_empty() {
+            let ended = now_ms + SOON_MS..=time_of(connection)?;
+            send(
+                connection,
+                at_risk.into_values().filter(|(end_ms, _)| ended.contains(end_ms)).map(|it| it.1).collect(),
+            )?;
+        }
+        Ok(())
     }
 }
 
-/// The keys of the members with a deadline that do not exist yet.
-fn absent_collections(rows: &[(u64, Write)], connection: &mut dyn Connection) -> Result<HashSet<Vec<u8>>> {
+/// The earliest that a collection may end.
+#[derive(Clone, Copy)]
+enum End {
+    Absent,
+    Never,
+    At(i64),
+}
+
+/// For the keys of the members with a deadline.
+fn ends_of_collections(rows: &[(u64, Write)], connection: &mut dyn Connection) -> Result<HashMap<Vec<u8>, End>> {
     let members = rows.iter().filter(|(_, write)| matches!(write.life, Life::AtLeast(_)));
     let members = members.unique_by(|(_, write)| write.key()).collect_vec();
-    let questions = members.iter().map(|(line, write)| (*line, request(&[b"EXISTS", write.key()])));
-    let answers = members.iter().zip(send(connection, questions.collect())?);
-    Ok(answers.filter(|(_, count)| count.as_integer() == Some(0)).map(|((_, write), _)| write.key().to_vec()).collect())
+    let questions = members.iter().map(|(line, write)| (*line, request(&[b"PEXPIRETIME", write.key()])));
+    let ends = send(connection, questions.collect())?.into_iter().map(|answer| match answer.as_integer() {
+        Some(-2) => End::Absent,
+        Some(end_ms @ 0..) => End::At(end_ms),
+        _ => End::Never,
+    });
+    Ok(members.iter().map(|(_, write)| write.key().to_vec()).zip(ends).collect())
 }
 
 /// Deadlines go by the cell's clock.
