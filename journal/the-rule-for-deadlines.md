@@ -19,12 +19,14 @@ writes and a time. A life also keeps the records that are about the same key. `d
 
 | option | fault |
 | --- | --- |
-| all that are concurrent | The keeper must keep every expired key while a cell is dark, and rate limits revive each other's windows. |
+| all that are concurrent | Rate limits revive each other's windows. |
 | a life keeps only what it saw | `PERSIST` ‖ `EXPIRE`, `INCRBY` loses the increment, and a counter's run cannot end in its middle. |
-| lives that overlap in time | `SADD m` again at another cell leaves no trace of the first, so a later `EXPIRE` on the first would lose `m`. |
-| those that held a write in common, and all for a key that cannot show its age (chosen) | Two counters that were made apart keep their own lives. |
+| only lives that overlap in time | `SADD m` again at another cell leaves no trace of the first, so a later `EXPIRE` on the first would lose `m`. |
+| those that held a write in common, and all for a key that cannot show its age | Built first. Two counters that were made apart kept their own lives: [values-3](bugs/values-3-longer-life-loses-when-made-apart.md). |
+| all that are concurrent, but for windows that ended before the life began (chosen) | The keeper can honour it only within a bound. |
 
-The keeper asks the same records whether a dark cell can hold any of their writes, so it deletes early only what no life can keep.
+A lapse tells its last window from the earlier ones. A life that began within the last keeps just that, and one that began before keeps all. So two rate limits
+with windows of one length share only those that overlap.
 
 ## Wrong turns
 
@@ -43,8 +45,8 @@ Earlier releases cannot read the new records.
 
 ## Checks
 
-`rule_of_lives` computes the rule from the whole history of a set, and compares every cell after every step. Of 80,000 histories 2 differed, with seeds
-33538 and 49819, and those were not traced. `random_lives` checks promises on counters and hashes with removals too.
+`rule_of_lives` computes the rule from the whole history of a set, and compares every cell after every step. Seed 49819 once differed because the model was
+wrong: a write under a time that only another write still has shares that write's lives. `random_lives` checks promises on counters and hashes with removals too.
 
 20,000 merged keys that 0.3.0's rules had written were read by the new one. At the time of the merge 84 showed less and 104 more. Those that were looked
 at in the first group had data that a timed life had brought back for good, which now ends with that life.

@@ -11,7 +11,6 @@
 
 **Tests.** `longer_lives::a_member_has_the_longer_life_though_its_own_was_deleted`, and `random_lives`.
 
-**Still open.** The writes of one key can end at different times, and `TTL` shows the last. So a member can end at the deadline that it was given while
-`TTL` says more: if the longer life was deleted and only a write under it is left, if that life's cell had seen a part of the other's data end, or for
-counters that were made apart. The check of the promises met this in 3 of about 96,000 checks. Showing the first end instead was not tried.
-`longer_lives::known_bug_a_member_ends_at_its_own_deadline_while_ttl_shows_a_later_one` shows it.
+**The rest of it.** The writes of one key could still end at different times, and `TTL` showed the last. The check of the promises met that in 3 of about 96,000
+checks. Now a write that would end while a life runs ends with it. Only writes whose lives were deleted can end later, and `TTL` shows the first end.
+`longer_lives::nothing_ends_before_the_time_that_ttl_shows` has both cases, and `random_lives` checks it at every tick.

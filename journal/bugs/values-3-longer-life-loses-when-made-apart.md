@@ -1,9 +1,8 @@
-# The longer life loses for keys that two cells made apart
+# The longer life lost for keys that two cells made apart
 
-**Open. Found** by the tester of values. It came with [the rule for deadlines](../the-rule-for-deadlines.md), whose fourth part takes back the promise that
-of `EXPIRE` ‖ `EXPIRE` or `PERSIST` the longer life wins.
+**Found** by the tester of values. It came with the first fix of [data-16](data-16-the-merge-depended-on-the-keeper.md). A bounded rest is **open**, and cannot be closed.
 
-**How it shows.** On a key that neither cell had:
+**How it showed.** On a key that neither cell had:
 
 | depot ‖ dark ship | after the merge | after 12 s | due |
 | --- | --- | --- | --- |
@@ -11,22 +10,34 @@ of `EXPIRE` ‖ `EXPIRE` or `PERSIST` the longer life wins.
 | `ZINCRBY ann`, `EXPIRE 12` ‖ `ZINCRBY bo`, `PERSIST` | ann, bo | bo | ann, bo |
 | `SET later EX 12` ‖ an earlier `SET earlier EX 1000` | later | earlier | later |
 
-In the last row one session reads the winner and then the value that had lost, with no write between. A set can lose members too, if they had expired
-when their cell set a new life and the longer life had seen none of them. 0.3.0 lost these only if the keeper passed before the cells met.
+In the last row one session read the winner and then the value that had lost. A set lost members too, if they had expired when their cell set a new life
+and the longer life had seen none of them.
 
-**Cause.** `is_dated` in `expiry/held.rs`, and the test for a lapse in `expiry/ends.rs`: a life keeps such data only if both held a write in common.
+**Cause.** A life kept such data only if both held a write in common, so that the keeper could delete it while a cell was dark.
 
-**Three aims conflict.** The keeper cannot know whether a dark cell has made a key of the same name with a longer life. If it deletes the expired key,
-either the longer life never keeps it, as now, or the answer depends on when the keeper passed, as in [data-16](data-16-the-merge-depended-on-the-keeper.md). If it does not,
-every expired key is stored for as long as any cell is dark. Never setting `is_dated` would choose that last way. It was not tried.
-[check-1](check-1-longer-life-loses-on-a-shared-key.md) has a narrower attempt, which failed.
+**Fix.** [The rule](../the-rule-for-deadlines.md) no longer asks what the keeper may delete. A longer life keeps any concurrent one, and what lapsed while it ran.
+The keeper leaves these keys for a dark cell too, but only 1 MiB of them in a range, each for the horizon. Within those bounds the longer life wins, and it
+does not matter when the keeper passed.
 
-**Tests**, in `longer_lives`:
+## Why there must be a bound
 
-- `known_bug_a_counter_that_was_made_apart_lacks_the_longer_life`
-- `known_bug_scores_that_were_counted_apart_lack_the_endless_life`
-- `known_bug_a_string_that_had_lost_shows_once_the_winners_shorter_life_ends`
-- `known_bug_an_endless_life_loses_counts_if_no_other_cell_heard_its_last_write`, and the same for `members`. These play the histories that
-  `an_endless_life_keeps_all_that_its_cell_had_not_seen_end` had before the rule, when they passed.
+Let the core make n keys with random values, which expire while a ship is dark. The ship may have made any one of those names with an earlier `SET` and a
+longer life, and the core cannot tell which. After the merge that key must show the core's value, which only the core has. So the core must be able to give
+each of the n values, and stores them all. A store that keeps less loses the longer life for some key.
 
-`a_counter_or_a_string_that_was_made_apart_keeps_its_own_life` pins the present rule, and must go with a fix.
+For that key the same saved writes give the core's value if the cells meet early, and the ship's if they meet late. So beyond the bound the result either
+depends on timing, or is the ship's value even if they meet at once. The latter was the bug. The keeper now gives up only keys beyond the bound. If it deletes
+one just as the ship links, a session there can read the winner and then the loser.
+
+| option | fault |
+| --- | --- |
+| no bound | Every expired key stays while a cell is dark. KEPT |
+| tie the lives by a write when they meet, if that is in time | It makes the limit sharp, and loses every key whose cells meet later, though it is still stored. A merge would have to write, with no crash between. Not built. |
+| a short wait for each key | A blackout of days would always lose the longer life, however few keys there are. Not built. |
+
+**Tests.** `longer_lives::keys_that_were_made_apart_have_the_longer_life_whenever_their_cells_meet`, `a_longer_life_keeps_what_ended_within_it_though_the_other_cell_set_a_new_life`
+and `an_endless_life_keeps_all_that_its_cell_had_not_seen_end`. The mesh's `expiry::` has the keeper's part, and
+`known_bug_keys_that_were_made_apart_lack_the_longer_life_beyond_the_budget` shows the rest.
+
+**Cost.** Up to 1 MiB for each range with a dark replica, which each deleting walk reads again. A lapse names its earlier writes, at about 12 B a writer, and a
+run keeps one more notch. When two rate limits meet, the window that is running also counts the other cell's last one.

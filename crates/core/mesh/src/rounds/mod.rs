@@ -64,6 +64,8 @@ pub struct RoundsConfig {
     pub step_pause: Duration,
     /// The pause after a step of a survey, which nothing waits for.
     pub survey_step_pause: Duration,
+    /// How much of a range's expired keys waits for a dark cell that never had them, and may have made their like.
+    pub spared_bytes: usize,
 }
 
 impl RoundsConfig {
@@ -77,6 +79,7 @@ impl RoundsConfig {
             units_per_step: 1_024,
             step_pause: Duration::from_millis(10),
             survey_step_pause: (horizon / 1_000).min(Duration::from_millis(100)),
+            spared_bytes: 1 << 20,
         }
     }
 }

@@ -45,7 +45,7 @@ pub(super) struct Findings {
     /// What the cell knew of the range when the survey began.
     pub known: Knowledge,
     pub round_due_ms: Option<u64>,
-    /// It leaves out the keys that wait: those that had expired by the last settlement.
+    /// The keys that wait, which had expired by the last settlement, are due once more after the horizon.
     pub deadline_ms: Option<u64>,
     pub has_waiting_keys: bool,
     /// Whether some number rests on a closing before the last.
@@ -62,6 +62,8 @@ pub(super) struct Pass {
     /// How many units it has passed, and in how many keys it deleted something.
     pub units: usize,
     pub deletions: usize,
+    /// The size of the expired keys that it has left only because a dark cell may have made one of the same name.
+    spared_bytes: usize,
     settled_ms: u64,
     stepped_at: Option<Duration>,
     /// What is left to walk.
@@ -172,10 +174,10 @@ impl Pass {
 
     fn visit_deadlines(&mut self, snapshot: &Snapshot, stored: &StoredUnit, local: &Local) -> Result<(), Refusal> {
         let expiry = snapshot.load(stored, |_| true)?;
-        let mut next_ms = deadline_ms(&expiry);
+        let (mut next_ms, horizon_ms) = (deadline_ms(&expiry), local.config.rounds.horizon.as_millis() as u64);
         if let Work::Expire(Settlement { before_ms, exposed }) = &self.work
             && let Some(absent) = &self.absent
-            && next_ms.is_some_and(|at_ms| at_ms < *before_ms)
+            && let Some(at_ms) = next_ms.filter(|at_ms| at_ms < before_ms)
         {
             let exposed = exposed.as_ref().map(|known| known.within(&Border::around_key(stored.position, &stored.key)));
             let was_passed = |known: &Knowledge, dot| dot == LONG_BEFORE || known.iter().any(|(_, it)| it.has(dot));
@@ -187,9 +189,18 @@ impl Pass {
                 let written = local.replica.execute(&[&stored.key], Access::Upkeep, local.now, |keys, _| {
                     let (key, mut next) = (&mut *keys[0], None);
                     if is_none_exposed || !key_rests_on(key, &is_exposed) {
-                        probe!("rounds: deleted an expired key");
-                        next = delete_some_expired(key, *before_ms, from);
-                        next.is_none().then(|| delete_expired(key, *before_ms));
+                        // A dark cell may have made a key of the same name, with a longer life.
+                        let spared_bytes = (exposed.is_some() && from.is_empty())
+                            .then(|| self.spared_bytes + stored.key.len() + content_bytes(key))
+                            .filter(|bytes| *bytes <= local.config.rounds.spared_bytes);
+                        self.spared_bytes = spared_bytes.unwrap_or(self.spared_bytes);
+                        let settled_ms = before_ms.saturating_sub(spared_bytes.map_or(0, |_| horizon_ms));
+                        // A deadline that was set in the past is stored as 0, and does not tell its age.
+                        if spared_bytes.is_none() || (1..settled_ms).contains(&at_ms) {
+                            probe!("rounds: deleted an expired key");
+                            next = delete_some_expired(key, settled_ms, from);
+                            next.is_none().then(|| delete_expired(key, settled_ms));
+                        }
                     }
                     (key.unit(EXPIRY_UNIT).and_then(deadline_ms), next)
                 })?;
@@ -202,7 +213,10 @@ impl Pass {
                 self.deletions += usize::from(written.dot.is_some() && next_ms != deadline_ms(&expiry));
             }
         }
-        self.findings.has_waiting_keys |= next_ms.take_if(|at_ms| *at_ms < self.settled_ms).is_some();
+        if let Some(at_ms) = next_ms.filter(|at_ms| *at_ms < self.settled_ms) {
+            self.findings.has_waiting_keys = true;
+            next_ms = Some(at_ms.saturating_add(horizon_ms)).filter(|at_ms| *at_ms >= self.settled_ms);
+        }
         earliest(&mut self.findings.deadline_ms, next_ms);
         self.expiry = Some((stored.key.clone(), expiry));
         Ok(())
@@ -231,8 +245,29 @@ impl Pass {
 pub(super) fn begin_pass(range: &Range, work: Work, settled_ms: u64, local: &Local) -> Box<Pass> {
     let rest = range.span();
     let findings = Findings { known: local.replica.published().knowledge.within(&rest), ..Findings::default() };
-    let (units, deletions, stepped_at, expiry, next_member) = Default::default();
-    Box::new(Pass { work, findings, absent: None, units, deletions, settled_ms, stepped_at, rest, expiry, next_member })
+    let (absent, units, deletions, spared_bytes, stepped_at, expiry, next_member) = Default::default();
+    Box::new(Pass {
+        work,
+        findings,
+        absent,
+        units,
+        deletions,
+        spared_bytes,
+        settled_ms,
+        stepped_at,
+        rest,
+        expiry,
+        next_member,
+    })
+}
+
+fn content_bytes(key: &mut dyn Key) -> usize {
+    let mut bytes = 0;
+    key.scan(b"", &mut |unit| {
+        bytes += unit.content_bytes();
+        ControlFlow::Continue(())
+    });
+    bytes
 }
 
 /// Returns when the next such step is due.

@@ -3,9 +3,10 @@
 //! 1. A life gives its time to the writes that its setter saw, a claim to its own and its lives', and a lapse has passed.
 //! 2. A life also *keeps* the writes of each record that is about the same key, but for those that its setter saw end.
 //! 3. A write ends at the latest time that it is given or kept until, and never if there is none.
+//! 4. If that time falls within a life, it ends with that life.
 //!
-//! Records are about the same key if they held a write in common, or each did with a third. A key that is not dated
-//! may have held anything, so its life is kept by any other, unless that one's setter saw it end.
+//! Records are about the same key if they held a write in common, or each did with a third. So is another life, unless
+//! this one's setter saw its line end, and a lapse, as far as it ended after this life began.
 
 use cellmesh_crdt::probe;
 use itertools::Itertools;
@@ -42,6 +43,13 @@ pub(super) fn work_out(lives: &[Life], claims: &[Claim], lapses: &[Lapse]) -> En
     });
     kept.extend(claimed_until);
     let mut ends = latest(kept.iter().map(|(end_ms, writes)| (*end_ms, writes)).chain(others));
+    for life in lives.iter().sorted_by_key(|life| life.record.end_ms) {
+        let is_within = |end_ms: &u64| (life.began_ms.max(LONG_AGO_MS + 1)..life.record.end_ms).contains(end_ms);
+        if ends.iter().any(|(end_ms, _)| is_within(end_ms)) {
+            let moved = |end_ms: &u64| if is_within(end_ms) { life.record.end_ms } else { *end_ms };
+            ends = latest(ends.iter().map(|(end_ms, writes)| (moved(end_ms), writes)));
+        }
+    }
 
     // An edit of a document can outlast its lapse. It then ends with the life.
     for life in lives.iter().filter(|life| !life.past.writes.is_empty()) {
@@ -77,9 +85,8 @@ fn kept_by<'a>(
 ) -> (Stretches, bool) {
     let (past, began_ms) = (&life.past, life.began_ms);
     let keeps_all = life.is_of_0_3 && !life.has_time();
-    let may_be_same = |record: &Record| (keeps_all || !record.is_dated) && !past.writes.meets(&record.held);
     let is_kept_anyway = |other: &Life| match (life.is_of_0_3 && other.is_of_0_3, other.record.end_ms) {
-        (false, _) => may_be_same(&other.record),
+        (false, _) => !other.record.roots.iter().any(|root| past.writes.has(*root)),
         (true, LONG_AGO_MS) => true,
         // Those releases gave a key one deadline, but for a life that had ended before the other's cell started anew.
         (true, end_ms) => {
@@ -88,8 +95,11 @@ fn kept_by<'a>(
         }
     };
     let is_revived_anyway = |lapse: &Lapse| {
+        if !lapse.is_of_0_3 {
+            return began_ms <= if lapse.earlier.is_empty() { lapse.ended_ms } else { lapse.earlier_ended_ms };
+        }
         let unseen_end_ms = [lapse.earlier_ended_ms, lapse.ended_ms].into_iter().find(|end_ms| *end_ms > past.ended_ms);
-        unseen_end_ms.is_some_and(|end_ms| keeps_all || (lapse.is_of_0_3 && began_ms <= end_ms))
+        unseen_end_ms.is_some_and(|end_ms| keeps_all || began_ms <= end_ms)
     };
 
     let (mut lives_left, mut lapses_left) = (SmallVec::<[_; 2]>::from_iter(lives), Vec::from_iter(lapses));
@@ -123,13 +133,14 @@ fn kept_by<'a>(
             true => claim.named.iter().any(|named| record.writes.has(*named) && !past.writes.has(*named)),
             false => claim.is_in_line(&record.roots),
         };
-        // If its lives were deleted, the key may have been made again since it ended.
-        let is_orphan_of_same =
-            may_be_same(claim) && began_ms <= claim.end_ms && !claim.named.iter().any(|named| past.writes.has(*named));
-        match kept[..count].iter().any(is_under) || held.meets(&claim.held) || is_orphan_of_same {
+        match kept[..count].iter().any(is_under) || held.meets(&claim.held) {
             true => kept.push(claim),
             false => is_all = false,
         }
     }
-    (kept.iter().flat_map(|record| record.writes.iter()).collect::<Stretches>().without(&past.writes), is_all)
+    // Two rate limits that ran apart must not bring back all of each other's windows.
+    let overlapped = lapses_left.iter().filter(|lapse| !lapse.is_of_0_3 && began_ms <= lapse.ended_ms);
+    let kept: Stretches = kept.iter().flat_map(|record| record.writes.iter()).collect();
+    let kept = overlapped.fold(kept, |kept, lapse| kept.with(&lapse.record.writes.without(&lapse.earlier)));
+    (kept.without(&past.writes), is_all)
 }

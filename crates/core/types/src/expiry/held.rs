@@ -1,8 +1,8 @@
 //! What a key held when a life was set, by which cells tell whether two lives are about the same key.
 //!
 //! An assignment or a member may have taken the place of older ones without a trace. So only two kinds of key are
-//! *dated*, and can show when they began: a string that `SET … EX` made, and a small key of increments alone. Only a
-//! cell that has one of its writes can lengthen the life of a dated key, so no other dark cell delays its deletion.
+//! *dated*, and can show when they began: a string that `SET … EX` made, and a small key of increments alone. A
+//! dark cell that has none of its writes can lengthen its life only by making its like, so it waits for one only within bounds.
 
 use std::ops::ControlFlow;
 
@@ -91,7 +91,7 @@ fn uncut(run: &Run, unit: &Unit) -> Stretch {
     (cut.map_or(run.first.sequence, |cut| cut.seen_sequence.saturating_add(1)), run.item.version.dot)
 }
 
-/// Whether a cell that has the chosen writes could lengthen a life of the key.
+/// Whether a cell that has the chosen writes may have the key.
 pub fn key_rests_on(key: &mut dyn Key, is_chosen: &dyn Fn(Dot) -> bool) -> bool {
     scan_prefix(
         key,
@@ -100,7 +100,7 @@ pub fn key_rests_on(key: &mut dyn Key, is_chosen: &dyn Fn(Dot) -> bool) -> bool 
     )
 }
 
-/// Whether one unit shows that it could.
+/// Whether one unit shows that it may.
 pub fn rests_on(unit: &Unit, is_chosen: &dyn Fn(Dot) -> bool) -> bool {
     let run_of = |item| Run::decode(item).map(|run| run.first).or_else(|| Cut::decode(item).map(|cut| cut.run));
     let may_be_known = |it: &Record| {

@@ -40,6 +40,8 @@ pub(super) struct Lapse {
     pub ended_ms: u64,
     /// When the life before that one ended, or 0.
     pub earlier_ended_ms: u64,
+    /// The writes that had ended by then.
+    pub earlier: Stretches,
     /// Whether a release up to 0.3 wrote it, which did not say what the key had held.
     pub is_of_0_3: bool,
 }
@@ -56,20 +58,22 @@ impl Lapse {
         let is_spared = !named.is_empty() && named.iter().all(|life| is_replaced(*life, &roots));
         let spared = lives.iter().fold(claimed.clone(), |left, life| left.without(&life.past.writes));
         let writes = past.writes.with(&if is_spared { claimed.without(&spared) } else { claimed });
+        let (held, tail) = postcard::take_from_bytes(rest).unwrap_or_else(|_| (writes.clone(), &[]));
         let record = Record {
             part: Blob::new(LAPSES),
             dot: version.dot,
             end_ms: LONG_AGO_MS,
-            held: postcard::from_bytes(rest).unwrap_or_else(|_| writes.clone()),
+            held,
             writes,
             is_dated: !rest.is_empty(),
             named: Dots::new(),
             roots: Dots::new(),
         };
-        Some(Self { record, ended_ms: past.ended_ms, earlier_ended_ms, is_of_0_3: rest.is_empty() })
+        let earlier = postcard::from_bytes(tail).unwrap_or_default();
+        Some(Self { record, ended_ms: past.ended_ms, earlier_ended_ms, earlier, is_of_0_3: rest.is_empty() })
     }
 
-    pub fn encode(past: &Past, earlier_ended_ms: u64, held: &Stretches) -> Blob {
-        payload::encode(&(past, earlier_ended_ms, Claimed::default(), held))
+    pub fn encode(past: &Past, earlier_ended_ms: u64, held: &Stretches, earlier: &Stretches) -> Blob {
+        payload::encode(&(past, earlier_ended_ms, Claimed::default(), held, earlier))
     }
 }

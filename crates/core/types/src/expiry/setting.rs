@@ -117,6 +117,10 @@ fn write_lapse(key: &mut dyn Key, replaced: &Expiry, past: &Past) {
         let held: Stretches = replaced.records().flat_map(|record| record.held.iter()).collect();
         let ends_ms = replaced.lapses.iter().flat_map(|lapse| [lapse.earlier_ended_ms, lapse.ended_ms]);
         let earlier_ms = ends_ms.filter(|end_ms| *end_ms < past.ended_ms).max().unwrap_or_default();
-        key.put(EXPIRY_UNIT, LAPSES, 0, Lapse::encode(past, earlier_ms, &held.without_gaps().common(&past.writes)));
+        let earlier =
+            replaced.lapses.iter().map(|it| if it.ended_ms < past.ended_ms { &it.record.writes } else { &it.earlier });
+        let earlier = earlier.flat_map(Stretches::iter).collect::<Stretches>().common(&past.writes);
+        let held = held.without_gaps().common(&past.writes);
+        key.put(EXPIRY_UNIT, LAPSES, 0, Lapse::encode(past, earlier_ms, &held, &earlier));
     }
 }

@@ -9,18 +9,18 @@ use super::stretches::{Stretch, Stretches};
 use super::traces::{keep_ends, leaving_traces, remove_records};
 use super::{EXPIRY_UNIT, Expiry, Survivors, delete_ended, has_passed, read, shown};
 
-/// The key's deadline: the last time at which anything that shows ends.
+/// The key's deadline: the first time at which anything that shows ends.
 pub(crate) fn end_of_key_ms(key: &mut dyn Key, survivors: &mut Option<Box<Survivors>>) -> Option<u64> {
     let expiry = read(key);
     shown_end_ms(key, survivors, &expiry)
 }
 
 fn shown_end_ms(key: &mut dyn Key, survivors: &mut Option<Box<Survivors>>, expiry: &Expiry) -> Option<u64> {
-    coming_ms(expiry, key.clock_ms()).find(|end_ms| ends_anything(key, survivors, expiry, *end_ms, Values::Winning))
+    coming_ms(expiry, key.clock_ms()).rfind(|end_ms| ends_anything(key, survivors, expiry, *end_ms, Values::Winning))
 }
 
-fn coming_ms(expiry: &Expiry, clock_ms: u64) -> impl Iterator<Item = u64> {
-    expiry.ends_ms().take_while(move |end_ms| !has_passed(*end_ms, clock_ms))
+fn coming_ms(expiry: &Expiry, clock_ms: u64) -> impl DoubleEndedIterator<Item = u64> {
+    expiry.ends_ms().filter(move |end_ms| !has_passed(*end_ms, clock_ms))
 }
 
 /// What a write falls under. Later times that would take nothing are removed, since other writes have replaced all

@@ -3,7 +3,7 @@
 //! A counter that starts anew goes on with its old run, so that a rate limit does not gain a run for each window. A
 //! *notch* notes the run's total at that point. It counts as a cut for as long as the write that it notes has ended.
 //!
-//! A longer life may need any notch, but a run keeps only its first few and its last. So whoever sets a deadline on
+//! A longer life may need any notch, but a run keeps only its first few and its last two. So whoever sets a deadline on
 //! a run with that many writes the notch that it needs again, and it then arrives together with the deadline.
 
 use cellmesh_crdt::{Blob, Dot, Key, Unit};
@@ -37,7 +37,12 @@ impl<'a> Run<'a> {
 
     /// The notches that a new one takes the place of.
     pub(super) fn spare_notches(&self, unit: &'a Unit) -> impl Iterator<Item = Blob> + use<'a> {
-        self.notches(unit).map(|notch| notch.item.part.clone()).dedup().skip(KEPT)
+        self.notches(unit)
+            .map(|notch| notch.item.part.clone())
+            .dedup()
+            .skip(KEPT)
+            .tuple_windows()
+            .map(|(spare, _)| spare)
     }
 
     /// The last mark or notch that notes a write which has ended.

@@ -200,21 +200,9 @@ fn a_key_rests_on_what_a_dark_cell_had_of_it_whatever_came_since() {
 
 #[test]
 fn an_endless_life_keeps_all_that_its_cell_had_not_seen_end() {
-    for is_counter in [false, true] {
-        check_endless_lives(is_counter, true);
+    for (is_counter, is_last_write_shared) in [false, true].into_iter().cartesian_product([false, true]) {
+        check_endless_lives(is_counter, is_last_write_shared);
     }
-}
-
-#[test]
-#[should_panic(expected = ", counter")]
-fn known_bug_an_endless_life_loses_counts_if_no_other_cell_heard_its_last_write() {
-    check_endless_lives(true, false);
-}
-
-#[test]
-#[should_panic(expected = ", set")]
-fn known_bug_an_endless_life_loses_members_if_no_other_cell_heard_its_last_write() {
-    check_endless_lives(false, false);
 }
 
 /// One cell gives the key an endless life in the dark. The others add to it, slide its deadline and let it expire.
@@ -313,14 +301,6 @@ fn a_key_shows_a_deadline_while_anything_of_it_is_to_end() {
     ));
 }
 
-/// The keeper may delete such a key while the other cell is dark.
-#[test]
-fn a_counter_or_a_string_that_was_made_apart_keeps_its_own_life() {
-    play("a: INCR k; a: EXPIRE k 6; b: INCRBY k 10; b: EXPIRE k 50; all: TTL k = 50; wait 7; all: GET k = 10");
-    play("b: SET k dark EX 50; a: SET k core EX 6; all: GET k = core; wait 7; all: GET k = dark");
-    play("a: INCR k; a: EXPIRE k 6; b: INCRBY k 10; b: EXPIRE k 50; merge; a: INCR k; wait 7; all: GET k = 12");
-}
-
 #[test]
 fn a_deadline_takes_no_edit_from_a_text_that_outlives_it() {
     play(
@@ -357,44 +337,49 @@ fn a_stored_life_spares_no_write_that_its_cell_saw_end() {
     assert_eq!(b.run("SMEMBERS k"), "[new]");
 }
 
-/// The writes of a key can end at different times, and `TTL` shows only the last.
 #[test]
-#[should_panic(expected = "SMEMBERS k at cell")]
-fn known_bug_a_member_ends_at_its_own_deadline_while_ttl_shows_a_later_one() {
+fn nothing_ends_before_the_time_that_ttl_shows() {
     play(
         "a: SADD k m; a: EXPIRE k 1000; b hears a; b: SADD k n; a: DEL k; a: SADD k o; a: EXPIRE k 9; \
-         all: TTL k = 1000; wait 10; all: SMEMBERS k = [n, o]",
+         all: TTL k = 9; wait 10; all: SMEMBERS k = [n]; all: TTL k = 990",
     );
-}
-
-#[test]
-#[should_panic(expected = "GET k at cell")]
-fn known_bug_a_counter_that_was_made_apart_lacks_the_longer_life() {
-    play("a: INCR k; a: EXPIRE k 12; b: INCRBY k 10; b: EXPIRE k 1000; all: TTL k = 1000; wait 13; all: GET k = 11");
-}
-
-#[test]
-#[should_panic(expected = "ZRANGE k 0 -1 at cell")]
-fn known_bug_scores_that_were_counted_apart_lack_the_endless_life() {
     play(
-        "a: ZINCRBY k 1 ann; a: EXPIRE k 12; b: ZINCRBY k 1 bo; b: PERSIST k; all: ZCARD k = 2; wait 13; \
-         all: ZRANGE k 0 -1 = [ann, bo]",
+        "a: SADD k m; a: EXPIRE k 6; merge; b: EXPIRE k 12; wait 7; a: SADD k n; a: EXPIRE k 1000; \
+         all: TTL k = 1000; wait 10; all: SMEMBERS k = [m, n]",
     );
 }
 
 #[test]
-#[should_panic(expected = "left: \"earlier\"")]
-fn known_bug_a_string_that_had_lost_shows_once_the_winners_shorter_life_ends() {
-    play("b: SET k earlier EX 1000; a: SET k later EX 12; all: GET k = later; wait 13; all: GET k = later");
+fn keys_that_were_made_apart_have_the_longer_life_whenever_their_cells_meet() {
+    let cases = [
+        ("b: INCRBY k 10; b: EXPIRE k 1000; a: INCR k; a: EXPIRE k 12", "GET k = 11"),
+        ("b: ZINCRBY k 1 bo; b: PERSIST k; a: ZINCRBY k 1 ann; a: EXPIRE k 12", "ZRANGE k 0 -1 = [ann, bo]"),
+        ("b: SET k earlier EX 1000; a: SET k later EX 12", "GET k = later"),
+        (
+            "a: HINCRBY k f 1; merge; a: DEL k; a: HINCRBY k f 10; a: EXPIRE k 10; b: HINCRBY k f 100; b: EXPIRE k 1000",
+            "HGET k f = 110",
+        ),
+    ];
+    for (apart, check) in cases {
+        play(&format!("{apart}; all: {check}; wait 13; all: {check}"));
+        play(&format!("{apart}; wait 13; all: {check}"));
+    }
 }
 
 #[test]
-#[should_panic(expected = "left: \"100\"")]
-fn known_bug_a_shared_counter_that_was_deleted_and_made_again_lacks_the_longer_life() {
-    play(
-        "a: HINCRBY k f 1; merge; a: DEL k; a: HINCRBY k f 10; a: EXPIRE k 10; b: HINCRBY k f 100; b: EXPIRE k 1000; \
-         all: HGET k f = 110; wait 11; all: HGET k f = 110",
-    );
+fn a_longer_life_keeps_what_ended_within_it_though_the_other_cell_set_a_new_life() {
+    for (add, check) in [("SADD k", "SMEMBERS k = [1, 10, 100]"), ("INCRBY k", "GET k = 111")] {
+        let again = format!("b: {add} 10; b: EXPIRE k 6; wait 7; b: {add} 100; b: EXPIRE k 6");
+        play(&format!("a: {add} 1; a: EXPIRE k 500; {again}; all: {check}; wait 7; all: {check}"));
+    }
+}
+
+#[test]
+fn rate_limits_that_ran_apart_share_only_the_windows_that_overlap() {
+    let window = "a: INCR k; a: EXPIRE k 6; wait 3; b: INCRBY k 100; b: EXPIRE k 6; wait 4; ";
+    for count in 1..10 {
+        play(&format!("{}a: INCR k; a: EXPIRE k 6; all: GET k = 102; wait 7; all: GET k = nil", window.repeat(count)));
+    }
 }
 
 #[test]

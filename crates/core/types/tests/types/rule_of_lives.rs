@@ -16,9 +16,14 @@ struct Event {
     end_ms: u64,
     /// For a life, when the first of those was set that it goes on from.
     began_ms: u64,
+    /// For a life, the first ones of all that it goes on from.
+    roots: u64,
     /// The steps that its cell had heard of, and those of them that had not ended there.
     heard: u64,
     live: u64,
+    /// For a life, the last two times at which its cell saw data end, the later first, and what had ended by the other.
+    lapsed_ms: [u64; 2],
+    earlier: u64,
     /// For a write, the lives that it was made under.
     under: u64,
     /// Its cell's last writes under a deadline. It says their time again, or gives them its own if it goes on with them.
@@ -50,17 +55,20 @@ fn kept_by(life: &Event, events: &[Event]) -> u64 {
     let mut kept = life.bit | life.live;
     for other in standing(events).cycle().take(standing(events).count().pow(2) + 1) {
         let expired = other.heard & !other.live;
+        if life.began_ms <= other.lapsed_ms[usize::from(other.earlier != 0)] {
+            kept |= expired & !ended;
+        }
         if expired & kept & writes != 0 {
             kept |= other.bit | other.heard;
         }
-        if other.live & writes & kept != 0 || other.live & writes & ended == 0 {
+        if other.live & writes & kept != 0 || other.roots & ended == 0 {
             kept |= other.bit | other.live;
         }
         kept &= !ended;
     }
-    let is_kept =
-        |write: &&Event| write.under & kept != 0 || (write.under & ended == 0 && life.began_ms <= write.end_ms);
-    (kept | bits(events.iter().filter(|it| has_own_time(it, events)).filter(is_kept))) & !ended
+    let claimed = bits(events.iter().filter(|write| has_own_time(write, events) && write.under & kept != 0));
+    let overlapped = standing(events).filter(|other| life.began_ms <= other.lapsed_ms[0]);
+    overlapped.fold(kept | claimed, |kept, other| kept | other.heard & !other.live & !other.earlier) & !ended
 }
 
 fn end_ms(event: &Event, events: &[Event]) -> u64 {
@@ -73,7 +81,22 @@ fn end_ms(event: &Event, events: &[Event]) -> u64 {
     let covering = bits(standing(events).filter(covers).filter(|_| !is_expired));
     let shared =
         events.iter().filter(|it| has_own_time(it, events) && (it.under & covering != 0 || it.bit == event.bit));
-    kept.chain(lapsed).chain(shared.map(|write| write.end_ms)).max().unwrap_or(NEVER)
+    let mut end_ms = kept.chain(lapsed).chain(shared.map(|write| write.end_ms)).max().unwrap_or(NEVER);
+    while let Some(life) = standing(events).find(|life| (life.began_ms..life.end_ms).contains(&end_ms)) {
+        end_ms = life.end_ms;
+    }
+    end_ms
+}
+
+/// Notes in a new life what its cell takes for ended.
+fn note_lapse(life: &mut Event, known: &[Event], now_ms: u64) {
+    let lapsed = || standing(known).filter(|it| it.heard & !it.live != 0);
+    let ends_ms = known.iter().map(|it| end_ms(it, known)).filter(|end_ms| *end_ms < now_ms);
+    let deleted_ms = standing(known).any(|it| end_ms(it, known) == 0).then_some(now_ms);
+    let last_ms = ends_ms.chain(deleted_ms).chain(lapsed().map(|it| it.lapsed_ms[0])).max().unwrap_or(0);
+    let earlier_ms = lapsed().flat_map(|it| it.lapsed_ms).filter(|end_ms| *end_ms < last_ms).max().unwrap_or(0);
+    let earlier = lapsed().map(|it| if it.lapsed_ms[0] < last_ms { it.heard & !it.live } else { it.earlier });
+    (life.lapsed_ms, life.earlier) = ([last_ms, earlier_ms], earlier.fold(0, |all, some| all | some) & !life.live);
 }
 
 /// The events that a cell has heard of.
@@ -101,8 +124,8 @@ fn shows_what_the_rule_gives(steps: &[Step], deletes: bool) -> Verdict {
             let known = known(heard[here], &events);
             let mut event =
                 Event { bit, last_word: bit, heard: heard[here], live: live(&known, now_ms), ..Event::default() };
-            let shown = known.iter().filter(|it| !it.is_life && event.live & it.bit != 0);
-            let deadline_ms = shown.clone().map(|it| end_ms(it, &known)).filter(|end_ms| *end_ms != NEVER).max();
+            let shown = Vec::from_iter(known.iter().filter(|it| !it.is_life && event.live & it.bit != 0));
+            let deadline_ms = shown.iter().map(|it| end_ms(it, &known)).filter(|end_ms| *end_ms != NEVER).min();
             let line;
             (line, event.end_ms) = match step {
                 Step::Expire(_, 0) => ("PEXPIRE k 0".to_owned(), 0),
@@ -113,8 +136,20 @@ fn shows_what_the_rule_gives(steps: &[Step], deletes: bool) -> Verdict {
             let running = standing(&known).filter(|life| event.live & life.bit != 0);
             event.began_ms = running.clone().map(|life| life.began_ms).min().unwrap_or(now_ms);
             event.is_life = !matches!(step, Step::Add(..));
-            if !event.is_life && deadline_ms.is_some() {
-                event.under = bits(running.filter(|life| life.end_ms != NEVER));
+            let timed = shown.iter().filter(|it| has_own_time(it, &known));
+            if event.is_life {
+                let lives = timed.fold(bits(running), |lives, write| lives | write.under);
+                let roots = known.iter().filter(|it| lives & it.bit != 0).fold(0, |all, life| all | life.roots);
+                event.roots = if roots == 0 { bit } else { roots };
+            } else if let Some(at_ms) = deadline_ms {
+                let lives = running.filter(|it| it.end_ms == at_ms || end_ms(it, &known) <= at_ms);
+                // If no life ends then, it shares the lives of the writes that do.
+                let is_of_a_life = lives.clone().any(|life| end_ms(life, &known) >= at_ms);
+                let shared = timed.filter(|it| !is_of_a_life && end_ms(it, &known) == at_ms);
+                event.under = shared.fold(bits(lives), |under, write| under | write.under);
+            }
+            if event.is_life && event.heard & !event.live != 0 {
+                note_lapse(&mut event, &known, now_ms);
             }
             let last = known.iter().find(|it| it.bit == last_writes[here] && has_own_time(it, &known));
             if let Some(last) = last.filter(|_| !event.is_life) {
@@ -123,7 +158,7 @@ fn shows_what_the_rule_gives(steps: &[Step], deletes: bool) -> Verdict {
             }
             last_writes[here] = if event.is_life { last_writes[here] } else { bit };
             cells[here].run(&line);
-            if !event.is_life || shown.count() > 0 {
+            if !event.is_life || !shown.is_empty() {
                 heard[here] |= bit;
                 events.push(event);
             }
