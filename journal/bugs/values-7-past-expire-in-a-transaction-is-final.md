@@ -1,14 +1,19 @@
-# An `EXPIRE` in the past is final if its transaction writes the key again
+# An `EXPIRE` in the past was final if its transaction wrote the key again
 
-**Open. Found** by the tester of values. 0.3.0 has it too.
+**Found** by the tester of values. 0.3.0 has it too. A rest is **open**.
 
-**How it shows.** Both cells have `SADD k old`. `PERSIST k` ‖ `MULTI`, `EXPIRE k 0`, `SADD k new`, `EXEC` ends as `[new]`. Without the transaction it ends as
+**How it showed.** Both cells have `SADD k old`. `PERSIST k` ‖ `MULTI`, `EXPIRE k 0`, `SADD k new`, `EXEC` ended as `[new]`. Without the transaction it ends as
 `[new, old]`, which is what the longer life promises.
 
 **Cause.** A transaction's writes share one dot, and deadlines name writes by their dots. The deadline would hide `new` along with `old`, so
-`read_for_write` deletes what has ended at once.
+`read_for_write` deleted what had ended at once.
 
-**No fix was tried.** The life would have to give up its own dot, after deleting only what the transaction had written before it. Lapses, marks and the
-keeper all take a life to cover its own dot, so that is no small change.
+**Fix.** That write now swaps the life for a lapse, which names only committed dots. So `old` stays stored and hidden, for a longer life to keep.
 
-**Test.** `longer_lives::known_bug_a_past_deadline_with_a_write_after_it_in_one_transaction_beats_a_longer_life`.
+**Still open.** A member that the same transaction wrote *before* the `EXPIRE` has the dot of those after it, and is deleted. So is a string or a document.
+No record of dots can tell the two apart. A second dot for one transaction would change the log and tokens' receipts, and was not tried.
+
+**Tests.** `longer_lives::a_longer_life_overrules_a_past_deadline_with_a_write_after_it_in_one_transaction`, and
+`known_bug_a_longer_life_lacks_what_a_transaction_wrote_before_a_past_deadline`.
+
+**Cost.** Such a write reads the whole key once.

@@ -1,6 +1,6 @@
 //! Setting a life, which replaces every record that the cell has seen.
 
-use cellmesh_crdt::{Dot, Key, Vector, probe};
+use cellmesh_crdt::{Dot, Key, Unit, Vector, probe};
 
 use super::held::{Held, Origin};
 use super::lapse::{EARLIER_PAST, LAPSES, Lapse, Past};
@@ -11,7 +11,8 @@ use super::stretches::{Stretches, only};
 use super::traces::{leaving_traces, remove_parts};
 use super::{EXPIRY_UNIT, Expiry, LONG_AGO_MS, Survivors, expire_unit, has_passed, read, shown};
 use crate::index::{self, Writers};
-use crate::number;
+use crate::kind::for_each_unit;
+use crate::number::{self, Item, Role};
 
 /// What a `SET … EX` must know of a key that exists, before it replaces it.
 pub(crate) fn origin(key: &mut dyn Key, survivors: &mut Option<Box<Survivors>>) -> Origin {
@@ -58,13 +59,38 @@ pub(crate) fn set_deadline(
     };
     let began_ms = lives().map(|life| life.began_ms).min().unwrap_or(clock_ms);
     leaving_traces(key, |key| {
-        remove_parts(key, |part| !holds_notes(part) && ![LAPSES, EARLIER_PAST].contains(&&*part.name));
+        remove_lives_and_claims(key);
         write_lapse(key, &replaced, &life.past);
         if !lifted.is_empty() {
             Retired::replace_recent(key, other_notes);
         }
         key.put(EXPIRY_UNIT, DEADLINES, began_ms, life.encode());
     });
+}
+
+/// Swaps a life that the present transaction has set in the past for a lapse, which spares the transaction's later writes.
+/// The members that it has written so far share their dot, and so are deleted.
+pub(super) fn lapse_at_once(key: &mut dyn Key, survivors: &mut Option<Box<Survivors>>, expiry: &Expiry) {
+    let (actor, clock_ms, mut written) = (key.actor(), key.clock_ms(), Vec::new());
+    let mut past = past(key, survivors, expiry);
+    let uncommitted = (key.seen().get(actor) + 1, Dot::pending(actor));
+    past.writes = past.writes.without(&Stretches::from_iter([uncommitted]));
+    for_each_unit(key, b"", |unit| written.extend(has_pending_value(unit).then(|| unit.name.clone())));
+    written.iter().for_each(|name| expire_unit(key, name, expiry, clock_ms));
+    leaving_traces(key, |key| {
+        remove_lives_and_claims(key);
+        write_lapse(key, expiry, &past);
+    });
+}
+
+fn has_pending_value(unit: &Unit) -> bool {
+    let plain = unit.parts.iter().filter(|part| !number::is_number_part(part)).flat_map(|part| &part.versions);
+    let runs = Item::all(number::number_parts(unit)).filter(|item| item.role == Role::Run);
+    plain.chain(runs.map(|run| run.version)).any(|version| version.dot.is_pending())
+}
+
+fn remove_lives_and_claims(key: &mut dyn Key) {
+    remove_parts(key, |part| !holds_notes(part) && ![LAPSES, EARLIER_PAST].contains(&&*part.name));
 }
 
 /// Notes how far each run has come, and returns the highest dot of each other actor in the key.

@@ -5,9 +5,10 @@ use cellmesh_crdt::{Dot, Key, probe};
 use super::claim::{Claim, Terms};
 use super::record::{NEVER, Record, distinct};
 use super::searches::{Values, holds_any};
+use super::setting::lapse_at_once;
 use super::stretches::{Stretch, Stretches};
 use super::traces::{keep_ends, leaving_traces, remove_records};
-use super::{EXPIRY_UNIT, Expiry, Survivors, delete_ended, has_passed, read, shown};
+use super::{EXPIRY_UNIT, Expiry, Survivors, has_passed, read, shown};
 
 /// The key's deadline: the first time at which anything that shows ends.
 pub(crate) fn end_of_key_ms(key: &mut dyn Key, survivors: &mut Option<Box<Survivors>>) -> Option<u64> {
@@ -29,7 +30,7 @@ pub(crate) fn read_for_write(key: &mut dyn Key, survivors: &mut Option<Box<Survi
     let (mut expiry, clock_ms, actor) = (read(key), key.clock_ms(), key.actor());
     // A transaction's writes share one dot, so those after its own deadline could not be told from those before.
     if expiry.has_ended(Dot::pending(actor), clock_ms) {
-        delete_ended(key, &expiry, clock_ms);
+        lapse_at_once(key, survivors, &expiry);
         (expiry, *survivors) = (read(key), Survivors::renew(None, key));
     }
     let under_ms = shown_end_ms(key, survivors, &expiry);

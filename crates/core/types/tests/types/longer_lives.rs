@@ -382,15 +382,38 @@ fn rate_limits_that_ran_apart_share_only_the_windows_that_overlap() {
     }
 }
 
-#[test]
-#[should_panic(expected = "left: \"[new]\"")]
-fn known_bug_a_past_deadline_with_a_write_after_it_in_one_transaction_beats_a_longer_life() {
-    let [mut a, mut b, _] = play("a: SADD k old; merge; a: PERSIST k");
+/// What a read gives at a cell that runs these writes in one transaction, and then beside a concurrent `PERSIST`.
+fn read_after_transaction(start: &str, writes: &[&str], read: &str) -> [String; 2] {
+    let [mut a, mut b, _] = play(&format!("{start}; merge; a: PERSIST k"));
     b.with_key("k", |key| {
-        for args in [[&b"EXPIRE"[..], b"k", b"0"], [b"SADD", b"k", b"new"]] {
+        for args in writes.iter().map(|line| line.split(' ').map(str::as_bytes).collect_vec()) {
             Command::find(args[0]).unwrap().run(&args, &mut [&mut *key]);
         }
     });
     a.hear(&b);
-    assert_eq!(a.run("SMEMBERS k"), "[new, old]");
+    [b.run(read), a.run(read)]
+}
+
+#[test]
+fn a_longer_life_overrules_a_past_deadline_with_a_write_after_it_in_one_transaction() {
+    for maker in ["a", "b"] {
+        for (add, read, due) in [
+            ("SADD k", "SMEMBERS k", ["[10]", "[1, 10]"]),
+            ("INCRBY k", "GET k", ["10", "11"]),
+            ("HINCRBY k f", "HGET k f", ["10", "11"]),
+        ] {
+            let (start, write) = (format!("{maker}: {add} 1"), format!("{add} 10"));
+            assert_eq!(read_after_transaction(&start, &["EXPIRE k 0", &write], read), due);
+            assert_eq!(read_after_transaction(&start, &["EXPIRE k 0", &write, "EXPIRE k 5"], read), due);
+        }
+    }
+}
+
+/// A transaction's writes share one dot, so those before its deadline cannot stay hidden beside those after it.
+#[test]
+#[should_panic(expected = "what the transaction wrote first is lost")]
+fn known_bug_a_longer_life_lacks_what_a_transaction_wrote_before_a_past_deadline() {
+    let [alone, merged] = read_after_transaction("a: SADD k 1", &["SADD k 2", "EXPIRE k 0", "SADD k 3"], "SMEMBERS k");
+    assert_eq!(alone, "[3]");
+    assert!(merged == "[1, 2, 3]", "what the transaction wrote first is lost");
 }
