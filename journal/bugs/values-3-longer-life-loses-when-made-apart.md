@@ -31,12 +31,12 @@ one just as the ship links, a session there can read the winner and then the los
 
 | option | fault |
 | --- | --- |
-| no bound | Every expired key stays while a cell is dark. KEPT |
+| no bound | Every expired key stays while a cell is dark. A counter takes 50 B and its name, and a string 36 B, its name and its value. If a hundredth of the brief's 300,000 writes a second made such a counter, 72 hours would keep 50 GB at each copy. |
 | tie the lives by a write when they meet, if that is in time | It makes the limit sharp, and loses every key whose cells meet later, though it is still stored. A merge would have to write, with no crash between. Not built. |
 | a short wait for each key | A blackout of days would always lose the longer life, however few keys there are. Not built. |
 
 **Tests.** `longer_lives::keys_that_were_made_apart_have_the_longer_life_whenever_their_cells_meet`, `a_longer_life_keeps_what_ended_within_it_though_the_other_cell_set_a_new_life`
-and `an_endless_life_keeps_all_that_its_cell_had_not_seen_end`. The mesh's `expiry::` has the keeper's part, and
+and `an_endless_life_keeps_all_that_its_cell_had_not_seen_end`. The mesh's `made_apart::` has the keeper's part, and
 `known_bug_keys_that_were_made_apart_lack_the_longer_life_beyond_the_budget` shows the rest.
 
 **Cost.** Up to 1 MiB for each range with a dark replica, which each deleting walk reads again. A lapse names its earlier writes, at about 12 B a writer, and a

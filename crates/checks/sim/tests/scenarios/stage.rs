@@ -88,6 +88,7 @@ fn limits(horizon: Duration) -> Limits {
             units_per_step: 1,
             step_pause: PASS_PAUSE,
             survey_step_pause: at_once,
+            spared_bytes: 0,
         },
         ..Config::default()
     };

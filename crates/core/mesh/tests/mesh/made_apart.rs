@@ -1,0 +1,68 @@
+//! Keys of one name that the core and a dark cell have each made, with different lives.
+
+use std::time::Duration;
+
+use cellmesh_crdt::Key;
+use cellmesh_mesh::RoundsConfig;
+use cellmesh_replica::Access;
+use cellmesh_types::testing::show;
+use cellmesh_types::{Command, EXPIRY_UNIT};
+
+use crate::world::{World, field};
+
+fn with_key<T>(world: &mut World, cell: &str, key: &str, work: impl FnOnce(&mut dyn Key) -> T) -> T {
+    let (now, replica) = (world.clock(cell), &world.cell(cell).replica);
+    let ran = replica.execute(&[key.as_bytes()], Access::Write, now, |keys, _| work(keys[0]));
+    replica.settle().unwrap();
+    ran.unwrap().value
+}
+
+fn run(world: &mut World, cell: &str, words: [&str; 3]) -> String {
+    let args = words.map(str::as_bytes);
+    show(&with_key(world, cell, words[1], |key| Command::find(args[0]).unwrap().run(&args, &mut [key])))
+}
+
+/// The core and a dark ship each make these counters, and only the ship's have a long life. They meet after this long.
+/// Returns how many the core had kept, and how many then have both counts.
+fn count_apart(count: usize, rounds: RoundsConfig, dark_for: Duration) -> [usize; 2] {
+    let mut world = World::new(1, 1, &[field("ship", &["{east}"])]);
+    world.limits.mesh.as_mut().unwrap().rounds = rounds;
+    world.restart("c0");
+    world.settle();
+    world.dark.insert("ship".into());
+    world.run_for(Duration::from_mins(1));
+    let keys = Vec::from_iter((0..count).map(|index| format!("{{east}}{index}")));
+    for key in &keys {
+        for (cell, life) in [("c0", "5"), ("ship", "1000000")] {
+            run(&mut world, cell, ["INCRBY", key, "1"]);
+            run(&mut world, cell, ["EXPIRE", key, life]);
+        }
+    }
+    world.run_for(dark_for);
+    let kept = keys.iter().filter(|key| with_key(&mut world, "c0", key, |key| key.unit(EXPIRY_UNIT).is_some())).count();
+    world.dark.clear();
+    world.run_for(Duration::from_mins(3));
+    [kept, keys.iter().filter(|key| run(&mut world, "c0", ["INCRBY", key, "0"]) == "2").count()]
+}
+
+#[test]
+fn a_dark_cells_longer_life_keeps_keys_that_were_made_apart_however_often_the_keeper_has_passed() {
+    assert_eq!(count_apart(20, RoundsConfig::default(), Duration::from_mins(20)), [20, 20]);
+}
+
+#[test]
+fn keys_that_a_dark_cell_never_had_wait_for_it_only_within_the_horizon_and_a_budget() {
+    let rounds = RoundsConfig::for_horizon(Duration::from_mins(10));
+    assert_eq!(count_apart(20, rounds.clone(), Duration::from_mins(14))[0], 0);
+    let [kept, whole] = count_apart(100, RoundsConfig { spared_bytes: 1_000, ..rounds }, Duration::from_mins(5));
+    assert!((1..30).contains(&kept) && whole == kept, "{kept} were kept, and {whole} are whole");
+}
+
+/// No cell can keep them all in bounded space. See `journal/bugs/values-3-longer-life-loses-when-made-apart.md`.
+#[test]
+#[should_panic(expected = "lack the longer life")]
+fn known_bug_keys_that_were_made_apart_lack_the_longer_life_beyond_the_budget() {
+    let rounds = RoundsConfig { spared_bytes: 1_000, ..RoundsConfig::default() };
+    let [_, whole] = count_apart(100, rounds, Duration::from_mins(5));
+    assert!(whole == 100, "{} keys lack the longer life", 100 - whole);
+}
