@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import random
 import time
 from collections.abc import Awaitable, Callable, Iterable
@@ -11,6 +12,7 @@ from faults import Faults, between
 from layout import CELLS
 from resp import Command, ask, ask_all
 from settling import why_not_level
+from timeline import GRACE
 from verdicts import Verdicts
 
 
@@ -37,8 +39,12 @@ class Trial:
         self.holds("P39", not reason, f"not level after 60 s: {reason}")
 
     async def everywhere(self, promise: str, due: object, *command: str | int) -> None:
+        """A cell is level before it has dialled the homes that it only forwards to, so a cut gets its `GRACE`."""
+        linked_by = max((f.end for f in self.faults.record.faults if f.end < math.inf), default=0) + GRACE
         for cell in CELLS:
-            self.equal(promise, f"{' '.join(map(str, command))} at {cell}", await local(cell, *command), due)
+            while str(reply := await local(cell, *command)).startswith("NOREPLICA") and time.monotonic() < linked_by:
+                await asyncio.sleep(0.1)
+            self.equal(promise, f"{' '.join(map(str, command))} at {cell}", reply, due)
 
 
 async def eventually(is_true: Callable[[], Awaitable[object]]) -> bool:
