@@ -10,4 +10,4 @@ Found by the tester of stock clients.
 
 **Test.** `deadlines::a_clean_stop_runs_a_pipeline_only_if_it_answers_all_of_it`.
 
-**Cost.** A stop under load takes 0.1 to 0.5 s longer, and at most 3.5 s. A pipeline that needs longer than that is still cut.
+**Cost.** A stop under load takes 0.1 to 0.5 s longer. [sess-4](sess-4-clean-stop-doubles-a-pipeline.md) has the longer pipelines.

@@ -6,10 +6,11 @@ Found by the tester of sessions. It is the rest of clients-5.
 
 **Cause.** A write that changed nothing stood only for the writes of the home that answered it.
 
-**Fix.** It also stands for what that home has there of every cell at which this one has given up a write since its start.
+**Fix.** It also stands for what the replica that ran it has there of every cell at which this one has given up a write. That holds for the cell's own replica too. After a restart, every cell that it had
+[lately sent writes to](tcore-1-a-restart-forgets-unanswered-writes.md) counts as such a one.
 
-**Test.** `confirming::wait_follows_a_write_whose_second_try_ran_at_another_home` in the `sessions` tests. Its first form let the first home come back, and passed without the fix.
+**Tests.** `confirming::wait_follows_a_write_whose_second_try_ran_at_another_home` and `…_ran_at_the_cell_itself_or_after_its_restart` in the `sessions` tests. The first one's first form let the first home come back, and passed without the fix.
 
 **Cost.** After such a write, `WAIT` also waits for what those cells wrote for other clients.
 
-**Not covered.** By the code, a second try that the cell's own replica runs directly, or that comes after the cell's restart, still does not stand for the first. Neither was tested.
+**Not covered.** A restart forgets a write that was given up over a minute or two before, if its home has said since what it has.

@@ -10,8 +10,10 @@ From the list of known bugs. The manual had it as a known failure.
 
 The limit holds only for clients that name one of those libraries, as both do by default. To any other, a refusal after a pause would be a held write refused for nothing.
 
-**What is left.** A cell that stops running between the start of a write and its reply, for the rest of the client's timeout. No server can close that gap, since the write has then run and the client cannot be told.
-A token does close it. The kernel also knows only when the *last* data came, so a client that keeps sending hides the age of its first request.
+**What is left, and why no fix is possible.** A cell that stops running between the start of a write and its reply, for the rest of the client's timeout. Compare two runs. In one the reply is late, and the client sends `INCR k` again on a
+new connection. In the other the client gives up without a resend, and another client sends its own `INCR k`. The cell gets the same bytes at the same times, and the right sums are 1 and 2. Nor can it take back the first write when it finds
+its client gone: it may stop just after its last look at the socket, or the reply may be lost on the way, and other clients may have read the write. Only a token tells the two runs apart.
+The kernel also knows only when the *last* data came, so a client that keeps sending hides the age of its first request.
 
 **Tests.** `deadlines::a_write_that_waited_in_the_socket_until_its_client_is_about_to_send_it_again_does_not_start`. `limits::a_write_whose_reply_is_held_up_past_its_clients_timeout_counts_once` in the `sessions` tests shows the gap, and is expected to fail.
 

@@ -6,11 +6,11 @@ From the list of known bugs. Both cases need a ship that has just been given a h
 
 **Cause.** (a) The write was owed only while its writer was a replica, since the homes have all that a leaver wrote. The ship need not. (b) Writes to held keys ignored that debt, so as not to wait on a link.
 
-**Fix.** (a) A field cell that holds the range owes the write in any case. (b) Only sums, such as `INCR` and `STOCK.TAKE`, still go ahead of it. Every other write waits as a read does.
+**Fix.** (a) A field cell that holds the range owes the write in any case. (b) Every write waits for that debt, as it did before the restart. The record of forwarded writes is closed as soon as the cell has them all,
+so a later restart finds nothing owed.
 
-**What stays open.** A sum's *reply* may lack that write, though the stored value is right once it has come. Making sums wait too was tried. The debt names no keys, so every write to the range then
-waited on the link after a restart, and three tests of `held::` failed, which hold the promise that it does not. Forwarding a new range until a probe finds the ship level would end that, and was not built.
+**Earlier attempts.** At first sums went ahead of the debt, and their replies could lack the write. Making them wait without closing the record had every write to the range wait after a restart.
 
-**Tests.** `before_restarts::` in the `sessions` tests. `the_reply_to_an_increment_of_a_newly_held_key_counts_one_that_was_answered_before_a_restart` is expected to fail.
+**Tests.** `before_restarts::` in the `sessions` tests. Three tests of `held::` had a sum pass such a debt, and one expected the wrong sum. Two now start from a write whose answer was lost, and the third demands the right sum.
 
-**Cost.** After a restart, assignments and removals in a range that the ship once forwarded wait for a round of probes, which takes about a second in the dark.
+**Cost.** If a ship restarts before it has the writes that it forwarded to a newly held range, writes there wait for those, or for about 1.5 s in the dark.

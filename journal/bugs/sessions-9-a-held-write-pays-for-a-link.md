@@ -9,6 +9,9 @@ From the list of known bugs.
 **Fix.** A connection now takes a new table at once, but for the ranges that have become local, and only commands on those wait. A held token runs by itself. A write that does stand behind a link until the
 end gets the last 40 ms before 2.9 s for the disk. A longer wait for the disk at that moment still refuses it, since a later reply would make go-redis send the pipeline again.
 
-**Tests.** `held_behind_links::` in the `sessions` tests.
+**Open.** That last refusal. It is truthful, and needs a disk that is behind just when a link has used up a small pipeline's time. redis-py, ioredis and node-redis get a new wait with each reply, and never meet it.
+Any other client may be a go-redis that does not name itself, where waiting on would turn the refusal into a write that counts twice. Running the write ahead of a token or a split write would mend it, and was not tried.
+
+**Tests.** `held_behind_links::` in the `sessions` tests. `a_held_write_behind_a_forwarded_token_outwaits_a_tenth_of_a_second_of_backpressure` is expected to fail.
 
 **Cost.** Each connection copies the table when that changes. A pipeline that alternates forwarded and held tokens makes a round trip for each run of forwarded ones.

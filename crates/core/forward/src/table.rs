@@ -31,7 +31,7 @@ impl Table {
     }
 
     /// Whether a connection may run commands anywhere in the stretch.
-    pub(crate) fn has_local(&self, stretch: Stretch) -> bool {
+    pub fn has_local(&self, stretch: Stretch) -> bool {
         self.local[self.index_of(stretch.start)..=self.index_of(stretch.end)].contains(&true)
     }
 

@@ -5,6 +5,7 @@ pub(crate) use cellmesh_forward::{
     Failure, Goal, Mailbox, Outcome, SessionId, Submission, Table, Ticket, Written, decode_value,
 };
 use cellmesh_resp::is_one_reply;
+use cellmesh_types::Command;
 use itertools::Itertools;
 
 use crate::access::User;
@@ -15,6 +16,11 @@ const SUMS: [&str; 9] =
 
 pub(crate) type Job = cellmesh_forward::Job<Work>;
 pub(crate) type Letter = cellmesh_forward::Letter<Work>;
+
+/// Whether the command only adds to a number.
+pub(crate) fn is_sum(command: &Command) -> bool {
+    command.is_write && (command.is_of_stock() || SUMS.contains(&command.name))
+}
 
 impl cellmesh_forward::Work for Work {
     fn nothing() -> Self {
@@ -31,7 +37,7 @@ impl cellmesh_forward::Work for Work {
 
     fn is_sum(&self) -> bool {
         let mut commands = self.commands().map(|(command, _)| command).filter(|command| command.is_write).peekable();
-        commands.peek().is_some() && commands.all(|command| command.is_of_stock() || SUMS.contains(&command.name))
+        commands.peek().is_some() && commands.all(is_sum)
     }
 
     fn assignment(&self) -> Option<&'static str> {
@@ -45,7 +51,7 @@ impl cellmesh_forward::Work for Work {
     }
 
     fn overrides(&self, assignment: &str) -> bool {
-        self.assignment().is_some_and(|own| own == assignment || own == "set")
+        self.assignment().is_some_and(|own| own == "set" || (own == assignment && own != "append"))
     }
 
     fn is_slow_to_start(&self) -> bool {

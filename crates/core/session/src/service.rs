@@ -16,7 +16,7 @@ use crate::connection::Joins;
 use crate::directory::Directory;
 use crate::leaders::Leases;
 use crate::notify::Notifier;
-use crate::work::{Executor, Work};
+use crate::work::{Executor, Work, targets};
 use crate::{Config, Host, LinkFacts, Transmits, Users, WireError};
 
 /// What a [`Service`] is made from.
@@ -55,6 +55,7 @@ pub(crate) struct Counts {
     pub connections: AtomicUsize,
     /// Those that no longer hold up a stop.
     pub parted: AtomicUsize,
+    pub parting_reads: AtomicU64,
     /// What connections buffer beyond their free share.
     pub buffered_bytes: AtomicUsize,
     pub commands: AtomicU64,
@@ -75,6 +76,7 @@ impl Service {
             table: executor.table.clone(),
             own_knowledge: Box::new(move |span| own.knowledge_shown(span)),
             earlier_writes: executor.answered.forwarded(&executor.cell),
+            earlier_targets: targets::load(&executor.replica)?,
         }));
         Ok(Arc::new(Self {
             config,
@@ -137,6 +139,11 @@ impl Service {
     pub fn poll(&self, waker: &Waker, now: Now) -> Transmits {
         let leases_at = if self.executor.is_field() { None } else { self.leases.lock().poll(self, waker, now) };
         let mut transmits = self.forwarder.poll(waker, now);
+        targets::save(&self.executor.replica, std::mem::take(&mut transmits.targets));
+        if transmits.has_new_table && self.executor.is_field() {
+            self.bound_answered();
+            self.executor.answered.close_held(&self.executor.cell, &self.executor.table.load());
+        }
         transmits.wake_at = transmits.wake_at.into_iter().chain(leases_at).min();
         transmits
     }
@@ -151,6 +158,11 @@ impl Service {
         self.counts.parted.load(Ordering::Acquire) >= self.counts.connections.load(Ordering::Acquire)
     }
 
+    /// A number that rises during a stop while a pipeline is still arriving whose client would send it again whole.
+    pub fn parting_progress(&self) -> u64 {
+        self.counts.parting_reads.load(Ordering::Relaxed)
+    }
+
     /// Its keyspace notifications.
     pub fn notifier(&self) -> MutexGuard<'_, Notifier> {
         self.notifier.lock()
@@ -158,11 +170,15 @@ impl Service {
 
     /// Ages `MESH ONCE` tokens and what `WAIT` follows. Call it about once a minute. It reads the disk.
     pub fn maintain(&self, now: Now) -> Result<(), Refusal> {
-        let (answered, bounds, view) =
-            (&self.executor.answered, self.forwarder.take_bounds(), self.executor.view.load());
-        view.map.as_ref().inspect(|map| answered.bound(&bounds, map, &view.lost_disks));
-        answered.close_idle(&view.lost_disks);
+        self.bound_answered();
+        self.executor.answered.close_idle(&self.executor.view.load().lost_disks);
+        self.forwarder.age_targets(now);
         self.executor.tokens.maintain(&self.executor.host.fleet(), &self.executor.view.load(), now)
+    }
+
+    fn bound_answered(&self) {
+        let (bounds, view) = (self.forwarder.take_bounds(), self.executor.view.load());
+        view.map.as_ref().inspect(|map| self.executor.answered.bound(&bounds, map, &view.lost_disks));
     }
 
     /// The reply to `MESH STATUS`.

@@ -84,9 +84,8 @@ fn a_handover_is_confirmed_by_a_home_that_had_a_lost_map_when_it_was_asked() {
     }
 }
 
-/// A known bug: see `journal/bugs/tests-3-seeds-that-failed.md`.
+/// See `journal/bugs/tests-3-seeds-that-failed.md`.
 #[test]
-#[should_panic(expected = "stale read")]
 fn a_strict_read_is_fresh_in_seed_131019915() {
     run(&Script::from_seed(131019915), false).unwrap();
 }

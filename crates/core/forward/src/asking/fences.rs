@@ -126,8 +126,14 @@ impl Fences {
         self.doubts.remove(&doubt);
     }
 
-    pub fn stand_in(&self, stretch: Stretch) -> bool {
+    pub fn has_doubts(&self) -> bool {
+        !self.doubts.is_empty()
+    }
+
+    /// Whether there is a fence or a doubt in the stretch.
+    pub fn concern(&self, stretch: Stretch) -> bool {
         self.between(None, None).chain(self.between(Some(stretch.start), Some(stretch.end))).next().is_some()
+            || self.doubts.range((stretch.start, (0, 0))..=(stretch.end, (u64::MAX, u64::MAX))).next().is_some()
     }
 
     fn between(&self, first: Option<Position>, last: Option<Position>) -> impl Iterator<Item = &Fence> {

@@ -36,6 +36,8 @@ pub struct Submission<W> {
     pub mailbox: Arc<Mailbox>,
     /// Each with whether it may wait for a replica to catch up.
     pub jobs: Vec<(Ticket, Job<W>, bool)>,
+    /// Whether this cell's own replica has ever saved a write of the session.
+    pub has_written_here: bool,
     /// The uptime at which they were made.
     pub made_at: Duration,
 }

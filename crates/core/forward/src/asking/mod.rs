@@ -15,6 +15,7 @@ mod router;
 mod routes;
 mod session;
 mod sessions;
+mod targets;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -23,7 +24,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use cellmesh_crdt::{CellId, Dot, Knowledge, Now, Span, Tier, Vector};
+use cellmesh_crdt::{Border, CellId, Dot, Knowledge, Now, Position, Span, Tier, Vector};
 use cellmesh_map::Stretch;
 use cellmesh_mesh::View;
 pub use check::is_one_key;
@@ -32,6 +33,8 @@ use mailbox::Queue;
 pub use mailbox::{Letter, Mailbox, Submission};
 use parking_lot::Mutex;
 use router::Router;
+use targets::Suspects;
+pub use targets::Target;
 
 use crate::{Config, Direction, Table, WireError, Work, wire};
 
@@ -53,6 +56,8 @@ pub struct Setup {
     /// The writes that other cells ran for this one before it was started: for each cell, range and actor, the last.
     /// Its sequence number is `u64::MAX` if that is not known.
     pub earlier_writes: Vec<(CellId, Stretch, Dot)>,
+    /// What [`Transmits::targets`] had left on the disk.
+    pub earlier_targets: Vec<(Target, Duration)>,
 }
 
 /// What the driver has to do.
@@ -62,6 +67,10 @@ pub struct Transmits {
     pub messages: Vec<(u64, Vec<u8>)>,
     /// The cells to keep dialed from now on, if that has changed.
     pub wanted: Option<BTreeSet<CellId>>,
+    /// What to note on the disk before they leave: the longest lease of a target's writes, or that it is one no more.
+    pub targets: Vec<(Target, Option<Duration>)>,
+    /// Whether a table has been published since the last poll.
+    pub has_new_table: bool,
     /// The uptime at which to poll again, at the latest.
     pub wake_at: Option<Duration>,
 }
@@ -73,6 +82,16 @@ struct Census {
     /// All sessions up to this one are ended.
     last_ended: AtomicU64,
     waivers: AtomicU64,
+    suspects: ArcSwap<Suspects>,
+}
+
+impl Census {
+    #[inline]
+    fn suspects_at(&self, position: Position) -> Vec<CellId> {
+        let suspects = self.suspects.load();
+        let concerned = suspects.iter().filter(|(_, spans)| spans.contains(&Border::before(position)));
+        concerned.map(|(cell, _)| cell.clone()).collect()
+    }
 }
 
 /// One cell's forwarding. All methods may be called from any thread.
@@ -147,6 +166,17 @@ impl<W: Work> Forwarder<W> {
     /// Takes what the writers of [`Setup::earlier_writes`] have said that they have, which is no less than they wrote.
     pub fn take_bounds(&self) -> Vec<(CellId, Stretch, Vector)> {
         self.router.lock().take_bounds()
+    }
+
+    /// The replicas where a write to this position may have run whose answer never came.
+    #[inline]
+    pub fn suspects_at(&self, position: Position) -> Vec<CellId> {
+        self.census.suspects_at(position)
+    }
+
+    /// Forgets the targets that have been idle since the last call.
+    pub fn age_targets(&self, now: Now) {
+        self.with_router(now, Router::age_targets);
     }
 
     /// A link came up.

@@ -32,7 +32,7 @@ pub(super) struct Remote<W> {
     pub silent_link: Option<LinkForwarder<W>>,
     pub want: Option<Want>,
     pub reports: Reports,
-    /// Whether a write that was sent to it has been given up. Its second try may run at any replica.
+    /// Whether a write that was sent to it has been given up since the last poll.
     pub has_unanswered_writes: bool,
 }
 
@@ -98,6 +98,14 @@ impl<W: Work> Destinations<W> {
         })
     }
 
+    pub fn find(&self, name: &CellId) -> Option<PeerIndex> {
+        self.indexes.get(name).copied()
+    }
+
+    pub fn remotes(&mut self) -> impl Iterator<Item = &mut Remote<W>> {
+        self.list.iter_mut().skip(HERE + 1)
+    }
+
     /// The newest session.
     pub fn last_session(&self) -> SessionId {
         self.census.last.load(Ordering::SeqCst)
@@ -138,11 +146,6 @@ impl<W: Work> Destinations<W> {
             link.map(|link| link.abandon(is_chosen, (peer, &mut self.fences, &self.config), now)).unwrap_or_default();
         self[peer].has_unanswered_writes |= requests.iter().any(|request| request.job.is_write);
         requests
-    }
-
-    /// The cells where a write may have run unheard.
-    pub fn with_unanswered_writes(&self) -> impl Iterator<Item = &CellId> {
-        self.list.iter().filter(|peer| peer.has_unanswered_writes).map(|peer| &peer.name)
     }
 
     /// Takes the doubts that are to be settled now, and forgets those that `stays` turns down.

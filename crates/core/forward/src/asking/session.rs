@@ -16,7 +16,6 @@ use super::lease::Lease;
 use super::ledger::Stamp;
 use super::link::Sent;
 use super::peers::{Destinations, HERE, PeerIndex};
-use super::route::Spared;
 use super::routes::{Routes, Way};
 use crate::wire::{QUESTION_STREAM, QUICK_STREAMS, WALK_STREAM};
 use crate::{Failure, Goal, Job, Login, Mailbox, Outcome, SessionId, Ticket, Work};
@@ -88,6 +87,7 @@ pub(super) struct Session<W> {
     has_given_up: bool,
     /// Whether it has asked a named cell about some keys, and so may have seen more of them than their server has.
     pub has_asked_by_name: bool,
+    pub has_written_here: bool,
     flight: Flight,
     last_flight_id: u32,
     /// Whether a request was turned back for being bound to another cell. The later ones must not run before it.
@@ -111,6 +111,7 @@ impl<W: Work> Session<W> {
             lost,
             has_given_up,
             has_asked_by_name,
+            has_written_here: false,
             flight,
             last_flight_id: 0,
             is_turned_back,
@@ -181,6 +182,11 @@ impl<W: Work> Session<W> {
                     return None;
                 }
             }
+            for earlier in indexes.iter().flat_map(|index| &routes.list[*index].unheard).filter(|it| it.peer != peer) {
+                peers.want(earlier.peer, now);
+                is_fenced |=
+                    peers.is_linked(earlier.peer) || peers.is_dialing(earlier.peer, now) || now < earlier.ends_at;
+            }
             if is_fenced && !request.may_wait {
                 self.fail(&request, Failure::Fenced);
                 return None;
@@ -224,11 +230,9 @@ impl<W: Work> Session<W> {
         let is_spared = peer == HERE
             && request.job.is_write
             && !self.has_asked_by_name
-            && indexes.iter().all(|it| match routes.list[*it].spared {
-                Spared::Sums => request.job.work.is_sum(),
-                spared => spared == Spared::All,
-            });
-        let is_newcomer = || indexes.iter().all(|it| routes.list[*it].last_local_session < self.id);
+            && indexes.iter().all(|it| routes.list[*it].spares_writes);
+        let is_newcomer =
+            || !self.has_written_here || indexes.iter().all(|it| routes.list[*it].last_local_session < self.id);
         let is_spared = is_spared
             || (peers.is_field && peer != HERE && !request.job.is_write && request.job.work.is_walk() && is_newcomer());
         indexes.iter().for_each(|index| routes.tell_need(*index, (peer, flight.stream), peers, now));

@@ -151,7 +151,10 @@ impl Builtin {
             return Ok(());
         }
         let action = self.action(args.get(1).copied().unwrap_or_default());
-        session.user.as_ref().ok_or(NOT_AUTHENTICATED)?.check(action).map_err(Reply::error)
+        let user = session.user.as_ref().ok_or(NOT_AUTHENTICATED)?;
+        // The guards against a library's resends need its name, and libraries pass over a refusal.
+        let names_library = self.name == "client" && action.subcommand.eq_ignore_ascii_case(b"setinfo");
+        if names_library { Ok(()) } else { user.check(action).map_err(Reply::error) }
     }
 }
 
@@ -184,6 +187,15 @@ pub(crate) fn run(session: &mut Session, data: Option<&'static Command>, args: &
             other => other,
         },
         _ => run(session),
+    }
+}
+
+/// The command that a request runs, which may stand behind `MESH ONCE` and a token.
+#[inline]
+pub(crate) fn without_token<'a, 'b>(args: &'a [&'b [u8]]) -> &'a [&'b [u8]] {
+    match args {
+        [mesh, once, _, call @ ..] if mesh.eq_ignore_ascii_case(b"mesh") && once.eq_ignore_ascii_case(b"once") => call,
+        _ => args,
     }
 }
 

@@ -12,7 +12,7 @@ use cellmesh_types::Command;
 use itertools::Itertools;
 use smallvec::SmallVec;
 
-use super::{Transaction, error, transaction};
+use super::{Transaction, error, transaction, without_token};
 use crate::connection::{Ending, Next, Session, Task};
 use crate::leaders::{Layout, Lead, handover};
 
@@ -58,12 +58,7 @@ impl Session {
     /// What keeps a command on the cluster port from running. One that is wrong anyway is left to get its error.
     pub fn detour(&mut self, args: &[&[u8]], waker: &Waker, now: Now) -> Option<Detour> {
         self.user.as_ref()?;
-        let call = match args {
-            [mesh, once, _, call @ ..] if mesh.eq_ignore_ascii_case(b"mesh") && once.eq_ignore_ascii_case(b"once") => {
-                call
-            }
-            _ => args,
-        };
+        let call = without_token(args);
         let name = call.first()?;
         if let Some(command) = Command::find(name) {
             command.check_arity(call.len()).ok()?;
@@ -80,9 +75,7 @@ impl Session {
         }
         let positions = self.transaction.as_ref().filter(|_| name.eq_ignore_ascii_case(b"exec"))?.positions()?.to_vec();
         let keys = |session: &Self| session.transaction.iter().flat_map(Transaction::keys).collect();
-        let detour = self.detour_for_keys(&positions, keys, waker, now);
-        self.transaction.take_if(|_| matches!(detour, Some(Detour::Refusal(_))));
-        detour
+        self.detour_for_keys(&positions, keys, waker, now)
     }
 
     /// Takes the latest layout if it can, and returns since when it is known to have that.
@@ -152,13 +145,12 @@ impl Session {
         indexes().any(|index| layout.leads[index].debt.is_owed()).then_some(Detour::Debt)
     }
 
-    pub fn take_detour(&mut self, detour: Detour, args: &[&[u8]], now: Now) -> Next {
+    pub fn take_detour(&mut self, detour: Detour, now: Now) -> Next {
         let is_refused =
             matches!(detour, Detour::Handover(_) | Detour::Debt) && self.is_settled() && self.must_stop_waiting(now);
         match (detour, self.pass.layout.clone()) {
             (Detour::Refusal(reply), _) => transaction::refuse(self, reply).into(),
             _ if is_refused => {
-                self.transaction.take_if(|_| args.last().is_some_and(|word| word.eq_ignore_ascii_case(b"exec")));
                 transaction::refuse(self, error("BEHIND this key's leader has not taken over yet")).into()
             }
             (Detour::Handover(index), Some(layout)) if self.is_settled() => {

@@ -6,10 +6,12 @@ use cellmesh_types::Command;
 
 use super::{error, once};
 use crate::connection::{Next, Reads, Session};
-use crate::forward::{Goal, Job};
+use crate::forward::{Goal, Job, is_sum};
 use crate::work::{Attempt, Script, Step, Token, Work, encode_reply, encode_request};
 
 pub(super) const NOT_ALLOWED: Reply = error("ERR Command not allowed inside a transaction");
+/// A longer transaction may take seconds, in which its client hears nothing and sends it again.
+const RESENT_STEPS_MAX: usize = 100_000;
 const QUEUED: Reply = Reply::status("QUEUED");
 
 #[derive(Debug, Default)]
@@ -18,6 +20,8 @@ pub(crate) struct Transaction {
     positions: Vec<Position>,
     reads: Reads,
     is_write: bool,
+    /// Whether it has a write that would add more if it ran again.
+    is_additive: bool,
     bytes: usize,
     /// Whether a command was refused, which makes `EXEC` run none.
     is_spoiled: bool,
@@ -26,6 +30,10 @@ pub(crate) struct Transaction {
 impl Transaction {
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    pub fn is_write(&self) -> bool {
+        self.is_write
     }
 
     /// Where its keys lie, unless it will not run.
@@ -41,6 +49,7 @@ impl Transaction {
     pub(super) fn add_command(&mut self, command: &Command, args: &[&[u8]], keys: &[&[u8]]) {
         self.positions.extend(keys.iter().map(|key| Position::of(key)));
         self.is_write |= command.is_write;
+        self.is_additive |= is_additive(command);
         self.reads.keys.extend(keys.iter().filter(|_| !command.is_write).map(|&key| Blob::from(key)));
         self.add(Step::Command(encode_request(args)));
     }
@@ -61,6 +70,10 @@ impl Transaction {
         let attempt = Attempt { token, digest: script.digest(), ticket: None };
         (attempt.clone(), job_of(Script { attempt: Some(attempt), ..script }, self.positions, true))
     }
+}
+
+fn is_additive(command: &Command) -> bool {
+    is_sum(command) || ["append", "json.arrappend", "json.arrinsert", "json.strappend"].contains(&command.name)
 }
 
 fn job_of(script: Script, positions: Vec<Position>, is_write: bool) -> Job {
@@ -91,6 +104,11 @@ pub(super) fn exec_with(session: &mut Session, token: Option<Token>, now: Now) -
     }
     // As with a single read, a token does nothing here.
     let token = token.filter(|_| transaction.is_write);
+    if transaction.is_additive && transaction.steps.len() > RESENT_STEPS_MAX && token.is_none() && session.resends() {
+        return Err(Reply::error(format!(
+            "EXECABORT this client may run a transaction of over {RESENT_STEPS_MAX} commands twice; split it, or use MESH ONCE"
+        )));
+    }
     let has_room = session.is_local(&transaction.positions) || session.replies.has_room_for_read();
     if !has_room || !session.can_start(&transaction.positions) || (token.is_some() && !session.is_settled()) {
         session.transaction = Some(transaction);

@@ -10,7 +10,7 @@
 //!
 //! Each reply starts the clock again, so a bulk transfer goes at its link's pace. But go-redis gives a whole pipeline the
 //! time of one command. So a pipeline that has a write, and is too small to fill any link, has one run of the clock, unless
-//! its client is known to be of the other kind.
+//! its client is known to be of the other kind. A cell that stops gives each connection one last run.
 
 use std::time::Duration;
 
@@ -51,6 +51,8 @@ pub(crate) struct Deadline {
     reply_bytes: u64,
     pipeline: Option<Pipeline>,
     run_out: Option<RunOut>,
+    /// No run begins later than this.
+    last_run_at: Option<Duration>,
     /// How many bytes of input have come, how many have run, and how many had come when a wait last ran out.
     received_bytes: u64,
     used_bytes: u64,
@@ -64,6 +66,8 @@ struct Pipeline {
     /// Of its requests and its replies.
     bytes: usize,
     has_write: bool,
+    /// Whether its waiting requests have been searched for one.
+    is_searched: bool,
 }
 
 /// A run of the clock that has passed `wait_max`.
@@ -85,7 +89,7 @@ impl Deadline {
         // A client that sends more while it waits does not time its requests together.
         self.pipeline.take_if(|pipeline| now >= pipeline.began_at + PAUSE);
         if self.since.is_none() && !is_rest {
-            self.pipeline = Some(Pipeline { began_at: now, bytes: 0, has_write: false });
+            self.pipeline = Some(Pipeline { began_at: now, bytes: 0, has_write: false, is_searched: false });
         }
         self.pipeline.iter_mut().for_each(|pipeline| pipeline.bytes += bytes);
     }
@@ -103,6 +107,26 @@ impl Deadline {
         self.pipeline.iter_mut().for_each(|pipeline| pipeline.has_write = true);
     }
 
+    /// Says, once, that a slow pipeline would be timed as a whole if it had a write. One may still be waiting.
+    #[inline]
+    pub(super) fn take_doubt_of_writes(&mut self, now: Duration) -> bool {
+        let is_open =
+            |it: &&mut Pipeline| !it.has_write && now >= it.began_at + PAUSE && it.bytes <= SMALL_PIPELINE_BYTES;
+        let pipeline = self.pipeline.as_mut().filter(is_open).filter(|_| !self.times_each_reply);
+        pipeline.is_some_and(|pipeline| !std::mem::replace(&mut pipeline.is_searched, true))
+    }
+
+    /// From now on, no reply starts the clock again.
+    pub(super) fn run_for_the_last_time(&mut self, now: Duration) {
+        self.last_run_at.get_or_insert(now);
+    }
+
+    /// Whether the last run has ended, so that no write may start.
+    #[inline]
+    pub(super) fn is_over(&self, now: Duration) -> bool {
+        self.last_run_at.is_some_and(|at| now >= at + self.wait_max)
+    }
+
     /// Starts the clock again without a reply.
     pub(super) fn renew(&mut self, now: Duration) {
         (self.since, self.pipeline) = (Some(now), None);
@@ -116,7 +140,8 @@ impl Deadline {
     /// When the present run of the clock began, or would if it began now.
     fn began_at(&self, now: Duration) -> Duration {
         let whole = self.pipeline.as_ref().filter(|it| it.has_write && it.bytes <= SMALL_PIPELINE_BYTES);
-        whole.filter(|_| !self.times_each_reply).map_or(self.since.unwrap_or(now), |pipeline| pipeline.began_at)
+        let began_at = whole.filter(|_| !self.times_each_reply).map_or(self.since.unwrap_or(now), |it| it.began_at);
+        self.last_run_at.map_or(began_at, |at| at.min(began_at))
     }
 
     /// The uptime at which waits end.

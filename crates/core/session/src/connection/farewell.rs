@@ -1,38 +1,53 @@
 //! Closing the connection of a session that has been ended, without making its client send a write again.
 //!
-//! A stock client whose connection breaks in mid-pipeline sends all of that pipeline again. So the connection first
-//! runs nothing until the client has paused, which it does once it has sent all and waits. Then it answers what has
-//! come, and closes. Whatever comes later is never run, so sending that again is safe.
+//! A stock client whose connection breaks in mid-pipeline sends all of that pipeline again. So the connection keeps back
+//! the last byte of its replies, without which the client begins no other pipeline. Once the client has paused and all that
+//! it sent has run, that byte goes and the connection closes. Whatever comes later is never run, so sending that again is safe.
 
 use std::time::Duration;
 
 /// Longer than the gaps in one pipeline, and short enough for a pool to be served again at once.
 const PAUSE: Duration = Duration::from_millis(100);
 /// A client that never pauses multiplexes its callers, and sends again only what was not answered.
-const PAUSES_MAX: u32 = 4;
-/// For a library that is known to send whole pipelines again. It leaves a cell that stops the time to answer.
-const RESENDER_PAUSES_MAX: u32 = 28;
+const TIME_MAX: Duration = Duration::from_millis(400);
+/// The same two for a library that is known to send whole pipelines again. Its pause outlasts a lost packet.
+const RESENDER_PAUSE: Duration = Duration::from_millis(400);
+const RESENDER_TIME_MAX: Duration = Duration::from_secs(60);
 
 #[derive(Debug)]
 pub(super) struct Farewell {
+    pause: Duration,
     ends_by: Duration,
-    heard_at: Duration,
-    has_paused: bool,
+    /// When the client will have paused, unless more comes.
+    paused_at: Duration,
+    /// Whether the last byte is still to be kept back.
+    pub is_holding: bool,
 }
 
 impl Farewell {
-    pub fn new(resends_pipelines: bool, now: Duration) -> Self {
-        let ends_by = now + PAUSE * if resends_pipelines { RESENDER_PAUSES_MAX } else { PAUSES_MAX };
-        Self { ends_by, heard_at: now, has_paused: false }
+    /// How long a client must have sent nothing to be at the end of a pipeline.
+    pub fn pause(resends_pipelines: bool) -> Duration {
+        if resends_pipelines { RESENDER_PAUSE } else { PAUSE }
     }
 
-    /// Takes a turn, and returns until when commands must wait, if they must.
-    pub fn wait(&mut self, has_heard: bool, now: Duration) -> Option<Duration> {
-        if has_heard {
-            self.heard_at = now;
+    pub fn new(resends_pipelines: bool, heard_at: Option<Duration>, now: Duration) -> Self {
+        let (pause, time_max) =
+            (Self::pause(resends_pipelines), if resends_pipelines { RESENDER_TIME_MAX } else { TIME_MAX });
+        let paused_at = heard_at.map_or(now, |at| at + pause).max(now + PAUSE);
+        Self { pause, ends_by: now + time_max, paused_at, is_holding: true }
+    }
+
+    /// Takes a turn, and returns whether the client has paused, or has had its time.
+    pub fn take_turn(&mut self, may_be_sending: bool, now: Duration) -> bool {
+        if may_be_sending {
+            self.paused_at = now + self.pause;
         }
-        let until = (self.heard_at + PAUSE).min(self.ends_by);
-        self.has_paused |= now >= until;
-        (!self.has_paused).then_some(until)
+        self.is_holding = now < self.ends_by;
+        now >= self.paused_at || !self.is_holding
+    }
+
+    /// When it needs the next turn.
+    pub fn due_at(&self, now: Duration) -> Option<Duration> {
+        [self.paused_at, self.ends_by].into_iter().filter(|at| *at > now).min()
     }
 }

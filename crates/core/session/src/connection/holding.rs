@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use cellmesh_crdt::{CellId, Dot, Now, Position};
+use cellmesh_crdt::{Border, CellId, Dot, Now, Position};
 use cellmesh_replica::Lsn;
 
 use super::Session;
@@ -53,11 +53,29 @@ impl Session {
     #[inline]
     pub(super) fn note_write(&mut self, writer: Option<&CellId>, dot: Dot, positions: &[Position]) -> Lsn {
         let executor = &self.service.executor;
+        self.has_written_here |= dot.actor == executor.replica.actor();
+        executor.note_uncopied(dot, positions);
         if self.is_on_cluster_port() && dot.actor == executor.replica.actor() {
-            positions.iter().for_each(|position| executor.leaders.copies.note(*position, dot.sequence));
             self.holding.note_keys(positions);
         }
         executor.answered.note(writer.unwrap_or(&executor.cell), dot, positions, &self.table)
+    }
+
+    /// Notes a write that changed nothing here. It may be the second try of one that ran elsewhere and lost its answer, and
+    /// `WAIT` must then follow that.
+    #[inline]
+    pub(super) fn note_unchanged(&self, positions: &[Position]) -> Lsn {
+        let (executor, mut lsn) = (&self.service.executor, Lsn::default());
+        for &position in positions {
+            for writer in self.service.forwarder.suspects_at(position) {
+                let (span, stretch) =
+                    (Border::around(position..=position), self.table.stretch(self.table.index_of(position)));
+                for dot in executor.replica.latest(&span).0.most(&span).dots().filter(|dot| dot.actor.is_of(&writer)) {
+                    lsn = lsn.max(executor.answered.note_held(&writer, dot, stretch));
+                }
+            }
+        }
+        lsn
     }
 
     /// Ends a turn: holds its replies, and lets those go that need wait no longer.

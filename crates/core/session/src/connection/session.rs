@@ -25,7 +25,7 @@ use super::timekeeping::Presence;
 use super::unsaved::Basis;
 use crate::Service;
 use crate::access::User;
-use crate::commands::{self, Batch, Entrance, Pass, Subscriptions, Transaction};
+use crate::commands::{self, Batch, Entrance, Pass, Subscriptions, Transaction, without_token};
 use crate::directory::Listing;
 use crate::forward::{Failure, Goal, Job, Letter, Mailbox, Outcome, SessionId, Submission, Table, Ticket, Written};
 use crate::work::Work;
@@ -74,6 +74,7 @@ pub(crate) struct Session {
     pub(super) is_diverted: bool,
     /// Whether it has given up writes that the router has yet to fence. Until then their keys must not become local.
     pub(super) awaits_fences: bool,
+    pub(super) has_written_here: bool,
     pub(super) streak: Streak,
     pub(super) deadline: Deadline,
     /// Where the command at hand starts in the turn's input.
@@ -120,6 +121,7 @@ impl Session {
             latest_table: table,
             is_diverted: false,
             awaits_fences: false,
+            has_written_here: false,
             streak: Streak::default(),
             deadline: Deadline::new(service.config.forward.wait_max),
             command_offset: 0,
@@ -221,7 +223,7 @@ impl Session {
             self.latest_table = self.service.executor.table.load_full();
             self.table = Arc::new(self.latest_table.narrowed(&self.table));
         }
-        self.has_ended = self.is_parting || self.service.forwarder.has_ended(self.id, self.mailbox.as_deref());
+        self.has_ended = self.service.forwarder.has_ended(self.id, self.mailbox.as_deref());
         if self.is_settled() && !self.awaits_fences {
             self.is_diverted = false;
             if !Arc::ptr_eq(&self.table, &self.latest_table) {
@@ -248,7 +250,8 @@ impl Session {
             self.service.counts.forwarded.fetch_add(self.outbox.len() as u64, Ordering::Relaxed);
             let jobs = std::mem::take(&mut self.outbox);
             let (session, user, protocol, mailbox) = (self.id, user.clone(), self.protocol, mailbox.clone());
-            let submission = Submission { session, user, protocol, mailbox, jobs, made_at: now.uptime };
+            let (has_written_here, made_at) = (self.has_written_here, now.uptime);
+            let submission = Submission { session, user, protocol, mailbox, jobs, has_written_here, made_at };
             self.service.forwarder.post(Letter::Jobs(submission));
         }
         self.replies.end_batch(self.waited_since);
@@ -270,14 +273,19 @@ impl Session {
             return is_added;
         }
         let next = match (detour, Command::find(name)) {
-            (Some(detour), _) => self.take_detour(detour, args, now),
+            (Some(detour), _) => self.take_detour(detour, now),
             (None, Some(command)) if self.transaction.is_none() && !self.is_listening_only() => {
                 self.run_data(command, args, now)
             }
             (None, command) => commands::run(self, command, args, now),
         };
         match next {
-            Next::Reply(reply) => self.replies.push(&reply, self.protocol),
+            Next::Reply(reply) => {
+                // As in Redis, an `EXEC` that is refused discards its transaction.
+                let is_exec = || without_token(args).first().is_some_and(|name| name.eq_ignore_ascii_case(b"exec"));
+                self.transaction.take_if(|_| reply.is_error() && is_exec());
+                self.replies.push(&reply, self.protocol);
+            }
             Next::Queued => {}
             Next::Task(task) => {
                 self.task = Some(task);
@@ -362,10 +370,26 @@ impl Session {
 
     /// Starts the jobs that make up one reply.
     pub(super) fn queue(&mut self, jobs: impl IntoIterator<Item = Job> + AsRef<[Job]>, join: Join, now: Now) {
+        self.queue_rest(jobs, None, join, now);
+    }
+
+    /// The same, where the job with this index may have run already.
+    pub(super) fn queue_rest(
+        &mut self,
+        jobs: impl IntoIterator<Item = Job> + AsRef<[Job]>,
+        mut done: Option<(usize, Outcome)>,
+        join: Join,
+        now: Now,
+    ) {
         let request_bytes = jobs.as_ref().iter().map(|job| job.work.request_bytes()).sum();
         let is_write = jobs.as_ref().iter().any(|job| job.is_write);
         let number = self.replies.reserve((jobs.as_ref().len(), request_bytes), is_write, join, self.protocol);
-        (0..).zip(jobs).for_each(|(index, job)| self.start(Ticket::Reply(number, index), job, now));
+        for (index, job) in (0..).zip(jobs) {
+            match done.take_if(|(done, _)| *done == index) {
+                Some((_, outcome)) => self.deliver(Ticket::Reply(number, index), outcome),
+                None => self.start(Ticket::Reply(number, index), job, now),
+            }
+        }
     }
 
     /// Answers the command with the outcome of a write that has run here.
@@ -397,7 +421,12 @@ impl Session {
                 self.is_diverted |= is_local;
             }
             Goal::Run | Goal::RunAt(_) if is_local => match executor.run_own(&job, self.protocol, now) {
-                Ok(outcome) => return self.deliver(ticket, outcome),
+                Ok(mut outcome) => {
+                    if let (true, Outcome::Done { lsn, written: None, .. }) = (job.is_write, &mut outcome) {
+                        *lsn = self.note_unchanged(&job.positions).max(*lsn);
+                    }
+                    return self.deliver(ticket, outcome);
+                }
                 Err(_) => self.is_diverted = true,
             },
             _ => {}

@@ -1,4 +1,4 @@
-//! Commands over several map ranges: cut into a job for each range or key, whose replies are joined again.
+//! Commands over several map ranges: cut into jobs, whose replies are joined again.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use itertools::Itertools;
 
 use super::ReadMode;
 use super::replies::Part;
-use crate::forward::{Failure, Goal, Job, Table, decode_value};
+use crate::forward::{Failure, Goal, Job, decode_value};
 use crate::work::Work;
 use crate::work::{Executor, encode_request};
 
@@ -28,16 +28,20 @@ pub(crate) enum Join {
     OnCopies(Box<Copied>),
 }
 
-/// A read that needs its keys together. Each job brings a copy of one.
+/// A read that needs its keys together. Each job brings copies of some.
 pub(crate) struct Copied {
     pub command: &'static Command,
     pub args: Vec<Blob>,
+    /// For each key, the job that has it.
+    pub sources: Vec<usize>,
     pub executor: Arc<Executor>,
 }
 
 impl Copied {
     fn run(&self, parts: impl Iterator<Item = Part>) -> Result<Reply, Failure> {
-        let copies = parts.map(|part| decode_value(&part?)).try_collect()?;
+        let mut parts: Vec<_> = parts.map(|part| decode_value(&part?).map(Vec::into_iter)).try_collect()?;
+        let copies = self.sources.iter().map(|source| parts[*source].next()).collect::<Option<_>>();
+        let copies = copies.ok_or_else(|| "ERR another cell's answer lacks a key".to_owned())?;
         let reply = self.command.run_on_copies(&self.args.iter().map(Blob::as_ref).collect_vec(), copies);
         Ok(if reply.wire_bytes() > self.executor.config.reply_bytes_max {
             self.executor.oversized(false)
@@ -52,9 +56,29 @@ pub(super) struct Split {
     pub join: Join,
 }
 
+/// Names the job that a key belongs to. A read takes all the keys that this cell serves in one, or it could show half of a
+/// transaction that runs here.
+pub(super) type Share = Option<usize>;
+
 impl Split {
+    /// A read such as `EDGE.PATH`, on copies of its distinct keys.
+    pub fn on_copies(mut read: Copied, keys: &[&[u8]], mode: ReadMode, share_of: impl Fn(Position) -> Share) -> Self {
+        let (mut job_of_share, mut parts) = (BTreeMap::new(), Vec::<Vec<Blob>>::new());
+        for &key in keys {
+            let index = *job_of_share.entry(share_of(Position::of(key))).or_insert(parts.len());
+            parts.resize_with(job_of_share.len(), Vec::new);
+            parts[index].push(key.into());
+            read.sources.push(index);
+        }
+        let job = |keys: Vec<Blob>| {
+            let positions = keys.iter().map(|key| Position::of(key)).collect();
+            Job { work: Work::Copy(keys, mode), positions, is_write: false, goal: Goal::Run }
+        };
+        Self { jobs: parts.into_iter().map(job).collect(), join: Join::OnCopies(Box::new(read)) }
+    }
+
     /// The command in parts, unless it needs its keys together.
-    pub fn of(command: &Command, args: &[&[u8]], mode: ReadMode, table: &Table) -> Option<Self> {
+    pub fn of(command: &Command, args: &[&[u8]], mode: ReadMode, share_of: impl Fn(Position) -> Share) -> Option<Self> {
         // How many arguments go with each key, and how many at the end go with all.
         let (group_length, shared_length, mut join) = match command.name {
             "mget" => (1, 0, Join::Interleave(Vec::new())),
@@ -67,10 +91,10 @@ impl Split {
         // A key with no value makes the whole command an error, which any one replica can give.
         let groups =
             if groups.len() % group_length == 0 { groups.chunks(group_length) } else { groups.chunks(groups.len()) };
-        let (mut job_of_range, mut parts) = (BTreeMap::new(), Vec::new());
+        let (mut job_of_share, mut parts) = (BTreeMap::new(), Vec::new());
         for group in groups {
             let position = Position::of(group[0]);
-            let index = *job_of_range.entry(table.index_of(position)).or_insert_with(|| {
+            let index = *job_of_share.entry(share_of(position)).or_insert_with(|| {
                 parts.push((vec![args[0]], Vec::new()));
                 parts.len() - 1
             });

@@ -36,6 +36,11 @@ impl Session {
         self.deadline.patience = resending.map(|(_, patience)| *patience);
     }
 
+    /// Whether that library sends a whole pipeline again if it is not answered in time.
+    pub fn resends(&self) -> bool {
+        self.deadline.patience.is_some()
+    }
+
     /// Whether the command at hand may wait for a replica.
     pub(super) fn may_wait(&self, now: Now) -> bool {
         self.presence == Presence::There && self.deadline.may_wait(self.command_offset, now.uptime)
@@ -62,11 +67,11 @@ impl Session {
             || (self.service.executor.is_field() && self.deadline.has_last_moment(now.uptime))
     }
 
-    /// Whether the client is about to send a write again, so that it must not start.
+    /// Whether the client is about to send a write again, or the cell to stop, so that it must not start.
     #[inline]
     pub fn is_too_late_to_write(&self, now: Now) -> bool {
         let has_waited = |limit| self.service.executor.host.uptime(now) >= self.waited_since + limit;
-        self.deadline.patience.is_some_and(has_waited)
+        self.deadline.patience.is_some_and(has_waited) || self.deadline.is_over(now.uptime)
     }
 
     /// The commands behind one that cannot run at once have been waiting too.

@@ -26,7 +26,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::access::User;
 use crate::commands::{Builtin, MapCommand, propose};
 use crate::leaders::handover;
-use crate::work::{Caller, Ran, Stop, Work, is_short};
+use crate::work::{Caller, Executor, Ran, Stop, Work, is_short};
 use crate::{Pending, Service};
 
 /// Changes to the map that one link may have waiting.
@@ -257,7 +257,7 @@ impl Home {
                     Some(Supply::Arrived) if is_short(&ran.reply) => return Err(Stop::Busy),
                     _ => {}
                 }
-                add(batch, ran, |reply, message| reply.write(protocol, message))
+                add(executor, batch, ran, |reply, message| reply.write(protocol, message))
             }
             Work::Change(args) if !executor.is_field() => {
                 let args: Vec<&[u8]> = args.iter().map(Blob::as_ref).collect();
@@ -280,7 +280,7 @@ impl Home {
             Work::Leads(claims) if is_trusted => {
                 self.lease_answer_count += 1;
                 let ran = handover::answer(claims, &self.peer, &self.service, now);
-                add(batch, ran, |reply, message| message.extend_from_slice(reply))
+                add(executor, batch, ran, |reply, message| message.extend_from_slice(reply))
             }
             // A transaction cannot be tried and taken back.
             Work::Script(_) if self.stock.poll(run, reader, executor, waker, now) == Supply::Coming => {
@@ -289,7 +289,7 @@ impl Home {
             work => {
                 batch.shows_more = true;
                 batch.has_walked |= matches!(work, Work::Scan(_));
-                add(batch, executor.run(work, caller, protocol, now)?, |reply, message| {
+                add(executor, batch, executor.run(work, caller, protocol, now)?, |reply, message| {
                     message.extend_from_slice(reply)
                 })
             }
@@ -310,7 +310,8 @@ impl Home {
 }
 
 #[inline]
-fn add<R>(batch: &mut Batch, ran: Ran<R>, write: impl FnOnce(&R, &mut Vec<u8>)) -> Answer {
+fn add<R>(executor: &Executor, batch: &mut Batch, ran: Ran<R>, write: impl FnOnce(&R, &mut Vec<u8>)) -> Answer {
+    ran.dot.inspect(|dot| executor.note_uncopied(*dot, &ran.positions));
     batch.lsn = batch.lsn.max(ran.lsn);
     batch.positions.extend_from_slice(&ran.positions);
     batch.reply(ran.dot, |message| write(&ran.reply, message))

@@ -1,6 +1,6 @@
-//! Which of the writes that this cell has run for cluster clients are not known to be on a second home.
+//! Which of the writes that this cell has run are not known to be on a second home.
 //!
-//! A reply that shows one is held until it is, so that the next leader has it if this one dies. That is done only while
+//! A reply to a cluster client that shows one is held until it is, so that the next leader has it if this one dies. That is done only while
 //! some home confirms promptly.
 
 use std::collections::BTreeMap;
@@ -22,17 +22,15 @@ pub(crate) struct Uncopied {
 
 #[derive(Default)]
 pub(crate) struct Copies {
-    /// For each hash slot the last such write, or 0.
+    /// For each hash slot the last such write, or 0. They are kept from the first cluster client on.
     last: OnceLock<Box<[AtomicU64]>>,
     /// By the start of its range, a write that was not confirmed in time. Nothing is held there until it has been.
     late: Mutex<BTreeMap<Position, Uncopied>>,
 }
 
 impl Copies {
-    #[inline]
-    pub fn note(&self, position: Position, sequence: u64) {
-        let last = self.last.get_or_init(|| (0..HASH_SLOTS).map(|_| AtomicU64::new(0)).collect());
-        last[usize::from(position.hash_slot())].fetch_max(sequence, Ordering::AcqRel);
+    pub(super) fn begin(&self) {
+        self.last.get_or_init(|| (0..HASH_SLOTS).map(|_| AtomicU64::new(0)).collect());
     }
 
     /// What a reply about this key may show.
@@ -44,6 +42,16 @@ impl Copies {
 }
 
 impl Executor {
+    /// Notes a write for any client, if this cell has run it.
+    #[inline]
+    pub fn note_uncopied(&self, dot: Dot, positions: &[Position]) {
+        if let Some(last) = self.leaders.copies.last.get().filter(|_| dot.actor == self.replica.actor()) {
+            positions
+                .iter()
+                .for_each(|at| _ = last[usize::from(at.hash_slot())].fetch_max(dot.sequence, Ordering::AcqRel));
+        }
+    }
+
     /// The homes that a reply must still wait for one of. If there are none it may leave.
     pub fn homes_to_await(&self, write: Uncopied) -> Vec<CellId> {
         let view = self.view.load();

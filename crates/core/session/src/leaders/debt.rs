@@ -25,6 +25,8 @@ pub(super) struct Owed {
     pub merged: Knowledge,
     /// What former leaders had from elsewhere. That may have gone dark.
     pub fetched: Knowledge,
+    /// If a silent cell may have led: the backlogs that came in reach soon after, since it may have shown any of that.
+    pub announced: Option<Knowledge>,
     pub since: Duration,
 }
 
@@ -41,7 +43,8 @@ impl Debt {
 
     pub fn within(&self, span: &Span) -> Knowledge {
         let owed = self.owed.read();
-        Knowledge::joined([&owed.merged.within(span), &owed.fetched.within(span)])
+        let parts = [&owed.merged, &owed.fetched].into_iter().chain(&owed.announced).map(|part| part.within(span));
+        Knowledge::joined(&Vec::from_iter(parts))
     }
 
     pub(super) fn replace(&self, owed: Owed) {
@@ -55,9 +58,15 @@ impl Debt {
         let left = |owed: &Knowledge| owed.over(view.served.overlapping(span)).beyond(&known);
         let owed = &mut *self.owed.write();
         (owed.merged, owed.fetched) = (left(&owed.merged), left(&owed.fetched));
-        if now >= owed.since + NEWS_TIME {
-            owed.fetched = owed.fetched.meet(&executor.ahead.goal(span)).beyond(&known);
+        let (goal, has_heard_all) = (executor.ahead.goal(span), now >= owed.since + NEWS_TIME);
+        if has_heard_all {
+            owed.fetched = owed.fetched.meet(&goal).beyond(&known);
         }
-        self.is_owed.store(owed.merged.stretch_count() + owed.fetched.stretch_count() > 0, Ordering::Release);
+        let announced = owed.announced.take().map(|it| left(&if has_heard_all { it.meet(&goal) } else { goal }));
+        owed.announced = announced.filter(|it| !has_heard_all || !it.is_empty());
+        self.is_owed.store(
+            owed.merged.stretch_count() + owed.fetched.stretch_count() > 0 || owed.announced.is_some(),
+            Ordering::Release,
+        );
     }
 }

@@ -104,7 +104,8 @@ pub(super) fn take_over(
     {
         return false;
     }
-    let mut owed = Owed { since: now.uptime, ..Owed::default() };
+    let announced = words.values().any(|word| matches!(word, Word::Silent)).then(Knowledge::default);
+    let mut owed = Owed { announced, since: now.uptime, ..Owed::default() };
     for (cell, Consent { merged, fetched, .. }) in consents() {
         service.forwarder.owe_where_forwarded(cell, &Knowledge::joined([merged, fetched]), now);
         owed.merged.join(merged);

@@ -165,6 +165,7 @@ impl Leases {
             protocol,
             mailbox,
             jobs,
+            has_written_here: false,
             made_at: now.uptime,
         }));
         let questions = questions.into_iter().collect();

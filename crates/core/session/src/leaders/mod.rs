@@ -66,6 +66,7 @@ impl Leaders {
     #[inline]
     pub fn note_use(&self) {
         if !self.is_used.load(Ordering::Relaxed) {
+            self.copies.begin();
             self.is_used.store(true, Ordering::Relaxed);
         }
     }

@@ -152,6 +152,25 @@ impl Answered {
         opened
     }
 
+    /// Notes another cell's write that this replica has. It opens no entry, since a restart would then have to ask that cell.
+    pub fn note_held(&self, writer: &CellId, dot: Dot, stretch: Stretch) -> Lsn {
+        let (mut state, place) = (self.state.lock(), (stretch, dot.actor));
+        let entry = state.entries.entry(place).or_insert_with(|| Entry::new(writer.clone(), 0));
+        if dot.sequence <= entry.sequence {
+            return Lsn::default();
+        }
+        entry.raise(dot.sequence);
+        self.replica.put_notes(vec![state.note(&place)]).unwrap_or_default()
+    }
+
+    /// Closes the entries of other writers where this cell has come to run commands itself, for the same reason.
+    pub fn close_held(&self, cell: &CellId, table: &Table) {
+        let mut state = self.gather();
+        let held = state.entries.iter_mut().filter(|((at, _), entry)| entry.writer != *cell && table.has_local(*at));
+        let closed = held.filter_map(|(place, entry)| entry.opened.take().map(|_| *place)).collect();
+        self.save(&state, closed);
+    }
+
     /// The state, with all that the tallies had.
     fn gather(&self) -> MutexGuard<'_, State> {
         let mut state = self.state.lock();

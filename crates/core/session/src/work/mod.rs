@@ -7,6 +7,7 @@ mod cover;
 mod executor;
 mod scan;
 mod stock;
+pub(crate) mod targets;
 mod tickets;
 mod tokens;
 
@@ -47,8 +48,8 @@ pub(crate) enum Work {
     Scan(Box<Scan>),
     /// A [`ChangesPage`].
     Changes(Box<Changes>),
-    /// All of a key, so that a read over keys of several cells can run at one: a `KeyCopy`.
-    Copy(Blob, ReadMode),
+    /// All of these keys at one moment, so that a read over keys of several cells can run at one: a `Vec<KeyCopy>`.
+    Copy(Vec<Blob>, ReadMode),
     /// The JSON text for `MESH CONFLICTS`: a `String`.
     Conflicts(Blob, ReadMode),
     /// The position that halves a slot's data: an `Option<Position>`.
@@ -97,7 +98,8 @@ impl Work {
     /// The keys that it names.
     pub fn keys(&self) -> Vec<Blob> {
         match self {
-            Self::Copy(key, _) | Self::Conflicts(key, _) => vec![key.clone()],
+            Self::Copy(keys, _) => keys.clone(),
+            Self::Conflicts(key, _) => vec![key.clone()],
             _ => self.commands().flat_map(|(command, args)| command.keys(&args)).map(Blob::from).collect(),
         }
     }

@@ -159,10 +159,11 @@ fn a_local_read_shows_what_its_sessions_write_has_shown() {
 #[test]
 fn a_listing_waits_for_a_released_backlog_only_in_a_session_that_may_have_written_it() {
     let mut world = World::new();
-    let writer = world.connect(FIELD);
-    assert_eq!(world.run(writer, "SET {own}k 1"), "OK");
+    let [writer, reader] = [(); 2].map(|()| world.connect(FIELD));
+    assert_eq!([world.run(reader, "GET {own}k"), world.run(writer, "SET {own}k 1")], ["nil", "OK"]);
     world.map.apply(&cellmesh_map::Change::Release(FIELD.into(), "{own}".parse().unwrap())).unwrap();
     world.tell_map(FIELD);
     assert_eq!([world.run(writer, "DBSIZE"), world.run_at(FIELD, "DBSIZE")], ["-BEHIND", "0"]);
+    assert_eq!(world.run(reader, "DBSIZE"), "0");
     assert_eq!(world.run_at(FIELD, "MESH READS STRICT; DBSIZE"), "OK; -BEHIND");
 }

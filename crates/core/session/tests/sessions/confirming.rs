@@ -96,3 +96,30 @@ fn wait_follows_a_write_whose_second_try_ran_at_another_home() {
     world.pass(STEP * 2000);
     assert_eq!(world.run_at(FIELD, "SREM k a; WAIT 2 2000"), "0; 1");
 }
+
+#[test]
+fn wait_follows_a_write_whose_second_try_ran_at_the_cell_itself_or_after_its_restart() {
+    let tries = ["SREM k a", "MULTI; SREM k a; EXEC"];
+    for (is_held, is_restarted, second_try) in [(true, false, 0), (true, false, 1), (true, true, 0), (false, true, 0)] {
+        let mut world = World::new();
+        let ([first, second], client) = (world.homes("k"), world.connect(FIELD));
+        assert_eq!(world.run_at(first, "SADD k a b"), "2");
+        world.muted.insert(first);
+        world.send(client, "SREM k a");
+        world.pass(STEP * 10);
+        world.isolate(first);
+        assert_eq!(world.receive(client, 1), "-UNCERTAIN");
+        // Only the cell that runs the second try gets the removal from the first home.
+        world.replicate(first, if is_held { FIELD } else { second });
+        if is_held {
+            world.map.apply(&Change::Hold(FIELD.into(), "{k}".parse().unwrap())).unwrap();
+            world.activate_all();
+            world.tell_map(FIELD);
+        }
+        is_restarted.then(|| world.restart(FIELD));
+        world.isolate(first);
+        world.pass(STEP * 1000);
+        assert!(world.run_at(FIELD, tries[second_try]).trim_end_matches(']').ends_with('0'));
+        assert_eq!(world.run_at(FIELD, "WAIT 2 200"), "1", "{is_held}, {is_restarted}, {second_try}");
+    }
+}

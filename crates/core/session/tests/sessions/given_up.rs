@@ -175,6 +175,7 @@ fn one_that_ran_unheard_does_not_undo_a_later_write_of_another_kind() {
         ("SET k 100", "INCR k", "101"),
         ("SET k v", "HSET k g 2", "-WRONGTYPE"),
         ("SET k b", "APPEND k c", "2"),
+        ("APPEND k b", "APPEND k c", "2"),
         ("JSON.SET k $ 7", "JSON.NUMINCRBY k $ 5", "[12]"),
     ] {
         let mut world = World::new();
@@ -184,4 +185,53 @@ fn one_that_ran_unheard_does_not_undo_a_later_write_of_another_kind() {
         world.rejoin(first);
         assert_eq!(world.run(client, next), reply, "{write}; {next}");
     }
+}
+
+#[test]
+fn one_that_ran_unheard_is_taken_by_a_removal_at_the_cell_that_has_come_to_hold_its_key() {
+    for is_home_back in [false, true] {
+        let mut world = World::new();
+        let client = world.connect(FIELD);
+        let [first, _] = lose_answer(&mut world, client, "SADD k a");
+        world.map.apply(&Change::Hold(FIELD.into(), "{k}".parse().unwrap())).unwrap();
+        world.activate_all();
+        world.tell_map(FIELD);
+        world.pass(Duration::from_secs(5));
+        assert_eq!(world.run(client, "INCR {k}other"), "1");
+        is_home_back.then(|| world.rejoin(first));
+        world.send(client, "SREM k a");
+        world.pass(STEP * 20);
+        is_home_back.then(|| world.replicate(first, FIELD));
+        assert_eq!(world.receive(client, 1), if is_home_back { "1" } else { "-BEHIND" });
+    }
+}
+
+#[test]
+fn one_that_ran_unheard_before_a_restart_is_taken_by_a_later_removal() {
+    let mut world = World::new();
+    let client = world.connect(FIELD);
+    let [first, second] = lose_answer(&mut world, client, "SADD k a");
+    world.restart(FIELD);
+    world.isolate(first);
+    assert_eq!(world.run_at(FIELD, "EXISTS k"), "0");
+    world.rejoin(first);
+    assert_eq!(world.run_at(FIELD, "SREM k a"), "1");
+    world.replicate(first, second);
+    assert_eq!(world.run_at(second, "SCARD k"), "0");
+}
+
+#[test]
+fn one_from_before_a_restart_does_not_run_after_the_next_write() {
+    let mut world = World::new();
+    let client = world.connect(FIELD);
+    let [first, second] = give_up(&mut world, client, "SET {t}k late");
+    let mut requests = world.take_requests(first, FIELD);
+    world.restart(FIELD);
+    world.isolate(first);
+    assert_eq!(world.run_at(FIELD, "SET {t}k next"), "OK");
+    world.sleep(STEP);
+    requests.poll(std::task::Waker::noop(), world.clock(first));
+    world.step();
+    world.replicate(first, second);
+    assert_eq!(world.run_at(second, "GET {t}k"), "next");
 }

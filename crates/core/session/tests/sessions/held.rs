@@ -26,12 +26,22 @@ fn run_at_once(world: &mut World, client: Client, commands: &str) -> String {
     world.take(client)
 }
 
+/// Has an increment with a token run at a home, and lose its answer. Returns that home.
+fn run_token_unheard(world: &mut World) -> &'static str {
+    let ([home, _], client) = (world.homes("{new}k"), world.connect(FIELD));
+    world.muted.insert(home);
+    world.send(client, "MESH ONCE t INCR {new}k");
+    world.pass(STEP * 10);
+    world.isolate(home);
+    assert_eq!(world.receive(client, 1), "-UNCERTAIN");
+    world.rejoin(home);
+    home
+}
+
 #[test]
 fn a_recalled_token_holds_up_only_its_own_session_and_reads_of_its_key() {
     let mut world = World::new();
-    let [home, _] = world.homes("{new}k");
-    assert_eq!(world.run_at(FIELD, "MESH ONCE t INCR {new}k"), "1");
-    world.restart(FIELD);
+    let home = run_token_unheard(&mut world);
     hold(&mut world, "{new}");
     let (repeater, other) = (world.connect(FIELD), world.connect(FIELD));
     assert_eq!(world.run(repeater, "MESH ONCE t INCR {new}k"), "1");
@@ -87,9 +97,7 @@ fn a_transaction_on_held_keys_passes_one_that_waits_for_other_cells() {
 #[test]
 fn a_held_range_stays_open_when_the_map_forgets_a_border() {
     let mut world = World::new();
-    let [home, _] = world.homes("{new}k");
-    assert_eq!(world.run_at(FIELD, "MESH ONCE t INCR {new}k"), "1");
-    world.restart(FIELD);
+    let home = run_token_unheard(&mut world);
     hold(&mut world, "{new}");
     let whole = world.map.clone();
     split_between(&mut world, ["{new}j", "{new}k"]);
@@ -166,13 +174,14 @@ fn a_cell_that_holds_a_range_at_its_start_shows_the_writes_that_it_forwarded_the
         is_dark.then(|| world.isolate(FIELD));
         let (reader, writer) = (world.connect(FIELD), world.connect(FIELD));
         world.send(reader, "GET {new}k");
-        assert_eq!(run_at_once(&mut world, writer, "INCR {new}j"), "1");
+        world.send(writer, "INCRBY {new}k 0");
         world.pass(world.config.forward.wait_max / 2);
         if !is_dark {
             assert_eq!(world.take(reader), "");
             world.replicate(home, FIELD);
         }
-        assert_eq!(world.receive(reader, 1), if is_dark { "nil" } else { "1" });
+        let replies = [world.receive(reader, 1), world.receive(writer, 1)];
+        assert_eq!(replies, if is_dark { ["nil", "0"] } else { ["1", "1"] });
     }
 }
 
@@ -234,4 +243,35 @@ fn a_read_of_several_held_keys_is_one_request_while_a_range_owes_something() {
     assert_eq!(world.run_at(FIELD, "INCR {own}k"), "1");
     world.replicate(home, FIELD);
     assert_eq!(world.receive(reader, 1), "[1 1]");
+}
+
+#[test]
+fn a_read_takes_its_held_keys_at_one_moment_though_it_also_names_a_key_of_another_cell() {
+    for (write, read, reply) in [("INCR _", "MGET", "[1 1 nil]"), ("SADD _ m", "SDIFF", "[]")] {
+        let mut world = World::new();
+        let [home, _] = world.homes("{new}k");
+        assert_eq!(world.run_at(FIELD, &write.replace('_', "{new}k")), "1");
+        hold(&mut world, "{new}");
+        let reader = world.connect(FIELD);
+        world.send(reader, &format!("{read} {{new}}k {{own}}k far; DEL {{own}}k"));
+        world.pass(STEP * 10);
+        assert_eq!(world.run_at(FIELD, &write.replace('_', "{own}k")), "1");
+        world.replicate(home, FIELD);
+        assert_eq!(world.receive(reader, 2), format!("{reply}; 1"));
+    }
+}
+
+#[test]
+fn a_read_of_several_ranges_is_split_anew_if_one_leaves_just_then() {
+    for (keys, reply) in [("{new}k {own}k", "[nil nil]"), ("{new}k {own}k far", "[nil nil nil]")] {
+        let mut world = World::new();
+        hold(&mut world, "{new}");
+        let client = world.connect(FIELD);
+        world[FIELD].replica.set_served([Position::of_tag(b"own")].into_iter().collect());
+        world.send(client, &format!("MGET {keys}"));
+        world.step();
+        world.map.apply(&Change::Release(FIELD.into(), "{new}".parse().unwrap())).unwrap();
+        world.tell_map(FIELD);
+        assert_eq!(world.receive(client, 1), reply);
+    }
 }

@@ -59,6 +59,19 @@ fn time_spent_paused_does_not_make_a_leader_dark() {
 }
 
 #[test]
+fn a_transaction_ends_with_a_refused_exec_and_with_no_other_refusal() {
+    let mut world = World::meshed(3);
+    let leader = leader_among(&mut world, &CORES, "k");
+    let long_token = format!("MULTI; INCR k; MESH ONCE {} EXEC; GET k", "t".repeat(300));
+    assert_eq!(world.run_at(leader, &long_token), "OK; QUEUED; -ERR; nil");
+    world.cut(leader, &others(leader));
+    others(leader).into_iter().for_each(|other| world.tell_link_down(leader, other));
+    world.sleep(SECOND * 60);
+    let replies = run_at_cluster_port(&mut world, leader, "MULTI; SET k exec; PING; EXEC; PING");
+    assert_eq!(replies, "OK; -BEHIND; QUEUED; -EXECABORT; PONG");
+}
+
+#[test]
 fn a_leader_in_use_waits_for_no_home_and_not_when_one_falls_silent() {
     let mut world = World::meshed(3);
     let leader = leader_among(&mut world, &CORES, "k");
@@ -91,6 +104,23 @@ fn a_new_leader_shows_what_the_last_had_read_ahead_of_a_backlog() {
 }
 
 #[test]
+fn a_new_leader_shows_what_a_dead_one_had_read_ahead_of_a_backlog() {
+    let mut world = World::meshed(3);
+    let old = leader_among(&mut world, &CORES, "{own}k");
+    world.return_with("INCRBY {own}k 10");
+    assert_eq!(run_at_cluster_port(&mut world, old, "MESH READS STRICT; GET {own}k"), "OK; 10");
+    world.crash(old);
+    world.pass_behind_backlog(SECOND * 3);
+    let mut values = others(old).into_iter().map(|cell| {
+        let client = world.connect_to_cluster_port(cell);
+        world.send(client, "MESH READS LOCAL; GET {own}k");
+        world.pass_behind_backlog(SECOND * 3);
+        world.take(client)
+    });
+    assert_eq!(values.find(|value| value != "OK; -MOVED").as_deref(), Some("OK; 10"));
+}
+
+#[test]
 fn what_a_leader_has_shown_outlives_it() {
     for command in ["INCR k", "MULTI; INCR k; EXEC", "MESH ONCE t INCR k", "INCRBY k 0; INCRBY k 0; INCR k", "GET k"] {
         let mut world = World::meshed(3);
@@ -114,6 +144,36 @@ fn what_a_leader_has_shown_outlives_it() {
         let new = leader_among(&mut world, &others(old), "k");
         assert_eq!(run_at_cluster_port(&mut world, new, "GET k"), "1", "{command}");
     }
+}
+
+#[test]
+fn a_leader_shows_a_write_of_another_port_or_cell_only_once_a_second_home_has_it() {
+    for is_forwarded in [false, true] {
+        let mut world = World::meshed(3);
+        let leader = leader_among(&mut world, &CORES, "k");
+        world.cut(FIELD, &others(leader));
+        world.pass(SECOND * 15);
+        world.hold(leader, TaskKind::Send, true);
+        assert_eq!(world.run_at(if is_forwarded { FIELD } else { leader }, "INCR k"), "1");
+        let reader = world.connect_to_cluster_port(leader);
+        world.send(reader, "GET k");
+        world.pass(SECOND / 10);
+        assert_eq!(world.take(reader), "");
+        world.hold(leader, TaskKind::Send, false);
+        assert_eq!(world.receive(reader, 1), "1");
+    }
+}
+
+#[test]
+fn the_ordinary_port_waits_for_no_second_home() {
+    let mut world = World::meshed(3);
+    let leader = leader_among(&mut world, &CORES, "k");
+    let (cluster_client, client) = (world.connect_to_cluster_port(leader), world.connect(leader));
+    world.hold(leader, TaskKind::Send, true);
+    world.send(cluster_client, "INCR k");
+    world.send(client, "INCR k; MULTI; INCR k; EXEC; MESH ONCE t INCR k; GET k");
+    world.pass(STEP * 2);
+    assert_eq!([world.take(cluster_client), world.take(client)], ["", "2; OK; QUEUED; [3]; 4; 4"]);
 }
 
 #[test]

@@ -212,6 +212,38 @@ fn a_client_that_would_give_up_sending_is_read_on_while_its_requests_wait_for_a_
 }
 
 #[test]
+fn a_client_that_would_give_up_sending_is_read_on_behind_a_wait_whatever_its_rights() {
+    let mut world = World::with(Config::default(), &[("clerk", "pen", "~* +@read +@write +wait")]);
+    let (mut connection, request) = (world.connection(FIELD), format!("SET {{own}}k {}\n", "x".repeat(10_000)));
+    let start = b"AUTH clerk pen\nCLIENT SETINFO LIB-NAME redis-py\nINCR {own}n\nWAIT 1 0\n";
+    connection.poll(start, Waker::noop(), world.clock(FIELD));
+    world.step();
+    connection.poll(&[], Waker::noop(), world.clock(FIELD));
+    assert_eq!(connection.output(), b"+OK\r\n+OK\r\n:1\r\n");
+    for count in 0..1000 {
+        assert!(connection.wants_input(), "after {count} requests");
+        connection.poll(request.as_bytes(), Waker::noop(), world.clock(FIELD));
+    }
+}
+
+#[test]
+fn a_transaction_that_a_resend_would_double_is_refused_if_it_may_outlast_its_clients_patience() {
+    for (library, write, exec, is_run) in [
+        ("redis-py", "INCR", "EXEC", false),
+        ("redis-py", "INCR", "MESH ONCE t EXEC", true),
+        ("redis-py", "SADD {own}k", "EXEC", true),
+        ("ioredis", "INCR", "EXEC", true),
+    ] {
+        let mut world = World::new();
+        let client = world.connect(FIELD);
+        world.run(client, &format!("CLIENT SETINFO LIB-NAME {library}; MULTI; {write} {{own}}k"));
+        (0..100).for_each(|_| drop(world.run(client, &["PING"; 1000].join(";"))));
+        assert_eq!(world.run(client, exec) != "-EXECABORT", is_run, "{library}, {write}, {exec}");
+        assert_eq!(world.run(client, "EXISTS {own}k") == "1", is_run);
+    }
+}
+
+#[test]
 fn a_long_pipeline_of_writes_crosses_in_messages_that_can_be_answered_one_by_one() {
     let mut world = World::new();
     let client = world.connect(FIELD);

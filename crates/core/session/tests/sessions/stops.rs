@@ -2,7 +2,7 @@
 
 use std::task::Waker;
 
-use crate::world::{FIELD, STEP, World};
+use crate::world::{CORES, FIELD, STEP, World};
 
 #[test]
 fn a_stop_ends_a_wait_and_answers_the_rest_of_its_pipeline() {
@@ -37,19 +37,51 @@ fn a_stop_answers_all_of_a_pipeline_that_is_slow_to_arrive() {
 }
 
 #[test]
-#[should_panic(expected = "closed in mid-pipeline")]
 fn a_stop_answers_all_of_a_long_pipeline_that_is_slow_to_arrive() {
-    let mut world = World::new();
-    let mut connection = world.connection(FIELD);
-    connection.poll(b"CLIENT SETINFO LIB-NAME redis-py\n", Waker::noop(), world.clock(FIELD));
-    world[FIELD].service.begin_stop();
-    let mut parts = vec!["INCR {own}k\n".repeat(200); 80];
-    for step in 0..700 {
-        let part = parts.pop_if(|_| step % 4 == 0 && connection.wants_input()).unwrap_or_default();
-        connection.poll(part.as_bytes(), Waker::noop(), world.clock(FIELD));
-        world.step();
-        let count = connection.output().len();
-        connection.sent(count);
-        assert!(parts.is_empty() || !connection.is_finished(), "closed in mid-pipeline");
+    // The second outlasts the time in which writes may start, and has gaps as after a lost packet.
+    for (key, gap, is_all_run) in [("{own}k", 4, true), ("k", 4, true), ("{own}k", 50, false), ("k", 50, false)] {
+        let mut world = World::new();
+        let mut connection = world.connection(FIELD);
+        connection.poll(b"CLIENT SETINFO LIB-NAME redis-py\n", Waker::noop(), world.clock(FIELD));
+        world[FIELD].service.begin_stop();
+        let (mut parts, mut replies) = (vec![format!("INCR {key:20}\n").repeat(100); 40], Vec::new());
+        for step in 0..40 * gap + 700 {
+            let part = parts.pop_if(|_| step % gap == 0 && connection.wants_input()).unwrap_or_default();
+            connection.poll(part.as_bytes(), Waker::noop(), world.clock(FIELD));
+            world.step();
+            let output = connection.output();
+            let count = output.len();
+            replies.extend_from_slice(output);
+            connection.sent(count);
+            assert!(parts.is_empty() || !connection.is_finished(), "closed in mid-pipeline");
+        }
+        let replies = String::from_utf8(replies).unwrap();
+        let (sums, refusals) = (replies.matches("\n:").count(), replies.matches("\n-BEHIND").count());
+        assert!(connection.is_finished() && replies.ends_with("\r\n"));
+        assert_eq!((sums + refusals, refusals == 0), (4000, is_all_run), "{key}, {gap}");
+        let home = if key == "k" { world.homes(key)[0] } else { FIELD };
+        drop(connection);
+        let stored = if home == FIELD {
+            world.restart(FIELD);
+            world.run_at(FIELD, &format!("GET {key}"))
+        } else {
+            world.run_at(home, &format!("GET {key}"))
+        };
+        assert_eq!(stored, sums.to_string());
     }
+}
+
+#[test]
+fn a_stop_refuses_the_part_of_a_pipeline_that_a_link_is_too_slow_for() {
+    let mut world = World::new();
+    let client = world.connect(FIELD);
+    assert_eq!(world.run(client, "CLIENT SETINFO LIB-NAME redis-py; INCR k"), "OK; 1");
+    world.send(client, &Vec::from_iter((0..12).map(|token| format!("MESH ONCE t{token} INCR k; GET k"))).join(";"));
+    world[FIELD].service.begin_stop();
+    for _ in 0..7 {
+        CORES.into_iter().for_each(|home| world.hold_answers(home, FIELD, STEP * 90));
+        world.pass(STEP * 92);
+    }
+    assert!(world[FIELD].service.may_stop());
+    assert_eq!(world.take(client).split(';').count(), 24);
 }
