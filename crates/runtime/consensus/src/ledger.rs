@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
 
 use atomic_write_file::AtomicWriteFile;
 use cellmesh_crdt::CellId;
@@ -107,6 +108,8 @@ pub struct Ledger {
     file: Arc<Mutex<PathBuf>>,
     saved: Mutex<Arc<Saved>>,
     closed: AtomicBool,
+    /// When this life last began to save a vote, for itself or another.
+    pub voted_at: Mutex<Option<Instant>>,
 }
 
 impl Ledger {
@@ -115,7 +118,12 @@ impl Ledger {
     }
 
     fn sharing(file: Arc<Mutex<PathBuf>>, saved: Saved) -> Arc<Self> {
-        Arc::new(Self { file, saved: Mutex::new(Arc::new(saved)), closed: AtomicBool::new(false) })
+        Arc::new(Self {
+            file,
+            saved: Mutex::new(Arc::new(saved)),
+            closed: AtomicBool::new(false),
+            voted_at: Mutex::new(None),
+        })
     }
 
     pub fn saved(&self) -> Arc<Saved> {

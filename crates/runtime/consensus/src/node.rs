@@ -28,6 +28,8 @@ use crate::{Options, Transport};
 
 /// How long a message waits for a Raft node that is starting.
 const START_TIME_MAX: Duration = Duration::from_secs(2);
+/// The request to an idle leader, its heartbeat, and its write.
+const LEAD_EXCHANGES: u32 = 3;
 
 pub struct Node {
     pub options: Options,
@@ -231,13 +233,18 @@ impl Node {
 
     /// Sends a request for the life that this ledger belongs to.
     pub async fn call_as(&self, ledger: &Ledger, cell: &CellId, request: Request, wait: Wait) -> Option<Answer> {
-        let pace = (!matches!(request, Request::Lead { .. })).then(|| self.pace.clone());
+        let (pace, is_lead) = (self.pace.clone(), matches!(request, Request::Lead { .. }));
         let (call, time_max) = (self.transport.call(cell, self.seal(ledger, request)?), self.pace.of(wait));
         let timed_call = tokio::spawn(async move {
             let asked_at = Instant::now();
             // An answer is still timed after its caller has given up.
             let answer = tokio::time::timeout(time_max + ANSWER_TIME_MAX, call).await.ok()??;
-            pace.inspect(|pace| pace.note_answer(asked_at));
+            match asked_at.elapsed() {
+                took if !is_lead => pace.note_answer(took),
+                // A follower makes no other calls, so only this tells it that its limit is too short.
+                took if took > time_max => pace.note_answer(took / LEAD_EXCHANGES),
+                _ => {}
+            }
             Some(answer)
         });
         let answer = tokio::time::timeout(time_max, timed_call).await.ok()?.ok()??;

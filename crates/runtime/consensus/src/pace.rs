@@ -1,7 +1,7 @@
 //! How long the voters take to answer, links and disks included. Every wait grows with that.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 
@@ -17,9 +17,9 @@ pub struct Wait(pub Duration, pub u32);
 pub struct Pace(Arc<Mutex<Duration>>);
 
 impl Pace {
-    pub fn note_answer(&self, asked_at: Instant) {
+    pub fn note_answer(&self, took: Duration) {
         let mut slowest = self.0.lock();
-        *slowest = asked_at.elapsed().min(ANSWER_TIME_MAX).max(*slowest * 7 / 8);
+        *slowest = took.min(ANSWER_TIME_MAX).max(*slowest * 7 / 8);
     }
 
     pub fn of(&self, Wait(fixed, exchanges): Wait) -> Duration {

@@ -22,6 +22,8 @@ pub const SUBMIT_WAIT: Wait = Wait(Duration::from_secs(8), 8);
 const PRE_VOTE_WAIT: Wait = Wait(Duration::from_millis(300), 1);
 /// A vote is synced at both ends.
 const VOTE_WAIT: Wait = Wait(Duration::from_millis(600), 2);
+/// From a vote until its winner has been heard. A cell that stood sooner would undo that election.
+const ELECTION_WAIT: Wait = Wait(Duration::from_secs(1), 3);
 /// A heartbeat, a map to adopt, and the command.
 const WRITE_WAIT: Wait = Wait(Duration::from_secs(2), 4);
 /// The exchanges of a write at the leader, and those to ask it.
@@ -79,7 +81,9 @@ impl Node {
             if !elect || !self.greeting().is_voter() {
                 return None;
             }
-            raft.trigger().elect(true).await.ok()?;
+            if ledger.voted_at.lock().is_none_or(|at| at.elapsed() >= self.pause_after_a_vote()) {
+                raft.trigger().elect(true).await.ok()?;
+            }
             let stands = |metrics: &RaftMetrics<Types>| metrics.state != ServerState::Follower;
             raft.wait(Some(self.pace.of(PRE_VOTE_WAIT))).metrics(stands, "pre-vote").await.ok()?;
             raft.wait(Some(self.pace.of(VOTE_WAIT))).state(ServerState::Leader, "election").await.ok()?;
@@ -93,6 +97,12 @@ impl Node {
         let outcome = timeout(self.pace.of(WRITE_WAIT), writes).await.ok()?;
         self.news.notify_one();
         self.save_stamps().await.ok().and(outcome)
+    }
+
+    /// It differs between the voters, so that only one stands after a split vote.
+    fn pause_after_a_vote(&self) -> Duration {
+        let rank = self.wanted_voters().iter().filter(|voter| **voter < self.options.me).count() as u32;
+        self.pace.of(ELECTION_WAIT) * (2 + rank) / 2
     }
 
     /// The map that the log must have before any change, unless it has it already.

@@ -323,3 +323,16 @@ async fn voters_that_have_lost_every_map_wait_for_an_operator() {
     };
     tokio::join!(waits(6, 5, &[]), waits(6, 5, &["core-5"]), waits(1, 1, &[]));
 }
+
+#[tokio::test]
+async fn a_follower_learns_to_wait_for_a_leader_that_has_become_slow_to_reach() {
+    let cluster = Cluster::formed(3).await;
+    cluster.set_round_trip(Duration::from_millis(1100));
+    for mark in 1..=3 {
+        let mut tries = 1;
+        while cluster.mark(mark as usize - 1, mark).await.is_err() {
+            tries += 1;
+            assert!(tries <= 4, "each answer of the leader came too late");
+        }
+    }
+}
