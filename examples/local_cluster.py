@@ -1,8 +1,10 @@
 """A scratch cluster on this machine, whose cells can be stopped and started one by one."""
 
 import contextlib
+import itertools
 import json
 import os
+import random
 import socket
 import subprocess
 import tempfile
@@ -17,10 +19,19 @@ PROGRAM = os.environ.get("CELLMESH", str(Path(__file__).parents[1] / "target/rel
 PATIENCE_SECONDS = 60
 
 
+def is_free(port: int) -> bool:
+    try:
+        socket.create_server(("127.0.0.1", port)).close()
+    except OSError:
+        return False
+    return True
+
+
 def free_ports(count: int) -> list[int]:
-    with contextlib.ExitStack() as stack:
-        listeners = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)]
-        return [listener.getsockname()[1] for listener in listeners]
+    """They lie below those of outgoing connections, so they stay free while a cell is down. So do the cluster ports."""
+    first = random.randrange(10_000, 30_000)
+    ports = (port for port in range(first, first + 1000) if is_free(port) and is_free(port + 1000))
+    return list(itertools.islice(ports, count))
 
 
 def wait_until(what: str, is_done: Callable[[], object]) -> None:

@@ -9,6 +9,6 @@ With each `fsync` delayed by up to 120 ms, that test failed in 13 of 16 runs.
 
 **Fix.** A request to a leader that is answered too late counts as three exchanges. Timing all of them was rejected: a refusal takes as long as the other cell's own limits, so the two would raise each other's.
 
-**Test.** `a_follower_learns_to_wait_for_a_leader_that_has_become_slow_to_reach` in `voters` fails without the fix. The first test passed 40 of 40 runs with the delay.
+**Test.** `a_follower_learns_to_wait_for_a_leader_that_has_become_slow_to_reach` in `voters` fails without the fix. The first test passed 24 of 24 runs with the delay.
 
 **Cost.** After a late answer, a silent leader is waited for longer, until quick answers have worn that off.

@@ -10,6 +10,6 @@ Over 350 plain runs and slower links did not show it again. With each `fsync` de
 **Fix.** A voter does not stand for the length of an election after it has voted. The pause grows with its place among the names, so that only one stands after a split vote.
 An equal pause for all gave split votes again, and a random one sometimes did.
 
-**Test.** The same test, with that delay, passed 48 of 48 runs. Without the delay it seldom shows the bug. Four tests in `voters` with many proposers were tried and dropped: each passed without the fix too, or failed now and then with it.
+**Test.** The same test, with that delay, passed 24 of 24 runs. Without the delay it seldom shows the bug. Four tests in `voters` with many proposers were tried and dropped: each passed without the fix too, or failed now and then with it.
 
 **Cost.** After an election that failed, the next one begins 1 to 3 s later, and more on slow links.

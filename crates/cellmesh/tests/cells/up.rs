@@ -3,6 +3,8 @@
 use std::net::TcpListener;
 use std::path::Path;
 use std::process::Stdio;
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU16, Ordering};
 
 use anyhow::{Context, Result, bail, ensure};
 use cellmesh_harness::{Client, PATIENCE, wait_for};
@@ -22,10 +24,12 @@ pub struct Up {
     pub cells: Vec<Vec<String>>,
 }
 
-/// A port that is free, as are the next few. It lies below those that the kernel hands out.
+/// A port that is free, as are the next few. It lies below those that the kernel hands out, and far from those of other
+/// tests and their cluster ports.
 pub fn free_ports() -> String {
+    static NEXT: LazyLock<AtomicU16> = LazyLock::new(|| rand::random_range(10_000..18_000).into());
     let is_free = |first: &u16| (*first..first + 5).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok());
-    std::iter::repeat_with(|| rand::random_range(10_000..19_000)).find(is_free).unwrap_or_default().to_string()
+    std::iter::repeat_with(|| NEXT.fetch_add(10, Ordering::Relaxed)).find(is_free).unwrap_or_default().to_string()
 }
 
 impl Up {
