@@ -6,8 +6,11 @@
 
 **Cause.** The store may trail the log by more than history keeps, and a failed replica cannot write back.
 
-**Fix.** **Open, and not tried.** Keeping history back to the store would take memory that no budget covers. The writes are still in the log, so a copy of `data/` has them.
+**Fix.** When a snapshot is wanted, the store takes no writes and history does not reach back to it, history is made anew from the log's synced entries. It begins after a gap, so each reader starts again
+from the store, and it is kept whole until a write-back succeeds. That also serves a start on a disk too full to store what it replayed.
 
-**Test.** `a_file_has_a_burst_that_outran_history_before_the_disk_failed` in the courier's tests is expected to fail.
+Keeping history back to the store at all times was rejected: it takes memory from every healthy cell, or slows its bulk loads.
 
-**Cost.** None.
+**Tests.** `a_file_has_a_burst_that_outran_history_before_the_disk_failed` in the courier's tests, and `failing_disks::a_ship_whose_disk_failed_sends_a_burst_that_outran_its_history`. Both fail without the fix.
+
+**Cost.** None on a sound disk. A failed one holds the burst in memory beside its budget, and its subscribers are closed once.

@@ -94,9 +94,17 @@ pub(crate) struct History {
     pub published: Published,
     records: VecDeque<(Arc<Record>, usize)>,
     bytes: usize,
+    /// Whether no record is pushed out, since the store cannot take them.
+    pub is_kept_whole: bool,
 }
 
 impl History {
+    pub fn kept_whole(published: Published, records: Vec<(Arc<Record>, usize)>) -> Self {
+        let mut history = Self { published, is_kept_whole: true, ..Self::default() };
+        history.extend(records, 0);
+        history
+    }
+
     /// Takes records with their sizes, and returns those that they push out, to be freed outside the lock.
     pub fn extend(&mut self, records: Vec<(Arc<Record>, usize)>, bytes_max: usize) -> Vec<Arc<Record>> {
         self.bytes += records.iter().map(|(_, bytes)| bytes).sum::<usize>();
@@ -104,6 +112,7 @@ impl History {
         self.records.extend(records);
         let mut expelled = Vec::new();
         while self.bytes > bytes_max
+            && !self.is_kept_whole
             && let Some((record, bytes)) = self.records.pop_front()
         {
             self.bytes -= bytes;

@@ -10,10 +10,11 @@ use cellmesh_crdt::{
 };
 use itertools::Itertools;
 
-use crate::history::History;
+use crate::history::{History, Published};
 use crate::log::entry::{Entry, Head, WrittenRange};
-use crate::log::tail::Commit;
-use crate::{Config, Event, Origin, Record, Refusal, Replica, StorageError};
+use crate::log::tail::{Commit, Merged};
+use crate::snapshot::Stored;
+use crate::{Config, Event, Origin, Record, Refusal, Replica, Source, StorageError};
 
 /// A record with a transaction ends at about this size, so that a slow link can carry it in one piece.
 const TRANSACTIONS_BYTES_MAX: usize = 16 << 10;
@@ -66,53 +67,77 @@ impl Publisher {
         let mut merged = take(&mut commit.merged).into_iter();
         let mut content = commit.block.content();
         while !content.is_empty() {
-            let entry = Entry::take(&mut content)?;
-            let mut keys = entry.keys();
-            match entry.head {
-                Head::Write { actor, ranges, .. } => {
-                    let is_transaction = ranges.len() > 1;
-                    ranges.iter().for_each(|range| self.keep_transactions_short(*range, is_transaction));
-                    if is_transaction && !ranges.iter().all_equal() {
-                        self.joined_bytes.get_or_insert(0);
-                    }
-                    for range in ranges {
-                        let delta =
-                            if self.discards_history && !self.is_followed { None } else { keys.next().transpose()? };
-                        let dot = Dot { actor, sequence: entry.sequence };
-                        let writes = self.writes_to(range, dot);
-                        writes.removals.extend(delta.iter().flat_map(|delta| Removal::of_write(delta, dot)));
-                        writes.has_transaction |= is_transaction;
-                        let bytes = delta.as_ref().map_or(0, |delta| size_of::<KeyDelta>() + delta.content_bytes());
-                        writes.bytes += bytes;
-                        writes.keys.extend(delta);
-                        self.joined_bytes.iter_mut().for_each(|joined| *joined += bytes);
-                    }
+            self.read_entry(Entry::take(&mut content)?, || merged.next())?;
+        }
+        Ok(())
+    }
+
+    /// The same for an entry that is read back from the disk, which does not say what link a merge came over.
+    fn reread_entry(&mut self, mut entry: Entry) -> Result<(), StorageError> {
+        if let Head::MergeWithoutRemovals { span, gain } = entry.head {
+            entry.head = Head::Merge { span, removals: Removals::unknown(&gain), gain };
+        }
+        let merged = match &entry.head {
+            Head::Merge { gain, removals, .. } => Some(Merged {
+                // A frame that names all its removals lists every item that it touches.
+                origin: Origin::Frame {
+                    source: Source(u64::MAX),
+                    upto: gain.clone(),
+                    swept: !removals.forgotten.is_empty(),
+                },
+                keys: entry.keys().try_collect()?,
+            }),
+            _ => None,
+        };
+        self.read_entry(entry, || merged)
+    }
+
+    fn read_entry(&mut self, entry: Entry, merged: impl FnOnce() -> Option<Merged>) -> Result<(), StorageError> {
+        let mut keys = entry.keys();
+        match entry.head {
+            Head::Write { actor, ranges, .. } => {
+                let is_transaction = ranges.len() > 1;
+                ranges.iter().for_each(|range| self.keep_transactions_short(*range, is_transaction));
+                if is_transaction && !ranges.iter().all_equal() {
+                    self.joined_bytes.get_or_insert(0);
                 }
-                Head::MergeWithoutRemovals { .. } => unreachable!("only earlier releases log it"),
-                Head::Merge { span, removals, .. } => {
-                    let merged = merged.next().expect("each merge entry has its keys beside the block");
-                    self.end_writes(&span);
-                    let Origin::Frame { upto, .. } = &merged.origin else { unreachable!("a merge comes from a frame") };
-                    self.record(self.knowledge.pieces(&span), &merged.origin, (merged.keys, removals), |before| {
-                        before.join(upto)
-                    });
+                for range in ranges {
+                    let delta =
+                        if self.discards_history && !self.is_followed { None } else { keys.next().transpose()? };
+                    let dot = Dot { actor, sequence: entry.sequence };
+                    let writes = self.writes_to(range, dot);
+                    writes.removals.extend(delta.iter().flat_map(|delta| Removal::of_write(delta, dot)));
+                    writes.has_transaction |= is_transaction;
+                    let bytes = delta.as_ref().map_or(0, |delta| size_of::<KeyDelta>() + delta.content_bytes());
+                    writes.bytes += bytes;
+                    writes.keys.extend(delta);
+                    self.joined_bytes.iter_mut().for_each(|joined| *joined += bytes);
                 }
-                Head::Raise { span, dot } => {
-                    self.end_writes(&span);
-                    self.raise(&span, dot);
-                }
-                Head::Drop { positions, .. } => {
-                    let span = Border::around(positions);
-                    self.end_writes(&span);
-                    self.end_deferred();
-                    self.record(self.knowledge.pieces(&span), &Origin::Drop, Default::default(), |_| Vector::default());
-                }
-                Head::Cut => {
-                    self.end_writes(&RING);
-                    self.end_deferred();
-                    self.sealed = self.records.len();
-                    self.at_cut = (Arc::new(self.knowledge.clone()), self.position + self.sealed as u64);
-                }
+            }
+            Head::MergeWithoutRemovals { .. } => unreachable!("only earlier releases log it"),
+            Head::Merge { span, removals, .. } => {
+                let merged = merged().expect("each merge entry has its keys beside the block");
+                self.end_writes(&span);
+                let Origin::Frame { upto, .. } = &merged.origin else { unreachable!("a merge comes from a frame") };
+                self.record(self.knowledge.pieces(&span), &merged.origin, (merged.keys, removals), |before| {
+                    before.join(upto)
+                });
+            }
+            Head::Raise { span, dot } => {
+                self.end_writes(&span);
+                self.raise(&span, dot);
+            }
+            Head::Drop { positions, .. } => {
+                let span = Border::around(positions);
+                self.end_writes(&span);
+                self.end_deferred();
+                self.record(self.knowledge.pieces(&span), &Origin::Drop, Default::default(), |_| Vector::default());
+            }
+            Head::Cut => {
+                self.end_writes(&RING);
+                self.end_deferred();
+                self.sealed = self.records.len();
+                self.at_cut = (Arc::new(self.knowledge.clone()), self.position + self.sealed as u64);
             }
         }
         Ok(())
@@ -310,6 +335,33 @@ impl Replica {
         commits.into_iter().for_each(|commit| tail.recycle(commit.block, self.config.unpublished_bytes_max));
         self.log.relieve(tail);
         true
+    }
+
+    /// Makes history anew from the log, if it no longer reaches back to a store that takes no writes. Nothing else could
+    /// then hand over what lies between. Readers find a gap before the new records, and begin again from the store.
+    ///
+    /// No write-back may be under way.
+    pub(crate) fn reread_history(&self, stored: &Stored) -> Result<(), StorageError> {
+        let mut publisher = self.publisher.lock();
+        let published = self.published();
+        if stored.history_position() >= published.history.start || publisher.discards_history {
+            return Ok(());
+        }
+        probe!("history is read back from the log");
+        let (start, transactions) = (published.history.end + 1, publisher.transactions.clone());
+        let mut anew = Publisher { is_followed: publisher.is_followed, transactions, ..Publisher::default() };
+        anew.resume(&self.config, (*stored.knowledge).clone(), start);
+        self.log.reread(stored.lsn, published.lsn, |entry| anew.reread_entry(entry))?;
+        anew.end_writes(&RING);
+        anew.end_deferred();
+        let records = take(&mut anew.records).into_iter().map(History::sized).collect_vec();
+        (anew.position, anew.sealed) = (start + records.len() as u64, 0);
+        let published = Published { knowledge: Arc::new(anew.knowledge.clone()), history: start..start, ..published };
+        *self.history.write() = History::kept_whole(published, records);
+        stored.set_history_position(start);
+        *publisher = anew;
+        self.health.announce(Event::Published);
+        Ok(())
     }
 
     /// Says whether any link may tail history. A cell with no peers saves the work of keeping it.

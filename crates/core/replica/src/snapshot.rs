@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use cellmesh_crdt::{Blob, Border, Knowledge, Part, Position, Span, Unit, Vector};
 
@@ -17,9 +17,19 @@ pub(crate) struct Stored {
     pub rows: Box<dyn Rows>,
     pub knowledge: Arc<Knowledge>,
     pub lsn: Lsn,
-    pub history_position: u64,
+    pub history_position: AtomicU64,
     pub journals: Journals,
     pub open_leaves: OpenLeaves,
+}
+
+impl Stored {
+    pub fn history_position(&self) -> u64 {
+        self.history_position.load(Ordering::Acquire)
+    }
+
+    pub fn set_history_position(&self, position: u64) {
+        self.history_position.store(position, Ordering::Release);
+    }
 }
 
 /// A unit with all its dots. Its large payloads are empty until [`Snapshot::load`] reads them.
@@ -155,14 +165,16 @@ impl Replica {
     /// A snapshot that is valid within the span, and has all that was published there before the call.
     ///
     /// If the store is behind there, this writes back first. On a disk that takes no writes it is as recent as
-    /// the store.
+    /// the store, and history goes on from it.
     pub fn snapshot(&self, span: &Span) -> Result<Snapshot, Refusal> {
         let (published, stored) = (self.published(), self.stored_snapshot(span)?);
         if stored.knowledge().within(span) == published.knowledge.within(span) {
             return Ok(Snapshot { history_position: published.history.end, ..stored });
         }
         // A failure is in the replica's health, and what the store has can still be sent.
-        let _ = self.write_back_to(published.lsn);
+        if self.write_back_to(published.lsn).is_err() {
+            self.bridge_to_store();
+        }
         self.stored_snapshot(span)
     }
 
@@ -181,7 +193,7 @@ impl Replica {
     pub(crate) fn snapshot_of(&self, stored: Arc<Stored>) -> Snapshot {
         let (codec, health) = (self.cache.backing.codec.clone(), self.health.clone());
         Snapshot {
-            history_position: stored.history_position,
+            history_position: stored.history_position(),
             stored,
             codec,
             health,

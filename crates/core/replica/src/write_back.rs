@@ -57,6 +57,13 @@ impl Replica {
         if is_there { Ok(false) } else { self.write_back_with(unstored, || Ok(None)) }
     }
 
+    /// Makes history reach back to a store that takes no writes, unless the log cannot be read either.
+    pub(crate) fn bridge_to_store(&self) {
+        let _unstored = self.write_backs.unstored_cut.lock();
+        let stored = self.stored.lock().clone();
+        drop(self.reread_history(&stored));
+    }
+
     /// Reads some more of a store from before the journals, and gives it [what a return needs](crate::Block).
     /// Returns whether any is left.
     pub fn backfill(&self) -> Result<bool, Refusal> {
@@ -71,7 +78,7 @@ impl Replica {
             self.write_back_with(self.write_backs.unstored_cut.lock(), || {
                 self.log.append_nothing(0);
                 // The log that was replayed may have forgotten removals too, so the blocks must come after it.
-                let Some(stored) = Some(self.stored.lock().clone()).filter(|it| it.history_position > 0) else {
+                let Some(stored) = Some(self.stored.lock().clone()).filter(|it| it.history_position() > 0) else {
                     return Ok(None);
                 };
                 BackfillStep::read(
@@ -165,10 +172,12 @@ impl Replica {
             cut.batch.set(Table::Meta, meta::ROW_KEY, Some(&meta));
         }
         backing.store.write(&cut.batch)?;
+        let history_position = history_position.into();
         let (journals, open_leaves) = (take(&mut cut.journals), Default::default());
         let stored =
             Stored { rows: backing.store.snapshot(), knowledge, lsn: cut.lsn, history_position, journals, open_leaves };
         *self.stored.lock() = Arc::new(stored);
+        self.history.write().is_kept_whole = false;
         self.notes.lock().cut_is_stored();
         self.cache.cut_is_stored();
         let mut tail = self.log.tail.lock();

@@ -12,10 +12,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use cellmesh_crdt::Actor;
 use crossbeam_utils::CachePadded;
+use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use self::commit::LogWriter;
+use self::entry::Entry;
 use self::inlets::Inlets;
 use self::segments::Segments;
 use self::tail::{Commit, Tail};
@@ -70,6 +72,30 @@ impl Log {
     #[inline]
     pub fn synced(&self) -> Lsn {
         Lsn(self.synced.load(Ordering::Acquire))
+    }
+
+    /// Reads the synced entries after one place and up to another back from the disk.
+    pub fn reread(
+        &self,
+        mut after: Lsn,
+        upto: Lsn,
+        mut visit: impl FnMut(Entry) -> Result<(), StorageError>,
+    ) -> Result<(), StorageError> {
+        let device = &self.segments.device;
+        for (number, _) in device.list()?.into_iter().sorted() {
+            for found in block::find_all(number, &device.read(number)?) {
+                let block::Found { first: mut lsn, mut content } = found?;
+                while !content.is_empty() && lsn <= upto {
+                    let entry = Entry::take(&mut content)?;
+                    if lsn.0 == after.0 + 1 {
+                        after = lsn;
+                        visit(entry)?;
+                    }
+                    lsn.0 += 1;
+                }
+            }
+        }
+        if after >= upto { Ok(()) } else { Err(StorageError::Damaged("the log lacks synced entries".to_owned())) }
     }
 
     /// The commits that were synced since the last call.

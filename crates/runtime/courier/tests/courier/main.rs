@@ -260,15 +260,24 @@ fn a_file_of_the_third_release_is_read_with_its_removals() {
 }
 
 #[test]
-#[should_panic(expected = "Unstored")]
 fn a_file_has_a_burst_that_outran_history_before_the_disk_failed() {
     let disk = MemoryDisk::default();
     let ship = Cell::on(&disk, 1);
-    let value = "v".repeat(1 << 20);
-    for _ in 0..=Config::default().history_bytes >> 20 {
+    let (depot, value) = (Cell::new(2), "v".repeat(1 << 20));
+    depot.run("SADD crew ana ben");
+    ship.unpack(&depot.pack()).unwrap();
+    ship.0.write_back().unwrap();
+    depot.run("SREM crew ana");
+    ship.unpack(&depot.pack()).unwrap();
+    let count = (Config::default().history_bytes >> 20) as i64 + 1;
+    for _ in 0..count {
         ship.run(&format!("SET photo {value}"));
+        ship.run("INCR photos");
         ship.0.settle().unwrap();
     }
     disk.set_fault(Fault::Full);
-    assert!(ship.pack().len() > 100);
+    let other = Cell::new(4);
+    other.unpack(&ship.pack()).unwrap();
+    let found = ["STRLEN photo", "INCRBY photos 0", "SCARD crew"].map(|line| other.run(line));
+    assert_eq!(found, [1 << 20, count, 1].map(Reply::Integer));
 }
