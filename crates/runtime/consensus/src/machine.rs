@@ -10,7 +10,7 @@ use openraft::{EntryPayload, RaftSnapshotBuilder, Snapshot, StoredMembership};
 use tokio::sync::watch;
 
 use crate::ledger::{Ledger, Saved};
-use crate::types::{Command, MapState, Outcome, Types};
+use crate::types::{Command, Group, MapState, Outcome, Types};
 
 fn version(map: &MapState) -> u64 {
     map.as_ref().map_or(0, |map| map.version())
@@ -27,15 +27,19 @@ fn run(command: Command, state: &mut MapState) -> Outcome {
     Ok(version(state))
 }
 
+/// Where a log ends. Of two logs, the one with the later end has every committed entry of the other.
+pub type LogEnd = (Option<Group>, Option<LogIdOf<Types>>);
+
 /// The map that a disk's whole log leads to, with the entries that it does not know to be committed.
-pub fn logged_map(saved: &Saved) -> MapState {
+pub fn logged_map(saved: &Saved) -> (LogEnd, MapState) {
     let (applied, mut map) = saved.snapshot.clone().unwrap_or_default();
     for entry in saved.entries.values().filter(|entry| Some(&entry.log_id) > applied.last_log_id.as_ref()) {
         if let EntryPayload::Normal(command) = &entry.payload {
             _ = run(command.clone(), &mut map);
         }
     }
-    map
+    let last = saved.entries.values().next_back().map(|entry| entry.log_id.clone());
+    ((saved.group, last.max(applied.last_log_id)), map)
 }
 
 #[derive(Clone)]

@@ -9,6 +9,7 @@ use openraft::type_config::alias::{LogIdOf, SnapshotMetaOf, VoteOf};
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::Stamps;
+use crate::machine::LogEnd;
 use crate::types::{Command, Group, MapState, Outcome, Types, VoterId};
 
 /// Every request and answer says who sends it, what that cell has heard of everyone's disks, and its newest map.
@@ -46,7 +47,7 @@ pub enum RaftRequest {
 #[derive(Serialize, Deserialize)]
 pub enum Answer {
     Greeting(Greeting),
-    Logged(MapState),
+    Logged((LogEnd, MapState)),
     Written(Outcome),
     Append(Appended),
     Vote(VoteResponse<Types>),

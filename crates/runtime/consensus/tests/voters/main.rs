@@ -281,6 +281,36 @@ async fn restored_voters_keep_a_change_that_only_their_logs_have() {
 }
 
 #[tokio::test]
+async fn restored_voters_prefer_a_confirmed_change_to_those_of_a_deposed_leader() {
+    futures_util::future::join_all((0..3).map(restore_voters_after_a_cut_of)).await;
+}
+
+/// It tests most if that cell leads.
+async fn restore_voters_after_a_cut_of(old: usize) {
+    let mut cluster = Cluster::formed(3).await;
+    cluster.mark(0, 1).await.unwrap();
+    for cell in 0..3 {
+        cluster.until_marked(cell, 1).await;
+    }
+    let known = watch::Sender::new(cluster.map_at(0));
+    let [lost, last] = [1, 2].map(|step| (old + step) % 3);
+    [lost, last].into_iter().for_each(|other| cluster.separate(old, other));
+    let unanswered = futures_util::future::join_all([8, 9].map(|mark| cluster.mark(old, mark)));
+    _ = tokio::time::timeout(Duration::from_millis(500), unanswered).await;
+    cluster.stop(old).await;
+    while cluster.mark(lost, 2).await.is_err() {}
+    for cell in [lost, last] {
+        cluster.stop(cell).await;
+    }
+    cluster.heal();
+    cluster.start_knowing(old, known.subscribe());
+    cluster.start_knowing(last, known.subscribe());
+    assert_eq!(cluster.cell(last).restore_voters().await.map(|voters| voters.len()), Ok(2));
+    cluster.mark(last, 3).await.unwrap();
+    cluster.until_marked(last, 3).await;
+}
+
+#[tokio::test]
 async fn an_idle_leader_takes_a_change_when_its_heartbeat_is_answered_late() {
     let cluster = Cluster::formed(3).await;
     cluster.set_round_trip(Duration::from_millis(300));
