@@ -91,6 +91,14 @@ impl LostDisks {
         self.unaccepted().any(|(disk, _)| actor.is_of(&disk.cell))
     }
 
+    /// The runs in which the cell found its disk restored or damaged.
+    pub fn setbacks_of(&self, cell: &CellId) -> impl Iterator<Item = Actor> {
+        self.0.keys().filter(move |disk| disk.cell == *cell).filter_map(|disk| match disk.fate {
+            Fate::Restored(run) | Fate::Damaged(run) => Some(run),
+            Fate::Replaced(_) | Fate::Retired(_) => None,
+        })
+    }
+
     /// Those that are missing from the others, or differ there.
     pub(super) fn beyond(&self, others: &Self) -> Self {
         let news = self.iter().filter(|(disk, finding)| others.0.get(disk) != Some(finding));

@@ -11,8 +11,9 @@ use serde::{Deserialize, Serialize};
 use super::table::{Fact, Table};
 use super::{LostDisks, Surroundings};
 
-/// The version that announced a cell's disk, and how often that cell has found a disk restored or damaged.
-type Life = (Version, usize);
+/// The version that announced a cell's disk, and the sum of the runs in which that cell found a disk restored or damaged.
+/// Only the latest of those are kept, so their count would stand still.
+type Life = (Version, u64);
 
 /// For each part of a cell's data, the other homes that have it.
 type Copies = BTreeSet<Homes>;
@@ -20,8 +21,8 @@ type Homes = BTreeSet<(CellId, Life)>;
 
 /// A retired cell has none.
 fn life_of(cell: &CellId, map: &Map, lost: &LostDisks) -> Option<Life> {
-    let setbacks = lost.iter().filter(|(disk, _)| disk.cell == *cell && disk.fate.is_found_by_its_cell());
-    map.cell(cell).filter(|cell| !cell.is_retired()).map(|cell| (cell.announced, setbacks.count()))
+    let setbacks = lost.setbacks_of(cell).fold(0, |sum, run| run.0.wrapping_add(sum));
+    map.cell(cell).filter(|cell| !cell.is_retired()).map(|cell| (cell.announced, setbacks))
 }
 
 /// What a core cell says of itself or of a field cell. Only it changes that, each time to a higher version.
@@ -126,5 +127,25 @@ impl SoleWrites {
             theirs.covers_all(&known).then(|| (home.cell.clone(), *life))
         };
         Some(homes.filter_map(with_all).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cellmesh_crdt::{Actor, Tier};
+    use cellmesh_map::{CellSpec, ClusterId};
+
+    use super::*;
+    use crate::fleet::{Fate, LostDisk};
+
+    #[test]
+    fn each_restore_begins_a_life_however_many_came_before() {
+        let (spec, mut lost) = (CellSpec::new("depot", Tier::Core), LostDisks::default());
+        let (name, map) = (spec.name.clone(), Map::first(ClusterId(1), 1, &[spec], &["depot".into()]));
+        let mut lives = BTreeSet::from([life_of(&name, &map, &lost)]);
+        for run in 1..=20 {
+            lost.find(LostDisk { cell: name.clone(), fate: Fate::Restored(Actor(run)) }, None, None, run);
+            assert!(lives.insert(life_of(&name, &map, &lost)), "restore {run}");
+        }
     }
 }
