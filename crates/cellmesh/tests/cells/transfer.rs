@@ -333,6 +333,22 @@ async fn a_collection_that_ends_during_an_import_does_not_stay_for_ever() -> Res
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_export_at_a_cluster_port_is_refused() -> Result<()> {
+    let (cluster, folder) = (start(1, 0).await?, tempfile::tempdir()?);
+    let port = cluster.wait_for("a leader", || async {
+        let slots = cluster.connect(CELL).await?.run("CLUSTER SLOTS").await?;
+        let port = || slots.as_list()?.first()?.as_list()?.get(2)?.as_list()?.get(1)?.as_integer();
+        let ordinary = i64::from(cluster.address(CELL)?.port());
+        port().filter(|port| *port != ordinary).ok_or_else(|| anyhow::anyhow!("{slots:?}"))
+    });
+    let (port, host) = (port.await?.to_string(), cluster.address(CELL)?.ip().to_string());
+    let file = folder.path().join("all.jsonl").display().to_string();
+    let complaint = crate::complaint_of(&["export", &file, "--host", &host, "--port", &port]).await?;
+    assert!(complaint.contains("ordinary port"), "{complaint}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_export_gives_each_value_its_own_deadline() -> Result<()> {
     let (cluster, folder) = (start(1, 0).await?, tempfile::tempdir()?);
     let file = folder.path().join("all.jsonl");
