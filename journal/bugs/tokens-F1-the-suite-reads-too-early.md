@@ -9,6 +9,7 @@
 **Fix.** Where a consumer differs, the suite reads the replicas again. The new reading must agree and be legal as the first must, and the deadline is
 the same. Waiting for `level` was left out: it would not see a write that is still on its way to its home.
 
-**Tests.** None. The reproduction copies the old steps by hand, so no change makes it pass.
+**Tests.** `a_consumer_may_have_a_write_that_landed_after_the_first_reading_but_none_that_never_did` in the suite's own tests plays a cell, and fails without the fix. Its second half shows
+that the check is as strict as before. The reproduction copies the old steps by hand, so no change makes it pass.
 
 **Cost.** None.

@@ -97,7 +97,7 @@ pub async fn run(program: PathBuf, options: Options) -> Result<Report> {
 }
 
 impl Suite {
-    fn new(options: Options, cells: Vec<Cell>) -> Result<Arc<Self>> {
+    pub fn new(options: Options, cells: Vec<Cell>) -> Result<Arc<Self>> {
         let first_number = SystemTime::UNIX_EPOCH.elapsed()?.as_secs() * NUMBERS_PER_RUN;
         let conditions = Conditions { are_unknown: !options.against.is_empty(), ..Conditions::default() };
         Ok(Arc::new(Self {

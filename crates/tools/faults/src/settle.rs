@@ -189,3 +189,62 @@ impl Suite {
         (violation.promise, format!("{key}: {}: {}{earlier}", culprit.describe(&self.cells), violation.detail))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, FromArgMatches};
+    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::Options;
+    use crate::history::{Cell, Reads};
+    use crate::keys::Tag;
+
+    /// A lone cell, at which a counter's first increment lands after so many reads.
+    async fn serve(listener: TcpListener, mut reads_left: usize) -> Result<()> {
+        const STATUS: &str = r#"{"name":"c","map_version":1,"caught_up":true,"stale_reads":0,"backlog_bytes":0,
+            "link_bytes_sent":0,"link_bytes_received":0}"#;
+        loop {
+            let (requests, mut replies) = listener.accept().await?.0.into_split();
+            let mut words = BufReader::new(requests).lines();
+            while let Some(word) = words.next_line().await? {
+                let text = match &*word {
+                    "STATUS" => STATUS,
+                    "LOCATE" => r#"{"position":"0","slot":0,"replicas":["c"]}"#,
+                    "READS" | "PEXPIRETIME" | "CONFLICTS" => "",
+                    "GET" if reads_left == 0 => "1",
+                    "GET" => {
+                        reads_left -= 1;
+                        replies.write_all(b"$-1\r\n").await?;
+                        continue;
+                    }
+                    _ => continue,
+                };
+                replies.write_all(format!("${}\r\n{text}\r\n", text.len()).as_bytes()).await?;
+            }
+        }
+    }
+
+    /// A write got `UNCERTAIN`, and a consumer has it.
+    async fn broken_promises(reads_before_it_lands: usize) -> Result<Vec<Promise>> {
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let cell = Cell { name: "c".into(), address: listener.local_addr()?.to_string(), holds: Vec::new() };
+        tokio::spawn(serve(listener, reads_before_it_lands));
+        let arguments = Options::augment_args(clap::Command::new("faults")).get_matches_from(["faults"]);
+        let suite = Suite::new(Options::from_arg_matches(&arguments)?, vec![cell])?;
+        let (key, element) = suite.next_element(Tag::Stock, crate::workload::PAIR_LANE.wrapping_add(1));
+        let source = Source::Session { cell: 0, opened: Time::ZERO, reads: Reads::Merged };
+        suite.record(key, Event::new(source, Action::Add(element), Time::ZERO..Time::ZERO, Outcome::Uncertain));
+        suite.mirrors.lock().insert(0, [(key, 1 << element)].into());
+        // With no time left, each check is made once.
+        Ok(suite.settle(vec![key], Time::ZERO).await.into_iter().map(|(promise, _)| promise).collect())
+    }
+
+    #[tokio::test]
+    async fn a_consumer_may_have_a_write_that_landed_after_the_first_reading_but_none_that_never_did() -> Result<()> {
+        assert_eq!(broken_promises(1).await?, []);
+        assert_eq!(broken_promises(usize::MAX).await?, [Promise::FollowersEndEqual]);
+        Ok(())
+    }
+}
