@@ -73,6 +73,8 @@ impl Lead {
 #[derive(Debug, Default)]
 pub(crate) struct Layout {
     pub leads: Vec<Lead>,
+    /// How many came before it in this run.
+    pub number: u64,
 }
 
 impl Layout {
@@ -95,11 +97,12 @@ impl Layout {
             let (former, named_at, bound_until, debt, confirmed_until) = Default::default();
             Lead { hash_slots, leader, former, named_at, bound_until, debt, confirmed_until }
         };
-        Self { leads: joined.map(lead).collect() }
+        Self { leads: joined.map(lead).collect(), number: 0 }
     }
 
     /// Keeps what an earlier layout had confirmed, where the leader is the same and `may_keep` agrees.
     pub fn follow(&mut self, earlier: &Self, may_keep: impl Fn(&Lead) -> bool, now: Duration) {
+        self.number = earlier.number + 1;
         for lead in &mut self.leads {
             let before = earlier.leads_in(&lead.hash_slots);
             let unconfirmed = before.iter().filter(|old| old.settled_until_ms() == 0).flat_map(|old| &old.former);

@@ -1,6 +1,8 @@
 //! Finds out whether this cell lacks stock for some work.
 
-use cellmesh_crdt::{Blob, Now};
+use std::borrow::Cow;
+
+use cellmesh_crdt::{Blob, Now, Position};
 use cellmesh_replica::Access;
 use cellmesh_resp::Reply;
 use cellmesh_types::Command;
@@ -9,12 +11,27 @@ use itertools::Itertools;
 
 use super::{Executor, Work};
 
+/// In place of `SHORT`, which says that nothing was taken, for a token that an earlier leader may have run.
+pub(super) const MAY_HAVE_TAKEN: Reply = Reply::Error(Cow::Borrowed(
+    "UNCERTAIN this cell is short, and a home that is out of reach may have run this token",
+));
+
 /// Whether a command was refused for want of stock.
 pub(crate) fn is_short(reply: &Reply) -> bool {
     matches!(reply, Reply::Error(text) if text.starts_with("SHORT"))
 }
 
 impl Executor {
+    /// Whether no link leads to some home of these keys.
+    pub(super) fn has_dark_home(&self, keys: &[&[u8]]) -> bool {
+        let (view, fleet) = (self.view.load(), self.host.fleet());
+        let Some(map) = &view.map else { return false };
+        let mut homes = keys.iter().flat_map(|key| map.range_at(Position::of(key)).active_homes());
+        homes.any(|home| {
+            *home != self.cell && !view.linked.contains(home) && fleet.cells.get(home).is_none_or(|it| !it.is_linked)
+        })
+    }
+
     /// The first key of which the work needs more than this cell has, unless no other cell is in reach.
     pub fn lacking_stock(&self, work: &Work, now: Now) -> Option<(Blob, Need)> {
         let calls = work.commands().filter(|(command, _)| command.may_concern_stock()).collect_vec();

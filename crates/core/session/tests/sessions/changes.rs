@@ -1,11 +1,14 @@
 //! `MESH CHANGES` at a cell that forwards.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
+use cellmesh_sim::TaskKind;
 use serde_json::Value;
 
+use crate::leaders::{leader_among, others, run_at_cluster_port};
 use crate::once::tell_of_loss;
-use crate::world::{FIELD, World};
+use crate::world::{CORES, FIELD, World};
 
 fn page(world: &mut World, cursor: &Value) -> Value {
     let command = format!("MESH CHANGES {} MATCH {{t}}*", cursor.as_str().unwrap());
@@ -79,5 +82,41 @@ fn each_listing_that_is_paged_to_its_end_has_all_that_changed_before_it() {
             }
         }
         assert_eq!(listed.len(), 8, "{busy_page:?}");
+    }
+}
+
+#[test]
+fn a_cluster_clients_page_comes_again_at_any_cell_if_another_has_led_its_keys_since() {
+    for is_killed in [true, false] {
+        let mut world = World::meshed(3);
+        let old = leader_among(&mut world, &CORES, "k");
+        let page_at = |world: &mut World, cell: &str, cursor: &Value| -> Value {
+            let command = format!("MESH CHANGES {} MATCH k", cursor.as_str().unwrap_or("0"));
+            serde_json::from_str(&run_at_cluster_port(world, cell, &command)).unwrap()
+        };
+        others(old).into_iter().for_each(|home| world.hold(home, TaskKind::Receive, true));
+        assert_eq!(world.run_at(old, "SET k 1"), "OK");
+        let listed = page_at(&mut world, old, &Value::Null);
+        assert_eq!(listed["keys"][0], "k");
+        assert!(page_at(&mut world, others(old)[0], &listed["cursor"])["keys"][0].is_null());
+
+        if is_killed {
+            world.crash(old)
+        } else {
+            world.cut(old, &others(old))
+        }
+        world.pass(Duration::from_secs(20));
+        let new = leader_among(&mut world, &others(old), "k");
+        assert_eq!(run_at_cluster_port(&mut world, new, "GET k"), "nil");
+        others(old).into_iter().for_each(|home| world.hold(home, TaskKind::Receive, false));
+        if is_killed {
+            world.start_meshed(old)
+        } else {
+            world.cut(old, &[])
+        }
+        world.pass(Duration::from_secs(20));
+        let again = page_at(&mut world, new, &listed["cursor"]);
+        assert_eq!(again["keys"][0], "k", "killed: {is_killed}");
+        assert!(page_at(&mut world, new, &again["cursor"])["keys"][0].is_null());
     }
 }
