@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use cellmesh_harness::{Cluster, Cut, ReplyExt, command};
+use cellmesh_harness::{Cluster, Cut, ReplyExt, Tier, command};
 use itertools::Itertools;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -175,6 +175,72 @@ async fn a_transaction_that_damage_tears_is_listed_with_its_range() -> Result<()
             Ok(())
         };
         cluster.wait_for("the range in lost_writes", is_listed).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ship_whose_damage_is_given_up_at_the_start_that_finds_it_issues_nothing_twice() -> Result<()> {
+    const SHIP: &str = "field-1";
+    let cluster = start(1, 1).await?;
+    cluster.run(SHIP, "STOCK.ADD rice 40").await?;
+    cluster.wait_for_reply(SHIP, "STOCK.TAKE rice 0", "40").await?;
+    cluster.stop(SHIP).await?;
+    cluster.relay.isolate(SHIP, Cut::Reset);
+    cluster.serve(SHIP).await?;
+    assert_eq!(run_when_ready(&cluster, SHIP, "STOCK.TAKE rice 40").await?, "0");
+    cluster.kill(SHIP).await?;
+    fs::remove_dir_all(cluster.folder(SHIP).join("data/log"))?;
+    let mut with_flag = std::process::Command::new("sh");
+    with_flag.args(["-c", r#"exec "$@" --accept-data-loss"#, "sh", crate::PROGRAM]);
+    cluster.spawn_through(SHIP, with_flag)?;
+    run_when_ready(&cluster, SHIP, "STOCK.GET rice").await?;
+    let taken = cluster.connect(SHIP).await?.show("STOCK.TAKE rice 40").await?;
+    assert!(taken.starts_with("SHORT"), "{taken}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn homes_that_are_all_damaged_serve_again_once_they_have_it_all_back() -> Result<()> {
+    for (cores, fields) in [(1, 1), (2, 0)] {
+        let cluster = start(cores, fields).await?;
+        let homes = cluster.names_in(Tier::Core);
+        for index in 0..2 {
+            run_when_ready(&cluster, DEPOT, &format!("MSET {{t}}{index} {} {{t}}beside{index} 1", value(index)))
+                .await?;
+        }
+        cluster.wait_for_reply(DEPOT, "WAIT 1 1000", "1").await?;
+        for (index, home) in homes.iter().enumerate() {
+            cluster.stop(home).await?;
+            flip_within(&cluster.folder(home).join("data/store"), &value(index))?;
+        }
+        for home in &homes {
+            cluster.serve(home).await?;
+        }
+        let has_it_all = || async {
+            for (home, index) in homes.iter().cartesian_product(0..2) {
+                let mut client = cluster.connect(home).await?;
+                ensure!(client.run(format!("GET {{t}}{index}")).await?.as_bytes() == Some(value(index).as_bytes()));
+                let status: Value = client.run("MESH STATUS").await?.json()?;
+                ensure!(status["damaged_spans"] == 0 && status["caught_up"] == true, "{status}");
+            }
+            ensure!(damaged_cells(&cluster).await? == homes);
+            Ok(())
+        };
+        cluster.wait_for("the homes to serve", has_it_all).await?;
+    }
+    Ok(())
+}
+
+/// Flips a bit of this large value in each file that has it.
+fn flip_within(store: &Path, value: &str) -> Result<()> {
+    let part = &value.as_bytes()[value.len() / 2..][..16];
+    for file in WalkDir::new(store).into_iter().flatten().filter(|file| file.file_type().is_file()) {
+        let mut bytes = fs::read(file.path())?;
+        if let Some(at) = bytes.windows(part.len()).position(|window| window == part) {
+            bytes[at] ^= 1;
+            fs::write(file.path(), bytes)?;
+        }
     }
     Ok(())
 }

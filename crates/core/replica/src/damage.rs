@@ -5,7 +5,7 @@
 use std::mem::take;
 use std::ops::{ControlFlow, Range};
 
-use cellmesh_crdt::{Actor, Blob, Border, Knowledge, Packed, Position, RING, Span, Spans, probe};
+use cellmesh_crdt::{Actor, Blob, Border, Knowledge, Packed, Position, RING, Span, Spans, probe, without};
 use serde::{Deserialize, Serialize};
 
 use crate::store::meta::Meta;
@@ -208,6 +208,18 @@ impl Replica {
         let lsn = self.put_notes(vec![Note::encoding(DAMAGED, &rest)])?;
         *damaged = rest;
         Ok(lsn)
+    }
+
+    /// Notes as whole again wherever all that a salvage dropped has come back, from whichever cells.
+    pub fn mark_regained(&self) -> Result<(), Refusal> {
+        let damaged = self.damaged();
+        let Some(loss) = if damaged.is_empty() { None } else { self.loss()? }.filter(|loss| !loss.is_unbounded) else {
+            return Ok(());
+        };
+        let lacked = self.published().knowledge.lacks(&loss.forgotten);
+        // Where the cell knew nothing, the damage may be earlier than this loss.
+        let regained = without(&(&damaged & &loss.forgotten.spans()), &lacked);
+        regained.iter().try_for_each(|span| self.mark_refilled(span).map(drop))
     }
 
     /// What damage may have taken, unless that was given up.

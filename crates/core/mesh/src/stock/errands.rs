@@ -162,8 +162,22 @@ impl Shortages {
     pub fn seek(&mut self, map: &Map, mut errand: Errand, local: &mut Local) {
         let (name, standing) = (local.name().clone(), standing(&errand.key, Need::Amount(0), local));
         let is_new = !errand.way.is_empty() && !errand.has_been_at(&name);
-        errand.way.push((name.clone(), if is_new { standing.spendable.min(errand.lacking()) } else { 0 }));
+        let may_offer = is_new && !self.comes_first(&errand, local);
+        errand.way.push((name.clone(), if may_offer { standing.spendable.min(errand.lacking()) } else { 0 }));
         if errand.lacking() == 0 { self.bring_back(errand, local) } else { self.pass_on(map, errand, &standing, local) }
+    }
+
+    /// Whether this cell is short of the same key, can get what it lacks, and has the earlier name. Two cells that gave to
+    /// each other would both stay short.
+    fn comes_first(&self, errand: &Errand, local: &Local) -> bool {
+        let can_be_met = |(shortage, _): &(Shortage, Stage)| {
+            let Standing { lacking, others, .. } = standing(&shortage.key, shortage.need, local);
+            let is_linked = |of: &Option<Holder>| of.as_ref().is_some_and(|of| local.peers.contains_key(of.cell()));
+            let in_reach = others.iter().filter(|(of, _)| is_linked(of)).map(|(_, amount)| *amount);
+            lacking <= in_reach.fold(0, u64::saturating_add)
+        };
+        local.name() < errand.recipient.cell()
+            && self.open.values().filter(|(shortage, _)| shortage.key == errand.key).any(can_be_met)
     }
 
     /// Sends the errand to the next stop, or else back.

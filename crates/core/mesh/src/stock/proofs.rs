@@ -2,7 +2,8 @@
 //!
 //! A cell that wrote them itself has them, unless its disk is a copy or new. The others may then lie in a backup, a
 //! courier's file or a dark cell, and turn up at any time. So it begins a new term, and with it a new purse, and nobody
-//! takes from the old one until an operator reclaims it.
+//! takes from the old one until an operator reclaims it. It does the same if restored voters have forgotten its term, which
+//! would give it an earlier purse back.
 //!
 //! An heir did not write them. It asks each home what it knows, and waits until it knows as much. That is stricter than
 //! serving a range, for which one replica's word is enough.
@@ -10,10 +11,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cellmesh_crdt::{Border, CellId, Knowledge, Position, RING, Spans, probe};
+use cellmesh_crdt::{Actor, Border, CellId, Knowledge, Position, RING, Spans, probe};
 use cellmesh_map::{Claim, Map, Member, Range, Status, Stretch, Version};
 use cellmesh_replica::{Note, Replica};
 use cellmesh_types::stock::Holder;
+use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
 
 use super::site::{heir, holder};
@@ -22,10 +24,11 @@ use crate::NotebookError;
 use crate::catch_up::CatchUp;
 use crate::local::Local;
 use crate::message::Bundle;
-use crate::notebook::{decode, encode};
+use crate::notebook::{decode, encode, read};
 
 const UNPROVEN: &str = "mesh/stock-unproven";
 const INHERITED: &str = "mesh/stock-inherited";
+const PAST: &str = "mesh/stock-past";
 
 /// What a cell has made sure of.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -56,7 +59,19 @@ struct Inquiry {
     answers: BTreeMap<CellId, Answer>,
 }
 
+/// What a cell needs to tell that it must begin a new term.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Past {
+    /// The latest term that any map has given it.
+    terms: RangeMap<Border, Version>,
+    /// The run that found the latest damage that was noted here.
+    damaged_run: Option<Actor>,
+}
+
 pub(super) struct Prover {
+    past: Past,
+    is_past_saved: bool,
+    damaged: Spans,
     pub proofs: Arc<Proofs>,
     saved: Arc<Proofs>,
     was_in_doubt: bool,
@@ -71,9 +86,25 @@ impl Prover {
         let unproven = replica.note(UNPROVEN.as_bytes())?.map(|note| decode(&note, UNPROVEN)).transpose()?;
         let inherited = replica.note(INHERITED.as_bytes())?.map(|note| decode(&note, INHERITED)).transpose()?;
         let (unproven, inherited) = (unproven.unwrap_or_default(), inherited.unwrap_or_default());
-        let proofs = Arc::new(Proofs { unproven, inherited, awaited: BTreeSet::new() });
-        let (inquiries, ending) = Default::default();
-        Ok(Self { saved: proofs.clone(), proofs, was_in_doubt: false, inquiries, ending })
+        let mut proofs = Arc::new(Proofs { unproven, inherited, awaited: BTreeSet::new() });
+        let (saved, (inquiries, ending)) = (proofs.clone(), Default::default());
+        let mut past: Past = read(replica, PAST)?.unwrap_or_default();
+        let new_damage =
+            replica.loss()?.map(|loss| loss.run).filter(|run| past.damaged_run.replace(*run) != Some(*run));
+        // An operator has given it up before this could note where it was.
+        if new_damage.is_some() && replica.damaged().is_empty() {
+            proofs = Arc::new(Proofs { unproven: Spans::from_iter([RING.clone()]), ..Proofs::default() });
+        }
+        Ok(Self {
+            damaged: replica.damaged(),
+            past,
+            is_past_saved: new_damage.is_none(),
+            saved,
+            proofs,
+            was_in_doubt: false,
+            inquiries,
+            ending,
+        })
     }
 
     pub fn is_unproven(&self, range: &Range) -> bool {
@@ -116,13 +147,37 @@ impl Prover {
     fn save(&mut self, replica: &Replica) {
         let Proofs { unproven, inherited, .. } = &*self.proofs;
         let notes = || {
-            let values = [(UNPROVEN, encode(unproven)), (INHERITED, encode(inherited))];
+            let values = [(UNPROVEN, encode(unproven)), (INHERITED, encode(inherited)), (PAST, encode(&self.past))];
             values.map(|(name, value)| Note { name: name.into(), value: Some(value.into()) }).into()
         };
-        if (unproven, inherited) != (&self.saved.unproven, &self.saved.inherited) && replica.put_notes(notes()).is_ok()
-        {
-            self.saved = self.proofs.clone();
+        let is_saved = self.is_past_saved && (unproven, inherited) == (&self.saved.unproven, &self.saved.inherited);
+        if !is_saved && replica.put_notes(notes()).is_ok() {
+            (self.saved, self.is_past_saved) = (self.proofs.clone(), true);
         }
+    }
+
+    /// Notes this cell's terms, and doubts its purse wherever the map has gone back to an earlier one.
+    fn follow_terms(&mut self, map: &Map, local: &Local) {
+        for (range, own) in local.staying(map) {
+            let (span, term) = (range.span(), range.term(own));
+            let mut known = self.past.terms.overlapping(&span).map(|(_, term)| *term);
+            if known.any(|known| known > term) {
+                probe!("stock: the voters had forgotten a term");
+                let proofs = Arc::make_mut(&mut self.proofs);
+                proofs.unproven.insert(span);
+                proofs.inherited.remove(&range.stretch.start);
+            } else if term > 0
+                && self
+                    .past
+                    .terms
+                    .get_key_value(&span.start)
+                    .is_none_or(|(at, known)| *known < term || at.end < span.end)
+            {
+                self.past.terms.insert(span, term);
+                self.is_past_saved = false;
+            }
+        }
+        self.save(&local.replica);
     }
 
     /// Notes where the disk may lack its own writes.
@@ -130,7 +185,9 @@ impl Prover {
         // The map gives a new disk a new purse by itself.
         let is_in_doubt = local.is_suspect();
         let is_news = !std::mem::replace(&mut self.was_in_doubt, is_in_doubt) && is_in_doubt;
-        for span in if is_news { Spans::from_iter([RING.clone()]) } else { local.replica.damaged() } {
+        // Damage is found only at a start.
+        let damaged = std::mem::take(&mut self.damaged);
+        for span in if is_news { Spans::from_iter([RING.clone()]) } else { damaged } {
             let proofs = Arc::make_mut(&mut self.proofs);
             proofs.unproven.insert(span);
             proofs.inherited.clear();
@@ -141,6 +198,7 @@ impl Prover {
     }
 
     pub fn prove(&mut self, map: &Map, catch_up: &CatchUp, local: &mut Local) {
+        self.follow_terms(map, local);
         let (before, known) = (self.proofs.clone(), local.replica.published().knowledge);
         let mut earlier = std::mem::take(&mut self.inquiries);
         let (mut proofs, mut asks) = (Proofs::default(), BTreeMap::<_, Vec<_>>::new());

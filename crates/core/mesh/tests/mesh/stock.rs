@@ -249,6 +249,43 @@ fn takes_that_were_lost_with_a_disk_and_turn_up_later_overdraw_nothing() {
 }
 
 #[test]
+fn a_ship_whose_term_the_voters_have_forgotten_neither_issues_twice_nor_loses_its_share() {
+    for was_given_back in [false, true] {
+        let mut world = World::new(1, 1, &[field("ship", &["{east}"])]);
+        world.supply("ship");
+        let (ship, depot, map) = (world.backup("ship"), world.backup("c0"), world.map.clone());
+        world.restore("ship", ship);
+        world.heal();
+        let give_back = |world: &mut World| {
+            assert_eq!(world.run("c0", "STOCK.RECLAIM K ship").unwrap(), "100");
+            world.heal();
+            assert_eq!(world.run("c0", "STOCK.GIVE K ship 100").unwrap(), "0");
+            world.heal();
+        };
+        was_given_back.then(|| give_back(&mut world));
+        world.map = map;
+        world.restore("c0", depot);
+        world.heal();
+        world.run_for(Duration::from_secs(30));
+        assert!(world.take("ship", 1).starts_with("SHORT 100 are held back"), "{was_given_back}");
+        world.run("c0", "STOCK.RECLAIM K c0");
+        give_back(&mut world);
+        assert_eq!(world.take("ship", 100), "0");
+    }
+}
+
+#[test]
+fn two_homes_that_are_short_at_once_do_not_swap_their_stock() {
+    let mut world = World::new(3, 3, &[]);
+    ["c0", "c1"].into_iter().for_each(|home| _ = world.run(home, "STOCK.ADD K 50"));
+    world.heal();
+    ["c0", "c1"].into_iter().for_each(|home| world.ask(home, 60));
+    world.run_for(Duration::from_secs(3));
+    let taken = ["c0", "c1"].map(|home| world.run(home, "STOCK.TAKE K 60").unwrap());
+    assert_eq!(taken.iter().filter(|reply| *reply == "40").count(), 1, "{taken:?}");
+}
+
+#[test]
 fn a_reclaimed_share_waits_for_a_home_that_has_its_last_take() {
     let mut world = cluster(3);
     let heir = world.supply("ship");
