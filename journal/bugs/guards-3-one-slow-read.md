@@ -8,8 +8,13 @@
 
 **Fix.** Patterns have limits, and matching counts towards a scan's page. A path has a bound on its steps, its passes over the document and its regular expressions. Figures skip a shard that stays busy. A value of over 1 MiB moves to an annex, as one of many parts did.
 
-**Test.** `bad_input::no_pattern_makes_a_page_take_long`, `json::tests::commands::a_small_request_cannot_ask_for_endless_work`, `threads::figures_do_not_wait_for_a_long_command`.
+A transaction could still repeat a bounded command without end. Once eight threads waited for its shard, other clients did too, and the store took nothing meanwhile. Now one of 4,096 steps, or one that has run
+for 50 ms, says that it holds its shards for long, so that commands wait for them without a thread and get `BEHIND` at their deadline. After 30 s it is undone (`session/src/work/watch.rs`).
+
+**Test.** `bad_input::no_pattern_makes_a_page_take_long`, `json::tests::commands::a_small_request_cannot_ask_for_endless_work`, `threads::figures_do_not_wait_for_a_long_command`,
+`growth::clients_that_wait_for_a_long_transaction_hold_up_no_others`, `limits::a_transaction_that_runs_too_long_is_undone`.
 
 **Cost.** The new limits, which are in `docs/clients.md` and `docs/documents.md`.
 
-**Still open.** A long command still holds its shard and not only its key, and a transaction can repeat a bounded command any number of times. Once eight threads wait for that shard, other clients wait too. `threads::a_long_command_holds_up_only_its_own_key` is expected to fail. Taking the entry out of its shard changes how a write-back cuts an epoch, and was not tried.
+**Still open.** A long command still holds its shard and not only its key, and the store waits for it. `threads::a_long_command_holds_up_only_its_own_key` is expected to fail. Commands that meet one long
+step before it is announced still take a thread each. Taking the entry out of its shard changes how a write-back cuts an epoch, and was not tried.

@@ -8,8 +8,11 @@
 
 **Fix.** A forwarding message has at most 131,072 items, and messages are decoded only while the queue is short. On the notify lane a peer that passes its window, or takes no answers, loses its link.
 
-**Test.** `limits::a_home_takes_no_flood_of_tiny_asks`, `notify::wire::tests::a_peer_may_fill_its_window_and_no_more`.
+A list inside one ask, such as a transaction's steps, decoded to about 25 times its bytes. The lists of one message now share room of seven times its size, just above the densest honest transaction
+(`forward/src/lists.rs`). A cap on each list would have broken the link under a large honest one, and a message can hold many.
+
+**Test.** `limits::a_home_takes_no_flood_of_tiny_asks`, `a_home_takes_no_ask_that_is_many_times_its_size_in_memory`, `the_densest_transaction_can_be_forwarded` and `notify::wire::tests::a_peer_may_fill_its_window_and_no_more`.
 
 **Cost.** None for an honest peer.
 
-**Still open.** A list inside one ask, such as a transaction's steps, still decodes to about 25 times its bytes. `limits::a_home_takes_no_ask_that_is_many_times_its_size_in_memory` is expected to fail. A cap on each list would break the link under a large honest transaction, and a message can hold many lists, so it needs a metered decoder. That was not reached, nor was the knowledge that piles up from `Want` and `Need`, which was only read.
+**Still open.** Knowledge that piles up from `Want` and `Need` has no bound. That was only read, and has no test.

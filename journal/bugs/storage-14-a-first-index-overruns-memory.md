@@ -1,11 +1,14 @@
-# storage-14: a large key's first index overruns memory (open)
+# storage-14: a large key's first index overruns memory
 
 **Found by** the list of known bugs of 0.3.0.
 
-**How it shows.** After a salvage, the first count or rank of 3 million members took a cell with 256 MiB to 661 MiB.
+**How it showed.** After a salvage, the first count or rank of 3 million members took a cell with 256 MiB to 661 MiB.
 
-**Cause.** `Overlay::ensure_index` gathers all entries at once.
+**Cause.** `Overlay::ensure_index` gathered and sorted all entries at once, and one batch then wrote them all.
 
-**Not reached.** Building it in steps needs a stored mark of how far it has come, and counts that wait meanwhile.
+**Fix.** For a key that was stored with no index, the entries go straight to the store in batches of 1 MiB, and the buckets are read from their order there. They count only once the next write-back
+has the tallies. Every new index first clears the entries that a crash may have left. Building it across several commands was considered first, and would have needed a stored mark and counts that wait.
 
-**Test.** `room::a_large_key_gets_its_first_index_within_memory` is expected to fail.
+**Test.** `room::a_large_key_gets_its_first_index_within_memory`, which also crashes between the entries and the tallies.
+
+**Cost.** That first command writes and reads the entries before it answers. On a full disk the index is still built in memory.

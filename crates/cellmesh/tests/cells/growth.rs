@@ -308,3 +308,26 @@ async fn a_pattern_takes_its_room_once_for_all_the_documents_of_a_command() -> R
     assert_eq!(reply.matches("ann@sea").count(), 100, "{reply}");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn clients_that_wait_for_a_long_transaction_hold_up_no_others() -> Result<()> {
+    let cluster = Cluster::start(ClusterPlan { serve_arguments: vec!["--threads=1".into()], ..plan(1, 0) }).await?;
+    run_all(&cluster, "core-1", (0..30_000).map(|member| command!["SADD", "{t}a", member])).await?;
+    let mut runner = cluster.connect("core-1").await?;
+    let steps = std::iter::repeat_n(command!["SSCAN", "{t}a", 0, "MATCH", "*none*", "COUNT", 100_000], 400_000);
+    runner.pipeline(&[command!["MULTI"], command!["SADD", "{t}a", "undone"]]).await?;
+    runner.pipeline(&Vec::from_iter(steps)).await?;
+    let transaction = tokio::spawn(async move { runner.show("EXEC").await });
+    // It has begun once its key is refused.
+    let count = async || cluster.connect("core-1").await?.show("SCARD {t}a").await;
+    let is_refused = |reply: Result<String>| reply.is_ok_and(|reply| reply.starts_with("BEHIND"));
+    while !tokio::time::timeout(std::time::Duration::from_secs(8), count()).await.is_ok_and(is_refused) {
+        ensure!(!transaction.is_finished(), "no client was answered while it ran");
+    }
+    let replies = futures_util::future::try_join_all((0..20).map(|_| count())).await?;
+    assert!(replies.iter().all(|reply| reply.starts_with("BEHIND")), "{replies:?}");
+    let reply = transaction.await??;
+    assert!(reply.starts_with("EXECABORT"), "{reply:.200}");
+    assert_eq!(count().await?, "30000");
+    Ok(())
+}

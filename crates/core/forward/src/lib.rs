@@ -17,6 +17,7 @@
 mod asking;
 mod config;
 mod job;
+mod lists;
 mod serving;
 mod table;
 mod wire;
@@ -24,6 +25,7 @@ mod wire;
 pub use asking::{Forwarder, Letter, LinkFacts, Mailbox, SessionId, Setup, Submission, Target, Transmits, is_one_key};
 pub use config::Config;
 pub use job::{Failure, Goal, Job, Login, Outcome, Ticket, Work, Written, decode_value};
+pub use lists::metered_list;
 pub use serving::{Asked, Batch, Inbox, Outbox};
 pub use table::Table;
 pub use wire::{Answer, Ask, Direction, Run, STREAMS, Sight, WireError, greeting, limit_requests};

@@ -256,6 +256,7 @@ pub(crate) fn read_answers(message: &[u8]) -> Result<Vec<(Item, Blob)>, WireErro
 }
 
 fn read<T: DeserializeOwned>(mut rest: &[u8], mut take: impl FnMut(T)) -> Result<(), WireError> {
+    crate::lists::begin_message(rest.len());
     for _ in 0..=ITEMS_MAX {
         if rest.is_empty() {
             return Ok(());

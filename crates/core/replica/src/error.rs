@@ -81,6 +81,9 @@ pub enum Refusal {
         "a token's record of its increments to one key would pass {0} bytes, so nothing was written; split the transaction"
     )]
     ReceiptTooLarge(usize),
+    /// The transaction was undone, because it had held its keys for this long.
+    #[error("the transaction ran for over {0:?}, and has changed nothing; split it")]
+    TooSlow(std::time::Duration),
     /// The disk failed, and the cell must be restarted.
     #[error("this cell has stopped, because {0}")]
     Stopped(StorageError),
@@ -92,6 +95,7 @@ impl Refusal {
         match self {
             Self::NotServed | Self::NotAccepted | Self::Busy => None,
             Self::DiskFull | Self::Stopped(_) => Some(format!("MISCONF {self}")),
+            Self::TooSlow(_) => Some(format!("EXECABORT {self}")),
             Self::NoRoom => Some(format!("OOM {self}")),
             Self::ValueTooLarge(_) | Self::NameTooLong(_) | Self::ReceiptTooLarge(_) => Some(format!("ERR {self}")),
         }

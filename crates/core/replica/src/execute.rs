@@ -199,7 +199,9 @@ impl Replica {
             changed(open).for_each(|key| key.stamp(dot, appended.lsn));
         }
         if allowance.is_large_deletion() {
-            self.log.excuse_deletion();
+            self.log.renew_reserve();
+        } else if allowance.is_large_write() {
+            self.log.renew_reserve_once();
         }
         Ok((Executed { value, lsn: appended.lsn, dot }, Some(appended)))
     }

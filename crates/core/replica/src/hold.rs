@@ -24,6 +24,11 @@ impl Replica {
         if self.log.is_outrun() || self.holds_writes() { Err(Refusal::Busy) } else { Ok(()) }
     }
 
+    /// Lets small writes go on for a while, although clients have outrun the disk. It works once, until the disk has caught up.
+    pub fn renew_reserve(&self) {
+        self.log.renew_reserve_once();
+    }
+
     /// Whether any [`WriteHold`] is alive.
     pub fn holds_writes(&self) -> bool {
         self.health.write_holds.load(Ordering::Relaxed) > 0

@@ -52,6 +52,7 @@ use cellmesh_crdt::Position;
 
 pub use accept::Verdict;
 pub use browse::KeyPage;
+pub use cache::LongHold;
 pub use config::{Config, JournalLimits, LargeKeys};
 pub use damage::{Loss, mark_all_damaged, salvage};
 pub use error::{Refusal, StorageError};

@@ -6,7 +6,7 @@ use std::task::Waker;
 
 use cellmesh_crdt::{Blob, Position};
 
-use crate::{Replica, Rows};
+use crate::{LongHold, Replica, Rows};
 
 /// The threads that wait for the store's disk. A disk does many reads at once in the time of one.
 pub trait Readers: Send + Sync {
@@ -64,6 +64,12 @@ impl Replica {
     /// Whether [`Replica::load`] is worth calling: reads go to the disk, or some keys are locked for long.
     pub fn is_disk_bound(&self) -> bool {
         self.cache.backing.readers.is_disk_bound() || !self.cache.long_holds.is_empty()
+    }
+
+    /// Says that a command of so many steps locks these keys. If that takes long, [`Replica::load`] waits until the result
+    /// is dropped.
+    pub fn expect_steps(&self, keys: &[&[u8]], count: usize) -> Option<LongHold<'_>> {
+        self.cache.begin_long_hold(count, keys.iter().map(|key| Position::of(key)))
     }
 
     /// Starts to wait for those of the keys that are on the disk or locked for long, if there are any.

@@ -7,13 +7,13 @@
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
-use crate::{Event, Refusal, Replica};
+use crate::{Event, Notes, Refusal, Replica};
 
 /// What a changed item takes until the store has it, beside its names and payload: in the cache, in history, in the
 /// store's batch and in the journals.
-pub(crate) const CHANGE_BYTES: usize = 416;
+const CHANGE_BYTES: usize = 416;
 /// How many copies of a changed item's names and payload there are meanwhile.
-pub(crate) const CHANGE_COPIES: usize = 5;
+const CHANGE_COPIES: usize = 5;
 /// A command takes room in steps of this part of it. The first is free, so an ordinary command is never refused.
 const STEPS: usize = 64;
 
@@ -27,26 +27,64 @@ pub(crate) struct Allowance<'a> {
     is_deleting: Cell<bool>,
     /// How much of what it needs is for deleting keys, and so cannot make it fail.
     deletion_bytes: Cell<usize>,
+    /// How much of it is for changed items.
+    change_bytes: Cell<usize>,
 }
 
 /// What an abandoned command unwinds with.
 struct Abandoned(Refusal);
 
+#[cold]
+fn abandon(refusal: Refusal) -> ! {
+    resume_unwind(Box::new(Abandoned(refusal)))
+}
+
+impl Notes<'_> {
+    /// Ends the command here, and restores its keys.
+    pub fn abandon(&self, refusal: Refusal) -> ! {
+        abandon(refusal)
+    }
+}
+
 impl<'a> Allowance<'a> {
     pub fn new(replica: &'a Replica, room_bytes: usize) -> Self {
-        let (needed_bytes, taken_bytes, is_deleting, deletion_bytes) = Default::default();
-        Self { replica, room_bytes, needed_bytes, taken_bytes, is_deleting, deletion_bytes }
+        let (needed_bytes, taken_bytes, is_deleting, deletion_bytes, change_bytes) = Default::default();
+        Self { replica, room_bytes, needed_bytes, taken_bytes, is_deleting, deletion_bytes, change_bytes }
     }
 
     pub fn set_deleting(&self, is_deleting: bool) {
         self.is_deleting.set(is_deleting);
     }
 
-    /// Whether a client's command has deleted more than the disk takes in its stride.
+    /// Whether a client's command has changed more than the disk takes in its stride.
+    #[inline]
+    pub fn is_large_write(&self) -> bool {
+        (self.change_bytes.get() > self.replica.log.reserve_bytes() && self.room_bytes != usize::MAX)
+            || self.is_large_deletion()
+    }
+
+    /// The same for what it has deleted.
     #[inline]
     pub fn is_large_deletion(&self) -> bool {
         let bytes = self.deletion_bytes.get();
         bytes > self.room_bytes / STEPS && bytes > self.replica.log.reserve_bytes()
+    }
+
+    /// Other writes go on after a large one, but two of those would take twice the memory.
+    #[inline]
+    fn wait_for_large_write(&self) {
+        if self.is_large_write() && self.replica.log.has_renewed_reserve() {
+            abandon(Refusal::Busy);
+        }
+    }
+
+    /// Returns only if there is room for a change with this many bytes of names and payload.
+    #[inline]
+    pub fn take_change(&self, bytes: usize) {
+        let bytes = CHANGE_BYTES + CHANGE_COPIES * bytes;
+        self.change_bytes.set(self.change_bytes.get() + bytes);
+        self.wait_for_large_write();
+        self.take(1, bytes);
     }
 
     /// Runs a command, unless it is abandoned.
@@ -74,15 +112,12 @@ impl<'a> Allowance<'a> {
 
     #[cold]
     fn take_step(&self, bytes: usize) {
-        // Other writes go on after a large deletion, but two of those would take twice the memory.
-        if self.is_large_deletion() && self.replica.log.has_excused_deletion() {
-            resume_unwind(Box::new(Abandoned(Refusal::Busy)));
-        }
+        self.wait_for_large_write();
         let refusable_bytes = bytes.saturating_sub(self.deletion_bytes.get());
         let is_large = refusable_bytes > self.room_bytes / STEPS && !self.is_deleting.get();
         let is_too_much = |bytes: usize| is_large && bytes.saturating_sub(self.deletion_bytes.get()) > self.room_bytes;
         if is_too_much(bytes) || is_too_much(self.replica.lend(self.taken_bytes.replace(bytes), bytes)) {
-            resume_unwind(Box::new(Abandoned(Refusal::NoRoom)));
+            abandon(Refusal::NoRoom);
         }
     }
 
@@ -90,7 +125,7 @@ impl<'a> Allowance<'a> {
     #[cold]
     pub fn refuse(&self, refusal: Refusal) {
         if self.room_bytes != usize::MAX && !self.is_deleting.get() {
-            resume_unwind(Box::new(Abandoned(refusal)));
+            abandon(refusal);
         }
     }
 }

@@ -13,6 +13,8 @@ pub struct Config {
     pub anonymous_request: RequestLimits,
     /// The size of one reply.
     pub reply_bytes_max: usize,
+    /// How long a transaction may hold its keys. The store takes no changes meanwhile.
+    pub transaction_time_max: Duration,
     /// The length of a key.
     pub key_bytes_max: usize,
     /// Connections at once.
@@ -66,6 +68,7 @@ impl Default for Config {
             request: RequestLimits::default(),
             anonymous_request,
             reply_bytes_max: 256 << 20,
+            transaction_time_max: Duration::from_secs(30),
             key_bytes_max: 64 << 10,
             connections_max: 10_000,
             output_bytes_max: 256 << 10,

@@ -1,4 +1,4 @@
-//! The shards that are locked to merge or store a large unit. A command waits for those as it does for the disk, so that
+//! The shards that are locked to merge or store a large unit, or to run a long transaction. A command waits for those as it does for the disk, so that
 //! its thread goes on with other clients.
 
 use std::collections::BTreeMap;
@@ -21,7 +21,7 @@ struct Hold {
 }
 
 /// Ends its hold when it is dropped.
-pub(crate) struct LongHold<'a> {
+pub struct LongHold<'a> {
     all: &'a LongHolds,
     key: usize,
 }

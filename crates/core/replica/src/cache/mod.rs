@@ -34,7 +34,8 @@ use parking_lot::{Mutex, MutexGuard};
 
 use self::annex::Annexes;
 use self::entry::Entry;
-use self::long_holds::{LongHold, LongHolds};
+pub use self::long_holds::LongHold;
+use self::long_holds::LongHolds;
 use self::pressure::Pressure;
 use self::shard::Shard;
 use crate::scope::Layout;

@@ -3,7 +3,7 @@
 use std::mem::{size_of, take};
 use std::ops::ControlFlow;
 
-use cellmesh_crdt::{Blob, Unit, probe};
+use cellmesh_crdt::{Blob, Derive, Unit, probe};
 
 use super::entry::weight;
 use super::index::{CutOrder, StoredIndex};
@@ -23,6 +23,8 @@ pub(super) struct Overlay {
     /// The unit that was last found without the store. It gets a slot only if it changes.
     last_found: Option<Slot>,
     pub index: Option<Box<StoredIndex>>,
+    /// Whether it was read from the store with no index. No batch then has any rows of one to write or clear.
+    is_stored_without_index: bool,
     /// The number of units in the key.
     units: u64,
     /// The changed units that are in no batch yet.
@@ -51,6 +53,7 @@ impl Overlay {
             rest,
             last_found,
             index,
+            is_stored_without_index: false,
             units,
             unwritten,
             settled,
@@ -63,7 +66,9 @@ impl Overlay {
     }
 
     pub fn over_store(owner: &Owner, units: u64) -> Result<Self, StorageError> {
-        Ok(Self { index: StoredIndex::load(owner)?, ..Self::new(owner.backing, Rest::unknown(), units) })
+        let index = StoredIndex::load(owner)?;
+        let is_stored_without_index = index.is_none() && owner.is_large(units);
+        Ok(Self { index, is_stored_without_index, ..Self::new(owner.backing, Rest::unknown(), units) })
     }
 
     /// The overlay of a key that has just outgrown one row.
@@ -203,6 +208,13 @@ impl Overlay {
         let is_due = self.index.is_none() && owner.is_large(self.units);
         let Some(derive) = owner.backing.large_keys.derive.filter(|_| is_due) else { return Ok(false) };
         probe!("a key is indexed");
+        if take(&mut self.is_stored_without_index) {
+            match self.index_in_store(owner, derive) {
+                // It can still be built in memory.
+                Err(StorageError::Full) => {}
+                index => return index.map(|index| self.index = Some(index)).map(|()| true),
+            }
+        }
         let (mut index, mut entries) = (StoredIndex::new(derive, epoch), Vec::new());
         self.scan_both(owner, &[], &mut |unit| {
             entries.extend(index.add(unit));
@@ -211,6 +223,29 @@ impl Overlay {
         index.set_entries(owner, entries);
         self.index = Some(index);
         Ok(true)
+    }
+
+    /// Builds the index of a key that may be far larger than memory. Its entries go straight to the store, which sorts them.
+    ///
+    /// They count for nothing until the next batch has the tallies, so a crash leaves no index.
+    fn index_in_store(&mut self, owner: &Owner, derive: Derive) -> Result<Box<StoredIndex>, StorageError> {
+        const STEP_BYTES: usize = 1 << 20;
+        let (mut index, mut batch, mut next) = (StoredIndex::new(derive, 0), Batch::default(), Some(Blob::default()));
+        batch.clear_index(row_key::units_from(owner.position, owner.key, &[]));
+        while let Some(from) = next.take() {
+            let mut bytes = 0;
+            self.scan_both(owner, &from, &mut |unit| {
+                if bytes >= STEP_BYTES {
+                    next = Some(unit.name.clone());
+                    return ControlFlow::Break(());
+                }
+                bytes += index.add_to_batch(owner, unit, &mut batch);
+                ControlFlow::Continue(())
+            })?;
+            owner.backing.store.write(&take(&mut batch))?;
+        }
+        index.read_entries(owner)?;
+        Ok(index)
     }
 
     pub fn scan(

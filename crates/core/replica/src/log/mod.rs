@@ -37,13 +37,13 @@ pub(crate) struct Log {
     synced_commits: Mutex<Vec<Commit>>,
     busy: AtomicBool,
     is_reserve_used_up: AtomicBool,
-    has_excused_deletion: AtomicBool,
+    has_renewed_reserve: AtomicBool,
 }
 
 impl Log {
     /// A log that this actor goes on with after the store's place.
     pub fn new(config: Config, health: Arc<Health>, segments: Segments, actor: Actor, stored: Lsn) -> Self {
-        let (inlets, writer, synced_commits, busy, is_reserve_used_up, has_excused_deletion) = Default::default();
+        let (inlets, writer, synced_commits, busy, is_reserve_used_up, has_renewed_reserve) = Default::default();
         let (tail, synced) = (Mutex::new(Tail::new(actor, stored)).into(), stored.0.into());
         Self {
             config,
@@ -56,7 +56,7 @@ impl Log {
             synced_commits,
             busy,
             is_reserve_used_up,
-            has_excused_deletion,
+            has_renewed_reserve,
         }
     }
 

@@ -76,6 +76,8 @@ pub(crate) struct Tail {
     pub cut_bytes: usize,
     pub unpublished_bytes: usize,
     written: Written,
+    /// Whether clients get their reserve anew once the log has caught up.
+    is_renewal_due: bool,
     buffers: Vec<Vec<u8>>,
     taken: Taken,
 }
@@ -100,6 +102,7 @@ impl Tail {
             cut_bytes: 0,
             unpublished_bytes: 0,
             written: Written::default(),
+            is_renewal_due: false,
             buffers: Vec::new(),
             taken: Taken::default(),
         }
@@ -316,19 +319,36 @@ impl Log {
             || self.segments.closed_bytes() / 3 > self.config.log_trim_bytes
     }
 
-    /// Gives clients their reserve anew after a deletion that is larger than it, which they must not wait for.
-    pub fn excuse_deletion(&self) {
+    /// Gives clients their reserve anew, if the disk is behind. It is then only for writes that fit it.
+    pub fn renew_reserve(&self) {
+        self.renew(&mut self.lock_tail());
+    }
+
+    /// The same, but only once until the disk has caught up, and not while the log itself is behind.
+    pub fn renew_reserve_once(&self) {
         let mut tail = self.lock_tail();
-        if self.is_busy() {
-            tail.written = Written { cut: tail.cut, ..Written::default() };
-            self.is_reserve_used_up.store(self.is_log_too_long(), Ordering::Relaxed);
-            self.has_excused_deletion.store(true, Ordering::Relaxed);
+        tail.is_renewal_due = true;
+        self.renew_if_due(&mut tail);
+    }
+
+    fn renew_if_due(&self, tail: &mut Tail) {
+        let is_due = tail.unpublished_bytes <= self.config.unpublished_bytes_max && take(&mut tail.is_renewal_due);
+        if is_due && !self.has_renewed_reserve() {
+            self.renew(tail);
         }
     }
 
-    /// Whether the disk is still behind since such a deletion.
-    pub fn has_excused_deletion(&self) -> bool {
-        self.has_excused_deletion.load(Ordering::Relaxed)
+    fn renew(&self, tail: &mut Tail) {
+        if self.is_busy() {
+            tail.written = Written { cut: tail.cut, ..Written::default() };
+            self.is_reserve_used_up.store(self.is_log_too_long(), Ordering::Relaxed);
+            self.has_renewed_reserve.store(true, Ordering::Relaxed);
+        }
+    }
+
+    /// Whether the disk is still behind since that was done.
+    pub fn has_renewed_reserve(&self) -> bool {
+        self.has_renewed_reserve.load(Ordering::Relaxed)
     }
 
     /// What clients may write while the disk is behind.
@@ -337,9 +357,10 @@ impl Log {
     }
 
     /// Lets writes in again, if a step has caught up far enough.
-    pub fn relieve(&self, tail: MutexGuard<Tail>) {
+    pub fn relieve(&self, mut tail: MutexGuard<Tail>) {
         let relieved = !self.is_behind(&tail) && self.busy.swap(false, Ordering::Relaxed);
-        self.has_excused_deletion.fetch_and(!relieved, Ordering::Relaxed);
+        self.has_renewed_reserve.fetch_and(!relieved, Ordering::Relaxed);
+        self.renew_if_due(&mut tail);
         drop(tail);
         if relieved {
             self.health.announce(Event::Relieved);

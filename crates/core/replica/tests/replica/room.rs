@@ -143,9 +143,7 @@ fn only_another_large_deletion_waits_until_the_store_has_a_large_deletion() {
     assert_eq!(delete("b"), None);
 }
 
-/// A known bug: see `journal/bugs/storage-14-a-first-index-overruns-memory.md`.
 #[test]
-#[should_panic(expected = "the index was built in one piece")]
 fn a_large_key_gets_its_first_index_within_memory() {
     let config = Config { room_bytes: 1 << 20, ..Config::for_memory(8 << 20) };
     let cell = Cell::open(MemoryDisk::default(), config.clone(), 1);
@@ -156,7 +154,34 @@ fn a_large_key_gets_its_first_index_within_memory() {
     cell.trim_log().unwrap();
     let derive = |unit: &Unit| Derived { tallies: 0, entries: unit.parts.iter().map(|_| unit.name.clone()).collect() };
     let large_keys = LargeKeys { derive: Some(derive), ..config.large_keys };
-    let cell = Cell::open(cell.disk.copy(), Config { large_keys, ..config }, 2);
-    cell.write("k", |key| key.ensure_index());
-    assert!(cell.cache_bytes() < 8 << 20, "the index was built in one piece of {} bytes", cell.cache_bytes());
+    let mut cell = Cell::open(cell.disk.copy(), Config { large_keys, ..config }, 2);
+    let mut names = std::collections::BTreeSet::from_iter((0..50_000).map(|unit| format!("{unit:x<200}")));
+    // The first index is lost in a crash with one of its entries, the second is stored, and the third is that one.
+    for round in 0..3 {
+        let (added, removed) = (format!("{round}y"), format!("{round:x<200}"));
+        cell.put("k", &added, "v");
+        cell.write("k", |key| key.ensure_index());
+        assert!(cell.cache_bytes() < 8 << 20, "the index was built in one piece of {} bytes", cell.cache_bytes());
+        cell.write("k", |key| {
+            let part = key.unit(removed.as_bytes()).unwrap().parts[0].name.clone();
+            key.remove(removed.as_bytes(), &part);
+        });
+        names.extend([added]);
+        names.remove(&removed);
+        let mut entries = Vec::new();
+        cell.write("k", |key| {
+            key.index().unwrap().entries(0..usize::MAX, &mut |entry| {
+                entries.push(String::from_utf8_lossy(entry).into_owned());
+                std::ops::ControlFlow::Continue(())
+            });
+        });
+        assert!(entries.iter().eq(&names), "round {round} has {} entries", entries.len());
+        if round == 0 {
+            cell.settle().unwrap();
+            cellmesh_replica::Store::flush(&cell.disk).unwrap();
+        } else {
+            cell.trim_log().unwrap();
+        }
+        cell.crash(0, 3 + round);
+    }
 }

@@ -36,6 +36,7 @@ impl Work {
 /// The keys that some work reads.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Reads {
+    #[serde(deserialize_with = "cellmesh_forward::metered_list")]
     pub keys: Vec<Blob>,
     pub mode: ReadMode,
 }

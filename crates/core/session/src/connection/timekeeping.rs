@@ -56,6 +56,9 @@ impl Session {
     /// The same for a write that the replica is too busy for. At a field cell only the disk can be the cause, so the write
     /// does not pay for an earlier command's wait for a link.
     pub(super) fn must_stop_waiting_for_disk(&mut self, now: Now) -> bool {
+        if self.service.executor.is_field() && !self.may_wait(now) {
+            self.service.executor.replica.renew_reserve();
+        }
         let has_time = self.presence == Presence::There && self.has_time_for_disk(now);
         self.is_waiting_here = !self.must_stop_waiting(now) || (self.service.executor.is_field() && has_time);
         !self.is_waiting_here

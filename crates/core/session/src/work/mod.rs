@@ -10,6 +10,7 @@ mod stock;
 pub(crate) mod targets;
 mod tickets;
 mod tokens;
+mod watch;
 
 use std::ops::RangeInclusive;
 
@@ -42,6 +43,7 @@ pub(crate) enum Work {
     /// Looks for the reply that was saved under a token, served here or not: a [`Recalled`].
     Recall {
         attempt: Box<Attempt>,
+        #[serde(deserialize_with = "cellmesh_forward::metered_list")]
         positions: Vec<Position>,
     },
     /// A [`Page`].
@@ -49,28 +51,29 @@ pub(crate) enum Work {
     /// A [`ChangesPage`].
     Changes(Box<Changes>),
     /// All of these keys at one moment, so that a read over keys of several cells can run at one: a `Vec<KeyCopy>`.
-    Copy(Vec<Blob>, ReadMode),
+    Copy(#[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<Blob>, ReadMode),
     /// The JSON text for `MESH CONFLICTS`: a `String`.
     Conflicts(Blob, ReadMode),
     /// The position that halves a slot's data: an `Option<Position>`.
     Median(Stretch),
     /// Who has one actor's writes up to this one, in each of these stretches: a `Vec<Holding>`.
-    Holdings(Vec<(Stretch, Dot)>),
+    Holdings(#[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<(Stretch, Dot)>),
     /// The JSON text for `MESH FLEET`: a `String`.
     Fleet,
     /// The arguments of a `MESH` command that changes the map. Its reply is RESP.
-    Change(Vec<Blob>),
+    Change(#[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<Blob>),
     /// Has the map put all of this key's hash tag in one slot. Its reply is RESP.
     Join(Blob),
     /// Whether the cell takes itself for the leader of these hash slots: a `bool`.
     Agrees(RangeInclusive<u16>),
     /// Whether it takes the asking cell for the leader of each of these: a `Vec<Option<Consent>>`.
-    Leads(Vec<Claim>),
+    Leads(#[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<Claim>),
 }
 
 /// Commands that run with all their keys locked, and are saved as one record.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Script {
+    #[serde(deserialize_with = "cellmesh_forward::metered_list")]
     pub steps: Vec<Step>,
     /// Whether the reply is the array of all replies, or that of the only step.
     pub is_transaction: bool,

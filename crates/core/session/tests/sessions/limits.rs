@@ -274,9 +274,7 @@ fn a_home_takes_no_flood_of_tiny_asks() {
     assert!(home.handle_asks(&logins(1 << 20), world.clock("a")).is_err());
 }
 
-/// A known bug: see `journal/bugs/guards-8-floods-on-two-lanes.md`.
 #[test]
-#[should_panic(expected = "a list of empty items was decoded")]
 fn a_home_takes_no_ask_that_is_many_times_its_size_in_memory() {
     let world = World::new();
     // A run of a change to the map, with 2^21 empty arguments.
@@ -285,4 +283,29 @@ fn a_home_takes_no_ask_that_is_many_times_its_size_in_memory() {
     let message = [&[version, 0, 0][..], &[0; 8], &run, &vec![0; 1 << 21]].concat();
     let mut home = cellmesh_session::Home::new(world["a"].service.clone(), FIELD.into(), cellmesh_crdt::Tier::Field);
     assert!(home.handle_asks(&message, world.clock("a")).is_err(), "a list of empty items was decoded");
+
+    // Lists that would each fit share their message's room.
+    let run = [&run[..11], &[0x80, 0x10], &[0; 1 << 11]].concat();
+    let message = |count| [&[version, 0, 0][..], &[0; 8], &run.repeat(count)].concat();
+    let mut home = cellmesh_session::Home::new(world["a"].service.clone(), FIELD.into(), cellmesh_crdt::Tier::Field);
+    assert_eq!(home.handle_asks(&message(1), world.clock("a")), Ok(()));
+    assert!(home.handle_asks(&message(1000), world.clock("a")).is_err());
+}
+
+#[test]
+fn the_densest_transaction_can_be_forwarded() {
+    let mut world = World::new();
+    let client = world.connect(FIELD);
+    world.send(client, &format!("MULTI; INCR far; {}EXEC", "CLIENT GETNAME; ".repeat(100_000)));
+    world.receive(client, 100_003);
+    assert_eq!(world.run(client, "GET far"), "1");
+}
+
+#[test]
+fn a_transaction_that_runs_too_long_is_undone() {
+    let mut world = World::with(Config { transaction_time_max: std::time::Duration::ZERO, ..Config::default() }, &[]);
+    for key in ["{own}k", "far"] {
+        let replies = world.run_at(FIELD, &format!("MULTI; INCR {key}; INCR {key}; EXEC; MESH ONCE {key} INCR {key}"));
+        assert_eq!(replies, "OK; QUEUED; QUEUED; -EXECABORT; 1");
+    }
 }

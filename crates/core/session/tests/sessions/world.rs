@@ -243,6 +243,11 @@ impl World {
         self.sim.limits.session = config;
     }
 
+    /// Sets how far the stores of cells that start from now on may fall behind.
+    pub fn set_unwritten_bytes_max(&mut self, bytes: usize) {
+        self.sim.limits.replica.unwritten_bytes_max = bytes;
+    }
+
     pub fn pause(&mut self, name: &str, time: Duration) {
         self.sim.pause(self.number(name), time);
     }

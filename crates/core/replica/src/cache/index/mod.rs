@@ -80,6 +80,19 @@ impl StoredIndex {
         (self.order_bytes, self.keeper) = (order.bytes, Some(Keeper::new(order)));
     }
 
+    /// [`StoredIndex::add`], with the entries' rows put in a batch. Returns their size.
+    pub(super) fn add_to_batch(&mut self, owner: &Owner, unit: &Unit, batch: &mut Batch) -> usize {
+        let rows = self.add(unit).into_iter().map(|entry| owner.index_row(ENTRY_ROW, &entry));
+        rows.inspect(|row| batch.set(Table::Items, row, Some(&[]))).map(|row| row.len()).sum()
+    }
+
+    /// Takes the entries that the store has been given.
+    pub(super) fn read_entries(&mut self, owner: &Owner) -> Result<(), StorageError> {
+        let order = Order::of_rows(owner)?;
+        (self.order_bytes, self.keeper) = (order.bytes, Some(Keeper::new(order)));
+        Ok(())
+    }
+
     pub fn writers(&self) -> Vector {
         self.writers.iter().map(|(&actor, &sequence)| Dot { actor, sequence }).collect()
     }

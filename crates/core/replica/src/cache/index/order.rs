@@ -1,7 +1,7 @@
 //! An index's entries by rank. Memory has the border and count of every bucket, and the entries of those in use.
 
 use std::collections::BTreeSet;
-use std::mem::take;
+use std::mem::{replace, take};
 use std::ops::{ControlFlow, Range};
 
 use cellmesh_crdt::{Blob, probe};
@@ -13,7 +13,7 @@ use super::super::pressure::{Demand, Need};
 use super::bucket::Bucket;
 use super::{BUCKET_ROW, ENTRY_ROW};
 use crate::StorageError;
-use crate::store::{self, Batch, Table};
+use crate::store::{self, Batch, Table, row_key};
 
 /// A bucket has as many entries as fill a page if they are of this size.
 const TYPICAL_ENTRY_BYTES: usize = 12;
@@ -60,6 +60,21 @@ impl Order {
             order.insert_after(last, border, Bucket::new(Some(draft.page()), None), chunk.len());
         }
         order
+    }
+
+    /// The order of entries that are in the store, and have no buckets yet.
+    pub(super) fn of_rows(owner: &Owner) -> Result<Self, StorageError> {
+        let (mut order, mut border, mut count) = (Self::empty(owner, false), Blob::default(), 0);
+        owner.scan_index(ENTRY_ROW, (&[], None), |entry, _| {
+            if count == order.entries_max * 3 / 4 {
+                let border = replace(&mut border, entry.into());
+                order.insert_after(order.buckets.last(), border, Bucket::new(None, None), take(&mut count));
+            }
+            count += 1;
+            Ok(())
+        })?;
+        order.insert_after(order.buckets.last(), border, Bucket::new(None, None), count);
+        Ok(order)
     }
 
     pub(super) fn load(owner: &Owner) -> Result<Self, StorageError> {
@@ -169,6 +184,10 @@ impl Order {
     pub(super) fn write(&mut self, owner: &Owner, batch: &mut Batch) {
         let mut row = owner.index_row(ENTRY_ROW, &[]);
         let (name_offset, is_new) = (row.len(), take(&mut self.is_new));
+        if is_new {
+            // A crash may have left entries of an index that was never finished.
+            batch.clear_index(row_key::units_from(owner.position, owner.key, &[]));
+        }
         let mut write = |kind: u8, name: &[u8], value: Option<&[u8]>| {
             row.truncate(name_offset - 1);
             row.push(kind);
