@@ -90,9 +90,7 @@ fn a_strict_read_is_fresh_in_seed_131019915() {
     run(&Script::from_seed(131019915), false).unwrap();
 }
 
-/// Another.
 #[test]
-#[should_panic(expected = "rounds or moves never end")]
 fn rounds_and_moves_end_in_seed_131007018() {
     run(&Script::from_seed(131007018), false).unwrap();
 }

@@ -149,7 +149,11 @@ impl Announcer {
         // Every core cell is linked to the voters, so a stray needs no more than two links between them.
         let strays = others().filter(|source| to.link.is_in_core() && !source.stray.is_empty());
         let strays = strays.map(|source| (&source.goal, &source.stray, if source.is_holder { usize::MAX } else { 2 }));
-        Goal::gather(self.own_writes(&named, own, confirmed), heard.chain(parked).chain(strays), confirmed)
+        // The home that a field cell has turned to may restart, or be new, before it has any of those writes.
+        let held = own_source.map(|source| source.expected.held.clone()).unwrap_or_default();
+        let left = others().filter(|source| source.is_holder).flat_map(|source| &source.parked);
+        let left = left.map(|(_, goal)| (goal, &held, usize::MAX));
+        Goal::gather(self.own_writes(&named, own, confirmed), heard.chain(parked).chain(strays).chain(left), confirmed)
     }
 
     /// The next announcement, if one is due.

@@ -37,7 +37,7 @@ impl Holdings {
 pub(super) struct Expected {
     pub spans: Spans,
     has_heard: bool,
-    held: Spans,
+    pub held: Spans,
     unplaced: Spans,
     pub is_unsettled: bool,
     /// What the peer has just placed, and when its word there will have come by way of that home.

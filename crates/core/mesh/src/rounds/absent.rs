@@ -27,6 +27,8 @@ pub(super) struct Absent {
     /// A cell has its own writes, by whatever way they came here.
     cells: Vec<CellId>,
     lost: Vector,
+    /// For how much longer keys are kept for a lost one.
+    pub time_left: Duration,
 }
 
 impl Absent {
@@ -87,9 +89,10 @@ impl Losses {
         let has_answered =
             |cell| reports.get(range, cell).is_some_and(|it| Some(it.roll_call) == range.rounds.roll_call);
         let dark = range.members().iter().map(|member| &member.cell).filter(|cell| !has_answered(cell));
-        let mut absent = Absent { cells: dark.cloned().collect(), lost: Vector::default() };
+        let mut absent = Absent { cells: dark.cloned().collect(), ..Absent::default() };
         let loss = self.of(range).map(|(loss, _)| loss.clone());
         if range.wiped > 0 && loss.as_ref().is_none_or(|loss| loss.waited < local.config.rounds.horizon) {
+            absent.time_left = local.config.rounds.horizon - loss.as_ref().map_or(Duration::ZERO, |loss| loss.waited);
             let known = loss.as_ref().and_then(|loss| loss.known.clone());
             absent.lost = known.unwrap_or_else(|| local.replica.latest(&range.span()).0.most(&range.span()));
             absent.cells.extend(map.cells().filter(|cell| cell.is_retired()).map(|cell| cell.name().clone()));

@@ -39,6 +39,8 @@ pub(super) struct Surveys {
     gaps_per_call: u32,
     /// The time of the last settlement. Keys that had expired by then and are still there wait for a dark cell.
     settled_ms: u64,
+    /// Until then they wait for a lost replica, so no roll call can settle them.
+    kept_until: Duration,
 }
 
 impl Surveys {
@@ -52,6 +54,7 @@ impl Surveys {
             next_retry_at: Duration::ZERO,
             gaps_per_call: 1,
             settled_ms: 0,
+            kept_until: Duration::ZERO,
         }
     }
 
@@ -64,6 +67,8 @@ impl Surveys {
             let gap = config.survey_gap / if is_busy { BUSY_WALKS_PER_GAP } else { 1 };
             (self.next_call_at, self.next_retry_at) = (uptime + gap, uptime + gap * self.gaps_per_call);
             self.next_at = uptime + config.survey_gap;
+            let absent = pass.absent.as_ref().filter(|_| is_in_vain);
+            self.kept_until = uptime + absent.map_or(Duration::ZERO, |it| it.time_left.min(gap * GAPS_PER_CALL_MAX));
         }
         self.findings = Some(pass.findings);
     }
@@ -89,7 +94,8 @@ impl Surveys {
     /// Whether keys have expired that a roll call may settle. One that is under way will settle those that wait.
     pub fn wants_roll_call(&mut self, is_calling: bool, local: &mut Local) -> bool {
         let is_deleting = self.pass.as_ref().is_some_and(|pass| pass.work != Work::Survey);
-        let is_due = self.has_expired_keys(local) || (self.has_waiting_keys() && !is_calling);
+        let is_due = self.has_expired_keys(local)
+            || (self.has_waiting_keys() && !is_calling && local.has_passed(self.kept_until));
         let deadline_ms = self.findings.as_ref().and_then(|findings| findings.deadline_ms);
         let is_untried = deadline_ms.is_some_and(|at_ms| (self.tried_ms..local.now.unix_ms).contains(&at_ms));
         let call_at = if is_untried { self.next_call_at } else { self.next_call_at.max(self.next_retry_at) };

@@ -87,6 +87,21 @@ fn a_key_that_a_lost_replica_had_is_kept_for_the_horizon() {
 }
 
 #[test]
+fn no_roll_is_called_for_a_key_that_is_kept_for_a_lost_replica() {
+    let mut world = World::new(1, 1, &[field("ship", &["{east}"])]);
+    world.dark.insert("ship".into());
+    world.tick();
+    set_for_a_second(&mut world, "c0", KEY);
+    world.propose("c0", Change::Retire("ship".into())).unwrap();
+    let [before, after] = [3, 15].map(|minutes| {
+        world.run_for(Duration::from_mins(minutes));
+        world.map.version()
+    });
+    assert!(deadlines(&mut world, "c0", KEY).is_some());
+    assert_eq!(after, before);
+}
+
+#[test]
 fn a_clock_that_no_other_core_cell_confirms_deletes_nothing() {
     for (cores, fields) in [(2, vec![]), (1, vec![field("ship", &["{east}"])])] {
         let mut world = World::new(cores, 1, &fields);

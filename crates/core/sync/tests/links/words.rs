@@ -242,6 +242,22 @@ fn a_backlog_stays_in_reach_while_its_ship_has_yet_to_find_that_its_home_is_gone
 }
 
 #[test]
+fn a_ships_last_home_tells_of_its_backlog_if_the_next_restarts_as_it_takes_over() {
+    let [key] = late();
+    let mut net = ship_just_linked(Config::default(), |net| net.set(SHIP, &key, b"new"));
+    net.run(seconds(15));
+    net.connect(SHIP, FAR);
+    net.run(seconds(1));
+    sync(&mut net, (SHIP, HOME), Spans::new());
+    net.run(seconds(1));
+    net.restart(FAR, net.cells[FAR].disk.clone());
+    net.connect(HOME, FAR);
+    sync(&mut net, (HOME, FAR), Spans::new());
+    net.tick();
+    assert_never_old(&mut net, Mode::Strict, &[FAR], &key, seconds(10));
+}
+
+#[test]
 fn homes_hear_of_each_others_backlog_through_a_ship_that_syncs_with_both() {
     let [key] = late();
     let mut net = calm(&key);
