@@ -12,7 +12,7 @@ use cellmesh_sync::{Error, Malformed};
 use serde::{Deserialize, Serialize};
 
 use crate::fetches::{Ask, Claim, Fetcher, Note, Progress, Said};
-use crate::goals::{Announcement, Announcer, Darkness, Holdings, Own, Reach, Source, Tenure, Tenures};
+use crate::goals::{Announcement, Announcer, Darkness, Holdings, Own, Reach, Source, Standing, Tenure, Tenures};
 use crate::lists::{Lister, MARK_BYTES, Page, Rounds};
 use crate::share::bytes_per_second;
 use crate::{AheadLane, LaneMessage, Neighbor, ReadAhead, Step, name_of};
@@ -107,15 +107,18 @@ pub(crate) struct Worker {
 
 impl Worker {
     pub fn start(reach: &mut Reach, replica: &Replica) -> Self {
-        let darkness = Darkness::recall(replica);
+        let (darkness, tenures) = Darkness::recall(replica, &reach.config);
         reach.timeline.undated = (*replica.published().knowledge).clone();
-        let tenures = darkness.tenures(replica, &reach.config);
         Self { darkness, tenures, ..Self::default() }
     }
 
     pub fn poll(&mut self, ahead: &ReadAhead, messages: Vec<LaneMessage>, neighbors: &[Neighbor], now: Now) -> Step {
         let (config, mut step, uptime) = (&ahead.config, Step::default(), now.uptime);
-        let have_links_changed = self.follow_links(ahead, neighbors, uptime);
+        if let Some(ages) = neighbors.first().and_then(|_| self.darkness.take_ages(config, now)) {
+            self.tenures.recall(ages, uptime);
+        }
+        let (has_new_link, has_lost_link) = self.follow_links(ahead, neighbors, uptime);
+        let have_links_changed = has_new_link || has_lost_link;
         for (link, lane, bytes) in messages {
             let Some(from) = neighbors.iter().find(|neighbor| neighbor.id == link) else { continue };
             match lane {
@@ -164,8 +167,10 @@ impl Worker {
             let announcer = &self.channels[&to.id].announcer;
             !announcer.told.is_empty() || announcer.is_outdated(to)
         };
-        let is_level = ahead.reach.read().is_level() && !self.has_heard && !neighbors.iter().any(owes);
-        let dark_at = self.darkness.follow(neighbors, is_level, &ahead.overlay.replica, config, uptime);
+        let is_clear = ahead.reach.read().is_clear() && !self.has_heard && !neighbors.iter().any(owes);
+        let standing = Standing { is_clear, is_placed: ahead.reach.read().is_placed(), has_lost_link };
+        let dark_at =
+            self.darkness.follow((neighbors, standing), &mut self.tenures, &ahead.overlay.replica, config, now);
         step.again = step.again.into_iter().chain(dark_at).min();
         if cut_short > 0 || self.channels.values().any(Channel::has_unread) || ahead.wants.lock().has_news() {
             step.again = Some(uptime);
@@ -198,8 +203,8 @@ impl Worker {
         Ok(())
     }
 
-    /// Greets new links, and forgets those that have ended. Returns whether there were any.
-    fn follow_links(&mut self, ahead: &ReadAhead, neighbors: &[Neighbor], now: Duration) -> bool {
+    /// Greets new links, and forgets those that have ended. Returns whether there were any of each.
+    fn follow_links(&mut self, ahead: &ReadAhead, neighbors: &[Neighbor], now: Duration) -> (bool, bool) {
         let count = self.channels.len();
         self.channels.retain(|id, _| neighbors.iter().any(|neighbor| neighbor.id == *id));
         let (old, new): (Vec<_>, Vec<_>) =
@@ -211,7 +216,7 @@ impl Worker {
             ahead.reach.write().sources.insert(to.id, source);
             self.channels.entry(to.id).or_default().send(&Message::Greeting(tenure), Vec::new(), ahead);
         }
-        !new.is_empty() || old.len() < count
+        (!new.is_empty(), old.len() < count)
     }
 
     fn tell_holdings(&mut self, ahead: &ReadAhead, neighbors: &[Neighbor]) {

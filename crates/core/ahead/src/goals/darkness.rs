@@ -1,21 +1,30 @@
-//! The one thing about the age of writes that outlasts a restart: whether the cell was dark, and had no old backlog.
+//! What outlasts a restart of the age of writes: whether the cell was dark, or how old a backlog of its own could be.
 //!
 //! Timelines are in memory, and a restart may take no time. So a cell that starts takes itself to have been joined all
-//! along, unless it had noted that it was dark, or now finds so.
+//! along, unless its note says otherwise, or it now finds that it is dark.
 
 use std::time::Duration;
 
+use cellmesh_crdt::Now;
 use cellmesh_replica::{Note, Replica};
+use serde::{Deserialize, Serialize};
 
-use super::Tenures;
+use super::{Ages, Tenures};
 use crate::{Config, Neighbor};
 
 const NOTE: &[u8] = b"dark";
+const YOUNG: &[u8] = b"young";
+
+/// A field cell's ages, and its wall clock then.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct Youth(Ages, u64);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum State {
     #[default]
     Linked,
+    /// The same, with no old backlog. The note is renewed for as long as that holds.
+    Young(Youth),
     /// It has just gone dark, and had no backlog either way. So no write is much older than the gap.
     Parted,
     /// For long enough to start the minute again.
@@ -23,74 +32,135 @@ enum State {
 }
 
 impl State {
-    fn note(self) -> &'static [u8] {
+    fn note(self) -> Vec<u8> {
         match self {
-            Self::Linked => b"no",
-            Self::Parted => b"just",
-            Self::Dark => b"",
+            Self::Linked => b"no".into(),
+            Self::Young(youth) => postcard::to_extend(&youth, YOUNG.to_vec()).expect("ages always encode"),
+            Self::Parted => b"just".into(),
+            Self::Dark => Vec::new(),
         }
     }
+
+    fn of_note(note: &[u8]) -> Option<Self> {
+        let young = note.strip_prefix(YOUNG).and_then(|youth| postcard::from_bytes(youth).ok()).map(Self::Young);
+        young.or([Self::Parted, Self::Dark].into_iter().find(|state| state.note() == note))
+    }
+}
+
+/// How a cell stands with its peers.
+#[derive(Clone, Copy)]
+pub(crate) struct Standing {
+    /// Whether it has the word of all that it is linked to, and knows of no backlog either way.
+    pub is_clear: bool,
+    /// Whether homes speak for all that it holds.
+    pub is_placed: bool,
+    pub has_lost_link: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Darkness {
-    /// What the disk says.
+    /// What the disk says, and since when.
     noted: State,
+    noted_at: Duration,
+    /// What it said at the start, until the first link has come.
+    recalled: Option<Youth>,
     /// Since when it has had no link.
     since: Option<Duration>,
-    /// When a link last brought bytes, and when it was last known to have no backlog.
+    /// When a link last brought bytes, and when it was last known to have no backlog with its homes.
     heard_at: Duration,
     level_at: Option<Duration>,
+    /// Until then a link that has ended may come back with an old backlog.
+    owes_until: Duration,
+    was_clear: bool,
 }
 
 impl Darkness {
-    /// A new disk has had no link, and so has forgotten nothing.
-    pub fn recall(replica: &Replica) -> Self {
+    /// Also returns what a cell that has just started can tell of its past.
+    pub fn recall(replica: &Replica, config: &Config) -> (Self, Tenures) {
         let noted = match replica.note(NOTE) {
-            Ok(Some(note)) => [State::Parted, State::Dark].into_iter().find(|state| *state.note() == *note),
+            Ok(Some(note)) => State::of_note(&note),
+            // A new disk has had no link, and so has forgotten nothing.
             Ok(None) => replica.published().knowledge.is_empty().then_some(State::Dark),
             // A failed read is in the replica's health.
             Err(_) => None,
         };
-        Self { noted: noted.unwrap_or_default(), ..Self::default() }
-    }
-
-    /// What a cell that has just started can tell of its past. A full disk may have kept an outdated note.
-    pub fn tenures(&self, replica: &Replica, config: &Config) -> Tenures {
-        match if replica.health().is_ok() { self.noted } else { State::Linked } {
-            State::Linked => Tenures::after_start(config.patience()),
+        let mut new = Self { noted: noted.unwrap_or_default(), ..Self::default() };
+        // A full disk may have kept an outdated note.
+        let state = if replica.health().is_ok() { new.noted } else { State::Linked };
+        if let State::Young(youth) = state {
+            new.recalled = Some(youth);
+        }
+        let tenures = match state {
+            State::Linked | State::Young(_) => {
+                new.owes_until = config.gap();
+                Tenures::after_start(config.patience())
+            }
             // A longer gap starts the minute again, and an older write would have been announced.
             State::Parted => Tenures::resumed(config.patience() + config.lag()),
-            State::Dark => Tenures::default(),
-        }
+            State::Dark => {
+                new.since = Some(Duration::ZERO);
+                Tenures::default()
+            }
+        };
+        (new, tenures)
+    }
+
+    /// The ages that were noted before the start, as they are now. Only the first call has them.
+    ///
+    /// The wall clock can only add to them. It shows a note that a failed disk had long ceased to renew.
+    pub fn take_ages(&mut self, config: &Config, now: Now) -> Option<Ages> {
+        let Youth(ages, at_ms) = self.recalled.take()?;
+        let longest_gap = config.round() + config.patience() + now.uptime;
+        Some(ages.after(longest_gap.max(Duration::from_millis(now.unix_ms.abs_diff(at_ms)))))
     }
 
     /// Keeps the note true, and returns when to call again. What the disk refuses is tried again at the next call.
-    /// `is_level` says that the cell knows of no backlog either way.
     pub fn follow(
         &mut self,
-        neighbors: &[Neighbor],
-        is_level: bool,
+        (neighbors, standing): (&[Neighbor], Standing),
+        tenures: &mut Tenures,
         replica: &Replica,
         config: &Config,
-        now: Duration,
+        Now { uptime: now, unix_ms }: Now,
     ) -> Option<Duration> {
+        let is_level = standing.is_clear && standing.is_placed;
         self.heard_at = neighbors.iter().map(|it| now.saturating_sub(it.silence)).fold(self.heard_at, Duration::max);
         self.level_at = is_level.then_some(now).or(self.level_at);
+        if self.since.is_some() && self.noted == State::Dark && now >= self.owes_until {
+            tenures.limit(Ages::default(), now);
+        }
         self.since = neighbors.is_empty().then(|| self.since.unwrap_or(now));
+        if !std::mem::replace(&mut self.was_clear, standing.is_clear) && standing.has_lost_link {
+            self.owes_until = now + config.gap();
+        }
+        let is_in_field = neighbors.iter().all(|it| !it.link.is_in_core() && !it.link.is_to_holder());
+        if standing.is_clear && is_in_field && now >= self.owes_until {
+            // An older write would have been announced.
+            tenures.limit(Ages::default().after(config.lag()), now);
+        }
         let dark_at = self.since.map(|since| since + config.patience());
         let was_level = self.level_at.is_some_and(|at| at + config.tick() >= self.heard_at);
-        let state = match dark_at {
-            Some(at) if now >= at => State::Dark,
-            Some(_) if self.noted != State::Linked => self.noted,
+        let state = match (dark_at, self.noted) {
+            (Some(at), _) if now >= at => State::Dark,
+            (Some(_), State::Parted | State::Dark) => self.noted,
             // A link that has missed a ping ends only some seconds later.
             _ if was_level && !is_level && neighbors.iter().all(|it| it.silence >= it.pause_max) => State::Parted,
-            _ => State::Linked,
+            (Some(_), _) => self.noted,
+            (_, State::Young(_)) if now < self.noted_at + config.round() && self.noted_at > Duration::ZERO => {
+                self.noted
+            }
+            _ => match tenures.ages(now) {
+                ages if is_in_field && ages.with_core < config.due() => State::Young(Youth(ages, unix_ms)),
+                _ => State::Linked,
+            },
         };
         let note = || vec![Note { name: NOTE.into(), value: Some(state.note().into()) }];
         if state != self.noted && replica.put_notes(note()).is_ok() {
-            self.noted = state;
+            (self.noted, self.noted_at) = (state, now);
         }
-        dark_at.filter(|_| state != State::Dark)
+        // Idle neighbours need theirs most, since they would wait for each other's word after a start.
+        let has_only_neighbors = !neighbors.is_empty() && neighbors.iter().all(|it| !it.link.is_uplink());
+        let renew_at = (matches!(state, State::Young(_)) && has_only_neighbors).then(|| self.noted_at + config.round());
+        dark_at.filter(|_| state != State::Dark).or(renew_at.filter(|at| *at > now))
     }
 }

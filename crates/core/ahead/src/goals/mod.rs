@@ -30,11 +30,11 @@ use cellmesh_crdt::{Actor, Dot, Knowledge, Span, Spans, Vector};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::announce::{Announcer, Own};
-pub(crate) use self::darkness::Darkness;
+pub(crate) use self::darkness::{Darkness, Standing};
 pub(crate) use self::expected::Holdings;
 pub(crate) use self::reach::{Reach, Watch};
 pub(crate) use self::source::Source;
-pub(crate) use self::tenure::{Tenure, Tenures};
+pub(crate) use self::tenure::{Ages, Tenure, Tenures};
 use crate::knowledge::{Outline, Packed, outline};
 
 /// Links form a tree, but may hold a cycle. A goal whose writes have gone out of reach dies after this many links.

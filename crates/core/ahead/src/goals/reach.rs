@@ -140,8 +140,13 @@ impl Reach {
             let is_awaited = (!source.is_holder || source.follows_start) && now >= source.grace_until;
             source.awaited = if is_awaited { without(&source.unspoken, &self.heard) } else { Spans::new() };
         }
-        let doubts = self.doubts();
-        let (mut merged, mut strict) = (doubted(&doubts, Doubt::Merged), doubted(&doubts, Doubt::Strict));
+        let (doubts, has_lost_writes) =
+            (self.doubts(), self.timeline.has_lost_writes() || !self.left_in_doubt.0.is_empty());
+        // Nothing beyond a young link is due here, however late it is there.
+        let counts = |source: &&Source| now >= source.young_until || has_lost_writes;
+        let told = self.working(None).filter(counts).flat_map(|source| source.doubts.by_hops());
+        let due = Knowledge::joined(told.chain(self.working(None).map(|source| &source.lateness)));
+        let (mut merged, mut strict) = (doubted(&due, Doubt::Merged), doubted(&doubts, Doubt::Strict));
         for source @ Source { expected, awaited, unspoken, follows_start, grace_until, .. } in self.working(None) {
             merged.extend(awaited.clone());
             if now >= *grace_until {
@@ -153,7 +158,7 @@ impl Reach {
             strict.extend(unspoken | &expected.spans);
         }
         (self.unheard_merged, self.unheard_strict) = (&merged & accepted, &strict & accepted);
-        merged
+        &merged | &doubted(&doubts, Doubt::Merged)
     }
 
     /// What peers must hear of at once when it changes.
@@ -196,10 +201,15 @@ impl Reach {
         self.behind(link).fold(Vector::default(), |all, (_, source)| all.join(&source.writes.most(span)))
     }
 
-    /// Whether the cell is in the field, has its homes' word for all that it holds, and has heard of no backlog.
-    pub fn is_level(&self) -> bool {
-        let is_placed = self.holdings.are_placed() && self.working(None).any(|source| source.is_uplink);
-        is_placed && self.unheard_strict.is_empty() && self.in_reach.is_empty() && !self.timeline.has_lost_writes()
+    /// Whether the cell is in the field, and has its homes' word for all that it holds.
+    pub fn is_placed(&self) -> bool {
+        self.holdings.are_placed() && self.working(None).any(|source| source.is_uplink)
+    }
+
+    /// Whether it has a peer's word, waits for no other, and has heard of no backlog.
+    pub fn is_clear(&self) -> bool {
+        let has_heard = self.working(None).next().is_some() && self.unheard_strict.is_empty();
+        has_heard && self.in_reach.is_empty() && !self.timeline.has_lost_writes()
     }
 
     /// Whether time alone changes nothing.

@@ -1,7 +1,8 @@
 //! For how long two cells have been joined. No write has been in reach over their link for longer.
 //!
 //! A gap starts the tenure again. What was in reach before a short one keeps its age all the same, since the timelines
-//! remember it. A restart loses those, and so starts nothing again.
+//! remember it. A restart loses those, and so starts nothing again. But a field cell that had no old backlog before it counts
+//! as joined only for as long as its backlog can have lasted.
 
 use std::time::Duration;
 
@@ -26,9 +27,36 @@ impl Tenure {
         Self { with_core: Duration::MAX, across_gaps: Duration::MAX, ..self }
     }
 
+    /// What both ends agree on, whatever their timelines remember.
+    pub fn across_gaps_with(self, other: Self) -> Duration {
+        self.across_gaps.min(other.across_gaps)
+    }
+
     pub fn agreed_with(self, other: Self) -> Duration {
         let towards = |own: Self, peer: Self| if peer.has_forgotten { own.across_gaps } else { own.with_core };
         towards(self, other).min(towards(other, self))
+    }
+}
+
+/// The longest that any write can have been in reach of a field cell which lacks it, or of a peer that lacks one of that cell's.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Ages {
+    pub with_core: Duration,
+    with_neighbors: Duration,
+}
+
+impl Ages {
+    const UNKNOWN: Self = Self { with_core: Duration::MAX, with_neighbors: Duration::MAX };
+
+    pub fn after(self, time: Duration) -> Self {
+        Self {
+            with_core: self.with_core.saturating_add(time),
+            with_neighbors: self.with_neighbors.saturating_add(time),
+        }
+    }
+
+    fn at(known: Option<(Self, Duration)>, now: Duration) -> Self {
+        known.map_or(Self::UNKNOWN, |(ages, at)| ages.after(now - at))
     }
 }
 
@@ -42,6 +70,9 @@ pub(crate) struct Tenures {
     since: [Option<Duration>; 2],
     /// For how long it counts as joined already, when its first link comes soon after the start.
     head_start: Duration,
+    /// The ages that it had noted before the start, and the latest that it knows. Each comes with its time.
+    recalled: Option<(Ages, Duration)>,
+    latest: Option<(Ages, Duration)>,
 }
 
 impl Tenures {
@@ -53,8 +84,32 @@ impl Tenures {
         Self { head_start, ..Self::default() }
     }
 
+    pub fn recall(&mut self, ages: Ages, now: Duration) {
+        self.recalled = Some((ages, now));
+        self.limit(ages, now);
+    }
+
+    pub fn limit(&mut self, ages: Ages, now: Duration) {
+        self.latest = Some((ages, now));
+    }
+
+    pub fn ages(&self, now: Duration) -> Ages {
+        let ages = Ages::at(self.latest, now);
+        Ages { with_core: ages.with_core.min(self.joined_for(now)[1]), ..ages }
+    }
+
+    fn joined_for(&self, now: Duration) -> [Duration; 2] {
+        self.since.map(|since| since.map_or(Duration::MAX, |since| now - since + self.head_start))
+    }
+
     /// Notes a link that is up. Give the old ones first, since only a new one can follow a gap.
     pub fn note(&mut self, neighbor: &Neighbor, is_new: bool, config: &Config, now: Duration) -> Tenure {
+        let (tenure, ages) = (self.count(neighbor, is_new, config, now), Ages::at(self.recalled, now));
+        let age = if neighbor.link.is_uplink() { ages.with_core } else { ages.with_neighbors };
+        Tenure { with_core: tenure.with_core.min(age), across_gaps: tenure.across_gaps.min(age), ..tenure }
+    }
+
+    fn count(&mut self, neighbor: &Neighbor, is_new: bool, config: &Config, now: Duration) -> Tenure {
         let (link, has_forgotten) = (neighbor.link, now < self.forgets_until);
         let unbroken = Tenure { has_forgotten, ..Tenure::default() }.unbroken();
         if !link.is_uplink() && !link.is_in_core() {
@@ -71,8 +126,7 @@ impl Tenures {
             }
         }
         self.heard_at = self.heard_at.max(Some(now.saturating_sub(neighbor.silence)));
-        let [with_core, across_gaps] =
-            self.since.map(|since| since.map_or(Duration::MAX, |since| now - since + self.head_start));
+        let [with_core, across_gaps] = self.joined_for(now);
         Tenure { with_core, across_gaps, has_forgotten }
     }
 }

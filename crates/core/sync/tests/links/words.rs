@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use cellmesh_ahead::{Config, Freshness, Mode};
 use cellmesh_crdt::{Blob, Spans};
-use cellmesh_replica::memory::MemoryDisk;
+use cellmesh_replica::memory::{Fault, MemoryDisk};
 
 use crate::ahead::{FAR, HOME, SHIP, SHORT_HISTORY, add_camp, late, late_keys, read_in, ship_just_linked};
 use crate::bounds::overdue;
@@ -160,9 +160,7 @@ fn a_home_that_waits_for_a_word_holds_up_default_reads_only_at_cells_that_have_h
     }
 }
 
-/// A known bug. No cell remembers when the merge began, so all take it for overdue.
 #[test]
-#[should_panic(expected = "the minute ended early")]
 fn a_young_backlog_keeps_its_minute_though_every_cell_restarts() {
     let [key] = late();
     let mut net = ship_just_linked(Config::default(), |net| net.set(SHIP, &key, b"new"));
@@ -172,9 +170,62 @@ fn a_young_backlog_keeps_its_minute_though_every_cell_restarts() {
     assert!(answers_at_once(&net, FAR, &key, Mode::Merged), "the minute ended early");
 }
 
-/// A known bug. The cluster is younger than a minute, but a restarted cell cannot tell, and its doubt counts everywhere.
 #[test]
-#[should_panic(expected = "a bystander waits though nothing can be due")]
+fn so_it_does_if_they_restart_before_the_ship_has_missed_a_ping() {
+    let [key] = late();
+    let mut net = calm(&key);
+    let until = net.now + seconds(100);
+    // A ping, and then silence.
+    net.congest(HOME, SHIP, 2 * TICK);
+    net.run(2 * TICK);
+    [(SHIP, HOME), (HOME, SHIP)].into_iter().for_each(|(from, to)| net.hold_back(from, to, &LANES, until));
+    fill(&mut net, SHIP, "dark", 2000, 5000);
+    net.set(SHIP, &key, b"new");
+    net.run(seconds(2));
+    net.bytes_per_second = 50_000;
+    restart(&mut net, &[SHIP, HOME, FAR], seconds(1));
+    for (second, unread) in (0..30).zip(late_keys().skip(1)) {
+        net.run(seconds(1));
+        assert!(net.all().all(|cell| answers_at_once(&net, cell, &unread, Mode::Merged)), "after {second} s");
+    }
+    net.run(seconds(10));
+    assert_never_old(&mut net, Mode::Merged, &[HOME, FAR], &key, seconds(1));
+}
+
+#[test]
+fn restarts_in_a_row_do_not_keep_a_backlog_young() {
+    for (pause, clock_step_ms) in [(1, 0), (7, 0), (7, -8000), (17, 0)] {
+        let [key] = late();
+        let mut net = ship_just_linked(Config::default(), |net| net.set(SHIP, &key, b"new"));
+        let due_at = net.now + seconds(60);
+        while net.now < due_at {
+            net.run(seconds(pause));
+            net.all().for_each(|cell| net.cells[cell].clock_error_ms += clock_step_ms);
+            restart(&mut net, &[SHIP, HOME, FAR], seconds(1));
+        }
+        net.run(seconds(1));
+        assert_never_old(&mut net, Mode::Merged, &[HOME, FAR], &key, seconds(2));
+    }
+}
+
+#[test]
+fn nor_does_a_note_that_a_failed_disk_could_not_renew() {
+    let [key] = late();
+    let mut net = ship_just_linked(Config::default(), |net| net.set(SHIP, &key, b"new"));
+    net.run(seconds(2));
+    net.cells[SHIP].set_fault(Fault::FailingSync);
+    net.run(seconds(60));
+    net.cut(SHIP, HOME);
+    net.crash(SHIP);
+    net.cells[SHIP].set_fault(Fault::None);
+    net.restart(SHIP, net.cells[SHIP].disk.clone());
+    restart(&mut net, &[HOME, FAR], seconds(1));
+    net.connect(SHIP, HOME);
+    net.run(seconds(1));
+    assert_never_old(&mut net, Mode::Merged, &[HOME, FAR], &key, seconds(2));
+}
+
+#[test]
 fn a_slow_link_between_restarted_homes_holds_up_no_read_in_a_ships_first_minute() {
     let ([key], mut net) = (late(), Net::new(3, SHORT_HISTORY));
     (net.ships, net.config.is_in_core) = (vec![SHIP], true);
@@ -272,9 +323,7 @@ fn homes_hear_of_each_others_backlog_through_a_ship_that_syncs_with_both() {
     assert!(!net.is_caught_up());
 }
 
-/// A known bug. Each waits for the others' word before it gives its own, and their doubts then go round.
 #[test]
-#[should_panic(expected = "dark neighbours still wait for each other")]
 fn neighbours_in_a_cycle_that_restart_together_soon_answer_again() {
     let ([key], mut net) = (late(), Net::new(4, SHORT_HISTORY));
     net.set(0, &key, b"old");
