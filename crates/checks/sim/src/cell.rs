@@ -86,6 +86,8 @@ pub struct Process {
     pub service: Arc<Service>,
     /// The cells that the mesh wants links to.
     pub dials: BTreeSet<CellId>,
+    /// The cells that it also dials through others.
+    pub(crate) carriers: BTreeMap<CellId, Vec<CellId>>,
     /// The same for forwarding.
     pub(crate) forwards_to: BTreeSet<CellId>,
     /// The same for notifications.
@@ -254,6 +256,7 @@ impl World {
             ends: BTreeMap::new(),
             unheard_since: BTreeMap::new(),
             dials: BTreeSet::new(),
+            carriers: BTreeMap::new(),
             due: BTreeMap::new(),
             replica_events,
             unsaved: Vec::new(),

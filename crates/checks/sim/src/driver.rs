@@ -196,6 +196,10 @@ impl World {
                 self.dial_newcomers(cell, &names);
                 self.process(cell).dials = names;
             }
+            Effect::Detour(carriers) => {
+                carriers.keys().for_each(|name| self.run_soon(cell, Task::Dial(self.index_of(name))));
+                self.process(cell).carriers = carriers;
+            }
             Effect::Sync(name, spans) => {
                 let peer = self.index_of(&name);
                 let neighborhood = self.cells[cell].on_disk.map.as_ref().map(|map| map.neighborhood(&name));

@@ -104,12 +104,6 @@ impl World {
         }
     }
 
-    /// Whether bytes cross between the two, both ways.
-    pub(crate) fn has_working_link(&self, from: usize, to: usize) -> bool {
-        let connection = |from: usize, to| Some(self.awake(from)?.ends.get(&to)?.connection);
-        self.reaches(from, to) && connection(from, to).is_some() && connection(from, to) == connection(to, from)
-    }
-
     /// A real link that works is never silent for long.
     fn ping(&mut self) {
         for (cell, peer) in self.all().cartesian_product(self.all()) {

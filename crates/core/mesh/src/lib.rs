@@ -12,6 +12,7 @@ mod balancing;
 mod catch_up;
 mod clock;
 mod config;
+mod detours;
 mod fleet;
 mod forgeries;
 mod gossip;

@@ -37,6 +37,9 @@ pub(crate) struct Standing {
     flows: BTreeMap<CellId, Flow>,
     /// For field cells.
     apart: Apart,
+    /// The homes that it needs a [detour](crate::detours) to, and those of its peer's that it is linked to.
+    pub sought: BTreeSet<CellId>,
+    pub found: BTreeSet<CellId>,
 }
 
 impl Standing {
@@ -139,7 +142,7 @@ impl Relays {
     }
 
     /// Tells each peer what has changed for it.
-    pub fn tell(&self, apart: &Apart, local: &mut Local) {
+    pub fn tell(&self, apart: &Apart, sought: &BTreeSet<CellId>, local: &mut Local) {
         for cell in local.peers.keys().cloned().collect_vec() {
             let (peer, is_blocked) = (&local.peers[&cell], self.own.is_blocked);
             let standing = match peer.tier {
@@ -151,6 +154,10 @@ impl Relays {
                     Standing { is_blocked, apart, ..Standing::default() }
                 }
             };
+            let found =
+                peer.relay.heard.sought.iter().filter(|home| local.is_core() && local.peers.contains_key(*home));
+            let sought = sought.iter().filter(|_| peer.tier == Tier::Core).cloned().collect();
+            let standing = Standing { sought, found: found.cloned().collect(), ..standing };
             if standing != peer.relay.told {
                 local.send(&cell, &Message::Standing(standing.clone()));
                 local.peer_mut(&cell).relay.told = standing;

@@ -148,7 +148,7 @@ impl Connector {
     /// Offers a dialed connection. If the peer offers one at the same time, that of the lesser name wins on both sides.
     async fn greet(&mut self, mut secured: Secured) -> Result<Agreed, NetError> {
         let stamp = self.network.next_stamp();
-        secured.write(&Hello { stamp, joins: None }).await?;
+        secured.write(&Hello { stamp, joins: None, onward: None }).await?;
         if self.expects_welcome && (self.network.tier, secured.peer.tier) == (Tier::Field, Tier::Core) {
             // A core cell seldom dials a field cell, and on a ship's link the wait would cost over half a second.
             return Ok(Agreed { secured, role: Role::UnansweredDialer, stamp });
@@ -188,7 +188,9 @@ impl Connector {
             Carrier::First,
             self.network.beat.clone(),
         );
-        let second = Second { network: &self.network, link: &link, handlers: &handlers, first: (stamp, role) };
+        let (is_carried, carrier) = (secured.carrier.is_some(), secured.carrier);
+        let second = Second { network: &self.network, link: &link, handlers: &handlers, first: (stamp, role), carrier };
+        let (mut direct_backoff, mut direct_attempts) = (Backoff::new(), Attempts::new());
         let (needs_spare, spare_needed) = watch::channel(false);
         let mut attempts = Attempts::new();
         let (cause, replacement) = tokio::select! {
@@ -198,6 +200,9 @@ impl Connector {
             Err(cause) = second.run(&mut self.joining) => (cause, None),
             incoming = self.inbox.next() => (NetError::Closed("the peer opened a new link".into()), Some(Replacement::Theirs(incoming))),
             secured = dial_spare(&self.network, &self.name, spare_needed, &mut attempts) => (NetError::Silent, Some(Replacement::Ours(secured))),
+            secured = dial(&self.network, &self.name, &mut direct_backoff, &mut direct_attempts), if is_carried => {
+                (NetError::Closed("the direct way works again".into()), Some(Replacement::Ours(secured)))
+            }
         };
         self.network.link_down(&link, &handlers, &cause);
         self.expects_welcome = started.elapsed() >= HEALTHY_AFTER && !matches!(cause, NetError::Refused(_));

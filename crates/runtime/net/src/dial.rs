@@ -17,10 +17,10 @@ use tokio::task::JoinSet;
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::NetError;
 use crate::handshake::Secured;
 use crate::network::Shared;
 use crate::socket::Socket;
+use crate::{NetError, detour};
 
 /// The most that a handshake may take. With the pauses below, it also bounds the attempts under way.
 pub const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(15);
@@ -73,7 +73,7 @@ pub(crate) async fn dial(
             Ok(()) = returned_at.changed() => {}
             () = sleep_until(backoff.next_at) => {
                 backoff.wait(PAUSE_MAX);
-                attempts.spawn(timeout(HANDSHAKE_TIME_MAX, attempt(network.clone(), peer.clone())));
+                attempts.spawn(timeout(HANDSHAKE_TIME_MAX, attempt(network.clone(), peer.clone(), network.take_carrier(peer))));
             }
             Some(Ok(result)) = attempts.join_next() => match result.unwrap_or(Err(NetError::Silent)) {
                 Ok(secured) => return secured,
@@ -88,12 +88,35 @@ pub(crate) async fn dial(
     }
 }
 
+/// Tries the direct way, and beside it any carrier. That takes two handshakes, so it wins only if the other fails.
+pub(crate) async fn attempt(network: Arc<Shared>, peer: CellId, carrier: Option<CellId>) -> Result<Secured, NetError> {
+    let mut tries = JoinSet::new();
+    tries.spawn(connect(network.clone(), peer.clone()));
+    carrier.map(|carrier| tries.spawn(detour::connect(network, peer, carrier)));
+    first_success(tries).await
+}
+
+pub(crate) async fn connect(network: Arc<Shared>, peer: CellId) -> Result<Secured, NetError> {
+    first_of_addresses(&network, &peer, |network, address, turn| {
+        let peer = peer.clone();
+        async move { secure(&network, open(&network, &address, turn).await?, &peer, &address).await }
+    })
+    .await
+}
+
 /// Tries all of the peer's addresses at once, so that one which is out of date neither delays the dial nor fails it.
-pub(crate) async fn attempt(network: Arc<Shared>, peer: CellId) -> Result<Secured, NetError> {
-    let (turn, mut tries) = (network.take_address_turn(&peer), JoinSet::new());
-    for address in network.addresses_of(&peer) {
-        tries.spawn(connect(network.clone(), peer.clone(), address, turn));
-    }
+pub(crate) async fn first_of_addresses<T: Send + 'static, F: Future<Output = Result<T, NetError>> + Send + 'static>(
+    network: &Arc<Shared>,
+    peer: &CellId,
+    try_address: impl Fn(Arc<Shared>, String, usize) -> F,
+) -> Result<T, NetError> {
+    let turn = network.take_address_turn(peer);
+    let tries = network.addresses_of(peer).into_iter().map(|address| try_address(network.clone(), address, turn));
+    let tries = JoinSet::from_iter(tries);
+    first_success(tries).await.inspect(|_| network.keep_address_turn(peer, turn))
+}
+
+async fn first_success<T: 'static>(mut tries: JoinSet<Result<T, NetError>>) -> Result<T, NetError> {
     let mut result = Err(NetError::Refused("it has no address to dial".into()));
     while result.is_err()
         && let Some(Ok(next)) = tries.join_next().await
@@ -103,21 +126,23 @@ pub(crate) async fn attempt(network: Arc<Shared>, peer: CellId) -> Result<Secure
     result
 }
 
-async fn connect(network: Arc<Shared>, peer: CellId, address: String, turn: usize) -> Result<Secured, NetError> {
-    let mut found = resolve(&address).await?;
+pub(crate) async fn open(network: &Shared, address: &str, turn: usize) -> Result<Socket, NetError> {
+    let mut found = resolve(address).await?;
     // A name server may turn them too.
     found.sort_unstable();
     let first = turn.checked_rem(found.len()).unwrap_or(0);
     found.rotate_left(first);
-    let socket = Socket::new(TcpStream::connect(&found[..]).await?, network.traffic.clone())?;
+    Ok(Socket::new(TcpStream::connect(&found[..]).await?, network.traffic.clone())?)
+}
+
+pub(crate) async fn secure(network: &Shared, socket: Socket, peer: &CellId, place: &str) -> Result<Secured, NetError> {
     let started = Instant::now();
     let (stream, identity) = network.tls().connect(socket).await?;
-    if identity.name != peer {
-        return Err(NetError::Refused(format!("the cell at {address} is {}", identity.name)));
+    if identity.name != *peer {
+        return Err(NetError::Refused(format!("the cell at {place} is {}", identity.name)));
     }
     network.admit(&identity).map_err(NetError::Refused)?;
-    network.keep_address_turn(&peer, turn);
-    Ok(Secured { stream, peer: identity, round_trip: started.elapsed() })
+    Ok(Secured { stream, peer: identity, round_trip: started.elapsed(), carrier: None })
 }
 
 /// A name server that is out of reach holds a lookup for many seconds, which the runtime's few blocking threads cannot spare.

@@ -40,6 +40,8 @@ pub(crate) struct Hello {
     pub(crate) stamp: Stamp,
     /// For a link's second connection, the stamp of the first one's hello.
     pub(crate) joins: Option<Stamp>,
+    /// The cell that the acceptor is to [carry](crate::detour) the connection to, in place of a link.
+    pub(crate) onward: Option<CellId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -56,6 +58,8 @@ pub(crate) struct Secured {
     pub(crate) peer: Identity,
     /// The time that the TLS handshake took: the first estimate of the round trip.
     pub(crate) round_trip: Duration,
+    /// The cell that this one dialed it through.
+    pub(crate) carrier: Option<CellId>,
 }
 
 impl Secured {

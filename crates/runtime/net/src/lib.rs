@@ -4,7 +4,7 @@
 //! [`Handler`] about the links and the messages on its lanes. Lanes carry opaque bytes, in order and reliably, until
 //! the link ends. The crate also finds dead links and paces bulk data, so its users need no heartbeats of their own.
 //!
-//! Each peer has one task (`peer`), which owns the dialing (`dial`, `handshake`) and the current connection
+//! Each peer has one task (`peer`), which owns the dialing (`dial`, `detour`, `handshake`) and the current connection
 //! (`connection`), and on a lossy link another (`second`). The byte format (`wire`), the queues (`outbox`) and the timing rules (`flow`, `pacer`)
 //! do no IO.
 
@@ -14,6 +14,7 @@ mod congestion;
 mod connection;
 mod connector;
 mod delay;
+mod detour;
 mod dial;
 mod error;
 mod flow;

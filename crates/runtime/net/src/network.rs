@@ -11,12 +11,13 @@ use cellmesh_settings::{Address, Credentials, Identity};
 use parking_lot::{Mutex, RwLock};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::time::timeout;
 
 use crate::beat::Beat;
 use crate::buffers::Buffers;
 use crate::connector::{Connector, Incoming};
+use crate::detour::{CARRIED_PER_PEER_MAX, carry};
 use crate::dial::HANDSHAKE_TIME_MAX;
 use crate::handshake::{Hello, Secured, Stamp};
 use crate::socket::{Socket, Traffic};
@@ -73,6 +74,8 @@ struct PeerEntry {
     joining: mpsc::Sender<Incoming>,
     /// Which of the addresses of its name the next dial tries first.
     address_turn: usize,
+    /// Room for the connections that this cell carries for it.
+    carried: Arc<Semaphore>,
     link: watch::Sender<Option<Link>>,
     since: Instant,
     failure: Option<String>,
@@ -105,11 +108,12 @@ pub(crate) struct Shared {
     addresses: RwLock<BTreeMap<CellId, String>>,
     /// Those of the settings, which may be newer or older than the others.
     listed_addresses: RwLock<BTreeMap<CellId, String>>,
+    carriers: Mutex<BTreeMap<CellId, Vec<CellId>>>,
     admission: RwLock<Admission>,
     handlers: RwLock<Handlers>,
     peers: RwLock<BTreeMap<CellId, PeerEntry>>,
     started: watch::Sender<bool>,
-    /// When the cell last came back from being cut off.
+    /// When the cell last came back from being cut off, or learned of another way to some cell.
     pub(crate) returned_at: watch::Sender<Option<tokio::time::Instant>>,
     last_link_down_at: Mutex<Option<Instant>>,
 }
@@ -132,6 +136,7 @@ impl Network {
             via,
             addresses: RwLock::default(),
             listed_addresses: RwLock::default(),
+            carriers: Mutex::default(),
             admission: RwLock::new(Box::new(|_| Ok(()))),
             handlers: RwLock::default(),
             peers: RwLock::default(),
@@ -192,6 +197,15 @@ impl Network {
         self.0.listed_addresses.write().insert(cell.clone(), address.to_string());
     }
 
+    /// Says which cells are from now on also dialed through others, and through which. Such a link lasts until it breaks or the
+    /// direct way works.
+    pub fn set_carriers(&self, carriers: BTreeMap<CellId, Vec<CellId>>) {
+        let earlier = std::mem::replace(&mut *self.0.carriers.lock(), carriers.clone());
+        if carriers.keys().any(|cell| !earlier.contains_key(cell)) {
+            self.0.returned_at.send_replace(Some(tokio::time::Instant::now()));
+        }
+    }
+
     /// Sets the rule for which of the cluster's certificates get a link, and closes the links that it shuts out. The
     /// rule's error is the reason that the other cell is told. At first all are let in.
     pub fn set_admission(&self, rule: impl Fn(&Identity) -> Result<(), String> + Send + Sync + 'static) {
@@ -211,7 +225,7 @@ impl Network {
 
     /// The link to `cell`, if it is up. It may be seen here a moment before the handlers hear `link_up`.
     pub fn link(&self, cell: &CellId) -> Option<Link> {
-        self.0.peers.read().get(cell)?.link.borrow().clone()
+        self.0.link(cell)
     }
 
     /// Wants the link to `cell` until it is up, however long that takes. Hold a [`Want`] to keep it.
@@ -253,6 +267,23 @@ impl Network {
 impl Shared {
     pub(crate) fn tls(&self) -> Tls {
         self.tls.read().clone()
+    }
+
+    pub(crate) fn link(&self, cell: &CellId) -> Option<Link> {
+        self.peers.read().get(cell)?.link.borrow().clone()
+    }
+
+    /// The next to try for a cell that has no link.
+    pub(crate) fn take_carrier(&self, cell: &CellId) -> Option<CellId> {
+        let has_link = self.link(cell).is_some();
+        let mut all = self.carriers.lock();
+        let carriers = all.get_mut(cell).filter(|carriers| !has_link && !carriers.is_empty())?;
+        carriers.rotate_left(1);
+        carriers.last().cloned()
+    }
+
+    pub(crate) fn permit_to_carry(self: &Arc<Self>, cell: &CellId) -> Option<OwnedSemaphorePermit> {
+        self.with_peer(cell, |entry| entry.carried.clone()).try_acquire_owned().ok()
     }
 
     pub(crate) fn addresses_of(&self, cell: &CellId) -> BTreeSet<String> {
@@ -313,7 +344,8 @@ impl Shared {
                 }
             });
             let link = watch::Sender::new(None);
-            PeerEntry { wants, incoming, joining, address_turn: 0, link, since: Instant::now(), failure: None }
+            let carried = Arc::new(Semaphore::new(CARRIED_PER_PEER_MAX));
+            PeerEntry { wants, incoming, joining, address_turn: 0, carried, link, since: Instant::now(), failure: None }
         }))
     }
 
@@ -393,12 +425,13 @@ impl Shared {
     async fn accept(self: Arc<Self>, stream: TcpStream) -> Result<(), NetError> {
         let started = Instant::now();
         let (stream, peer) = self.tls().accept(Socket::new(stream, self.traffic.clone())?).await?;
-        let mut secured = Secured { stream, peer, round_trip: started.elapsed() };
+        let mut secured = Secured { stream, peer, round_trip: started.elapsed(), carrier: None };
         let admitted = secured.read().await.and_then(|hello: Hello| {
             self.admit(&secured.peer).map_err(NetError::Refused)?;
             Ok(hello)
         });
         match admitted {
+            Ok(Hello { onward: Some(cell), .. }) => carry(self, secured, cell).await,
             Ok(hello) => {
                 let inbox = self.with_peer(&secured.peer.name, |entry| {
                     if hello.joins.is_some() { entry.joining.clone() } else { entry.incoming.clone() }

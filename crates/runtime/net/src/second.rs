@@ -9,6 +9,7 @@ use std::convert::Infallible;
 use std::future::pending;
 use std::sync::Arc;
 
+use cellmesh_crdt::CellId;
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
@@ -26,6 +27,8 @@ pub(crate) struct Second<'a> {
     pub(crate) handlers: &'a Arc<Handlers>,
     /// The stamp of the first connection's hello, and this end's part in it.
     pub(crate) first: (Stamp, Role),
+    /// The cell that the first was dialed through.
+    pub(crate) carrier: Option<CellId>,
 }
 
 impl Second<'_> {
@@ -58,8 +61,8 @@ impl Second<'_> {
     }
 
     async fn dial(&self) -> Result<Secured, NetError> {
-        let mut secured = attempt(self.network.clone(), self.link.peer().clone()).await?;
-        secured.write(&Hello { stamp: self.network.next_stamp(), joins: Some(self.first.0) }).await?;
+        let mut secured = attempt(self.network.clone(), self.link.peer().clone(), self.carrier.clone()).await?;
+        secured.write(&Hello { stamp: self.network.next_stamp(), joins: Some(self.first.0), onward: None }).await?;
         secured.read::<Answer>().await?.welcome()?;
         Ok(secured)
     }

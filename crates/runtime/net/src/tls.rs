@@ -72,6 +72,14 @@ pub fn crypto_provider() -> Arc<rustls::crypto::CryptoProvider> {
     Arc::new(rustls::crypto::CryptoProvider { kx_groups, ..default_provider() })
 }
 
+/// The socket, once both ends have read all that the other has sent.
+pub(crate) fn leave(stream: Stream) -> Socket {
+    match stream {
+        TlsStream::Client(stream) => stream.into_inner().0,
+        TlsStream::Server(stream) => stream.into_inner().0,
+    }
+}
+
 fn with_identity(stream: Stream) -> Result<(Stream, Identity), NetError> {
     let identity = stream.get_ref().1.peer_certificates().and_then(|chain| identity_in(chain.first()?));
     Ok((stream, identity.ok_or(NetError::Protocol("its certificate names no cell"))?))

@@ -441,6 +441,7 @@ impl Driver {
         match effect {
             Effect::Send(cell, message) => drop(self.links.get(&cell).map(|link| link.send(Lane::Control, message))),
             Effect::Dial(cells) => self.dial(cells),
+            Effect::Detour(carriers) => self.network.set_carriers(carriers),
             Effect::Sync(cell, spans) => {
                 if let Some(link) = self.links.get(&cell) {
                     tracing::debug!(peer = %link.peer(), ?spans, "syncing");

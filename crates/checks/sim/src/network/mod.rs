@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellmesh_crdt::{CellId, Spans};
+use cellmesh_crdt::{CellId, Spans, probe};
 use cellmesh_session::{Home, LinkFacts, greeting};
 use cellmesh_sync::{LinkSync, Pace, Step};
 use strum::EnumCount;
@@ -36,6 +36,8 @@ pub struct LinkPlan {
 pub struct End {
     /// Names the connection at both ends.
     pub connection: u64,
+    /// The cell that carries it, and that cell's run.
+    carrier: Option<(usize, u64)>,
     /// Its data link.
     pub link: Arc<LinkSync>,
     /// What the mesh has told that link to sync.
@@ -110,6 +112,24 @@ impl World {
         self.awake(from).is_some() && self.awake(to).is_some() && !is_blocked((from, to)) && !is_blocked((to, from))
     }
 
+    /// Whether what the peer sends gets to this cell's end of their connection, if both are awake.
+    pub fn has_way(&self, peer: usize, cell: usize) -> bool {
+        let is_open = |from, to| !self.network.blocked.contains(&(from, to));
+        match self.cells[cell].process.as_ref().and_then(|process| process.ends.get(&peer)?.carrier) {
+            Some((carrier, run)) => {
+                self.awake(carrier).is_some_and(|it| it.run == run) && is_open(peer, carrier) && is_open(carrier, cell)
+            }
+            None => is_open(peer, cell),
+        }
+    }
+
+    /// Whether bytes cross between the two, both ways.
+    pub(crate) fn has_working_link(&self, from: usize, to: usize) -> bool {
+        let connection = |from: usize, to| Some(self.awake(from)?.ends.get(&to)?.connection);
+        let is_one = connection(from, to).is_some() && connection(from, to) == connection(to, from);
+        is_one && self.has_way(from, to) && self.has_way(to, from)
+    }
+
     fn end_of(&mut self, cell: usize, peer: usize, connection: u64) -> Option<&mut End> {
         self.cells[cell].process.as_mut()?.ends.get_mut(&peer).filter(|end| end.connection == connection)
     }
@@ -126,11 +146,26 @@ impl World {
     pub(crate) fn dial(&mut self, cell: usize, peer: usize) {
         let name = self.cells[peer].spec.name.clone();
         let process = self.process(cell);
-        if !process.wants(&name) || process.ends.contains_key(&peer) {
+        let is_carried = process.ends.get(&peer).map(|end| end.carrier.is_some());
+        let carriers = process.carriers.get(&name).cloned().unwrap_or_default();
+        if !process.wants(&name) || is_carried == Some(false) {
             return;
         }
         if self.reaches(cell, peer) {
             return self.connect(cell, peer, |_, _| ());
+        }
+        if is_carried.is_some() {
+            return self.redial(cell, peer);
+        }
+        let mut carriers = carriers.iter().map(|name| self.index_of(name));
+        if let Some(carrier) = carriers.find(|carrier| self.reaches(cell, *carrier) && self.reaches(*carrier, peer)) {
+            probe!("sim: a core cell carried a link");
+            self.connect(cell, peer, |_, _| ());
+            let carrier = Some((carrier, self.cells[carrier].run));
+            for (one, other) in [(cell, peer), (peer, cell)] {
+                self.process(one).ends.entry(other).and_modify(|end| end.carrier = carrier);
+            }
+            return self.redial(cell, peer);
         }
         // A dial into the dark may fail at once, or just never be answered.
         if self.is_noticed_at_once() {
@@ -213,6 +248,7 @@ impl World {
             peer,
             End {
                 connection,
+                carrier: None,
                 link,
                 spans: Spans::new(),
                 home,
@@ -277,13 +313,13 @@ impl World {
             self.schedule(until, world::Event::Network(event));
             return;
         }
-        let is_held_up = matches!(kind, Kind::Arrival(_)) && self.network.blocked.contains(&(peer, cell));
+        let is_held_up = matches!(kind, Kind::Arrival(_)) && !self.has_way(peer, cell);
         if is_held_up || self.awake(cell).is_none() {
             self.schedule(self.now + RESEND_DELAY, world::Event::Network(event));
             return;
         }
         match kind {
-            Kind::Stall | Kind::Doubt if self.reaches(cell, peer) && self.end_of(peer, cell, connection).is_some() => {
+            Kind::Stall | Kind::Doubt if self.has_working_link(cell, peer) => {
                 self.set_stalled(cell, peer, false);
             }
             Kind::Stall => {

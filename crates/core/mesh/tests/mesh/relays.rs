@@ -122,9 +122,7 @@ fn a_field_cell_attaches_to_a_full_home_that_no_other_reaches() {
     }
 }
 
-/// A known bug: only a range's replicas pass its writes on.
 #[test]
-#[should_panic(expected = "no write crosses a core cell that is no replica")]
 fn a_field_cell_that_reaches_none_of_its_homes_syncs_through_another_core_cell() {
     let mut world = World::new(5, 3, &[field("ship", &["{east}"])]);
     let homes = world.homes(KEY);
@@ -137,6 +135,33 @@ fn a_field_cell_that_reaches_none_of_its_homes_syncs_through_another_core_cell()
     let count = world.oracle.operations().len();
     let has_all = ["ship", &homes[0]].map(|cell| world.known_writes(cell, KEY) == count);
     assert_eq!(has_all, [true; 2], "no write crosses a core cell that is no replica");
+}
+
+#[test]
+fn two_homes_that_are_cut_apart_sync_through_any_core_cell_that_reaches_both() {
+    let mut world = World::new(4, 2, &[]);
+    let (homes, all) = (world.homes(KEY), ["c0", "c1", "c2", "c3"]);
+    let homes = [homes[0].as_str(), &homes[1]];
+    cut(&mut world, &[homes.into()]);
+    for lost in all.into_iter().filter(|cell| !homes.contains(cell)) {
+        world.kill(lost);
+        let took = exchange(&mut world, &homes);
+        assert!(took < Duration::from_secs(5), "{took:?}");
+        world.restart(lost);
+    }
+}
+
+/// A known bug: a link has one carrier at most.
+#[test]
+#[should_panic(expected = "no write crosses two cells in a row that are no replicas")]
+fn two_homes_sync_through_a_chain_of_other_core_cells() {
+    let mut world = World::new(4, 2, &[]);
+    let homes = world.homes(KEY);
+    let others = ["c0", "c1", "c2", "c3"].into_iter().filter(|cell| !homes.iter().any(|it| it == cell)).collect_vec();
+    cut(&mut world, &[(&homes[0], &homes[1]), (&homes[0], others[1]), (&homes[1], others[0])]);
+    assert!(world.write(&homes[0], KEY));
+    world.run_for(Duration::from_secs(60));
+    assert_eq!(world.known_writes(&homes[1], KEY), 1, "no write crosses two cells in a row that are no replicas");
 }
 
 #[test]

@@ -219,11 +219,10 @@ impl World {
         };
         let blocked: BTreeSet<_> = self.all().cartesian_product(self.all()).filter(is_blocked).collect();
         let dials = |from: usize, to| self.cells[from].process.as_ref().is_some_and(|it| it.dials.contains(&name(to)));
-        let ending = self
-            .links()
-            .filter(|&(one, other)| blocked.contains(&(one, other)) || !dials(one, other) && !dials(other, one));
-        ending.collect_vec().into_iter().for_each(|(one, other)| self.hang_up(one, other));
+        let unused = self.links().filter(|&(one, other)| !dials(one, other) && !dials(other, one)).collect_vec();
         self.block_only(blocked);
+        let ending = self.links().filter(|link @ &(one, other)| unused.contains(link) || !self.has_way(one, other));
+        ending.collect_vec().into_iter().for_each(|(one, other)| self.hang_up(one, other));
         for cell in self.all() {
             self.sim.hold(cell, TaskKind::Receive, self.clogged.contains(&self.sim.cells[cell].spec.name));
         }

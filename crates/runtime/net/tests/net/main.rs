@@ -300,3 +300,44 @@ async fn idle_strangers_make_way_for_a_cell() {
     let still_open = strangers.iter().filter(|stranger| stranger.try_read(&mut [0]).is_err()).count();
     assert!(still_open > 512, "only {still_open} are still open");
 }
+
+#[tokio::test]
+async fn a_core_cell_carries_a_link_until_the_direct_way_works() {
+    let cluster = Cluster::new();
+    let (mut ship, a, mut b) = (cluster.start("ship").await, cluster.start("a").await, cluster.start("b").await);
+    let silent = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    ship.network.set_address(&b.name, silent.local_addr().unwrap());
+    ship.network.set_address(&a.name, a.address);
+    let _wants = [a.network.want(&b.name), ship.network.want(&b.name)];
+    a.connect(&b).await;
+    ship.network.set_carriers([(b.name.clone(), vec![a.name.clone()])].into());
+    let carried = ship.network.connect(&b.name).await;
+    let large = Bytes::from(vec![7; 3_000_000]);
+    assert!(carried.send(Lane::SyncBulk, large.clone()));
+    assert_eq!(b.next_message().await, (Lane::SyncBulk, large));
+    assert!(a.network.bytes_received() > 3_000_000 && a.network.link(&ship.name).is_none());
+
+    ship.network.set_carriers([].into());
+    ship.network.set_address(&b.name, b.address);
+    while ship.next().await != Event::Down(carried.id()) {}
+    let before = a.network.bytes_received();
+    assert!(ship.network.connect(&b.name).await.send(Lane::SyncBulk, vec![7; 3_000_000]));
+    assert_eq!(b.next_message().await.0, Lane::SyncBulk);
+    assert!(a.network.bytes_received() < before + 1_000_000);
+}
+
+#[tokio::test]
+async fn a_link_is_carried_only_by_a_core_cell_that_is_linked_to_its_other_end() {
+    let cluster = Cluster::new();
+    let (ship, a, b) = (cluster.start("ship").await, cluster.start("a").await, cluster.start("b").await);
+    let _want = ship.network.want(&b.name);
+    ship.connect(&b).await;
+    b.network.set_address(&a.name, a.address);
+    // The first is a field cell, and the second has no link to its end.
+    for (dialer, carrier, end) in [(&a, &ship, &b), (&cluster.start("ship").await, &b, &a)] {
+        dialer.network.set_address(&carrier.name, carrier.address);
+        dialer.network.set_carriers([(end.name.clone(), vec![carrier.name.clone()])].into());
+        let _want = dialer.network.want(&end.name);
+        dialer.fails_with("carries no link").await;
+    }
+}

@@ -103,10 +103,11 @@ impl Node {
         tokio::time::timeout(PATIENCE, self.network.connect(&other.name)).await.expect("no link came")
     }
 
-    /// Waits until dialing the only peer has failed with these words.
+    /// Waits until a dial has failed with these words.
     pub async fn fails_with(&self, words: &str) {
         let failed = async {
-            while !self.network.peers()[0].failure.as_ref().is_some_and(|failure| failure.contains(words)) {
+            while !self.network.peers().into_iter().flat_map(|peer| peer.failure).any(|failure| failure.contains(words))
+            {
                 tokio::time::sleep(Duration::from_millis(5)).await;
             }
         };
