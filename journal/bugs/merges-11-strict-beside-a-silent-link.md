@@ -14,11 +14,13 @@ before the failing link had ended and let go of its ranges, so they now count fr
 
 A third: other replicas did not wait while a ship's writes were between two links. That is now passed on as a doubt.
 
-**Still open.** A home that dies may be last heard a little later at a ship than at the other homes. They forget the ship's backlog after 4 s, and the ship misses its home only after that.
-`STRICT` reads can lack the backlog in between, for 1.5 s in `words::a_backlog_stays_in_reach_while_its_ship_has_yet_to_find_that_its_home_is_gone`, which is expected to fail. Keeping the goal for longer
-would hold reads past the promised 4 s whenever a ship goes dark. Asking each linked holder for a fresh word would close it, and was not built. The simulator found this, and now takes
-a link that syncs nothing for reach only while neither end has a dead link that it has not noticed.
+A fourth stayed open for a while. A home that dies may be last heard a little later at a ship than at the other homes. They forgot the ship's backlog after 4 s, and the ship missed its home only after that.
+Keeping the goal for longer would hold reads past the promised 4 s whenever a ship goes dark. Now a link that has promised a word fails when that is 2.5 s late, well before any goal is forgotten. A failing link
+also *unsettles* its ranges at every replica on this side of it, by a mark that travels with the doubts. Each of those then needs the word of any other linked replica. The simulator had excused reads while
+either end of a link had a dead link that it had not noticed, and no longer does.
 
 **Tests.** In `words`: `a_linked_home_must_speak_first_when_the_link_that_synced_its_range_ends_or_falls_silent` and `so_it_must_when_that_link_was_idle_and_has_missed_a_ping`.
+`a_backlog_stays_in_reach_while_its_ship_has_yet_to_find_that_its_home_is_gone` shows the fourth.
 
 **Cost.** A new message. `STRICT` reads wait for up to 8 s while a range changes links, also when the other linked cell turns out not to hold it. A cell with no working link does not wait.
+When a link between homes falls silent, they can wait at every replica until 2.5 s after it has ended.

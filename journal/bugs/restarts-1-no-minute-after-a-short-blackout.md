@@ -5,17 +5,17 @@ Found by the blackout drill. The fix of [merges-9](merges-9-restarts-start-the-m
 **How it showed.** In `cellmesh drill --data 300MB`, the p99 of reads while merging rose from 7 ms to 420-880 ms, at bystanders too. With `--data 60MB`, no read was behind after the first 0.7 s
 of the merge: all waited for their keys.
 
-**Cause.** A ship noted that it was dark only 10 s after its last link had ended, which is 14 to 18 s after a silent cut. The drill's blackout can be shorter. The ship then took itself to have been joined all along,
+**Cause.** Ages were in memory. A ship noted that it was dark only 10 s after its last link had ended, which is 14 to 18 s after a silent cut. The drill's blackout can be shorter. The ship then took itself to have been joined all along,
 and no restarted depot knew better, so its whole backlog was due at once.
 
-**Fix.** A field cell that had no backlog either way when it last heard from the core notes that as soon as its links have ended or missed a ping (`goals/darkness.rs`). No write can then be much older than the gap.
-After a restart it counts as joined for 12.5 s, so reads answer at once for 41 s. The note goes with the first link, so further restarts earn nothing.
+**A first fix, which was not enough.** A field cell that had no backlog either way when it last heard from the core notes that as soon as its links have ended or missed a ping. That takes 4.3 s, and the drill's blackout lasts
+only as long as its writes. On a busy machine that was 13 s, which hid the bug. With less data, a blackout of 4.5 s gave 2 fetches, and one of 2.1 s gave 442 and a p99 of 610 ms at bystanders.
 
-**Tests.** `words::a_ship_that_had_no_backlog_has_grace_though_every_cell_restarts_in_a_short_blackout`. `a_ship_that_had_an_old_backlog_has_none` holds the other side.
+**Fix.** A linked field cell notes how old a backlog of its own can be: the time since it last had none either way, or since it was joined (`goals/darkness.rs`). It renews the note every 5 s unless it is idle. After a start,
+its links count as that old, plus the longest gap that does not start the minute again. So restarts in a row use the minute up. A disk that had failed may hold a note from long ago, so the wall clock's time since the note
+counts where that is more. A wrong clock alone can only take grace away. With the fix, a blackout of 3.1 s gave no fetch.
 
-**Cost.** A third value of the note `dark`.
+**Tests.** In `words`: `a_young_backlog_keeps_its_minute_though_every_cell_restarts`, `so_it_does_if_they_restart_before_the_ship_has_missed_a_ping` and `a_ship_that_had_no_backlog_has_grace_though_every_cell_restarts_in_a_short_blackout`.
+The other side is held by `a_ship_that_had_an_old_backlog_has_none`, `restarts_in_a_row_do_not_keep_a_backlog_young` and `nor_does_a_note_that_a_failed_disk_could_not_renew`.
 
-**Still open.** Such a ship has 41 s and not 54. There is no grace where every cell that knew a backlog's age restarts while it is linked, or before it has missed a ping. That would need ages on disk, which was not tried.
-`words::a_young_backlog_keeps_its_minute_though_every_cell_restarts` is expected to fail.
-
-The fix did not change the drill that showed the bug: on an idle machine, three runs with 300 MB still had a p99 of 440 to 840 ms. Its blackout is presumably too short there for the note, but that was not traced.
+**Cost.** Two more values of the note `dark`, and a small write every 5 s at a field cell that is not idle. Such a ship has 36 s and not 54, since a restart must not start the minute again.

@@ -14,5 +14,6 @@ The seeds do not fix the timing, so these were other runs than the two that fail
 
 **Cost.** The levels of doubts in an announcement changed.
 
-**Still open.** A word that is 10 s late holds up reads at every replica, and a link between restarted depots has no grace against that, even in a cluster's first minute. No fix was tried.
-`words::a_slow_link_between_restarted_homes_holds_up_no_read_in_a_ships_first_minute` is expected to fail.
+**A second cause.** A word that was 10 s late held up reads at every replica, even at a ship to which nothing could be due yet. A cell now sets such doubts aside while the link that brings them is too young for anything
+beyond it to be due. [restarts-1](restarts-1-no-minute-after-a-short-blackout.md) keeps links young across a restart. `words::a_slow_link_between_restarted_homes_holds_up_no_read_in_a_ships_first_minute` shows it.
+Cells that have been joined for longer still wait, as they must: the late link may bring a backlog of any age.

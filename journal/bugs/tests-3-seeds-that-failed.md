@@ -12,6 +12,13 @@
 
 **Cost.** None.
 
-**Still open.** 20,000 fresh seeds from 131,000,000 ran on 875f03a, and 6 failed: one with a stale `STRICT` read, two with rounds or moves that never ended, and three that did not converge in time
-(131007940, 131009297, 131012134). None is traced. On 0.4.0 two of the six still fail, and the others may only have another timing.
-`a_strict_read_is_fresh_in_seed_131019915` and `rounds_and_moves_end_in_seed_131007018` are expected to fail.
+## Later seeds
+
+20,000 fresh seeds from 131,000,000 ran on 875f03a, and 6 failed. Two of those still failed on later code, and were traced. The timing of the other four had changed, so they could not be.
+
+| seed | cause | fix | test |
+| --- | --- | --- | --- |
+| 131019915, a stale `STRICT` read | A ship turned to a new home, which restarted at once. The old home still knew of the backlog, but had left the range, and told nobody. | A goal that has just left a field cell's link is told to every core cell that holds the range. | `words::a_ships_last_home_tells_of_its_backlog_if_the_next_restarts_as_it_takes_over` |
+| 131007018, rounds that never end | Expired keys are kept for the horizon after a retirement. The keeper went on calling the roll for them, ever more seldom. | It calls again when that time is over. | `expiry::no_roll_is_called_for_a_key_that_is_kept_for_a_lost_replica` |
+
+Both seeds run as tests too.

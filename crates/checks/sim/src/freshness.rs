@@ -120,8 +120,6 @@ impl World {
             let member = self.map.range_at(position).member(&self.cells[cell].spec.name);
             member.is_some_and(|member| member.status == Status::Active)
                 && self.awake(cell).is_some_and(|process| process.view().serves(position))
-                // A known bug: until a cell has found that a link is dead, its other links are not asked to speak.
-                && self.cells[cell].ends.keys().all(|peer| self.has_working_link(cell, *peer))
         };
         let mut joins = |from: usize, to: usize| {
             let end = |from: usize, to| self.awake(from)?.ends.get(&to);

@@ -174,7 +174,7 @@ impl Announcer {
         let awaited = others().filter(|it| !it.is_overdue(now)).flat_map(|it| it.awaited.clone()).collect();
         let spans = without(&shared, &without(&awaited, &self.spans));
         let goal = self.goal(to, &spans, own, &confirmed, reach);
-        let lateness = Knowledge::joined(others().map(|source| &source.lateness)).over(spans.iter());
+        let lateness = reach.own_doubts(to.id, now).over(spans.iter());
         let doubts =
             Goal::gather(lateness, others().map(|source| (&source.doubts, &spans, usize::MAX)), &Knowledge::default());
         let told = goal.all();

@@ -103,7 +103,17 @@ fn doubt(level: Doubt) -> Vector {
 
 /// Where these doubts are of at least this level.
 fn doubted(doubts: &Knowledge, level: Doubt) -> Spans {
-    doubts.iter().filter(|(_, said)| said.covers(&doubt(level))).map(|(span, _)| span.clone()).collect()
+    marked(doubts, &doubt(level))
+}
+
+fn marked(doubts: &Knowledge, mark: &Vector) -> Spans {
+    doubts.iter().filter(|(_, said)| said.covers(mark)).map(|(span, _)| span.clone()).collect()
+}
+
+/// This travels among the doubts, but holds up no read by itself. It says that a link on the way may be about to end, so
+/// that a replica beyond it must speak over any other link that it has.
+fn unsettled() -> Vector {
+    Vector::from_iter([Dot { actor: Actor(u64::MAX), sequence: 1 }])
 }
 
 /// A goal on the wire. It replaces the last.

@@ -9,7 +9,7 @@ use cellmesh_replica::Replica;
 use super::blanks::Blanks;
 use super::source::Source;
 use super::timeline::Timeline;
-use super::{Doubt, Holdings, doubted};
+use super::{Doubt, Holdings, doubted, marked, unsettled};
 use crate::knowledge::outline;
 use crate::{Config, Mode, Neighbor};
 
@@ -25,6 +25,8 @@ pub(crate) struct Reach {
     blanks: Blanks,
     /// Where `MERGED` reads were in doubt because of a link that has since gone, and until when that counts.
     left_in_doubt: (Spans, Duration),
+    /// The spans of this cell's failing links, and until when they count. Other links take them up only once those have ended.
+    failing: (Spans, Duration),
     /// Where a read of each mode cannot tell what it must show, until a peer has spoken.
     unheard_merged: Spans,
     unheard_strict: Spans,
@@ -77,8 +79,14 @@ impl Reach {
                 }
             }
         }
-        let placed = Spans::from_iter(self.sources.values().flat_map(|source| source.placed(now)));
-        let is_unsettled = self.sources.values().any(|source| source.is_failing(now) && !source.synced.is_empty());
+        let failing = self.sources.values().filter(|source| source.is_failing(now));
+        let failing = Spans::from_iter(failing.flat_map(|source| source.synced.clone()));
+        let ended = self.sources.values().filter(|source| source.has_ended).flat_map(|source| source.synced.clone());
+        let lingering = if now < self.failing.1 { &self.failing.0 & &ended.collect() } else { Spans::new() };
+        self.failing = (&failing | &lingering, if failing.is_empty() { self.failing.1 } else { now + config.lag() });
+        let unsettled = &(&self.failing.0 | &marked(&self.doubts(), &unsettled())) & accepted;
+        let placed = without(&self.sources.values().flat_map(|source| source.placed(now)).collect(), &unsettled);
+        let is_unsettled = !unsettled.is_empty();
         self.holdings = Holdings::new(accepted, &placed, is_unsettled);
         let leaving = self.sources.values().filter(|source| !source.is_working()).map(|source| &source.writes);
         let leaving = Knowledge::joined(leaving).meet(&self.timeline.due).lacked_by(known).spans();
@@ -86,7 +94,7 @@ impl Reach {
         let can_ask = replica.health().is_ok();
         for source in self.sources.values_mut() {
             source.expect(accepted, &placed, is_unsettled, now);
-            source.judge_lateness(&lost, can_ask, now);
+            source.judge_lateness([&lost, &unsettled], can_ask, now);
         }
         let mut kept = self.find_unheard(accepted, now);
         if !can_ask {
@@ -119,6 +127,18 @@ impl Reach {
     /// Those of the sources [behind](Self::behind) a link whose own links work.
     pub(super) fn working(&self, link: Option<u64>) -> impl Iterator<Item = &Source> {
         self.behind(link).map(|(_, source)| source).filter(|source| source.is_working())
+    }
+
+    /// The doubts that a link's peer is to hear of as this cell's own.
+    pub(super) fn own_doubts(&self, link: u64, now: Duration) -> Knowledge {
+        let mut doubts = Knowledge::joined(self.working(Some(link)).map(|source| &source.lateness));
+        // A link may carry bytes one way only.
+        let own = self.sources.get(&link).filter(|source| source.is_faltering(now)).map(|source| &source.synced);
+        own.into_iter()
+            .chain([&self.failing.0])
+            .flat_map(Spans::iter)
+            .for_each(|span| doubts.raise(span, &unsettled()));
+        doubts
     }
 
     fn doubts(&self) -> Knowledge {
@@ -164,7 +184,7 @@ impl Reach {
     /// What peers must hear of at once when it changes.
     pub fn outline(&self) -> impl PartialEq + use<> {
         let strays = Spans::from_iter(self.sources.values().flat_map(|source| source.stray.clone()));
-        (outline(&self.in_reach), strays, self.doubts(), self.unheard_merged.clone())
+        (outline(&self.in_reach), strays, self.doubts(), self.unheard_merged.clone(), self.failing.0.clone())
     }
 
     /// When a link that offers something will have been silent for too long.
@@ -214,7 +234,7 @@ impl Reach {
 
     /// Whether time alone changes nothing.
     pub fn is_idle(&self) -> bool {
-        let has_heard_all = self.unheard_strict.is_empty();
+        let has_heard_all = self.unheard_strict.is_empty() && self.failing.0.is_empty();
         has_heard_all && !self.timeline.has_lost_writes() && self.sources.values().all(Source::is_idle)
     }
 }

@@ -263,10 +263,8 @@ fn a_ship_that_restarts_before_its_late_word_has_come_gets_no_new_minute() {
     assert_eq!(read_in(Mode::Merged, &mut net, FAR, &key).0, [Blob::from("new")]);
 }
 
-/// A known bug. The ship's home dies, and is last heard a second later at the ship than at the far home, to which the ship has
-/// an idle link. Reads wait at every replica once the ship has missed its home, but the backlog is forgotten before that.
+/// The ship's home dies, and is last heard a second later at the ship than at the far home, to which the ship has an idle link.
 #[test]
-#[should_panic(expected = "stale until the ship missed its home")]
 fn a_backlog_stays_in_reach_while_its_ship_has_yet_to_find_that_its_home_is_gone() {
     let [key] = late();
     let mut net = ship_just_linked(Config::default(), |net| net.set(SHIP, &key, b"new"));
@@ -323,17 +321,29 @@ fn homes_hear_of_each_others_backlog_through_a_ship_that_syncs_with_both() {
     assert!(!net.is_caught_up());
 }
 
-#[test]
-fn neighbours_in_a_cycle_that_restart_together_soon_answer_again() {
+fn restart_neighbours_in_a_cycle(gap: Duration) {
     let ([key], mut net) = (late(), Net::new(4, SHORT_HISTORY));
     net.set(0, &key, b"old");
     net.all().for_each(|from| (0..from).for_each(|to| net.connect(from, to)));
     net.catch_up();
     net.delay = 60 * TICK;
+    net.all().for_each(|cell| net.cells[cell].clock_error_ms = gap.as_millis() as i64);
     restart(&mut net, &[0, 1, 2, 3], TICK);
     net.run(seconds(4));
     let do_all_answer = net.all().all(|cell| answers_at_once(&net, cell, &key, Mode::Merged));
     assert!(do_all_answer, "dark neighbours still wait for each other");
+}
+
+#[test]
+fn neighbours_in_a_cycle_that_restart_together_soon_answer_again() {
+    restart_neighbours_in_a_cycle(Duration::ZERO);
+}
+
+/// A known bug. Each waits for the others' word before it gives its own, and their doubts then go round.
+#[test]
+#[should_panic(expected = "dark neighbours still wait for each other")]
+fn so_they_do_after_they_were_switched_off_for_long() {
+    restart_neighbours_in_a_cycle(seconds(3600));
 }
 
 #[test]
