@@ -7,7 +7,7 @@ Found by the tester of reads. The fix of [merges-9](merges-9-restarts-start-the-
 **Cause.** Each has forgotten what the others had, and gives its word only once its other neighbours have given theirs. In a cycle that takes 2.5 s, and ends in doubts that go round for ten links.
 
 **Fix.** Speaking at once would let a neighbour answer without a third ship's overdue backlog. But the note of [restarts-1](restarts-1-no-minute-after-a-short-blackout.md) can show that there is none. It has an age
-for neighbours too, and a cell whose only links are to neighbours renews it while idle. Their links are then young, and need no word for default reads.
+for neighbours too, and a cell whose only links are to neighbours renews it while idle. Their links are then young, so each waits only for its own neighbours' word, which takes 2.5 s, and not for the doubts.
 
 **Test.** `words::neighbours_in_a_cycle_that_restart_together_soon_answer_again`.
 

@@ -316,7 +316,8 @@ async fn of_two_homes_that_alone_have_a_write_only_one_is_retired() -> Result<()
 async fn a_ship_that_is_linked_to_none_of_its_homes_is_not_retired() -> Result<()> {
     let cluster = start_unbalanced(2, 1, 1).await?;
     let (_, homes, others) = placement(&cluster, "stock").await?;
-    cluster.relay.separate("field-1", &homes[0], Cut::Reset);
+    // The other depot would carry the ship's link.
+    ["field-1", &others[0]].into_iter().for_each(|cell| cluster.relay.separate(cell, &homes[0], Cut::Reset));
     cluster.run("field-1", "SET stock 100").await?;
     let reply = cluster.connect(&others[0]).await?.show("MESH RETIRE field-1").await?;
     assert!(reply.contains("not to the homes of all that it holds"), "{reply}");

@@ -114,8 +114,8 @@ impl Worker {
 
     pub fn poll(&mut self, ahead: &ReadAhead, messages: Vec<LaneMessage>, neighbors: &[Neighbor], now: Now) -> Step {
         let (config, mut step, uptime) = (&ahead.config, Step::default(), now.uptime);
-        if let Some(ages) = neighbors.first().and_then(|_| self.darkness.take_ages(config, now)) {
-            self.tenures.recall(ages, uptime);
+        if !neighbors.is_empty() {
+            self.darkness.hand_on_ages(&mut self.tenures, config, now);
         }
         let (has_new_link, has_lost_link) = self.follow_links(ahead, neighbors, uptime);
         let have_links_changed = has_new_link || has_lost_link;
@@ -168,7 +168,8 @@ impl Worker {
             !announcer.told.is_empty() || announcer.is_outdated(to)
         };
         let is_clear = ahead.reach.read().is_clear() && !self.has_heard && !neighbors.iter().any(owes);
-        let standing = Standing { is_clear, is_placed: ahead.reach.read().is_placed(), has_lost_link };
+        let is_cut_off = neighbors.iter().all(|to| self.own.is_unanswered(to, config, uptime));
+        let standing = Standing { is_clear, is_placed: ahead.reach.read().is_placed(), has_lost_link, is_cut_off };
         let dark_at =
             self.darkness.follow((neighbors, standing), &mut self.tenures, &ahead.overlay.replica, config, now);
         step.again = step.again.into_iter().chain(dark_at).min();

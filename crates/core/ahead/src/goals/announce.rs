@@ -89,6 +89,13 @@ impl Own {
             && self.samples.back().is_some_and(|(at, _)| *at >= self.growing_since + config.lag())
     }
 
+    /// Whether the link has been silent for longer than it takes to acknowledge some of it.
+    pub fn is_unanswered(&self, to: &Neighbor, config: &Config, now: Duration) -> bool {
+        let patience = 2 * config.tick() + to.path.round_trip;
+        let sent = self.samples.iter().rfind(|(at, _)| to.silence >= patience && *at + patience <= now);
+        sent.is_some_and(|(_, known)| !to.link.confirmed().covers_all(&known.over(to.link.shared().iter())))
+    }
+
     /// Whether all of it is old enough to have been announced and dated.
     pub fn is_settled(&self, published: &Arc<Knowledge>) -> bool {
         let is_dated = self.dated.as_ref().is_none_or(|(_, dated)| *dated == self.latest());

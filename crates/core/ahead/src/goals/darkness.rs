@@ -15,9 +15,13 @@ use crate::{Config, Neighbor};
 const NOTE: &[u8] = b"dark";
 const YOUNG: &[u8] = b"young";
 
-/// A field cell's ages, and its wall clock then.
+/// A field cell's ages, with its wall clock then.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-struct Youth(Ages, u64);
+struct Youth {
+    ages: Ages,
+    unix_ms: u64,
+    is_cut_off: bool,
+}
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum State {
@@ -55,13 +59,15 @@ pub(crate) struct Standing {
     /// Whether homes speak for all that it holds.
     pub is_placed: bool,
     pub has_lost_link: bool,
+    /// Whether none of its links has answered its latest writes.
+    pub is_cut_off: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Darkness {
-    /// What the disk says, and since when.
+    /// What the disk says, and when that is to be renewed.
     noted: State,
-    noted_at: Duration,
+    renew_at: Duration,
     /// What it said at the start, until the first link has come.
     recalled: Option<Youth>,
     /// Since when it has had no link.
@@ -105,13 +111,15 @@ impl Darkness {
         (new, tenures)
     }
 
-    /// The ages that were noted before the start, as they are now. Only the first call has them.
+    /// Hands on the ages that were noted before the start, as they are now. Call it before the first link is counted.
     ///
     /// The wall clock can only add to them. It shows a note that a failed disk had long ceased to renew.
-    pub fn take_ages(&mut self, config: &Config, now: Now) -> Option<Ages> {
-        let Youth(ages, at_ms) = self.recalled.take()?;
-        let longest_gap = config.round() + config.patience() + now.uptime;
-        Some(ages.after(longest_gap.max(Duration::from_millis(now.unix_ms.abs_diff(at_ms)))))
+    pub fn hand_on_ages(&mut self, tenures: &mut Tenures, config: &Config, now: Now) {
+        if let Some(Youth { ages, unix_ms, is_cut_off }) = self.recalled.take() {
+            let longest_gap = config.round() + config.patience() + now.uptime;
+            let passed = longest_gap.max(Duration::from_millis(now.unix_ms.abs_diff(unix_ms)));
+            tenures.recall(ages.after(passed), is_cut_off, now.uptime);
+        }
     }
 
     /// Keeps the note true, and returns when to call again. What the disk refuses is tried again at the next call.
@@ -123,7 +131,7 @@ impl Darkness {
         config: &Config,
         Now { uptime: now, unix_ms }: Now,
     ) -> Option<Duration> {
-        let is_level = standing.is_clear && standing.is_placed;
+        let (is_level, is_cut_off) = (standing.is_clear && standing.is_placed, standing.is_cut_off);
         self.heard_at = neighbors.iter().map(|it| now.saturating_sub(it.silence)).fold(self.heard_at, Duration::max);
         self.level_at = is_level.then_some(now).or(self.level_at);
         if self.since.is_some() && self.noted == State::Dark && now >= self.owes_until {
@@ -146,21 +154,21 @@ impl Darkness {
             // A link that has missed a ping ends only some seconds later.
             _ if was_level && !is_level && neighbors.iter().all(|it| it.silence >= it.pause_max) => State::Parted,
             (Some(_), _) => self.noted,
-            (_, State::Young(_)) if now < self.noted_at + config.round() && self.noted_at > Duration::ZERO => {
-                self.noted
-            }
+            (_, State::Young(youth)) if now < self.renew_at && youth.is_cut_off == is_cut_off => self.noted,
             _ => match tenures.ages(now) {
-                ages if is_in_field && ages.with_core < config.due() => State::Young(Youth(ages, unix_ms)),
+                ages if is_in_field && ages.with_core < config.due() => {
+                    State::Young(Youth { ages, unix_ms, is_cut_off })
+                }
                 _ => State::Linked,
             },
         };
         let note = || vec![Note { name: NOTE.into(), value: Some(state.note().into()) }];
         if state != self.noted && replica.put_notes(note()).is_ok() {
-            (self.noted, self.noted_at) = (state, now);
+            (self.noted, self.renew_at) = (state, now + config.round());
         }
         // Idle neighbours need theirs most, since they would wait for each other's word after a start.
         let has_only_neighbors = !neighbors.is_empty() && neighbors.iter().all(|it| !it.link.is_uplink());
-        let renew_at = (matches!(state, State::Young(_)) && has_only_neighbors).then(|| self.noted_at + config.round());
+        let renew_at = (matches!(state, State::Young(_)) && has_only_neighbors).then_some(self.renew_at);
         dark_at.filter(|_| state != State::Dark).or(renew_at.filter(|at| *at > now))
     }
 }

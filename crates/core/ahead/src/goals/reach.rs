@@ -169,7 +169,7 @@ impl Reach {
         let (mut merged, mut strict) = (doubted(&due, Doubt::Merged), doubted(&doubts, Doubt::Strict));
         for source @ Source { expected, awaited, unspoken, follows_start, grace_until, .. } in self.working(None) {
             merged.extend(awaited.clone());
-            if now >= *grace_until {
+            if now >= source.young_until.max(*grace_until) {
                 merged.extend(without(&source.unsure(), &self.heard));
             }
             if *follows_start && now >= *grace_until {

@@ -17,6 +17,8 @@ pub(crate) struct Tenure {
     with_core: Duration,
     /// The same across short gaps, for a peer that has lost its timeline.
     across_gaps: Duration,
+    /// How old a backlog can be by this end's note, whatever the tenure.
+    pub age: Duration,
     /// Whether this end may just have lost its own.
     pub has_forgotten: bool,
 }
@@ -24,12 +26,12 @@ pub(crate) struct Tenure {
 impl Tenure {
     /// The same end, if it had been joined for long.
     pub fn unbroken(self) -> Self {
-        Self { with_core: Duration::MAX, across_gaps: Duration::MAX, ..self }
+        Self { with_core: Duration::MAX, across_gaps: Duration::MAX, age: Duration::MAX, ..self }
     }
 
     /// What both ends agree on, whatever their timelines remember.
     pub fn across_gaps_with(self, other: Self) -> Duration {
-        self.across_gaps.min(other.across_gaps)
+        self.across_gaps.min(other.across_gaps).min(self.age).min(other.age)
     }
 
     pub fn agreed_with(self, other: Self) -> Duration {
@@ -73,6 +75,9 @@ pub(crate) struct Tenures {
     /// The ages that it had noted before the start, and the latest that it knows. Each comes with its time.
     recalled: Option<(Ages, Duration)>,
     latest: Option<(Ages, Duration)>,
+    /// Whether it had ceased to receive by then. If not, its disk may be a snapshot that lacks what it received next, so
+    /// its own reads get no grace.
+    was_cut_off: bool,
 }
 
 impl Tenures {
@@ -84,8 +89,8 @@ impl Tenures {
         Self { head_start, ..Self::default() }
     }
 
-    pub fn recall(&mut self, ages: Ages, now: Duration) {
-        self.recalled = Some((ages, now));
+    pub fn recall(&mut self, ages: Ages, was_cut_off: bool, now: Duration) {
+        (self.recalled, self.was_cut_off) = (Some((ages, now)), was_cut_off);
         self.limit(ages, now);
     }
 
@@ -106,7 +111,8 @@ impl Tenures {
     pub fn note(&mut self, neighbor: &Neighbor, is_new: bool, config: &Config, now: Duration) -> Tenure {
         let (tenure, ages) = (self.count(neighbor, is_new, config, now), Ages::at(self.recalled, now));
         let age = if neighbor.link.is_uplink() { ages.with_core } else { ages.with_neighbors };
-        Tenure { with_core: tenure.with_core.min(age), across_gaps: tenure.across_gaps.min(age), ..tenure }
+        let most = if self.was_cut_off { age } else { Duration::MAX };
+        Tenure { with_core: tenure.with_core.min(most), across_gaps: tenure.across_gaps.min(most), age, ..tenure }
     }
 
     fn count(&mut self, neighbor: &Neighbor, is_new: bool, config: &Config, now: Duration) -> Tenure {
@@ -127,6 +133,6 @@ impl Tenures {
         }
         self.heard_at = self.heard_at.max(Some(now.saturating_sub(neighbor.silence)));
         let [with_core, across_gaps] = self.joined_for(now);
-        Tenure { with_core, across_gaps, has_forgotten }
+        Tenure { with_core, across_gaps, ..unbroken }
     }
 }

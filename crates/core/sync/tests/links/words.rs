@@ -193,6 +193,26 @@ fn so_it_does_if_they_restart_before_the_ship_has_missed_a_ping() {
 }
 
 #[test]
+fn a_ships_own_reads_have_grace_only_if_it_had_ceased_to_receive() {
+    for is_cut_off in [false, true] {
+        let [key] = late();
+        let mut net = calm(&key);
+        net.set(HOME, "last heard", b"1");
+        net.run(seconds(1));
+        let until = net.now + seconds(100);
+        [(SHIP, HOME), (HOME, SHIP)].into_iter().for_each(|(from, to)| net.hold_back(from, to, &LANES, until));
+        is_cut_off.then(|| net.set(SHIP, "unanswered", b"1"));
+        fill(&mut net, HOME, "bulk", 2000, 5000);
+        net.set(HOME, &key, b"new");
+        net.run(seconds(2));
+        net.bytes_per_second = 50_000;
+        restart(&mut net, &[SHIP, HOME, FAR], seconds(1));
+        net.run(seconds(5));
+        assert_eq!(answers_at_once(&net, SHIP, &key, Mode::Merged), is_cut_off);
+    }
+}
+
+#[test]
 fn restarts_in_a_row_do_not_keep_a_backlog_young() {
     for (pause, clock_step_ms) in [(1, 0), (7, 0), (7, -8000), (17, 0)] {
         let [key] = late();
