@@ -121,29 +121,33 @@ impl World {
             member.is_some_and(|member| member.status == Status::Active)
                 && self.awake(cell).is_some_and(|process| process.view().serves(position))
         };
-        let mut joins = |from: usize, to: usize| {
+        let mut joins = |from: usize, to: usize, may_be_idle: bool| {
             let end = |from: usize, to| self.awake(from)?.ends.get(&to);
             let Some((near, far)) = end(from, to).zip(end(to, from)) else { return false };
             if [near, far].iter().all(|end| end.link.shared().contains(&span.start)) {
                 reach.synced_at.insert((from, to, index), self.now);
             }
             let has_synced = reach.synced_at.get(&(from, to, index)).is_some_and(|at| self.now <= *at + HANDOVER);
-            self.has_working_link(from, to) && (has_synced || [from, to].into_iter().all(is_replica))
+            self.has_working_link(from, to) && (has_synced || (may_be_idle && [from, to].into_iter().all(is_replica)))
         };
-        let (mut found, mut next, mut writes) = (vec![(cell, 0, false)], 0, Vector::default());
-        while let Some(&(from, links, came_from_core)) = found.get(next) {
-            next += 1;
-            let saved = self.awake(from).map(|process| process.replica.published().knowledge.least(&span));
-            writes = writes.join(&saved.unwrap_or_default());
-            for to in 0..self.cells.len() {
-                // A field cell does not relay between two core cells.
-                let is_barred = came_from_core && !self.cells[from].is_core() && self.cells[to].is_core();
-                if joins(from, to) && !is_barred && found.iter().all(|(other, ..)| *other != to) {
-                    found.push((to, links + 1, self.cells[from].is_core()));
+        let (mut writes, mut links_max) = (Vector::default(), 0);
+        // While links that sync the key join two cells, its writes take that way, though an idle link may be shorter.
+        for may_be_idle in [false, true] {
+            let (mut found, mut next) = (vec![(cell, 0, false)], 0);
+            while let Some(&(from, links, came_from_core)) = found.get(next) {
+                next += 1;
+                let saved = self.awake(from).map(|process| process.replica.published().knowledge.least(&span));
+                (writes, links_max) = (writes.join(&saved.unwrap_or_default()), links_max.max(links));
+                for to in 0..self.cells.len() {
+                    // A field cell does not relay between two core cells.
+                    let is_barred = came_from_core && !self.cells[from].is_core() && self.cells[to].is_core();
+                    if joins(from, to, may_be_idle) && !is_barred && found.iter().all(|(other, ..)| *other != to) {
+                        found.push((to, links + 1, self.cells[from].is_core()));
+                    }
                 }
             }
         }
-        (self.now, writes, found.last().map_or(0, |(_, links, _)| *links))
+        (self.now, writes, links_max)
     }
 
     fn check_read(&mut self, cell: usize, index: usize, mode: Mode, samples: &VecDeque<Sample>) {
