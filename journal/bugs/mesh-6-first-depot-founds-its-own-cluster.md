@@ -21,3 +21,14 @@ and `voters_that_have_lost_every_map_wait_for_an_operator`. All fail on 0.3.0. T
 that they do not.
 
 **Cost.** A cluster whose disks are all wiped needs `MESH RESTOREVOTERS`. A restored lone depot serves a few seconds later.
+
+## Two more cases
+
+The tester of the tools found both.
+
+| how it showed | cause | fix | test in the mesh's `old_disks` |
+| --- | --- | --- | --- |
+| On a device's snapshot from its lone days, the depot said "no such key" for its first 0.3 s. | Nothing tells such a disk from one that was only stopped, and it knows of nobody to dial. | A lone core cell with a `peer` address gives others 1.9 s to dial in at every restart. | `a_snapshot_of_a_lone_home_waits_for_the_cells_that_came_later_to_dial_in` |
+| A copy that had founded a map in the dark said so for about a second after its links came up. | It asked the others only once its map had listed them. | A core cell says where it has data that its peer's map does not list. A lone home in doubt serves nothing there until it has the answer. | `a_copy_of_a_lone_home_whose_map_wins_catches_up_with_the_cells_that_came_later` |
+
+**Cost.** A cluster's only core cell serves 1.9 s later after a restart. A field in a cell's standing.

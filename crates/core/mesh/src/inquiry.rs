@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Knowledge, Tier};
-use cellmesh_map::{Map, Member, Range, Status};
+use cellmesh_map::{Cell, Map, Member, Range, Status};
 
 use crate::attach::Tree;
 use crate::local::Local;
@@ -130,6 +130,7 @@ impl Inquiry {
         if self.doubt == Doubt::Stopped {
             return !may_reach_more && self.has_waited(local);
         }
+        let may_reach_more = may_reach_more || self.awaits_former_home(map, range, own, local);
         // A field cell can be stolen, and must not shut a range by saying nothing.
         let is_awaited = |(cell, advice): (&CellId, &Advice)| {
             !advice.has_answered()
@@ -200,6 +201,9 @@ impl Inquiry {
         // to go by gives them time to dial in.
         let is_missing = |member: &Member| !member.home && member.status == Status::Active && !self.asks(&member.cell);
         let is_lone_copy = local.is_copy() && !has_other_home(range, local) && !self.has_advisers();
+        if own.home && !local.reaches_core() && reach.may_be_outgrown(local) {
+            return true;
+        }
         let is_unguided = match self.doubt {
             Doubt::Stopped => !self.has_advisers(),
             _ => !self.has_sound_home(range) && self.asks_holders(local),
@@ -221,6 +225,17 @@ impl Inquiry {
         let is_stray = range.member(cell).is_some_and(|member| !member.home);
         let is_likely = is_stray || self.asks(cell) || range.active_homes().eq([&own.cell]);
         self.doubt > Doubt::Stopped && own.home && is_core(cell, local) && is_likely
+    }
+
+    /// Whether such a cell is linked to a lone home, and has yet to be listed or to answer.
+    pub fn awaits_former_home(&self, map: &Map, range: &Range, own: &Member, local: &Local) -> bool {
+        let is_awaited = |(cell, peer): (&CellId, &Peer)| match self.advisers.get(cell) {
+            Some(advice) => !advice.has_answered() && range.member(cell).is_some_and(|member| !member.home),
+            None => peer.relay.heard.unlisted.overlaps(&range.span()) && !map.cell(cell).is_some_and(Cell::is_retired),
+        };
+        let is_in_doubt = self.doubt > Doubt::Stopped && !self.question.needs_vouch && own.home;
+        let mut cores = local.peers.iter().filter(|(_, peer)| peer.tier == Tier::Core);
+        is_in_doubt && !has_other_home(range, local) && cores.any(is_awaited)
     }
 
     /// A home asks every active home in reach, and a holder the one that fills it. With none, a cell that is filled

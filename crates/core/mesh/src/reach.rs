@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Tier};
-use cellmesh_map::Cell;
+use cellmesh_map::{Cell, Map};
 use cellmesh_replica::Replica;
 use itertools::Itertools;
 
@@ -29,11 +29,15 @@ pub(crate) struct Reach {
     saved: Option<Duration>,
     /// Whether any cell has sent a byte in this run, if only of a handshake.
     has_heard_bytes: bool,
+    /// Whether the disk's map has this cell as the only one in the core, at an address that others can dial.
+    was_alone: bool,
 }
 
 impl Reach {
-    pub fn open(replica: &Replica) -> Result<Self, NotebookError> {
-        Ok(Self { measured: BTreeMap::new(), saved: read(replica, NOTE)?, has_heard_bytes: false })
+    pub fn open(replica: &Replica, map: Option<&Map>, own: &CellId) -> Result<Self, NotebookError> {
+        let cores = map.into_iter().flat_map(Map::cells).filter(|cell| cell.is_core() && !cell.is_retired());
+        let was_alone = cores.exactly_one().is_ok_and(|cell| cell.name() == own && cell.spec.peer.is_some());
+        Ok(Self { measured: BTreeMap::new(), saved: read(replica, NOTE)?, has_heard_bytes: false, was_alone })
     }
 
     fn note(&mut self, cell: &CellId, round_trip: Duration, replica: &Replica) {
@@ -54,6 +58,14 @@ impl Reach {
         let is_core = |cell: &&CellId| local.map().and_then(|map| map.cell(cell)).is_some_and(Cell::is_core);
         let dialed = local.dials.cells().filter(is_core).cloned().collect_vec();
         !local.reaches_core() && dialed.iter().any(|cell| self.may_yet_answer(cell, local))
+    }
+
+    /// Whether core cells that a lone one does not know of may still dial in. Nothing else tells a snapshot of its lone days
+    /// from a plain restart.
+    pub fn may_be_outgrown(&self, local: &mut Local) -> bool {
+        let is_being_dialed = self.has_heard_bytes && local.peers.is_empty();
+        let wait = if is_being_dialed { local.config.reach_patience } else { DIAL_TIME_MIN };
+        self.was_alone && !local.has_passed(local.started_at + wait)
     }
 
     /// How long a dial may take, and how long all may go unanswered over a link that works as it last did.

@@ -6,12 +6,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Spans, Tier};
-use cellmesh_map::{Map, Member, Range, Status};
+use cellmesh_map::{Map, Member, Range, Status, generation_of};
 use cellmesh_replica::Lsn;
 use cellmesh_sync::Flow;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use crate::handover::strays;
 use crate::local::Local;
 use crate::message::Message;
 
@@ -40,6 +41,8 @@ pub(crate) struct Standing {
     /// The homes that it needs a [detour](crate::detours) to, and those of its peer's that it is linked to.
     pub sought: BTreeSet<CellId>,
     pub found: BTreeSet<CellId>,
+    /// For core cells: where it may have data that the peer's map does not list it for.
+    pub unlisted: Spans,
 }
 
 impl Standing {
@@ -89,6 +92,7 @@ impl Relays {
             self.unsynced.filter(|(lsn, _)| synced < *lsn).or((synced < appended).then_some((appended, now)));
         let has_stalled = self.unsynced.is_some_and(|(_, since)| local.has_passed(since + SYNC_TIME_MAX));
         self.own = Standing { is_blocked: has_stalled || local.replica.health().is_err(), ..Standing::default() };
+        self.own.unlisted = strays(map, local).iter().map(|claim| claim.stretch.span()).collect();
         let homes = local.listed.iter().flat_map(|stretch| staying_homes(map.range_at(stretch.start)));
         for home in BTreeSet::from_iter(homes.filter(|home| *home != local.name())) {
             let flow = own_flow(map, home, local);
@@ -146,6 +150,11 @@ impl Relays {
         for cell in local.peers.keys().cloned().collect_vec() {
             let (peer, is_blocked) = (&local.peers[&cell], self.own.is_blocked);
             let standing = match peer.tier {
+                Tier::Core
+                    if generation_of(peer.version()) > generation_of(local.notebook.version()) && local.is_core() =>
+                {
+                    Standing { unlisted: local.notebook.state.kept.clone(), ..self.own.clone() }
+                }
                 Tier::Core => self.own.clone(),
                 Tier::Field if !local.is_core() => Standing { apart: apart.clone(), ..Standing::default() },
                 Tier::Field => {

@@ -141,7 +141,34 @@ fn a_copy_of_a_lone_home_whose_map_wins_catches_up_with_the_cells_that_came_late
     world.start_on("c0", backup);
     world.run_until(|world| world.serves("c0", KEY));
     world.clogged = std::mem::take(&mut world.dark);
-    world.run_until(|world| !world.serves("c0", KEY));
+    // It stops as soon as a link has been there and back.
+    world.run_until(|world| world.links().any(|(cell, _)| cell == world.index("c0")));
+    world.run_for(4 * TICK);
     serve_only_with_the_write(&mut world, &["c0"]);
     world.settle();
+}
+
+#[test]
+fn a_snapshot_of_a_lone_home_waits_for_the_cells_that_came_later_to_dial_in() {
+    let mut world = World::new(1, 2, &[]);
+    world.cell("c0").spec.peer = Some("c0".into());
+    world.restart("c0");
+    world.run_for(A_WHILE);
+    let snapshot = world.backup("c0");
+    ["c1", "c2"].into_iter().for_each(|name| world.add(CellSpec::new(name, Tier::Core)));
+    world.settle();
+    world.write(&world.homes(KEY)[1], KEY);
+    world.settle();
+    world.dark.insert("c0".into());
+    world.start_on("c0", snapshot);
+    // The longest pause between two dials.
+    for _ in 0..30 {
+        world.tick();
+        assert!(!world.serves("c0", KEY), "c0 answers from its snapshot");
+    }
+    world.dark.clear();
+    world.run_until(|world| {
+        assert!(!world.serves("c0", KEY) || world.known_writes("c0", KEY) == 1, "c0 answers from its snapshot");
+        world.view("c0").map.as_deref() == Some(&world.map) && world.view("c0").attached
+    });
 }
