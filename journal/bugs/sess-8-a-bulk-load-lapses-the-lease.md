@@ -11,4 +11,8 @@ A home that has just started assumes that it consented to the longest. A lease o
 
 **Tests.** In the `sessions` tests, `leaders::a_leader_whose_homes_answer_slowly_keeps_its_lease` and `leaders::a_long_lease_ends_before_the_next_leader_begins`.
 
-**Cost.** A failover takes up to 4 s in place of 1 s after slow answers, and if a home starts while the leader is silent. A claim on the forwarding lane has its term. Round trips of about 2 s and more still lapse the lease.
+**Cost.** A failover takes up to 4 s in place of 1 s after slow answers, and if a home starts while the leader is silent. A claim on the forwarding lane has its term.
+
+**Open.** A leader that has met no slow round lately asks for 1 s first, so its takeover needs two rounds. At round trips of over 1.3 s, its first requests get `BEHIND`. `a_leader_whose_homes_answer_slowly_serves_its_first_client`
+is expected to fail. A lease that it has does not lapse at steady round trips of up to 3 s, as had been thought: three real cells answered 1,451 reads of 1,451 at once, at 2, 2.5 and 3 s.
+Starting from the handshake's round trip was not tried, since a slow handshake would bring back [closing-2](closing-2-a-slow-takeover.md).

@@ -128,6 +128,7 @@ impl Board {
                     is_linked: true,
                     has_unsent_writes,
                     has_sole_writes,
+                    is_unwritable: self.sightings.links_of(name).any(|(_, link)| link.is_unwritable),
                     lacks_a_home: !is_core(name) && map.ranges_of(name).any(is_unheard),
                     ..*contact
                 },
@@ -164,7 +165,7 @@ impl Board {
     }
 }
 
-fn add(contact: &mut Contact, LinkState { is_merging, backlog }: LinkState) {
+fn add(contact: &mut Contact, LinkState { is_merging, backlog, .. }: LinkState) {
     contact.is_merging |= is_merging;
     contact.backlog_bytes =
         contact.backlog_bytes.saturating_add(backlog.incoming_bytes).saturating_add(backlog.outgoing_bytes);

@@ -26,13 +26,15 @@ pub struct LinkBacklog {
 pub(crate) struct LinkState {
     pub is_merging: bool,
     pub backlog: LinkBacklog,
+    /// Whether the disk of the cell that tells is full or has failed.
+    pub is_unwritable: bool,
 }
 
 impl LinkState {
     /// A merge moves on all the time, and is told in steps of a fiftieth.
     fn says_the_same(self, other: Self) -> bool {
         let is_near = |one: u64, other: u64| one.abs_diff(other) <= one / 50;
-        self.is_merging == other.is_merging
+        (self.is_merging, self.is_unwritable) == (other.is_merging, other.is_unwritable)
             && is_near(self.backlog.incoming_bytes, other.backlog.incoming_bytes)
             && is_near(self.backlog.outgoing_bytes, other.backlog.outgoing_bytes)
             && is_near(self.backlog.seconds / 5, other.backlog.seconds / 5)

@@ -36,6 +36,8 @@ pub struct Contact {
     pub has_sole_writes: bool,
     /// Whether it is a linked field cell with a range in which it reaches no home, so that nobody hears of its writes there.
     pub lacks_a_home: bool,
+    /// Whether it is a linked core cell whose disk is full or has failed.
+    pub is_unwritable: bool,
 }
 
 /// A stretch that lacks writes which a cell had saved, on a disk that is gone. Transactions there may be torn.

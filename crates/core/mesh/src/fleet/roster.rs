@@ -55,6 +55,7 @@ pub(crate) struct Roster {
     /// What the disk had at the last reading.
     reviewed: Arc<Knowledge>,
     is_changed: bool,
+    is_unwritable: bool,
     /// The map at the last poll.
     map: Option<Arc<Map>>,
     has_noted_restore: bool,
@@ -253,6 +254,8 @@ impl Roster {
             self.read_at = uptime + READING_PERIOD;
             self.take_reading(around);
         }
+        let is_unwritable = around.own.is_core() && around.replica.health().is_err();
+        self.is_changed |= std::mem::replace(&mut self.is_unwritable, is_unwritable) != is_unwritable;
         self.is_changed |= uptime >= self.save_at;
         if self.is_changed && uptime >= self.look_at {
             (self.is_changed, self.look_at) = (false, uptime + NEWS_GAP);
@@ -366,7 +369,8 @@ impl Roster {
     fn tell_links(&mut self, around: &Surroundings) {
         let in_service =
             self.lines.iter().filter(|(cell, _)| around.map.cell(cell).is_some_and(|cell| !cell.is_retired()));
-        let direct = in_service.map(|(cell, line)| (cell.clone(), line.link()));
+        let direct = in_service
+            .map(|(cell, line)| (cell.clone(), LinkState { is_unwritable: self.is_unwritable, ..line.link() }));
         let relayed =
             self.lines.values().flat_map(|line| &line.relayed).map(|cell| (cell.clone(), LinkState::default()));
         self.board.sightings.tell(around.own.name(), &relayed.chain(direct).collect());

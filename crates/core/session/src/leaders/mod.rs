@@ -47,6 +47,8 @@ struct Facts {
     reported: BTreeSet<CellId>,
     /// The core cells that are either, and this one.
     up: BTreeSet<CellId>,
+    /// The cells whose disks take no writes. They lead only if no other can.
+    unwritable: BTreeSet<CellId>,
     /// The cells that were heard soon after this one's start.
     greeted: BTreeSet<CellId>,
     earlier: Vec<Weak<Layout>>,
@@ -109,7 +111,9 @@ impl Leaders {
     pub fn handle_fleet(&self, fleet: &Fleet, now: Duration) {
         let facts = &mut *self.facts.lock();
         facts.reported = fleet.cells.iter().filter(|(_, it)| it.is_linked).map(|(cell, _)| cell.clone()).collect();
-        self.renew(facts, None, false, now);
+        let unwritable = fleet.cells.iter().filter(|(_, it)| it.is_unwritable).map(|(cell, _)| cell.clone()).collect();
+        let is_changed = std::mem::replace(&mut facts.unwritable, unwritable) != facts.unwritable;
+        self.renew(facts, None, is_changed, now);
     }
 
     pub fn handle_link(&self, peer: &CellId, is_up: bool, now: Duration) {
@@ -148,7 +152,7 @@ impl Leaders {
         leads.iter().map(|lead| lead.named_at).max()
     }
 
-    fn renew(&self, facts: &mut Facts, just_linked: Option<&CellId>, is_new_map: bool, now: Duration) {
+    fn renew(&self, facts: &mut Facts, just_linked: Option<&CellId>, may_have_other_leaders: bool, now: Duration) {
         let is_core = |map: &&Arc<Map>| map.cell(&self.cell).is_some_and(|own| own.is_core());
         let Some(map) = facts.map.as_ref().filter(is_core) else { return };
         let is_up =
@@ -157,10 +161,11 @@ impl Leaders {
             map.cells().filter(|it| it.is_core()).map(|it| it.name()).filter(is_up).cloned().collect();
         // A home that was out of reach may have led meanwhile.
         let returned = Vec::from_iter(up.difference(&facts.up).chain(just_linked.filter(|cell| up.contains(cell))));
-        if !is_new_map && returned.is_empty() && up == facts.up {
+        if !may_have_other_leaders && returned.is_empty() && up == facts.up {
             return;
         }
-        let (mut layout, old) = (Layout::new(map, &up), self.layout.load_full());
+        let writable = Some(Layout::new(map, &(&up - &facts.unwritable))).filter(|layout| !layout.leads.is_empty());
+        let (mut layout, old) = (writable.unwrap_or_else(|| Layout::new(map, &up)), self.layout.load_full());
         let may_keep = |lead: &Lead| {
             map.ranges_in(lead.stretch()).all(|range| returned.iter().all(|it| range.member(it).is_none()))
         };

@@ -223,8 +223,10 @@ fn one_that_ran_unheard_before_a_restart_is_taken_by_a_later_removal() {
 #[test]
 fn one_from_before_a_restart_does_not_run_after_the_next_write() {
     let mut world = World::new();
-    let client = world.connect(FIELD);
-    let [first, second] = give_up(&mut world, client, "SET {t}k late");
+    let ([first, second], client) = (world.homes("{t}k"), world.connect(FIELD));
+    world.hold(first, TaskKind::Home, true);
+    world.send(client, "SET {t}k late");
+    world.pass(STEP * 10);
     let mut requests = world.take_requests(first, FIELD);
     world.restart(FIELD);
     world.isolate(first);

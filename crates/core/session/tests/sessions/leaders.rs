@@ -8,6 +8,7 @@ use cellmesh_sim::TaskKind;
 use crate::world::{CORES, FIELD, STEP, World, core_besides};
 
 const SECOND: Duration = Duration::from_secs(1);
+const SLOW: Duration = Duration::from_millis(1200);
 
 pub fn run_at_cluster_port(world: &mut World, cell: &str, commands: &str) -> String {
     let client = world.connect_to_cluster_port(cell);
@@ -107,10 +108,21 @@ fn a_new_leader_shows_what_the_last_had_read_ahead_of_a_backlog() {
 fn a_new_leader_shows_what_a_dead_one_had_read_ahead_of_a_backlog() {
     let mut world = World::meshed(3);
     let old = leader_among(&mut world, &CORES, "{own}k");
-    world.return_with("INCRBY {own}k 10");
+    world.cut(FIELD, &CORES);
+    world.pass(SECOND * 15);
+    world.run_at(FIELD, "INCRBY {own}k 10");
+    world.cut(FIELD, &others(old));
+    world.pass_behind_backlog(SECOND * 20);
     assert_eq!(run_at_cluster_port(&mut world, old, "MESH READS STRICT; GET {own}k"), "OK; 10");
+    world.cut(FIELD, &[]);
     world.crash(old);
     world.pass_behind_backlog(SECOND * 3);
+    for cell in others(old) {
+        let client = world.connect(cell);
+        world.send(client, "MESH READS LOCAL; GET {own}k");
+        world.pass_behind_backlog(SECOND / 10);
+        assert_eq!(world.take(client), "OK; nil");
+    }
     let mut values = others(old).into_iter().map(|cell| {
         let client = world.connect_to_cluster_port(cell);
         world.send(client, "MESH READS LOCAL; GET {own}k");
@@ -222,12 +234,12 @@ fn what_a_new_leader_lacks_holds_up_only_cluster_clients() {
     assert_eq!(world.take(client), "1");
 }
 
-/// Has the other homes take 1.2 s to answer, this many times, and returns how many of a client's reads had to wait.
-fn answer_slowly(world: &mut World, leader: &'static str, count: usize) -> usize {
+/// Has the other homes take this long to answer, this many times, and returns how many of a client's reads had to wait.
+fn answer_slowly(world: &mut World, leader: &'static str, delay: Duration, count: usize) -> usize {
     let (client, mut waited_count) = (world.connect_to_cluster_port(leader), 0);
     for _ in 0..count {
         others(leader).into_iter().for_each(|home| world.hold(home, TaskKind::Home, true));
-        world.pass(SECOND * 6 / 5);
+        world.pass(delay);
         world.send(client, "EXISTS k");
         world.step();
         let has_waited = world.take(client).is_empty();
@@ -241,17 +253,37 @@ fn answer_slowly(world: &mut World, leader: &'static str, count: usize) -> usize
 
 #[test]
 fn a_leader_whose_homes_answer_slowly_keeps_its_lease() {
+    for delay in [SLOW, SECOND * 2, SECOND * 3] {
+        let mut world = World::meshed(3);
+        let leader = leader_among(&mut world, &CORES, "k");
+        answer_slowly(&mut world, leader, delay, 1);
+        assert_eq!(answer_slowly(&mut world, leader, delay, 20), 0, "{delay:?}");
+    }
+}
+
+/// A known bug: see `journal/bugs/sess-8-a-bulk-load-lapses-the-lease.md`.
+#[test]
+#[should_panic(expected = "the takeover took two rounds")]
+fn a_leader_whose_homes_answer_slowly_serves_its_first_client() {
     let mut world = World::meshed(3);
     let leader = leader_among(&mut world, &CORES, "k");
-    answer_slowly(&mut world, leader, 1);
-    assert_eq!(answer_slowly(&mut world, leader, 20), 0);
+    world.pass(SECOND * 65);
+    let client = world.connect_to_cluster_port(leader);
+    world.send(client, "EXISTS k");
+    for _ in 0..2 {
+        others(leader).into_iter().for_each(|home| world.hold(home, TaskKind::Home, true));
+        world.pass(SECOND * 2);
+        others(leader).into_iter().for_each(|home| world.hold(home, TaskKind::Home, false));
+        world.step();
+    }
+    assert_eq!(world.receive(client, 1), "0", "the takeover took two rounds");
 }
 
 #[test]
 fn a_long_lease_ends_before_the_next_leader_begins() {
     let mut world = World::meshed(3);
     let old = leader_among(&mut world, &CORES, "k");
-    answer_slowly(&mut world, old, 2);
+    answer_slowly(&mut world, old, SLOW, 2);
     world.cut(old, &others(old));
     others(old).into_iter().for_each(|other| world.close_end(other, old));
     let clients = Vec::from_iter(others(old).into_iter().map(|cell| world.connect_to_cluster_port(cell)));
@@ -295,7 +327,7 @@ fn a_leader_that_dies_just_after_another_homes_start_is_replaced_within_a_reques
 fn a_long_lease_that_restarted_homes_have_forgotten_ends_before_the_next_leader_begins() {
     let mut world = World::meshed(3);
     let old = leader_among(&mut world, &CORES, "k");
-    answer_slowly(&mut world, old, 2);
+    answer_slowly(&mut world, old, SLOW, 2);
     world.cut(old, &others(old));
     let cut_at = world.clock(old).uptime;
     others(old).into_iter().for_each(|home| world.reboot(home));
@@ -304,12 +336,20 @@ fn a_long_lease_that_restarted_homes_have_forgotten_ends_before_the_next_leader_
 }
 
 #[test]
-#[should_panic(expected = "a home with a full disk still leads")]
 fn a_leader_whose_disk_is_full_gives_way_to_a_home_that_takes_writes() {
     let mut world = World::meshed(3);
     let old = leader_among(&mut world, &CORES, "k");
+    assert_eq!(run_at_cluster_port(&mut world, old, "INCR k"), "1");
     world.fill_disk(old);
-    world.pass(SECOND * 30);
+    world.pass(SECOND);
+    world.tell_fleets();
     let new = leader_among(&mut world, &CORES, "k");
-    assert_eq!(run_at_cluster_port(&mut world, new, "SET k 1"), "OK", "a home with a full disk still leads");
+    assert_eq!(run_at_cluster_port(&mut world, new, "INCR k"), "2");
+
+    // With every disk full, reads go on.
+    others(old).into_iter().for_each(|home| world.fill_disk(home));
+    world.pass(SECOND);
+    world.tell_fleets();
+    let last = leader_among(&mut world, &CORES, "k");
+    assert_eq!(run_at_cluster_port(&mut world, last, "GET k; INCR k"), "2; -MISCONF");
 }

@@ -196,6 +196,16 @@ impl World {
         assert!(self[name].replica.trim_log().is_err() && self[name].replica.health().is_err());
     }
 
+    /// Tells the sessions of a meshed world's core cells what their meshes know of the fleet.
+    pub fn tell_fleets(&mut self) {
+        for name in CORES {
+            let (cell, now) = (self.number(name), self.clock(name));
+            let process = self.sim.cells[cell].process.as_mut().unwrap();
+            let fleet = process.mesh().fleet().clone();
+            process.service.handle_fleet(&fleet, now);
+        }
+    }
+
     /// Delays the answers to what a peer has forwarded to a cell.
     pub fn hold_answers(&mut self, name: &str, peer: &str, time: Duration) {
         let lanes = [SimLane::Forward, SimLane::FirstStream];
