@@ -28,6 +28,8 @@ Answering only once a second home has the write [lost earlier](sessions-checked-
 
 ## What it does not cover
 
+The short waits only send requests elsewhere. What the silent home alone has is [waited for](bugs/tclients-14-a-short-silence-loses-a-pools-write.md) 2.6 s longer, so the aim is missed when there is any.
+
 A process that is stopped for good, or a link through a TCP proxy, still takes 0.75 s: p99 was 236 ms with `SIGSTOP`. Sending only reads and new
 requests elsewhere after 0.2 s would mend most of that. It was not built, since every change of server costs a wait for what the old one had shown.
 

@@ -54,7 +54,12 @@ async fn a_home_that_dies_silently_ends_only_the_sessions_that_saw_its_last_writ
     cluster.pause(&home)?;
     // The signal takes a moment to stop all its threads.
     while timeout(Duration::from_millis(200), cluster.run(&home, "PING")).await.is_ok() {}
-    assert_eq!(earlier.show("GET {k}:a").await?, "old");
+    // The write is in reach until the home has been silent for a request's whole wait.
+    let mut read = earlier.show("GET {k}:a").await?;
+    if read.starts_with("BEHIND") {
+        read = earlier.show("GET {k}:a").await?;
+    }
+    assert_eq!(read, "old");
     let (_requests, mut replies) = writer.split();
     ensure!(replies.next().await.is_err(), "the idle writer is closed without asking");
 

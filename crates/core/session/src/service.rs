@@ -127,6 +127,7 @@ impl Service {
     pub fn handle_link_stall(&self, peer: &CellId, is_stalled: bool, now: Now) {
         self.forwarder.handle_link_stall(peer, is_stalled, now);
         self.leases.lock().silence.note(peer, !is_stalled, now.uptime);
+        self.notifier().handle_link_stall(peer, is_stalled);
     }
 
     /// Takes a message whose [`Direction`](crate::Direction) is `Answers`. After an error the link must be closed.

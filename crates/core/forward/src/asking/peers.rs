@@ -30,6 +30,8 @@ pub(super) struct Remote<W> {
     pub link: Option<LinkForwarder<W>>,
     /// The link, while it is up but given up for its silence.
     pub silent_link: Option<LinkForwarder<W>>,
+    /// When it was last given up so.
+    pub stalled_at: Duration,
     pub want: Option<Want>,
     pub reports: Reports,
     /// Whether a write that was sent to it has been given up since the last poll.
@@ -92,8 +94,9 @@ impl<W: Work> Destinations<W> {
 
     pub fn index_of(&mut self, name: &CellId) -> PeerIndex {
         *self.indexes.entry(name.clone()).or_insert_with(|| {
-            let (link, silent_link, want, reports, has_unanswered_writes) = Default::default();
-            self.list.push(Remote { name: name.clone(), link, silent_link, want, reports, has_unanswered_writes });
+            let (link, silent_link, stalled_at, want, reports, has_unanswered_writes) = Default::default();
+            let name = name.clone();
+            self.list.push(Remote { name, link, silent_link, stalled_at, want, reports, has_unanswered_writes });
             self.list.len() - 1
         })
     }
@@ -121,6 +124,11 @@ impl<W: Work> Destinations<W> {
     #[inline]
     pub fn is_linked(&self, peer: PeerIndex) -> bool {
         self[peer].link.is_some()
+    }
+
+    /// Whether its link is silent, but not yet for so long that what it has is out of reach.
+    pub fn is_briefly_silent(&self, peer: PeerIndex, now: Duration) -> bool {
+        self[peer].silent_link.is_some() && now < self[peer].stalled_at + self.config.wait_max
     }
 
     pub fn is_dialing(&self, peer: PeerIndex, now: Duration) -> bool {

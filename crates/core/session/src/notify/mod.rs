@@ -110,6 +110,8 @@ pub struct Notifier {
     unsettled: BTreeSet<InterestId>,
     wanted: BTreeMap<InterestId, BTreeSet<CellId>>,
     retry_at: Option<Duration>,
+    /// The cells whose links are silent, each with the forwarder's count of waivers from before that.
+    stalled: BTreeMap<CellId, u64>,
     subscribers: Subscribers,
     post: Post,
     checks: Checks,
@@ -135,6 +137,7 @@ impl Notifier {
             unsettled,
             wanted,
             retry_at,
+            stalled: BTreeMap::new(),
             subscribers,
             post,
             checks: Checks::default(),
@@ -206,11 +209,25 @@ impl Notifier {
         // What it said before still counts.
         self.take_tells(self.polled_at);
         self.post.links.remove(peer);
+        self.stalled.remove(peer);
         self.post.asks.retain(|((listener, _), _)| listener != peer);
         self.checks.forget(peer);
         self.announcer.handle_link_down(peer);
         self.interests.values_mut().for_each(|interest| interest.handle_ended(peer, None, None));
         self.unsettled.extend(self.interests.keys());
+    }
+
+    /// Call it after the forwarder has heard the same.
+    ///
+    /// Reads may have gone on without what a silent cell had announced, and it will not announce that again.
+    pub(crate) fn handle_link_stall(&mut self, peer: &CellId, is_stalled: bool) {
+        let waivers = self.forwarder.waiver_count();
+        if is_stalled {
+            self.stalled.entry(peer.clone()).or_insert(waivers);
+        } else if self.stalled.remove(peer).is_some_and(|before| before != waivers) {
+            let listening = self.interests.iter().filter(|(_, interest)| interest.listens_to(peer));
+            listening.for_each(|(id, _)| self.subscribers.close(*id));
+        }
     }
 
     /// Takes a message from a linked cell's notifier. After an error the link must be closed.

@@ -1,11 +1,13 @@
 //! Keyspace notifications.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use cellmesh_map::Change;
 use cellmesh_mesh::View;
 use cellmesh_session::Config;
 
+use crate::witnesses::silence;
 use crate::world::{Client, FIELD, STEP, World, core_besides};
 
 #[test]
@@ -186,4 +188,24 @@ fn a_read_that_follows_an_event_shows_its_change_whichever_home_answered_reads_b
     world.run_at(second, "SET k new");
     world.receive(listener, 1);
     assert_eq!(world.run(reader, "GET k"), "new");
+}
+
+#[test]
+fn a_subscriber_is_closed_if_reads_went_on_without_what_a_silent_home_had_announced() {
+    for (seconds, expected) in [(2, ("new", false)), (3, ("nil", true))] {
+        let mut world = World::new();
+        let ([first, _], listener) = (world.homes("k"), world.connect(FIELD));
+        world.run(listener, WATCH);
+        assert_eq!([world.run_at(FIELD, "GET k"), world.run_at(first, "SET k new")], ["nil", "OK"]);
+        assert_eq!(heard(&mut world, listener), "set");
+        silence(&mut world, first, true);
+        world.pass(Duration::from_secs(seconds - 1));
+        let reader = world.connect(FIELD);
+        world.send(reader, "GET k");
+        world.pass(Duration::from_secs(1));
+        silence(&mut world, first, false);
+        let read = world.receive(reader, 1);
+        world.pass(STEP * 10);
+        assert_eq!((&*read, world.is_closed(listener)), expected);
+    }
 }
