@@ -4,7 +4,7 @@ Found by the list of known bugs. **It is open.** The options below were weighed 
 
 **How it shows.** A depot reads 41,000 keys ahead of a ship's backlog, and the ship goes dark. Depots with 256 MiB then peak at up to 446, and a ship with 64 MiB at up to 256.
 
-**Cause.** 16 s after their source has gone, fetched keys are merged one by one, so that all replicas agree. Each leaves two stretches of knowledge at every replica, of some kilobytes each.
+**Cause.** 16 s after their source has gone, fetched keys are merged one by one, so that all replicas agree. So they are when their cell leaves the range (tcore-6). Each leaves two stretches of knowledge at every replica, of some kilobytes each.
 
 | option | why not |
 | --- | --- |

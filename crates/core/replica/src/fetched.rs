@@ -1,8 +1,10 @@
 //! The writes that the cell has fetched ahead of its backlog. It may pass them on, though the replica lacks them.
 
-use cellmesh_crdt::Vector;
+use cellmesh_crdt::{Now, Span, Vector};
 
-use crate::Replica;
+use crate::{Refusal, Replica};
+
+pub(crate) type FetchedMerger = Box<dyn Fn(&Span, Now) -> Result<bool, Refusal> + Send + Sync>;
 
 /// An upper bound on the fetched writes, in any key.
 #[derive(Clone, Debug, Default)]
@@ -22,5 +24,17 @@ impl Replica {
     /// The fetched writes.
     pub fn fetched(&self) -> FetchedWrites {
         self.fetched.lock().clone()
+    }
+
+    /// Sets what [`Self::merge_fetched`] calls. Only reading ahead has the keys.
+    pub fn merge_fetched_by(&self, merge: impl Fn(&Span, Now) -> Result<bool, Refusal> + Send + Sync + 'static) {
+        assert!(self.health.fetched_merger.set(Box::new(merge)).is_ok(), "one overlay has a replica's fetched keys");
+    }
+
+    /// Merges some of the keys that were fetched in a span that the cell is leaving, and returns whether any are left.
+    ///
+    /// It accepts the span meanwhile, so only the caller of [`Self::set_accepted`] may call it.
+    pub fn merge_fetched(&self, span: &Span, now: Now) -> Result<bool, Refusal> {
+        self.health.fetched_merger.get().map_or(Ok(false), |merge| merge(span, now))
     }
 }

@@ -41,6 +41,7 @@ pub(crate) struct Health {
     pub write_holds: AtomicUsize,
     pub observer: OnceLock<Box<dyn Fn(Event) + Send + Sync>>,
     pub frame_observer: OnceLock<FrameObserver>,
+    pub fetched_merger: OnceLock<crate::fetched::FetchedMerger>,
 }
 
 type FrameObserver = Box<dyn Fn(&cellmesh_crdt::Frame, &[cellmesh_crdt::KeyDelta]) + Send + Sync>;

@@ -4,11 +4,11 @@ use std::task::Waker;
 use std::time::Duration;
 
 use cellmesh_ahead::Neighbor;
-use cellmesh_crdt::{Now, RING, Spans};
+use cellmesh_crdt::{Border, Now, Position, RING, Spans};
 use cellmesh_map::Change;
 use cellmesh_sync::{Budget, Config, LinkSync, Path};
 
-use crate::world::{FIELD, STEP, World, core_besides};
+use crate::world::{CORES, FIELD, STEP, World, core_besides};
 
 /// Gives a cell a link that for a minute has not said what is in reach through it, so that all its reads wait.
 fn await_backlog(world: &World, cell: &str) {
@@ -166,4 +166,38 @@ fn a_listing_waits_for_a_released_backlog_only_in_a_session_that_may_have_writte
     assert_eq!([world.run(writer, "DBSIZE"), world.run_at(FIELD, "DBSIZE")], ["-BEHIND", "0"]);
     assert_eq!(world.run(reader, "DBSIZE"), "0");
     assert_eq!(world.run_at(FIELD, "MESH READS STRICT; DBSIZE"), "OK; -BEHIND");
+}
+
+#[test]
+fn a_move_hands_over_the_keys_that_were_read_ahead_of_a_ship_that_has_gone_dark() {
+    // More keys than one step merges. With one copy, the leaver alone has them.
+    let keys = Vec::from_iter((0..300).map(|number| format!("{{own}}k{number}")));
+    let (all, with_values) = (keys.join(" "), keys.join(" new ") + " new");
+    for (restarts, goes_dark_later) in [(false, false), (true, false), (false, true)] {
+        let mut world = World::meshed(1);
+        let old = world.map.range_at(Position::of(b"{own}k0")).active_homes().next().unwrap().clone();
+        let old = CORES.into_iter().find(|core| *core == old.as_str()).unwrap();
+        let new = CORES.into_iter().find(|core| *core != old).unwrap();
+        world.return_with(&format!("MSET {with_values}"));
+        let reader = world.connect(old);
+        assert_eq!(world.run(reader, &format!("MESH READS STRICT; EXISTS {all}; MESH READS MERGED")), "OK; 300; OK");
+        if !goes_dark_later {
+            world.cut(FIELD, &CORES);
+        }
+        if restarts {
+            world.reboot(old);
+        }
+        world.command(Change::Move { slot: world.slot_of("{own}k0"), from: old.into(), to: new.into() });
+        world.pass_behind_backlog(Duration::from_secs(8));
+        world.cut(FIELD, &CORES);
+        world.pass(Duration::from_secs(30));
+        let known = world[old].replica.published().knowledge;
+        assert!(known.at(&Border::before(Position::of(b"{own}k0"))).is_empty(), "the old home has dropped the range");
+        let reader = if restarts { world.connect(old) } else { reader };
+        assert!(!world.is_closed(reader));
+        assert_eq!(world.run(reader, &format!("EXISTS {all}; DEL {all}")), "300; 300");
+        world.cut(FIELD, &[]);
+        world.pass(Duration::from_secs(30));
+        assert_eq!(world.run_at(FIELD, &format!("EXISTS {all}")), "0");
+    }
 }

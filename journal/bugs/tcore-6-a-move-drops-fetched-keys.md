@@ -1,0 +1,17 @@
+# tcore-6: a move drops the keys that were read ahead of a ship that has gone dark
+
+Found by the tester of the core.
+
+**How it showed.** A client at a home read ten keys ahead of a ship's backlog. The ship went dark, and the slot moved. The session was closed, a new one read nil, and its `DEL` missed keys that the cell had shown.
+
+**Cause.** A leaver handed over only its replica. Fetched keys are merged 16 s after their source has gone, and by then it took no frames for the range, so it threw them away.
+
+**Fix.** A leaver merges the range's fetched keys, 256 at a time, before it states what the homes must have. It does so even while the ship is linked, since that may go dark before the new homes have fetched them.
+
+Waiting for the backlog instead would have held a move up for hours.
+
+**What is left.** A full or failed disk cannot merge, and leaves without its fetched keys.
+
+**Test.** `backlogs::a_move_hands_over_the_keys_that_were_read_ahead_of_a_ship_that_has_gone_dark` in the `sessions` tests, also with a restart, and with a ship that goes dark after the move.
+
+**Cost.** Each such key takes some kilobytes at every replica until the backlog has passed, so a move can now cause shortcuts-3.
