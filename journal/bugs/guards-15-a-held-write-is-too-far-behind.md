@@ -19,3 +19,6 @@ Renewing the reserve while the log itself was behind was tried first. It turned 
 `a_write_to_a_key_that_was_read_ahead_does_not_wait_as_merges_do`.
 
 **Cost.** One more reserve of memory, a quarter of what may be unwritten. Clients that outrun the store for longer than the deadline are still refused.
+
+**Still open.** After the fix, one run at a load average of about 390 on 32 processors refused one such write, after 3.3 s. It was not traced. Two runs on two crowded processors each broke
+`HeldKeysAreServed` with default reads that a backlog held up. So that seed has not passed on such a machine.

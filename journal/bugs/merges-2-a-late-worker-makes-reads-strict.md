@@ -10,5 +10,5 @@ at both ends. The first of these alone left 17% refused.
 **Tests.** In `links`: `a_default_read_that_lacks_nothing_due`, `a_default_read_waits_for_a_write_that_falls_due`, `the_fetches_of_refused_reads_hold_up_no_later_read`
 and `a_turn_of_reading_ahead_is_short`.
 
-**Cost.** The fetch lane has one new note, `Withdraw`. The reproduction, with 16 cells on 3 processors of a busy machine, still refused 4.3% at first and 9.7% later. A later run, on a machine with ten runnable threads for each processor,
-took 420 s to reach the merge and ran out of time, with 9% refused before reads began to wait. So it has not passed clearly.
+**Cost.** The fetch lane has one new note, `Withdraw`. The reproduction, with 16 cells on 3 processors of a busy machine, still refused 4.3% at first and 9.7% later. Two later runs, on a machine with ten runnable threads for each processor,
+took 370 and 420 s to reach the merge, and gave no verdict. So it has not passed clearly.
