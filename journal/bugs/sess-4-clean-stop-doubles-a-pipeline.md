@@ -7,7 +7,7 @@ Found by the tester of sessions.
 **Cause.** The stop did not wait for a command without a deadline, so its reply was never sent. And a connection ran nothing until its client had paused, so a full buffer looked like a pause.
 
 **Fix.** A stop ends `WAIT` at once with its present count, and a blocked `MESH CHANGES` with its present page. A closing connection goes on running commands, and keeps back the last byte of its replies until
-its client has paused, so no other pipeline can begin. The stop waits while a pipeline of redis-py or go-redis is still arriving. Its held writes no longer take the router's slower way.
+its client has paused, so no other pipeline can begin. The stop waits while a pipeline of redis-py or go-redis is still arriving, or its replies are being read. The tester of sessions found the second half missing at first (tsess-3). Its held writes no longer take the router's slower way.
 
 **A failed attempt.** Reading on without running mended the thin link, but made a pipeline of 200,000 increments on loopback count twice in 3 of 4 runs. That was not traced. It may have been that slower way.
 

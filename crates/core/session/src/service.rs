@@ -55,7 +55,7 @@ pub(crate) struct Counts {
     pub connections: AtomicUsize,
     /// Those that no longer hold up a stop.
     pub parted: AtomicUsize,
-    pub parting_reads: AtomicU64,
+    pub parting_steps: AtomicU64,
     /// What connections buffer beyond their free share.
     pub buffered_bytes: AtomicUsize,
     pub commands: AtomicU64,
@@ -159,9 +159,9 @@ impl Service {
         self.counts.parted.load(Ordering::Acquire) >= self.counts.connections.load(Ordering::Acquire)
     }
 
-    /// A number that rises during a stop while a pipeline is still arriving whose client would send it again whole.
+    /// A number that rises during a stop while a pipeline or its replies are still crossing whose client would send it again whole.
     pub fn parting_progress(&self) -> u64 {
-        self.counts.parting_reads.load(Ordering::Relaxed)
+        self.counts.parting_steps.load(Ordering::Relaxed)
     }
 
     /// Its keyspace notifications.

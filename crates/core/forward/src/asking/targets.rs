@@ -6,6 +6,8 @@ use std::time::Duration;
 use cellmesh_crdt::{CellId, Spans};
 use cellmesh_map::Stretch;
 
+use crate::Table;
+
 /// Leases are rounded up to this, so that a target is seldom saved again.
 const LEASE_STEP: Duration = Duration::from_millis(500);
 
@@ -51,6 +53,22 @@ impl Targets {
     pub fn suspect(&mut self, cell: &CellId) {
         let spans = self.all.get(cell).into_iter().flat_map(BTreeMap::keys).map(|stretch| stretch.span());
         self.suspects.entry(cell.clone()).or_default().extend(spans);
+    }
+
+    /// Gives each range its own target where any has come to be local, so that the others do not keep that one's.
+    pub fn cut(&mut self, table: &Table) {
+        for (cell, stretches) in &mut self.all {
+            let is_cut = |whole: &Stretch, _: &mut _| table.has_local(*whole) && table.clip(*whole) != *whole;
+            for (whole, terms) in Vec::from_iter(stretches.extract_if(.., is_cut)) {
+                self.changes.push(((cell.clone(), whole), None));
+                for index in table.index_of(whole.start)..=table.index_of(whole.end) {
+                    let part = table.clip(Stretch { start: table.stretch(index).start.max(whole.start), ..whole });
+                    let (longest, is_busy) = stretches.entry(part).or_insert(terms);
+                    (*longest, *is_busy) = (terms.0.max(*longest), terms.1 || *is_busy);
+                    self.changes.push(((cell.clone(), part), Some(*longest)));
+                }
+            }
+        }
     }
 
     /// Forgets the targets that `is_over` picks. It is given each one's mark of recent use, and may clear that.

@@ -12,16 +12,16 @@ use crate::directory::Line;
 /// The first release that is known to pass over pushes with either of its parsers.
 const REDIS_PY_VERSION_MIN: u32 = 8;
 
-/// The pushes of one command that waits without a deadline.
+/// The pushes of one command that waits without a deadline, or goes on in steps that each have their own.
 #[derive(Default)]
 pub(super) struct Keepalive {
     due_at: Option<Duration>,
 }
 
 impl Keepalive {
-    /// Whether this much time has passed since the command began to wait, or since it last had.
-    pub fn is_due(&mut self, period: Duration, now: Duration) -> bool {
-        let is_due = self.due_at.take_if(|due_at| *due_at <= now).is_some();
+    /// Whether this much time has passed since the command began to wait, or since it last had, and a push may go now.
+    pub fn is_due(&mut self, may_push: bool, period: Duration, now: Duration) -> bool {
+        let is_due = self.due_at.take_if(|due_at| may_push && *due_at <= now).is_some();
         self.due_at.get_or_insert(now + period);
         is_due
     }

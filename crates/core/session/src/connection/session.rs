@@ -323,14 +323,17 @@ impl Session {
         let deadline = if self.may_wait(now) { self.deadline.due_at(now.uptime) } else { now.uptime };
         let Some(task) = &mut self.task else { return };
         let progress = task.poll(deadline, waker, now);
-        if task.take_renewal() {
+        let is_renewed = task.take_renewal();
+        if is_renewed {
             self.deadline.renew(now.uptime);
             self.waited_since = now.uptime;
         }
         let ending = match progress {
             Progress::Ended(ending) => ending,
             Progress::Waiting { jobs, wake_at } => {
-                if !task.has_deadline() && task.keepalive.is_due(self.service.config.forward.wait_max, now.uptime) {
+                // A push starts the clock again, so it waits for the end of a step, which may take a whole wait.
+                let period = self.service.config.forward.wait_max / if task.has_deadline() { 2 } else { 1 };
+                if task.keepalive.is_due(is_renewed || !task.has_deadline(), period, now.uptime) {
                     let push = self.service.directory.line(self.id).as_ref().and_then(keepalive::push_for);
                     push.inspect(|push| self.replies.push(push, self.protocol));
                 }

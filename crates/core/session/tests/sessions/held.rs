@@ -275,3 +275,20 @@ fn a_read_of_several_ranges_is_split_anew_if_one_leaves_just_then() {
         assert_eq!(world.receive(client, 1), reply);
     }
 }
+
+#[test]
+fn a_read_of_several_held_ranges_is_split_anew_if_they_leave_while_it_waits() {
+    for (read, reply) in [("MGET", "[1 nil]"), ("MGET far", "[nil 1 nil]"), ("EXISTS", "1")] {
+        let mut world = World::new();
+        let [home, _] = world.homes("{new}k");
+        assert_eq!(world.run_at(FIELD, "INCR {new}k"), "1");
+        hold(&mut world, "{new}");
+        let client = world.connect(FIELD);
+        world.send(client, &format!("{read} {{new}}k {{own}}k"));
+        world.pass(STEP * 4);
+        world.map.apply(&Change::Release(FIELD.into(), "{new}".parse().unwrap())).unwrap();
+        world.tell_map(FIELD);
+        world.replicate(home, world.homes("{new}k")[1]);
+        assert_eq!(world.receive(client, 1), reply);
+    }
+}

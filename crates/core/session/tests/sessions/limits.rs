@@ -309,3 +309,24 @@ fn a_transaction_that_runs_too_long_is_undone() {
         assert_eq!(replies, "OK; QUEUED; QUEUED; -EXECABORT; 1");
     }
 }
+
+#[test]
+fn a_long_walk_keeps_its_client_from_sending_it_again() {
+    let mut world = World::with(Config { scan_page_keys_max: 1, ..Config::default() }, &[]);
+    let client = world.connect(FIELD);
+    world.run(client, &(0..200).map(|number| format!("SET k{number} 1")).collect::<Vec<_>>().join(";"));
+    world.run(client, "HELLO 3; CLIENT SETINFO LIB-NAME redis-py; CLIENT SETINFO LIB-VER 8.0.0");
+    world.send(client, "DBSIZE");
+    let (mut seconds, mut silent_seconds) = (0, 0);
+    loop {
+        world.sleep(std::time::Duration::from_secs(1));
+        world.step();
+        let replies = world.take(client);
+        (seconds, silent_seconds) = (seconds + 1, if replies.is_empty() { silent_seconds + 1 } else { 0 });
+        assert!(silent_seconds < 5, "redis-py gives up after {seconds} s");
+        if !replies.is_empty() && replies != "[waiting]" {
+            assert_eq!((replies.as_str(), seconds > 10), ("200", true));
+            break;
+        }
+    }
+}

@@ -85,3 +85,19 @@ fn a_stop_refuses_the_part_of_a_pipeline_that_a_link_is_too_slow_for() {
     assert!(world[FIELD].service.may_stop());
     assert_eq!(world.take(client).split(';').count(), 24);
 }
+
+#[test]
+fn a_stop_sees_progress_while_replies_are_read() {
+    let mut world = World::new();
+    let mut connection = world.connection(FIELD);
+    connection.poll(b"CLIENT SETINFO LIB-NAME redis-py\nPING\n", Waker::noop(), world.clock(FIELD));
+    world[FIELD].service.begin_stop();
+    world.pass(STEP * 100);
+    for _ in 0..10 {
+        connection.poll(&[], Waker::noop(), world.clock(FIELD));
+        let before = world[FIELD].service.parting_progress();
+        assert!(!connection.output().is_empty());
+        connection.sent(1);
+        assert!(world[FIELD].service.parting_progress() > before);
+    }
+}
