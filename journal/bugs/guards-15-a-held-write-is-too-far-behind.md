@@ -6,16 +6,17 @@
 
 **Cause.** There were two.
 
-- One write of 4 MB used up the 128 KiB that clients may write while the store is behind. All other writes then waited for its write-back, which took seconds. One that stood behind a read that
+- One write of 4 MB, by its size one to all 16,000 members of a large collection, used up the 128 KiB that clients may write while the store is behind. All other writes then waited for its write-back, which took seconds. One that stood behind a read that
   had waited for a link had only 0.3 s left for that.
 - A write to a key that was read ahead first merges it. That merge waited as a backlog's do, although clients had their reserve.
 
 **Fix.** What [tests-1](tests-1-a-write-waits-for-a-large-del.md) did for deletions holds for any write that is larger than the reserve: once the log has it, clients get their reserve anew, and only another
-large write waits. At a field cell, so they do when a write is about to be refused. Either happens once until the store has caught up. The merge before a write counts as that client's.
+large write waits. So they do when a write is about to be refused. Either happens once until the store has caught up. The merge before a write counts as that client's.
 
 Renewing the reserve while the log itself was behind was tried first. It turned `BEHIND` into `UNCERTAIN` at a stalled disk, and broke two tests.
 
-**Tests.** In `held_behind_links`: `only_another_large_write_waits_until_the_store_has_a_large_one`, `a_held_write_behind_a_link_does_not_wait_for_a_bulk_writer` and
+**Tests.** In `held_behind_links`: `only_another_large_write_waits_until_the_store_has_a_large_one`, `a_held_write_behind_a_link_does_not_wait_for_a_bulk_writer`,
+`a_home_whose_store_has_stalled_takes_one_more_reserve_before_it_refuses` and
 `a_write_to_a_key_that_was_read_ahead_does_not_wait_as_merges_do`.
 
 **Cost.** One more reserve of memory, a quarter of what may be unwritten. Clients that outrun the store for longer than the deadline are still refused.
