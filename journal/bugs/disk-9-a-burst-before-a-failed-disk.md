@@ -11,6 +11,7 @@ from the store, and it is kept whole until a write-back succeeds. That also serv
 
 Keeping history back to the store at all times was rejected: it takes memory from every healthy cell, or slows its bulk loads.
 
-**Tests.** `a_file_has_a_burst_that_outran_history_before_the_disk_failed` in the courier's tests, and `failing_disks::a_ship_whose_disk_failed_sends_a_burst_that_outran_its_history`. Both fail without the fix.
+**Tests.** `a_file_has_a_burst_that_outran_history_before_the_disk_failed` in the courier's tests, and `recovery::a_failed_disk_sends_a_burst_that_outran_history` in `links`. Both fail without the fix.
+A test with real cells passed without it, since a write-back came in time, and was dropped.
 
 **Cost.** None on a sound disk. A failed one holds the burst in memory beside its budget, and its subscribers are closed once.

@@ -4,10 +4,10 @@ use std::fs;
 use std::process::Command;
 
 use anyhow::{Result, ensure};
-use cellmesh_harness::{Cluster, ClusterPlan, Cut, command};
+use cellmesh_harness::{Cluster, Cut, command};
 use tempfile::TempDir;
 
-use crate::data::{Crates, run_all, run_when_ready};
+use crate::data::{Crates, run_when_ready};
 use crate::{PROGRAM, cellmesh, plan, shims};
 
 const DEPOT: &str = "core-1";
@@ -29,16 +29,7 @@ int fdatasync(int file) {
 
 /// A dark ship that has saved the crates, and then met this error.
 async fn failed_ship(error: rustix::io::Errno) -> Result<(Cluster, TempDir)> {
-    failed_ship_after(plan(1, 1), async |_| Ok(()), error).await
-}
-
-/// The same, with more work just before the error.
-async fn failed_ship_after(
-    plan: ClusterPlan,
-    work: impl AsyncFnOnce(&Cluster) -> Result<()>,
-    error: rustix::io::Errno,
-) -> Result<(Cluster, TempDir)> {
-    let (cluster, scratch) = (Cluster::provision(plan).await?, tempfile::tempdir()?);
+    let (cluster, scratch) = (Cluster::provision(plan(1, 1)).await?, tempfile::tempdir()?);
     let (mut command, flag) = (Command::new(PROGRAM), scratch.path().join("flag"));
     command.env("LD_PRELOAD", shims::compile(FAILING_SYNCS, scratch.path())?);
     command.env("FLAG", &flag).env("ERROR", error.raw_os_error().to_string());
@@ -47,7 +38,6 @@ async fn failed_ship_after(
     cluster.wait_until_caught_up().await?;
     cluster.relay.isolate(SHIP, Cut::Reset);
     CRATES.write(&cluster, SHIP).await?;
-    work(&cluster).await?;
     fs::write(&flag, "")?;
     ensure!(cluster.run(SHIP, "SET probe 1").await.is_err());
     Ok((cluster, scratch))
@@ -68,31 +58,6 @@ async fn a_ship_whose_disk_failed_sends_what_it_saved_and_serves_no_old_value() 
     let read = client.show("GET orders").await?;
     assert!(read == "new" || read.starts_with("BEHIND"), "{read}");
     Ok(())
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_ship_whose_disk_failed_sends_a_burst_that_outran_its_history() -> Result<()> {
-    let mut plan = plan(1, 1);
-    plan.serve_arguments.extend(["--memory", "128MiB"].map(String::from));
-    // Writes to one key fill history, and make no write-back due.
-    let photo = |number: usize| format!("{number:100}").repeat(1000);
-    let burst = async |cluster: &Cluster| {
-        run_all(
-            cluster,
-            SHIP,
-            (0..=200).map(|number| command!["MSET", "photo", photo(number), format!("n{number}"), "1"]),
-        )
-        .await
-    };
-    let (cluster, _scratch) = failed_ship_after(plan, burst, rustix::io::Errno::IO).await?;
-    cluster.relay.heal();
-    let has_arrived = || async {
-        let mut depot = cluster.connect_local(DEPOT).await?;
-        ensure!(depot.show("DBSIZE").await? == (CRATES.count + 202).to_string());
-        ensure!(depot.run("GET photo").await?.as_bytes() == Some(photo(200).as_bytes()));
-        Ok(())
-    };
-    cluster.wait_for("the ship's writes", has_arrived).await
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use cellmesh_crdt::{Actor, Position, Spans};
 use cellmesh_replica::memory::Fault;
+use cellmesh_sim::TaskKind;
 
 use crate::costs::{LONG_HISTORY, NO_HISTORY, fill, forgetful_pair};
 use crate::net::{Net, everything, tag};
@@ -146,4 +147,31 @@ fn nothing_is_confirmed_while_the_disk_is_full() {
     net.cells[1].disk.set_fault(Fault::None);
     net.cells[1].replica.prepare_log().expect("there is room again");
     net.catch_up();
+}
+
+#[test]
+fn a_failed_disk_sends_a_burst_that_outran_history() {
+    for fault in [Fault::FailingSync, Fault::Full] {
+        let mut net = Net::new(3, 10_000);
+        fill(&mut net, 0, "stored", 100, 100);
+        net.cells[0].replica.write_back().expect("the store is written");
+        [TaskKind::WriteBack, TaskKind::TrimLog].into_iter().for_each(|kind| net.hold(0, kind, true));
+        // What it has merged must go too, since its own writes build on that.
+        fill(&mut net, 2, "burst", 50, 100);
+        net.connect(0, 2);
+        net.run(Duration::from_secs(1));
+        net.cut(0, 2);
+        fill(&mut net, 0, "burst", 500, 4000);
+        net.write(0, "stored:0", Change::Clear);
+        net.run(Duration::from_secs(1));
+        let saved = net.cells[0].replica.published().knowledge;
+        net.cells[0].disk.set_fault(fault);
+        assert!(net.cells[0].replica.write_back().is_err());
+        net.connect(0, 1);
+        net.run(Duration::from_secs(30));
+        assert!(net.cells[1].replica.published().knowledge.covers_all(&saved), "{fault:?}");
+        for key in ["stored:0", "stored:1", "burst:0", "burst:499"] {
+            assert_eq!(net.payloads(1, key).len(), usize::from(key != "stored:0"), "{key}");
+        }
+    }
 }
