@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use cellmesh_crdt::Position;
 use cellmesh_sim::TaskKind;
 use serde_json::Value;
 
@@ -63,18 +64,19 @@ fn a_key_that_a_rescan_has_had_read_at_a_cell_that_lagged_is_listed_again() {
 fn each_listing_that_is_paged_to_its_end_has_all_that_changed_before_it() {
     let mut world = World::new();
     let (home, mut cursor) = (world.homes("{t}k")[0], "0".to_owned());
-    let write_all = (0..8).map(|key| format!("INCR {{t}}{key}")).collect::<Vec<_>>().join("; ");
+    // They lie in several ranges, and none in the last.
+    let keys = (0..).map(|key| format!("k{key}")).filter(|key| Position::of(key.as_bytes()).0 < u64::MAX / 2);
+    let write_all = keys.take(8).map(|key| format!("INCR {key}")).collect::<Vec<_>>().join("; ");
     // A write before each page in turn, and then a listing with no write beside it.
     for busy_page in (0..12).flat_map(|page| [Some(page), None]) {
         world.run_at(home, &write_all);
-        let mut listed = BTreeSet::new();
+        let (mut listed, count) = (BTreeSet::new(), if busy_page.is_some() { 1 } else { 1000 });
         for number in 0.. {
             if busy_page == Some(number) {
                 world.run_at(home, &write_all);
             }
             let page: Value =
-                serde_json::from_str(&world.run_at(home, &format!("MESH CHANGES {cursor} MATCH {{t}}* COUNT 1")))
-                    .unwrap();
+                serde_json::from_str(&world.run_at(home, &format!("MESH CHANGES {cursor} COUNT {count}"))).unwrap();
             listed.extend(page["keys"].as_array().unwrap().iter().map(Value::to_string));
             page["cursor"].as_str().unwrap().clone_into(&mut cursor);
             if page["more"] == false {
