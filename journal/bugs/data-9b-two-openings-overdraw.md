@@ -12,6 +12,7 @@ is never more than the acknowledged additions less the takes. The next write rec
 Holding an opening back until it is known to be the only one was rejected: a ship that imports in the dark could issue nothing.
 
 **Limit.** `DEL` removes an opening that lost. If its cell has not heard of the other yet, and issues from it, that purse is below zero.
+`stock::a_deletion_leaves_nothing_below_zero_at_a_cell_whose_opening_had_lost` is expected to fail. No fix was built: refusing `DEL` until that cell has written again would keep every key that was imported twice.
 
 **Tests.** In `types`: `stock::concurrent_openings_that_were_both_issued_leave_nothing_below_zero` and `stock::no_share_of_a_key_that_several_cells_opened_is_below_zero_or_made_up` fail without the fix.
 

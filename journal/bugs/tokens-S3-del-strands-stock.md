@@ -8,7 +8,6 @@
 
 **Fix.** The count is also read off the purses that exist. New reclaims name a term and need no count.
 
-**Tests.** `stock::a_deletion_strands_nothing_that_a_reclaimed_cell_adds_meanwhile` in `types`. It does not build against the old code, but the
-reproduction failed there and passes now.
+**Tests.** `stock::a_deletion_strands_nothing_that_a_reclaimed_cell_adds_meanwhile` in `types`. It fails without the fix.
 
 **Cost.** None.

@@ -196,6 +196,25 @@ async fn a_courier_syncs_a_dark_ship_both_ways_and_the_link_then_sends_nothing_a
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn what_a_courier_file_that_is_cut_short_lacks_is_listed_once_its_ship_is_lost() -> Result<()> {
+    let (cluster, drive) = (start(1, 1).await?, tempfile::tempdir()?);
+    let file = text(drive.path().join("file"));
+    cluster.relay.isolate("field-1", Cut::Reset);
+    Crates { count: 100, size_bytes: 50_000 }.write(&cluster, "field-1").await?;
+    courier(&cluster, "field-1", &["pack", &file]).await?;
+    let whole = fs::read(&file)?;
+    fs::write(&file, &whole[..whole.len() / 2])?;
+    ensure!(courier(&cluster, "core-1", &["unpack", &file]).await.is_err());
+    cluster.change_map("core-1", "MESH RETIRE field-1 FORCE").await?;
+    let is_listed = || async {
+        let status: serde_json::Value = serde_json::from_str(&cluster.run("core-1", "MESH STATUS").await?)?;
+        ensure!(status["lost_writes"][0]["cell"] == "field-1", "{status}");
+        Ok(())
+    };
+    cluster.wait_for("the ranges in lost_writes", is_listed).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_depot_that_is_no_home_passes_a_courier_file_on_or_fails() -> Result<()> {
     let (cluster, drive) = (start_unbalanced(2, 1, 1).await?, tempfile::tempdir()?);
     let (file, crates) = (text(drive.path().join("home")), Crates { count: 30, size_bytes: 100_000 });

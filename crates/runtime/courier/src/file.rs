@@ -72,6 +72,8 @@ pub enum Record<C = Chunk> {
     Receipts(Vec<Receipt>),
     /// The writes in those chunks whose receipts may be missing.
     Floor(Knowledge),
+    /// The writes of its own that a field cell's file is about to bring.
+    Own(Knowledge),
 }
 
 impl Record {
@@ -83,7 +85,7 @@ impl Record {
     /// The places that it speaks of.
     pub fn spans(&self) -> Spans {
         match self {
-            Self::End => Spans::new(),
+            Self::End | Self::Own(_) => Spans::new(),
             Self::Chunk(chunk) => Spans::from_iter([chunk.span.clone()]),
             Self::Receipts(receipts) => receipts.iter().map(|it| Border::around(it.position..=it.position)).collect(),
             Self::Floor(floor) => floor.spans(),
@@ -140,6 +142,11 @@ impl<W: Write> Writer<W> {
     /// Adds a floor of receipts, unless it is empty. It too must come before the chunks.
     pub fn write_floor(&mut self, floor: Knowledge) -> Result<(), Error> {
         if floor.is_empty() { Ok(()) } else { self.write_sealed(&Record::Floor(floor)) }
+    }
+
+    /// Says which writes of its own the writer has, so that a reader of only a part can tell what it lacks.
+    pub fn write_own(&mut self, writes: Knowledge) -> Result<(), Error> {
+        self.write_sealed(&Record::Own(writes))
     }
 
     /// Writes the end mark, and gives the output back.

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use cellmesh_consensus::{Consensus, ProposeError};
-use cellmesh_crdt::{CellId, HASH_SLOTS, Position, Tier, Vector};
+use cellmesh_crdt::{CellId, HASH_SLOTS, Knowledge, Position, Tier, Vector};
 use cellmesh_map::{CellSpec, Change, Map, Version};
 use cellmesh_mesh::{
     Config, Effect, Fleet, Identity, LinkBacklog, Loss, LostDisk, LostDisks, Mesh, Proof, ProposalError, RoundsConfig,
@@ -56,6 +56,7 @@ enum Input {
     Transaction(Position),
     Hold(String),
     AcceptedLoss(CellId),
+    Transactions(CellId, Knowledge),
     Shortage(Shortage, oneshot::Sender<Option<Vector>>),
 }
 
@@ -168,6 +169,11 @@ impl MeshHandle {
     /// Says that an operator gave a hold in these words.
     pub fn note_hold(&self, what: &str) {
         self.inputs.send(Input::Hold(what.into())).ok();
+    }
+
+    /// Says that parts of these writes of a field cell may have come, by no link.
+    pub fn note_transactions(&self, cell: &CellId, writes: Knowledge) {
+        self.inputs.send(Input::Transactions(cell.clone(), writes)).ok();
     }
 
     /// Gives up the writes that went with this cell's lost disks.
@@ -369,6 +375,7 @@ impl Driver {
                 }
                 Input::Hold(what) => self.mesh.handle_tag(&what),
                 Input::AcceptedLoss(cell) => self.mesh.handle_accepted_loss(&cell),
+                Input::Transactions(cell, writes) => self.mesh.handle_transactions(&cell, &writes),
                 Input::Verdict(ticket, verdict) => self.mesh.handle_verdict(ticket, verdict),
             }
         }

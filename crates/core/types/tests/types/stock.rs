@@ -73,6 +73,16 @@ fn concurrent_openings_that_were_both_issued_leave_nothing_below_zero() {
     ));
 }
 
+/// A known bug: the deletion takes away the opening that the other cell still issues from.
+#[test]
+#[should_panic(expected = "STOCK.GET k at cell")]
+fn a_deletion_leaves_nothing_below_zero_at_a_cell_whose_opening_had_lost() {
+    play(
+        "a: STOCK.ADD k 100 NX; wait 1; b: STOCK.ADD k 100 NX; b hears a; b: DEL k = 1; a: STOCK.TAKE k 30 = 70; \
+         all: STOCK.GET k = [0, 0]",
+    );
+}
+
 proptest! {
     /// Cells open the key, take, give, add and hear each other, in any order.
     #[test]

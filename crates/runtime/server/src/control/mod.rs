@@ -14,16 +14,14 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
 use cellmesh_map::Map;
-use cellmesh_mesh::View;
 use cellmesh_net::Network;
 use cellmesh_settings::CellFolder;
 use parking_lot::Mutex;
 pub use protocol::{Channel, Report, Request};
 use tokio::runtime::Handle;
-use tokio::sync::watch;
 
 use self::courier::{Intake, Passing};
-use crate::{Clock, Storage};
+use crate::{Clock, MeshHandle, Storage};
 
 /// Within `data/`, so that it is on the same file system and shares the files of the store by hard links.
 const CHECKPOINT_FOLDER: &str = "checkpoint";
@@ -31,6 +29,7 @@ const CHECKPOINT_FOLDER: &str = "checkpoint";
 pub(crate) struct Control {
     folder: CellFolder,
     storage: Storage,
+    mesh: MeshHandle,
     intake: Intake,
     passing: Passing,
     /// Held for the whole of a request. They are heavy, and share one checkpoint folder.
@@ -42,7 +41,7 @@ impl Control {
         folder: &CellFolder,
         network: &Network,
         storage: &Storage,
-        view: watch::Receiver<Arc<View>>,
+        mesh: MeshHandle,
         clock: Clock,
     ) -> Result<()> {
         // A crash during a backup leaves one behind, which would keep the store from freeing space.
@@ -51,9 +50,9 @@ impl Control {
             UnixListener::bind_addr(&protocol::address(folder)?).context("cannot open the control socket")?;
         listener.set_nonblocking(true)?;
         let (folder, storage) = (folder.clone(), storage.clone());
-        let intake = Intake { storage: storage.clone(), view, clock, runtime: Handle::current() };
+        let intake = Intake { storage: storage.clone(), view: mesh.view(), clock, runtime: Handle::current() };
         let passing = Passing::start(network, intake.clone());
-        let control = Arc::new(Self { folder, storage, intake, passing, turn: Mutex::default() });
+        let control = Arc::new(Self { folder, storage, mesh, intake, passing, turn: Mutex::default() });
         tokio::spawn(control.accept_all(listener.try_into()?));
         Ok(())
     }

@@ -58,7 +58,7 @@ impl Intake {
         let kept = &(&share.spans & &granted) & &replica.accepted();
         let mut merged = Merged { units: 0, left_out: share.spans.iter().flat_map(|span| kept.gaps(span)).collect() };
         match record {
-            Record::End => {}
+            Record::End | Record::Own(_) => {}
             Record::Receipts(receipts) => {
                 let receipts = receipts.iter().filter(|receipt| kept.contains(&Border::before(receipt.position)));
                 replica.add_receipts(&Vec::from_iter(receipts.cloned()))?;
