@@ -3,6 +3,8 @@
 //! No copy can keep that file's inode and change time. But a new owner or mode moves the change time too, so the first
 //! one is kept as the time of modification. A copy can keep that, so it counts only while the file has a *seal*: a block
 //! that is reserved beyond its end, which no copy gets, and which writing over the file frees.
+//!
+//! A tool such as rsync leaves that file alone when it puts a copy back. So the kept time is mixed with a mark of a file that it must replace.
 
 use std::fs::{File, Metadata};
 use std::io;
@@ -16,37 +18,71 @@ use rustix::fs::{FallocateFlags, fallocate};
 /// More than a file system gives an empty file for its attributes.
 const SEAL_BYTES: u64 = 64 << 10;
 
-/// The number of the file at this path, which is made if it is missing.
-pub(crate) fn of(path: &Path) -> io::Result<u64> {
+/// The number of the file at this path, which is made if it is missing. `changing` is a file that each write changes, and that
+/// the cell never replaces.
+pub(crate) fn of(path: &Path, changing: &Path) -> io::Result<u64> {
     let file = File::options().create(true).append(true).open(path)?;
-    let found = file.metadata()?;
+    let (found, mark) = (file.metadata()?, mark_of(changing));
     if !is_sealed(&found) && can_seal_beside(path).unwrap_or(false) {
         // Without a seal the change time serves.
-        _ = file.set_modified(UNIX_EPOCH + Duration::from_nanos(time_ns(&found))).and_then(|()| seal(&file));
+        _ = seal(&file, time_ns(&found, mark) ^ mark);
     }
     file.sync_all().and_then(|()| sync_name(path))?;
-    file.metadata().map(|file| file.ino().rotate_left(32) ^ time_ns(&file))
+    file.metadata().map(|file| file.ino().rotate_left(32) ^ time_ns(&file, mark))
 }
 
-fn time_ns(file: &Metadata) -> u64 {
-    let (seconds, nanos) =
-        if is_sealed(file) { (file.mtime(), file.mtime_nsec()) } else { (file.ctime(), file.ctime_nsec()) };
-    (seconds as u64).wrapping_mul(1_000_000_000).wrapping_add(nanos as u64)
+/// Changes if the file is replaced. It has few enough bits to leave a time plausible.
+fn mark_of(path: &Path) -> u64 {
+    let Ok(file) = path.metadata() else { return 0 };
+    let born = file.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
+    u64::from(file.ino() as u32 ^ born.as_nanos() as u32)
 }
 
-fn seal(file: &File) -> io::Result<()> {
-    Ok(fallocate(file, FallocateFlags::KEEP_SIZE, 0, SEAL_BYTES)?)
+fn time_ns(file: &Metadata, mark: u64) -> u64 {
+    let join = |seconds: i64, nanos: i64| (seconds as u64).wrapping_mul(1_000_000_000).wrapping_add(nanos as u64);
+    if is_sealed(file) { join(file.mtime(), file.mtime_nsec()) ^ mark } else { join(file.ctime(), file.ctime_nsec()) }
+}
+
+fn seal(file: &File, time_ns: u64) -> io::Result<()> {
+    // This sets the time of modification, so it comes first.
+    fallocate(file, FallocateFlags::KEEP_SIZE, 0, SEAL_BYTES)?;
+    file.set_modified(UNIX_EPOCH + Duration::from_nanos(time_ns))
 }
 
 fn is_sealed(file: &Metadata) -> bool {
     file.len() == 0 && file.blocks() * 512 >= SEAL_BYTES
 }
 
-/// Whether this file system has seals, and breaks them.
+/// Whether this file system has seals that keep a time exactly, and breaks them.
 fn can_seal_beside(path: &Path) -> io::Result<bool> {
+    const TIME_NS: u64 = 1_000_000_001;
     let trial = tempfile::tempfile_in(path.parent().unwrap_or(path))?;
-    seal(&trial)?;
-    let was_sealed = is_sealed(&trial.metadata()?);
+    seal(&trial, TIME_NS)?;
+    let was_sealed = time_ns(&trial.metadata()?, 0) == TIME_NS;
     trial.set_len(0)?;
     Ok(was_sealed && !is_sealed(&trial.metadata()?))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    #[test]
+    fn a_file_of_an_earlier_release_keeps_its_number_until_the_changing_file_is_replaced() -> io::Result<()> {
+        let folder = tempfile::tempdir()?;
+        let [place, changing, older] = ["place", "changing", "older"].map(|name| folder.path().join(name));
+        [&place, &changing, &older].into_iter().try_for_each(|path| fs::write(path, ""))?;
+        let file = place.metadata()?;
+        let earlier = file.ino().rotate_left(32) ^ (file.ctime() * 1_000_000_000 + file.ctime_nsec()) as u64;
+        // A file's times may be as coarse as this.
+        std::thread::sleep(Duration::from_millis(20));
+        assert_eq!(of(&place, &changing)?, earlier);
+        fs::write(&changing, "more")?;
+        assert_eq!(of(&place, &changing)?, earlier);
+        fs::rename(older, &changing)?;
+        assert_eq!(of(&place, &changing)? != earlier, can_seal_beside(&place)?);
+        Ok(())
+    }
 }
