@@ -13,4 +13,4 @@ said what it has, and then for those writes. If it is out of reach, the write wa
 
 **Test.** `given_up::one_that_ran_unheard_before_a_restart_is_taken_by_a_later_removal` and `one_from_before_a_restart_does_not_run_after_the_next_write` in the `sessions` tests.
 
-**Cost.** A new kind of note, which older folders simply lack. Just after a restart, such writes wait for a round trip, or for about 1.5 s if that replica is out of reach.
+**Cost.** A new kind of note, which older folders simply lack. Just after a restart, such writes wait for a round trip, or for 1 s and five round trips if that replica is out of reach.

@@ -182,10 +182,12 @@ impl<W: Work> Session<W> {
                     return None;
                 }
             }
-            for earlier in indexes.iter().flat_map(|index| &routes.list[*index].unheard).filter(|it| it.peer != peer) {
-                peers.want(earlier.peer, now);
-                is_fenced |=
-                    peers.is_linked(earlier.peer) || peers.is_dialing(earlier.peer, now) || now < earlier.ends_at;
+            for index in &indexes {
+                for earlier in routes.list[*index].unheard.iter_mut().filter(|it| it.peer != peer) {
+                    peers.want(earlier.peer, now);
+                    earlier.was_awaited |= !peers.is_linked(earlier.peer) && !peers.is_dialing(earlier.peer, now);
+                    is_fenced |= peers.is_linked(earlier.peer) || !earlier.was_awaited || now < earlier.ends_at;
+                }
             }
             if is_fenced && !request.may_wait {
                 self.fail(&request, Failure::Fenced);

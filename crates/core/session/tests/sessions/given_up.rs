@@ -237,3 +237,18 @@ fn one_from_before_a_restart_does_not_run_after_the_next_write() {
     world.replicate(first, second);
     assert_eq!(world.run_at(second, "GET {t}k"), "next");
 }
+
+#[test]
+fn a_home_that_stays_away_after_a_restart_holds_up_only_the_first_writes() {
+    let mut world = World::new();
+    let client = world.connect(FIELD);
+    let [first, _] = lose_answer(&mut world, client, "SADD k a");
+    world.crash(first);
+    world.restart(FIELD);
+    let client = world.connect(FIELD);
+    assert_eq!(world.run(client, "SADD k b"), "1");
+    world.pass(world.config.forward.link_idle_max * 2);
+    world.send(client, "SADD k c");
+    world.pass(STEP * 10);
+    assert_eq!(world.take(client), "1");
+}
