@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use crate::aside::make_way;
 use crate::progress::Progress;
 
-const FOLDER: &str = "log";
+pub(crate) const FOLDER: &str = "log";
 const DAMAGED_FOLDER: &str = "log.damaged";
 const EXTENSION: &str = "segment";
 /// A write of whole pages never has to read one first, and never rewrites a block that is already synced.

@@ -147,3 +147,21 @@ fn a_killed_cell_notices_that_its_last_block_is_gone() {
     assert_eq!([1, 2].map(|index| read(disk.replica(), index)), [Ok(Some(value(1))), Ok(None)]);
     assert_eq!(disk.replica().damaged(), Spans::from_iter([RING.clone()]));
 }
+
+#[test]
+fn a_torn_manifest_is_damage_in_a_checkpoint_but_not_after_a_first_start() -> std::io::Result<()> {
+    for is_checkpoint in [true, false] {
+        let folder = tempfile::tempdir()?;
+        let (log, store) = (folder.path().join("log"), folder.path().join("store"));
+        open(folder.path(), 1).replica().trim_log().expect("the store is flushed");
+        fs::remove_file(folder.path().join("progress"))?;
+        fs::remove_dir_all(&log)?;
+        if !is_checkpoint {
+            fs::create_dir(log)?;
+        }
+        let manifest = store.join(fs::read_to_string(store.join("CURRENT"))?.trim());
+        fs::write(&manifest, [fs::read(&manifest)?, b"torn".to_vec()].concat())?;
+        assert_eq!(open(folder.path(), 2).replica().damaged().is_empty(), !is_checkpoint);
+    }
+    Ok(())
+}
