@@ -6,8 +6,10 @@
 
 **Cause.** An actor has 20 bits of its cell's name.
 
-**Fix.** A cell with such a twin on the map goes only by the actors that it remembers. **Still open:** `MESH CONFLICTS` can name the twin, since telling them apart needs a wider actor in every stored dot. Having `provision` refuse such names was rejected, as it would stop cluster files that work today.
+**Fix.** A cell with such a twin on the map goes only by the actors that it remembers. It also writes under actors that have 8 more bits of its name, by which `MESH CONFLICTS` tells the two apart. Where those bits fit neither or both, it names no cell. Having `provision` refuse such names was rejected, as it would stop cluster files that work today.
 
-**Test.** `disks::a_ship_does_not_take_the_writes_of_one_with_a_like_name_for_its_own`. `disks::a_conflict_names_its_writer_among_cells_with_like_names` is expected to fail.
+**Test.** `disks::a_ship_does_not_take_the_writes_of_one_with_a_like_name_for_its_own`. `disks::a_conflict_names_its_writer_among_cells_with_like_names` has the conflicts.
 
-**Cost.** Such a cell has one way fewer to notice a snapshot of its device.
+**Cost.** Such a cell has one way fewer to notice a snapshot of its device, and 36 random bits in an actor where others have 44.
+
+**Limit.** An actor from before its cell had a twin has no such bits. Its conflicts name no cell, or by a chance of 1 in 256 the twin.

@@ -7,22 +7,20 @@ kept the core's count only if they met before the keeper had deleted it.
 
 **Cause.** Any longer life kept all of a key, while the keeper went by what the dark cell could have received.
 
-**Fix.** A life keeps a counter or a `SET … EX` string only if they held a write in common, and the keeper reads the same records. See
-[the rule for deadlines](../the-rule-for-deadlines.md).
+**A first fix** let a life keep a counter or a `SET … EX` string only if they held a write in common. That took back the longer life for keys that were made
+apart, and was undone: see [values-3](values-3-longer-life-loses-when-made-apart.md). The keeper still made a difference in 6 of 120,000 histories.
 
-**Tests.** `longer_lives::a_counter_or_a_string_that_was_made_apart_keeps_its_own_life`, and `random_lives::the_keeper_may_pass_at_any_time`, which plays
-each history with the keeper and without. `an_endless_life_keeps_all_that_its_cell_had_not_seen_end` now lets the other cells hear one write of the key
-before they part, since a key that is made apart is another key.
+**Fix.** The keeper leaves such keys for a dark cell, within a bound. Beyond it the dependence remains, and that file shows why it must.
 
-**Still open.** In 6 of 120,000 histories the keeper still made a difference.
+Two more ways in which the keeper changed an answer, even with all cells linked, are closed:
 
-- A key has one lapse for all its ended lives. A longer life that saw the last of them also brings back an earlier one, unless that has been deleted.
-  A lapse for each life would be exact, and would grow with each window of a rate limit.
-  `random_lives::known_bug_a_longer_life_brings_back_an_older_count_unless_the_keeper_has_passed` shows it.
-- A counter goes on with its expired run, but starts a new one once that is deleted. The old run spans more dots, so another life may take it for the
-  same key. Holding only the run's last dot would lose increments that a longer life had seen.
-- The note of a deleted `PERSIST` can tie two later lives to one line until the keeper removes it.
+- A counter goes on with its expired run, but starts a new one once that is deleted. A life judged by the run's dots whether it had seen that key end. It now
+  judges by the first life of the other's line.
+- An `EXPIRE` in the past stored no time, so its data counted as ending when the next life was set, unless the keeper had deleted it. It now stores when it was
+  set. The keeper also waits for reports from after that, where it had taken any.
 
-In each, the difference is whether a concurrent longer life also keeps writes that it had not seen.
+**Tests.** `random_lives::the_keeper_may_pass_at_any_time` plays each history with the keeper and without, and
+`a_keeper_that_is_short_of_room_changes_no_answer_unless_the_dark_cell_sets_a_life` does so beyond the bound. The second way has
+`data_under_a_past_deadline_ends_when_that_is_set_whether_or_not_the_keeper_passes` and `longer_lives::a_deadline_in_the_past_waits_for_reports_from_after_it_was_set`.
 
-**Cost.** Two counters that were made apart no longer share the longer life, until a write or a life has seen both.
+**Cost.** 6 B in a deadline that is set in the past.

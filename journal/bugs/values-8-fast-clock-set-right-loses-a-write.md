@@ -10,6 +10,13 @@ takes 20 s off, so its `SET k v EX 18` has expired when it reaches the depot.
 **Why no guess is right.** A ship whose clock is still 20 s fast, and that was off for 5 s, starts with the same note, the same clock and a new boot id.
 Nothing that it can read in the dark tells the two apart. To believe the clock would put that ship 20 s ahead, where it takes live keys for expired and its
 writes replace them. That loss was seen with a slow clock, in [mesh-4](mesh-4-a-restart-forgets-the-time.md). To refuse deadlines until a link returns
-would stop a dark ship's writes after each reboot. A lifetime that the receiver dates anew would need another format, and was not tried.
+would stop a dark ship's writes after each reboot.
+
+**Weighed, and not built.**
+
+| option | fault |
+| --- | --- |
+| Hide by the earlier guess, and set deadlines by the later. | Nothing is lost. But a clock that is still an hour fast, the likelier case, makes each `EX 6` last an hour. |
+| Once the true time is known, the cell moves its deadlines on by its lag, and answers no roll call until then. | This would mend it, and a clock that stood still too. A life must then say that its time was relative, or `EXPIREAT` moves as well. It also needs a walk of the whole store that survives restarts. |
 
 **Test.** The mesh's `clocks::known_bug_a_fast_clock_that_is_set_right_while_the_machine_is_off_leaves_the_cell_behind`.

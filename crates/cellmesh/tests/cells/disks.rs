@@ -457,7 +457,6 @@ async fn with_like_names() -> Result<Cluster> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the conflict names the wrong cell")]
 async fn a_conflict_names_its_writer_among_cells_with_like_names() {
     let conflicts = async {
         let cluster = with_like_names().await?;

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use itertools::Either;
+use itertools::{Either, Itertools};
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Serialize, Serializer};
 use smallvec::SmallVec;
@@ -20,6 +20,7 @@ impl Actor {
     pub const ROUND: Self = Self(0);
 
     const CELL_MASK: u64 = u64::MAX << 44;
+    const TWIN_MASK: u64 = u64::MAX << 36;
 
     /// An actor from random bits.
     pub fn from_random(bits: u64) -> Self {
@@ -40,6 +41,22 @@ impl Actor {
     /// Whether [`Actor::of_cell`] made it for this cell. It is wrong for one other name in a million.
     pub fn is_of(self, cell: &CellId) -> bool {
         (self.0 ^ Self::of_cell(cell, 0).0) & Self::CELL_MASK == 0
+    }
+
+    /// A new actor of a *twin*: a cell for whose actors [`Actor::is_of`] holds of another cell too. It has 8 more bits of the name.
+    pub fn of_twin(cell: &CellId, random_bits: u64) -> Self {
+        Self::from_random(xxh3_64(cell.as_str().as_bytes()) & Self::TWIN_MASK | random_bits & !Self::TWIN_MASK)
+    }
+
+    /// Whether it has all the bits that [`Actor::of_twin`] takes from this name.
+    pub fn is_of_twin(self, cell: &CellId) -> bool {
+        Self::of_twin(cell, self.0) == self
+    }
+
+    /// Its cell among these, unless it does not tell which.
+    pub fn writer<'a>(self, cells: impl Iterator<Item = &'a CellId>) -> Option<&'a CellId> {
+        let alike = cells.filter(|cell| self.is_of(cell)).exactly_one();
+        alike.or_else(|twins| twins.filter(|cell| self.is_of_twin(cell)).exactly_one()).ok()
     }
 }
 

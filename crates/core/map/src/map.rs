@@ -91,6 +91,11 @@ impl Map {
         generation_of(self.version)
     }
 
+    /// The version at which this generation began.
+    pub fn founded_at(&self) -> Version {
+        self.generation() << GENERATION_SHIFT
+    }
+
     /// Starts the next generation with these voters. Its versions beat all that the lost majority may have made.
     pub fn refound(&mut self, voters: Vec<CellId>) {
         self.version = (self.generation() + 1) << GENERATION_SHIFT;

@@ -264,9 +264,16 @@ impl Local {
         uptime <= self.now.uptime
     }
 
+    /// Whether the map has a cell whose actors could be taken for this one's.
+    pub fn has_twin(&self) -> bool {
+        let is_alike = |other: &CellId| other != self.name() && Actor::of_cell(other, 0).is_of(self.name());
+        self.map().is_some_and(|map| map.cells().any(|cell| is_alike(cell.name())))
+    }
+
     /// Makes all later writes in the name of a new actor.
     pub fn renew_actor(&mut self) {
-        let actor = Actor::of_cell(&self.name().clone(), self.random());
+        let make = if self.has_twin() { Actor::of_twin } else { Actor::of_cell };
+        let actor = make(&self.name().clone(), self.random());
         self.replica.renew_actor(actor);
         self.notebook.state.actors.push(actor);
     }

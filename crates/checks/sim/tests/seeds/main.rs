@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 
 use cellmesh_crdt::planted::{self, Bug};
-use cellmesh_sim::{FIRST_WATCHED_SEED, KNOWN_CASES, KnownCase, Script, run};
+use cellmesh_sim::{FIRST_STORY_SEED, FIRST_WATCHED_SEED, KNOWN_CASES, KnownCase, Script, run};
 use rayon::prelude::*;
 
 const SEEDS: u64 = 1000;
 const WATCHED_SEEDS: u64 = 100;
+const STORY_SEEDS: u64 = 200;
 /// Any change to the code shifts a run's timing, so each known case runs with this many.
 const TIMINGS: u64 = 16;
 /// A case that only one timing in ten takes down its path goes on until one has. Each of those must pass too.
@@ -48,6 +49,21 @@ fn consumers_subscribers_and_stock_end_right_in_the_first_watched_seeds() {
     };
     let seeds = (FIRST_WATCHED_SEED..FIRST_WATCHED_SEED + WATCHED_SEEDS).into_par_iter();
     assert!(seeds.filter(|seed| issues_stock(*seed)).count() > 0);
+}
+
+#[test]
+fn keys_with_real_lives_end_with_the_right_values_in_the_first_story_seeds() {
+    let probes_of = |seed| match run(&Script::from_seed(seed), false) {
+        Ok(report) => report.probes.into_keys(),
+        Err(failure) => panic!("seed {seed}: {failure}"),
+    };
+    let seeds = (FIRST_STORY_SEED..FIRST_STORY_SEED + STORY_SEEDS).into_par_iter();
+    let reached: BTreeSet<_> = seeds.flat_map_iter(probes_of).collect();
+    for probe in
+        ["sim: a courier brought news", "sim: a story kept marks beside a short life", "rounds: deleted an expired key"]
+    {
+        assert!(reached.contains(probe), "no seed reaches `{probe}`");
+    }
 }
 
 #[test]

@@ -58,7 +58,8 @@ pub(crate) struct Roster {
     is_unwritable: bool,
     /// The map at the last poll.
     map: Option<Arc<Map>>,
-    has_noted_restore: bool,
+    /// Whether this run began on an old disk or a copy.
+    pub has_noted_restore: bool,
     /// The run that found damage, until the loss is accepted.
     damaged_run: Option<Actor>,
     has_noted_dropped: bool,

@@ -1,7 +1,8 @@
 //! The replicas that answer no roll call, and may yet bring a longer life: the dark ones, and those that were lost.
 //!
 //! A retired cell may be admitted, and a replaced disk restored, within the horizon. No roll call waits for either. So
-//! each home keeps the expired keys that the range had at the loss, for that much running time.
+//! each home keeps the expired keys that the range had at the loss, for that much running time. A restored home, and voters that
+//! are founded again, may have forgotten a replica, and do the same.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -51,25 +52,28 @@ struct Loss {
     known: Option<Vector>,
 }
 
-/// By the first position of their range, each with the uptime until which its wait has been counted.
-pub(super) struct Losses(BTreeMap<Position, (Loss, Duration)>);
+pub(super) struct Losses {
+    /// By the first position of their range, each with the uptime until which its wait has been counted.
+    by_start: BTreeMap<Position, (Loss, Duration)>,
+    has_noted_restore: bool,
+}
 
 impl Losses {
     pub fn read(replica: &Replica) -> Result<Self, NotebookError> {
         let notes = replica.notes(NOTE_PREFIX.as_bytes(), &[], usize::MAX)?;
         let losses = notes.iter().map(|(_, value)| decode::<Loss>(value, NOTE_PREFIX));
         let losses = losses.map(|loss| loss.map(|loss| (loss.stretch.start, (loss, Duration::ZERO))));
-        losses.collect::<Result<_, _>>().map(Self)
+        Ok(Self { by_start: losses.collect::<Result<_, _>>()?, has_noted_restore: false })
     }
 
     /// Notes new losses in this cell's ranges, and counts the waits. What the log refuses is tried again.
-    pub fn follow(&mut self, map: &Map, local: &Local) {
+    pub fn follow(&mut self, map: &Map, is_restored: bool, local: &Local) {
         let (horizon, uptime) = (local.config.rounds.horizon, local.now.uptime);
-        let ranges = local.listed.iter().map(|stretch| map.range_at(stretch.start)).filter(|range| range.wiped > 0);
-        let mut changed = Vec::new();
+        let ranges = local.listed.iter().map(|stretch| map.range_at(stretch.start));
+        let (is_newly_restored, mut changed) = (is_restored && !self.has_noted_restore, Vec::new());
         for range in ranges {
-            let (stretch, wiped) = (range.stretch, range.wiped);
-            match self.of(range) {
+            let (stretch, wiped) = (range.stretch, last_loss(map, range));
+            match self.of(map, range).filter(|_| !is_newly_restored) {
                 Some((loss, _)) if loss.waited >= horizon && loss.known.is_some() => {
                     changed.push(Loss { stretch, known: None, ..*loss })
                 }
@@ -78,10 +82,11 @@ impl Losses {
                 }
                 Some((loss, _)) if loss.stretch != stretch => changed.push(Loss { stretch, ..loss.clone() }),
                 Some(_) => {}
+                None if wiped == 0 && !is_newly_restored => {}
                 None => changed.push(Loss { stretch, wiped, waited: Duration::ZERO, known: None }),
             }
         }
-        self.save(changed, local);
+        self.has_noted_restore |= self.save(changed, local) && is_restored;
     }
 
     /// The absent replicas of a range whose roll call has just been settled.
@@ -90,8 +95,8 @@ impl Losses {
             |cell| reports.get(range, cell).is_some_and(|it| Some(it.roll_call) == range.rounds.roll_call);
         let dark = range.members().iter().map(|member| &member.cell).filter(|cell| !has_answered(cell));
         let mut absent = Absent { cells: dark.cloned().collect(), ..Absent::default() };
-        let loss = self.of(range).map(|(loss, _)| loss.clone());
-        if range.wiped > 0 && loss.as_ref().is_none_or(|loss| loss.waited < local.config.rounds.horizon) {
+        let loss = self.of(map, range).map(|(loss, _)| loss.clone());
+        if loss.as_ref().map_or(last_loss(map, range) > 0, |loss| loss.waited < local.config.rounds.horizon) {
             absent.time_left = local.config.rounds.horizon - loss.as_ref().map_or(Duration::ZERO, |loss| loss.waited);
             let known = loss.as_ref().and_then(|loss| loss.known.clone());
             absent.lost = known.unwrap_or_else(|| local.replica.latest(&range.span()).0.most(&range.span()));
@@ -104,22 +109,30 @@ impl Losses {
     }
 
     /// The loss of this range, or of the one that it was split from.
-    fn of(&self, range: &Range) -> Option<&(Loss, Duration)> {
-        let (_, found) = self.0.range(..=range.stretch.start).next_back()?;
-        (found.0.stretch.end >= range.stretch.end && found.0.wiped == range.wiped).then_some(found)
+    fn of(&self, map: &Map, range: &Range) -> Option<&(Loss, Duration)> {
+        let (_, found) = self.by_start.range(..=range.stretch.start).next_back()?;
+        (found.0.stretch.end >= range.stretch.end && found.0.wiped == last_loss(map, range)).then_some(found)
     }
 
-    fn save(&mut self, losses: Vec<Loss>, local: &Local) {
+    /// Returns whether there were any, and the log took them.
+    fn save(&mut self, losses: Vec<Loss>, local: &Local) -> bool {
         let name = |start: &Position| format!("{NOTE_PREFIX}{start}").into();
-        let within = |loss: &Loss| self.0.range(loss.stretch.start..=loss.stretch.end).map(|(start, _)| *start);
+        let within = |loss: &Loss| self.by_start.range(loss.stretch.start..=loss.stretch.end).map(|(start, _)| *start);
         let replaced = losses.iter().flat_map(|loss| within(loss).filter(|start| *start != loss.stretch.start));
         let replaced = Vec::from_iter(replaced);
         let removals = replaced.iter().map(|start| Note { name: name(start), value: None });
         let notes =
             losses.iter().map(|loss| Note { name: name(&loss.stretch.start), value: Some(encode(loss).into()) });
-        if !losses.is_empty() && local.replica.put_notes(removals.chain(notes).collect()).is_ok() {
-            replaced.iter().for_each(|start| _ = self.0.remove(start));
-            self.0.extend(losses.into_iter().map(|loss| (loss.stretch.start, (loss, local.now.uptime))));
+        let is_saved = !losses.is_empty() && local.replica.put_notes(removals.chain(notes).collect()).is_ok();
+        if is_saved {
+            replaced.iter().for_each(|start| _ = self.by_start.remove(start));
+            self.by_start.extend(losses.into_iter().map(|loss| (loss.stretch.start, (loss, local.now.uptime))));
         }
+        is_saved
     }
+}
+
+/// The version at which the range last lost a replica or the voters were founded again, or 0.
+fn last_loss(map: &Map, range: &Range) -> Version {
+    range.wiped.max(map.founded_at())
 }

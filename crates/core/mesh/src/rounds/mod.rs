@@ -156,7 +156,7 @@ impl Collection {
         let Some(map) = local.own_map() else { return };
         self.exposure.follow(&local.replica, local.listed.iter().map(|stretch| map.range_at(stretch.start)));
         if local.is_core() {
-            self.losses.follow(&map, local);
+            self.losses.follow(&map, roster.has_noted_restore, local);
         }
         self.reports.answer_roll_calls(&map, &self.exposure, sure_ms, local);
         self.reports.pass_reports_on(&map, local);

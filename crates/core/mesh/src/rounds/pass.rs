@@ -195,7 +195,7 @@ impl Pass {
                             .filter(|bytes| *bytes <= local.config.rounds.spared_bytes);
                         self.spared_bytes = spared_bytes.unwrap_or(self.spared_bytes);
                         let settled_ms = before_ms.saturating_sub(spared_bytes.map_or(0, |_| horizon_ms));
-                        // A deadline that was set in the past is stored as 0, and does not tell its age.
+                        // A key that is due at 0 does not tell its age.
                         if spared_bytes.is_none() || (1..settled_ms).contains(&at_ms) {
                             probe!("rounds: deleted an expired key");
                             next = delete_some_expired(key, settled_ms, from);

@@ -1,8 +1,9 @@
-//! Keys of one name that the core and a dark cell have each made, with different lives.
+//! Longer lives at a dark cell, for keys that the core cannot know it to have.
 
 use std::time::Duration;
 
 use cellmesh_crdt::Key;
+use cellmesh_map::Change;
 use cellmesh_mesh::RoundsConfig;
 use cellmesh_replica::Access;
 use cellmesh_types::testing::show;
@@ -65,4 +66,32 @@ fn known_bug_keys_that_were_made_apart_lack_the_longer_life_beyond_the_budget() 
     let rounds = RoundsConfig { spared_bytes: 1_000, ..RoundsConfig::default() };
     let [_, whole] = count_apart(100, rounds, Duration::from_mins(5));
     assert!(whole == 100, "{} keys lack the longer life", 100 - whole);
+}
+
+#[test]
+fn a_core_that_has_forgotten_a_hold_keeps_the_expired_keys_that_the_ship_may_have() {
+    const KEY: &str = "{east}permit";
+    for is_founded_again in [false, true] {
+        let mut world = World::new(1, 1, &[field("ship", &[])]);
+        run(&mut world, "c0", ["SADD", KEY, "old"]);
+        run(&mut world, "c0", ["EXPIRE", KEY, "60"]);
+        let (backup, map) = (world.backup("c0"), world.map.clone());
+        world.propose("c0", Change::Hold("ship".into(), "{east}".parse().unwrap())).unwrap();
+        world.settle();
+        world.dark.insert("ship".into());
+        assert_eq!(run(&mut world, "ship", ["EXPIRE", KEY, "1000000"]), "1");
+        world.map = map;
+        match is_founded_again {
+            true => world.map.refound(vec!["c0".into()]),
+            false => world.cell("c0").place += 1,
+        }
+        world.start_on("c0", backup);
+        world.run_for(Duration::from_mins(1));
+        world.restart("c0");
+        world.run_for(Duration::from_mins(6));
+        assert!(with_key(&mut world, "c0", KEY, |key| key.unit(EXPIRY_UNIT).is_some()), "the key was deleted");
+        world.dark.clear();
+        world.run_for(Duration::from_mins(2));
+        assert_eq!(run(&mut world, "c0", ["SISMEMBER", KEY, "old"]), "1");
+    }
 }

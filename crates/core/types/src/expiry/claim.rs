@@ -18,6 +18,8 @@ pub(super) struct Claim {
     pub first_sequence: u64,
     pub last: Dot,
     pub is_open: bool,
+    /// When its line began, if a release up to 0.3 said so.
+    pub began_ms: Option<u64>,
 }
 
 /// What a claim says of its writes.
@@ -58,17 +60,24 @@ impl Claim {
         let closed_at =
             postcard::from_bytes(part).ok().map(|(actor, _slot, sequence): (_, u32, _)| Dot { actor, sequence });
         let last = closed_at.unwrap_or(version.dot);
+        let form = postcard::from_bytes::<u64>(rest).ok();
         let record = Record {
             part: part.clone(),
             dot: version.dot,
             end_ms: at_ms.unwrap_or(NEVER),
             writes: [(first_sequence, last)].into_iter().collect(),
             held: [(first_sequence, last)].into_iter().collect(),
-            is_dated: postcard::from_bytes::<u64>(rest) == Ok(DATED),
+            is_dated: form == Some(DATED),
             named,
             roots,
         };
-        Some(Self { record, first_sequence, last, is_open: closed_at.is_none() })
+        Some(Self {
+            record,
+            first_sequence,
+            last,
+            is_open: closed_at.is_none(),
+            began_ms: form.filter(|form| *form > DATED),
+        })
     }
 
     /// The names that an actor's open claims can have.

@@ -23,13 +23,14 @@ use super::stretches::Stretches;
 pub(super) type Ends = SmallVec<[(u64, Stretches); 1]>;
 
 pub(super) fn work_out(lives: &[Life], claims: &[Claim], lapses: &[Lapse]) -> Ends {
-    let claims = || claims.iter().filter(|claim| !claim.is_spared()).map(|claim| &claim.record);
+    let timed_claims = || claims.iter().filter(|claim| !claim.is_spared());
+    let claims = || timed_claims().map(|claim| &claim.record);
     let mut kept = Ends::new();
     let mut has_all_but: Option<&Stretches> = None;
     for life in lives.iter().sorted_by_key(|life| std::cmp::Reverse(life.record.end_ms)) {
         // A longer life has mostly kept all that this one could.
         if has_all_but.is_none_or(|past| !life.past.writes.covers(past)) {
-            let (writes, is_all) = kept_by(life, lives, claims(), lapses);
+            let (writes, is_all) = kept_by(life, lives, timed_claims(), lapses);
             has_all_but = has_all_but.or(is_all.then_some(&life.past.writes));
             kept.push((life.record.end_ms, writes));
         }
@@ -44,7 +45,10 @@ pub(super) fn work_out(lives: &[Life], claims: &[Claim], lapses: &[Lapse]) -> En
     kept.extend(claimed_until);
     let mut ends = latest(kept.iter().map(|(end_ms, writes)| (*end_ms, writes)).chain(others));
     for life in lives.iter().sorted_by_key(|life| life.record.end_ms) {
-        let is_within = |end_ms: &u64| (life.began_ms.max(LONG_AGO_MS + 1)..life.record.end_ms).contains(end_ms);
+        // Releases up to 0.3 left a claim of another line its own time.
+        let is_shared = |end_ms: u64| !life.is_of_0_3 || lives.iter().any(|other| other.record.end_ms == end_ms);
+        let span_ms = life.began_ms.max(LONG_AGO_MS + 1)..life.record.end_ms;
+        let is_within = |end_ms: &u64| span_ms.contains(end_ms) && is_shared(*end_ms);
         if ends.iter().any(|(end_ms, _)| is_within(end_ms)) {
             let moved = |end_ms: &u64| if is_within(end_ms) { life.record.end_ms } else { *end_ms };
             ends = latest(ends.iter().map(|(end_ms, writes)| (moved(end_ms), writes)));
@@ -80,7 +84,7 @@ pub(super) fn latest<'a>(offers: impl Iterator<Item = (u64, &'a Stretches)>) -> 
 fn kept_by<'a>(
     life: &Life,
     lives: &'a [Life],
-    claims: impl Iterator<Item = &'a Record>,
+    claims: impl Iterator<Item = &'a Claim>,
     lapses: &'a [Lapse],
 ) -> (Stretches, bool) {
     let (past, began_ms) = (&life.past, life.began_ms);
@@ -128,12 +132,14 @@ fn kept_by<'a>(
         }
     }
     let (mut is_all, count) = (lives_left.is_empty() && lapses_left.is_empty(), kept.len());
-    for claim in claims {
+    for Claim { record: claim, began_ms: claim_began_ms, .. } in claims {
         let is_under = |record: &&Record| match record.roots.is_empty() {
             true => claim.named.iter().any(|named| record.writes.has(*named) && !past.writes.has(*named)),
             false => claim.is_in_line(&record.roots),
         };
-        match kept[..count].iter().any(is_under) || held.meets(&claim.held) {
+        // Those releases let a claim of another line share only a life that was older.
+        let is_older = life.is_of_0_3 && claim_began_ms.is_some_and(|ms| began_ms < ms) && past.ended_ms < claim.end_ms;
+        match kept[..count].iter().any(is_under) || held.meets(&claim.held) || is_older {
             true => kept.push(claim),
             false => is_all = false,
         }

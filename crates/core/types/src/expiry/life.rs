@@ -34,6 +34,8 @@ pub(super) struct Life {
     pub past: Past,
     /// When its line began. It is the version's time.
     pub began_ms: u64,
+    /// When it was set, if its time had passed by then and so is not stored. Otherwise 0.
+    pub cut_at_ms: u64,
     /// Whether a release up to 0.3 set it. Those did not say what the key held, nor what a `PERSIST` saw.
     pub is_of_0_3: bool,
 }
@@ -48,6 +50,7 @@ pub(super) struct NewLife {
     pub latest_ms: u64,
     pub origin: Option<Dot>,
     pub past: Past,
+    pub cut_at_ms: u64,
 }
 
 impl NewLife {
@@ -58,7 +61,7 @@ impl NewLife {
         let held =
             self.held.iter().map(|(first, last)| (stored(first), Dot { sequence: stored(last.sequence), ..last }));
         let held = if self.held.firsts().all(|first| first.is_pending()) { Held::new() } else { held.collect() };
-        let whole = payload::encode(&(start, held, self.origin, latest_ms, &self.past));
+        let whole = payload::encode(&(start, held, self.origin, latest_ms, &self.past, self.cut_at_ms));
         let zeros = whole.iter().rev().take(LEFT_OFF.len()).take_while(|byte| **byte == 0).count();
         whole.slice(..whole.len() - zeros)
     }
@@ -71,9 +74,9 @@ impl Life {
         let (dot, (form, rest)) = (version.dot, postcard::take_from_bytes(rest).unwrap_or((0, &[])));
         let all_seen: Stretches = seen.iter().copied().chain([dot]).map(up_to).collect();
         let (is_of_0_3, rest) = (![DATED, UNDATED].contains(&form), payload::join(&[rest, &LEFT_OFF]));
-        let (held, origin, latest_ms, past): (Held, Option<Dot>, u64, Past) = match is_of_0_3 {
+        let (held, origin, latest_ms, past, cut_at_ms): (Held, Option<Dot>, u64, Past, u64) = match is_of_0_3 {
             true => postcard::from_bytes(&rest)
-                .map(|(origin, past)| (all_seen.iter().collect(), origin, form, past))
+                .map(|(origin, past)| (all_seen.iter().collect(), origin, form, past, 0))
                 .ok()?,
             false => postcard::from_bytes(&rest).ok()?,
         };
@@ -93,7 +96,7 @@ impl Life {
             roots,
         };
         let latest_ms = latest_ms.max(at_ms.unwrap_or_default());
-        Some(Self { record, seen, latest_ms, origin, past, began_ms: version.time_ms, is_of_0_3 })
+        Some(Self { record, seen, latest_ms, origin, past, began_ms: version.time_ms, cut_at_ms, is_of_0_3 })
     }
 
     /// The highest dot of each actor that its setter saw.

@@ -56,6 +56,7 @@ pub(crate) fn set_deadline(
         latest_ms: times_ms.chain(at_ms).max().unwrap_or_default(),
         origin: origin.and_then(|origin| origin.write).or_else(|| lives().find_map(|life| life.origin)),
         past,
+        cut_at_ms: if at_ms == Some(LONG_AGO_MS) { clock_ms } else { 0 },
     };
     let began_ms = lives().map(|life| life.began_ms).min().unwrap_or(clock_ms);
     leaving_traces(key, |key| {
@@ -128,9 +129,10 @@ fn past(key: &mut dyn Key, survivors: &mut Option<Box<Survivors>>, replaced: &Ex
     }
     let writes = replaced.ended(clock_ms).iter().chain(anchors.into_iter().map(only)).collect();
     let is_over = |end_ms: &u64| has_passed(*end_ms, clock_ms);
-    let is_deleted = replaced.lives.iter().any(|life| replaced.end_ms(life.record.dot) == LONG_AGO_MS);
+    let cut = replaced.lives.iter().filter(|life| replaced.end_ms(life.record.dot) == LONG_AGO_MS);
+    let cuts_ms = cut.map(|life| if life.cut_at_ms == 0 { clock_ms } else { life.cut_at_ms.min(clock_ms) });
     let ends_ms = replaced.ends_ms().filter(is_over).chain(replaced.lapses.iter().map(|lapse| lapse.ended_ms));
-    let ended_ms = ends_ms.chain(is_deleted.then_some(clock_ms)).max().unwrap_or_default();
+    let ended_ms = ends_ms.chain(cuts_ms).max().unwrap_or_default();
     Past { ended_ms, restarted_ms: 0, writes }
 }
 

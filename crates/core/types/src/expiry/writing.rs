@@ -17,7 +17,11 @@ pub(crate) fn end_of_key_ms(key: &mut dyn Key, survivors: &mut Option<Box<Surviv
 }
 
 fn shown_end_ms(key: &mut dyn Key, survivors: &mut Option<Box<Survivors>>, expiry: &Expiry) -> Option<u64> {
-    coming_ms(expiry, key.clock_ms()).rfind(|end_ms| ends_anything(key, survivors, expiry, *end_ms, Values::Winning))
+    // Writes can end within a life that a release up to 0.3 set. The key still shows that life's time.
+    let (life_ms, clock_ms) = (expiry.lives.iter().map(|life| life.record.end_ms).max(), key.clock_ms());
+    let times_ms =
+        |is_within| coming_ms(expiry, clock_ms).rev().filter(move |at_ms| (Some(*at_ms) < life_ms) == is_within);
+    times_ms(false).chain(times_ms(true)).find(|end_ms| ends_anything(key, survivors, expiry, *end_ms, Values::Winning))
 }
 
 fn coming_ms(expiry: &Expiry, clock_ms: u64) -> impl DoubleEndedIterator<Item = u64> {

@@ -146,6 +146,14 @@ fn what_had_ended_is_deleted_once_it_is_settled() {
 }
 
 #[test]
+fn a_deadline_in_the_past_waits_for_reports_from_after_it_was_set() {
+    let [mut a, b, _] = play("a: SADD k m; merge; wait 5; b: PERSIST k; a: EXPIRE k 0");
+    a.with_key("k", |key| delete_expired(key, START_MS + 1_000));
+    a.hear(&b);
+    assert_eq!(a.run("SMEMBERS k"), "[m]");
+}
+
+#[test]
 fn a_key_that_never_stops_starting_anew_loses_its_earlier_lives() {
     let [mut a, ..] = cells::<3>();
     for second in 0..100 {
@@ -334,6 +342,23 @@ fn a_stored_life_spares_no_write_that_its_cell_saw_end() {
         key.put(EXPIRY_UNIT, &[0; 3], 0, postcard::to_stdvec(&lapse).unwrap().into());
         key.put(EXPIRY_UNIT, b"", START_MS, postcard::to_stdvec(&persist).unwrap().into());
     });
+    assert_eq!(b.run("SMEMBERS k"), "[new]");
+}
+
+/// The records are those of 0.3.0: a write under a life that `DEL` removed, and a later life that began before it ended.
+#[test]
+fn a_stored_life_brings_back_no_write_that_had_its_own_end() {
+    let [_, mut b, _] = play("a: TTL k; a: SADD k expired; b: SADD k new; merge");
+    let life = Dot { actor: Actor(1), sequence: 1 };
+    let claim = (Some(START_MS + 8_000), 2_u64, vec![life], vec![life], START_MS);
+    let later_life = (Some(START_MS + 1_000_000), Vec::<Dot>::new(), Vec::<Dot>::new());
+    b.with_key("k", |key| {
+        let name = postcard::to_stdvec(&(Actor(1), 0_u32, 2_u64)).unwrap();
+        key.put(EXPIRY_UNIT, &name, 0, postcard::to_stdvec(&claim).unwrap().into());
+        key.put(EXPIRY_UNIT, b"", START_MS + 20, postcard::to_stdvec(&later_life).unwrap().into());
+    });
+    assert_eq!([b.run("SMEMBERS k"), b.run("TTL k")], ["[expired, new]", "1000"]);
+    b.clock_ms += 9_000;
     assert_eq!(b.run("SMEMBERS k"), "[new]");
 }
 

@@ -16,6 +16,7 @@ struct Event {
     end_ms: u64,
     /// For a life, when the first of those was set that it goes on from.
     began_ms: u64,
+    set_ms: u64,
     /// For a life, the first ones of all that it goes on from.
     roots: u64,
     /// The steps that its cell had heard of, and those of them that had not ended there.
@@ -92,7 +93,7 @@ fn end_ms(event: &Event, events: &[Event]) -> u64 {
 fn note_lapse(life: &mut Event, known: &[Event], now_ms: u64) {
     let lapsed = || standing(known).filter(|it| it.heard & !it.live != 0);
     let ends_ms = known.iter().map(|it| end_ms(it, known)).filter(|end_ms| *end_ms < now_ms);
-    let deleted_ms = standing(known).any(|it| end_ms(it, known) == 0).then_some(now_ms);
+    let deleted_ms = standing(known).filter(|it| end_ms(it, known) == 0).map(|it| it.set_ms);
     let last_ms = ends_ms.chain(deleted_ms).chain(lapsed().map(|it| it.lapsed_ms[0])).max().unwrap_or(0);
     let earlier_ms = lapsed().flat_map(|it| it.lapsed_ms).filter(|end_ms| *end_ms < last_ms).max().unwrap_or(0);
     let earlier = lapsed().map(|it| if it.lapsed_ms[0] < last_ms { it.heard & !it.live } else { it.earlier });
@@ -122,8 +123,14 @@ fn shows_what_the_rule_gives(steps: &[Step], deletes: bool) -> Verdict {
         let live = |known: &[Event], now_ms| bits(known.iter().filter(|it| end_ms(it, known) >= now_ms));
         if let Step::Add(here, _) | Step::Expire(here, _) | Step::Persist(here) = step {
             let known = known(heard[here], &events);
-            let mut event =
-                Event { bit, last_word: bit, heard: heard[here], live: live(&known, now_ms), ..Event::default() };
+            let mut event = Event {
+                bit,
+                set_ms: now_ms,
+                last_word: bit,
+                heard: heard[here],
+                live: live(&known, now_ms),
+                ..Event::default()
+            };
             let shown = Vec::from_iter(known.iter().filter(|it| !it.is_life && event.live & it.bit != 0));
             let deadline_ms = shown.iter().map(|it| end_ms(it, &known)).filter(|end_ms| *end_ms != NEVER).min();
             let line;

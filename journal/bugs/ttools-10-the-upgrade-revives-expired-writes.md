@@ -1,0 +1,14 @@
+# The upgrade from 0.3.0 brought expired writes back
+
+**Found** by the tester of the tools, who compared 5,800 histories on both releases and on an upgraded cell.
+
+**How it showed.** Under 0.3.0, `SET n 200 EX 9999` ‖ an `INCR` under the old deadline gave 200 once that had passed. After the upgrade it gave 201.
+
+**Cause.** A life now keeps every write that would end within it. 0.3.0 kept a write of another line only if the life was older than that line, and its stored lives
+were read by the new rule.
+
+**Fix.** A life that an earlier release set keeps such writes by that release's rule. `TTL` still shows the life's time.
+
+**Test.** `longer_lives::a_stored_life_brings_back_no_write_that_had_its_own_end`.
+
+**Cost.** Until such a key gets a new life, a write of it can end before the time that `TTL` shows, as it did in 0.3.0.

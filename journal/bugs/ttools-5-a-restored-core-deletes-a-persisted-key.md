@@ -1,0 +1,17 @@
+# A restored core deleted a key that a dark ship had made permanent
+
+**Found** by the tester of the tools.
+
+**How it showed.** The depots were backed up, and a ship was then given a hold, went dark and ran `PERSIST`. The depots were restored, and the old deadline
+passed. When the ship returned, the key was gone everywhere, and nothing listed it.
+
+**Cause.** The restored map did not list the ship, so no roll call waited for it. Keys were kept for a lost replica only if the map said that one was lost.
+
+**Fix.** A home that starts on an old disk or a copy keeps the keys that it has then for the horizon, as after a lost replica. Every home does so after the
+voters are founded again.
+
+**Test.** The mesh's `made_apart::a_core_that_has_forgotten_a_hold_keeps_the_expired_keys_that_the_ship_may_have`.
+
+**Cost.** Those keys stay stored for up to the horizon after they expire.
+
+**Limits.** A snapshot of a device that nothing gives away is not noticed. A range that then moves to a home that was not restored does not wait there.
