@@ -15,3 +15,7 @@ voters are founded again.
 **Cost.** Those keys stay stored for up to the horizon after they expire.
 
 **Limits.** A snapshot of a device that nothing gives away is not noticed. A range that then moves to a home that was not restored does not wait there.
+
+**Still open.** If the forgotten ship stays dark for longer than the horizon, a round closes without it too. A number that it has set is then off by the amount that
+`MESH CONFLICTS` lists, as after a backup that is older than the horizon. A restored core cannot know whether it has forgotten a cell, so it could wait for one only
+by never collecting again.

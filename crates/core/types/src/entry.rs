@@ -218,8 +218,11 @@ impl<'a> Entry<'a> {
         if self.survivors.take().is_some() {
             let (expiry, clock_ms) = (expiry::read(self.stored), self.clock_ms());
             expiry::delete_ended(self.stored, &expiry, clock_ms);
-            (self.tags, self.expiry) = (index::tags(self.stored), None);
-            if std::mem::take(&mut self.is_writing) {
+            self.tags = index::tags(self.stored);
+            // The command may have removed all that the deadline covered, and is still under it.
+            if let Some(before) = &self.expiry {
+                self.expiry = Some(Rc::new(before.read_again(self.stored)));
+            } else if std::mem::take(&mut self.is_writing) {
                 self.begin_write();
             }
         }

@@ -320,6 +320,17 @@ fn a_deadline_takes_no_edit_from_a_text_that_outlives_it() {
 }
 
 #[test]
+fn a_document_that_started_anew_keeps_its_deadline_when_it_is_replaced() {
+    let writes = [r#"JSON.SET k $ {"c":1}"#, "JSON.CLEAR k $", "JSON.MERGE k $ 5"];
+    for (old, write) in [r#"JSON.SET k $ {"a":1}"#, "SADD k m"].into_iter().cartesian_product(writes) {
+        play(&format!(
+            r#"a: {old}; a: EXPIRE k 1; wait 2; a: JSON.MERGE k $ {{"b":1}}; a: EXPIRE k 500; a: {write};
+               all: TTL k = 500; wait 501; all: EXISTS k = 0"#
+        ));
+    }
+}
+
+#[test]
 fn a_set_of_many_members_has_the_same_lives() {
     let many = |prefix: &str| (0..40).map(|index| format!("{prefix}{index}")).join(" ");
     let day = |cell: &str, name: &str| format!("{cell}: SADD k {}; {cell}: EXPIRE k 6; {cell}: EXPIRE k 6", many(name));
