@@ -15,7 +15,7 @@ and the longer life had seen none of them.
 
 **Cause.** A life kept such data only if both held a write in common, so that the keeper could delete it while a cell was dark.
 
-**Fix.** [The rule](../the-rule-for-deadlines.md) no longer asks what the keeper may delete. A longer life keeps any concurrent one, and what lapsed while it ran.
+**Fix.** [The rule](../the-rule-for-deadlines.md) no longer asks what the keeper may delete. A longer life keeps any concurrent one, and what lapsed while it ran, but for [earlier windows](tvalues-1-an-old-window-comes-back.md).
 The keeper leaves these keys for a dark cell too, but only 1 MiB of them in a range, each for the horizon. Within those bounds the longer life wins, and it
 does not matter when the keeper passed.
 
@@ -40,4 +40,4 @@ and `an_endless_life_keeps_all_that_its_cell_had_not_seen_end`. The mesh's `made
 `known_bug_keys_that_were_made_apart_lack_the_longer_life_beyond_the_budget` shows the rest.
 
 **Cost.** Up to 1 MiB for each range with a dark replica, which each deleting walk reads again. A lapse names its earlier writes, at about 12 B a writer, and a
-run keeps one more notch. When two rate limits meet, the window that is running also counts the other cell's last one.
+run keeps one more notch. When two rate limits meet, the window that is running also counts the other cell's that overlap it.

@@ -10,6 +10,9 @@
 
 **Fix.** That write now swaps the life for a lapse, which names only committed dots. So `old` stays stored and hidden, for a longer life to keep.
 
+The tester of values then showed the rest with a plain pipeline, whose writes to one key share a dot too. Such a streak now ends at a deadline in the past:
+the session's `commands::a_deadline_in_the_past_shares_no_record_with_the_pipelined_writes_after_it`.
+
 **Still open.** A member that the same transaction wrote *before* the `EXPIRE` has the dot of those after it, and is deleted. So is a string or a document.
 No record of dots can tell the two apart. A second dot for one transaction would change the log and tokens' receipts, and was not tried.
 

@@ -33,7 +33,10 @@ mod value;
 pub use command::{Command, KeyNames};
 pub use copy::KeyCopy;
 pub use events::events;
-pub use expiry::{EXPIRY_UNIT, LONG_BEFORE, deadline_ms, delete_expired, delete_some_expired, key_rests_on, rests_on};
+pub use expiry::{
+    EXPIRY_UNIT, LONG_BEFORE, deadline_ms, delete_expired, delete_some_expired, is_ended_by_this_write, key_rests_on,
+    rests_on,
+};
 pub use glob::{check_pattern, glob_matches};
 pub use index::derive;
 pub use inspect::{Conflict, KeyInfo, conflicts, key_info, kind_of};

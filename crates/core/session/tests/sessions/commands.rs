@@ -133,3 +133,16 @@ fn pipelined_writes_to_one_key_share_a_record_and_reply_as_they_would_alone() {
     assert_eq!(world.receive(client, commands.len()), "1; 2; 7; -WRONGTYPE; 1; 1; 0; -ERR; 1; 1");
     assert_eq!(world[FIELD].replica.last_dot().sequence, 3);
 }
+
+/// Under one dot, the writes before the deadline would have to be deleted, and no longer life could keep them.
+#[test]
+fn a_deadline_in_the_past_shares_no_record_with_the_pipelined_writes_after_it() {
+    let (mut world, mut requests) = (World::new(), Vec::new());
+    for command in ["INCR #", "INCR #", "INCR #", "EXPIRE # 0", "INCR #", "INCR #"] {
+        write_request(&command.replace('#', "{own}k").split(' ').collect_vec(), &mut requests);
+    }
+    let client = world.connect(FIELD);
+    world.send_bytes(client, &requests);
+    assert_eq!(world.receive(client, 6), "1; 2; 3; 1; 1; 2");
+    assert_eq!(world[FIELD].replica.last_dot().sequence, 4);
+}

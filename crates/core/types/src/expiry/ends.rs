@@ -6,7 +6,7 @@
 //! 4. If that time falls within a life, it ends with that life.
 //!
 //! Records are about the same key if they held a write in common, or each did with a third. So is another life, unless
-//! this one's setter saw its line end, and a lapse, as far as it ended after this life began.
+//! this one's setter saw its line end or both are dated and it had ended before, and a lapse, as far as it ended after this life began.
 
 use cellmesh_crdt::probe;
 use itertools::Itertools;
@@ -89,8 +89,13 @@ fn kept_by<'a>(
 ) -> (Stretches, bool) {
     let (past, began_ms) = (&life.past, life.began_ms);
     let keeps_all = life.is_of_0_3 && !life.has_time();
+    // Whether the keeper has deleted a cell's earlier windows must not matter, so this goes by what the keys hold.
+    let is_earlier_window = |other: &Life| {
+        let are_dated = life.record.is_dated && other.record.is_dated;
+        are_dated && life.has_time() && other.record.end_ms.max(other.cut_at_ms) < began_ms
+    };
     let is_kept_anyway = |other: &Life| match (life.is_of_0_3 && other.is_of_0_3, other.record.end_ms) {
-        (false, _) => !other.record.roots.iter().any(|root| past.writes.has(*root)),
+        (false, _) => !is_earlier_window(other) && !other.record.roots.iter().any(|root| past.writes.has(*root)),
         (true, LONG_AGO_MS) => true,
         // Those releases gave a key one deadline, but for a life that had ended before the other's cell started anew.
         (true, end_ms) => {

@@ -411,6 +411,14 @@ fn a_longer_life_keeps_what_ended_within_it_though_the_other_cell_set_a_new_life
 }
 
 #[test]
+fn a_rate_limit_leaves_out_the_window_that_had_ended_at_an_idle_cell() {
+    for count in 0..3 {
+        let windows = "a: INCR k; a: EXPIRE k 6; wait 7; ".repeat(count);
+        play(&format!("b: INCRBY k 100; b: EXPIRE k 6; wait 7; {windows}a: INCR k; a: EXPIRE k 60; all: GET k = 1"));
+    }
+}
+
+#[test]
 fn rate_limits_that_ran_apart_share_only_the_windows_that_overlap() {
     let window = "a: INCR k; a: EXPIRE k 6; wait 3; b: INCRBY k 100; b: EXPIRE k 6; wait 4; ";
     for count in 1..10 {
