@@ -9,7 +9,7 @@ use super::life::Life;
 use super::record::{NEVER, Record};
 use super::retired::{Retired, holds_notes};
 use super::stretches::Stretches;
-use super::{EXPIRY_UNIT, Expiry, LONG_AGO_MS, has_passed, read};
+use super::{EXPIRY_UNIT, Expiry, has_passed, read};
 
 /// Makes a change that may remove records, and then writes what they must leave.
 pub(crate) fn leaving_traces(key: &mut dyn Key, change: impl FnOnce(&mut dyn Key)) {
@@ -81,10 +81,10 @@ pub(super) fn keep_ends(key: &mut dyn Key, before: &Expiry, is_chosen: impl Fn(u
             ends.flat_map(|(_, writes)| writes.iter()).collect()
         };
         let loose = if *end_ms == NEVER { ending.common(&listed(false)) } else { ending.without(&listed(true)) };
-        // A claim cannot be endless, so it names a life that is.
+        // A claim cannot be endless, so it ends within a life that is.
         let endless = after.lives.iter().find(|life| *end_ms == NEVER && !life.has_time());
         let terms = match endless {
-            Some(life) => Terms { is_dated: true, ..Terms::of(&life.record, LONG_AGO_MS) },
+            Some(life) => Terms { is_dated: true, ..Terms::of(&life.record, life.began_ms) },
             None => Terms { end_ms: *end_ms, is_dated: true, ..Terms::default() },
         };
         for stretch in loose.iter().filter(|(_, last)| !last.is_pending()) {

@@ -109,7 +109,14 @@ pub(crate) fn claim(key: &mut dyn Key, expiry: &Expiry) {
 /// A write is under each running life that ends by then. If none ends just then, it shares the claims that do.
 fn terms_under(expiry: &Expiry, end_ms: u64, clock_ms: u64) -> Terms {
     let is_under = |life: &&Record| life.end_ms == end_ms || expiry.end_ms(life.dot) <= end_ms;
-    let lives = || expiry.running_lives(clock_ms).map(|life| &life.record).filter(is_under);
+    // A life that is spent may be deleted at any time, so none is named.
+    let lives = || {
+        expiry
+            .running_lives(clock_ms)
+            .map(|life| &life.record)
+            .filter(is_under)
+            .filter(|life| !expiry.is_spent(life, clock_ms))
+    };
     let is_of_a_life = lives().any(|life| expiry.end_ms(life.dot) >= end_ms);
     let shared = expiry.claims.iter().filter(|it| !is_of_a_life && !it.is_spared() && expiry.end_ms(it.last) == end_ms);
     let records = smallvec::SmallVec::<[&Record; 2]>::from_iter(lives().chain(shared.map(|claim| &claim.record)));

@@ -150,6 +150,7 @@ fn shows_what_the_rule_gives(steps: &[Step], deletes: bool) -> Verdict {
                 event.roots = if roots == 0 { bit } else { roots };
             } else if let Some(at_ms) = deadline_ms {
                 let lives = running.filter(|it| it.end_ms == at_ms || end_ms(it, &known) <= at_ms);
+                let lives = lives.filter(|it| it.end_ms >= now_ms || it.live & !event.live == 0);
                 // If no life ends then, it shares the lives of the writes that do.
                 let is_of_a_life = lives.clone().any(|life| end_ms(life, &known) >= at_ms);
                 let shared = timed.filter(|it| !is_of_a_life && end_ms(it, &known) == at_ms);
