@@ -461,3 +461,11 @@ fn known_bug_a_longer_life_lacks_what_a_transaction_wrote_before_a_past_deadline
     assert_eq!(alone, "[3]");
     assert!(merged == "[1, 2, 3]", "what the transaction wrote first is lost");
 }
+
+/// See `journal/bugs/tvalues-3-all-windows-come-back.md`.
+#[test]
+#[should_panic(expected = "left: \"1003\"")]
+fn known_bug_a_life_that_overlaps_several_windows_keeps_those_before_it_too() {
+    let windows = ["b: INCR k; b: EXPIRE k 6"; 3].join("; wait 7; ");
+    play(&format!("b: INCRBY k 1000; b: EXPIRE k 6; wait 8; a: INCRBY k 0; a: EXPIRE k 60; {windows}; all: GET k = 3"));
+}

@@ -1,0 +1,13 @@
+# A life that overlaps several windows keeps those before it too
+
+**Open. Found** by the tester of values. 0.3.0 has it too, and it returned with the fix of [values-3](values-3-longer-life-loses-when-made-apart.md).
+
+**How it shows.** A dark ship runs ten windows of 1,000. The depot then sets a long life, and the ship runs three windows of 1. The merge gives 10,003, and not 3.
+
+**Cause.** A lapse tells only its last window from the earlier ones. A life that began within the earlier ones keeps them all.
+
+**Why it stays.** The ship cannot know when another cell's life began. To give the count from any such time on, it would need a total for each window: 259,200
+for windows of 1 s in 72 hours. With a bounded record a merge keeps too much or too little. Too little loses increments that the longer life promises
+to keep, so it keeps too much.
+
+**Test.** `longer_lives::known_bug_a_life_that_overlaps_several_windows_keeps_those_before_it_too`.
