@@ -58,7 +58,11 @@ impl Session {
         if self.is_on_cluster_port() && dot.actor == executor.replica.actor() {
             self.holding.note_keys(positions);
         }
-        executor.answered.note(writer.unwrap_or(&executor.cell), dot, positions, &self.table)
+        match writer.filter(|_| dot.actor != executor.replica.actor()) {
+            // The session's table is from before the answer, and may lack the borders of a range that has come here since.
+            Some(writer) => executor.answered.note(writer, dot, positions, &executor.table.load()),
+            None => executor.answered.note(&executor.cell, dot, positions, &self.table),
+        }
     }
 
     /// Notes a write that changed nothing here. It may be the second try of one that ran elsewhere and lost its answer, and
