@@ -25,5 +25,13 @@ not yet confirmed can come back. No format changed.
 - After a restart, a claim to more of the earlier run is just what a snapshot of the disk would meet, where offering the writes again would bring deleted data back.
   `trust::a_dark_cell_that_has_restarted_since_its_writes_were_claimed_still_hands_them_over` is expected to fail.
 - A claim that the cell's writes have overtaken by its return goes unseen. So do the writes that a linked cell sends in the moment before it hears of the claim.
+  `trust::a_dark_cell_that_has_written_more_than_was_claimed_still_hands_it_all_over` is expected to fail.
+
+Two fixes were built, run and undone.
+
+- Retracting claims to the last run too. The restarted cell's write arrived. But with no thief at all, a snapshot of a running ship brought a removed member back at the home.
+  `trust::a_snapshot_of_a_running_cell_takes_back_no_claim` now guards against that.
+- A new actor whenever a field cell loses the core. The writes of both tests arrived. But 50 blackouts with one write each left 50 entries in the range's vector instead of 1, and entries are
+  never collected, so every fleet's metadata would grow with each lost link. A thief could still claim a backlog from before the blackout, or the writes of its own dark neighbour.
 
 Closing those needs each cell to sign its dots for each span, and what earlier releases stored has no signatures. A forged round of 2^64 - 1 would still stop collection in its range; that was only read.

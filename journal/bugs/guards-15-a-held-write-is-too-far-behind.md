@@ -23,3 +23,4 @@ Renewing the reserve while the log itself was behind was tried first. It turned 
 
 **Still open.** After the fix, one run at a load average of about 390 on 32 processors refused one such write, after 3.3 s. It was not traced. Two runs on two crowded processors each broke
 `HeldKeysAreServed` with default reads that a backlog held up. So that seed has not passed on such a machine.
+`held_behind_links::a_small_held_write_is_taken_though_a_bulk_writer_is_refused` is expected to fail. It shows one way to such a refusal, and [merges-2](merges-2-a-late-worker-makes-reads-strict.md) has a test of the reads.

@@ -15,4 +15,5 @@ A list inside one ask, such as a transaction's steps, decoded to about 25 times 
 
 **Cost.** None for an honest peer.
 
-**Still open.** Knowledge that piles up from `Want` and `Need` has no bound. That was only read, and has no test.
+**Still open.** Knowledge has no bound. A home keeps each of 20,000 actors that a thief makes up, so `trust::a_thief_cannot_pile_up_knowledge_at_a_home` is expected to fail. By the code, what a link keeps of `Want` and
+`Transactions` grows likewise. No cap was built: honest vectors also grow, with each restart, and a cap that one of them reached would end that ship's sync for good.

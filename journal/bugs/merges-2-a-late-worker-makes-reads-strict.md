@@ -12,3 +12,6 @@ and `a_turn_of_reading_ahead_is_short`.
 
 **Cost.** The fetch lane has one new note, `Withdraw`. The reproduction, with 16 cells on 3 processors of a busy machine, still refused 4.3% at first and 9.7% later. Two later runs, on a machine with ten runnable threads for each processor,
 took 370 and 420 s to reach the merge, and gave no verdict. So it has not passed clearly.
+
+**Still open.** Only the worker fetches a key whose write is overdue, so its reads are refused while the worker gets no turn. `a_default_read_of_an_overdue_key_is_served_while_reading_ahead_is_held_up`
+is expected to fail. That this accounts for all of the storm's remaining refusals has not been shown.

@@ -16,5 +16,6 @@ on the way now counts.
 
 **Left.** A link that has just become far slower is paced at its old rate for up to 20 s. The first test shaped a link that was up, and failed for that reason in two runs of six. At 400 kbit/s the line's own
 queue takes half of the deadline, so under overload about half of the 20 kB values that cross are still late.
+`forwarding::few_values_that_cross_a_thin_far_link_come_too_late` may fail for that reason. In its short run, over a quarter were late in 2 of 16 tries.
 
 **Cost.** Replies go in smaller messages until a link has shown its rate.

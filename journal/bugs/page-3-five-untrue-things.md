@@ -11,3 +11,5 @@
 **Test.** `page::the_page_makes_up_no_date_no_link_and_no_refusal`, `a_retired_cells_page_says_so_until_it_is_admitted`, and one more line in `with_280_cells_a_phone_opens_on_what_needs_attention_and_a_merge_is_plotted`.
 
 **Cost.** None.
+
+**Still open.** The notice does not clear by itself. `comebacks::an_admitted_ship_whose_writes_have_arrived_has_lost_no_disk` is expected to fail.

@@ -10,4 +10,4 @@
 data would come back. That trades a crash for a wrong answer. Several entries would let a crash leave half a deletion. It needs a new
 kind of record that ends writes for good, and that later writes to the key leave for the keeper. That was not reached.
 
-**Test.** `growth::deleting_very_many_counters_stays_within_memory` is expected to fail. `PEXPIRE key 1` is the way round.
+**Test.** `growth::deleting_very_many_counters_stays_within_memory` may fail for this reason. `PEXPIRE key 1` is the way round.

@@ -509,7 +509,8 @@ async fn a_restored_depot_catches_up_while_clients_write_as_fast_as_they_can() -
     const AWAITED: &str = "the restored depot to catch up";
     let cluster = start(3, 1).await?;
     let old = cluster.back_up("core-2").await?;
-    Crates { count: 5000, size_bytes: 2000 }.write(&cluster, "core-1").await?;
+    let crates = Crates { count: 5000, size_bytes: 2000 };
+    cluster.wait_for("the crates to be taken", || crates.write(&cluster, "core-1")).await?;
     cluster.wait_until_caught_up().await?;
     let write = async |cell| -> Result<()> {
         let mut client = cluster.connect(cell).await?;

@@ -4,7 +4,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use cellmesh_harness::{CellPlan, Client, Cluster, ClusterPlan, Command, Cut, ReplyExt, Shape, command, render};
+use cellmesh_harness::{
+    CellPlan, Client, Cluster, ClusterPlan, Command, Cut, ReplyExt, Shape, command, may_fail, render,
+};
 use futures_util::future::try_join_all;
 use serde_json::Value;
 use tokio::time::{sleep, timeout};
@@ -252,10 +254,9 @@ async fn readers_that_ask_for_more_than_a_link_carries_share_it() -> Result<()> 
     Ok(())
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn most_values_that_cross_a_far_link_are_read_though_it_has_too_many_readers() -> Result<()> {
-    const CARRIED_VALUES: u64 = 300;
-    let shape = Shape { round_trip: Duration::from_millis(600), ..crate::leaving::SLOW };
+/// How many values forty readers get while a far link of this rate carries so many.
+async fn values_read_over_a_far_link(bytes_per_second: f64, carried_values: u64) -> Result<u64> {
+    let shape = Shape { round_trip: Duration::from_millis(600), bytes_per_second: Some(bytes_per_second) };
     let (cluster, value) = with_a_far_value(shape).await?;
     let carried = || {
         let traffic = cluster.relay.traffic("ship");
@@ -264,12 +265,27 @@ async fn most_values_that_cross_a_far_link_are_read_though_it_has_too_many_reade
     let read = async |index: u32| {
         sleep(Duration::from_millis(50) * index).await;
         let (mut client, mut count) = (cluster.connect("ship").await?, 0);
-        while carried() < CARRIED_VALUES {
+        while carried() < carried_values {
             count += u64::from(client.show("GET far").await? == value);
         }
         anyhow::Ok(count)
     };
-    let count: u64 = try_join_all((0..40).map(read)).await?.into_iter().sum();
+    Ok(try_join_all((0..40).map(read)).await?.into_iter().sum())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn most_values_that_cross_a_far_link_are_read_though_it_has_too_many_readers() -> Result<()> {
+    const CARRIED_VALUES: u64 = 300;
+    let count = values_read_over_a_far_link(250e3, CARRIED_VALUES).await?;
     ensure!(count > CARRIED_VALUES / 2, "the readers got {count} of {CARRIED_VALUES} values");
     Ok(())
+}
+
+/// A known bug: see `journal/bugs/merges-6-forwarded-reads-collapse.md`.
+#[tokio::test(flavor = "multi_thread")]
+async fn few_values_that_cross_a_thin_far_link_come_too_late() -> Result<()> {
+    const CARRIED_VALUES: u64 = 60;
+    let count = values_read_over_a_far_link(50e3, CARRIED_VALUES).await?;
+    let is_served = count > CARRIED_VALUES * 3 / 4;
+    may_fail("in time", is_served.then_some(()).with_context(|| format!("{count} of {CARRIED_VALUES} came in time")))
 }

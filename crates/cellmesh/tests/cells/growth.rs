@@ -4,7 +4,7 @@ use std::fs;
 use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
-use cellmesh_harness::{CellPlan, Cluster, ClusterPlan, Cut, Reply, command};
+use cellmesh_harness::{CellPlan, Cluster, ClusterPlan, Cut, Reply, command, may_fail};
 use tokio::process::Command;
 
 use crate::data::{noise, run_all};
@@ -285,15 +285,22 @@ async fn no_path_takes_a_cell_far_past_its_memory() -> Result<()> {
 
 /// A known bug: see `journal/bugs/storage-10-deleting-counters.md`.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the deletion took the cell past its memory")]
-async fn deleting_very_many_counters_stays_within_memory() {
+async fn deleting_very_many_counters_stays_within_memory() -> Result<()> {
+    const FAILURE: &str = "the deletion took the cell past its memory";
     let serve_arguments = vec!["--threads=2".into(), "--memory=128MiB".into()];
-    let cluster = Cluster::start(ClusterPlan { serve_arguments, ..plan(1, 0) }).await.unwrap();
-    run_all(&cluster, "core-1", (0..400_000).map(|field| command!["HINCRBY", "tally", field, 1])).await.unwrap();
-    let reply = cluster.connect("core-1").await.unwrap().show("DEL tally").await.unwrap();
-    assert!(reply == "1" || reply.starts_with("UNCERTAIN"), "{reply}");
-    let peak = peak_mebibytes(&cluster, "core-1").unwrap();
-    assert!(peak < 128 + 64, "the deletion took the cell past its memory, to {peak} MiB");
+    let cluster = Cluster::start(ClusterPlan { serve_arguments, ..plan(1, 0) }).await?;
+    for first in (0..400_000).step_by(2000) {
+        let page = || (first..first + 2000).map(|field| command!["HINCRBY", "tally", field, 1]);
+        cluster.wait_for("more counters to be taken", || run_all(&cluster, "core-1", page())).await?;
+    }
+    let delete = || async {
+        let reply = cluster.connect("core-1").await?.show("DEL tally").await?;
+        ensure!(reply == "1" || reply.starts_with("UNCERTAIN"), "{reply}");
+        Ok(())
+    };
+    cluster.wait_for("the deletion to be taken", delete).await?;
+    let peak = peak_mebibytes(&cluster, "core-1")?;
+    may_fail(FAILURE, (peak < 128 + 64).then_some(()).with_context(|| format!("{FAILURE}, to {peak} MiB")))
 }
 
 #[tokio::test(flavor = "multi_thread")]

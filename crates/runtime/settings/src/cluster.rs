@@ -159,6 +159,11 @@ impl CellEntry {
         addresses.into_iter().filter_map(|(setting, address)| Some((setting, address?)))
     }
 
+    /// Whether cells on other hosts can link to it, directly or through a proxy at its `peer` address.
+    pub fn has_remote_peers(&self) -> bool {
+        self.peer.iter().chain(&self.listen).any(|address| !address.is_loopback())
+    }
+
     /// The address to bind for other cells, unless this cell only dials out.
     pub fn peer_bind_address(&self) -> Option<Address> {
         self.listen.clone().or_else(|| {

@@ -154,3 +154,20 @@ fn a_field_cell_whose_core_was_replaced_in_the_dark_finds_the_new_one_in_its_set
     (world.oracle, world.dark) = (unsent, Default::default());
     world.run_until(|world| world.known_writes("c1", KEY) == 1);
 }
+
+/// A known bug: see `journal/bugs/page-3-five-untrue-things.md`.
+#[test]
+#[should_panic(expected = "its disk is still listed as lost")]
+fn an_admitted_ship_whose_writes_have_arrived_has_lost_no_disk() {
+    let mut world = World::new(3, 3, &[field("ship", &["{east}"])]);
+    world.dark.insert("ship".into());
+    assert!(world.write("ship", KEY));
+    for change in [Change::RetireByForce, Change::Admit] {
+        world.propose("c0", change("ship".into())).unwrap();
+        world.run_for(A_WHILE);
+    }
+    world.dark.clear();
+    world.run_until(|world| world.known_writes("c0", KEY) == 1 && world.serves("ship", KEY));
+    world.run_for(A_WHILE);
+    assert_eq!(world.view("c0").lost_disks.unaccepted().count(), 0, "its disk is still listed as lost");
+}

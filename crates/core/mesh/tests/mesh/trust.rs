@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::{Dot, Frame, Key, Now, Position, Tier, Unit, Vector};
+use cellmesh_crdt::{Actor, Dot, Frame, Key, Now, Position, RING, Tier, Unit, Vector};
 use cellmesh_map::{CellSpec, Change, Stretch};
 use cellmesh_mesh::Proof;
 use cellmesh_replica::memory::MemoryDisk;
@@ -88,7 +88,11 @@ const KEY: &str = "{east}stock";
 
 /// Has the thief's cell know of the victim's future writes, and so tell whomever it syncs with.
 fn claim_future_writes(world: &mut World, victim: &str) {
-    let upto = Vector::from_iter([Dot { actor: world.cell(victim).replica.actor(), sequence: 1 << 40 }]);
+    let actor = world.cell(victim).replica.actor();
+    claim(world, Vector::from_iter([Dot { actor, sequence: 1 << 40 }]));
+}
+
+fn claim(world: &mut World, upto: Vector) {
     let (span, (base, keys, removals)) = ("{east}".parse::<Stretch>().unwrap().span(), Default::default());
     let frame = Frame { span, base, upto, keys, removals, swept: false };
     let now = world.clock("thief");
@@ -212,6 +216,33 @@ fn a_dark_cell_that_has_restarted_since_its_writes_were_claimed_still_hands_them
     assert!(has_key(&mut world, "c0"), "the earlier run's write never arrived");
 }
 
+/// A known bug: see `journal/bugs/guards-1-forged-knowledge.md`.
+#[test]
+#[should_panic(expected = "the claimed write never arrived")]
+fn a_dark_cell_that_has_written_more_than_was_claimed_still_hands_it_all_over() {
+    let mut world = World::new(3, 3, &[field("thief", &["{east}"]), field("ship", &["{east}"])]);
+    let last = world.cell("ship").replica.last_dot();
+    world.dark.insert("ship".into());
+    claim(&mut world, Vector::from_iter([Dot { sequence: last.sequence + 1, ..last }]));
+    world.propose("c0", Change::RetireByForce("thief".into())).unwrap();
+    [KEY, "{east}later"].iter().for_each(|key| put(&mut world, "ship", key, "new"));
+    world.dark.clear();
+    world.run_for(A_WHILE);
+    assert_eq!(content(&mut world, "c0", "{east}later"), ["new by ship"]);
+    assert_eq!(content(&mut world, "c0", KEY), ["new by ship"], "the claimed write never arrived");
+}
+
+/// A known bug: see `journal/bugs/guards-8-floods-on-two-lanes.md`.
+#[test]
+#[should_panic(expected = "the home keeps every made-up actor")]
+fn a_thief_cannot_pile_up_knowledge_at_a_home() {
+    const ACTORS: usize = 20_000;
+    let mut world = World::new(1, 1, &[field("thief", &["{east}"])]);
+    claim(&mut world, (0..ACTORS as u64).map(|it| Dot { actor: Actor(1 << 32 | it), sequence: 1 }).collect());
+    let known = world.cell("c0").replica.published().knowledge.most(&RING);
+    assert!(known.dots().count() < ACTORS, "the home keeps every made-up actor");
+}
+
 #[test]
 fn a_cell_that_has_released_a_range_is_sent_none_of_it_and_still_hands_over() {
     let mut world = World::new(1, 1, &[field("thief", &["{east}"])]);
@@ -231,4 +262,21 @@ fn a_cell_that_has_released_a_range_is_sent_none_of_it_and_still_hands_over() {
     world.clogged.clear();
     world.run_for(A_WHILE);
     assert_eq!((world.known_writes("thief", KEY), world.known_writes("c0", "{east}late")), (0, 1));
+}
+
+/// Its peers claim more of its earlier run than it has, just as after a forgery.
+#[test]
+fn a_snapshot_of_a_running_cell_takes_back_no_claim() {
+    let mut world = World::new(1, 1, &[field("ship", &["{east}"])]);
+    put(&mut world, "ship", KEY, "removed");
+    let snapshot = world.backup("ship");
+    put(&mut world, "ship", KEY, "later");
+    world.run_for(A_WHILE);
+    change(&mut world, "c0", KEY, |key| key.remove(b"removed", &[0]));
+    world.run_for(A_WHILE);
+    world.start_on("ship", snapshot);
+    world.run_for(A_WHILE);
+    for cell in ["c0", "ship"] {
+        assert_eq!(content(&mut world, cell, KEY), ["later by ship"], "at {cell}");
+    }
 }

@@ -155,3 +155,11 @@ fn with_no_password_a_field_cell_on_another_host_cannot_change_the_map() {
         assert_eq!(world.run_at("a", "MESH BALANCE ON"), "OK");
     }
 }
+
+/// A known bug: see `journal/bugs/guards-14-the-map-with-no-password.md`.
+#[test]
+#[should_panic(expected = "it wrote outside its ranges")]
+fn with_no_password_a_field_cell_on_another_host_uses_only_its_own_keys() {
+    let mut world = World::with(Config { has_remote_peers: true, ..Config::default() }, &[]);
+    assert_ne!(world.run_at(FIELD, "SET {far}k v"), "OK", "it wrote outside its ranges");
+}

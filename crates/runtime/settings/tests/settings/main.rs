@@ -55,6 +55,17 @@ fn a_file_reads_with_its_defaults() {
 }
 
 #[test]
+fn a_cell_behind_a_proxy_has_remote_peers_though_it_listens_on_loopback() {
+    let has_remote_peers = |peer: &str, listen: &str| {
+        let file = FILE.replace("depot-1.example:7400\"", &format!("{peer}:7400\"\nlisten = \"{listen}:7400\""));
+        load(file).unwrap().cells[0].has_remote_peers()
+    };
+    assert!(has_remote_peers("depot-1.example", "127.0.0.1"));
+    assert!(has_remote_peers("127.0.0.1", "0.0.0.0"));
+    assert!(!has_remote_peers("127.0.0.1", "127.0.0.1"));
+}
+
+#[test]
 fn a_file_saved_on_windows_reads_the_same() {
     assert_eq!(load(format!("\u{feff}{}", FILE.replace('\n', "\r\n"))), load(FILE));
     let utf16: Vec<u8> = format!("\u{feff}{FILE}").encode_utf16().flat_map(u16::to_le_bytes).collect();
