@@ -10,7 +10,8 @@ Found by the tester of the core.
 
 Waiting for the backlog instead would have held a move up for hours.
 
-**What is left.** A full or failed disk cannot merge, and leaves without its fetched keys.
+**What is left.** A full or failed disk cannot merge, so its fetched keys are not handed over. Waiting for room would not keep the other homes from answering without them meanwhile,
+so that was not built. `backlogs::a_disk_that_fills_during_a_move_hands_over_the_keys_that_were_read_ahead` is expected to fail.
 
 **Test.** `backlogs::a_move_hands_over_the_keys_that_were_read_ahead_of_a_ship_that_has_gone_dark` in the `sessions` tests, also with a restart, and with a ship that goes dark after the move.
 

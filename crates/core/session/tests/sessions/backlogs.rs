@@ -201,3 +201,21 @@ fn a_move_hands_over_the_keys_that_were_read_ahead_of_a_ship_that_has_gone_dark(
         assert_eq!(world.run_at(FIELD, &format!("EXISTS {all}")), "0");
     }
 }
+
+/// A known bug: a full disk cannot merge them.
+#[test]
+#[should_panic(expected = "the cell has shown this key")]
+fn a_disk_that_fills_during_a_move_hands_over_the_keys_that_were_read_ahead() {
+    let mut world = World::meshed(2);
+    let homes @ [old, _] = world.homes("{own}k");
+    world.return_with("SET {own}k new");
+    assert_eq!(world.run_at(old, "MESH READS STRICT; GET {own}k"), "OK; new");
+    world.cut(FIELD, &CORES);
+    world.command(Change::Move { slot: world.slot_of("{own}k"), from: old.into(), to: core_besides(homes).into() });
+    world.pass(STEP * 10);
+    world.fill_disk(old);
+    world.pass(Duration::from_secs(40));
+    // The first request finds out what is lost.
+    world.run_at(old, "GET {own}k");
+    assert_eq!(world.run_at(old, "GET {own}k"), "new", "the cell has shown this key");
+}
