@@ -1,6 +1,6 @@
 # shortcuts-3: a link that drops after many reads takes replicas past their memory
 
-Found by the list of known bugs. **It is open.** The options below were weighed on paper, and none was built.
+Found by the list of known bugs. **It is open.** The options in the table were weighed on paper, and one step towards the last was tried.
 
 **How it shows.** A depot reads 41,000 keys ahead of a ship's backlog, and the ship goes dark. Depots with 256 MiB then peak at up to 446, and a ship with 64 MiB at up to 256.
 
@@ -11,5 +11,9 @@ Found by the list of known bugs. **It is open.** The options below were weighed 
 | Leave the keys on disk until the ship is back or retired. | Linked replicas would give different values for days, and for good if the ship is restored and attaches elsewhere. That trades memory for a wrong answer. |
 | Count each fetched key against the limit of the range's smallest holder. | No cell knows another's memory. With a ship of 64 MiB, depots could fetch about 4,000 keys, and would refuse the rest. |
 | Make a stretch cheaper, by sharing knowledge between its many copies. | This is the likely fix. It changes the type that every merge rests on. |
+
+**Tried.** Copies of knowledge already share their blocks. A heap profile of the test below showed a copy at about 140 bytes a stretch. Half of all went to the samples for announcements, which are built anew and so share nothing.
+The rest went to about six copies that the replica and each link raise by themselves. Letting the samples share what no backlog lies over took a ship with 64 MiB from a peak of 185 to 168, and the depot that read from 323 to 321,
+in one run each. That was not kept. The six copies alone take over 64 MiB at 82,000 stretches, so a fix has to bound their number or merge whole runs of keys at once.
 
 **Test.** The links' `ahead::a_ship_that_goes_dark_after_many_reads_takes_no_replica_past_its_memory` is expected to fail. It counts stretches, since the simulator has no resident size.

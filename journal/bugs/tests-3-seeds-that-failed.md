@@ -22,3 +22,12 @@
 | 131007018, rounds that never end | Expired keys are kept for the horizon after a retirement. The keeper went on calling the roll for them, ever more seldom. | It calls again when that time is over. | `expiry::no_roll_is_called_for_a_key_that_is_kept_for_a_lost_replica` |
 
 Both seeds run as tests too.
+
+A known case gave a stale `STRICT` read in one of its timings, and there the check was wrong. It counted one link between two replicas that had an idle link, though their writes went over two others. It now counts the
+way that syncs the key too, and takes the longer.
+
+**Still open.** Two kinds of failure showed on code from before these fixes or between them, and neither is traced to its end. Every change shifts a seed's timing, so no seed holds them.
+
+- In 2 of 5,000 seeds, an honest field cell was disconnected for withholding its word. In one it only passed on a doubt from the core, while a depot's disk had failed. In the other it synced with a depot whose disk was full.
+- In seed 151 of 09b8832, a `MERGED` read at a depot with a failed disk lacked a removal that it knew to be in reach. The write's own depot had restarted, and was then cut off. A known case showed a missing removal once too.
+  No such read came in 5,000 seeds of other code.
