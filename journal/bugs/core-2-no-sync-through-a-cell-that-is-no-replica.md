@@ -10,6 +10,9 @@ Found by the tester of the core.
 (`mesh/src/detours.rs`). The replica then dials through one of them, which passes bytes on (`net/src/detour.rs`). TLS runs from end to end, so every protocol above sees an ordinary link. The dialer keeps
 trying the direct way, and changes to it. Two homes that are cut apart are joined in the same way.
 
+The tester of sync broke the first version (tsync-1). A ship let its unused link to the carrier end, and after a home's restart it sought only through another home, which it could not dial either. A carrier now stays
+dialed, and a cell whose own link is carried is never asked to carry. `relays::a_field_cell_keeps_its_carrier_for_when_a_home_restarts` shows it.
+
 Making the depot a replica was rejected: it needs the voters, and copies the whole range. Refusing reads would shut the range at every replica for as long as one ship has a poor route.
 
 **Tests.** The mesh's `relays::a_field_cell_that_reaches_none_of_its_homes_syncs_through_another_core_cell` and `two_homes_that_are_cut_apart_sync_through_any_core_cell_that_reaches_both`.

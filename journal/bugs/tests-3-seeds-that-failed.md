@@ -20,8 +20,9 @@
 | --- | --- | --- | --- |
 | 131019915, a stale `STRICT` read | A ship turned to a new home, which restarted at once. The old home still knew of the backlog, but had left the range, and told nobody. | A goal that has just left a field cell's link is told to every core cell that holds the range. | `words::a_ships_last_home_tells_of_its_backlog_if_the_next_restarts_as_it_takes_over` |
 | 131007018, rounds that never end | Expired keys are kept for the horizon after a retirement. The keeper went on calling the roll for them, ever more seldom. | It calls again when that time is over. | `expiry::no_roll_is_called_for_a_key_that_is_kept_for_a_lost_replica` |
+| 27002119 of 09a0f18, a stale `MERGED` read | A depot with a full disk could ask no link what was in reach, so it knew no ages. A peer came back after a short gap, and their new link's grace let it answer. | Such a cell counts a link's age across short gaps. | `words::a_short_gap_gives_no_new_minute_to_a_cell_that_could_not_ask_what_is_in_reach` |
 
-Both seeds run as tests too.
+The first two run as tests too.
 
 A known case gave a stale `STRICT` read in one of its timings, and there the check was wrong. It counted one link between two replicas that had an idle link, though their writes went over two others. It now counts the
 way that syncs the key too, and takes the longer.

@@ -20,6 +20,8 @@ pub(crate) struct Detours {
     missing_since: BTreeMap<CellId, Duration>,
     pub sought: BTreeSet<CellId>,
     carriers: BTreeMap<CellId, Vec<CellId>>,
+    /// The cell that carries each link, or last did. It stays dialed, since it may be the only one in direct reach.
+    used: BTreeMap<CellId, CellId>,
 }
 
 impl Detours {
@@ -31,7 +33,11 @@ impl Detours {
         let overdue = self.missing_since.iter().filter(|(_, since)| local.has_passed(**since + SEEK_AFTER));
         self.sought = overdue.map(|(home, _)| home.clone()).collect();
 
-        let cores = || local.peers.iter().filter(|(_, peer)| peer.tier == Tier::Core);
+        self.used.retain(|home, _| self.missing_since.contains_key(home));
+        self.used.extend(local.peers.iter().filter_map(|(cell, peer)| Some((cell.clone(), peer.carrier.clone()?))));
+        dials.extend(self.used.values().filter(|cell| map.cell(cell).is_some_and(|it| !it.is_retired())).cloned());
+
+        let cores = || local.peers.iter().filter(|(_, peer)| peer.tier == Tier::Core && peer.carrier.is_none());
         let finders = |home| cores().filter(move |(_, peer)| peer.relay.heard.found.contains(home));
         let carriers = self.sought.iter().map(|home| (home.clone(), finders(home).map(|it| it.0.clone()).collect()));
         let carriers = BTreeMap::from_iter(carriers.filter(|(_, carriers): &(_, Vec<_>)| !carriers.is_empty()));

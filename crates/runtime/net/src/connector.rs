@@ -179,6 +179,7 @@ impl Connector {
         let link =
             Link::new(self.network.next_link_id(), secured.peer, secured.round_trip, self.network.buffers.clone());
         link.state().is_in_core = (self.network.tier, link.peer_tier()) == (Tier::Core, Tier::Core);
+        link.state().carried_by.clone_from(&secured.carrier);
         let handlers = self.network.link_up(&link);
         let connection = Connection::new(
             secured.stream,

@@ -122,6 +122,7 @@ pub(crate) struct LinkState {
     pub(crate) is_awaited: bool,
     /// Whether both ends are core cells.
     pub(crate) is_in_core: bool,
+    pub(crate) carried_by: Option<CellId>,
     pub(crate) heard_at: Instant,
     pub(crate) delay: Duration,
     pub(crate) is_lossy: bool,
@@ -150,6 +151,7 @@ impl Link {
             stalled: [false; 2],
             is_awaited: false,
             is_in_core: false,
+            carried_by: None,
             heard_at: Instant::now(),
             delay: Duration::ZERO,
             is_lossy: false,
@@ -200,6 +202,11 @@ impl Link {
     /// Bytes on this lane that have not gone to the socket yet.
     pub fn queued_bytes(&self, lane: Lane) -> usize {
         self.state().outbox.queued_bytes(lane)
+    }
+
+    /// The cell that this one dialed it through, if any.
+    pub fn carried_by(&self) -> Option<CellId> {
+        self.state().carried_by.clone()
     }
 
     /// The round trip of the link when no queue has built up on it.

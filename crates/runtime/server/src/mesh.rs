@@ -351,6 +351,7 @@ impl Driver {
                     self.note_confirmed(link.peer());
                     self.mesh.handle_link_up(link.peer(), link.peer_tier(), now);
                     self.mesh.handle_round_trip(link.peer(), link.round_trip());
+                    link.carried_by().inspect(|carrier| self.mesh.handle_carrier(link.peer(), carrier));
                     self.links.insert(link.peer().clone(), link);
                 }
                 Input::LinkDown(link) if self.is_current(&link) => {

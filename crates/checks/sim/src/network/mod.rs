@@ -161,6 +161,8 @@ impl World {
         if let Some(carrier) = carriers.find(|carrier| self.reaches(cell, *carrier) && self.reaches(*carrier, peer)) {
             probe!("sim: a core cell carried a link");
             self.connect(cell, peer, |_, _| ());
+            let by = self.cells[carrier].spec.name.clone();
+            self.process(cell).mesh().handle_carrier(&name, &by);
             let carrier = Some((carrier, self.cells[carrier].run));
             for (one, other) in [(cell, peer), (peer, cell)] {
                 self.process(one).ends.entry(other).and_modify(|end| end.carrier = carrier);

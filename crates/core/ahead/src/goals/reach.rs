@@ -98,8 +98,9 @@ impl Reach {
         }
         let mut kept = self.find_unheard(accepted, now);
         if !can_ask {
-            // Other cells need not wait for this one.
-            let unspoken = self.working(None).filter(|it| now >= it.grace_until).flat_map(|it| it.unspoken.clone());
+            // Other cells need not wait for this one. It has heard no ages, so a short gap earns a link no grace here.
+            let is_old = |source: &&Source| now >= source.young_until.min(source.grace_until);
+            let unspoken = self.working(None).filter(is_old).flat_map(|it| it.unspoken.clone());
             self.unheard_merged = &self.unheard_merged | &unspoken.collect();
         }
         let is_stuck = |it: &&Source| !it.is_holder && it.word_at().is_some_and(|at| now >= at + config.patience());

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cellmesh_map::CellSpec;
+use cellmesh_map::{CellSpec, Change};
 use cellmesh_replica::memory::Fault;
 use cellmesh_sim::{SimLane, TaskKind};
 use itertools::Itertools;
@@ -148,6 +148,27 @@ fn two_homes_that_are_cut_apart_sync_through_any_core_cell_that_reaches_both() {
         let took = exchange(&mut world, &homes);
         assert!(took < Duration::from_secs(5), "{took:?}");
         world.restart(lost);
+    }
+}
+
+#[test]
+fn a_field_cell_keeps_its_carrier_for_when_a_home_restarts() {
+    let mut world = World::new(3, 1, &[field("ship", &["*"])]);
+    let home = world.homes(KEY).remove(0);
+    let other = ["c0", "c1", "c2"].into_iter().find(|cell| *cell != home).unwrap();
+    let carrier = ["c0", "c1", "c2"].into_iter().find(|cell| *cell != home && *cell != other).unwrap();
+    // The ship has no need of the carrier's own.
+    let moves = world.map.slots().filter(|slot| slot.homes[0].as_str() == carrier).map(|slot| slot.id).collect_vec();
+    world.propose("c0", Change::Balance(false)).unwrap();
+    for slot in moves {
+        world.propose("c0", Change::Move { slot, from: carrier.into(), to: other.into() }).unwrap();
+    }
+    world.run_for(A_WHILE);
+    cut(&mut world, &[("ship", &home), ("ship", other)]);
+    for _ in 0..2 {
+        world.run_for(A_WHILE);
+        exchange(&mut world, &["ship", &home]);
+        world.restart(&home);
     }
 }
 

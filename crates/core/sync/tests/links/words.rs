@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use cellmesh_ahead::{Config, Freshness, Mode};
 use cellmesh_crdt::{Blob, Spans};
+use cellmesh_replica::Note;
 use cellmesh_replica::memory::{Fault, MemoryDisk};
 
 use crate::ahead::{FAR, HOME, SHIP, SHORT_HISTORY, add_camp, late, late_keys, read_in, ship_just_linked};
@@ -324,6 +325,30 @@ fn a_ships_last_home_tells_of_its_backlog_if_the_next_restarts_as_it_takes_over(
     sync(&mut net, (HOME, FAR), Spans::new());
     net.tick();
     assert_never_old(&mut net, Mode::Strict, &[FAR], &key, seconds(10));
+}
+
+#[test]
+fn a_short_gap_gives_no_new_minute_to_a_cell_that_could_not_ask_what_is_in_reach() {
+    let [key] = late();
+    let mut net = calm(&key);
+    net.cut(SHIP, HOME);
+    net.cut(HOME, FAR);
+    net.cells[FAR].set_fault(Fault::FailingSync);
+    let replica = net.cells[FAR].replica.clone();
+    assert!(replica.put_notes(vec![Note { name: "any".into(), value: None }]).and_then(|_| replica.settle()).is_err());
+    net.set(HOME, &key, b"new");
+    for gap in [0, 6] {
+        net.cut(HOME, FAR);
+        net.run(seconds(gap));
+        net.connect(HOME, FAR);
+        // As if its request for the range waited for its log.
+        net.link(HOME, FAR).set_spans(Spans::new());
+        for _ in 0..if gap == 0 { 70 } else { 5 } {
+            [(HOME, FAR), (FAR, HOME)].into_iter().for_each(|(from, to)| net.congest(from, to, 2 * TICK));
+            net.run(seconds(1));
+            assert!(gap == 0 || !answers_at_once(&net, FAR, &key, Mode::Merged), "the minute began again");
+        }
+    }
 }
 
 #[test]
