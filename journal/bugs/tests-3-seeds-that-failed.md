@@ -21,14 +21,12 @@
 | 131019915, a stale `STRICT` read | A ship turned to a new home, which restarted at once. The old home still knew of the backlog, but had left the range, and told nobody. | A goal that has just left a field cell's link is told to every core cell that holds the range. | `words::a_ships_last_home_tells_of_its_backlog_if_the_next_restarts_as_it_takes_over` |
 | 131007018, rounds that never end | Expired keys are kept for the horizon after a retirement. The keeper went on calling the roll for them, ever more seldom. | It calls again when that time is over. | `expiry::no_roll_is_called_for_a_key_that_is_kept_for_a_lost_replica` |
 | 27002119 of 09a0f18, a stale `MERGED` read | A depot with a full disk could ask no link what was in reach, so it knew no ages. A peer came back after a short gap, and their new link's grace let it answer. | Such a cell counts a link's age across short gaps. | `words::a_short_gap_gives_no_new_minute_to_a_cell_that_could_not_ask_what_is_in_reach` |
+| 151 of 09b8832, a stale `MERGED` read | A ship with a full disk made its list of changed keys from a store that was behind its log, and passed its home's list on with it. That left out what the ship had confirmed, so neither named a removed key. | A list needs a snapshot that has all that the cell had published. | `words::a_home_whose_store_is_behind_on_a_full_disk_passes_on_no_list` |
 
 The first two run as tests too.
 
 A known case gave a stale `STRICT` read in one of its timings, and there the check was wrong. It counted one link between two replicas that had an idle link, though their writes went over two others. It now counts the
 way that syncs the key too, and takes the longer.
 
-**Still open.** Two kinds of failure showed on code from before these fixes or between them, and neither is traced to its end. Every change shifts a seed's timing, so no seed holds them.
-
-- In 2 of 5,000 seeds, an honest field cell was disconnected for withholding its word. In one it only passed on a doubt from the core, while a depot's disk had failed. In the other it synced with a depot whose disk was full.
-- In seed 151 of 09b8832, a `MERGED` read at a depot with a failed disk lacked a removal that it knew to be in reach. The write's own depot had restarted, and was then cut off. A known case showed a missing removal once too.
-  No such read came in 5,000 seeds of other code.
+**Still open.** In about one seed of 3,000, an honest field cell is disconnected for withholding its word. In one it only passed on a doubt from the core, while a depot's disk had failed. In another it synced with a depot whose
+disk was full. Where those doubts began was not traced. Every change shifts a seed's timing, so no seed holds it.

@@ -54,12 +54,13 @@ impl Expected {
         Self { held, unplaced, ..Self::default() }
     }
 
-    pub fn handle_holdings(&mut self, said: Holdings, config: &Config, now: Duration) {
+    /// Its word for what it has placed will have come by `word_by`.
+    pub fn handle_holdings(&mut self, said: Holdings, word_by: Duration) {
         let [held, unplaced] =
             [said.held, said.unplaced].map(|all| all.into_iter().filter(|it| !it.is_empty()).collect());
         let placed = without(&std::mem::replace(&mut self.unplaced, unplaced), &self.unplaced);
         if std::mem::replace(&mut self.has_heard, true) && !placed.is_empty() {
-            self.placing = (&self.placing.0 | &placed, now + config.tick());
+            self.placing = (&self.placing.0 | &placed, word_by);
         }
         (self.held, self.is_unsettled) = (held, said.is_unsettled);
     }

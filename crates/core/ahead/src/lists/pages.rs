@@ -38,9 +38,11 @@ impl Rounds {
         let (replica, reach, config) = (&ahead.overlay.replica, &ahead.reach, &ahead.config);
         if let Some(known) = self.next.take_if(|_| now >= self.began_at + config.lag()) {
             // By now the store mostly has it, and nothing needs to be written.
-            let stored =
-                || replica.stored_snapshot(&RING).ok().filter(|snapshot| snapshot.knowledge().covers_all(&known));
-            let snapshot = is_needed.then(|| stored().or_else(|| replica.snapshot(&RING).ok())).flatten();
+            let has_all = |snapshot: &Snapshot| snapshot.knowledge().covers_all(&known);
+            let stored = || replica.stored_snapshot(&RING).ok().filter(has_all);
+            // On a disk that takes no writes, even a new snapshot may not.
+            let snapshot =
+                is_needed.then(|| stored().or_else(|| replica.snapshot(&RING).ok().filter(has_all))).flatten();
             self.ready = snapshot.map(|snapshot| (self.number, snapshot));
         }
         self.ready.take_if(|_| !is_needed);

@@ -7,6 +7,7 @@ use cellmesh_ahead::{Config, Freshness, Mode};
 use cellmesh_crdt::{Blob, Spans};
 use cellmesh_replica::Note;
 use cellmesh_replica::memory::{Fault, MemoryDisk};
+use cellmesh_sim::SimLane;
 
 use crate::ahead::{FAR, HOME, SHIP, SHORT_HISTORY, add_camp, late, late_keys, read_in, ship_just_linked};
 use crate::bounds::overdue;
@@ -349,6 +350,37 @@ fn a_short_gap_gives_no_new_minute_to_a_cell_that_could_not_ask_what_is_in_reach
             assert!(gap == 0 || !answers_at_once(&net, FAR, &key, Mode::Merged), "the minute began again");
         }
     }
+}
+
+#[test]
+fn a_home_whose_store_is_behind_on_a_full_disk_passes_on_no_list() {
+    let [key] = late();
+    let mut net = calm(&key);
+    net.cells[HOME].replica.write_back().unwrap();
+    let until = net.now + seconds(200);
+    net.hold_back(HOME, FAR, &[SimLane::SyncBulk], until);
+    net.set(SHIP, &key, b"new");
+    net.run(seconds(1));
+    net.cells[HOME].set_fault(Fault::Full);
+    net.hold_back(SHIP, HOME, &[SimLane::SyncBulk], until);
+    fill(&mut net, SHIP, "bulk", 200, 5000);
+    net.run(seconds(70));
+    assert_never_old(&mut net, Mode::Merged, &[FAR], &key, seconds(2));
+}
+
+#[test]
+fn a_returning_ships_other_home_waits_for_its_word_to_come_by_way_of_the_first() {
+    let [key] = late();
+    let mut net = calm(&key);
+    net.cut(SHIP, HOME);
+    net.set(SHIP, &key, b"new");
+    net.run(seconds(20));
+    [HOME, FAR].into_iter().for_each(|home| net.connect(SHIP, home));
+    sync(&mut net, (SHIP, FAR), Spans::new());
+    let until = net.now + Duration::from_millis(1500);
+    net.hold_back(SHIP, HOME, &[SimLane::Goals, SimLane::SyncBulk], until);
+    net.tick();
+    assert_never_old(&mut net, Mode::Strict, &[FAR], &key, seconds(4));
 }
 
 #[test]
