@@ -10,6 +10,10 @@ use crate::plan;
 
 const PIPELINE: usize = 2000;
 
+/// What a bulk writer is told if an overloaded machine stalls the store for seconds. It is a known bug: see
+/// `journal/bugs/guards-15-a-held-write-is-too-far-behind.md`.
+pub const STORE_STALLED: &str = "BEHIND the cell that holds the key is too far behind with earlier writes";
+
 /// Text that follows from `seed`. Compression saves a quarter of it.
 pub fn noise(seed: usize, size_bytes: usize) -> String {
     SmallRng::seed_from_u64(seed as u64).sample_iter(Alphanumeric).take(size_bytes).map(char::from).collect()

@@ -14,7 +14,7 @@ use futures_util::future::{join_all, try_join_all};
 use itertools::Itertools;
 use tokio::time::sleep;
 
-use crate::data::{Crates, run_all, run_when_ready};
+use crate::data::{Crates, STORE_STALLED, run_all, run_when_ready};
 use crate::forwarding::wait_until_cut_off;
 use crate::{cellmesh, plan, start};
 
@@ -509,8 +509,7 @@ async fn a_restored_depot_catches_up_while_clients_write_as_fast_as_they_can() -
     const AWAITED: &str = "the restored depot to catch up";
     let cluster = start(3, 1).await?;
     let old = cluster.back_up("core-2").await?;
-    let crates = Crates { count: 5000, size_bytes: 2000 };
-    cluster.wait_for("the crates to be taken", || crates.write(&cluster, "core-1")).await?;
+    may_fail(STORE_STALLED, Crates { count: 5000, size_bytes: 2000 }.write(&cluster, "core-1").await)?;
     cluster.wait_until_caught_up().await?;
     let write = async |cell| -> Result<()> {
         let mut client = cluster.connect(cell).await?;

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use cellmesh_harness::{CellPlan, Cluster, ClusterPlan, Cut, Reply, command, may_fail};
 use tokio::process::Command;
 
-use crate::data::{noise, run_all};
+use crate::data::{STORE_STALLED, noise, run_all};
 use crate::{output_of, plan, start};
 
 /// The processor time that a cell has used, in ticks. Unlike elapsed time, it hardly depends on how busy the machine is.
@@ -283,24 +283,24 @@ async fn no_path_takes_a_cell_far_past_its_memory() -> Result<()> {
     Ok(())
 }
 
-/// A known bug: see `journal/bugs/storage-10-deleting-counters.md`.
+/// A known bug that must show, unless a stalled store refuses a write first: see
+/// `journal/bugs/storage-10-deleting-counters.md`.
 #[tokio::test(flavor = "multi_thread")]
 async fn deleting_very_many_counters_stays_within_memory() -> Result<()> {
     const FAILURE: &str = "the deletion took the cell past its memory";
     let serve_arguments = vec!["--threads=2".into(), "--memory=128MiB".into()];
     let cluster = Cluster::start(ClusterPlan { serve_arguments, ..plan(1, 0) }).await?;
-    for first in (0..400_000).step_by(2000) {
-        let page = || (first..first + 2000).map(|field| command!["HINCRBY", "tally", field, 1]);
-        cluster.wait_for("more counters to be taken", || run_all(&cluster, "core-1", page())).await?;
-    }
-    let delete = || async {
+    let delete = async {
+        run_all(&cluster, "core-1", (0..400_000).map(|field| command!["HINCRBY", "tally", field, 1])).await?;
         let reply = cluster.connect("core-1").await?.show("DEL tally").await?;
         ensure!(reply == "1" || reply.starts_with("UNCERTAIN"), "{reply}");
+        let peak = peak_mebibytes(&cluster, "core-1")?;
+        ensure!(peak < 128 + 64, "{FAILURE}, to {peak} MiB");
         Ok(())
     };
-    cluster.wait_for("the deletion to be taken", delete).await?;
-    let peak = peak_mebibytes(&cluster, "core-1")?;
-    may_fail(FAILURE, (peak < 128 + 64).then_some(()).with_context(|| format!("{FAILURE}, to {peak} MiB")))
+    let outcome = delete.await;
+    ensure!(outcome.is_err(), "the known bug did not show");
+    may_fail(FAILURE, may_fail(STORE_STALLED, outcome))
 }
 
 #[tokio::test(flavor = "multi_thread")]

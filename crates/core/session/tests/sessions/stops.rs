@@ -36,39 +36,53 @@ fn a_stop_answers_all_of_a_pipeline_that_is_slow_to_arrive() {
     assert!(world.is_closed(client));
 }
 
+/// Sends `parts` of a pipeline to a stopping cell, `gap` steps apart. Each increments `key`, which may be padded,
+/// `per_part` times. Checks that each gets a reply and that the stored sum fits them, and returns how many were refused.
+fn refusals_at_a_stop(key: &str, parts: usize, per_part: usize, gap: usize) -> usize {
+    let mut world = World::new();
+    let mut connection = world.connection(FIELD);
+    connection.poll(b"CLIENT SETINFO LIB-NAME redis-py\n", Waker::noop(), world.clock(FIELD));
+    world[FIELD].service.begin_stop();
+    let (mut unsent, mut replies) = (vec![format!("INCR {key}\n").repeat(per_part); parts], Vec::new());
+    for step in 0..parts * gap + 700 {
+        let part = unsent.pop_if(|_| step % gap == 0 && connection.wants_input()).unwrap_or_default();
+        connection.poll(part.as_bytes(), Waker::noop(), world.clock(FIELD));
+        world.step();
+        let output = connection.output();
+        let count = output.len();
+        replies.extend_from_slice(output);
+        connection.sent(count);
+        assert!(unsent.is_empty() || !connection.is_finished(), "closed in mid-pipeline");
+    }
+    let replies = String::from_utf8(replies).unwrap();
+    let (sums, refusals) = (replies.matches("\n:").count(), replies.matches("\n-BEHIND").count());
+    assert!(connection.is_finished() && replies.ends_with("\r\n"));
+    assert_eq!(sums + refusals, parts * per_part, "{key}, {gap}");
+    let key = key.trim_end();
+    let home = if key == "k" { world.homes(key)[0] } else { FIELD };
+    drop(connection);
+    if home == FIELD {
+        world.restart(FIELD);
+    }
+    assert_eq!(world.run_at(home, &format!("GET {key}")), sums.to_string());
+    refusals
+}
+
 #[test]
 fn a_stop_answers_all_of_a_long_pipeline_that_is_slow_to_arrive() {
-    // The second outlasts the time in which writes may start, and has gaps as after a lost packet.
-    for (key, gap, is_all_run) in [("{own}k", 4, true), ("k", 4, true), ("{own}k", 50, false), ("k", 50, false)] {
-        let mut world = World::new();
-        let mut connection = world.connection(FIELD);
-        connection.poll(b"CLIENT SETINFO LIB-NAME redis-py\n", Waker::noop(), world.clock(FIELD));
-        world[FIELD].service.begin_stop();
-        let (mut parts, mut replies) = (vec![format!("INCR {key:20}\n").repeat(100); 40], Vec::new());
-        for step in 0..40 * gap + 700 {
-            let part = parts.pop_if(|_| step % gap == 0 && connection.wants_input()).unwrap_or_default();
-            connection.poll(part.as_bytes(), Waker::noop(), world.clock(FIELD));
-            world.step();
-            let output = connection.output();
-            let count = output.len();
-            replies.extend_from_slice(output);
-            connection.sent(count);
-            assert!(parts.is_empty() || !connection.is_finished(), "closed in mid-pipeline");
-        }
-        let replies = String::from_utf8(replies).unwrap();
-        let (sums, refusals) = (replies.matches("\n:").count(), replies.matches("\n-BEHIND").count());
-        assert!(connection.is_finished() && replies.ends_with("\r\n"));
-        assert_eq!((sums + refusals, refusals == 0), (4000, is_all_run), "{key}, {gap}");
-        let home = if key == "k" { world.homes(key)[0] } else { FIELD };
-        drop(connection);
-        let stored = if home == FIELD {
-            world.restart(FIELD);
-            world.run_at(FIELD, &format!("GET {key}"))
-        } else {
-            world.run_at(home, &format!("GET {key}"))
-        };
-        assert_eq!(stored, sums.to_string());
+    assert_eq!(refusals_at_a_stop("{own}k", 80, 200, 4), 0);
+    for key in ["{own}k", "k"].map(|key| format!("{key:20}")) {
+        assert_eq!(refusals_at_a_stop(&key, 40, 100, 4), 0);
+        // This outlasts the time in which writes may start, and has gaps as after a lost packet.
+        assert!(refusals_at_a_stop(&key, 40, 100, 50) > 0);
     }
+}
+
+/// A known bug: see `journal/bugs/sess-4-clean-stop-doubles-a-pipeline.md`.
+#[test]
+#[should_panic(expected = "closed in mid-pipeline")]
+fn a_stop_answers_all_of_a_pipeline_with_a_gap_of_half_a_second() {
+    refusals_at_a_stop("{own}k", 2, 100, 100);
 }
 
 #[test]
