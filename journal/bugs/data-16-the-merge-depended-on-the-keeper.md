@@ -30,4 +30,7 @@ the dot after the cut, which may be a dead life's, while a run that began after 
 had ended then takes it for the same key only in the second case. Noting the run's last write would let the keeper delete a key that a dark cell has.
 `random_lives::known_bug_a_life_keeps_an_ended_string_only_if_the_keeper_had_deleted_the_run_before_it` shows it.
 
+**Not traced, and with no test.** Of 200,000 histories of `rule_of_lives`, seeds 119920 and 185500 differed from the model, before the last two changes to lives. In one of 2,000 keys of a fuzzer,
+a `MULTI` of `HDEL` and `HINCRBY` on a hash with a conflict did not keep its time. Whether that is new is not known.
+
 **Cost.** 6 B in a deadline that is set in the past.

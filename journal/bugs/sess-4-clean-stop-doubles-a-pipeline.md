@@ -14,4 +14,5 @@ its client has paused, so no other pipeline can begin. The stop waits while a pi
 **Tests.** `stops::` in the `sessions` tests.
 
 **Cost.** At a stop, `WAIT` may give fewer copies than were asked for, even with a timeout of 0. A stop under those two libraries takes 0.4 s, and up to a minute while a pipeline arrives.
-One that takes longer than that, has a gap of over 0.4 s between two requests, or waits for a change of the map, is still cut.
+One that takes longer than that, has a gap of over 0.4 s between two requests, or waits for a change of the map, is still cut. That is **open**: `stops::a_stop_answers_all_of_a_pipeline_with_a_gap_of_half_a_second`
+is expected to fail. The other two cases have no test.

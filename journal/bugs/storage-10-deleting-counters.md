@@ -10,4 +10,5 @@
 data would come back. That trades a crash for a wrong answer. Several entries would let a crash leave half a deletion. It needs a new
 kind of record that ends writes for good, and that later writes to the key leave for the keeper. That was not reached.
 
-**Test.** `growth::deleting_very_many_counters_stays_within_memory` may fail for this reason. `PEXPIRE key 1` is the way round.
+**Test.** `growth::deleting_very_many_counters_stays_within_memory` is expected to fail, and the run fails if the bug does not show. On an overloaded machine its load
+can be refused first, by [guards-15](guards-15-a-held-write-is-too-far-behind.md). So it accepts that one refusal too, and sends nothing twice. `PEXPIRE key 1` is the way round.

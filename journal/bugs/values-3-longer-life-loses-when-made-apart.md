@@ -31,7 +31,7 @@ one just as the ship links, a session there can read the winner and then the los
 
 | option | fault |
 | --- | --- |
-| no bound | Every expired key stays while a cell is dark. A counter takes 50 B and its name, and a string 36 B, its name and its value. If a hundredth of the brief's 300,000 writes a second made such a counter, 72 hours would keep 50 GB at each copy. |
+| no bound | Every expired key stays while a cell is dark. A counter takes 50 B and its name, and a string 36 B, its name and its value. If a hundredth of the planned 300,000 writes a second made such a counter, 72 hours would keep 50 GB at each copy. |
 | tie the lives by a write when they meet, if that is in time | It makes the limit sharp, and loses every key whose cells meet later, though it is still stored. A merge would have to write, with no crash between. Not built. |
 | a short wait for each key | A blackout of days would always lose the longer life, however few keys there are. Not built. |
 
