@@ -13,6 +13,9 @@ trying the direct way, and changes to it. Two homes that are cut apart are joine
 The tester of sync broke the first version (tsync-1). A ship let its unused link to the carrier end, and after a home's restart it sought only through another home, which it could not dial either. A carrier now stays
 dialed, and a cell whose own link is carried is never asked to carry. `relays::a_field_cell_keeps_its_carrier_for_when_a_home_restarts` shows it.
 
+The same tester found that a restored ship answered from its old disk for a second, until its link was carried (tsync-3). An old disk or a copy that reaches no home now waits 4 s from its first link to a core cell.
+`old_disks::an_old_field_cell_waits_for_a_link_that_another_core_cell_carries` shows it. A snapshot that only a home can recognise still answers in that second.
+
 Making the depot a replica was rejected: it needs the voters, and copies the whole range. Refusing reads would shut the range at every replica for as long as one ship has a poor route.
 
 **Tests.** The mesh's `relays::a_field_cell_that_reaches_none_of_its_homes_syncs_through_another_core_cell` and `two_homes_that_are_cut_apart_sync_through_any_core_cell_that_reaches_both`.

@@ -185,6 +185,13 @@ impl Inquiry {
         if !has_home && (is_meeting_core(local) || reach.may_yet_meet_core(local)) {
             return true;
         }
+        // Other core cells are dialed a little later than the homes, and one that has just linked may yet carry a link.
+        let met_core_at = local.peers.values().filter(|peer| peer.tier == Tier::Core).map(|peer| peer.linked_at).min();
+        let (scouted_by, config) = (local.started_at + 2 * local.config.dial_stagger, &local.config);
+        let carried_by = met_core_at.map_or(scouted_by, |at| at + config.reach_patience);
+        if !has_home && local.is_suspect() && has_other_home(range, local) && !local.has_passed(carried_by) {
+            return true;
+        }
         let neighbors = if has_home { Vec::new() } else { local.identity.spec.neighbors.clone() };
         let neighbors = neighbors.iter().filter(|cell| range.member(cell).is_some());
         let unasked = range.active_homes().chain(neighbors);

@@ -77,6 +77,20 @@ fn an_empty_home_is_not_filled_by_one_that_is_still_catching_up() {
 }
 
 #[test]
+fn an_old_field_cell_waits_for_a_link_that_another_core_cell_carries() {
+    let mut world = cluster(4);
+    let homes = world.homes(KEY);
+    let backup = world.backup("ship");
+    world.write(&homes[0], KEY);
+    world.run_for(A_WHILE);
+    world.cut.extend(homes.iter().map(|home| ("ship".into(), home.as_str().into())));
+    world.cell("ship").place += 1;
+    world.start_on("ship", backup);
+    world.clogged.insert("ship".into());
+    serve_only_with_the_write(&mut world, &["ship"]);
+}
+
+#[test]
 fn an_old_field_cell_does_not_trust_an_old_home() {
     let mut world = cluster(2);
     world.cut.insert(("c0".into(), "ship".into()));
