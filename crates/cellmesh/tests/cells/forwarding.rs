@@ -31,6 +31,7 @@ async fn with_a_write_at_one_home(cluster: &Cluster) -> Result<(String, String, 
     cluster.run(&others[0], "SET {k}:a old").await?;
     cluster.wait_until_caught_up().await?;
     for (index, home) in homes.iter().enumerate() {
+        cluster.relay.bar_dials(home, &others[0]);
         homes[..index].iter().for_each(|other| cluster.relay.separate(home, other, Cut::Reset));
     }
     for home in &homes {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cellmesh_harness::{Cluster, Cut, ReplyExt, Shape, command};
+use itertools::Itertools;
 use serde_json::Value;
 
 use crate::data::{Crates, placement, run_when_ready, start_unbalanced};
@@ -289,6 +290,9 @@ async fn of_two_homes_that_alone_have_a_write_only_one_is_retired() -> Result<()
     for are_running in [true, false] {
         let cluster = start_unbalanced(5, 0, 3).await?;
         let (_, homes, others) = placement(&cluster, "stock").await?;
+        for (home, other) in homes.iter().cartesian_product(&others) {
+            cluster.relay.bar_dials(home, other);
+        }
         for home in &homes[..2] {
             cluster.relay.separate(home, &homes[2], Cut::Reset);
         }

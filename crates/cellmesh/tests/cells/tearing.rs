@@ -118,7 +118,10 @@ async fn a_transaction_is_reported_if_only_one_of_its_slots_was_in_reach() -> Re
         let receiver = if is_by_neighbor { "truck".into() } else { placement(&cluster, "{near}").await?.1.remove(0) };
         let far = if is_by_neighbor { "far".into() } else { key_elsewhere(&cluster, &receiver).await? };
         let others = cluster.names().into_iter().filter(|cell| ![&*receiver, "field-1"].contains(&&**cell));
-        others.for_each(|cell| cluster.relay.separate("field-1", &cell, Cut::Reset));
+        for cell in others {
+            cluster.relay.bar_dials(&receiver, &cell);
+            cluster.relay.separate("field-1", &cell, Cut::Reset);
+        }
         if is_by_neighbor {
             cluster
                 .names_in(cellmesh_harness::Tier::Core)

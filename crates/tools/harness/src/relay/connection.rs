@@ -63,6 +63,9 @@ impl Route {
     }
 
     async fn carry(self, mut near: TcpStream) -> io::Result<()> {
+        if self.cuts.borrow().barred_dials.contains(&(self.dialer.clone(), self.target.clone())) {
+            return Ok(());
+        }
         // A connection tried during a silent cut goes through when the cut ends, as a repeated SYN would.
         if timeout(CONNECT_TIME_MAX, self.until(|cut| matches!(cut, None | Some(Cut::Reset)))).await?.is_some() {
             return Ok(());

@@ -6,7 +6,7 @@
 mod connection;
 mod line;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -35,6 +35,8 @@ pub enum Cut {
 struct Cuts {
     cells: BTreeMap<String, Cut>,
     pairs: BTreeMap<(String, String), Cut>,
+    /// Dialers and targets.
+    barred_dials: BTreeSet<(String, String)>,
 }
 
 impl Cuts {
@@ -98,6 +100,12 @@ impl Relay {
     /// Ends [`Relay::separate`] for two cells, named in the same order.
     pub fn reunite(&self, one: &str, other: &str) {
         self.cuts.send_modify(|cuts| _ = cuts.pairs.remove(&(one.to_owned(), other.to_owned())));
+    }
+
+    /// Closes new connections from `dialer` to `target`, and leaves the open ones. A link that a third cell carries
+    /// needs a new one to that cell and another from it.
+    pub fn bar_dials(&self, dialer: &str, target: &str) {
+        self.cuts.send_modify(|cuts| _ = cuts.barred_dials.insert((dialer.to_owned(), target.to_owned())));
     }
 
     /// Ends every cut.
