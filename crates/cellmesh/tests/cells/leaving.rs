@@ -212,8 +212,12 @@ async fn an_upload_that_ends_after_a_crash_leaves_no_loss_when_the_disk_is_repla
     cluster.wipe("field-1")?;
     cluster.serve("field-1").await?;
     cluster.wait_until_caught_up().await?;
-    // The homes tell each other only now and then which writes have arrived.
-    cluster.wait_for_reply("core-1", "MESH RETIRE field-1", "OK").await?;
+    // The homes tell each other only now and then which writes have arrived, so the first try may come too early.
+    let mut reply = cluster.connect("core-1").await?.show("MESH RETIRE field-1").await?;
+    if reply.contains("has saved writes that no other cell has") {
+        reply = cluster.connect("core-1").await?.show("MESH RETIRE field-1").await?;
+    }
+    assert_eq!(reply, "OK");
     for cell in ["core-1", "core-2", "core-3"] {
         assert!(lost_writes(&cluster, cell).await?.is_empty() && !cluster.log(cell)?.contains("lost writes"));
     }

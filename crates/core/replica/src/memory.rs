@@ -324,7 +324,7 @@ impl LogDevice for MemoryDisk {
         state.synced_progress = state.progress;
     }
 
-    fn has_room(&self) -> bool {
+    fn has_room(&self, _: usize) -> bool {
         self.with_room().is_ok()
     }
 }

@@ -229,11 +229,16 @@ impl Replica {
     /// Writes stay refused after [`Refusal::DiskFull`] until a call of this succeeds.
     pub fn prepare_log(&self) -> Result<(), Refusal> {
         self.health.check_not_stopped()?;
-        let prepared =
-            if self.log.segments.device.has_room() { self.log.segments.prepare() } else { Err(StorageError::Full) };
-        prepared.map_err(|error| self.health.write_failed(error))?;
-        if self.health().is_err() {
-            self.write_back()?;
+        if !self.log.segments.has_room_for_spare() {
+            return Err(self.health.write_failed(StorageError::Full));
+        }
+        let was_full = self.health().is_err();
+        if was_full {
+            // A spare or new writes could take the room that the store needs, and then the log could never be freed.
+            self.trim(0)?;
+        }
+        self.log.segments.prepare().map_err(|error| self.health.write_failed(error))?;
+        if was_full {
             self.health.set_disk_full(false);
         }
         Ok(())

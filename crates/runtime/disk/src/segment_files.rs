@@ -194,7 +194,7 @@ impl LogDevice for SegmentFiles {
         }
     }
 
-    fn has_room(&self) -> bool {
-        has_room_for(&self.folder, 0)
+    fn has_room(&self, bytes: usize) -> bool {
+        has_room_for(&self.folder, bytes as u64)
     }
 }

@@ -148,6 +148,6 @@ pub trait LogDevice: Send + Sync {
     /// Makes that note outlive a loss of power.
     fn sync_progress(&self);
 
-    /// Whether the disk has room to finish the writes that are under way and take more.
-    fn has_room(&self) -> bool;
+    /// Whether the disk has room for so many more bytes, and then to finish the writes that are under way.
+    fn has_room(&self, bytes: usize) -> bool;
 }

@@ -100,6 +100,12 @@ impl Segments {
         Ok(overflows)
     }
 
+    /// Trying to make one that does not fit would fill the disk for a moment, and fail the store's own writes.
+    pub fn has_room_for_spare(&self) -> bool {
+        let next = self.next.lock();
+        self.device.has_room(if self.spares.lock().is_empty() { next.bytes } else { 0 })
+    }
+
     /// Makes a spare if there is none. Each is twice the size of the last, up to the limit.
     pub fn prepare(&self) -> Result<(), StorageError> {
         let mut next = self.next.lock();

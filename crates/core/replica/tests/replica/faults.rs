@@ -64,6 +64,21 @@ fn a_write_that_meets_a_full_disk_is_saved_once_there_is_room() {
     assert_eq!(cell.show("k").len(), 1);
 }
 
+#[test]
+fn a_disk_that_was_full_frees_its_log_before_it_takes_writes_again() {
+    let cell = Cell::new(1);
+    while !cell.is_trim_due() {
+        cell.put("k", "", &"v".repeat(1000));
+        cell.write_back().unwrap();
+        cell.prepare_log().unwrap();
+    }
+    cell.disk.set_fault(Fault::Full);
+    assert_eq!(cell.prepare_log(), Err(Refusal::DiskFull));
+    cell.disk.set_fault(Fault::None);
+    cell.prepare_log().unwrap();
+    assert!(cell.health().is_ok() && !cell.is_trim_due());
+}
+
 /// A log whose blocks are all too large to be repeated.
 fn unrepeated() -> Config {
     Config { repeated_block_bytes_max: 0, ..tiny() }
