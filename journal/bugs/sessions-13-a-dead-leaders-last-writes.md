@@ -19,5 +19,4 @@ though a dark cell must take writes. The leader could only have withheld its rep
 **Tests.** In the `sessions` tests, `leaders::what_a_leader_has_shown_outlives_it`, `a_new_leader_shows_what_a_dead_one_had_read_ahead_of_a_backlog` and `leaders::homes_that_confirm_nothing_hold_up_one_reply_for_a_moment_and_no_other`.
 
 **Cost.** A write on the cluster port takes a round trip to the nearest home and that home's sync longer, and its sync between homes is no longer batched. 128 KiB for each leader.
-After a failover beside a backlog, cluster clients wait for each key that the backlog has changed, writes too. The tester of sessions (tsess-4) had `HSET`s of a hash of 400 kB refused for 20 s, at 256 kbit/s.
-That was kept: nobody knows what the dead leader had shown, and a write that passed could fail to replace it, or reply with a lower sum.
+After a failover beside a backlog, cluster clients wait for each key that the backlog has changed, writes too. That is the open bug [tsess-4](tsess-4-a-failover-refuses-writes-beside-a-backlog.md).

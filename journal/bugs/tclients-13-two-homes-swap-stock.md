@@ -10,4 +10,4 @@
 
 **Test.** `stock::two_homes_that_are_short_at_once_do_not_swap_their_stock` in `mesh` fails without the fix.
 
-**Cost.** None.
+**Cost.** At first it kept stock from cells that had nothing to swap: see [tops-2](tops-2-a-short-home-refuses-a-ship.md).

@@ -167,17 +167,22 @@ impl Shortages {
         if errand.lacking() == 0 { self.bring_back(errand, local) } else { self.pass_on(map, errand, &standing, local) }
     }
 
-    /// Whether this cell is short of the same key, can get what it lacks, and has the earlier name. Two cells that gave to
-    /// each other would both stay short.
+    /// Whether this cell is short of the same key, can get what it lacks, would ask the recipient for some, and has the
+    /// earlier name. Two cells that gave to each other would both stay short.
     fn comes_first(&self, errand: &Errand, local: &Local) -> bool {
-        let can_be_met = |(shortage, _): &(Shortage, Stage)| {
+        let would_swap = |(shortage, _): &(Shortage, Stage)| {
             let Standing { lacking, others, .. } = standing(&shortage.key, shortage.need, local);
-            let is_linked = |of: &Option<Holder>| of.as_ref().is_some_and(|of| local.peers.contains_key(of.cell()));
-            let in_reach = others.iter().filter(|(of, _)| is_linked(of)).map(|(_, amount)| *amount);
-            lacking <= in_reach.fold(0, u64::saturating_add)
+            // An errand goes to homes first, and to larger purses first.
+            let purses = others.iter().filter_map(|(of, amount)| of.as_ref().map(|of| (of, (of.is_home(), *amount))));
+            let recipients_rank = purses.clone().find(|(of, _)| **of == errand.recipient).map(|(_, rank)| rank);
+            let in_reach_above = |least| {
+                let linked = purses.clone().filter(|(of, rank)| *rank > least && local.peers.contains_key(of.cell()));
+                linked.map(|(_, (_, amount))| amount).fold(0, u64::saturating_add)
+            };
+            recipients_rank.is_some_and(|rank| in_reach_above(rank) < lacking) && lacking <= in_reach_above((false, 0))
         };
         local.name() < errand.recipient.cell()
-            && self.open.values().filter(|(shortage, _)| shortage.key == errand.key).any(can_be_met)
+            && self.open.values().filter(|(shortage, _)| shortage.key == errand.key).any(would_swap)
     }
 
     /// Sends the errand to the next stop, or else back.

@@ -8,6 +8,7 @@ use cellmesh_map::{CellSpec, Change, Range};
 use cellmesh_mesh::{RoundsConfig, Shortage};
 use cellmesh_replica::Access;
 use cellmesh_replica::memory::MemoryDisk;
+use cellmesh_sim::SimLane;
 use cellmesh_types::stock::Need;
 use cellmesh_types::testing::show;
 use cellmesh_types::{Command, conflicts};
@@ -283,6 +284,39 @@ fn two_homes_that_are_short_at_once_do_not_swap_their_stock() {
     world.run_for(Duration::from_secs(3));
     let taken = ["c0", "c1"].map(|home| world.run(home, "STOCK.TAKE K 60").unwrap());
     assert_eq!(taken.iter().filter(|reply| *reply == "40").count(), 1, "{taken:?}");
+}
+
+#[test]
+fn nor_do_they_if_a_third_has_enough_for_both() {
+    for third in [20, 40, 50, 70] {
+        let mut world = World::new(3, 3, &[]);
+        for (home, amount) in [("c0", 50), ("c1", 50), ("c2", third)] {
+            world.run(home, &format!("STOCK.ADD K {amount}"));
+        }
+        world.heal();
+        ["c0", "c1"].into_iter().for_each(|home| world.ask(home, 60));
+        world.run_for(Duration::from_secs(3));
+        let taken = ["c0", "c1"].map(|home| world.run(home, "STOCK.TAKE K 60").unwrap());
+        assert!(taken.iter().any(|reply| reply.parse::<u64>().is_ok()), "{third}: {taken:?}");
+    }
+}
+
+#[test]
+fn a_home_that_waits_for_a_silent_cells_stock_still_gives_to_a_ship() {
+    for share in [0, 1] {
+        let mut world = World::new(1, 1, &[field("far", &["{east}"]), field("ship", &["{east}"])]);
+        for (cell, amount) in [("c0", 50), ("far", 1000), ("ship", share)] {
+            world.run(cell, &format!("STOCK.ADD K {amount}"));
+        }
+        world.heal();
+        let (home, far, until) = (world.index("c0"), world.index("far"), world.now + Duration::from_secs(10));
+        world.hold_back(home, far, &[SimLane::Control], until);
+        world.ask("c0", 100);
+        world.run_for(Duration::from_millis(100));
+        world.ask("ship", share + 1);
+        world.run_for(Duration::from_secs(1));
+        assert_eq!(world.run("ship", &format!("STOCK.TAKE K {}", share + 1)).unwrap(), "0", "{share}");
+    }
 }
 
 #[test]

@@ -292,3 +292,15 @@ fn a_read_of_several_held_ranges_is_split_anew_if_they_leave_while_it_waits() {
         assert_eq!(world.receive(client, 1), reply);
     }
 }
+
+/// A known bug: see `journal/bugs/held-1-writes-to-held-keys-wait-for-links.md`.
+#[test]
+#[should_panic(expected = "the write waited for the home's link")]
+fn a_write_to_a_newly_held_key_does_not_wait_for_one_that_was_forwarded() {
+    let mut world = World::new();
+    assert_eq!(world.run_at(FIELD, "INCR {new}k"), "1");
+    hold(&mut world, "{new}");
+    let reply = world.run_at(FIELD, "INCR {new}k");
+    assert_ne!(reply, "-BEHIND", "the write waited for the home's link");
+    assert_eq!(reply, "2");
+}

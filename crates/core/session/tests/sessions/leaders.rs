@@ -132,6 +132,33 @@ fn a_new_leader_shows_what_a_dead_one_had_read_ahead_of_a_backlog() {
     assert_eq!(values.find(|value| value != "OK; -MOVED").as_deref(), Some("OK; 10"));
 }
 
+/// A known bug: see `journal/bugs/tsess-4-a-failover-refuses-writes-beside-a-backlog.md`.
+#[test]
+#[should_panic(expected = "the write waited for the ship's link")]
+fn a_new_leader_takes_a_write_to_a_key_in_a_backlog_that_nobody_has_read() {
+    let mut world = World::meshed(3);
+    let old = leader_among(&mut world, &CORES, "{own}k");
+    world.cut(FIELD, &CORES);
+    world.pass(SECOND * 15);
+    assert_eq!(world.run_at(FIELD, "HSET {own}k ship 1"), "1");
+    world.cut(FIELD, &[]);
+    world.pass_behind_backlog(SECOND * 8);
+    CORES.into_iter().for_each(|core| world.hold_fetches(FIELD, core, SECOND * 60));
+    let run = |world: &mut World, cell: &str, command: &str| {
+        let client = world.connect_to_cluster_port(cell);
+        world.send(client, command);
+        world.pass_behind_backlog(SECOND * 3);
+        world.take(client)
+    };
+    assert_eq!(run(&mut world, old, "HSET {own}k before 1"), "1");
+    world.crash(old);
+    world.pass_behind_backlog(SECOND * 3);
+    let mut replies = others(old).into_iter().map(|cell| run(&mut world, cell, "HSET {own}k after 1"));
+    let reply = replies.find(|reply| reply != "-MOVED").unwrap();
+    assert_ne!(reply, "-BEHIND", "the write waited for the ship's link");
+    assert_eq!(reply, "1");
+}
+
 #[test]
 fn what_a_leader_has_shown_outlives_it() {
     for command in ["INCR k", "MULTI; INCR k; EXEC", "MESH ONCE t INCR k", "INCRBY k 0; INCRBY k 0; INCR k", "GET k"] {

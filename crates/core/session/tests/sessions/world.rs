@@ -212,6 +212,11 @@ impl World {
         self.sim.hold_back(self.number(name), self.number(peer), &lanes, self.sim.now + time);
     }
 
+    /// Delays the keys that a peer reads ahead from a cell.
+    pub fn hold_fetches(&mut self, name: &str, peer: &str, time: Duration) {
+        self.sim.hold_back(self.number(name), self.number(peer), &[SimLane::Fetch], self.sim.now + time);
+    }
+
     /// Kills a cell of a meshed world, and starts it again.
     pub fn reboot(&mut self, name: &str) {
         self.sim.crash(self.number(name));

@@ -1,0 +1,21 @@
+# held-1: writes to held keys wait for links in more cases than the interface allows
+
+**This is open.** It costs time and refusals, and no data or wrong answer.
+
+**Found by** comparing the waits that the fixes record with the interface. That allows a `MULTI` that reads, a `STOCK.TAKE` beyond the share, and an old disk that is catching up.
+
+**How it shows.** [Guarantee 5](../../docs/guarantees.md#5-a-dark-cell-takes-writes-and-drops-none) lists the other waits.
+
+**Cause.** Each keeps another promise.
+
+| wait | without it |
+| --- | --- |
+| for what forwarded requests were shown, also after a restart | A removal misses an answered write, or a sum lacks it: [sessions-8](sessions-8-a-restart-forgets-answered-writes.md). |
+| for an `UNCERTAIN` write | That undoes the later one: [tclients-1](tclients-1-a-held-removal-passes-an-uncertain-write.md), [tcore-1](tcore-1-a-restart-forgets-unanswered-writes.md). |
+| behind a read in its pipeline | The read could show the later write. |
+| at a home that slows its writers | Another home falls ever further behind. |
+| on a cluster port | A new leader lacks what the old one showed: [sessions-13](sessions-13-a-dead-leaders-last-writes.md). |
+
+**Why it is open.** Letting sums pass after a restart was tried, and gave wrong sums (sessions-8). A reply that must count a write which lies beyond a link cannot be right without waiting. Nothing was tried for the others.
+
+**Test.** `held::a_write_to_a_newly_held_key_does_not_wait_for_one_that_was_forwarded` in `sessions` is expected to fail. It shows the first wait. The others have no test of that kind.
