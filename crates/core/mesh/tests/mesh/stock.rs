@@ -275,6 +275,34 @@ fn a_ship_whose_term_the_voters_have_forgotten_neither_issues_twice_nor_loses_it
     }
 }
 
+/// A known bug: see `journal/bugs/tops-4-one-backup-restored-twice.md`.
+#[test]
+#[should_panic(expected = "it was issued twice")]
+fn homes_that_are_restored_twice_from_the_same_backups_do_not_issue_twice() {
+    let mut world = World::new(2, 2, &[field("early", &["{east}"]), field("late", &["{east}"])]);
+    let (backups, map) = (["c0", "c1"].map(|home| (home, world.backup(home))), world.map.clone());
+    let restore = |world: &mut World| {
+        world.map = map.clone();
+        world.map.refound(map.voters().to_vec());
+        backups.iter().for_each(|(home, disk)| world.restore(home, disk.copy()));
+        world.run_for(Duration::from_secs(30));
+    };
+    restore(&mut world);
+    assert_eq!(world.run("c0", "STOCK.ADD K 40").unwrap(), "40");
+    world.heal();
+    world.dark.insert("early".into());
+    assert_eq!(world.take("c0", 40), "0");
+    world.run_for(Duration::from_secs(5));
+    world.dark.insert("late".into());
+    restore(&mut world);
+    world.cut.insert(("early".into(), "c0".into()));
+    world.dark.remove(&"early".into());
+    world.run_for(Duration::from_secs(30));
+    let reply = world.take("c0", 40);
+    assert_ne!(reply, "0", "it was issued twice");
+    assert!(reply.starts_with("SHORT"), "{reply}");
+}
+
 #[test]
 fn two_homes_that_are_short_at_once_do_not_swap_their_stock() {
     let mut world = World::new(3, 3, &[]);
