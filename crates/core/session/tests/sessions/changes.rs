@@ -122,3 +122,36 @@ fn a_cluster_clients_page_comes_again_at_any_cell_if_another_has_led_its_keys_si
         assert!(page_at(&mut world, new, &again["cursor"])["keys"][0].is_null());
     }
 }
+
+/// A known bug: see `journal/bugs/tops-5-a-consumer-reads-at-a-dark-leader.md`.
+#[test]
+#[should_panic(expected = "the consumer keeps an old value")]
+fn a_cluster_client_that_reads_listed_keys_at_a_dark_leader_ends_with_the_new_values() {
+    let mut world = World::meshed(3);
+    let old = leader_among(&mut world, &CORES, "k");
+    assert_eq!(run_at_cluster_port(&mut world, old, "SET k old; WAIT 2 0"), "OK; 2");
+    world.cut(old, &others(old));
+    world.pass(Duration::from_secs(20));
+    let new = leader_among(&mut world, &others(old), "k");
+    assert_eq!(run_at_cluster_port(&mut world, new, "SET k new"), "OK");
+
+    let (mut cursor, mut shown) = ("0".to_owned(), String::new());
+    let mut follow = |world: &mut World| {
+        for _ in 0..4 {
+            let page = run_at_cluster_port(world, new, &format!("MESH CHANGES {cursor} MATCH k"));
+            let page: Value = serde_json::from_str(&page).unwrap();
+            if page["keys"][0] == "k" {
+                // The client stays with the leader that it knows, until that sends it on.
+                let leader = leader_among(world, &[old, new], "k");
+                shown = run_at_cluster_port(world, leader, "GET k");
+            }
+            cursor = page["cursor"].as_str().unwrap().to_owned();
+        }
+    };
+    follow(&mut world);
+    world.cut(old, &[]);
+    world.pass(Duration::from_secs(20));
+    follow(&mut world);
+    assert_ne!(shown, "old", "the consumer keeps an old value");
+    assert_eq!(shown, "new");
+}
