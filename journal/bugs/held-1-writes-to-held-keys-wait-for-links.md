@@ -18,4 +18,4 @@
 
 **Why it is open.** Letting sums pass after a restart was tried, and gave wrong sums (sessions-8). A reply that must count a write which lies beyond a link cannot be right without waiting. Nothing was tried for the others.
 
-**Test.** `held::a_write_to_a_newly_held_key_does_not_wait_for_one_that_was_forwarded` in `sessions` is expected to fail. It shows the first wait. The others have no test of that kind.
+**Test.** `held::a_write_to_a_newly_held_key_does_not_wait_for_one_that_was_forwarded` and the one after it, in `sessions`, are expected to fail. They show the first wait, before and after a restart. The others have no test of that kind.
