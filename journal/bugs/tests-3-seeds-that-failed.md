@@ -28,5 +28,7 @@ The first two run as tests too.
 A known case gave a stale `STRICT` read in one of its timings, and there the check was wrong. It counted one link between two replicas that had an idle link, though their writes went over two others. It now counts the
 way that syncs the key too, and takes the longer.
 
-**Still open.** In about one seed of 3,000, an honest field cell is disconnected for withholding its word. In one it only passed on a doubt from the core, while a depot's disk had failed. In another it synced with a depot whose
-disk was full. Where those doubts began was not traced. Every change shifts a seed's timing, so no seed holds it.
+**Still open.** In about one seed of 3,000, an honest field cell is disconnected for withholding its word. Seed 815 of an earlier commit was traced. A depot with a full disk could not ask a new link for its ranges, so that link
+never spoke. The depot kept a departed goal parked for as long, and told of a doubt there. A ship passed the doubt on, and was disconnected for it. Default reads wait at the other replicas meanwhile.
+A cell that cannot ask should keep no goal and raise no doubt for such a link. That was not built: it changes when parked goals end, where a mistake gives wrong answers and not refusals.
+`bounds::a_home_with_a_failed_disk_holds_up_no_other_replica_for_a_backlog_that_has_gone` is expected to fail.

@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use cellmesh_ahead::{Config, Freshness, Mode};
 use cellmesh_crdt::{Blob, Spans};
+use cellmesh_replica::Note;
+use cellmesh_replica::memory::Fault;
 
 use crate::ahead::{FAR, HOME, SHIP, SHORT_HISTORY, add_camp, late, read, read_in, returning_ship, ship_just_linked};
 use crate::costs::fill;
-use crate::net::{LANES, Net, everything, tag};
+use crate::net::{LANES, Net, TICK, everything, tag};
 use crate::versions::Change;
 
 fn seconds(seconds: u64) -> Duration {
@@ -249,4 +251,32 @@ fn a_span_is_complete_once_its_backlog_has_arrived() {
     net.run(seconds(10));
     assert!(net.cells[FAR].ahead.is_complete(&tag("first")));
     assert!(!net.cells[FAR].ahead.is_complete(&cellmesh_crdt::RING));
+}
+
+/// A known bug. The home keeps a dark ship's goal for as long as another link has not spoken, and cannot ask that link to.
+#[test]
+#[should_panic(expected = "a failed home still holds up other replicas")]
+fn a_home_with_a_failed_disk_holds_up_no_other_replica_for_a_backlog_that_has_gone() {
+    let (mut net, [key]) = overdue();
+    let camp = net.add_cell();
+    net.ships.push(camp);
+    net.cells[HOME].set_fault(Fault::FailingSync);
+    let replica = net.cells[HOME].replica.clone();
+    assert!(replica.put_notes(vec![Note { name: "any".into(), value: None }]).and_then(|_| replica.settle()).is_err());
+    net.connect(SHIP, FAR);
+    net.run(seconds(2));
+    [(SHIP, HOME), (HOME, SHIP)].into_iter().for_each(|(from, to)| net.link(from, to).set_spans(Spans::new()));
+    net.run(seconds(2));
+    [HOME, FAR].into_iter().for_each(|home| net.cut(SHIP, home));
+    net.connect(camp, HOME);
+    // As if the home's request for the range waited for its log.
+    net.link(camp, HOME).set_spans(Spans::new());
+    for _ in 0..60 {
+        net.congest(camp, HOME, 2 * TICK);
+        net.run(seconds(1));
+    }
+    assert!(
+        net.poll_read(FAR, &key, Mode::Merged, (0, net.now)).is_ready(),
+        "a failed home still holds up other replicas"
+    );
 }
