@@ -9,7 +9,7 @@ use cellmesh_replica::Replica;
 use super::blanks::Blanks;
 use super::source::Source;
 use super::timeline::Timeline;
-use super::{Doubt, Holdings, doubted, marked, unsettled};
+use super::{Doubt, Holdings, doubt, doubted, marked, unsettled};
 use crate::knowledge::outline;
 use crate::{Config, Mode, Neighbor};
 
@@ -161,6 +161,7 @@ impl Reach {
             let is_awaited = (!source.is_holder || source.follows_start) && now >= source.grace_until;
             source.awaited = if is_awaited { without(&source.unspoken, &self.heard) } else { Spans::new() };
         }
+        let forgotten = self.await_first_words(now);
         let (doubts, has_lost_writes) =
             (self.doubts(), self.timeline.has_lost_writes() || !self.left_in_doubt.0.is_empty());
         // Nothing beyond a young link is due here, however late it is there.
@@ -168,6 +169,7 @@ impl Reach {
         let told = self.working(None).filter(counts).flat_map(|source| source.doubts.by_hops());
         let due = Knowledge::joined(told.chain(self.working(None).map(|source| &source.lateness)));
         let (mut merged, mut strict) = (doubted(&due, Doubt::Merged), doubted(&doubts, Doubt::Strict));
+        merged.extend(forgotten);
         for source @ Source { expected, awaited, unspoken, follows_start, grace_until, .. } in self.working(None) {
             merged.extend(awaited.clone());
             if now >= source.young_until.max(*grace_until) {
@@ -180,6 +182,29 @@ impl Reach {
         }
         (self.unheard_merged, self.unheard_strict) = (&merged & accepted, &strict & accepted);
         &merged | &doubted(&doubts, Doubt::Merged)
+    }
+
+    /// Homes that have all just started cannot tell each other of a field cell's backlog. Returns the spans that wait for
+    /// that cell's own first word, here or at another home, and raises a doubt of the former.
+    fn await_first_words(&mut self, now: Duration) -> Spans {
+        let spoken_by = |has_forgotten| {
+            let homes = self.working(None).filter(|source| source.is_core && source.has_forgotten == has_forgotten);
+            Spans::from_iter(homes.flat_map(|source| source.spoken.clone()))
+        };
+        let (forgotten, mut all) = (without(&spoken_by(true), &spoken_by(false)), Spans::new());
+        for source in self.sources.values_mut().filter(|source| source.is_working() && source.follows_start) {
+            if !(source.grace_until..source.linked_at + self.config.patience()).contains(&now) {
+                continue;
+            }
+            if source.is_holder {
+                let spans = &(&source.unspoken | &source.expected.spans) & &forgotten;
+                spans.iter().for_each(|span| source.lateness.raise(span, &doubt(Doubt::Unheard)));
+                all.extend(spans);
+            } else if source.is_core && !source.is_uplink {
+                all.extend(&source.unsure() & &forgotten);
+            }
+        }
+        all
     }
 
     /// What peers must hear of at once when it changes.

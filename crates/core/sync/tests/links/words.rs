@@ -143,6 +143,33 @@ fn a_ship_that_had_an_old_backlog_has_none() {
 }
 
 #[test]
+fn homes_that_restart_together_wait_for_a_ships_first_word_though_they_have_heard_each_other() {
+    for links_to_both in [true, false] {
+        let [key] = late();
+        let mut net = calm(&key);
+        let until = net.now + seconds(200);
+        net.hold_back(SHIP, HOME, &[SimLane::SyncBulk], until);
+        net.set(SHIP, &key, b"new");
+        net.run(seconds(66));
+        net.cut(SHIP, HOME);
+        restart(&mut net, &[HOME, FAR], seconds(1));
+        net.run(seconds(1));
+        net.connect(SHIP, HOME);
+        net.congest(SHIP, HOME, Duration::from_millis(1500));
+        if links_to_both {
+            net.connect(SHIP, FAR);
+            sync(&mut net, (SHIP, FAR), Spans::new());
+        } else {
+            // The far home hears of the link from the other.
+            net.run(Duration::from_millis(200));
+        }
+        net.tick();
+        assert_never_old(&mut net, Mode::Merged, &[HOME, FAR], &key, seconds(4));
+        assert_eq!(read_in(Mode::Merged, &mut net, FAR, &key).0, [Blob::from("new")]);
+    }
+}
+
+#[test]
 fn a_home_that_waits_for_a_word_holds_up_default_reads_only_at_cells_that_have_heard_none() {
     let [key] = late();
     let mut net = calm(&key);
