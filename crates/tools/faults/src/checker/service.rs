@@ -22,7 +22,7 @@ impl Checker<'_> {
         let outlives = |(dead, period): &(usize, std::ops::Range<_>)| {
             let failed_over = period.start + FAILOVER_BOUND + slack;
             // A session that used the home's last writes cannot go on without going back, so it may be closed.
-            let is_closed = event.is_broken || self.is_closed_for_own_write(event, slack);
+            let is_closed = event.is_broken || self.is_refused_and_closed(event, slack);
             let is_uncertain = event.outcome == Outcome::Uncertain;
             let is_failed = (is_refused || is_uncertain) && !(is_closed && opened < failed_over);
             // Only the dead home may know what became of a token.
@@ -39,13 +39,13 @@ impl Checker<'_> {
         }
     }
 
-    /// Whether it was refused for its session's own uncertain write to the key, and that session then ended.
-    fn is_closed_for_own_write(&self, event: &Event, slack: Duration) -> bool {
+    /// Whether it was refused for what its session had seen, or for its own uncertain write to the key, and that session then ended.
+    fn is_refused_and_closed(&self, event: &Event, slack: Duration) -> bool {
         let goes_on = |later: &Event| {
             later.source == event.source && !later.is_broken && later.sent > event.answered + CLOSING_BOUND + slack
         };
-        matches!(&event.outcome, Outcome::Refused(text) if text.contains("this session's uncertain write"))
-            && event.follows_uncertain
+        let says = |words| matches!(&event.outcome, Outcome::Refused(text) if text.contains(words));
+        (says("all that this session has seen") || (says("this session's uncertain write") && event.follows_uncertain))
             && !self.events.iter().any(goes_on)
     }
 }

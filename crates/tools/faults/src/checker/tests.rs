@@ -213,6 +213,11 @@ fn a_running_cell_answers_in_time_and_outlives_a_home() {
         Checker { events: &[slow(160, 0)], ..checker }.check_service(&told(closing, true), at(0))
     });
     assert_eq!(left_open, Some(PoolsOutliveAHome));
+    let lost = told("BEHIND no cell in reach has all that this session has seen", false);
+    let left_open = with_checker(&conditions, Model::Set, &[], |checker| {
+        Checker { events: &[slow(160, 0)], ..checker }.check_service(&lost, at(0))
+    });
+    assert_eq!([check(lost), left_open], [None, Some(PoolsOutliveAHome)]);
 }
 
 #[test]
