@@ -11,6 +11,7 @@ on a running cell.
 | An unknown command is harmless. | An HTTP `POST` to the client port got three errors for its headers, and then its body ran as commands. Any web page could so write to a cell on loopback with no password, which is what `cellmesh up` starts. | A line that starts with `POST` or `Host:` is a protocol error, which closes the connection. |
 | RocksDB reports a lost file as corruption. | It does for a table file and for `CURRENT`, but a lost manifest is an IO error. The cell then failed at every start, instead of refilling. | That error counts as damage too. |
 | If the store opens, it has all that was flushed. | RocksDB takes a damaged last record of its manifest for a torn one, and opens without that flush. Our log shows that as a gap, but a quiet cell's log has no entries. With 20 bytes cut off the manifest, a lone cell served 1 of its 29,518 keys, at an old value, and reported nothing. | A 16-byte file keeps a place that the log has reached, and opening below it is damage. RocksDB's own sequence number was not used, since we could not show that it never falls across a restart. |
+| Uptime goes on while a machine is suspended. | An `Instant` does not, so by the code a cell that went by the core's time woke behind by that much. | Uptime is `CLOCK_BOOTTIME`. |
 
 ## Limits that remain
 
@@ -35,9 +36,6 @@ The cell reports a full disk and loses nothing, but needs a restart. This is fro
 
 **`allow_log_reversion` is on, against openraft's advice.** It adds no safety, and only keeps a leader running when it meets an
 old disk that nobody could expose. The gap is described with [Raft's identities](raft-identity-and-silence.md).
-
-**Uptime stands still while a machine is suspended.** A cell that goes by the core's time, because its own clock is far off,
-is then behind by that much until it hears the core again.
 
 ## Checked, and right
 
