@@ -68,6 +68,7 @@ pub struct MeshHandle {
     fleet: watch::Receiver<Arc<Fleet>>,
     /// The version of the map that sessions have, which follows the view a moment later.
     sessions_version: watch::Sender<Version>,
+    are_sessions_attached: Arc<AtomicBool>,
     noted_hash_slots: Arc<[AtomicBool]>,
     consensus: Option<Arc<Consensus>>,
     /// Sessions poll proposals on threads that have no timers.
@@ -145,6 +146,7 @@ impl MeshHandle {
             view,
             fleet,
             sessions_version: watch::Sender::default(),
+            are_sessions_attached: Arc::default(),
             noted_hash_slots,
             consensus,
             runtime: Handle::current(),
@@ -222,6 +224,12 @@ impl MeshHandle {
     /// Says that sessions have been given this view.
     pub(crate) fn note_view_in_use(&self, view: &View) {
         self.sessions_version.send_replace(view.map.as_ref().map_or(0, |map| map.version()));
+        self.are_sessions_attached.store(view.attached, Ordering::Release);
+    }
+
+    /// Whether the cell is linked for all that it holds, and its sessions know that.
+    pub fn is_attached(&self) -> bool {
+        self.view.borrow().attached && self.are_sessions_attached.load(Ordering::Acquire)
     }
 
     /// Says that `MULTI` has run here on a key with a hash tag, so that the balancer keeps the tag whole. It is cheap.

@@ -83,7 +83,7 @@ impl Host for CellHost {
             let Some(sync) = syncs.get_mut(connection.socket.peer()) else { continue };
             sync.caught_up = self.ahead.is_caught_up(connection.socket.id().0, sync.caught_up, self.clock.now());
         }
-        let caught_up = self.mesh.view().borrow().attached && syncs.values().all(|sync| sync.caught_up);
+        let caught_up = self.mesh.is_attached() && syncs.values().all(|sync| sync.caught_up);
         // The writes may have stopped just now, and whoever asks may look for them elsewhere next.
         (caught_up && !is_level).then(|| self.syncer.hurry());
         let of_links = syncs.values().map(|sync| sync.outgoing.bytes + sync.incoming.bytes);
