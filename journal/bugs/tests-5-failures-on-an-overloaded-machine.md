@@ -1,0 +1,11 @@
+# tests-5: tests that fail on an overloaded machine
+
+**Open. Found by** runs of `cells` beside other work, at load averages of 150 to 400 on 32 cores. None has shown on an idle machine. No test was changed.
+
+| test | how it failed | what is known |
+| --- | --- | --- |
+| `large_values::so_does_a_document_of_many_edits`, and the test before it | up to a third of the value crossed twice | 16 copies on two cores show it in most runs. Keeping a whole value's pieces until it is merged did not help. The next guess is that a new link's offer comes before the old link has shelved its pieces. |
+| `checkers::every_promise_holds_in_a_short_run_of_faults` | a restored depot was not `caught_up` after 60 s | merges-16 |
+| two tests of very many counters in `growth` | their 60 s ran out | The deletion takes 15 s at a load of 100, and no more than before. |
+| `stock::two_dark_ships_issue_only_their_shares_and_ask_for_more_when_linked` | the fifth take of a pipeline got `SHORT` | The pipeline takes 70 or 520 ms. Not traced. |
+| `disks::a_core_cell_restored_to_a_map_that_has_the_other_as_retired_hears_of_its_return` | `ADMIT` found no majority | It passed 144 further runs, 24 of them with slow syncs. Not traced. |
