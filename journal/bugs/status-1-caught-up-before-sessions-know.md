@@ -8,6 +8,6 @@
 
 **Fix.** `caught_up` also needs the sessions to have an attached view.
 
-**Test.** None of its own, since the gap cannot be widened from outside. With that task delayed by 300 ms, the test above fails without the fix and passes with it.
+**Test.** None of its own, since the gap cannot be widened from outside. With that task paused for 400 ms after each view that has a map, the test above failed 12 of 12 runs without the fix and none with it. A pause before each view showed nothing.
 
 **Cost.** None.
