@@ -7,4 +7,4 @@
 
 **Cause.** By the code and the timing: a home waits 2.5 s for a returning ship to place its ranges, and that wait ends by its timer and not by the ship's word. `await_first_words` applies it to default reads.
 
-**Fix.** None tried. The two fixes stay, since each ended a stale read. There is no test.
+**Fix.** The longer wait is now only for a ship that has just linked, which is still the case here. The two fixes stay, since each ended a stale read. There is no test.

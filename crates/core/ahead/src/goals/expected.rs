@@ -54,6 +54,11 @@ impl Expected {
         Self { held, unplaced, ..Self::default() }
     }
 
+    /// Whether no core cell has spoken to the peer for anything that it holds, as just after its return.
+    pub fn has_placed_nothing(&self) -> bool {
+        without(&self.held, &self.unplaced).is_empty()
+    }
+
     /// Its word for what it has placed will have come by `word_by`.
     pub fn handle_holdings(&mut self, said: Holdings, word_by: Duration) {
         let [held, unplaced] =
