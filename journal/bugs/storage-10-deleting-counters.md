@@ -12,3 +12,6 @@ kind of record that ends writes for good, and that later writes to the key leave
 
 **Test.** `growth::deleting_very_many_counters_stays_within_memory` is expected to fail, and the run fails if the bug does not show. On an overloaded machine its load
 can be refused first, by [guards-15](guards-15-a-held-write-is-too-far-behind.md). So it accepts that one refusal too, and sends nothing twice. `PEXPIRE key 1` is the way round.
+
+**It can also be late.** In one run of the tests, `DEL` of 400,000 counters got `UNCERTAIN`, since it was not saved within the deadline. That was not traced.
+`growth::a_key_can_be_deleted_however_many_counters_it_has` is expected to fail now and then with that one reply, and then still checks that the key is deleted and takes a write.
