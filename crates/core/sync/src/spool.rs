@@ -1,11 +1,11 @@
 //! Where a cell keeps oversize frames while they arrive, and what has arrived of those whose link was cut or whose cell stopped.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, Cursor, Read, Seek, Write};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use cellmesh_crdt::{Blob, Border, Dot, Position};
-use cellmesh_replica::Replica;
+use cellmesh_replica::{Replica, Source};
 use parking_lot::Mutex;
 
 /// Each takes two files. The oldest gives way.
@@ -28,6 +28,20 @@ pub struct Spool {
     unpacked_bytes_max: usize,
     unpacked_bytes: Arc<Mutex<usize>>,
     shelf: Mutex<VecDeque<Partial>>,
+    /// The latest to be given out for each peer.
+    turns: Mutex<BTreeMap<u64, Weak<()>>>,
+}
+
+/// A link's place after the one before it to the same peer, which has ended but may not have shelved its pieces yet.
+pub(crate) struct Turn {
+    earlier: Weak<()>,
+    _own: Arc<()>,
+}
+
+impl Turn {
+    pub fn has_come(&self) -> bool {
+        self.earlier.strong_count() == 0
+    }
 }
 
 /// What has arrived of the frame for one unit.
@@ -64,8 +78,8 @@ impl Spool {
         new_scratches: impl Fn(&[u8]) -> io::Result<Scratches> + Send + Sync + 'static,
         unpacked_bytes_max: usize,
     ) -> Self {
-        let (unpacked_bytes, shelf) = Default::default();
-        Self { new_scratches: Box::new(new_scratches), unpacked_bytes_max, unpacked_bytes, shelf }
+        let (unpacked_bytes, shelf, turns) = Default::default();
+        Self { new_scratches: Box::new(new_scratches), unpacked_bytes_max, unpacked_bytes, shelf, turns }
     }
 
     /// The same for a driver with no disk.
@@ -78,6 +92,11 @@ impl Spool {
         if let Ok((key, unit, dot)) = postcard::from_bytes(label) {
             self.shelve(Partial { key, unit, dot, basis, arrived });
         }
+    }
+
+    pub(crate) fn turn_for(&self, peer: Source) -> Turn {
+        let own = Arc::new(());
+        Turn { earlier: self.turns.lock().insert(peer.0, Arc::downgrade(&own)).unwrap_or_default(), _own: own }
     }
 
     pub(crate) fn begin(&self, key: Blob, unit: Blob, dot: Option<Dot>) -> io::Result<Partial> {

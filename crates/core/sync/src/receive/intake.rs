@@ -8,11 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cellmesh_crdt::{Border, Position, Spans};
-use cellmesh_replica::Replica;
+use cellmesh_replica::{Replica, Source};
 
 use super::bases::Bases;
 use crate::difference::{self, Signature};
-use crate::spool::{Partial, Reserved, Spool};
+use crate::spool::{Partial, Reserved, Spool, Turn};
 use crate::wire::{Delivery, FirstKnown, Malformed, OFFERS_MAX, Offer, Parcel, Piece, Response, Then, Unpacker};
 use crate::{Background, Error};
 
@@ -28,6 +28,7 @@ pub(super) struct Intake {
     unpacker: Unpacker,
     pub bases: Bases,
     spool: Arc<Spool>,
+    turn: Turn,
     /// Those that wait for a response.
     offers: VecDeque<Offer>,
     arriving: BTreeMap<u64, Arriving>,
@@ -43,9 +44,9 @@ struct Arriving {
 }
 
 impl Intake {
-    pub fn new(spool: Arc<Spool>) -> Self {
+    pub fn new(spool: Arc<Spool>, peer: Source) -> Self {
         let (unpacker, bases, offers, arriving, reserved) = Default::default();
-        Self { unpacker, bases, spool, offers, arriving, reserved }
+        Self { unpacker, bases, turn: spool.turn_for(peer), spool, offers, arriving, reserved }
     }
 
     pub fn handle_offer(&mut self, offer: Offer) -> Result<(), Malformed> {
@@ -71,7 +72,7 @@ impl Intake {
         replica: &Replica,
         threads: &(dyn Background + 'static),
     ) -> Result<Option<(u64, Response)>, Error> {
-        let has_room = self.arriving.len() < OFFERS_MAX;
+        let has_room = self.arriving.len() < OFFERS_MAX && self.turn.has_come();
         let Some(offer) = self.offers.pop_front_if(|_| has_room && replica.check_writable().is_ok()) else {
             return Ok(None);
         };
