@@ -39,5 +39,5 @@ A wrong guess: the first version took a depot's ranges from `granted`, which onl
 No request shows which write a client means, so no rule inside the cell is both sound and ever ends. The price is one command after replacing a disk, by the
 person who is there anyway, and only cells that had answered a lost write are held up.
 
-A cell whose own disk is lost has lost its record too. Holding its `WAIT` after every new disk or restore would be sound, but would stop it after each harmless
-move of a folder. It is held only when the core knew of the writes.
+A cell whose own disk is lost has lost its record too, so its `WAIT` is held after every new disk or restore. That includes a harmless
+copy of a folder. Holding it only when the core knew of the writes [confirmed writes that were gone](bugs/wait-1-a-new-disk-confirms-lost-writes.md).

@@ -23,7 +23,7 @@ that must get no excuse. It also fails if a promise is neither judged nor tried.
 | X32 | The same, and no second home may have confirmed the write in time, or two homes are out of reach. |
 | X37 | The restored cell may have answered, and reached no home. |
 | X38, X41 | The snapshot had been linked for under 2 s since it was made. For X38, another replica was also out of its reach; for X41, it is a replica of the key. |
-| X40 | Between the write and `WAIT`, the cell that answered lost its own disk, or one that may have run the write did as for X38. |
+| X38, for `WAIT` | Between the write and `WAIT`, the cell that answered or one that may have run the write started on such a snapshot. |
 | X42 | A snapshot started alone, or lacked only unsent takes. |
 | X45 | A refused listing: a link among its cell and the tag's homes had trouble in the last 16 s, or one of them is refilling. |
 | X53 | A cell that it may forward to, or read ahead from, went out of its reach. |

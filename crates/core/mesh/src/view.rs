@@ -35,6 +35,8 @@ pub struct View {
     pub stock: Arc<Proofs>,
     /// The disks that may have taken writes with them.
     pub lost_disks: Arc<LostDisks>,
+    /// Whether an earlier disk of this cell may yet prove to be among them.
+    pub may_have_lost_disk: bool,
 }
 
 impl View {
@@ -52,6 +54,7 @@ impl View {
             rounds: Vec::new(),
             stock: Arc::default(),
             lost_disks: Arc::default(),
+            may_have_lost_disk: false,
         }
     }
 

@@ -137,12 +137,14 @@ impl LostDisks {
     }
 }
 
-/// The disks that the earlier map had in a replica list, and that the later one has no more.
+/// The disks that the earlier map had, and that the later one has no more. One that was in no replica list counts only if its
+/// cell stays, since it had the record of the writes that were forwarded.
 pub(super) fn dropped_between(earlier: &Map, later: &Map) -> Vec<LostDisk> {
     let dropped = earlier.cells().filter(|was| was.disk.is_some()).filter_map(|was| {
         let now = later.cell(was.name()).filter(|now| now.disk != was.disk)?;
         let fate = if now.disk.is_some() { Fate::Replaced(now.announced) } else { Fate::Retired(now.announced) };
-        earlier.ranges_of(was.name()).next().map(|_| LostDisk { cell: was.name().clone(), fate })
+        let was_used = now.disk.is_some() || earlier.ranges_of(was.name()).next().is_some();
+        was_used.then(|| LostDisk { cell: was.name().clone(), fate })
     });
     dropped.collect()
 }

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use cellmesh_crdt::Spans;
 use cellmesh_map::Change;
 use cellmesh_mesh::{Fate, Finding, LostDisk, LostDisks, View};
+use cellmesh_replica::memory::MemoryDisk;
 
-use crate::world::{FIELD, STEP, World, core_besides};
+use crate::world::{CORES, FIELD, STEP, World, core_besides};
 
 #[test]
 fn wait_confirms_no_lost_write_when_its_cell_hears_of_the_retirement_before_a_home_does() {
@@ -31,6 +32,26 @@ fn wait_confirms_no_lost_write_when_its_cell_hears_of_the_retirement_before_a_ho
     tell(&mut world, second);
     assert_eq!(world.run_at(second, "GET k"), "1", "no cell has the second write");
     assert_eq!([before_the_home_hears, world.run_at(FIELD, "WAIT 1 200")], ["0", "0"]);
+}
+
+#[test]
+fn wait_confirms_nothing_on_a_new_or_restored_disk_until_an_operator_accepts_that() {
+    for (cell, is_restored) in [(FIELD, false), (FIELD, true), ("c", false), ("c", true)] {
+        let mut world = World::meshed(3);
+        let disk = if is_restored { world[cell].disk.copy() } else { MemoryDisk::default() };
+        world.cut(cell, &Vec::from_iter(CORES.into_iter().chain([FIELD]).filter(|other| *other != cell)));
+        world.pass(STEP * 3000);
+        assert_eq!(world.run_at(cell, "SET {own}k dark"), "OK");
+        world.reboot_on(cell, disk);
+        let client = world.connect(cell);
+        for _ in 0..1000 {
+            assert_eq!(world.run(client, "WAIT 1 1"), "0", "{cell}, {is_restored}");
+        }
+        assert_eq!(world.run(client, "GET {own}k; SET {own}j 1; WAIT 1 5000"), "nil; OK; 0");
+        world.accept_loss("a", cell);
+        world.pass(STEP * 1000);
+        assert_ne!(world.run(client, "WAIT 1 5000"), "0", "{cell}, {is_restored}");
+    }
 }
 
 #[test]

@@ -297,6 +297,22 @@ impl World {
         self.start_meshed(name);
     }
 
+    /// Restarts a cell of a meshed world on this disk, which is in another place, and lets it link.
+    pub fn reboot_on(&mut self, name: &str, disk: MemoryDisk) {
+        let cell = self.number(name);
+        self.sim.crash(cell);
+        self.sim.cells[cell].place += 1;
+        self.sim.start_on(cell, disk);
+        self.cut(name, &[]);
+    }
+
+    /// Runs `MESH ACCEPTLOSS` at a core cell of a meshed world.
+    pub fn accept_loss(&mut self, name: &str, lost: &str) {
+        let cell = self.number(name);
+        self.sim.cells[cell].process.as_mut().unwrap().mesh().handle_accepted_loss(&lost.into());
+        self.sim.tick(&[Task::Mesh]);
+    }
+
     /// Lets every joining replica serve, with whatever it has.
     pub fn activate_all(&mut self) {
         let members = self.map.ranges().flat_map(|range| range.members().iter().map(|member| (range.stretch, member)));
