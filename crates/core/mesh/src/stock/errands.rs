@@ -49,6 +49,8 @@ enum Stage {
     Due(Duration),
     /// Its errand has left.
     Out,
+    /// Its errand is back, and these writes are on their way. The cell is short until then, and perhaps after.
+    Granted(Vector),
 }
 
 /// An errand as it left this cell, until it is back.
@@ -97,7 +99,18 @@ impl Shortages {
         self.ended.extend(self.open.remove(&id).map(|_| (id, grants)));
     }
 
+    fn drop_granted(&mut self, local: &Local) {
+        let has_come = |key: &Blob, grants: &Vector| {
+            local.replica.published().knowledge.covers(&Border::around_key(Position::of(key), key), grants)
+        };
+        self.open.retain(|_, (shortage, stage)| match &*stage {
+            Stage::Granted(grants) => local.now.uptime < shortage.until && !has_come(&shortage.key, grants),
+            _ => true,
+        });
+    }
+
     pub fn tend_shortages(&mut self, map: &Map, prover: &Prover, local: &mut Local) {
+        self.drop_granted(local);
         for passed in std::mem::take(&mut self.passed) {
             self.watch_errand(map, passed, local);
         }
@@ -175,11 +188,15 @@ impl Shortages {
             // An errand goes to homes first, and to larger purses first.
             let purses = others.iter().filter_map(|(of, amount)| of.as_ref().map(|of| (of, (of.is_home(), *amount))));
             let recipients_rank = purses.clone().find(|(of, _)| **of == errand.recipient).map(|(_, rank)| rank);
-            let in_reach_above = |least| {
-                let linked = purses.clone().filter(|(of, rank)| *rank > least && local.peers.contains_key(of.cell()));
-                linked.map(|(_, (_, amount))| amount).fold(0, u64::saturating_add)
+            let would_ask = |is_in_reach: &dyn Fn(&CellId) -> bool| {
+                let above = |least| {
+                    let in_reach = purses.clone().filter(|(of, rank)| *rank > least && is_in_reach(of.cell()));
+                    in_reach.map(|(_, (_, amount))| amount).fold(0, u64::saturating_add)
+                };
+                recipients_rank.is_some_and(|rank| above(rank) < lacking) && lacking <= above((false, 0))
             };
-            recipients_rank.is_some_and(|rank| in_reach_above(rank) < lacking) && lacking <= in_reach_above((false, 0))
+            // Cells beyond its own links may be in reach or not.
+            would_ask(&|cell| local.peers.contains_key(cell) || errand.has_been_at(cell)) || would_ask(&|_| true)
         };
         local.name() < errand.recipient.cell()
             && self.open.values().filter(|(shortage, _)| shortage.key == errand.key).any(would_swap)
@@ -221,10 +238,12 @@ impl Shortages {
 
     fn own_shortage(&mut self, errand: &Errand, local: &Local) -> Option<&mut (Shortage, Stage)> {
         let is_own = errand.recipient.cell() == local.name();
-        self.open.get_mut(&errand.id).filter(|(shortage, _)| is_own && shortage.key == errand.key)
+        let awaited = self.open.get_mut(&errand.id).filter(|(_, stage)| !matches!(stage, Stage::Granted(_)));
+        awaited.filter(|(shortage, _)| is_own && shortage.key == errand.key)
     }
 
-    /// The homes that seem to have stock, then the field cells that do, then cells that may have or lead to some.
+    /// The homes that seem to have stock, then the field cells that do, then cells that may have or lead to some. A field
+    /// cell turns to those that it syncs with first.
     fn next_stop(&self, map: &Map, errand: &Errand, standing: &Standing, local: &Local) -> Option<CellId> {
         let range = map.range_at(Position::of(&errand.key));
         let mut amounts = BTreeMap::<&CellId, u64>::new();
@@ -239,7 +258,10 @@ impl Shortages {
             range.members().iter().filter(|it| !errand.has_been_at(&it.cell) && local.is_trusted(map, &it.cell));
         let stops = stops.filter(|it| amounts.contains_key(&it.cell) || may_lead(it));
         let stops = stops.filter(|it| !self.stalled.contains(&it.cell));
-        let best = stops.max_by_key(|it| (amounts.contains_key(&it.cell), it.home, amounts.get(&it.cell)));
+        // Only the cells on the way send the stock on at once, so it should come back over the link that syncs its key.
+        let place = Border::before(Position::of(&errand.key));
+        let syncs = |it: &Member| !local.is_core() && local.peers[&it.cell].synced.contains(&place);
+        let best = stops.max_by_key(|it| (syncs(it), amounts.contains_key(&it.cell), it.home, amounts.get(&it.cell)));
         best.map(|member| member.cell.clone())
     }
 
@@ -265,8 +287,12 @@ impl Shortages {
         }
         match errand.way.last().map(|(cell, _)| cell.clone()) {
             Some(next) if local.peers.contains_key(&next) => send_stock(&next, Message::Bring(errand), local),
-            None if self.own_shortage(&errand, local).is_some() => self.end(errand.id, Some(errand.grants.into())),
-            _ => {}
+            Some(_) => {}
+            None => {
+                let Some((_, stage)) = self.own_shortage(&errand, local) else { return };
+                *stage = Stage::Granted(errand.grants.clone().into());
+                self.ended.push((errand.id, Some(errand.grants.into())));
+            }
         }
     }
 }

@@ -52,6 +52,12 @@ impl World {
         self.run(cell, &format!("STOCK.TAKE K {amount}")).unwrap()
     }
 
+    /// Takes as soon as the stock that was asked for is there, as a waiting client does.
+    fn take_soon(&mut self, cell: &str, amount: u64) -> String {
+        let mut tries = (0..40).map(|_| (self.tick(), self.run(cell, &format!("STOCK.TAKE K {amount}")).unwrap()).1);
+        tries.find(|reply| !reply.starts_with("SHORT")).unwrap_or("SHORT".into())
+    }
+
     fn take_all(&mut self, cell: &str) {
         for power in (0..10).rev() {
             self.run(cell, &format!("STOCK.TAKE K {}", 1 << power));
@@ -327,6 +333,45 @@ fn nor_do_they_if_a_third_has_enough_for_both() {
         let taken = ["c0", "c1"].map(|home| world.run(home, "STOCK.TAKE K 60").unwrap());
         assert!(taken.iter().any(|reply| reply.parse::<u64>().is_ok()), "{third}: {taken:?}");
     }
+}
+
+#[test]
+fn nor_do_two_ships_that_reach_each_other_only_through_a_home() {
+    let mut world = World::new(1, 1, &[field("barge", &["{east}"]), field("ship", &["{east}"])]);
+    ["barge", "ship"].into_iter().for_each(|ship| _ = world.run(ship, "STOCK.ADD K 50"));
+    world.heal();
+    ["barge", "ship"].into_iter().for_each(|ship| world.ask(ship, 60));
+    assert_eq!(world.take_soon("barge", 60), "0");
+}
+
+#[test]
+fn a_cell_whose_stock_is_on_its_way_does_not_swap_what_it_has() {
+    let mut world = World::new(2, 2, &[]);
+    ["c0", "c1"].into_iter().for_each(|home| _ = world.run(home, "STOCK.ADD K 50"));
+    world.heal();
+    world.clogged.insert("c0".into());
+    world.ask("c0", 60);
+    world.run_for(Duration::from_millis(300));
+    assert_eq!(world.cell("c0").mesh().ended_shortages().len(), 1);
+    world.ask("c1", 60);
+    world.run_for(Duration::from_millis(300));
+    world.clogged.clear();
+    assert_eq!(world.take_soon("c0", 60), "40");
+}
+
+#[test]
+fn the_home_that_a_ship_syncs_with_hurries_another_homes_stock_to_it() {
+    let mut world = World::new(4, 3, &[field("ship", &["*"])]);
+    let parent = world.partners("ship", KEY)[0].to_owned();
+    let is_linked = |home: &String| world.view("ship").linked.contains(&home.as_str().into());
+    let other = world.homes(KEY).into_iter().find(|home| *home != parent && is_linked(home)).unwrap();
+    world.run(&other, "STOCK.ADD K 50");
+    world.run_for(Duration::from_secs(1));
+    assert_eq!(world.run("ship", "STOCK.GET K").unwrap(), "[50, 0]");
+    world.ask("ship", 10);
+    world.run_for(Duration::from_millis(500));
+    assert_eq!(world.partners("ship", KEY), [&parent]);
+    assert!(world.cell(&parent).mesh().take_urgency());
 }
 
 #[test]
