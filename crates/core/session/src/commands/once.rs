@@ -193,11 +193,11 @@ async fn earlier_replies(port: &Port, writes: &[(Attempt, Job)]) -> (Vec<Option<
 /// Raises `lsn` to the place in the log that a saved reply waits for.
 fn look_up(port: &Port, attempt: &Attempt, job: &Job, lsn: &mut Lsn) -> Result<Past, Failure> {
     let executor = &port.service.executor;
-    let sent = executor.tokens.binding(attempt)?;
+    let sent = executor.tokens.binding(attempt).map_err(|_| Failure::Uncertain)?;
     let own = sent.iter().flatten().find(|(binding, _)| binding.cell == executor.cell);
     let own_try = Attempt { ticket: own.and_then(|(_, ticket)| *ticket), ..attempt.clone() };
-    let Executed { value, lsn: read_at, dot } =
-        executor.recall(&executor.cell, &own_try, &job.positions, port.protocol, port.now())?;
+    let recalled = executor.recall(&executor.cell, &own_try, &job.positions, port.protocol, port.now());
+    let Executed { value, lsn: read_at, dot } = recalled.map_err(|_| Failure::Uncertain)?;
     if let Recalled::Reply(reply) = value {
         let noted = dot.map(|dot| executor.answered.note(&executor.cell, dot, &job.positions, &executor.table.load()));
         *lsn = read_at.max(noted.unwrap_or_default()).max(*lsn);
