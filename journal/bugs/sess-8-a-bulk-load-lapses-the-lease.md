@@ -13,6 +13,10 @@ A home that has just started assumes that it consented to the longest. A lease o
 
 **Cost.** A failover takes up to 4 s in place of 1 s after slow answers, and if a home starts while the leader is silent. A claim on the forwarding lane has its term.
 
-**Open.** A leader that has met no slow round lately asks for 1 s first, so its takeover needs two rounds. At round trips of over 1.3 s, its first requests get `BEHIND`. `a_leader_whose_homes_answer_slowly_serves_its_first_client`
-is expected to fail. A lease that it has does not lapse at steady round trips of up to 3 s, as had been thought: three real cells answered 1,451 reads of 1,451 at once, at 2, 2.5 and 3 s.
+**The first clients.** A leader that has met no slow round lately asks for 1 s first, so its takeover needed two rounds in turn, and its first requests got `BEHIND` at round trips of over 1.3 s.
+A takeover that is unanswered after half of its term is now asked again at once, for the longest. `leaders::a_leader_whose_homes_answer_slowly_serves_its_first_client` shows that.
+Asking sooner would make failovers slow after any takeover on a busy machine.
+
+**Open.** At round trips of over 2.1 s the second question is too late. From 2.6 s on no fix is possible, since a takeover needs one round trip, and that is a request's whole wait.
+`leaders::a_leader_whose_homes_need_nearly_a_requests_wait_serves_its_first_client` is expected to fail. A lease that it has does not lapse at steady round trips of up to 3 s, as had been thought: three real cells answered 1,451 reads of 1,451 at once, at 2, 2.5 and 3 s.
 Starting from the handshake's round trip was not tried, since a slow handshake would bring back [closing-2](closing-2-a-slow-takeover.md).

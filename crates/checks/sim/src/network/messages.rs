@@ -51,7 +51,9 @@ impl World {
         });
         // The first stream goes before or after the others by turns.
         let goes_last = (lane == SimLane::FirstStream) == self.network.bytes_sent.count_ones().is_multiple_of(2);
-        let goes_last = goes_last && matches!(lane, SimLane::FirstStream | SimLane::Forward);
+        let is_forwarded = matches!(lane, SimLane::FirstStream | SimLane::Forward);
+        let goes_last = goes_last && is_forwarded;
+        let queued = self.network.forward_delays.get(&(from, to)).filter(|_| is_forwarded).map_or(queued, |it| *it);
         if let Some(end) = self.end_of(to, from, connection) {
             end.incoming[lane as usize].0.push_back(bytes);
             let (at, kind) = (self.arrival() + queued, Kind::Arrival(lane));

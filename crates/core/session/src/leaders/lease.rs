@@ -130,11 +130,16 @@ impl Leases {
         let Some(map) = executor.view.load().map.clone() else { return };
         self.rounds.retain(|_, round| round.layout.as_ptr() == Arc::as_ptr(&layout));
         let (mut bids, mut questions) = (BTreeMap::new(), BTreeMap::<CellId, Vec<usize>>::new());
+        let mut is_repeat = false;
         for (index, lead) in layout.leads.iter().enumerate().filter(|(_, lead)| lead.leader.cell == executor.cell) {
             lead.debt.is_owed().then(|| lead.debt.pay(&lead.stretch().span(), executor, now.uptime));
-            // The answers to a takeover may be large.
-            let is_under_way = |round: &Round| round.bids.get(&index).is_some_and(|bid| bid.is_takeover);
+            // The answers to a takeover may be large. But one that is slow may outlast its term, so a longer one follows it.
+            let is_under_way = |round: &Round| {
+                round.takes_over(index)
+                    && (round.term == LEASE_MAX || now.uptime < round.asked_at + round.term / 2)
+            };
             let is_takeover = !lead.is_confirmed(now.uptime) && !self.rounds.values().any(is_under_way);
+            is_repeat |= is_takeover && self.rounds.values().any(|round| round.takes_over(index));
             let homes = homes_of(lead, &map);
             let others = homes.iter().flatten().chain(lead.former.iter().filter(|_| is_takeover));
             let word = |cell| if executor.leaders.is_up(cell) { Word::Awaited } else { Word::Silent };
@@ -146,7 +151,7 @@ impl Leases {
             bids.insert(index, bid);
         }
         self.round_count += 1;
-        let term = (self.delay.0 * 3).clamp(LEASE, LEASE_MAX);
+        let term = if is_repeat { LEASE_MAX } else { (self.delay.0 * 3).clamp(LEASE, LEASE_MAX) };
         let claim = |index: &usize| Claim {
             hash_slots: layout.leads[*index].hash_slots.clone(),
             is_takeover: bids[index].is_takeover,
@@ -200,6 +205,12 @@ impl Leases {
             });
             !round.bids.is_empty()
         });
+    }
+}
+
+impl Round {
+    fn takes_over(&self, index: usize) -> bool {
+        self.bids.get(&index).is_some_and(|bid| bid.is_takeover)
     }
 }
 

@@ -135,7 +135,8 @@ impl Leaders {
         (now < handover::EARLIER_RUNS_BIND_UNTIL).then(|| self.facts.lock().greeted.clone())
     }
 
-    fn is_up(&self, cell: &CellId) -> bool {
+    /// Whether this core cell or another has a link to that one.
+    pub fn is_up(&self, cell: &CellId) -> bool {
         self.facts.lock().up.contains(cell)
     }
 

@@ -123,9 +123,7 @@ fn a_cluster_clients_page_comes_again_at_any_cell_if_another_has_led_its_keys_si
     }
 }
 
-/// A known bug: see `journal/bugs/tops-5-a-consumer-reads-at-a-dark-leader.md`.
 #[test]
-#[should_panic(expected = "the consumer keeps an old value")]
 fn a_cluster_client_that_reads_listed_keys_at_a_dark_leader_ends_with_the_new_values() {
     let mut world = World::meshed(3);
     let old = leader_among(&mut world, &CORES, "k");
@@ -137,6 +135,7 @@ fn a_cluster_client_that_reads_listed_keys_at_a_dark_leader_ends_with_the_new_va
 
     let (mut cursor, mut shown) = ("0".to_owned(), String::new());
     let mut follow = |world: &mut World| {
+        let mut read_count = 0;
         for _ in 0..4 {
             let page = run_at_cluster_port(world, new, &format!("MESH CHANGES {cursor} MATCH k"));
             let page: Value = serde_json::from_str(&page).unwrap();
@@ -144,14 +143,15 @@ fn a_cluster_client_that_reads_listed_keys_at_a_dark_leader_ends_with_the_new_va
                 // The client stays with the leader that it knows, until that sends it on.
                 let leader = leader_among(world, &[old, new], "k");
                 shown = run_at_cluster_port(world, leader, "GET k");
+                read_count += 1;
             }
             cursor = page["cursor"].as_str().unwrap().to_owned();
         }
+        read_count
     };
-    follow(&mut world);
+    assert_eq!(follow(&mut world), 1);
     world.cut(old, &[]);
     world.pass(Duration::from_secs(20));
-    follow(&mut world);
-    assert_ne!(shown, "old", "the consumer keeps an old value");
+    assert_eq!([follow(&mut world), follow(&mut world)], [1, 0]);
     assert_eq!(shown, "new");
 }

@@ -288,22 +288,28 @@ fn a_leader_whose_homes_answer_slowly_keeps_its_lease() {
     }
 }
 
-/// A known bug: see `journal/bugs/sess-8-a-bulk-load-lapses-the-lease.md`.
-#[test]
-#[should_panic(expected = "the takeover took two rounds")]
-fn a_leader_whose_homes_answer_slowly_serves_its_first_client() {
+/// The reply to an idle leader's first client, if each answer of the other homes takes this long.
+fn first_reply_at_round_trip(round_trip: Duration) -> String {
     let mut world = World::meshed(3);
     let leader = leader_among(&mut world, &CORES, "k");
     world.pass(SECOND * 65);
     let client = world.connect_to_cluster_port(leader);
-    world.send(client, "EXISTS k");
-    for _ in 0..2 {
-        others(leader).into_iter().for_each(|home| world.hold(home, TaskKind::Home, true));
-        world.pass(SECOND * 2);
-        others(leader).into_iter().for_each(|home| world.hold(home, TaskKind::Home, false));
-        world.step();
+    others(leader).into_iter().for_each(|home| world.delay(home, leader, round_trip));
+    world.run(client, "EXISTS k")
+}
+
+#[test]
+fn a_leader_whose_homes_answer_slowly_serves_its_first_client() {
+    for round_trip in [SLOW, SECOND * 3 / 2, SECOND * 2] {
+        assert_eq!(first_reply_at_round_trip(round_trip), "0", "{round_trip:?}");
     }
-    assert_eq!(world.receive(client, 1), "0", "the takeover took two rounds");
+}
+
+/// A known bug: see `journal/bugs/sess-8-a-bulk-load-lapses-the-lease.md`.
+#[test]
+#[should_panic(expected = "the second question came too late")]
+fn a_leader_whose_homes_need_nearly_a_requests_wait_serves_its_first_client() {
+    assert_eq!(first_reply_at_round_trip(SECOND * 12 / 5), "0", "the second question came too late");
 }
 
 #[test]

@@ -212,6 +212,11 @@ impl World {
         self.sim.hold_back(self.number(name), self.number(peer), &lanes, self.sim.now + time);
     }
 
+    /// Has each message of forwarding from a cell to a peer take this much longer.
+    pub fn delay(&mut self, name: &str, peer: &str, time: Duration) {
+        self.sim.network.forward_delays.insert((self.number(name), self.number(peer)), time);
+    }
+
     /// Delays the keys that a peer reads ahead from a cell.
     pub fn hold_fetches(&mut self, name: &str, peer: &str, time: Duration) {
         self.sim.hold_back(self.number(name), self.number(peer), &[SimLane::Fetch], self.sim.now + time);
