@@ -11,6 +11,7 @@ pub(super) use walk::{Walk, wait_for_backlog};
 use super::{SYNTAX, error, integer, keyword};
 use crate::connection::{Next, ReadMode, Session};
 use crate::forward::{Failure, Job};
+use crate::leaders::scans;
 use crate::work::{CURSOR_STEP, Filter, Purpose, Work, encode_request};
 
 const DEFAULT_COUNT: usize = 10;
@@ -63,11 +64,12 @@ pub(super) fn scan_page(
     let walk = Walk::parse(cursor, options, DEFAULT_COUNT)?;
     // A cursor that no page gave starts the scan again, which misses no key.
     let walk = Walk { from: Position(walk.from.0.checked_mul(CURSOR_STEP).unwrap_or(0)), is_held_only, ..walk };
-    let walk = if is_held_only { walk } else { walk.of(session) };
+    let is_shared = !is_held_only && session.is_on_cluster_port();
     // As in Redis, the right to `SCAN` is the right to all keys' names.
     let (mode, reader) = (session.ahead.mode, session.user.clone().filter(|_| is_held_only));
     Ok(session.task(async move |port| {
-        let mut page = walk.run(&port, mode).await?;
+        let share = if is_shared { scans::share_out(&port, walk.from == Position(0)).await } else { None };
+        let mut page = Walk { within: share.unwrap_or(walk.within), ..walk }.run(&port, mode).await?;
         page.keys.retain(|key| reader.as_ref().is_none_or(|user| user.may_read(key)));
         Ok(Reply::Array(vec![
             Reply::bulk((page.next.unwrap_or_default().0 / CURSOR_STEP).to_string()),

@@ -181,6 +181,6 @@ impl Session {
         if !self.is_on_cluster_port() || layout.leads.is_empty() {
             return vec![Stretch::RING];
         }
-        layout.leads.iter().filter(|lead| lead.leader.cell == executor.cell).map(|lead| lead.stretch()).collect_vec()
+        layout.stretches_of(&executor.cell)
     }
 }

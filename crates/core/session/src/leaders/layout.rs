@@ -130,6 +130,11 @@ impl Layout {
         parts
     }
 
+    /// All that a cell leads, in order.
+    pub fn stretches_of(&self, cell: &CellId) -> Vec<Stretch> {
+        self.leads.iter().filter(|lead| lead.leader.cell == *cell).map(Lead::stretch).collect()
+    }
+
     pub fn has_same_leaders(&self, other: &Self) -> bool {
         let [own, other] = [self, other].map(|layout| layout.leads.iter().map(|lead| (&lead.hash_slots, &lead.leader)));
         own.eq(other)

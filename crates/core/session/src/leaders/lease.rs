@@ -135,8 +135,7 @@ impl Leases {
             lead.debt.is_owed().then(|| lead.debt.pay(&lead.stretch().span(), executor, now.uptime));
             // The answers to a takeover may be large. But one that is slow may outlast its term, so a longer one follows it.
             let is_under_way = |round: &Round| {
-                round.takes_over(index)
-                    && (round.term == LEASE_MAX || now.uptime < round.asked_at + round.term / 2)
+                round.takes_over(index) && (round.term == LEASE_MAX || now.uptime < round.asked_at + round.term / 2)
             };
             let is_takeover = !lead.is_confirmed(now.uptime) && !self.rounds.values().any(is_under_way);
             is_repeat |= is_takeover && self.rounds.values().any(|round| round.takes_over(index));

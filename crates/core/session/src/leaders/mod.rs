@@ -8,6 +8,7 @@ mod debt;
 pub(crate) mod handover;
 mod layout;
 mod lease;
+pub(crate) mod scans;
 mod silence;
 
 use std::collections::BTreeSet;
@@ -133,6 +134,10 @@ impl Leaders {
     /// The only cells that are known to have no such lease, unless none can have one any more.
     fn released_by_earlier_runs(&self, now: Duration) -> Option<BTreeSet<CellId>> {
         (now < handover::EARLIER_RUNS_BIND_UNTIL).then(|| self.facts.lock().greeted.clone())
+    }
+
+    fn up(&self) -> BTreeSet<CellId> {
+        self.facts.lock().up.clone()
     }
 
     /// Whether this core cell or another has a link to that one.

@@ -31,6 +31,7 @@ use xxhash_rust::xxh3::Xxh3;
 
 use crate::connection::{BEHIND_A_BACKLOG, ReadMode, Reads};
 use crate::leaders::handover::Claim;
+use crate::leaders::scans::Share;
 
 /// The reply to the first three is RESP, ready for the client. The others name the type that their reply encodes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -68,6 +69,8 @@ pub(crate) enum Work {
     Agrees(RangeInclusive<u16>),
     /// Whether it takes the asking cell for the leader of each of these: a `Vec<Option<Consent>>`.
     Leads(#[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<Claim>),
+    /// Has it list these hash slots to cluster clients that scan: a `()`.
+    Share(Share),
 }
 
 /// Commands that run with all their keys locked, and are saved as one record.

@@ -1,0 +1,75 @@
+//! A cluster client's `SCAN`, which walks the cells one by one.
+
+use std::time::Duration;
+
+use cellmesh_map::Change;
+use itertools::Itertools;
+
+use crate::leaders::{leader_among, run_at_cluster_port};
+use crate::world::{CORES, World};
+
+const KEY_COUNT: usize = 90;
+
+fn filled_world() -> World {
+    let mut world = World::meshed(2);
+    world.run_at("a", &format!("MSET {}; WAIT 1 0", (0..KEY_COUNT).map(|key| format!("k{key} 1")).join(" ")));
+    world
+}
+
+/// The keys of one cell's whole walk, with this much time after each page.
+fn walk(world: &mut World, cell: &str, rest: Duration) -> Vec<String> {
+    let (mut cursor, mut keys) = ("0".to_owned(), Vec::new());
+    loop {
+        let page = run_at_cluster_port(world, cell, &format!("SCAN {cursor} COUNT 5")).replace(['[', ']'], "");
+        let mut words = page.split_whitespace().map(str::to_owned);
+        cursor = words.next().unwrap();
+        keys.extend(words);
+        if cursor.parse::<u64>().unwrap() == 0 {
+            return keys;
+        }
+        world.pass(rest);
+    }
+}
+
+fn walk_all(world: &mut World, cells: &[&str]) -> Vec<String> {
+    cells.iter().flat_map(|cell| walk(world, cell, Duration::ZERO)).collect()
+}
+
+#[test]
+fn a_scan_of_all_cells_has_every_key_though_the_last_is_drained_meanwhile() {
+    for (is_slow, is_restarted) in [(false, false), (true, false), (false, true)] {
+        let mut world = filled_world();
+        let mut keys = walk(&mut world, "a", Duration::ZERO);
+        world.command(Change::Drain("c".into()));
+        world.pass(Duration::from_secs(20));
+        if is_restarted {
+            world.crash("c");
+            world.start_meshed("c");
+        }
+        keys.extend(walk(&mut world, "b", Duration::from_secs(if is_slow { 25 } else { 0 })));
+        assert_eq!(run_at_cluster_port(&mut world, "c", "DBSIZE"), "0");
+        keys.extend(walk(&mut world, "c", Duration::ZERO));
+        assert_eq!(keys.iter().unique().count(), KEY_COUNT, "{is_slow}, {is_restarted}");
+    }
+}
+
+#[test]
+fn a_scan_of_all_cells_has_every_key_though_one_that_it_knows_nothing_of_returns() {
+    let mut world = filled_world();
+    let key = (0..).map(|key| format!("k{key}")).find(|key| leader_among(&mut world, &CORES, key) == "c").unwrap();
+    world.crash("c");
+    leader_among(&mut world, &["a", "b"], &key);
+    let mut keys = walk(&mut world, "a", Duration::ZERO);
+    world.start_meshed("c");
+    keys.extend(walk(&mut world, "b", Duration::ZERO));
+    assert_eq!(keys.iter().unique().count(), KEY_COUNT);
+}
+
+#[test]
+fn a_scan_gives_each_key_once_unless_leaders_have_changed_since_scans_last_paused() {
+    let mut world = filled_world();
+    assert_eq!(walk_all(&mut world, &CORES).len(), KEY_COUNT);
+    world.command(Change::Drain("c".into()));
+    world.pass(Duration::from_secs(80));
+    assert_eq!(walk_all(&mut world, &CORES).len(), KEY_COUNT);
+}

@@ -1,0 +1,22 @@
+# scan-1: a cluster client's `SCAN` misses the keys whose leader changes
+
+Found by the review of the promises' exceptions, as X45.
+
+**How it showed.** A walk over four cluster ports, with a drain before the last, gave 228 of 300 keys and no error.
+
+**Cause.** Each cell listed what it led at that moment. A hash slot that passed to a cell whose walk had ended was listed by none.
+
+**Fix.** Before a first page, the cell tells each core cell its share of the ring, and itself takes the share of any that does not answer. A cell keeps its share on its disk, and lists all of it.
+While a scan goes on anywhere that is repeated every 15 s. A share is dropped only when a walk begins after 75 s without any.
+
+| rejected | why |
+| --- | --- |
+| List for some minutes whatever the cell has ceased to lead | Each cell names itself for everything as it starts, so plain scans would give each key once for each cell. A long scan would still miss keys. |
+| Put the layout in the cursor | It has no bit to spare, and the last cell's walk begins only after the change. |
+
+**Limit.** No request says which scan it belongs to. A client that rests for over a minute between two cells looks like two clients, and one with an old list of cells does not ask the new ones. Neither can be seen at a cell.
+
+**Tests.** `scans::` in `sessions`.
+
+**Cost.** A scan's first page takes a round trip between the depots, and up to 1.5 s if one is silent. After a change of leaders keys come twice, for as long as scans never pause for a minute.
+A new request on the forwarding lane, so the link protocol is 5, and a new kind of note.
