@@ -2,10 +2,10 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use cellmesh_harness::{Cluster, Command, Cut, Tier};
+use cellmesh_harness::{Cluster, Command, Cut, Shape, Tier};
 use cellmesh_resp::Reply;
 use futures_util::future::join_all;
 use tokio::time::sleep;
@@ -59,6 +59,44 @@ async fn two_dark_ships_issue_only_their_shares_and_ask_for_more_when_linked() -
     cluster.wait_for_reply_everywhere("STOCK.SHARES blankets", "[*, 4]").await?;
     assert_eq!(cluster.run("core-3", "DEL blankets").await?, "1");
     cluster.wait_for_reply_everywhere("EXISTS blankets", "0").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn takes_with_tokens_that_race_for_fetched_stock_are_not_short() -> Result<()> {
+    let cluster = &start(1, 1).await?;
+    cluster.run("core-1", "STOCK.ADD rice 1000000").await?;
+    cluster.wait_for_reply_everywhere("STOCK.SHARES rice", "[*, 1000000]").await?;
+    let taker = |client| async move {
+        let mut connection = cluster.connect("field-1").await?;
+        for order in 0..150 {
+            let began = Instant::now();
+            let reply = connection.show(format!("MESH ONCE {client}-{order} STOCK.TAKE rice 1")).await?;
+            // A busy machine may keep the depot from answering in time.
+            ensure!(!reply.starts_with("SHORT") || began.elapsed() > Duration::from_millis(1900), "{reply}");
+        }
+        Ok(())
+    };
+    join_all((0..16).map(taker)).await.into_iter().collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transaction_fetches_all_its_articles_at_once_and_a_take_that_has_no_time_to_ask_is_not_short() -> Result<()>
+{
+    let cluster = &start(1, 1).await?;
+    let each = |verb: &'static str| (0..40).map(move |it| Command::from(&*format!("STOCK.{verb} {{t}}{it} 1")));
+    cluster.connect("core-1").await?.pipeline(&Vec::from_iter(each("ADD").chain(each("ADD")))).await?;
+    cluster.wait_for_reply("field-1", "STOCK.GET {t}39", "[2, 0]").await?;
+    cluster.relay.shape("field-1", Shape { round_trip: Duration::from_millis(100), ..Shape::default() });
+    let order = Vec::from_iter(["MULTI".into()].into_iter().chain(each("TAKE")).chain(["EXEC".into()]));
+    let replies = cluster.connect("field-1").await?.pipeline(&order).await?;
+    assert_eq!(replies.last(), Some(&Reply::Array(vec![0.into(); 40])));
+
+    let replies = cluster.connect("field-1").await?.pipeline(&Vec::from_iter(each("TAKE"))).await?;
+    assert!(matches!(replies.last(), Some(Reply::Error(text)) if !text.starts_with("SHORT")), "{replies:?}");
+    // Nor does the time that those had pass to the next.
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!(cluster.run("field-1", "STOCK.TAKE {t}39 1").await?, "0");
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -133,6 +133,8 @@ impl Home {
             }
             Poll::Pending => true,
         });
+        // An answered request's number is used again.
+        self.stock.forget(batch.answers.iter().map(|(number, _)| *number));
         let served_count = batch.answers.len() - std::mem::take(&mut self.lease_answer_count);
         if !self.is_own {
             service.counts.served_for_peers.fetch_add(served_count as u64, Ordering::Relaxed);
@@ -244,7 +246,7 @@ impl Home {
     ) -> Result<Option<Answer>, Stop> {
         let (executor, is_trusted) = (&self.service.executor, self.peer_tier == Tier::Core || self.is_own);
         let user = run.login.and_then(|login| self.logins.user(login)).or(self.anonymous.as_deref());
-        let caller = Caller { cell: &self.peer, is_trusted, user, starts_by };
+        let caller = Caller { cell: &self.peer, is_trusted, user, starts_by, awaits_stock: false };
         let protocol = if run.resp3 { Protocol::Resp3 } else { Protocol::Resp2 };
         let answer = match &run.work {
             Work::Command(request) | Work::Read(request, _) => {
@@ -254,6 +256,7 @@ impl Home {
                 }
                 match ran.reply.is_error().then(|| self.stock.poll(run, reader, executor, waker, now)) {
                     Some(Supply::Coming) => return Err(Stop::Busy),
+                    Some(Supply::Late) => return Err(Failure::Behind.to_string().into()),
                     Some(Supply::Arrived) if is_short(&ran.reply) => return Err(Stop::Busy),
                     _ => {}
                 }
@@ -282,11 +285,16 @@ impl Home {
                 let ran = handover::answer(claims, &self.peer, &self.service, now);
                 add(executor, batch, ran, |reply, message| message.extend_from_slice(reply))
             }
-            // A transaction cannot be tried and taken back.
-            Work::Script(_) if self.stock.poll(run, reader, executor, waker, now) == Supply::Coming => {
-                return Err(Stop::Busy);
-            }
             work => {
+                let supply =
+                    matches!(work, Work::Script(_)).then(|| self.stock.poll(run, reader, executor, waker, now));
+                let caller = match supply {
+                    Some(Supply::Coming) => return Err(Stop::Busy),
+                    Some(Supply::Late) => return Err(Failure::Behind.to_string().into()),
+                    // Another client may take the stock first.
+                    Some(Supply::Enough | Supply::Arrived) => Caller { awaits_stock: true, ..caller },
+                    Some(Supply::Short) | None => caller,
+                };
                 batch.shows_more = true;
                 batch.has_walked |= matches!(work, Work::Scan(_));
                 add(executor, batch, executor.run(work, caller, protocol, now)?, |reply, message| {
@@ -294,7 +302,6 @@ impl Home {
                 })
             }
         };
-        self.stock.forget(run.number);
         batch.shows_more |= !keys.is_empty();
         keys.iter().for_each(|key| batch.fetched.join(&executor.ahead.knowledge_of(key)));
         Ok(Some(answer))

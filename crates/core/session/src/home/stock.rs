@@ -1,6 +1,6 @@
 //! Holds a request back while the mesh fetches the stock that it lacks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
@@ -10,6 +10,9 @@ use cellmesh_mesh::Shortage;
 
 use crate::Pending;
 use crate::work::{Executor, Work};
+
+/// A request that lacks more of them fetches them in turns.
+const KEYS_AT_ONCE_MAX: usize = 128;
 
 /// What has come of a request's need for stock.
 #[derive(PartialEq, Eq)]
@@ -21,18 +24,29 @@ pub(super) enum Supply {
     Coming,
     /// No more will come in time.
     Short,
+    /// It may not wait to find out.
+    Late,
 }
 
+/// How far the fetch for one key has come.
 enum Stage {
-    Idle,
-    Asking(Blob, Pending<Option<Vector>>),
+    Asking(Pending<Option<Vector>>),
     /// These writes have handed stock over, and are on their way.
-    Arriving(Blob, Vector),
+    Arriving(Vector),
 }
 
-/// By the number of their request, each with the uptime at which it gives up.
+/// One request's fetches, which run side by side.
+struct Fetch {
+    keys: BTreeMap<Blob, Stage>,
+    /// The keys of which the cells in reach have too little.
+    short: BTreeSet<Blob>,
+    /// The uptime at which it gives up.
+    until: Duration,
+}
+
+/// By the number of their request.
 #[derive(Default)]
-pub(super) struct Fetches(BTreeMap<u64, (Stage, Duration)>);
+pub(super) struct Fetches(BTreeMap<u64, Fetch>);
 
 impl Fetches {
     /// Notes that a request was refused as short. Stock may have come since, and it is then tried again.
@@ -44,44 +58,56 @@ impl Fetches {
 
     fn begin(&mut self, number: u64, executor: &Executor, now: Now) {
         // The rest of the wait is for the answer to reach a client that is far away.
-        let wait_max = executor.config.forward.wait_max;
-        self.0.retain(|_, (_, until)| *until + wait_max > now.uptime);
-        self.0.insert(number, (Stage::Idle, now.uptime + wait_max * 3 / 4));
+        let until = now.uptime + executor.config.forward.wait_max * 3 / 4;
+        self.0.insert(number, Fetch { keys: BTreeMap::new(), short: BTreeSet::new(), until });
     }
 
     pub fn poll(&mut self, run: &Run<Work>, reader: u64, executor: &Executor, waker: &Waker, now: Now) -> Supply {
         if !self.0.contains_key(&run.number) {
-            if executor.lacking_stock(&run.work, now).is_none() {
+            if executor.lacking_stock(&run.work, now).is_empty() {
                 return Supply::Enough;
             }
             self.begin(run.number, executor, now);
         }
-        let (stage, until) = self.0.get_mut(&run.number).expect("it has just been made");
-        if !run.may_wait || now.uptime >= *until {
+        let Fetch { keys, short, until } = self.0.get_mut(&run.number).expect("it has just been made");
+        if now.uptime >= *until {
             return Supply::Short;
         }
         loop {
-            *stage = match stage {
-                Stage::Idle => {
-                    let Some((key, need)) = executor.lacking_stock(&run.work, now) else { return Supply::Arrived };
-                    Stage::Asking(key.clone(), executor.host.fetch_stock(Shortage { key, need, until: *until }))
+            keys.retain(|key, stage| {
+                if let Stage::Asking(answer) = stage {
+                    match answer.as_mut().poll(&mut Context::from_waker(waker)) {
+                        Poll::Pending => return true,
+                        Poll::Ready(Some(grants)) => *stage = Stage::Arriving(grants),
+                        Poll::Ready(None) => _ = short.insert(key.clone()),
+                    }
                 }
-                Stage::Asking(key, answer) => match answer.as_mut().poll(&mut Context::from_waker(waker)) {
-                    Poll::Pending => return Supply::Coming,
-                    Poll::Ready(Some(grants)) => Stage::Arriving(key.clone(), grants),
-                    Poll::Ready(None) => break,
-                },
-                Stage::Arriving(key, grants) => match executor.ahead.poll_cover(key, grants, reader, waker, now) {
-                    Poll::Pending => return Supply::Coming,
-                    Poll::Ready(()) => Stage::Idle,
-                },
-            };
+                let Stage::Arriving(grants) = stage else { return false };
+                executor.ahead.poll_cover(key, grants, reader, waker, now).is_pending()
+            });
+            if !keys.is_empty() {
+                return if run.may_wait { Supply::Coming } else { Supply::Late };
+            }
+            let mut lacking = executor.lacking_stock(&run.work, now);
+            if lacking.is_empty() {
+                return Supply::Arrived;
+            }
+            lacking.retain(|(key, _)| !short.contains(key));
+            if lacking.is_empty() {
+                return Supply::Short;
+            } else if !run.may_wait {
+                return Supply::Late;
+            }
+            for (key, need) in lacking.into_iter().take(KEYS_AT_ONCE_MAX) {
+                let answer = executor.host.fetch_stock(Shortage { key: key.clone(), need, until: *until });
+                keys.insert(key, Stage::Asking(answer));
+            }
         }
-        (*stage, *until) = (Stage::Idle, now.uptime);
-        Supply::Short
     }
 
-    pub fn forget(&mut self, number: u64) {
-        self.0.remove(&number);
+    pub fn forget(&mut self, numbers: impl Iterator<Item = u64>) {
+        if !self.0.is_empty() {
+            numbers.for_each(|number| _ = self.0.remove(&number));
+        }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use cellmesh_crdt::{Blob, Now, Position};
+use cellmesh_crdt::{Blob, Key, Now, Position};
 use cellmesh_replica::Access;
 use cellmesh_resp::Reply;
 use cellmesh_types::Command;
@@ -32,16 +32,20 @@ impl Executor {
         })
     }
 
-    /// The first key of which the work needs more than this cell has, unless no other cell is in reach.
-    pub fn lacking_stock(&self, work: &Work, now: Now) -> Option<(Blob, Need)> {
+    /// The keys of which the work needs more than this cell has, unless no other cell is in reach.
+    pub fn lacking_stock(&self, work: &Work, now: Now) -> Vec<(Blob, Need)> {
         let calls = work.commands().filter(|(command, _)| command.may_concern_stock()).collect_vec();
         let needs = Command::stock_needs(calls.iter().map(|(command, args)| (*command, &args[..])));
-        let view = Some(self.view.load()).filter(|view| !view.linked.is_empty())?;
         let lacks = |(key, need): &(&[u8], Need)| {
-            let read =
-                self.ahead.execute(&[key], Access::Read, now, |locked, _| standing(locked[0], key, &**view, *need));
-            read.is_ok_and(|read| read.value.lacking > 0)
+            let read = self.ahead.execute(&[key], Access::Read, now, |locked, _| self.lacks(locked[0], key, *need));
+            read.is_ok_and(|read| read.value)
         };
-        needs.into_iter().find(lacks).map(|(key, need)| (key.into(), need))
+        needs.into_iter().filter(lacks).map(|(key, need)| (key.into(), need)).collect()
+    }
+
+    /// The same for one key that is locked.
+    pub(super) fn lacks(&self, key: &mut dyn Key, name: &[u8], need: Need) -> bool {
+        let view = self.view.load();
+        !view.linked.is_empty() && standing(key, name, &**view, need).lacking > 0
     }
 }
