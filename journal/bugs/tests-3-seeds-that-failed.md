@@ -28,7 +28,17 @@ The first two run as tests too.
 A known case gave a stale `STRICT` read in one of its timings, and there the check was wrong. It counted one link between two replicas that had an idle link, though their writes went over two others. It now counts the
 way that syncs the key too, and takes the longer.
 
-**Still open.** In about one seed of 3,000, an honest field cell is disconnected for withholding its word. Seed 815 of an earlier commit was traced. A depot with a full disk could not ask a new link for its ranges, so that link
-never spoke. The depot kept a departed goal parked for as long, and told of a doubt there. A ship passed the doubt on, and was disconnected for it. Default reads wait at the other replicas meanwhile.
-A cell that cannot ask should keep no goal and raise no doubt for such a link. That was not built: it changes when parked goals end, where a mistake gives wrong answers and not refusals.
-`bounds::a_home_with_a_failed_disk_holds_up_no_other_replica_for_a_backlog_that_has_gone` is expected to fail.
+## A cell that could not ask
+
+In about one seed of 3,000, an honest field cell was disconnected for withholding its word, or a read was stale beside a full disk, as in seed 500547 of 0.4.0.
+
+**Cause.** A peer speaks only for the ranges that it has been asked for. That request tells what the asker knows, so it waited for the asker's log. With a log that stood still, a new link never spoke.
+The cell kept a departed goal parked for as long, and told of a doubt there. A ship passed the doubt on, and was disconnected for it. And nobody heard of what lay beyond that link.
+
+**Fix.** If the disk is full or has failed, or the request has waited for 0.5 s, it goes ahead of the confirmations and tells only what is on the disk already (`sync/src/receive/answers.rs`).
+So every cell can ask, and the exceptions for one that cannot are gone. The earlier plan, to have such a cell keep no goal and raise no doubt, would have left it deaf.
+
+**Tests.** In the links' `bounds`: `a_home_whose_log_stands_still_holds_up_no_other_replica_for_a_backlog_that_has_gone` and `a_home_whose_log_stands_still_passes_on_what_a_new_link_has_in_reach`.
+The first replaces an expected failure that only imitated the stuck request, by taking the range off the peer's end. Both really stop the log, in three ways.
+
+**Cost.** The peer may send again what was in the unsynced end of the log.

@@ -1,11 +1,16 @@
 # tlast-3: a restarted lone depot misses an old backlog
 
-**Open. Found by** the tester of the last fixes.
+Found by the tester of the last fixes of 0.4.0.
 
-**How it shows.** One depot has two ships on one range, and one of them has a backlog that is over 60 s old. After the depot restarts, default reads lack that backlog for about 2 s after its link is up.
-At the depot that showed in 9 of 24 restarts, and in none of 20 before the fixes of [restarts-1](restarts-1-no-minute-after-a-short-blackout.md) and [merges-11](merges-11-strict-beside-a-silent-link.md).
-The second ship's stale reads are older. It does not show with one ship, or with two homes.
+**How it showed.** One depot has two ships on one range, and one of them has a backlog that is over 60 s old. After the depot restarted, default reads at the depot and at the other ship lacked that backlog
+for about 2 s after its link was up.
 
-**Cause.** Not traced. Small samples point to those two fixes, or one that came with them.
+**Cause.** The depot itself waited for the first ship's word, but told nobody. It raised that doubt only where another restarted home had spoken, and there was none. So the second ship answered.
+The depot's own stale answers were the second ship's too: while the range was loading, it forwarded reads there. The first guess, that the fix of restarts-1 or merges-11 had given the backlog new grace, was wrong.
 
-**Fix.** None tried. There is no test.
+**Fix.** A home that has just started raises the doubt wherever no home that remembers has spoken. A field cell heeds it if it has just lost due writes, as before, and now also if it has just started itself.
+A ship with nothing old to bring causes the doubt only until its [inventory](tlast-1-an-idle-return-refuses-reads.md) has come.
+
+**Test.** `words::the_field_cells_of_a_lone_home_that_restarts_wait_with_it_for_a_ships_first_word`. The reproduction had stale reads in 5 of 9 restarts before, and in none of 18 after.
+
+**Cost.** Within 10 s of a home's start, `STRICT` reads at the other replicas wait for about a round trip when a field cell links to it before any other home has spoken.

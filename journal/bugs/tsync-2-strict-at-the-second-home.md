@@ -6,12 +6,12 @@ Found by the tester of sync.
 
 **Cause.** The ship said that its range was placed as soon as the first home had spoken. The other home then waited 0.5 s for the ship's word to come that way, but it was behind the backlog's first burst.
 
-**Fix.** It waits 2.5 s for a field cell's. A word that takes longer is late at the first home, which then passes on a doubt.
+**Fix.** It waits until it has heard of all that was in the ship's [inventory](tlast-1-an-idle-return-refuses-reads.md), for 2.5 s at most. A word that takes longer is late at the first home, which then passes on a doubt.
+That holds too if the ship's range was placed before it linked to this home. The fix of 0.4.0 missed that case, and the reproduction showed it in 1 of 4 returns.
 
-**Test.** `words::a_returning_ships_other_home_waits_for_its_word_to_come_by_way_of_the_first`.
+**Tests.** In `words`: `a_returning_ships_other_home_waits_for_its_word_to_come_by_way_of_the_first` and `so_does_one_that_the_ship_links_to_only_after_the_first_has_spoken`.
 
-**Cost.** `STRICT` reads at a home that a returning ship is linked to, and does not sync with, wait 2 s longer.
+**Cost.** `STRICT` reads at a home that a returning ship is linked to, and does not sync with, wait for the ship's first word.
 
-**A bug that the fix caused.** At first every placing by a field cell had the longer wait. The check of the promises found that plain moves then gave `BEHIND` to `STRICT` reads, in 8 of 8 rounds of
-`split,move,hold,drain`. Now only a cell that had nothing placed gets it, on a link that is under 2.5 s old. That mix then had 2 violations in 10 rounds. With the first condition alone it had 8 in 6, and with no
-longer wait none in 8. Only that check shows it: `make promises PROMISES="--trials none --faults split,move,hold,drain"`.
+**Bugs that the first fix caused.** It waited the whole 2.5 s. For every placing by a field cell, that gave `BEHIND` to `STRICT` reads during plain moves, in 8 of 8 rounds of `split,move,hold,drain`.
+Limited to a ship that had just linked, it still caused [tlast-1 and tlast-2](tlast-1-an-idle-return-refuses-reads.md).

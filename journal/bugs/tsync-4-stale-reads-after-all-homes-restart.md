@@ -11,4 +11,4 @@ once that has reached them (`Reach::await_first_words`). A first version raised 
 
 **Test.** In the links' `words`: `homes_that_restart_together_wait_for_a_ships_first_word_though_they_have_heard_each_other`. The reproduction had stale reads in 6 of 8 restarts before, and in none of 16 after.
 
-**Cost.** After all homes of a range restart together, default reads there wait from when a field cell links until its word has come, for 10 s at most. So do `STRICT` reads at cells that hear of the doubt.
+**Cost.** After all homes of a range restart together, default reads there wait from when a field cell links until its word has come or its [inventory](tlast-1-an-idle-return-refuses-reads.md) shows nothing old, for 10 s at most. So do `STRICT` reads at cells that hear of the doubt.

@@ -12,7 +12,9 @@ use cellmesh_sync::{Error, Malformed};
 use serde::{Deserialize, Serialize};
 
 use crate::fetches::{Ask, Claim, Fetcher, Note, Progress, Said};
-use crate::goals::{Announcement, Announcer, Darkness, Holdings, Own, Reach, Source, Standing, Tenure, Tenures};
+use crate::goals::{
+    Announcement, Announcer, Darkness, Holdings, Inventory, Own, Reach, Source, Standing, Tenure, Tenures,
+};
 use crate::lists::{Lister, MARK_BYTES, Page, Rounds};
 use crate::share::bytes_per_second;
 use crate::{AheadLane, LaneMessage, Neighbor, ReadAhead, Step, name_of};
@@ -37,6 +39,7 @@ enum Message {
     Page(Page),
     /// One for each of the message's frames.
     Keys(Vec<Note>),
+    Inventory(Inventory),
 }
 
 /// This end of one link.
@@ -47,6 +50,7 @@ struct Channel {
     announcer: Announcer,
     /// What the peer was last told that this cell holds.
     holdings: Option<Holdings>,
+    has_told_inventory: bool,
     lister: Lister,
     fetcher: Fetcher,
     /// What has come on the fetch lane and waits for a turn: the rest of one message's keys, and the messages after it.
@@ -145,7 +149,7 @@ impl Worker {
         if is_due || have_links_changed || is_late || has_fallen_silent {
             self.forget_dropped_spans(ahead);
             self.has_news |= ahead.update_reach(neighbors, uptime) || have_links_changed;
-            self.tell_holdings(ahead, neighbors);
+            self.tell_holdings(ahead, neighbors, uptime);
             self.shun_withholders(ahead, neighbors, &mut step, uptime);
         }
         if is_due {
@@ -220,13 +224,20 @@ impl Worker {
         (!new.is_empty(), old.len() < count)
     }
 
-    fn tell_holdings(&mut self, ahead: &ReadAhead, neighbors: &[Neighbor]) {
+    fn tell_holdings(&mut self, ahead: &ReadAhead, neighbors: &[Neighbor], now: Duration) {
         let holdings = ahead.reach.read().holdings.clone();
         for to in neighbors.iter().filter(|to| !to.link.is_to_holder()) {
             let channel = self.channel(to);
             if channel.holdings.as_ref() != Some(&holdings) {
                 channel.send(&Message::Holdings(holdings.clone()), Vec::new(), ahead);
                 channel.holdings = Some(holdings.clone());
+            }
+            if to.link.is_uplink() && !channel.has_told_inventory {
+                let inventory = Inventory::take(&ahead.overlay.replica, &ahead.reach.read(), now);
+                if let Some(inventory) = inventory {
+                    channel.send(&Message::Inventory(inventory), Vec::new(), ahead);
+                    channel.has_told_inventory = true;
+                }
             }
         }
     }
@@ -276,6 +287,7 @@ impl Worker {
         match message {
             Message::Greeting(tenure) => source.handle_greeting(tenure),
             Message::Holdings(said) => source.handle_holdings(said, now.uptime),
+            Message::Inventory(inventory) => source.handle_inventory(inventory),
             Message::Announcement(said) => {
                 let known = ahead.overlay.replica.published().knowledge;
                 self.has_news |= source.handle_announcement(said, from, &known, timeline, now.uptime)

@@ -14,7 +14,7 @@ use crate::share::Share;
 use crate::{Config, Neighbor};
 
 /// Beyond this, knowledge is cut up by keys that were merged ahead of a backlog.
-const STRETCHES_MAX: usize = 1024;
+pub(super) const STRETCHES_MAX: usize = 1024;
 
 /// This cell's own knowledge over the last few seconds.
 #[derive(Default)]

@@ -3,6 +3,7 @@
 //! A span is *placed* at a cell while some core cell speaks for it there. If it is not placed at one end of a link and the
 //! other holds it too, nothing may join them but that link, and it is about to sync the span.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use cellmesh_crdt::{RING, Span, Spans, without};
@@ -41,7 +42,9 @@ pub(super) struct Expected {
     unplaced: Spans,
     pub is_unsettled: bool,
     /// What the peer has just placed, and when its word there will have come by way of that home.
-    placing: (Spans, Duration),
+    placing: VecDeque<(Spans, Duration)>,
+    /// When it last said that it had placed something. That may be the first thing that it says.
+    placed_at: Duration,
     /// All that the link may come to sync, and until when. By then the two cells have agreed that it does not.
     open: (Spans, Duration),
 }
@@ -54,28 +57,38 @@ impl Expected {
         Self { held, unplaced, ..Self::default() }
     }
 
-    /// Whether no core cell has spoken to the peer for anything that it holds, as just after its return.
-    pub fn has_placed_nothing(&self) -> bool {
-        without(&self.held, &self.unplaced).is_empty()
-    }
-
-    /// Its word for what it has placed will have come by `word_by`.
-    pub fn handle_holdings(&mut self, said: Holdings, word_by: Duration) {
+    pub fn handle_holdings(&mut self, said: Holdings, config: &Config, now: Duration) {
         let [held, unplaced] =
             [said.held, said.unplaced].map(|all| all.into_iter().filter(|it| !it.is_empty()).collect());
         let placed = without(&std::mem::replace(&mut self.unplaced, unplaced), &self.unplaced);
+        self.placed_at = if placed.is_empty() { self.placed_at } else { now };
         if std::mem::replace(&mut self.has_heard, true) && !placed.is_empty() {
-            self.placing = (&self.placing.0 | &placed, word_by);
+            // Each span has its own time, or a run of moves would keep them all shut.
+            match self.placing.back_mut().filter(|(_, until)| *until >= now + config.tick()) {
+                Some((spans, _)) => spans.extend(placed),
+                None => self.placing.push_back((placed, now + config.tick() + config.look())),
+            }
         }
         (self.held, self.is_unsettled) = (held, said.is_unsettled);
     }
 
-    /// Takes in what this cell holds and has placed, and what the peer speaks for. Cells that are held up agree on nothing.
-    pub fn follow(&mut self, [held, placed, spoken]: [&Spans; 3], is_held_up: bool, config: &Config, now: Duration) {
-        if now >= self.placing.1 {
-            self.placing.0.clear();
+    /// Takes in what this cell holds and has placed, what the peer speaks for, and where it has writes that this cell has not
+    /// heard of. Cells that are held up agree on nothing.
+    pub fn follow(
+        &mut self,
+        [held, placed, spoken, owed]: [&Spans; 4],
+        is_held_up: bool,
+        config: &Config,
+        now: Duration,
+    ) {
+        self.placing.retain(|(_, until)| now < *until);
+        let mut unplaced = &self.unplaced | &without(&self.held, placed);
+        unplaced.extend(self.placing.iter().flat_map(|(spans, _)| spans.clone()));
+        // A returning field cell's word may be behind the first burst of its backlog. One that takes longer raises a doubt
+        // at its home.
+        if now < self.placed_at + config.lag() {
+            unplaced.extend(owed & &self.held);
         }
-        let unplaced = &(&self.unplaced | &self.placing.0) | &without(&self.held, placed);
         let open = without(&(&unplaced & held), spoken);
         let is_news =
             !without(&open, &self.open.0).is_empty() || ((is_held_up || self.is_unsettled) && !self.spans.is_empty());

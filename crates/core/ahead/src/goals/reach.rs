@@ -91,18 +91,12 @@ impl Reach {
         let leaving = self.sources.values().filter(|source| !source.is_working()).map(|source| &source.writes);
         let leaving = Knowledge::joined(leaving).meet(&self.timeline.due).lacked_by(known).spans();
         let lost = &(&self.timeline.lost_due_spans(known) | &leaving) | &self.left_in_doubt.0;
-        let can_ask = replica.health().is_ok();
+        self.settle_inventories(known);
         for source in self.sources.values_mut() {
             source.expect(accepted, &placed, is_unsettled, now);
-            source.judge_lateness([&lost, &unsettled], can_ask, now);
+            source.judge_lateness([&lost, &unsettled], now);
         }
         let mut kept = self.find_unheard(accepted, now);
-        if !can_ask {
-            // Other cells need not wait for this one. It has heard no ages, so a short gap earns a link no grace here.
-            let is_old = |source: &&Source| now >= source.young_until.min(source.grace_until);
-            let unspoken = self.working(None).filter(is_old).flat_map(|it| it.unspoken.clone());
-            self.unheard_merged = &self.unheard_merged | &unspoken.collect();
-        }
         let is_stuck = |it: &&Source| !it.is_holder && it.word_at().is_some_and(|at| now >= at + config.patience());
         kept.extend(self.working(None).filter(is_stuck).flat_map(|source| source.spoken.clone()));
         let awaits = |source: &&Source| !source.is_holder || source.is_slow(now);
@@ -122,6 +116,15 @@ impl Reach {
             heard: self.heard.clone(),
             unexamined: Spans::new(),
             strict_until: announced_by.chain(pinged_by).filter(|at| *at > now).min(),
+        }
+    }
+
+    fn settle_inventories(&mut self, known: &Knowledge) {
+        if self.working(None).any(|source| source.owed.is_open()) {
+            let offered = Knowledge::joined(self.working(None).map(|source| &source.offer));
+            for source in self.sources.values_mut() {
+                [known, &offered].into_iter().for_each(|heard| source.owed.settle(heard));
+            }
         }
     }
 
@@ -161,7 +164,7 @@ impl Reach {
             let is_awaited = (!source.is_holder || source.follows_start) && now >= source.grace_until;
             source.awaited = if is_awaited { without(&source.unspoken, &self.heard) } else { Spans::new() };
         }
-        let forgotten = self.await_first_words(now);
+        let forgotten = self.await_first_words(accepted, now);
         let (doubts, has_lost_writes) =
             (self.doubts(), self.timeline.has_lost_writes() || !self.left_in_doubt.0.is_empty());
         // Nothing beyond a young link is due here, however late it is there.
@@ -184,23 +187,21 @@ impl Reach {
         &merged | &doubted(&doubts, Doubt::Merged)
     }
 
-    /// Homes that have all just started cannot tell each other of a field cell's backlog. Returns the spans that wait for
-    /// that cell's own first word, here or at another home, and raises a doubt of the former.
-    fn await_first_words(&mut self, now: Duration) -> Spans {
-        let spoken_by = |has_forgotten| {
-            let homes = self.working(None).filter(|source| source.is_core && source.has_forgotten == has_forgotten);
-            Spans::from_iter(homes.flat_map(|source| source.spoken.clone()))
-        };
-        let (forgotten, mut all) = (without(&spoken_by(true), &spoken_by(false)), Spans::new());
+    /// Homes that have all just started cannot tell anybody of a field cell's old backlog. Returns the spans that wait for
+    /// that cell's own first word, here or at a home, and raises a doubt of the former.
+    fn await_first_words(&mut self, accepted: &Spans, now: Duration) -> Spans {
+        let remembering = self.working(None).filter(|source| source.is_core && !source.has_forgotten);
+        let forgotten = without(accepted, &remembering.flat_map(|source| source.spoken.clone()).collect());
+        let mut all = Spans::new();
         for source in self.sources.values_mut().filter(|source| source.is_working() && source.follows_start) {
             if !(source.grace_until..source.linked_at + self.config.patience()).contains(&now) {
                 continue;
             }
             if source.is_holder {
-                let spans = &(&source.unspoken | &source.expected.spans) & &forgotten;
+                let spans = &(&(&source.unspoken | &source.expected.spans) & &forgotten) & &source.owed.old_spans();
                 spans.iter().for_each(|span| source.lateness.raise(span, &doubt(Doubt::Unheard)));
                 all.extend(spans);
-            } else if source.is_core && !source.is_uplink {
+            } else if source.is_core {
                 all.extend(&source.unsure() & &forgotten);
             }
         }

@@ -7,6 +7,7 @@ use cellmesh_ahead::{Config, Freshness, Mode};
 use cellmesh_crdt::{Blob, Spans};
 use cellmesh_replica::Note;
 use cellmesh_replica::memory::Fault;
+use cellmesh_sim::TaskKind;
 
 use crate::ahead::{FAR, HOME, SHIP, SHORT_HISTORY, add_camp, late, read, read_in, returning_ship, ship_just_linked};
 use crate::costs::fill;
@@ -253,30 +254,57 @@ fn a_span_is_complete_once_its_backlog_has_arrived() {
     assert!(!net.cells[FAR].ahead.is_complete(&cellmesh_crdt::RING));
 }
 
-/// A known bug. The home keeps a dark ship's goal for as long as another link has not spoken, and cannot ask that link to.
-#[test]
-#[should_panic(expected = "a failed home still holds up other replicas")]
-fn a_home_with_a_failed_disk_holds_up_no_other_replica_for_a_backlog_that_has_gone() {
-    let (mut net, [key]) = overdue();
-    let camp = net.add_cell();
-    net.ships.push(camp);
-    net.cells[HOME].set_fault(Fault::FailingSync);
+/// Gives the home's log an entry that it cannot sync. It is larger than the room that a full disk has in reserve.
+fn stop_the_homes_log(net: &mut Net, fault: Fault) {
+    net.cells[HOME].set_fault(fault);
+    net.hold(HOME, TaskKind::WriteLog, fault == Fault::None);
     let replica = net.cells[HOME].replica.clone();
-    assert!(replica.put_notes(vec![Note { name: "any".into(), value: None }]).and_then(|_| replica.settle()).is_err());
-    net.connect(SHIP, FAR);
-    net.run(seconds(2));
-    [(SHIP, HOME), (HOME, SHIP)].into_iter().for_each(|(from, to)| net.link(from, to).set_spans(Spans::new()));
-    net.run(seconds(2));
-    [HOME, FAR].into_iter().for_each(|home| net.cut(SHIP, home));
-    net.connect(camp, HOME);
-    // As if the home's request for the range waited for its log.
-    net.link(camp, HOME).set_spans(Spans::new());
-    for _ in 0..60 {
-        net.congest(camp, HOME, 2 * TICK);
-        net.run(seconds(1));
+    replica
+        .put_notes(vec![Note { name: "any".into(), value: Some(vec![1; 20 << 20].into()) }])
+        .expect("the log takes it");
+    assert!(fault == Fault::None || replica.settle().is_err());
+}
+
+/// A disk that is full, has failed, or has only stalled.
+const DISKS: [Fault; 3] = [Fault::Full, Fault::FailingSync, Fault::None];
+
+#[test]
+fn a_home_whose_log_stands_still_holds_up_no_other_replica_for_a_backlog_that_has_gone() {
+    for fault in DISKS {
+        let (mut net, [key]) = overdue();
+        let camp = net.add_cell();
+        net.ships.push(camp);
+        stop_the_homes_log(&mut net, fault);
+        net.connect(SHIP, FAR);
+        net.run(seconds(2));
+        [(SHIP, HOME), (HOME, SHIP)].into_iter().for_each(|(from, to)| net.link(from, to).set_spans(Spans::new()));
+        net.run(seconds(2));
+        [HOME, FAR].into_iter().for_each(|home| net.cut(SHIP, home));
+        net.connect(camp, HOME);
+        for _ in 0..60 {
+            net.congest(camp, HOME, 2 * TICK);
+            net.run(seconds(1));
+        }
+        let poll = net.poll_read(FAR, &key, Mode::Merged, (0, net.now));
+        assert!(poll.is_ready(), "the home still holds up other replicas, with {fault:?}");
     }
-    assert!(
-        net.poll_read(FAR, &key, Mode::Merged, (0, net.now)).is_ready(),
-        "a failed home still holds up other replicas"
-    );
+}
+
+#[test]
+fn a_home_whose_log_stands_still_passes_on_what_a_new_link_has_in_reach() {
+    for fault in DISKS {
+        let (mut net, [key]) = overdue();
+        net.cut(SHIP, HOME);
+        net.run(seconds(30));
+        stop_the_homes_log(&mut net, fault);
+        net.connect(SHIP, HOME);
+        net.run(seconds(2));
+        assert!(!net.cells[FAR].ahead.goal(&cellmesh_crdt::RING).is_empty(), "no word came, with {fault:?}");
+        net.cells[HOME].set_fault(Fault::None);
+        net.hold(HOME, TaskKind::WriteLog, false);
+        if fault != Fault::FailingSync {
+            net.catch_up();
+            assert_eq!(merged(&mut net, FAR, &key), at_once("new"));
+        }
+    }
 }

@@ -4,7 +4,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use cellmesh_ahead::{Config, Freshness, Mode};
-use cellmesh_crdt::{Blob, Spans};
+use cellmesh_crdt::{Blob, Spans, without};
 use cellmesh_replica::Note;
 use cellmesh_replica::memory::{Fault, MemoryDisk};
 use cellmesh_sim::SimLane;
@@ -12,7 +12,7 @@ use cellmesh_sim::SimLane;
 use crate::ahead::{FAR, HOME, SHIP, SHORT_HISTORY, add_camp, late, late_keys, read_in, ship_just_linked};
 use crate::bounds::overdue;
 use crate::costs::fill;
-use crate::net::{LANES, Net, TICK, everything};
+use crate::net::{LANES, Net, TICK, everything, tag};
 
 fn seconds(seconds: u64) -> Duration {
     Duration::from_secs(seconds)
@@ -166,6 +166,94 @@ fn homes_that_restart_together_wait_for_a_ships_first_word_though_they_have_hear
         net.tick();
         assert_never_old(&mut net, Mode::Merged, &[HOME, FAR], &key, seconds(4));
         assert_eq!(read_in(Mode::Merged, &mut net, FAR, &key).0, [Blob::from("new")]);
+    }
+}
+
+#[test]
+fn the_field_cells_of_a_lone_home_that_restarts_wait_with_it_for_a_ships_first_word() {
+    for camp_restarts in [false, true] {
+        let [key] = late();
+        let mut net = calm(&key);
+        net.cut(HOME, FAR);
+        let camp = net.add_cell();
+        net.ships.push(camp);
+        net.connect(camp, HOME);
+        net.run(seconds(5));
+        let until = net.now + seconds(200);
+        net.hold_back(SHIP, HOME, &[SimLane::SyncBulk], until);
+        net.set(SHIP, &key, b"new");
+        net.run(seconds(66));
+        net.cut(SHIP, HOME);
+        restart(&mut net, &[HOME, camp][..1 + usize::from(camp_restarts)], seconds(1));
+        net.run(seconds(4));
+        net.connect(SHIP, HOME);
+        net.congest(SHIP, HOME, seconds(2));
+        net.run(Duration::from_millis(200));
+        assert_never_old(&mut net, Mode::Merged, &[HOME, camp], &key, seconds(4));
+        assert_eq!(read_in(Mode::Merged, &mut net, camp, &key).0, [Blob::from("new")]);
+    }
+}
+
+/// The ship links to both homes over a slow line, and syncs with one of them after a round trip.
+fn link_to_both_homes(net: &mut Net) {
+    net.delay = 60 * TICK;
+    for home in [HOME, FAR] {
+        net.connect(SHIP, home);
+        sync(net, (SHIP, home), Spans::new());
+    }
+    net.run(Duration::from_millis(600));
+    sync(net, (SHIP, HOME), everything());
+}
+
+#[test]
+fn homes_that_restart_together_do_not_wait_for_a_ship_that_has_nothing_old_for_them() {
+    let [key] = late();
+    let mut net = calm(&key);
+    net.cut(SHIP, HOME);
+    net.set(SHIP, "recent", b"1");
+    restart(&mut net, &[HOME, FAR], seconds(1));
+    net.run(seconds(1));
+    link_to_both_homes(&mut net);
+    net.run(Duration::from_millis(200));
+    for step in 0..100 {
+        if step == 50 {
+            // It goes back to its preferred home.
+            sync(&mut net, (SHIP, HOME), Spans::new());
+            sync(&mut net, (SHIP, FAR), everything());
+        }
+        assert!([HOME, FAR].iter().all(|cell| answers_at_once(&net, *cell, &key, Mode::Merged)), "at step {step}");
+        net.run(20 * TICK);
+    }
+}
+
+#[test]
+fn a_returning_ships_other_home_waits_no_longer_than_its_word_takes() {
+    for has_backlog in [false, true] {
+        let [key] = late();
+        let mut net = calm(&key);
+        net.cut(SHIP, HOME);
+        has_backlog.then(|| net.set(SHIP, &key, b"new"));
+        net.run(seconds(2));
+        let linked_at = net.now;
+        link_to_both_homes(&mut net);
+        read_in(Mode::Strict, &mut net, FAR, &key);
+        assert!(net.now < linked_at + seconds(3), "it took {:?}", net.now - linked_at);
+    }
+}
+
+#[test]
+fn a_ship_that_keeps_changing_homes_for_one_range_holds_up_no_strict_read_in_another() {
+    let (key, [calm_range, busy_range]) = ("{calm}key", [tag("calm"), tag("busy")].map(|it| Spans::from_iter([it])));
+    let mut net = calm(key);
+    net.connect(SHIP, FAR);
+    sync(&mut net, (SHIP, FAR), Spans::new());
+    net.run(seconds(5));
+    for step in 0..12 {
+        sync(&mut net, (SHIP, HOME), without(&everything(), if step == 0 { &calm_range } else { &busy_range }));
+        net.run(30 * TICK);
+        sync(&mut net, (SHIP, HOME), everything());
+        net.run(30 * TICK);
+        assert!(step < 4 || answers_at_once(&net, FAR, key, Mode::Strict), "at step {step}");
     }
 }
 
@@ -406,6 +494,23 @@ fn a_returning_ships_other_home_waits_for_its_word_to_come_by_way_of_the_first()
     sync(&mut net, (SHIP, FAR), Spans::new());
     let until = net.now + Duration::from_millis(1500);
     net.hold_back(SHIP, HOME, &[SimLane::Goals, SimLane::SyncBulk], until);
+    net.tick();
+    assert_never_old(&mut net, Mode::Strict, &[FAR], &key, seconds(4));
+}
+
+#[test]
+fn so_does_one_that_the_ship_links_to_only_after_the_first_has_spoken() {
+    let [key] = late();
+    let mut net = calm(&key);
+    net.cut(SHIP, HOME);
+    net.set(SHIP, &key, b"new");
+    net.run(seconds(20));
+    net.connect(SHIP, HOME);
+    let until = net.now + seconds(2);
+    net.hold_back(SHIP, HOME, &[SimLane::Goals, SimLane::SyncBulk], until);
+    net.run(Duration::from_millis(500));
+    net.connect(SHIP, FAR);
+    sync(&mut net, (SHIP, FAR), Spans::new());
     net.tick();
     assert_never_old(&mut net, Mode::Strict, &[FAR], &key, seconds(4));
 }

@@ -1,0 +1,60 @@
+//! What the receiving half has to say, while it waits for the log.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use cellmesh_replica::{Lsn, Replica};
+
+use crate::wire::ToSender;
+
+/// A request for spans waits this long for a log that is only slow.
+const ASK_AFTER: Duration = Duration::from_millis(500);
+
+/// Answers in order, each with the place in the log that must be synced before it leaves.
+#[derive(Default)]
+pub(super) struct Answers {
+    queue: VecDeque<(Lsn, ToSender)>,
+    /// Since when a request for spans has been among them.
+    asking_since: Option<Duration>,
+}
+
+impl Answers {
+    pub fn push(&mut self, lsn: Lsn, answer: ToSender) {
+        self.queue.push_back((lsn, answer));
+    }
+
+    /// Those that may leave now.
+    ///
+    /// A peer says what is in reach only for spans that it has been asked for, and reads wait for that word. So if the log
+    /// stands still, requests go ahead of confirmations, and tell only what is on the disk already.
+    pub fn take_ready(&mut self, replica: &Replica, now: Duration) -> Vec<ToSender> {
+        let synced = replica.synced();
+        let ready = std::iter::from_fn(|| self.queue.pop_front_if(|(lsn, _)| *lsn <= synced));
+        let mut ready = Vec::from_iter(ready.map(|(_, answer)| answer));
+        let is_asking = self.queue.iter().any(|(_, answer)| matches!(answer, ToSender::Want { .. }));
+        self.asking_since = is_asking.then(|| self.asking_since.unwrap_or(now));
+        if self.asking_since.take_if(|since| now >= *since + ASK_AFTER || replica.health().is_err()).is_some() {
+            let saved = replica.published().knowledge;
+            for (lsn, answer) in std::mem::take(&mut self.queue) {
+                match answer {
+                    ToSender::Want { spans, knowledge } => {
+                        ready.push(ToSender::Want { spans, knowledge: knowledge.meet(&saved) })
+                    }
+                    ToSender::Stop { .. } => ready.push(answer),
+                    _ => self.push(lsn, answer),
+                }
+            }
+        }
+        ready
+    }
+
+    /// The place in the log that the next one waits for.
+    pub fn awaited(&self) -> Option<Lsn> {
+        self.queue.front().map(|(lsn, _)| *lsn)
+    }
+
+    /// When a request will have waited for long enough.
+    pub fn ask_at(&self) -> Option<Duration> {
+        self.asking_since.map(|since| since + ASK_AFTER)
+    }
+}
