@@ -13,4 +13,5 @@ Found by the tester of sessions. It is the rest of clients-5.
 
 **Cost.** After such a write, `WAIT` also waits for what those cells wrote for other clients.
 
-**Not covered.** A restart forgets a write that was given up over a minute or two before, if its home has said since what it has.
+**Across restarts.** At first a restart forgot a write that was given up over a minute or two before. Those cells and ranges are now kept on the disk for good, in one note for each cell.
+`confirming::wait_follows_a_write_whose_second_try_comes_after_minutes_and_a_restart` shows that.

@@ -9,8 +9,10 @@ Found by the testers of the core and of stock clients.
 **Fix.** The disk has a note for each replica and range that writes were sent to in the last minute or two, with their longest lease. After a restart, a write that goes elsewhere waits until that replica has
 said what it has, and then for those writes. If it is out of reach, the write waits until the lease has run out, and is concurrent with the first.
 
-**Not covered.** The note is synced while the first write is on its way, and that write does not wait for it. A cell that dies within that sync, or whose disk takes nothing, has no note.
+At first the note was synced while the first write was on its way, so a cell that died just then, or whose disk took nothing, had none. Now a write leaves only once its note is synced.
+The note has the longest lease that the link can give, so it need not be raised later. A full disk takes it in its reserve.
 
-**Test.** `given_up::one_that_ran_unheard_before_a_restart_is_taken_by_a_later_removal` and `one_from_before_a_restart_does_not_run_after_the_next_write` in the `sessions` tests.
+**Test.** `given_up::one_that_ran_unheard_before_a_restart_is_taken_by_a_later_removal` and `one_from_before_a_restart_does_not_run_after_the_next_write` in the `sessions` tests, and for the note `one_from_a_cell_whose_disk_was_stuck_or_full_…` and `a_write_that_no_restart_would_know_of_is_refused_…`.
 
-**Cost.** A new kind of note, which older folders simply lack. Just after a restart, such writes wait for a round trip, or for 1 s and five round trips if that replica is out of reach.
+**Cost.** A new kind of note, which older folders simply lack. Just after a restart, such writes wait for a round trip, or until 2.6 s and a round trip after the start if that replica is out of reach.
+The first write to a range after a minute or two takes one more sync, which a pipeline shares. With a failed or stuck disk, that write gets `MISCONF` or `BEHIND`. Two tests that count steps allow for that sync.

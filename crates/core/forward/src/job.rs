@@ -147,6 +147,8 @@ pub enum Failure {
     OutOfReach,
     #[error("BEHIND the cell that holds the key is too far behind with earlier writes")]
     Busy,
+    #[error("BEHIND the cell's disk has not answered in time")]
+    SlowDisk,
     #[error("BEHIND the write has waited so long that its client would send it again")]
     TooLate,
     #[error("BEHIND an earlier write to this key was given up, and its outcome is not known yet")]

@@ -6,7 +6,7 @@ use std::task::Waker;
 
 use cellmesh_ahead::ReadAhead;
 use cellmesh_crdt::{CellId, Now, Tier};
-use cellmesh_forward::Forwarder;
+use cellmesh_forward::{Forwarder, Targets};
 use cellmesh_mesh::{Fleet, View};
 use cellmesh_replica::{Refusal, Replica};
 use parking_lot::{Mutex, MutexGuard};
@@ -16,7 +16,7 @@ use crate::connection::Joins;
 use crate::directory::Directory;
 use crate::leaders::Leases;
 use crate::notify::Notifier;
-use crate::work::{Executor, Work, targets};
+use crate::work::{Executor, Work};
 use crate::{Config, Host, LinkFacts, Transmits, Users, WireError};
 
 /// What a [`Service`] is made from.
@@ -69,15 +69,15 @@ impl Service {
         let config = setup.config;
         let executor = Arc::new(Executor::new(setup)?);
         let own = executor.clone();
-        let forwarder = Arc::new(Forwarder::new(cellmesh_forward::Setup {
+        let forwarding = cellmesh_forward::Setup {
             cell: executor.cell.clone(),
             tier: executor.tier,
             config: config.forward,
             table: executor.table.clone(),
             own_knowledge: Box::new(move |span| own.knowledge_shown(span)),
             earlier_writes: executor.answered.forwarded(&executor.cell),
-            earlier_targets: targets::load(&executor.replica)?,
-        }));
+        };
+        let forwarder = Arc::new(Forwarder::new(forwarding, Targets::open(executor.replica.clone())?));
         Ok(Arc::new(Self {
             config,
             notifier: Mutex::new(Notifier::new(executor.clone(), forwarder.clone())),
@@ -140,7 +140,6 @@ impl Service {
     pub fn poll(&self, waker: &Waker, now: Now) -> Transmits {
         let leases_at = if self.executor.is_field() { None } else { self.leases.lock().poll(self, waker, now) };
         let mut transmits = self.forwarder.poll(waker, now);
-        targets::save(&self.executor.replica, std::mem::take(&mut transmits.targets));
         if transmits.has_new_table && self.executor.is_field() {
             self.bound_answered();
             self.executor.answered.close_held(&self.executor.cell, &self.executor.table.load());

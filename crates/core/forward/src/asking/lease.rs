@@ -37,6 +37,11 @@ pub(super) struct Lease {
     queued_bytes: u64,
 }
 
+/// No lease on a link with this round trip is longer.
+pub(super) fn longest(round_trip: Duration, config: &Config) -> Duration {
+    config.wait_max + round_trip
+}
+
 impl Leases {
     pub fn knows_clock(&self) -> bool {
         self.reading.is_some()
@@ -70,7 +75,7 @@ impl Leases {
         self.sent_bytes += bytes as u64;
         let ((took, rate), queued_bytes) = (self.pace(config, now), self.sent_bytes - self.arrived_bytes);
         let transit = Duration::from_secs_f64(queued_bytes as f64 / rate);
-        let wait = (config.write_lease + took.max(round_trip) * 2 + transit).min(config.wait_max + round_trip);
+        let wait = (config.write_lease + took.max(round_trip) * 2 + transit).min(longest(round_trip, config));
         Lease { ends_at: now + wait, sent_at: now, end_bytes: self.sent_bytes, queued_bytes }
     }
 
@@ -78,7 +83,7 @@ impl Leases {
     #[inline]
     pub fn is_crowded(&self, unsent_bytes: usize, round_trip: Duration, config: &Config, now: Duration) -> bool {
         let queued_bytes = (self.sent_bytes - self.arrived_bytes) as f64 + unsent_bytes as f64;
-        queued_bytes > self.pace(config, now).1 * (config.wait_max + round_trip).as_secs_f64()
+        queued_bytes > self.pace(config, now).1 * longest(round_trip, config).as_secs_f64()
     }
 
     /// How long a write has lately taken, and half of the bytes a second that the link carried meanwhile.

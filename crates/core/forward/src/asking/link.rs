@@ -55,8 +55,6 @@ pub(super) struct LinkForwarder<W> {
     ended: Vec<Draft>,
     sealed: Vec<Vec<u8>>,
     ended_bytes: usize,
-    /// Where the writes among those lie, and for how long each may start.
-    pub sealed_writes: Vec<(Position, Duration)>,
     /// The unanswered asks by number.
     sent: Slab<Sent<W>>,
     abandoned_count: usize,
@@ -106,7 +104,6 @@ impl<W: Work> LinkForwarder<W> {
             sealed,
             ended,
             ended_bytes: 0,
-            sealed_writes: Vec::new(),
             sent,
             abandoned_count: 0,
             quiet_since: None,
@@ -253,10 +250,6 @@ impl<W: Work> LinkForwarder<W> {
             for number in requests {
                 if let Some(Sent::Request(request)) = self.sent.get_mut(number) {
                     request.lease = lease;
-                    if request.job.is_write && !is_own {
-                        let time = lease.ends_at + request.grace - now;
-                        self.sealed_writes.extend(request.job.positions.iter().map(|position| (*position, time)));
-                    }
                 }
             }
         }

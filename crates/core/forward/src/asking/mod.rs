@@ -34,7 +34,7 @@ pub use mailbox::{Letter, Mailbox, Submission};
 use parking_lot::Mutex;
 use router::Router;
 use targets::Suspects;
-pub use targets::Target;
+pub use targets::Targets;
 
 use crate::{Config, Direction, Table, WireError, Work, wire};
 
@@ -56,8 +56,6 @@ pub struct Setup {
     /// The writes that other cells ran for this one before it was started: for each cell, range and actor, the last.
     /// Its sequence number is `u64::MAX` if that is not known.
     pub earlier_writes: Vec<(CellId, Stretch, Dot)>,
-    /// What [`Transmits::targets`] had left on the disk.
-    pub earlier_targets: Vec<(Target, Duration)>,
 }
 
 /// What the driver has to do.
@@ -67,8 +65,6 @@ pub struct Transmits {
     pub messages: Vec<(u64, Vec<u8>)>,
     /// The cells to keep dialed from now on, if that has changed.
     pub wanted: Option<BTreeSet<CellId>>,
-    /// What to note on the disk before they leave: the longest lease of a target's writes, or that it is one no more.
-    pub targets: Vec<(Target, Option<Duration>)>,
     /// Whether a table has been published since the last poll.
     pub has_new_table: bool,
     /// The uptime at which to poll again, at the latest.
@@ -105,9 +101,9 @@ pub struct Forwarder<W> {
 
 impl<W: Work> Forwarder<W> {
     /// A forwarder that holds requests until its first view with a map.
-    pub fn new(setup: Setup) -> Self {
+    pub fn new(setup: Setup, targets: Targets) -> Self {
         let census = Arc::<Census>::default();
-        let router = Mutex::new(Router::new(setup, census.clone()));
+        let router = Mutex::new(Router::new(setup, targets, census.clone()));
         Self { router, letters: Queue::default(), own_asks: Default::default(), census }
     }
 

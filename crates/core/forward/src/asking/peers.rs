@@ -7,12 +7,16 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Knowledge, Position, Tier};
+use cellmesh_map::Stretch;
+use cellmesh_replica::Refusal;
 
 use super::Census;
 use super::fences::{DoubtId, Fences};
+use super::lease;
 use super::ledger::{Reports, Stamp};
 use super::link::{LinkForwarder, OWN_LINK, Sent};
 use super::session::Request;
+use super::targets::Targets;
 use crate::{Config, LinkFacts, SessionId, Transmits, Work};
 
 /// TCP, TLS and the cells' greeting, with one to spare.
@@ -52,6 +56,7 @@ pub(super) struct Destinations<W> {
     /// The stamp of the last report.
     pub stamp: Stamp,
     pub fences: Fences,
+    pub targets: Targets,
     list: Vec<Remote<W>>,
     indexes: BTreeMap<CellId, PeerIndex>,
     pub census: Arc<Census>,
@@ -82,10 +87,11 @@ impl<W> Destinations<W> {
 }
 
 impl<W: Work> Destinations<W> {
-    pub fn new(cell: CellId, tier: Tier, config: Config, census: Arc<Census>) -> Self {
+    pub fn new(cell: CellId, tier: Tier, config: Config, targets: Targets, census: Arc<Census>) -> Self {
         let (list, indexes, is_field) = (Vec::new(), BTreeMap::new(), tier == Tier::Field);
         let (stamp, fences, wants_changed, counter) = Default::default();
-        let mut peers = Self { config, is_field, stamp, fences, list, indexes, census, wants_changed, counter };
+        let mut peers =
+            Self { config, is_field, stamp, fences, targets, list, indexes, census, wants_changed, counter };
         peers.index_of(&cell);
         peers[HERE].link =
             Some(LinkForwarder::new(LinkFacts { id: OWN_LINK, peer: cell, tier, round_trip: Duration::ZERO }));
@@ -99,10 +105,6 @@ impl<W: Work> Destinations<W> {
             self.list.push(Remote { name, link, silent_link, stalled_at, want, reports, has_unanswered_writes });
             self.list.len() - 1
         })
-    }
-
-    pub fn find(&self, name: &CellId) -> Option<PeerIndex> {
-        self.indexes.get(name).copied()
     }
 
     pub fn remotes(&mut self) -> impl Iterator<Item = &mut Remote<W>> {
@@ -163,6 +165,29 @@ impl<W: Work> Destinations<W> {
         now: Duration,
     ) -> Vec<(PeerIndex, DoubtId)> {
         self.fences.take_due(stays, |peer| self.list[peer].link.is_some(), now)
+    }
+
+    /// Notes that a write with this grace is to go to a peer, and returns whether a restart would know that.
+    #[inline]
+    pub fn admit_write(&mut self, peer: PeerIndex, stretch: Stretch, grace: Duration) -> Result<bool, Refusal> {
+        let Remote { name, link, .. } = &self.list[peer];
+        let Some(link) = link.as_ref().filter(|_| peer != HERE) else { return Ok(true) };
+        self.targets.admit(name, stretch, lease::longest(link.facts.round_trip, &self.config) + grace)
+    }
+
+    /// Forgets those of the chosen targets that have no write whose outcome is unknown.
+    pub fn forget_targets(
+        &mut self,
+        is_chosen: impl Fn(Stretch, &mut bool) -> bool,
+        is_unheard: impl Fn(PeerIndex, Stretch) -> bool,
+    ) {
+        self.targets.forget(|cell, stretch, is_busy| {
+            let Some(&peer) = self.indexes.get(cell).filter(|_| is_chosen(stretch, is_busy)) else { return false };
+            let requests = self.list[peer].link.iter_mut().flat_map(LinkForwarder::requests);
+            let is_under_way =
+                requests.filter(|it| it.job.is_write).any(|it| it.job.positions.iter().any(|at| stretch.contains(*at)));
+            !is_under_way && !is_unheard(peer, stretch) && !self.fences.concern(stretch)
+        });
     }
 
     /// Notes that the peer's answers from now on may show this.

@@ -199,6 +199,20 @@ impl<W: Work> Session<W> {
             }
             let is_slow = request.has_come_back || peer == HERE || request.job.work.is_slow_to_start();
             request.grace = peers.config.wait_max.saturating_sub(peers.config.write_lease) * u32::from(is_slow);
+            let admit = |index: &usize| peers.admit_write(peer, routes.list[*index].stretch, request.grace);
+            let failure = match indexes.iter().map(admit).try_fold(true, |all, one| one.map(|one| all && one)) {
+                Ok(true) => None,
+                // A client that has closed its side gets the time for one sync too.
+                Ok(false) if request.may_wait || now < request.made_at + peers.config.wait_max / 2 => {
+                    return Some(request);
+                }
+                Ok(false) => Some(Failure::SlowDisk),
+                Err(refusal) => Some(refusal.into()),
+            };
+            if let Some(failure) = failure {
+                self.fail(&request, failure);
+                return None;
+            }
         }
         let stream = request.stream();
         if self.flight.unanswered_count == 0 {

@@ -7,7 +7,6 @@ mod cover;
 mod executor;
 mod scan;
 mod stock;
-pub(crate) mod targets;
 mod tickets;
 mod tokens;
 mod watch;

@@ -144,3 +144,26 @@ fn wait_follows_a_write_whose_second_try_ran_at_the_cell_itself_or_after_its_res
         assert_eq!(world.run_at(FIELD, "WAIT 2 200"), "1", "{is_held}, {is_restarted}, {second_try}");
     }
 }
+
+#[test]
+fn wait_follows_a_write_whose_second_try_comes_after_minutes_and_a_restart() {
+    let mut world = World::new();
+    let ([first, second], client) = (world.homes("k"), world.connect(FIELD));
+    assert_eq!(world.run_at(first, "SADD k a b"), "2");
+    world.muted.insert(first);
+    world.send(client, "SREM k a");
+    world.pass(STEP * 10);
+    world.isolate(first);
+    assert_eq!(world.receive(client, 1), "-UNCERTAIN");
+    world.rejoin(first);
+    world.replicate(first, second);
+    for _ in 0..4 {
+        world.pass(STEP * 10);
+        world.sleep(std::time::Duration::from_secs(60));
+        world[FIELD].service.maintain(world.clock(FIELD)).unwrap();
+    }
+    world.pass(STEP * 10);
+    world.restart(FIELD);
+    world.isolate(first);
+    assert_eq!(world.run_at(FIELD, "SREM k a; WAIT 2 200"), "0; 1");
+}

@@ -460,10 +460,11 @@ fn a_pipeline_over_unused_ranges_takes_one_round_trip_and_a_scan_two() {
     let mut world = World::new();
     let (client, started) = (world.connect(FIELD), world.clock(FIELD).uptime);
     world.run(client, &Vec::from_iter((0..20).map(|index| format!("SET k{index} 1"))).join(";"));
-    let round_trip = world.clock(FIELD).uptime - started;
+    // One step is for the sync that notes where they go.
+    let round_trip = world.clock(FIELD).uptime - started - STEP;
     assert!(round_trip <= STEP * 3, "{round_trip:?}");
     assert!(world.run(client, "SCAN 0 COUNT 100").starts_with("[0 ["));
-    assert!(world.clock(FIELD).uptime - started <= round_trip * 3 + STEP);
+    assert!(world.clock(FIELD).uptime - started - STEP <= round_trip * 3 + STEP);
     assert_eq!(world.run(client, "DBSIZE"), "20");
 }
 

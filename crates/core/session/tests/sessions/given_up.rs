@@ -239,6 +239,50 @@ fn one_from_before_a_restart_does_not_run_after_the_next_write() {
 }
 
 #[test]
+fn one_from_a_cell_whose_disk_was_stuck_or_full_does_not_outlive_a_removal_after_its_restart() {
+    for is_full in [false, true] {
+        let mut world = World::new();
+        let ([first, second], client) = (world.homes("k"), world.connect(FIELD));
+        assert_eq!(world.run(client, "SET {own}k 1"), "OK");
+        if is_full {
+            world.fill_disk(FIELD)
+        } else {
+            world.stick_disk(FIELD, true)
+        }
+        world.muted.insert(first);
+        world.send(client, "SADD k a");
+        world.pass(STEP * 10);
+        assert!(!is_full || world.run_at(first, "SCARD k") == "1", "a full disk stops no forwarding");
+        world.crash(FIELD);
+        world.muted.clear();
+        world.restart(FIELD);
+        // The ship's first link is to the other home.
+        world.close_end(FIELD, first);
+        let client = world.connect(FIELD);
+        world.send(client, "SREM k a");
+        world.pass(STEP * 10);
+        world.link(FIELD, first);
+        world.replicate(first, second);
+        assert!(!world.receive(client, 1).starts_with('-'));
+        world.replicate(second, first);
+        assert_eq!(world.run_at(first, "SCARD k"), "0", "{is_full}");
+    }
+}
+
+#[test]
+fn a_write_that_no_restart_would_know_of_is_refused_and_holds_up_no_other_session() {
+    let mut world = World::new();
+    world.stick_disk(FIELD, true);
+    let (writer, reader) = (world.connect(FIELD), world.connect(FIELD));
+    world.send(writer, "INCR k");
+    world.send(reader, "GET k");
+    world.pass(STEP * 4);
+    assert_eq!([world.take(reader), world.receive(writer, 1)], ["nil", "-BEHIND"]);
+    world.stick_disk(FIELD, false);
+    assert_eq!(world.run(writer, "INCR k"), "1");
+}
+
+#[test]
 fn a_home_that_stays_away_after_a_restart_holds_up_only_the_first_writes() {
     let mut world = World::new();
     let client = world.connect(FIELD);

@@ -155,7 +155,7 @@ fn a_write_follows_its_sessions_last_one_that_was_answered_after_the_key_came_he
     let mut world = World::new();
     let ([home, _], client) = (world.homes("{new}k"), world.connect(FIELD));
     world.send(client, "INCR {new}k");
-    world.step();
+    world.pass(STEP * 2);
     hold(&mut world, "{new}");
     assert_eq!(world.receive(client, 1), "1");
     assert_eq!(run_at_once(&mut world, client, "INCR {new}k"), "");

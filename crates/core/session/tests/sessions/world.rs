@@ -376,6 +376,10 @@ impl World {
         self.others(name).for_each(|other| self.sim.connect(cell, other, |_, plan| plan.handshake = handshake));
     }
 
+    pub fn link(&mut self, name: &str, peer: &str) {
+        self.sim.connect(self.number(name), self.number(peer), |_, _| {});
+    }
+
     /// Gives one replica all that has happened at another in its present run.
     pub fn replicate(&mut self, from: &str, to: &str) {
         let history = self[from].replica.published().history;
