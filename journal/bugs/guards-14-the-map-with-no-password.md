@@ -8,11 +8,12 @@
 
 **Fix.** With no password, a core cell that other hosts can link to takes no change of the map from a field cell. Requiring a password for such a cluster would have stopped ones that 0.3.0 allowed.
 At first only the address that the cell listens on counted, which missed a cell that listens on loopback behind a proxy. Now `peer` counts too.
+That still missed a field cell that reaches a loopback `peer` address through a tunnel. So a field cell with no password now signs in at the core with the kernel's random id of this boot, which only the same host has.
 
-**Test.** `access::with_no_password_a_field_cell_on_another_host_cannot_change_the_map`, and `a_cell_behind_a_proxy_has_remote_peers_though_it_listens_on_loopback` in `settings`.
+**Test.** `access::with_no_password_a_field_cell_on_another_host_cannot_change_the_map`, `with_no_password_a_field_cell_behind_a_tunnel_cannot_change_the_map`, and `a_cell_behind_a_proxy_has_remote_peers_though_it_listens_on_loopback` in `settings`.
 
 **Cost.** In such a cluster, changes to the map must be sent to a core cell.
 
 **What stays.** With no password the thief can use every key, since every cell serves all keys and nothing tells its requests from a client's.
 `access::with_no_password_a_field_cell_on_another_host_uses_only_its_own_keys` is expected to fail. Refusing them would refuse every honest client's forwarded request.
-If each field cell reaches a loopback `peer` address through a tunnel of its own, a core cell cannot tell that its peers are remote, and the thief can change the map too.
+A stolen cell can send the same bytes as an honest one that forwards for a client, so only a password can close this.

@@ -75,8 +75,20 @@ impl Users {
 
     /// Anyone may do anything.
     pub fn open() -> Self {
+        Self::open_on_host(&[])
+    }
+
+    /// The same, with a secret that only the cells of this host have. A field cell shows it in place of a password.
+    pub fn open_on_host(secret: &[u8]) -> Self {
         let account = Account { name: DEFAULT_USER.into(), rules: "~* &* +@all".into() };
-        Self { is_open: true, ..Self::new(vec![account], Arc::new(AnyPassword)).expect("these rules are valid") }
+        let users = Self::new(vec![account], Arc::new(AnyPassword)).expect("these rules are valid");
+        users.all[0].password.get_or_init(|| secret.into());
+        Self { is_open: true, ..users }
+    }
+
+    /// Whether there are no passwords, and these credentials come from another host.
+    pub(crate) fn is_other_host(&self, given: &Credentials) -> bool {
+        self.anonymous().is_some_and(|user| user.password.get() != Some(&given.password))
     }
 
     /// The user of a client that has not authenticated, if that is allowed.

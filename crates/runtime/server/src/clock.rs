@@ -46,8 +46,7 @@ impl Clock {
 
     /// The present run of the machine. If it cannot be told from others, each start of the cell counts as a new one.
     pub(crate) fn boot(&self) -> Boot {
-        let text = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
-        let id = u128::from_str_radix(&text.trim().replace('-', ""), 16).unwrap_or_else(|_| rand::random());
+        let id = u128::from_str_radix(&boot_id().trim().replace('-', ""), 16).unwrap_or_else(|_| rand::random());
         Boot { id, age: self.started }
     }
 
@@ -61,6 +60,11 @@ impl Clock {
         let elapsed = self.uptime();
         Instant::now() + uptime - elapsed
     }
+}
+
+/// Random text that the kernel draws at each start of the machine, or none.
+pub(crate) fn boot_id() -> String {
+    std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default()
 }
 
 /// Unlike an [`Instant`], this goes on while the machine sleeps, as other cells' clocks do. Leases rest on that.

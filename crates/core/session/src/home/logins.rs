@@ -23,7 +23,7 @@ impl Logins {
         let Some(Ask::Login(login, credentials)) = next else { return true };
         let Ok(credentials) = postcard::from_bytes(credentials) else { return true };
         let Poll::Ready(user) = self.checks.poll(users, peer, &credentials, waker) else { return false };
-        self.users.insert(*login, user);
+        self.users.insert(*login, user.filter(|_| !users.is_other_host(&credentials)));
         true
     }
 

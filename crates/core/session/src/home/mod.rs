@@ -245,7 +245,8 @@ impl Home {
         now: Now,
     ) -> Result<Option<Answer>, Stop> {
         let (executor, is_trusted) = (&self.service.executor, self.peer_tier == Tier::Core || self.is_own);
-        let user = run.login.and_then(|login| self.logins.user(login)).or(self.anonymous.as_deref());
+        let signed_in = run.login.and_then(|login| self.logins.user(login));
+        let user = signed_in.or(self.anonymous.as_deref());
         let caller = Caller { cell: &self.peer, is_trusted, user, starts_by, awaits_stock: false };
         let protocol = if run.resp3 { Protocol::Resp3 } else { Protocol::Resp2 };
         let answer = match &run.work {
@@ -266,7 +267,8 @@ impl Home {
                 let args: Vec<&[u8]> = args.iter().map(Blob::as_ref).collect();
                 let command = MapCommand::parse(&args)?;
                 executor.permit(caller, None, |user| user.check(Builtin::mesh_action(args[0])))?;
-                if !caller.is_trusted && self.anonymous.is_some() && self.service.config.has_remote_peers {
+                let may_be_remote = self.service.config.has_remote_peers || signed_in.is_none();
+                if !caller.is_trusted && self.anonymous.is_some() && may_be_remote {
                     return Err("NOPERM with no password, the map can be changed only at a core cell"
                         .to_owned()
                         .into());

@@ -247,12 +247,16 @@ impl World {
 
     /// Starts a cell on this disk, in place of any earlier run, and links it to all others.
     pub fn start(&mut self, name: &'static str, disk: MemoryDisk, users: Vec<UserPlan>) {
+        self.start_with(name, disk, planned_users(&users).unwrap());
+    }
+
+    pub fn start_with(&mut self, name: &'static str, disk: MemoryDisk, users: Users) {
         let cell = self.number(name);
         self.isolate(name);
         self.stick_disk(name, false);
         self.sim.crash(cell);
         self.sim.cells[cell].disk = disk;
-        self.sim.start_with(cell, planned_users(&users).unwrap());
+        self.sim.start_with(cell, users);
         self[name].replica.set_accepted(Spans::from_iter([RING.clone()]));
         self.tell_map(name);
         self.rejoin(name);

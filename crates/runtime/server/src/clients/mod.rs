@@ -31,7 +31,7 @@ const CERTIFICATE_FILE: &str = "client-tls.pem";
 /// Fails if a user's rules have a word that means nothing.
 pub fn users(users: &[User]) -> Result<Users> {
     if users.is_empty() {
-        return Ok(Users::open());
+        return Ok(Users::open_on_host(crate::clock::boot_id().as_bytes()));
     }
     let accounts = users.iter().map(|user| Account { name: user.name.clone(), rules: user.rules.clone() });
     Ok(Users::new(accounts.collect(), Arc::new(PasswordChecker::start(users)?))?)
