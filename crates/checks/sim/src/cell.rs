@@ -36,6 +36,8 @@ pub struct Cell {
     pub clock_error_ms: i64,
     /// Whether its machine runs on while the cell is down.
     pub keeps_running: bool,
+    /// Whether it may break the protocol, which then ends its link and not the run.
+    pub is_stolen: bool,
     /// None while it is down.
     pub process: Option<Process>,
     pub(crate) on_disk: OnDisk,
@@ -142,6 +144,7 @@ impl Cell {
             place: 0,
             clock_error_ms: 0,
             keeps_running: true,
+            is_stolen: false,
             process: None,
             on_disk: OnDisk::default(),
             backup: None,

@@ -28,6 +28,7 @@ impl World {
         writer.settle().ok()?;
         let snapshot = writer.snapshot(&RING).ok()?;
         let known = snapshot.knowledge().over(spans.iter());
+        writer.note_sent(known.iter());
         note_courier_file(writer, &known).and_then(|()| note_courier_file(reader, &known)).ok()?;
         writer.settle().ok()?;
         reader.raise_floor(&writer.floor_between(&Knowledge::default(), &known)).ok()?;

@@ -257,6 +257,7 @@ impl World {
             Err(cellmesh_sync::Error::Replica(_)) if self.cells[cell].fault != Fault::None => {
                 return self.close_end(cell, peer);
             }
+            Err(cellmesh_sync::Error::Malformed(_)) if self.cells[peer].is_stolen => return self.close_end(cell, peer),
             Err(error) => panic!("the link from cell {cell} to cell {peer} failed: {error}"),
         };
         let (messages, pending_changed) = (std::mem::take(&mut step.messages), step.pending_changed);

@@ -79,6 +79,7 @@ impl World {
             return;
         }
         let (base, upto) = (record.before.clone(), record.after.clone());
+        sender.replica.note_sent([(&record.span, &upto)]);
         let closings = sender.replica.closings_between(&record.span, &base, &upto);
         let known = vec![(record.span.clone(), upto.clone())].into();
         let receipts = sender.replica.receipts_in(&known).try_for_each(|page| receiver.replica.add_receipts(&page?));

@@ -5,16 +5,20 @@
 
 use cellmesh_crdt::probe;
 use cellmesh_map::Map;
-use cellmesh_replica::Replica;
+use cellmesh_replica::{Refusal, Replica};
 
 use crate::Identity;
 use crate::local::Local;
-use crate::notebook::encode;
+use crate::notebook::{Notebook, encode};
 
 /// The entropy alone will not do, since a disk is named after that of its first run.
-pub(crate) fn give_secret(identity: &Identity, replica: &Replica) {
+pub(crate) fn watch(identity: &Identity, notebook: &Notebook, replica: &Replica) -> Result<(), Refusal> {
     let half = |half: u8| u64::from(identity.proof.sign_for_itself(&encode(&(identity.entropy, half))));
-    replica.set_secret(half(0) << 32 | half(1));
+    replica.watch_for_forgeries(half(0) << 32 | half(1))?;
+    if notebook.state.place != identity.place {
+        replica.note_copy_of_disk();
+    }
+    Ok(())
 }
 
 /// A field cell that the next map retires may have been stolen, and may have made such a claim where this cell cannot see.
@@ -24,6 +28,7 @@ pub(crate) fn before_map(next: &Map, local: &mut Local) {
     let mut newly_retired = retired.filter(|cell| map.cell(cell.name()).is_none_or(|earlier| !earlier.is_retired()));
     if newly_retired.any(|cell| local.listed.iter().any(|stretch| cell.granted.overlaps(&stretch.span()))) {
         probe!("mesh: took a new actor after a retirement");
+        local.replica.suspect_theft();
         local.renew_actor();
     }
 }

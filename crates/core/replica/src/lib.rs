@@ -39,6 +39,7 @@ mod receipts;
 mod recover;
 mod replica;
 mod room;
+mod round_limit;
 mod scope;
 mod snapshot;
 mod span_lock;

@@ -4,7 +4,10 @@
 
 use std::time::Duration;
 
-use cellmesh_crdt::Tier;
+use cellmesh_crdt::{Closing, Span, Tier, Vector};
+use cellmesh_replica::Replica;
+
+use crate::Malformed;
 
 /// The limits and timings of a link.
 #[derive(Clone, Debug)]
@@ -133,6 +136,17 @@ impl Config {
                 ..Self::default()
             },
         }
+    }
+
+    pub(crate) fn check_rounds(
+        &self,
+        span: &Span,
+        upto: &Vector,
+        closings: &[(Span, Closing)],
+        replica: &Replica,
+    ) -> Result<(), Malformed> {
+        let is_believed = !self.is_from_field || replica.believes_rounds(span, upto, closings);
+        is_believed.then_some(()).ok_or(Malformed("a collection round is later than any that the core can have opened"))
     }
 }
 

@@ -1,7 +1,7 @@
 //! What reading ahead shares with a link: single keys in the same wire format, their fingerprints and their receipts.
 
 use bytes::Bytes;
-use cellmesh_crdt::{Blob, Border, Closing, Frame, Now, RING, Span, Unit, Vector, overlap};
+use cellmesh_crdt::{Blob, Border, Closing, Frame, Now, Position, RING, Span, Unit, Vector, overlap};
 use cellmesh_replica::Replica;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -23,6 +23,14 @@ pub struct Carried {
     pub units: Vec<Unit>,
     /// The closings of collection rounds that it adds.
     pub closings: Vec<(Span, Closing)>,
+}
+
+impl Carried {
+    /// Refuses a key whose state names a collection round that a field cell must have made up.
+    pub fn check_rounds(&self, link: &LinkSync, replica: &Replica) -> Result<(), Malformed> {
+        let span = Border::around_key(Position::of(&self.key), &self.key);
+        link.config.check_rounds(&span, &self.upto, &self.closings, replica)
+    }
 }
 
 /// Both directions of an ordered lane. A message is a head, and frames of one key each.

@@ -83,7 +83,7 @@ impl Step {
 /// other methods return at once; after one that changes something, poll both halves. Extra polls do no harm.
 pub struct LinkSync {
     source: Source,
-    config: Arc<Config>,
+    pub(crate) config: Arc<Config>,
     budget: Arc<Budget>,
     peer: Arc<Mutex<FarEnd>>,
     inbox: Mutex<Inbox>,

@@ -229,6 +229,7 @@ impl World {
             shares_line: !self.cells[cell].is_core() && self.cells[peer].is_core(),
             is_to_holder: self.cells[cell].is_core() && !self.cells[peer].is_core(),
             is_in_core: self.cells[cell].is_core() && self.cells[peer].is_core(),
+            is_from_field: !self.cells[peer].is_core(),
             receipts_per_read: [1, 3, 4096][self.network.connections as usize % 3],
             ..self.limits.sync.clone()
         };

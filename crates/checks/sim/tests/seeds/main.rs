@@ -39,6 +39,7 @@ fn the_first_seeds_pass_and_reach_the_rare_paths() {
     };
     let reached: BTreeSet<_> = (0..SEEDS).into_par_iter().flat_map_iter(probes_of).collect();
     assert_eq!(Vec::from_iter(PROBES.iter().filter(|probe| !reached.contains(*probe))), [&""; 0]);
+    assert!(!reached.contains("a claim is retracted"), "no cell is stolen, so no claim is forged");
 }
 
 #[test]

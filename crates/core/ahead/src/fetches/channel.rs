@@ -151,6 +151,9 @@ impl Fetcher {
         ahead: &ReadAhead,
         now: Now,
     ) -> Result<(), Error> {
+        if matches!(note, Note::State(..)) {
+            carried.check_rounds(from.link, &ahead.overlay.replica)?;
+        }
         let Carried { key, base, upto, units, closings } = carried;
         let (name, replica) = (name_of(&key), &ahead.overlay.replica);
         let (span, news): (_, Vector) = (Border::around_key(name.0, &key), upto.beyond(&base).collect());

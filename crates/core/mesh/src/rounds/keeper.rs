@@ -179,7 +179,7 @@ impl Keeper {
             }
             return Ok(None);
         };
-        if self.progress.take_if(|progress| has_closed_before(range, progress.round, local)).is_some() {
+        if self.progress.take_if(|progress| last_closed_round(range, local) >= progress.round).is_some() {
             probe!("rounds: a round's number had been used");
         }
         self.step = match (call.purpose, &mut self.progress) {
@@ -227,7 +227,8 @@ impl Keeper {
                 // A map that was restored from a backup may have forgotten rounds that the data has been through.
                 let known = local.replica.published().knowledge.within(&range.span());
                 let known = known.iter().map(|(_, vector)| vector.get(Actor::ROUND));
-                return Ok(Step::Opening(known.fold(range.rounds.latest, u64::max).saturating_add(1)));
+                let latest = known.fold(range.rounds.latest, u64::max).max(last_closed_round(range, local));
+                return Ok(Step::Opening(latest.saturating_add(1)));
             }
         }
         Ok(Step::Resting)
@@ -331,12 +332,12 @@ fn announce_call(step: &mut Step, range: &Range, local: &mut Local) -> Option<Ro
     None
 }
 
-/// Whether the reports brought a closing of this round or a later one, from before the map was restored.
-fn has_closed_before(range: &Range, round: u64, local: &Local) -> bool {
+/// The reports may bring a closing from before the map was restored, or a forged one.
+fn last_closed_round(range: &Range, local: &Local) -> u64 {
     let pieces = local.replica.published().knowledge.pieces(&range.span());
-    let mut closings =
+    let closings =
         pieces.iter().flat_map(|(span, known)| local.replica.closings_between(span, &Vector::default(), known));
-    closings.any(|(_, closing)| closing.round >= round)
+    closings.map(|(_, closing)| closing.round).max().unwrap_or(0)
 }
 
 fn call_roll(range: &Range, purpose: Purpose, local: &Local) -> Result<Step, Refusal> {

@@ -4,12 +4,13 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::{Actor, Dot, Frame, Key, Now, Position, RING, Tier, Unit, Vector};
+use cellmesh_crdt::{Actor, Closing, Dot, Frame, Key, Now, Position, RING, Tier, Unit, Vector};
 use cellmesh_map::{CellSpec, Change, Stretch};
-use cellmesh_mesh::Proof;
+use cellmesh_mesh::{Proof, RoundsConfig};
 use cellmesh_replica::memory::MemoryDisk;
-use cellmesh_replica::{Access, Note, Source};
+use cellmesh_replica::{Access, Note, Notes, Source};
 use cellmesh_sim::TaskKind;
+use cellmesh_types::Command;
 use itertools::Itertools;
 
 use crate::world::{World, field};
@@ -96,6 +97,7 @@ fn claim(world: &mut World, upto: Vector) {
     let (span, (base, keys, removals)) = ("{east}".parse::<Stretch>().unwrap().span(), Default::default());
     let frame = Frame { span, base, upto, keys, removals, swept: false };
     let now = world.clock("thief");
+    world.cell("thief").is_stolen = true;
     world.cell("thief").replica.accept(&frame, Source(1), now).unwrap();
     world.run_for(A_WHILE);
 }
@@ -201,9 +203,7 @@ fn a_forged_claim_changes_nothing_in_how_a_dark_cells_writes_merge() {
     }
 }
 
-/// A known bug: see `journal/bugs/guards-1-forged-knowledge.md`.
 #[test]
-#[should_panic(expected = "the earlier run's write never arrived")]
 fn a_dark_cell_that_has_restarted_since_its_writes_were_claimed_still_hands_them_over() {
     let mut world = World::new(3, 3, &[field("thief", &["{east}"]), field("ship", &["{east}"])]);
     world.dark.insert("ship".into());
@@ -216,9 +216,7 @@ fn a_dark_cell_that_has_restarted_since_its_writes_were_claimed_still_hands_them
     assert!(has_key(&mut world, "c0"), "the earlier run's write never arrived");
 }
 
-/// A known bug: see `journal/bugs/guards-1-forged-knowledge.md`.
 #[test]
-#[should_panic(expected = "the claimed write never arrived")]
 fn a_dark_cell_that_has_written_more_than_was_claimed_still_hands_it_all_over() {
     let mut world = World::new(3, 3, &[field("thief", &["{east}"]), field("ship", &["{east}"])]);
     let last = world.cell("ship").replica.last_dot();
@@ -232,6 +230,125 @@ fn a_dark_cell_that_has_written_more_than_was_claimed_still_hands_it_all_over() 
     assert_eq!(content(&mut world, "c0", KEY), ["new by ship"], "the claimed write never arrived");
 }
 
+#[test]
+fn a_backlog_that_was_claimed_crosses_however_often_its_cell_restarts() {
+    for restarts in 0..3 {
+        let mut world = World::new(3, 3, &[field("thief", &["{east}"]), field("ship", &["{east}"])]);
+        ["kept", "gone-ashore", "gone-aboard"].iter().for_each(|it| put(&mut world, "ship", KEY, it));
+        world.run_for(A_WHILE);
+        world.dark.insert("ship".into());
+        world.run_for(A_WHILE);
+        put(&mut world, "ship", KEY, "new");
+        change(&mut world, "ship", KEY, |key| key.remove(b"gone-aboard", &[0]));
+        change(&mut world, "c1", KEY, |key| key.remove(b"gone-ashore", &[0]));
+        let last = world.cell("ship").replica.last_dot();
+        claim(&mut world, Vector::from_iter([last]));
+        world.propose("c0", Change::RetireByForce("thief".into())).unwrap();
+        for _ in 0..restarts {
+            world.restart("ship");
+            world.run_for(A_WHILE);
+        }
+        world.dark.clear();
+        world.run_for(A_WHILE);
+        for cell in ["c0", "c1", "c2", "ship"] {
+            assert_eq!(content(&mut world, cell, KEY), ["kept by ship", "new by ship"], "at {cell} after {restarts}");
+        }
+    }
+}
+
+fn convoy() -> World {
+    let truck = CellSpec { neighbors: vec!["ship".into()], ..field("truck", &["{east}"]) };
+    let mut world = World::new(1, 1, &[field("thief", &["{east}"]), field("ship", &["{east}"]), truck]);
+    world.dark.extend(["ship".into(), "truck".into()]);
+    world.run_for(A_WHILE);
+    put(&mut world, "ship", KEY, "new");
+    world.run_for(A_WHILE);
+    assert_eq!(content(&mut world, "truck", KEY), ["new by ship"]);
+    world
+}
+
+#[test]
+fn a_retirement_brings_back_nothing_that_a_neighbour_handed_over() {
+    let mut world = convoy();
+    world.dark.remove(&"truck".into());
+    world.run_for(A_WHILE);
+    change(&mut world, "c0", KEY, |key| key.remove(b"new", &[0]));
+    world.propose("c0", Change::RetireByForce("thief".into())).unwrap();
+    world.restart("ship");
+    world.dark.clear();
+    world.run_for(A_WHILE);
+    assert!(["c0", "ship", "truck"].iter().all(|cell| content(&mut world, cell, KEY).is_empty()));
+}
+
+#[test]
+fn a_retirement_brings_back_nothing_that_a_snapshot_has_as_unsent() {
+    let mut world = World::new(1, 1, &[field("lost", &["{east}"]), field("ship", &["{east}"])]);
+    world.dark.insert("ship".into());
+    world.run_for(A_WHILE);
+    put(&mut world, "ship", KEY, "removed");
+    let snapshot = world.backup("ship");
+    world.dark.clear();
+    world.run_for(A_WHILE);
+    change(&mut world, "c0", KEY, |key| key.remove(b"removed", &[0]));
+    world.propose("c0", Change::RetireByForce("lost".into())).unwrap();
+    world.start_on("ship", snapshot);
+    world.run_for(A_WHILE);
+    assert!(["c0", "ship"].iter().all(|cell| content(&mut world, cell, KEY).is_empty()));
+}
+
+/// A known bug: see `journal/bugs/guards-1-forged-knowledge.md`.
+#[test]
+#[should_panic(expected = "the claimed write never arrived")]
+fn a_claimed_write_that_only_a_neighbour_has_had_is_still_handed_over() {
+    let mut world = convoy();
+    let last = world.cell("ship").replica.last_dot();
+    claim(&mut world, Vector::from_iter([last]));
+    world.propose("c0", Change::RetireByForce("thief".into())).unwrap();
+    world.dark.clear();
+    world.run_for(A_WHILE);
+    assert_eq!(content(&mut world, "c0", KEY), ["new by ship"], "the claimed write never arrived");
+}
+
+#[test]
+fn collection_goes_on_whatever_round_a_thief_has_named() {
+    for (round, is_closed) in [u64::MAX, u64::MAX - 1, 1 << 32].into_iter().cartesian_product([false, true]) {
+        let mut world = World::new(3, 3, &[field("thief", &["{east}"])]);
+        let dot = Dot { actor: Actor(7), sequence: 1 };
+        if is_closed {
+            let closing = Closing { round, dot, known: Vector::from_iter([dot]) };
+            world
+                .cell("thief")
+                .replica
+                .add_closings(&[("{east}".parse::<Stretch>().unwrap().span(), closing)])
+                .unwrap();
+        }
+        claim(
+            &mut world,
+            Vector::from_iter([if is_closed { dot } else { Dot { actor: Actor::ROUND, sequence: round } }]),
+        );
+        world.propose("c0", Change::RetireByForce("thief".into())).unwrap();
+        world.kill("thief");
+        world.limits.mesh.as_mut().unwrap().rounds = RoundsConfig::for_horizon(Duration::from_secs(1));
+        let mut closed = 0;
+        for _ in 0..2 {
+            for cell in ["c0", "c1", "c2"] {
+                world.restart(cell);
+                world.settle();
+                let (args, now) = ([b"INCR", KEY.as_bytes()], world.clock(cell));
+                let (incr, replica) = (Command::find(b"INCR").unwrap(), &world.cell(cell).replica);
+                replica.execute(&args[1..], Access::Write, now, |keys, _| incr.run(&args, keys)).unwrap();
+                replica.settle().unwrap();
+            }
+            let last_closed = |world: &World| {
+                let closings = world.cells[0].replica.closings_of(Position::of(KEY.as_bytes()), KEY.as_bytes());
+                closings.iter().filter(|closing| closing.dot != dot).map(|closing| closing.round).max().unwrap_or(0)
+            };
+            world.run_until(|world| last_closed(world) > closed);
+            closed = last_closed(&world);
+        }
+    }
+}
+
 /// A known bug: see `journal/bugs/guards-8-floods-on-two-lanes.md`.
 #[test]
 #[should_panic(expected = "the home keeps every made-up actor")]
@@ -241,6 +358,25 @@ fn a_thief_cannot_pile_up_knowledge_at_a_home() {
     claim(&mut world, (0..ACTORS as u64).map(|it| Dot { actor: Actor(1 << 32 | it), sequence: 1 }).collect());
     let known = world.cell("c0").replica.published().knowledge.most(&RING);
     assert!(known.dots().count() < ACTORS, "the home keeps every made-up actor");
+}
+
+/// A home cannot tell its frames from those of the thief above.
+#[test]
+fn a_ship_that_has_had_very_many_runs_in_the_dark_hands_over() {
+    let mut world = World::new(1, 1, &[field("ship", &["{east}"])]);
+    world.dark.insert("ship".into());
+    world.tick();
+    let replica = world.cell("ship").replica.clone();
+    for run in 0..20_000 {
+        replica.renew_actor(replica.actor().successor(run));
+        let write = |keys: &mut [&mut dyn Key], _: &mut Notes| keys[0].put(b"unit", &[0], 0, "ship".into());
+        replica.execute(&[KEY.as_bytes()], Access::Write, Now::default(), write).unwrap();
+        (run % 100 == 99).then(|| replica.settle().unwrap());
+    }
+    world.restart("ship");
+    world.dark.clear();
+    world.run_for(A_WHILE);
+    assert!(has_key(&mut world, "c0"));
 }
 
 #[test]

@@ -92,6 +92,10 @@ impl Load {
         }
     }
 
+    pub fn note_sent(&self, replica: &Replica) {
+        replica.note_sent(self.sent.iter().map(|frame| (&frame.span, &frame.upto)));
+    }
+
     /// Raises the knowledge by all that the batch tells. From here on it counts as sent.
     pub fn seal(self, number: u64, told: &mut Knowledge) -> (Sealed, Flight) {
         let Self { parcels, sent, weight, piece, is_sweep } = self;

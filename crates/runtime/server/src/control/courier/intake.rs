@@ -83,7 +83,13 @@ impl Intake {
 
     fn merge_chunk(&self, chunk: &Chunk, span: Span, source: Source, merged: &mut Merged) -> Result<()> {
         let replica = self.storage.replica();
-        replica.add_closings(&chunk.closings(&span))?;
+        let closings = chunk.closings(&span);
+        ensure!(
+            replica.believes_rounds(&span, chunk.known(), &closings),
+            "the file names a collection round that is later than any that the core can have opened"
+        );
+        replica.review_claim(&span, chunk.known());
+        replica.add_closings(&closings)?;
         // It may build on the chunk before it.
         replica.publish();
         for frame in frames(&replica.snapshot(&span)?, chunk, &span, Limits::default()) {
