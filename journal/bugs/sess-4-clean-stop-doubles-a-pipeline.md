@@ -14,5 +14,9 @@ its client has paused, so no other pipeline can begin. The stop waits while a pi
 **Tests.** `stops::` in the `sessions` tests.
 
 **Cost.** At a stop, `WAIT` may give fewer copies than were asked for, even with a timeout of 0. A stop under those two libraries takes 0.4 s, and up to a minute while a pipeline arrives.
-One that takes longer than that, has a gap of over 0.4 s between two requests, or waits for a change of the map, is still cut. That is **open**: `stops::a_stop_answers_all_of_a_pipeline_with_a_gap_of_half_a_second`
-is expected to fail. The other two cases have no test.
+A connection of theirs that has ever sent over 512 bytes at once may be between two packets, so its pause is 2 s. A stop then takes that long, and holds one reply for as long.
+A change of the map that is waiting gets `UNCERTAIN` at the stop, and the rest of its pipeline runs.
+
+**What is left cannot be mended.** Nothing marks the end of a pipeline, so a gap between two requests looks the same as the end. If the cell keeps the last byte back for longer, go-redis gives up after 3 s and sends the
+pipeline again, which is this bug. If it lets that byte go and stays, the client begins the next pipeline, and the stop never ends. The same holds for a sender that never pauses, which gets a minute.
+Use `MESH ONCE`. `stops::a_stop_answers_all_of_a_pipeline_with_a_longer_gap` is expected to fail.

@@ -6,7 +6,7 @@ Found by the tester of stock clients.
 
 **Cause.** `EXEC` runs in one piece, so nothing can be sent meanwhile. It took about 15 µs for each command.
 
-**Fix.** For redis-py and go-redis, a transaction of over 100,000 commands that adds or appends is refused, unless it has a token. A slower one is still [sessions-14](sessions-14-a-late-reply-is-sent-again.md).
+**Fix.** For redis-py and go-redis, a transaction of over 100,000 commands that adds or appends is refused, unless it has a token. A slower one is [undone](uclients-5-slow-commands-make-a-client-resend.md).
 
 **Test.** `limits::a_transaction_that_a_resend_would_double_is_refused_if_it_may_outlast_its_clients_patience` in the `sessions` tests.
 

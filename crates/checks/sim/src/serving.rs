@@ -6,7 +6,7 @@ use std::task::{Wake, Waker};
 use std::time::Duration;
 
 use cellmesh_ahead::{Neighbor, ReadAhead};
-use cellmesh_crdt::{CellId, Knowledge};
+use cellmesh_crdt::{CellId, Knowledge, Now};
 use cellmesh_map::{CellSpec, Change};
 use cellmesh_mesh::Fleet;
 use cellmesh_mesh::ProposalError;
@@ -28,11 +28,19 @@ pub struct Surroundings {
     pub fleet: Mutex<Arc<Fleet>>,
     woken: mpsc::Sender<Task>,
     has_mesh: bool,
+    /// How much time passes in a turn with each look at the clock, and what the last look gave.
+    pub turn_clock: Mutex<(Duration, Duration)>,
 }
 
 impl Surroundings {
     pub fn new(woken: mpsc::Sender<Task>, has_mesh: bool) -> Arc<Self> {
-        Arc::new(Self { links: Mutex::default(), fleet: Mutex::default(), woken, has_mesh })
+        Arc::new(Self {
+            links: Mutex::default(),
+            fleet: Mutex::default(),
+            woken,
+            has_mesh,
+            turn_clock: Mutex::default(),
+        })
     }
 
     pub fn service(
@@ -73,6 +81,12 @@ impl Host for Surroundings {
         }
         assert!(matches!(change, Change::Join(_)), "simulated clients do not ask for {change:?}");
         Box::pin(async { Err(ProposalError::NoMajority) })
+    }
+
+    fn uptime(&self, turn: Now) -> Duration {
+        let (step, last) = &mut *self.turn_clock.lock();
+        *last = if step.is_zero() { turn.uptime } else { turn.uptime.max(*last) + *step };
+        *last
     }
 
     fn restore_voters(&self) -> Pending<Result<Vec<CellId>, &'static str>> {

@@ -149,6 +149,8 @@ pub enum Failure {
     Busy,
     #[error("BEHIND the cell's disk has not answered in time")]
     SlowDisk,
+    #[error("BEHIND the pipeline has taken so long that its client would send it again")]
+    Overdue,
     #[error("BEHIND the write has waited so long that its client would send it again")]
     TooLate,
     #[error("BEHIND an earlier write to this key was given up, and its outcome is not known yet")]

@@ -13,7 +13,10 @@ use crate::leaders::Node;
 
 type Leads = Vec<(RangeInclusive<u16>, Node)>;
 
-pub(super) fn cluster(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Next, Reply> {
+pub(super) fn cluster(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Next, Reply> {
+    if awaits_map(session) && !session.must_stop_waiting(now) {
+        return Ok(session.try_again_soon(now));
+    }
     let executor = &session.service.executor;
     let epoch = executor.view.load().map.as_ref().map_or(0, |map| map.version());
     let reply = match (&*keyword(args[0]), &args[1..]) {
@@ -43,15 +46,23 @@ pub(super) fn cluster(session: &mut Session, args: &[&[u8]], _: Now) -> Result<N
     Ok(reply.into())
 }
 
+/// Whether this cell cannot tell yet if there are cluster ports to name. A client would stay with whichever it is given.
+fn awaits_map(session: &Session) -> bool {
+    let executor = &session.service.executor;
+    matches!(session.entrance, Some(Entrance::Client(_) | Entrance::Cluster(_)))
+        && !executor.is_field()
+        && executor.leaders.awaits_ports()
+}
+
 /// A cell that has no cluster ports to name gives all hash slots to the port that was asked.
 fn leads(session: &Session) -> Result<Leads, Reply> {
     let executor = &session.service.executor;
-    let layout = executor.leaders.layout.load();
+    let (is_early, layout) = (awaits_map(session), executor.leaders.layout.load());
     match session.entrance {
         Some(Entrance::Client(_) | Entrance::Cluster(_)) if !layout.leads.is_empty() => {
             Ok(layout.leads.iter().map(|lead| (lead.hash_slots.clone(), lead.leader.clone())).collect())
         }
-        Some(Entrance::Client(address) | Entrance::Secure(address)) => {
+        Some(Entrance::Client(address) | Entrance::Secure(address)) if !is_early => {
             let (host, port) = (address.ip().to_canonical().to_string(), address.port());
             Ok(vec![(0..=HASH_SLOTS - 1, Node { cell: executor.cell.clone(), host, port })])
         }

@@ -18,6 +18,8 @@ use crate::connection::{Ending, Next, Port, ReadMode, Session};
 use crate::forward::{Failure, Job};
 use crate::work::Work;
 
+const STOPPING: Reply = error("UNCERTAIN the cell is stopping, and the map may or may not change");
+
 /// Few keys have conflicts, so a page looks at many.
 const CONFLICT_PAGE_KEYS: usize = 10_000;
 
@@ -80,7 +82,8 @@ pub(super) fn mesh(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Ne
             let restoring = session.service.executor.host.restore_voters();
             return Ok(session.task(async |port| {
                 port.lift_deadline();
-                let voters = restoring.await.map_err(|reason| format!("ERR {reason}"))?;
+                let Some(restored) = port.until_stop(restoring).await else { return Ok(STOPPING.into()) };
+                let voters = restored.map_err(|reason| format!("ERR {reason}"))?;
                 Ok(Reply::Array(voters.iter().map(|voter| Reply::bulk(voter.as_str())).collect()).into())
             }));
         }
@@ -91,7 +94,9 @@ pub(super) fn mesh(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Ne
         _ => {
             let (command, map) = (MapCommand::parse(args).map_err(Reply::error)?, current_map(session)?);
             let args = args.iter().map(|&arg| arg.into()).collect();
-            return Ok(session.task(|port| change_map(port, map, command, args)));
+            return Ok(session.task(async |port| {
+                port.until_stop(change_map(&port, map, command, args)).await.unwrap_or(Ok(STOPPING.into()))
+            }));
         }
     };
     Ok(reply.into())
@@ -198,13 +203,13 @@ impl MapCommand {
     }
 }
 
-async fn change_map(port: Port, map: Arc<Map>, command: MapCommand, mut args: Vec<Blob>) -> Result<Ending, Failure> {
+async fn change_map(port: &Port, map: Arc<Map>, command: MapCommand, mut args: Vec<Blob>) -> Result<Ending, Failure> {
     port.lift_deadline();
     let change = match command {
         MapCommand::Change(change) => change,
         MapCommand::Halve(slot) => {
             let stretch = map.slot(slot).ok_or_else(|| format!("ERR {}", Refusal::NoSuchSlot(slot)))?.stretch;
-            let at = median(&port, &map, slot, stretch).await.unwrap_or(stretch.middle());
+            let at = median(port, &map, slot, stretch).await.unwrap_or(stretch.middle());
             args.push(at.to_string().as_bytes().into());
             Change::Split { slot, at }
         }
@@ -217,7 +222,7 @@ async fn change_map(port: Port, map: Arc<Map>, command: MapCommand, mut args: Ve
         return Ok(propose(executor.host.clone(), change).await.into());
     }
     // The core checks the client's password itself, so a field cell's certificate alone changes nothing.
-    let core = fleet::linked_core_cell(&port, &map).ok_or("NOREPLICA this cell reaches no core cell".to_owned())?;
+    let core = fleet::linked_core_cell(port, &map).ok_or("NOREPLICA this cell reaches no core cell".to_owned())?;
     let reply = port.run(Job { is_write: true, ..Job::ask(Work::Change(args), core) }).await.into_reply()?;
     Ok(Ending::Encoded(reply, Lsn::default()))
 }

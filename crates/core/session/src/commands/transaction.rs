@@ -1,5 +1,7 @@
 //! `MULTI` and `EXEC`: commands are collected, and then run by one replica with all their keys locked.
 
+use std::time::Duration;
+
 use cellmesh_crdt::{Blob, Now, Position};
 use cellmesh_resp::{Protocol, Reply};
 use cellmesh_types::Command;
@@ -42,7 +44,7 @@ impl Transaction {
     }
 
     pub(super) fn keys(&self) -> Vec<Blob> {
-        let script = Script { steps: self.steps.clone(), is_transaction: true, attempt: None, reads: Reads::default() };
+        let script = Script { steps: self.steps.clone(), ..Script::default() };
         Work::Script(Box::new(script)).keys()
     }
 
@@ -59,14 +61,15 @@ impl Transaction {
         self.steps.push(step);
     }
 
-    fn into_job(self) -> Job {
-        let script = Script { steps: self.steps, is_transaction: true, attempt: None, reads: self.reads };
+    fn into_job(self, resends_at: Option<Duration>) -> Job {
+        let ends_by = resends_at.filter(|_| self.is_additive);
+        let script = Script { steps: self.steps, is_transaction: true, attempt: None, reads: self.reads, ends_by };
         job_of(script, self.positions, self.is_write)
     }
 
     /// The same for a write with a token.
     pub(super) fn into_attempt(self, is_transaction: bool, token: Token) -> (Attempt, Job) {
-        let script = Script { steps: self.steps, is_transaction, attempt: None, reads: self.reads };
+        let script = Script { steps: self.steps, is_transaction, reads: self.reads, ..Script::default() };
         let attempt = Attempt { token, digest: script.digest(), ticket: None };
         (attempt.clone(), job_of(Script { attempt: Some(attempt), ..script }, self.positions, true))
     }
@@ -121,7 +124,7 @@ pub(super) fn exec_with(session: &mut Session, token: Option<Token>, now: Now) -
     }
     Ok(match token {
         Some(token) => once::start(session, transaction.into_attempt(true, token), now),
-        None => session.run_job(transaction.into_job(), now),
+        None => session.run_job(transaction.into_job(session.resends_at()), now),
     })
 }
 

@@ -137,10 +137,16 @@ impl Deadline {
         self.since
     }
 
+    /// When the pipeline began, if it has one run of the clock as a whole.
+    #[inline]
+    pub(super) fn whole_pipeline(&self) -> Option<Duration> {
+        let whole = self.pipeline.as_ref().filter(|it| it.has_write && it.bytes <= SMALL_PIPELINE_BYTES);
+        whole.filter(|_| !self.times_each_reply).map(|it| it.began_at)
+    }
+
     /// When the present run of the clock began, or would if it began now.
     fn began_at(&self, now: Duration) -> Duration {
-        let whole = self.pipeline.as_ref().filter(|it| it.has_write && it.bytes <= SMALL_PIPELINE_BYTES);
-        let began_at = whole.filter(|_| !self.times_each_reply).map_or(self.since.unwrap_or(now), |it| it.began_at);
+        let began_at = self.whole_pipeline().or(self.since).unwrap_or(now);
         self.last_run_at.map_or(began_at, |at| at.min(began_at))
     }
 

@@ -12,11 +12,15 @@ const PAUSE: Duration = Duration::from_millis(100);
 const TIME_MAX: Duration = Duration::from_millis(400);
 /// The same two for a library that is known to send whole pipelines again. Its pause outlasts a lost packet.
 const RESENDER_PAUSE: Duration = Duration::from_millis(400);
+/// The pause of one that has sent more than a packet at once, and so may be between two. It must outlast what TCP needs for
+/// repeated losses, and end well before go-redis gives up on the last byte.
+const BULK_PAUSE: Duration = Duration::from_secs(2);
+/// Every link carries this much in one packet.
+pub(super) const PACKET_BYTES: usize = 512;
 const RESENDER_TIME_MAX: Duration = Duration::from_secs(60);
 
 #[derive(Debug)]
 pub(super) struct Farewell {
-    pause: Duration,
     ends_by: Duration,
     /// When the client will have paused, unless more comes.
     paused_at: Duration,
@@ -26,21 +30,24 @@ pub(super) struct Farewell {
 
 impl Farewell {
     /// How long a client must have sent nothing to be at the end of a pipeline.
-    pub fn pause(resends_pipelines: bool) -> Duration {
-        if resends_pipelines { RESENDER_PAUSE } else { PAUSE }
+    pub fn pause(resends_pipelines: bool, sends_in_bulk: bool) -> Duration {
+        match (resends_pipelines, sends_in_bulk) {
+            (true, true) => BULK_PAUSE,
+            (true, false) => RESENDER_PAUSE,
+            (false, _) => PAUSE,
+        }
     }
 
-    pub fn new(resends_pipelines: bool, heard_at: Option<Duration>, now: Duration) -> Self {
-        let (pause, time_max) =
-            (Self::pause(resends_pipelines), if resends_pipelines { RESENDER_TIME_MAX } else { TIME_MAX });
+    pub fn new(resends_pipelines: bool, pause: Duration, heard_at: Option<Duration>, now: Duration) -> Self {
+        let time_max = if resends_pipelines { RESENDER_TIME_MAX } else { TIME_MAX };
         let paused_at = heard_at.map_or(now, |at| at + pause).max(now + PAUSE);
-        Self { pause, ends_by: now + time_max, paused_at, is_holding: true }
+        Self { ends_by: now + time_max, paused_at, is_holding: true }
     }
 
-    /// Takes a turn, and returns whether the client has paused, or has had its time.
-    pub fn take_turn(&mut self, may_be_sending: bool, now: Duration) -> bool {
+    /// Takes a turn, and returns whether the client has made that pause, or has had its time.
+    pub fn take_turn(&mut self, may_be_sending: bool, pause: Duration, now: Duration) -> bool {
         if may_be_sending {
-            self.paused_at = now + self.pause;
+            self.paused_at = now + pause;
         }
         self.is_holding = now < self.ends_by;
         now >= self.paused_at || !self.is_holding

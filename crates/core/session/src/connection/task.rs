@@ -158,9 +158,10 @@ impl Port {
     }
 
     /// Waits for this, or until the cell is stopping.
-    pub async fn until_stop(&self, wait: impl Future<Output = ()>) {
+    pub async fn until_stop<T>(&self, wait: impl Future<Output = T>) -> Option<T> {
         let mut wait = pin!(wait);
-        poll_fn(|context| if self.is_stopping() { Poll::Ready(()) } else { wait.as_mut().poll(context) }).await;
+        poll_fn(|context| if self.is_stopping() { Poll::Ready(None) } else { wait.as_mut().poll(context).map(Some) })
+            .await
     }
 
     /// Runs the jobs side by side. Their outcomes come in the same order.

@@ -44,6 +44,11 @@ impl Session {
         self.deadline.patience.is_some()
     }
 
+    /// Whether that library sends before it has read its replies, and drops those if the socket has gone by then.
+    pub(super) fn sends_unread(&self) -> bool {
+        self.deadline.times_each_reply && !self.resends()
+    }
+
     /// Whether the command at hand may wait for a replica.
     pub(super) fn may_wait(&self, now: Now) -> bool {
         self.presence == Presence::There && self.deadline.may_wait(self.command_offset, now.uptime)
@@ -76,8 +81,19 @@ impl Session {
     /// Whether the client is about to send a write again, or the cell to stop, so that it must not start.
     #[inline]
     pub fn is_too_late_to_write(&self, now: Now) -> bool {
-        let has_waited = |limit| self.service.executor.host.uptime(now) >= self.waited_since + limit;
-        self.deadline.patience.is_some_and(has_waited) || self.deadline.is_over(now.uptime)
+        self.resends_at().is_some_and(|at| self.service.executor.host.uptime(now) >= at)
+            || self.deadline.is_over(now.uptime)
+    }
+
+    /// Whether a read must not run, since its pipeline has a write and is about to be sent again as a whole.
+    #[inline]
+    pub(super) fn would_make_a_write_late(&self, now: Now) -> bool {
+        self.resends() && self.deadline.whole_pipeline().is_some() && self.is_too_late_to_write(now)
+    }
+
+    /// The uptime from which on a write is too late, since its client would send it again.
+    pub fn resends_at(&self) -> Option<Duration> {
+        self.deadline.patience.map(|patience| self.waited_since + patience)
     }
 
     /// The commands behind one that cannot run at once have been waiting too.

@@ -136,6 +136,13 @@ impl Leaders {
         (now < handover::EARLIER_RUNS_BIND_UNTIL).then(|| self.facts.lock().greeted.clone())
     }
 
+    /// Whether no cluster port is known, and the map has yet to hear from this cell, which may have one.
+    pub fn awaits_ports(&self) -> bool {
+        let facts = self.facts.lock();
+        let own = facts.map.as_ref().and_then(|map| map.cell(&self.cell));
+        self.layout.load().leads.is_empty() && own.is_none_or(|own| own.announced == 0)
+    }
+
     fn up(&self) -> BTreeSet<CellId> {
         self.facts.lock().up.clone()
     }

@@ -12,6 +12,7 @@ mod tokens;
 mod watch;
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 pub(crate) use answered::{Answered, Disks, Writes};
 use cellmesh_ahead::Freshness;
@@ -73,7 +74,7 @@ pub(crate) enum Work {
 }
 
 /// Commands that run with all their keys locked, and are saved as one record.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Script {
     #[serde(deserialize_with = "cellmesh_forward::metered_list")]
     pub steps: Vec<Step>,
@@ -82,6 +83,9 @@ pub(crate) struct Script {
     /// With a token, the reply is saved in the same record, and a repeat only returns it.
     pub attempt: Option<Attempt>,
     pub reads: Reads,
+    /// The uptime at which it is undone, if it runs on its connection's thread. Nothing can be sent meanwhile.
+    #[serde(skip)]
+    pub ends_by: Option<Duration>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -15,13 +15,14 @@ pub(super) struct Watch<'a> {
     keys: &'a [&'a [u8]],
     has_steps: bool,
     began_at: Option<Duration>,
+    ends_by: Option<Duration>,
     hold: Option<LongHold<'a>>,
 }
 
 impl<'a> Watch<'a> {
-    pub fn new(executor: &'a Executor, keys: &'a [&'a [u8]], step_count: usize) -> Self {
+    pub fn new(executor: &'a Executor, keys: &'a [&'a [u8]], step_count: usize, ends_by: Option<Duration>) -> Self {
         let hold = executor.replica.expect_steps(keys, step_count);
-        Self { executor, keys, has_steps: step_count > 1, began_at: None, hold }
+        Self { executor, keys, has_steps: step_count > 1, began_at: None, ends_by, hold }
     }
 
     /// Returns only if the transaction may go on. Call it with the keys locked.
@@ -34,6 +35,9 @@ impl<'a> Watch<'a> {
         let taken = now.saturating_sub(began_at);
         if taken >= time_max {
             notes.abandon(Refusal::TooSlow(time_max));
+        }
+        if self.ends_by.is_some_and(|at| now >= at) {
+            notes.abandon(Refusal::TooSlow(Duration::from_millis(taken.as_millis() as u64)));
         }
         if taken >= SHORT && self.hold.is_none() {
             self.hold = self.executor.replica.expect_steps(self.keys, usize::MAX);

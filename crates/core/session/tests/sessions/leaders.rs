@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use cellmesh_map::Change;
+use cellmesh_crdt::Tier;
+use cellmesh_map::{CellSpec, Change, ClusterId, Map, first_voters};
 use cellmesh_sim::TaskKind;
 
 use crate::world::{CORES, FIELD, STEP, World, core_besides};
@@ -385,4 +386,25 @@ fn a_leader_whose_disk_is_full_gives_way_to_a_home_that_takes_writes() {
     world.tell_fleets();
     let last = leader_among(&mut world, &CORES, "k");
     assert_eq!(run_at_cluster_port(&mut world, last, "GET k; INCR k"), "2; -MISCONF");
+}
+
+#[test]
+fn a_core_cell_with_no_map_names_no_ordinary_port_to_a_cluster_client() {
+    let mut world = World::meshed(3);
+    world.reboot_on("c", Default::default());
+    world.cut("c", &["a", "b", FIELD]);
+    let client = world.connect_to_client_port("c");
+    assert_eq!(world.run(client, "CLUSTER SLOTS"), "-NOTREADY");
+    // A cluster's first map has no ports.
+    let specs = CORES.map(|name| CellSpec::new(name, Tier::Core));
+    let first = Map::first(ClusterId(1), 3, &specs, &first_voters(&specs));
+    let mut forming = World::new();
+    forming.map = first;
+    forming.restart("c");
+    let early = forming.connect_to_client_port("c");
+    assert_eq!(forming.run(early, "CLUSTER SLOTS"), "-NOTREADY");
+
+    world.cut("c", &[]);
+    let slots = world.run(client, "CLUSTER SLOTS");
+    assert!(slots.starts_with("[[0 ") && !slots.contains("127.0.0.1"), "{slots}");
 }

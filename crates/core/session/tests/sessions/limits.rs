@@ -330,3 +330,52 @@ fn a_long_walk_keeps_its_client_from_sending_it_again() {
         }
     }
 }
+
+/// Sends this many commands after a first, while each look at the clock finds it 50 ms on. Returns the replies, and the longest
+/// time without one.
+fn run_slowly(world: &mut World, library: &str, [first, repeated, last]: [&str; 3], count: usize) -> (String, f64) {
+    let client = world.connect(FIELD);
+    assert_eq!(world.run(client, &format!("CLIENT SETINFO LIB-NAME {library}")), "OK");
+    world[FIELD].surroundings.turn_clock.lock().0 = std::time::Duration::from_millis(50);
+    world.send(client, &format!("{first}; {}{last}", format!("{repeated};").repeat(count)));
+    let (mut replies, mut heard_at, mut silence) = (Vec::new(), world.clock(FIELD).uptime, 0.0_f64);
+    while replies.len() < count + 2 {
+        let turn_end = world[FIELD].surroundings.turn_clock.lock().1;
+        world.sleep(turn_end.saturating_sub(world.clock(FIELD).uptime));
+        world.step();
+        let new = world.take(client);
+        if !new.is_empty() {
+            let now = world.clock(FIELD).uptime;
+            silence = silence.max((now - std::mem::replace(&mut heard_at, now)).as_secs_f64());
+            replies.extend(new.split("; ").map(str::to_owned));
+        }
+    }
+    world[FIELD].surroundings.turn_clock.lock().0 = Default::default();
+    (replies.join("; "), silence)
+}
+
+#[test]
+fn the_reply_to_a_write_does_not_wait_for_the_slow_commands_behind_it() {
+    let (replies, silence) = run_slowly(&mut World::new(), "redis-py", ["INCR {own}k"; 3], 200);
+    assert!(replies.ends_with("; 202") && silence < 1.0, "{silence}: {replies}");
+}
+
+#[test]
+fn slow_reads_are_refused_before_go_redis_sends_the_write_of_their_pipeline_again() {
+    for (first, last_reply) in [("INCR {own}k", "-BEHIND"), ("GET {own}k", "nil")] {
+        let (replies, _) = run_slowly(&mut World::new(), "go-redis", [first, "GET {own}j", "GET {own}j"], 200);
+        assert!(replies.ends_with(last_reply), "{replies}");
+    }
+}
+
+#[test]
+fn a_transaction_that_adds_is_undone_if_its_client_is_about_to_send_it_again() {
+    for (library, exec, sum) in
+        [("redis-py", "EXEC", "nil"), ("redis-py", "MESH ONCE t EXEC", "200"), ("x", "EXEC", "200")]
+    {
+        let mut world = World::new();
+        let (replies, _) = run_slowly(&mut world, library, ["MULTI", "INCR {own}k", exec], 200);
+        assert_eq!(replies.ends_with("-EXECABORT"), sum == "nil", "{replies}");
+        assert_eq!(world.run_at(FIELD, "GET {own}k"), sum);
+    }
+}

@@ -78,11 +78,32 @@ fn a_stop_answers_all_of_a_long_pipeline_that_is_slow_to_arrive() {
     }
 }
 
+#[test]
+fn a_stop_answers_all_of_a_pipeline_with_a_gap_of_up_to_two_seconds() {
+    for gap in [100, 390] {
+        assert_eq!(refusals_at_a_stop("{own}k", 2, 100, gap), 0);
+    }
+}
+
 /// A known bug: see `journal/bugs/sess-4-clean-stop-doubles-a-pipeline.md`.
 #[test]
 #[should_panic(expected = "closed in mid-pipeline")]
-fn a_stop_answers_all_of_a_pipeline_with_a_gap_of_half_a_second() {
-    refusals_at_a_stop("{own}k", 2, 100, 100);
+fn a_stop_answers_all_of_a_pipeline_with_a_longer_gap() {
+    refusals_at_a_stop("{own}k", 2, 100, 500);
+}
+
+#[test]
+fn a_stop_answers_a_pipeline_that_waits_for_a_change_of_the_map() {
+    let mut world = World::new();
+    let client = world.connect(FIELD);
+    world.muted.extend(CORES);
+    world.send(client, "INCR {own}k; MESH BALANCE OFF; INCR {own}k");
+    world.pass(STEP * 10);
+    world[FIELD].service.begin_stop();
+    while !world[FIELD].service.may_stop() {
+        world.step();
+    }
+    assert_eq!(world.take(client), "1; -UNCERTAIN; 2");
 }
 
 #[test]
@@ -114,4 +135,21 @@ fn a_stop_sees_progress_while_replies_are_read() {
         connection.sent(1);
         assert!(world[FIELD].service.parting_progress() > before);
     }
+}
+
+#[test]
+fn a_stop_waits_until_the_socket_of_ioredis_is_closed() {
+    let mut world = World::new();
+    let mut connection = world.connection(FIELD);
+    connection.poll(b"CLIENT SETINFO LIB-NAME ioredis\n", Waker::noop(), world.clock(FIELD));
+    world[FIELD].service.begin_stop();
+    while !connection.is_finished() {
+        world.step();
+        connection.poll(&[], Waker::noop(), world.clock(FIELD));
+        let count = connection.output().len();
+        connection.sent(count);
+    }
+    assert!(!world[FIELD].service.may_stop());
+    drop(connection);
+    assert!(world[FIELD].service.may_stop());
 }

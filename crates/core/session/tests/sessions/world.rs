@@ -438,6 +438,12 @@ impl World {
         Client(self.clients.len() - 1)
     }
 
+    pub fn connect_to_client_port(&mut self, cell: &str) -> Client {
+        let client = self.connect(cell);
+        self.clients[client.0].0 = self.connection(cell).through(Entrance::Client(([127, 0, 0, 1], 2).into()));
+        client
+    }
+
     /// A connection that the test drives itself.
     pub fn connection(&self, cell: &str) -> Connection {
         Connection::new(self[cell].service.clone(), "test".into())
