@@ -14,15 +14,40 @@ The tester of sync broke the first version (tsync-1). A ship let its unused link
 dialed, and a cell whose own link is carried is never asked to carry. `relays::a_field_cell_keeps_its_carrier_for_when_a_home_restarts` shows it.
 
 The same tester found that a restored ship answered from its old disk for a second, until its link was carried (tsync-3). An old disk or a copy that reaches no home now waits 4 s from its first link to a core cell.
-`old_disks::an_old_field_cell_waits_for_a_link_that_another_core_cell_carries` shows it. A snapshot that only a home can recognise still answers in that second.
+`old_disks::an_old_field_cell_waits_for_a_link_that_another_core_cell_carries` shows it.
 
 Making the depot a replica was rejected: it needs the voters, and copies the whole range. Refusing reads would shut the range at every replica for as long as one ship has a poor route.
 
 **Tests.** The mesh's `relays::a_field_cell_that_reaches_none_of_its_homes_syncs_through_another_core_cell` and `two_homes_that_are_cut_apart_sync_through_any_core_cell_that_reaches_both`.
-On real sockets, `a_core_cell_carries_a_link_until_the_direct_way_works` and `a_link_is_carried_only_by_a_core_cell_that_is_linked_to_its_other_end`. The simulator's network carries links too.
+On real sockets, `a_core_cell_carries_a_link_until_the_direct_way_works` and `a_link_is_carried_only_towards_the_core_by_a_cell_that_is_linked_to_its_other_end`. The simulator's network carries links too.
 
 **Cost.** A field in the handshake, and two in a cell's standing. While a home is down, the core cells that its fellow homes are linked to dial it too. A carried link's bytes cross the carrier both ways.
 
-**Still open.** A link has one carrier, which must be a core cell. So writes cross neither two cells in a row that are no replicas, nor a neighbour that is none.
-`relays::two_homes_sync_through_a_chain_of_other_core_cells` is expected to fail. Carriers that seek in turn would need routes that end, and that was not built.
-Until the carried link is up, some seconds after the last direct one has ended, each end still takes the other for dark.
+## Longer ways
+
+At first a link had one carrier, which had to be a core cell. So writes crossed neither two such cells in a row, nor a neighbour that was no replica.
+
+**Fix.** A cell that is asked for a home, and has had no direct link to it for 5 s, seeks it in turn. An answer names every carrier on its route, so none has a loop, and a search ends after four. The dialer shakes
+hands with each carrier through those before it. A field cell asks a neighbour only for ranges that no neighbour can relay, since a relay sends shared writes once and a carried link sends them again.
+A field cell with a `sync_limit` carries nothing, since carried bytes would pass that limit.
+
+**Tests.** In the mesh's `relays`: `two_homes_sync_through_a_chain_of_other_core_cells`, `a_field_cell_syncs_through_neighbours_that_do_not_hold_its_range`,
+`a_neighbour_carries_no_link_if_its_line_is_rationed_or_it_can_relay_the_range` and `the_search_for_a_home_that_is_down_ends_when_nobody_needs_it`. On real sockets, `a_neighbour_and_a_core_cell_carry_a_link_in_turn`.
+
+**Cost.** A cell's standing changed. While a home is down for over 6 s, every core cell dials it. A neighbour's line can carry ranges that it does not hold.
+
+## A snapshot behind a carrier
+
+A snapshot that only a home can recognise answered for the second that its carried link took.
+
+**Fix.** Every cell that starts and reaches no home now waits until the core cells that it does reach have failed to dial the homes too, for 4 s at most. If its homes refuse at once, it first tries two other core cells.
+
+**Tests.** In `old_disks`: `an_old_field_cell_waits_for_a_link_that_another_core_cell_carries`, now also with a snapshot, and `a_restarted_field_cell_waits_only_until_that_cell_has_failed_to_reach_the_homes`.
+
+**Cost.** A cell whose homes are down serves about 1 s later after a start. One whose every dial is refused serves 0.3 s later.
+
+## Still open
+
+A carrier dials the next cell, and a core cell cannot dial a field cell. So a field cell that is no replica joins neither two depots, nor two other field cells that reach no home. That would need connections
+carried inside existing links, with flow control of their own, and was not built. `relays::two_homes_sync_through_a_field_cell_that_does_not_hold_their_range` is expected to fail.
+Until a carried link is up, some seconds after the last direct one has ended, each end still takes the other for dark.

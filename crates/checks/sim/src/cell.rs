@@ -89,7 +89,7 @@ pub struct Process {
     /// The cells that the mesh wants links to.
     pub dials: BTreeSet<CellId>,
     /// The cells that it also dials through others.
-    pub(crate) carriers: BTreeMap<CellId, Vec<CellId>>,
+    pub(crate) carriers: BTreeMap<CellId, Vec<Vec<CellId>>>,
     /// The same for forwarding.
     pub(crate) forwards_to: BTreeSet<CellId>,
     /// The same for notifications.

@@ -136,7 +136,7 @@ impl Worker {
         for from in neighbors {
             step.failures.extend(self.read_fetches(ahead, from, keys_each, now).err().map(|error| (from.id, error)));
         }
-        let has_fallen_silent = ahead.reach.read().next_silence().is_some_and(|at| uptime >= at);
+        let is_at_deadline = ahead.reach.read().next_deadline().is_some_and(|at| uptime >= at);
         let ticks = uptime >= self.tick_at;
         let is_late = {
             let watch = ahead.watch.read();
@@ -146,7 +146,7 @@ impl Worker {
         let has_rested = uptime >= self.announced_at + config.look() * (1 + neighbors.len() as u32 / 4);
         self.has_news |= neighbors.iter().any(|to| self.channels[&to.id].announcer.is_outdated(to));
         let is_due = ticks || (has_rested && (self.has_heard || self.has_news) && !self.own.is_cut_up());
-        if is_due || have_links_changed || is_late || has_fallen_silent {
+        if is_due || have_links_changed || is_late || is_at_deadline {
             self.forget_dropped_spans(ahead);
             self.has_news |= ahead.update_reach(neighbors, uptime) || have_links_changed;
             self.tell_holdings(ahead, neighbors, uptime);
@@ -440,7 +440,7 @@ impl Worker {
         } else if is_idle() {
             step.on_history = !neighbors.is_empty();
         } else {
-            step.again = Some(reach.next_silence().map_or(self.tick_at, |at| at.min(self.tick_at)));
+            step.again = Some(reach.next_deadline().map_or(self.tick_at, |at| at.min(self.tick_at)));
         }
     }
 }

@@ -9,6 +9,7 @@ use cellmesh_crdt::{CellId, Knowledge, Tier};
 use cellmesh_map::{Cell, Map, Member, Range, Status};
 
 use crate::attach::Tree;
+use crate::detours::may_find_home;
 use crate::local::Local;
 use crate::message::{Footing, Question};
 use crate::peers::Peer;
@@ -189,7 +190,9 @@ impl Inquiry {
         let met_core_at = local.peers.values().filter(|peer| peer.tier == Tier::Core).map(|peer| peer.linked_at).min();
         let (scouted_by, config) = (local.started_at + 2 * local.config.dial_stagger, &local.config);
         let carried_by = met_core_at.map_or(scouted_by, |at| at + config.reach_patience);
-        if !has_home && local.is_suspect() && has_other_home(range, local) && !local.has_passed(carried_by) {
+        // Any disk may be a snapshot that only a home can recognise.
+        let may_be_carried = local.is_suspect() || may_find_home(range, local) || has_yet_to_scout(local);
+        if !has_home && has_other_home(range, local) && may_be_carried && !local.has_passed(carried_by) {
             return true;
         }
         let neighbors = if has_home { Vec::new() } else { local.identity.spec.neighbors.clone() };
@@ -279,6 +282,16 @@ impl Inquiry {
 
 fn is_core(cell: &CellId, local: &Local) -> bool {
     local.peers.get(cell).is_some_and(|peer| peer.tier == Tier::Core)
+}
+
+/// Whether the cell has just started, reaches no core cell, and is about to dial others.
+fn has_yet_to_scout(local: &mut Local) -> bool {
+    let is_untried = |cell: &Cell| {
+        cell.is_core() && !cell.is_retired() && cell.name() != local.name() && !local.dials.wants(cell.name())
+    };
+    !local.reaches_core()
+        && local.map().is_some_and(|map| map.cells().any(is_untried))
+        && !local.has_passed(local.started_at + local.config.dial_stagger)
 }
 
 pub(crate) fn has_other_home(range: &Range, local: &Local) -> bool {

@@ -12,6 +12,7 @@ use cellmesh_sync::Flow;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use crate::detours::{Detours, Search};
 use crate::handover::strays;
 use crate::local::Local;
 use crate::message::Message;
@@ -38,9 +39,8 @@ pub(crate) struct Standing {
     flows: BTreeMap<CellId, Flow>,
     /// For field cells.
     apart: Apart,
-    /// The homes that it needs a [detour](crate::detours) to, and those of its peer's that it is linked to.
-    pub sought: BTreeSet<CellId>,
-    pub found: BTreeSet<CellId>,
+    /// The [detours](crate::detours) that it needs, and those that it can offer.
+    pub search: Search,
     /// For core cells: where it may have data that the peer's map does not list it for.
     pub unlisted: Spans,
 }
@@ -146,7 +146,7 @@ impl Relays {
     }
 
     /// Tells each peer what has changed for it.
-    pub fn tell(&self, apart: &Apart, sought: &BTreeSet<CellId>, local: &mut Local) {
+    pub fn tell(&self, apart: &Apart, detours: &Detours, local: &mut Local) {
         for cell in local.peers.keys().cloned().collect_vec() {
             let (peer, is_blocked) = (&local.peers[&cell], self.own.is_blocked);
             let standing = match peer.tier {
@@ -163,10 +163,7 @@ impl Relays {
                     Standing { is_blocked, apart, ..Standing::default() }
                 }
             };
-            let found =
-                peer.relay.heard.sought.iter().filter(|home| local.is_core() && local.peers.contains_key(*home));
-            let sought = sought.iter().filter(|_| peer.tier == Tier::Core).cloned().collect();
-            let standing = Standing { sought, found: found.cloned().collect(), ..standing };
+            let standing = Standing { search: detours.search_for(&cell), ..standing };
             if standing != peer.relay.told {
                 local.send(&cell, &Message::Standing(standing.clone()));
                 local.peer_mut(&cell).relay.told = standing;

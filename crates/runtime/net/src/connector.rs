@@ -179,7 +179,7 @@ impl Connector {
         let link =
             Link::new(self.network.next_link_id(), secured.peer, secured.round_trip, self.network.buffers.clone());
         link.state().is_in_core = (self.network.tier, link.peer_tier()) == (Tier::Core, Tier::Core);
-        link.state().carried_by.clone_from(&secured.carrier);
+        link.state().carried_by = secured.route.first().cloned();
         let handlers = self.network.link_up(&link);
         let connection = Connection::new(
             secured.stream,
@@ -189,8 +189,8 @@ impl Connector {
             Carrier::First,
             self.network.beat.clone(),
         );
-        let (is_carried, carrier) = (secured.carrier.is_some(), secured.carrier);
-        let second = Second { network: &self.network, link: &link, handlers: &handlers, first: (stamp, role), carrier };
+        let (is_carried, route) = (!secured.route.is_empty(), secured.route);
+        let second = Second { network: &self.network, link: &link, handlers: &handlers, first: (stamp, role), route };
         let (mut direct_backoff, mut direct_attempts) = (Backoff::new(), Attempts::new());
         let (needs_spare, spare_needed) = watch::channel(false);
         let mut attempts = Attempts::new();

@@ -1,7 +1,8 @@
-//! Connections that a core cell carries between two cells that have no route to each other.
+//! Connections that other cells carry between two cells that have no route to each other.
 //!
 //! The dialer proves who it is to the carrier, and names the cell that it wants. Both then leave TLS, and the carrier passes
-//! bytes on. The two ends shake hands through it as usual, so it can neither read nor forge what they say.
+//! bytes on. The two ends shake hands through it as usual, so it can neither read nor forge what they say. With several
+//! carriers, the dialer does the same with each through those before it.
 
 use std::io;
 use std::sync::Arc;
@@ -24,19 +25,27 @@ pub(crate) const CARRIED_PER_PEER_MAX: usize = 96;
 const SILENCE_MAX: Duration = Duration::from_secs(60);
 const BUFFER_BYTES: usize = 16 * 1024;
 
-/// Dials the peer through the carrier.
-pub(crate) async fn connect(network: Arc<Shared>, peer: CellId, carrier: CellId) -> Result<Secured, NetError> {
-    let mut outer = crate::dial::connect(network.clone(), carrier.clone()).await?;
-    outer.write(&Hello { stamp: network.next_stamp(), joins: None, onward: Some(peer.clone()) }).await?;
-    outer.read::<Answer>().await?.welcome()?;
-    let secured = secure(&network, leave(outer.stream), &peer, &format!("{carrier}'s address for {peer}")).await?;
-    Ok(Secured { carrier: Some(carrier), ..secured })
+/// The cells that carry a connection, from its dialer on. A direct one has none.
+pub(crate) type Route = Vec<CellId>;
+
+/// Dials the peer by the route.
+pub(crate) async fn connect(network: Arc<Shared>, peer: CellId, route: Route) -> Result<Secured, NetError> {
+    let mut secured = crate::dial::connect(network.clone(), route.first().unwrap_or(&peer).clone()).await?;
+    for (carrier, next) in route.iter().zip(route.iter().skip(1).chain([&peer])) {
+        secured.write(&Hello { stamp: network.next_stamp(), joins: None, onward: Some(next.clone()) }).await?;
+        secured.read::<Answer>().await?.welcome()?;
+        secured = secure(&network, leave(secured.stream), next, &format!("{carrier}'s address for {next}")).await?;
+    }
+    Ok(Secured { route, ..secured })
 }
 
-/// Joins the dialer to a core cell that this one is linked to.
+/// Joins the dialer to a cell that this one is linked to. A core cell carries only to the core, and a field cell only from the field.
 pub(crate) async fn carry(network: Arc<Shared>, mut from: Secured, to: CellId) -> Result<(), NetError> {
-    let is_linked = network.link(&to).is_some_and(|link| link.peer_tier() == Tier::Core);
-    let permit = network.permit_to_carry(&from.peer.name).filter(|_| is_linked && network.tier == Tier::Core);
+    let may_carry = network.link(&to).is_some_and(|link| match network.tier {
+        Tier::Core => link.peer_tier() == Tier::Core,
+        Tier::Field => from.peer.tier == Tier::Field,
+    });
+    let permit = network.permit_to_carry(&from.peer.name).filter(|_| may_carry);
     let Some(permit) = permit else { return from.refuse(format!("{} carries no link to {to}", network.name)).await };
     let onward =
         first_of_addresses(&network, &to, |network, address, turn| async move { open(&network, &address, turn).await })

@@ -17,6 +17,7 @@ use tokio::task::JoinSet;
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, sleep_until, timeout};
 
+use crate::detour::Route;
 use crate::handshake::Secured;
 use crate::network::Shared;
 use crate::socket::Socket;
@@ -73,7 +74,7 @@ pub(crate) async fn dial(
             Ok(()) = returned_at.changed() => {}
             () = sleep_until(backoff.next_at) => {
                 backoff.wait(PAUSE_MAX);
-                attempts.spawn(timeout(HANDSHAKE_TIME_MAX, attempt(network.clone(), peer.clone(), network.take_carrier(peer))));
+                attempts.spawn(timeout(HANDSHAKE_TIME_MAX, attempt(network.clone(), peer.clone(), network.take_route(peer))));
             }
             Some(Ok(result)) = attempts.join_next() => match result.unwrap_or(Err(NetError::Silent)) {
                 Ok(secured) => return secured,
@@ -88,11 +89,11 @@ pub(crate) async fn dial(
     }
 }
 
-/// Tries the direct way, and beside it any carrier. That takes two handshakes, so it wins only if the other fails.
-pub(crate) async fn attempt(network: Arc<Shared>, peer: CellId, carrier: Option<CellId>) -> Result<Secured, NetError> {
+/// Tries the direct way, and beside it any route. That takes more handshakes, so it wins only if the other fails.
+pub(crate) async fn attempt(network: Arc<Shared>, peer: CellId, route: Route) -> Result<Secured, NetError> {
     let mut tries = JoinSet::new();
     tries.spawn(connect(network.clone(), peer.clone()));
-    carrier.map(|carrier| tries.spawn(detour::connect(network, peer, carrier)));
+    (!route.is_empty()).then(|| tries.spawn(detour::connect(network, peer, route)));
     first_success(tries).await
 }
 
@@ -142,7 +143,7 @@ pub(crate) async fn secure(network: &Shared, socket: Socket, peer: &CellId, plac
         return Err(NetError::Refused(format!("the cell at {place} is {}", identity.name)));
     }
     network.admit(&identity).map_err(NetError::Refused)?;
-    Ok(Secured { stream, peer: identity, round_trip: started.elapsed(), carrier: None })
+    Ok(Secured { stream, peer: identity, round_trip: started.elapsed(), route: Route::new() })
 }
 
 /// A name server that is out of reach holds a lookup for many seconds, which the runtime's few blocking threads cannot spare.

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::NetError;
+use crate::detour::Route;
 use crate::tls::Stream;
 
 /// The version of the handshake and of `wire`. It leads each handshake message, so any release can read it.
@@ -58,8 +59,8 @@ pub(crate) struct Secured {
     pub(crate) peer: Identity,
     /// The time that the TLS handshake took: the first estimate of the round trip.
     pub(crate) round_trip: Duration,
-    /// The cell that this one dialed it through.
-    pub(crate) carrier: Option<CellId>,
+    /// The cells that this one dialed it through.
+    pub(crate) route: Route,
 }
 
 impl Secured {

@@ -17,7 +17,7 @@ use tokio::time::timeout;
 use crate::beat::Beat;
 use crate::buffers::Buffers;
 use crate::connector::{Connector, Incoming};
-use crate::detour::{CARRIED_PER_PEER_MAX, carry};
+use crate::detour::{CARRIED_PER_PEER_MAX, Route, carry};
 use crate::dial::HANDSHAKE_TIME_MAX;
 use crate::handshake::{Hello, Secured, Stamp};
 use crate::socket::{Socket, Traffic};
@@ -108,7 +108,7 @@ pub(crate) struct Shared {
     addresses: RwLock<BTreeMap<CellId, String>>,
     /// Those of the settings, which may be newer or older than the others.
     listed_addresses: RwLock<BTreeMap<CellId, String>>,
-    carriers: Mutex<BTreeMap<CellId, Vec<CellId>>>,
+    carriers: Mutex<BTreeMap<CellId, Vec<Route>>>,
     admission: RwLock<Admission>,
     handlers: RwLock<Handlers>,
     peers: RwLock<BTreeMap<CellId, PeerEntry>>,
@@ -197,9 +197,9 @@ impl Network {
         self.0.listed_addresses.write().insert(cell.clone(), address.to_string());
     }
 
-    /// Says which cells are from now on also dialed through others, and through which. Such a link lasts until it breaks or the
+    /// Says which cells are from now on also dialed through others, and by which routes. Such a link lasts until it breaks or the
     /// direct way works.
-    pub fn set_carriers(&self, carriers: BTreeMap<CellId, Vec<CellId>>) {
+    pub fn set_carriers(&self, carriers: BTreeMap<CellId, Vec<Vec<CellId>>>) {
         let earlier = std::mem::replace(&mut *self.0.carriers.lock(), carriers.clone());
         if carriers.keys().any(|cell| !earlier.contains_key(cell)) {
             self.0.returned_at.send_replace(Some(tokio::time::Instant::now()));
@@ -274,12 +274,14 @@ impl Shared {
     }
 
     /// The next to try for a cell that has no link.
-    pub(crate) fn take_carrier(&self, cell: &CellId) -> Option<CellId> {
+    pub(crate) fn take_route(&self, cell: &CellId) -> Route {
         let has_link = self.link(cell).is_some();
         let mut all = self.carriers.lock();
-        let carriers = all.get_mut(cell).filter(|carriers| !has_link && !carriers.is_empty())?;
-        carriers.rotate_left(1);
-        carriers.last().cloned()
+        let Some(routes) = all.get_mut(cell).filter(|routes| !has_link && !routes.is_empty()) else {
+            return Route::new();
+        };
+        routes.rotate_left(1);
+        routes.last().cloned().unwrap_or_default()
     }
 
     pub(crate) fn permit_to_carry(self: &Arc<Self>, cell: &CellId) -> Option<OwnedSemaphorePermit> {
@@ -425,7 +427,7 @@ impl Shared {
     async fn accept(self: Arc<Self>, stream: TcpStream) -> Result<(), NetError> {
         let started = Instant::now();
         let (stream, peer) = self.tls().accept(Socket::new(stream, self.traffic.clone())?).await?;
-        let mut secured = Secured { stream, peer, round_trip: started.elapsed(), carrier: None };
+        let mut secured = Secured { stream, peer, round_trip: started.elapsed(), route: Route::new() };
         let admitted = secured.read().await.and_then(|hello: Hello| {
             self.admit(&secured.peer).map_err(NetError::Refused)?;
             Ok(hello)

@@ -9,12 +9,12 @@ use std::convert::Infallible;
 use std::future::pending;
 use std::sync::Arc;
 
-use cellmesh_crdt::CellId;
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
 use crate::connection::{Connection, Role};
 use crate::connector::Incoming;
+use crate::detour::Route;
 use crate::dial::{HANDSHAKE_TIME_MAX, attempt};
 use crate::handshake::{Answer, Hello, Secured, Stamp};
 use crate::link::Carrier;
@@ -27,8 +27,8 @@ pub(crate) struct Second<'a> {
     pub(crate) handlers: &'a Arc<Handlers>,
     /// The stamp of the first connection's hello, and this end's part in it.
     pub(crate) first: (Stamp, Role),
-    /// The cell that the first was dialed through.
-    pub(crate) carrier: Option<CellId>,
+    /// The cells that the first was dialed through.
+    pub(crate) route: Route,
 }
 
 impl Second<'_> {
@@ -61,7 +61,7 @@ impl Second<'_> {
     }
 
     async fn dial(&self) -> Result<Secured, NetError> {
-        let mut secured = attempt(self.network.clone(), self.link.peer().clone(), self.carrier.clone()).await?;
+        let mut secured = attempt(self.network.clone(), self.link.peer().clone(), self.route.clone()).await?;
         secured.write(&Hello { stamp: self.network.next_stamp(), joins: Some(self.first.0), onward: None }).await?;
         secured.read::<Answer>().await?.welcome()?;
         Ok(secured)

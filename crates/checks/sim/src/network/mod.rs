@@ -11,6 +11,7 @@ use bytes::Bytes;
 use cellmesh_crdt::{CellId, Spans, probe};
 use cellmesh_session::{Home, LinkFacts, greeting};
 use cellmesh_sync::{LinkSync, Pace, Step};
+use itertools::Itertools;
 use strum::EnumCount;
 
 pub use self::messages::SimLane;
@@ -36,8 +37,8 @@ pub struct LinkPlan {
 pub struct End {
     /// Names the connection at both ends.
     pub connection: u64,
-    /// The cell that carries it, and that cell's run.
-    carrier: Option<(usize, u64)>,
+    /// The cells that carry it, from this end on, each with its run.
+    carriers: Vec<(usize, u64)>,
     /// Its data link.
     pub link: Arc<LinkSync>,
     /// What the mesh has told that link to sync.
@@ -116,13 +117,11 @@ impl World {
 
     /// Whether what the peer sends gets to this cell's end of their connection, if both are awake.
     pub fn has_way(&self, peer: usize, cell: usize) -> bool {
-        let is_open = |from, to| !self.network.blocked.contains(&(from, to));
-        match self.cells[cell].process.as_ref().and_then(|process| process.ends.get(&peer)?.carrier) {
-            Some((carrier, run)) => {
-                self.awake(carrier).is_some_and(|it| it.run == run) && is_open(peer, carrier) && is_open(carrier, cell)
-            }
-            None => is_open(peer, cell),
-        }
+        let end = self.cells[cell].process.as_ref().and_then(|process| process.ends.get(&peer));
+        let carriers = end.map_or(&[][..], |end| &end.carriers);
+        let way = [cell].into_iter().chain(carriers.iter().map(|(carrier, _)| *carrier)).chain([peer]);
+        carriers.iter().all(|(carrier, run)| self.awake(*carrier).is_some_and(|it| it.run == *run))
+            && way.tuple_windows().all(|(to, from)| !self.network.blocked.contains(&(from, to)))
     }
 
     /// Whether bytes cross between the two, both ways.
@@ -148,8 +147,8 @@ impl World {
     pub(crate) fn dial(&mut self, cell: usize, peer: usize) {
         let name = self.cells[peer].spec.name.clone();
         let process = self.process(cell);
-        let is_carried = process.ends.get(&peer).map(|end| end.carrier.is_some());
-        let carriers = process.carriers.get(&name).cloned().unwrap_or_default();
+        let is_carried = process.ends.get(&peer).map(|end| !end.carriers.is_empty());
+        let routes = process.carriers.get(&name).cloned().unwrap_or_default();
         if !process.wants(&name) || is_carried == Some(false) {
             return;
         }
@@ -159,15 +158,19 @@ impl World {
         if is_carried.is_some() {
             return self.redial(cell, peer);
         }
-        let mut carriers = carriers.iter().map(|name| self.index_of(name));
-        if let Some(carrier) = carriers.find(|carrier| self.reaches(cell, *carrier) && self.reaches(*carrier, peer)) {
-            probe!("sim: a core cell carried a link");
+        let mut routes = routes.iter().map(|route| route.iter().map(|name| self.index_of(name)).collect_vec());
+        let works = |route: &Vec<usize>| {
+            [&cell].into_iter().chain(route).chain([&peer]).tuple_windows().all(|(from, to)| self.reaches(*from, *to))
+        };
+        if let Some(route) = routes.find(works) {
+            probe!("sim: a link was carried");
             self.connect(cell, peer, |_, _| ());
-            let by = self.cells[carrier].spec.name.clone();
+            let by = self.cells[route[0]].spec.name.clone();
             self.process(cell).mesh().handle_carrier(&name, &by);
-            let carrier = Some((carrier, self.cells[carrier].run));
+            let mut carriers = route.iter().map(|carrier| (*carrier, self.cells[*carrier].run)).collect_vec();
             for (one, other) in [(cell, peer), (peer, cell)] {
-                self.process(one).ends.entry(other).and_modify(|end| end.carrier = carrier);
+                self.process(one).ends.entry(other).and_modify(|end| end.carriers.clone_from(&carriers));
+                carriers.reverse();
             }
             return self.redial(cell, peer);
         }
@@ -253,7 +256,7 @@ impl World {
             peer,
             End {
                 connection,
-                carrier: None,
+                carriers: Vec::new(),
                 link,
                 spans: Spans::new(),
                 home,

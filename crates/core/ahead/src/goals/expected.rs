@@ -72,6 +72,11 @@ impl Expected {
         (self.held, self.is_unsettled) = (held, said.is_unsettled);
     }
 
+    /// When the next of the spans that the peer has just placed needs its word no longer.
+    pub fn next_placed(&self) -> Option<Duration> {
+        self.placing.front().map(|(_, until)| *until)
+    }
+
     /// Takes in what this cell holds and has placed, what the peer speaks for, and where it has writes that this cell has not
     /// heard of. Cells that are held up agree on nothing.
     pub fn follow(

@@ -214,10 +214,11 @@ impl Reach {
         (outline(&self.in_reach), strays, self.doubts(), self.unheard_merged.clone(), self.failing.0.clone())
     }
 
-    /// When a link that offers something will have been silent for too long.
-    pub fn next_silence(&self) -> Option<Duration> {
+    /// When a link that offers something will have been silent for too long, or reads have waited for long enough.
+    pub fn next_deadline(&self) -> Option<Duration> {
         let offering = self.sources.values().filter(|source| !source.is_down && !source.offer.is_empty());
-        offering.map(|source| source.heard_at + self.config.silence).min()
+        let placed = self.working(None).filter_map(|source| source.expected.next_placed());
+        offering.map(|source| source.heard_at + self.config.silence).chain(placed).min()
     }
 
     /// The writes in the span that a read of this mode must show now.

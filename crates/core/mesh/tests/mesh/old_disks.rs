@@ -78,16 +78,27 @@ fn an_empty_home_is_not_filled_by_one_that_is_still_catching_up() {
 
 #[test]
 fn an_old_field_cell_waits_for_a_link_that_another_core_cell_carries() {
+    for is_snapshot in [false, true] {
+        let mut world = cluster(4);
+        let homes = world.homes(KEY);
+        let backup = world.backup("ship");
+        world.write(&homes[0], KEY);
+        world.run_for(A_WHILE);
+        world.cut.extend(homes.iter().map(|home| ("ship".into(), home.as_str().into())));
+        world.cell("ship").place += u64::from(!is_snapshot);
+        world.start_on("ship", backup);
+        world.clogged.insert("ship".into());
+        serve_only_with_the_write(&mut world, &["ship"]);
+    }
+}
+
+#[test]
+fn a_restarted_field_cell_waits_only_until_that_cell_has_failed_to_reach_the_homes() {
     let mut world = cluster(4);
-    let homes = world.homes(KEY);
-    let backup = world.backup("ship");
-    world.write(&homes[0], KEY);
-    world.run_for(A_WHILE);
-    world.cut.extend(homes.iter().map(|home| ("ship".into(), home.as_str().into())));
-    world.cell("ship").place += 1;
-    world.start_on("ship", backup);
-    world.clogged.insert("ship".into());
-    serve_only_with_the_write(&mut world, &["ship"]);
+    world.homes(KEY).iter().for_each(|home| world.kill(home));
+    world.restart("ship");
+    let took = world.run_until(|world| world.serves("ship", KEY));
+    assert!(took < Duration::from_secs(2), "{took:?}");
 }
 
 #[test]

@@ -172,9 +172,7 @@ fn a_field_cell_keeps_its_carrier_for_when_a_home_restarts() {
     }
 }
 
-/// A known bug: a link has one carrier at most.
 #[test]
-#[should_panic(expected = "no write crosses two cells in a row that are no replicas")]
 fn two_homes_sync_through_a_chain_of_other_core_cells() {
     let mut world = World::new(4, 2, &[]);
     let homes = world.homes(KEY);
@@ -183,6 +181,64 @@ fn two_homes_sync_through_a_chain_of_other_core_cells() {
     assert!(world.write(&homes[0], KEY));
     world.run_for(Duration::from_secs(60));
     assert_eq!(world.known_writes(&homes[1], KEY), 1, "no write crosses two cells in a row that are no replicas");
+}
+
+/// Field cells in a row, each of which holds one of these tags.
+fn convoy(holds: &[&str]) -> Vec<CellSpec> {
+    let names = ["ship", "truck", "camp"];
+    let spec = |(index, tag): (usize, &&str)| CellSpec {
+        neighbors: Vec::from_iter(index.checked_sub(1).map(|before| names[before].into())),
+        ..field(names[index], &[tag])
+    };
+    holds.iter().enumerate().map(spec).collect()
+}
+
+#[test]
+fn a_field_cell_syncs_through_neighbours_that_do_not_hold_its_range() {
+    let mut world = World::new(3, 1, &convoy(&["{east}", "{west}", "{north}"]));
+    let (home, cores) = (world.homes(KEY).remove(0), ["c0", "c1", "c2"]);
+    cut(&mut world, &["ship", "truck"].into_iter().cartesian_product(cores).collect_vec());
+    world.run_for(A_WHILE);
+    let took = exchange(&mut world, &["ship", &home]);
+    assert!(took < 2 * A_WHILE, "{took:?}");
+    assert_eq!(world.known_writes("truck", KEY), 0);
+}
+
+#[test]
+fn a_neighbour_carries_no_link_if_its_line_is_rationed_or_it_can_relay_the_range() {
+    for (tag, sync_limit) in [("{west}", Some(50_000)), ("{east}", None)] {
+        let mut fields = convoy(&["{east}", tag]);
+        fields[1].sync_limit = sync_limit;
+        let mut world = World::new(2, 2, &fields);
+        cut(&mut world, &[("ship", "c0"), ("ship", "c1")]);
+        world.run_for(3 * A_WHILE);
+        let (ship, truck) = (world.index("ship"), world.index("truck"));
+        assert!(world.links().all(|(from, to)| from != ship || to == truck));
+    }
+}
+
+#[test]
+fn the_search_for_a_home_that_is_down_ends_when_nobody_needs_it() {
+    let mut world = World::new(6, 2, &[]);
+    world.run_for(A_WHILE);
+    let (links, home) = (world.links().count(), world.homes(KEY).remove(0));
+    world.kill(&home);
+    world.run_for(2 * A_WHILE);
+    world.restart(&home);
+    world.run_until(|world| world.links().count() == links);
+    world.run_for(4 * A_WHILE);
+    assert_eq!(world.links().count(), links);
+}
+
+/// A known bug: a link is carried only towards the core, since a field cell cannot be dialed from there.
+#[test]
+#[should_panic(expected = "no write crosses a field cell that is no replica")]
+fn two_homes_sync_through_a_field_cell_that_does_not_hold_their_range() {
+    let mut world = World::new(2, 2, &[field("ship", &["{west}"])]);
+    cut(&mut world, &[("c0", "c1")]);
+    assert!(world.write("c0", KEY));
+    world.run_for(Duration::from_secs(60));
+    assert_eq!(world.known_writes("c1", KEY), 1, "no write crosses a field cell that is no replica");
 }
 
 #[test]

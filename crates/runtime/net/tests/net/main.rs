@@ -310,7 +310,7 @@ async fn a_core_cell_carries_a_link_until_the_direct_way_works() {
     ship.network.set_address(&a.name, a.address);
     let _wants = [a.network.want(&b.name), ship.network.want(&b.name)];
     a.connect(&b).await;
-    ship.network.set_carriers([(b.name.clone(), vec![a.name.clone()])].into());
+    ship.network.set_carriers([(b.name.clone(), vec![vec![a.name.clone()]])].into());
     let carried = ship.network.connect(&b.name).await;
     let large = Bytes::from(vec![7; 3_000_000]);
     assert!(carried.send(Lane::SyncBulk, large.clone()));
@@ -327,16 +327,34 @@ async fn a_core_cell_carries_a_link_until_the_direct_way_works() {
 }
 
 #[tokio::test]
-async fn a_link_is_carried_only_by_a_core_cell_that_is_linked_to_its_other_end() {
+async fn a_neighbour_and_a_core_cell_carry_a_link_in_turn() {
+    let cluster = Cluster::new();
+    let (truck, ship) = (cluster.start("truck").await, cluster.start("ship").await);
+    let (a, mut b) = (cluster.start("a").await, cluster.start("b").await);
+    truck.network.set_address(&ship.name, ship.address);
+    let _wants = [ship.network.want(&a.name), a.network.want(&b.name), truck.network.want(&b.name)];
+    ship.connect(&a).await;
+    a.connect(&b).await;
+    truck.network.set_carriers([(b.name.clone(), vec![vec![ship.name.clone(), a.name.clone()]])].into());
+    let carried = truck.network.connect(&b.name).await;
+    assert_eq!(carried.carried_by(), Some(ship.name.clone()));
+    let large = Bytes::from(vec![7; 1_000_000]);
+    assert!(carried.send(Lane::SyncBulk, large.clone()));
+    assert_eq!(b.next_message().await, (Lane::SyncBulk, large));
+    assert!([&ship, &a].iter().all(|carrier| carrier.network.bytes_received() > 1_000_000));
+}
+
+#[tokio::test]
+async fn a_link_is_carried_only_towards_the_core_by_a_cell_that_is_linked_to_its_other_end() {
     let cluster = Cluster::new();
     let (ship, a, b) = (cluster.start("ship").await, cluster.start("a").await, cluster.start("b").await);
     let _want = ship.network.want(&b.name);
     ship.connect(&b).await;
     b.network.set_address(&a.name, a.address);
-    // The first is a field cell, and the second has no link to its end.
+    // The first is a field cell that a core cell dials, and the second has no link to its end.
     for (dialer, carrier, end) in [(&a, &ship, &b), (&cluster.start("ship").await, &b, &a)] {
         dialer.network.set_address(&carrier.name, carrier.address);
-        dialer.network.set_carriers([(end.name.clone(), vec![carrier.name.clone()])].into());
+        dialer.network.set_carriers([(end.name.clone(), vec![vec![carrier.name.clone()]])].into());
         let _want = dialer.network.want(&end.name);
         dialer.fails_with("carries no link").await;
     }

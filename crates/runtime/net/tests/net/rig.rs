@@ -57,7 +57,10 @@ impl Cluster {
             peer: format!("127.0.1.{number}:1").parse().ok(),
             ..CellEntry::new(name.into(), tier, format!("127.0.1.{number}:2").parse().unwrap())
         };
-        let cells = [("a", Tier::Core), ("b", Tier::Core), ("ship", Tier::Field)].into_iter().enumerate().map(cell);
+        let cells = [("a", Tier::Core), ("b", Tier::Core), ("ship", Tier::Field), ("truck", Tier::Field)]
+            .into_iter()
+            .enumerate()
+            .map(cell);
         let out = tempfile::tempdir().unwrap();
         provision(&ClusterFile { cells: cells.collect(), ..ClusterFile::default() }, out.path()).unwrap();
         Self(out)
