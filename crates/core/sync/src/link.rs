@@ -407,8 +407,13 @@ impl LinkSync {
         if !pages.is_empty() {
             pages.append(&mut inbox.receipts);
             events.append(&mut inbox.for_receiver);
+            // Frames must wait for their receipts, but reads wait for the peer's word on each new span.
+            let changes = Vec::from_iter(events.extract_if(.., |event| matches!(event, receive::Event::Spans(_))));
             (inbox.receipts, inbox.for_receiver) = (pages, events);
-            return Ok(Step { again: Some(now.uptime + self.config.retry), ..Step::default() });
+            drop(inbox);
+            let mut step = receiver.poll_spans(changes, replica, now.uptime)?;
+            step.again_at(now.uptime + self.config.retry);
+            return Ok(step);
         }
         inbox.packed_bytes = (0, inbox.packed_bytes.1 - packed_bytes.1);
         let is_first = !std::mem::replace(&mut inbox.has_told_of_receipts, true);

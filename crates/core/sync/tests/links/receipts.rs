@@ -4,10 +4,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use cellmesh_crdt::{Border, Frame, Position};
+use cellmesh_replica::memory::Fault;
 use cellmesh_replica::{Access, Source, TokenId};
 use cellmesh_sync::{Pace, fetch};
 
-use crate::net::Net;
+use crate::net::{Net, everything, tag};
 
 const HOME: usize = 0;
 const SECOND_HOME: usize = 1;
@@ -57,6 +58,31 @@ fn a_holder_is_spared_only_the_receipts_that_a_second_home_has() {
     net.run(Duration::from_secs(3));
     write(&mut net, &[b"stock"], HOME, 12_000..16_000);
     assert_eq!(count(&net, HOLDER, b"stock", HOME, 12_000..16_000), 0);
+}
+
+#[test]
+fn a_cell_whose_disk_takes_no_receipts_still_asks_for_a_new_span() {
+    let mut net = Net::new(2, 64 << 20);
+    net.connect(HOME, SECOND_HOME);
+    net.link(SECOND_HOME, HOME).set_spans([tag("first")].into_iter().collect());
+    net.run(Duration::from_secs(1));
+    net.cells[SECOND_HOME].set_fault(Fault::Full);
+    assert!(net.cells[SECOND_HOME].replica.prepare_log().is_err());
+    let written = net.cells[HOME].replica.execute(&[b"{first}"], Access::Write, net.clock(HOME), |keys, notes| {
+        keys[0].put(b"", b"", 1, "1".into());
+        notes.put_receipt(token(HOME, 0), Vec::new());
+    });
+    written.unwrap();
+    net.run(Duration::from_secs(3));
+    net.link(SECOND_HOME, HOME).set_spans(everything());
+    net.run(Duration::from_secs(1));
+    assert_eq!(net.link(HOME, SECOND_HOME).shared(), everything());
+
+    net.cells[SECOND_HOME].set_fault(Fault::None);
+    net.cells[SECOND_HOME].replica.prepare_log().unwrap();
+    net.run(Duration::from_secs(3));
+    assert!(net.is_caught_up());
+    assert_eq!(count(&net, SECOND_HOME, b"{first}", HOME, 0..1), 1);
 }
 
 #[test]
