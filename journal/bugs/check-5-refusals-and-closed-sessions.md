@@ -5,6 +5,14 @@
 **How it showed.** In its last runs, with 4.2 million requests and 561 faults, 7 reads got `BEHIND` while their slot moved, and 9 sessions were closed just as a congested link recovered. An earlier run had one drain that
 took over 150 s. The same runs had 88 reads and consumers that the check judged stale. Those are most likely its own doing: its relay silences a capped line, and its consumers stop early. That is inferred, and the check is unchanged.
 
-**Cause.** Not traced. The refused reads of seed 9402 were all `STRICT`, which points to a wait in reading ahead. sessions-12 would refuse writes and other reads too. tclients-14 and tcore-6, which are fixed, each closed sessions with no home lost, and may explain those.
+**Cause of the closings.** Two were repeated with moves and a congested depot, on seeds 9402 and 9403. Both followed a refusal for the session's own `UNCERTAIN` write. That home's link had only stalled, but it counted as out of reach
+a second after the write's lease. Other connections' writes passed the uncertain one from the lease's end on, so it could outlive their removal.
 
-**Fix.** **Open, and not tried.** There is no test, since no script repeats them. The seeds were 9306, 9401, 9402, 9403 and 9404.
+**Fix.** As for [what it has shown](tclients-14-a-short-silence-loses-a-pools-write.md), a silent home stays in reach for a request's whole wait.
+
+**Test.** `given_up::a_short_silence_of_its_home_closes_no_session_and_lets_no_removal_pass_it` in `sessions`.
+
+**Cost.** When a home hangs, a write that must see an uncertain one waits up to 2.6 s from the stall, and not 1 s.
+
+**The refusals are open.** Two were repeated on seed 2501, with 82% of the processors busy and a change of the map every half second. Both were `STRICT` reads of one tag, which waited in reading ahead just after a move of its slot and two drains.
+Nothing was tried, and there is no test, since no script repeats them at will.

@@ -94,30 +94,33 @@ async fn a_cell_that_restarts_still_shows_the_writes_that_it_forwarded() -> Resu
     Ok(())
 }
 
-/// Increments a key until told to stop, connecting anew as a pool does. Returns how many were answered, how many may
-/// have run besides, and how many were answered since the last error.
-async fn keep_counting(cluster: &Cluster, cell: &str, key: String, stop: &AtomicBool) -> Result<[i64; 3]> {
+/// Increments a key, connecting anew as a pool does, until twenty in a row are answered after it has been told to stop.
+/// Returns how many were answered, and how many may have run besides.
+async fn keep_counting(cluster: &Cluster, cell: &str, key: String, stop: &AtomicBool) -> Result<[i64; 2]> {
     let [mut answered, mut unsure, mut lately] = [0; 3];
-    while !stop.load(Ordering::Relaxed) {
+    while lately < 20 {
         let (mut client, mut seen) = (cluster.connect(cell).await?, 0);
-        while !stop.load(Ordering::Relaxed) {
+        while lately < 20 {
+            let may_stop = stop.load(Ordering::Relaxed);
             let Ok(reply) = client.call(command!["INCR", key]).await else { break };
             if let Some(count) = reply.as_integer() {
                 ensure!(count > seen, "{key} went back from {seen} to {count} in one session");
-                (seen, answered, lately) = (count, answered + 1, lately + 1);
+                (seen, answered, lately) = (count, answered + 1, lately + i64::from(may_stop));
             } else {
                 (unsure, lately) = (unsure + i64::from(reply.error_code() == Some("UNCERTAIN")), 0);
             }
         }
     }
-    Ok([answered, unsure, lately])
+    Ok([answered, unsure])
 }
 
+/// How soon they are served again is tested on a simulated clock, in `witnesses::` of `crates/core/session`.
 #[tokio::test(flavor = "multi_thread")]
 async fn pools_outlive_a_home_and_nothing_runs_that_was_not_answered() -> Result<()> {
     let cluster = start_unbalanced(5, 0, 3).await?;
     let (stop, keys) = (AtomicBool::new(false), Vec::from_iter((0..32).map(|index| format!("count:{index}"))));
     let pool = try_join_all(keys.iter().map(|key| keep_counting(&cluster, "core-1", key.clone(), &stop)));
+    let pool = async { tokio::time::timeout(cellmesh_harness::PATIENCE, pool).await? };
     let outage = async {
         sleep(Duration::from_secs(1)).await;
         cluster.relay.isolate("core-5", Cut::BlackHole);
@@ -128,8 +131,7 @@ async fn pools_outlive_a_home_and_nothing_runs_that_was_not_answered() -> Result
     let (counts, ()) = tokio::try_join!(pool, outage)?;
     cluster.relay.heal();
     cluster.wait_until_caught_up().await?;
-    for (key, [answered, unsure, lately]) in keys.iter().zip(counts) {
-        ensure!(lately > 0, "{key} was still refused at the end");
+    for (key, [answered, unsure]) in keys.iter().zip(counts) {
         let is_exact = || async {
             let count: i64 = cluster.run("core-1", command!["GET", key]).await?.parse()?;
             ensure!((answered..=answered + unsure).contains(&count), "{key} is {count}, after {answered} answers");

@@ -174,7 +174,8 @@ impl<W: Work> Session<W> {
                 let is_own = doubt.session == self.id;
                 is_own.then(|| peers.want(doubt.peer, now));
                 let may_return = peers.is_dialing(doubt.peer, now) || now < doubt.ends_at + peers.config.dial_wait;
-                is_fenced |= peers.is_linked(doubt.peer) || (is_own && may_return);
+                let is_in_reach = peers.is_linked(doubt.peer) || peers.is_briefly_silent(doubt.peer, now);
+                is_fenced |= is_in_reach || (is_own && may_return);
                 if is_own && !is_fenced {
                     // It cannot follow its own past, which a new session need not.
                     self.mailbox.end();

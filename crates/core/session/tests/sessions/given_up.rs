@@ -239,6 +239,28 @@ fn one_from_before_a_restart_does_not_run_after_the_next_write() {
 }
 
 #[test]
+fn a_short_silence_of_its_home_closes_no_session_and_lets_no_removal_pass_it() {
+    for is_same_session in [true, false] {
+        let mut world = World::new();
+        let ([first, second], client) = (world.homes("k"), world.connect(FIELD));
+        let stall = |world: &mut World, is_stalled| {
+            world[FIELD].service.handle_link_stall(&first.into(), is_stalled, world.clock(FIELD));
+        };
+        world.hold_answers(first, FIELD, Duration::from_millis(2400));
+        world.send(client, "SADD k a");
+        world.pass(Duration::from_millis(200));
+        stall(&mut world, true);
+        assert_eq!(world.receive(client, 1), "-UNCERTAIN");
+        let remover = if is_same_session { client } else { world.connect(FIELD) };
+        world.send(remover, "SREM k a");
+        world.pass(Duration::from_millis(2200));
+        stall(&mut world, false);
+        world.replicate(first, second);
+        assert_eq!((world.receive(remover, 1).as_str(), world.is_closed(client)), ("1", false));
+    }
+}
+
+#[test]
 fn one_from_a_cell_whose_disk_was_stuck_or_full_does_not_outlive_a_removal_after_its_restart() {
     for is_full in [false, true] {
         let mut world = World::new();
