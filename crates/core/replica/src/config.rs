@@ -26,8 +26,6 @@ pub struct Config {
     pub history_bytes: usize,
     /// This much closed log makes a trim due, and writes wait at four times as much. It bounds the restart time.
     pub log_trim_bytes: usize,
-    /// A log block of up to this size is written again with the next, so that damage to one block costs nothing.
-    pub repeated_block_bytes_max: usize,
     /// The size of the first log segments.
     pub segment_bytes_min: usize,
     /// The size that log segments grow to under load.
@@ -78,7 +76,7 @@ pub struct JournalLimits {
 impl Config {
     /// Limits that keep the replica's own memory within this budget. Large commands also use the slack beside it.
     pub fn for_memory(bytes: usize) -> Self {
-        // Each commit takes a page of log however little it holds, so a small cell's log would be most of its disk.
+        // Each commit takes two pages of log however little it holds, so a small cell's log would be most of its disk.
         let log_trim_bytes = (bytes / 2).clamp(6 * MIB, 192 * MIB);
         Self {
             shards: 1024,
@@ -92,7 +90,6 @@ impl Config {
             // If one merged batch could push all else out, every link would have to sweep after each.
             history_bytes: (bytes / 8).clamp(3 * MIB, 256 * MIB),
             log_trim_bytes,
-            repeated_block_bytes_max: 32 * KIB,
             segment_bytes_min: 256 * KIB,
             segment_bytes_max: log_trim_bytes / 6,
             units_per_row_max: 32,

@@ -15,7 +15,6 @@ const HEADER_BYTES: usize = 8 + 4 + 8 + 8;
 const ALIGNMENT_BYTES: usize = 512;
 
 /// A block that is being filled or written.
-#[derive(Clone)]
 pub(crate) struct Block {
     bytes: Vec<u8>,
     content_end: usize,
@@ -61,13 +60,6 @@ impl Block {
         self.bytes[..8].copy_from_slice(&checksum.to_le_bytes());
         self.bytes.resize(self.padded_bytes(alignment_bytes), 0);
         &self.bytes
-    }
-
-    /// One block with its entries and those of the next. A replay skips the entries that it has had.
-    pub fn followed_by(&self, next: &Self) -> Self {
-        assert_eq!(self.last, next.after, "blocks are written in order");
-        let bytes = [&self.bytes[..self.content_end], next.content()].concat();
-        Self { content_end: bytes.len(), bytes, after: self.after, last: next.last }
     }
 
     pub fn into_buffer(self) -> Vec<u8> {

@@ -17,6 +17,8 @@ use crate::{Config, StorageError};
 
 /// A quiet log keeps segments of up to this many times the least size.
 const SMALL_SEGMENT_FACTOR: usize = 2;
+/// A block of up to this size goes to the device in one write with its twin, which takes a copy in memory.
+const JOINED_BYTES_MAX: usize = 128 << 10;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Segment {
@@ -72,13 +74,16 @@ impl Segments {
         self.closed.lock().push_back(segment);
     }
 
-    /// Writes and syncs a block. Returns whether that closed a segment or needed one.
+    /// Writes a block twice, and syncs it. Returns whether that closed a segment or needed one.
+    ///
+    /// Later entries build on it and could not be replayed without it, so damage must leave its *twin*. A replay skips the
+    /// entries that it has had.
     ///
     /// With no spare at hand the open segment grows instead, so a commit never waits for one to be made.
     pub fn append(&self, open: &mut Option<Open>, block: &mut Block) -> Result<bool, StorageError> {
         let alignment_bytes = self.device.alignment_bytes();
         let bytes = block.padded_bytes(alignment_bytes);
-        let overflows = open.as_ref().is_none_or(|open| open.offset + bytes > open.segment.bytes);
+        let overflows = open.as_ref().is_none_or(|open| open.offset + 2 * bytes > open.segment.bytes);
         let Open { segment, offset } = loop {
             if overflows
                 && let Some(segment) = self.spares.lock().pop_front()
@@ -91,11 +96,20 @@ impl Segments {
                 None => self.prepare()?,
             }
         };
-        self.device.write(segment.number, *offset, block.seal(segment.number, *offset, alignment_bytes))?;
+        let (number, twin_offset) = (segment.number, *offset + bytes);
+        if bytes <= JOINED_BYTES_MAX {
+            let mut both = Vec::with_capacity(2 * bytes);
+            both.extend_from_slice(block.seal(number, *offset, alignment_bytes));
+            both.extend_from_slice(block.seal(number, twin_offset, alignment_bytes));
+            self.device.write(number, *offset, &both)?;
+        } else {
+            self.device.write(number, *offset, block.seal(number, *offset, alignment_bytes))?;
+            self.device.write(number, twin_offset, block.seal(number, twin_offset, alignment_bytes))?;
+        }
         // After a failed sync the kernel may have dropped the pages, so that a second sync would pass without them.
         self.device.sync(segment.number).map_err(|error| StorageError::Failed(format!("the log's sync: {error}")))?;
         self.device.note_progress(block.last);
-        *offset += bytes;
+        *offset += 2 * bytes;
         (segment.bytes, segment.last) = (segment.bytes.max(*offset), block.last);
         Ok(overflows)
     }

@@ -79,42 +79,55 @@ fn a_disk_that_was_full_frees_its_log_before_it_takes_writes_again() {
     assert!(cell.health().is_ok() && !cell.is_trim_due());
 }
 
-/// A log whose blocks are all too large to be repeated.
-fn unrepeated() -> Config {
-    Config { repeated_block_bytes_max: 0, ..tiny() }
+/// Flips the same bit in a block of up to 512 bytes and in its twin. The offset counts only the first of each pair.
+fn damage_both_copies(cell: &Cell, offset: usize) {
+    [0, 512].into_iter().for_each(|twin| cell.disk.damage_log(offset + offset / 512 * 512 + twin));
 }
 
 #[test]
-fn a_bad_block_costs_nothing_once_the_next_has_repeated_it() {
-    for offset in (0..19 * 512).step_by(7) {
-        let mut cell = Cell::new(1);
-        for index in 0..10 {
-            cell.put(&index.to_string(), "", &"v".repeat(300));
-            cell.write_log().unwrap();
+fn a_bad_block_costs_nothing_even_if_it_is_large_or_the_last_before_power_fails() {
+    for (value_bytes, step) in [(300, 7), (40_000, 997), (200_000, 9973)] {
+        for offset in (0..8 * value_bytes).step_by(step) {
+            let mut cell = Cell::open(MemoryDisk::default(), Config::default(), 1);
+            for index in 0..4 {
+                cell.put(&index.to_string(), "", &"v".repeat(value_bytes));
+                cell.write_log().unwrap();
+            }
+            cell.disk.crash(offset as u64);
+            cell.disk.damage_log(offset + offset / 3);
+            cell = Cell::open(cell.disk.clone(), Config::default(), 2);
+            assert!((0..4).all(|index| cell.show(&index.to_string()).len() == 1), "offset {offset}");
+            assert_eq!((cell.damaged().len(), cell.loss()), (0, Ok(None)), "offset {offset}");
         }
-        for _ in 0..2 {
-            cell.put_notes(Vec::new()).unwrap();
-            cell.write_log().unwrap();
-        }
-        cell.disk.damage_log(offset);
-        cell = Cell::open(cell.disk.clone(), tiny(), 2);
-        assert!((0..10).all(|index| cell.show(&index.to_string()).len() == 1), "offset {offset}");
-        assert_eq!((cell.damaged().len(), cell.loss()), (0, Ok(None)), "offset {offset}");
     }
+}
+
+/// A known bug: see `journal/bugs/storage-6-a-bad-log-block.md`.
+#[test]
+#[should_panic(expected = "the sound write is lost")]
+fn damage_to_both_copies_of_a_block_costs_no_later_write() {
+    let mut cell = Cell::new(1);
+    for key in ["damaged", "sound"] {
+        cell.put(key, "", &"v".repeat(300));
+        cell.write_log().unwrap();
+    }
+    damage_both_copies(&cell, 100);
+    cell = Cell::open(cell.disk.clone(), tiny(), 2);
+    assert_eq!(cell.show("sound").len(), 1, "the sound write is lost");
 }
 
 #[test]
 fn a_flipped_bit_in_the_log_is_never_taken_for_its_end() {
     let mut reported = 0;
     for offset in (0..10 * 512).step_by(7) {
-        let mut cell = Cell::open(MemoryDisk::default(), unrepeated(), 1);
+        let mut cell = Cell::new(1);
         for index in 0..10 {
             cell.put(&index.to_string(), "", &"v".repeat(300));
             cell.write_log().unwrap();
         }
         // The cut of a write-back follows the last write, and shows that it was synced.
         cell.write_back().unwrap();
-        cell.disk.damage_log(offset);
+        damage_both_copies(&cell, offset);
         for actor in [2, 3] {
             cell = Cell::open(cell.disk.clone(), tiny(), actor);
             let kept =
@@ -140,7 +153,7 @@ fn damage_to_the_last_block_is_not_taken_for_a_torn_write() {
             cell.sync_progress();
             cell.disk.crash(offset as u64);
         }
-        cell.disk.damage_log(offset);
+        damage_both_copies(&cell, offset);
         cell = Cell::open(cell.disk.clone(), tiny(), 2);
         assert_eq!(["first", "last"].map(|key| cell.show(key).len()), [1, 0]);
         assert_eq!(cell.damaged(), Spans::from_iter([RING.clone()]), "offset {offset}");

@@ -138,8 +138,9 @@ fn a_killed_cell_notices_that_its_last_block_is_gone() {
     copy(folder.path(), killed.path());
     for segment in files(&killed.path().join("log")) {
         let mut bytes = fs::read(&segment).expect("the segment is read");
+        // Each block here takes a page, and its twin the next.
         let last_used = bytes.iter().rposition(|byte| *byte != 0).unwrap_or(0);
-        bytes[last_used / 4096 * 4096..].fill(0);
+        bytes[last_used / 8192 * 8192..].fill(0);
         fs::write(segment, bytes).expect("the segment is written");
     }
 
