@@ -34,18 +34,18 @@ write. Only something written after the sync can say that the sync happened.
 
 | option | what it costs | what it misses |
 | --- | --- | --- |
-| Sync a receipt before each reply | a second sync for each commit | nothing |
+| Sync `progress` before each reply (chosen in 0.5.0) | a second sync for each commit | nothing |
 | Call every bad last block damage | each loss of power under load stops a dark ship until an operator consents | a block that reads as zeros |
 | A checksum in each sector, since a torn block has only old and new sectors | a new log format | a lost sector or file, and it trusts the disk never to tear a sector |
 | An empty block once the log is quiet | a page and a device write, which a lone client's next commit waits for | a kill before it, and a lost segment |
-| Write `progress` to the page cache before each reply, and sync it once the log is quiet (chosen) | one `pwrite` for each commit | a loss of power within 100 ms, together with damage to that block |
+| Write `progress` to the page cache before each reply, and sync it once the log is quiet (until 0.4.0) | one `pwrite` for each commit | a loss of power within 100 ms, together with damage to that block |
 
-Only the last was built. It also took over the check for a store that opens without its last flush, which had been a
+The first and the last were built: see [storage-15](bugs/storage-15-a-lost-last-block-goes-unreported.md). The file also took over the check for a store that opens without its last flush, which had been a
 second path outside the replica, where the simulator could not reach it.
 
 ## Not done
 
-The entries after a damaged log block are given up. They could be replayed for all positions that the lost block did not
+The entries after a log block whose two copies are both damaged are given up. They could be replayed for all positions that the lost block did not
 touch, if each block listed the positions of the one before. That costs about 9 bytes on an 80-byte entry for every
 write, to help only when a crash and damage meet in the last seconds of log, so it was left out.
 

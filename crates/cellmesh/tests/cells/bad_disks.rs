@@ -41,6 +41,8 @@ async fn give_disk(cluster: &Cluster, cell: &str, mebibytes: usize) -> Result<(C
 async fn a_home_that_fills_up_while_merging_holds_up_no_other_and_catches_up_once_it_has_room() -> Result<()> {
     let cluster = Cluster::provision(plan(3, 0)).await?;
     let (_holder, ballast) = give_small_disk(&cluster, "core-1").await?;
+    // That leaves less than the crates take.
+    fs::write(&ballast, vec![0; 72 << 20])?;
     cluster.serve_all().await?;
     let crates = Crates { count: 1500, size_bytes: 20_000 };
     let keys = (0..20).map(|number| format!("stock:{number}")).collect_vec();
@@ -61,6 +63,38 @@ async fn a_home_that_fills_up_while_merging_holds_up_no_other_and_catches_up_onc
     crates.wait_for_all(&cluster, "core-3").await?;
     fs::remove_file(ballast)?;
     crates.wait_for_all(&cluster, "core-1").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_log_does_not_take_the_room_that_the_store_needs() -> Result<()> {
+    let cluster = Cluster::provision(plan(1, 0)).await?;
+    let _disk = give_small_disk(&cluster, "core-1").await?;
+    cluster.serve_all().await?;
+    let mut client = cluster.connect("core-1").await?;
+    // That is twice what the disk has free.
+    for round in 0..500 {
+        client.run(command!["SET", format!("key:{}", round % 10), noise(round, 200_000)]).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_store_that_met_a_disk_with_no_byte_free_takes_writes_again_once_there_is_room() -> Result<()> {
+    let cluster = Cluster::provision(plan(1, 0)).await?;
+    let (_holder, ballast) = give_disk(&cluster, "core-1", 128).await?;
+    cluster.serve_all().await?;
+    run_when_ready(&cluster, "core-1", "INCR k").await?;
+    let has_met_it = || async {
+        _ = cluster.connect("core-1").await?.call("INCR k").await?;
+        let mut filler = fs::File::options().append(true).open(&ballast)?;
+        while filler.write_all(&[0; 4096]).is_ok() {}
+        // RocksDB can say so only in what is left of its log's last page.
+        ensure!(fs::read_to_string(cluster.folder("core-1").join("data/store/LOG"))?.contains("No space left"));
+        Ok(())
+    };
+    cluster.wait_for("a flush to fail", has_met_it).await?;
+    fs::remove_file(&ballast)?;
+    cluster.wait_for_reply("core-1", "SET after 1", "OK").await
 }
 
 #[tokio::test(flavor = "multi_thread")]

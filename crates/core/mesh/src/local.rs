@@ -103,6 +103,17 @@ impl Local {
         })
     }
 
+    /// Whether it leaves a range, or is a home of one that another cell joins. Neither ends until this disk has noted it,
+    /// and they are how a full disk gets room.
+    pub fn hands_on(&self) -> bool {
+        let hands_on = |range: &Range| {
+            let is_joined = range.members().iter().any(|it| it.status == Status::Joining && it.cell != *self.name());
+            range.member(self.name()).is_some_and(|own| own.status == Status::Leaving || (own.home && is_joined))
+        };
+        self.replica.health().is_err()
+            && self.map().is_some_and(|map| self.listed.iter().any(|stretch| hands_on(map.range_at(stretch.start))))
+    }
+
     /// Whether the disk has all of the range as it once was, under whichever listing.
     pub fn is_whole(&self, range: &Range) -> bool {
         self.notebook.state.whole.gaps(&range.span()).next().is_none()

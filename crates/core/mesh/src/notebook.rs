@@ -177,6 +177,16 @@ impl Notebook {
         if self.is_logged() { Ok(()) } else { self.log_with(|notes| replica.put_notes(notes)) }
     }
 
+    /// The same on a disk that counts as full. No two of these wait for the disk at once.
+    pub fn log_in_reserve(&mut self, replica: &Replica) -> Result<(), Refusal> {
+        match self.log(replica) {
+            Err(Refusal::DiskFull) if replica.synced() >= self.lsn => {
+                self.log_with(|notes| replica.put_notes_in_reserve(notes))
+            }
+            logged => logged,
+        }
+    }
+
     /// Drops the stretch, and forgets that it was kept, in one record.
     pub fn drop_stretch(&mut self, replica: &Replica, stretch: Stretch) -> Result<(), Refusal> {
         let before = self.state.clone();

@@ -47,7 +47,6 @@ struct State {
     flushed: Tables,
     segments: BTreeMap<u64, Segment>,
     progress: Option<Lsn>,
-    synced_progress: Option<Lsn>,
     fault: Fault,
 }
 
@@ -124,10 +123,6 @@ impl MemoryDisk {
                 }
             }
         }
-        if one_in(2) {
-            state.progress = state.synced_progress;
-        }
-        state.synced_progress = state.progress;
     }
 
     /// Flips one bit of the log. `offset` counts through the written bytes of all segments, and wraps around.
@@ -315,13 +310,8 @@ impl LogDevice for MemoryDisk {
         self.state.lock().progress
     }
 
-    fn note_progress(&self, synced: Lsn) {
+    fn save_progress(&self, synced: Lsn) {
         self.state.lock().progress = Some(synced);
-    }
-
-    fn sync_progress(&self) {
-        let state = &mut *self.state.lock();
-        state.synced_progress = state.progress;
     }
 
     fn has_room(&self, _: usize) -> bool {

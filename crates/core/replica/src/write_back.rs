@@ -186,13 +186,6 @@ impl Replica {
         Ok(())
     }
 
-    /// Makes the note of how far the log is synced outlive a loss of power. Call it when the log has gone quiet.
-    ///
-    /// While commits follow each other, each block shows that the one before it was synced.
-    pub fn sync_progress(&self) {
-        self.log.segments.device.sync_progress();
-    }
-
     /// Whether the log has grown enough for [`Replica::trim_log`].
     pub fn is_trim_due(&self) -> bool {
         self.log.is_trim_due()
@@ -207,16 +200,17 @@ impl Replica {
     /// Trims the log and gives its spare space back, as suits a cell that has gone quiet.
     pub fn shrink_log(&self) -> Result<(), Refusal> {
         self.write_back()?;
-        self.log.shrink().map_err(|error| self.health.write_failed(error))?;
-        self.trim(0)
+        match self.log.shrink() {
+            // The trim may make room.
+            Ok(()) | Err(StorageError::Full) => self.trim(0),
+            Err(error) => Err(self.health.write_failed(error)),
+        }
     }
 
     fn trim(&self, spare_bytes_max: usize) -> Result<(), Refusal> {
         let _trimming = self.write_backs.trimming.lock();
         self.write_back()?;
         let lsn = self.stored.lock().lsn;
-        // A trim may leave no block that shows how far the store has come.
-        self.sync_progress();
         let trimmed = self.cache.backing.store.flush().and_then(|()| self.log.segments.trim(lsn, spare_bytes_max));
         trimmed.map_err(|error| self.health.write_failed(error))?;
         self.write_backs.was_flushed.store(true, Ordering::Relaxed);
@@ -229,6 +223,9 @@ impl Replica {
     /// Writes stay refused after [`Refusal::DiskFull`] until a call of this succeeds.
     pub fn prepare_log(&self) -> Result<(), Refusal> {
         self.health.check_not_stopped()?;
+        if self.log.segments.is_too_large() {
+            self.shrink_log()?;
+        }
         if !self.log.segments.has_room_for_spare() {
             return Err(self.health.write_failed(StorageError::Full));
         }

@@ -32,16 +32,12 @@ impl Progress {
         Ok(Self { file, found })
     }
 
-    /// Overwrites the file in the page cache, which outlives the process.
-    pub fn note(&self, synced: Lsn) -> io::Result<()> {
+    pub fn save(&self, synced: Lsn) -> io::Result<()> {
         let mut bytes = [FORMAT_VERSION; 17];
         bytes[1..9].copy_from_slice(&synced.0.to_le_bytes());
         let checksum = xxh3_64(&bytes[..9]);
         bytes[9..].copy_from_slice(&checksum.to_le_bytes());
-        self.file.write_all_at(&bytes, 0)
-    }
-
-    pub fn sync(&self) -> io::Result<()> {
+        self.file.write_all_at(&bytes, 0)?;
         self.file.sync_data()
     }
 }

@@ -182,15 +182,9 @@ impl LogDevice for SegmentFiles {
         self.progress.found
     }
 
-    fn note_progress(&self, synced: Lsn) {
-        if let Err(error) = self.progress.note(synced) {
-            tracing::debug!(%error, "cannot note how far the log has come");
-        }
-    }
-
-    fn sync_progress(&self) {
-        if let Err(error) = self.progress.sync() {
-            tracing::warn!(%error, "cannot save how far the log has come");
+    fn save_progress(&self, synced: Lsn) {
+        if let Err(error) = self.progress.save(synced) {
+            tracing::debug!(%error, "cannot save how far the log has come");
         }
     }
 

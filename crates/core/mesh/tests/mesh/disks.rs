@@ -434,3 +434,22 @@ fn a_full_disk_serves_no_range_that_it_has_no_note_of() {
     world.cell("ship").replica.prepare_log().unwrap();
     world.run_until(|world| world.serves("ship", "{empty}stock"));
 }
+
+#[test]
+fn a_full_disk_hands_over_a_range_that_is_released_or_moved_and_drops_it() {
+    for is_ship in [true, false] {
+        let mut world = World::new(2, 1, &[field("ship", &["*"])]);
+        let slot = world.map.slot_at(Position::of(KEY.as_bytes())).clone();
+        let (home, other) = if slot.homes[0].as_str() == "c0" { ("c0", "c1") } else { ("c1", "c0") };
+        let (full, heir, change) = match is_ship {
+            true => ("ship", home, Change::Release("ship".into(), "*".parse().unwrap())),
+            false => (home, other, Change::Move { slot: slot.id, from: home.into(), to: other.into() }),
+        };
+        assert!(world.write(full, KEY));
+        world.cell(full).set_fault(Fault::Full);
+        assert!(world.cell(full).replica.prepare_log().is_err());
+        world.map.apply(&change).unwrap();
+        world.run_until(|world| world.serves(heir, KEY) && world.known_writes(full, KEY) == 0);
+        assert_eq!(world.known_writes(heir, KEY), 1);
+    }
+}

@@ -63,8 +63,7 @@ impl Log {
     /// Goes on after the entries that were recovered.
     pub fn resume_after(&self, lsn: Lsn) {
         // After damage the place has gone back, and the next start must not take that for new damage.
-        self.segments.device.note_progress(lsn);
-        self.segments.device.sync_progress();
+        self.segments.device.save_progress(lsn);
         self.synced.store(lsn.0, Ordering::Release);
         self.lock_tail().resume_after(lsn);
     }
@@ -108,7 +107,7 @@ impl Log {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Lsn(pub u64);
 
-/// Numbered files for the log. Only [`LogDevice::write`] and [`LogDevice::note_progress`] are not durable when they return.
+/// Numbered files for the log. Only [`LogDevice::write`] is not durable when it returns.
 pub trait LogDevice: Send + Sync {
     /// The numbers and sizes of all segments, in any order.
     fn list(&self) -> Result<Vec<(u64, usize)>, StorageError>;
@@ -137,16 +136,13 @@ pub trait LogDevice: Send + Sync {
     /// Makes all writes to a segment durable.
     fn sync(&self, segment: u64) -> Result<(), StorageError>;
 
-    /// The place that an earlier run last noted, if that has survived.
+    /// The place that an earlier run last saved, if that has survived.
     fn progress(&self) -> Option<Lsn>;
 
-    /// Notes, apart from the segments, that the log is synced up to here. The note outlives the process.
+    /// Saves, apart from the segments, that the log is synced up to here.
     ///
     /// Any earlier place is true as well, so a failure is no error.
-    fn note_progress(&self, synced: Lsn);
-
-    /// Makes that note outlive a loss of power.
-    fn sync_progress(&self);
+    fn save_progress(&self, synced: Lsn);
 
     /// Whether the disk has room for so many more bytes, and then to finish the writes that are under way.
     fn has_room(&self, bytes: usize) -> bool;

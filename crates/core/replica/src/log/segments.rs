@@ -108,7 +108,8 @@ impl Segments {
         }
         // After a failed sync the kernel may have dropped the pages, so that a second sync would pass without them.
         self.device.sync(segment.number).map_err(|error| StorageError::Failed(format!("the log's sync: {error}")))?;
-        self.device.note_progress(block.last);
+        // Only what is saved after the sync can tell a damaged last block from one that was never answered for.
+        self.device.save_progress(block.last);
         *offset += 2 * bytes;
         (segment.bytes, segment.last) = (segment.bytes.max(*offset), block.last);
         Ok(overflows)
@@ -120,14 +121,25 @@ impl Segments {
         self.device.has_room(if self.spares.lock().is_empty() { next.bytes } else { 0 })
     }
 
+    /// Whether the log has grown, and the disk would be short if it grew on and the store then took all that it has.
+    pub fn is_too_large(&self) -> bool {
+        let next_bytes = self.next.lock().bytes;
+        let spare_bytes: usize = self.spares.lock().iter().map(|spare| spare.bytes).sum();
+        let has_grown = next_bytes.max(spare_bytes).max(self.closed_bytes()) > self.bytes_min * SMALL_SEGMENT_FACTOR;
+        has_grown && !self.device.has_room(2 * next_bytes + self.closed_bytes())
+    }
+
     /// Makes a spare if there is none. Each is twice the size of the last, up to the limit.
     pub fn prepare(&self) -> Result<(), StorageError> {
         let mut next = self.next.lock();
-        if self.spares.lock().is_empty() {
-            self.device.create(next.number, next.bytes)?;
-            self.spares.lock().push_back(Segment { number: next.number, bytes: next.bytes, last: Lsn::default() });
-            *next = Next { number: next.number + 1, bytes: (next.bytes * 2).min(self.bytes_max) };
-        }
+        let has_spare = !self.spares.lock().is_empty();
+        if has_spare { Ok(()) } else { self.make_spare(&mut next) }
+    }
+
+    fn make_spare(&self, next: &mut Next) -> Result<(), StorageError> {
+        self.device.create(next.number, next.bytes)?;
+        self.spares.lock().push_back(Segment { number: next.number, bytes: next.bytes, last: Lsn::default() });
+        *next = Next { number: next.number + 1, bytes: (next.bytes * 2).min(self.bytes_max) };
         Ok(())
     }
 
@@ -167,16 +179,21 @@ impl Segments {
     }
 
     /// Deletes the large spares and closes a large open segment, so that the log starts again with small ones.
+    ///
+    /// It makes a small spare first. A disk that has no room for that may not give back what it is given.
     pub fn shrink(&self, writer: &Mutex<LogWriter>) -> Result<(), StorageError> {
         let is_small = |segment: &Segment| segment.bytes <= self.bytes_min * SMALL_SEGMENT_FACTOR;
         let mut next = self.next.lock();
         next.bytes = self.bytes_min;
+        let has_small_spare = self.spares.lock().back().is_some_and(is_small);
+        if !has_small_spare {
+            self.make_spare(&mut next)?;
+        }
         let mut spares = self.spares.lock();
-        let kept = spares.iter().take(1).filter(|spare| is_small(spare)).count();
-        let surplus = spares.split_off(kept);
+        let surplus_count = spares.len().saturating_sub(1);
+        let surplus = Vec::from_iter(spares.drain(..surplus_count));
         drop((spares, next));
         surplus.iter().try_for_each(|segment| self.device.remove(segment.number))?;
-        self.prepare()?;
         if let Some(large) = writer.lock().open.take_if(|open| !is_small(&open.segment)) {
             self.close(large.segment);
         }

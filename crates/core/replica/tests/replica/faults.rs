@@ -150,7 +150,6 @@ fn damage_to_the_last_block_is_not_taken_for_a_torn_write() {
             cell.write_log().unwrap();
         }
         if loses_power {
-            cell.sync_progress();
             cell.disk.crash(offset as u64);
         }
         damage_both_copies(&cell, offset);

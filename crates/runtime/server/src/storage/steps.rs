@@ -31,9 +31,6 @@ const RAISE_DELAY: Duration = Duration::from_secs(60);
 /// How often a full disk is tried again.
 const FULL_DISK_RETRY: Duration = Duration::from_millis(500);
 
-/// How long after the last commit the note of it is synced. No reply waits for that.
-const PROGRESS_SYNC_DELAY: Duration = Duration::from_millis(100);
-
 #[derive(Default)]
 pub(super) struct Bells {
     log: Bell,
@@ -125,17 +122,11 @@ impl Shared {
 
     fn write_log(&self) -> Option<()> {
         Work::Urgent.take_up();
-        let mut noted = self.replica.synced();
         loop {
             let began = Instant::now();
             let is_full = self.replica.write_log() == Err(Refusal::DiskFull);
             self.pace.wait(began + BUSY_COMMIT_GAP);
-            let synced = self.replica.synced();
-            let timeout = is_full.then_some(FULL_DISK_RETRY).or((synced > noted).then_some(PROGRESS_SYNC_DELAY));
-            if !self.bells.log.wait(timeout)? && synced > noted {
-                self.replica.sync_progress();
-                noted = synced;
-            }
+            self.bells.log.wait(is_full.then_some(FULL_DISK_RETRY))?;
         }
     }
 
