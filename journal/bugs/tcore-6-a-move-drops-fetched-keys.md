@@ -10,10 +10,18 @@ Found by the tester of the core.
 
 Waiting for the backlog instead would have held a move up for hours.
 
-**What is left.** A full or failed disk cannot merge, so its fetched keys are not handed over. Waiting for room would not keep the other homes from answering without them meanwhile,
-so that was not built. `backlogs::a_disk_that_fills_during_a_move_hands_over_the_keys_that_were_read_ahead` is expected to fail.
-
 **Test.** `backlogs::a_move_hands_over_the_keys_that_were_read_ahead_of_a_ship_that_has_gone_dark` in the `sessions` tests, also with a restart, and with a ship that goes dark after the move.
 
 **Cost.** Each such key takes some kilobytes at every replica until the backlog has passed, so a move can now cause shortcuts-3.
 With 20,000 fetched keys, on a busy machine, moving both homes took 3 to 12 s in five runs, and the four depots peaked at 190 to 310 MB, where the old homes had had about 120.
+
+## On a full or failed disk
+
+Such a disk cannot merge, so at first its fetched keys were still dropped. The new test also showed that, with no move, the other replicas never got the keys of a ship that had gone.
+
+**Fix.** The cell sends each such key whole to a home, which merges it and answers once that is on its disk (`ahead/src/fetches/gifts.rs`). A leaver waits for those answers. Waiting for room instead would
+not have kept the other homes from answering without the keys meanwhile.
+
+**Test.** `backlogs::a_full_disk_hands_over_the_keys_that_were_read_ahead_in_a_move_or_when_their_ship_has_gone`.
+
+**Cost.** Two new notes on the fetch lane. A link gives about 500 keys a second. A disk that fails just as it saves a fetched key gives none until its restart, since that key may hold writes that a crash would take.

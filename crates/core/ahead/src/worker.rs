@@ -74,6 +74,12 @@ impl Channel {
 
     fn send_synced_keys(&mut self, ahead: &ReadAhead) {
         if let Some((_, keys)) = self.unsynced.take_if(|(lsn, _)| *lsn <= ahead.overlay.replica.synced()) {
+            self.send_keys(keys, ahead);
+        }
+    }
+
+    fn send_keys(&mut self, keys: Vec<Said>, ahead: &ReadAhead) {
+        if !keys.is_empty() {
             let (notes, frames) = keys.into_iter().map(|Said { note, frame }| (note, frame)).unzip();
             self.send(&Message::Keys(notes), frames, ahead);
         }
@@ -119,7 +125,7 @@ impl Worker {
     pub fn poll(&mut self, ahead: &ReadAhead, messages: Vec<LaneMessage>, neighbors: &[Neighbor], now: Now) -> Step {
         let (config, mut step, uptime) = (&ahead.config, Step::default(), now.uptime);
         if !neighbors.is_empty() {
-            self.darkness.hand_on_ages(&mut self.tenures, config, now);
+            self.darkness.hand_on_ages(&mut self.tenures, &ahead.overlay.replica, config, now);
         }
         let (has_new_link, has_lost_link) = self.follow_links(ahead, neighbors, uptime);
         let have_links_changed = has_new_link || has_lost_link;
@@ -336,6 +342,10 @@ impl Worker {
                 self.channels.get_mut(&to.id).expect("every link has a channel");
             is_new_round.then(|| lister.begin_round(to, &announcer.told, &ahead.reach.read(), uptime));
             fetcher.tick(to, !announcer.told.is_empty());
+            let channel = self.channel(to);
+            let room_bytes = channel.room_bytes(to);
+            let gifts = channel.fetcher.gifts.give(room_bytes, to, ahead);
+            channel.send_keys(gifts, ahead);
         }
         let published = replica.published().knowledge;
         let (links, known) =

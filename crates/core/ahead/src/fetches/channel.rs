@@ -11,6 +11,7 @@ use cellmesh_sync::{Error, Malformed};
 
 use super::evidence::is_from_the_past;
 use super::fair::FairQueue;
+use super::gifts::Gifts;
 use super::responder::{KEY_WIRE_BYTES, Request, Responder, Said};
 use super::{Claim, Note};
 use crate::overlay::{Fetched, bare, versions};
@@ -51,12 +52,14 @@ pub(crate) struct Fetcher {
     background_answers: BTreeMap<Turn, (Request, Option<usize>)>,
     background_share: Share<20>,
     responder: Responder,
+    pub gifts: Gifts,
 }
 
 impl Fetcher {
     /// Whether it has something to send later that nothing will wake it for.
     pub fn is_busy(&self) -> bool {
-        let has_asks = !self.background_asks.is_empty() || !self.withdrawals.is_empty();
+        let has_asks =
+            !self.background_asks.is_empty() || !self.withdrawals.is_empty() || !self.gifts.answers.is_empty();
         has_asks || !self.waited_for.is_empty() || !self.background_answers.is_empty() || !self.responder.is_idle()
     }
 
@@ -151,9 +154,24 @@ impl Fetcher {
         ahead: &ReadAhead,
         now: Now,
     ) -> Result<(), Error> {
-        if matches!(note, Note::State(..)) {
+        if matches!(note, Note::State(..) | Note::Gift(_)) {
             carried.check_rounds(from.link, &ahead.overlay.replica)?;
         }
+        match note {
+            Note::Gift(receipts) => self.gifts.take((carried, receipts), from, ahead, now)?,
+            Note::Taken => self.gifts.handle_answer(carried, ahead),
+            note => self.receive_fetch((note, carried), from, ahead, now)?,
+        }
+        Ok(())
+    }
+
+    fn receive_fetch(
+        &mut self,
+        (note, carried): (Note, Carried),
+        from: &Neighbor,
+        ahead: &ReadAhead,
+        now: Now,
+    ) -> Result<(), Error> {
         let Carried { key, base, upto, units, closings } = carried;
         let (name, replica) = (name_of(&key), &ahead.overlay.replica);
         let (span, news): (_, Vector) = (Border::around_key(name.0, &key), upto.beyond(&base).collect());
@@ -173,6 +191,7 @@ impl Fetcher {
                 ahead.wants.lock().withdraw_peer(&name, from.id);
                 return Ok(());
             }
+            Note::Gift(_) | Note::Taken => return Ok(()),
             // A peer speaks only for the spans that the link syncs.
             _ if !from.link.syncs(&span) => Vector::default(),
             Note::Same => news,
@@ -273,6 +292,7 @@ impl Fetcher {
         }
         let (delivered, is_hurried) = self.responder.follow_deliveries(to);
         keys.extend(delivered);
+        keys.append(&mut self.gifts.answers);
         for Said { frame, .. } in keys.iter().filter(|said| matches!(said.note, Note::Same | Note::State(..))) {
             self.owed.remove(&frame.keys[0].key);
         }

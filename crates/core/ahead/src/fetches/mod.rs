@@ -3,6 +3,7 @@
 mod channel;
 mod evidence;
 mod fair;
+mod gifts;
 mod responder;
 mod wants;
 mod wishes;
@@ -54,4 +55,8 @@ pub(crate) enum Note {
     State(Vector, Receipts),
     /// Nobody waits any more for my fetch of this key, so answer it in the background.
     Withdraw,
+    /// The frame is all of a key that I have fetched and cannot merge.
+    Gift(Receipts),
+    /// The answer to that. My disk has the frame's `upto` of the key.
+    Taken,
 }

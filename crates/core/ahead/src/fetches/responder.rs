@@ -46,7 +46,8 @@ impl Said {
     /// About what it takes on the link. Most content compresses to half.
     pub fn wire_bytes(&self) -> usize {
         let delta = &self.frame.keys[0];
-        let receipts = if let Note::State(_, receipts) = &self.note { receipts.len() } else { 0 };
+        let receipts =
+            if let Note::State(_, receipts) | Note::Gift(receipts) = &self.note { receipts.len() } else { 0 };
         KEY_WIRE_BYTES * (1 + receipts)
             + delta.content_bytes() / 2
             + VERSION_WIRE_BYTES * versions(&delta.units).count()

@@ -78,6 +78,7 @@ pub(crate) struct Darkness {
     /// Until then a link that has ended may come back with an old backlog.
     owes_until: Duration,
     was_clear: bool,
+    has_linked: bool,
 }
 
 impl Darkness {
@@ -91,12 +92,10 @@ impl Darkness {
             Err(_) => None,
         };
         let mut new = Self { noted: noted.unwrap_or_default(), ..Self::default() };
-        // A full disk may have kept an outdated note.
-        let state = if replica.health().is_ok() { new.noted } else { State::Linked };
-        if let State::Young(youth) = state {
+        if let State::Young(youth) = new.noted {
             new.recalled = Some(youth);
         }
-        let tenures = match state {
+        let tenures = match new.noted {
             State::Linked | State::Young(_) => {
                 new.owes_until = config.gap();
                 Tenures::after_start(config.patience())
@@ -114,7 +113,12 @@ impl Darkness {
     /// Hands on the ages that were noted before the start, as they are now. Call it before the first link is counted.
     ///
     /// The wall clock can only add to them. It shows a note that a failed disk had long ceased to renew.
-    pub fn hand_on_ages(&mut self, tenures: &mut Tenures, config: &Config, now: Now) {
+    pub fn hand_on_ages(&mut self, tenures: &mut Tenures, replica: &Replica, config: &Config, now: Now) {
+        // A full disk may have kept an outdated note, and shows itself only with the first write after the start.
+        if !std::mem::replace(&mut self.has_linked, true) && replica.health().is_err() {
+            (*tenures, self.recalled) = (Tenures::after_start(config.patience()), None);
+            self.owes_until = config.gap();
+        }
         if let Some(Youth { ages, unix_ms, is_cut_off }) = self.recalled.take() {
             let longest_gap = config.round() + config.patience() + now.uptime;
             let passed = longest_gap.max(Duration::from_millis(now.unix_ms.abs_diff(unix_ms)));
@@ -154,6 +158,7 @@ impl Darkness {
             // A link that has missed a ping ends only some seconds later.
             _ if was_level && !is_level && neighbors.iter().all(|it| it.silence >= it.pause_max) => State::Parted,
             (Some(_), _) => self.noted,
+            _ if replica.health().is_err() => State::Linked,
             (_, State::Young(youth)) if now < self.renew_at && youth.is_cut_off == is_cut_off => self.noted,
             _ => match tenures.ages(now) {
                 ages if is_in_field && ages.with_core < config.due() => {
@@ -163,7 +168,9 @@ impl Darkness {
             },
         };
         let note = || vec![Note { name: NOTE.into(), value: Some(state.note().into()) }];
-        if state != self.noted && replica.put_notes(note()).is_ok() {
+        // A full disk takes only the note that ends any grace, and so takes it once.
+        let put = if state == State::Linked { Replica::put_notes_in_reserve } else { Replica::put_notes };
+        if state != self.noted && put(replica, note()).is_ok() {
             (self.noted, self.renew_at) = (state, now + config.round());
         }
         // Idle neighbours need theirs most, since they would wait for each other's word after a start.

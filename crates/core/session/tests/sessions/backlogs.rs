@@ -202,20 +202,27 @@ fn a_move_hands_over_the_keys_that_were_read_ahead_of_a_ship_that_has_gone_dark(
     }
 }
 
-/// A known bug: a full disk cannot merge them.
 #[test]
-#[should_panic(expected = "the cell has shown this key")]
-fn a_disk_that_fills_during_a_move_hands_over_the_keys_that_were_read_ahead() {
-    let mut world = World::meshed(2);
-    let homes @ [old, _] = world.homes("{own}k");
-    world.return_with("SET {own}k new");
-    assert_eq!(world.run_at(old, "MESH READS STRICT; GET {own}k"), "OK; new");
-    world.cut(FIELD, &CORES);
-    world.command(Change::Move { slot: world.slot_of("{own}k"), from: old.into(), to: core_besides(homes).into() });
-    world.pass(STEP * 10);
-    world.fill_disk(old);
-    world.pass(Duration::from_secs(40));
-    // The first request finds out what is lost.
-    world.run_at(old, "GET {own}k");
-    assert_eq!(world.run_at(old, "GET {own}k"), "new", "the cell has shown this key");
+fn a_full_disk_hands_over_the_keys_that_were_read_ahead_in_a_move_or_when_their_ship_has_gone() {
+    // More keys than one round gives away.
+    let keys = Vec::from_iter((0..300).map(|number| format!("{{own}}k{number}")));
+    let (all, with_values) = (keys.join(" "), keys.join(" new ") + " new");
+    for moves in [true, false] {
+        let mut world = World::meshed(2);
+        let homes @ [old, _] = world.homes("{own}k");
+        world.return_with(&format!("MSET {with_values}"));
+        assert_eq!(world.run_at(old, &format!("MESH READS STRICT; EXISTS {all}")), "OK; 300");
+        world.cut(FIELD, &CORES);
+        let (slot, new) = (world.slot_of("{own}k"), core_besides(homes));
+        moves.then(|| world.command(Change::Move { slot, from: old.into(), to: new.into() }));
+        world.pass(STEP * 10);
+        world.fill_disk(old);
+        world.pass(Duration::from_secs(40));
+        // The first request finds out what is lost.
+        world.run_at(old, "GET {own}k0");
+        for cell in [old, new, homes[1]] {
+            assert_eq!(world.run_at(cell, &format!("EXISTS {all}")), "300", "{old} has shown these keys");
+        }
+        assert_eq!(world.run_at(new, "GET {own}k0"), "new");
+    }
 }

@@ -7,7 +7,7 @@ use cellmesh_ahead::{Config, Freshness, Mode};
 use cellmesh_crdt::{Blob, Spans, without};
 use cellmesh_replica::Note;
 use cellmesh_replica::memory::{Fault, MemoryDisk};
-use cellmesh_sim::SimLane;
+use cellmesh_sim::{SimLane, TaskKind};
 
 use crate::ahead::{FAR, HOME, SHIP, SHORT_HISTORY, add_camp, late, late_keys, read_in, ship_just_linked};
 use crate::bounds::overdue;
@@ -360,6 +360,34 @@ fn nor_does_a_note_that_a_failed_disk_could_not_renew() {
     net.connect(SHIP, HOME);
     net.run(seconds(1));
     assert_never_old(&mut net, Mode::Merged, &[HOME, FAR], &key, seconds(2));
+}
+
+#[test]
+fn nor_does_a_note_of_darkness_on_a_disk_that_was_full_when_the_link_came_back() {
+    // With no reserve the note stays, and the disk is still full after the restart.
+    for has_reserve in [true, false] {
+        let [key] = late();
+        let mut net = calm(&key);
+        net.cut(SHIP, HOME);
+        net.set(HOME, &key, b"new");
+        net.run(seconds(30));
+        net.cells[SHIP].set_fault(Fault::Full);
+        assert!(net.cells[SHIP].replica.prepare_log().is_err());
+        net.hold(SHIP, TaskKind::WriteLog, !has_reserve);
+        net.connect(SHIP, HOME);
+        net.run(seconds(65));
+        net.cut(SHIP, HOME);
+        net.crash(SHIP);
+        has_reserve.then(|| net.cells[SHIP].set_fault(Fault::None));
+        net.restart(SHIP, net.cells[SHIP].disk.clone());
+        assert_eq!(net.cells[SHIP].replica.prepare_log().is_ok(), has_reserve);
+        net.hold(SHIP, TaskKind::WriteLog, false);
+        net.connect(SHIP, HOME);
+        let until = net.now + seconds(100);
+        net.hold_back(HOME, SHIP, &[SimLane::SyncBulk], until);
+        net.tick();
+        assert_never_old(&mut net, Mode::Merged, &[SHIP], &key, seconds(3));
+    }
 }
 
 #[test]

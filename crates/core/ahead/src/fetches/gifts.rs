@@ -1,0 +1,77 @@
+//! Fetched keys that a cell hands to a home as they are, since they must be merged and its own disk cannot do that.
+
+use cellmesh_crdt::{Border, KEY_BYTES_MAX, Now, Position, Vector, probe};
+use cellmesh_sync::Malformed;
+use cellmesh_sync::fetch::{self, Carried, Receipts};
+
+use super::{Note, Said};
+use crate::overlay::{Fetched, bare};
+use crate::{Neighbor, ReadAhead};
+
+/// The keys of one round on one link.
+const KEYS_MAX: usize = 256;
+
+/// The most that one key's receipts may take.
+const RECEIPT_BYTES_MAX: usize = 1 << 20;
+
+/// One link's gifts, both ways.
+#[derive(Default)]
+pub(crate) struct Gifts {
+    unanswered: usize,
+    /// They may leave once the log has the keys.
+    pub(super) answers: Vec<Said>,
+}
+
+impl Gifts {
+    /// The next round, of about this many bytes, once the peer has answered the last.
+    pub fn give(&mut self, mut room_bytes: usize, to: &Neighbor, ahead: &ReadAhead) -> Vec<Said> {
+        let (replica, mut gifts) = (&ahead.overlay.replica, Vec::new());
+        if self.unanswered > 0 || !(to.link.is_uplink() || to.link.is_in_core()) {
+            return gifts;
+        }
+        for key in ahead.overlay.unmergeable(|| to.link.shared(), KEYS_MAX) {
+            let Some(frame) = ahead.overlay.saved_state(&key).filter(|_| room_bytes > 0) else { continue };
+            let Some(receipts) = fetch::receipts(&frame, to.link, RECEIPT_BYTES_MAX, replica) else { continue };
+            probe!("ahead: a fetched key was given away");
+            replica.note_sent([(&frame.span, &frame.upto)]);
+            let gift = Said { note: Note::Gift(receipts), frame };
+            room_bytes = room_bytes.saturating_sub(gift.wire_bytes());
+            gifts.push(gift);
+        }
+        self.unanswered = gifts.len();
+        gifts
+    }
+
+    /// Merges a gift if it can, and says what this cell then knows of the key.
+    pub(super) fn take(
+        &mut self,
+        (Carried { key, base, upto, units, closings }, receipts): (Carried, Receipts),
+        from: &Neighbor,
+        ahead: &ReadAhead,
+        now: Now,
+    ) -> Result<(), Malformed> {
+        let (position, replica) = (Position::of(&key), &ahead.overlay.replica);
+        if !base.is_empty() || receipts.iter().any(|it| it.position != position) || self.answers.len() >= KEYS_MAX {
+            return Err(Malformed::new("a gift is not one whole key, or comes out of turn"));
+        }
+        let span = Border::around_key(position, &key);
+        let is_welcome = from.link.syncs(&span) && (from.link.is_in_core() || key.len() <= KEY_BYTES_MAX);
+        if is_welcome
+            && replica.add_closings(&closings).is_ok()
+            && fetch::save_receipts(receipts, from.link, replica, now)
+        {
+            // What the disk refuses comes again.
+            let _ = ahead.overlay.merge_gift(&Fetched::new(key.clone(), base, upto, units), from.link.source(), now);
+        }
+        let known = if is_welcome { replica.latest(&span).0.least(&span) } else { Vector::default() };
+        self.answers.push(Said { note: Note::Taken, frame: bare(key, known) });
+        Ok(())
+    }
+
+    pub(super) fn handle_answer(&mut self, Carried { key, upto, .. }: Carried, ahead: &ReadAhead) {
+        if self.unanswered > 0 {
+            self.unanswered -= 1;
+            ahead.overlay.note_given(&key, &upto);
+        }
+    }
+}
