@@ -1,17 +1,27 @@
-# storage-10: `DEL` of many counters overruns memory (open)
+# storage-10: `DEL` of many counters overran memory
 
 **Found by** the list of known bugs of 0.3.0.
 
-**How it shows.** With 256 MiB, 2 million counters take 1,185 MiB in `DEL`, and as much at the start after a kill.
+**How it showed.** With 256 MiB, 2 million counters took 1,185 MiB in `DEL`, and as much at the start after a kill. `DEL` of 400,000 once got `UNCERTAIN`, since its
+entry was not saved in time. By the code, an entry of over 4 GiB aborted the cell (S7).
 
-**Cause.** Each counter leaves a stub, and all go into one log entry. A deletion is never refused.
+**Cause.** Each counter leaves a stub, and a cut on each other actor's run. All went into one log entry, and a deletion was never refused.
 
-**Considered, not built.** A deadline in the past is worked off in steps, but a concurrent `EXPIRE` or `PERSIST` overrules it, and the deleted
-data would come back. That trades a crash for a wrong answer. Several entries would let a crash leave half a deletion. It needs a new
-kind of record that ends writes for good, and that later writes to the key leave for the keeper. That was not reached.
+**Fix.** Beyond `deletion_bytes_max` a deletion writes one *erasure*, which names the deleted writes. `types/src/erasure` shows the key without them, sweeps a member before it is
+written, and gives the keeper the rest in steps. A run that goes on elsewhere needs the total that was deleted, so the command is first put off while each other actor's
+run gets a *pledge*: a cut that counts only under an erasure. Pledges change no answer, so a crash between them leaves the key whole.
+A command whose changes would take over 2 GiB of the log is undone.
 
-**Test.** `growth::deleting_very_many_counters_stays_within_memory` is expected to fail, and the run fails if the bug does not show. On an overloaded machine its load
-can be refused first, by [guards-15](guards-15-a-held-write-is-too-far-behind.md). So it accepts that one refusal too, and sends nothing twice. `PEXPIRE key 1` is the way round.
+| not built | fault |
+| --- | --- |
+| a deadline in the past | A concurrent `EXPIRE` or `PERSIST` overrules it. It also marks each other actor's run in one write. |
+| deleting in several entries | A crash or a move leaves half a deletion, and a transaction cannot do it. |
+| an erasure with no pledges | A merge can replace a run before it is swept. `DEL` ‖ `INCRBY 3` on 10 then gives 13. |
 
-**It can also be late.** In one run of the tests, `DEL` of 400,000 counters got `UNCERTAIN`, since it was not saved within the deadline. That was not traced.
-`growth::a_key_can_be_deleted_however_many_counters_it_has` is expected to fail now and then with that one reply, and then still checks that the key is deleted and takes a write.
+**Tests.** `growth::deleting_very_many_counters_stays_within_memory` has a dark ship, a kill and a concurrent increment. `growth::a_key_can_be_deleted_however_many_counters_it_has`
+accepts no `UNCERTAIN` any more. `erasures::an_erasure_merges_as_a_plain_deletion_does` plays random histories with rounds and deadlines both ways.
+The replica's `room::not_even_a_deletion_may_pass_what_a_log_entry_holds` has the bound.
+
+**Cost.** The store, courier files and links have a new version. Pledges take about as long as the old deletion did, and the first `DEL` gets `BEHIND` if they outlast its deadline.
+The space is freed only after the keeper has heard of the erasure, and until then the key has no stored index. Of a key that is still arriving, the members that are ahead of the rest are removed
+one by one, and get `OOM` if they do not fit.

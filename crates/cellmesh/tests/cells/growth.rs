@@ -4,10 +4,10 @@ use std::fs;
 use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
-use cellmesh_harness::{CellPlan, Cluster, ClusterPlan, Cut, Reply, command, may_fail};
+use cellmesh_harness::{CellPlan, Cluster, ClusterPlan, Cut, Reply, command};
 use tokio::process::Command;
 
-use crate::data::{STORE_STALLED, noise, run_all};
+use crate::data::{noise, run_all};
 use crate::{output_of, plan, start};
 
 /// The processor time that a cell has used, in ticks. Unlike elapsed time, it hardly depends on how busy the machine is.
@@ -182,13 +182,7 @@ async fn commands_that_would_not_fit_in_memory_are_refused_and_change_nothing() 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_key_can_be_deleted_however_many_counters_it_has() -> Result<()> {
     let cluster = with_many_counters(None).await?;
-    let reply = cluster.run("core-1", "DEL {a}tally").await;
-    let is_late = reply.is_err();
-    // A known bug, which shows only now and then: see `journal/bugs/storage-10-deleting-counters.md`.
-    may_fail("UNCERTAIN the cell's disk has not saved the write in time", reply.map(|reply| assert_eq!(reply, "1")))?;
-    if is_late {
-        cluster.wait_for_reply("core-1", "EXISTS {a}tally", "0").await?;
-    }
+    assert_eq!(cluster.run("core-1", "DEL {a}tally").await?, "1");
     cluster.run("core-1", "HINCRBY {a}tally 7 2").await?;
     cluster.wait_for_reply_everywhere("HGETALL {a}tally", "[7, 2]").await
 }
@@ -289,24 +283,22 @@ async fn no_path_takes_a_cell_far_past_its_memory() -> Result<()> {
     Ok(())
 }
 
-/// A known bug that must show, unless a stalled store refuses a write first: see
-/// `journal/bugs/storage-10-deleting-counters.md`.
 #[tokio::test(flavor = "multi_thread")]
 async fn deleting_very_many_counters_stays_within_memory() -> Result<()> {
-    const FAILURE: &str = "the deletion took the cell past its memory";
-    let serve_arguments = vec!["--threads=2".into(), "--memory=128MiB".into()];
-    let cluster = Cluster::start(ClusterPlan { serve_arguments, ..plan(1, 0) }).await?;
-    let delete = async {
-        run_all(&cluster, "core-1", (0..400_000).map(|field| command!["HINCRBY", "tally", field, 1])).await?;
-        let reply = cluster.connect("core-1").await?.show("DEL tally").await?;
-        ensure!(reply == "1" || reply.starts_with("UNCERTAIN"), "{reply}");
-        let peak = peak_mebibytes(&cluster, "core-1")?;
-        ensure!(peak < 128 + 64, "{FAILURE}, to {peak} MiB");
-        Ok(())
-    };
-    let outcome = delete.await;
-    ensure!(outcome.is_err(), "the known bug did not show");
-    may_fail(FAILURE, may_fail(STORE_STALLED, outcome))
+    let cluster = with_many_counters(Some("10s".into())).await?;
+    cluster.wait_for_reply("field-1", "HLEN {a}tally", "400000").await?;
+    cluster.relay.isolate("field-1", Cut::Reset);
+    // The counters are another cell's, so each needs a pledge first. That may outlast the deadline, so it is sent again.
+    cluster.wait_for_reply("field-1", "DEL {a}tally", "0").await?;
+    cluster.run("core-1", "HINCRBY {a}tally 7 3").await?;
+    check_peaks(&cluster)?;
+    cluster.kill("field-1").await?;
+    cluster.serve("field-1").await?;
+    cluster.wait_for_reply("field-1", "EXISTS {a}tally", "0").await?;
+    assert_eq!(cluster.run("field-1", "HINCRBY {a}tally 8 2").await?, "2");
+    cluster.relay.heal();
+    cluster.wait_for_reply_everywhere("HGETALL {a}tally", "[7, 3, 8, 2]").await?;
+    check_peaks(&cluster)
 }
 
 #[tokio::test(flavor = "multi_thread")]

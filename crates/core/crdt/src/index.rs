@@ -31,6 +31,9 @@ pub trait Index {
     /// The highest numbered dot of each actor that the key has held since it got its index.
     fn writers(&self) -> Vector;
 
+    /// Whether the present command has changed the key, so that it may hold pending dots as well.
+    fn is_changed(&self) -> bool;
+
     /// How many entries sort before these bytes.
     fn rank(&mut self, entry: &[u8]) -> usize;
 

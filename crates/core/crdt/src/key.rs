@@ -11,6 +11,9 @@ pub const NAME_BYTES: usize = 16;
 /// The length of the longest key that can be made.
 pub const KEY_BYTES_MAX: usize = 64 << 10;
 
+/// A small write to one key, which starts at a unit's name and returns where the next starts. The first name is empty.
+pub type Step = fn(&mut dyn Key, &[u8]) -> Option<Blob>;
+
 /// One key, locked for one command or transaction.
 ///
 /// A command cannot take a write back, so it checks its input before its first. Only the replica can: a write or a
@@ -60,6 +63,16 @@ pub trait Key {
 
     /// Says whether the command is deleting this key. It is given the room that this takes, even if there is none.
     fn set_deleting(&mut self, _is_deleting: bool) {}
+
+    /// Whether the command's deletions may change so many more items, with these bytes of names and payloads in all.
+    fn has_room_to_delete(&self, _count: usize, _bytes: usize) -> bool {
+        true
+    }
+
+    /// Has the command undone at its end, to be tried again after these steps. Returns false if that cannot be done.
+    fn put_off(&mut self, _step: Step) -> bool {
+        false
+    }
 
     /// The actor that writes.
     fn actor(&self) -> Actor;

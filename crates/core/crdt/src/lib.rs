@@ -28,7 +28,7 @@ pub use frame::{Frame, Reach};
 pub use gathered::Gathered;
 pub use index::{Derive, Derived, Index, TALLIES};
 pub use item::{KeyDelta, Part, Unit, Version, Versions, compare_names};
-pub use key::{KEY_BYTES_MAX, Key, Memo, NAME_BYTES};
+pub use key::{KEY_BYTES_MAX, Key, Memo, NAME_BYTES, Step};
 pub use knowledge::Knowledge;
 pub use packed::Packed;
 pub use removal::{Removal, Removals};

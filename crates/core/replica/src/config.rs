@@ -14,6 +14,10 @@ pub struct Config {
     pub cache_bytes: usize,
     /// What large commands and clients' buffers may take together, while the cache gives way.
     pub room_bytes: usize,
+    /// How much of that a command may take to delete keys item by item.
+    pub deletion_bytes_max: usize,
+    /// No write's changes may take more of the log. An entry's length must fit in 32 bits, with its notes.
+    pub entry_bytes_max: usize,
     /// No write may make a value larger than this, since each replica must hold all of it in memory.
     pub value_bytes_max: usize,
     /// No write may add a member with a longer name. The store keeps names in memory, outside any budget.
@@ -82,6 +86,8 @@ impl Config {
             shards: 1024,
             cache_bytes: bytes / 16 * 9,
             room_bytes: (bytes / 2 * 3).max(32 * MIB),
+            deletion_bytes_max: (bytes / 2).clamp(8 * MIB, 128 * MIB),
+            entry_bytes_max: 2048 * MIB,
             value_bytes_max: 512 * MIB,
             name_bytes_max: 64 * KIB,
             // A key is stored once for each epoch, so longer ones cost far less. A small cell has no room for their batches.

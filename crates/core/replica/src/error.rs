@@ -73,6 +73,9 @@ pub enum Refusal {
     /// The write was undone, because a value would have grown past this many bytes.
     #[error("the value would be larger than the limit of {0} bytes, so nothing was written")]
     ValueTooLarge(usize),
+    /// The write was undone, because it would have taken more than this many bytes of the log.
+    #[error("the command would change more than the limit of {0} bytes at once, so nothing was written")]
+    WriteTooLarge(usize),
     /// The write was undone, because it added a unit whose name has more than this many bytes.
     #[error("a member, a field or an edge's nodes would be longer than the limit of {0} bytes, so nothing was written")]
     NameTooLong(usize),
@@ -97,7 +100,9 @@ impl Refusal {
             Self::DiskFull | Self::Stopped(_) => Some(format!("MISCONF {self}")),
             Self::TooSlow(_) => Some(format!("EXECABORT {self}")),
             Self::NoRoom => Some(format!("OOM {self}")),
-            Self::ValueTooLarge(_) | Self::NameTooLong(_) | Self::ReceiptTooLarge(_) => Some(format!("ERR {self}")),
+            Self::ValueTooLarge(_) | Self::WriteTooLarge(_) | Self::NameTooLong(_) | Self::ReceiptTooLarge(_) => {
+                Some(format!("ERR {self}"))
+            }
         }
     }
 }

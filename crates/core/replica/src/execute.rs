@@ -62,10 +62,17 @@ impl Replica {
     ) -> Result<Executed<R>, Refusal> {
         self.cache.set_second(now.uptime.as_secs() as u32);
         // The entry's steps are announced only now that the keys are unlocked.
-        let (mut executed, _appended) = match keys {
-            [key] => self.execute_on_one(key, access, now, command),
-            _ => self.execute_on_many(keys, access, now, command),
-        }?;
+        let allowance = self.allowance(access);
+        let outcome = match keys {
+            [key] => self.execute_on_one(key, (access, &allowance), now, command),
+            _ => self.execute_on_many(keys, (access, &allowance), now, command),
+        };
+        if outcome.is_err() {
+            let unready = allowance.take_unready();
+            drop(allowance);
+            self.make_ready(unready, now)?;
+        }
+        let (mut executed, _appended) = outcome?;
         if planted::on(Bug::ReplyBeforeSync) {
             executed.lsn = Lsn::default();
         }
@@ -81,7 +88,7 @@ impl Replica {
     fn execute_on_one<R>(
         &self,
         key: &[u8],
-        access: Access,
+        (access, allowance): (Access, &Allowance),
         now: Now,
         command: impl FnOnce(&mut [&mut dyn Key], &mut Notes) -> R,
     ) -> Outcome<'_, R> {
@@ -95,11 +102,10 @@ impl Replica {
         self.admit(access)?;
         let (entry, ledger) =
             shard.open(&self.cache, position, key, None).map_err(|error| self.health.read_failed(error))?;
-        let allowance = self.allowance(access);
-        let mut open = [OpenKey::new((self, &allowance), entry, served, ledger.epoch, now)];
+        let mut open = [OpenKey::new((self, allowance), entry, served, ledger.epoch, now)];
         let mut notes = Notes::new(self);
         let value = allowance.run(|| command(&mut [&mut open[0]], &mut notes));
-        let outcome = self.finish(&mut open, notes, (value, &allowance));
+        let outcome = self.finish(&mut open, notes, (value, allowance));
         ledger.account(open[0].entry);
         outcome
     }
@@ -107,7 +113,7 @@ impl Replica {
     fn execute_on_many<R>(
         &self,
         keys: &[&[u8]],
-        access: Access,
+        (access, allowance): (Access, &Allowance),
         now: Now,
         command: impl FnOnce(&mut [&mut dyn Key], &mut Notes) -> R,
     ) -> Outcome<'_, R> {
@@ -135,16 +141,15 @@ impl Replica {
         let mut entries: Vec<_> = taken.try_collect().map_err(|error| self.health.read_failed(error))?;
         let epoch = positions.first().map_or(0, |&position| shards.shard(position).ledger.epoch);
 
-        let allowance = self.allowance(access);
         let open = entries.iter_mut().zip(served).map(|((entry, residence), served)| {
-            let mut key = OpenKey::new((self, &allowance), entry, served, epoch, now);
+            let mut key = OpenKey::new((self, allowance), entry, served, epoch, now);
             key.residence = *residence;
             key
         });
         let (mut open, mut notes) = (open.collect_vec(), Notes::new(self));
         let mut keys = open.iter_mut().map(|key| key as &mut dyn Key).collect_vec();
         let value = allowance.run(|| command(&mut keys, &mut notes));
-        let outcome = self.finish(&mut open, notes, (value, &allowance));
+        let outcome = self.finish(&mut open, notes, (value, allowance));
         let stays = open.into_iter().map(|key| key.residence == Residence::Cached || key.entry.unwritten).collect_vec();
         for ((entry, _), _) in entries.into_iter().zip(stays).filter(|(_, stays)| *stays) {
             shards.shard(entry.position).put_back(entry);
@@ -173,7 +178,7 @@ impl Replica {
         (value, allowance): (Result<R, Refusal>, &Allowance),
     ) -> Outcome<'_, R> {
         let bytes_max = self.config.value_bytes_max;
-        let value = value.and_then(|value| {
+        let value = if allowance.is_put_off() { Err(Refusal::Busy) } else { value }.and_then(|value| {
             open.iter_mut().for_each(OpenKey::catch_up);
             let is_too_large = open.iter().any(|key| key.has_grown_past(bytes_max));
             if is_too_large {

@@ -2,12 +2,15 @@
 //!
 //! A write is saved whole or not at all, so all of it is in memory at once, and so is a reply. A command that needs more
 //! than there is room for is abandoned: its stack is unwound, and its keys are [restored](crate::undo).
-//! Deleting a key is the exception, since a user must be able to get rid of whatever the cell let grow.
+//! Deleting a key is the exception, since a user must be able to get rid of whatever the cell let grow. It asks how much
+//! it may change, and has other ways beyond that.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
-use crate::{Event, Notes, Refusal, Replica};
+use cellmesh_crdt::{Blob, Now, Step};
+
+use crate::{Access, Event, Notes, Refusal, Replica};
 
 /// What a changed item takes until the store has it, beside its names and payload: in the cache, in history, in the
 /// store's batch and in the journals.
@@ -16,6 +19,10 @@ const CHANGE_BYTES: usize = 416;
 const CHANGE_COPIES: usize = 5;
 /// A command takes room in steps of this part of it. The first is free, so an ordinary command is never refused.
 const STEPS: usize = 64;
+/// A deletion may always change this many items, which is about what its key's place in the request takes anyway.
+const FREE_DELETIONS: usize = 8;
+/// The most that a version and the lengths around it take in the log, beside names and payload.
+pub(crate) const VERSION_BYTES: usize = 80;
 
 /// What one command has taken.
 pub(crate) struct Allowance<'a> {
@@ -29,6 +36,10 @@ pub(crate) struct Allowance<'a> {
     deletion_bytes: Cell<usize>,
     /// How much of it is for changed items.
     change_bytes: Cell<usize>,
+    /// An upper bound on what its keys take in its log entry.
+    logged_bytes: Cell<usize>,
+    /// The keys that must take steps before it can run.
+    unready: RefCell<Vec<(Blob, Step)>>,
 }
 
 /// What an abandoned command unwinds with.
@@ -49,7 +60,51 @@ impl Notes<'_> {
 impl<'a> Allowance<'a> {
     pub fn new(replica: &'a Replica, room_bytes: usize) -> Self {
         let (needed_bytes, taken_bytes, is_deleting, deletion_bytes, change_bytes) = Default::default();
-        Self { replica, room_bytes, needed_bytes, taken_bytes, is_deleting, deletion_bytes, change_bytes }
+        let (logged_bytes, unready) = Default::default();
+        Self {
+            replica,
+            room_bytes,
+            needed_bytes,
+            taken_bytes,
+            is_deleting,
+            deletion_bytes,
+            change_bytes,
+            logged_bytes,
+            unready,
+        }
+    }
+
+    pub fn has_room_to_delete(&self, count: usize, bytes: usize) -> bool {
+        let needed_bytes = self.deletion_bytes.get() + count * CHANGE_BYTES + CHANGE_COPIES * bytes;
+        let is_small = count <= FREE_DELETIONS && self.deletion_bytes.get() <= self.room_bytes;
+        count == 0
+            || is_small
+            || self.room_bytes == usize::MAX
+            || needed_bytes <= self.replica.config.deletion_bytes_max
+    }
+
+    pub fn put_off(&self, key: Blob, step: Step) {
+        self.unready.borrow_mut().push((key, step));
+    }
+
+    #[inline]
+    pub fn is_put_off(&self) -> bool {
+        !self.unready.borrow().is_empty()
+    }
+
+    /// The keys for which the command was put off, with their steps.
+    #[inline]
+    pub fn take_unready(&self) -> Vec<(Blob, Step)> {
+        self.unready.take()
+    }
+
+    /// Returns only if the command's log entry can hold so many more bytes.
+    #[inline]
+    pub fn log(&self, bytes: usize) {
+        self.logged_bytes.set(self.logged_bytes.get() + bytes);
+        if self.logged_bytes.get() > self.replica.config.entry_bytes_max {
+            abandon(Refusal::WriteTooLarge(self.replica.config.entry_bytes_max));
+        }
     }
 
     pub fn set_deleting(&self, is_deleting: bool) {
@@ -81,6 +136,7 @@ impl<'a> Allowance<'a> {
     /// Returns only if there is room for a change with this many bytes of names and payload.
     #[inline]
     pub fn take_change(&self, bytes: usize) {
+        self.log(VERSION_BYTES + bytes);
         let bytes = CHANGE_BYTES + CHANGE_COPIES * bytes;
         self.change_bytes.set(self.change_bytes.get() + bytes);
         self.wait_for_large_write();
@@ -139,6 +195,22 @@ impl Drop for Allowance<'_> {
 }
 
 impl Replica {
+    /// Takes the steps for which a command was put off. Each is a write of its own, and none outruns the store.
+    #[cold]
+    pub(crate) fn make_ready(&self, unready: Vec<(Blob, Step)>, now: Now) -> Result<(), Refusal> {
+        for (key, step) in unready {
+            let mut next = Some(Blob::default());
+            while let Some(from) = &next {
+                match self.execute(&[&key], Access::Upkeep, now, |keys, _| step(keys[0], from)) {
+                    Ok(executed) => next = executed.value,
+                    Err(Refusal::Busy) if self.write_back()? => {}
+                    Err(refusal) => return Err(refusal),
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Says that a client's buffers have gone from one size to another. The cache and large commands get that much less.
     pub fn note_buffers(&self, earlier_bytes: usize, bytes: usize) {
         self.lend(earlier_bytes, bytes);

@@ -7,6 +7,7 @@ use std::rc::Rc;
 
 use cellmesh_crdt::{Actor, Blob, Closing, Closings, Key, Memo, NAME_BYTES, Unit, Vector, Version};
 
+use crate::erasure::{self, Screened};
 use crate::expiry::{self, EXPIRY_UNIT, Expiry, Origin, Survivors};
 use crate::failure::{Failure, Outcome};
 use crate::kind::{Kind, Tags, for_each_unit, member_of};
@@ -14,7 +15,7 @@ use crate::{index, json, removal, value};
 
 /// A locked key behind the rules of type and expiry.
 pub(crate) struct Entry<'a> {
-    stored: &'a mut dyn Key,
+    stored: Screened<'a>,
     /// What reads see, if some of the stored key has expired.
     survivors: Option<Box<Survivors>>,
     tags: Tags,
@@ -32,9 +33,10 @@ impl<'a> Entry<'a> {
     /// Runs one command's work on a key.
     pub(crate) fn with<T>(stored: &'a mut dyn Key, work: impl FnOnce(&mut Self) -> T) -> T {
         let (mut tags, closings) = (index::tags(stored), stored.closings());
-        let mut survivors = tags.has_expiry().then(|| Survivors::take(stored)).flatten();
+        let mut stored = Screened::with_tags(stored, tags);
+        let mut survivors = tags.has_expiry().then(|| Survivors::take(&mut stored)).flatten();
         if let Some(survivors) = &mut survivors {
-            tags = Tags::read(survivors.shown(stored));
+            tags = Tags::read(survivors.shown(&mut stored));
         }
         let mut entry = Self {
             stored,
@@ -75,7 +77,7 @@ impl<'a> Entry<'a> {
 
     /// Interprets one unit, if it is there.
     pub(crate) fn read<T>(&mut self, name: &[u8], read: impl FnOnce(&Unit, &[Closing]) -> Option<T>) -> Option<T> {
-        read(expiry::shown(self.stored, &mut self.survivors).unit(name)?, &self.closings)
+        read(expiry::shown(&mut self.stored, &mut self.survivors).unit(name)?, &self.closings)
     }
 
     /// Whether reads see a copy, which must follow each write.
@@ -139,7 +141,7 @@ impl<'a> Entry<'a> {
 
     /// The units that reads see, for use with [`crate::index`]. Nothing may be written through it.
     pub(crate) fn shown(&mut self) -> &mut dyn Key {
-        expiry::shown(self.stored, &mut self.survivors)
+        expiry::shown(&mut self.stored, &mut self.survivors)
     }
 
     /// Removes the key in every type, with its expiry, and says whether it existed.
@@ -147,11 +149,19 @@ impl<'a> Entry<'a> {
         let existed = self.exists();
         if existed || self.tags.has_expiry() || self.survivors.is_some() {
             self.set_deleting(true);
+            if self.survivors.is_some() {
+                let tags = index::tags(&mut self.stored);
+                // An erasure takes what has expired as well.
+                if erasure::is_needed(&mut self.stored, tags) {
+                    self.begin_write();
+                    (self.survivors, self.tags) = (None, tags);
+                }
+            }
             self.delete_ended();
             self.begin_write();
-            removal::remove_key(self.stored, self.tags);
+            removal::remove_key(&mut self.stored, self.tags);
             self.set_deleting(false);
-            (self.tags, self.expiry, self.has_removed) = (index::tags(self.stored), None, false);
+            (self.tags, self.expiry, self.has_removed) = (index::tags(&mut self.stored), None, false);
         }
         existed
     }
@@ -170,14 +180,15 @@ impl<'a> Entry<'a> {
                 self.set_deadline(deadline_ms);
             }
         } else if !keeps_deadline {
-            expiry::leaving_traces(self.stored, expiry::remove_deadlines);
+            expiry::leaving_traces(&mut self.stored, expiry::remove_deadlines);
             self.expiry = None;
         }
     }
 
     /// When the key expires, unless it never does.
     pub(crate) fn deadline_ms(&mut self) -> Option<u64> {
-        (self.tags.has_expiry() && !self.is_stock()).then(|| expiry::end_of_key_ms(self.stored, &mut self.survivors))?
+        (self.tags.has_expiry() && !self.is_stock())
+            .then(|| expiry::end_of_key_ms(&mut self.stored, &mut self.survivors))?
     }
 
     /// Gives the key this life, whatever it had. `None` is `PERSIST`.
@@ -187,7 +198,7 @@ impl<'a> Entry<'a> {
 
     /// What a deadline needs of the key that its value replaces, to be read before that.
     pub(crate) fn origin(&mut self) -> Origin {
-        if self.exists() { expiry::origin(self.stored, &mut self.survivors) } else { Origin::NEW }
+        if self.exists() { expiry::origin(&mut self.stored, &mut self.survivors) } else { Origin::NEW }
     }
 
     /// Sets the deadline of a value that has replaced a key with this origin.
@@ -195,7 +206,7 @@ impl<'a> Entry<'a> {
         self.begin_write();
         let clock_ms = self.clock_ms();
         let deadline_ms = deadline_ms.map(|deadline| if deadline <= clock_ms { expiry::LONG_AGO_MS } else { deadline });
-        expiry::set_deadline(self.stored, &mut self.survivors, origin, deadline_ms);
+        expiry::set_deadline(&mut self.stored, &mut self.survivors, origin, deadline_ms);
         self.tags.add(EXPIRY_UNIT);
         self.expiry = None;
     }
@@ -206,22 +217,22 @@ impl<'a> Entry<'a> {
             return;
         }
         if self.tags.has_collection() {
-            index::note_vacancy(self.stored);
+            index::note_vacancy(&mut self.stored);
         }
         if self.tags.has_expiry() || self.survivors.is_some() {
-            self.expiry = Some(Rc::new(expiry::read_for_write(self.stored, &mut self.survivors)));
+            self.expiry = Some(Rc::new(expiry::read_for_write(&mut self.stored, &mut self.survivors)));
         }
     }
 
     /// Deletes what has expired, for a write that replaces the whole key.
     fn delete_ended(&mut self) {
         if self.survivors.take().is_some() {
-            let (expiry, clock_ms) = (expiry::read(self.stored), self.clock_ms());
-            expiry::delete_ended(self.stored, &expiry, clock_ms);
-            self.tags = index::tags(self.stored);
+            let (expiry, clock_ms) = (expiry::read(&mut self.stored), self.clock_ms());
+            expiry::delete_ended(&mut self.stored, &expiry, clock_ms);
+            self.tags = index::tags(&mut self.stored);
             // The command may have removed all that the deadline covered, and is still under it.
             if let Some(before) = &self.expiry {
-                self.expiry = Some(Rc::new(before.read_again(self.stored)));
+                self.expiry = Some(Rc::new(before.read_again(&mut self.stored)));
             } else if std::mem::take(&mut self.is_writing) {
                 self.begin_write();
             }
@@ -232,8 +243,8 @@ impl<'a> Entry<'a> {
     fn overwrite(&mut self, unit: &[u8], place: &[u8]) {
         self.begin_write();
         if let Some(survivors) = &mut self.survivors {
-            let (expiry, clock_ms) = (expiry::read(self.stored), self.stored.clock_ms());
-            expiry::expire_place(self.stored, unit, place, &expiry, clock_ms);
+            let (expiry, clock_ms) = (expiry::read(&mut self.stored), self.stored.clock_ms());
+            expiry::expire_place(&mut self.stored, unit, place, &expiry, clock_ms);
             survivors.note_change(unit);
         }
     }
@@ -241,7 +252,7 @@ impl<'a> Entry<'a> {
     /// Keeps a longer life from bringing back what a document's ended texts have where this part was changed.
     fn hide_ended_texts(&mut self, unit: &[u8], part: &[u8]) {
         if self.survivors.is_some() && unit == [Kind::Document.tag()] {
-            let (expiry, clock_ms) = (expiry::read(self.stored), self.stored.clock_ms());
+            let (expiry, clock_ms) = (expiry::read(&mut self.stored), self.stored.clock_ms());
             let has_ended = |dot| expiry.has_ended(dot, clock_ms);
             if let Some((part, names)) = self.stored.unit(unit).and_then(|it| json::marker_for(it, part, has_ended)) {
                 self.stored.put(unit, &part, 0, names);
@@ -262,7 +273,7 @@ impl<'a> Entry<'a> {
             });
         }
         hidden.iter().for_each(|name| _ = self.remove_unit(name));
-        expiry::leaving_traces(self.stored, expiry::remove_lives);
+        expiry::leaving_traces(&mut self.stored, expiry::remove_lives);
         self.expiry = None;
     }
 
@@ -282,13 +293,13 @@ impl<'a> Entry<'a> {
             self.end_emptied();
         }
         if let Some(expiry) = self.expiry.as_ref().filter(|_| self.has_added) {
-            expiry::claim(self.stored, expiry);
+            expiry::claim(&mut self.stored, expiry);
         }
         if let Some(mut survivors) = self.survivors.take() {
             if self.is_writing {
                 survivors.note_change(EXPIRY_UNIT);
             }
-            index::of(self.stored).survivors = Some(survivors);
+            index::of(&mut self.stored).survivors = Some(survivors);
         }
     }
 }

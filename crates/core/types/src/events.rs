@@ -3,6 +3,7 @@
 use cellmesh_crdt::{KeyDelta, Unit};
 use itertools::Itertools;
 
+use crate::erasure::ERASURE_UNIT;
 use crate::expiry::{DEADLINES, EXPIRY_UNIT};
 use crate::kind::Kind;
 use crate::number::{Item, Role, is_number_part, number_parts};
@@ -50,6 +51,9 @@ fn change(unit: &Unit) -> Option<(&'static str, bool)> {
         // A write under a deadline adds a claim to this unit, which is no event.
         return (!unit.versions(DEADLINES).is_empty()).then_some(("expire", false));
     }
+    if *unit.name == *ERASURE_UNIT {
+        return is_assigned.then_some((DELETED, true));
+    }
     let [assigned, incremented, removed] = names_of(Kind::of(unit)?);
     let has = |role| Item::all(number_parts(unit)).any(|item| item.role == role);
     if is_assigned {
@@ -57,6 +61,7 @@ fn change(unit: &Unit) -> Option<(&'static str, bool)> {
     } else if [Role::Run, Role::Void, Role::Fold].into_iter().any(has) {
         Some((incremented, false))
     } else {
-        (![Role::Anchor, Role::Mark, Role::Notch, Role::Rerun].into_iter().any(has)).then_some((removed, true))
+        (![Role::Anchor, Role::Mark, Role::Notch, Role::Pledge, Role::Rerun].into_iter().any(has))
+            .then_some((removed, true))
     }
 }

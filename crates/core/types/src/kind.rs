@@ -7,6 +7,7 @@ use std::ops::ControlFlow;
 
 use cellmesh_crdt::{Blob, Key, Unit};
 
+use crate::erasure::ERASURE_UNIT;
 use crate::expiry::EXPIRY_UNIT;
 use crate::payload::{self, Buffer};
 
@@ -124,7 +125,9 @@ impl Tags {
         tags
     }
 
+    /// An erasure counts as the expiry, as it does in a stored index.
     pub(crate) fn add(&mut self, unit_name: &[u8]) {
+        let unit_name = if unit_name == ERASURE_UNIT { EXPIRY_UNIT } else { unit_name };
         self.0 |= unit_name.first().and_then(|tag| 1_u8.checked_shl((*tag).into())).unwrap_or(0);
     }
 

@@ -10,6 +10,7 @@ mod commands;
 mod copy;
 mod edge;
 mod entry;
+mod erasure;
 mod events;
 mod expiry;
 mod failure;
@@ -32,6 +33,7 @@ mod value;
 
 pub use command::{Command, KeyNames};
 pub use copy::KeyCopy;
+pub use erasure::{ERASURE_UNIT, pledge_some, sweep_some};
 pub use events::events;
 pub use expiry::{
     EXPIRY_UNIT, LONG_BEFORE, deadline_ms, delete_expired, delete_some_expired, is_ended_by_this_write, key_rests_on,

@@ -21,6 +21,8 @@ pub(crate) struct MemoryKey {
     pub(crate) surroundings: Surroundings,
     /// Ordered by plain bytes, which is how lookups compare.
     units: BTreeMap<Box<[u8]>, Unit>,
+    /// The most items that a deletion may change.
+    pub(crate) deletions_max: usize,
     gathered: Gathered,
     memo: Option<Box<dyn Memo>>,
     /// The unit and part of each item that holds a pending dot.
@@ -33,6 +35,7 @@ impl MemoryKey {
         Self {
             surroundings,
             units: BTreeMap::new(),
+            deletions_max: usize::MAX,
             gathered: Gathered::default(),
             memo: None,
             #[cfg(feature = "testing")]
@@ -134,6 +137,10 @@ impl Key for MemoryKey {
     fn memo(&mut self) -> &mut Option<Box<dyn Memo>> {
         self.catch_up();
         &mut self.memo
+    }
+
+    fn has_room_to_delete(&self, count: usize, _bytes: usize) -> bool {
+        count <= self.deletions_max
     }
 
     fn actor(&self) -> Actor {

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use crate::kind::{Kind, Tags, scan_prefix};
 use crate::memory_key::MemoryKey;
-use crate::{expiry, index, number, payload};
+use crate::{erasure, expiry, index, number, payload};
 
 /// Removes all that this cell sees of a unit.
 pub(crate) fn remove_unit(key: &mut dyn Key, unit_name: &[u8]) {
@@ -33,6 +33,13 @@ pub(crate) fn remove_plain_versions(
 
 /// Removes all that this cell sees of a key, in every type, and its expiry.
 pub(crate) fn remove_key(key: &mut dyn Key, tags: Tags) {
+    match erasure::is_needed(key, tags) {
+        true => erasure::erase(key),
+        false => remove_all_units(key, tags),
+    }
+}
+
+fn remove_all_units(key: &mut dyn Key, tags: Tags) {
     let few_units = match tags.has_collection() {
         true => index::few_occupied(key).map(Into::into).or_else(|| units_cheaper_than_notes(key, tags)),
         false => Some(tags.kinds().map(|kind| Blob::new(&[kind.tag()])).collect())

@@ -26,6 +26,8 @@ pub struct Cell {
     pub closings: Closings,
     /// Its part in stock.
     pub site: Rc<dyn Site>,
+    /// The most items that a deletion may change. A key with more is erased.
+    pub deletions_max: usize,
     /// What it has heard of the keys' deadlines alone.
     known_ahead: Vector,
     hybrid_time_ms: u64,
@@ -54,6 +56,7 @@ impl Cell {
             actor,
             site: Rc::new(Nowhere),
             clock_ms: START_MS,
+            deletions_max: usize::MAX,
             known,
             known_ahead,
             closings,
@@ -141,7 +144,7 @@ impl Cell {
         let (seen, closings) = (self.known.clone(), self.closings.clone());
         let surroundings = Surroundings { actor, seen, closings, clock_ms, hybrid_time_ms, names_made };
         let mut key = self.keys.remove(name).unwrap_or_else(|| MemoryKey::new(surroundings.clone()));
-        key.surroundings = surroundings;
+        (key.surroundings, key.deletions_max) = (surroundings, self.deletions_max);
         key
     }
 }

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use cellmesh_crdt::{Actor, Blob, Border, Closings, Dot, Gathered, Key, KeyDelta, Knowledge, Memo, NAME_BYTES};
+use cellmesh_crdt::{Actor, Blob, Border, Closings, Dot, Gathered, Key, KeyDelta, Knowledge, Memo, NAME_BYTES, Step};
 use cellmesh_crdt::{Part, Reach, Unit, Vector, Version};
 
 use super::Fetched;
@@ -182,6 +182,14 @@ impl Key for View<'_> {
 
     fn set_deleting(&mut self, is_deleting: bool) {
         self.under.set_deleting(is_deleting);
+    }
+
+    fn has_room_to_delete(&self, count: usize, bytes: usize) -> bool {
+        self.under.has_room_to_delete(count, bytes)
+    }
+
+    fn put_off(&mut self, step: Step) -> bool {
+        self.under.put_off(step)
     }
 
     fn actor(&self) -> Actor {

@@ -10,7 +10,8 @@ use cellmesh_crdt::{Blob, Border, Key, Knowledge, Position, Span, Unit, probe};
 use cellmesh_map::Range;
 use cellmesh_replica::{Access, Refusal, Snapshot, StoredUnit};
 use cellmesh_types::{
-    EXPIRY_UNIT, LONG_BEFORE, collect, deadline_ms, delete_expired, delete_some_expired, key_rests_on, rests_on,
+    ERASURE_UNIT, EXPIRY_UNIT, LONG_BEFORE, collect, deadline_ms, delete_expired, delete_some_expired, key_rests_on,
+    rests_on, sweep_some,
 };
 
 use super::absent::Absent;
@@ -70,8 +71,8 @@ pub(super) struct Pass {
     rest: Span,
     /// The last unit of deadlines that was passed, with its key.
     expiry: Option<(Blob, Unit)>,
-    /// The key whose expired members are being deleted in steps, and where the next step starts.
-    next_member: Option<(Blob, Blob)>,
+    /// The deadlines or erasures whose members are being deleted in steps, and where the next step starts.
+    next_member: Option<(Border, Blob)>,
 }
 
 /// When the next step of a pass that writes may run, and that of a survey.
@@ -148,19 +149,18 @@ impl Pass {
                 return ControlFlow::Break(());
             }
             passed += 1;
-            found.extend(
-                (*stored.unit.name == *EXPIRY_UNIT || stored.unit.parts.iter().any(collect::concerns))
-                    .then_some(stored),
-            );
+            let is_of_key = [EXPIRY_UNIT, ERASURE_UNIT].contains(&&*stored.unit.name);
+            found.extend((is_of_key || stored.unit.parts.iter().any(collect::concerns)).then_some(stored));
             ControlFlow::Continue(())
         })?;
         for stored in found {
             self.rest.start = border_before(&stored);
-            match *stored.unit.name == *EXPIRY_UNIT {
-                true => self.visit_deadlines(&snapshot, &stored, local)?,
-                false => self.visit(&snapshot, &stored, local)?,
+            self.next_member.take_if(|(at, _)| *at != self.rest.start);
+            match &*stored.unit.name {
+                EXPIRY_UNIT => self.visit_deadlines(&snapshot, &stored, local)?,
+                ERASURE_UNIT => self.sweep(&stored, local)?,
+                _ => self.visit(&snapshot, &stored, local)?,
             }
-            self.next_member.take_if(|(key, _)| *key != stored.key || *stored.unit.name != *EXPIRY_UNIT);
             if self.next_member.is_some() {
                 self.units += local.config.rounds.units_per_step;
                 return Ok(());
@@ -174,6 +174,7 @@ impl Pass {
 
     fn visit_deadlines(&mut self, snapshot: &Snapshot, stored: &StoredUnit, local: &Local) -> Result<(), Refusal> {
         let expiry = snapshot.load(stored, |_| true)?;
+        let next_member = self.next_member.take();
         let (mut next_ms, horizon_ms) = (deadline_ms(&expiry), local.config.rounds.horizon.as_millis() as u64);
         if let Work::Expire(Settlement { before_ms, exposed }) = &self.work
             && let Some(absent) = &self.absent
@@ -184,8 +185,7 @@ impl Pass {
             let is_exposed = |dot| absent.may_have(dot) || exposed.as_ref().is_some_and(|it| was_passed(it, dot));
             let is_none_exposed = exposed.is_none() && absent.is_empty();
             if is_none_exposed || !rests_on(&expiry, &is_exposed) {
-                let next_member = self.next_member.as_ref().filter(|(key, _)| *key == stored.key);
-                let from = next_member.map_or(&[][..], |(_, member)| member);
+                let from = next_member.as_ref().map_or(&[][..], |(_, member)| member);
                 let written = local.replica.execute(&[&stored.key], Access::Upkeep, local.now, |keys, _| {
                     let (key, mut next) = (&mut *keys[0], None);
                     if is_none_exposed || !key_rests_on(key, &is_exposed) {
@@ -205,7 +205,7 @@ impl Pass {
                     (key.unit(EXPIRY_UNIT).and_then(deadline_ms), next)
                 })?;
                 next_ms = written.value.0;
-                self.next_member = written.value.1.map(|member| (stored.key.clone(), member));
+                self.next_member = written.value.1.map(|member| (border_before(stored), member));
                 if self.next_member.is_some() {
                     return Ok(());
                 }
@@ -219,6 +219,14 @@ impl Pass {
         }
         earliest(&mut self.findings.deadline_ms, next_ms);
         self.expiry = Some((stored.key.clone(), expiry));
+        Ok(())
+    }
+
+    /// No longer life can undo an erasure, so any walk sweeps, and none waits for a dark cell.
+    fn sweep(&mut self, stored: &StoredUnit, local: &Local) -> Result<(), Refusal> {
+        let from = self.next_member.as_ref().map_or(&[][..], |(_, member)| member);
+        let next = write(&stored.key, |key| sweep_some(key, from), local)?;
+        self.next_member = next.map(|member| (border_before(stored), member));
         Ok(())
     }
 

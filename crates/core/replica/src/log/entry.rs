@@ -62,7 +62,7 @@ impl Head {
 pub(crate) const PREFIX_BYTES: usize = 12;
 
 pub(crate) fn frame(sequence: u64, body: &[u8], block: &mut Vec<u8>) {
-    let length = u32::try_from(body.len()).expect("requests and frames are far below 4 GiB");
+    let length = u32::try_from(body.len()).expect("commands and pieces of frames are held to far less than 4 GiB");
     block.extend_from_slice(&sequence.to_le_bytes());
     block.extend_from_slice(&length.to_le_bytes());
     block.extend_from_slice(body);

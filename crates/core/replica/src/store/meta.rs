@@ -8,8 +8,8 @@ use super::{Batch, Rows, Store, Table, malformed, put, take};
 use crate::{Lsn, StorageError};
 
 /// The version of everything in the store: this row, row keys and row values. Version 2 adds shorter forms and
-/// indexes, version 3 the journals, and version 4 notes and parts of keys, so the rows of earlier versions are read as they are.
-const FORMAT_VERSION: u8 = 4;
+/// indexes, version 3 the journals, and versions 4 and 5 notes and parts of keys, so the rows of earlier versions are read as they are.
+const FORMAT_VERSION: u8 = 5;
 
 pub(crate) const ROW_KEY: &[u8] = b"m";
 

@@ -185,3 +185,33 @@ fn a_large_key_gets_its_first_index_within_memory() {
         cell.crash(0, 3 + round);
     }
 }
+
+#[test]
+fn not_even_a_deletion_may_pass_what_a_log_entry_holds() {
+    let cell = Cell::open(MemoryDisk::default(), Config { entry_bytes_max: 20_000, ..tiny() }, 1);
+    let write = |parts: std::ops::Range<u16>, action| {
+        let written = cell.execute(&[b"a"], Access::Write, NOW, |keys, _| {
+            keys[0].set_deleting(true);
+            make(keys, &[(0, 1, parts, action)]);
+        });
+        written.map(drop)
+    };
+    (0..3).for_each(|step| write(step * 100..step * 100 + 100, Action::Put(1)).unwrap());
+    let before = content(&cell);
+    assert_eq!(write(0..300, Action::Remove), Err(Refusal::WriteTooLarge(20_000)));
+    assert_eq!(content(&cell), before);
+}
+
+#[test]
+fn a_command_that_is_put_off_is_undone_and_its_steps_are_taken() {
+    let cell = Cell::new(1);
+    let refused = cell.execute(&[b"a"], Access::Write, NOW, |keys, _| {
+        keys[0].put(b"undone", b"", 0, Blob::default());
+        keys[0].put_off(|key, from| {
+            key.put(&[from.len() as u8], b"", 0, Blob::default());
+            (from.len() < 2).then(|| Blob::fused(from, b"x"))
+        })
+    });
+    assert_eq!(refused.unwrap_err(), Refusal::Busy);
+    assert_eq!(Vec::from_iter(cell.units("a").iter().map(|unit| unit.name[0])), [0, 1, 2]);
+}

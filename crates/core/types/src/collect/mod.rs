@@ -54,7 +54,9 @@ pub fn census(key: &mut dyn Key) -> Census {
         for item in Item::all(number::number_parts(unit)) {
             *match item.role {
                 Role::Run => &mut census.runs,
-                Role::Cut | Role::Mark | Role::Notch | Role::Void | Role::Pairing | Role::Rerun => &mut census.cuts,
+                Role::Cut | Role::Mark | Role::Notch | Role::Void | Role::Pairing | Role::Pledge | Role::Rerun => {
+                    &mut census.cuts
+                }
                 Role::Stub => &mut census.stubs,
                 Role::Anchor => &mut census.anchors,
                 Role::Fold => &mut census.folds,
@@ -116,6 +118,7 @@ fn change(key: &mut dyn Key, unit_name: &[u8], round: u64, make_plan: impl FnOnc
     if key.round() != round {
         return;
     }
+    crate::erasure::sweep_unit(key, unit_name);
     let (closings, expiry, mut plan) = (key.closings(), &expiry::read(key), Plan::default());
     if let Some(unit) = key.unit(unit_name) {
         make_plan(unit, &Setting { closings: &closings, expiry }, &mut plan);

@@ -90,7 +90,7 @@ pub(super) fn collect(unit: &Unit, closings: &[Closing], stable: &Stable, plan: 
             match item.role {
             Role::Run => Run::decode(*item).is_some_and(|run| !live_runs.contains(&run.first)),
             // A run that is younger, or that some replica never saw, may go on somewhere and come back.
-            Role::Cut | Role::Mark | Role::Notch => Cut::decode(*item)
+            Role::Cut | Role::Mark | Role::Notch | Role::Pledge => Cut::decode(*item)
                 .is_some_and(|cut| !live_runs.contains(&cut.run) && cut.round < stable.round && (stable.has)(cut.run)),
             // Every replica has reported since a stable void was made, so an increment that is not here never comes.
             Role::Void | Role::Pairing => Void::decode(item).is_some_and(|void| {

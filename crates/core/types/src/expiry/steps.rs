@@ -5,6 +5,7 @@ use std::ops::ControlFlow;
 use cellmesh_crdt::{Blob, Key};
 
 use super::{EXPIRY_UNIT, deadline_ms, expire_unit, has_passed, read_settled};
+use crate::erasure::ERASURE_UNIT;
 use crate::index;
 use crate::kind::Kind;
 
@@ -16,7 +17,7 @@ const UNITS_PER_STEP: usize = 4096;
 /// The first step starts at the empty name. What it deletes is hidden already, so no read sees a step.
 pub fn delete_some_expired(key: &mut dyn Key, settled_ms: u64, from: &[u8]) -> Option<Blob> {
     let settled_ms = settled_ms.min(key.clock_ms());
-    key.index()?;
+    (key.index().is_some() && key.unit(ERASURE_UNIT).is_none()).then_some(())?;
     key.unit(EXPIRY_UNIT).and_then(deadline_ms).filter(|deadline| has_passed(*deadline, settled_ms))?;
     if from.is_empty() {
         let (tags, mut count) = (index::tags(key), 0);

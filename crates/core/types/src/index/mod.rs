@@ -24,10 +24,11 @@ pub(crate) use self::orders::Scored;
 use self::orders::{Hashed, Incoming, Order, Placing};
 pub(crate) use self::rank_tree::RankTree;
 pub(crate) use self::ranking::{Border, Ranking};
-use self::remains::Occupied;
-pub(crate) use self::remains::{few_occupied, note_vacancy};
+pub(crate) use self::remains::{Occupied, few_occupied, note_vacancy};
 pub use self::stored::derive;
+pub(crate) use self::stored::numbered_count;
 pub(crate) use self::writers::Writers;
+use crate::erasure::{ERASURE_UNIT, Screening};
 use crate::expiry::{Searches, Survivors};
 use crate::kind::{Kind, Tags, for_each_unit, scan_prefix};
 use crate::number::{self, Amount};
@@ -57,6 +58,8 @@ pub(crate) struct Indexes {
     pub(crate) searches: Searches,
     /// What an expired key still shows.
     pub(crate) survivors: Option<Box<Survivors>>,
+    /// The indexes of an erased key, as it shows.
+    pub(crate) screening: Option<Box<Screening>>,
     /// The unit name and value of the counter with many runs that was used last.
     pub(crate) counter: Option<Box<(Blob, Amount)>>,
     /// The lengths of a document's much edited arrays, and the like.
@@ -74,6 +77,11 @@ pub(crate) fn of(key: &mut dyn Key) -> &mut Indexes {
         *indexes = Indexes { closings, cursors: indexes.cursors.take(), ..Indexes::default() };
     }
     indexes
+}
+
+/// New indexes of a key that has no other tags than these.
+pub(crate) fn with_tags(tags: Tags, closings: Closings) -> Box<dyn Memo> {
+    Box::new(Indexes { closings, tags: Some(tags), ..Indexes::default() })
 }
 
 /// The key's indexes, if it has any.
@@ -219,6 +227,8 @@ impl Indexes {
 impl Memo for Indexes {
     fn before_change(&mut self, unit: &Unit) {
         self.survivors.iter_mut().for_each(|survivors| survivors.note_change(&unit.name));
+        self.screening.take_if(|_| *unit.name == *ERASURE_UNIT);
+        self.screening.iter_mut().for_each(|screening| screening.before_change(unit, &self.closings));
         self.document.take_if(|_| Kind::of(unit) == Some(Kind::Document));
         self.counter.take_if(|counter| counter.0 == unit.name);
         self.count_with(unit).into_iter().for_each(|count| *count -= 1);
@@ -237,6 +247,7 @@ impl Memo for Indexes {
         self.milestones.iter_mut().for_each(|milestones| milestones.count(unit, &self.closings, 1));
         self.by_target.iter_mut().for_each(|order| order.after_change(unit, &self.closings));
         self.writers.iter_mut().for_each(|writers| writers.note(unit));
+        self.screening.iter_mut().for_each(|screening| screening.after_change(unit, &self.closings));
         self.searches.after_change(unit, &self.closings);
         self.occupied.take_if(|occupied| !occupied.note(unit));
     }
@@ -251,6 +262,7 @@ impl Memo for Indexes {
             + self.occupied.as_ref().map_or(0, |occupied| occupied.len() * 2 * size_of::<Blob>())
             + self.cursors.as_ref().map_or(0, |cursors| cursors.len() * 2 * size_of::<Blob>())
             + self.document.as_ref().map_or(0, |counts| counts.len() * 4 * size_of::<Blob>())
+            + self.screening.as_ref().map_or(0, |screening| screening.memory_bytes())
             + self.survivors.as_ref().map_or(0, |survivors| survivors.unit_count() * size_of::<Unit>())
     }
 }

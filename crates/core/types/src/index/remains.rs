@@ -15,11 +15,11 @@ const NAMES_MAX: usize = 1 << 16;
 
 /// The names of the units that hold more than what a removal leaves.
 #[derive(Default)]
-pub(super) struct Occupied(BTreeSet<Blob>);
+pub(crate) struct Occupied(BTreeSet<Blob>);
 
 impl Occupied {
     /// Returns whether the names are still few enough to keep.
-    pub(super) fn note(&mut self, unit: &Unit) -> bool {
+    pub(crate) fn note(&mut self, unit: &Unit) -> bool {
         let is_remnant = |item: Item| matches!(item.role, Role::Cut | Role::Stub);
         let numbers = number::number_parts(unit);
         if Kind::of(unit).is_some() && (numbers.len() < unit.parts.len() || !Item::all(numbers).all(is_remnant)) {
@@ -30,7 +30,11 @@ impl Occupied {
         self.0.len() <= NAMES_MAX
     }
 
-    pub(super) fn len(&self) -> usize {
+    pub(crate) fn first_from(&self, name: &[u8]) -> Option<Blob> {
+        self.0.range(Blob::new(name)..).next().cloned()
+    }
+
+    pub(crate) fn len(&self) -> usize {
         self.0.len()
     }
 }

@@ -133,8 +133,12 @@ pub(super) fn incoming(index: &mut dyn Index, node: &[u8]) -> Vec<(Blob, f64)> {
 
 /// The names of the units that hold parts of numbers, unless there are more than this.
 pub(super) fn numbered(key: &mut dyn Key, count_max: usize) -> Option<Vec<Blob>> {
-    let index = key.index()?;
-    (index.rank(&[NUMBERED + 1]) - index.rank(&[NUMBERED]) <= count_max).then(|| unit_names(key, NUMBERED))
+    (numbered_count(key)? <= count_max).then(|| unit_names(key, NUMBERED))
+}
+
+/// How many those are, in a key with an index.
+pub(crate) fn numbered_count(key: &mut dyn Key) -> Option<usize> {
+    key.index().map(|index| index.rank(&[NUMBERED + 1]) - index.rank(&[NUMBERED]))
 }
 
 fn unit_names(key: &mut dyn Key, first_byte: u8) -> Vec<Blob> {

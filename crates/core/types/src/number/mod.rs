@@ -4,11 +4,12 @@
 //! own up in a *run*. Whoever replaces or deletes the number leaves a *cut* on each other actor's run, so that only
 //! what that actor adds unseen still counts, and a *stub* to say that it happened. Collection swaps old runs for a
 //! *fold*, which counts while its *anchor* is live. A *mark* is a cut that waits for the key's deadline, and a *notch*
-//! one that a longer life can undo. A *void* takes back increments that were made twice.
+//! one that a longer life can undo. A *pledge* is one that waits for an erasure. A *void* takes back increments that were made twice.
 //!
 //! A unit can hold many numbers, each at its own *place*. Every type but the document has one, at [`WHOLE_UNIT`].
 
 mod amount;
+mod erasing;
 mod long_double;
 mod notches;
 mod parts;
@@ -17,6 +18,7 @@ mod voids;
 mod write;
 
 pub(crate) use amount::Amount;
+pub(crate) use erasing::{erasing, has_unpledged_run, is_erased_in_part, is_pledge, pledge};
 pub(crate) use long_double::LongDouble;
 pub(crate) use notches::{is_watched, renew_notches};
 pub(crate) use parts::{
@@ -25,7 +27,7 @@ pub(crate) use parts::{
 pub(crate) use read::{Number, sum};
 pub(crate) use voids::{Increment, Point, Terms, Void, add_voids, made_sure};
 pub(crate) use write::{
-    anchors_at_end, expire, has_unmarked_run, increment, increment_all, mark, reset, strongest_version,
+    anchors_at_end, edit, expire, has_unmarked_run, increment, increment_all, mark, reset, strongest_version,
 };
 
 /// The place of a unit's only number.

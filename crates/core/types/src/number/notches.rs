@@ -28,11 +28,16 @@ impl<'a> Run<'a> {
 
     /// The name and payload of a notch at this point of the run, or else at its present state.
     pub(super) fn notch(&self, at: Option<&Cut>) -> (Buffer, Blob) {
+        self.point(Role::Notch, at)
+    }
+
+    /// The same for any role whose parts are named by a point of their run.
+    pub(super) fn point(&self, role: Role, at: Option<&Cut>) -> (Buffer, Blob) {
         let (sequence, payload) = match at {
             Some(at) => (at.seen_sequence, at.item.version.payload.clone()),
             None => (self.item.version.dot.sequence, self.cut(Role::Cut).1),
         };
-        (Role::Notch.part_name(self.item.place, &payload::join(&[&self.id(), &sequence.to_be_bytes()])), payload)
+        (role.part_name(self.item.place, &payload::join(&[&self.id(), &sequence.to_be_bytes()])), payload)
     }
 
     /// The notches that a new one takes the place of.

@@ -35,19 +35,21 @@ pub(crate) enum Role {
     Rerun = 8,
     /// Its id is that of a void, and then the first dot of the run whose removal makes it one.
     Pairing = 9,
+    /// Its id is like a notch's.
+    Pledge = 10,
 }
 
 impl Role {
-    const ALL: [Self; 10] = {
-        use Role::{Anchor, Cut, Fold, Mark, Notch, Pairing, Rerun, Run, Stub, Void};
-        [Run, Cut, Mark, Stub, Anchor, Fold, Notch, Void, Rerun, Pairing]
+    const ALL: [Self; 11] = {
+        use Role::{Anchor, Cut, Fold, Mark, Notch, Pairing, Pledge, Rerun, Run, Stub, Void};
+        [Run, Cut, Mark, Stub, Anchor, Fold, Notch, Void, Rerun, Pairing, Pledge]
     };
 
     fn id_bytes(self) -> usize {
         match self {
             Self::Run => size_of::<Actor>() + size_of::<u16>(),
             Self::Cut | Self::Mark | Self::Rerun => size_of::<Dot>(),
-            Self::Notch => size_of::<Dot>() + size_of::<u64>(),
+            Self::Notch | Self::Pledge => size_of::<Dot>() + size_of::<u64>(),
             Self::Void => size_of::<Dot>() + 2 * size_of::<u64>(),
             Self::Pairing => Self::Void.id_bytes() + size_of::<Dot>(),
             Self::Stub => 0,
@@ -204,7 +206,7 @@ impl<'a> Run<'a> {
     }
 }
 
-/// A cut, a mark or a notch: how much of a run its writer had seen.
+/// A cut, a mark, a notch or a pledge: how much of a run its writer had seen.
 #[derive(Clone, Debug)]
 pub(crate) struct Cut<'a> {
     pub(crate) item: Item<'a>,
@@ -219,7 +221,7 @@ pub(crate) struct Cut<'a> {
 
 impl<'a> Cut<'a> {
     pub(crate) fn decode(item: Item<'a>) -> Option<Self> {
-        matches!(item.role, Role::Cut | Role::Mark | Role::Notch).then_some(())?;
+        matches!(item.role, Role::Cut | Role::Mark | Role::Notch | Role::Pledge).then_some(())?;
         let (&[actor, sequence, ..], []) = item.id.as_chunks() else { return None };
         let run = Dot { actor: Actor(u64::from_be_bytes(actor)), sequence: u64::from_be_bytes(sequence) };
         let (round, seen_sequence, total) = payload::decode(item.version)?;

@@ -179,6 +179,7 @@ pub fn settle_repeats(key: &mut dyn Key, tokens: &[Vec<Encoded>]) {
     }
     let no_unit = Unit::default();
     for ((unit, place), repeats) in numbers {
+        crate::erasure::sweep_unit(key, unit);
         let voids = {
             let unit = key.unit(unit).unwrap_or(&no_unit);
             let number = Number::read(unit, place, &[]);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use cellmesh_crdt::{Actor, Blob, Closings, Dot, Index, Key, Memo, NAME_BYTES, Unit, Vector, Version};
+use cellmesh_crdt::{Actor, Blob, Closings, Dot, Index, Key, Memo, NAME_BYTES, Step, Unit, Vector, Version};
 
 use super::{Addition, Rerun, Summary};
 use crate::kind::Kind;
@@ -148,6 +148,14 @@ impl Key for Recorder<'_> {
 
     fn set_deleting(&mut self, is_deleting: bool) {
         self.key.set_deleting(is_deleting);
+    }
+
+    fn has_room_to_delete(&self, count: usize, bytes: usize) -> bool {
+        self.key.has_room_to_delete(count, bytes)
+    }
+
+    fn put_off(&mut self, step: Step) -> bool {
+        self.key.put_off(step)
     }
 
     fn actor(&self) -> Actor {

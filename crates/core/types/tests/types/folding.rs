@@ -1,6 +1,6 @@
 //! Rounds on keys that have deadlines. The same history must give the same answers with rounds as without.
 
-use cellmesh_crdt::{Actor, Closing, Dot, KeyDelta, Position, Vector};
+use cellmesh_crdt::{Actor, Closing, Dot, Key, KeyDelta, Position, Vector};
 use cellmesh_types::collect::{self, census};
 use cellmesh_types::testing::{Cell, cells, merge_all};
 use cellmesh_types::{Kind, events};
@@ -24,29 +24,32 @@ pub struct Round {
 impl Round {
     pub fn step(&mut self, cells: &mut [Cell; 3]) {
         let keeper = &mut cells[0];
-        let unit = &*keeper.units("k").pop().unwrap_or_default().name;
+        let units = keeper.units("k");
+        let mut on_each = |work: &dyn Fn(&mut dyn Key, &[u8])| {
+            keeper.with_key("k", |key| units.iter().for_each(|unit| work(key, &unit.name)));
+        };
         match self.steps_taken % STEPS {
             0 => {
                 self.number += 1;
                 keeper.known = keeper.known.with(Dot { actor: Actor::ROUND, sequence: self.number });
             }
             1 => {
-                keeper.with_key("k", |key| collect::anchor(key, unit, self.number, &|_| false));
+                on_each(&|key, unit| collect::anchor(key, unit, self.number, &|_| false));
                 self.stable = keeper.known.clone();
             }
-            2 => keeper.with_key("k", |key| collect::review(key, unit, self.number)),
+            2 => on_each(&|key, unit| collect::review(key, unit, self.number)),
             3 => {
                 let dot = Dot { actor: keeper.actor, sequence: keeper.known.get(keeper.actor) };
                 let closing = Closing { round: self.number, dot, known: keeper.known.clone() };
                 keeper.closings = keeper.closings.iter().cloned().chain([closing]).collect();
             }
-            _ => keeper.with_key("k", |key| collect::collect(key, unit, self.number, &self.stable)),
+            _ => on_each(&|key, unit| collect::collect(key, unit, self.number, &self.stable)),
         }
         self.steps_taken += 1;
     }
 
     /// The fold comes some time after the last roll call.
-    fn needs_roll_call(&self) -> bool {
+    pub fn needs_roll_call(&self) -> bool {
         self.steps_taken % STEPS != STEPS - 1
     }
 }
