@@ -14,7 +14,10 @@ voters are founded again.
 
 **Cost.** Those keys stay stored for up to the horizon after they expire.
 
-**Limits.** A snapshot of a device that nothing gives away is not noticed. A range that then moves to a home that was not restored does not wait there.
+**Limits.** A snapshot of a device that nothing gives away is not noticed.
+
+A range that then moved to a home that was not restored did not wait there. It does since the map's note of a restore [counts as a loss](utools-3-a-restore-loses-a-longer-life.md):
+`made_apart::a_range_that_leaves_a_restored_home_keeps_its_expired_keys`.
 
 **Still open.** If the forgotten ship stays dark for longer than the horizon, a round closes without it too. A number that it has set is then off by the amount that
 `MESH CONFLICTS` lists, as after a backup that is older than the horizon. A restored core cannot know whether it has forgotten a cell, so it could wait for one only

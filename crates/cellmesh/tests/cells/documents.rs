@@ -60,3 +60,21 @@ async fn inserts_in_the_middle_of_an_array_leave_little_metadata() -> Result<()>
     assert!(info["metadata_bytes"].as_u64().is_some_and(|bytes| bytes < 100 * EDITS as u64), "{info}");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn flushall_clears_the_conflicts_of_a_deleted_document() -> Result<()> {
+    let cluster = start(1, 1).await?;
+    cluster.run("core-1", "JSON.SET d $ [1]").await?;
+    cluster.wait_for_reply_everywhere("JSON.GET d", "[1]").await?;
+    cluster.relay.isolate("field-1", Cut::Reset);
+    cluster.run("core-1", "DEL d").await?;
+    cluster.run("field-1", "JSON.ARRAPPEND d $ 2").await?;
+    cluster.relay.heal();
+    let is_listed = || async {
+        anyhow::ensure!(cluster.run("core-1", "MESH CONFLICTS d").await? != "[]", "the append has not come");
+        Ok(())
+    };
+    cluster.wait_for("the conflict", is_listed).await?;
+    assert_eq!(cluster.run("core-1", "FLUSHALL").await?, "OK");
+    cluster.wait_for_reply_everywhere("MESH CONFLICTS d", "[]").await
+}

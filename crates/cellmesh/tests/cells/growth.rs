@@ -302,6 +302,21 @@ async fn deleting_very_many_counters_stays_within_memory() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn adding_to_an_expired_set_beside_a_dark_cell_stays_within_memory() -> Result<()> {
+    let serve_arguments = vec!["--threads=2".into(), "--memory=256MiB".into()];
+    let cluster = Cluster::start(ClusterPlan { serve_arguments, ..plan(1, 1) }).await?;
+    cluster.run("core-1", "SADD seen old").await?;
+    cluster.wait_for_reply("field-1", "SCARD seen", "1").await?;
+    cluster.relay.isolate("field-1", Cut::Reset);
+    cluster.run("core-1", "PEXPIRE seen 0").await?;
+    let batch =
+        |at: usize| (0..100).fold(command!["SADD", "seen"], |add, step| add.with((at * 100 + step).to_string()));
+    run_all(&cluster, "core-1", (0..10_000).map(batch)).await?;
+    cluster.wait_for_reply("core-1", "SCARD seen", "1000000").await?;
+    check_peaks(&cluster)
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_pattern_takes_its_room_once_for_all_the_documents_of_a_command() -> Result<()> {
     let cluster = crate::start(1, 0).await?;
     let mut read = cellmesh_harness::Command::from("JSON.MGET");

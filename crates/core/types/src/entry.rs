@@ -7,15 +7,16 @@ use std::rc::Rc;
 
 use cellmesh_crdt::{Actor, Blob, Closing, Closings, Key, Memo, NAME_BYTES, Unit, Vector, Version};
 
-use crate::erasure::{self, Screened};
 use crate::expiry::{self, EXPIRY_UNIT, Expiry, Origin, Survivors};
 use crate::failure::{Failure, Outcome};
 use crate::kind::{Kind, Tags, for_each_unit, member_of};
-use crate::{index, json, removal, value};
+use crate::screened::Screened;
+use crate::{erasure, index, json, removal, value};
 
 /// A locked key behind the rules of type and expiry.
 pub(crate) struct Entry<'a> {
-    stored: Screened<'a>,
+    /// The stored key behind its erasures, and that behind its deadlines if too much survives them to be copied.
+    key: Screened<Screened<&'a mut dyn Key>>,
     /// What reads see, if some of the stored key has expired.
     survivors: Option<Box<Survivors>>,
     tags: Tags,
@@ -33,13 +34,13 @@ impl<'a> Entry<'a> {
     /// Runs one command's work on a key.
     pub(crate) fn with<T>(stored: &'a mut dyn Key, work: impl FnOnce(&mut Self) -> T) -> T {
         let (mut tags, closings) = (index::tags(stored), stored.closings());
-        let mut stored = Screened::with_tags(stored, tags);
+        let mut stored = Screened::erased(stored, tags);
         let mut survivors = tags.has_expiry().then(|| Survivors::take(&mut stored)).flatten();
         if let Some(survivors) = &mut survivors {
-            tags = Tags::read(survivors.shown(&mut stored));
+            tags = survivors.copied(&mut stored).map_or(tags, |copy| Tags::read(copy));
         }
         let mut entry = Self {
-            stored,
+            key: Screened::open(stored),
             survivors,
             tags,
             closings,
@@ -51,7 +52,7 @@ impl<'a> Entry<'a> {
         };
         let result = work(&mut entry);
         entry.finish();
-        entry.stored.rest();
+        entry.key.under.rest();
         result
     }
 
@@ -77,7 +78,7 @@ impl<'a> Entry<'a> {
 
     /// Interprets one unit, if it is there.
     pub(crate) fn read<T>(&mut self, name: &[u8], read: impl FnOnce(&Unit, &[Closing]) -> Option<T>) -> Option<T> {
-        read(expiry::shown(&mut self.stored, &mut self.survivors).unit(name)?, &self.closings)
+        read(expiry::shown(&mut self.key, &mut self.survivors).unit(name)?, &self.closings)
     }
 
     /// Whether reads see a copy, which must follow each write.
@@ -87,7 +88,7 @@ impl<'a> Entry<'a> {
 
     /// One unit with what has expired of it.
     pub(crate) fn stored_unit(&mut self, name: &[u8]) -> Option<&Unit> {
-        self.stored.unit(name)
+        self.key.under.unit(name)
     }
 
     pub(crate) fn has_unit(&mut self, name: &[u8]) -> bool {
@@ -141,29 +142,35 @@ impl<'a> Entry<'a> {
 
     /// The units that reads see, for use with [`crate::index`]. Nothing may be written through it.
     pub(crate) fn shown(&mut self) -> &mut dyn Key {
-        expiry::shown(&mut self.stored, &mut self.survivors)
+        expiry::shown(&mut self.key, &mut self.survivors)
     }
 
     /// Removes the key in every type, with its expiry, and says whether it existed.
     pub(crate) fn delete(&mut self) -> bool {
         let existed = self.exists();
-        if existed || self.tags.has_expiry() || self.survivors.is_some() {
+        if existed || self.tags.has_expiry() || self.survivors.is_some() || self.has_lost_edits() {
             self.set_deleting(true);
             if self.survivors.is_some() {
-                let tags = index::tags(&mut self.stored);
-                // An erasure takes what has expired as well.
-                if erasure::is_needed(&mut self.stored, tags) {
+                let tags = index::tags(&mut self.key.under);
+                // A large key loses what has expired along with the rest, and not one member at a time.
+                if self.key.under.index().is_some() || erasure::is_needed(&mut self.key.under, tags) {
                     self.begin_write();
                     (self.survivors, self.tags) = (None, tags);
                 }
             }
             self.delete_ended();
             self.begin_write();
-            removal::remove_key(&mut self.stored, self.tags);
+            removal::remove_key(&mut self.key.under, self.tags);
             self.set_deleting(false);
-            (self.tags, self.expiry, self.has_removed) = (index::tags(&mut self.stored), None, false);
+            (self.tags, self.expiry, self.has_removed) = (index::tags(&mut self.key.under), None, false);
         }
         existed
+    }
+
+    /// Whether a key that shows nothing keeps a deleted document's edits, as conflicts.
+    pub(crate) fn has_lost_edits(&mut self) -> bool {
+        let are_listed = |unit: &Unit, closings: &[Closing]| json::conflicts(unit, false, closings).pop();
+        self.tags.has(Kind::Document) && self.read(&[Kind::Document.tag()], are_listed).is_some()
     }
 
     /// Makes way for a value that replaces the key whatever its type, as `SET` does. A value of this type stays.
@@ -180,7 +187,7 @@ impl<'a> Entry<'a> {
                 self.set_deadline(deadline_ms);
             }
         } else if !keeps_deadline {
-            expiry::leaving_traces(&mut self.stored, expiry::remove_deadlines);
+            expiry::leaving_traces(&mut self.key.under, expiry::remove_deadlines);
             self.expiry = None;
         }
     }
@@ -188,7 +195,7 @@ impl<'a> Entry<'a> {
     /// When the key expires, unless it never does.
     pub(crate) fn deadline_ms(&mut self) -> Option<u64> {
         (self.tags.has_expiry() && !self.is_stock())
-            .then(|| expiry::end_of_key_ms(&mut self.stored, &mut self.survivors))?
+            .then(|| expiry::end_of_key_ms(&mut self.key.under, &mut self.survivors))?
     }
 
     /// Gives the key this life, whatever it had. `None` is `PERSIST`.
@@ -198,7 +205,7 @@ impl<'a> Entry<'a> {
 
     /// What a deadline needs of the key that its value replaces, to be read before that.
     pub(crate) fn origin(&mut self) -> Origin {
-        if self.exists() { expiry::origin(&mut self.stored, &mut self.survivors) } else { Origin::NEW }
+        if self.exists() { expiry::origin(&mut self.key.under, &mut self.survivors) } else { Origin::NEW }
     }
 
     /// Sets the deadline of a value that has replaced a key with this origin.
@@ -206,7 +213,7 @@ impl<'a> Entry<'a> {
         self.begin_write();
         let clock_ms = self.clock_ms();
         let deadline_ms = deadline_ms.map(|deadline| if deadline <= clock_ms { expiry::LONG_AGO_MS } else { deadline });
-        expiry::set_deadline(&mut self.stored, &mut self.survivors, origin, deadline_ms);
+        expiry::set_deadline(&mut self.key.under, &mut self.survivors, origin, deadline_ms);
         self.tags.add(EXPIRY_UNIT);
         self.expiry = None;
     }
@@ -217,22 +224,22 @@ impl<'a> Entry<'a> {
             return;
         }
         if self.tags.has_collection() {
-            index::note_vacancy(&mut self.stored);
+            index::note_vacancy(&mut self.key.under);
         }
         if self.tags.has_expiry() || self.survivors.is_some() {
-            self.expiry = Some(Rc::new(expiry::read_for_write(&mut self.stored, &mut self.survivors)));
+            self.expiry = Some(Rc::new(expiry::read_for_write(&mut self.key.under, &mut self.survivors)));
         }
     }
 
     /// Deletes what has expired, for a write that replaces the whole key.
     fn delete_ended(&mut self) {
         if self.survivors.take().is_some() {
-            let (expiry, clock_ms) = (expiry::read(&mut self.stored), self.clock_ms());
-            expiry::delete_ended(&mut self.stored, &expiry, clock_ms);
-            self.tags = index::tags(&mut self.stored);
+            let (expiry, clock_ms) = (expiry::read(&mut self.key.under), self.clock_ms());
+            expiry::delete_ended(&mut self.key.under, &expiry, clock_ms);
+            self.tags = index::tags(&mut self.key.under);
             // The command may have removed all that the deadline covered, and is still under it.
             if let Some(before) = &self.expiry {
-                self.expiry = Some(Rc::new(before.read_again(&mut self.stored)));
+                self.expiry = Some(Rc::new(before.read_again(&mut self.key.under)));
             } else if std::mem::take(&mut self.is_writing) {
                 self.begin_write();
             }
@@ -243,8 +250,8 @@ impl<'a> Entry<'a> {
     fn overwrite(&mut self, unit: &[u8], place: &[u8]) {
         self.begin_write();
         if let Some(survivors) = &mut self.survivors {
-            let (expiry, clock_ms) = (expiry::read(&mut self.stored), self.stored.clock_ms());
-            expiry::expire_place(&mut self.stored, unit, place, &expiry, clock_ms);
+            let (expiry, clock_ms) = (expiry::read(&mut self.key.under), self.key.under.clock_ms());
+            expiry::expire_place(&mut self.key.under, unit, place, &expiry, clock_ms);
             survivors.note_change(unit);
         }
     }
@@ -252,10 +259,11 @@ impl<'a> Entry<'a> {
     /// Keeps a longer life from bringing back what a document's ended texts have where this part was changed.
     fn hide_ended_texts(&mut self, unit: &[u8], part: &[u8]) {
         if self.survivors.is_some() && unit == [Kind::Document.tag()] {
-            let (expiry, clock_ms) = (expiry::read(&mut self.stored), self.stored.clock_ms());
+            let (expiry, clock_ms) = (expiry::read(&mut self.key.under), self.key.under.clock_ms());
             let has_ended = |dot| expiry.has_ended(dot, clock_ms);
-            if let Some((part, names)) = self.stored.unit(unit).and_then(|it| json::marker_for(it, part, has_ended)) {
-                self.stored.put(unit, &part, 0, names);
+            if let Some((part, names)) = self.key.under.unit(unit).and_then(|it| json::marker_for(it, part, has_ended))
+            {
+                self.key.under.put(unit, &part, 0, names);
             }
         }
     }
@@ -273,7 +281,7 @@ impl<'a> Entry<'a> {
             });
         }
         hidden.iter().for_each(|name| _ = self.remove_unit(name));
-        expiry::leaving_traces(&mut self.stored, expiry::remove_lives);
+        expiry::leaving_traces(&mut self.key.under, expiry::remove_lives);
         self.expiry = None;
     }
 
@@ -293,13 +301,13 @@ impl<'a> Entry<'a> {
             self.end_emptied();
         }
         if let Some(expiry) = self.expiry.as_ref().filter(|_| self.has_added) {
-            expiry::claim(&mut self.stored, expiry);
+            expiry::claim(&mut self.key.under, expiry);
         }
         if let Some(mut survivors) = self.survivors.take() {
             if self.is_writing {
                 survivors.note_change(EXPIRY_UNIT);
             }
-            index::of(&mut self.stored).survivors = Some(survivors);
+            index::of(&mut self.key.under).survivors = Some(survivors);
         }
     }
 }
@@ -325,7 +333,7 @@ impl Key for Entry<'_> {
         self.survivors.iter_mut().for_each(|survivors| survivors.note_change(unit));
         self.tags.add(unit);
         self.has_added = true;
-        self.stored.put(unit, part, time_ms, payload);
+        self.key.under.put(unit, part, time_ms, payload);
         self.hide_ended_texts(unit, part);
     }
 
@@ -333,7 +341,7 @@ impl Key for Entry<'_> {
         self.begin_write();
         self.survivors.iter_mut().for_each(|survivors| survivors.note_change(unit));
         self.has_removed = true;
-        self.stored.retain(unit, part, keep);
+        self.key.under.retain(unit, part, keep);
         self.hide_ended_texts(unit, part);
     }
 
@@ -346,19 +354,19 @@ impl Key for Entry<'_> {
     }
 
     fn take_room(&mut self, count: usize, bytes: usize) {
-        self.stored.take_room(count, bytes);
+        self.key.under.take_room(count, bytes);
     }
 
     fn set_deleting(&mut self, is_deleting: bool) {
-        self.stored.set_deleting(is_deleting);
+        self.key.under.set_deleting(is_deleting);
     }
 
     fn actor(&self) -> Actor {
-        self.stored.actor()
+        self.key.under.actor()
     }
 
     fn round(&mut self) -> u64 {
-        self.stored.round()
+        self.key.under.round()
     }
 
     fn closings(&mut self) -> Closings {
@@ -366,18 +374,18 @@ impl Key for Entry<'_> {
     }
 
     fn seen(&mut self) -> Vector {
-        self.stored.seen()
+        self.key.under.seen()
     }
 
     fn hybrid_time_ms(&mut self) -> u64 {
-        self.stored.hybrid_time_ms()
+        self.key.under.hybrid_time_ms()
     }
 
     fn clock_ms(&self) -> u64 {
-        self.stored.clock_ms()
+        self.key.under.clock_ms()
     }
 
     fn fresh_name(&mut self) -> [u8; NAME_BYTES] {
-        self.stored.fresh_name()
+        self.key.under.fresh_name()
     }
 }

@@ -15,6 +15,11 @@ pub fn kind_of(key: &mut dyn Key) -> Option<Kind> {
     Entry::with(key, Entry::kind)
 }
 
+/// Whether the key shows anything, or has conflicts that `DEL` clears.
+pub fn needs_deleting(key: &mut dyn Key) -> bool {
+    Entry::with(key, |entry| entry.exists() || entry.has_lost_edits())
+}
+
 /// A value that was saved but does not show, an increment that is in doubt, or a write that ran twice.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Conflict {

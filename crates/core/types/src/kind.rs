@@ -78,6 +78,10 @@ impl Kind {
     }
 }
 
+pub(crate) fn is_member(unit: &Unit) -> bool {
+    Kind::of(unit).is_some_and(Kind::is_collection)
+}
+
 /// The member that a unit of a collection stands for.
 pub(crate) fn member_of(unit: &Unit) -> Blob {
     unit.name.slice(1..)

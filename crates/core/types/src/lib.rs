@@ -26,6 +26,7 @@ mod once;
 mod payload;
 mod removal;
 mod rights;
+mod screened;
 pub mod stock;
 #[cfg(feature = "testing")]
 pub mod testing;
@@ -41,7 +42,7 @@ pub use expiry::{
 };
 pub use glob::{check_pattern, glob_matches};
 pub use index::derive;
-pub use inspect::{Conflict, KeyInfo, conflicts, key_info, kind_of};
+pub use inspect::{Conflict, KeyInfo, conflicts, key_info, kind_of, needs_deleting};
 pub use kind::Kind;
 pub use once::{Recorder, settle_repeats};
 pub use rights::KeyUse;

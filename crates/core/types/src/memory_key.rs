@@ -17,6 +17,14 @@ pub(crate) struct Surroundings {
     pub(crate) names_made: u64,
 }
 
+impl Surroundings {
+    /// What it takes to read and remove as `key` does.
+    pub(crate) fn of(key: &mut dyn Key) -> Self {
+        let (actor, closings, clock_ms) = (key.actor(), key.closings(), key.clock_ms());
+        Self { actor, seen: Vector::default(), closings, clock_ms, hybrid_time_ms: 0, names_made: 0 }
+    }
+}
+
 pub(crate) struct MemoryKey {
     pub(crate) surroundings: Surroundings,
     /// Ordered by plain bytes, which is how lookups compare.
@@ -51,8 +59,7 @@ impl MemoryKey {
 
     /// An empty key that reads and removes as `key` does.
     pub(crate) fn beside(key: &mut dyn Key) -> Self {
-        let (actor, closings, clock_ms) = (key.actor(), key.closings(), key.clock_ms());
-        Self::new(Surroundings { actor, seen: Vector::default(), closings, clock_ms, hybrid_time_ms: 0, names_made: 0 })
+        Self::new(Surroundings::of(key))
     }
 
     /// The units as they were at the last read or commit.
@@ -63,6 +70,12 @@ impl MemoryKey {
     pub(crate) fn replace_unit(&mut self, unit: Unit) {
         self.catch_up();
         self.change(&unit.name.clone(), |old| *old = unit);
+    }
+
+    /// Ends the key, and gives one unit of it.
+    pub(crate) fn into_unit(mut self, name: &[u8]) -> Option<Unit> {
+        self.catch_up();
+        self.units.remove(name)
     }
 
     /// Numbers the pending versions.

@@ -33,10 +33,10 @@ pub(crate) fn remove_plain_versions(
 
 /// Removes all that this cell sees of a key, in every type, and its expiry.
 pub(crate) fn remove_key(key: &mut dyn Key, tags: Tags) {
-    match erasure::is_needed(key, tags) {
+    expiry::shrouding_all(key, |key| match erasure::is_needed(key, tags) {
         true => erasure::erase(key),
         false => remove_all_units(key, tags),
-    }
+    });
 }
 
 fn remove_all_units(key: &mut dyn Key, tags: Tags) {

@@ -109,6 +109,14 @@ impl Cell {
         self.merge_units(other, &known, upto, |name| name == EXPIRY_UNIT);
     }
 
+    /// Merges each key's deadlines and the members before this one, as a link that ends there would. Hear the same cell next.
+    pub fn hear_start(&mut self, other: &Self, end: &[u8]) {
+        self.hear_deadlines(other);
+        self.merge_units(other, &self.known.clone(), other.known.clone(), |name| {
+            name != EXPIRY_UNIT && name[1..] < *end
+        });
+    }
+
     fn merge_units(&mut self, other: &Self, known: &Vector, upto: Vector, is_sent: impl Fn(&[u8]) -> bool) {
         let frame = Frame::rise(RING.clone(), Vector::default(), upto);
         for (name, theirs) in &other.keys {

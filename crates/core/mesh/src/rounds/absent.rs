@@ -1,6 +1,6 @@
 //! The replicas that answer no roll call, and may yet bring a longer life: the dark ones, and those that were lost.
 //!
-//! A retired cell may be admitted, and a replaced disk restored, within the horizon. No roll call waits for either. So
+//! A retired cell may be admitted, and a replaced or restored disk come back, within the horizon. No roll call waits for either. So
 //! each home keeps the expired keys that the range had at the loss, for that much running time. A restored home, and voters that
 //! are founded again, may have forgotten a replica, and do the same.
 
@@ -132,7 +132,10 @@ impl Losses {
     }
 }
 
-/// The version at which the range last lost a replica or the voters were founded again, or 0.
+/// The version at which the range last lost a replica, one was restored or the voters were founded again, or 0.
 fn last_loss(map: &Map, range: &Range) -> Version {
-    range.wiped.max(map.founded_at())
+    let restores = range.members().iter().map(|it| range.field_term(&it.cell)).zip(range.members());
+    let restores = restores.filter(|(term, member)| *term > member.since).map(|(term, _)| term);
+    let of_homes = range.lost_homes().iter().map(|home| home.version);
+    restores.chain(of_homes).fold(range.wiped.max(map.founded_at()), Version::max)
 }

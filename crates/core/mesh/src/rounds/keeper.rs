@@ -163,10 +163,9 @@ impl Keeper {
         if let Some(Progress { round, stable: Some(stable), .. }) = &self.progress
             && !range.rounds.is_open
         {
-            if local.replica.close_round(&range.stretch.positions(), *round)? {
-                probe!("rounds: closed a round");
-                self.step = begin_round_pass(range, Work::Fold { round: *round, stable: stable.clone() }, local);
-            }
+            local.replica.close_round(&range.stretch.positions(), *round)?;
+            probe!("rounds: closed a round");
+            self.step = begin_round_pass(range, Work::Fold { round: *round, stable: stable.clone() }, local);
             return Ok(None);
         }
         let Some(before_ms) = call.hear_roll_call(range, reports, local) else {

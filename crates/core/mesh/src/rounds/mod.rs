@@ -48,6 +48,7 @@ use crate::fleet::Roster;
 use crate::local::Local;
 use crate::message::Bundle;
 use crate::proposals::{Origin, Proposals};
+use crate::stock::Stock;
 
 /// The waits and limits of collection.
 #[derive(Clone, Debug)]
@@ -151,6 +152,7 @@ impl Collection {
         catch_up: &CatchUp,
         proposals: &mut Proposals,
         roster: &Roster,
+        stock: &Stock,
         local: &mut Local,
     ) {
         let Some(map) = local.own_map() else { return };
@@ -158,7 +160,7 @@ impl Collection {
         if local.is_core() {
             self.losses.follow(&map, roster.has_noted_restore, local);
         }
-        self.reports.answer_roll_calls(&map, &self.exposure, sure_ms, local);
+        self.reports.answer_roll_calls(&map, &self.exposure, sure_ms, stock, local);
         self.reports.pass_reports_on(&map, local);
 
         let mut earlier = std::mem::take(&mut self.keepers);

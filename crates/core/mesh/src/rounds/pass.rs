@@ -243,7 +243,9 @@ impl Pass {
             Work::Anchor { round } => write(&stored.key, |key| collect::anchor(key, name, *round, is_retired), local),
             Work::Review { round } => write(&stored.key, |key| collect::review(key, name, *round), local),
             Work::Fold { round, stable } => {
-                write(&stored.key, |key| collect::collect(key, name, *round, &stable.at(&border_before(stored))), local)
+                // The closing has only what is known of the whole key.
+                let stable = stable.least(&Border::around_key(stored.position, &stored.key));
+                write(&stored.key, |key| collect::collect(key, name, *round, &stable), local)
             }
             Work::Survey | Work::Expire(_) => Ok(()),
         }

@@ -95,3 +95,39 @@ fn a_core_that_has_forgotten_a_hold_keeps_the_expired_keys_that_the_ship_may_hav
         assert_eq!(run(&mut world, "c0", ["SISMEMBER", KEY, "old"]), "1");
     }
 }
+
+#[test]
+fn the_keys_of_a_restored_replica_wait_for_what_its_lost_disk_had() {
+    const KEY: &str = "{east}permit";
+    let mut world = World::new(1, 1, &[field("ship", &["{east}"])]);
+    run(&mut world, "c0", ["SADD", KEY, "old"]);
+    run(&mut world, "c0", ["EXPIRE", KEY, "60"]);
+    world.settle();
+    let backup = world.backup("ship");
+    world.dark.insert("ship".into());
+    // The keeper's roll call is waiting when the ship returns.
+    world.run_for(Duration::from_mins(5));
+    world.cell("ship").place += 1;
+    world.start_on("ship", backup);
+    world.dark.clear();
+    world.run_for(Duration::from_mins(6));
+    assert!(with_key(&mut world, "c0", KEY, |key| key.unit(EXPIRY_UNIT).is_some()), "the key was deleted");
+}
+
+#[test]
+fn a_range_that_leaves_a_restored_home_keeps_its_expired_keys() {
+    const KEY: &str = "{east}permit";
+    let mut world = World::new(2, 1, &[]);
+    let old = world.homes(KEY).remove(0);
+    let new = if old == "c0" { "c1" } else { "c0" };
+    run(&mut world, &old, ["SADD", KEY, "old"]);
+    run(&mut world, &old, ["EXPIRE", KEY, "600"]);
+    let backup = world.backup(&old);
+    world.cell(&old).place += 1;
+    world.start_on(&old, backup);
+    world.run_for(Duration::from_mins(1));
+    world.propose(new, Change::Drain(old.as_str().into())).unwrap();
+    world.run_until(|world| world.serves(new, KEY));
+    world.run_for(Duration::from_mins(15));
+    assert!(with_key(&mut world, new, KEY, |key| key.unit(EXPIRY_UNIT).is_some()), "the key was deleted");
+}

@@ -21,6 +21,8 @@ pub(super) struct Room {
     pub compared_items: usize,
     /// A unit of more weight ends the chunk.
     pub unit_weight: usize,
+    /// A key of less weight is never cut, however little room is left.
+    pub uncut_weight: usize,
 }
 
 impl Room {
@@ -101,7 +103,8 @@ impl Chunk {
         let (span, mut reached) = (&difference.span, difference.span.clone());
         let (mut keys, mut fingerprints, mut oversize) = (Vec::new(), Vec::new(), None::<(Position, usize)>);
         // A key may take as much room again before it is cut, so that only large collections are.
-        let (spare, mut spare_left) = (*room, *room);
+        let spare = Room { weight: room.weight.max(room.uncut_weight), ..*room };
+        let mut spare_left = spare;
         let (mut last, mut failure): (Option<(Position, Blob)>, _) = (None, Ok(()));
         let (mut last_unit, mut compared_before_position) = (Blob::default(), 0);
         snapshot.scan_difference(&difference, |stored| {

@@ -50,6 +50,8 @@ pub(super) struct NewLife {
     pub latest_ms: u64,
     pub origin: Option<Dot>,
     pub past: Past,
+    /// The writes up to `seen` that had yet to come, if the key was still arriving.
+    pub unseen: Stretches,
     pub cut_at_ms: u64,
 }
 
@@ -61,7 +63,7 @@ impl NewLife {
         let held =
             self.held.iter().map(|(first, last)| (stored(first), Dot { sequence: stored(last.sequence), ..last }));
         let held = if self.held.firsts().all(|first| first.is_pending()) { Held::new() } else { held.collect() };
-        let whole = payload::encode(&(start, held, self.origin, latest_ms, &self.past, self.cut_at_ms));
+        let whole = payload::encode(&(start, held, self.origin, latest_ms, &self.past, self.cut_at_ms, &self.unseen));
         let zeros = whole.iter().rev().take(LEFT_OFF.len()).take_while(|byte| **byte == 0).count();
         whole.slice(..whole.len() - zeros)
     }
@@ -74,9 +76,10 @@ impl Life {
         let (dot, (form, rest)) = (version.dot, postcard::take_from_bytes(rest).unwrap_or((0, &[])));
         let all_seen: Stretches = seen.iter().copied().chain([dot]).map(up_to).collect();
         let (is_of_0_3, rest) = (![DATED, UNDATED].contains(&form), payload::join(&[rest, &LEFT_OFF]));
-        let (held, origin, latest_ms, past, cut_at_ms): (Held, Option<Dot>, u64, Past, u64) = match is_of_0_3 {
+        let (held, origin, latest_ms, past, cut_at_ms, unseen): (Held, Option<Dot>, u64, Past, u64, _) = match is_of_0_3
+        {
             true => postcard::from_bytes(&rest)
-                .map(|(origin, past)| (all_seen.iter().collect(), origin, form, past, 0))
+                .map(|(origin, past)| (all_seen.iter().collect(), origin, form, past, 0, Stretches::default()))
                 .ok()?,
             false => postcard::from_bytes(&rest).ok()?,
         };
@@ -89,7 +92,7 @@ impl Life {
             part: Blob::new(DEADLINES),
             dot,
             end_ms: at_ms.unwrap_or(NEVER),
-            writes: all_seen.without(&past.writes),
+            writes: all_seen.without(&past.writes).without(&unseen),
             held: held.without(&past.writes),
             is_dated: form == DATED,
             named: smallvec![dot],

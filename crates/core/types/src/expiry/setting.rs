@@ -1,5 +1,8 @@
 //! Setting a life, which replaces every record that the cell has seen.
 
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+
 use cellmesh_crdt::{Dot, Key, Unit, Vector, probe};
 
 use super::held::{Held, Origin};
@@ -7,17 +10,20 @@ use super::lapse::{EARLIER_PAST, LAPSES, Lapse, Past};
 use super::life::{DEADLINES, NewLife};
 use super::record::distinct;
 use super::retired::{Retired, holds_notes};
+use super::shroud::SHROUDS;
 use super::stretches::{Stretches, only};
 use super::traces::{leaving_traces, remove_parts};
 use super::{EXPIRY_UNIT, Expiry, LONG_AGO_MS, Survivors, expire_unit, has_passed, read, shown};
 use crate::index::{self, Writers};
-use crate::kind::for_each_unit;
+use crate::kind::{for_each_unit, scan_prefix};
 use crate::number::{self, Item, Role};
+use crate::screened::Screened;
 
 /// What a `SET … EX` must know of a key that exists, before it replaces it.
 pub(crate) fn origin(key: &mut dyn Key, survivors: &mut Option<Box<Survivors>>) -> Origin {
     let expiry = read(key);
-    let held = key.index().is_none().then(|| Held::read(shown(key, survivors), &expiry)).flatten();
+    let held =
+        key.index().is_none().then(|| Held::read(shown(&mut Screened::open(&mut *key), survivors), &expiry)).flatten();
     held.map_or(Origin { write: None, is_dated: false }, |held| held.into_origin(&expiry, key.clock_ms()))
 }
 
@@ -29,7 +35,11 @@ pub(crate) fn set_deadline(
     at_ms: Option<u64>,
 ) {
     let (replaced, clock_ms, actor) = (read(key), key.clock_ms(), key.actor());
-    let held = key.index().is_none().then(|| Held::read(shown(key, survivors), &replaced)).flatten();
+    let held = key
+        .index()
+        .is_none()
+        .then(|| Held::read(shown(&mut Screened::open(&mut *key), survivors), &replaced))
+        .flatten();
     let past = past(key, survivors, &replaced);
     let mut seen = mark_numbers(key, survivors, &replaced, at_ms.is_some());
 
@@ -42,6 +52,7 @@ pub(crate) fn set_deadline(
     seen.extend(lifted.iter().flat_map(|note| &note.seen));
     seen.retain(|dot| dot.actor != actor);
     let seen = Vector::from(seen);
+    let unseen = if at_ms.is_some() { still_to_come(key, &seen) } else { Stretches::default() };
 
     let held = held.unwrap_or_else(|| Held::since(&replaced, seen.dots().chain([Dot::pending(actor)]), clock_ms));
     let is_dated = origin.map_or(held.is_dated, |origin| origin.is_dated);
@@ -56,6 +67,7 @@ pub(crate) fn set_deadline(
         latest_ms: times_ms.chain(at_ms).max().unwrap_or_default(),
         origin: origin.and_then(|origin| origin.write).or_else(|| lives().find_map(|life| life.origin)),
         past,
+        unseen,
         cut_at_ms: if at_ms == Some(LONG_AGO_MS) { clock_ms } else { 0 },
     };
     let began_ms = lives().map(|life| life.began_ms).min().unwrap_or(clock_ms);
@@ -67,6 +79,26 @@ pub(crate) fn set_deadline(
         }
         key.put(EXPIRY_UNIT, DEADLINES, began_ms, life.encode());
     });
+}
+
+/// The writes up to these that the cell may lack, because the key is still arriving.
+///
+/// The life must name each later write that has come. If those are too many, the command waits for the rest of the key.
+fn still_to_come(key: &mut dyn Key, highest: &Vector) -> Stretches {
+    const NAMED_MAX: usize = 8192;
+    let whole = if highest.is_empty() { Vector::default() } else { key.seen() };
+    let in_part: Stretches = highest.beyond(&whole).map(|last| (whole.get(last.actor) + 1, last)).collect();
+    let (mut come, mut named_max) = (BTreeSet::new(), NAMED_MAX);
+    let mut has_too_many = |key: &mut dyn Key, named_max| {
+        scan_prefix(key, b"", |unit| {
+            come.extend(unit.parts.iter().flat_map(|it| &it.versions).map(|it| it.dot).filter(|dot| in_part.has(*dot)));
+            if come.len() > named_max { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        })
+    };
+    while !in_part.is_empty() && has_too_many(key, named_max) && !key.put_off(|_, _| None) {
+        named_max = usize::MAX;
+    }
+    in_part.without(&come.into_iter().map(only).collect())
 }
 
 /// Swaps a life that the present transaction has set in the past for a lapse, which spares the transaction's later writes.
@@ -91,7 +123,7 @@ fn has_pending_value(unit: &Unit) -> bool {
 }
 
 fn remove_lives_and_claims(key: &mut dyn Key) {
-    remove_parts(key, |part| !holds_notes(part) && ![LAPSES, EARLIER_PAST].contains(&&*part.name));
+    remove_parts(key, |part| !holds_notes(part) && ![LAPSES, EARLIER_PAST, SHROUDS].contains(&&*part.name));
 }
 
 /// Notes how far each run has come, and returns the highest dot of each other actor in the key.

@@ -1,13 +1,15 @@
-//! Deleting an expired key of very many numbers in steps. Each number leaves a stub, so one write would not fit in memory.
+//! Deleting very many expired members in steps. Each number leaves a stub, and beside survivors each member takes a removal, so
+//! one write would not fit in memory.
 
 use std::ops::ControlFlow;
 
-use cellmesh_crdt::{Blob, Key};
+use cellmesh_crdt::{Blob, Key, Unit};
 
-use super::{EXPIRY_UNIT, deadline_ms, expire_unit, has_passed, read_settled};
+use super::shroud::shrouding;
+use super::{EXPIRY_UNIT, deadline_ms, expire_unit, has_all_ended, has_passed, may_survive, read_settled};
 use crate::erasure::ERASURE_UNIT;
 use crate::index;
-use crate::kind::Kind;
+use crate::kind::{Kind, scan_prefix};
 
 const UNITS_PER_STEP: usize = 4096;
 
@@ -19,19 +21,21 @@ pub fn delete_some_expired(key: &mut dyn Key, settled_ms: u64, from: &[u8]) -> O
     let settled_ms = settled_ms.min(key.clock_ms());
     (key.index().is_some() && key.unit(ERASURE_UNIT).is_none()).then_some(())?;
     key.unit(EXPIRY_UNIT).and_then(deadline_ms).filter(|deadline| has_passed(*deadline, settled_ms))?;
-    if from.is_empty() {
-        let (tags, mut count) = (index::tags(key), 0);
-        index::for_each_numbered(key, tags, |_| count += 1);
-        (count > UNITS_PER_STEP).then_some(())?;
-    }
     let expiry = read_settled(key, settled_ms);
-    (!expiry.ended(settled_ms).is_empty()).then_some(())?;
+    let ended = Some(expiry.ended(settled_ms)).filter(|ended| !ended.is_empty())?;
+    // A key of few numbers is cleared by one record, if nothing of it survives.
+    if from.is_empty() && index::numbered_count(key) <= Some(UNITS_PER_STEP) {
+        let survives = |unit: &Unit| {
+            if may_survive(unit, &expiry, settled_ms) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        };
+        (!has_all_ended(key, &expiry, settled_ms) && scan_prefix(key, b"", survives)).then_some(())?;
+    }
     let mut names = Vec::new();
     key.scan(from, &mut |unit| {
         names.extend(Kind::of(unit).map(|_| unit.name.clone()));
         if names.len() > UNITS_PER_STEP { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     });
     let next = (names.len() > UNITS_PER_STEP).then(|| names.pop()).flatten();
-    names.iter().for_each(|name| expire_unit(key, name, &expiry, settled_ms));
+    shrouding(key, &expiry, &ended, |key| names.iter().for_each(|name| expire_unit(key, name, &expiry, settled_ms)));
     next
 }

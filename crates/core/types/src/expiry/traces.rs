@@ -8,6 +8,7 @@ use super::lapse::LAPSES;
 use super::life::Life;
 use super::record::{NEVER, Record};
 use super::retired::{Retired, holds_notes};
+use super::shroud::SHROUDS;
 use super::stretches::Stretches;
 use super::{EXPIRY_UNIT, Expiry, has_passed, read};
 
@@ -57,9 +58,9 @@ fn claim_what_is_to_come(key: &mut dyn Key, before: &Expiry, after: &Expiry) {
     }
 }
 
-/// Removes every life, claim and lapse, but not the notes. What has ended must go too.
+/// Removes every life, claim and lapse, but not the notes and shrouds. What has ended must go too.
 pub(crate) fn remove_deadlines(key: &mut dyn Key) {
-    remove_parts(key, |part| !holds_notes(part));
+    remove_parts(key, |part| !holds_notes(part) && *part.name != *SHROUDS);
 }
 
 /// Removes the lives and claims, but for those that hide what has ended.

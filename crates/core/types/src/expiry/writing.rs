@@ -9,6 +9,7 @@ use super::setting::lapse_at_once;
 use super::stretches::{Stretch, Stretches};
 use super::traces::{keep_ends, leaving_traces, remove_records};
 use super::{EXPIRY_UNIT, Expiry, Survivors, has_passed, read, shown};
+use crate::screened::Screened;
 
 /// The key's deadline: the first time at which anything that shows ends.
 pub(crate) fn end_of_key_ms(key: &mut dyn Key, survivors: &mut Option<Box<Survivors>>) -> Option<u64> {
@@ -65,7 +66,8 @@ fn ends_anything(
 ) -> bool {
     let ends_then = |dot| expiry.end_ms(dot) == end_ms;
     let mut ending = expiry.ends.iter().filter(|(at_ms, _)| *at_ms == end_ms);
-    let is_found = ending.any(|(_, writes)| holds_any(shown(key, survivors), values, writes));
+    let is_found =
+        ending.any(|(_, writes)| holds_any(shown(&mut Screened::open(&mut *key), survivors), values, writes));
     // A frame may have been cut inside the key, with what the deadlines cover still to come.
     is_found || {
         let (actor, seen) = (key.actor(), key.seen());

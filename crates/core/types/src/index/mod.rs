@@ -28,10 +28,11 @@ pub(crate) use self::remains::{Occupied, few_occupied, note_vacancy};
 pub use self::stored::derive;
 pub(crate) use self::stored::numbered_count;
 pub(crate) use self::writers::Writers;
-use crate::erasure::{ERASURE_UNIT, Screening};
+use crate::erasure::ERASURE_UNIT;
 use crate::expiry::{Searches, Survivors};
 use crate::kind::{Kind, Tags, for_each_unit, scan_prefix};
 use crate::number::{self, Amount};
+use crate::screened::Screening;
 use crate::{json, value};
 
 /// How many removed numbers may be stepped over in search of a member before it pays to keep a count.
@@ -58,7 +59,7 @@ pub(crate) struct Indexes {
     pub(crate) searches: Searches,
     /// What an expired key still shows.
     pub(crate) survivors: Option<Box<Survivors>>,
-    /// The indexes of an erased key, as it shows.
+    /// The indexes of a screened key, as it shows.
     pub(crate) screening: Option<Box<Screening>>,
     /// The unit name and value of the counter with many runs that was used last.
     pub(crate) counter: Option<Box<(Blob, Amount)>>,
@@ -227,6 +228,7 @@ impl Indexes {
 impl Memo for Indexes {
     fn before_change(&mut self, unit: &Unit) {
         self.survivors.iter_mut().for_each(|survivors| survivors.note_change(&unit.name));
+        self.survivors.take_if(|survivors| survivors.is_far_behind());
         self.screening.take_if(|_| *unit.name == *ERASURE_UNIT);
         self.screening.iter_mut().for_each(|screening| screening.before_change(unit, &self.closings));
         self.document.take_if(|_| Kind::of(unit) == Some(Kind::Document));
@@ -263,6 +265,6 @@ impl Memo for Indexes {
             + self.cursors.as_ref().map_or(0, |cursors| cursors.len() * 2 * size_of::<Blob>())
             + self.document.as_ref().map_or(0, |counts| counts.len() * 4 * size_of::<Blob>())
             + self.screening.as_ref().map_or(0, |screening| screening.memory_bytes())
-            + self.survivors.as_ref().map_or(0, |survivors| survivors.unit_count() * size_of::<Unit>())
+            + self.survivors.as_ref().map_or(0, |survivors| survivors.memory_bytes())
     }
 }

@@ -469,3 +469,24 @@ fn known_bug_a_life_that_overlaps_several_windows_keeps_those_before_it_too() {
     let windows = ["b: INCR k; b: EXPIRE k 6"; 3].join("; wait 7; ");
     play(&format!("b: INCRBY k 1000; b: EXPIRE k 6; wait 8; a: INCRBY k 0; a: EXPIRE k 60; {windows}; all: GET k = 3"));
 }
+
+/// So many are not copied, but read through a screen.
+#[test]
+fn very_many_additions_to_an_expired_key_show_as_few_do() {
+    const COUNT: usize = 30_000;
+    let mut cells = play("a: ZADD k 1 old 2 5 3 zz; a: ZINCRBY k 7 n; a: EXPIRE k 1; merge; b: PERSIST k; wait 2");
+    let [a, b, _] = &mut cells;
+    for batch in &(0..COUNT).chunks(1_000) {
+        assert_eq!(a.run(&format!("ZADD k {}", batch.map(|at| format!("{at} {at}")).join(" "))), "1000");
+    }
+    let lines = ["ZCARD k", "ZSCORE k old", "ZINCRBY k -1 n", "ZREM k 0 zz", "ZRANGE k 0 2", "ZCARD k", "TTL k"];
+    assert_eq!(lines.map(|line| a.run(line)), ["30000", "nil", "-1", "1", "[n, 1, 2]", "30000", "-1"]);
+    let bytes = a.with_key("k", |key| key.memo().as_ref().map_or(0, |memo| memo.memory_bytes()));
+    assert!(bytes < COUNT * 160, "it keeps {bytes} B");
+    let lines = ["EXPIRE k 5", "ZADD k -2 !", "ZRANGE k 0 1", "ZCARD k", "TTL k"];
+    assert_eq!(lines.map(|line| a.run(line)), ["1", "1", "[!, n]", "30001", "5"]);
+    a.clock_ms += 6_000;
+    assert_eq!(["ZCARD k", "ZADD k 1 last", "ZRANGE k 0 -1"].map(|line| a.run(line)), ["0", "1", "[last]"]);
+    a.hear(b);
+    assert_eq!(["ZCARD k", "ZSCORE k n"].map(|line| a.run(line)), ["30004", "6"]);
+}

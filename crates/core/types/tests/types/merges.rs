@@ -169,3 +169,11 @@ fn a_bounded_increment_is_judged_on_what_its_cell_has_seen_and_merges_as_an_incr
 fn an_increment_of_an_infinite_score_is_no_assignment() {
     play("a: ZADD k inf m; merge; a: ZADD k 5 m; b: ZINCRBY k 2 m = inf; all: ZSCORE k m = 7; all: CONFLICTS k = []");
 }
+
+#[test]
+fn deleting_a_deleted_document_clears_its_conflicts() {
+    play(
+        r#"a: JSON.SET k $ {"t":[1]}; merge; a: DEL k; b: JSON.ARRAPPEND k $.t 2; all: EXISTS k = 0;
+           all: CONFLICTS k = [$.t[-]=2]; a: DEL k = 0; all: CONFLICTS k = []"#,
+    );
+}

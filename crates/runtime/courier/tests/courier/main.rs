@@ -156,7 +156,7 @@ fn a_file_has_the_writes_and_removals_that_a_full_disk_keeps_out_of_the_store() 
 fn files_carry_the_closings_of_rounds() {
     let (ship, depot) = (Cell::new(1), Cell::new(2));
     depot.run("INCR stock");
-    assert!(depot.0.close_round(&(Position(0)..=Position(u64::MAX)), 1).unwrap());
+    depot.0.close_round(&(Position(0)..=Position(u64::MAX)), 1).unwrap();
     ship.unpack(&depot.pack()).unwrap();
     let [there, here] = [&depot, &ship].map(|cell| cell.0.closings_of(Position::of(b"stock"), b"stock"));
     assert_eq!((there.len(), &there), (1, &here));

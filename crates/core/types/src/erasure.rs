@@ -4,17 +4,15 @@
 //! of the writes that were deleted. Every cell [sees](Screened) the key without them, and the keeper *sweeps* them away
 //! in steps. A run may go on elsewhere meanwhile, so its cut is stored beforehand as a *pledge*, which only an erasure makes count.
 
-mod screened;
-
 use std::borrow::Cow;
 use std::ops::ControlFlow;
 
 use cellmesh_crdt::{Blob, Closing, Dot, Key, Unit, Vector, probe};
 use smallvec::SmallVec;
 
-pub(crate) use self::screened::{Screened, Screening};
 use crate::expiry::{self, EXPIRY_UNIT};
-use crate::kind::{Kind, Tags};
+use crate::kind::{Kind, Tags, is_member};
+use crate::screened::Screened;
 use crate::{index, number, payload, removal};
 
 /// The name of the unit that holds a key's erasures. It sorts last, so a frame that is cut inside the key never takes
@@ -26,7 +24,6 @@ const UNITS_PER_STEP: usize = 4096;
 const STEP_BYTES: usize = 256 << 10;
 
 /// All of a key's erasures together.
-#[derive(Clone)]
 pub(crate) struct Erasure {
     /// The writes that were deleted.
     writes: Vector,
@@ -54,7 +51,7 @@ impl Erasure {
     }
 
     /// The unit as it will be once it is swept, unless that is only what any removal leaves.
-    fn screen<'a>(&self, unit: &'a Unit, closings: &[Closing]) -> Option<Cow<'a, Unit>> {
+    pub(crate) fn screen<'a>(&self, unit: &'a Unit, closings: &[Closing]) -> Option<Cow<'a, Unit>> {
         if !self.concerns(unit, closings) {
             return Some(Cow::Borrowed(unit));
         }
@@ -69,7 +66,7 @@ impl Erasure {
         (!left.parts.is_empty()).then_some(Cow::Owned(left))
     }
 
-    fn sweep(&self, key: &mut dyn Key, unit_name: &[u8]) {
+    pub(crate) fn sweep(&self, key: &mut dyn Key, unit_name: &[u8]) {
         let closings = key.closings();
         if key.unit(unit_name).is_some_and(|unit| self.concerns(unit, &closings)) {
             removal::remove_plain_versions(key, unit_name, b"", |_, dot| self.has(dot));
@@ -77,10 +74,6 @@ impl Erasure {
             number::edit(key, unit_name, |unit, actor| number::erasing(unit, &closings, &self.dots, actor, is_erased));
         }
     }
-}
-
-fn is_member(unit: &Unit) -> bool {
-    Kind::of(unit).is_some_and(Kind::is_collection)
 }
 
 fn dots_of(unit: &Unit) -> impl Iterator<Item = Dot> {
@@ -181,7 +174,8 @@ fn only_own_writes(key: &mut dyn Key) -> Option<Vector> {
 
 /// Gives other actors' runs their pledges, for some members from this name on. Returns where the next step starts.
 pub fn pledge_some(key: &mut dyn Key, from: &[u8]) -> Option<Blob> {
-    let (key, mut names) = (&mut Screened::new(key), Vec::new());
+    let tags = index::tags(key);
+    let (key, mut names) = (&mut Screened::erased(key, tags), Vec::new());
     let actor = key.actor();
     let is_due = |unit: &Unit| is_member(unit) && number::has_unpledged_run(unit, actor);
     let next = step(key, from, |unit| names.extend(is_due(unit).then(|| unit.name.clone())));

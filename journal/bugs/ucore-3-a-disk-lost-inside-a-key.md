@@ -1,0 +1,13 @@
+# A disk that was lost in the middle of a large key stopped collection in its range
+
+**Found** by the tester of the core.
+
+**How it showed.** A ship was retired when a part of a large set had crossed. From the next round on nothing in that range was folded, and no expired key was deleted.
+
+**Cause.** A closing waited until the knowledge was the same throughout each key. For that key it never is.
+
+**Fix.** The closing takes the least that is known of such a key, and the fold takes no more than that for stable. The most would set aside, silently, runs that a backup may yet bring.
+
+**Test.** The mesh's `expiry::a_disk_that_is_lost_in_the_middle_of_a_key_stops_no_round_and_no_deletion`.
+
+**Cost.** That key's counters which the lost disk had added to are not folded, and `MESH CONFLICTS` can list them as in doubt, though they count.
