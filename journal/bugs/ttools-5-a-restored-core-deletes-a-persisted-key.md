@@ -21,4 +21,5 @@ A range that then moved to a home that was not restored did not wait there. It d
 
 **Still open.** If the forgotten ship stays dark for longer than the horizon, a round closes without it too. A number that it has set is then off by the amount that
 `MESH CONFLICTS` lists, as after a backup that is older than the horizon. A restored core cannot know whether it has forgotten a cell, so it could wait for one only
-by never collecting again.
+by never collecting again. To wait until every field cell in the restored map has been heard would not do: a ship that was added after the backup is not in that map, and
+the core's disks are then the same as if it had never existed. `made_apart::known_bug_a_forgotten_ship_that_stays_dark_beyond_the_horizon_merges_like_an_old_backup` shows it.

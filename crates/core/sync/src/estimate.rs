@@ -11,6 +11,8 @@ use crate::wire::{Effort, FirstKnown, Packer};
 const LIGHT_WEIGHT_MAX: usize = 1 << 10;
 /// No more than this is read of the heavy ones.
 const READ_WEIGHT_MAX: usize = 512 << 10;
+/// About what it takes for each unit that is held, to find many removals that the journal has forgotten.
+const COMPARED_BYTES: f64 = 1.25;
 
 /// About the bytes on a link for all that a cell that knows `theirs` lacks of a snapshot, within the span.
 pub fn backlog_bytes(replica: &Replica, snapshot: &Snapshot, span: &Span, theirs: &Knowledge) -> Result<u64, Refusal> {
@@ -45,7 +47,9 @@ pub(crate) fn sizes(
     removed.read_weight = removed.weights.len();
     removed.removals =
         Removals::new(sample.removed.into_iter().map(|(removal, _)| removal).collect(), Vector::default());
-    Ok([light, heavy, removed].into_iter().flat_map(|kind| kind.sizes(effort)).collect())
+    let compared =
+        sample.compared.iter().map(|(stored, times)| (stored.border(), (times * COMPARED_BYTES).round() as u64));
+    Ok([light, heavy, removed].into_iter().flat_map(|kind| kind.sizes(effort)).chain(compared).collect())
 }
 
 /// Sampled changes that pack alike.

@@ -260,9 +260,8 @@ impl<'a> Entry<'a> {
     fn hide_ended_texts(&mut self, unit: &[u8], part: &[u8]) {
         if self.survivors.is_some() && unit == [Kind::Document.tag()] {
             let (expiry, clock_ms) = (expiry::read(&mut self.key.under), self.key.under.clock_ms());
-            let has_ended = |dot| expiry.has_ended(dot, clock_ms);
-            if let Some((part, names)) = self.key.under.unit(unit).and_then(|it| json::marker_for(it, part, has_ended))
-            {
+            let marker = |stored| json::marker_for(stored, part, expiry.has_ended_in(stored, clock_ms));
+            if let Some((part, names)) = self.key.under.unit(unit).and_then(marker) {
                 self.key.under.put(unit, &part, 0, names);
             }
         }

@@ -11,17 +11,13 @@ use cellmesh_crdt::{Blob, Closing, Dot, Key, Unit, Vector, probe};
 use smallvec::SmallVec;
 
 use crate::expiry::{self, EXPIRY_UNIT};
-use crate::kind::{Kind, Tags, is_member};
+use crate::kind::{Kind, Tags, is_member, scan_step};
 use crate::screened::Screened;
 use crate::{index, number, payload, removal};
 
 /// The name of the unit that holds a key's erasures. It sorts last, so a frame that is cut inside the key never takes
 /// an erasure away ahead of what that hides.
 pub const ERASURE_UNIT: &[u8] = &[8];
-
-const UNITS_PER_STEP: usize = 4096;
-/// A step also ends once it has passed this much, since a unit may have long names or many runs.
-const STEP_BYTES: usize = 256 << 10;
 
 /// All of a key's erasures together.
 pub(crate) struct Erasure {
@@ -80,21 +76,6 @@ fn dots_of(unit: &Unit) -> impl Iterator<Item = Dot> {
     unit.parts.iter().flat_map(|part| &part.versions).map(|version| version.dot)
 }
 
-/// Visits one step's units from this name on, and returns where the next step starts.
-fn step(key: &mut dyn Key, from: &[u8], mut visit: impl FnMut(&Unit)) -> Option<Blob> {
-    let (mut next, mut count, mut bytes) = (None, 0, 0);
-    key.scan(from, &mut |unit| {
-        if count == UNITS_PER_STEP || bytes >= STEP_BYTES {
-            next = Some(unit.name.clone());
-            return ControlFlow::Break(());
-        }
-        (count, bytes) = (count + 1, bytes + unit.content_bytes());
-        visit(unit);
-        ControlFlow::Continue(())
-    });
-    next
-}
-
 /// About how many items removing the unit's numbers changes, and the bytes of their names and payloads.
 fn cost_of_removing(unit: &Unit) -> (usize, usize) {
     let parts = number::number_parts(unit);
@@ -133,7 +114,7 @@ pub(crate) fn erase(key: &mut dyn Key) {
     let mut erased = own_writes.unwrap_or_default();
     while let Some(from) = next {
         let (mut unpledged, mut others) = (Vec::new(), Vec::new());
-        next = step(key, &from, |unit| match Kind::of(unit) {
+        next = scan_step(key, &from, |unit| match Kind::of(unit) {
             None => {}
             // Of a key that is still arriving, some members have writes that others lack.
             Some(kind) if !kind.is_collection() || dots_of(unit).any(|dot| dot.is_pending() || !seen.has(dot)) => {
@@ -178,7 +159,7 @@ pub fn pledge_some(key: &mut dyn Key, from: &[u8]) -> Option<Blob> {
     let (key, mut names) = (&mut Screened::erased(key, tags), Vec::new());
     let actor = key.actor();
     let is_due = |unit: &Unit| is_member(unit) && number::has_unpledged_run(unit, actor);
-    let next = step(key, from, |unit| names.extend(is_due(unit).then(|| unit.name.clone())));
+    let next = scan_step(key, from, |unit| names.extend(is_due(unit).then(|| unit.name.clone())));
     names.iter().for_each(|name| number::pledge(key, name));
     next
 }
@@ -191,7 +172,7 @@ pub fn sweep_some(key: &mut dyn Key, from: &[u8]) -> Option<Blob> {
     (seen.covers(&erasure.writes) && erasure.dots.iter().all(|dot| seen.has(*dot))).then_some(())?;
     let mut names = Vec::new();
     let is_due = |unit: &Unit| erasure.concerns(unit, &closings);
-    let mut next = step(key, from, |unit| names.extend(is_due(unit).then(|| unit.name.clone())));
+    let mut next = scan_step(key, from, |unit| names.extend(is_due(unit).then(|| unit.name.clone())));
     names.iter().for_each(|name| erasure.sweep(key, name));
     if next.is_none() {
         // The key may have been erased again since the first step.

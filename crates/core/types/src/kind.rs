@@ -110,6 +110,24 @@ pub(crate) fn for_each_unit(key: &mut dyn Key, prefix: &[u8], mut visit: impl Fn
     });
 }
 
+/// Visits as many units as one write may change, from this name on, and returns where the next step starts.
+pub(crate) fn scan_step(key: &mut dyn Key, from: &[u8], mut visit: impl FnMut(&Unit)) -> Option<Blob> {
+    const UNITS_PER_STEP: usize = 4096;
+    /// A step also ends once it has passed this much, since a unit may have long names or many runs.
+    const STEP_BYTES: usize = 256 << 10;
+    let (mut next, mut count, mut bytes) = (None, 0, 0);
+    key.scan(from, &mut |unit| {
+        if count == UNITS_PER_STEP || bytes >= STEP_BYTES {
+            next = Some(unit.name.clone());
+            return ControlFlow::Break(());
+        }
+        (count, bytes) = (count + 1, bytes + unit.content_bytes());
+        visit(unit);
+        ControlFlow::Continue(())
+    });
+    next
+}
+
 /// The tags that a key's units may have. A tag that is not here is surely unused.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Tags(u8);

@@ -19,6 +19,9 @@ use crate::notebook::{decode, encode};
 
 const NOTE_PREFIX: &str = "mesh/lost-replica/";
 
+/// An empty list. Release 0.4.0 stored a loss without its last field.
+const NO_CELLS: &[u8] = &[0];
+
 /// The wait is saved this many times on its way, so a restart makes it only a little longer.
 const SAVES_PER_WAIT: u32 = 64;
 
@@ -50,6 +53,8 @@ struct Loss {
     waited: Duration,
     /// What the range had at the first roll call after it.
     known: Option<Vector>,
+    /// The replicas that have answered none since. The lost one may have had writes from them, which `known` lacks.
+    unheard: Vec<CellId>,
 }
 
 pub(super) struct Losses {
@@ -61,7 +66,7 @@ pub(super) struct Losses {
 impl Losses {
     pub fn read(replica: &Replica) -> Result<Self, NotebookError> {
         let notes = replica.notes(NOTE_PREFIX.as_bytes(), &[], usize::MAX)?;
-        let losses = notes.iter().map(|(_, value)| decode::<Loss>(value, NOTE_PREFIX));
+        let losses = notes.iter().map(|(_, value)| decode::<Loss>(&[value, NO_CELLS].concat(), NOTE_PREFIX));
         let losses = losses.map(|loss| loss.map(|loss| (loss.stretch.start, (loss, Duration::ZERO))));
         Ok(Self { by_start: losses.collect::<Result<_, _>>()?, has_noted_restore: false })
     }
@@ -75,7 +80,7 @@ impl Losses {
             let (stretch, wiped) = (range.stretch, last_loss(map, range));
             match self.of(map, range).filter(|_| !is_newly_restored) {
                 Some((loss, _)) if loss.waited >= horizon && loss.known.is_some() => {
-                    changed.push(Loss { stretch, known: None, ..*loss })
+                    changed.push(Loss { stretch, known: None, unheard: Vec::new(), ..*loss })
                 }
                 Some((loss, at)) if loss.waited < horizon && uptime >= *at + horizon / SAVES_PER_WAIT => {
                     changed.push(Loss { stretch, waited: loss.waited + (uptime - *at), ..loss.clone() })
@@ -83,7 +88,7 @@ impl Losses {
                 Some((loss, _)) if loss.stretch != stretch => changed.push(Loss { stretch, ..loss.clone() }),
                 Some(_) => {}
                 None if wiped == 0 && !is_newly_restored => {}
-                None => changed.push(Loss { stretch, wiped, waited: Duration::ZERO, known: None }),
+                None => changed.push(Loss { stretch, wiped, waited: Duration::ZERO, known: None, unheard: Vec::new() }),
             }
         }
         self.has_noted_restore |= self.save(changed, local) && is_restored;
@@ -98,11 +103,20 @@ impl Losses {
         let loss = self.of(map, range).map(|(loss, _)| loss.clone());
         if loss.as_ref().map_or(last_loss(map, range) > 0, |loss| loss.waited < local.config.rounds.horizon) {
             absent.time_left = local.config.rounds.horizon - loss.as_ref().map_or(Duration::ZERO, |loss| loss.waited);
-            let known = loss.as_ref().and_then(|loss| loss.known.clone());
-            absent.lost = known.unwrap_or_else(|| local.replica.latest(&range.span()).0.most(&range.span()));
+            let known = local.replica.latest(&range.span()).0.most(&range.span());
+            let (lost, unheard) = match &loss {
+                Some(Loss { known: Some(lost), unheard, .. }) => {
+                    let (dark, heard): (Vec<_>, Vec<_>) =
+                        unheard.iter().cloned().partition(|it| absent.cells.contains(it));
+                    let is_of_heard = |dot: &Dot| heard.iter().any(|cell| dot.actor.is_of(cell));
+                    (lost.join(&known.dots().filter(is_of_heard).collect()), dark)
+                }
+                _ => (known, absent.cells.clone()),
+            };
+            absent.lost = lost.clone();
             absent.cells.extend(map.cells().filter(|cell| cell.is_retired()).map(|cell| cell.name().clone()));
-            let news = loss.filter(|loss| loss.known.is_none());
-            let news = news.map(|loss| Loss { stretch: range.stretch, known: Some(absent.lost.clone()), ..loss });
+            let news = loss.filter(|loss| loss.known.is_none() || loss.unheard != unheard);
+            let news = news.map(|loss| Loss { stretch: range.stretch, known: Some(lost), unheard, ..loss });
             self.save(Vec::from_iter(news), local);
         }
         absent

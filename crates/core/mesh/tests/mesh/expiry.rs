@@ -143,24 +143,21 @@ fn a_disk_that_is_lost_in_the_middle_of_a_key_stops_no_round_and_no_deletion() {
     assert!(deadlines(&mut world, "c0", OTHER_KEY).is_none());
 }
 
-/// See `journal/bugs/ucore-2-a-deadline-takes-members-still-to-come.md`.
 #[test]
-#[should_panic(expected = "Busy")]
-fn known_bug_a_key_of_which_very_many_writes_have_come_takes_no_deadline_until_it_is_whole() {
-    let mut world = World::new(1, 1, &[field("ship", &["{east}"])]);
-    world.dark.insert("ship".into());
+fn a_lost_replica_may_have_had_the_keys_of_a_home_that_was_dark() {
+    let mut world = World::new(3, 3, &[field("ship", &["{east}"])]);
+    let keeper = world.map.keeper(world.map.range_at(Position::of(KEY))).unwrap().to_string();
+    let dark = world.homes("{east}").into_iter().find(|home| *home != keeper).unwrap();
+    world.dark.extend([dark.as_str().into(), "ship".into()]);
     world.tick();
-    (0..9_000).for_each(|member: u32| run(&mut world, "c0", [b"SADD", KEY, member.to_string().as_bytes()]));
-    let (now, replica, position) = (world.clock("c0"), &world.cell("c0").replica, Position::of(KEY));
-    let mut delta = KeyDelta { position, key: KEY.into(), whole: false, units: Default::default() };
-    let copy = |unit: &cellmesh_crdt::Unit| {
-        delta.units.push(unit.clone());
-        std::ops::ControlFlow::Continue(())
-    };
-    replica.execute(&[KEY], Access::Relay, now, |keys, _| keys[0].scan(b"", &mut { copy })).unwrap();
-    let span = Border::around_key(position, KEY).start..Border::at(position, KEY, &delta.units.pop().unwrap().name);
-    let upto = replica.published().knowledge.least(&span);
-    let frame = Frame { keys: vec![delta], ..Frame::rise(span, Vector::default(), upto) };
-    world.cell("ship").replica.accept(&frame, Source(0), now).unwrap();
-    run(&mut world, "ship", [b"EXPIRE", KEY, b"5"]);
+    set_for_a_second(&mut world, &dark, KEY);
+    set_for_a_second(&mut world, &keeper, b"{east}early");
+    world.propose(&keeper, Change::Retire("ship".into())).unwrap();
+    world.run_for(Duration::from_mins(3));
+    world.dark.clear();
+    world.run_for(Duration::from_mins(4));
+    assert!(deadlines(&mut world, &keeper, KEY).is_some());
+    set_for_a_second(&mut world, &dark, OTHER_KEY);
+    world.run_for(Duration::from_mins(3));
+    assert!(deadlines(&mut world, &keeper, OTHER_KEY).is_none());
 }

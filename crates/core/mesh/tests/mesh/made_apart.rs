@@ -131,3 +131,26 @@ fn a_range_that_leaves_a_restored_home_keeps_its_expired_keys() {
     world.run_for(Duration::from_mins(15));
     assert!(with_key(&mut world, new, KEY, |key| key.unit(EXPIRY_UNIT).is_some()), "the key was deleted");
 }
+
+/// See `journal/bugs/ttools-5-a-restored-core-deletes-a-persisted-key.md`.
+#[test]
+#[should_panic(expected = "the longer life is lost")]
+fn known_bug_a_forgotten_ship_that_stays_dark_beyond_the_horizon_merges_like_an_old_backup() {
+    const KEY: &str = "{east}permit";
+    let mut world = World::new(1, 1, &[field("ship", &[])]);
+    world.limits.mesh.as_mut().unwrap().rounds = RoundsConfig::for_horizon(Duration::from_mins(2));
+    run(&mut world, "c0", ["SADD", KEY, "old"]);
+    run(&mut world, "c0", ["EXPIRE", KEY, "60"]);
+    let (backup, map) = (world.backup("c0"), world.map.clone());
+    world.propose("c0", Change::Hold("ship".into(), "{east}".parse().unwrap())).unwrap();
+    world.settle();
+    world.dark.insert("ship".into());
+    assert_eq!(run(&mut world, "ship", ["EXPIRE", KEY, "1000000"]), "1");
+    world.map = map;
+    world.map.refound(vec!["c0".into()]);
+    world.start_on("c0", backup);
+    world.run_for(Duration::from_mins(8));
+    world.dark.clear();
+    world.run_for(Duration::from_mins(2));
+    assert!(run(&mut world, "c0", ["SISMEMBER", KEY, "old"]) == "1", "the longer life is lost");
+}

@@ -28,6 +28,8 @@ pub struct Sample {
     pub written: Vec<(StoredUnit, f64)>,
     /// Removals that it lacks, as far as the journal has them.
     pub removed: Vec<(Removal, f64)>,
+    /// Where the journal has forgotten some, the units that must be compared to find them.
+    pub compared: Vec<(StoredUnit, f64)>,
 }
 
 /// Draws things with chances in proportion to their sizes, in one pass (priority sampling: Duffield, Lund and Thorup, 2007).
@@ -103,7 +105,7 @@ impl Replica {
             found.marks.dedup_by(|later, earlier| (later.position, &later.name) == (earlier.position, &earlier.name));
             Ok::<_, Refusal>(found)
         };
-        let (mut marks, mut units, mut removals) = (Draw::new(), Draw::new(), Draw::new());
+        let (mut marks, mut units, mut removals, mut compared) = (Draw::new(), Draw::new(), Draw::new(), Draw::new());
         for mut piece in journals.written.sampled_pieces(span, snapshot.knowledge(), theirs) {
             while !piece.span.is_empty() {
                 let found = find(&journals.written, &piece)?;
@@ -111,14 +113,17 @@ impl Replica {
                 if found.floor.is_empty() {
                     found.marks.into_iter().for_each(|mark| marks.offer(mark.clone(), mark.bulk, piece.times));
                 } else {
-                    self.sample_rows(snapshot, &span, &piece, &mut units)?;
+                    self.sample_rows(snapshot, &span, (&piece.base, piece.times), &mut units)?;
                 }
             }
         }
         for mut piece in journals.removed.sampled_pieces(span, snapshot.knowledge(), theirs) {
             while !piece.span.is_empty() && !piece.base.is_empty() {
                 let found = find(&journals.removed, &piece)?;
-                piece.span.start = found.end;
+                let span = std::mem::replace(&mut piece.span.start, found.end.clone())..found.end;
+                if !found.floor.is_empty() {
+                    self.sample_rows(snapshot, &span, (&Vector::default(), piece.times), &mut compared)?;
+                }
                 found
                     .marks
                     .into_iter()
@@ -126,7 +131,11 @@ impl Replica {
                     .for_each(|it| removals.offer(it, 0, piece.times));
             }
         }
-        let mut sample = Sample { written: units.finish().collect(), removed: removals.finish().collect() };
+        let mut sample = Sample {
+            written: units.finish().collect(),
+            removed: removals.finish().collect(),
+            compared: compared.finish().collect(),
+        };
         for (mark, times) in marks.finish() {
             let Some(place) = overlap(&mark.span(), span) else { continue };
             Places::new([&mark].into_iter(), &place).scan(snapshot, &place, |stored| {
@@ -137,12 +146,12 @@ impl Replica {
         Ok(sample)
     }
 
-    /// Reads the start of a span for which the marks are not complete.
+    /// Reads the start of a span for which the marks are not complete, and draws of its units beyond `base`.
     fn sample_rows(
         &self,
         snapshot: &Snapshot,
         span: &Span,
-        piece: &Piece,
+        (base, leaves): (&Vector, f64),
         draw: &mut Draw<StoredUnit>,
     ) -> Result<(), Refusal> {
         let file_bytes = |end: Border| {
@@ -158,13 +167,13 @@ impl Replica {
                 scale = (file_bytes(span.end.clone()) as f64 / read_bytes as f64).max(1.0);
                 return ControlFlow::Break(());
             }
-            if stored.is_beyond(&piece.base) {
+            if stored.is_beyond(base) {
                 let bulk = Mark::bulk_of(stored.content_bytes());
                 window.offer((stored, bulk), bulk, 1.0);
             }
             ControlFlow::Continue(())
         })?;
-        window.finish().for_each(|((stored, bulk), times)| draw.offer(stored, bulk, times * scale * piece.times));
+        window.finish().for_each(|((stored, bulk), times)| draw.offer(stored, bulk, times * scale * leaves));
         Ok(())
     }
 }

@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use cellmesh_crdt::RING;
+use cellmesh_replica::{Config, JournalLimits};
+use cellmesh_sync::backlog_bytes;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -129,4 +132,27 @@ fn many_forgotten_removals_cost_about_a_byte_for_each_item_that_is_held() {
     // A sketch alone takes 21 bytes for each of 9,000 differences, each way.
     let bytes = net.take_bytes();
     assert!(bytes < 2 * (KEYS + 3000 * 10), "it took {bytes} bytes");
+}
+
+#[test]
+fn the_size_of_a_backlog_counts_the_removals_that_are_forgotten() {
+    const KEYS: usize = 30_000;
+    for gap in [2, 10] {
+        let journal = JournalLimits { bytes_min: 0, ..Config::default().journal };
+        let mut net = Net::with(2, Config { history_bytes: NO_HISTORY, shards: 4, journal, ..Config::default() });
+        fill(&mut net, 0, "key", KEYS, 1);
+        net.connect(0, 1);
+        net.catch_up();
+        net.cut(0, 1);
+        (0..KEYS).step_by(gap).for_each(|index| net.write(0, &format!("key:{index}"), Change::Clear));
+        let (replica, theirs) = (&net.cells[0].replica, net.cells[1].replica.published().knowledge);
+        replica.trim_log().expect("the store is flushed");
+        let snapshot = replica.snapshot(&RING).expect("the store is read");
+        let estimate = backlog_bytes(replica, &snapshot, &RING, &theirs).expect("the store is read") as usize;
+        net.take_bytes();
+        net.connect(0, 1);
+        net.catch_up();
+        let bytes = net.take_bytes();
+        assert!((bytes / 2..bytes * 2).contains(&estimate), "{estimate} B were expected, and {bytes} B crossed");
+    }
 }

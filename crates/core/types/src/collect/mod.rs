@@ -54,9 +54,14 @@ pub fn census(key: &mut dyn Key) -> Census {
         for item in Item::all(number::number_parts(unit)) {
             *match item.role {
                 Role::Run => &mut census.runs,
-                Role::Cut | Role::Mark | Role::Notch | Role::Void | Role::Pairing | Role::Pledge | Role::Rerun => {
-                    &mut census.cuts
-                }
+                Role::Cut
+                | Role::Mark
+                | Role::Notch
+                | Role::Void
+                | Role::Pairing
+                | Role::Pledge
+                | Role::Rerun
+                | Role::Tie => &mut census.cuts,
                 Role::Stub => &mut census.stubs,
                 Role::Anchor => &mut census.anchors,
                 Role::Fold => &mut census.folds,

@@ -99,6 +99,7 @@ pub(super) fn collect(unit: &Unit, closings: &[Closing], stable: &Stable, plan: 
                     || matches!(void.terms, Terms::WithRemovalOf(twin) if void.terms.hold(&number) || is_twin_folded(twin.run))
             }),
             Role::Rerun => false,
+            Role::Tie => number::tieable(unit).all(|dot| Some(dot) != number::tied(item)),
             Role::Stub => new_anchor.is_some() || (stable.has)(item.version.dot),
             Role::Anchor => !kept_anchors.contains(&item.version.dot),
             Role::Fold => kept_folds.iter().all(|fold| fold.item.version.dot != item.version.dot),

@@ -50,7 +50,7 @@ pub(super) struct NewLife {
     pub latest_ms: u64,
     pub origin: Option<Dot>,
     pub past: Past,
-    /// The writes up to `seen` that had yet to come, if the key was still arriving.
+    /// The writes up to `seen` that had come for only a part of the key. It covers those through ties.
     pub unseen: Stretches,
     pub cut_at_ms: u64,
 }

@@ -8,7 +8,7 @@ use cellmesh_crdt::{Blob, Closing, Key, Unit};
 
 use super::stretches::Stretches;
 use crate::kind::{Kind, scan_prefix};
-use crate::number::{self, Number};
+use crate::number::{self, Number, Ties};
 use crate::{index, value};
 
 /// A write asks about each of the key's deadlines, and those are few.
@@ -72,7 +72,8 @@ pub(super) fn holds_any(key: &mut dyn Key, values: Values, writes: &Stretches) -
 
 fn loses_to(unit: &Unit, closings: &[Closing], values: Values, writes: &Stretches) -> bool {
     let mut plain_parts = unit.parts.iter().filter(|part| !number::is_number_part(part));
-    let is_chosen = |dot| writes.has(dot);
+    let ties = Ties::read(unit);
+    let is_chosen = |dot| writes.has(ties.fate(dot));
     value::is_visible(unit, closings)
         && Kind::of(unit) != Some(Kind::Stock)
         && (plain_parts.any(|part| match values {

@@ -1,9 +1,8 @@
 //! Setting a life, which replaces every record that the cell has seen.
 
 use std::collections::BTreeSet;
-use std::ops::ControlFlow;
 
-use cellmesh_crdt::{Dot, Key, Unit, Vector, probe};
+use cellmesh_crdt::{Blob, Dot, Key, Unit, Vector, probe};
 
 use super::held::{Held, Origin};
 use super::lapse::{EARLIER_PAST, LAPSES, Lapse, Past};
@@ -15,8 +14,8 @@ use super::stretches::{Stretches, only};
 use super::traces::{leaving_traces, remove_parts};
 use super::{EXPIRY_UNIT, Expiry, LONG_AGO_MS, Survivors, expire_unit, has_passed, read, shown};
 use crate::index::{self, Writers};
-use crate::kind::{for_each_unit, scan_prefix};
-use crate::number::{self, Item, Role};
+use crate::kind::{Kind, for_each_unit, scan_step};
+use crate::number::{self, Item, Role, Ties};
 use crate::screened::Screened;
 
 /// What a `SET … EX` must know of a key that exists, before it replaces it.
@@ -52,7 +51,8 @@ pub(crate) fn set_deadline(
     seen.extend(lifted.iter().flat_map(|note| &note.seen));
     seen.retain(|dot| dot.actor != actor);
     let seen = Vector::from(seen);
-    let unseen = if at_ms.is_some() { still_to_come(key, &seen) } else { Stretches::default() };
+    let unseen = if at_ms.is_some() { partly_seen(key, &seen) } else { Stretches::default() };
+    tie_what_has_come(key, survivors, &replaced, &unseen);
 
     let held = held.unwrap_or_else(|| Held::since(&replaced, seen.dots().chain([Dot::pending(actor)]), clock_ms));
     let is_dated = origin.map_or(held.is_dated, |origin| origin.is_dated);
@@ -81,24 +81,29 @@ pub(crate) fn set_deadline(
     });
 }
 
-/// The writes up to these that the cell may lack, because the key is still arriving.
-///
-/// The life must name each later write that has come. If those are too many, the command waits for the rest of the key.
-fn still_to_come(key: &mut dyn Key, highest: &Vector) -> Stretches {
-    const NAMED_MAX: usize = 8192;
+/// The writes up to these that the cell has for only a part of the key, because that is still arriving.
+fn partly_seen(key: &mut dyn Key, highest: &Vector) -> Stretches {
     let whole = if highest.is_empty() { Vector::default() } else { key.seen() };
-    let in_part: Stretches = highest.beyond(&whole).map(|last| (whole.get(last.actor) + 1, last)).collect();
-    let (mut come, mut named_max) = (BTreeSet::new(), NAMED_MAX);
-    let mut has_too_many = |key: &mut dyn Key, named_max| {
-        scan_prefix(key, b"", |unit| {
-            come.extend(unit.parts.iter().flat_map(|it| &it.versions).map(|it| it.dot).filter(|dot| in_part.has(*dot)));
-            if come.len() > named_max { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-        })
-    };
-    while !in_part.is_empty() && has_too_many(key, named_max) && !key.put_off(|_, _| None) {
-        named_max = usize::MAX;
+    highest.beyond(&whole).map(|last| (whole.get(last.actor) + 1, last)).collect()
+}
+
+/// Ties what has come of these writes, and has not ended, to the present one.
+fn tie_what_has_come(key: &mut dyn Key, survivors: &mut Option<Box<Survivors>>, replaced: &Expiry, writes: &Stretches) {
+    let (clock_ms, mut next) = (key.clock_ms(), (!writes.is_empty()).then(|| Blob::new(EXPIRY_UNIT)));
+    while let Some(from) = next {
+        let mut come = BTreeSet::new();
+        next = scan_step(key, &from, |unit| {
+            let (ties, may_end) = (Ties::read(unit), Kind::of(unit).is_some_and(|kind| kind != Kind::Stock));
+            let is_due =
+                |dot: &Dot| may_end && writes.has(ties.fate(*dot)) && !replaced.has_ended(ties.fate(*dot), clock_ms);
+            come.extend(number::tieable(unit).filter(is_due).map(|dot| (unit.name.clone(), dot)));
+        });
+        for (unit_name, dot) in come {
+            probe!("a member of an arriving key is tied to a life");
+            number::tie(key, &unit_name, dot);
+            survivors.iter_mut().for_each(|left| left.note_change(&unit_name));
+        }
     }
-    in_part.without(&come.into_iter().map(only).collect())
 }
 
 /// Swaps a life that the present transaction has set in the past for a lapse, which spares the transaction's later writes.
@@ -118,7 +123,7 @@ pub(super) fn lapse_at_once(key: &mut dyn Key, survivors: &mut Option<Box<Surviv
 
 fn has_pending_value(unit: &Unit) -> bool {
     let plain = unit.parts.iter().filter(|part| !number::is_number_part(part)).flat_map(|part| &part.versions);
-    let runs = Item::all(number::number_parts(unit)).filter(|item| item.role == Role::Run);
+    let runs = Item::all(number::number_parts(unit)).filter(|item| matches!(item.role, Role::Run | Role::Tie));
     plain.chain(runs.map(|run| run.version)).any(|version| version.dot.is_pending())
 }
 

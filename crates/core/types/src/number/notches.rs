@@ -70,9 +70,11 @@ pub(crate) fn is_watched(unit: &Unit) -> bool {
 /// Writes the notches that a deadline which is being set would lack, were it to overrule later lapses.
 pub(crate) fn renew_notches(key: &mut dyn Key, unit_name: &[u8], has_ended: impl Fn(Dot) -> bool) {
     edit(key, unit_name, |unit, _| {
+        let ties = super::Ties::read(unit);
+        let has_ended = |dot| has_ended(ties.fate(dot));
         let notch = |run: Run| match has_ended(run.item.version.dot) {
             true => Some(run.notch(None)),
-            false => run.last_ended(unit, &has_ended).map(|point| run.notch(Some(&point))),
+            false => run.last_ended(unit, has_ended).map(|point| run.notch(Some(&point))),
         };
         Edits { puts: runs(unit).filter(|run| run.is_crowded(unit)).filter_map(notch).collect(), ..Edits::default() }
     });

@@ -37,18 +37,20 @@ pub(crate) enum Role {
     Pairing = 9,
     /// Its id is like a notch's.
     Pledge = 10,
+    /// Its id is the dot that it [ties](super::ties). A unit of any type can have one.
+    Tie = 11,
 }
 
 impl Role {
-    const ALL: [Self; 11] = {
-        use Role::{Anchor, Cut, Fold, Mark, Notch, Pairing, Pledge, Rerun, Run, Stub, Void};
-        [Run, Cut, Mark, Stub, Anchor, Fold, Notch, Void, Rerun, Pairing, Pledge]
+    const ALL: [Self; 12] = {
+        use Role::{Anchor, Cut, Fold, Mark, Notch, Pairing, Pledge, Rerun, Run, Stub, Tie, Void};
+        [Run, Cut, Mark, Stub, Anchor, Fold, Notch, Void, Rerun, Pairing, Pledge, Tie]
     };
 
     fn id_bytes(self) -> usize {
         match self {
             Self::Run => size_of::<Actor>() + size_of::<u16>(),
-            Self::Cut | Self::Mark | Self::Rerun => size_of::<Dot>(),
+            Self::Cut | Self::Mark | Self::Rerun | Self::Tie => size_of::<Dot>(),
             Self::Notch | Self::Pledge => size_of::<Dot>() + size_of::<u64>(),
             Self::Void => size_of::<Dot>() + 2 * size_of::<u64>(),
             Self::Pairing => Self::Void.id_bytes() + size_of::<Dot>(),

@@ -55,8 +55,9 @@ fn the_keeper_lifts_another_cells_shroud_only_at_its_second_visit() {
 
 #[test]
 fn a_deadline_takes_no_member_that_had_yet_to_arrive() {
-    for (command, life) in [("HSET", "a: TTL k"), ("HINCRBY", "a: TTL k"), ("HSET", "a: EXPIRE k 1000")] {
-        let mut cells = play(&format!("{}; {life}", fill(command)));
+    let at_once = (100..200).fold("a: HSET k".to_owned(), |line, field| format!("{line} {field} 5"));
+    for writes in [fill("HSET"), fill("HINCRBY"), fill("HSET") + "; a: EXPIRE k 1000", at_once] {
+        let mut cells = play(&writes);
         let [a, b, _] = &mut cells;
         b.hear_start(a, b"110");
         assert_eq!(["HLEN k", "EXPIRE k 2", "TTL k"].map(|line| b.run(line)), ["10", "1", "2"]);
@@ -67,4 +68,30 @@ fn a_deadline_takes_no_member_that_had_yet_to_arrive() {
             assert_eq!(["HLEN k", "HGET k 109", "HGET k 110"].map(|line| cell.run(line)), ["90", "nil", "5"]);
         }
     }
+}
+
+#[test]
+fn members_that_are_tied_to_a_life_follow_the_lives_after_it() {
+    for (later, left) in [("TTL k", "[2, 7]"), ("PERSIST k", "[1, 6, 2, 7]"), ("EXPIRE k 50", "[1, 6, 2, 7]")] {
+        let mut cells = play("a: HINCRBY k 2 7; a: HSET k 1 1; a: HINCRBY k 1 5");
+        let [a, b, _] = &mut cells;
+        b.hear_start(a, b"2");
+        ["EXPIRE k 1", "EXPIRE k 2", later].into_iter().for_each(|line| _ = b.run(line));
+        b.hear(a);
+        merge_all(&mut cells);
+        cells.iter_mut().for_each(|cell| cell.clock_ms += 3_000);
+        assert_eq!(cells[2].run("HGETALL k"), left);
+        keep(&mut cells[0]);
+        assert_eq!(cells[0].run("HGETALL k"), left);
+    }
+
+    let mut cells = play("a: SADD k 1 2; a: HINCRBY n 1 5");
+    let [a, b, _] = &mut cells;
+    b.hear_start(a, b"2");
+    assert_eq!(["EXPIRE k 1", "EXPIRE n 1"].map(|line| b.run(line)), ["1"; 2]);
+    a.run("HINCRBY n 1 3");
+    b.clock_ms += 2_000;
+    assert_eq!(["SADD k 0", "EXPIRE k 9", "SMEMBERS k"].map(|line| b.run(line)), ["1", "1", "[0]"]);
+    b.hear(a);
+    assert_eq!(["SMEMBERS k", "HGET n 1"].map(|line| b.run(line)), ["[0, 2]", "3"]);
 }

@@ -490,3 +490,13 @@ fn very_many_additions_to_an_expired_key_show_as_few_do() {
     a.hear(b);
     assert_eq!(["ZCARD k", "ZSCORE k n"].map(|line| a.run(line)), ["30004", "6"]);
 }
+
+/// See `journal/bugs/values-9-an-expired-edit-shows.md`.
+#[test]
+#[should_panic(expected = "JSON.GET k")]
+fn known_bug_an_expired_edit_shows_on_a_concurrent_text() {
+    play(
+        r#"a: JSON.SET k $ {"n":1}; merge; a: EXPIRE k 5; a: JSON.SET k $.m 2; b: JSON.SET k $ {"n":3}; wait 6;
+           all: JSON.GET k = {"n":3}"#,
+    );
+}

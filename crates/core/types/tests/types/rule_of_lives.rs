@@ -44,9 +44,11 @@ fn standing(events: &[Event]) -> impl Iterator<Item = &Event> + Clone {
 }
 
 /// Whether a write still has the time that it was made under: no life has seen it, and some of its own stand.
+/// A life that goes on from one of those replaces all that its cell had seen, also one that had ended there.
 fn has_own_time(write: &Event, events: &[Event]) -> bool {
     let lives = || events.iter().filter(|it| it.is_life);
-    let replaced = lives().fold(0, |all, life| all | life.live);
+    let roots = lives().filter(|life| write.under & life.bit != 0).fold(0, |all, life| all | life.roots);
+    let replaced = lives().filter(|life| life.roots & roots != 0).fold(0, |all, life| all | life.heard);
     !write.is_life && write.under & !replaced != 0 && lives().all(|life| life.heard & write.last_word == 0)
 }
 
@@ -193,4 +195,15 @@ fn cells_show_what_the_rule_gives() {
     let is_played =
         |step: &Step| !matches!(step, Step::Assign(..) | Step::Remove(..) | Step::Delete(_) | Step::Replace(..));
     play_histories(is_played, shows_what_the_rule_gives);
+}
+
+#[test]
+fn a_life_replaces_a_writes_lives_though_one_of_them_had_ended() {
+    use Step::{Add, Expire, Hear, Keep, Tick};
+    let first = [Add(0, 0), Hear(1, 0), Expire(1, 0), Add(1, 0), Tick, Add(2, 0), Expire(2, 1), Hear(0, 1)];
+    let second = [Expire(0, 2), Hear(2, 1), Hear(0, 2), Expire(0, 1), Add(2, 1), Hear(0, 2), Tick];
+    shows_what_the_rule_gives(&[&first[..], &second].concat(), true).unwrap();
+    let first = [Add(1, 0), Add(2, 1), Add(0, 0), Expire(1, 2), Hear(0, 1), Expire(2, 4), Tick, Add(1, 1), Hear(2, 1)];
+    let second = [Tick, Tick, Add(2, 1), Tick, Expire(0, 3), Hear(0, 2), Expire(0, 4), Add(1, 0)];
+    shows_what_the_rule_gives(&[&first[..], &second, &[Keep { is_dark: false }]].concat(), true).unwrap();
 }
