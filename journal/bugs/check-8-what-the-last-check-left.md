@@ -6,7 +6,7 @@ and none was a lost write, a double count or a crash. None of these has a test.
 | count | what | cause |
 | --- | --- | --- |
 | 152 | `STRICT` reads got `BEHIND` during moves | The fix of [tsync-2](tsync-2-strict-at-the-second-home.md), since narrowed. |
-| 3 | A ship that was restarted during a backlog, with flapping links and moves, peaked at 4,326 MiB with `--memory 256MiB` | Not traced. Seed 106351, round 9. Four fresh rounds did not repeat it. |
+| 3 | A ship that was restarted during a backlog, with flapping links and moves, peaked at 4,326 MiB with `--memory 256MiB` | Fixed: [check-8a](check-8a-a-restarted-cell-takes-gigabytes.md). |
 | 7 | After rolling restarts during a long backlog, a depot gave `BEHIND` for over 10 s to requests that it forwarded | Not traced. Seed 106353, round 12. |
 | 3 | A cluster client's write was missing after its leader died | Probably sessions-13, though it was answered in 0.33 s. |
 | 3 | A drain took over 150 s, and two listings were refused in moves | Known issues. |
