@@ -37,8 +37,9 @@ pub struct ExportArguments {
 pub fn export(ExportArguments { options, backup, target }: &ExportArguments) -> Result<()> {
     if let Some(backup) = backup {
         let (archive, _scratch, origin) = crate::backup::open(backup)?;
-        let rows = cellmesh_transfer::export_as_it_is(options, &mut ArchiveSession(archive))?;
-        println!("exported {rows} rows, from {origin}");
+        let exported = cellmesh_transfer::export_as_it_is(options, &mut ArchiveSession(archive))?;
+        println!("exported {} rows, from {origin}", exported.rows);
+        eprint!("{}", exported.warnings());
         return Ok(());
     }
     let exported = cellmesh_transfer::export(options, &mut target.connect()?)?;

@@ -372,6 +372,74 @@ async fn an_export_gives_each_value_its_own_deadline() -> Result<()> {
     tokio::select! { failure = write => failure, outcome = export => outcome }
 }
 
+/// `field-1` adds to a set and a counter while the core gives them this deadline, and then all merge.
+async fn cluster_with_keys_that_end_in_parts(deadline_ms: u128) -> Result<Cluster> {
+    let cluster = start(1, 2).await?;
+    run_all(&cluster, CELL, ["SADD k:set old", "INCRBY k:count 5"].map(Command::from)).await?;
+    cluster.wait_until_caught_up().await?;
+    cluster.relay.isolate("field-1", Cut::Reset);
+    run_all(&cluster, "field-1", ["SADD k:set new", "INCRBY k:count 100"].map(Command::from)).await?;
+    run_all(&cluster, CELL, ["k:set", "k:count"].map(|key| command!["PEXPIREAT", key, deadline_ms.to_string()]))
+        .await?;
+    cluster.relay.heal();
+    cluster.wait_until_caught_up().await?;
+    Ok(cluster)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_gives_no_deadline_to_a_write_that_outlives_it() -> Result<()> {
+    let (cluster, folder) = (cluster_with_keys_that_end_in_parts(4_000_000_000_000).await?, tempfile::tempdir()?);
+    let file = folder.path().join("all.jsonl");
+    let warnings = String::from_utf8(run(&cluster, CELL, "export", &file, &[]).await?.stderr)?;
+    let rows = [
+        r#"{"key":"k:count","type":"string","value":"105"}"#,
+        r#"{"key":"k:set","type":"set","member":"new"}"#,
+        r#"{"key":"k:set","type":"set","member":"old","expires_at_ms":4000000000000}"#,
+    ];
+    assert_eq!(fs::read_to_string(&file)?.lines().sorted().collect_vec(), rows);
+    assert!(warnings.contains(r#"2 keys, such as "k:count", end in parts"#), "{warnings}");
+    for (prefix, order) in [("forwards:", [0, 1, 2]), ("backwards:", [2, 1, 0]), ("", [0, 1, 2])] {
+        fs::write(&file, order.map(|index| rows[index]).join("\n"))?;
+        transfer(&cluster, "import", &file, &["--prefix", prefix]).await?;
+        for (read, reply) in [("TTL #count", "-1"), ("TTL #set", "-1"), ("GET #count", "105"), ("SCARD #set", "2")] {
+            let read = read.replace('#', &format!("{prefix}k:"));
+            assert_eq!(cluster.run(CELL, read.as_str()).await?, reply, "{read}");
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the copy's old member never ends")]
+async fn known_bug_an_import_keeps_all_of_a_key_until_its_last_end() {
+    let cluster = cluster_with_keys_that_end_in_parts(4_000_000_000_000).await.unwrap();
+    let folder = tempfile::tempdir().unwrap();
+    let file = folder.path().join("all.jsonl");
+    transfer(&cluster, "export", &file, &[]).await.unwrap();
+    transfer(&cluster, "import", &file, &["--prefix", "copy:"]).await.unwrap();
+    let deadline = cluster.run(CELL, "PEXPIRETIME copy:k:set").await.unwrap();
+    assert_eq!(deadline, "4000000000000", "the copy's old member never ends");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn exports_of_what_changed_follow_a_key_that_ends_in_parts_while_a_holder_is_dark() -> Result<()> {
+    let deadline_ms = std::time::UNIX_EPOCH.elapsed()?.as_millis() + 25_000;
+    let (cluster, folder) = (cluster_with_keys_that_end_in_parts(deadline_ms).await?, tempfile::tempdir()?);
+    cluster.relay.isolate("field-2", Cut::Reset);
+    let [file, cursor] = ["rows.csv", "cursor"].map(|name| folder.path().join(name));
+    let carry = async || {
+        transfer(&cluster, "export", &file, &["--since", &format!("@{}", cursor.display()), "--match", "k:*"]).await?;
+        transfer(&cluster, "import", &file, &["--prefix", "copy:"]).await
+    };
+    carry().await?;
+    cluster.wait_for_reply_everywhere("GET k:count", "100").await?;
+    carry().await?;
+    assert_eq!(cluster.run(CELL, "GET copy:k:count").await?, "100");
+    assert_eq!(cluster.run(CELL, "SMEMBERS copy:k:set").await?, "[new]");
+    assert!(!fs::read_to_string(&cursor)?.contains(','), "the cursor still names a key");
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn no_key_is_too_large_or_too_odd_to_export() -> Result<()> {
     const ODD: &str = r#"{"$serde_json::private::RawValue":"1"}"#;

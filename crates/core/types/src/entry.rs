@@ -65,6 +65,11 @@ impl<'a> Entry<'a> {
         self.kind().is_some()
     }
 
+    /// Whether another type is stored beside the one that shows.
+    pub(crate) fn has_several_types(&self) -> bool {
+        self.tags.kinds().count() > 1
+    }
+
     pub(crate) fn is_stock(&mut self) -> bool {
         self.tags.has(Kind::Stock) && self.shows(Kind::Stock)
     }

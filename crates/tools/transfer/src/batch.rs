@@ -71,7 +71,8 @@ impl Batch {
                 }
                 (Life::Settled, ..) => vec![write.request],
                 (Life::Endless | Life::AtLeast(_), ..) if is_like_the_last => vec![write.request],
-                (Life::Endless, ..) => vec![write.request, request(&[b"PERSIST", &key])],
+                // In the other order, a deadline that passed between the two would take the row.
+                (Life::Endless, ..) => vec![request(&[b"PERSIST", &key]), write.request],
                 (Life::AtLeast(deadline_ms), ..) => vec![write.request, until(deadline_ms, &[b"GT"])],
                 (Life::Until(deadline_ms), ..) => vec![write.request, until(deadline_ms, &[])],
             };

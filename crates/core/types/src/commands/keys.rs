@@ -2,6 +2,7 @@
 
 use cellmesh_crdt::{Blob, Closing, Key, Unit};
 use cellmesh_resp::Reply;
+use itertools::Itertools;
 
 use crate::arguments::{Args, integer, keyword, value_of};
 use crate::command::{Command, KeyLayout, Keys};
@@ -9,6 +10,7 @@ use crate::entry::Entry;
 use crate::failure::{Failure, Outcome};
 use crate::kind::Kind;
 use crate::value::{self, ASSIGNMENT};
+use crate::{edge, expiry};
 
 pub(super) const COMMANDS: &[Command] = &[
     Command::read("type", 2, |entry, _| Ok(Reply::status(entry.kind().map_or("none", Kind::name)))),
@@ -24,6 +26,8 @@ pub(super) const COMMANDS: &[Command] = &[
 
 /// A key's type, its deadline and its value or a page of its members, all as of one moment.
 fn read_any(keys: &mut Keys, args: Args) -> Outcome {
+    let has_ends = args.len() % 2 == 1 && *keyword(args[args.len() - 1]) == *b"withends";
+    let args = &args[..args.len() - usize::from(has_ends)];
     let Some(kind) = keys.with(args[0], Entry::kind) else { return Ok(Reply::Null) };
     let mut run = |name: &str, args| Command::find(name.as_bytes()).expect("it is in the table").run_within(keys, args);
     let deadline = run("pexpiretime", &args[..1])?;
@@ -36,7 +40,21 @@ fn read_any(keys: &mut Keys, args: Args) -> Outcome {
         Kind::Set => run("sscan", args),
         Kind::Graph => run("edge.scan", args),
     }?;
-    Ok(Reply::Array(vec![Reply::status(kind.name()), deadline, contents]))
+    let ends = has_ends.then(|| keys.with(args[0], |entry| ends_of(entry, kind, &contents)));
+    Ok(Reply::Array([Reply::status(kind.name()), deadline, contents].into_iter().chain(ends).collect()))
+}
+
+/// The last end of the value, or of each member on the page.
+fn ends_of(entry: &mut Entry, kind: Kind, contents: &Reply) -> Reply {
+    let page = contents.as_list().and_then(|page| page.get(1)?.as_list()).unwrap_or_default();
+    let words = page.iter().map(|word| word.as_bytes().unwrap_or_default());
+    let ends_ms = match kind {
+        Kind::String | Kind::Document | Kind::Stock => expiry::last_ends_ms(entry, [[kind.tag()]].into_iter()),
+        Kind::Set => expiry::last_ends_ms(entry, words.map(|member| kind.unit_name(member))),
+        Kind::Hash | Kind::Ranked => expiry::last_ends_ms(entry, words.step_by(2).map(|member| kind.unit_name(member))),
+        Kind::Graph => expiry::last_ends_ms(entry, words.tuples().map(|(from, to, _, _)| edge::unit_name(from, to))),
+    };
+    Reply::Array(ends_ms.into_iter().map(|end_ms| Reply::Integer(end_ms.map_or(-1, |end_ms| end_ms as i64))).collect())
 }
 
 fn count_existing(keys: &mut Keys, names: Args) -> Outcome {

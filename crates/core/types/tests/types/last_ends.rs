@@ -1,0 +1,50 @@
+//! What `KEY.READ … WITHENDS` says of keys whose writes end at different times.
+
+use crate::script::play;
+
+const END: &str = "4000000000000";
+
+/// Cell `a` makes the key and gives it a deadline, while `b` writes to it.
+fn read_after(first: &str, concurrent: &str) -> String {
+    let [mut cell, ..] = play(&format!("a: {first}; merge; a: PEXPIREAT k {END}; {concurrent}; merge"));
+    cell.run("KEY.READ k 0 COUNT 10 WITHENDS").replace(END, "END")
+}
+
+#[test]
+fn each_member_has_its_own_end() {
+    let cases = [
+        ("SADD k m n", "b: SADD k n o", "[set, END, [0, [m, n, o]], [END, -1, -1]]"),
+        ("HSET k f 1 g 2", "b: HINCRBY k g 1", "[hash, END, [0, [f, 1, g, 3]], [END, -1]]"),
+        ("ZADD k 2 m", "b: ZADD k 1 n", "[zset, END, [0, [n, 1, m, 2]], [-1, END]]"),
+        ("EDGE.ADD k x y 1", "b: EDGE.ADD k x z 2", "[graph, END, [0, [x, y, 1, nil, x, z, 2, nil]], [END, -1]]"),
+    ];
+    for (first, concurrent, reply) in cases {
+        assert_eq!(read_after(first, concurrent), reply);
+    }
+}
+
+#[test]
+fn a_value_ends_with_the_last_of_its_writes() {
+    assert_eq!(read_after("INCRBY k 5", "b: INCRBY k 100"), "[string, END, 105, [-1]]");
+    assert_eq!(read_after("SET k 5", "b: INCRBY k 100"), "[string, END, 105, [-1]]");
+    for edit in ["JSON.SET k $.m 2", "JSON.NUMINCRBY k $.n 1"] {
+        let reply = read_after(r#"JSON.SET k $ {"n":1}"#, &format!("b: {edit}"));
+        assert!(reply.ends_with("[-1]]"), "{reply}");
+    }
+}
+
+#[test]
+fn a_value_does_not_live_on_by_one_that_has_lost_to_it() {
+    for loser in ["SET k lost", "INCR k", "SADD k lost"] {
+        let [mut cell, ..] = play(&format!("b: {loser}; a: SET k won PXAT {END}; merge"));
+        assert_eq!(cell.run("KEY.READ k 0 WITHENDS"), format!("[string, {END}, won, [{END}]]"), "{loser}");
+    }
+}
+
+#[test]
+fn a_key_that_ends_whole_has_no_ends_of_its_own() {
+    assert_eq!(read_after("SADD k m", "merge; b: SADD k n"), "[set, END, [0, [m, n]], []]");
+    assert_eq!(read_after("INCRBY k 5", "merge; b: INCRBY k 100"), "[string, END, 105, []]");
+    assert_eq!(read_after("SADD k m", "b: PERSIST k; b: EXPIRE k 9; b: PERSIST k"), "[set, -1, [0, [m]], []]");
+    play("a: SADD k m; a: KEY.READ k 0 = [set, -1, [0, [m]]]; a: KEY.READ none 0 WITHENDS = nil");
+}
