@@ -38,8 +38,12 @@ pub fn logged_map(saved: &Saved) -> (LogEnd, MapState) {
             _ = run(command.clone(), &mut map);
         }
     }
+    (log_end(saved), map)
+}
+
+pub fn log_end(saved: &Saved) -> LogEnd {
     let last = saved.entries.values().next_back().map(|entry| entry.log_id.clone());
-    ((saved.group, last.max(applied.last_log_id)), map)
+    (saved.group, last.max(saved.snapshot.as_ref().and_then(|(meta, _)| meta.last_log_id.clone())))
 }
 
 #[derive(Clone)]

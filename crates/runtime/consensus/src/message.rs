@@ -90,6 +90,7 @@ pub struct Greeting {
     pub group: Option<Group>,
     /// The voters of the last membership in its log: two sets while that is changing.
     pub voters: Vec<BTreeSet<VoterId>>,
+    pub log_end: LogEnd,
     pub map_version: Option<u64>,
     /// As in its [`Options`](crate::Options).
     pub is_first_start: bool,
@@ -99,5 +100,10 @@ pub struct Greeting {
 impl Greeting {
     pub fn is_voter(&self) -> bool {
         self.voters.iter().any(|set| set.contains(&self.id))
+    }
+
+    /// Whether it could be elected without these voters.
+    pub fn can_win_without(&self, is_out: impl Fn(&VoterId) -> bool) -> bool {
+        self.is_voter() && self.voters.iter().all(|set| set.iter().filter(|id| is_out(id)).count() * 2 < set.len())
     }
 }

@@ -19,7 +19,7 @@ use tokio::sync::{Notify, watch};
 
 use crate::ledger::{Ledger, Saved, Stamps, join_stamps};
 use crate::log::Log;
-use crate::machine::{Machine, logged_map};
+use crate::machine::{Machine, log_end, logged_map};
 use crate::message::{Answer, Envelope, Greeting, RaftRequest, Request};
 use crate::pace::{ANSWER_TIME_MAX, Pace, Wait};
 use crate::remote_voter::RemoteVoters;
@@ -301,9 +301,9 @@ impl Node {
         let membership = logged.or(saved.snapshot.as_ref().map(|(meta, _)| meta.last_membership.membership()));
         let voters: Vec<BTreeSet<VoterId>> =
             membership.map(|known| known.get_joint_config().clone()).unwrap_or_default();
-        let map_version = self.map_version();
+        let (map_version, log_end) = (self.map_version(), log_end(&saved));
         let (is_first_start, canvassed) = (self.options.is_first_start, self.options.canvassed.borrow().clone());
-        Greeting { id: saved.id.clone(), group: saved.group, voters, map_version, is_first_start, canvassed }
+        Greeting { id: saved.id.clone(), group: saved.group, voters, log_end, map_version, is_first_start, canvassed }
     }
 }
 

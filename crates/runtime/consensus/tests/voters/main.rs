@@ -39,9 +39,7 @@ async fn a_lone_voter_keeps_its_map_across_a_restart() {
     cluster.until_marked(0, 2).await;
 }
 
-#[tokio::test]
-async fn idle_voters_are_silent_and_wake_for_a_change() {
-    let cluster = Cluster::formed(3).await;
+async fn until_silent(cluster: &Cluster) {
     loop {
         let calls = cluster.calls();
         sleep(Duration::from_secs(3)).await;
@@ -50,6 +48,12 @@ async fn idle_voters_are_silent_and_wake_for_a_change() {
         }
         assert!(calls < 500, "the voters keep talking");
     }
+}
+
+#[tokio::test]
+async fn idle_voters_are_silent_and_wake_for_a_change() {
+    let cluster = Cluster::formed(3).await;
+    until_silent(&cluster).await;
     cluster.mark(2, 1).await.unwrap();
     cluster.until_marked(1, 1).await;
 }
@@ -234,6 +238,30 @@ async fn voters_that_all_meet_get_over_the_loss_of_most_disks() {
     cluster.mark(1, 2).await.unwrap();
     cluster.until_marked(0, 2).await;
     assert_eq!(cluster.map_at(0).unwrap().cluster(), id);
+}
+
+#[tokio::test]
+async fn two_disks_that_were_replaced_in_turn_may_come_back_together() {
+    let mut cluster = Cluster::formed(3).await;
+    let mut old = Vec::new();
+    for cell in 0..2 {
+        cluster.stop(cell).await;
+        old.push(std::fs::read(cluster.file(cell)).unwrap());
+        std::fs::remove_file(cluster.file(cell)).unwrap();
+        cluster.start(cell);
+        cluster.mark(cell, cell as u64 + 1).await.unwrap();
+        cluster.until_marked(cell, cell as i64 + 1).await;
+        until_silent(&cluster).await;
+    }
+    for (cell, disk) in old.iter().enumerate() {
+        cluster.stop(cell).await;
+        std::fs::write(cluster.file(cell), disk).unwrap();
+    }
+    cluster.start(0);
+    cluster.start(1);
+    cluster.until_marked(0, 2).await;
+    cluster.mark(1, 3).await.unwrap();
+    cluster.until_marked(2, 3).await;
 }
 
 #[tokio::test]
