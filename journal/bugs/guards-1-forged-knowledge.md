@@ -20,22 +20,23 @@ blackout: vectors would grow with every lost link. Treating any claim to an unse
 **Cost.** One more actor for each such cell at each retirement, as at a restart. A retraction costs one entry and one sweep on each link. What another cell had removed of the writes that were
 not yet confirmed can come back. No format changed.
 
-**Second fix.** That found only a claim beyond the last write of the present run. It missed one that the cell's writes had overtaken, and any after a restart. Now a replica also records which of its own writes
-have left it, by link, fetch or courier. It saves that record while it has no link, and deletes it when the next write leaves. Once it has heard that a field cell of its ranges is retired, a claim to an unsent write
-of any actor so far is retracted. Without a retirement such a claim is believed, since a clone or a snapshot makes it honestly. A folder that is known to be a copy, or a signed mark of another life of the disk,
-clears the record.
+**Second fix.** That found only a claim beyond the last write, and missed one that the cell's writes had overtaken. Now a replica also records which of this run's writes have left it, by link, fetch or courier.
+Once it has heard that a field cell of its ranges is retired, it retracts a claim to an unsent one. Without a retirement such a claim is believed, since a clone makes it honestly. So it is after a signed mark
+of another run of the disk.
 
 The simulator's seeds assert that no claim is retracted. They were also run with every unsent claim of a running cell made fatal, to find ways out that the record misses. That showed that the frames with which a cell
 merges its own fetched keys name its unsent writes. So only frames of links and courier files are held against the record.
 
-`trust::a_dark_cell_that_has_restarted_since_its_writes_were_claimed_still_hands_them_over`, `a_dark_cell_that_has_written_more_than_was_claimed_still_hands_it_all_over` and
-`a_backlog_that_was_claimed_crosses_however_often_its_cell_restarts` show the fix. The two tests named `a_retirement_brings_back_nothing_that_…` guard the honest cases.
+`trust::a_dark_cell_that_has_written_more_than_was_claimed_still_hands_it_all_over` and `a_backlog_that_was_claimed_exactly_crosses_with_its_removals` show the fix. The three tests named
+`a_retirement_brings_back_nothing_that_…` guard the honest cases.
 
-It costs a lock for each frame, and two small notes for each blackout. It has one risk. A device's snapshot from a blackout, restored after some field cell of its ranges was retired, offers that blackout's writes
-again if the peer that has them has no later mark of the disk. What was removed of those then comes back. The same holds if a crash or a failed disk keeps the note's deletion from being saved.
+It costs a lock for each frame, and has one risk. If a clone of a dark cell runs while the original goes on running, and its writes leave only by a neighbour or a courier, no mark shows it. After a retirement
+the original then offers them again, and what was removed of them comes back.
 
-**Failed attempts.** Both were built, run and undone.
+**Failed attempts.** All were built, run and undone.
 
+- Saving that record in a note while the cell has no link, so that it covers earlier runs. The restarted cell's writes arrived. But a tester of sync showed that the note can be out of date with no thief: on a
+  snapshot whose later writes left by a neighbour or a courier, or after a crash just as frames leave. Any retirement then brought deleted data back.
 - Retracting every claim beyond the last run's writes. With no thief at all, a snapshot of a running ship brought a removed member back at the home.
   `trust::a_snapshot_of_a_running_cell_takes_back_no_claim` guards against that.
 - A new actor whenever a field cell loses the core. 50 blackouts with one write each left 50 entries in the range's vector instead of 1, and entries are never collected.
@@ -44,5 +45,6 @@ again if the peer that has them has no later mark of the disk. What was removed 
 
 - A write that has left by way of a neighbour or a courier may rightly be at the home, and removed there. Its writer sees the same as after a forgery, and offering it again would bring deleted data back.
   `trust::a_claimed_write_that_only_a_neighbour_has_had_is_still_handed_over` is expected to fail. Closing this needs each writer to sign its entry in every vector, which was not built.
-- A cell that stops while it has a link leaves no record, so the backlog of that run is not covered.
+- After a restart, a claim to an earlier run's writes is just what a snapshot of the disk would meet.
+  `trust::a_dark_cell_that_has_restarted_since_its_writes_were_claimed_still_hands_them_over` is expected to fail.
 - A cell that returns before the thief is retired believes the claim, unless it goes beyond the present run's last write. No fix would keep those writes: until then the thief can delete them as they arrive.

@@ -5,20 +5,16 @@
 
 use cellmesh_crdt::probe;
 use cellmesh_map::Map;
-use cellmesh_replica::{Refusal, Replica};
+use cellmesh_replica::Replica;
 
 use crate::Identity;
 use crate::local::Local;
-use crate::notebook::{Notebook, encode};
+use crate::notebook::encode;
 
 /// The entropy alone will not do, since a disk is named after that of its first run.
-pub(crate) fn watch(identity: &Identity, notebook: &Notebook, replica: &Replica) -> Result<(), Refusal> {
+pub(crate) fn give_secret(identity: &Identity, replica: &Replica) {
     let half = |half: u8| u64::from(identity.proof.sign_for_itself(&encode(&(identity.entropy, half))));
-    replica.watch_for_forgeries(half(0) << 32 | half(1))?;
-    if notebook.state.place != identity.place {
-        replica.note_copy_of_disk();
-    }
-    Ok(())
+    replica.set_secret(half(0) << 32 | half(1));
 }
 
 /// A field cell that the next map retires may have been stolen, and may have made such a claim where this cell cannot see.
