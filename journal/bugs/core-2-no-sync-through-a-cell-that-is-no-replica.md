@@ -34,6 +34,9 @@ A field cell with a `sync_limit` carries nothing, since carried bytes would pass
 **Tests.** In the mesh's `relays`: `two_homes_sync_through_a_chain_of_other_core_cells`, `a_field_cell_syncs_through_neighbours_that_do_not_hold_its_range`,
 `a_neighbour_carries_no_link_if_its_line_is_rationed_or_it_can_relay_the_range` and `the_search_for_a_home_that_is_down_ends_when_nobody_needs_it`. On real sockets, `a_neighbour_and_a_core_cell_carry_a_link_in_turn`.
 
+The tester of sync found two holes in the first version. A neighbour with no `peer` address offered a route that nobody could dial, and that hid a working one (usync-1). A neighbour that was leaving the range
+neither relayed nor carried it (usync-2). `a_neighbour_that_cannot_be_dialed_hides_no_other_way` and `a_neighbour_that_is_leaving_the_range_carries_its_link` show them.
+
 **Cost.** A cell's standing changed. While a home is down for over 6 s, every core cell dials it. A neighbour's line can carry ranges that it does not hold.
 
 ## A snapshot behind a carrier
@@ -50,4 +53,4 @@ A snapshot that only a home can recognise answered for the second that its carri
 
 A carrier dials the next cell, and a core cell cannot dial a field cell. So a field cell that is no replica joins neither two depots, nor two other field cells that reach no home. That would need connections
 carried inside existing links, with flow control of their own, and was not built. `relays::two_homes_sync_through_a_field_cell_that_does_not_hold_their_range` is expected to fail.
-Until a carried link is up, some seconds after the last direct one has ended, each end still takes the other for dark.
+Until a carried link is up, some seconds after the last direct one has ended, a field cell and its home still take each other for dark. Two homes [do not](ucore-4-a-congested-home-falls-silent.md).

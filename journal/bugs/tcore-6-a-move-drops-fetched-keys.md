@@ -24,4 +24,7 @@ not have kept the other homes from answering without the keys meanwhile.
 
 **Test.** `backlogs::a_full_disk_hands_over_the_keys_that_were_read_ahead_in_a_move_or_when_their_ship_has_gone`.
 
+The first version sent all of a key's receipts, and a counter with 30,000 tokens had too many, so its cell never left (usync-4). Only those that the home lacks go now.
+`backlogs::so_it_does_a_counter_that_has_more_receipts_than_a_message_holds` shows it. If even those pass 1 MiB, a leaver waits for room or for the backlog.
+
 **Cost.** Two new notes on the fetch lane. A link gives about 500 keys a second. A disk that fails just as it saves a fetched key gives none until its restart, since that key may hold writes that a crash would take.

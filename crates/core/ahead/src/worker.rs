@@ -448,7 +448,7 @@ impl Worker {
         if self.has_news || self.has_heard || !ahead.wants.lock().is_empty() || neighbors.iter().any(is_busy) {
             step.again = Some(self.tick_at.min(now + config.look()));
         } else if is_idle() {
-            step.on_history = !neighbors.is_empty();
+            (step.on_history, step.again) = (!neighbors.is_empty(), reach.next_missed_ping(now));
         } else {
             step.again = Some(reach.next_deadline().map_or(self.tick_at, |at| at.min(self.tick_at)));
         }

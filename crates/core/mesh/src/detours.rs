@@ -27,7 +27,7 @@ const CARRIERS_MAX: usize = 4;
 /// The cells that carry a link, from its dialer on.
 type Route = Vec<CellId>;
 
-/// For each neighbour, the homes of the ranges that it does not hold, and that no other neighbour brings.
+/// For each neighbour, the homes of the ranges that it does not keep, and that no other neighbour brings.
 pub(crate) type Stranded = BTreeMap<CellId, BTreeSet<CellId>>;
 
 /// What a cell tells one peer.
@@ -66,7 +66,7 @@ impl Detours {
         let (asked, now) = (asked_of(map, local), local.now.uptime);
         renew(&mut self.missing_since, apart.keys().filter(|home| !local.peers.contains_key(*home)), now);
         renew(&mut self.unreached_since, asked.keys().filter(|home| !is_direct_to(home, local)), now);
-        self.seek(&asked, stranded, local);
+        self.seek(map, &asked, stranded, local);
         self.answer(&asked, local);
 
         self.used.retain(|home, _| self.missing_since.contains_key(home));
@@ -86,7 +86,7 @@ impl Detours {
         self.searches.get(peer).cloned().unwrap_or_default()
     }
 
-    fn seek(&mut self, asked: &BTreeMap<CellId, usize>, stranded: &Stranded, local: &mut Local) {
+    fn seek(&mut self, map: &Map, asked: &BTreeMap<CellId, usize>, stranded: &Stranded, local: &mut Local) {
         let [own, own_for_long, of_peers] = [
             (&self.missing_since, SEEK_AFTER),
             (&self.missing_since, WIDEN_AFTER),
@@ -103,7 +103,8 @@ impl Detours {
                 let homes = stranded.get(cell).into_iter().flatten().filter(|home| own_for_long.contains(home));
                 sought.extend(homes.map(|home| (home.clone(), 0)));
             }
-            let may_carry = is_direct(peer) && (peer.tier == Tier::Core || !local.is_core());
+            let has_address = map.cell(cell).is_some_and(|cell| cell.spec.peer.is_some());
+            let may_carry = is_direct(peer) && (peer.tier == Tier::Core || (has_address && !local.is_core()));
             sought.retain(|home, _| may_carry && home != cell);
             Search { sought, is_carried: peer.carrier.is_some(), ..Search::default() }
         };
@@ -128,7 +129,7 @@ impl Detours {
         }
     }
 
-    /// Those through the peers that have been asked, shortest first.
+    /// Those through the peers that have been asked: first by the one that is known to work, and then the shortest.
     fn routes_to(&self, home: &CellId, local: &Local) -> Vec<Route> {
         let asked = self.searches.iter().filter(|(_, search)| search.sought.contains_key(home));
         let routes = asked.filter_map(|(cell, _)| {
@@ -136,7 +137,7 @@ impl Detours {
             let is_sound = rest.len() < CARRIERS_MAX && !rest.contains(local.name());
             is_sound.then(|| Route::from_iter([cell].into_iter().chain(rest).cloned()))
         });
-        routes.sorted_by_key(Route::len).collect()
+        routes.sorted_by_key(|route| (route.first() != self.used.get(home), route.len())).collect()
     }
 }
 

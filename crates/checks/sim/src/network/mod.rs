@@ -159,8 +159,15 @@ impl World {
             return self.redial(cell, peer);
         }
         let mut routes = routes.iter().map(|route| route.iter().map(|name| self.index_of(name)).collect_vec());
+        let listens = |carrier: &usize| self.cells[*carrier].is_core() || self.cells[*carrier].spec.peer.is_some();
         let works = |route: &Vec<usize>| {
-            [&cell].into_iter().chain(route).chain([&peer]).tuple_windows().all(|(from, to)| self.reaches(*from, *to))
+            route.iter().all(listens)
+                && [&cell]
+                    .into_iter()
+                    .chain(route)
+                    .chain([&peer])
+                    .tuple_windows()
+                    .all(|(from, to)| self.reaches(*from, *to))
         };
         if let Some(route) = routes.find(works) {
             probe!("sim: a link was carried");

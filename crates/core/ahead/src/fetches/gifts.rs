@@ -30,8 +30,13 @@ impl Gifts {
             return gifts;
         }
         for key in ahead.overlay.unmergeable(|| to.link.shared(), KEYS_MAX) {
-            let Some(frame) = ahead.overlay.saved_state(&key).filter(|_| room_bytes > 0) else { continue };
-            let Some(receipts) = fetch::receipts(&frame, to.link, RECEIPT_BYTES_MAX, replica) else { continue };
+            let Some(mut frame) = ahead.overlay.saved_state(&key).filter(|_| room_bytes > 0) else { continue };
+            frame.base = to.link.confirmed().least(&frame.span).meet(&frame.upto);
+            let receipts = fetch::receipts(&frame, to.link, RECEIPT_BYTES_MAX, replica).unwrap_or_else(|| {
+                // Without its receipts it must bring nothing, and only finds out when the backlog has.
+                frame.base = frame.upto.clone();
+                Receipts::default()
+            });
             probe!("ahead: a fetched key was given away");
             replica.note_sent([(&frame.span, &frame.upto)]);
             let gift = Said { note: Note::Gift(receipts), frame };
@@ -51,12 +56,13 @@ impl Gifts {
         now: Now,
     ) -> Result<(), Malformed> {
         let (position, replica) = (Position::of(&key), &ahead.overlay.replica);
-        if !base.is_empty() || receipts.iter().any(|it| it.position != position) || self.answers.len() >= KEYS_MAX {
-            return Err(Malformed::new("a gift is not one whole key, or comes out of turn"));
+        if receipts.iter().any(|it| it.position != position) || self.answers.len() >= KEYS_MAX {
+            return Err(Malformed::new("a gift has another key's receipt, or comes out of turn"));
         }
         let span = Border::around_key(position, &key);
         let is_welcome = from.link.syncs(&span) && (from.link.is_in_core() || key.len() <= KEY_BYTES_MAX);
         if is_welcome
+            && replica.latest(&span).0.covers(&span, &base)
             && replica.add_closings(&closings).is_ok()
             && fetch::save_receipts(receipts, from.link, replica, now)
         {

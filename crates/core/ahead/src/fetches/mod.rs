@@ -55,7 +55,7 @@ pub(crate) enum Note {
     State(Vector, Receipts),
     /// Nobody waits any more for my fetch of this key, so answer it in the background.
     Withdraw,
-    /// The frame is all of a key that I have fetched and cannot merge.
+    /// The frame is all of a key that I have fetched and cannot merge. The receipts are those beyond its `base`.
     Gift(Receipts),
     /// The answer to that. My disk has the frame's `upto` of the key.
     Taken,

@@ -3,7 +3,7 @@
 //! A span is *placed* at a cell while some core cell speaks for it there. If it is not placed at one end of a link and the
 //! other holds it too, nothing may join them but that link, and it is about to sync the span.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use cellmesh_crdt::{RING, Span, Spans, without};
@@ -18,14 +18,17 @@ pub(crate) struct Holdings {
     unplaced: Vec<Span>,
     /// Whether a failing link still has spans, which go to another only when it has ended.
     is_unsettled: bool,
+    /// For a core cell: the others that it has a sound link to, each with whether its word has come.
+    hears: BTreeMap<u64, bool>,
 }
 
 impl Holdings {
-    pub fn new(held: &Spans, placed: &Spans, is_unsettled: bool) -> Self {
+    pub fn new(held: &Spans, placed: &Spans, is_unsettled: bool, hears: BTreeMap<u64, bool>) -> Self {
         Self {
             held: held.iter().cloned().collect(),
             unplaced: without(held, placed).into_iter().collect(),
             is_unsettled,
+            hears,
         }
     }
 
@@ -41,6 +44,7 @@ pub(super) struct Expected {
     pub held: Spans,
     unplaced: Spans,
     pub is_unsettled: bool,
+    pub hears: BTreeMap<u64, bool>,
     /// What the peer has just placed, and when its word there will have come by way of that home.
     placing: VecDeque<(Spans, Duration)>,
     /// When it last said that it had placed something. That may be the first thing that it says.
@@ -69,7 +73,7 @@ impl Expected {
                 None => self.placing.push_back((placed, now + config.tick() + config.look())),
             }
         }
-        (self.held, self.is_unsettled) = (held, said.is_unsettled);
+        (self.held, self.is_unsettled, self.hears) = (held, said.is_unsettled, said.hears);
     }
 
     /// When the next of the spans that the peer has just placed needs its word no longer.

@@ -21,6 +21,7 @@ mod darkness;
 mod expected;
 mod inventory;
 mod reach;
+mod severed;
 mod source;
 mod tenure;
 mod timeline;

@@ -7,6 +7,7 @@ use cellmesh_crdt::{Knowledge, Span, Spans, Vector, without};
 use cellmesh_replica::Replica;
 
 use super::blanks::Blanks;
+use super::severed::Severed;
 use super::source::Source;
 use super::timeline::Timeline;
 use super::{Doubt, Holdings, doubt, doubted, marked, unsettled};
@@ -27,6 +28,9 @@ pub(crate) struct Reach {
     left_in_doubt: (Spans, Duration),
     /// The spans of this cell's failing links, and until when they count. Other links take them up only once those have ended.
     failing: (Spans, Duration),
+    severed: Severed,
+    /// The doubts that those raise.
+    severed_doubts: Knowledge,
     /// Where a read of each mode cannot tell what it must show, until a peer has spoken.
     unheard_merged: Spans,
     unheard_strict: Spans,
@@ -70,8 +74,11 @@ impl Reach {
         let blanks = self.blanks.follow(accepted, &doubted(&self.doubts(), Doubt::Strict), &config, now);
         for (id, source) in &mut self.sources {
             source.date_the_forgotten(&blanks, &mut self.timeline);
-            let was_working = source.is_working();
+            let (was_working, had_ended) = (source.is_working(), source.has_ended);
             source.follow(links.get(id).copied(), accepted, self.listening_since, now);
+            if source.is_failing(now) || (source.has_ended && !had_ended) {
+                self.severed.note(source, &config, now);
+            }
             if was_working && !source.is_working() {
                 let left = doubted(&Knowledge::joined(source.all_doubts()), Doubt::Merged);
                 if !left.is_empty() {
@@ -87,7 +94,6 @@ impl Reach {
         let unsettled = &(&self.failing.0 | &marked(&self.doubts(), &unsettled())) & accepted;
         let placed = without(&self.sources.values().flat_map(|source| source.placed(now)).collect(), &unsettled);
         let is_unsettled = !unsettled.is_empty();
-        self.holdings = Holdings::new(accepted, &placed, is_unsettled);
         let leaving = self.sources.values().filter(|source| !source.is_working()).map(|source| &source.writes);
         let leaving = Knowledge::joined(leaving).meet(&self.timeline.due).lacked_by(known).spans();
         let lost = &(&self.timeline.lost_due_spans(known) | &leaving) | &self.left_in_doubt.0;
@@ -96,6 +102,10 @@ impl Reach {
             source.expect(accepted, &placed, is_unsettled, now);
             source.judge_lateness([&lost, &unsettled], now);
         }
+        let hears = self.sources.values().filter(|source| source.is_sound_in_core(now));
+        let hears = hears.map(|source| (source.peer, source.has_spoken())).collect();
+        self.holdings = Holdings::new(accepted, &placed, is_unsettled, hears);
+        self.judge_severed(accepted, &lost, now);
         let mut kept = self.find_unheard(accepted, now);
         let is_stuck = |it: &&Source| !it.is_holder && it.word_at().is_some_and(|at| now >= at + config.patience());
         kept.extend(self.working(None).filter(is_stuck).flat_map(|source| source.spoken.clone()));
@@ -119,6 +129,15 @@ impl Reach {
         }
     }
 
+    /// `MERGED` reads wait only where writes that were or may have been due are `lost`.
+    fn judge_severed(&mut self, accepted: &Spans, lost: &Spans, now: Duration) {
+        let spans = &self.severed.follow(&self.sources, &self.config, now) & accepted;
+        self.severed_doubts = Knowledge::default();
+        for (spans, level) in [(&spans & lost, Doubt::Merged), (spans, Doubt::Strict)] {
+            spans.iter().for_each(|span| self.severed_doubts.raise(span, &doubt(level)));
+        }
+    }
+
     fn settle_inventories(&mut self, known: &Knowledge) {
         if self.working(None).any(|source| source.owed.is_open()) {
             let offered = Knowledge::joined(self.working(None).map(|source| &source.offer));
@@ -136,6 +155,7 @@ impl Reach {
     /// The doubts that a link's peer is to hear of as this cell's own.
     pub(super) fn own_doubts(&self, link: u64, now: Duration) -> Knowledge {
         let mut doubts = Knowledge::joined(self.working(Some(link)).map(|source| &source.lateness));
+        doubts.join(&self.severed_doubts);
         // A link may carry bytes one way only.
         let own = self.sources.get(&link).filter(|source| source.is_faltering(now)).map(|source| &source.synced);
         own.into_iter()
@@ -146,7 +166,7 @@ impl Reach {
     }
 
     fn doubts(&self) -> Knowledge {
-        Knowledge::joined(self.working(None).flat_map(Source::all_doubts))
+        Knowledge::joined(self.working(None).flat_map(Source::all_doubts).chain([&self.severed_doubts]))
     }
 
     /// Returns all the spans that are in doubt for `MERGED` reads, also those that this cell only passes on.
@@ -170,7 +190,8 @@ impl Reach {
         // Nothing beyond a young link is due here, however late it is there.
         let counts = |source: &&Source| now >= source.young_until || has_lost_writes;
         let told = self.working(None).filter(counts).flat_map(|source| source.doubts.by_hops());
-        let due = Knowledge::joined(told.chain(self.working(None).map(|source| &source.lateness)));
+        let own = self.working(None).map(|source| &source.lateness).chain([&self.severed_doubts]);
+        let due = Knowledge::joined(told.chain(own));
         let (mut merged, mut strict) = (doubted(&due, Doubt::Merged), doubted(&doubts, Doubt::Strict));
         merged.extend(forgotten);
         for source @ Source { expected, awaited, unspoken, follows_start, grace_until, .. } in self.working(None) {
@@ -221,6 +242,12 @@ impl Reach {
         offering.map(|source| source.heard_at + self.config.silence).chain(placed).min()
     }
 
+    /// When other core cells must be told that one has missed its ping, unless it has come by then.
+    pub fn next_missed_ping(&self, now: Duration) -> Option<Duration> {
+        let sound = self.sources.values().filter(|source| source.is_sound_in_core(now));
+        sound.map(|source| source.pinged_by).min().filter(|at| *at < now + self.config.gap())
+    }
+
     /// The writes in the span that a read of this mode must show now.
     pub fn goal(&self, mode: Mode, span: &Span, now: Duration) -> Vector {
         let in_reach = self.in_reach.most(span);
@@ -262,7 +289,7 @@ impl Reach {
 
     /// Whether time alone changes nothing.
     pub fn is_idle(&self) -> bool {
-        let has_heard_all = self.unheard_strict.is_empty() && self.failing.0.is_empty();
+        let has_heard_all = self.unheard_strict.is_empty() && self.failing.0.is_empty() && self.severed.is_empty();
         has_heard_all && !self.timeline.has_lost_writes() && self.sources.values().all(Source::is_idle)
     }
 }

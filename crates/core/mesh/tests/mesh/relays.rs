@@ -188,6 +188,7 @@ fn convoy(holds: &[&str]) -> Vec<CellSpec> {
     let names = ["ship", "truck", "camp"];
     let spec = |(index, tag): (usize, &&str)| CellSpec {
         neighbors: Vec::from_iter(index.checked_sub(1).map(|before| names[before].into())),
+        peer: Some(names[index].into()),
         ..field(names[index], &[tag])
     };
     holds.iter().enumerate().map(spec).collect()
@@ -202,6 +203,28 @@ fn a_field_cell_syncs_through_neighbours_that_do_not_hold_its_range() {
     let took = exchange(&mut world, &["ship", &home]);
     assert!(took < 2 * A_WHILE, "{took:?}");
     assert_eq!(world.known_writes("truck", KEY), 0);
+}
+
+#[test]
+fn a_neighbour_that_cannot_be_dialed_hides_no_other_way() {
+    let mut fields = convoy(&["{east}", "{west}", "{north}"]);
+    fields.push(CellSpec { neighbors: vec!["truck".into()], ..field("barge", &["{south}"]) });
+    let mut world = World::new(1, 1, &fields);
+    cut(&mut world, &[("ship", "c0"), ("truck", "c0")]);
+    world.run_for(A_WHILE);
+    exchange(&mut world, &["ship", "c0"]);
+}
+
+#[test]
+fn a_neighbour_that_is_leaving_the_range_carries_its_link() {
+    let mut world = World::new(3, 3, &convoy(&["{east}", "{east}"]));
+    cut(&mut world, &["c0", "c1", "c2"].map(|core| ("ship", core)));
+    // Its handover cannot end while a home is down.
+    world.kill("c2");
+    world.run_for(A_WHILE);
+    world.propose("c0", Change::Release("truck".into(), "{east}".parse().unwrap())).unwrap();
+    world.run_for(A_WHILE);
+    exchange(&mut world, &["ship", "c0"]);
 }
 
 #[test]

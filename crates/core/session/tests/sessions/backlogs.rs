@@ -226,3 +226,20 @@ fn a_full_disk_hands_over_the_keys_that_were_read_ahead_in_a_move_or_when_their_
         assert_eq!(world.run_at(new, "GET {own}k0"), "new");
     }
 }
+
+#[test]
+fn so_it_does_a_counter_that_has_more_receipts_than_a_message_holds() {
+    let mut world = World::meshed(2);
+    let [old, other] = world.homes("{own}k");
+    for thousand in 0..30 {
+        let writes = (0..1000).map(|number| format!("MESH ONCE token-{thousand}-{number} INCR {{own}}k"));
+        world.run_at(old, &Vec::from_iter(writes).join("; "));
+    }
+    world.pass(Duration::from_secs(10));
+    world.return_with("INCR {own}k");
+    assert_eq!(world.run_at(old, "MESH READS STRICT; GET {own}k"), "OK; 30001");
+    world.cut(FIELD, &CORES);
+    world.fill_disk(old);
+    world.pass(Duration::from_secs(40));
+    assert_eq!(world.run_at(other, "MESH READS LOCAL; GET {own}k"), "OK; 30001");
+}

@@ -679,6 +679,55 @@ fn so_it_must_when_that_link_was_idle_and_has_missed_a_ping() {
 }
 
 #[test]
+fn reads_wait_for_a_home_that_only_a_core_cell_which_is_no_replica_still_hears() {
+    for is_dead in [false, true] {
+        let [key] = late();
+        let mut net = calm(&key);
+        let carrier = net.add_cell();
+        net.cells[carrier].replica.set_accepted(Spans::new());
+        for home in [HOME, FAR] {
+            net.connect(carrier, home);
+            sync(&mut net, (carrier, home), Spans::new());
+        }
+        let until = net.now + seconds(200);
+        net.hold_back(FAR, HOME, &[SimLane::SyncBulk, SimLane::Fetch], until);
+        net.set(FAR, &key, b"new");
+        net.run(seconds(65));
+        net.cut(HOME, FAR);
+        if is_dead {
+            net.cut(carrier, FAR);
+            net.run(seconds(5));
+            assert!([HOME, SHIP].iter().all(|cell| answers_at_once(&net, *cell, &key, Mode::Strict)));
+            continue;
+        }
+        for mode in [Mode::Strict, Mode::Merged].repeat(4) {
+            assert_never_old(&mut net, mode, &[HOME, SHIP], &key, seconds(1));
+        }
+        net.connect(HOME, FAR);
+        let (payloads, took) = read_in(Mode::Strict, &mut net, SHIP, &key);
+        assert!(payloads == [Blob::from("new")] && took < seconds(1), "{payloads:?} after {took:?}");
+    }
+}
+
+#[test]
+fn they_go_on_waiting_while_a_third_home_is_linked_to_it_and_has_no_word_yet() {
+    let [key] = late();
+    let mut net = calm(&key);
+    let third_home = net.add_cell();
+    net.connect(third_home, HOME);
+    let until = net.now + seconds(200);
+    net.hold_back(FAR, HOME, &[SimLane::SyncBulk, SimLane::Fetch], until);
+    net.set(FAR, &key, b"new");
+    net.run(seconds(20));
+    net.cut(HOME, FAR);
+    // Its goal counts until it has been silent for 4 s.
+    net.run(seconds(3));
+    net.connect(third_home, FAR);
+    net.congest(FAR, third_home, seconds(2));
+    assert_never_old(&mut net, Mode::Strict, &[HOME], &key, seconds(4));
+}
+
+#[test]
 fn strict_reads_wait_for_a_ship_from_the_moment_that_it_is_linked_again() {
     for (darkness, restarts) in [(2, false), (2, true), (12, true), (30, true)] {
         let [key] = late();
