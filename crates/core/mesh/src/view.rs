@@ -37,6 +37,8 @@ pub struct View {
     pub lost_disks: Arc<LostDisks>,
     /// Whether an earlier disk of this cell may yet prove to be among them.
     pub may_have_lost_disk: bool,
+    /// Whether its disk is full or has failed, so that it merges nothing.
+    pub is_unwritable: bool,
 }
 
 impl View {
@@ -55,6 +57,7 @@ impl View {
             stock: Arc::default(),
             lost_disks: Arc::default(),
             may_have_lost_disk: false,
+            is_unwritable: false,
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use cellmesh_crdt::{Blob, Border, CellId, KeyDelta, Knowledge, Now, Spans, overlap};
 use cellmesh_map::Status;
@@ -17,6 +18,8 @@ use crate::access::User;
 
 /// Subscribers wait for the lock while these are announced.
 const RECORDS_PER_POLL_MAX: usize = 64;
+/// A backlog that has forgotten its removals has many frames, and closes a subscriber only this often.
+const DOUBT_DELAY: Duration = Duration::from_secs(30);
 
 /// The listening cell, which may be this one, and its name for the topic.
 pub(super) type FeedId = (CellId, InterestId);
@@ -38,6 +41,8 @@ pub(super) struct Announcer {
     position: u64,
     /// The state that it is working towards. Feeds begin and end only there, where the knowledge is at hand.
     target: Published,
+    /// Where a subscriber may have read a value that came and went unseen by this replica, and when its feed is to end.
+    doubt: Option<(Spans, Duration)>,
 }
 
 impl Feed {
@@ -58,6 +63,10 @@ impl Announcer {
 
     /// Announces some of the new history. Returns whether that has brought it to a place where feeds can change.
     pub fn advance(&mut self, replica: &Replica, post: &mut Post, now: Now) -> bool {
+        if let Some((spans, _)) = self.doubt.take_if(|(_, ends_at)| *ends_at <= now.uptime) {
+            let doubted = self.feeds.iter().filter(|(_, feed)| !(&feed.spans & &spans).is_empty());
+            doubted.map(|(id, _)| id.clone()).collect_vec().iter().for_each(|id| self.abandon(id, post));
+        }
         if self.position == self.target.history.end || self.is_idle() {
             self.target = replica.published();
         }
@@ -69,6 +78,9 @@ impl Announcer {
         };
         self.position += records.len() as u64;
         for record in &records {
+            if !record.before.covers(&record.removals.forgotten) {
+                self.doubt.get_or_insert_with(|| (Spans::new(), now.uptime + DOUBT_DELAY)).0.insert(record.span.clone());
+            }
             let mut told = BTreeSet::new();
             for delta in &record.keys {
                 for event in events_of(delta, replica, now) {
@@ -91,6 +103,11 @@ impl Announcer {
         self.position == self.target.history.end
     }
 
+    /// The uptime at which it must advance, even if nothing has changed.
+    pub fn wake_at(&self) -> Option<Duration> {
+        self.doubt.as_ref().map(|(_, ends_at)| *ends_at)
+    }
+
     /// Whether the replica has published more than was announced.
     pub fn is_behind(&self, replica: &Replica) -> bool {
         !self.is_idle() && self.position < replica.published().history.end
@@ -107,10 +124,11 @@ impl Announcer {
     /// Adds spans to a feed, and first announces what `since` does not cover there.
     pub fn listen(&mut self, id: FeedId, feed: Feed, since: Option<Knowledge>, at: (&Replica, Now), post: &mut Post) {
         let missed = since.and_then(|since| self.records_after(&since, &feed.spans, at.0));
-        post.tell(&id, Tell::Begun { spans: feed.spans.clone(), is_gapless: missed.is_some() });
-        if post.is_linked(&id.0) && missed.as_ref().is_some_and(|missed| !missed.is_empty()) {
+        // A new subscriber hears of none of these, and may read at a replica that lacks them.
+        if post.is_linked(&id.0) && missed.as_ref().is_none_or(|missed| !missed.is_empty()) {
             post.tell(&id, Tell::Reached(self.target.knowledge.over(feed.spans.iter())));
         }
+        post.tell(&id, Tell::Begun { spans: feed.spans.clone(), is_gapless: missed.is_some() });
         let deltas = missed.iter().flatten().flat_map(|record| &record.keys).filter(|delta| feed.wants(delta));
         let mut missed = deltas.flat_map(|delta| events_of(delta, at.0, at.1));
         let has_fitted = missed.all(|event| {
@@ -162,15 +180,16 @@ impl Announcer {
             self.remove(id);
         }
         if !spans.is_empty() {
-            post.tell(id, Tell::Ended { told: Some(self.target.knowledge.over(spans.iter())), spans });
+            let is_sure = self.doubt.as_ref().is_none_or(|(doubted, _)| (doubted & &spans).is_empty());
+            post.tell(id, Tell::Ended { told: is_sure.then(|| self.target.knowledge.over(spans.iter())), spans });
         }
     }
 
     /// Ends all feeds where this cell has stopped serving.
     pub fn follow_view(&mut self, view: &View, post: &mut Post) {
-        let own = own_spans(view);
+        let (own, offered) = (own_spans(view), offered_spans(view));
         let ending = |(id, feed): (&FeedId, &Feed)| {
-            (id.clone(), without(&feed.spans, if id.0 == view.cell { &own } else { &view.served }))
+            (id.clone(), without(&feed.spans, if id.0 == view.cell { &own } else { &offered }))
         };
         self.feeds.iter().map(ending).collect_vec().iter().for_each(|(id, spans)| self.stop(id, spans, post));
     }
@@ -203,6 +222,13 @@ pub(super) fn own_spans(view: &View) -> Spans {
     let ranges = view.map.iter().flat_map(|map| map.ranges_of(&view.cell));
     let active = ranges.filter(|(_, member)| member.status == Status::Active).map(|(range, _)| range.span());
     active.chain(view.served.iter().cloned()).collect()
+}
+
+/// Where other cells may listen. A disk that merges nothing leaves that to the other homes.
+pub(super) fn offered_spans(view: &View) -> Spans {
+    let ranges = view.map.iter().filter(|_| view.is_unwritable).flat_map(|map| map.ranges_over(&view.served));
+    let shared = ranges.filter(|range| range.active_homes().any(|home| *home != view.cell));
+    without(&view.served, &shared.map(|range| range.span()).collect())
 }
 
 fn events_of(delta: &KeyDelta, replica: &Replica, now: Now) -> Vec<Event> {

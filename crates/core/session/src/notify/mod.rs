@@ -20,7 +20,7 @@ use std::sync::{Arc, Weak};
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
-use announcer::{Announcer, Feed, FeedId, own_spans};
+use announcer::{Announcer, Feed, FeedId, offered_spans, own_spans};
 use cellmesh_crdt::{CellId, Knowledge, Now, Tier, without};
 use cellmesh_forward::Forwarder;
 use cellmesh_mesh::View;
@@ -276,12 +276,13 @@ impl Notifier {
         }
         let links = self.post.links.iter_mut();
         let messages = links.filter_map(|(peer, (_, outbox))| Some((peer.clone(), outbox.poll_transmit()?))).collect();
-        NotifierOutput { messages, wanted, wake_at: self.retry_at, follows_history: !self.announcer.is_idle() }
+        let wake_at = self.retry_at.into_iter().chain(self.announcer.wake_at()).min();
+        NotifierOutput { messages, wanted, wake_at, follows_history: !self.announcer.is_idle() }
     }
 
     fn take_asks(&mut self, waker: &Waker, now: Now) {
         let own = if self.post.asks.is_empty() { return } else { own_spans(&self.view) };
-        let mut held_up = BTreeSet::new();
+        let (offered, mut held_up) = (offered_spans(&self.view), BTreeSet::new());
         for (id, ask) in std::mem::take(&mut self.post.asks) {
             let user = match &ask {
                 _ if held_up.contains(&id.0) => Poll::Pending,
@@ -307,7 +308,7 @@ impl Notifier {
                 self.post.tell(&id, Tell::Denied);
                 continue;
             }
-            let spans = &asked & if id.0 == self.post.cell { &own } else { &self.view.served };
+            let spans = &asked & if id.0 == self.post.cell { &own } else { &offered };
             if spans != asked {
                 self.post.tell(&id, Tell::NotServed(without(&asked, &spans)));
             }

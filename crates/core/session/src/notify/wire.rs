@@ -38,7 +38,7 @@ pub(super) enum Tell {
     NotServed(Spans),
     /// The replica does not take the login, or no more topics from this cell.
     Denied,
-    /// The events that follow may come from these writes.
+    /// The events that follow may come from these writes, and none comes for the rest of them.
     Reached(#[serde(with = "Packed")] Knowledge),
 }
 

@@ -3,8 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use cellmesh_crdt::{Actor, Border, Dot, Frame, Position, RING, Removals, Vector};
 use cellmesh_map::Change;
 use cellmesh_mesh::View;
+use cellmesh_replica::Source;
+use cellmesh_replica::memory::Fault;
 use cellmesh_session::Config;
 
 use crate::witnesses::silence;
@@ -207,5 +210,46 @@ fn a_subscriber_is_closed_if_reads_went_on_without_what_a_silent_home_had_announ
         let read = world.receive(reader, 1);
         world.pass(STEP * 10);
         assert_eq!((&*read, world.is_closed(listener)), expected);
+    }
+}
+
+#[test]
+fn a_read_that_follows_a_subscription_shows_what_its_home_will_not_announce() {
+    let mut world = World::new();
+    let ([first, _], listener, reader) = (world.homes("k"), world.connect(FIELD), world.connect(FIELD));
+    world.isolate(first);
+    assert_eq!(world.run(reader, "GET k"), "nil");
+    world.rejoin(first);
+    world.run_at(first, "SET k new");
+    world.run(listener, WATCH);
+    assert_eq!(world.run(reader, "GET k"), "new");
+}
+
+#[test]
+fn a_subscriber_is_closed_if_a_value_may_have_come_and_gone_unseen() {
+    let mut world = World::new();
+    let ([home, _], listener) = (world.homes("k"), world.connect(FIELD));
+    world.run(listener, WATCH);
+    let writes = Vector::from_iter([Dot { actor: Actor(77), sequence: 2 }]);
+    let frame = Frame { removals: Removals::unknown(&writes), ..Frame::rise(RING.clone(), Vector::default(), writes) };
+    let span = world[home].replica.accepted().iter().find(|span| span.contains(&Border::before(Position::of(b"k")))).unwrap().clone();
+    world[home].replica.accept(&Frame { span, ..frame }, Source(1), world.clock(home)).unwrap();
+    world.pass(Duration::from_secs(31));
+    assert_eq!((&*world.take(listener), world.is_closed(listener)), ("-ERR", true));
+}
+
+#[test]
+fn a_subscriber_goes_on_at_another_home_while_its_own_has_a_full_disk() {
+    let mut world = World::meshed(2);
+    let (homes, listener) = (world.homes("k"), world.connect(FIELD));
+    world.run(listener, WATCH);
+    for [full, sound] in [homes, [homes[1], homes[0]]] {
+        world.fill_disk(full);
+        world.pass(Duration::from_secs(2));
+        assert_eq!(world.run_at(sound, &format!("SET k {sound}")), "OK");
+        assert_eq!(world.receive(listener, 1), "[message __keyspace@0__:k set]");
+        world[full].disk.set_fault(Fault::None);
+        world[full].replica.prepare_log().unwrap();
+        world.pass(Duration::from_secs(5));
     }
 }
