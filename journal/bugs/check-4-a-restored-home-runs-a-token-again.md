@@ -20,3 +20,6 @@ lost the write says so in a message of its own, `Recalled::Dropped`. `once::a_ho
 It costs one more note for each forwarded token, which no reply waits for.
 
 If the answer was lost too, no cell in reach has a trace of the first run, and the write runs again as after a plain restart. Should the first turn up, their receipts meet.
+
+**No fix is possible for that.** The taker has the same binding, and the home the same bytes, as if the link had broken before the write arrived. In that case the retry must run it, or a token would never get through a broken link.
+`once::a_home_on_a_snapshot_that_nobody_detects_does_not_run_a_write_again_whose_answer_was_lost` is expected to fail.

@@ -11,9 +11,10 @@ is never more than the acknowledged additions less the takes. The next write rec
 
 Holding an opening back until it is known to be the only one was rejected: a ship that imports in the dark could issue nothing.
 
-**Limit.** `DEL` removes an opening that lost. If its cell has not heard of the other yet, and issues from it, that purse is below zero.
-`stock::a_deletion_leaves_nothing_below_zero_at_a_cell_whose_opening_had_lost` is expected to fail. No fix was built: refusing `DEL` until that cell has written again would keep every key that was imported twice.
+**Deleting.** `DEL` removed an opening whose cell had not heard of the other yet, and what that cell then issued left its purse below zero. So each opener notes with its next take what its own opening counts for,
+and `DEL` is refused while that, or the whole opening if there is no note, leaves another cell anything to issue. A cell whose term has ended is not waited for. The error says what to run.
+`stock::a_deletion_leaves_nothing_below_zero_at_a_cell_that_has_not_heard_of_the_other_opening` fails without that.
 
 **Tests.** In `types`: `stock::concurrent_openings_that_were_both_issued_leave_nothing_below_zero` and `stock::no_share_of_a_key_that_several_cells_opened_is_below_zero_or_made_up` fail without the fix.
 
-**Cost.** One more part in such a key. What both cells had given away before they met stays with its receivers.
+**Cost.** One more part in such a key, and one for each opener. It can be deleted only after a take at its other openers. What both cells had given away before they met stays with its receivers.

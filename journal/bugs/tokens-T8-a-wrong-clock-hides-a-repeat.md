@@ -17,6 +17,9 @@ when the receipts came does so at a home that is refilled. Forbidding a second u
 Every cell then has the same bytes and clocks as if the ship had rightly used the token anew on day 31, which must count. So no rule is right for both. The same goes for a clock that was behind before a restart,
 which looks like time spent off, and for the first run's clock if its disk is gone: only the arrival of its receipt bounds it.
 
+That argument covers a new use that is voided because the first run's clock was ahead only if the first receipt reached no other cell over 7 days before. Otherwise that cell knows the first run to be older, and a fix is left to try: send a receipt's age with it, by the
+running time of the cells that have held it. That changes the link protocol and courier files, and has no test.
+
 **Tests.** In `sessions`: `once::a_repeat_counts_once_though_the_restored_cells_clock_is_30_days_off` fails without the fix, and
 `once::a_new_use_of_a_token_counts_though_the_restored_cells_clock_is_30_days_off` shows the other side.
 `once::a_repeat_counts_once_though_the_clock_is_set_right_while_its_cell_is_off_for_as_long` is expected to fail.

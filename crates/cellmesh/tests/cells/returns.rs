@@ -121,6 +121,28 @@ async fn a_ship_that_goes_dark_before_any_write_counts_each_burst() -> Result<()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_dark_ship_counts_the_writes_of_a_range_that_it_is_leaving() -> Result<()> {
+    let cluster = start_with_ship(1).await?;
+    cluster.wait_until_caught_up().await?;
+    cluster.relay.isolate("ship", Cut::Reset);
+    run_all(&cluster, "ship", (0..4000).map(|index| command!["SET", pallet(index), noise(index, 2000)])).await?;
+    cluster.change_map("core-1", "MESH RELEASE ship {east}").await?;
+    let released = status(&cluster, "core-1").await?["map_version"].as_u64();
+    cluster.relay.shape("ship", Shape { bytes_per_second: Some(50_000.0), ..Shape::default() });
+    cluster.relay.heal();
+    let has = async |field: &str, least: Option<u64>| {
+        let status = status(&cluster, "ship").await?;
+        ensure!(status[field].as_u64() >= least && least.is_some(), "{status}");
+        Ok(())
+    };
+    cluster.wait_for("the release to be heard", || has("map_version", released)).await?;
+    cluster.stop("ship").await?;
+    cluster.relay.isolate("ship", Cut::Reset);
+    cluster.serve("ship").await?;
+    cluster.wait_for("the count", || has("backlog_bytes", Some(1_000_000))).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_dark_ship_foresees_a_backlog_of_edits_and_a_few_large_values() -> Result<()> {
     let held = (0..5000).map(|index| command!["HSET", pallet(index), "manifest", noise(index, 2000), "state", "new"]);
     let edits = (0..5000).map(|index| command!["HSET", pallet(index), "state", noise(index, 200)]);

@@ -23,7 +23,7 @@ pub use cell::{Cell, CellSpec, DiskId, Standing};
 pub use change::{Change, Claim, Refusal};
 pub use diff::{Diff, DiffError};
 pub use lost_homes::LostHome;
-pub use map::{ClusterId, Map, Slot, SlotId, VOTERS_MAX, Version, generation_of};
+pub use map::{ClusterId, Map, Slot, SlotId, VOTERS_MAX, Version, generation_at, generation_of};
 pub use placement::first_voters;
 pub use range::{Member, Range, Status};
 pub use rounds::{RoundStep, Rounds};

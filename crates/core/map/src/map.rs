@@ -18,6 +18,16 @@ const GENERATION_SHIFT: u32 = 32;
 /// Versions that differ above this bit may come from different histories, so no diff leads from one to the other.
 pub(crate) const BRANCH_SHIFT: u32 = 20;
 
+/// The start of 2026, from which foundings are dated.
+const FIRST_UNIX_SECOND: u64 = 1_767_225_600;
+/// Each second has a branch. That leaves half of a generation's branches for [`Change::Outlive`](crate::Change::Outlive).
+const SECONDS_PER_GENERATION: u64 = 1024;
+
+/// The least generation of voters that are founded again at this time.
+pub fn generation_at(unix_seconds: u64) -> u64 {
+    unix_seconds.saturating_sub(FIRST_UNIX_SECOND) / SECONDS_PER_GENERATION
+}
+
 /// The [generation](Map::generation) of the map with this version.
 pub fn generation_of(version: Version) -> u64 {
     version >> GENERATION_SHIFT
@@ -98,7 +108,17 @@ impl Map {
 
     /// Starts the next generation with these voters. Its versions beat all that the lost majority may have made.
     pub fn refound(&mut self, voters: Vec<CellId>) {
-        self.version = (self.generation() + 1) << GENERATION_SHIFT;
+        self.refound_as(voters, self.generation() + 1, 0);
+    }
+
+    /// Starts a later generation, at a branch that rises with the time.
+    ///
+    /// Voters that are restored twice from the same backups must not number their maps alike, since versions name purses.
+    pub fn refound_as(&mut self, voters: Vec<CellId>, generation: u64, unix_seconds: u64) {
+        // A founding soon after another is one generation ahead of the time.
+        let begins_at = FIRST_UNIX_SECOND + (generation - 1) * SECONDS_PER_GENERATION;
+        let branch = unix_seconds.saturating_sub(begins_at).min(2 * SECONDS_PER_GENERATION);
+        self.version = (generation << GENERATION_SHIFT) + (branch << BRANCH_SHIFT);
         self.policy_mut().voters = voters;
     }
 

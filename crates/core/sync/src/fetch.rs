@@ -107,5 +107,5 @@ pub fn receipts(frame: &Frame, link: &LinkSync, room_bytes: usize, replica: &Rep
 /// Logs the receipts that came with a key. Returns whether that worked.
 pub fn save_receipts(mut receipts: Receipts, link: &LinkSync, replica: &Replica, now: Now) -> bool {
     (receipts.is_empty() && !receipts.has_floor())
-        || receipts.save(&link.spans(), replica).inspect(|()| replica.settle_repeats(None, now)).is_ok()
+        || receipts.save(&link.spans(), replica).inspect(|()| _ = replica.settle_repeats(None, now)).is_ok()
 }

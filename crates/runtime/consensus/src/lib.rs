@@ -52,6 +52,8 @@ pub struct Options {
     pub is_first_start: bool,
     /// The linked cells that have said that they have no later map than this one.
     pub canvassed: watch::Receiver<BTreeSet<CellId>>,
+    /// The time, by which a founding of the voters is told from another that began with the same map.
+    pub unix_seconds: Box<dyn Fn() -> u64 + Send + Sync>,
     /// Makes the first map.
     pub first_map: Box<dyn Fn() -> Map + Send + Sync>,
     /// The newest map that this cell has from its disk or its links.

@@ -109,9 +109,9 @@ impl Node {
     fn map_to_adopt(&self, generation: u64) -> Option<Arc<Map>> {
         let newest = self.newest_map().into_iter().chain(self.inherited.lock().clone()).max_by_key(|map| map.version());
         let mut map = newest.unwrap_or_else(|| Arc::new((self.options.first_map)()));
-        while map.generation() < generation {
+        if map.generation() < generation {
             let voters = self.greeting().voters.into_iter().flatten().map(|id| id.cell).collect();
-            Arc::make_mut(&mut map).refound(voters);
+            Arc::make_mut(&mut map).refound_as(voters, generation, (self.options.unix_seconds)());
         }
         self.committed.borrow().as_ref().is_none_or(|committed| committed.version() < map.version()).then_some(map)
     }

@@ -51,6 +51,7 @@ pub fn start(
         file: folder.data_path().join("raft"),
         place,
         founders: founders.clone(),
+        unix_seconds: Box::new(|| std::time::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_secs())),
         first_map: Box::new(move || Map::first(cluster, copies, &specs, &founders)),
         cells: cells.iter().map(|cell| (cell.name.clone(), cell.tier)).collect(),
         is_first_start: folder.is_first_start(),

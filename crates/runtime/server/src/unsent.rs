@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use cellmesh_crdt::{Knowledge, Packed, Span, Spans, Vector};
-use cellmesh_map::Range;
+use cellmesh_map::{Member, Range, Status};
 use cellmesh_mesh::View;
 use cellmesh_replica::{Note, Refusal, Replica};
 use parking_lot::Mutex;
@@ -85,14 +85,17 @@ impl Unsent {
     }
 }
 
-/// What the cell holds and other homes keep too, none of which it has a link to.
+/// What the cell holds or is leaving, and other homes keep too, none of which it has a link to.
 fn dark_spans(view: &View) -> Spans {
     let Some(map) = &view.map else { return Spans::new() };
-    let is_dark = |range: &&Range| {
-        let mut homes = range.active_homes().filter(|home| **home != view.cell).peekable();
-        homes.peek().is_some() && !homes.any(|home| view.linked.contains(home))
+    let is_dark = |(range, own): &(&Range, &Member)| {
+        let is_leaving = own.status == Status::Leaving;
+        let counts =
+            |it: &&Member| it.is_staying_home() && it.cell != view.cell && (is_leaving || it.status == Status::Active);
+        let mut homes = range.members().iter().filter(counts).peekable();
+        homes.peek().is_some() && !homes.any(|home| view.linked.contains(&home.cell))
     };
-    map.ranges_over(&map.held_by(&view.cell)).filter(is_dark).map(Range::span).collect()
+    map.ranges_of(&view.cell).filter(is_dark).map(|(range, _)| range.span()).collect()
 }
 
 impl Counter {

@@ -5,6 +5,7 @@
 //! that is reserved beyond its end, which no copy gets, and which writing over the file frees.
 //!
 //! A tool such as rsync leaves that file alone when it puts a copy back. So the kept time is mixed with a mark of a file that it must replace.
+//! If it writes over that one instead, it sets its time, and the seal is then broken.
 
 use std::fs::{File, Metadata};
 use std::io;
@@ -29,6 +30,16 @@ pub(crate) fn of(path: &Path, changing: &Path) -> io::Result<u64> {
     }
     file.sync_all().and_then(|()| sync_name(path))?;
     file.metadata().map(|file| file.ino().rotate_left(32) ^ time_ns(&file, mark))
+}
+
+/// Gives the file at this path a new number, if `changing` has been given an old time and it has been left alone.
+///
+/// A new owner or mode for the folder touches both. Call it before `changing` is written again.
+pub(crate) fn renew_if_overwritten(path: &Path, changing: &Path) -> io::Result<()> {
+    let (Ok(own), Ok(other)) = (path.metadata(), changing.metadata()) else { return Ok(()) };
+    let written_at = (other.mtime(), other.mtime_nsec());
+    let is_backdated = other.ctime() > other.mtime() + 1 && (own.ctime(), own.ctime_nsec()) <= written_at;
+    if is_backdated { File::options().write(true).open(path)?.set_len(0) } else { Ok(()) }
 }
 
 /// Changes if the file is replaced. It has few enough bits to leave a time plausible.
@@ -68,6 +79,28 @@ mod tests {
     use std::fs;
 
     use super::*;
+
+    #[test]
+    fn a_copy_that_is_written_into_the_changing_file_gives_a_new_number_and_a_new_mode_does_not() -> io::Result<()> {
+        for is_overwritten in [true, false] {
+            let folder = tempfile::tempdir()?;
+            let [place, changing] = ["place", "changing"].map(|name| folder.path().join(name));
+            fs::write(&changing, "first")?;
+            let before = of(&place, &changing)?;
+            fs::write(&changing, "older")?;
+            let older = changing.metadata()?;
+            std::thread::sleep(Duration::from_millis(2100));
+            if is_overwritten {
+                fs::write(&changing, "older")?;
+                File::options().write(true).open(&changing)?.set_modified(older.modified()?)?;
+            } else {
+                [&place, &changing].into_iter().try_for_each(|path| fs::set_permissions(path, older.permissions()))?;
+            }
+            renew_if_overwritten(&place, &changing)?;
+            assert_eq!(of(&place, &changing)? != before, is_overwritten || !can_seal_beside(&place)?);
+        }
+        Ok(())
+    }
 
     #[test]
     fn a_file_of_an_earlier_release_keeps_its_number_until_the_changing_file_is_replaced() -> io::Result<()> {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Position};
-use cellmesh_map::{CellSpec, Change, Range};
+use cellmesh_map::{CellSpec, Change, Range, generation_at};
 use cellmesh_mesh::{RoundsConfig, Shortage};
 use cellmesh_replica::Access;
 use cellmesh_replica::memory::MemoryDisk;
@@ -281,15 +281,14 @@ fn a_ship_whose_term_the_voters_have_forgotten_neither_issues_twice_nor_loses_it
     }
 }
 
-/// A known bug: see `journal/bugs/tops-4-one-backup-restored-twice.md`.
 #[test]
-#[should_panic(expected = "it was issued twice")]
 fn homes_that_are_restored_twice_from_the_same_backups_do_not_issue_twice() {
     let mut world = World::new(2, 2, &[field("early", &["{east}"]), field("late", &["{east}"])]);
     let (backups, map) = (["c0", "c1"].map(|home| (home, world.backup(home))), world.map.clone());
     let restore = |world: &mut World| {
         world.map = map.clone();
-        world.map.refound(map.voters().to_vec());
+        let unix_seconds = world.true_ms() / 1000;
+        world.map.refound_as(map.voters().to_vec(), generation_at(unix_seconds).max(1), unix_seconds);
         backups.iter().for_each(|(home, disk)| world.restore(home, disk.copy()));
         world.run_for(Duration::from_secs(30));
     };

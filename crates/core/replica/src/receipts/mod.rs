@@ -11,7 +11,7 @@ mod rows;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cellmesh_crdt::{Actor, Blob, Dot, Knowledge, Position, RING, Span, Vector};
+use cellmesh_crdt::{Actor, Blob, Border, Dot, Knowledge, Position, RING, Span, Vector};
 use floor::OwnFloor;
 pub use floor::ReceiptFloor;
 use itertools::Itertools;
@@ -358,8 +358,13 @@ impl Replica {
     }
 
     /// The writes whose receipts do not depend on this disk alone. It starts empty in each run.
+    ///
+    /// It has none where this cell cannot settle a repeat yet, since a holder that was spared them could not either.
     pub fn copied<'a>(&self, spans: impl IntoIterator<Item = &'a Span>) -> Knowledge {
-        self.receipts.read().copied.over(spans)
+        let index = self.receipts.read();
+        let mut copied = index.copied.over(spans);
+        index.repeats.put_off().for_each(|at| copied.set(Border::around(at..=at), Vector::default()));
+        copied
     }
 
     /// Says how long the cell has run over all its starts, which new receipts are marked with. One that has had its

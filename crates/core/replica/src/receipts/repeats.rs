@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cellmesh_crdt::{Age, Border, Dot, Frame, Key, Now, Position, probe};
+use cellmesh_crdt::{Age, Border, Dot, Frame, Key, Now, Position, overlap, probe};
 use itertools::Itertools;
 
 use super::rows::{BY_TOKEN, Cursor, Dots, Saved, Use, decode_dots, words_in};
@@ -38,6 +38,12 @@ impl Repeats {
         probe!("replica: a token has run twice");
         self.due.insert(repeat);
         Note { name: repeat.note_name(UNSETTLED), value: Some(b"".into()) }
+    }
+
+    /// The positions of those that wait for something other than a write.
+    pub fn put_off(&self) -> impl Iterator<Item = Position> {
+        let idle = self.waiting.iter().filter(|(_, awaited)| awaited.is_empty()).map(|(repeat, _)| repeat);
+        idle.chain(&self.due).map(|repeat| repeat.position).dedup()
     }
 
     /// Makes those due that may have been waiting for this frame.
@@ -89,18 +95,21 @@ impl Replica {
     }
 
     /// Settles those that are due, or have become so with a frame that is about to be merged, or just was.
-    pub fn settle_repeats(&self, merged: Option<&Frame>, now: Now) {
+    ///
+    /// Returns whether the disk was too far behind for one in that frame, which would then show twice.
+    pub fn settle_repeats(&self, merged: Option<&Frame>, now: Now) -> bool {
         let _settling = self.settling.lock();
         let is_idle = |repeats: &Repeats| repeats.due.is_empty() && repeats.waiting.is_empty();
         if is_idle(&self.receipts.read().repeats) {
-            return;
+            return false;
         }
         let (settle, due) = {
             let repeats = &mut self.receipts.write().repeats;
-            let Some(settle) = repeats.settle else { return };
+            let Some(settle) = repeats.settle else { return false };
             merged.inspect(|frame| repeats.wake(frame));
             (settle, std::mem::take(&mut repeats.due))
         };
+        let mut is_behind = false;
         for (position, repeats) in &due.into_iter().chunk_by(|repeat| repeat.position) {
             let repeats = repeats.collect_vec();
             match self.settle_at(position, &repeats, settle, now) {
@@ -108,9 +117,14 @@ impl Replica {
                 Err(Refusal::NotServed) => {
                     self.receipts.write().repeats.waiting.extend(repeats.into_iter().map(|it| (it, Dots::new())));
                 }
-                Err(_) => self.receipts.write().repeats.due.extend(repeats),
+                Err(refusal) => {
+                    let is_in = |frame: &Frame| overlap(&frame.span, &Border::around(position..=position)).is_some();
+                    is_behind |= refusal == Refusal::Busy && merged.is_some_and(is_in);
+                    self.receipts.write().repeats.due.extend(repeats);
+                }
             }
         }
+        is_behind
     }
 
     /// Settles them in one write, so that a key with many is gone over once.

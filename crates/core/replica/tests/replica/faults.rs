@@ -1,8 +1,8 @@
 //! Torn writes, full and failing disks, and damage.
 
-use cellmesh_crdt::{Actor, Border, Position, RING, Spans};
+use cellmesh_crdt::{Actor, Border, Dot, Frame, Now, Position, RING, Spans, Vector};
 use cellmesh_replica::memory::{Fault, MemoryDisk};
-use cellmesh_replica::{Config, Refusal, StorageError};
+use cellmesh_replica::{Access, Config, Refusal, Source, StorageError, TokenId};
 
 use crate::support::{Cell, tiny};
 
@@ -174,4 +174,27 @@ fn a_refilled_span_stays_refilled() {
     cell.write_log().unwrap();
     cell.crash(0, 2);
     assert_eq!(Vec::from_iter(cell.damaged()), [middle..Border::End]);
+}
+
+#[test]
+fn a_frame_is_put_off_while_the_disk_is_too_far_behind_to_settle_a_repeat_in_it() {
+    let cell = Cell::open(MemoryDisk::default(), Config { unwritten_bytes_max: 1 << 20, ..Config::default() }, 1);
+    let (other, now) = (Cell::open(MemoryDisk::default(), Config::default(), 2), Now::default());
+    cell.settle_repeats_with(|_, _| {});
+    for key in 0..40 {
+        other.put(&key.to_string(), "", &"v".repeat(100_000));
+        other.settle().unwrap();
+    }
+    assert!(other.frames().iter().any(|frame| cell.accept(frame, Source(1), now).is_err()));
+    for _ in 0..2 {
+        let ran = cell.execute(&[b"k"], Access::Write, now, |keys, notes| {
+            keys[0].put(b"", b"", 1, "1".into());
+            notes.put_receipt(TokenId::new(&"cell".into(), None, b"t"), Vec::new());
+        });
+        ran.unwrap();
+    }
+    let frame = Frame::rise(RING.clone(), Vector::default(), Vector::from_iter([Dot { actor: Actor(3), sequence: 1 }]));
+    assert_eq!(cell.accept_for_client(&frame, Source(1), now).err(), Some(Refusal::Busy));
+    cell.write_back().unwrap();
+    assert!(cell.accept_for_client(&frame, Source(1), now).is_ok());
 }

@@ -79,7 +79,10 @@ impl Announcer {
         self.position += records.len() as u64;
         for record in &records {
             if !record.before.covers(&record.removals.forgotten) {
-                self.doubt.get_or_insert_with(|| (Spans::new(), now.uptime + DOUBT_DELAY)).0.insert(record.span.clone());
+                self.doubt
+                    .get_or_insert_with(|| (Spans::new(), now.uptime + DOUBT_DELAY))
+                    .0
+                    .insert(record.span.clone());
             }
             let mut told = BTreeSet::new();
             for delta in &record.keys {

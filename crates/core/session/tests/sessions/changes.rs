@@ -9,7 +9,7 @@ use serde_json::Value;
 
 use crate::leaders::{leader_among, others, run_at_cluster_port};
 use crate::once::tell_of_loss;
-use crate::world::{CORES, FIELD, World};
+use crate::world::{CORES, FIELD, World, core_besides};
 
 fn page(world: &mut World, cursor: &Value) -> Value {
     let command = format!("MESH CHANGES {} MATCH {{t}}*", cursor.as_str().unwrap());
@@ -36,6 +36,48 @@ fn a_page_comes_again_if_its_keys_may_have_been_read_at_a_home_that_lacked_their
         assert_eq!(again["keys"][0], "{t}k");
         assert!(page(&mut world, &again["cursor"])["keys"][0].is_null());
     }
+}
+
+#[test]
+fn a_key_that_was_read_after_an_unnoticed_snapshot_is_listed_or_rescanned() {
+    for has_asked_since in [false, true] {
+        let mut world = World::new();
+        let page = |world: &mut World, last: &Value| -> Value {
+            let command = format!("MESH CHANGES {} MATCH {{own}}*", last["cursor"].as_str().unwrap_or("0"));
+            serde_json::from_str(&world.run_at(FIELD, &command)).unwrap()
+        };
+        world.run_at(FIELD, "SET {own}k kept");
+        let mut last = page(&mut world, &Value::Null);
+        let snapshot = world[FIELD].disk.copy();
+        assert_eq!(world.run_at(FIELD, "SET {own}k lost; GET {own}k"), "OK; lost");
+        if has_asked_since {
+            last = page(&mut world, &last);
+            last = page(&mut world, &last);
+        }
+        world.start(FIELD, snapshot, Vec::new());
+        assert_eq!(world.run_at(FIELD, "GET {own}k"), "kept");
+        let next = page(&mut world, &last);
+        assert!(next["keys"][0] == "{own}k" || next["rescan"][0].is_object(), "{has_asked_since}: {next}");
+    }
+}
+
+#[test]
+fn a_slot_that_is_recovered_without_its_homes_is_to_be_rescanned() {
+    let mut world = World::new();
+    let homes = world.homes("{t}k");
+    let heir = core_besides(homes);
+    world.run_at(homes[0], "SET {t}k 1");
+    let listed = page(&mut world, &"0".into());
+    let last = page(&mut world, &listed["cursor"]);
+    homes.into_iter().for_each(|home| world.isolate(home));
+    let change = world.map.recovery(world.slot_of("{t}k"), |cell| cell.as_str() == heir);
+    world.map.apply(&change).unwrap();
+    [heir, FIELD].into_iter().for_each(|cell| world.tell_map(cell));
+    world.pass(Duration::from_secs(10));
+    assert_eq!(world.run_at(FIELD, "GET {t}k"), "nil");
+    let rescan = page(&mut world, &last["cursor"]);
+    assert!(rescan["rescan"][0].is_object(), "{rescan}");
+    assert!(page(&mut world, &rescan["cursor"])["rescan"][0].is_null());
 }
 
 #[test]

@@ -232,7 +232,13 @@ fn a_subscriber_is_closed_if_a_value_may_have_come_and_gone_unseen() {
     world.run(listener, WATCH);
     let writes = Vector::from_iter([Dot { actor: Actor(77), sequence: 2 }]);
     let frame = Frame { removals: Removals::unknown(&writes), ..Frame::rise(RING.clone(), Vector::default(), writes) };
-    let span = world[home].replica.accepted().iter().find(|span| span.contains(&Border::before(Position::of(b"k")))).unwrap().clone();
+    let span = world[home]
+        .replica
+        .accepted()
+        .iter()
+        .find(|span| span.contains(&Border::before(Position::of(b"k"))))
+        .unwrap()
+        .clone();
     world[home].replica.accept(&Frame { span, ..frame }, Source(1), world.clock(home)).unwrap();
     world.pass(Duration::from_secs(31));
     assert_eq!((&*world.take(listener), world.is_closed(listener)), ("-ERR", true));
@@ -251,5 +257,20 @@ fn a_subscriber_goes_on_at_another_home_while_its_own_has_a_full_disk() {
         world[full].disk.set_fault(Fault::None);
         world[full].replica.prepare_log().unwrap();
         world.pass(Duration::from_secs(5));
+    }
+}
+
+/// A known bug: see `journal/bugs/uclients-6-a-full-home-silences-subscribers.md`.
+#[test]
+#[should_panic(expected = "the listing lacks it")]
+fn a_listing_has_what_a_sound_home_took_while_the_other_has_a_full_disk() {
+    for full in [0, 1] {
+        let mut world = World::meshed(2);
+        let homes = world.homes("{t}k");
+        assert_eq!(world.run_at(FIELD, "KEYS {t}*"), "[]");
+        world.fill_disk(homes[full]);
+        assert_eq!(world.run_at(homes[1 - full], "SET {t}k 1"), "OK");
+        world.pass(Duration::from_secs(70));
+        assert_eq!(world.run_at(FIELD, "KEYS {t}*"), "[{t}k]", "the listing lacks it");
     }
 }

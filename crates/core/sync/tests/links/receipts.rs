@@ -61,6 +61,28 @@ fn a_holder_is_spared_only_the_receipts_that_a_second_home_has() {
 }
 
 #[test]
+fn a_home_that_cannot_settle_a_repeat_yet_spares_a_holder_none_of_its_receipts() {
+    let mut net = Net::new(3, 64 << 20);
+    (net.holders, net.config.receipts_at_once) = (vec![HOLDER], 0);
+    net.cells[HOME].replica.settle_repeats_with(|_, _| {});
+    net.connect(HOME, HOLDER);
+    write(&mut net, &[b"stock"], HOME, 0..1);
+    let first_run =
+        net.cells[SECOND_HOME].replica.execute(&[b"stock"], Access::Write, net.clock(HOME), |keys, notes| {
+            keys[0].put(b"", b"", 1, "first".into());
+            notes.put_receipt(token(HOME, 0), Vec::new());
+        });
+    first_run.unwrap();
+    net.cells[HOME].replica.set_served(Vec::new());
+    net.connect(HOME, SECOND_HOME);
+    net.run(Duration::from_secs(10));
+    let runs = net.cells[HOLDER].replica.execute(&[], Access::Read, net.clock(HOLDER), |_, notes| {
+        notes.receipts(token(HOME, 0), Position::of(b"stock")).len()
+    });
+    assert_eq!(runs.unwrap().value, 2);
+}
+
+#[test]
 fn a_cell_whose_disk_takes_no_receipts_still_asks_for_a_new_span() {
     let mut net = Net::new(2, 64 << 20);
     net.connect(HOME, SECOND_HOME);

@@ -113,12 +113,19 @@ pub(crate) fn protect(entry: &mut Entry) -> Outcome<()> {
 
 /// Refuses to delete a stock key from which another cell may be issuing.
 pub(crate) fn check_deletion(entry: &mut Entry, name: &[u8], site: &dyn Site) -> Outcome<()> {
-    match !entry.is_stock() || Till::open(entry, name, site)?.has_everything()? {
-        true => Ok(()),
-        false => {
-            Err(Failure::new("ERR a stock key is deleted only where all of its stock is, and other cells have some"))
-        }
+    if !entry.is_stock() {
+        return Ok(());
     }
+    let mut till = Till::open(entry, name, site)?;
+    if !till.has_everything()? {
+        return Err(Failure::new(
+            "ERR a stock key is deleted only where all of its stock is, and other cells have some",
+        ));
+    }
+    till.unaware_opener().map_or(Ok(()), |cell| {
+        let advice = "once it has caught up, run STOCK.TAKE key 0 there";
+        Err(format!("ERR a stock key is kept while {cell}, which began it too, may be issuing; {advice}").into())
+    })
 }
 
 impl Command {

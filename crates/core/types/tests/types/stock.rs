@@ -73,14 +73,19 @@ fn concurrent_openings_that_were_both_issued_leave_nothing_below_zero() {
     ));
 }
 
-/// A known bug: the deletion takes away the opening that the other cell still issues from.
 #[test]
-#[should_panic(expected = "STOCK.GET k at cell")]
-fn a_deletion_leaves_nothing_below_zero_at_a_cell_whose_opening_had_lost() {
-    play(
-        "a: STOCK.ADD k 100 NX; wait 1; b: STOCK.ADD k 100 NX; b hears a; b: DEL k = 1; a: STOCK.TAKE k 30 = 70; \
-         all: STOCK.GET k = [0, 0]",
-    );
+fn a_deletion_leaves_nothing_below_zero_at_a_cell_that_has_not_heard_of_the_other_opening() {
+    let both = "a: STOCK.ADD k 100 NX; wait 1; b: STOCK.ADD k 100 NX";
+    let is_refused = |script: &str, cell: usize| play(script)[cell].run("DEL k").starts_with("ERR a stock key is kept");
+    assert!(is_refused(&format!("{both}; b hears a"), 1));
+    assert!(is_refused(&format!("{both}; a: STOCK.TAKE k 70; b: STOCK.TAKE k 30; a hears b"), 0));
+    play(&format!(
+        "{both}; a: STOCK.TAKE k 30; merge; a: STOCK.TAKE k 0; merge; b: DEL k = 1; a: STOCK.TAKE k 1 = {SHORT}; \
+         all: STOCK.GET k = [0, 0]"
+    ));
+    play(&format!(
+        "{both}; a: STOCK.TAKE k 70; b: STOCK.TAKE k 30; merge; b: STOCK.TAKE k 0; merge; a: DEL k = 1; all: EXISTS k = 0"
+    ));
 }
 
 proptest! {

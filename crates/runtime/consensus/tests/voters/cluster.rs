@@ -52,6 +52,8 @@ pub struct Cluster {
     /// Whether the cells know that they had a map, though they have none.
     pub has_run: bool,
     pub places: Vec<u64>,
+    /// The time of the cells that start next.
+    pub unix_seconds: u64,
     cells: Vec<Option<Arc<Consensus>>>,
 }
 
@@ -65,6 +67,7 @@ impl Cluster {
             canvassed: watch::Sender::default(),
             has_run: false,
             places: vec![0; cells],
+            unix_seconds: 1_800_000_000,
             cells: vec![None; cells],
         }
     }
@@ -88,7 +91,7 @@ impl Cluster {
     pub fn start_knowing(&mut self, cell: usize, known: watch::Receiver<Option<Arc<Map>>>) {
         let (specs, me) = (self.specs.clone(), self.specs[cell].name.clone());
         let founders: Vec<CellId> = specs.iter().take(5).map(|spec| spec.name.clone()).collect();
-        let voters = founders.clone();
+        let (voters, unix_seconds) = (founders.clone(), self.unix_seconds);
         let first_map = Box::new(move || Map::first(ClusterId(rand::random()), 3, &specs, &voters));
         let options = Options {
             me: me.clone(),
@@ -98,6 +101,7 @@ impl Cluster {
             cells: self.specs.iter().map(|spec| (spec.name.clone(), spec.tier)).collect(),
             is_first_start: self.known.borrow().is_none() && !self.has_run,
             canvassed: self.canvassed.subscribe(),
+            unix_seconds: Box::new(move || unix_seconds),
             first_map,
             known,
         };

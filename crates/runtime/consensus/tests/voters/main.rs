@@ -293,6 +293,25 @@ async fn an_operator_restores_the_voters_after_the_loss_of_a_majority() {
 }
 
 #[tokio::test]
+async fn voters_that_are_founded_again_from_the_same_map_go_on_above_the_last_founding() {
+    let mut versions = Vec::new();
+    for later_seconds in [0, 20, 5000] {
+        let mut cluster = Cluster::formed(3).await;
+        cluster.mark(0, 1).await.unwrap();
+        cluster.until_marked(2, 1).await;
+        let known = watch::Sender::new(cluster.map_at(2));
+        for cell in 0..3 {
+            cluster.stop(cell).await;
+        }
+        cluster.unix_seconds += later_seconds;
+        cluster.start_knowing(2, known.subscribe());
+        cluster.cell(2).restore_voters().await.unwrap();
+        versions.push(cluster.mark(2, 2).await.unwrap());
+    }
+    assert!(versions.is_sorted_by(|earlier, later| earlier + 1000 < *later), "{versions:?}");
+}
+
+#[tokio::test]
 async fn restored_voters_keep_a_change_that_only_their_logs_have() {
     let mut cluster = Cluster::formed(3).await;
     let known = watch::Sender::new(cluster.map_at(0));
