@@ -5,6 +5,7 @@
 //! are founded again, may have forgotten a replica, and do the same.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Dot, Position, Vector};
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::reports::Reports;
 use crate::NotebookError;
+use crate::fleet::{Fate, LostDisks, Roster};
 use crate::local::Local;
 use crate::notebook::{decode, encode};
 
@@ -61,6 +63,7 @@ pub(super) struct Losses {
     /// By the first position of their range, each with the uptime until which its wait has been counted.
     by_start: BTreeMap<Position, (Loss, Duration)>,
     has_noted_restore: bool,
+    disks: Arc<LostDisks>,
 }
 
 impl Losses {
@@ -68,16 +71,18 @@ impl Losses {
         let notes = replica.notes(NOTE_PREFIX.as_bytes(), &[], usize::MAX)?;
         let losses = notes.iter().map(|(_, value)| decode::<Loss>(&[value, NO_CELLS].concat(), NOTE_PREFIX));
         let losses = losses.map(|loss| loss.map(|loss| (loss.stretch.start, (loss, Duration::ZERO))));
-        Ok(Self { by_start: losses.collect::<Result<_, _>>()?, has_noted_restore: false })
+        Ok(Self { by_start: losses.collect::<Result<_, _>>()?, has_noted_restore: false, disks: Arc::default() })
     }
 
     /// Notes new losses in this cell's ranges, and counts the waits. What the log refuses is tried again.
-    pub fn follow(&mut self, map: &Map, is_restored: bool, local: &Local) {
+    pub fn follow(&mut self, map: &Map, roster: &Roster, local: &Local) {
+        let is_restored = roster.has_noted_restore;
+        self.disks = roster.lost_disks.clone();
         let (horizon, uptime) = (local.config.rounds.horizon, local.now.uptime);
         let ranges = local.listed.iter().map(|stretch| map.range_at(stretch.start));
         let (is_newly_restored, mut changed) = (is_restored && !self.has_noted_restore, Vec::new());
         for range in ranges {
-            let (stretch, wiped) = (range.stretch, last_loss(map, range));
+            let (stretch, wiped) = (range.stretch, self.last_loss(map, range));
             match self.of(map, range).filter(|_| !is_newly_restored) {
                 Some((loss, _)) if loss.waited >= horizon && loss.known.is_some() => {
                     changed.push(Loss { stretch, known: None, unheard: Vec::new(), ..*loss })
@@ -101,16 +106,11 @@ impl Losses {
         let dark = range.members().iter().map(|member| &member.cell).filter(|cell| !has_answered(cell));
         let mut absent = Absent { cells: dark.cloned().collect(), ..Absent::default() };
         let loss = self.of(map, range).map(|(loss, _)| loss.clone());
-        if loss.as_ref().map_or(last_loss(map, range) > 0, |loss| loss.waited < local.config.rounds.horizon) {
+        if loss.as_ref().map_or(self.last_loss(map, range) > 0, |loss| loss.waited < local.config.rounds.horizon) {
             absent.time_left = local.config.rounds.horizon - loss.as_ref().map_or(Duration::ZERO, |loss| loss.waited);
             let known = local.replica.latest(&range.span()).0.most(&range.span());
             let (lost, unheard) = match &loss {
-                Some(Loss { known: Some(lost), unheard, .. }) => {
-                    let (dark, heard): (Vec<_>, Vec<_>) =
-                        unheard.iter().cloned().partition(|it| absent.cells.contains(it));
-                    let is_of_heard = |dot: &Dot| heard.iter().any(|cell| dot.actor.is_of(cell));
-                    (lost.join(&known.dots().filter(is_of_heard).collect()), dark)
-                }
+                Some(Loss { known: Some(lost), unheard, .. }) => add_heard(lost, unheard, &known, &absent.cells, range),
                 _ => (known, absent.cells.clone()),
             };
             absent.lost = lost.clone();
@@ -122,10 +122,20 @@ impl Losses {
         absent
     }
 
+    /// The version at which the range last lost a replica, one was restored or the voters were founded again, or 0.
+    fn last_loss(&self, map: &Map, range: &Range) -> Version {
+        let restored = range.members().iter().filter(|it| range.field_term(&it.cell) > it.since).map(|it| &it.cell);
+        // Once a restored cell has left, the map tells only of that.
+        let ever_restored = self.disks.iter().filter(|(disk, _)| matches!(disk.fate, Fate::Restored(_)));
+        let terms = restored.chain(ever_restored.map(|(disk, _)| &disk.cell)).map(|cell| range.field_term(cell));
+        let of_homes = range.lost_homes().iter().map(|home| home.version);
+        terms.chain(of_homes).fold(range.wiped.max(map.founded_at()), Version::max)
+    }
+
     /// The loss of this range, or of the one that it was split from.
     fn of(&self, map: &Map, range: &Range) -> Option<&(Loss, Duration)> {
         let (_, found) = self.by_start.range(..=range.stretch.start).next_back()?;
-        (found.0.stretch.end >= range.stretch.end && found.0.wiped == last_loss(map, range)).then_some(found)
+        (found.0.stretch.end >= range.stretch.end && found.0.wiped == self.last_loss(map, range)).then_some(found)
     }
 
     /// Returns whether there were any, and the log took them.
@@ -146,10 +156,23 @@ impl Losses {
     }
 }
 
-/// The version at which the range last lost a replica, one was restored or the voters were founded again, or 0.
-fn last_loss(map: &Map, range: &Range) -> Version {
-    let restores = range.members().iter().map(|it| range.field_term(&it.cell)).zip(range.members());
-    let restores = restores.filter(|(term, member)| *term > member.since).map(|(term, _)| term);
-    let of_homes = range.lost_homes().iter().map(|home| home.version);
-    restores.chain(of_homes).fold(range.wiped.max(map.founded_at()), Version::max)
+/// What a lost replica may have had and who is still unheard, after a roll call that these cells have not answered.
+fn add_heard(
+    lost: &Vector,
+    unheard: &[CellId],
+    known: &Vector,
+    absent: &[CellId],
+    range: &Range,
+) -> (Vector, Vec<CellId>) {
+    let (dark, heard): (Vec<_>, Vec<_>) = unheard.iter().cloned().partition(|cell| absent.contains(cell));
+    if heard.is_empty() {
+        return (lost.clone(), dark);
+    }
+    // A replica that never lost a disk brings all its own writes when it answers. Any other writes may have come just now.
+    let members = range.members().iter().map(|member| &member.cell);
+    let speakers = Vec::from_iter(members.filter(|cell| !heard.contains(cell) && !range.has_ended_term(cell)));
+    let brought = known.dots().filter(|dot| !speakers.iter().any(|cell| dot.actor.is_of(cell)));
+    // One that has left without an answer may have handed its writes to a dark home.
+    let has_any_left = heard.iter().any(|cell| range.member(cell).is_none());
+    (lost.join(&brought.collect()), if has_any_left { absent.to_vec() } else { dark })
 }

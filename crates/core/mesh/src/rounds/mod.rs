@@ -158,7 +158,7 @@ impl Collection {
         let Some(map) = local.own_map() else { return };
         self.exposure.follow(&local.replica, local.listed.iter().map(|stretch| map.range_at(stretch.start)));
         if local.is_core() {
-            self.losses.follow(&map, roster.has_noted_restore, local);
+            self.losses.follow(&map, roster, local);
         }
         self.reports.answer_roll_calls(&map, &self.exposure, sure_ms, stock, local);
         self.reports.pass_reports_on(&map, local);

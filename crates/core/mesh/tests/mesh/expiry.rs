@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cellmesh_crdt::{Border, Frame, KeyDelta, Position, Vector};
+use cellmesh_crdt::{Border, CellId, Frame, KeyDelta, Position, Vector};
 use cellmesh_map::Change;
 use cellmesh_mesh::RoundsConfig;
 use cellmesh_replica::memory::MemoryDisk;
@@ -160,4 +160,41 @@ fn a_lost_replica_may_have_had_the_keys_of_a_home_that_was_dark() {
     set_for_a_second(&mut world, &dark, OTHER_KEY);
     world.run_for(Duration::from_mins(3));
     assert!(deadlines(&mut world, &keeper, OTHER_KEY).is_none());
+}
+
+#[test]
+fn a_lost_disk_has_its_own_keys_that_only_a_dark_home_had_got() {
+    let mut world = World::new(3, 3, &[field("ship", &["{east}"])]);
+    let keeper = world.map.keeper(world.map.range_at(Position::of(KEY))).unwrap().to_string();
+    let dark = world.homes("{east}").into_iter().find(|home| *home != keeper).unwrap();
+    let others = world.homes("{east}").into_iter().filter(|home| *home != dark);
+    let cut = others.flat_map(|home| [dark.as_str(), "ship"].map(|cell| (home.as_str().into(), cell.into())));
+    world.cut.extend(cut.flat_map(|(home, cell): (CellId, CellId)| [(home.clone(), cell.clone()), (cell, home)]));
+    world.run_for(Duration::from_secs(30));
+    set_for_a_second(&mut world, "ship", KEY);
+    world.run_for(Duration::from_secs(10));
+    assert!(deadlines(&mut world, &dark, KEY).is_some() && deadlines(&mut world, &keeper, KEY).is_none());
+    world.dark.insert(dark.as_str().into());
+    world.start_on("ship", MemoryDisk::default());
+    world.cut.clear();
+    set_for_a_second(&mut world, &keeper, b"{east}early");
+    world.run_for(Duration::from_mins(3));
+    world.dark.clear();
+    world.run_for(Duration::from_mins(4));
+    assert!(deadlines(&mut world, &keeper, KEY).is_some());
+}
+
+#[test]
+fn the_wait_for_a_restored_replicas_lost_disk_outlasts_its_hold() {
+    let mut world = World::new(1, 1, &[field("ship", &["{east}"])]);
+    run(&mut world, "c0", [b"SET", KEY, b"text"]);
+    run(&mut world, "c0", [b"EXPIRE", KEY, b"300"]);
+    world.settle();
+    let backup = world.backup("ship");
+    world.cell("ship").place += 1;
+    world.start_on("ship", backup);
+    world.run_for(Duration::from_mins(1));
+    world.propose("c0", Change::Release("ship".into(), "{east}".parse().unwrap())).unwrap();
+    world.run_for(Duration::from_mins(10));
+    assert!(deadlines(&mut world, "c0", KEY).is_some());
 }
