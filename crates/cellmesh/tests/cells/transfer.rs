@@ -188,6 +188,56 @@ async fn export_behind_a_backlog(has_cursor: bool) -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_export_has_the_backlog_of_a_ship_whose_link_drops_meanwhile_or_names_it() -> Result<()> {
+    tokio::try_join!(export_across_a_gap(Cut::Reset), export_across_a_gap(Cut::Stall)).map(drop)
+}
+
+async fn export_across_a_gap(cut: Cut) -> Result<()> {
+    const KEYS: usize = 400;
+    let (cluster, folder) = (start(1, 1).await?, tempfile::tempdir()?);
+    cluster.relay.isolate("field-1", Cut::Reset);
+    let noise = || Alphanumeric.sample_string(&mut rand::rng(), 5_000);
+    run_all(&cluster, "field-1", (0..KEYS).map(|key| command!["SET", key, noise()]).collect_vec()).await?;
+    cluster.relay.shape("field-1", Shape { bytes_per_second: Some(30_000.0), ..Shape::default() });
+    cluster.relay.heal();
+    let is_fleet = async |state: &str, is_listed: bool| {
+        ensure!(cluster.run(CELL, "MESH FLEET").await?.contains(state) == is_listed);
+        Ok(())
+    };
+    cluster.wait_for("the backlog", || is_fleet("merging", true)).await?;
+    let (line, file) = (TcpListener::bind("127.0.0.1:0").await?, folder.path().join("all.jsonl"));
+    let (mut export, port) = (cellmesh(), line.local_addr()?.port().to_string());
+    let export = export.arg("export").arg(&file).args(["--host", "127.0.0.1", "--port", &port]).output();
+    // The link drops at the export's first listing. It is back for the first question about the fleet after its walk.
+    let carry = async {
+        let (mut tool, mut cell) = (line.accept().await?.0, TcpStream::connect(cluster.address(CELL)?).await?);
+        let ((from_tool, mut to_tool), (mut from_cell, mut to_cell)) = (tool.split(), cell.split());
+        let requests = async {
+            let (mut from_tool, mut has_dropped, mut has_walked) =
+                (BufReader::new(from_tool).split(b'\n'), false, false);
+            while let Some(text) = from_tool.next_segment().await? {
+                has_walked |= text == b"SCAN\r";
+                if (has_walked || text == b"CHANGES\r") && !std::mem::replace(&mut has_dropped, true) {
+                    cluster.relay.isolate("field-1", cut);
+                } else if has_walked && text == b"FLEET\r" {
+                    cluster.relay.heal();
+                    cluster.wait_for("the link", || is_fleet("dark", false)).await?;
+                }
+                to_cell.write_all(&[&text, &b"\n"[..]].concat()).await?;
+            }
+            anyhow::Ok(to_cell.shutdown().await?)
+        };
+        tokio::join!(requests, tokio::io::copy(&mut from_cell, &mut to_tool)).0
+    };
+    let (output, carried) = tokio::join!(export, carry);
+    let output = carried.and(Ok(output?))?;
+    let (said, warnings) = (String::from_utf8(output.stdout)?, String::from_utf8(output.stderr)?);
+    let is_whole = said == format!("exported {KEYS} rows\n");
+    ensure!(is_whole || warnings.contains("field-1") || !output.status.success(), "{cut:?}: {said}{warnings}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_export_has_what_a_linked_ship_saved_just_before() -> Result<()> {
     let (cluster, folder, crates) =
         (start(1, 1).await?, tempfile::tempdir()?, Crates { count: 100, size_bytes: 5_000 });

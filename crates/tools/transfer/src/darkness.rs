@@ -2,16 +2,24 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::time::Duration;
 
 use anyhow::Result;
+use cellmesh_resp::Reply;
 use itertools::Itertools;
 use serde_json::Value;
 
-use crate::connection::{Connection, ask_mesh};
+use crate::connection::{self, Connection, ask_mesh, request};
+
+/// These pauses add up to more than a silent link lasts.
+const BACKLOG_LOOKS_MAX: usize = 30;
+const BACKLOG_PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct Darkness {
     cells: BTreeSet<String>,
+    /// The cells that were merging or dark at the last look.
+    behind: BTreeSet<String>,
     /// Why the cell could not tell of the whole fleet.
     blindness: Option<String>,
 }
@@ -25,6 +33,10 @@ impl Darkness {
         let is_in_reach = |cell: &&Value| cell["state"] != "dark" && cell["state"] != "retired";
         let cells = fleet.as_ref().ok().and_then(Value::as_array);
         let others = cells.map(|cells| cells.iter().filter(is_in_reach).count().saturating_sub(1));
+        let is_level =
+            |cell: &&Value| cell["state"] == "linked" || (cell["state"] == "draining" && cell["backlog_bytes"] == 0);
+        let behind = cells.into_iter().flatten().filter(|cell| !is_level(cell) && cell["state"] != "retired");
+        self.behind = behind.filter_map(|cell| cell["name"].as_str()).map(str::to_owned).collect();
         match fleet {
             Ok(fleet) => self.add(&fleet, "name", |cell| cell["state"] == "dark"),
             Err(refusal) => self.blindness = Some(format!("MESH FLEET failed: {refusal}")),
@@ -34,6 +46,25 @@ impl Darkness {
             self.add(&status["links"], "cell", |link| link["up"] == false);
         }
         Ok(others)
+    }
+
+    /// Waits until the present backlogs hold no keys of the pattern, or their cells have been seen dark.
+    ///
+    /// A `STRICT` request stops waiting while a link is down, so one answer does not show that.
+    pub fn wait_for_backlogs(&mut self, connection: &mut dyn Connection, pattern: &str) -> Result<()> {
+        self.look(connection)?;
+        let mut awaited = &self.behind - &self.cells;
+        for _ in 0..BACKLOG_LOOKS_MAX {
+            let listing = request(&[b"MESH", b"CHANGES", b"$", b"MATCH", pattern.as_bytes()]);
+            // After a refusal, the export's own requests decide whether it fails.
+            if awaited.is_empty() || matches!(connection::send(connection, &[listing])?[..], [Reply::Error(_)]) {
+                break;
+            }
+            std::thread::sleep(BACKLOG_PAUSE);
+            self.look(connection)?;
+            awaited = &awaited & &self.behind;
+        }
+        Ok(())
     }
 
     fn add(&mut self, list: &Value, name: &str, is_dark: impl Fn(&&Value) -> bool) {
