@@ -1,5 +1,10 @@
 //! What `KEY.READ … WITHENDS` says of keys whose writes end at different times.
 
+use itertools::Itertools;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+
 use crate::script::play;
 
 const END: &str = "4000000000000";
@@ -47,4 +52,42 @@ fn a_key_that_ends_whole_has_no_ends_of_its_own() {
     assert_eq!(read_after("INCRBY k 5", "merge; b: INCRBY k 100"), "[string, END, 105, []]");
     assert_eq!(read_after("SADD k m", "b: PERSIST k; b: EXPIRE k 9; b: PERSIST k"), "[set, -1, [0, [m]], []]");
     play("a: SADD k m; a: KEY.READ k 0 = [set, -1, [0, [m]]]; a: KEY.READ none 0 WITHENDS = nil");
+}
+
+#[test]
+fn members_last_as_long_as_it_says_in_random_histories() {
+    let writes = [("SADD k #", "SISMEMBER"), ("HINCRBY k # 1", "HEXISTS"), ("HSET k # 1", "HEXISTS")];
+    let others = ["EXPIRE k 5", "EXPIRE k 50", "EXPIRE k 500", "PERSIST k", "DEL k"];
+    let mut staggered_count = 0;
+    for seed in 0..3_000 {
+        let (mut rng, (write, is_member)) = (StdRng::seed_from_u64(seed), writes[seed as usize % writes.len()]);
+        let mut step = |_| {
+            let [cell, other] = [(); 2].map(|()| *["a", "b", "c"].choose(&mut rng).unwrap());
+            match rng.random_range(0..10) {
+                0..4 => format!("{cell}: {}", write.replace('#', ["m", "n", "o"].choose(&mut rng).unwrap())),
+                4..7 => format!("{cell}: {}", others.choose(&mut rng).unwrap()),
+                7..9 if cell != other => format!("{cell} hears {other}"),
+                _ => "wait 3".into(),
+            }
+        };
+        let script = (0..14).map(&mut step).join("; ") + "; merge";
+        let [mut cell, ..] = play(&script);
+        let reply = cell.run("KEY.READ k 0 WITHENDS");
+        let Some((page, ends)) = reply.rsplit_once(", [") else { continue };
+        let ends = Vec::from_iter(ends.trim_end_matches(']').split(", ").filter_map(|end| end.parse::<i64>().ok()));
+        let deadline: i64 = cell.run("PEXPIRETIME k").parse().unwrap();
+        let members = page.split(['[', ']', ',', ' ']).filter(|word| ["m", "n", "o"].contains(word));
+        let due = members.enumerate().map(|(index, member)| (member, *ends.get(index).unwrap_or(&deadline)));
+        let due = due.collect_vec();
+        staggered_count += usize::from(!ends.is_empty());
+        let times = due.iter().filter(|(_, end)| *end > 0).flat_map(|(_, end)| [*end, end + 1]);
+        for time in times.chain([cell.clock_ms as i64 + 1_000_000]).sorted() {
+            cell.clock_ms = time as u64;
+            for (member, end) in &due {
+                let shows = cell.run(&format!("{is_member} k {member}")) == "1";
+                assert_eq!(shows, *end < 0 || time <= *end, "{member} at {time} of {reply} after: {script}");
+            }
+        }
+    }
+    assert!(staggered_count > 100, "{staggered_count}");
 }
