@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 use std::mem::take;
 use std::time::Duration;
 
-use cellmesh_crdt::{Border, CellId, Knowledge, Position, Tier};
+use cellmesh_crdt::{Border, CellId, Knowledge, Position, Span, Tier};
 use cellmesh_map::Stretch;
 use cellmesh_resp::Protocol;
 use itertools::Itertools;
 use rangemap::RangeMap;
 use slab::Slab;
 
+use super::exposure::Exposure;
 use super::fences::{self, DoubtId, Fence, Fences};
 use super::lease::Leases;
 use super::peers::PeerIndex;
@@ -45,6 +46,7 @@ pub(super) struct LinkForwarder<W> {
     /// What the peer is known to have: all that its answers may have shown. A peer may come back with an older disk, so
     /// this ends with the link.
     pub shown: Knowledge,
+    pub exposure: Exposure,
     /// What the peer has said that it has memory for.
     pub request_bytes_max: Option<usize>,
     /// Whether its last word was that its disk takes no writes.
@@ -95,6 +97,7 @@ impl<W: Work> LinkForwarder<W> {
     pub fn new(facts: LinkFacts) -> Self {
         let (shown, request_bytes_max, leases, streams, ended, sealed, sent) = Default::default();
         Self {
+            exposure: if facts.id == OWN_LINK { Exposure::default() } else { Exposure::nothing() },
             facts,
             shown,
             request_bytes_max,
@@ -108,6 +111,11 @@ impl<W: Work> LinkForwarder<W> {
             abandoned_count: 0,
             quiet_since: None,
         }
+    }
+
+    /// All that clients may have seen of a span at the peer.
+    pub fn seen(&self, span: &Span) -> Knowledge {
+        self.exposure.within(&self.shown, span)
     }
 
     /// Whether a write can be given a lease.

@@ -4,6 +4,7 @@
 
 mod check;
 mod debt;
+mod exposure;
 mod fences;
 mod lease;
 mod ledger;

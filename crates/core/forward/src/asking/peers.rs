@@ -190,8 +190,14 @@ impl<W: Work> Destinations<W> {
         });
     }
 
+    /// Notes that clients may have seen all of this at the peer.
+    pub fn record(&mut self, peer: PeerIndex, seen: Knowledge) {
+        self.any_link(peer).into_iter().for_each(|link| link.exposure.add(&seen));
+        self.record_report(peer, seen);
+    }
+
     /// Notes that the peer's answers from now on may show this.
-    pub fn record(&mut self, peer: PeerIndex, report: Knowledge) {
+    pub fn record_report(&mut self, peer: PeerIndex, report: Knowledge) {
         self.any_link(peer).into_iter().for_each(|link| link.shown.join(&report));
         self.stamp += 1;
         self.list[peer].reports.push(self.stamp, report);
@@ -217,6 +223,7 @@ impl<W: Work> Destinations<W> {
         for peer in &mut self.list {
             if let Some(link) = &mut peer.link {
                 let id = link.facts.id;
+                (id != OWN_LINK).then(|| link.exposure.renew(&link.shown, now));
                 link.nudge(self.config.ask_interval, now).into_iter().for_each(&mut wake_by);
                 transmits.messages.extend(link.take_messages(&self.config, now).map(|message| (id, message)));
             }

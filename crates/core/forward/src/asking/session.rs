@@ -92,7 +92,15 @@ pub(super) struct Session<W> {
     last_flight_id: u32,
     /// Whether a request was turned back for being bound to another cell. The later ones must not run before it.
     is_turned_back: bool,
-    stamps: Box<[Stamp; 1 << SECTOR_BITS]>,
+    stamps: Box<[Stamps; 1 << SECTOR_BITS]>,
+}
+
+/// When a session was last answered in one part of the ring, and by whom, and when it last was by any other.
+#[derive(Clone, Copy, Default)]
+struct Stamps {
+    last: Stamp,
+    peer: PeerIndex,
+    other: Stamp,
 }
 
 fn sector(position: Position) -> usize {
@@ -115,7 +123,7 @@ impl<W: Work> Session<W> {
             flight,
             last_flight_id: 0,
             is_turned_back,
-            stamps: Box::new([0; _]),
+            stamps: Box::new([Stamps::default(); _]),
         }
     }
 
@@ -340,14 +348,18 @@ impl<W: Work> Session<W> {
         self.outcomes.push((request.ticket, Outcome::Failed(failure)));
     }
 
-    /// Notes an answer that showed no more than the reports up to this one.
+    /// Notes a peer's answer that showed no more than the reports up to this one.
     #[inline]
-    pub fn note_answer(&mut self, positions: &[Position], stamp: Stamp) {
-        positions.iter().for_each(|position| self.stamps[sector(*position)] = stamp);
+    pub fn note_answer(&mut self, positions: &[Position], peer: PeerIndex, stamp: Stamp) {
+        for position in positions {
+            let stamps = &mut self.stamps[sector(*position)];
+            *stamps = Stamps { last: stamp, peer, other: if stamps.peer == peer { stamps.other } else { stamps.last } };
+        }
     }
 
-    /// Whether it may have been answered in the stretch since that report.
-    pub fn may_have_seen(&self, stretch: Stretch, first: Stamp) -> bool {
-        self.stamps[sector(stretch.start)..=sector(stretch.end)].iter().any(|stamp| *stamp >= first)
+    /// Whether that peer may have answered it in the stretch since that report.
+    pub fn may_have_seen(&self, stretch: Stretch, peer: PeerIndex, first: Stamp) -> bool {
+        let stamps = &self.stamps[sector(stretch.start)..=sector(stretch.end)];
+        stamps.iter().any(|it| first <= if it.peer == peer { it.last } else { it.other })
     }
 }

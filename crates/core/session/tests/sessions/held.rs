@@ -65,6 +65,9 @@ fn a_home_that_returns_with_an_answered_write_holds_up_only_reads_of_that_key() 
     world.isolate(home);
     hold(&mut world, "{new}");
     assert_eq!(world.run(other, "INCR {new}j"), "1");
+    while !world.is_closed(writer) {
+        world.step();
+    }
 
     world.rejoin(home);
     let later = world.connect(FIELD);
@@ -291,6 +294,15 @@ fn a_read_of_several_held_ranges_is_split_anew_if_they_leave_while_it_waits() {
         world.replicate(home, world.homes("{new}k")[1]);
         assert_eq!(world.receive(client, 1), reply);
     }
+}
+
+#[test]
+fn a_write_to_a_newly_held_key_does_not_wait_for_one_that_was_forwarded_to_another() {
+    let mut world = World::new();
+    assert_eq!(world.run_at(FIELD, "INCR {new}k"), "1");
+    hold(&mut world, "{new}");
+    let client = world.connect(FIELD);
+    assert_eq!(run_at_once(&mut world, client, "INCR {new}j"), "1");
 }
 
 /// A known bug: see `journal/bugs/held-1-writes-to-held-keys-wait-for-links.md`.
