@@ -6,8 +6,16 @@ From the list of known bugs.
 
 **Cause.** The ship owed its clients all that it had had of the range, and a listing needed all of that at the home.
 
-**Fix.** A listing does not wait for the ship's own writes, unless it is `STRICT` or its session was open while the ship served the range, and has written there or to any other held key. Such a session may have written them, and a listing must show a session's own keys.
+**Fix.** A listing does not wait for the ship's own writes, unless it is `STRICT` or its session was open while the ship served the range, and has written there, or in the same 64th of the ring. Such a session may have written them, and a listing must show a session's own keys.
 
 **Test.** `backlogs::a_listing_waits_for_a_released_backlog_only_in_a_session_that_may_have_written_it` in the `sessions` tests.
 
-**Cost.** None. A connection that wrote before the release is still refused until the backlog has crossed, since the ship reads nothing of a released range and the home lacks its keys. A new connection is not.
+**Cost.** None.
+
+**Open.** A connection that wrote there before the release is still refused until the backlog has crossed, since the ship reads nothing of a released range and the home lacks its keys. A new connection is not.
+`backlogs::a_listing_shows_its_sessions_keys_in_a_released_backlog` is expected to fail. Neither of these was built:
+
+| way | why not |
+| --- | --- |
+| Join the ship's keys to the home's page | A key that the session deleted at either end is still in the other list, which is a wrong answer. |
+| Keep the names that each session wrote, and read those ahead | A pool's connection writes without bound in days of darkness. With a bound, the refusal stays for the connections that meet it now. |

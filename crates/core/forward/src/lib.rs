@@ -22,7 +22,9 @@ mod serving;
 mod table;
 mod wire;
 
-pub use asking::{Forwarder, Letter, LinkFacts, Mailbox, SessionId, Setup, Submission, Targets, Transmits, is_one_key};
+pub use asking::{
+    Forwarder, Letter, LinkFacts, Mailbox, Sectors, SessionId, Setup, Submission, Targets, Transmits, is_one_key,
+};
 pub use config::Config;
 pub use job::{Failure, Goal, Job, Login, Outcome, Ticket, Work, Written, decode_value};
 pub use lists::metered_list;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use cellmesh_resp::Protocol;
 use parking_lot::Mutex;
 
-use crate::{Job, Login, Outcome, SessionId, Ticket};
+use crate::{Job, Login, Outcome, Sectors, SessionId, Ticket};
 
 /// What a connection tells the router.
 pub enum Letter<W> {
@@ -36,8 +36,8 @@ pub struct Submission<W> {
     pub mailbox: Arc<Mailbox>,
     /// Each with whether it may wait for a replica to catch up.
     pub jobs: Vec<(Ticket, Job<W>, bool)>,
-    /// Whether this cell's own replica has ever saved a write of the session.
-    pub has_written_here: bool,
+    /// Where this cell's own replica has ever saved a write of the session.
+    pub written_here: Sectors,
     /// The uptime at which they were made.
     pub made_at: Duration,
 }

@@ -34,6 +34,7 @@ use mailbox::Queue;
 pub use mailbox::{Letter, Mailbox, Submission};
 use parking_lot::Mutex;
 use router::Router;
+pub use session::Sectors;
 use targets::Suspects;
 pub use targets::Targets;
 

@@ -87,7 +87,7 @@ pub(super) struct Session<W> {
     has_given_up: bool,
     /// Whether it has asked a named cell about some keys, and so may have seen more of them than their server has.
     pub has_asked_by_name: bool,
-    pub has_written_here: bool,
+    pub written_here: Sectors,
     flight: Flight,
     last_flight_id: u32,
     /// Whether a request was turned back for being bound to another cell. The later ones must not run before it.
@@ -101,6 +101,25 @@ struct Stamps {
     last: Stamp,
     peer: PeerIndex,
     other: Stamp,
+}
+
+/// Some parts of the ring.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sectors(u64);
+
+impl Sectors {
+    /// The whole ring.
+    pub const ALL: Self = Self(u64::MAX);
+
+    /// Adds those that these positions lie in.
+    #[inline]
+    pub fn add(&mut self, positions: &[Position]) {
+        positions.iter().for_each(|position| self.0 |= 1 << sector(*position));
+    }
+
+    fn touch(self, stretch: Stretch) -> bool {
+        (sector(stretch.start)..=sector(stretch.end)).any(|sector| self.0 >> sector & 1 == 1)
+    }
 }
 
 fn sector(position: Position) -> usize {
@@ -119,7 +138,7 @@ impl<W: Work> Session<W> {
             lost,
             has_given_up,
             has_asked_by_name,
-            has_written_here: false,
+            written_here: Sectors::default(),
             flight,
             last_flight_id: 0,
             is_turned_back,
@@ -256,8 +275,12 @@ impl<W: Work> Session<W> {
             && request.job.is_write
             && !self.has_asked_by_name
             && indexes.iter().all(|it| routes.list[*it].spares_writes);
-        let is_newcomer =
-            || !self.has_written_here || indexes.iter().all(|it| routes.list[*it].last_local_session < self.id);
+        let is_newcomer = || {
+            indexes
+                .iter()
+                .map(|it| &routes.list[*it])
+                .all(|it| it.last_local_session < self.id || !self.written_here.touch(it.stretch))
+        };
         let is_spared = is_spared
             || (peers.is_field && peer != HERE && !request.job.is_write && request.job.work.is_walk() && is_newcomer());
         indexes.iter().for_each(|index| routes.tell_need(*index, (peer, flight.stream), peers, now));

@@ -3,6 +3,7 @@
 mod walk;
 
 use cellmesh_crdt::{Blob, Now, Position, hash_tag};
+use cellmesh_forward::Sectors;
 use cellmesh_map::Stretch;
 use cellmesh_resp::Reply;
 use cellmesh_types::check_pattern;
@@ -113,6 +114,8 @@ pub(super) fn flush(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Nex
     if !session.user.as_ref().is_some_and(|user| user.may_use_all_keys(true)) {
         return Err(error("NOPERM No permissions to access all keys"));
     }
+    // Its steps name only their first positions.
+    session.written_here = Sectors::ALL;
     let walk = Walk::everything(Filter::default(), Purpose::Delete).of(session);
     Ok(session.task(async |port| {
         let mut kept_count = 0;

@@ -53,7 +53,9 @@ impl Session {
     #[inline]
     pub(super) fn note_write(&mut self, writer: Option<&CellId>, dot: Dot, positions: &[Position]) -> Lsn {
         let executor = &self.service.executor;
-        self.has_written_here |= dot.actor == executor.replica.actor();
+        if dot.actor == executor.replica.actor() {
+            self.written_here.add(positions);
+        }
         executor.note_uncopied(dot, positions);
         if self.is_on_cluster_port() && dot.actor == executor.replica.actor() {
             self.holding.note_keys(positions);

@@ -9,6 +9,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use cellmesh_crdt::{Blob, Now, Position, probe};
+use cellmesh_forward::Sectors;
 use cellmesh_replica::Lsn;
 use cellmesh_resp::{Protocol, Reply, RequestLimits};
 use cellmesh_types::Command;
@@ -74,7 +75,7 @@ pub(crate) struct Session {
     pub(super) is_diverted: bool,
     /// Whether it has given up writes that the router has yet to fence. Until then their keys must not become local.
     pub(super) awaits_fences: bool,
-    pub(super) has_written_here: bool,
+    pub written_here: Sectors,
     pub(super) streak: Streak,
     pub(super) deadline: Deadline,
     /// Where the command at hand starts in the turn's input.
@@ -121,7 +122,7 @@ impl Session {
             latest_table: table,
             is_diverted: false,
             awaits_fences: false,
-            has_written_here: false,
+            written_here: Sectors::default(),
             streak: Streak::default(),
             deadline: Deadline::new(service.config.forward.wait_max),
             command_offset: 0,
@@ -250,8 +251,8 @@ impl Session {
             self.service.counts.forwarded.fetch_add(self.outbox.len() as u64, Ordering::Relaxed);
             let jobs = std::mem::take(&mut self.outbox);
             let (session, user, protocol, mailbox) = (self.id, user.clone(), self.protocol, mailbox.clone());
-            let (has_written_here, made_at) = (self.has_written_here, now.uptime);
-            let submission = Submission { session, user, protocol, mailbox, jobs, has_written_here, made_at };
+            let (written_here, made_at) = (self.written_here, now.uptime);
+            let submission = Submission { session, user, protocol, mailbox, jobs, written_here, made_at };
             self.service.forwarder.post(Letter::Jobs(submission));
         }
         self.replies.end_batch(self.waited_since);

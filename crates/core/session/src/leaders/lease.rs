@@ -169,7 +169,7 @@ impl Leases {
             protocol,
             mailbox,
             jobs,
-            has_written_here: false,
+            written_here: Default::default(),
             made_at: now.uptime,
         }));
         let questions = questions.into_iter().collect();

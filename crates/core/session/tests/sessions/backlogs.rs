@@ -8,7 +8,7 @@ use cellmesh_crdt::{Border, Now, Position, RING, Spans};
 use cellmesh_map::Change;
 use cellmesh_sync::{Budget, Config, LinkSync, Path};
 
-use crate::world::{CORES, FIELD, STEP, World, core_besides};
+use crate::world::{CORES, Client, FIELD, STEP, World, core_besides};
 
 /// Gives a cell a link that for a minute has not said what is in reach through it, so that all its reads wait.
 fn await_backlog(world: &World, cell: &str) {
@@ -158,14 +158,33 @@ fn a_local_read_shows_what_its_sessions_write_has_shown() {
 
 #[test]
 fn a_listing_waits_for_a_released_backlog_only_in_a_session_that_may_have_written_it() {
-    let mut world = World::new();
-    let [writer, reader] = [(); 2].map(|()| world.connect(FIELD));
-    assert_eq!([world.run(reader, "GET {own}k"), world.run(writer, "SET {own}k 1")], ["nil", "OK"]);
-    world.map.apply(&cellmesh_map::Change::Release(FIELD.into(), "{own}".parse().unwrap())).unwrap();
-    world.tell_map(FIELD);
-    assert_eq!([world.run(writer, "DBSIZE"), world.run_at(FIELD, "DBSIZE")], ["-BEHIND", "0"]);
-    assert_eq!(world.run(reader, "DBSIZE"), "0");
+    let (mut world, [writer, reader, other_writer]) = release_after_a_write();
+    assert_eq!([world.run(writer, "DBSIZE"), world.run_at(FIELD, "DBSIZE")], ["-BEHIND", "1"]);
+    assert_eq!([world.run(reader, "DBSIZE"), world.run(other_writer, "DBSIZE")], ["1", "1"]);
     assert_eq!(world.run_at(FIELD, "MESH READS STRICT; DBSIZE"), "OK; -BEHIND");
+}
+
+/// A known bug: see `journal/bugs/sessions-11-listings-wait-for-a-released-backlog.md`.
+#[test]
+#[should_panic(expected = "the listing waited for the backlog")]
+fn a_listing_shows_its_sessions_keys_in_a_released_backlog() {
+    let (mut world, [writer, ..]) = release_after_a_write();
+    assert_eq!(world.run(writer, "DBSIZE"), "2", "the listing waited for the backlog");
+}
+
+/// Returns sessions that have written in the released tag, read there, and written in a tag that stays.
+fn release_after_a_write() -> (World, [Client; 3]) {
+    let mut world = World::new();
+    world.map.apply(&Change::Hold(FIELD.into(), "{kept}".parse().unwrap())).unwrap();
+    world.activate_all();
+    world.tell_map(FIELD);
+    let clients = [(); 3].map(|()| world.connect(FIELD));
+    for (client, command) in clients.into_iter().zip(["SET {own}k 1", "GET {own}k", "SET {kept}k 1"]) {
+        assert!(!world.run(client, command).starts_with('-'));
+    }
+    world.map.apply(&Change::Release(FIELD.into(), "{own}".parse().unwrap())).unwrap();
+    world.tell_map(FIELD);
+    (world, clients)
 }
 
 #[test]
