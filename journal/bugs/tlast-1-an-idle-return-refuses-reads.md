@@ -14,7 +14,7 @@ is left. Default reads wait only for the part that may be due. The time limits r
 **Tests.** In the links' `words`: `homes_that_restart_together_do_not_wait_for_a_ship_that_has_nothing_old_for_them` and `a_returning_ships_other_home_waits_no_longer_than_its_word_takes`.
 The reproductions went from 3 of 5 restarts with refusals to none, and from 5 of 6 returns to none. At 0.3 s each way the longest `STRICT` wait is 1.9 s.
 
-**Cost.** A new message, of about the size of the cell's knowledge, once on each link from a field cell to the core.
+**Cost.** A new message, of about the size of the cell's knowledge, once on each link of a field cell.
 
 ## Refusals during plain moves
 

@@ -13,4 +13,8 @@ A ship with nothing old to bring causes the doubt only until its [inventory](tla
 
 **Test.** `words::the_field_cells_of_a_lone_home_that_restarts_wait_with_it_for_a_ships_first_word`. The reproduction had stale reads in 5 of 9 restarts before, and in none of 18 after.
 
+**Behind a relay.** The tester of sync found the same for a backlog that comes through a neighbour, if that restarts with the homes and links to them first (usync-6). Neighbours now tell each other their inventories too,
+and a relay that has just started raises the doubt for one that has old writes. `words::homes_that_restart_with_a_relay_wait_for_the_first_word_of_the_neighbour_behind_it` shows it.
+A relay raises none before that inventory has come, since doubts among neighbours [go round](reads-2-a-dark-convoy-refuses-reads.md).
+
 **Cost.** Within 10 s of a home's start, `STRICT` reads at the other replicas wait for about a round trip when a field cell links to it before any other home has spoken.

@@ -238,8 +238,8 @@ impl Worker {
                 channel.send(&Message::Holdings(holdings.clone()), Vec::new(), ahead);
                 channel.holdings = Some(holdings.clone());
             }
-            if to.link.is_uplink() && !channel.has_told_inventory {
-                let inventory = Inventory::take(&ahead.overlay.replica, &ahead.reach.read(), now);
+            if !to.link.is_in_core() && !channel.has_told_inventory {
+                let inventory = Inventory::take(to.id, &ahead.overlay.replica, &ahead.reach.read(), now);
                 if let Some(inventory) = inventory {
                     channel.send(&Message::Inventory(inventory), Vec::new(), ahead);
                     channel.has_told_inventory = true;

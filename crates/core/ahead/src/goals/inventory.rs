@@ -1,4 +1,4 @@
-//! What a field cell had when a link to the core came up.
+//! What a field cell had when a link to the core or to a neighbour came up.
 //!
 //! Its first word takes several round trips, and may come by way of another home. This takes half of one and comes
 //! directly, so the home knows where that word can bring nothing new, and when it has come.
@@ -22,9 +22,9 @@ pub(crate) struct Inventory {
 }
 
 impl Inventory {
-    /// None while a neighbour has yet to say what it has, or if it would be too large.
-    pub fn take(replica: &Replica, reach: &Reach, now: Duration) -> Option<Self> {
-        let neighbors = || reach.working(None).filter(|source| !source.is_uplink);
+    /// None while a neighbour other than this link's has yet to say what it has, or if it would be too large.
+    pub fn take(link: u64, replica: &Replica, reach: &Reach, now: Duration) -> Option<Self> {
+        let neighbors = || reach.working(Some(link)).filter(|source| !source.is_uplink);
         if replica.published().knowledge.stretch_count() > STRETCHES_MAX || !neighbors().all(Source::has_said_all) {
             return None;
         }
@@ -45,6 +45,10 @@ impl Owed {
 
     pub fn is_open(&self) -> bool {
         self.0.as_ref().is_some_and(|it| !it.old.0.is_empty() || !it.recent.0.is_empty())
+    }
+
+    pub fn is_known(&self) -> bool {
+        self.0.is_some()
     }
 
     pub fn settle(&mut self, heard: &Knowledge) {

@@ -209,20 +209,22 @@ impl Reach {
     }
 
     /// Homes that have all just started cannot tell anybody of a field cell's old backlog. Returns the spans that wait for
-    /// that cell's own first word, here or at a home, and raises a doubt of the former.
+    /// that cell's own first word, here or at another replica, and raises a doubt of the former.
     fn await_first_words(&mut self, accepted: &Spans, now: Duration) -> Spans {
         let remembering = self.working(None).filter(|source| source.is_core && !source.has_forgotten);
         let forgotten = without(accepted, &remembering.flat_map(|source| source.spoken.clone()).collect());
-        let mut all = Spans::new();
+        let (has_uplink, mut all) = (self.working(None).any(|source| source.is_uplink), Spans::new());
         for source in self.sources.values_mut().filter(|source| source.is_working() && source.follows_start) {
             if !(source.grace_until..source.linked_at + self.config.patience()).contains(&now) {
                 continue;
             }
-            if source.is_holder {
+            // Neighbours may form a cycle, in which doubts go round. So one raises none unless it is known to have old writes.
+            if source.is_holder || (!source.is_core && has_uplink && source.owed.is_known()) {
                 let spans = &(&(&source.unspoken | &source.expected.spans) & &forgotten) & &source.owed.old_spans();
                 spans.iter().for_each(|span| source.lateness.raise(span, &doubt(Doubt::Unheard)));
                 all.extend(spans);
-            } else if source.is_core {
+            }
+            if source.is_core || source.is_holder {
                 all.extend(&source.unsure() & &forgotten);
             }
         }

@@ -194,6 +194,34 @@ fn the_field_cells_of_a_lone_home_that_restarts_wait_with_it_for_a_ships_first_w
     }
 }
 
+#[test]
+fn homes_that_restart_with_a_relay_wait_for_the_first_word_of_the_neighbour_behind_it() {
+    let [key] = late();
+    let mut net = calm(&key);
+    let truck = net.add_cell();
+    let link_to_ship = |net: &mut Net| {
+        let ships = std::mem::take(&mut net.ships);
+        net.config.is_in_core = false;
+        net.connect(truck, SHIP);
+        (net.ships, net.config.is_in_core) = (ships, true);
+    };
+    link_to_ship(&mut net);
+    net.run(seconds(5));
+    let until = net.now + seconds(200);
+    net.hold_back(truck, SHIP, &[SimLane::SyncBulk], until);
+    net.set(truck, &key, b"new");
+    net.run(seconds(66));
+    net.cut(truck, SHIP);
+    restart(&mut net, &[SHIP, HOME, FAR], seconds(1));
+    net.run(seconds(1));
+    link_to_ship(&mut net);
+    let until = net.now + seconds(2);
+    net.hold_back(SHIP, truck, &[SimLane::SyncControl], until);
+    net.run(Duration::from_millis(200));
+    assert_never_old(&mut net, Mode::Merged, &[SHIP, HOME, FAR], &key, seconds(4));
+    assert_eq!(read_in(Mode::Merged, &mut net, FAR, &key).0, [Blob::from("new")]);
+}
+
 /// The ship links to both homes over a slow line, and syncs with one of them after a round trip.
 fn link_to_both_homes(net: &mut Net) {
     net.delay = 60 * TICK;
