@@ -236,7 +236,7 @@ after a restore, it has itself listed as leaving and hands over again.
 
 - The choice is only a hint: a request carries what its session needs, and any replica holds it until it has that.
 - If the best home is out of reach or behind, a cell uses another, and goes back once the best has caught up. A new home that
-  lacks what its own clients were shown forwards in the same way.
+  lacks what its own clients were shown forwards in the same way. In a range where few keys were asked for, only those count as shown.
 - While eight or more of a cell's links carry hundreds of requests a second each, they send together every 2 ms, or every
   1 ms where the round trip is under 1.5 ms. Links faster than 0.5 ms never wait.
 

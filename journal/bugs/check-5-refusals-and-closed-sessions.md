@@ -14,5 +14,5 @@ a second after the write's lease. Other connections' writes passed the uncertain
 
 **Cost.** When a home hangs, a write that must see an uncertain one waits up to 2.6 s from the stall, and not 1 s.
 
-**The refusals are open.** Two were repeated on seed 2501, with 82% of the processors busy and a change of the map every half second. Both were `STRICT` reads of one tag, which waited in reading ahead just after a move of its slot and two drains.
-Nothing was tried, and there is no test, since no script repeats them at will.
+**The refusals are open.** Two were repeated on seed 2501, with 82% of the processors busy and a change of the map every half second. Both were `STRICT` reads of one tag, which waited just after a move of its slot and two drains.
+Seed 2504 gave three more, at 83%. There is no test: 41 simulated runs of `STRICT` reads through two moves and a split refused nothing, with the mesh, the log, sync or reading ahead slowed to one turn in up to 0.9 s.
