@@ -24,3 +24,7 @@ Renewing the reserve while the log itself was behind was tried first. It turned 
 **Still open.** After the fix, one run at a load average of about 390 on 32 processors refused one such write, after 3.3 s. It was not traced. Two runs on two crowded processors each broke
 `HeldKeysAreServed` with default reads that a backlog held up. So that seed has not passed on such a machine.
 `held_behind_links::a_small_held_write_is_taken_though_a_bulk_writer_is_refused` is expected to fail. It shows one way to such a refusal, and [merges-2](merges-2-a-late-worker-makes-reads-strict.md) has a test of the reads.
+
+In that test the store takes nothing, and each write comes on a new connection. No cell can then tell the bulk writer from others, and it must refuse in the end or pass its memory. A share for each connection
+would help where the store is only slow, and was not built. [merges-16](merges-16-a-restored-depot-is-slow-to-catch-up.md) traced why it is slow on such a machine, and gave the smallest cells more room.
+The fault suite's first load of large collections can still be refused there, which ends its run.

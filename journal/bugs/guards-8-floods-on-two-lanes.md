@@ -16,4 +16,10 @@ A list inside one ask, such as a transaction's steps, decoded to about 25 times 
 **Cost.** None for an honest peer.
 
 **Still open.** Knowledge has no bound. A home keeps each of 20,000 actors that a thief makes up, so `trust::a_thief_cannot_pile_up_knowledge_at_a_home` is expected to fail. By the code, what a link keeps of `Want` and
-`Transactions` grows likewise. No cap was built: honest vectors also grow, with each restart, and a cap that one of them reached would end that ship's sync for good.
+`Transactions` grows likewise.
+
+**Failed attempt.** A cap of 16,384 entries in a field cell's vector stopped the thief. It also ended the sync of an honest ship that had had 20,000 runs in the dark, so that its saved write never arrived.
+`trust::a_ship_that_has_had_very_many_runs_in_the_dark_hands_over` guards against that.
+
+**Why no bound will do.** That ship's frame has the same form as the thief's: many new actors, whose writes were all replaced. A home must take it or lose saved writes. Stretches are no different, since keys
+that were merged one by one cut up honest knowledge too. A bound needs a way to collect the entries of ended runs, which vectors do not have.

@@ -1,14 +1,25 @@
 # merges-16: with no processor time to spare, a restored depot is not `caught_up` after 60 s
 
-**This is open,** since it was neither reproduced nor traced. It costs time, and no data or wrong answer.
+**Narrowed, and still open.** It costs time, and no data or wrong answer.
 
-**How it showed.** It was a documented failure of 0.3.0, in three runs of the fault suite on one overloaded machine.
+**How it showed.** It was a documented failure of 0.3.0, and made `checkers::every_promise_holds_in_a_short_run_of_faults` fail by chance. This shows it on two processors of a busy machine:
 
-**What was tried.** Three depots, a ship, four writers and three busy loops shared two processors of a machine that was itself overloaded, and one depot was restored 20 MB behind.
-It was `caught_up` after 25 to 40 s in four runs. 0.3.0 took 15 to 50 s in four. So the runs show neither the bug nor a gain.
+    taskset -c 0,1 cellmesh faults --core 3 --copies 2 --field 2 --round 5s --only old-disk,move
 
-**Likely causes.** [merges-2](merges-2-a-late-worker-makes-reads-strict.md) and [merges-3](merges-3-backlogs-wait-for-a-lagging-home.md), which are fixed, would both show like this. Merging also runs at
-a lower priority than clients, so on such a machine it is slow by design.
+**Cause.** The backlogs were only some hundreds of kilobytes, but merges were refused as busy most of the time. A cell with 64 MiB let 512 KiB be unwritten, so merges waited for every write-back. The thread for
+those gets only its fair share of the processors, and took 0.5 to 2.5 s for a megabyte. Clients have a reserve and went on, so the backlogs grew. Earlier guesses blamed reads, lagging homes and the priority of merges.
 
-**Test.** `disks::a_restored_depot_catches_up_while_clients_write_as_fast_as_they_can`, which may fail for this reason. Its first load is sent once. If an overloaded machine
+**Fix.** Every cell lets at least 2 MiB be unwritten. That changes cells with less than 120 MiB.
+
+| at a load average of 200 to 300 on 32 processors | runs that reached the restore | caught up within 60 s | largest anonymous memory |
+| --- | --- | --- | --- |
+| 512 KiB | 3 | 0 | 85 and 89 MiB |
+| 2 MiB | 3 | 3, each round ending within 25 s | 64 and 75 MiB |
+
+**Test.** `room::the_smallest_cell_goes_on_merging_while_its_store_takes_a_large_batch` in `crates/core/replica`.
+
+**Cost.** Up to 1.5 MiB more of unwritten changes, and their batch. Under this load the peak fell.
+
+**Still open.** A backlog slows no writer, so with still less processor time it lasts until the load falls.
+`disks::a_restored_depot_catches_up_while_clients_write_as_fast_as_they_can` may fail for this reason. Its first load is sent once. If an overloaded machine
 refuses that by [guards-15](guards-15-a-held-write-is-too-far-behind.md), the test goes on with what was taken. Any other error fails it.

@@ -18,4 +18,9 @@ on the way now counts.
 queue takes half of the deadline, so under overload about half of the 20 kB values that cross are still late.
 `forwarding::few_values_that_cross_a_thin_far_link_come_too_late` may fail for that reason. In its short run, over a quarter were late in 2 of 16 tries.
 
+`pacer::tests::a_link_that_slows_down_is_paced_anew_within_seconds` is expected to fail for the first.
+
+**Tried for those.** Halving the least window, to shorten the line's queue, gave 46 to 50 of 60 values in time in eight runs. That is no clear gain, since seven of eight runs without it gave over 45.
+Remembering peaks for 2 s in place of 10 s made the pacer's test pass. It was not kept, since that memory also holds the bursts that keep a lossy link's window wide, and it was not measured on one.
+
 **Cost.** Replies go in smaller messages until a link has shown its rate.

@@ -91,7 +91,8 @@ impl Config {
             value_bytes_max: 512 * MIB,
             name_bytes_max: 64 * KIB,
             // A key is stored once for each epoch, so longer ones cost far less. A small cell has no room for their batches.
-            unwritten_bytes_max: (bytes / 8).max(bytes.saturating_sub(64 * MIB) / 3).min(256 * MIB),
+            // But merges wait for each epoch, so with less than the floor they fall behind on a busy machine.
+            unwritten_bytes_max: (bytes / 8).max(bytes.saturating_sub(64 * MIB) / 3).clamp(2 * MIB, 256 * MIB),
             unpublished_bytes_max: (bytes / 32).min(32 * MIB),
             // If one merged batch could push all else out, every link would have to sweep after each.
             history_bytes: (bytes / 8).clamp(3 * MIB, 256 * MIB),

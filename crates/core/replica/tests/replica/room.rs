@@ -215,3 +215,13 @@ fn a_command_that_is_put_off_is_undone_and_its_steps_are_taken() {
     assert_eq!(refused.unwrap_err(), Refusal::Busy);
     assert_eq!(Vec::from_iter(cell.units("a").iter().map(|unit| unit.name[0])), [0, 1, 2]);
 }
+
+#[test]
+fn the_smallest_cell_goes_on_merging_while_its_store_takes_a_large_batch() {
+    let cell = Cell::open(MemoryDisk::default(), Config::for_memory(4 << 20), 1);
+    for key in 0..100 {
+        cell.put(&key.to_string(), "unit", &"v".repeat(10_000));
+        cell.settle().unwrap();
+        assert_eq!(cell.check_writable(), Ok(()), "merges wait after {key} writes");
+    }
+}
