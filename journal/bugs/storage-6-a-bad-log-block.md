@@ -12,7 +12,7 @@ In 0.4.0 each block repeated the one before it, if that had at most 32 KiB. That
 
 **Test.** `faults::a_bad_block_costs_nothing_even_if_it_is_large_or_the_last_before_power_fails` fails without the fix. The tests of what a lost block costs now damage both copies.
 
-**Cost.** Twice the bytes of log, so trims come twice as often. A busy cell flushes every 10 s. In three rounds of `redis-benchmark` on a busy machine no rate changed by more than its noise, and
+**Cost.** Twice the bytes of log, so trims come twice as often, and it may reach 1.6 GiB before writes wait. A busy cell flushes every 10 s. In three rounds of `redis-benchmark` on a busy machine no rate changed by more than its noise, and
 the median wait for a `SET` of 20 KB rose from 1.8 to 2.6 ms.
 
 **Still open: damage to both copies.** The sound entries after them are given up, and the cell is listed as damaged. `faults::damage_to_both_copies_of_a_block_costs_no_later_write` is expected to fail.

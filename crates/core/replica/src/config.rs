@@ -28,7 +28,7 @@ pub struct Config {
     pub unpublished_bytes_max: usize,
     /// The budget for the history that links tail.
     pub history_bytes: usize,
-    /// This much closed log makes a trim due, and writes wait at four times as much. It bounds the restart time.
+    /// This much closed log makes a trim due, and writes wait at eight times as much. It bounds the restart time.
     pub log_trim_bytes: usize,
     /// The size of the first log segments.
     pub segment_bytes_min: usize,

@@ -224,6 +224,8 @@ impl Replica {
     pub fn prepare_log(&self) -> Result<(), Refusal> {
         self.health.check_not_stopped()?;
         if self.log.segments.is_too_large() {
+            // The log would take the room that the store is about to need.
+            let _hold = self.hold_writes();
             self.shrink_log()?;
         }
         if !self.log.segments.has_room_for_spare() {

@@ -309,14 +309,14 @@ impl Log {
     }
 
     fn is_log_too_long(&self) -> bool {
-        self.segments.closed_bytes() / 4 > self.config.log_trim_bytes
+        self.segments.closed_bytes() / 8 > self.config.log_trim_bytes
     }
 
     pub fn is_crowded(&self) -> bool {
         let tail = self.tail.lock();
         tail.dirty_bytes + tail.cut_bytes > self.config.unwritten_bytes_max / 4 * 3
             || tail.unpublished_bytes > self.config.unpublished_bytes_max / 16
-            || self.segments.closed_bytes() / 3 > self.config.log_trim_bytes
+            || self.segments.closed_bytes() / 6 > self.config.log_trim_bytes
     }
 
     /// Gives clients their reserve anew, if the disk is behind. It is then only for writes that fit it.
