@@ -15,4 +15,7 @@ a second after the write's lease. Other connections' writes passed the uncertain
 **Cost.** When a home hangs, a write that must see an uncertain one waits up to 2.6 s from the stall, and not 1 s.
 
 **The refusals are open.** Two were repeated on seed 2501, with 82% of the processors busy and a change of the map every half second. Both were `STRICT` reads of one tag, which waited just after a move of its slot and two drains.
-Seed 2504 gave three more, at 83%. There is no test: 41 simulated runs of `STRICT` reads through two moves and a split refused nothing, with the mesh, the log, sync or reading ahead slowed to one turn in up to 0.9 s.
+Seed 2504 gave three more, at 83%. Yet 41 simulated runs of `STRICT` reads through two moves and a split refused nothing, with the mesh, the log, sync or reading ahead slowed to one turn in up to 0.9 s.
+Traces showed that each change of a range's links shuts it for 0.5 s or more, and that such waits overlap. [One cause](tlast-1-an-idle-return-refuses-reads.md#refusals-during-plain-moves) is mended, and the wait now ends on time and not at the next tick.
+On a busy machine, `split,move,hold,drain` still had one such refusal in 2 rounds of 7. A read also waits for doubts that arose after it came. Letting it pass those was not built: one doubt often takes over from another as a range
+changes links, and a read that passed the second would be stale. `words::nor_does_it_refuse_one_in_that_range` is expected to fail.

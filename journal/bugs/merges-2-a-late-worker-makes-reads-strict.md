@@ -15,3 +15,6 @@ took 370 and 420 s to reach the merge, and gave no verdict. So it has not passed
 
 **Still open.** Only the worker fetches a key whose write is overdue, so its reads are refused while the worker gets no turn. `a_default_read_of_an_overdue_key_is_served_while_reading_ahead_is_held_up`
 is expected to fail. That this accounts for all of the storm's remaining refusals has not been shown.
+
+**Tried.** The worker shares a small pool of threads with the links' polls, so it was given a thread of its own, and its turns were timed. The reproduction ran once each way, on a machine with five or more runnable threads for each processor.
+Neither run reached its verdict in 480 s. Up to then, a turn in the shared pool had waited for a thread for about 0.1 s at most, so nothing pointed to the pool. That was not kept.

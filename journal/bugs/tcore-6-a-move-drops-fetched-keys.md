@@ -27,4 +27,7 @@ not have kept the other homes from answering without the keys meanwhile.
 The first version sent all of a key's receipts, and a counter with 30,000 tokens had too many, so its cell never left (usync-4). Only those that the home lacks go now.
 `backlogs::so_it_does_a_counter_that_has_more_receipts_than_a_message_holds` shows it. If even those pass 1 MiB, a leaver waits for room or for the backlog.
 
+It also sent whole keys back to the home that they had come from, after a full ship's gap of 20 s, and reads waited behind them (usync-7). A key that the home has confirmed now counts as given, and any other goes
+without the payloads that the home has. `ahead::a_full_ship_gives_its_home_nothing_back_that_it_has_fetched_there` in `links` shows it.
+
 **Cost.** Two new notes on the fetch lane. A link gives about 500 keys a second. A disk that fails just as it saves a fetched key gives none until its restart, since that key may hold writes that a crash would take.

@@ -15,6 +15,10 @@ A ship with nothing old to bring causes the doubt only until its [inventory](tla
 
 **Behind a relay.** The tester of sync found the same for a backlog that comes through a neighbour, if that restarts with the homes and links to them first (usync-6). Neighbours now tell each other their inventories too,
 and a relay that has just started raises the doubt for one that has old writes. `words::homes_that_restart_with_a_relay_wait_for_the_first_word_of_the_neighbour_behind_it` shows it.
-A relay raises none before that inventory has come, since doubts among neighbours [go round](reads-2-a-dark-convoy-refuses-reads.md).
+The reproduction went from stale reads for 2 s in 11 of 14 rounds to one such read in each of 2 rounds of 7, both sent within about 0.1 s of the link.
+
+**Still open.** That moment remains. The other replicas have forgotten the backlog, and cannot know that its link is back until they are told. A relay also raises no doubt before the inventory has come, since doubts among neighbours
+[go round](reads-2-a-dark-convoy-refuses-reads.md). Closing it would need every replica to refuse default reads after such a restart until each field cell had linked or 10 s had passed, which one dark ship would cause each time.
+`words::so_they_do_from_the_moment_that_its_link_is_up` is expected to fail.
 
 **Cost.** Within 10 s of a home's start, `STRICT` reads at the other replicas wait for about a round trip when a field cell links to it before any other home has spoken.

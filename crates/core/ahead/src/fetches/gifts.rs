@@ -30,8 +30,13 @@ impl Gifts {
             return gifts;
         }
         for key in ahead.overlay.unmergeable(|| to.link.shared(), KEYS_MAX) {
-            let Some(mut frame) = ahead.overlay.saved_state(&key).filter(|_| room_bytes > 0) else { continue };
-            frame.base = to.link.confirmed().least(&frame.span).meet(&frame.upto);
+            let Some(state) = ahead.overlay.saved_state(&key).filter(|_| room_bytes > 0) else { continue };
+            let base = to.link.confirmed().least(&state.frame.span).meet(&state.frame.upto);
+            if base.covers(&state.frame.upto) {
+                ahead.overlay.note_given(&key, &base);
+                continue;
+            }
+            let mut frame = state.for_peer(base);
             let receipts = fetch::receipts(&frame, to.link, RECEIPT_BYTES_MAX, replica).unwrap_or_else(|| {
                 // Without its receipts it must bring nothing, and only finds out when the backlog has.
                 frame.base = frame.upto.clone();

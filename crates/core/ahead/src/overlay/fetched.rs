@@ -13,7 +13,7 @@ use cellmesh_sync::fetch;
 const UNITS_MAX: usize = 256;
 
 /// All of one key as of some knowledge, as a frame that touches it whole.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Fetched {
     pub frame: Frame,
     /// The time of its latest version.

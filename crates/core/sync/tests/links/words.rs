@@ -194,8 +194,8 @@ fn the_field_cells_of_a_lone_home_that_restarts_wait_with_it_for_a_ships_first_w
     }
 }
 
-#[test]
-fn homes_that_restart_with_a_relay_wait_for_the_first_word_of_the_neighbour_behind_it() {
+/// Reads begin this long after the neighbour's link is up.
+fn restart_homes_with_a_relay(pause: Duration) {
     let [key] = late();
     let mut net = calm(&key);
     let truck = net.add_cell();
@@ -217,9 +217,21 @@ fn homes_that_restart_with_a_relay_wait_for_the_first_word_of_the_neighbour_behi
     link_to_ship(&mut net);
     let until = net.now + seconds(2);
     net.hold_back(SHIP, truck, &[SimLane::SyncControl], until);
-    net.run(Duration::from_millis(200));
+    net.run(pause);
     assert_never_old(&mut net, Mode::Merged, &[SHIP, HOME, FAR], &key, seconds(4));
     assert_eq!(read_in(Mode::Merged, &mut net, FAR, &key).0, [Blob::from("new")]);
+}
+
+#[test]
+fn homes_that_restart_with_a_relay_wait_for_the_first_word_of_the_neighbour_behind_it() {
+    restart_homes_with_a_relay(Duration::from_millis(200));
+}
+
+/// A known bug. They have forgotten the backlog, and have yet to hear that its link is back.
+#[test]
+#[should_panic(expected = "after 0ns")]
+fn so_they_do_from_the_moment_that_its_link_is_up() {
+    restart_homes_with_a_relay(TICK);
 }
 
 /// The ship links to both homes over a slow line, and syncs with one of them after a round trip.
@@ -283,6 +295,25 @@ fn a_ship_that_keeps_changing_homes_for_one_range_holds_up_no_strict_read_in_ano
         net.run(30 * TICK);
         assert!(step < 4 || answers_at_once(&net, FAR, key, Mode::Strict), "at step {step}");
     }
+}
+
+/// A known bug. Each change of homes shuts the range for half a second, and a read also waits for those that came after it.
+#[test]
+#[should_panic(expected = "it waits until it is refused")]
+fn nor_does_it_refuse_one_in_that_range() {
+    let [key] = late();
+    let mut net = calm(&key);
+    net.connect(SHIP, FAR);
+    sync(&mut net, (SHIP, FAR), Spans::new());
+    net.run(seconds(5));
+    let is_served = (0..9).any(|_| {
+        [Spans::new(), everything()].into_iter().any(|spans| {
+            sync(&mut net, (SHIP, HOME), spans);
+            net.run(30 * TICK);
+            answers_at_once(&net, FAR, &key, Mode::Strict)
+        })
+    });
+    assert!(is_served, "it waits until it is refused");
 }
 
 #[test]
