@@ -9,6 +9,8 @@ Found by the review of the promises' exceptions, as X45.
 **Fix.** Before a first page, the cell tells each core cell its share of the ring, and itself takes the share of any that does not answer. A cell keeps its share on its disk, and lists all of it.
 While a scan goes on anywhere that is repeated every 15 s. A share is dropped only when a walk begins after 75 s without any.
 
+At first a cell listed its whole share from its own replica. The tester of sessions found that this showed keys which their leader had just deleted (usess-1). Each step now goes to the present leader, and fails if that cannot answer.
+
 | rejected | why |
 | --- | --- |
 | List for some minutes whatever the cell has ceased to lead | Each cell names itself for everything as it starts, so plain scans would give each key once for each cell. A long scan would still miss keys. |

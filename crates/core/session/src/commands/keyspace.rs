@@ -70,7 +70,8 @@ pub(super) fn scan_page(
     let (mode, reader) = (session.ahead.mode, session.user.clone().filter(|_| is_held_only));
     Ok(session.task(async move |port| {
         let share = if is_shared { scans::share_out(&port, walk.from == Position(0)).await } else { None };
-        let mut page = Walk { within: share.unwrap_or(walk.within), ..walk }.run(&port, mode).await?;
+        let mut page =
+            Walk { is_led: share.is_some(), within: share.unwrap_or(walk.within), ..walk }.run(&port, mode).await?;
         page.keys.retain(|key| reader.as_ref().is_none_or(|user| user.may_read(key)));
         Ok(Reply::Array(vec![
             Reply::bulk((page.next.unwrap_or_default().0 / CURSOR_STEP).to_string()),

@@ -130,6 +130,12 @@ impl Layout {
         parts
     }
 
+    /// The start of `stretch`, up to where its first lead ends.
+    pub fn clip(&self, stretch: Stretch) -> Stretch {
+        let lead = self.leads.get(self.index_of(stretch.start.hash_slot()));
+        Stretch { end: lead.map_or(stretch.end, |lead| lead.stretch().end.min(stretch.end)), ..stretch }
+    }
+
     /// All that a cell leads, in order.
     pub fn stretches_of(&self, cell: &CellId) -> Vec<Stretch> {
         self.leads.iter().filter(|lead| lead.leader.cell == *cell).map(Lead::stretch).collect()

@@ -19,7 +19,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use cellmesh_crdt::{CellId, Span, Spans, overlap};
+use cellmesh_crdt::{CellId, Position, Span, Spans, overlap};
 use cellmesh_map::Map;
 use cellmesh_mesh::Fleet;
 use copies::Copies;
@@ -27,6 +27,9 @@ pub(crate) use copies::Uncopied;
 pub(crate) use layout::{Layout, Lead, Node};
 pub(crate) use lease::Leases;
 use parking_lot::Mutex;
+
+use crate::forward::Job;
+use crate::work::{Executor, Work};
 
 pub(crate) struct Leaders {
     cell: CellId,
@@ -190,5 +193,20 @@ impl Leaders {
             facts.watcher.take().into_iter().for_each(Waker::wake);
         }
         facts.up = up;
+    }
+}
+
+impl Executor {
+    /// A step of a cluster client's walk. Only the leader is sure to have what cluster ports have answered there.
+    pub fn job_at_leader(&self, work: Work, start: Position) -> Job {
+        let (layout, view) = (self.leaders.layout.load(), self.view.load());
+        let leader = layout.leads.get(layout.index_of(start.hash_slot())).map(|lead| &lead.leader.cell);
+        let is_home = |cell: &CellId| {
+            view.map.as_ref().is_some_and(|map| map.range_at(start).active_homes().any(|it| it == cell))
+        };
+        match leader.filter(|leader| **leader != self.cell && is_home(leader)) {
+            Some(leader) => Job::ask(work, leader.clone()),
+            None => Job::read(work, start),
+        }
     }
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use cellmesh_map::Change;
+use cellmesh_sim::TaskKind;
 use itertools::Itertools;
 
 use crate::leaders::{leader_among, run_at_cluster_port};
@@ -72,4 +73,18 @@ fn a_scan_gives_each_key_once_unless_leaders_have_changed_since_scans_last_pause
     world.command(Change::Drain("c".into()));
     world.pass(Duration::from_secs(80));
     assert_eq!(walk_all(&mut world, &CORES).len(), KEY_COUNT);
+}
+
+#[test]
+fn a_cell_that_still_lists_what_it_once_led_shows_no_key_that_the_leader_has_deleted() {
+    let mut world = filled_world();
+    let key = (0..).map(|key| format!("k{key}")).find(|key| leader_among(&mut world, &CORES, key) == "c").unwrap();
+    world.crash("c");
+    let heir = leader_among(&mut world, &["a", "b"], &key);
+    walk_all(&mut world, &["a", "b"]);
+    world.start_meshed("c");
+    assert!(walk(&mut world, heir, Duration::ZERO).contains(&key));
+    world.hold("c", TaskKind::Send, true);
+    assert_eq!(run_at_cluster_port(&mut world, "c", &format!("DEL {key}")), "1");
+    assert!(!walk(&mut world, heir, Duration::ZERO).contains(&key));
 }

@@ -25,6 +25,8 @@ pub(crate) struct Walk {
     pub purpose: Purpose,
     /// Whether it passes over the ranges that this cell does not serve.
     pub is_held_only: bool,
+    /// Whether each step goes to its leader.
+    pub is_led: bool,
     /// What it covers, in order.
     pub within: Vec<Stretch>,
 }
@@ -34,7 +36,15 @@ type Step = (Stretch, Option<Result<Page, Failure>>);
 
 impl Walk {
     pub fn everything(filter: Filter, purpose: Purpose) -> Self {
-        Self { from: Position(0), count: usize::MAX, filter, purpose, is_held_only: false, within: vec![Stretch::RING] }
+        Self {
+            from: Position(0),
+            count: usize::MAX,
+            filter,
+            purpose,
+            is_held_only: false,
+            is_led: false,
+            within: vec![Stretch::RING],
+        }
     }
 
     /// The same over what this session's listings cover.
@@ -91,8 +101,9 @@ impl Walk {
     /// The stretch, cut at the borders of its ranges.
     fn steps_in(&self, stretch: Stretch, port: &Port) -> Vec<Step> {
         let (table, view) = (port.service.executor.table.load(), port.service.executor.view.load());
-        let parts =
-            std::iter::successors(Some(table.clip(stretch)), |last| Some(table.clip(stretch.split(last.next()?)?.1)));
+        let layout = port.service.executor.leaders.layout.load();
+        let clip = |rest: Stretch| table.clip(if self.is_led { layout.clip(rest) } else { rest });
+        let parts = std::iter::successors(Some(clip(stretch)), |last| Some(clip(stretch.split(last.next()?)?.1)));
         parts.filter(|part| !self.is_held_only || view.serves(part.start)).map(|part| (part, None)).collect()
     }
 
@@ -117,7 +128,11 @@ impl Walk {
         let jobs = chosen.iter().enumerate().map(|(index, (stretch, _))| {
             let (count, filter) = (if index == 0 { count } else { later_count }, self.filter.clone());
             let scan = Scan { stretch: *stretch, count, filter, purpose: self.purpose, is_strict };
-            Job { is_write, ..Job::read(Work::Scan(Box::new(scan)), stretch.start) }
+            let work = Work::Scan(Box::new(scan));
+            match self.is_led {
+                true => port.service.executor.job_at_leader(work, stretch.start),
+                false => Job { is_write, ..Job::read(work, stretch.start) },
+            }
         });
         let outcomes = port.run_all(jobs.collect()).await;
         chosen.iter_mut().zip(outcomes).for_each(|((_, page), outcome)| *page = Some(outcome.into_value()));
