@@ -19,3 +19,4 @@ routers would have to prefer other homes during it, and a home whose writes outr
 It is narrower than it was: a new home becomes active only once it has what *every* linked home knew, so only writes made during its filling can be missing.
 
 **Tests.** `moving::` in `crates/core/session`. `a_move_of_a_busy_range_refuses_nothing_while_the_old_homes_last_write_is_on_its_way` is expected to fail.
+`held::a_home_that_returns_with_an_answered_write_…` had relied on another key's write waiting until the home was given up. It now waits for that itself, and the test after it has the home return at once.

@@ -466,6 +466,10 @@ fn a_pipeline_over_unused_ranges_takes_one_round_trip_and_a_scan_two() {
     assert!(world.run(client, "SCAN 0 COUNT 100").starts_with("[0 ["));
     assert!(world.clock(FIELD).uptime - started - STEP <= round_trip * 3 + STEP);
     assert_eq!(world.run(client, "DBSIZE"), "20");
+
+    let started = world.clock(FIELD).uptime;
+    world.run(client, &Vec::from_iter((0..20).map(|index| format!("SET k{index} 2"))).join(";"));
+    assert!(world.clock(FIELD).uptime - started <= STEP * 3, "later writes need no such sync");
 }
 
 #[test]

@@ -65,20 +65,39 @@ fn a_home_that_returns_with_an_answered_write_holds_up_only_reads_of_that_key() 
     world.isolate(home);
     hold(&mut world, "{new}");
     assert_eq!(world.run(other, "INCR {new}j"), "1");
-    while !world.is_closed(writer) {
-        world.step();
-    }
+    world.pass(world.config.forward.wait_max);
+    assert!(world.is_closed(writer));
 
     world.rejoin(home);
     let later = world.connect(FIELD);
     world.send(later, "GET {new}k");
     world.pass(world.config.forward.wait_max / 2);
-    assert!(world.is_closed(writer));
     assert_eq!(run_at_once(&mut world, other, "INCR {new}j; INCRBY {new}k 10"), "2; 10");
     split_between(&mut world, ["{new}j", "{new}k"]);
     assert_eq!(run_at_once(&mut world, other, "INCR {new}j"), "3");
     world.replicate(home, FIELD);
     assert_eq!(world.receive(later, 1), "11");
+}
+
+#[test]
+fn a_home_that_returns_before_its_write_is_given_up_closes_no_session_and_holds_up_only_that_key() {
+    let mut world = World::new();
+    let [home, _] = world.homes("{new}k");
+    let (writer, other) = (world.connect(FIELD), world.connect(FIELD));
+    assert_eq!(world.run(writer, "INCR {new}k"), "1");
+    world.isolate(home);
+    hold(&mut world, "{new}");
+    assert_eq!(world.run(other, "INCR {new}j"), "1");
+
+    world.rejoin(home);
+    world.send(writer, "INCRBY {new}k 10");
+    world.pass(world.config.forward.wait_max / 2);
+    assert_eq!(run_at_once(&mut world, other, "INCR {new}j"), "2");
+    split_between(&mut world, ["{new}j", "{new}k"]);
+    assert_eq!(run_at_once(&mut world, other, "INCR {new}j"), "3");
+    world.replicate(home, FIELD);
+    assert_eq!([world.receive(writer, 1), world.run_at(FIELD, "GET {new}k")], ["11", "11"]);
+    assert!(!world.is_closed(writer));
 }
 
 #[test]
