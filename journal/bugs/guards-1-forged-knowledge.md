@@ -31,7 +31,8 @@ merges its own fetched keys name its unsent writes. So only frames of links and 
 `a_retirement_brings_back_nothing_that_…` guard the honest cases.
 
 It costs a lock for each frame, and has one risk. If a clone of a dark cell runs while the original goes on running, and its writes leave only by a neighbour or a courier, no mark shows it. After a retirement
-the original then offers them again, and what was removed of them comes back.
+the original then offers them again, and what was removed of them comes back. `trust::a_clones_write_that_crossed_by_a_neighbour_stays_removed_after_a_retirement` is expected to fail.
+The fix was kept, since the bug that it mends loses saved writes, and this one needs two processes under one name.
 
 **Failed attempts.** All were built, run and undone.
 

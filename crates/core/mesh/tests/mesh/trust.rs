@@ -312,27 +312,40 @@ fn a_retirement_brings_back_nothing_that_a_snapshot_has_as_unsent() {
     assert!(["c0", "ship"].iter().all(|cell| content(&mut world, cell, KEY) == ["new by ship"]));
 }
 
-#[test]
-fn a_retirement_brings_back_nothing_that_a_clone_of_a_running_cell_has_sent() {
-    let mut world = World::new(1, 1, &[field("lost", &["{east}"]), field("ship", &["{east}"])]);
-    world.dark.insert("ship".into());
+/// A clone of the dark ship hands a write over, the home removes it, a cell is retired, and the original returns.
+fn members_after_a_clone(cut: (&str, &str)) -> [Vec<String>; 2] {
+    let mut world = convoy();
+    world.cut.insert(("ship".into(), "truck".into()));
     world.run_for(A_WHILE);
     put(&mut world, "ship", KEY, "removed");
     let (ship, disk) = (world.index("ship"), world.backup("ship"));
     let original = (world.cells[ship].process.take(), std::mem::replace(&mut world.cells[ship].disk, disk));
     world.start(ship);
-    world.dark.clear();
+    (world.dark, world.cut) = (Default::default(), [(cut.0.into(), cut.1.into())].into());
     world.run_for(A_WHILE);
+    assert_eq!(content(&mut world, "c0", KEY), ["new by ship", "removed by ship"]);
     change(&mut world, "c0", KEY, |key| key.remove(b"removed", &[0]));
     world.kill("ship");
-    world.propose("c0", Change::RetireByForce("lost".into())).unwrap();
+    world.propose("c0", Change::RetireByForce("thief".into())).unwrap();
     (world.cells[ship].process, world.cells[ship].disk) = original;
+    world.cut = [("ship".into(), "truck".into())].into();
     // What was due while the clone ran is asked for again.
     let kinds = [TaskKind::Mesh, TaskKind::Dial].into_iter().cartesian_product([true, false]);
     kinds.for_each(|(kind, is_held)| world.hold(ship, kind, is_held));
     world.run_for(A_WHILE);
-    assert_eq!(world.partners("c0", KEY), ["ship"]);
-    assert_eq!(["c0", "ship"].map(|cell| content(&mut world, cell, KEY).len()), [0, 0]);
+    ["c0", "ship"].map(|cell| content(&mut world, cell, KEY))
+}
+
+#[test]
+fn a_retirement_brings_back_nothing_that_a_clone_of_a_running_cell_has_sent() {
+    assert_eq!(members_after_a_clone(("ship", "truck")), [["new by ship"]; 2]);
+}
+
+/// A known bug: see `journal/bugs/guards-1-forged-knowledge.md`.
+#[test]
+#[should_panic(expected = "the removed member is back")]
+fn a_clones_write_that_crossed_by_a_neighbour_stays_removed_after_a_retirement() {
+    assert_eq!(members_after_a_clone(("ship", "c0")), [["new by ship"]; 2], "the removed member is back");
 }
 
 /// A known bug: see `journal/bugs/guards-1-forged-knowledge.md`.
