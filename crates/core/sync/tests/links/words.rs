@@ -249,6 +249,9 @@ fn link_to_both_homes(net: &mut Net) {
 fn homes_that_restart_together_do_not_wait_for_a_ship_that_has_nothing_old_for_them() {
     let [key] = late();
     let mut net = calm(&key);
+    // After a long silence the ship would have a new minute.
+    net.set(HOME, "last heard", b"1");
+    net.run(seconds(1));
     net.cut(SHIP, HOME);
     net.set(SHIP, "recent", b"1");
     restart(&mut net, &[HOME, FAR], seconds(1));
