@@ -8,8 +8,10 @@
 
 **Fix.** A merge with forgotten removals ends the feeds that it overlaps, as it gives `rescan` to a consumer of changes. That waits 30 s, so that a long backlog does not close a subscriber for each frame.
 
+The first version also ended feeds that began there within those 30 s. A new home's fill is such a merge, so a plain move closed subscribers (usess-2, found by the tester of sessions).
+
 Announcing each key that leaves the fetched ones was not chosen, since a subscriber may read at another cell than the one that announces.
 
-**Test.** `notifications::a_subscriber_is_closed_if_a_value_may_have_come_and_gone_unseen` in `sessions` fails without the fix.
+**Test.** `notifications::a_subscriber_is_closed_if_a_value_may_have_come_and_gone_unseen_while_it_listened` in `sessions` fails without the fix.
 
 **Cost.** Subscribers are closed up to twice a minute during such a backlog, also those that had read nothing ahead.

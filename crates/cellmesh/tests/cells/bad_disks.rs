@@ -84,12 +84,14 @@ async fn a_store_that_met_a_disk_with_no_byte_free_takes_writes_again_once_there
     let (_holder, ballast) = give_disk(&cluster, "core-1", 128).await?;
     cluster.serve_all().await?;
     run_when_ready(&cluster, "core-1", "INCR k").await?;
+    // RocksDB needs room there to say so.
+    let log = cluster.folder("core-1").join("data/store/LOG");
+    ensure!(Command::new("fallocate").args(["--keep-size", "--length=512K"]).arg(&log).status().await?.success());
     let has_met_it = || async {
         _ = cluster.connect("core-1").await?.call("INCR k").await?;
         let mut filler = fs::File::options().append(true).open(&ballast)?;
         while filler.write_all(&[0; 4096]).is_ok() {}
-        // RocksDB can say so only in what is left of its log's last page.
-        ensure!(fs::read_to_string(cluster.folder("core-1").join("data/store/LOG"))?.contains("No space left"));
+        ensure!(fs::read_to_string(&log)?.contains("No space left"));
         Ok(())
     };
     cluster.wait_for("a flush to fail", has_met_it).await?;

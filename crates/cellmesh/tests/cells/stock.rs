@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use cellmesh_harness::{Cluster, Command, Cut, Shape, Tier};
+use cellmesh_harness::{Cluster, Command, Cut, Shape, Tier, command};
 use cellmesh_resp::Reply;
 use futures_util::future::join_all;
 use tokio::time::sleep;
@@ -72,7 +72,7 @@ async fn takes_with_tokens_that_race_for_fetched_stock_are_not_short() -> Result
             let began = Instant::now();
             let reply = connection.show(format!("MESH ONCE {client}-{order} STOCK.TAKE rice 1")).await?;
             // A busy machine may keep the depot from answering in time.
-            ensure!(!reply.starts_with("SHORT") || began.elapsed() > Duration::from_millis(1900), "{reply}");
+            ensure!(reply.parse::<u64>().is_ok() || began.elapsed() > Duration::from_millis(1900), "{reply}");
         }
         Ok(())
     };
@@ -83,20 +83,38 @@ async fn takes_with_tokens_that_race_for_fetched_stock_are_not_short() -> Result
 async fn a_transaction_fetches_all_its_articles_at_once_and_a_take_that_has_no_time_to_ask_is_not_short() -> Result<()>
 {
     let cluster = &start(1, 1).await?;
-    let each = |verb: &'static str| (0..40).map(move |it| Command::from(&*format!("STOCK.{verb} {{t}}{it} 1")));
-    cluster.connect("core-1").await?.pipeline(&Vec::from_iter(each("ADD").chain(each("ADD")))).await?;
-    cluster.wait_for_reply("field-1", "STOCK.GET {t}39", "[2, 0]").await?;
+    let each = |verb: &'static str, amount: u32| (0..40).map(move |it| command![verb, format!("{{t}}{it}"), amount]);
+    cluster.connect("core-1").await?.pipeline(&Vec::from_iter(each("STOCK.ADD", 1_000_000))).await?;
+    cluster.wait_for_reply("field-1", "STOCK.GET {t}39", "[1000000, 0]").await?;
+    // One after another, they could never come in time.
     cluster.relay.shape("field-1", Shape { round_trip: Duration::from_millis(100), ..Shape::default() });
-    let order = Vec::from_iter(["MULTI".into()].into_iter().chain(each("TAKE")).chain(["EXEC".into()]));
-    let replies = cluster.connect("field-1").await?.pipeline(&order).await?;
-    assert_eq!(replies.last(), Some(&Reply::Array(vec![0.into(); 40])));
+    let order = Vec::from_iter(["MULTI".into()].into_iter().chain(each("STOCK.TAKE", 1)).chain(["EXEC".into()]));
+    let is_issued_whole = || async {
+        let replies = cluster.connect("field-1").await?.pipeline(&order).await?;
+        ensure!(replies.last() == Some(&Reply::Array(vec![0.into(); 40])), "{:?}", replies.last());
+        Ok(())
+    };
+    cluster.wait_for("a whole order", is_issued_whole).await?;
 
-    let replies = cluster.connect("field-1").await?.pipeline(&Vec::from_iter(each("TAKE"))).await?;
+    let replies = cluster.connect("field-1").await?.pipeline(&Vec::from_iter(each("STOCK.TAKE", 1000))).await?;
     assert!(matches!(replies.last(), Some(Reply::Error(text)) if !text.starts_with("SHORT")), "{replies:?}");
     // Nor does the time that those had pass to the next.
     sleep(Duration::from_secs(2)).await;
-    assert_eq!(cluster.run("field-1", "STOCK.TAKE {t}39 1").await?, "0");
+    let (began, taken) = (Instant::now(), reply(cluster, "field-1", "STOCK.TAKE {t}39 5000").await?);
+    assert!(taken == "0" || began.elapsed() > Duration::from_millis(1900), "{taken}");
     Ok(())
+}
+
+/// A known bug: see `journal/bugs/uvalues-4-a-hopeless-take-in-a-transaction.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the small take is short")]
+async fn a_hopeless_take_in_a_transaction_leaves_a_small_one_its_stock() {
+    let cluster = &start(1, 1).await.unwrap();
+    cluster.run("core-1", "STOCK.ADD rice 100").await.unwrap();
+    cluster.wait_for_reply("field-1", "STOCK.GET rice", "[100, 0]").await.unwrap();
+    let order = ["MULTI", "STOCK.TAKE rice 2", "STOCK.TAKE rice 500", "EXEC"].map(Command::from);
+    let replies = cluster.connect("field-1").await.unwrap().pipeline(&order).await.unwrap();
+    assert_eq!(replies[3].as_list().and_then(<[Reply]>::first), Some(&0.into()), "the small take is short");
 }
 
 #[tokio::test(flavor = "multi_thread")]

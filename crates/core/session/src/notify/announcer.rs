@@ -41,8 +41,8 @@ pub(super) struct Announcer {
     position: u64,
     /// The state that it is working towards. Feeds begin and end only there, where the knowledge is at hand.
     target: Published,
-    /// Where a subscriber may have read a value that came and went unseen by this replica, and when its feed is to end.
-    doubt: Option<(Spans, Duration)>,
+    /// The feeds whose subscribers may have read a value that came and went unseen by this replica, and when they end.
+    doubt: Option<(BTreeSet<FeedId>, Duration)>,
 }
 
 impl Feed {
@@ -63,9 +63,8 @@ impl Announcer {
 
     /// Announces some of the new history. Returns whether that has brought it to a place where feeds can change.
     pub fn advance(&mut self, replica: &Replica, post: &mut Post, now: Now) -> bool {
-        if let Some((spans, _)) = self.doubt.take_if(|(_, ends_at)| *ends_at <= now.uptime) {
-            let doubted = self.feeds.iter().filter(|(_, feed)| !(&feed.spans & &spans).is_empty());
-            doubted.map(|(id, _)| id.clone()).collect_vec().iter().for_each(|id| self.abandon(id, post));
+        if let Some((doubted, _)) = self.doubt.take_if(|(_, ends_at)| *ends_at <= now.uptime) {
+            doubted.iter().for_each(|id| self.abandon(id, post));
         }
         if self.position == self.target.history.end || self.is_idle() {
             self.target = replica.published();
@@ -79,10 +78,9 @@ impl Announcer {
         self.position += records.len() as u64;
         for record in &records {
             if !record.before.covers(&record.removals.forgotten) {
-                self.doubt
-                    .get_or_insert_with(|| (Spans::new(), now.uptime + DOUBT_DELAY))
-                    .0
-                    .insert(record.span.clone());
+                for (id, _) in self.feeds.iter().filter(|(_, feed)| feed.spans.overlaps(&record.span)) {
+                    self.doubt.get_or_insert_with(|| (BTreeSet::new(), now.uptime + DOUBT_DELAY)).0.insert(id.clone());
+                }
             }
             let mut told = BTreeSet::new();
             for delta in &record.keys {
@@ -183,7 +181,7 @@ impl Announcer {
             self.remove(id);
         }
         if !spans.is_empty() {
-            let is_sure = self.doubt.as_ref().is_none_or(|(doubted, _)| (doubted & &spans).is_empty());
+            let is_sure = self.doubt.as_ref().is_none_or(|(doubted, _)| !doubted.contains(id));
             post.tell(id, Tell::Ended { told: is_sure.then(|| self.target.knowledge.over(spans.iter())), spans });
         }
     }

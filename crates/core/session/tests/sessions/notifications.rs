@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::{Actor, Border, Dot, Frame, Position, RING, Removals, Vector};
+use cellmesh_crdt::{Actor, Border, Dot, Frame, Position, Removals, Vector};
 use cellmesh_map::Change;
 use cellmesh_mesh::View;
 use cellmesh_replica::Source;
@@ -225,23 +225,29 @@ fn a_read_that_follows_a_subscription_shows_what_its_home_will_not_announce() {
     assert_eq!(world.run(reader, "GET k"), "new");
 }
 
+/// Has a cell merge writes around `k` whose removals are forgotten.
+fn merge_forgotten(world: &mut World, cell: &str) {
+    let (at, writes) = (Position::of(b"k"), Vector::from_iter([Dot { actor: Actor(77), sequence: 2 }]));
+    let removals = Removals::unknown(&writes);
+    let frame = Frame { removals, ..Frame::rise(Border::around(at..=at), Vector::default(), writes) };
+    world[cell].replica.accept(&frame, Source(1), world.clock(cell)).unwrap();
+}
+
 #[test]
-fn a_subscriber_is_closed_if_a_value_may_have_come_and_gone_unseen() {
-    let mut world = World::new();
-    let ([home, _], listener) = (world.homes("k"), world.connect(FIELD));
-    world.run(listener, WATCH);
-    let writes = Vector::from_iter([Dot { actor: Actor(77), sequence: 2 }]);
-    let frame = Frame { removals: Removals::unknown(&writes), ..Frame::rise(RING.clone(), Vector::default(), writes) };
-    let span = world[home]
-        .replica
-        .accepted()
-        .iter()
-        .find(|span| span.contains(&Border::before(Position::of(b"k"))))
-        .unwrap()
-        .clone();
-    world[home].replica.accept(&Frame { span, ..frame }, Source(1), world.clock(home)).unwrap();
-    world.pass(Duration::from_secs(31));
-    assert_eq!((&*world.take(listener), world.is_closed(listener)), ("-ERR", true));
+fn a_subscriber_is_closed_if_a_value_may_have_come_and_gone_unseen_while_it_listened() {
+    for was_listening in [true, false] {
+        let mut world = World::new();
+        let home = world.homes("k")[0];
+        let [listener, bystander] = [(); 2].map(|()| world.connect(home));
+        world.run(bystander, "SUBSCRIBE __keyspace@0__:{k}other");
+        was_listening.then(|| world.run(listener, WATCH));
+        merge_forgotten(&mut world, home);
+        world.pass(STEP * 10);
+        (!was_listening).then(|| world.run(listener, WATCH));
+        world.pass(Duration::from_secs(31));
+        let heard = if was_listening { "-ERR" } else { "" };
+        assert_eq!((&*world.take(listener), world.is_closed(listener)), (heard, was_listening));
+    }
 }
 
 #[test]
