@@ -12,7 +12,7 @@ core with what it passes on of its neighbours, which now says whether writes are
 A field cell's courier file now begins with the writes of its own that it brings. If only a part can be unpacked, the core waits for the rest as after a link that broke.
 
 **Still open, and not tried.** A depot does not tell field cells of its writes in ranges that they do not hold, so half a transaction that reached only them is not listed. Nor is one whose rest only a cell knew of that was lost too.
-Neither has a test.
+`damaged_files::a_lost_depots_transaction_whose_half_reached_only_a_ship_is_listed` is expected to fail. The second case has no test.
 
 **Tests.** `damaged_files::a_transaction_that_damage_tears_is_listed_with_its_range` and `operations::what_a_courier_file_that_is_cut_short_lacks_is_listed_once_its_ship_is_lost` fail without the fix.
 

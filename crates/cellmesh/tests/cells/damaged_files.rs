@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use cellmesh_harness::{Cluster, Cut, ReplyExt, Tier, command};
+use cellmesh_harness::{CellPlan, Cluster, Cut, ReplyExt, Tier, command};
 use itertools::Itertools;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -13,7 +13,7 @@ use serde_json::Value;
 use walkdir::WalkDir;
 
 use crate::data::{noise, run_all, run_when_ready};
-use crate::start;
+use crate::{plan, start};
 
 const DEPOT: &str = "core-1";
 const LARGE: Range<usize> = 0..3;
@@ -177,6 +177,36 @@ async fn a_transaction_that_damage_tears_is_listed_with_its_range() -> Result<()
         cluster.wait_for("the range in lost_writes", is_listed).await?;
     }
     Ok(())
+}
+
+/// A known bug: see `journal/bugs/disk-5-damage-tears-a-transaction-unlisted.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "no range is listed")]
+async fn a_lost_depots_transaction_whose_half_reached_only_a_ship_is_listed() {
+    assert!(lose_all_but_a_ships_half().await.unwrap()[0].is_object(), "no range is listed");
+}
+
+/// Returns `lost_writes`.
+async fn lose_all_but_a_ships_half() -> Result<Value> {
+    let cluster = Cluster::start(plan(3, 0).with(CellPlan::field("ship", ["{a}"]))).await?;
+    cluster.wait_until_caught_up().await?;
+    for (cell, other) in ["core-2", "ship"].into_iter().cartesian_product([DEPOT, "core-3"]) {
+        cluster.relay.separate(cell, other, Cut::Reset);
+    }
+    run_when_ready(&cluster, "core-2", "MSET {a}x 1 {b}x 1").await?;
+    cluster.wait_for_reply("ship", "GET {a}x", "1").await?;
+    cluster.kill("core-2").await?;
+    cluster.wipe("core-2")?;
+    cluster.relay.heal();
+    cluster.serve("core-2").await?;
+    cluster.wait_for_reply(DEPOT, "MGET {a}x {b}x", "[1, nil]").await?;
+    cluster.wait_until_caught_up().await?;
+    let once_lost = || async {
+        let status: Value = cluster.connect(DEPOT).await?.run("MESH STATUS").await?.json()?;
+        ensure!(status["lost_disks"][0]["cell"] == "core-2", "{status}");
+        Ok(status["lost_writes"].clone())
+    };
+    cluster.wait_for("the lost disk", once_lost).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
