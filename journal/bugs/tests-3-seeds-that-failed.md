@@ -52,3 +52,6 @@ With that fix, 1,000 fresh seeds with backlogs still had four failures. Those se
 | 502827, no agreement in 60 s | A ship's refill ended after 59 s, and three writes had yet to follow. Its link may just have been too thin. | not traced further | |
 
 The first version of the request also broke the scenario `a_sweep_keeps_to_the_receivers_snapshot`, whose frames come before they are asked for. Requests now leave before any batch is unpacked.
+
+**Still open.** 2,000 further seeds with backlogs had one failure, seed 602203 on the code just before f26f6244. One range went through 140 rounds of collection in an idle cluster. Its keys had been given
+deadlines under wrong clocks and failing disks. That was not traced. The seed passes on later code, whose timing differs, so there is no test.

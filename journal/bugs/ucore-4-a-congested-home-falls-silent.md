@@ -15,3 +15,6 @@ The first version ended the doubt as soon as a third home was linked to it. The 
 
 **Cost.** A field in a core cell's holdings, which it now tells again whenever a link in the core begins or ends. After a cut between two homes that no third joins, `STRICT` reads wait for the carried link, 1 s or more.
 An idle core cell looks at its links a few times in 4 s.
+
+**Not traced.** Before this fix, one round of `split,move,hold,drain,congest` on seed 9403 had two `STRICT` reads that lacked writes of 13 s before, 5 s after a home's congestion had ended. No link ended then.
+25 further rounds did not repeat it. It may be this bug, on a link that was silent and stayed up, but that has not been shown.
