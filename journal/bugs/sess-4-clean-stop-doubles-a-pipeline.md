@@ -14,9 +14,10 @@ its client has paused, so no other pipeline can begin. The stop waits while a pi
 **Tests.** `stops::` in the `sessions` tests.
 
 **Cost.** At a stop, `WAIT` may give fewer copies than were asked for, even with a timeout of 0. A stop under those two libraries takes 0.4 s, and up to a minute while a pipeline arrives.
-A connection of theirs that has ever sent over 512 bytes at once may be between two packets, so its pause is 2 s. A stop then takes that long, and holds one reply for as long.
+A connection of redis-py that has ever sent over 512 bytes at once may be between two packets, so its pause is 2 s. A stop then takes that long, and holds one reply for as long.
+At first go-redis had that pause too. The tester of sessions found that it then gave up on a pipeline that had worked for a second, and sent it again (usess-3).
 A change of the map that is waiting gets `UNCERTAIN` at the stop, and the rest of its pipeline runs.
 
-**What is left cannot be mended.** Nothing marks the end of a pipeline, so a gap between two requests looks the same as the end. If the cell keeps the last byte back for longer, go-redis gives up after 3 s and sends the
+**What is left cannot be mended.** Nothing marks the end of a pipeline, so a gap between two requests looks the same as the end. If the cell keeps the last byte back for longer, the client gives up and sends the
 pipeline again, which is this bug. If it lets that byte go and stays, the client begins the next pipeline, and the stop never ends. The same holds for a sender that never pauses, which gets a minute.
 Use `MESH ONCE`. `stops::a_stop_answers_all_of_a_pipeline_with_a_longer_gap` is expected to fail.

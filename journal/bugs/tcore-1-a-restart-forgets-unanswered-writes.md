@@ -15,4 +15,4 @@ The note has the longest lease that the link can give, so it need not be raised 
 **Test.** `given_up::one_that_ran_unheard_before_a_restart_is_taken_by_a_later_removal` and `one_from_before_a_restart_does_not_run_after_the_next_write` in the `sessions` tests, and for the note `one_from_a_cell_whose_disk_was_stuck_or_full_…` and `a_write_that_no_restart_would_know_of_is_refused_…`.
 
 **Cost.** A new kind of note, which older folders simply lack. Just after a restart, such writes wait for a round trip, or until 2.6 s and a round trip after the start if that replica is out of reach.
-The first write to a range after a minute or two takes one more sync, which a pipeline shares. With a failed or stuck disk, that write gets `MISCONF` or `BEHIND`. Two tests that count steps allow for that sync.
+The first write to a range after a minute or two takes one more sync, which a pipeline shares. A forwarded `FLUSHALL` takes one for each range in turn: with 256 ranges and syncs of 30 ms, 19 s in place of 1.6 s. With a failed or stuck disk, that write gets `MISCONF` or `BEHIND`. Two tests that count steps allow for that sync.

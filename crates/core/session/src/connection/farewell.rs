@@ -13,7 +13,7 @@ const TIME_MAX: Duration = Duration::from_millis(400);
 /// The same two for a library that is known to send whole pipelines again. Its pause outlasts a lost packet.
 const RESENDER_PAUSE: Duration = Duration::from_millis(400);
 /// The pause of one that has sent more than a packet at once, and so may be between two. It must outlast what TCP needs for
-/// repeated losses, and end well before go-redis gives up on the last byte.
+/// repeated losses, and end well before redis-py gives up on the last byte. go-redis has no such time to spare.
 const BULK_PAUSE: Duration = Duration::from_secs(2);
 /// Every link carries this much in one packet.
 pub(super) const PACKET_BYTES: usize = 512;

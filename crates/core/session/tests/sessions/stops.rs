@@ -153,3 +153,14 @@ fn a_stop_waits_until_the_socket_of_ioredis_is_closed() {
     drop(connection);
     assert!(world[FIELD].service.may_stop());
 }
+
+#[test]
+fn a_stop_keeps_the_last_reply_from_go_redis_only_for_a_moment() {
+    let mut world = World::new();
+    let client = world.connect(FIELD);
+    assert_eq!(world.run(client, "CLIENT SETINFO LIB-NAME go-redis"), "OK");
+    world.send(client, &["INCR {own}k"; 100].join(";"));
+    world[FIELD].service.begin_stop();
+    world.pass(STEP * 100);
+    assert!(world.take(client).ends_with("; 100") && world.is_closed(client));
+}
