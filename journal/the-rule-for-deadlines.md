@@ -46,7 +46,7 @@ Earlier releases cannot read the new records.
 ## Checks
 
 `rule_of_lives` computes the rule from the whole history of a set, and compares every cell after every step. Seed 49819 once differed because the model was
-wrong: a write under a time that only another write still has shares that write's lives. Seed 33538 no longer differs. Of 200,000 histories, those with seeds 119920 and 185500 did, and are not traced.
+wrong: a write under a time that only another write still has shares that write's lives. Seed 33538 no longer differs. [Others](bugs/values-10-histories-against-the-rule.md) are mended, and the first 400,000 pass.
 `random_lives` checks promises on counters and hashes with removals too.
 
 20,000 merged keys that 0.3.0's rules had written were read by the new one. At the time of the merge 84 showed less and 104 more. Those that were looked

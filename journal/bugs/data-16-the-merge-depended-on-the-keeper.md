@@ -25,12 +25,9 @@ Four more ways in which the keeper changed an answer, even with all cells linked
 `a_keeper_that_is_short_of_room_changes_no_answer_unless_the_dark_cell_sets_a_life` does so beyond the bound. Beside them are the shrunk histories, such as
 `data_under_a_past_deadline_ends_when_that_is_set_whether_or_not_the_keeper_passes` and `longer_lives::a_deadline_in_the_past_waits_for_reports_from_after_it_was_set`.
 
-**Still open**, in 1 of 120,000 histories, seed 126241. `SET … EX` notes the first write of the key that it replaces. For a run that went on after a cut, that is
+**A fifth way** showed in 1 of 120,000 histories. `SET … EX` noted the first write of the key that it replaced. For a run that went on after a cut, that is
 the dot after the cut, which may be a dead life's, while a run that began after the keeper had passed has its own. A concurrent life that began after the string
-had ended then takes it for the same key only in the second case. Noting the run's last write would let the keeper delete a key that a dark cell has.
-`random_lives::known_bug_a_life_keeps_an_ended_string_only_if_the_keeper_had_deleted_the_run_before_it` shows it.
+had ended then took it for the same key only in the second case. The last write alone would let the keeper delete a key that a dark cell has, so it now notes the
+stretch from the first to the last: `random_lives::a_life_keeps_an_ended_string_whether_or_not_the_keeper_had_deleted_the_run_before_it`.
 
-**Not traced, and with no test.** Of 200,000 histories of `rule_of_lives`, seeds 119920 and 185500 differed from the model, before the last two changes to lives. In one of 2,000 keys of a fuzzer,
-a `MULTI` of `HDEL` and `HINCRBY` on a hash with a conflict did not keep its time. Whether that is new is not known.
-
-**Cost.** 6 B in a deadline that is set in the past.
+**Cost.** 6 B in a deadline that is set in the past, and up to 7 B in a `SET … EX` that replaces a counter.

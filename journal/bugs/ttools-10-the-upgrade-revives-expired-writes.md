@@ -12,3 +12,7 @@ were read by the new rule.
 **Test.** `longer_lives::a_stored_life_brings_back_no_write_that_had_its_own_end`.
 
 **Cost.** Until such a key gets a new life, a write of it can end before the time that `TTL` shows, as it did in 0.3.0.
+
+**Why that stays.** Under 0.3.0 such a key shows one time, and loses a write before it. The upgrade can keep the write for longer, which was this bug, since a cell cannot tell whether it has
+already been seen to end. Or it can have `TTL` show the write's time, and then each later write and each export would take that shorter time, and end early.
+`longer_lives::known_bug_a_write_can_end_within_a_life_that_an_earlier_release_stored` shows it.

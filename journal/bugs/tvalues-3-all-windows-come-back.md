@@ -10,4 +10,10 @@
 for windows of 1 s in 72 hours. With a bounded record a merge keeps too much or too little. Too little loses increments that the longer life promises
 to keep, so it keeps too much.
 
+**Why no bounded record is exact.** Let the ship count c₁ to cₙ in n windows. A life that began in window i must give the sum from cᵢ on, and the ship cannot know i. Those n sums give
+back every cᵢ, so the ship must store them all. A rate limit would then grow with the blackout, which is the brief's metadata blowup.
+
+**Tried, and undone.** A life with a time kept only the last of a counter's lapsed windows. The count from before the life went, but so did each overlapping window before the last, which no other
+test noticed. That trades counts that had expired for increments that the merge table promises to keep.
+
 **Test.** `longer_lives::known_bug_a_life_that_overlaps_several_windows_keeps_those_before_it_too`.

@@ -14,4 +14,7 @@ A closed claim would also hide them, but a refilled key would then count as expi
 
 **Tests.** `arriving::expired_members_stay_hidden_while_their_removal_arrives` and `the_keeper_lifts_another_cells_shroud_only_at_its_second_visit`.
 
+**The first fix fell short**, as the tester of values showed. A deletion in steps wrote its shroud in the first, and a cell that had all of that step hid nothing when the last removed the life.
+Each write now has its own: the mesh's `expiry::the_write_that_ends_a_deletion_in_steps_has_a_shroud_of_its_own`.
+
 **Cost.** A collection of over 32 members or 8 KiB that had a deadline leaves about 12 B for each writer, for one or two more visits of the keeper, and while a replica is dark.

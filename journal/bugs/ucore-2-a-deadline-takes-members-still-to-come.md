@@ -13,3 +13,6 @@
 **Tests.** `arriving::a_deadline_takes_no_member_that_had_yet_to_arrive` and `members_that_are_tied_to_a_life_follow_the_lives_after_it`.
 
 **Cost.** Such an `EXPIRE` reads the key and changes each member that has come, so it gets `OOM` beyond what one write can change.
+
+**The fix had a bug**, which the tester of values found. A renewal in mid-merge replaced the old deadline and left out the members still to come, so they had none. They now get the new one if
+it is later, with no ties, and else keep their own: `arriving::members_that_had_yet_to_arrive_under_a_deadline_get_the_longer_one`.

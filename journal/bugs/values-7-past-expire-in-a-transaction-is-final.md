@@ -14,7 +14,8 @@ The tester of values then showed the rest with a plain pipeline, whose writes to
 the session's `commands::a_deadline_in_the_past_shares_no_record_with_the_pipelined_writes_after_it`.
 
 **Still open.** A member that the same transaction wrote *before* the `EXPIRE` has the dot of those after it, and is deleted. So is a string or a document.
-No record of dots can tell the two apart. A second dot for one transaction would change the log and tokens' receipts, and was not tried.
+No record of dots can tell the two apart. A second dot was not built. The earlier writes' records must name it before the commit, and the log gives out numbers only at a commit. One that is taken
+early would let later writes of other keys raise the knowledge over it, so that a peer took the transaction's first half for removed. Holding the log meanwhile would stop every writer for up to 30 s.
 
 **Tests.** `longer_lives::a_longer_life_overrules_a_past_deadline_with_a_write_after_it_in_one_transaction`, and
 `known_bug_a_longer_life_lacks_what_a_transaction_wrote_before_a_past_deadline`.

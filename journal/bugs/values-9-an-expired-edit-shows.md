@@ -6,4 +6,8 @@
 
 **Cause.** An edit stays while any text under it does. Otherwise a deadline would bring back what the edit had replaced. That is needed only for an edit that had seen that text.
 
+**Tried, and undone.** Setting a deadline, or editing under one, stored a *witness*: the whole texts that the document had then. An ended edit stayed only on a text that it had seen. That mended
+assignments, increments and appends. But `json::tests::saved` then found three ways in which a value came back. A witness was overwritten, and one was removed before its edits, and both were mended.
+In the third (seed 18564), `JSON.DEL` removed an element's edit and left the hidden edit under it, which a longer life then showed. A replaced value that returns is worse than an edit that stays.
+
 **Test.** `longer_lives::known_bug_an_expired_edit_shows_on_a_concurrent_text`.

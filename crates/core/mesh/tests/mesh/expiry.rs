@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use cellmesh_crdt::{Border, CellId, Frame, KeyDelta, Position, Vector};
+use cellmesh_crdt::{Border, CellId, Frame, Key, KeyDelta, Position, Vector};
 use cellmesh_map::Change;
 use cellmesh_mesh::RoundsConfig;
 use cellmesh_replica::memory::MemoryDisk;
-use cellmesh_replica::{Access, Source};
-use cellmesh_types::{Command, EXPIRY_UNIT};
+use cellmesh_replica::{Access, LargeKeys, Source};
+use cellmesh_types::{Command, EXPIRY_UNIT, delete_expired, delete_some_expired};
 
 use crate::world::{World, field};
 
@@ -197,4 +197,25 @@ fn the_wait_for_a_restored_replicas_lost_disk_outlasts_its_hold() {
     world.propose("c0", Change::Release("ship".into(), "{east}".parse().unwrap())).unwrap();
     world.run_for(Duration::from_mins(10));
     assert!(deadlines(&mut world, "c0", KEY).is_some());
+}
+
+#[test]
+fn the_write_that_ends_a_deletion_in_steps_has_a_shroud_of_its_own() {
+    let mut world = World::new(1, 1, &[]);
+    world.limits.replica.large_keys = LargeKeys { units_min: 64, page_bytes_max: 2048, derive: Some(cellmesh_types::derive) };
+    world.restart("c0");
+    world.settle();
+    (0..5_000).for_each(|member: u32| run(&mut world, "c0", [b"SADD", KEY, member.to_string().as_bytes()]));
+    run(&mut world, "c0", [b"PEXPIRE", KEY, b"0"]);
+    run(&mut world, "c0", [b"SADD", KEY, b"new"]);
+    let (now, replica) = (world.clock("c0"), &world.cell("c0").replica);
+    let write = |work: &dyn Fn(&mut dyn Key)| {
+        replica.execute(&[KEY], Access::Upkeep, now, |keys, _| work(keys[0])).unwrap().dot
+    };
+    write(&|key| assert!(delete_some_expired(key, u64::MAX, b"").is_some()));
+    let last = write(&|key| assert!(delete_expired(key, u64::MAX))).unwrap();
+    write(&|key| {
+        let parts = &key.unit(EXPIRY_UNIT).unwrap().parts;
+        assert_eq!(Vec::from_iter(parts.iter().flat_map(|part| &part.versions).map(|it| it.dot)), [last]);
+    });
 }

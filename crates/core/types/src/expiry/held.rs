@@ -32,14 +32,14 @@ pub(super) struct Held {
 /// What a `SET … EX` knows of the key that it replaces.
 #[derive(Clone, Copy)]
 pub(crate) struct Origin {
-    /// One early write of it, if it existed.
-    pub(super) write: Option<Dot>,
+    /// Some early writes of it, if it existed. The first may lie before a run's first increment since its cut.
+    pub(super) writes: Option<Stretch>,
     pub(super) is_dated: bool,
 }
 
 impl Origin {
     /// That of a key that does not exist.
-    pub(crate) const NEW: Self = Self { write: None, is_dated: true };
+    pub(crate) const NEW: Self = Self { writes: None, is_dated: true };
 }
 
 impl Held {
@@ -81,8 +81,12 @@ impl Held {
 
     pub fn into_origin(self, expiry: &Expiry, clock_ms: u64) -> Origin {
         let inherited = expiry.running_lives(clock_ms).find_map(|life| life.origin);
-        let write = inherited.or_else(|| self.writes.firsts().next()).filter(|dot| !dot.is_pending());
-        Origin { write, is_dated: self.is_dated }
+        let committed = |(first, last): Stretch| {
+            if last.is_pending() { only(Dot { sequence: first, ..last }) } else { (first, last) }
+        };
+        let writes =
+            inherited.or_else(|| self.writes.iter().next().map(committed)).filter(|(_, last)| !last.is_pending());
+        Origin { writes, is_dated: self.is_dated }
     }
 }
 

@@ -21,6 +21,9 @@ const LEFT_OFF: [u8; 16] = [0; 16];
 /// What the key held. It is empty if that is just what was written with the life.
 type Held = SmallVec<[Stretch; 2]>;
 
+/// What follows the form, as [`NewLife::encode`] lists it.
+type Rest = (Held, Option<Dot>, u64, Past, u64, Stretches, u64);
+
 pub(super) struct Life {
     /// Its writes are those that its setter saw, and did not take for ended.
     pub record: Record,
@@ -28,8 +31,8 @@ pub(super) struct Life {
     pub seen: Dots,
     /// The latest time in its line so far.
     pub latest_ms: u64,
-    /// A write of the key from before `SET … EX` replaced it.
-    pub origin: Option<Dot>,
+    /// Some writes of the key from before `SET … EX` replaced it.
+    pub origin: Option<Stretch>,
     /// What its setter took for ended.
     pub past: Past,
     /// When its line began. It is the version's time.
@@ -48,7 +51,7 @@ pub(super) struct NewLife {
     pub is_dated: bool,
     pub held: Stretches,
     pub latest_ms: u64,
-    pub origin: Option<Dot>,
+    pub origin: Option<Stretch>,
     pub past: Past,
     /// The writes up to `seen` that had come for only a part of the key. It covers those through ties.
     pub unseen: Stretches,
@@ -63,7 +66,10 @@ impl NewLife {
         let held =
             self.held.iter().map(|(first, last)| (stored(first), Dot { sequence: stored(last.sequence), ..last }));
         let held = if self.held.firsts().all(|first| first.is_pending()) { Held::new() } else { held.collect() };
-        let whole = payload::encode(&(start, held, self.origin, latest_ms, &self.past, self.cut_at_ms, &self.unseen));
+        let origin = self.origin.map(|(sequence, last)| Dot { sequence, ..last });
+        let origin_length = self.origin.map_or(0, |(first, last)| last.sequence - first);
+        let whole =
+            payload::encode(&(start, held, origin, latest_ms, &self.past, self.cut_at_ms, &self.unseen, origin_length));
         let zeros = whole.iter().rev().take(LEFT_OFF.len()).take_while(|byte| **byte == 0).count();
         whole.slice(..whole.len() - zeros)
     }
@@ -76,18 +82,18 @@ impl Life {
         let (dot, (form, rest)) = (version.dot, postcard::take_from_bytes(rest).unwrap_or((0, &[])));
         let all_seen: Stretches = seen.iter().copied().chain([dot]).map(up_to).collect();
         let (is_of_0_3, rest) = (![DATED, UNDATED].contains(&form), payload::join(&[rest, &LEFT_OFF]));
-        let (held, origin, latest_ms, past, cut_at_ms, unseen): (Held, Option<Dot>, u64, Past, u64, _) = match is_of_0_3
-        {
+        let (held, origin, latest_ms, past, cut_at_ms, unseen, origin_length): Rest = match is_of_0_3 {
             true => postcard::from_bytes(&rest)
-                .map(|(origin, past)| (all_seen.iter().collect(), origin, form, past, 0, Stretches::default()))
+                .map(|(origin, past)| (all_seen.iter().collect(), origin, form, past, 0, Stretches::default(), 0))
                 .ok()?,
             false => postcard::from_bytes(&rest).ok()?,
         };
+        let origin = origin.map(|it| (it.sequence, Dot { sequence: it.sequence.saturating_add(origin_length), ..it }));
         let holds_only_own = held.is_empty();
         let roots = if roots.is_empty() { smallvec![dot] } else { roots };
         let own = |sequence| if sequence == OWN_SEQUENCE { dot.sequence } else { sequence };
         let held = held.into_iter().map(|(first, last)| (own(first), Dot { sequence: own(last.sequence), ..last }));
-        let held: Stretches = held.chain(holds_only_own.then_some(dot).into_iter().chain(origin).map(only)).collect();
+        let held: Stretches = held.chain(holds_only_own.then_some(only(dot))).chain(origin).collect();
         let record = Record {
             part: Blob::new(DEADLINES),
             dot,

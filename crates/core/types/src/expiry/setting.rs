@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 
 use cellmesh_crdt::{Blob, Dot, Key, Unit, Vector, probe};
 
+use super::claim::Terms;
 use super::held::{Held, Origin};
 use super::lapse::{EARLIER_PAST, LAPSES, Lapse, Past};
 use super::life::{DEADLINES, NewLife};
-use super::record::distinct;
+use super::record::{NEVER, distinct};
 use super::retired::{Retired, holds_notes};
 use super::shroud::SHROUDS;
 use super::stretches::{Stretches, only};
@@ -23,7 +24,7 @@ pub(crate) fn origin(key: &mut dyn Key, survivors: &mut Option<Box<Survivors>>) 
     let expiry = read(key);
     let held =
         key.index().is_none().then(|| Held::read(shown(&mut Screened::open(&mut *key), survivors), &expiry)).flatten();
-    held.map_or(Origin { write: None, is_dated: false }, |held| held.into_origin(&expiry, key.clock_ms()))
+    held.map_or(Origin { writes: None, is_dated: false }, |held| held.into_origin(&expiry, key.clock_ms()))
 }
 
 /// `None` is `PERSIST`, and only `SET … EX` has an origin.
@@ -48,10 +49,19 @@ pub(crate) fn set_deadline(
     let running = || lives().map(|life| &life.record).chain(claims().map(|claim| &claim.record));
     let (lifted, other_notes) = Retired::recent(key);
     seen.extend(lives().flat_map(|life| life.all_seen()).chain(running().flat_map(|record| record.named.clone())));
+    // A write may be under one life that goes on here and one that has ended. It outlives them only if both are replaced.
+    if running().next().is_some() {
+        let lapsed = replaced.lapses.iter().flat_map(|lapse| lapse.record.writes.iter()).map(|(_, last)| last);
+        seen.extend(replaced.lives.iter().flat_map(|life| life.all_seen()).chain(lapsed));
+    }
     seen.extend(lifted.iter().flat_map(|note| &note.seen));
     seen.retain(|dot| dot.actor != actor);
     let seen = Vector::from(seen);
+    // What is still to come under a deadline gets this one if that is later, and else keeps its own.
+    let timed = || replaced.ends.iter().filter(|(end_ms, _)| *end_ms != NEVER && !has_passed(*end_ms, clock_ms));
     let unseen = if at_ms.is_some() { partly_seen(key, &seen) } else { Stretches::default() };
+    let unseen = timed().filter(|(end_ms, _)| Some(*end_ms) <= at_ms).fold(unseen, |left, (_, it)| left.without(it));
+    let outlasting = Vec::from_iter(timed().map(|(end_ms, writes)| (*end_ms, writes.common(&unseen))));
     tie_what_has_come(key, survivors, &replaced, &unseen);
 
     let held = held.unwrap_or_else(|| Held::since(&replaced, seen.dots().chain([Dot::pending(actor)]), clock_ms));
@@ -65,7 +75,7 @@ pub(crate) fn set_deadline(
         is_dated,
         held: held.without_gaps(),
         latest_ms: times_ms.chain(at_ms).max().unwrap_or_default(),
-        origin: origin.and_then(|origin| origin.write).or_else(|| lives().find_map(|life| life.origin)),
+        origin: origin.and_then(|origin| origin.writes).or_else(|| lives().find_map(|life| life.origin)),
         past,
         unseen,
         cut_at_ms: if at_ms == Some(LONG_AGO_MS) { clock_ms } else { 0 },
@@ -76,6 +86,9 @@ pub(crate) fn set_deadline(
         write_lapse(key, &replaced, &life.past);
         if !lifted.is_empty() {
             Retired::replace_recent(key, other_notes);
+        }
+        for (end_ms, writes) in outlasting {
+            writes.iter().for_each(|it| Terms { end_ms, is_dated: true, ..Terms::default() }.put_closed(key, it));
         }
         key.put(EXPIRY_UNIT, DEADLINES, began_ms, life.encode());
     });

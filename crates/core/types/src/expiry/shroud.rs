@@ -64,12 +64,13 @@ pub(crate) fn shrouding_all(key: &mut dyn Key, delete: impl FnOnce(&mut dyn Key)
 /// Deletes these writes by `delete`, and shrouds them if the key may merge in pieces.
 pub(super) fn shrouding(key: &mut dyn Key, expiry: &Expiry, writes: &Stretches, delete: impl FnOnce(&mut dyn Key)) {
     let mut shrouded = all_writes(&expiry.shrouds);
-    if !writes.is_empty() && may_be_cut(key) {
+    if !writes.is_empty() && (!shrouded.is_empty() || may_be_cut(key)) {
         shrouded = shrouded.with(&writes.common(&key.seen().dots().map(up_to).collect()));
     }
     delete(key);
-    let left = Vec::from_iter(key.unit(EXPIRY_UNIT).into_iter().flat_map(Shroud::read_all));
-    if !all_writes(&left).covers(&shrouded) {
+    // An earlier shroud hides nothing at a cell that has all of its write, so this write needs its own.
+    let is_gone = key.unit(EXPIRY_UNIT).is_none_or(|unit| unit.versions(SHROUDS).is_empty());
+    if !shrouded.is_empty() && (is_gone || !writes.is_empty()) {
         probe!("the members of a large key are shrouded");
         Shroud::put(key, &shrouded);
     }

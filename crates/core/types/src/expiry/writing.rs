@@ -91,9 +91,13 @@ pub(crate) fn claim(key: &mut dyn Key, expiry: &Expiry) {
         terms.as_ref().is_some_and(fits) && !expiry.has_ended_some(record, clock_ms)
     };
     let extended = open().find(|claim| goes_on(claim));
-    for claim in open().filter(|claim| !claim.last.is_pending() && extended.is_none_or(|it| it.last != claim.last)) {
+    for claim in open().filter(|claim| extended.is_none_or(|it| it.record.part != claim.record.part)) {
         key.remove(EXPIRY_UNIT, &claim.record.part);
-        Terms::of(&claim.record, claim.record.end_ms).put_closed(key, claim.dots());
+        // An earlier command under this dot has removed all that showed its time, so the dot gets the present one.
+        let last = if claim.last.is_pending() { Dot { actor, sequence: key.seen().get(actor) } } else { claim.last };
+        if claim.first_sequence <= last.sequence {
+            Terms::of(&claim.record, claim.record.end_ms).put_closed(key, (claim.first_sequence, last));
+        }
     }
     let is_setter = || expiry.lives.iter().any(|life| life.has_time() && life.record.dot.actor == actor);
     let terms = match terms {

@@ -95,3 +95,22 @@ fn members_that_are_tied_to_a_life_follow_the_lives_after_it() {
     b.hear(a);
     assert_eq!(["SMEMBERS k", "HGET n 1"].map(|line| b.run(line)), ["[0, 2]", "3"]);
 }
+
+#[test]
+fn members_that_had_yet_to_arrive_under_a_deadline_get_the_longer_one() {
+    for writes in [fill("HSET") + "; a: EXPIRE k 8", format!("a: HSET k 100 5; a: EXPIRE k 8; {}", fill("HINCRBY"))] {
+        for (lives, counts) in
+            [([12, 12], ["100", "100", "0"]), ([2, 3], ["90", "0", "0"]), ([2, 12], ["100", "100", "0"])]
+        {
+            let mut cells = play(&writes);
+            let [a, b, _] = &mut cells;
+            b.hear_start(a, b"110");
+            lives.into_iter().for_each(|seconds| _ = b.run(&format!("EXPIRE k {seconds}")));
+            b.hear(a);
+            for count in counts {
+                b.clock_ms += 5_000;
+                assert_eq!(b.run("HLEN k"), count, "{lives:?}");
+            }
+        }
+    }
+}

@@ -105,3 +105,10 @@ fn a_bound_may_lie_beyond_the_floats() {
         "a: ZADD k 0 m; a: ZCOUNT k -1e400 1e400 = 1; a: ZCOUNT k 1e-400 1 = 1; a: ZCOUNT k (1e-400 1 = 0",
     );
 }
+
+/// The answers that are due are Valkey 9.1's. See `journal/bugs/data-15-small-differences.md`.
+#[test]
+#[should_panic(expected = "right: \"[21.751830000000002, 0]\"")]
+fn known_bug_some_scores_are_spelled_otherwise_than_in_valkey() {
+    crate::script::play("a: ZADD k 21.75183 m -0 n; a: ZMSCORE k m n = [21.751830000000002, 0]");
+}

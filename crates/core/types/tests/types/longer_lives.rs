@@ -357,8 +357,7 @@ fn a_stored_life_spares_no_write_that_its_cell_saw_end() {
 }
 
 /// The records are those of 0.3.0: a write under a life that `DEL` removed, and a later life that began before it ended.
-#[test]
-fn a_stored_life_brings_back_no_write_that_had_its_own_end() {
+fn with_a_stored_life_and_an_earlier_claim() -> Cell {
     let [_, mut b, _] = play("a: TTL k; a: SADD k expired; b: SADD k new; merge");
     let life = Dot { actor: Actor(1), sequence: 1 };
     let claim = (Some(START_MS + 8_000), 2_u64, vec![life], vec![life], START_MS);
@@ -368,6 +367,12 @@ fn a_stored_life_brings_back_no_write_that_had_its_own_end() {
         key.put(EXPIRY_UNIT, &name, 0, postcard::to_stdvec(&claim).unwrap().into());
         key.put(EXPIRY_UNIT, b"", START_MS + 20, postcard::to_stdvec(&later_life).unwrap().into());
     });
+    b
+}
+
+#[test]
+fn a_stored_life_brings_back_no_write_that_had_its_own_end() {
+    let mut b = with_a_stored_life_and_an_earlier_claim();
     assert_eq!([b.run("SMEMBERS k"), b.run("TTL k")], ["[expired, new]", "1000"]);
     b.clock_ms += 9_000;
     assert_eq!(b.run("SMEMBERS k"), "[new]");
@@ -491,6 +496,16 @@ fn very_many_additions_to_an_expired_key_show_as_few_do() {
     assert_eq!(["ZCARD k", "ZSCORE k n"].map(|line| a.run(line)), ["30004", "6"]);
 }
 
+/// See `journal/bugs/ttools-10-the-upgrade-revives-expired-writes.md`.
+#[test]
+#[should_panic(expected = "it ended before the time that TTL showed")]
+fn known_bug_a_write_can_end_within_a_life_that_an_earlier_release_stored() {
+    let mut cell = with_a_stored_life_and_an_earlier_claim();
+    let (members, left_ms) = (cell.run("SMEMBERS k"), cell.run("PTTL k").parse::<u64>().unwrap());
+    cell.clock_ms += left_ms - 1;
+    assert!(cell.run("SMEMBERS k") == members, "it ended before the time that TTL showed");
+}
+
 /// See `journal/bugs/values-9-an-expired-edit-shows.md`.
 #[test]
 #[should_panic(expected = "JSON.GET k")]
@@ -499,4 +514,15 @@ fn known_bug_an_expired_edit_shows_on_a_concurrent_text() {
         r#"a: JSON.SET k $ {"n":1}; merge; a: EXPIRE k 5; a: JSON.SET k $.m 2; b: JSON.SET k $ {"n":3}; wait 6;
            all: JSON.GET k = {"n":3}"#,
     );
+}
+
+/// See `journal/bugs/values-11-a-replaced-element-returns.md`.
+#[test]
+#[should_panic(expected = "the replaced element is back")]
+fn known_bug_a_longer_life_brings_back_an_element_whose_edit_was_overwritten() {
+    let [mut a, ..] = play(
+        r#"a: JSON.SET k $ {"c":[1,2]}; merge; a: EXPIRE k 2; b: JSON.SET k $.c[0] 4; a hears b; wait 3;
+           a: JSON.MERGE k $ {"c":{"c":8}}; b: EXPIRE k 50; merge"#,
+    );
+    assert!(!a.run("JSON.GET k").contains('1'), "the replaced element is back");
 }

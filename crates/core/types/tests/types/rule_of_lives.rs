@@ -206,4 +206,7 @@ fn a_life_replaces_a_writes_lives_though_one_of_them_had_ended() {
     let first = [Add(1, 0), Add(2, 1), Add(0, 0), Expire(1, 2), Hear(0, 1), Expire(2, 4), Tick, Add(1, 1), Hear(2, 1)];
     let second = [Tick, Tick, Add(2, 1), Tick, Expire(0, 3), Hear(0, 2), Expire(0, 4), Add(1, 0)];
     shows_what_the_rule_gives(&[&first[..], &second, &[Keep { is_dark: false }]].concat(), true).unwrap();
+    let first = [Add(2, 0), Add(1, 0), Hear(0, 1), Expire(0, 1), Expire(1, 3), Hear(0, 1), Hear(2, 1), Add(0, 0)];
+    let second = [Expire(2, 1), Hear(0, 2), Hear(1, 0), Add(0, 0), Tick, Expire(1, 0), Hear(0, 1)];
+    shows_what_the_rule_gives(&[&first[..], &second].concat(), true).unwrap();
 }
