@@ -155,6 +155,19 @@ async fn with_many_counters(horizon: Option<String>) -> Result<Cluster> {
     Ok(cluster)
 }
 
+/// Waits until the hash's stored sizes differ from the last, so that work in steps may take as long as it goes on.
+async fn next_sizes<'a>(cluster: &Cluster, cell: &str, last: &'a mut String) -> Result<&'a str> {
+    let changed = || async {
+        // Each look holds the key for a pass over it, in which no step is taken.
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        let sizes = cluster.run(cell, "MESH KEYINFO {a}tally").await?;
+        ensure!(sizes != *last, "{sizes}");
+        Ok(sizes)
+    };
+    *last = cluster.wait_for("the next step on the counters", changed).await?;
+    Ok(last)
+}
+
 fn check_peaks(cluster: &Cluster) -> Result<()> {
     ["core-1", "field-1"].into_iter().try_for_each(|cell| {
         let peak = peak_mebibytes(cluster, cell)?;
@@ -191,14 +204,8 @@ async fn a_key_can_be_deleted_however_many_counters_it_has() -> Result<()> {
 async fn an_expired_hash_of_many_counters_is_deleted_within_memory() -> Result<()> {
     let cluster = with_many_counters(Some("10s".into())).await?;
     assert_eq!(cluster.run("core-1", "PEXPIRE {a}tally 1").await?, "1");
-    let is_deleted = || async {
-        // Each look holds the key for a pass over it, in which nothing is deleted.
-        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
-        let sizes = cluster.run("core-1", "MESH KEYINFO {a}tally").await?;
-        ensure!(sizes.contains("\"value_bytes\":0"), "{sizes}");
-        Ok(())
-    };
-    cluster.wait_for("the counters to be deleted", is_deleted).await?;
+    let mut sizes = String::new();
+    while !next_sizes(&cluster, "core-1", &mut sizes).await?.contains("\"value_bytes\":0") {}
     cluster.run("core-1", "HINCRBY {a}tally 7 2").await?;
     cluster.wait_for_reply_everywhere("HGETALL {a}tally", "[7, 2]").await?;
     check_peaks(&cluster)
@@ -289,7 +296,10 @@ async fn deleting_very_many_counters_stays_within_memory() -> Result<()> {
     cluster.wait_for_reply("field-1", "HLEN {a}tally", "400000").await?;
     cluster.relay.isolate("field-1", Cut::Reset);
     // The counters are another cell's, so each needs a pledge first. That may outlast the deadline, so it is sent again.
-    cluster.wait_for_reply("field-1", "DEL {a}tally", "0").await?;
+    let mut sizes = String::new();
+    while let Err(refusal) = cluster.wait_for_reply("field-1", "DEL {a}tally", "0").await {
+        next_sizes(&cluster, "field-1", &mut sizes).await.context(refusal)?;
+    }
     cluster.run("core-1", "HINCRBY {a}tally 7 3").await?;
     check_peaks(&cluster)?;
     cluster.kill("field-1").await?;

@@ -202,7 +202,8 @@ fn the_wait_for_a_restored_replicas_lost_disk_outlasts_its_hold() {
 #[test]
 fn the_write_that_ends_a_deletion_in_steps_has_a_shroud_of_its_own() {
     let mut world = World::new(1, 1, &[]);
-    world.limits.replica.large_keys = LargeKeys { units_min: 64, page_bytes_max: 2048, derive: Some(cellmesh_types::derive) };
+    world.limits.replica.large_keys =
+        LargeKeys { units_min: 64, page_bytes_max: 2048, derive: Some(cellmesh_types::derive) };
     world.restart("c0");
     world.settle();
     (0..5_000).for_each(|member: u32| run(&mut world, "c0", [b"SADD", KEY, member.to_string().as_bytes()]));
