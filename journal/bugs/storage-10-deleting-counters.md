@@ -18,6 +18,9 @@ A command whose changes would take over 2 GiB of the log is undone.
 | deleting in several entries | A crash or a move leaves half a deletion, and a transaction cannot do it. |
 | an erasure with no pledges | A merge can replace a run before it is swept. `DEL` ‖ `INCRBY 3` on 10 then gives 13. |
 
+The tester of values found that each try first removed as much as it had room for, and undid that. The next try then waited for the store, so a small cell refused for 10 s.
+The command now counts before it removes.
+
 **Tests.** `growth::deleting_very_many_counters_stays_within_memory` has a dark ship, a kill and a concurrent increment. `growth::a_key_can_be_deleted_however_many_counters_it_has`
 accepts no `UNCERTAIN` any more. `erasures::an_erasure_merges_as_a_plain_deletion_does` plays random histories with rounds and deadlines both ways.
 The replica's `room::not_even_a_deletion_may_pass_what_a_log_entry_holds` has the bound.

@@ -112,8 +112,9 @@ pub(crate) fn erase(key: &mut dyn Key) {
     let own_writes = only_own_writes(key);
     let mut next = own_writes.is_none().then(|| Blob::new(EXPIRY_UNIT));
     let mut erased = own_writes.unwrap_or_default();
+    let (mut unpledged, mut count, mut bytes) = (Vec::new(), 0, 0);
     while let Some(from) = next {
-        let (mut unpledged, mut others) = (Vec::new(), Vec::new());
+        let mut others = Vec::new();
         next = scan_step(key, &from, |unit| match Kind::of(unit) {
             None => {}
             // Of a key that is still arriving, some members have writes that others lack.
@@ -121,7 +122,9 @@ pub(crate) fn erase(key: &mut dyn Key) {
                 others.push(unit.name.clone());
             }
             Some(_) if number::has_unpledged_run(unit, actor) => {
-                unpledged.push((unit.name.clone(), cost_of_removing(unit)));
+                let cost = cost_of_removing(unit);
+                (count, bytes) = (count + cost.0, bytes + cost.1);
+                unpledged.push(unit.name.clone());
             }
             Some(_) => dots_of(unit).for_each(|dot| {
                 if !erased.has(dot) {
@@ -129,16 +132,14 @@ pub(crate) fn erase(key: &mut dyn Key) {
                 }
             }),
         });
-        for (name, (count, bytes)) in unpledged {
-            if !key.has_room_to_delete(count, bytes) && key.put_off(pledge_some) {
-                return;
-            }
-            removal::remove_unit(key, &name);
+        if !key.has_room_to_delete(count, bytes) && key.put_off(pledge_some) {
+            return;
         }
         key.set_deleting(false);
         others.iter().for_each(|name| removal::remove_unit(key, name));
         key.set_deleting(true);
     }
+    unpledged.iter().for_each(|name| removal::remove_unit(key, name));
     expiry::leaving_traces(key, expiry::remove_deadlines);
     let earlier = Erasure::read(key).map(|erasure| erasure.writes).unwrap_or_default();
     if !earlier.covers(&erased) {
