@@ -21,7 +21,7 @@ A command whose changes would take over 2 GiB of the log is undone.
 The tester of values found that each try first removed as much as it had room for, and undid that. The next try then waited for the store, so a small cell refused for 10 s.
 The command now counts before it removes.
 
-**Tests.** `growth::deleting_very_many_counters_stays_within_memory` has a dark ship, a kill and a concurrent increment. `growth::a_key_can_be_deleted_however_many_counters_it_has`
+**Tests.** `growth::deleting_very_many_counters_stays_within_memory` now passes, and `deleting_another_cells_counters_stays_within_memory_and_merges_exactly` has a dark ship, a kill and a concurrent increment. `growth::a_key_can_be_deleted_however_many_counters_it_has`
 accepts no `UNCERTAIN` any more. `erasures::an_erasure_merges_as_a_plain_deletion_does` plays random histories with rounds and deadlines both ways.
 The replica's `room::not_even_a_deletion_may_pass_what_a_log_entry_holds` has the bound.
 

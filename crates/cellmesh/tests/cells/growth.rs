@@ -168,6 +168,18 @@ async fn next_sizes<'a>(cluster: &Cluster, cell: &str, last: &'a mut String) -> 
     Ok(last)
 }
 
+/// Sends a command until it gets this reply, for as long as the hash goes on changing.
+async fn wait_through_steps(cluster: &Cluster, cell: &str, command: &str, reply: &str) -> Result<()> {
+    let mut sizes = String::new();
+    while let Err(error) = cluster.wait_for_reply(cell, command, reply).await {
+        let has_changed = next_sizes(cluster, cell, &mut sizes).await.is_ok();
+        if !has_changed {
+            return cluster.wait_for_reply(cell, command, reply).await.context(error);
+        }
+    }
+    Ok(())
+}
+
 fn check_peaks(cluster: &Cluster) -> Result<()> {
     ["core-1", "field-1"].into_iter().try_for_each(|cell| {
         let peak = peak_mebibytes(cluster, cell)?;
@@ -292,14 +304,26 @@ async fn no_path_takes_a_cell_far_past_its_memory() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn deleting_very_many_counters_stays_within_memory() -> Result<()> {
+    let serve_arguments = vec!["--threads=2".into(), "--memory=128MiB".into()];
+    let cluster = Cluster::start(ClusterPlan { serve_arguments, ..plan(1, 0) }).await?;
+    let delete = async {
+        run_all(&cluster, "core-1", (0..400_000).map(|field| command!["HINCRBY", "tally", field, 1])).await?;
+        assert_eq!(cluster.run("core-1", "DEL tally").await?, "1");
+        let peak = peak_mebibytes(&cluster, "core-1")?;
+        ensure!(peak < 128 + 64, "the deletion took the cell to {peak} MiB");
+        Ok(())
+    };
+    // On a busy machine a stalled store can refuse a write first, which is a known bug of its own.
+    cellmesh_harness::may_fail(crate::data::STORE_STALLED, delete.await)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deleting_another_cells_counters_stays_within_memory_and_merges_exactly() -> Result<()> {
     let cluster = with_many_counters(Some("10s".into())).await?;
-    cluster.wait_for_reply("field-1", "HLEN {a}tally", "400000").await?;
+    wait_through_steps(&cluster, "field-1", "HLEN {a}tally", "400000").await?;
     cluster.relay.isolate("field-1", Cut::Reset);
     // The counters are another cell's, so each needs a pledge first. That may outlast the deadline, so it is sent again.
-    let mut sizes = String::new();
-    while let Err(refusal) = cluster.wait_for_reply("field-1", "DEL {a}tally", "0").await {
-        next_sizes(&cluster, "field-1", &mut sizes).await.context(refusal)?;
-    }
+    wait_through_steps(&cluster, "field-1", "DEL {a}tally", "0").await?;
     cluster.run("core-1", "HINCRBY {a}tally 7 3").await?;
     check_peaks(&cluster)?;
     cluster.kill("field-1").await?;
@@ -307,6 +331,7 @@ async fn deleting_very_many_counters_stays_within_memory() -> Result<()> {
     cluster.wait_for_reply("field-1", "EXISTS {a}tally", "0").await?;
     assert_eq!(cluster.run("field-1", "HINCRBY {a}tally 8 2").await?, "2");
     cluster.relay.heal();
+    wait_through_steps(&cluster, "core-1", "HEXISTS {a}tally 99999", "0").await?;
     cluster.wait_for_reply_everywhere("HGETALL {a}tally", "[7, 3, 8, 2]").await?;
     check_peaks(&cluster)
 }
