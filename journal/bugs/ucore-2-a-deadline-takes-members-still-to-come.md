@@ -12,7 +12,8 @@
 
 **Tests.** `arriving::a_deadline_takes_no_member_that_had_yet_to_arrive` and `members_that_are_tied_to_a_life_follow_the_lives_after_it`.
 
-**Cost.** Such an `EXPIRE` reads the key and changes each member that has come, so it gets `OOM` beyond what one write can change.
+**Cost.** Such an `EXPIRE` reads the key and changes each member that has come, so it gets `OOM` beyond what one write can change. Each later one reads the key again. Both are **open**:
+the mesh's `expiry::known_bug_a_large_part_of_an_arriving_key_takes_no_deadline` shows the first.
 
 **The fix had a bug**, which the tester of values found. A renewal in mid-merge replaced the old deadline and left out the members still to come, so they had none. They now get the new one if
 it is later, with no ties, and else keep their own: `arriving::members_that_had_yet_to_arrive_under_a_deadline_get_the_longer_one`.

@@ -220,3 +220,28 @@ fn the_write_that_ends_a_deletion_in_steps_has_a_shroud_of_its_own() {
         assert_eq!(Vec::from_iter(parts.iter().flat_map(|part| &part.versions).map(|it| it.dot)), [last]);
     });
 }
+
+/// See `journal/bugs/ucore-2-a-deadline-takes-members-still-to-come.md`.
+#[test]
+#[should_panic(expected = "NoRoom")]
+fn known_bug_a_large_part_of_an_arriving_key_takes_no_deadline() {
+    let mut world = World::new(1, 1, &[field("ship", &["{east}"])]);
+    world.limits.replica.room_bytes = 1 << 20;
+    world.restart("ship");
+    world.settle();
+    world.dark.insert("ship".into());
+    world.tick();
+    (0..3_000).for_each(|member: u32| run(&mut world, "c0", [b"SADD", KEY, member.to_string().as_bytes()]));
+    let (now, replica, position) = (world.clock("c0"), &world.cell("c0").replica, Position::of(KEY));
+    let mut delta = KeyDelta { position, key: KEY.into(), whole: false, units: Default::default() };
+    let mut copy = |unit: &cellmesh_crdt::Unit| {
+        delta.units.push(unit.clone());
+        std::ops::ControlFlow::Continue(())
+    };
+    replica.execute(&[KEY], Access::Relay, now, |keys, _| keys[0].scan(b"", &mut copy)).unwrap();
+    let span = Border::around_key(position, KEY).start..Border::at(position, KEY, &delta.units.pop().unwrap().name);
+    let upto = replica.published().knowledge.least(&span);
+    let frame = Frame { keys: vec![delta], ..Frame::rise(span, Vector::default(), upto) };
+    world.cell("ship").replica.accept(&frame, Source(0), now).unwrap();
+    run(&mut world, "ship", [b"EXPIRE", KEY, b"5"]);
+}
