@@ -20,7 +20,7 @@ const NOTE: &[u8] = b"scan-share1";
 const PAUSE: Duration = Duration::from_secs(75);
 /// How often a cell says that a scan goes on there.
 const RENEWAL: Duration = Duration::from_secs(15);
-/// A cell lists the share of a leader itself, if that needs longer to answer.
+/// A leader that needs longer to answer learns its share from the next cell that the scan comes to.
 const ANSWER_TIME: Duration = Duration::from_millis(1500);
 
 /// What one cell is to list, for a scan at another.
@@ -73,18 +73,12 @@ pub(crate) async fn share_out(port: &Port, is_new: bool) -> Option<Vec<Stretch>>
     let layout = Some(executor.leaders.layout.load_full()).filter(|layout| !layout.leads.is_empty())?;
     let (scans, is_fresh) = (&executor.scans, |(number, at)| number == layout.number && now < at + RENEWAL);
     if !scans.0.lock().told.is_some_and(is_fresh) {
-        let mut kept = layout.stretches_of(&executor.cell);
         let others = Vec::from_iter(executor.leaders.up().into_iter().filter(|cell| *cell != executor.cell));
         let tell =
             |cell: &CellId| Job::ask(Work::Share(Share { stretches: layout.stretches_of(cell), is_new }), cell.clone());
-        let outcomes = port.run_within(others.iter().map(tell).collect(), Some(ANSWER_TIME)).await;
-        for (cell, outcome) in others.iter().zip(outcomes) {
-            if outcome.is_none_or(|outcome| outcome.into_reply().is_err()) {
-                kept.extend(layout.stretches_of(cell));
-            }
-        }
+        port.run_within(others.iter().map(tell).collect(), Some(ANSWER_TIME)).await;
         // A cell whose disk has failed still lists.
-        drop(scans.take(&Share { stretches: kept, is_new }, &executor.replica, now));
+        drop(scans.take(&Share { stretches: layout.stretches_of(&executor.cell), is_new }, &executor.replica, now));
         scans.0.lock().told = Some((layout.number, now));
         port.renew_deadline();
     }

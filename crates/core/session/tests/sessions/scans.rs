@@ -11,8 +11,8 @@ use crate::world::{CORES, World};
 
 const KEY_COUNT: usize = 90;
 
-fn filled_world() -> World {
-    let mut world = World::meshed(2);
+fn filled_world(copies: usize) -> World {
+    let mut world = World::meshed(copies);
     world.run_at("a", &format!("MSET {}; WAIT 1 0", (0..KEY_COUNT).map(|key| format!("k{key} 1")).join(" ")));
     world
 }
@@ -39,7 +39,7 @@ fn walk_all(world: &mut World, cells: &[&str]) -> Vec<String> {
 #[test]
 fn a_scan_of_all_cells_has_every_key_though_the_last_is_drained_meanwhile() {
     for (is_slow, is_restarted) in [(false, false), (true, false), (false, true)] {
-        let mut world = filled_world();
+        let mut world = filled_world(2);
         let mut keys = walk(&mut world, "a", Duration::ZERO);
         world.command(Change::Drain("c".into()));
         world.pass(Duration::from_secs(20));
@@ -56,7 +56,7 @@ fn a_scan_of_all_cells_has_every_key_though_the_last_is_drained_meanwhile() {
 
 #[test]
 fn a_scan_of_all_cells_has_every_key_though_one_that_it_knows_nothing_of_returns() {
-    let mut world = filled_world();
+    let mut world = filled_world(2);
     let key = (0..).map(|key| format!("k{key}")).find(|key| leader_among(&mut world, &CORES, key) == "c").unwrap();
     world.crash("c");
     leader_among(&mut world, &["a", "b"], &key);
@@ -68,7 +68,7 @@ fn a_scan_of_all_cells_has_every_key_though_one_that_it_knows_nothing_of_returns
 
 #[test]
 fn a_scan_gives_each_key_once_unless_leaders_have_changed_since_scans_last_paused() {
-    let mut world = filled_world();
+    let mut world = filled_world(2);
     assert_eq!(walk_all(&mut world, &CORES).len(), KEY_COUNT);
     world.command(Change::Drain("c".into()));
     world.pass(Duration::from_secs(80));
@@ -77,7 +77,7 @@ fn a_scan_gives_each_key_once_unless_leaders_have_changed_since_scans_last_pause
 
 #[test]
 fn a_cell_that_still_lists_what_it_once_led_shows_no_key_that_the_leader_has_deleted() {
-    let mut world = filled_world();
+    let mut world = filled_world(2);
     let key = (0..).map(|key| format!("k{key}")).find(|key| leader_among(&mut world, &CORES, key) == "c").unwrap();
     world.crash("c");
     let heir = leader_among(&mut world, &["a", "b"], &key);
@@ -87,4 +87,24 @@ fn a_cell_that_still_lists_what_it_once_led_shows_no_key_that_the_leader_has_del
     world.hold("c", TaskKind::Send, true);
     assert_eq!(run_at_cluster_port(&mut world, "c", &format!("DEL {key}")), "1");
     assert!(!walk(&mut world, heir, Duration::ZERO).contains(&key));
+}
+
+#[test]
+fn a_scan_gives_each_key_once_while_two_leaders_cannot_ask_each_other() {
+    let mut world = filled_world(3);
+    world.tell_fleets();
+    world.tell_link_down("a", "b");
+    assert_eq!(walk_all(&mut world, &CORES).len(), KEY_COUNT);
+}
+
+/// A known bug: see `journal/bugs/scan-1-a-cluster-scan-misses-keys.md`.
+#[test]
+#[should_panic(expected = "the rest of the scan passed for a new one")]
+fn a_scan_of_all_cells_has_every_key_though_its_client_rests_for_minutes() {
+    let mut world = filled_world(2);
+    let mut keys = walk_all(&mut world, &["a", "b"]);
+    world.command(Change::Drain("c".into()));
+    world.pass(Duration::from_secs(120));
+    keys.extend(walk(&mut world, "c", Duration::ZERO));
+    assert_eq!(keys.iter().unique().count(), KEY_COUNT, "the rest of the scan passed for a new one");
 }
