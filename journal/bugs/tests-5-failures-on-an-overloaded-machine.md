@@ -4,7 +4,7 @@
 
 | test | how it failed | what is known |
 | --- | --- | --- |
-| `large_values::so_does_a_document_of_many_edits`, and the test before it | up to a third of the value crossed twice | 16 copies of both on two cores show it in most runs. A log of each piece gave two causes. One is [values-9](values-9-a-new-link-starts-a-value-again.md), which is fixed. The other is that a starved receiver has up to its credit in flight, which a cut loses, as the docs say. |
+| `large_values::so_does_a_document_of_many_edits`, and the test before it | up to a third of the value crossed twice | 16 copies of both on two cores show it in most runs. A log of each piece gave two causes. One is [tests-6](tests-6-a-new-link-starts-a-value-again.md), which is fixed. The other is that a starved receiver has up to its credit in flight, which a cut loses, as the docs say. |
 | `checkers::every_promise_holds_in_a_short_run_of_faults` | a restored depot was not `caught_up` after 60 s | merges-16 |
 | two tests of very many counters in `growth` | their 60 s ran out | The deletion takes 15 s at a load of 100, and no more than before. |
 | `stock::two_dark_ships_issue_only_their_shares_and_ask_for_more_when_linked` | the fifth take of a pipeline got `SHORT` | Fixed: [tokens-S8](tokens-S8-takes-are-short-beside-enough.md). |

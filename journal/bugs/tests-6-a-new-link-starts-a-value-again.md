@@ -1,4 +1,4 @@
-# values-9: a new link starts a large value again
+# tests-6: a new link starts a large value again
 
 **Fixed. Found by** two tests of `large_values` that failed on an overloaded machine ([tests-5](tests-5-failures-on-an-overloaded-machine.md)).
 
