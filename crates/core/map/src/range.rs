@@ -100,6 +100,12 @@ impl Range {
         self.members.iter().filter(|member| member.is_active_home()).map(|member| &member.cell)
     }
 
+    /// The version of the recovery that made one of its present homes serve, if any did. A first home is founded as it is listed.
+    pub fn recovered_at(&self) -> Option<Version> {
+        let recovery = |home: &Member| home.founded.filter(|founded| *founded > home.since || *founded == self.wiped);
+        self.members.iter().filter_map(recovery).max()
+    }
+
     fn find(&self, cell: &CellId) -> Result<usize, usize> {
         self.members.binary_search_by(|member| member.cell.cmp(cell))
     }

@@ -65,9 +65,9 @@ impl<'a> Entry<'a> {
         self.kind().is_some()
     }
 
-    /// Whether another type is stored beside the one that shows.
-    pub(crate) fn has_several_types(&self) -> bool {
-        self.tags.kinds().count() > 1
+    /// Whether another type is hidden behind the one that shows.
+    pub(crate) fn has_several_types(&mut self) -> bool {
+        self.tags.kinds().filter(|kind| self.shows(*kind)).count() > 1
     }
 
     pub(crate) fn is_stock(&mut self) -> bool {

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cellmesh_crdt::Position;
+use cellmesh_map::{Change, DiskId, Map, Stretch};
 use cellmesh_sim::TaskKind;
 use serde_json::Value;
 
@@ -63,6 +64,20 @@ fn a_key_that_was_read_after_an_unnoticed_snapshot_is_listed_or_rescanned() {
 
 #[test]
 fn a_slot_that_is_recovered_without_its_homes_is_to_be_rescanned() {
+    recover_and_rescan(|_| ());
+}
+
+#[test]
+#[should_panic(expected = "it asked for no rescan")]
+fn so_it_is_if_a_holder_gets_a_new_disk_before_the_next_call() {
+    recover_and_rescan(|map| {
+        let (cell, position) = (map.cell(&FIELD.into()).unwrap().clone(), Position::of(b"{t}k"));
+        map.apply(&Change::Hold(FIELD.into(), Stretch { start: position, end: position })).unwrap();
+        map.apply(&Change::Announce { spec: cell.spec, disk: DiskId(2), replaces: cell.announced }).unwrap();
+    });
+}
+
+fn recover_and_rescan(afterwards: impl Fn(&mut Map)) {
     let mut world = World::new();
     let homes = world.homes("{t}k");
     let heir = core_besides(homes);
@@ -72,11 +87,14 @@ fn a_slot_that_is_recovered_without_its_homes_is_to_be_rescanned() {
     homes.into_iter().for_each(|home| world.isolate(home));
     let change = world.map.recovery(world.slot_of("{t}k"), |cell| cell.as_str() == heir);
     world.map.apply(&change).unwrap();
+    afterwards(&mut world.map);
     [heir, FIELD].into_iter().for_each(|cell| world.tell_map(cell));
     world.pass(Duration::from_secs(10));
     assert_eq!(world.run_at(FIELD, "GET {t}k"), "nil");
     let rescan = page(&mut world, &last["cursor"]);
-    assert!(rescan["rescan"][0].is_object(), "{rescan}");
+    let position = format!("{:016x}", Position::of(b"{t}k").0);
+    let has_key = |range: &Value| (range["start"].as_str()..=range["end"].as_str()).contains(&Some(&position));
+    assert!(rescan["rescan"].as_array().unwrap().iter().any(has_key), "it asked for no rescan: {rescan}");
     assert!(page(&mut world, &rescan["cursor"])["rescan"][0].is_null());
 }
 

@@ -55,6 +55,14 @@ fn a_key_that_ends_whole_has_no_ends_of_its_own() {
 }
 
 #[test]
+fn nor_has_one_that_replaced_counters_of_another_type() {
+    for counting in ["HINCRBY k f 1", "ZINCRBY k 1 m"] {
+        let [mut cell, ..] = play(&format!("a: {counting}; a: SET k v PXAT {END}"));
+        assert_eq!(cell.run("KEY.READ k 0 WITHENDS"), format!("[string, {END}, v, []]"), "{counting}");
+    }
+}
+
+#[test]
 fn members_last_as_long_as_it_says_in_random_histories() {
     let writes = [("SADD k #", "SISMEMBER"), ("HINCRBY k # 1", "HEXISTS"), ("HSET k # 1", "HEXISTS")];
     let others = ["EXPIRE k 5", "EXPIRE k 50", "EXPIRE k 500", "PERSIST k", "DEL k"];
