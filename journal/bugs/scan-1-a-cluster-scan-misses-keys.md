@@ -11,6 +11,7 @@ While a scan goes on anywhere that is repeated every 15 s. A share is dropped on
 
 At first a cell listed its whole share from its own replica. The tester of sessions found that this showed keys which their leader had just deleted (usess-1). Each step now goes to the present leader, and fails if that cannot answer.
 A cell also took the share of a leader that did not answer. Every scan then failed while one link between depots was cut (usess-5), so it no longer does.
+That is still so for a share from before a change of leaders. Listing it locally could show deleted keys, and leaving it out could miss keys, so it is refused. Asking the leader by way of a third cell was not built.
 
 | rejected | why |
 | --- | --- |
@@ -20,7 +21,7 @@ A cell also took the share of a leader that did not answer. Every scan then fail
 **Limit.** No request says which scan it belongs to. A client that rests for over a minute between two cells looks like two clients, and one with an old list of cells does not ask the new ones. Neither can be seen at a cell.
 A leader that the first cell cannot reach is told only by the next. Keys that it ceases to lead before that can still be missed.
 
-**Tests.** `scans::` in `sessions`. The one whose client rests for minutes is expected to fail.
+**Tests.** `scans::` in `sessions`. The one whose client rests for minutes is expected to fail, and so is the one that cannot ask the present leader.
 
 **Cost.** A scan's first page takes a round trip between the depots, and up to 1.5 s if one is silent. After a change of leaders keys come twice, for as long as scans never pause for a minute.
 A new request on the forwarding lane, so the link protocol is 5, and a new kind of note.

@@ -1,6 +1,6 @@
 # tests-6: `pools_outlive_a_home` could fail by chance
 
-Found by the fixer of [tclients-14](tclients-14-a-short-silence-loses-a-pools-write.md). No run has failed.
+Found while mending [tclients-14](tclients-14-a-short-silence-loses-a-pools-write.md). No run has failed.
 
 **Cause.** The test stopped its pool 5 s after the cut, and wanted each key's last reply to be a sum. Since tclients-14 a silent home is lost only after the stall (up to 0.75 s), a request's wait (2.6 s) and two rounds of
 the check. The closing connection then refuses for up to 0.4 s. That leaves about a second, which a busy machine can use up. A stall of another home in the last moment would have failed it too.

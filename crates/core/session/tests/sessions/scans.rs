@@ -25,7 +25,7 @@ fn walk(world: &mut World, cell: &str, rest: Duration) -> Vec<String> {
         let mut words = page.split_whitespace().map(str::to_owned);
         cursor = words.next().unwrap();
         keys.extend(words);
-        if cursor.parse::<u64>().unwrap() == 0 {
+        if cursor.parse::<u64>().expect(&page) == 0 {
             return keys;
         }
         world.pass(rest);
@@ -107,4 +107,19 @@ fn a_scan_of_all_cells_has_every_key_though_its_client_rests_for_minutes() {
     world.pass(Duration::from_secs(120));
     keys.extend(walk(&mut world, "c", Duration::ZERO));
     assert_eq!(keys.iter().unique().count(), KEY_COUNT, "the rest of the scan passed for a new one");
+}
+
+/// A known bug: see `journal/bugs/scan-1-a-cluster-scan-misses-keys.md`.
+#[test]
+#[should_panic(expected = "NOREPLICA")]
+fn a_cell_lists_what_it_once_led_though_it_cannot_ask_the_present_leader() {
+    let mut world = filled_world(3);
+    let key = (0..).map(|key| format!("k{key}")).find(|key| leader_among(&mut world, &CORES, key) == "c").unwrap();
+    world.crash("c");
+    let heir = leader_among(&mut world, &["a", "b"], &key);
+    walk_all(&mut world, &["a", "b"]);
+    world.start_meshed("c");
+    world.tell_fleets();
+    world.tell_link_down(heir, "c");
+    assert!(walk(&mut world, heir, Duration::ZERO).contains(&key));
 }
