@@ -13,3 +13,6 @@ borders inside a tag, and joins the parts again. Each part got the whole list, a
 **Test.** `asking::route::tests::a_route_that_is_cut_and_joined_again_awaits_each_replica_once` in `crates/core/forward`.
 
 **Cost.** None.
+
+**The refusals showed again** on 0.5.0, in round 1 of the promise check's seed 51313 (`long-backlog,rolling-restart,move` at `--pace 0.4`, on crowded processors). Default reads that a depot and a ship forwarded got `BEHIND`
+until 25 s after the last restart, when the cluster became level. That is not traced.

@@ -114,3 +114,16 @@ fn members_that_had_yet_to_arrive_under_a_deadline_get_the_longer_one() {
         }
     }
 }
+
+/// A known bug: see `journal/bugs/ulast-2-an-old-deadline-comes-back.md`.
+#[test]
+#[should_panic(expected = "the old deadline came back")]
+fn a_deadline_that_two_cells_have_shortened_stays_short() {
+    let mut cells = play(&(fill("HSET") + "; a: EXPIRE k 1000"));
+    let [a, b, _] = &mut cells;
+    b.hear_start(a, b"110");
+    assert_eq!([a.run("EXPIRE k 4"), b.run("EXPIRE k 4")], ["1"; 2]);
+    b.hear(a);
+    b.clock_ms += 5_000;
+    assert_eq!(b.run("HLEN k"), "0", "the old deadline came back");
+}
