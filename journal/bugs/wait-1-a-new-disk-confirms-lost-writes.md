@@ -12,3 +12,7 @@ disk until the core has listed that one. A replaced disk is listed also if it he
 **Test.** `confirming::wait_confirms_nothing_on_a_new_or_restored_disk_until_an_operator_accepts_that` in `sessions`. It asks at every step from the start on. The check of the promises no longer excuses the case.
 
 **Cost.** After a new disk, a restore or a copy of a folder, `WAIT` at that cell gives 0 until `MESH ACCEPTLOSS`. After any start it waits for the check, which takes up to 4 s in the dark.
+
+**That cost fails a test that 0.4.0 passed.** In the list of bugs' `power_loss_loses_no_saved_write.py`, `copies` wipes a cell and `salvage` cuts the power during a repair. Both later wait for `WAIT 1` with no `ACCEPTLOSS`,
+and time out. `salvage` did so once in about 24 rounds, and that this fix caused it is inferred. Neither lost a write, and the script's other scenarios held. The fix stays, since the old answer was wrong.
+To try: hold `WAIT` only if the old disk may have answered writes that no other cell has, as when it ran in the dark.
