@@ -13,6 +13,16 @@ disk until the core has listed that one. A replaced disk is listed also if it he
 
 **Cost.** After a new disk, a restore or a copy of a folder, `WAIT` at that cell gives 0 until `MESH ACCEPTLOSS`. After any start it waits for the check, which takes up to 4 s in the dark.
 
-**That cost fails a test that 0.4.0 passed.** In the list of bugs' `power_loss_loses_no_saved_write.py`, `copies` wipes a cell and `salvage` cuts the power during a repair. Both later wait for `WAIT 1` with no `ACCEPTLOSS`,
-and time out. `salvage` did so once in about 24 rounds, and that this fix caused it is inferred. Neither lost a write, and the script's other scenarios held. The fix stays, since the old answer was wrong.
-To try: hold `WAIT` only if the old disk may have answered writes that no other cell has, as when it ran in the dark.
+**That cost fails a test that 0.4.0 passed.** In the list of bugs' `power_loss_loses_no_saved_write.py`, `copies` gets `WAIT 1`, cuts all power and wipes that cell. Later it waits for `WAIT 1` there again,
+without the `MESH ACCEPTLOSS` that the runbook of 0.3.0 already asked for, and times out. With that one command added after each wipe, and nothing else changed, two seeds held through 150 wipes.
+The failure of `salvage` in the same script was a bug of its own, [power-8](power-8-a-cut-during-a-repair.md).
+
+**No rule can both pass `copies` and never confirm a lost write.** Let the wiped cell outlive the others' power by a moment, and answer one more write. A write to a held key may not wait for a link, so it can.
+The other disks are then the same, byte for byte, as in `copies`, and `WAIT` must give the same answer in both. Two narrower holds were weighed, and not built:
+
+| hold `WAIT` only | why not |
+| --- | --- |
+| if the old disk was unheard for 10 s or more | A cell that comes straight back on an empty disk is the one whose clients are still retrying their `WAIT`. |
+| for a fixed time | A client that asks until it is confirmed gets the wrong answer, only later. |
+
+So the hold stays: it costs one command, where the old answer confirmed a write that was gone.

@@ -118,6 +118,22 @@ async fn a_dark_ship_keeps_every_saved_write_wherever_its_power_fails() -> Resul
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_dark_ship_keeps_every_saved_write_if_its_power_fails_during_a_repair() -> Result<()> {
+    let mut ship = Ship::new().await?;
+    ship.run(NO_FUSE, Signal::TERM).await?;
+    ship.cluster.relay.isolate(SHIP, Cut::Reset);
+    for seed in 0..30 {
+        fs::write(ship.cluster.folder(SHIP).join("data/store.is-damaged"), "a test")?;
+        ship.machine.settle()?;
+        ship.run(("/data$", seed % 6 + 1), Signal::TERM).await?;
+        ship.machine.cut(0.5, seed as u64)?;
+        ship.run(NO_FUSE, Signal::TERM).await.with_context(|| format!("seed {seed}"))?;
+    }
+    assert!(ship.saved >= 90, "only {} writes were saved", ship.saved);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_first_loss_of_power_takes_no_file_of_a_new_folder_and_is_not_taken_for_a_restore() -> Result<()> {
     let mut ship = Ship::new().await?;
     ship.run(NO_FUSE, Signal::KILL).await?;

@@ -15,7 +15,7 @@ use walkdir::WalkDir;
 
 const SECTOR_BYTES: usize = 512;
 
-/// The power fails just before the sync that is this many of a path with this in it.
+/// The power fails just before the sync that is this many of a path with this in it. `$` marks the end of the path.
 pub type Fuse = (&'static str, usize);
 pub const NO_FUSE: Fuse = ("", 0);
 

@@ -1,5 +1,5 @@
 // Keeps what each sync under $POWER_ROOT saves: a file's content or a folder's names, as $POWER_KEPT/<inode>.
-// The process dies just before the sync that is the $POWER_CUT_AT-th of a path with $POWER_CUT_IN in it.
+// The process dies just before the sync that is the $POWER_CUT_AT-th of a path with $POWER_CUT_IN in it. There `$` marks the end.
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <fcntl.h>
@@ -49,10 +49,10 @@ int fsync(int file) {
     char link[64], path[4096] = {0};
     struct stat about;
     sprintf(link, "/proc/self/fd/%d", file);
-    if (readlink(link, path, sizeof path - 1) < 0 || fstat(file, &about)) abort();
+    if (readlink(link, path, sizeof path - 2) < 0 || fstat(file, &about)) abort();
     if (strstr(path, getenv("POWER_ROOT")) != path) return 0;
     pthread_mutex_lock(&mutex);
-    if (strstr(path, getenv("POWER_CUT_IN")) && ++count == atoi(getenv("POWER_CUT_AT")))
+    if (strstr(strcat(path, "$"), getenv("POWER_CUT_IN")) && ++count == atoi(getenv("POWER_CUT_AT")))
         for (kill(getpid(), SIGKILL);;) pause();
     keep(link, &about);
     return pthread_mutex_unlock(&mutex);
