@@ -158,9 +158,16 @@ async fn a_retired_cells_page_says_so_until_it_is_admitted() -> Result<()> {
     ship.wait_for_text("#state", "retired").await?;
     ship.wait_for_text("#attention", "This cell is retired").await?;
     depot.wait_for_text("#losses", "are gone").await?;
+    cluster.relay.isolate("field-1", Cut::Reset);
     cluster.change_map("core-1", "MESH ADMIT field-1").await?;
-    ship.wait_for_text("#state", "caught up").await?;
     assert!(!depot.wait_for_text("#losses", "admitted again").await?.contains("are gone"));
+    cluster.relay.heal();
+    ship.wait_for_text("#state", "caught up").await?;
+    let has_ended = async || {
+        ensure!(!depot.text("#losses").await?.contains("field-1"));
+        Ok(())
+    };
+    cluster.wait_for("the notice to end", has_ended).await?;
 
     cluster.change_map("core-1", "MESH DRAIN core-4").await?;
     depot.wait_for_text("#attention", "it can be stopped and retired").await?;

@@ -61,7 +61,7 @@ pub struct Finding {
     pub found_ms: u64,
     /// When its cell was last heard before that, if ever.
     pub heard_ms: Option<u64>,
-    /// Whether an operator has given up the writes that went with it.
+    /// Whether an operator has given up the writes that went with it, or it has turned up with them all.
     pub is_accepted: bool,
 }
 
@@ -130,6 +130,11 @@ impl LostDisks {
         let of_cell = self.iter().filter(|(disk, _)| disk.cell == cell).collect_vec();
         let oldest = of_cell.iter().min_by_key(|(_, finding)| finding.found_ms).map(|(disk, _)| (*disk).clone());
         oldest.filter(|_| of_cell.len() > KEPT_PER_CELL).map(|oldest| self.0.remove(&oldest));
+    }
+
+    /// The disk has turned up, and took nothing with it.
+    pub(super) fn strike(&mut self, disk: &LostDisk) {
+        self.0.get_mut(disk).into_iter().for_each(|finding| finding.is_accepted = true);
     }
 
     pub(super) fn accept(&mut self, cell: &CellId) {

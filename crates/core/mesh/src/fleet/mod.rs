@@ -9,6 +9,7 @@ mod line;
 mod links;
 mod lost_disks;
 mod report;
+mod retired_disks;
 mod roster;
 mod rows;
 mod sole;

@@ -13,6 +13,7 @@ use super::board::{Board, Facts};
 use super::line::Line;
 use super::links::{LinkState, Parting};
 use super::lost_disks::dropped_between;
+use super::retired_disks::RetiredDisks;
 use super::sole::SoleWrites;
 use super::unsent::{backlog_elsewhere, own_writes_lacked};
 use super::{Fate, Finding, Fleet, LinkBacklog, Loss, LostDisk, LostDisks, Message, Surroundings, telling};
@@ -65,6 +66,7 @@ pub(crate) struct Roster {
     has_noted_dropped: bool,
     /// They are saved and published at the next poll, without waiting for other news.
     found_disks: LostDisks,
+    retired_disks: RetiredDisks,
     pub lost_disks: Arc<LostDisks>,
     look_at: Duration,
     read_at: Duration,
@@ -81,6 +83,7 @@ impl Roster {
         roster.board.learn(Facts { sightings, partings, unsent, tags, testimonies }, None);
         roster.board.clear_news();
         roster.found_disks = read(replica, LOST_DISKS_NOTE)?.unwrap_or_default();
+        roster.retired_disks = RetiredDisks::open(replica)?;
         roster.damaged_run = replica.loss()?.map(|loss| loss.run);
         roster.lost_disks = Arc::new(roster.found_disks.clone());
         Ok(roster)
@@ -276,9 +279,10 @@ impl Roster {
         let earlier = self.map.replace(around.map.clone());
         if earlier.as_ref().is_none_or(|earlier| earlier.version() != around.map.version()) {
             (self.is_changed, self.sole_writes.needs_reading) = (true, around.own.is_core());
-            let earlier = earlier.filter(|_| around.own.is_core());
-            for disk in earlier.iter().flat_map(|earlier| dropped_between(earlier, around.map)) {
-                self.find(disk, earlier.as_deref(), around);
+            let Some(earlier) = earlier.filter(|_| around.own.is_core()) else { return };
+            for disk in dropped_between(&earlier, around.map) {
+                self.retired_disks.note(&disk, &earlier, around.replica);
+                self.find(disk, Some(&earlier), around);
             }
         }
     }
@@ -346,11 +350,22 @@ impl Roster {
             (self.linked, self.save_at) = (linked, Duration::ZERO);
         }
         self.publish(around);
+        self.strike_returned_disks(around);
         self.outbox.extend(telling::messages(&mut self.lines, &self.board, &self.fleet, around));
         if self.board.has_lasting_news() || around.now.uptime >= self.save_at {
             self.save(around);
         }
         self.board.clear_news();
+    }
+
+    /// Only a link of this cell's own shows a backlog: a cell that comes by way of a neighbour always looks level.
+    fn strike_returned_disks(&mut self, around: &Surroundings) {
+        for disk in self.retired_disks.returned(&self.found_disks, around.map, &self.fleet) {
+            if self.lines.contains_key(&disk.cell) {
+                self.found_disks.strike(&disk);
+                self.is_changed = true;
+            }
+        }
     }
 
     /// Notes what a cell still had to send when its link ended.

@@ -155,10 +155,8 @@ fn a_field_cell_whose_core_was_replaced_in_the_dark_finds_the_new_one_in_its_set
     world.run_until(|world| world.known_writes("c1", KEY) == 1);
 }
 
-/// A known bug: see `journal/bugs/page-3-five-untrue-things.md`.
-#[test]
-#[should_panic(expected = "its disk is still listed as lost")]
-fn an_admitted_ship_whose_writes_have_arrived_has_lost_no_disk() {
+/// A ship that wrote in the dark, and was retired and admitted there.
+fn with_an_admitted_ship() -> World {
     let mut world = World::new(3, 3, &[field("ship", &["{east}"])]);
     world.dark.insert("ship".into());
     assert!(world.write("ship", KEY));
@@ -166,8 +164,38 @@ fn an_admitted_ship_whose_writes_have_arrived_has_lost_no_disk() {
         world.propose("c0", change("ship".into())).unwrap();
         world.run_for(A_WHILE);
     }
-    world.dark.clear();
-    world.run_until(|world| world.known_writes("c0", KEY) == 1 && world.serves("ship", KEY));
+    world
+}
+
+fn lost_disk_counts(world: &World) -> [usize; 4] {
+    ["c0", "c1", "c2", "ship"].map(|cell| world.view(cell).lost_disks.unaccepted().count())
+}
+
+#[test]
+fn an_admitted_ship_whose_writes_have_arrived_has_lost_no_disk() {
+    let mut world = with_an_admitted_ship();
+    for core in ["c0", "c1", "c2"] {
+        world.restart(core);
+    }
     world.run_for(A_WHILE);
-    assert_eq!(world.view("c0").lost_disks.unaccepted().count(), 0, "its disk is still listed as lost");
+    assert_eq!(lost_disk_counts(&world)[..3], [1; 3]);
+    world.dark.clear();
+    world.run_until(|world| {
+        let has_arrived = ["c0", "c1", "c2"].into_iter().any(|core| world.known_writes(core, KEY) == 1);
+        assert!(has_arrived || lost_disk_counts(world)[..3] == [1; 3], "the notice ended before the write arrived");
+        has_arrived && world.serves("ship", KEY)
+    });
+    world.run_for(A_WHILE);
+    assert_eq!(lost_disk_counts(&world), [0; 4], "its disk is still listed as lost");
+}
+
+#[test]
+fn a_ship_that_is_admitted_on_a_new_disk_has_still_lost_its_old_one() {
+    let mut world = with_an_admitted_ship();
+    world.oracle = Default::default();
+    world.start_on("ship", Default::default());
+    world.dark.clear();
+    world.run_until(|world| world.serves("ship", KEY));
+    world.run_for(A_WHILE);
+    assert_eq!(lost_disk_counts(&world), [1; 4]);
 }

@@ -60,7 +60,7 @@ function attentionGroup(state, cells, { now_ms: nowMs, merge }) {
 
 function lostDiskNotice({ cell, fate, time, last_heard: heard }, fleet) {
   if (fate === "retired" && fleet.some(({ name, state }) => name === cell && state !== "retired")) {
-    const advice = `If it has the same disk, it loses nothing, and MESH ACCEPTLOSS ${cell} ends this notice.`;
+    const advice = `If it has the same disk, this notice ends once its writes have arrived. MESH ACCEPTLOSS ${cell} ends it too.`;
     return element("p", "quiet", `${cell} was retired on ${moment(time)}, and has been admitted again. ${advice}`);
   }
   const since = heard === null ? "" : ` It was last heard on ${moment(heard)}.`;
