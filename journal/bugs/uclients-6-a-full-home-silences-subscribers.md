@@ -10,10 +10,24 @@
 
 **Test.** `notifications::a_subscriber_goes_on_at_another_home_while_its_own_has_a_full_disk` in `sessions` fails without the fix.
 
-**Still open, and not tried.** All of these come once the disk has room.
+**Fix, for listings and the feed at other cells.** A cell left a full home only after a write was refused there. A full home that lacks writes in reach now also turns away the first walk of each range on each link, as one that it
+does not serve. The asking cell then asks all replicas, and prefers one that takes writes. Later walks are answered, so a cell that reaches no other home is not refused. No message changes.
 
-- A cell leaves a full home only after a write was refused there, so its listings and its feed lag until then. To try: a home that lacks writes in reach and cannot merge refuses a walk in the same way.
-  `notifications::a_listing_has_what_a_sound_home_took_while_the_other_has_a_full_disk` is expected to fail.
-- The full cell's own subscribers hear nothing. They cannot listen to another home as they are, since their reads would not wait for what it announces.
+**Tests.** `notifications::a_listing_has_what_a_sound_home_took_while_the_other_has_a_full_disk` and `notifications::so_have_the_feed_and_a_listing_of_the_whole_ring` fail without that.
 
-**uclients-9, open and not tried.** With no password, a dark ship reads a key that it does not hold at a neighbour. Its subscribers ask only homes, so they hear nothing until the core is back, and are closed then. It has no test.
+**What stays, at the full cell itself.** It is like a replica behind a backlog. Its listings and its feed have what it has merged, a `STRICT` listing gets `BEHIND`, and its subscribers and cursors get every change once the disk has room.
+`notifications::a_full_homes_own_clients_miss_nothing_once_it_has_room` shows that. Its subscribers cannot listen to another home as they are, since their reads would not wait for what it announces.
+Sending all its requests to the other homes would end the delay, and was not built.
+
+## uclients-9: a subscriber hears nothing of a key that its cell reads at a field cell
+
+**How it showed.** With no password, a dark ship read a key that it does not hold at a neighbour. Its subscriber heard nothing until the core was back, and was closed then.
+
+**Cause.** Subscribers asked only homes, while requests take a field cell as the last resort.
+
+**Fix.** While no home of a range is linked, its subscribers listen to a linked field cell that holds it: at once in the dark, and otherwise once the homes have had the time for a dial. They go back when a home is linked.
+A field cell asks another only in an open cluster, and sends it no password.
+
+**Tests.** `notifications::a_dark_cells_subscriber_hears_the_neighbor_that_it_reads_at_and_then_the_core` in `cells` and `notifications::a_subscriber_hears_a_ship_while_no_home_is_in_reach` in `sessions` fail without the fix.
+
+**Cost.** A dark ship's `SUBSCRIBE` waits for such a neighbour's answer, and its subscriber is closed when that link begins anew.

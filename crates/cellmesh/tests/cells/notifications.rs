@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
-use cellmesh_harness::{CellPlan, Cluster, PATIENCE, render};
+use cellmesh_harness::{CellPlan, Cluster, Cut, PATIENCE, render};
 use tokio::time::timeout;
 
+use crate::forwarding::wait_until_cut_off;
 use crate::{plan, start};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -56,5 +57,28 @@ async fn subscribers_at_every_cell_hear_of_every_write_across_a_move() -> Result
             unheard.remove(String::from_utf8_lossy(channel.unwrap()).trim_start_matches("__keyspace@0__:"));
         }
     }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dark_cells_subscriber_hears_the_neighbor_that_it_reads_at_and_then_the_core() -> Result<()> {
+    let truck = CellPlan { neighbors: vec!["ship".into()], ..CellPlan::field("truck", ["{both}"]) };
+    let cluster = Cluster::start(plan(1, 0).with(CellPlan::field("ship", ["{a}", "{both}"])).with(truck)).await?;
+    cluster.run("ship", "SET {a}k old").await?;
+    cluster.wait_until_caught_up().await?;
+    ["ship", "truck"].into_iter().for_each(|cell| cluster.relay.separate(cell, "core-1", Cut::Reset));
+    wait_until_cut_off(&cluster, "truck", &["core-1".into()]).await?;
+    cluster.wait_for_reply("truck", "GET {a}k", "old").await?;
+    let mut listener = cluster.connect("truck").await?;
+    listener.run("PSUBSCRIBE __keyspace@0__:{a}*").await?;
+    let (_requests, mut replies) = listener.split();
+    cluster.run("ship", "INCR {a}n").await?;
+    let message = render(&timeout(PATIENCE, replies.next()).await??);
+    assert!(message.contains("{a}n"), "{message}");
+    cluster.relay.heal();
+    cluster.wait_until_caught_up().await?;
+    cluster.relay.separate("ship", "core-1", Cut::Reset);
+    cluster.run("core-1", "SET {a}k new").await?;
+    while !render(&timeout(PATIENCE, replies.next()).await??).contains("{a}k") {}
     Ok(())
 }

@@ -105,16 +105,21 @@ async fn a_transaction_fetches_all_its_articles_at_once_and_a_take_that_has_no_t
     Ok(())
 }
 
-/// A known bug: see `journal/bugs/uvalues-4-a-hopeless-take-in-a-transaction.md`.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the small take is short")]
-async fn a_hopeless_take_in_a_transaction_leaves_a_small_one_its_stock() {
-    let cluster = &start(1, 1).await.unwrap();
-    cluster.run("core-1", "STOCK.ADD rice 100").await.unwrap();
-    cluster.wait_for_reply("field-1", "STOCK.GET rice", "[100, 0]").await.unwrap();
-    let order = ["MULTI", "STOCK.TAKE rice 2", "STOCK.TAKE rice 500", "EXEC"].map(Command::from);
-    let replies = cluster.connect("field-1").await.unwrap().pipeline(&order).await.unwrap();
-    assert_eq!(replies[3].as_list().and_then(<[Reply]>::first), Some(&0.into()), "the small take is short");
+async fn a_hopeless_take_in_a_transaction_leaves_a_small_one_its_stock() -> Result<()> {
+    let cluster = &start(1, 1).await?;
+    let orders = [("rice", [2, 500, 3], [true, false, true], 95), ("salt", [60, 60, 30], [true, false, true], 10)];
+    for (key, amounts, expected, left) in orders {
+        cluster.run("core-1", command!["STOCK.ADD", key, 100]).await?;
+        cluster.wait_for_reply("field-1", command!["STOCK.GET", key], "[100, 0]").await?;
+        let takes = amounts.map(|amount| command!["STOCK.TAKE", key, amount]);
+        let order = [&["MULTI".into()], &takes[..], &["EXEC".into()]].concat();
+        let replies = cluster.connect("field-1").await?.pipeline(&order).await?;
+        let taken = Vec::from_iter(replies[4].as_list().into_iter().flatten().map(|reply| !reply.is_error()));
+        assert_eq!(taken, expected, "{replies:?}");
+        assert_eq!(cluster.run("field-1", command!["STOCK.GET", key]).await?, format!("[{left}, 0]"));
+    }
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]

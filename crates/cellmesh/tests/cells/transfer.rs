@@ -232,8 +232,9 @@ async fn export_across_a_gap(cut: Cut) -> Result<()> {
     let (output, carried) = tokio::join!(export, carry);
     let output = carried.and(Ok(output?))?;
     let (said, warnings) = (String::from_utf8(output.stdout)?, String::from_utf8(output.stderr)?);
-    let is_whole = said == format!("exported {KEYS} rows\n");
-    ensure!(is_whole || warnings.contains("field-1") || !output.status.success(), "{cut:?}: {said}{warnings}");
+    ensure!(output.status.success(), "{cut:?}: {said}{warnings}");
+    let is_whole = said == format!("exported {KEYS} rows\n") && fs::read_to_string(&file)?.lines().count() == KEYS;
+    ensure!(is_whole || warnings.contains("field-1"), "{cut:?}: {said}{warnings}");
     Ok(())
 }
 

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, CellId, Now, Position, Tier};
+use cellmesh_crdt::{Blob, CellId, Now, Position, Spans, Tier};
 use cellmesh_forward::{Answer, Ask, Asked, Batch, Failure, Inbox, Outbox, Run, Sight, WireError};
 use cellmesh_map::{Change, Stretch};
 use cellmesh_replica::Lsn;
@@ -53,6 +53,8 @@ pub struct Home {
     must_look_again: bool,
     /// The answers in the present batch that are for no client.
     lease_answer_count: usize,
+    /// Where a walk has been turned away since the disk last took writes.
+    turned_away: Spans,
 }
 
 impl Home {
@@ -73,6 +75,7 @@ impl Home {
             changes: Vec::new(),
             must_look_again: false,
             lease_answer_count: 0,
+            turned_away: Spans::new(),
         }
     }
 
@@ -183,6 +186,7 @@ impl Home {
             waker,
             now,
         ) {
+            Readiness::Ready(_) if self.turns_away(&run.work) => Err(Stop::NotServed),
             Readiness::Ready(keys) => self.run((run, asked.starts_by), &keys, batch, (reader, waker), now),
             Readiness::Never(stop) => Err(stop),
             Readiness::Waits | Readiness::Lacks if !run.may_wait => Err(Failure::Behind.to_string().into()),
@@ -205,6 +209,28 @@ impl Home {
             }
         };
         batch.answers.push((run.number, answer));
+    }
+
+    /// A disk that takes no writes merges nothing, so a walk here would lack what the other homes take. The first in each range
+    /// is refused. The peer then asks all replicas, and comes back only if it has no better one.
+    #[inline]
+    fn turns_away(&mut self, work: &Work) -> bool {
+        let stretch = match work {
+            Work::Scan(scan) if !self.is_own => scan.stretch,
+            Work::Changes(step) if !self.is_own => step.stretch,
+            _ => return false,
+        };
+        let (executor, view) = (&self.service.executor, self.service.executor.view.load());
+        let Some(range) = view.map.as_ref().filter(|_| view.is_unwritable).map(|map| map.range_at(stretch.start))
+        else {
+            self.turned_away.clear();
+            return false;
+        };
+        let is_due = !self.turned_away.contains(&range.span().start)
+            && range.active_homes().any(|home| *home != view.cell)
+            && !executor.ahead.is_complete(&range.span());
+        self.turned_away.extend(is_due.then(|| range.span()));
+        is_due
     }
 
     fn hold(&mut self, asked: Asked<Work>) {

@@ -1,12 +1,13 @@
 //! Holds a request back while the mesh fetches the stock that it lacks.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use cellmesh_crdt::{Blob, Now, Vector};
 use cellmesh_forward::Run;
 use cellmesh_mesh::Shortage;
+use cellmesh_types::stock::Need;
 
 use crate::Pending;
 use crate::work::{Executor, Work};
@@ -30,7 +31,7 @@ pub(super) enum Supply {
 
 /// How far the fetch for one key has come.
 enum Stage {
-    Asking(Pending<Option<Vector>>),
+    Asking(Need, Pending<Option<Vector>>),
     /// These writes have handed stock over, and are on their way.
     Arriving(Vector),
 }
@@ -38,8 +39,8 @@ enum Stage {
 /// One request's fetches, which run side by side.
 struct Fetch {
     keys: BTreeMap<Blob, Stage>,
-    /// The keys of which the cells in reach have too little.
-    short: BTreeSet<Blob>,
+    /// The keys of which the cells in reach have too little, each with an amount that they cannot give.
+    short: BTreeMap<Blob, u64>,
     /// The uptime at which it gives up.
     until: Duration,
 }
@@ -59,7 +60,7 @@ impl Fetches {
     fn begin(&mut self, number: u64, executor: &Executor, now: Now) {
         // The rest of the wait is for the answer to reach a client that is far away.
         let until = now.uptime + executor.config.forward.wait_max * 3 / 4;
-        self.0.insert(number, Fetch { keys: BTreeMap::new(), short: BTreeSet::new(), until });
+        self.0.insert(number, Fetch { keys: BTreeMap::new(), short: BTreeMap::new(), until });
     }
 
     pub fn poll(&mut self, run: &Run<Work>, reader: u64, executor: &Executor, waker: &Waker, now: Now) -> Supply {
@@ -75,11 +76,11 @@ impl Fetches {
         }
         loop {
             keys.retain(|key, stage| {
-                if let Stage::Asking(answer) = stage {
+                if let Stage::Asking(need, answer) = stage {
                     match answer.as_mut().poll(&mut Context::from_waker(waker)) {
                         Poll::Pending => return true,
                         Poll::Ready(Some(grants)) => *stage = Stage::Arriving(grants),
-                        Poll::Ready(None) => _ = short.insert(key.clone()),
+                        Poll::Ready(None) => _ = short.insert(key.clone(), executor.too_much_stock(key, *need, now)),
                     }
                 }
                 let Stage::Arriving(grants) = stage else { return false };
@@ -88,11 +89,11 @@ impl Fetches {
             if !keys.is_empty() {
                 return if run.may_wait { Supply::Coming } else { Supply::Late };
             }
-            let mut lacking = executor.lacking_stock(&run.work, now);
-            if lacking.is_empty() {
+            if executor.lacking_stock(&run.work, now).is_empty() {
                 return Supply::Arrived;
             }
-            lacking.retain(|(key, _)| !short.contains(key));
+            // A transaction's smaller takes may still be covered.
+            let lacking = executor.lacking_stock_below(&run.work, |key| short.get(key).copied(), now);
             if lacking.is_empty() {
                 return Supply::Short;
             } else if !run.may_wait {
@@ -100,7 +101,7 @@ impl Fetches {
             }
             for (key, need) in lacking.into_iter().take(KEYS_AT_ONCE_MAX) {
                 let answer = executor.host.fetch_stock(Shortage { key: key.clone(), need, until: *until });
-                keys.insert(key, Stage::Asking(answer));
+                keys.insert(key, Stage::Asking(need, answer));
             }
         }
     }

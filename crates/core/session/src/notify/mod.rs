@@ -3,8 +3,8 @@
 //! They come from a replica's history, not from commands. So merged writes are announced like local ones, nothing is
 //! announced before it is on disk, and a cell with no listener pays nothing.
 //!
-//! A cell listens to one replica for each part of a topic: its own where it has one, and otherwise a home. For cluster
-//! clients it is the leader. A replica
+//! A cell listens to one replica for each part of a topic: its own where it has one, and otherwise a home, or a field
+//! cell while no home is linked. For cluster clients it is the leader. A replica
 //! that stops, as in a move, says what knowledge it has announced, and the next one starts from there. When that cannot
 //! be done, as after a broken link, the topic's subscribers are closed as soon as another replica begins.
 
@@ -30,7 +30,7 @@ use subscribers::Subscribers;
 pub(crate) use topic::Topic;
 use wire::{Ask, InterestId, Message, Outbox, Tell};
 
-use crate::access::{Checks, User};
+use crate::access::{Checks, Credentials, User};
 use crate::forward::SessionId;
 use crate::leaders::Layout;
 use crate::work::{Executor, Work};
@@ -61,6 +61,9 @@ pub struct NotifierOutput {
 struct Post {
     cell: CellId,
     tier: Tier,
+    /// The user of an open cluster, who needs no password.
+    anonymous: Option<Arc<User>>,
+    dial_wait: Duration,
     links: BTreeMap<CellId, (Tier, Outbox)>,
     /// Asks wait for a place in history where feeds can change.
     asks: VecDeque<(FeedId, Ask)>,
@@ -90,9 +93,28 @@ impl Post {
         self.links.get(listener).is_none_or(|(_, outbox)| !outbox.is_full())
     }
 
-    /// Other cells trust a field cell only as far as its users' passwords go.
-    fn needs_login(&self, source: &CellId) -> bool {
-        self.tier == Tier::Field && *source != self.cell
+    /// Whether it is a linked field cell.
+    fn is_field(&self, cell: &CellId) -> bool {
+        self.links.get(cell).is_some_and(|(tier, _)| *tier == Tier::Field)
+    }
+
+    fn reaches_core(&self) -> bool {
+        self.tier == Tier::Core || self.links.values().any(|(tier, _)| *tier == Tier::Core)
+    }
+
+    /// Whether a field cell would announce the topic to this one.
+    fn may_ask_field(&self, topic: &Topic) -> bool {
+        self.tier == Tier::Core || self.anonymous.iter().any(|user| user.may_subscribe(&topic.name, topic.is_pattern))
+    }
+
+    /// Other cells trust a field cell only as far as its users' passwords go. Field cells get stolen, so none is sent one.
+    fn login(&self, source: &CellId, user: &User) -> Option<Credentials> {
+        match self.tier == Tier::Field && *source != self.cell {
+            true if self.is_field(source) => {
+                self.anonymous.as_ref().map(|user| Credentials { password: Default::default(), ..user.credentials() })
+            }
+            needs_login => needs_login.then(|| user.credentials()),
+        }
     }
 }
 
@@ -123,7 +145,8 @@ impl Notifier {
     pub(crate) fn new(executor: Arc<Executor>, forwarder: Arc<Forwarder<Work>>) -> Self {
         let (announcer, interests, ids, next_id, unsettled, wanted, retry_at, subscribers, driver) = Default::default();
         let (links, asks, tells) = Default::default();
-        let post = Post { cell: executor.cell.clone(), tier: executor.tier, links, asks, tells };
+        let (anonymous, dial_wait) = (executor.users.anonymous(), executor.config.forward.dial_wait);
+        let post = Post { cell: executor.cell.clone(), tier: executor.tier, anonymous, dial_wait, links, asks, tells };
         let view = executor.view.load_full();
         Self {
             executor,
@@ -171,13 +194,12 @@ impl Notifier {
 
     /// Counts the session as subscribed, if every later change will be announced or it has waited long enough.
     ///
-    /// A field cell in the dark does not wait for what it does not hold.
+    /// A field cell in the dark waits only for what it holds, or can hear of from a neighbour.
     pub(crate) fn confirm(&mut self, session: SessionId, key: &InterestKey, is_late: bool, waker: &Waker) -> bool {
         let Some(&id) = self.ids.get(key) else { return true };
-        let reaches_core =
-            self.post.tier == Tier::Core || self.post.links.values().any(|(tier, _)| *tier == Tier::Core);
-        let in_reach = (!reaches_core && self.view.map.is_some()).then(|| own_spans(&self.view));
-        let is_ready = is_late || self.interests[&id].has_begun(in_reach.as_ref());
+        let (interest, is_dark) = (&self.interests[&id], !self.post.reaches_core() && self.view.map.is_some());
+        let in_reach = is_dark.then(|| &own_spans(&self.view) | &interest.spans_at_neighbors(&self.view, &self.post));
+        let is_ready = is_late || interest.has_begun(in_reach.as_ref());
         if is_ready {
             self.subscribers.confirm(session, id);
         }
@@ -373,8 +395,8 @@ impl Notifier {
                 continue;
             };
             let readers = if interest.is_led { &*led } else { &here };
-            self.wanted.insert(id, interest.cover(id, &self.view, readers, &mut self.post));
-            if !interest.refusing.is_empty() {
+            self.wanted.insert(id, interest.cover(id, &self.view, readers, &mut self.post, now.uptime));
+            if !interest.refusing.is_empty() || interest.is_stranded() {
                 self.retry_at.get_or_insert(now.uptime + REFUSAL_PAUSE);
             }
         }

@@ -6,7 +6,7 @@ use cellmesh_crdt::{Blob, Key, Now, Position};
 use cellmesh_replica::Access;
 use cellmesh_resp::Reply;
 use cellmesh_types::Command;
-use cellmesh_types::stock::{Need, standing};
+use cellmesh_types::stock::{Need, Standing, standing};
 use itertools::Itertools;
 
 use super::{Executor, Work};
@@ -34,8 +34,18 @@ impl Executor {
 
     /// The keys of which the work needs more than this cell has, unless no other cell is in reach.
     pub fn lacking_stock(&self, work: &Work, now: Now) -> Vec<(Blob, Need)> {
+        self.lacking_stock_below(work, |_| None, now)
+    }
+
+    /// The same without the commands that need `too_much` of their key.
+    pub fn lacking_stock_below(
+        &self,
+        work: &Work,
+        too_much: impl Fn(&[u8]) -> Option<u64>,
+        now: Now,
+    ) -> Vec<(Blob, Need)> {
         let calls = work.commands().filter(|(command, _)| command.may_concern_stock()).collect_vec();
-        let needs = Command::stock_needs(calls.iter().map(|(command, args)| (*command, &args[..])));
+        let needs = Command::stock_needs(calls.iter().map(|(command, args)| (*command, &args[..])), too_much);
         let lacks = |(key, need): &(&[u8], Need)| {
             let read = self.ahead.execute(&[key], Access::Read, now, |locked, _| self.lacks(locked[0], key, *need));
             read.is_ok_and(|read| read.value)
@@ -43,7 +53,17 @@ impl Executor {
         needs.into_iter().filter(lacks).map(|(key, need)| (key.into(), need)).collect()
     }
 
-    /// The same for one key that is locked.
+    /// What to take for too much of a key, once the cells in reach have failed to meet this need.
+    pub fn too_much_stock(&self, name: &[u8], need: Need, now: Now) -> u64 {
+        let read = self.ahead.execute(&[name], Access::Read, now, |locked, _| {
+            let Standing { spendable, others, .. } = standing(locked[0], name, &**self.view.load(), need);
+            others.iter().fold(spendable, |sum, (_, amount)| sum.saturating_add(*amount))
+        });
+        let above_all = read.map_or(0, |read| read.value.saturating_add(1));
+        if let Need::Amount(amount) = need { amount.min(above_all) } else { above_all }
+    }
+
+    /// Whether it lacks some of one key that is locked.
     pub(super) fn lacks(&self, key: &mut dyn Key, name: &[u8], need: Need) -> bool {
         let view = self.view.load();
         !view.linked.is_empty() && standing(key, name, &**view, need).lacking > 0

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use cellmesh_crdt::Position;
-use cellmesh_map::{Change, DiskId, Map, Stretch};
+use cellmesh_crdt::{CellId, Position};
+use cellmesh_map::{Change, Claim, DiskId, Map, Stretch};
 use cellmesh_sim::TaskKind;
 use serde_json::Value;
 
@@ -68,13 +68,29 @@ fn a_slot_that_is_recovered_without_its_homes_is_to_be_rescanned() {
 }
 
 #[test]
-#[should_panic(expected = "it asked for no rescan")]
 fn so_it_is_if_a_holder_gets_a_new_disk_before_the_next_call() {
     recover_and_rescan(|map| {
         let (cell, position) = (map.cell(&FIELD.into()).unwrap().clone(), Position::of(b"{t}k"));
         map.apply(&Change::Hold(FIELD.into(), Stretch { start: position, end: position })).unwrap();
         map.apply(&Change::Announce { spec: cell.spec, disk: DiskId(2), replaces: cell.announced }).unwrap();
     });
+}
+
+#[test]
+fn so_it_is_if_its_heir_is_listed_anew_before_the_next_call() {
+    recover_and_rescan(|map| {
+        let position = Position::of(b"{t}k");
+        let range = map.range_at(position).clone();
+        let heir = range.members().iter().find(|it| it.founded == range.recovered_at()).unwrap().cell.clone();
+        map.apply(&Change::Rejoin(heir.clone(), vec![claim_of(map, &heir)])).unwrap();
+        map.apply(&Change::Activate(heir.clone(), vec![claim_of(map, &heir)])).unwrap();
+        assert_eq!(map.range_at(position).recovered_at(), None);
+    });
+}
+
+fn claim_of(map: &Map, cell: &CellId) -> Claim {
+    let range = map.range_at(Position::of(b"{t}k"));
+    Claim { stretch: range.stretch, version: range.member(cell).unwrap().since }
 }
 
 fn recover_and_rescan(afterwards: impl Fn(&mut Map)) {

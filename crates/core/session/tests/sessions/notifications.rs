@@ -9,9 +9,10 @@ use cellmesh_mesh::View;
 use cellmesh_replica::Source;
 use cellmesh_replica::memory::Fault;
 use cellmesh_session::Config;
+use itertools::Itertools;
 
 use crate::witnesses::silence;
-use crate::world::{Client, FIELD, STEP, World, core_besides};
+use crate::world::{CORES, Client, FIELD, STEP, World, core_besides};
 
 #[test]
 fn each_kind_of_change_has_its_event() {
@@ -266,9 +267,7 @@ fn a_subscriber_goes_on_at_another_home_while_its_own_has_a_full_disk() {
     }
 }
 
-/// A known bug: see `journal/bugs/uclients-6-a-full-home-silences-subscribers.md`.
 #[test]
-#[should_panic(expected = "the listing lacks it")]
 fn a_listing_has_what_a_sound_home_took_while_the_other_has_a_full_disk() {
     for full in [0, 1] {
         let mut world = World::meshed(2);
@@ -279,4 +278,72 @@ fn a_listing_has_what_a_sound_home_took_while_the_other_has_a_full_disk() {
         world.pass(Duration::from_secs(70));
         assert_eq!(world.run_at(FIELD, "KEYS {t}*"), "[{t}k]", "the listing lacks it");
     }
+}
+
+#[test]
+fn so_have_the_feed_and_a_listing_of_the_whole_ring() {
+    for (full, walk) in CORES.into_iter().cartesian_product(["KEYS *", "MESH CHANGES 0"]) {
+        let mut world = World::meshed(2);
+        world.run_at(FIELD, walk);
+        world.fill_disk(full);
+        let keys = Vec::from_iter((0..60).map(|number| format!("key:{number:02}")));
+        for key in &keys {
+            let sound = world.homes(key).into_iter().find(|home| *home != full).unwrap();
+            assert_eq!(world.run_at(sound, &format!("SET {key} 1")), "OK");
+        }
+        world.pass(Duration::from_secs(10));
+        let listed = world.run_at(FIELD, walk);
+        assert!(keys.iter().all(|key| listed.contains(key)), "{full}: {listed}");
+    }
+}
+
+#[test]
+fn a_full_home_refuses_no_listing_to_a_ship_that_is_cut_from_the_other() {
+    let mut world = World::meshed(2);
+    let [full, sound] = world.homes("{t}k");
+    world.run_at(full, "SET {t}old 1");
+    world.cut(FIELD, &CORES.into_iter().filter(|core| *core != full).collect_vec());
+    world.pass(Duration::from_secs(30));
+    assert_eq!(world.run_at(FIELD, "KEYS {t}*"), "[{t}old]");
+    world.fill_disk(full);
+    assert_eq!(world.run_at(sound, "SET {t}k 1"), "OK");
+    for _ in 0..3 {
+        world.pass(Duration::from_secs(10));
+        let listed = world.run_at(FIELD, "KEYS {t}*");
+        assert!(listed.contains("{t}old"), "{listed}");
+    }
+}
+
+#[test]
+fn a_full_homes_own_clients_miss_nothing_once_it_has_room() {
+    let mut world = World::meshed(2);
+    let [full, sound] = world.homes("k");
+    let listener = world.connect(full);
+    world.run(listener, WATCH);
+    world.fill_disk(full);
+    assert_eq!(world.run_at(sound, "SET k 1"), "OK");
+    world.pass(Duration::from_secs(70));
+    assert_eq!(world.run_at(full, "MESH READS STRICT; KEYS *"), "OK; -BEHIND");
+    let page: serde_json::Value = serde_json::from_str(&world.run_at(full, "MESH CHANGES 0")).unwrap();
+    world[full].disk.set_fault(Fault::None);
+    world[full].replica.prepare_log().unwrap();
+    assert_eq!(world.receive(listener, 1), "[message __keyspace@0__:k set]");
+    let next = world.run_at(full, &format!("MESH CHANGES {}", page["cursor"].as_str().unwrap()));
+    assert!(next.contains(r#""keys":["k"]"#), "{next}");
+}
+
+#[test]
+fn a_subscriber_hears_a_ship_while_no_home_is_in_reach() {
+    let mut world = World::meshed(2);
+    let homes = world.homes("{own}k");
+    let depot = core_besides(homes);
+    world.link(depot, FIELD);
+    world.cut(depot, &homes);
+    world.pass(Duration::from_secs(30));
+    world.run_at(FIELD, &format!("GET {}", world.key_where(|key| world.homes(key).contains(&depot))));
+    let listener = world.connect(depot);
+    world.run(listener, "SUBSCRIBE __keyspace@0__:{own}k");
+    world.run_at(FIELD, "SET {own}k 1");
+    assert_eq!(world.run_at(depot, "GET {own}k"), "1");
+    assert_eq!(world.receive(listener, 1), "[message __keyspace@0__:{own}k set]");
 }

@@ -144,7 +144,13 @@ impl Command {
     }
 
     /// What the cell must have of each stock key before it runs these commands, in this order.
-    pub fn stock_needs<'a>(calls: impl IntoIterator<Item = (&'a Self, &'a [&'a [u8]])>) -> Vec<(&'a [u8], Need)> {
+    ///
+    /// `too_much` gives an amount of a key that the cell cannot get, if one is known. A command that would need as much will
+    /// be refused, and so needs nothing. Nor does a deletion of that key.
+    pub fn stock_needs<'a>(
+        calls: impl IntoIterator<Item = (&'a Self, &'a [&'a [u8]])>,
+        too_much: impl Fn(&[u8]) -> Option<u64>,
+    ) -> Vec<(&'a [u8], Need)> {
         // For each key: the most that has been drawn at any point, and how much is drawn now.
         let (mut drawn, mut needs) = (BTreeMap::<_, (i64, i64)>::new(), Vec::new());
         for (command, args) in calls {
@@ -152,15 +158,16 @@ impl Command {
                 ("stock.take", [_, key, text]) | ("stock.give", [_, key, _, text]) => (key, integer(text)),
                 ("stock.add", [_, key, text]) => (key, integer(text).map(|amount| -amount.max(0))),
                 _ => {
-                    needs.extend(
-                        args.iter().skip(1).filter(|_| command.is_deletion()).map(|key| (*key, Need::WholeShare)),
-                    );
+                    let deleted = args.iter().skip(1).filter(|key| command.is_deletion() && too_much(key).is_none());
+                    needs.extend(deleted.map(|key| (*key, Need::WholeShare)));
                     continue;
                 }
             };
             let (most, now) = drawn.entry(*key).or_default();
-            *now = now.saturating_add(step.unwrap_or(0));
-            *most = (*most).max(*now);
+            let next = now.saturating_add(step.unwrap_or(0));
+            if too_much(key).is_none_or(|limit| i128::from(next) < limit.into()) {
+                (*most, *now) = (next.max(*most), next);
+            }
         }
         let drawn = drawn.into_iter().filter(|(_, (most, _))| *most > 0);
         drawn.map(|(key, (most, _))| (key, Need::Amount(most.unsigned_abs()))).chain(needs).collect()
