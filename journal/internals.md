@@ -223,7 +223,7 @@ after a restore, it has itself listed as leaving and hands over again.
   for 5 s, no backlog is left, and that home has what the cell had less than 5 s ago. So nothing is uploaded again.
 - A cell that reaches none of the core cells that it knows for its ranges tries the others, two at a time, for the map.
 - Every core cell keeps a link to each voter. The map spreads over all links as diffs. A field cell passes it on only
-  under the core's seal, and to a core cell only if that may have lost its own.
+  under the core's seal, and to a core cell only if that may have lost its own, or is cut off from the voters.
 - Joining and leaving need a direct link to the homes. A neighbour relays data and the map, but cannot vouch or confirm.
 
 ### Where a core cell forwards

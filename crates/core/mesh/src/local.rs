@@ -174,10 +174,18 @@ impl Local {
         peer.tier == Tier::Core || self.notebook.seal.is_some() || self.needs_map_of(peer)
     }
 
-    /// No voter can outlive a later group's versions.
+    /// No voter can outlive a later group's versions. And a cell that is cut off from the voters must still hear what a field
+    /// cell has come to hold, or their link would not sync it.
     pub fn needs_map_of(&self, peer: &Peer) -> bool {
         let is_of_later_group = generation_of(peer.version()) > generation_of(self.notebook.version());
-        self.is_core() && (is_of_later_group || self.own_map().is_none())
+        let is_only_way = || peer.version() > self.notebook.version() && !self.reaches_most_voters();
+        self.is_core() && (is_of_later_group || self.own_map().is_none() || is_only_way())
+    }
+
+    fn reaches_most_voters(&self) -> bool {
+        let voters = self.map().map_or(&[][..], |map| map.voters());
+        let reached = voters.iter().filter(|voter| *voter == self.name() || self.peers.contains_key(*voter));
+        2 * reached.count() > voters.len()
     }
 
     /// The version that a diff for the peer would start from, if it lacks this cell's map and may take it.

@@ -206,6 +206,29 @@ fn a_field_cell_syncs_through_neighbours_that_do_not_hold_its_range() {
 }
 
 #[test]
+fn a_field_cell_that_reaches_one_of_two_split_homes_asks_a_neighbour_for_the_other() {
+    let mut world = World::new(2, 2, &convoy(&["{east}", "{west}"]));
+    cut(&mut world, &[("c0", "c1"), ("ship", "c1"), ("truck", "c0")]);
+    world.run_for(A_WHILE);
+    exchange(&mut world, &["c0", "c1", "ship"]);
+}
+
+#[test]
+fn a_home_that_is_cut_off_from_the_voters_syncs_what_a_field_cell_has_come_to_hold_since() {
+    for cut_off in [&["c4"][..], &["c0"], &["c0", "c4"]] {
+        let mut world = World::new(5, 5, &[field("ship", &["{west}"])]);
+        let others = ["c0", "c1", "c2", "c3", "c4"].into_iter().filter(|cell| !cut_off.contains(cell)).collect_vec();
+        cut(&mut world, &cut_off.iter().copied().cartesian_product(others.iter().copied()).collect_vec());
+        // The second change comes over a link that has brought a map before.
+        for tag in ["{north}", "{east}"] {
+            world.propose("c1", Change::Hold("ship".into(), tag.parse().unwrap())).unwrap();
+            world.run_for(A_WHILE);
+        }
+        exchange(&mut world, &["ship", "c1", cut_off[0]]);
+    }
+}
+
+#[test]
 fn a_neighbour_that_cannot_be_dialed_hides_no_other_way() {
     let mut fields = convoy(&["{east}", "{west}", "{north}"]);
     fields.push(CellSpec { neighbors: vec!["truck".into()], ..field("barge", &["{south}"]) });
