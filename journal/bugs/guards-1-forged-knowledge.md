@@ -30,9 +30,18 @@ merges its own fetched keys name its unsent writes. So only frames of links and 
 `trust::a_dark_cell_that_has_written_more_than_was_claimed_still_hands_it_all_over` and `a_backlog_that_was_claimed_exactly_crosses_with_its_removals` show the fix. The three tests named
 `a_retirement_brings_back_nothing_that_…` guard the honest cases.
 
-It costs a lock for each frame, and has one risk. If a clone of a dark cell runs while the original goes on running, and its writes leave only by a neighbour or a courier, no mark shows it. After a retirement
-the original then offers them again, and what was removed of them comes back. `trust::a_clones_write_that_crossed_by_a_neighbour_stays_removed_after_a_retirement` is expected to fail.
-The fix was kept, since the bug that it mends loses saved writes, and this one needs two processes under one name.
+It costs a lock for each frame.
+
+**Third fix.** The second caused a bug. If a clone of a dark cell ran while the original went on running, and its writes left only by a neighbour or a courier, no mark showed it. After a retirement
+the original offered them again, and what had been removed of them came back.
+
+Evidence of a clone must travel with the writes, and only knowledge does. So before a run packs a courier file, or links to a field cell that may pass its writes on, it adds a *stamp* wherever earlier runs
+have written: one entry, whose id is the disk's count of progress at that start, signed by the cell. A run believes a claim that comes with the stamp of a later start than its own. A thief has seen only
+earlier ones. A run's own actor would not do, since anyone can make one up, and a clone need not write.
+
+`trust::a_clones_write_that_crossed_by_a_neighbour_stays_removed_after_a_retirement` failed before, and `a_thief_cannot_pass_its_claim_off_as_a_clones` guards the second fix.
+
+It costs one more entry in those ranges for each such run. No format changed: to 0.5.0 a stamp is a write that was removed. A clone that runs 0.5.0, or whose disk is full or has failed, adds none.
 
 **Failed attempts.** All were built, run and undone.
 

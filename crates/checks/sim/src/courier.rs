@@ -25,6 +25,7 @@ impl World {
         let spans: Spans = &writer.view().served & &reader.view().served;
         let (writer, reader, source) =
             (&writer.replica, &reader.replica, cellmesh_sync::source_of(&self.cells[from].spec.name));
+        writer.stamp_earlier_writes();
         writer.settle().ok()?;
         let snapshot = writer.snapshot(&RING).ok()?;
         let known = snapshot.knowledge().over(spans.iter());

@@ -2,9 +2,10 @@
 //!
 //! A field cell may rightly pass on any cell's dots, so no replica can refuse such a claim. Only the writer can tell that
 //! it is false. A claim to a write that this run has not made always is. One to a write that never left the cell may
-//! also come from a copy of its disk, so that counts as forged only once a theft is suspected.
+//! also come from a copy of its disk, so that counts as forged only once a theft is suspected, and only if no *stamp* comes
+//! with it. That is an entry which a run adds to its knowledge before it passes on what earlier runs wrote.
 
-use cellmesh_crdt::{Actor, Dot, Knowledge, RING, Span, Vector, probe};
+use cellmesh_crdt::{Actor, Dot, Knowledge, RING, Span, Spans, Vector, probe};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Replica;
@@ -12,10 +13,19 @@ use crate::Replica;
 /// Keys that are sent one by one cut up what is known to be sent. Beyond this, all writes so far count as sent.
 const STRETCHES_MAX: usize = 1 << 13;
 
+/// How the runs of one disk know of each other.
+pub struct Stamps {
+    /// The id of this run's stamp, which no other cell can make.
+    pub own: Actor,
+    /// Whether an id is the stamp of a run that began later than this one, and so on a copy of the disk.
+    pub is_of_copy: Box<dyn Fn(Actor) -> bool + Send>,
+}
+
 /// What other cells have had of this run's writes. A snapshot of the disk would make that untrue for an earlier run.
 #[derive(Default)]
 pub(crate) struct Forgeries {
     secret: u64,
+    stamps: Option<Stamps>,
     /// What may have left the cell.
     sent: Knowledge,
     /// What they have confirmed, or will be offered again.
@@ -27,6 +37,11 @@ pub(crate) struct Forgeries {
 impl Forgeries {
     fn random_bits(&self, actor: Actor, purpose: u8) -> u64 {
         xxh3_64_with_seed(&[&actor.0.to_le_bytes()[..], &[purpose]].concat(), self.secret)
+    }
+
+    fn shows_copy(&self, claimed: &Vector) -> bool {
+        let mut ids = claimed.dots().filter(|dot| dot.sequence == 1).map(|dot| dot.actor);
+        self.stamps.as_ref().is_some_and(|stamps| ids.any(&stamps.is_of_copy))
     }
 
     fn raise_sent(&mut self, run: &[Dot], span: &Span, upto: &Vector) {
@@ -42,9 +57,23 @@ fn entries_of(run: &[Dot], vector: &Vector) -> Vector {
 }
 
 impl Replica {
-    /// Sets random bits that no other cell knows.
-    pub fn set_secret(&self, secret: u64) {
-        self.forgeries.lock().secret = secret;
+    /// Sets random bits that no other cell knows, and the stamps.
+    pub fn set_secrets(&self, secret: u64, stamps: Stamps) {
+        let mut forgeries = self.forgeries.lock();
+        (forgeries.secret, forgeries.stamps) = (secret, Some(stamps));
+    }
+
+    /// Adds this run's stamp wherever an earlier run has written, since that run may still go on elsewhere.
+    pub fn stamp_earlier_writes(&self) {
+        let stamp = self.forgeries.lock().stamps.as_ref().map(|stamps| Dot { actor: stamps.own, sequence: 1 });
+        let (Some(stamp), Ok(())) = (stamp, self.health()) else { return };
+        let run = Vec::from_iter(self.own_writes().into_iter().map(|dot| dot.actor));
+        let is_earlier = |dot: Dot| dot.actor.successor(0) == run[0].successor(0) && !run.contains(&dot.actor);
+        let mut knowledge = self.lock_knowledge();
+        let written = knowledge.iter().filter(|(_, known)| known.dots().any(is_earlier));
+        for span in Spans::from_iter(written.map(|(span, _)| span.clone())) {
+            self.raise(&mut knowledge, span, stamp);
+        }
     }
 
     /// Each actor of this run, with its last write. The newest writes may be missing, but none that is synced.
@@ -88,9 +117,10 @@ impl Replica {
         if forgeries.sent.covers(span, &own) {
             return;
         }
+        let is_doubted = !forgeries.suspects.is_empty() && !forgeries.shows_copy(claimed);
         for (piece, sent) in forgeries.sent.pieces(span) {
             for Dot { actor, .. } in own.beyond(&sent) {
-                if forgeries.suspects.contains(&actor) {
+                if is_doubted && forgeries.suspects.contains(&actor) {
                     self.retract(&mut forgeries, &piece, actor);
                 }
             }

@@ -59,6 +59,7 @@ pub use damage::{Loss, mark_all_damaged, salvage};
 pub use error::{Refusal, StorageError};
 pub use execute::{Access, Executed};
 pub use fetched::FetchedWrites;
+pub use forgeries::Stamps;
 pub use health::Event;
 pub use history::{Origin, Published, Record, Source};
 pub use hold::WriteHold;

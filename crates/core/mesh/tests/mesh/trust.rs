@@ -313,7 +313,7 @@ fn a_retirement_brings_back_nothing_that_a_snapshot_has_as_unsent() {
 }
 
 /// A clone of the dark ship hands a write over, the home removes it, a cell is retired, and the original returns.
-fn members_after_a_clone(cut: (&str, &str)) -> [Vec<String>; 2] {
+fn members_after_a_clone(cut: (&str, &str), starts: usize) -> [Vec<String>; 2] {
     let mut world = convoy();
     world.cut.insert(("ship".into(), "truck".into()));
     world.run_for(A_WHILE);
@@ -321,6 +321,10 @@ fn members_after_a_clone(cut: (&str, &str)) -> [Vec<String>; 2] {
     let (ship, disk) = (world.index("ship"), world.backup("ship"));
     let original = (world.cells[ship].process.take(), std::mem::replace(&mut world.cells[ship].disk, disk));
     world.start(ship);
+    for _ in 1..starts {
+        world.run_for(A_WHILE);
+        world.restart("ship");
+    }
     (world.dark, world.cut) = (Default::default(), [(cut.0.into(), cut.1.into())].into());
     world.run_for(A_WHILE);
     assert_eq!(content(&mut world, "c0", KEY), ["new by ship", "removed by ship"]);
@@ -338,14 +342,35 @@ fn members_after_a_clone(cut: (&str, &str)) -> [Vec<String>; 2] {
 
 #[test]
 fn a_retirement_brings_back_nothing_that_a_clone_of_a_running_cell_has_sent() {
-    assert_eq!(members_after_a_clone(("ship", "truck")), [["new by ship"]; 2]);
+    assert_eq!(members_after_a_clone(("ship", "truck"), 1), [["new by ship"]; 2]);
 }
 
-/// A known bug: see `journal/bugs/guards-1-forged-knowledge.md`.
 #[test]
-#[should_panic(expected = "the removed member is back")]
 fn a_clones_write_that_crossed_by_a_neighbour_stays_removed_after_a_retirement() {
-    assert_eq!(members_after_a_clone(("ship", "c0")), [["new by ship"]; 2], "the removed member is back");
+    for starts in [1, 3] {
+        assert_eq!(members_after_a_clone(("ship", "c0"), starts), [["new by ship"]; 2], "the removed member is back");
+    }
+}
+
+#[test]
+fn a_thief_cannot_pass_its_claim_off_as_a_clones() {
+    let mut world = convoy();
+    let span = "{east}".parse::<Stretch>().unwrap().span();
+    let known = |world: &mut World| world.cell("ship").replica.published().knowledge.most(&span);
+    let before = known(&mut world);
+    world.restart("ship");
+    world.run_for(A_WHILE);
+    let stamp = known(&mut world).beyond(&before).filter(|dot| !dot.actor.is_of(&"ship".into())).exactly_one().ok();
+    let stamp = stamp.expect("the ship has stamped its earlier run's write");
+    world.cut.insert(("ship".into(), "truck".into()));
+    world.run_for(A_WHILE);
+    put(&mut world, "ship", KEY, "claimed");
+    let last = world.cell("ship").replica.last_dot();
+    claim(&mut world, Vector::from_iter([last, stamp, Dot { actor: Actor(stamp.actor.0 + 1), ..stamp }]));
+    world.propose("c0", Change::RetireByForce("thief".into())).unwrap();
+    world.dark.clear();
+    world.run_for(A_WHILE);
+    assert_eq!(content(&mut world, "c0", KEY), ["claimed by ship", "new by ship"]);
 }
 
 /// A known bug: see `journal/bugs/guards-1-forged-knowledge.md`.
