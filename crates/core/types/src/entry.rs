@@ -265,9 +265,11 @@ impl<'a> Entry<'a> {
     fn hide_ended_texts(&mut self, unit: &[u8], part: &[u8]) {
         if self.survivors.is_some() && unit == [Kind::Document.tag()] {
             let (expiry, clock_ms) = (expiry::read(&mut self.key.under), self.key.under.clock_ms());
-            let marker = |stored| json::marker_for(stored, part, expiry.has_ended_in(stored, clock_ms));
-            if let Some((part, names)) = self.key.under.unit(unit).and_then(marker) {
-                self.key.under.put(unit, &part, 0, names);
+            let hiding = |stored| json::hiding(stored, part, expiry.has_ended_in(stored, clock_ms));
+            match self.key.under.unit(unit).and_then(hiding) {
+                Some((part, Some(names))) => self.key.under.put(unit, &part, 0, names),
+                Some((part, None)) => self.key.under.remove(unit, &part),
+                None => {}
             }
         }
     }
@@ -285,7 +287,7 @@ impl<'a> Entry<'a> {
             });
         }
         hidden.iter().for_each(|name| _ = self.remove_unit(name));
-        expiry::leaving_traces(&mut self.key.under, expiry::remove_lives);
+        expiry::remove_lives(&mut self.key.under);
         self.expiry = None;
     }
 

@@ -221,6 +221,38 @@ fn the_write_that_ends_a_deletion_in_steps_has_a_shroud_of_its_own() {
     });
 }
 
+#[test]
+fn a_large_key_that_has_shrunk_stays_expired_while_its_removal_arrives() {
+    for (left, has_expired_part) in [(0, false), (0, true), (3, false)] {
+        let mut world = World::new(1, 1, &[field("ship", &["{east}"])]);
+        let members = || (0..100).map(|member: u32| member.to_string());
+        if has_expired_part {
+            run(&mut world, "c0", [b"SADD", KEY, b"old"]);
+            run(&mut world, "c0", [b"PEXPIRE", KEY, b"0"]);
+        }
+        members().for_each(|member| run(&mut world, "c0", [b"SADD", KEY, member.as_bytes()]));
+        run(&mut world, "c0", [b"EXPIRE", KEY, b"60"]);
+        world.run_for(Duration::from_secs(5));
+        assert_eq!(deadlines(&mut world, "ship", KEY).unwrap().keys, deadlines(&mut world, "c0", KEY).unwrap().keys);
+        world.dark.insert("ship".into());
+        world.tick();
+        members().skip(left).for_each(|member| run(&mut world, "c0", [b"SREM", KEY, member.as_bytes()]));
+        world.restart("c0");
+        world.settle();
+        if left > 0 {
+            run(&mut world, "c0", [b"DEL", KEY, KEY]);
+        }
+        world.run_for(Duration::from_secs(61));
+        let (start, now) = (deadlines(&mut world, "c0", KEY).expect("it left nothing"), world.clock("ship"));
+        let replica = &world.cell("ship").replica;
+        replica.accept(&start, Source(0), now).unwrap();
+        let args = [b"SCARD", KEY];
+        let count =
+            replica.execute(&[KEY], Access::Read, now, |keys, _| Command::find(args[0]).unwrap().run(&args, keys));
+        assert_eq!(count.unwrap().value, 0.into());
+    }
+}
+
 /// See `journal/bugs/ucore-2-a-deadline-takes-members-still-to-come.md`.
 #[test]
 #[should_panic(expected = "NoRoom")]

@@ -2,6 +2,9 @@
 //!
 //! An *open* claim ends at its version's dot, and its actor extends it with each write. A *closed* one has its last dot
 //! in its name.
+//!
+//! A *fallback* is a closed claim by which a new life leaves the writes that are still to come their old end. Nobody asked for
+//! that time again, so it gives way to any life or lapse of a cell that had those writes.
 
 use cellmesh_crdt::{Actor, Blob, Dot, Key, Version};
 
@@ -12,6 +15,9 @@ use crate::payload;
 
 /// Ends the payload for a dated key. Releases up to 0.3 stored a time there, or nothing.
 const DATED: u64 = 1;
+
+/// The slots in closed claims' names count from 0, and those of fallbacks from here.
+const FIRST_FALLBACK_SLOT: u32 = 1 << 20;
 
 pub(super) struct Claim {
     pub record: Record,
@@ -29,11 +35,13 @@ pub(super) struct Terms {
     pub named: Dots,
     pub roots: Dots,
     pub is_dated: bool,
+    pub is_fallback: bool,
 }
 
 impl Terms {
     pub fn of(record: &Record, end_ms: u64) -> Self {
-        Self { end_ms, named: record.named.clone(), roots: record.roots.clone(), is_dated: record.is_dated }
+        let Record { is_dated, is_fallback, .. } = *record;
+        Self { end_ms, named: record.named.clone(), roots: record.roots.clone(), is_dated, is_fallback }
     }
 
     /// The payload of a claim from this write on, or else from the present one.
@@ -45,7 +53,8 @@ impl Terms {
 
     /// Adds a closed claim.
     pub fn put_closed(&self, key: &mut dyn Key, (first_sequence, last): Stretch) {
-        let mut names = (0_u32..).map(|slot| payload::encode(&(last.actor, slot, last.sequence)));
+        let first_slot = if self.is_fallback { FIRST_FALLBACK_SLOT } else { 0 };
+        let mut names = (first_slot..).map(|slot| payload::encode(&(last.actor, slot, last.sequence)));
         if let Some(name) = names.find(|name| key.unit(EXPIRY_UNIT).is_none_or(|unit| unit.find(name).is_err())) {
             key.put(EXPIRY_UNIT, &name, 0, self.encode(Some(first_sequence)));
         }
@@ -57,9 +66,8 @@ impl Claim {
         let ((at_ms, first_sequence, named, roots), rest): ((Option<u64>, u64, Dots, Dots), _) =
             postcard::take_from_bytes(&version.payload).ok()?;
         let first_sequence = if first_sequence == OWN_SEQUENCE { version.dot.sequence } else { first_sequence };
-        let closed_at =
-            postcard::from_bytes(part).ok().map(|(actor, _slot, sequence): (_, u32, _)| Dot { actor, sequence });
-        let last = closed_at.unwrap_or(version.dot);
+        let closed: Option<(Actor, u32, u64)> = postcard::from_bytes(part).ok();
+        let last = closed.map_or(version.dot, |(actor, _, sequence)| Dot { actor, sequence });
         let form = postcard::from_bytes::<u64>(rest).ok();
         let record = Record {
             part: part.clone(),
@@ -70,12 +78,13 @@ impl Claim {
             is_dated: form == Some(DATED),
             named,
             roots,
+            is_fallback: closed.is_some_and(|(_, slot, _)| slot >= FIRST_FALLBACK_SLOT),
         };
         Some(Self {
             record,
             first_sequence,
             last,
-            is_open: closed_at.is_none(),
+            is_open: closed.is_none(),
             began_ms: form.filter(|form| *form > DATED),
         })
     }

@@ -68,6 +68,7 @@ impl Lapse {
             is_dated: !rest.is_empty(),
             named: Dots::new(),
             roots: Dots::new(),
+            is_fallback: false,
         };
         let earlier = postcard::from_bytes(tail).unwrap_or_default();
         Some(Self { record, ended_ms: past.ended_ms, earlier_ended_ms, earlier, is_of_0_3: rest.is_empty() })

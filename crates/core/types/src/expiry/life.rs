@@ -103,6 +103,7 @@ impl Life {
             is_dated: form == DATED,
             named: smallvec![dot],
             roots,
+            is_fallback: false,
         };
         let latest_ms = latest_ms.max(at_ms.unwrap_or_default());
         Some(Self { record, seen, latest_ms, origin, past, began_ms: version.time_ms, cut_at_ms, is_of_0_3 })

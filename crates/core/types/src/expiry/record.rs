@@ -27,6 +27,8 @@ pub(super) struct Record {
     pub named: Dots,
     /// A life and all that replace it, one after another, are a *line*. These are the first lives of their lines.
     pub roots: Dots,
+    /// Whether it gives its time only to the writes that no life or lapse has. See [`super::claim`].
+    pub is_fallback: bool,
 }
 
 impl Record {

@@ -10,13 +10,14 @@ use super::lapse::{EARLIER_PAST, LAPSES, Lapse, Past};
 use super::life::{DEADLINES, NewLife};
 use super::record::{NEVER, distinct};
 use super::retired::{Retired, holds_notes};
+use super::searches::untied;
 use super::shroud::SHROUDS;
 use super::stretches::{Stretches, only};
 use super::traces::{leaving_traces, remove_parts};
 use super::{EXPIRY_UNIT, Expiry, LONG_AGO_MS, Survivors, expire_unit, has_passed, read, shown};
 use crate::index::{self, Writers};
-use crate::kind::{Kind, for_each_unit, scan_step};
-use crate::number::{self, Item, Role, Ties};
+use crate::kind::{for_each_unit, scan_step};
+use crate::number::{self, Item, Role};
 use crate::screened::Screened;
 
 /// What a `SET … EX` must know of a key that exists, before it replaces it.
@@ -88,7 +89,8 @@ pub(crate) fn set_deadline(
             Retired::replace_recent(key, other_notes);
         }
         for (end_ms, writes) in outlasting {
-            writes.iter().for_each(|it| Terms { end_ms, is_dated: true, ..Terms::default() }.put_closed(key, it));
+            let terms = Terms { end_ms, is_dated: true, is_fallback: true, ..Terms::default() };
+            writes.iter().for_each(|stretch| terms.put_closed(key, stretch));
         }
         key.put(EXPIRY_UNIT, DEADLINES, began_ms, life.encode());
     });
@@ -102,21 +104,21 @@ fn partly_seen(key: &mut dyn Key, highest: &Vector) -> Stretches {
 
 /// Ties what has come of these writes, and has not ended, to the present one.
 fn tie_what_has_come(key: &mut dyn Key, survivors: &mut Option<Box<Survivors>>, replaced: &Expiry, writes: &Stretches) {
-    let (clock_ms, mut next) = (key.clock_ms(), (!writes.is_empty()).then(|| Blob::new(EXPIRY_UNIT)));
+    let writes = writes.without(&replaced.ended(key.clock_ms()));
+    if writes.is_empty() || index::of(key).searches.are_tied(&writes) {
+        return;
+    }
+    let mut next = Some(Blob::new(EXPIRY_UNIT));
     while let Some(from) = next {
         let mut come = BTreeSet::new();
-        next = scan_step(key, &from, |unit| {
-            let (ties, may_end) = (Ties::read(unit), Kind::of(unit).is_some_and(|kind| kind != Kind::Stock));
-            let is_due =
-                |dot: &Dot| may_end && writes.has(ties.fate(*dot)) && !replaced.has_ended(ties.fate(*dot), clock_ms);
-            come.extend(number::tieable(unit).filter(is_due).map(|dot| (unit.name.clone(), dot)));
-        });
+        next = scan_step(key, &from, |unit| come.extend(untied(unit, &writes).map(|dot| (unit.name.clone(), dot))));
         for (unit_name, dot) in come {
             probe!("a member of an arriving key is tied to a life");
             number::tie(key, &unit_name, dot);
             survivors.iter_mut().for_each(|left| left.note_change(&unit_name));
         }
     }
+    index::of(key).searches.note_tied(writes);
 }
 
 /// Swaps a life that the present transaction has set in the past for a lapse, which spares the transaction's later writes.

@@ -7,7 +7,6 @@ use std::ops::ControlFlow;
 
 use cellmesh_crdt::{Dot, Key, Unit, probe};
 
-use super::record::NEVER;
 use super::stretches::{Stretches, up_to};
 use super::{EXPIRY_UNIT, Expiry, has_passed, read};
 use crate::kind::{is_member, scan_prefix};
@@ -57,8 +56,7 @@ pub(crate) fn shrouding_all(key: &mut dyn Key, delete: impl FnOnce(&mut dyn Key)
         return delete(key);
     }
     let expiry = read(key);
-    let timed = expiry.ends.iter().filter(|(end_ms, _)| *end_ms != NEVER).flat_map(|(_, writes)| writes.iter());
-    shrouding(key, &expiry, &timed.collect(), delete);
+    shrouding(key, &expiry, &expiry.timed(), delete);
 }
 
 /// Deletes these writes by `delete`, and shrouds them if the key may merge in pieces.
@@ -76,20 +74,22 @@ pub(super) fn shrouding(key: &mut dyn Key, expiry: &Expiry, writes: &Stretches, 
     }
 }
 
+/// A key that has shrunk merges in pieces too, at a cell that still has its members.
 fn may_be_cut(key: &mut dyn Key) -> bool {
     let (mut count, mut bytes) = (0, 0);
-    index::tags(key).has_collection()
-        && scan_prefix(key, b"", |unit| {
-            if !is_member(unit) {
-                return ControlFlow::Continue(());
-            }
-            (count, bytes) = (count + 1, bytes + unit.content_bytes());
-            if count > UNCUT_UNITS_MAX || bytes > UNCUT_BYTES_MAX {
-                ControlFlow::Break(())
-            } else {
-                ControlFlow::Continue(())
-            }
-        })
+    key.has_been_large()
+        || index::tags(key).has_collection()
+            && scan_prefix(key, b"", |unit| {
+                if !is_member(unit) {
+                    return ControlFlow::Continue(());
+                }
+                (count, bytes) = (count + 1, bytes + unit.content_bytes());
+                if count > UNCUT_UNITS_MAX || bytes > UNCUT_BYTES_MAX {
+                    ControlFlow::Break(())
+                } else {
+                    ControlFlow::Continue(())
+                }
+            })
 }
 
 /// Removes the shrouds once every replica has the whole key.

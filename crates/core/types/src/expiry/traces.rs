@@ -8,7 +8,7 @@ use super::lapse::LAPSES;
 use super::life::Life;
 use super::record::{NEVER, Record};
 use super::retired::{Retired, holds_notes};
-use super::shroud::SHROUDS;
+use super::shroud::{SHROUDS, shrouding};
 use super::stretches::Stretches;
 use super::{EXPIRY_UNIT, Expiry, has_passed, read};
 
@@ -63,11 +63,12 @@ pub(crate) fn remove_deadlines(key: &mut dyn Key) {
     remove_parts(key, |part| !holds_notes(part) && *part.name != *SHROUDS);
 }
 
-/// Removes the lives and claims, but for those that hide what has ended.
+/// Removes the lives and claims of a key that shows nothing any more, but for those that hide what has ended.
 pub(crate) fn remove_lives(key: &mut dyn Key) {
     let (expiry, clock_ms) = (read(key), key.clock_ms());
     let running = expiry.records().filter(|it| *it.part != *LAPSES && !expiry.has_ended_some(it, clock_ms));
-    remove_records(key, running);
+    let removed = expiry.timed().without(&expiry.ended(clock_ms));
+    shrouding(key, &expiry, &removed, |key| leaving_traces(key, |key| remove_records(key, running)));
 }
 
 /// Claims the writes that records or notes, which have now been removed, had tied to one of the chosen times.

@@ -131,5 +131,6 @@ fn terms_under(expiry: &Expiry, end_ms: u64, clock_ms: u64) -> Terms {
         named: distinct(records.iter().flat_map(|record| &record.named)),
         roots: distinct(records.iter().flat_map(|record| &record.roots)),
         is_dated: records.iter().all(|record| record.is_dated),
+        is_fallback: false,
     }
 }

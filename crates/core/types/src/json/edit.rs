@@ -220,7 +220,9 @@ impl Edits {
         self.planned.dedup_by(|(inner, _), (outer, edit)| edit.replaces() && inner.starts_with(outer));
 
         // All is read before the first write, so that the key can make its changes in one pass.
-        let replacing = self.planned.iter().filter(|(_, edit)| edit.replaces());
+        // What only adds hides no expired text. It leaves the edits of that text's arrays, or they would return unedited.
+        let has_expired = entry.has_expired_data();
+        let replacing = self.planned.iter().filter(|(_, edit)| edit.replaces() && !(has_expired && edit.only_adds()));
         clear(entry, replacing.map(|(place, edit)| (&place[..], edit.spared())));
         let increments = self.planned.iter().filter_map(|(place, edit)| Some((&place[..], edit.amount()?)));
         if increments.clone().next().is_some() {
@@ -257,6 +259,11 @@ impl Edit {
         matches!(self, Self::Assign { .. } | Self::Build(_) | Self::Remove { .. })
     }
 
+    /// Whether it builds an object where nothing shows.
+    fn only_adds(&self) -> bool {
+        matches!(self, Self::Build(pieces) if pieces[0].text.is_none())
+    }
+
     fn amount(&self) -> Option<&Amount> {
         if let Self::Increment(amount) = self { Some(amount) } else { None }
     }
@@ -265,7 +272,7 @@ impl Edit {
     fn spared(&self) -> &'static [Role] {
         match self {
             Self::Remove { .. } => &[],
-            Self::Build(pieces) if pieces[0].text.is_none() => &[Role::Absent],
+            _ if self.only_adds() => &[Role::Absent],
             _ => SPARED_BY_ASSIGNMENT,
         }
     }

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use cellmesh_crdt::{Blob, Dot, NAME_BYTES, Unit};
 use itertools::Itertools;
 
-use super::place::{Place, place_of};
+use super::place::{Place, Step, place_of};
 use super::stored::{Role, Value, step_towards};
 use crate::number;
 
@@ -41,19 +41,29 @@ impl LiveTexts {
     }
 }
 
-/// The name and payload of a marker that hides a member in the ended texts above it, if this part assigns or removes
-/// that member. Such a write may overwrite ended edits, and may be removed before the texts come back.
-pub(crate) fn marker_for(unit: &Unit, part: &[u8], has_ended: impl Fn(Dot) -> bool) -> Option<(Place, Blob)> {
+/// The change that hides a value in the ended texts above it, if this part assigns or removes that value: a part's name, and
+/// a marker's payload or none to remove it. Such a write may overwrite ended edits, and may be removed before the texts come back.
+pub(crate) fn hiding(unit: &Unit, part: &[u8], has_ended: impl Fn(Dot) -> bool) -> Option<(Place, Option<Blob>)> {
     let places = Vec::from_iter(places_along(part));
     let [.., parent, place] = places[..] else { return None };
-    let (marker, is_member) = (Role::Absent.at(place), step_towards(place, parent.len())?.0.key().is_some());
-    (is_member && (*part == *marker || *part == *Role::Assigned.at(place))).then_some(())?;
+    let (marker, step) = (Role::Absent.at(place), step_towards(place, parent.len())?.0);
+    (*part == *marker || *part == *Role::Assigned.at(place)).then_some(())?;
     let texts = places[..places.len() - 1].iter().copied().flat_map(value_names).flat_map(|name| unit.versions(&name));
-    let mut ended = texts.filter(|text| has_ended(text.dot)).filter_map(Value::decode).map(|text| text.name).peekable();
+    let mut ended =
+        texts.clone().filter(|text| has_ended(text.dot)).filter_map(Value::decode).map(|text| text.name).peekable();
     ended.peek()?;
-    let marked = unit.versions(&marker).iter().flat_map(|old| old.payload.as_chunks::<NAME_BYTES>().0).copied();
-    let names = Vec::from_iter(marked.chain(ended).unique().flatten());
-    Some((marker, names.into()))
+    // No assignment shows in a hidden element, so its array must be out of sight.
+    let is_out_of_sight = || texts.chain(unit.versions(&Role::Added.at(place))).all(|text| has_ended(text.dot));
+    let names = match step {
+        Step::Field(_) => {
+            let marked = unit.versions(&marker).iter().flat_map(|old| old.payload.as_chunks::<NAME_BYTES>().0);
+            Vec::from_iter(marked.copied().chain(ended).unique().flatten())
+        }
+        _ if !is_out_of_sight() => return None,
+        Step::Original { origin, .. } => ended.find(|name| *name == origin)?.to_vec(),
+        Step::Added { .. } => return Some((Role::Added.at(place), None)),
+    };
+    Some((marker, Some(names.into())))
 }
 
 /// The places that a name leads through, from the root on.

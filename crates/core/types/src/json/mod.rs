@@ -29,7 +29,7 @@ use cellmesh_crdt::{Blob, Closing, Part, Unit};
 
 pub(crate) use self::conflicts::conflicts;
 pub(crate) use self::counts::Counts;
-pub(crate) use self::live_texts::{LiveTexts, marker_for};
+pub(crate) use self::live_texts::{LiveTexts, hiding};
 use self::stored::Document;
 use crate::Kind;
 use crate::arguments::{self, Args};

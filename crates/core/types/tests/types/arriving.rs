@@ -2,6 +2,7 @@
 
 use cellmesh_types::testing::{Cell, merge_all};
 use cellmesh_types::{delete_expired, pledge_some};
+use itertools::iproduct;
 
 use crate::script::play;
 
@@ -115,15 +116,50 @@ fn members_that_had_yet_to_arrive_under_a_deadline_get_the_longer_one() {
     }
 }
 
-/// A known bug: see `journal/bugs/ulast-2-an-old-deadline-comes-back.md`.
 #[test]
-#[should_panic(expected = "the old deadline came back")]
 fn a_deadline_that_two_cells_have_shortened_stays_short() {
-    let mut cells = play(&(fill("HSET") + "; a: EXPIRE k 1000"));
-    let [a, b, _] = &mut cells;
-    b.hear_start(a, b"110");
-    assert_eq!([a.run("EXPIRE k 4"), b.run("EXPIRE k 4")], ["1"; 2]);
-    b.hear(a);
-    b.clock_ms += 5_000;
-    assert_eq!(b.run("HLEN k"), "0", "the old deadline came back");
+    let at_whole: [&[&str]; 4] = [
+        &["EXPIRE k 4"],
+        &["EXPIRE k 2", "EXPIRE k 1"],
+        &["EXPIRE k 0"],
+        &["EXPIRE k 0", "HSET k new 1", "EXPIRE k 50"],
+    ];
+    let at_part: [&[&str]; 3] = [&["EXPIRE k 4"], &["EXPIRE k 9", "EXPIRE k 4"], &["EXPIRE k 4", "DEL k"]];
+    for (add, setter, first, second) in iproduct!(["HSET", "HINCRBY"], ["a", "c"], at_whole, at_part) {
+        let mut cells = play(&format!("{}; c hears a; {setter}: EXPIRE k 1000; a hears c", fill(add)));
+        let [a, b, _] = &mut cells;
+        b.hear_start(a, b"110");
+        second.iter().for_each(|line| assert_eq!(b.run(line), "1"));
+        cells.iter_mut().for_each(|cell| cell.clock_ms += 5_000);
+        let [a, b, _] = &mut cells;
+        first.iter().for_each(|line| assert_eq!(a.run(line), "1"));
+        b.hear(a);
+        merge_all(&mut cells);
+        for cell in &mut cells {
+            cell.clock_ms += 5_000;
+            assert_eq!(cell.run("HGET k 150"), "nil", "{add} {setter} {first:?} {second:?}");
+            keep(cell);
+            assert_eq!(cell.run("HGET k 150"), "nil", "{add} {setter} {first:?} {second:?}");
+        }
+    }
+}
+
+#[test]
+fn members_that_had_yet_to_arrive_get_the_longer_of_two_new_deadlines() {
+    for (whole, part, counts) in [
+        ("EXPIRE k 2", "EXPIRE k 8", ["100", "0"]),
+        ("EXPIRE k 8", "EXPIRE k 2", ["100", "0"]),
+        ("EXPIRE k 2000", "EXPIRE k 2", ["100", "100"]),
+        ("PERSIST k", "EXPIRE k 2", ["100", "100"]),
+    ] {
+        let mut cells = play(&(fill("HSET") + "; a: EXPIRE k 1000"));
+        let [a, b, _] = &mut cells;
+        b.hear_start(a, b"110");
+        assert_eq!([a.run(whole), b.run(part)], ["1"; 2]);
+        b.hear(a);
+        for count in counts {
+            b.clock_ms += 5_000;
+            assert_eq!(b.run("HLEN k"), count, "{whole}, {part}");
+        }
+    }
 }

@@ -516,13 +516,35 @@ fn known_bug_an_expired_edit_shows_on_a_concurrent_text() {
     );
 }
 
-/// See `journal/bugs/values-11-a-replaced-element-returns.md`.
 #[test]
-#[should_panic(expected = "the replaced element is back")]
-fn known_bug_a_longer_life_brings_back_an_element_whose_edit_was_overwritten() {
-    let [mut a, ..] = play(
-        r#"a: JSON.SET k $ {"c":[1,2]}; merge; a: EXPIRE k 2; b: JSON.SET k $.c[0] 4; a hears b; wait 3;
-           a: JSON.MERGE k $ {"c":{"c":8}}; b: EXPIRE k 50; merge"#,
-    );
-    assert!(!a.run("JSON.GET k").contains('1'), "the replaced element is back");
+fn deleting_an_expired_document_brings_back_no_element_that_an_edit_had_replaced() {
+    for (edit, array) in
+        [("JSON.SET k $.c[0] 4", "[2,3]"), ("JSON.DEL k $.c[0]", "[2,3]"), ("JSON.SET k $.c[2] 4", "[1,2]")]
+    {
+        play(&format!(
+            r#"a: JSON.SET k $ {{"c":[1,2]}}; a: JSON.ARRAPPEND k $.c 3; merge; a: EXPIRE k 2; b: {edit}; b: JSON.SET k $.x 9;
+               a hears b; wait 3; a: JSON.DEL k $.x = 1; a: EXISTS k = 0; b: EXPIRE k 50; all: JSON.GET k .c = {array}"#
+        ));
+    }
+}
+
+#[test]
+fn a_merge_into_an_expired_document_leaves_the_edits_of_its_arrays_to_a_longer_life() {
+    for (edit, array) in [
+        ("JSON.SET k $.c[0] 4", "[4,2]"),
+        ("JSON.DEL k $.c[0]", "[2]"),
+        ("JSON.NUMINCRBY k $.c[1] 5", "[1,7]"),
+        ("JSON.ARRAPPEND k $.c 3", "[1,2,3]"),
+    ] {
+        for (merge, alone) in [
+            (r#"a: JSON.MERGE k $ {"c":{"c":8}}"#, r#"{"c":{"c":8}}"#),
+            (r#"a: JSON.MERGE k $ {"x":{}}"#, r#"{"x":{}}"#),
+            (r#"a: JSON.MERGE k $ {}; a: JSON.MERGE k $.c {"c":8}"#, r#"{"c":{"c":8}}"#),
+        ] {
+            play(&format!(
+                r#"a: JSON.SET k $ {{"c":[1,2]}}; merge; a: EXPIRE k 2; b: {edit}; a hears b; wait 3;
+                   {merge}; a: JSON.GET k = {alone}; b: EXPIRE k 50; all: JSON.GET k .c = {array}"#
+            ));
+        }
+    }
 }
