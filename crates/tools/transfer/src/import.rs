@@ -2,15 +2,17 @@
 
 use std::fmt;
 use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
-use encoding_rs::Encoding;
+use anyhow::{Context, Result, bail, ensure};
+use encoding_rs::{Encoding, UTF_8};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 use crate::batch::Batch;
 use crate::connection::Connection;
+use crate::records::Cell;
 use crate::repeats::Repeats;
 use crate::table::{Numbers, TableOptions};
 use crate::write::{Life, Write};
@@ -69,10 +71,12 @@ impl fmt::Display for Imported {
 /// Writes a file's rows.
 pub fn import(options: &ImportOptions, connection: &mut dyn Connection) -> Result<Imported> {
     let name = options.file.display();
-    let replaced = options.check().with_context(|| format!("nothing of {name} was imported"))?;
-    let mut batch = Batch::default();
+    let repeats = options.check().with_context(|| format!("nothing of {name} was imported"))?;
+    let (mut batch, replaced) = (Batch::default(), repeats.count);
     let written = options.read("importing", |line, write| {
-        batch.add(line, write);
+        if !repeats.is_own_replaced(line, &write.request) {
+            batch.add(line, write);
+        }
         if batch.is_full() { batch.send(connection) } else { Ok(()) }
     });
     let written = written.and_then(|row_count| {
@@ -84,15 +88,14 @@ pub fn import(options: &ImportOptions, connection: &mut dyn Connection) -> Resul
 }
 
 impl ImportOptions {
-    /// Returns how many rows a later one will replace.
-    fn check(&self) -> Result<u64> {
+    fn check(&self) -> Result<Repeats> {
         self.table.check()?;
         let add = if self.table.key_column.is_some() { Repeats::add_own } else { Repeats::add_exported };
         let mut repeats = Repeats::new(self.keep_last);
         self.read("checking", |line, write| {
             write.check().and_then(|()| add(&mut repeats, line, &write.request)).with_context(|| format!("line {line}"))
         })?;
-        Ok(repeats.count)
+        Ok(repeats)
     }
 
     /// Gives `take` each row's line and write, and returns the number of rows.
@@ -101,10 +104,16 @@ impl ImportOptions {
         let file = File::open(&self.file)?;
         let metadata = file.metadata()?;
         ensure!(metadata.is_file(), "it is not a regular file, and an import reads its file twice");
+        // In UTF-16 a line's end has two bytes.
+        let mut ending = [0; 2];
+        file.read_at(&mut ending, metadata.len().saturating_sub(2))?;
+        let ends_within_a_line = !ending.iter().any(|byte| b"\r\n".contains(byte));
+        // The decoder puts a mark in the place of bytes that it cannot read. UTF-8 is passed on as it is, and checked later.
+        let encoding = self.encoding.filter(|encoding| *encoding != UTF_8);
         let style = ProgressStyle::with_template("{msg} {wide_bar} {bytes}/{total_bytes}, {eta} left")?;
         let progress = ProgressBar::new(metadata.len()).with_style(style).with_message(step);
         let text = DecodeReaderBytesBuilder::new()
-            .encoding(self.encoding)
+            .encoding(encoding)
             .bom_override(true)
             .utf8_passthru(true)
             .strip_bom(true)
@@ -113,9 +122,15 @@ impl ImportOptions {
         let key_column = self.table.key_column.as_ref();
         let own_columns = key_column.into_iter().chain(&self.table.numbers).map(String::as_str);
         let columns: Vec<_> = if key_column.is_some() { own_columns.collect() } else { row::REQUIRED_COLUMNS.into() };
-        let mut row_count = 0;
+        let (mut row_count, mut short_line) = (0, None);
         records::read(text, format, &columns, |record| {
             row_count += 1;
+            // An export quotes its last cell too.
+            short_line = (record.is_short || ending == *b"\",").then_some(record.line);
+            let is_marked = |cell: &Cell| cell.text().is_ok_and(|text| text.contains(char::REPLACEMENT_CHARACTER));
+            if let Some(encoding) = encoding.filter(|_| record.cells.values().any(is_marked)) {
+                bail!("line {}: the text is not {}", record.line, encoding.name());
+            }
             let write = match key_column {
                 Some(column) => (self.table.request(&record, column, &self.prefix, self.numbers))
                     .map(|request| Write { request, life: Life::Settled }),
@@ -123,6 +138,9 @@ impl ImportOptions {
             };
             take(record.line, write.with_context(|| format!("line {}", record.line))?)
         })?;
+        if let Some(line) = short_line.filter(|_| ends_within_a_line && key_column.is_none()) {
+            bail!("line {line}: the file ends in the middle of this row; if it was not cut short, end the line");
+        }
         Ok(row_count)
     }
 }

@@ -14,6 +14,9 @@ const DELIMITERS: [u8; 4] = *b",;\t|";
 /// How far into a file the header may be, below a title and notes.
 const PREAMBLE_BYTES_MAX: u64 = 64 << 10;
 
+/// Files that were joined have one where each of them began.
+const BYTE_ORDER_MARK: char = '\u{feff}';
+
 const NOT_UTF8: &str = "the text is not UTF-8; save it as UTF-8, or give --encoding, such as --encoding windows-1252";
 
 /// One cell's contents.
@@ -41,6 +44,8 @@ pub(crate) struct Record {
     pub(crate) cells: IndexMap<String, Cell>,
     /// Semicolons and tabs are how spreadsheets save where a point may group thousands.
     pub(crate) is_point_ambiguous: bool,
+    /// Whether it ends before the header's last column.
+    pub(crate) is_short: bool,
 }
 
 impl Record {
@@ -80,14 +85,15 @@ pub(crate) fn read(
 fn read_json_lines(text: impl Read, mut take: impl FnMut(Record) -> Result<()>) -> Result<()> {
     for (line, bytes) in (1..).zip(BufReader::new(text).split(b'\n')) {
         let text = String::from_utf8(bytes?).map_err(|_| anyhow!("line {line}: {NOT_UTF8}"))?;
+        let text = text.trim_start_matches(BYTE_ORDER_MARK);
         if text.trim().is_empty() {
             continue;
         }
-        let cells: IndexMap<String, Box<RawValue>> = serde_json::from_str(&text).with_context(|| {
+        let cells: IndexMap<String, Box<RawValue>> = serde_json::from_str(text).with_context(|| {
             format!("line {line}: each line must hold one whole JSON object, and this one does not")
         })?;
         let cells = cells.into_iter().map(|(name, json)| (name, Cell::Json(json))).collect();
-        take(Record { line, cells, is_point_ambiguous: false })?;
+        take(Record { line, cells, is_point_ambiguous: false, is_short: false })?;
     }
     Ok(())
 }
@@ -111,7 +117,9 @@ fn read_csv(mut text: impl Read, columns: &[&str], mut take: impl FnMut(Record) 
             return Ok(());
         }
         ensure!(!row.as_slice().ends_with(END_MARK), "line {line}: a quote is opened and never closed");
-        if row.iter().all(|cell| cell.trim().is_empty()) || row.iter().map(str::trim).eq(&header) {
+        let names =
+            row.iter().map(|cell| cell.strip_prefix(BYTE_ORDER_MARK).map_or(cell, |it| it.trim_matches('"')).trim());
+        if names.clone().all(str::is_empty) || names.eq(&header) {
             continue;
         }
         ensure!(row.len() > 1 || header.len() == 1, "line {line}: {:?} is not a row of the table", row.as_slice());
@@ -122,7 +130,7 @@ fn read_csv(mut text: impl Read, columns: &[&str], mut take: impl FnMut(Record) 
                 name.with_context(|| format!("line {line}: {cell:?} is in column {}, which has no name", index + 1))?;
             cells.insert(name.clone(), Cell::Text(cell.to_owned()));
         }
-        take(Record { line, cells, is_point_ambiguous: delimiter != b',' })?;
+        take(Record { line, cells, is_point_ambiguous: delimiter != b',', is_short: row.len() < header.len() })?;
     }
     bail!("a quote in the header is opened and never closed")
 }
@@ -140,15 +148,18 @@ fn rows(text: impl Read, delimiter: u8) -> impl Iterator<Item = Result<(u64, csv
     })
 }
 
-/// The delimiter that gives the earliest header, and that row's index.
+/// The delimiter that gives the earliest header, and that row's index. A row with one name may be a title, so it comes last.
 fn find_header(preamble: &[u8], columns: &[&str]) -> Result<(u8, usize)> {
-    let is_header = |row: csv::ByteRecord| {
+    let is_header = |row: &csv::ByteRecord| {
         columns.iter().all(|column| row.iter().any(|name| is_named(&String::from_utf8_lossy(name), column)))
     };
-    let header_index =
-        |delimiter| reader(preamble, delimiter).into_byte_records().position(|row| row.is_ok_and(is_header));
-    let found = DELIMITERS.into_iter().filter_map(|delimiter| Some((delimiter, header_index(delimiter)?)));
-    found.min_by_key(|(_, index)| *index).with_context(|| match preamble {
+    let has_one_name = |row: csv::ByteRecord| row.iter().filter(|name| !name.trim_ascii().is_empty()).count() == 1;
+    let found = DELIMITERS.into_iter().flat_map(|delimiter| {
+        let rows = reader(preamble, delimiter).into_byte_records().enumerate();
+        rows.filter_map(move |(index, row)| Some((has_one_name(row.ok().filter(is_header)?), index, delimiter)))
+    });
+    let best = found.min_by_key(|(has_one_name, index, _)| (*has_one_name, *index));
+    best.map(|(_, index, delimiter)| (delimiter, index)).with_context(|| match preamble {
         [] => "the file is empty".to_owned(),
         _ if preamble.contains(&0) => {
             "the file is not UTF-8 text; save it as CSV in UTF-8, or give --encoding".to_owned()

@@ -32,6 +32,11 @@ impl Repeats {
         earlier.map_or(Ok(()), |(earlier, _)| self.note(earlier, write, "key"))
     }
 
+    /// Whether a later row of the user's own table has the key of this one.
+    pub fn is_own_replaced(&self, line: u64, write: &Request) -> bool {
+        self.items.get(&digest(&write[1])).is_some_and(|(last, _)| *last != line)
+    }
+
     /// Takes a row in the form of an export.
     pub fn add_exported(&mut self, line: u64, write: &Request) -> Result<()> {
         let (key, kind, content) = (&write[1], digest(&write[0]) as u64, digest(write) as u64);

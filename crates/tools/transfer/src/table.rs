@@ -51,12 +51,14 @@ impl TableOptions {
         let name = record.text(column)?.filter(|name| !name.is_empty());
         let name = name.with_context(|| format!("it has nothing in the column {column:?}, so it has no key"))?;
         let key = format!("{key_prefix}{name}");
+        let needs_guard = spreadsheet::is_total_label(&name) || spreadsheet::is_rounded_number(&name);
         let mut cells = IndexMap::new();
         for (name, cell) in &record.cells {
             let json = match cell {
                 _ if self.numbers.iter().any(|column| is_named(name, column)) && record.get(name).is_some() => {
                     RawValue::from_string(numbers.read_cell(cell, &cell.text()?, record)?)?
                 }
+                Cell::Text(text) if needs_guard && is_named(name, column) => to_raw_value(spreadsheet::unguard(text))?,
                 Cell::Text(text) => to_raw_value(text)?,
                 Cell::Json(json) => json.clone(),
             };
@@ -152,7 +154,7 @@ mod tests {
 
     #[test]
     fn a_number_is_read_only_if_it_has_one_reading() {
-        let record = Record { line: 1, cells: IndexMap::new(), is_point_ambiguous: true };
+        let record = Record { line: 1, cells: IndexMap::new(), is_point_ambiguous: true, is_short: false };
         let read = |decimal_mark, cell| Numbers { decimal_mark }.read(cell, &record).ok();
         for (mark, cell, expected) in [
             (None, " -12.5 ", Some("-12.5")),
