@@ -10,6 +10,8 @@
 | A title that equals the key column was taken for the header. | The first row with that name won. | A row with several names goes before one with a single name. |
 | `'Total` kept its apostrophe in the value. | Only the key was unguarded. | So is its cell, where the import asks for the apostrophe. |
 
+The tester's script also wants `'007` unguarded in another column. That stays as written, since the manual says that such cells are never altered.
+
 **Test.** `transfer::an_untidy_table_reads_like_a_clean_one_or_is_refused`.
 
 **Cost.** None.
