@@ -67,17 +67,19 @@ impl Session {
         }
     }
 
-    /// Notes a write that changed nothing here. It may be the second try of one that ran elsewhere and lost its answer, and
-    /// `WAIT` must then follow that.
+    /// Notes a write that changed nothing here. It may be the second try of one that lost its answer, and `WAIT` must then
+    /// follow that. The first ran elsewhere, or here for another cell.
     #[inline]
     pub(super) fn note_unchanged(&self, positions: &[Position]) -> Lsn {
         let (executor, mut lsn) = (&self.service.executor, Lsn::default());
         for &position in positions {
-            for writer in self.service.forwarder.suspects_at(position) {
-                let (span, stretch) =
-                    (Border::around(position..=position), self.table.stretch(self.table.index_of(position)));
-                for dot in executor.replica.latest(&span).0.most(&span).dots().filter(|dot| dot.actor.is_of(&writer)) {
-                    lsn = lsn.max(executor.answered.note_held(&writer, dot, stretch));
+            let (span, suspects) = (Border::around(position..=position), self.service.forwarder.suspects_at(position));
+            for dot in executor.replica.latest(&span).0.most(&span).dots() {
+                if dot.actor == executor.replica.actor() {
+                    lsn = lsn.max(executor.answered.note(&executor.cell, dot, &[position], &self.table));
+                } else if let Some(writer) = suspects.iter().chain([&executor.cell]).find(|it| dot.actor.is_of(it)) {
+                    let stretch = self.table.stretch(self.table.index_of(position));
+                    lsn = lsn.max(executor.answered.note_held(writer, dot, stretch));
                 }
             }
         }

@@ -146,6 +146,25 @@ fn wait_follows_a_write_whose_second_try_ran_at_the_cell_itself_or_after_its_res
 }
 
 #[test]
+fn wait_follows_a_write_whose_second_try_is_sent_to_the_home_that_ran_the_first() {
+    for is_restarted in [false, true] {
+        let mut world = World::new();
+        let [first, second] = world.homes("k");
+        assert_eq!(world.run_at(first, "SADD k a b"), "2");
+        world.replicate(first, second);
+        assert_eq!(world.run_at(first, "WAIT 1 200"), "1");
+        is_restarted.then(|| world.restart(first));
+        world.isolate(second);
+        assert_eq!(world.run_at(FIELD, "SREM k a"), "1");
+        if is_restarted {
+            world.restart(first);
+        }
+        world.rejoin(second);
+        assert_eq!(world.run_at(first, "SREM k a; WAIT 1 200"), "0; 0", "{is_restarted}");
+    }
+}
+
+#[test]
 fn wait_follows_a_write_whose_second_try_comes_after_minutes_and_a_restart() {
     let mut world = World::new();
     let ([first, second], client) = (world.homes("k"), world.connect(FIELD));
