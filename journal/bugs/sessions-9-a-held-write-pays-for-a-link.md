@@ -9,9 +9,13 @@ From the list of known bugs.
 **Fix.** A connection now takes a new table at once, but for the ranges that have become local, and only commands on those wait. A held token runs by itself. A write that does stand behind a link until the
 end gets the last 40 ms before 2.9 s for the disk. A longer wait for the disk at that moment still refuses it, since a later reply would make go-redis send the pipeline again.
 
-**Open.** That last refusal. It is truthful, and needs a disk that is behind just when a link has used up a small pipeline's time. redis-py, ioredis and node-redis get a new wait with each reply, and never meet it.
-Any other client may be a go-redis that does not name itself, where waiting on would turn the refusal into a write that counts twice. Running the write ahead of a token or a split write would mend it, and was not tried.
+**Behind tokens.** Forwarded `MESH ONCE` writes ran as one task, and no later command started until they had ended. Data commands on the cell's own keys now pass them, with or without a token, and only their replies wait.
+If the tokens' time then runs out, each gets `UNCERTAIN`, also one that had not left.
 
-**Tests.** `held_behind_links::` in the `sessions` tests. `a_held_write_behind_a_forwarded_token_outwaits_a_tenth_of_a_second_of_backpressure` is expected to fail.
+**Open.** That last refusal, for a write behind a listing, behind a forwarded command that is itself held up, or in a `MULTI` behind a token. It is truthful, and needs a disk that is behind just when a link has used up a small pipeline's time.
+redis-py, ioredis and node-redis get a new wait with each reply, and never meet it. Any other client may be a go-redis that does not name itself, where waiting on would turn the refusal into a write that counts twice.
+A write cannot pass a listing, which would then show it, so no fix is possible there. Passing the others needs a queue of commands that have yet to start, which was not built.
+
+**Tests.** `held_behind_links::` in the `sessions` tests. `a_held_write_behind_a_listing_outwaits_a_tenth_of_a_second_of_backpressure` is expected to fail.
 
 **Cost.** Each connection copies the table when that changes. A pipeline that alternates forwarded and held tokens makes a round trip for each run of forwarded ones.

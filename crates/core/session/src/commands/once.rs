@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cellmesh_crdt::{Blob, Now, probe};
+use cellmesh_crdt::{Blob, Now, Position, probe};
 use cellmesh_replica::{Executed, Lsn};
 use cellmesh_resp::Reply;
 use cellmesh_types::Command;
@@ -113,6 +113,11 @@ impl Drop for Claim<'_> {
 impl Batch {
     pub fn is_empty(&self) -> bool {
         self.writes.is_empty()
+    }
+
+    /// Where its keys lie, and how many writes it has.
+    pub fn outline(&self) -> (Vec<Position>, usize) {
+        (self.writes.iter().flat_map(|(_, job)| job.positions.iter().copied()).collect(), self.writes.len())
     }
 
     fn add(&mut self, attempt: Attempt, job: Job) {

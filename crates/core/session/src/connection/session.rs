@@ -18,6 +18,7 @@ use super::ahead::Ahead;
 use super::deadline::Deadline;
 use super::holding::Holding;
 use super::keepalive;
+use super::passing::Passable;
 use super::replies::Replies;
 use super::split::Join;
 use super::streak::Streak;
@@ -208,7 +209,7 @@ impl Session {
         let is_full = self.replies.is_full() || self.replies.awaited_count() >= self.service.config.awaited_replies_max;
         // A session that went on following a diverted command might never come back.
         let follows_diverted = self.is_diverted && (self.awaits_fences || !self.is_settled());
-        !(self.is_closing || self.task.is_some() || follows_diverted || is_full)
+        !(self.is_closing || (self.task.is_some() && !self.may_pass_task()) || follows_diverted || is_full)
     }
 
     pub(super) fn begin_turn(&mut self, waker: &Waker, now: Now) {
@@ -306,7 +307,9 @@ impl Session {
 
     pub(super) fn start_once_batch(&mut self, waker: &Waker, now: Now) {
         let batch = std::mem::take(&mut self.once_batch);
-        self.task = Some(Task::new(self.service.clone(), self.protocol, |port| batch.forward(port)));
+        let passable = Passable::new(batch.outline());
+        let task = self.task.insert(Task::new(self.service.clone(), self.protocol, |port| batch.forward(port)));
+        task.passable = Some(passable);
         self.poll_task(waker, now);
     }
 
@@ -350,7 +353,7 @@ impl Session {
                     .for_each(|(index, job)| self.start(Ticket::Task(self.task_step, index), job, now));
             }
         };
-        let basis = task.basis;
+        let (basis, passed) = (task.basis, task.passable.take().filter(Passable::is_passed));
         self.task = None;
         self.task_step += 1;
         match ending {
@@ -359,6 +362,9 @@ impl Session {
                 self.replies.push(&reply, self.protocol);
             }
             Ending::Encoded(reply, lsn) => {
+                if let Some(passed) = passed {
+                    return passed.fill(reply, lsn.max(basis.lsn), &mut self.replies);
+                }
                 // Only the repeat of a write names a place in the log by itself.
                 self.replies.base_on(Basis { lsn: lsn.max(basis.lsn), is_write: basis.is_write || lsn > basis.lsn });
                 self.replies.append(|out| out.extend_from_slice(&reply));

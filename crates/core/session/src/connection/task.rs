@@ -1,7 +1,7 @@
 //! Commands of several steps, such as `SCAN` and `WAIT`.
 //!
 //! Each is an async function that its connection polls. It reaches the world only through a [`Port`], so it needs no
-//! runtime and replays exactly. The connection runs no later command meanwhile.
+//! runtime and replays exactly. The connection runs no later command meanwhile, but for those that may [pass](super::passing).
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -18,6 +18,7 @@ use serde::de::DeserializeOwned;
 
 use super::Session;
 use super::keepalive::Keepalive;
+use super::passing::Passable;
 use super::replies::unanswered;
 use super::split::Join;
 use super::unsaved::{Basis, SLOW_DISK};
@@ -71,6 +72,8 @@ pub(crate) struct Task {
     exchange: Arc<Mutex<Exchange>>,
     /// What its reply rests on.
     pub(super) basis: Basis,
+    /// Unless every later command must wait for it.
+    pub(super) passable: Option<Passable>,
 }
 
 /// What a task wants after being polled.
@@ -86,7 +89,7 @@ impl Task {
     {
         let exchange = Arc::default();
         let future = Box::pin(start(Port { service, protocol, exchange: Arc::clone(&exchange) }));
-        Self { keepalive: Keepalive::default(), future, exchange, basis: Basis::default() }
+        Self { keepalive: Keepalive::default(), future, exchange, basis: Basis::default(), passable: None }
     }
 
     pub(super) fn poll(&mut self, deadline: Duration, waker: &Waker, now: Now) -> Progress {

@@ -6,6 +6,7 @@ use cellmesh_crdt::{Now, probe};
 
 use super::Session;
 use super::deadline::{Alarm, Output, PAUSE};
+use super::passing::Passable;
 use super::task::Task;
 use crate::forward::Letter;
 
@@ -158,6 +159,8 @@ impl Session {
                 self.awaits_fences |= self.mailbox.is_some() && !self.is_settled();
                 self.holding.give_up();
                 self.replies.give_up(self.service.executor.replica.synced(), self.protocol);
+                // That has answered for a task that was passed.
+                self.task.take_if(|task| task.passable.as_ref().is_some_and(Passable::is_passed));
                 self.task.iter().filter(|task| task.has_deadline()).for_each(Task::give_up);
                 self.service.forwarder.post(Letter::GiveUp(self.id));
             }
