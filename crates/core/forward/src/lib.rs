@@ -27,7 +27,7 @@ pub use asking::{
 };
 pub use config::Config;
 pub use job::{Failure, Goal, Job, Login, Outcome, Ticket, Work, Written, decode_value};
-pub use lists::metered_list;
+pub use lists::{decode_metered, metered_list};
 pub use serving::{Asked, Batch, Inbox, Outbox};
 pub use table::Table;
 pub use wire::{Answer, Ask, Direction, Run, STREAMS, Sight, WireError, greeting, limit_requests};

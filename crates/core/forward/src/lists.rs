@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::marker::PhantomData;
 
-use serde::de::{Error, SeqAccess, Visitor};
+use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 
 /// The densest honest list is a transaction of commands that the connection has answered with nil, at 6.4 times.
@@ -17,6 +17,12 @@ thread_local! {
 
 pub(crate) fn begin_message(bytes: usize) {
     ROOM_BYTES.set(BYTES_FREE + bytes * BYTES_PER_MESSAGE_BYTE);
+}
+
+/// Decodes work that has come inside other work, as if it were a message.
+pub fn decode_metered<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    begin_message(bytes.len());
+    postcard::from_bytes(bytes).ok()
 }
 
 /// Decodes a list in a forwarded request, if its message has room for it.

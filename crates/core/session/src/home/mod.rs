@@ -25,11 +25,11 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::access::User;
 use crate::commands::{Builtin, MapCommand, propose};
-use crate::leaders::handover;
+use crate::leaders::{handover, relay};
 use crate::work::{Caller, Executor, Ran, Stop, Work, is_short};
 use crate::{Pending, Service};
 
-/// Changes to the map that one link may have waiting.
+/// Changes to the map, and questions that are passed on, that one link may have waiting.
 const CHANGES_MAX: usize = 64;
 
 /// Answers the requests that one peer forwards over one link. A new link needs a new one.
@@ -289,6 +289,10 @@ impl Home {
                 }
                 add(executor, batch, ran, |reply, message| reply.write(protocol, message))
             }
+            Work::Change(args) if is_trusted && relay::is_asked(args) => {
+                let service = self.service.clone();
+                return self.answer_later(run.number, || relay::pass_on(args, &service, now.uptime));
+            }
             Work::Change(args) if !executor.is_field() => {
                 let args: Vec<&[u8]> = args.iter().map(Blob::as_ref).collect();
                 let command = MapCommand::parse(&args)?;
@@ -336,10 +340,19 @@ impl Home {
     }
 
     fn propose(&mut self, number: u64, change: Change) -> Result<Option<Answer>, Stop> {
+        let host = self.service.executor.host.clone();
+        self.answer_later(number, || Ok(Box::pin(propose(host, change))))
+    }
+
+    fn answer_later(
+        &mut self,
+        number: u64,
+        start: impl FnOnce() -> Result<Pending<Reply>, Failure>,
+    ) -> Result<Option<Answer>, Stop> {
         if self.changes.len() >= CHANGES_MAX {
             return Err("BEHIND too many changes to the map are waiting".to_owned().into());
         }
-        self.changes.push((number, Box::pin(propose(self.service.executor.host.clone(), change))));
+        self.changes.push((number, start().map_err(|failure| failure.to_string())?));
         Ok(None)
     }
 }

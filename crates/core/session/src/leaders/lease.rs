@@ -68,7 +68,7 @@ struct Bid {
 }
 
 /// Core cells show each other no user.
-struct NoUser;
+pub(super) struct NoUser;
 
 impl Login for NoUser {
     fn index(&self) -> u16 {

@@ -8,6 +8,7 @@ mod debt;
 pub(crate) mod handover;
 mod layout;
 mod lease;
+pub(crate) mod relay;
 pub(crate) mod scans;
 mod silence;
 
@@ -148,6 +149,12 @@ impl Leaders {
 
     fn up(&self) -> BTreeSet<CellId> {
         self.facts.lock().up.clone()
+    }
+
+    /// The core cells that this one has a link to.
+    fn linked(&self) -> BTreeSet<CellId> {
+        let facts = self.facts.lock();
+        &facts.up & &facts.linked
     }
 
     /// Whether this core cell or another has a link to that one.

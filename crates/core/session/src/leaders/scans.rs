@@ -11,6 +11,7 @@ use cellmesh_replica::{Lsn, Note, Refusal, Replica, StorageError};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::relay;
 use crate::connection::Port;
 use crate::forward::Job;
 use crate::work::Work;
@@ -76,7 +77,7 @@ pub(crate) async fn share_out(port: &Port, is_new: bool) -> Option<Vec<Stretch>>
         let others = Vec::from_iter(executor.leaders.up().into_iter().filter(|cell| *cell != executor.cell));
         let tell =
             |cell: &CellId| Job::ask(Work::Share(Share { stretches: layout.stretches_of(cell), is_new }), cell.clone());
-        port.run_within(others.iter().map(tell).collect(), Some(ANSWER_TIME)).await;
+        relay::run_all(port, others.iter().map(tell).collect(), Some(ANSWER_TIME)).await;
         // A cell whose disk has failed still lists.
         drop(scans.take(&Share { stretches: layout.stretches_of(&executor.cell), is_new }, &executor.replica, now));
         scans.0.lock().told = Some((layout.number, now));

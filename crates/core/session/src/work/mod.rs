@@ -61,7 +61,7 @@ pub(crate) enum Work {
     Holdings(#[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<(Stretch, Dot)>),
     /// The JSON text for `MESH FLEET`: a `String`.
     Fleet,
-    /// The arguments of a `MESH` command that changes the map. Its reply is RESP.
+    /// The arguments of a `MESH` command that changes the map, or questions to [pass on](crate::leaders::relay). Its reply is RESP.
     Change(#[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<Blob>),
     /// Has the map put all of this key's hash tag in one slot. Its reply is RESP.
     Join(Blob),

@@ -109,17 +109,37 @@ fn a_scan_of_all_cells_has_every_key_though_its_client_rests_for_minutes() {
     assert_eq!(keys.iter().unique().count(), KEY_COUNT, "the rest of the scan passed for a new one");
 }
 
-/// A known bug: see `journal/bugs/scan-1-a-cluster-scan-misses-keys.md`.
 #[test]
-#[should_panic(expected = "NOREPLICA")]
 fn a_cell_lists_what_it_once_led_though_it_cannot_ask_the_present_leader() {
-    let mut world = filled_world(3);
-    let key = (0..).map(|key| format!("k{key}")).find(|key| leader_among(&mut world, &CORES, key) == "c").unwrap();
-    world.crash("c");
-    let heir = leader_among(&mut world, &["a", "b"], &key);
-    walk_all(&mut world, &["a", "b"]);
-    world.start_meshed("c");
+    for copies in [2, 3] {
+        let mut world = filled_world(copies);
+        let key = (0..).map(|key| format!("k{key}")).find(|key| leader_among(&mut world, &CORES, key) == "c").unwrap();
+        world.crash("c");
+        let heir = leader_among(&mut world, &["a", "b"], &key);
+        walk_all(&mut world, &["a", "b"]);
+        world.start_meshed("c");
+        world.tell_fleets();
+        world.tell_link_down(heir, "c");
+        // With two homes, it leads without the other's word only after this.
+        world.pass(Duration::from_secs(5));
+        assert!(walk(&mut world, heir, Duration::ZERO).contains(&key));
+        // No other home hears of this.
+        world.hold("c", TaskKind::Send, true);
+        assert_eq!(run_at_cluster_port(&mut world, "c", &format!("DEL {key}")), "1");
+        assert!(!walk(&mut world, heir, Duration::ZERO).contains(&key));
+    }
+}
+
+#[test]
+fn a_scan_of_all_cells_has_every_key_though_one_that_the_first_cannot_ask_is_drained_meanwhile() {
+    let mut world = filled_world(2);
     world.tell_fleets();
-    world.tell_link_down(heir, "c");
-    assert!(walk(&mut world, heir, Duration::ZERO).contains(&key));
+    world.tell_link_down("b", "c");
+    // Then it leads without the word of that home.
+    world.pass(Duration::from_secs(5));
+    let mut keys = walk(&mut world, "b", Duration::ZERO);
+    world.command(Change::Drain("c".into()));
+    world.pass(Duration::from_secs(20));
+    keys.extend(walk_all(&mut world, &["a", "c"]));
+    assert_eq!(keys.iter().unique().count(), KEY_COUNT);
 }

@@ -9,7 +9,8 @@ use cellmesh_resp::Reply;
 
 use super::stretch_of_pattern;
 use crate::connection::{BEHIND_A_BACKLOG, Port, ReadMode, Session};
-use crate::forward::{Failure, Job};
+use crate::forward::{Failure, Job, decode_value};
+use crate::leaders::relay;
 use crate::work::{Filter, Page, Purpose, Scan, Work, is_at_cursor};
 
 /// How often a step is tried while it waits for a backlog.
@@ -134,8 +135,8 @@ impl Walk {
                 false => Job { is_write, ..Job::read(work, stretch.start) },
             }
         });
-        let outcomes = port.run_all(jobs.collect()).await;
-        chosen.iter_mut().zip(outcomes).for_each(|((_, page), outcome)| *page = Some(outcome.into_value()));
+        let answers = relay::run_all(port, jobs.collect(), None).await;
+        chosen.iter_mut().zip(answers).for_each(|((_, page), it)| *page = Some(it.and_then(|it| decode_value(&it))));
     }
 }
 

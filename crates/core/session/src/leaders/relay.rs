@@ -1,0 +1,121 @@
+//! How a cluster client's `SCAN` asks a leader to which its cell has no working link: by way of a third core cell.
+//!
+//! The questions travel as the arguments of a [`Work::Change`], so a cell that knows no relaying refuses them and keeps the link.
+
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::{Poll, Waker};
+use std::time::Duration;
+
+use cellmesh_crdt::{Blob, CellId};
+use cellmesh_forward::decode_metered;
+use cellmesh_resp::{Protocol, Reply, parse_reply};
+use itertools::Itertools;
+
+use super::lease::NoUser;
+use crate::connection::Port;
+use crate::forward::{Failure, Goal, Job, Letter, Mailbox, Outcome, SessionId, Submission, Ticket};
+use crate::work::{Purpose, Work};
+use crate::{Pending, Service};
+
+/// The first argument. The name of the cell to ask follows, and then each piece of work.
+const WORD: &[u8] = b"relay1";
+
+type Answer = Result<Blob, Failure>;
+
+/// Runs jobs side by side. A question that cannot reach its cell goes by way of each other in turn.
+pub(crate) async fn run_all(port: &Port, jobs: Vec<Job>, time_max: Option<Duration>) -> Vec<Answer> {
+    let (executor, ends_at) = (&port.service.executor, time_max.map(|time_max| port.now().uptime + time_max));
+    let run = async |jobs: Vec<Job>| {
+        let outcomes = port.run_within(jobs, ends_at.map(|at| at.saturating_sub(port.now().uptime))).await;
+        outcomes.into_iter().map(|outcome| outcome.map_or(Err(Failure::Behind), Outcome::into_reply))
+    };
+    let mut answers = run(jobs.clone()).await.collect_vec();
+    let mut cut_off = BTreeMap::<&CellId, Vec<usize>>::new();
+    for (index, (job, answer)) in jobs.iter().zip(&answers).enumerate() {
+        if let (Goal::Ask(cell), Err(Failure::NoReplica | Failure::Interrupted)) = (&job.goal, answer) {
+            cut_off.entry(cell).or_default().push(index);
+        }
+    }
+    for third in executor.leaders.linked().into_iter().filter(|third| !cut_off.contains_key(third)).collect_vec() {
+        if cut_off.is_empty() || port.now().uptime >= ends_at.unwrap_or(port.deadline()) {
+            break;
+        }
+        let ask = |(cell, indexes): (&&CellId, &Vec<usize>)| {
+            let encode = |index: &usize| postcard::to_stdvec(&jobs[*index].work).expect("work is plain data").into();
+            let args = [WORD, cell.as_str().as_bytes()].map(Blob::from).into_iter().chain(indexes.iter().map(encode));
+            Job::ask(Work::Change(args.collect()), third.clone())
+        };
+        let asks = cut_off.iter().map(ask).collect();
+        let mut replies = run(asks).await;
+        cut_off.retain(|_, indexes| {
+            let reply = replies.next().and_then(|reply| parse_reply(&reply.ok()?).ok()?);
+            let Some((Reply::Array(parts), _)) = reply else { return true };
+            for (index, part) in indexes.iter().zip(parts) {
+                answers[*index] = match part {
+                    Reply::Bulk(value) => Ok(value),
+                    Reply::Error(reason) => Err(reason.to_string().into()),
+                    _ => Err(Failure::NoReplica),
+                };
+            }
+            false
+        });
+    }
+    answers
+}
+
+/// Whether a core cell asks for questions to be passed on with these arguments.
+pub(crate) fn is_asked(args: &[Blob]) -> bool {
+    args.first().is_some_and(|word| **word == *WORD)
+}
+
+/// Passes them on. The reply has an answer for each, or is an error if this cell cannot reach that one either.
+pub(crate) fn pass_on(args: &[Blob], service: &Arc<Service>, now: Duration) -> Result<Pending<Reply>, Failure> {
+    let malformed = || Failure::from("ERR only the steps of a scan are passed on".to_owned());
+    let [_, name, works @ ..] = args else { return Err(malformed()) };
+    let mut linked = service.executor.leaders.linked().into_iter();
+    let cell = linked.find(|cell| *cell.as_str().as_bytes() == **name).ok_or(Failure::NoReplica)?;
+    let job = |(index, bytes): (usize, &Blob)| {
+        let is_of_scan = |work: &Work| {
+            matches!(work, Work::Share(_)) || matches!(work, Work::Scan(it) if it.purpose == Purpose::List)
+        };
+        Some((Ticket::Task(0, index), Job::ask(decode_metered(bytes).filter(is_of_scan)?, cell.clone()), true))
+    };
+    let jobs = works.iter().enumerate().map(job).collect::<Option<_>>().ok_or_else(malformed)?;
+    let (line, mailbox) =
+        (Line(service.clone(), service.forwarder.start_session()), Arc::new(Mailbox::new(Waker::noop())));
+    service.forwarder.post(Letter::Jobs(Submission {
+        session: line.1,
+        user: Arc::new(NoUser),
+        protocol: Protocol::default(),
+        mailbox: mailbox.clone(),
+        jobs,
+        written_here: Default::default(),
+        made_at: now,
+    }));
+    let mut parts = vec![None; works.len()];
+    Ok(Box::pin(poll_fn(move |context| {
+        let _kept_open = &line;
+        for (ticket, outcome) in mailbox.collect(context.waker()) {
+            match (ticket, outcome.into_reply()) {
+                (_, Err(failure @ (Failure::NoReplica | Failure::Interrupted))) => return Poll::Ready(failure.into()),
+                (Ticket::Task(_, index), answer) => parts[index] = Some(answer.map_or_else(Reply::from, Reply::Bulk)),
+                _ => {}
+            }
+        }
+        match parts.iter().all(Option::is_some) {
+            true => Poll::Ready(Reply::Array(parts.drain(..).flatten().collect())),
+            false => Poll::Pending,
+        }
+    })))
+}
+
+/// A session with the router, which ends when this is dropped.
+struct Line(Arc<Service>, SessionId);
+
+impl Drop for Line {
+    fn drop(&mut self) {
+        self.0.forwarder.post(Letter::Close(self.1));
+    }
+}
