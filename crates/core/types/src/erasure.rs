@@ -3,6 +3,9 @@
 //! Each deleted number leaves a stub, and a cut on each other actor's run. Such a key gets one *erasure* instead: a record
 //! of the writes that were deleted. Every cell [sees](Screened) the key without them, and the keeper *sweeps* them away
 //! in steps. A run may go on elsewhere meanwhile, so its cut is stored beforehand as a *pledge*, which only an erasure makes count.
+//!
+//! The pieces of a large key merge in any order. So the sweep leaves an *echo* of the erasure, which counts only at a cell that
+//! has the sweep for just a part of the key. It comes with a shroud, and goes with that once every replica has all.
 
 use std::borrow::Cow;
 use std::ops::ControlFlow;
@@ -15,9 +18,12 @@ use crate::kind::{Kind, Tags, is_member, scan_step};
 use crate::screened::Screened;
 use crate::{index, number, payload, removal};
 
-/// The name of the unit that holds a key's erasures. It sorts last, so a frame that is cut inside the key never takes
-/// an erasure away ahead of what that hides.
+/// The name of the unit that holds a key's erasures and their echoes. It sorts last.
 pub const ERASURE_UNIT: &[u8] = &[8];
+
+/// The names of its parts.
+pub(crate) const ERASURES: &[u8] = b"";
+const ECHOES: &[u8] = &[0];
 
 /// All of a key's erasures together.
 pub(crate) struct Erasure {
@@ -29,9 +35,17 @@ pub(crate) struct Erasure {
 
 impl Erasure {
     pub(crate) fn read(key: &mut dyn Key) -> Option<Self> {
-        let versions = Some(key.unit(ERASURE_UNIT)?.versions(b"")).filter(|versions| !versions.is_empty())?;
-        let writes = versions.iter().filter_map(payload::decode::<Vec<Dot>>).flatten().collect();
-        Some(Self { writes, dots: versions.iter().map(|version| version.dot).collect() })
+        let has_echo = !key.unit(ERASURE_UNIT)?.versions(ECHOES).is_empty();
+        let (actor, seen) = (key.actor(), if has_echo { key.seen() } else { Vector::default() });
+        Self::with_echoes(key.unit(ERASURE_UNIT)?, |dot| dot.actor != actor && !seen.has(dot))
+    }
+
+    fn with_echoes(unit: &Unit, is_chosen: impl Fn(Dot) -> bool) -> Option<Self> {
+        let erasures = unit.versions(ERASURES).iter().map(|it| (payload::decode(it).unwrap_or_default(), vec![it.dot]));
+        let echoes = unit.versions(ECHOES).iter().filter(|echo| is_chosen(echo.dot)).filter_map(payload::decode);
+        let (writes, dots): (Vec<Vec<Dot>>, Vec<Vec<Dot>>) = erasures.chain(echoes).unzip();
+        let dots = Some(SmallVec::from_vec(dots.concat())).filter(|dots| !dots.is_empty())?;
+        Some(Self { writes: writes.into_iter().flatten().collect(), dots })
     }
 
     fn has(&self, dot: Dot) -> bool {
@@ -143,7 +157,7 @@ pub(crate) fn erase(key: &mut dyn Key) {
     expiry::leaving_traces(key, expiry::remove_deadlines);
     let earlier = Erasure::read(key).map(|erasure| erasure.writes).unwrap_or_default();
     if !earlier.covers(&erased) {
-        key.put(ERASURE_UNIT, b"", 0, payload::encode(&Vec::from_iter(earlier.join(&erased).dots())));
+        key.put(ERASURE_UNIT, ERASURES, 0, payload::encode(&Vec::from_iter(earlier.join(&erased).dots())));
     }
 }
 
@@ -165,11 +179,18 @@ pub fn pledge_some(key: &mut dyn Key, from: &[u8]) -> Option<Blob> {
     next
 }
 
-/// Sweeps some members from this name on, and at the end removes the erasures. Returns where the next step starts.
+/// Sweeps some members from this name on, and at the end swaps the erasures for an echo. Returns where the next step starts.
 ///
 /// It waits until the cell has all that they deleted. No read sees a step.
 pub fn sweep_some(key: &mut dyn Key, from: &[u8]) -> Option<Blob> {
-    let (erasure, seen, closings) = (Erasure::read(key)?, key.seen(), key.closings());
+    let Some(erasure) = Erasure::read(key) else {
+        // A keeper of release 0.5.0 lifts the shroud, and leaves the echo.
+        if key.unit(ERASURE_UNIT).is_some() && !expiry::has_shroud(key) {
+            expiry::renew_shroud(key);
+        }
+        return None;
+    };
+    let (seen, closings) = (key.seen(), key.closings());
     (seen.covers(&erasure.writes) && erasure.dots.iter().all(|dot| seen.has(*dot))).then_some(())?;
     let mut names = Vec::new();
     let is_due = |unit: &Unit| erasure.concerns(unit, &closings);
@@ -184,9 +205,22 @@ pub fn sweep_some(key: &mut dyn Key, from: &[u8]) -> Option<Blob> {
     }
     if next.is_none() {
         probe!("an erased key is swept");
-        key.remove(ERASURE_UNIT, b"");
+        let Erasure { writes, dots } = Erasure::with_echoes(key.unit(ERASURE_UNIT)?, |_| true)?;
+        let echo = [writes, dots.into_iter().collect()].map(|dots: Vector| Vec::from_iter(dots.dots()));
+        key.remove(ERASURE_UNIT, ERASURES);
+        key.put(ERASURE_UNIT, ECHOES, 0, payload::encode(&echo));
+        expiry::renew_shroud(key);
     }
     next
+}
+
+pub(crate) fn is_unswept(key: &mut dyn Key) -> bool {
+    key.unit(ERASURE_UNIT).is_some_and(|unit| !unit.versions(ERASURES).is_empty())
+}
+
+/// For when every replica has the whole key.
+pub(crate) fn remove_echoes(key: &mut dyn Key) {
+    key.remove(ERASURE_UNIT, ECHOES);
 }
 
 /// Sweeps one unit, for work that goes by what is stored.

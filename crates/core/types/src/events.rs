@@ -3,7 +3,7 @@
 use cellmesh_crdt::{KeyDelta, Unit};
 use itertools::Itertools;
 
-use crate::erasure::ERASURE_UNIT;
+use crate::erasure::{ERASURE_UNIT, ERASURES};
 use crate::expiry::{DEADLINES, EXPIRY_UNIT};
 use crate::kind::Kind;
 use crate::number::{Item, Role, is_number_part, number_parts};
@@ -52,7 +52,7 @@ fn change(unit: &Unit) -> Option<(&'static str, bool)> {
         return (!unit.versions(DEADLINES).is_empty()).then_some(("expire", false));
     }
     if *unit.name == *ERASURE_UNIT {
-        return is_assigned.then_some((DELETED, true));
+        return (!unit.versions(ERASURES).is_empty()).then_some((DELETED, true));
     }
     let [assigned, incremented, removed] = names_of(Kind::of(unit)?);
     let has = |role| Item::all(number_parts(unit)).any(|item| item.role == role);

@@ -9,7 +9,7 @@ use itertools::Itertools;
 
 use crate::memory_key::{MemoryKey, Surroundings};
 use crate::stock::{Nowhere, Site};
-use crate::{Command, EXPIRY_UNIT};
+use crate::{Command, ERASURE_UNIT, EXPIRY_UNIT};
 
 /// Where every cell's clock starts.
 pub const START_MS: u64 = 1_800_000_000_000;
@@ -115,6 +115,11 @@ impl Cell {
         self.merge_units(other, &self.known.clone(), other.known.clone(), |name| {
             name != EXPIRY_UNIT && name[1..] < *end
         });
+    }
+
+    /// Merges only what follows each key's members, as a link that goes on inside a key may. Hear the same cell next.
+    pub fn hear_end(&mut self, other: &Self) {
+        self.merge_units(other, &self.known.clone(), other.known.clone(), |name| name == ERASURE_UNIT);
     }
 
     fn merge_units(&mut self, other: &Self, known: &Vector, upto: Vector, is_sent: impl Fn(&[u8]) -> bool) {

@@ -105,7 +105,11 @@ impl Contents {
             Kind::Ranked => value::score(unit, closings).map(value::encode_score),
             Kind::Set | Kind::Graph | Kind::Stock => value::assigned(unit).cloned(),
         };
-        Some(Self { kind, members: entry.members(kind, payload), deadline_ms: entry.deadline_ms() })
+        let members = entry.members(kind, payload);
+        // One write gives all its members one end, and the key's first would cut short those that outlive it.
+        let ends_ms = expiry::last_ends_ms(entry, members.iter().map(|(member, _)| kind.unit_name(member)));
+        let last_ms = ends_ms.into_iter().max_by_key(|end_ms| end_ms.unwrap_or(u64::MAX));
+        Some(Self { kind, members, deadline_ms: last_ms.unwrap_or_else(|| entry.deadline_ms()) })
     }
 
     /// Makes the key hold just this, unless it exists and may not be replaced.

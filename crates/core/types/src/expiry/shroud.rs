@@ -10,7 +10,7 @@ use cellmesh_crdt::{Dot, Key, Unit, probe};
 use super::stretches::{Stretches, up_to};
 use super::{EXPIRY_UNIT, Expiry, has_passed, read};
 use crate::kind::{is_member, scan_prefix};
-use crate::{index, payload};
+use crate::{erasure, index, payload};
 
 /// The name of the part that holds a key's shrouds.
 pub(super) const SHROUDS: &[u8] = &[0, 0, 2];
@@ -67,8 +67,7 @@ pub(super) fn shrouding(key: &mut dyn Key, expiry: &Expiry, writes: &Stretches, 
     }
     delete(key);
     // An earlier shroud hides nothing at a cell that has all of its write, so this write needs its own.
-    let is_gone = key.unit(EXPIRY_UNIT).is_none_or(|unit| unit.versions(SHROUDS).is_empty());
-    if !shrouded.is_empty() && (is_gone || !writes.is_empty()) {
+    if !shrouded.is_empty() && (!has_shroud(key) || !writes.is_empty()) {
         probe!("the members of a large key are shrouded");
         Shroud::put(key, &shrouded);
     }
@@ -92,7 +91,17 @@ fn may_be_cut(key: &mut dyn Key) -> bool {
             })
 }
 
-/// Removes the shrouds once every replica has the whole key.
+pub(crate) fn has_shroud(key: &mut dyn Key) -> bool {
+    key.unit(EXPIRY_UNIT).is_some_and(|unit| !unit.versions(SHROUDS).is_empty())
+}
+
+/// Writes the key's shrouds again as one, which is empty if there were none.
+pub(crate) fn renew_shroud(key: &mut dyn Key) {
+    let shrouds = Vec::from_iter(key.unit(EXPIRY_UNIT).into_iter().flat_map(Shroud::read_all));
+    Shroud::put(key, &all_writes(&shrouds));
+}
+
+/// Removes the shrouds and the echoes of erasures once every replica has the whole key.
 ///
 /// A roll call shows that only for what the keeper had before it. So one visit writes them again, and a later one removes that.
 pub(super) fn lift(key: &mut dyn Key, settled_ms: u64) {
@@ -102,7 +111,8 @@ pub(super) fn lift(key: &mut dyn Key, settled_ms: u64) {
     }
     if shrouds.iter().all(|shroud| shroud.dot.actor == actor) {
         key.remove(EXPIRY_UNIT, SHROUDS);
+        erasure::remove_echoes(key);
     } else if hidden(key, &shrouds).is_empty() {
-        Shroud::put(key, &all_writes(&shrouds));
+        renew_shroud(key);
     }
 }

@@ -7,9 +7,8 @@ use cellmesh_crdt::{Blob, Key, Unit};
 
 use super::shroud::shrouding;
 use super::{EXPIRY_UNIT, deadline_ms, expire_unit, has_all_ended, has_passed, may_survive, read_settled};
-use crate::erasure::ERASURE_UNIT;
-use crate::index;
 use crate::kind::{Kind, scan_prefix};
+use crate::{erasure, index};
 
 const UNITS_PER_STEP: usize = 4096;
 
@@ -19,7 +18,7 @@ const UNITS_PER_STEP: usize = 4096;
 /// The first step starts at the empty name. What it deletes is hidden already, so no read sees a step.
 pub fn delete_some_expired(key: &mut dyn Key, settled_ms: u64, from: &[u8]) -> Option<Blob> {
     let settled_ms = settled_ms.min(key.clock_ms());
-    (key.index().is_some() && key.unit(ERASURE_UNIT).is_none()).then_some(())?;
+    (key.index().is_some() && !erasure::is_unswept(key)).then_some(())?;
     key.unit(EXPIRY_UNIT).and_then(deadline_ms).filter(|deadline| has_passed(*deadline, settled_ms))?;
     let expiry = read_settled(key, settled_ms);
     let ended = Some(expiry.ended(settled_ms)).filter(|ended| !ended.is_empty())?;

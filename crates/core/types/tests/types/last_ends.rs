@@ -99,3 +99,26 @@ fn members_last_as_long_as_it_says_in_random_histories() {
     }
     assert!(staggered_count > 100, "{staggered_count}");
 }
+
+#[test]
+fn a_renamed_or_copied_key_lives_until_the_last_of_its_writes_ends() {
+    for (first, concurrent, left) in [
+        ("HSET k f 1", "b: HSET k g 2", "-1"),
+        ("INCRBY k 5", "b: INCRBY k 100", "-1"),
+        (r#"JSON.SET k $ {"n":1}"#, "b: JSON.SET k $.m 2", "-1"),
+        ("SADD k m", "b: TTL k", "8"),
+    ] {
+        for command in ["RENAME", "COPY"] {
+            play(&format!(
+                "a: {first}; merge; a: EXPIRE k 8; {concurrent}; all: TTL k = 8; a: {command} k to; all: TTL to = {left}"
+            ));
+        }
+    }
+}
+
+/// See `journal/bugs/vclients-2-rename-ends-writes-early.md`.
+#[test]
+#[should_panic(expected = "left: \"[m, n]\"")]
+fn known_bug_a_copy_keeps_all_of_a_key_until_its_last_end() {
+    play("a: SADD k m; a: EXPIRE k 8; b: SADD k n; merge; a: COPY k to; wait 9; a: SMEMBERS to = [n]");
+}
