@@ -11,6 +11,7 @@ mod handovers;
 mod keeping_up;
 mod moves;
 mod net;
+mod order;
 mod oversize;
 mod patches;
 mod receipts;

@@ -1,0 +1,21 @@
+# vcore-6: a large key shows a later write without earlier ones
+
+**This is open.** Every fix that we can see is a redesign, and none was built.
+
+**Found by** the tester of the core.
+
+**How it showed.** A depot's session wrote 2,000 fields of a hash, and then the field `done`. A ship that returned at 50 kB/s showed `done` with 132 of them, and still did after its link had dropped again.
+
+**Is it a bug?** Yes, by [P8](../promise-list.md): no read shows a session's second write of a key without its first. The specification orders only a session's own writes at its own cell, which
+holds. The interface frees the order of writes to different keys, and the parts of a `MULTI`, and says nothing of this. The check of P8 uses keys that are too small to meet it.
+
+**Cause.** A large key is cut into frames, and those into pieces, in byte order of its members. Each piece is merged in place.
+
+| option | fault |
+| --- | --- |
+| Send the members in the order of their writes. | A cell keeps only live versions. If `row1` was written again after `done`, no state with `done` and the first `row1` is left to send. |
+| Make reads wait until the key is whole. | If the link drops, a dark cell refuses reads of a key that it holds, which breaks P9. So does a key whose rest was lost with a disk, for good. |
+| Send and merge a key as one piece. | A key may be larger than memory, and a link that keeps dropping would never carry it. |
+| Keep the pieces aside on disk, and show them all at once. | This would work. It needs a second state of the key in the store and the log, and a way to resume it on a link, so three formats change. |
+
+**Test.** `order::known_bug_a_large_key_shows_no_write_without_the_earlier_ones` in `sync` is expected to fail. `order::a_small_key_shows_no_write_without_the_earlier_ones` is its control.
