@@ -14,7 +14,9 @@ fn follow_a_backlog(members: u32) {
         net.write(0, "manifest", Change::Put(member, 0, noise(member.into(), 40)[..].into()));
     }
     net.connect(0, 1);
-    let has = |net: &Net, member: u32| net.cells[1].replica.unit(b"manifest", &member.to_be_bytes()).unwrap().is_some();
+    let has = |net: &Net, member: u32| {
+        net.cells[1].replica.unit(b"manifest", &member.to_be_bytes()).expect("it is read").is_some()
+    };
     while !has(&net, 0) {
         assert!(net.now < Duration::from_secs(600), "the last write never came");
         net.tick();
