@@ -13,6 +13,8 @@ Two overdrafts cannot be prevented, and `MESH CONFLICTS` lists both. A snapshot 
 messages as a plain restart, after which a share must wait for no link. The third reproduction, with a dark neighbour, is that case and still fails.
 And the core sees the same whether a reclaimed ship had issued all or nothing.
 
+Some copies by [rsync](tvalues-4-a-restore-by-rsync.md) are like a snapshot.
+
 **Tests.** In `mesh`: `stock::takes_that_were_lost_with_a_disk_and_turn_up_later_overdraw_nothing` and
 `stock::a_restored_ship_takes_nothing_from_a_purse_whose_last_take_a_dark_neighbor_has`, which fail without the fix.
 `stock::a_snapshot_whose_later_takes_are_out_of_reach_issues_nothing_twice` and

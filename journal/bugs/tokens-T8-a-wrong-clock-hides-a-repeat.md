@@ -17,12 +17,17 @@ when the receipts came does so at a home that is refilled. Forbidding a second u
 Every cell then has the same bytes and clocks as if the ship had rightly used the token anew on day 31, which must count. So no rule is right for both. The same goes for a clock that was behind before a restart,
 which looks like time spent off, and for the first run's clock if its disk is gone: only the arrival of its receipt bounds it.
 
-That argument covers a new use that is voided because the first run's clock was ahead only if the first receipt reached no other cell over 7 days before. Otherwise that cell knows the first run to be older, and a fix is left to try: send a receipt's age with it, by the
-running time of the cells that have held it. That changes the link protocol and courier files, and has no test.
+That argument covers a new use that is voided because the first run's clock was ahead only if the first receipt reached no other cell over 7 days before. Otherwise a home knows the first run to be older, but no cell can act on that alone:
+
+- The ship sees a receipt of day 30 arrive after its own run of day 31. That is just what it sees after a true repeat with right clocks, which it must void.
+- The home sees a receipt that it has had since day 0, dated 30, and a second that is dated 31. That is just what it sees if the ship repeated on day 1 with its clock still ahead, and stayed dark, which it must void.
+
+Each replica voids by itself, and a void is never undone. So a fix must bring both ages to every replica before it settles: a new form of receipts on links and in courier files, which no earlier release could be linked to.
+That is a redesign, and was not built.
 
 **Tests.** In `sessions`: `once::a_repeat_counts_once_though_the_restored_cells_clock_is_30_days_off` fails without the fix, and
 `once::a_new_use_of_a_token_counts_though_the_restored_cells_clock_is_30_days_off` shows the other side.
-`once::a_repeat_counts_once_though_the_clock_is_set_right_while_its_cell_is_off_for_as_long` is expected to fail.
+`once::a_repeat_counts_once_though_the_clock_is_set_right_while_its_cell_is_off_for_as_long` and `once::a_new_use_of_a_token_counts_though_the_clock_was_30_days_ahead_at_the_first` are expected to fail.
 
 **Cost.** One byte after each stored receipt. A home shows such a repeat twice until the ship's void has come. If the first run's clock was ahead, a right new use at a restored
 ship is voided if the ship hears of the first within 7 days.

@@ -13,7 +13,7 @@
 **A wrong first fix** went by the range's `wiped`, which any replica's new disk sets too. Each ship's new disk then cost a rescan, and `changes::a_ships_new_disk_costs_a_consumer_at_the_core_nothing` failed.
 A recovery is now read from the heir's entry in the replica list.
 
-**The second fix.** That entry goes when the slot moves on, and a newly listed heir's is not told from a first home's once another replica has had a new disk. `wiped` outlasts both. So a new `wiped` makes a
+**The second fix.** That entry goes when the slot moves on, and a newly listed heir's is not told from a first home's once another replica has had a new disk or was retired (vtools-1). `wiped` outlasts both. So a new `wiped` makes a
 range suspect until it is next walked, and it is rescanned if its replica then lacks writes that the consumer was told of. That needs no new format of the map.
 `changes::so_it_is_if_a_holder_gets_a_new_disk_before_the_next_call` and `changes::so_it_is_if_its_heir_is_listed_anew_before_the_next_call` fail without it.
 

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cellmesh_harness::{CellPlan, Cluster, Cut};
@@ -111,6 +112,29 @@ async fn a_whole_cluster_comes_back_from_its_backups_and_can_change_its_map() ->
     cluster.serve_all().await?;
     cluster.wait_for_reply("core-3", "GET manifest", "insulin").await?;
     cluster.change_map("core-1", "MESH SPLIT 0").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_backup_of_a_ship_whose_clock_is_fast_is_read_by_the_corrected_time() -> Result<()> {
+    const DAY: Duration = Duration::from_secs(86_400);
+    let (cluster, drive) = (Cluster::provision(plan(1, 1)).await?, tempfile::tempdir()?);
+    let mut fast_clock = std::process::Command::new(crate::PROGRAM);
+    fast_clock.env("CELLMESH_CLOCK_SHIFT_SECONDS", DAY.as_secs().to_string());
+    cluster.spawn_through("field-1", fast_clock)?;
+    cluster.spawn("core-1")?;
+    cluster.wait_until_caught_up().await?;
+    cluster.run("core-1", "SET permit valid EX 36000").await?;
+    cluster.wait_for_reply("field-1", "GET permit", "valid").await?;
+    let (backup, file) = (text(drive.path().join("ship")), text(drive.path().join("all.jsonl")));
+    output_of(&["backup", "--dir", &text(cluster.folder("field-1")), "--to", &backup]).await?;
+    // The shift does not reach the tool.
+    let path = drive.path().join("ship/backup.json");
+    let mut manifest: serde_json::Value = serde_json::from_slice(&fs::read(&path)?)?;
+    manifest["taken"] = humantime::format_rfc3339(std::time::SystemTime::now() + DAY).to_string().into();
+    fs::write(path, manifest.to_string())?;
+    let said = output_of(&["export", &file, "--backup", &backup]).await?;
+    assert!(said.starts_with("exported 1 rows"), "{said}");
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]

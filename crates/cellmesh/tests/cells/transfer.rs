@@ -365,10 +365,41 @@ async fn an_old_export_shortens_the_life_of_no_live_key() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_import_leaves_the_deadline_of_a_key_whose_row_is_of_another_type() -> Result<()> {
+    let (cluster, folder) = (start(1, 0).await?, tempfile::tempdir()?);
+    let file = folder.path().join("row.csv");
+    let cases =
+        [("json,,1,4000000000000", "-1"), ("json,,1,", "3000000000000"), ("set,a,,4000000000000", "3000000000000")];
+    for (row, deadline) in cases {
+        run_all(&cluster, CELL, ["DEL k", "HSET k crates 40"].map(Command::from)).await?;
+        if deadline != "-1" {
+            cluster.run(CELL, command!["PEXPIREAT", "k", deadline]).await?;
+        }
+        fs::write(&file, format!("key,type,member,value,expires_at_ms\nk,{row}\n"))?;
+        let complaint = transfer(&cluster, "import", &file, &[]).await.expect_err("it is refused").to_string();
+        assert!(complaint.contains("line 2: WRONGTYPE"), "{complaint}");
+        assert_eq!(cluster.run(CELL, "PEXPIRETIME k").await?, deadline, "{row}");
+    }
+    fs::write(&file, "key,type,value,expires_at_ms\nk,replaced,,\nk,json,1,4000000000000\n")?;
+    transfer(&cluster, "import", &file, &[]).await?;
+    assert_eq!(cluster.run(CELL, "PEXPIRETIME k").await?, "4000000000000");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_import_that_is_cut_off_at_any_line_leaves_no_collection_without_its_deadline() -> Result<()> {
+    cut_off_at_each_line("hash,name,ana").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_a_string_or_a_document() -> Result<()> {
+    tokio::try_join!(cut_off_at_each_line("string,,ana"), cut_off_at_each_line("json,,7")).map(drop)
+}
+
+async fn cut_off_at_each_line(cells: &str) -> Result<()> {
     let (cluster, folder) = (start(1, 0).await?, tempfile::tempdir()?);
     let file = folder.path().join("passes.csv");
-    fs::write(&file, "key,type,member,value,expires_at_ms\npass,hash,name,ana,4000000000000\n")?;
+    fs::write(&file, format!("key,type,member,value,expires_at_ms\npass,{cells},4000000000000\n"))?;
     for lines_max in 0..200 {
         let line = TcpListener::bind("127.0.0.1:0").await?;
         let (mut import, port) = (cellmesh(), line.local_addr()?.port().to_string());

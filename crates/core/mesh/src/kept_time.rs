@@ -9,7 +9,7 @@ use cellmesh_replica::Replica;
 use serde::{Deserialize, Serialize};
 
 use crate::NotebookError;
-use crate::clock::{Origin, is_near, origin};
+use crate::clock::{Clocks, Origin, is_near, origin};
 use crate::local::Local;
 use crate::notebook;
 
@@ -59,6 +59,13 @@ pub(crate) struct KeptTime {
     shift_ms: i64,
     /// When it was last saved, and what it was then.
     saved: Option<(Duration, Origin, i64)>,
+}
+
+/// The time that the cell of this replica would go by, if it started while its machine's clock showed this.
+pub fn corrected_time_ms(replica: &Replica, unix_ms: u64) -> Result<u64, NotebookError> {
+    let now = Now { unix_ms, ..Now::default() };
+    let kept = KeptTime::read(replica, None, Boot { id: 0, age: Duration::ZERO }, now)?;
+    Ok(now.corrected(Clocks::start(kept, now).corrected).unix_ms)
 }
 
 impl KeptTime {

@@ -43,7 +43,7 @@ pub use config::Config;
 pub use fleet::{
     Contact, Fate, Finding, Fleet, LinkBacklog, Loss, LostDisk, LostDisks, Objection, Row, UNSENT_WRITES_KNOWN_AFTER,
 };
-pub use kept_time::{Boot, TIME_SAVE_PERIOD};
+pub use kept_time::{Boot, TIME_SAVE_PERIOD, corrected_time_ms};
 pub use mesh::{Effect, Identity, Mesh};
 pub use notebook::NotebookError;
 pub use proposals::Ticket;

@@ -23,6 +23,8 @@ const UNCOPIED: &[u8] = b"replica/uncopied";
 const GAP: &[u8] = b"replica/gap";
 /// The note with the [`Loss`].
 const LOSS: &[u8] = b"replica/loss";
+/// The note with the same for just the spans that are still damaged. Giving up a loss leaves it.
+const AWAITED: &[u8] = b"replica/awaited";
 /// How much a salvage copies in one batch.
 const COPY_BYTES: usize = 8 << 20;
 
@@ -36,6 +38,16 @@ pub struct Loss {
     /// What the cell knew where a salvage dropped rows.
     #[serde(with = "Packed")]
     forgotten: Knowledge,
+}
+
+impl Loss {
+    fn after(mut self, earlier: Option<Self>) -> Self {
+        if let Some(earlier) = earlier {
+            self.is_unbounded |= earlier.is_unbounded;
+            self.forgotten.join(&earlier.forgotten);
+        }
+        self
+    }
 }
 
 /// Notes in a store that any part of the ring may lack saved writes.
@@ -213,13 +225,20 @@ impl Replica {
     /// Notes as whole again wherever all that a salvage dropped has come back, from whichever cells.
     pub fn mark_regained(&self) -> Result<(), Refusal> {
         let damaged = self.damaged();
-        let Some(loss) = if damaged.is_empty() { None } else { self.loss()? }.filter(|loss| !loss.is_unbounded) else {
+        let Some(loss) = if damaged.is_empty() { None } else { self.awaited()? }.filter(|loss| !loss.is_unbounded)
+        else {
             return Ok(());
         };
         let lacked = self.published().knowledge.lacks(&loss.forgotten);
         // Where the cell knew nothing, the damage may be earlier than this loss.
         let regained = without(&(&damaged & &loss.forgotten.spans()), &lacked);
         regained.iter().try_for_each(|span| self.mark_refilled(span).map(drop))
+    }
+
+    /// What the damaged spans wait for. Releases up to 0.5.0 note only the loss.
+    fn awaited(&self) -> Result<Option<Loss>, Refusal> {
+        let (awaited, loss) = (self.decoded_note::<Loss>(AWAITED)?, self.loss()?);
+        Ok(awaited.filter(|awaited| loss.as_ref().is_none_or(|loss| loss.run == awaited.run)).or(loss))
     }
 
     /// What damage may have taken, unless that was given up.
@@ -251,15 +270,15 @@ impl Replica {
         let is_unbounded = self.note(GAP)?.is_some();
         let found = if is_unbounded { Spans::from_iter([RING.clone()]) } else { dropped.clone() };
         if !found.is_empty() {
+            let new = Loss { run: self.actor(), is_unbounded, forgotten: self.latest(&RING).0.over(dropped.iter()) };
+            let awaited = new.clone().after(self.awaited()?.filter(|_| !damaged.is_empty()));
             damaged = &damaged | &found;
-            let mut loss =
-                Loss { run: self.actor(), is_unbounded, forgotten: self.latest(&RING).0.over(dropped.iter()) };
-            if let Some(earlier) = self.loss()? {
-                loss.is_unbounded |= earlier.is_unbounded;
-                loss.forgotten.join(&earlier.forgotten);
-            }
-            let gap = Note { name: GAP.into(), value: None };
-            self.log_notes(vec![Note::encoding(LOSS, &loss), Note::encoding(DAMAGED, &damaged), gap]);
+            self.log_notes(vec![
+                Note::encoding(LOSS, &new.after(self.loss()?)),
+                Note::encoding(AWAITED, &awaited),
+                Note::encoding(DAMAGED, &damaged),
+                Note { name: GAP.into(), value: None },
+            ]);
         }
         if let Some(unreadable) = unreadable {
             probe!("a salvaged store is opened");

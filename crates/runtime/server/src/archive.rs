@@ -18,13 +18,15 @@ pub struct Archive {
 }
 
 impl Archive {
-    /// Opens the data as of this Unix time in milliseconds. `scratch` is an empty folder that must outlast it.
+    /// Opens the data as of this Unix time in milliseconds by its machine's clock, which its cell may have corrected.
+    /// `scratch` is an empty folder that must outlast it.
     pub fn open(data: &Path, scratch: &Path, unix_ms: u64) -> Result<Self> {
         shadow(&data.canonicalize()?, scratch)?;
         let mut config = Config::default();
         config.large_keys.derive = Some(cellmesh_types::derive);
         let disk = Disk::open(scratch, &config, &StoreConfig::default(), Actor::from_random(rand::random()))?;
         anyhow::ensure!(disk.replica().damaged().is_empty(), "some of its data is damaged");
+        let unix_ms = cellmesh_mesh::corrected_time_ms(disk.replica(), unix_ms)?;
         Ok(Self { disk, now: Now { unix_ms, ..Now::default() } })
     }
 

@@ -19,6 +19,9 @@ use rustix::fs::{FallocateFlags, fallocate};
 /// More than a file system gives an empty file for its attributes.
 const SEAL_BYTES: u64 = 64 << 10;
 
+/// Longer than it takes to give each file of a folder a new owner or mode.
+const SWEEP_SECONDS_MAX: i64 = 60;
+
 /// The number of the file at this path, which is made if it is missing. `changing` is a file that each write changes, and that
 /// the cell never replaces.
 pub(crate) fn of(path: &Path, changing: &Path) -> io::Result<u64> {
@@ -37,9 +40,14 @@ pub(crate) fn of(path: &Path, changing: &Path) -> io::Result<u64> {
 /// A new owner or mode for the folder touches both. Call it before `changing` is written again.
 pub(crate) fn renew_if_overwritten(path: &Path, changing: &Path) -> io::Result<()> {
     let (Ok(own), Ok(other)) = (path.metadata(), changing.metadata()) else { return Ok(()) };
-    let written_at = (other.mtime(), other.mtime_nsec());
-    let is_backdated = other.ctime() > other.mtime() + 1 && (own.ctime(), own.ctime_nsec()) <= written_at;
-    if is_backdated { File::options().write(true).open(path)?.set_len(0) } else { Ok(()) }
+    let times =
+        [(own.ctime(), own.ctime_nsec()), (other.mtime(), other.mtime_nsec()), (other.ctime(), other.ctime_nsec())];
+    if is_backdated(times) { File::options().write(true).open(path)?.set_len(0) } else { Ok(()) }
+}
+
+/// Takes the change time of the file that is never written, and the other's times of modification and change.
+fn is_backdated([touched_at, written_at, changed_at]: [(i64, i64); 3]) -> bool {
+    changed_at.0 > written_at.0 + 1 && (touched_at <= written_at || touched_at.0 + SWEEP_SECONDS_MAX < changed_at.0)
 }
 
 /// Changes if the file is replaced. It has few enough bits to leave a time plausible.
@@ -100,6 +108,12 @@ mod tests {
             assert_eq!(of(&place, &changing)? != before, is_overwritten || !can_seal_beside(&place)?);
         }
         Ok(())
+    }
+
+    #[test]
+    fn a_copy_that_is_put_back_long_after_a_new_mode_shows_too() {
+        assert!(is_backdated([(2000, 0), (1000, 0), (3000, 0)]));
+        assert!(!is_backdated([(2000, 0), (1000, 0), (2005, 0)]));
     }
 
     #[test]

@@ -7,6 +7,7 @@ use cellmesh_resp::Reply;
 use itertools::Itertools;
 
 use crate::connection::{self, Connection, Request, request};
+use crate::row::Kind;
 use crate::write::{Life, Write};
 
 const ROWS_MAX: usize = 2_000;
@@ -39,6 +40,7 @@ impl Batch {
         let has_deadlines = rows.iter().any(|(_, write)| write.has_expired(i64::MAX));
         let now_ms = if has_deadlines { time_of(connection)? } else { 0 };
         self.expired_count += rows.extract_if(.., |(_, write)| write.has_expired(now_ms)).count() as u64;
+        check_types(&rows, connection)?;
         let mut ends = ends_of_collections(&rows, connection)?;
         let (mut requests, mut last, mut at_risk) = (Vec::new(), None, HashMap::new());
         for (line, write) in rows {
@@ -74,7 +76,10 @@ impl Batch {
                 // In the other order, a deadline that passed between the two would take the row.
                 (Life::Endless, ..) => vec![request(&[b"PERSIST", &key]), write.request],
                 (Life::AtLeast(deadline_ms), ..) => vec![write.request, until(deadline_ms, &[b"GT"])],
-                (Life::Until(deadline_ms), ..) => vec![write.request, until(deadline_ms, &[])],
+                (Life::Until(deadline_ms), ..) if write.request[0] == b"SET" => {
+                    vec![[write.request, request(&[b"PXAT", deadline_ms.to_string().as_bytes()])].concat()]
+                }
+                (Life::Until(deadline_ms), ..) => atomic([write.request, until(deadline_ms, &[])]),
             };
             requests.extend(steps.into_iter().map(|step| (line, step)));
         }
@@ -88,6 +93,25 @@ impl Batch {
         }
         Ok(())
     }
+}
+
+/// The cell would refuse a row whose key has another type, and still run the commands for its deadline.
+fn check_types(rows: &[(u64, Write)], connection: &mut dyn Connection) -> Result<()> {
+    let timed = rows.iter().filter(|(_, write)| write.life != Life::Settled && write.needed_kind().is_some());
+    let keys = timed.map(|(_, write)| write.key().to_vec()).unique().collect_vec();
+    let replies = connection::send(connection, &keys.iter().map(|key| request(&[b"TYPE", key])).collect_vec())?;
+    let kind_in = |reply: &Reply| Kind::parse(str::from_utf8(reply.as_bytes()?).ok()?);
+    let mut kinds: HashMap<_, _> = keys.into_iter().zip(replies.iter().map(kind_in)).collect();
+    for (line, write) in rows {
+        if write.request[0] == b"DEL" {
+            kinds.remove(write.key());
+        } else if let Some((Some(kind), needed)) = kinds.get(write.key()).zip(write.needed_kind())
+            && *kind != needed
+        {
+            bail!("line {line}: WRONGTYPE its key holds a value of another type");
+        }
+    }
+    Ok(())
 }
 
 /// The earliest that a collection may end.

@@ -6,6 +6,7 @@ use cellmesh_resp::RequestLimits;
 use cellmesh_types::Command;
 
 use crate::connection::Request;
+use crate::row::Kind;
 
 /// One row's command, whose first argument is its key.
 pub(crate) struct Write {
@@ -28,6 +29,18 @@ pub(crate) enum Life {
 impl Write {
     pub fn key(&self) -> &[u8] {
         &self.request[1]
+    }
+
+    /// The type that its key must have, if it exists. A string replaces any.
+    pub fn needed_kind(&self) -> Option<Kind> {
+        match &*self.request[0] {
+            b"JSON.SET" => Some(Kind::Json),
+            b"HSET" => Some(Kind::Hash),
+            b"SADD" => Some(Kind::Set),
+            b"ZADD" => Some(Kind::Zset),
+            b"EDGE.ADD" => Some(Kind::Graph),
+            _ => None,
+        }
     }
 
     /// Its deadline would delete whatever the key holds now.

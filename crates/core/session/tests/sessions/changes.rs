@@ -9,6 +9,7 @@ use cellmesh_sim::TaskKind;
 use serde_json::Value;
 
 use crate::leaders::{leader_among, others, run_at_cluster_port};
+use crate::notifications::merge_forgotten_at;
 use crate::once::tell_of_loss;
 use crate::world::{CORES, FIELD, World, core_besides};
 
@@ -59,6 +60,25 @@ fn a_key_that_was_read_after_an_unnoticed_snapshot_is_listed_or_rescanned() {
         assert_eq!(world.run_at(FIELD, "GET {own}k"), "kept");
         let next = page(&mut world, &last);
         assert!(next["keys"][0] == "{own}k" || next["rescan"][0].is_object(), "{has_asked_since}: {next}");
+    }
+}
+
+#[test]
+fn a_cursor_that_began_with_the_present_where_it_was_told_nothing_is_to_rescan_forgotten_removals() {
+    for is_dark in [false, true] {
+        let mut world = World::new();
+        if is_dark {
+            world.isolate(FIELD);
+        }
+        let first = page(&mut world, &"$".into());
+        if is_dark {
+            world.rejoin(FIELD);
+        }
+        world.homes("{t}k").into_iter().for_each(|home| merge_forgotten_at(&mut world, home, b"{t}k"));
+        world.pass(Duration::from_secs(5));
+        let next = page(&mut world, &first["cursor"]);
+        assert!(next["rescan"][0].is_object(), "{is_dark}: {next}");
+        assert!(page(&mut world, &"0".into())["rescan"][0].is_null());
     }
 }
 

@@ -228,7 +228,11 @@ fn a_read_that_follows_a_subscription_shows_what_its_home_will_not_announce() {
 
 /// Has a cell merge writes around `k` whose removals are forgotten.
 fn merge_forgotten(world: &mut World, cell: &str) {
-    let (at, writes) = (Position::of(b"k"), Vector::from_iter([Dot { actor: Actor(77), sequence: 2 }]));
+    merge_forgotten_at(world, cell, b"k");
+}
+
+pub fn merge_forgotten_at(world: &mut World, cell: &str, key: &[u8]) {
+    let (at, writes) = (Position::of(key), Vector::from_iter([Dot { actor: Actor(77), sequence: 2 }]));
     let removals = Removals::unknown(&writes);
     let frame = Frame { removals, ..Frame::rise(Border::around(at..=at), Vector::default(), writes) };
     world[cell].replica.accept(&frame, Source(1), world.clock(cell)).unwrap();

@@ -3,8 +3,8 @@
 use std::fs;
 use std::path::Path;
 
-use cellmesh_crdt::{Border, Position, RING, Spans};
-use cellmesh_replica::{Refusal, Replica, StorageError};
+use cellmesh_crdt::{Border, Frame, Key, Now, Position, RING, Spans, Vector};
+use cellmesh_replica::{Access, Notes, Refusal, Replica, Source, StorageError};
 use tempfile::TempDir;
 
 use crate::support::{copy, files, key, open, read, value, write};
@@ -76,6 +76,105 @@ fn a_damaged_payload_costs_one_key() {
     let folder = killed_folder();
     flip(folder.path(), ".blob", 50);
     assert_eq!(lost_keys(folder.path()), 1);
+}
+
+#[test]
+fn so_it_does_if_much_of_its_file_is_garbage() {
+    let folder = tempfile::tempdir().expect("a folder");
+    let disk = open(folder.path(), 1);
+    write(disk.replica(), 0..KEYS);
+    disk.replica().trim_log().expect("the log is trimmed");
+    drop(disk);
+    // The damaged value is the only one of its file that is never written again.
+    let blob = files(folder.path()).into_iter().find(|file| file.extension().is_some_and(|it| it == "blob"));
+    let blob = blob.expect("there is a blob file");
+    let mut bytes = fs::read(&blob).expect("the file is read");
+    let at = bytes.windows(32).position(|found| *found == value(0)[800..832]).expect("the value is there");
+    bytes[at] ^= 1;
+    fs::write(blob, bytes).expect("the file is written");
+    let disk = open(folder.path(), 5);
+    // Compactions empty only the oldest quarter of the files.
+    for fifth in 0..5 {
+        write(disk.replica(), (fifth * KEYS / 5).max(1)..(fifth + 1) * KEYS / 5);
+        disk.replica().trim_log().expect("the log is trimmed");
+    }
+    drop(disk);
+    assert_eq!(lost_keys(folder.path()), 1);
+}
+
+/// A known bug: see `journal/bugs/vtools-6-damage-costs-a-whole-key.md`.
+#[test]
+#[should_panic(expected = "the sound member is gone")]
+fn a_damaged_payload_costs_no_other_member_of_its_key() {
+    let folder = tempfile::tempdir().expect("a folder");
+    let disk = open(folder.path(), 1);
+    for (member, index) in [(b"large", 0), (b"small", 1)] {
+        let put = |keys: &mut [&mut dyn Key], _: &mut Notes| keys[0].put(member, b"", 0, value(index));
+        disk.replica().execute(&[b"k"], Access::Write, Now::default(), put).expect("the write is taken");
+    }
+    disk.replica().settle().and_then(|()| disk.replica().trim_log()).expect("the log is trimmed");
+    disk.flag_damage("a flipped bit").expect("the flag is written");
+    drop(disk);
+    flip(folder.path(), ".blob", 50);
+    let has_small = |keys: &mut [&mut dyn Key], _: &mut Notes| keys[0].unit(b"small").is_some();
+    let read = open(folder.path(), 2).replica().execute(&[b"k"], Access::Read, Now::default(), has_small);
+    assert!(read.expect("a salvaged store reads").value, "the sound member is gone");
+}
+
+#[test]
+fn a_dropped_key_that_has_come_back_is_whole_after_an_accepted_loss_or_earlier_damage() {
+    for has_earlier_damage in [false, true] {
+        let folder = killed_folder();
+        let damage = |actor, name| {
+            let disk = open(folder.path(), actor);
+            write(disk.replica(), 0..STORED);
+            disk.replica().trim_log().expect("the log is trimmed");
+            disk.flag_damage("a flipped bit").expect("the flag is written");
+            let known = disk.replica().latest(&RING).0.most(&RING);
+            drop(disk);
+            flip(folder.path(), name, 50);
+            (open(folder.path(), actor + 1), known)
+        };
+        if has_earlier_damage {
+            let (disk, _) = damage(2, "MANIFEST");
+            disk.replica().mark_refilled(&RING).and_then(|_| disk.replica().settle()).expect("the note is taken");
+        }
+        let (disk, known) = damage(4, ".blob");
+        let (replica, spans) = (disk.replica(), disk.replica().damaged());
+        if !has_earlier_damage {
+            replica.accept_loss().expect("the note is taken");
+        }
+        replica.mark_regained().expect("the log takes notes");
+        assert!(!spans.is_empty() && replica.damaged() == spans);
+        for span in spans {
+            let frame = Frame::rise(span, Vector::default(), known.clone());
+            replica.accept(&frame, Source(1), Now::default()).expect("the frame merges");
+        }
+        replica.settle().and_then(|()| replica.mark_regained()).expect("the log takes notes");
+        assert!(replica.damaged().is_empty(), "{has_earlier_damage}");
+    }
+}
+
+/// A known bug: see `journal/bugs/vtools-9-an-unsent-write-keeps-a-lone-home-shut.md`.
+#[test]
+#[should_panic(expected = "it stays shut")]
+fn so_it_is_though_a_write_to_another_key_was_never_sent() {
+    let folder = tempfile::tempdir().expect("a folder");
+    let disk = open(folder.path(), 1);
+    write(disk.replica(), 0..1);
+    let sent = disk.replica().latest(&RING).0.most(&RING);
+    write(disk.replica(), 1..2);
+    disk.replica().trim_log().expect("the log is trimmed");
+    disk.flag_damage("a flipped bit").expect("the flag is written");
+    drop(disk);
+    flip(folder.path(), ".blob", 50);
+    let disk = open(folder.path(), 2);
+    for span in disk.replica().damaged() {
+        let frame = Frame::rise(span, Vector::default(), sent.clone());
+        disk.replica().accept(&frame, Source(1), Now::default()).expect("the frame merges");
+    }
+    disk.replica().settle().and_then(|()| disk.replica().mark_regained()).expect("the log takes notes");
+    assert!(disk.replica().damaged().is_empty(), "it stays shut");
 }
 
 #[test]

@@ -1,0 +1,13 @@
+# vtools-2 and vtools-3: an import parts a row from its deadline
+
+**Found by** the tester of the tools.
+
+**How it showed.** A document's row was refused, since a hash had its key, and the hash got the row's deadline and was lost. A connection that broke left a string with no deadline.
+
+**Cause.** A row and its deadline were two commands, and either could run without the other.
+
+**Fix.** A string is one `SET … PXAT`, and a document and its deadline are one `MULTI`. Before each batch the import asks for the types of its keys, and stops at a row of another type.
+
+**Tests.** `transfer::an_import_leaves_the_deadline_of_a_key_whose_row_is_of_another_type` and `transfer::nor_a_string_or_a_document` fail without the fix.
+
+**Cost.** One `TYPE` for each collection or document of a batch. The balancer keeps the tag of a document with a deadline whole.
