@@ -3,7 +3,7 @@
 **Found by** the check of the promises.
 
 **How it showed.** In its last runs, with 4.2 million requests and 561 faults, 7 reads got `BEHIND` while their slot moved, and 9 sessions were closed just as a congested link recovered. An earlier run had one drain that
-took over 150 s. The same runs had 88 reads and consumers that the check judged stale. Those are most likely its own doing: its relay silences a capped line, and its consumers stop early. That is inferred, and the check is unchanged.
+took over 150 s, which is [drain-1](drain-1-a-drained-depot-feeds-its-ships.md) or like it. The same runs had 88 reads and consumers that the check judged stale. Those are most likely its own doing: its relay silences a capped line, and its consumers stop early. That is inferred, and the check is unchanged.
 
 **Cause of the closings.** Two were repeated with moves and a congested depot, on seeds 9402 and 9403. Both followed a refusal for the session's own `UNCERTAIN` write. That home's link had only stalled, but it counted as out of reach
 a second after the write's lease. Other connections' writes passed the uncertain one from the lease's end on, so it could outlive their removal.

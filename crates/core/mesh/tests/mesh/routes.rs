@@ -44,6 +44,30 @@ fn a_field_cell_fails_over_and_goes_back_when_it_has_no_backlog() {
 }
 
 #[test]
+fn a_field_cell_with_a_backlog_leaves_a_home_that_is_being_drained() {
+    for reaches_others in [true, false] {
+        let mut world = World::new(4, 3, &[field("ship", &["{east}"])]);
+        world.run_for(A_WHILE);
+        let (drained, homes) = (world.partners("ship", KEY)[0].to_owned(), world.homes(KEY));
+        let others = homes.iter().filter(|home| **home != drained && !reaches_others);
+        world.cut.extend(others.map(|home| ("ship".into(), home.as_str().into())));
+        // The new home cannot be filled, so the old one goes on serving.
+        world
+            .clogged
+            .extend(["c0", "c1", "c2", "c3"].into_iter().filter(|it| !homes.contains(&it.to_string())).map(Into::into));
+        world.write(&drained, KEY);
+        world.cell("ship").mesh().handle_backlog(true);
+        world.propose(&drained, Change::Drain(drained.as_str().into())).unwrap();
+        world.run_for(A_WHILE);
+        assert!(world.serves(&drained, KEY) && !world.homes(KEY).contains(&drained));
+        let partners = world.partners("ship", KEY);
+        assert_eq!((partners.len(), partners[0] != drained), (1, reaches_others), "it syncs with {partners:?}");
+        world.write(&drained, KEY);
+        world.run_until(|world| world.known_writes("ship", KEY) == 2);
+    }
+}
+
+#[test]
 fn a_field_cell_does_not_go_back_to_a_home_that_still_lacks_its_writes() {
     let mut world = World::new(3, 3, &[field("ship", &["{east}"])]);
     world.run_for(A_WHILE);
