@@ -21,10 +21,15 @@ Renewing the reserve while the log itself was behind was tried first. It turned 
 
 **Cost.** One more reserve of memory, a quarter of what may be unwritten. Clients that outrun the store for longer than the deadline are still refused.
 
-**Still open.** After the fix, one run at a load average of about 390 on 32 processors refused one such write, after 3.3 s. It was not traced. Two runs on two crowded processors each broke
-`HeldKeysAreServed` with default reads that a backlog held up. So that seed has not passed on such a machine.
-`held_behind_links::a_small_held_write_is_taken_though_a_bulk_writer_is_refused` is expected to fail. It shows one way to such a refusal, and [merges-2](merges-2-a-late-worker-makes-reads-strict.md) has a test of the reads.
+**Second fix.** One bulk writer could use up both reserves, and others were then refused with it. Now a connection counts what it writes while the store is behind (`session/src/connection/bulk.rs`). If it has had at most an eighth of a reserve
+and finds both used up, it opens a last one, which connections with more must leave alone. So no write is refused that was taken before. It costs that reserve's memory.
 
-In that test the store takes nothing, and each write comes on a new connection. No cell can then tell the bulk writer from others, and it must refuse in the end or pass its memory. A share for each connection
-would help where the store is only slow, and was not built. [merges-16](merges-16-a-restored-depot-is-slow-to-catch-up.md) traced why it is slow on such a machine, and gave the smallest cells more room.
-The fault suite's first load of large collections can still be refused there, which ends its run.
+`held_behind_links::a_bulk_writer_that_is_refused_leaves_a_bounded_reserve_to_other_connections` fails without it. `a_home_whose_store_has_stalled_takes_one_more_reserve_before_it_refuses` now writes on one connection,
+since a new one gets the last reserve.
+
+**Still open.** Transactions, tokens and forwarded writes are not counted, and do not open the last reserve. Nor can a cell tell a bulk writer from others if each write comes on a new connection:
+`held_behind_links::a_small_held_write_is_taken_though_a_bulk_writer_is_refused` is expected to fail. No fix can take every write. What the store lacks stays in memory, so while it takes nothing, a cell must refuse in the end or pass its budget.
+
+Seed 58003 has not passed on an overloaded machine. After the first fix, one run at a load average of about 390 on 32 processors refused a small write, and two on two crowded processors refused default reads, which is
+[merges-2](merges-2-a-late-worker-makes-reads-strict.md). It was not run after the second. [merges-16](merges-16-a-restored-depot-is-slow-to-catch-up.md) traced why the store is slow there.
+The fault suite's first load of large collections can still be refused on such a machine, which ends its run.

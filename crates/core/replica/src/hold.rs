@@ -29,6 +29,28 @@ impl Replica {
         self.log.renew_reserve_once();
     }
 
+    /// Whether clients' writes come out of their reserve.
+    #[inline]
+    pub fn is_store_behind(&self) -> bool {
+        self.log.is_busy()
+    }
+
+    /// How much of that reserve one client may take before it counts as a bulk writer.
+    pub fn share_of_reserve(&self) -> usize {
+        self.log.reserve_bytes() / 8
+    }
+
+    /// Lets writes go on after the renewed reserve too. It works once, and is for clients that have not had their share.
+    pub fn open_last_reserve(&self) {
+        self.log.open_last_reserve();
+    }
+
+    /// Whether that was done, and the disk has not caught up since.
+    #[inline]
+    pub fn is_on_last_reserve(&self) -> bool {
+        self.log.is_on_last_reserve()
+    }
+
     /// Whether any [`WriteHold`] is alive.
     pub fn holds_writes(&self) -> bool {
         self.health.write_holds.load(Ordering::Relaxed) > 0

@@ -38,6 +38,7 @@ pub(crate) struct Log {
     busy: AtomicBool,
     is_reserve_used_up: AtomicBool,
     has_renewed_reserve: AtomicBool,
+    is_on_last_reserve: AtomicBool,
 }
 
 impl Log {
@@ -57,6 +58,7 @@ impl Log {
             busy,
             is_reserve_used_up,
             has_renewed_reserve,
+            is_on_last_reserve: false.into(),
         }
     }
 

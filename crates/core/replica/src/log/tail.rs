@@ -351,6 +351,24 @@ impl Log {
         self.has_renewed_reserve.load(Ordering::Relaxed)
     }
 
+    /// Renews the reserve once more if the renewed one is used up too, unless the log itself is behind.
+    pub fn open_last_reserve(&self) {
+        let is_due = || self.is_outrun() && self.has_renewed_reserve() && !self.is_on_last_reserve();
+        if is_due() {
+            let mut tail = self.lock_tail();
+            if is_due() && tail.unpublished_bytes <= self.config.unpublished_bytes_max && !self.is_log_too_long() {
+                self.is_on_last_reserve.store(true, Ordering::Relaxed);
+                self.renew(&mut tail);
+            }
+        }
+    }
+
+    /// Whether the disk is still behind since that was done.
+    #[inline]
+    pub fn is_on_last_reserve(&self) -> bool {
+        self.is_on_last_reserve.load(Ordering::Relaxed)
+    }
+
     /// What clients may write while the disk is behind.
     pub fn reserve_bytes(&self) -> usize {
         (self.config.unwritten_bytes_max / 4).min(self.config.unpublished_bytes_max)
@@ -360,6 +378,7 @@ impl Log {
     pub fn relieve(&self, mut tail: MutexGuard<Tail>) {
         let relieved = !self.is_behind(&tail) && self.busy.swap(false, Ordering::Relaxed);
         self.has_renewed_reserve.fetch_and(!relieved, Ordering::Relaxed);
+        self.is_on_last_reserve.fetch_and(!relieved, Ordering::Relaxed);
         self.renew_if_due(&mut tail);
         drop(tail);
         if relieved {

@@ -15,6 +15,7 @@ use cellmesh_resp::{Protocol, Reply, RequestLimits};
 use cellmesh_types::Command;
 
 use super::ahead::Ahead;
+use super::bulk::Bulk;
 use super::deadline::Deadline;
 use super::holding::Holding;
 use super::keepalive;
@@ -78,6 +79,7 @@ pub(crate) struct Session {
     pub(super) awaits_fences: bool,
     pub written_here: Sectors,
     pub(super) streak: Streak,
+    pub(super) bulk: Bulk,
     pub(super) deadline: Deadline,
     /// Where the command at hand starts in the turn's input.
     pub(super) command_offset: usize,
@@ -125,6 +127,7 @@ impl Session {
             awaits_fences: false,
             written_here: Sectors::default(),
             streak: Streak::default(),
+            bulk: Bulk::default(),
             deadline: Deadline::new(service.config.forward.wait_max),
             command_offset: 0,
             waited_since: Duration::ZERO,
