@@ -58,3 +58,5 @@ It costs one more entry in those ranges for each such run. No format changed: to
 - After a restart, a claim to an earlier run's writes is just what a snapshot of the disk would meet.
   `trust::a_dark_cell_that_has_restarted_since_its_writes_were_claimed_still_hands_them_over` is expected to fail.
 - A cell that returns before the thief is retired believes the claim, unless it goes beyond the present run's last write. No fix would keep those writes: until then the thief can delete them as they arrive.
+
+So the first two stay open after the failed attempts above, and the third cannot be mended. Stamps do not help the first two: a stamp shows a later start, but a snapshot's original goes on with no start, and a neighbour passes writes on with none.

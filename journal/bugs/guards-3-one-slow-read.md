@@ -17,4 +17,16 @@ for 50 ms, says that it holds its shards for long, so that commands wait for the
 **Cost.** The new limits, which are in `docs/clients.md` and `docs/documents.md`.
 
 **Still open.** A long command still holds its shard and not only its key, and the store waits for it. `threads::a_long_command_holds_up_only_its_own_key` is expected to fail. Commands that meet one long
-step before it is announced still take a thread each. Taking the entry out of its shard changes how a write-back cuts an epoch, and was not tried.
+step before it is announced still take a thread each.
+
+**Failed attempt.** No command knows in advance that it will be long. So every command took its keys out of their shards, unlocked those, and put the keys back afterwards. Whoever wanted such a key, and the end of an epoch,
+waited for its return. The test above then passed, and so did `sessions`. But a hot key's shard was locked twice for each command, while its waiters took that lock to look:
+
+| `redis-benchmark -P 64 -c 32`, three runs each by turns on a busy machine | processor time for each command, before | with it |
+| --- | --- | --- |
+| `INCR` of one key | 6.0 to 7.8 µs | 8.3 to 11.5 µs |
+| `GET` of one key | 5.6 to 6.5 µs | 10.9 to 12.8 µs, at less than half the rate |
+| `INCR` of random keys | 6.5 to 7.2 µs | 6.1 to 6.9 µs |
+
+It also closed only half of the bug. A write-back must still wait for the command, so all writes stop once their reserve is used up. And by the code, two large commands that now take turns at their shards would run together,
+and one could get `OOM`. So it was undone. Closing all of it needs epochs that end key by key, which is a redesign.

@@ -22,4 +22,4 @@ A list inside one ask, such as a transaction's steps, decoded to about 25 times 
 `trust::a_ship_that_has_had_very_many_runs_in_the_dark_hands_over` guards against that.
 
 **Why no bound will do.** That ship's frame has the same form as the thief's: many new actors, whose writes were all replaced. A home must take it or lose saved writes. Stretches are no different, since keys
-that were merged one by one cut up honest knowledge too. A bound needs a way to collect the entries of ended runs, which vectors do not have.
+that were merged one by one cut up honest knowledge too. A bound needs a way to collect the entries of ended runs, which vectors do not have. `Want` and `Transactions` carry the same knowledge, so the same holds for them.

@@ -23,3 +23,10 @@ those gets only its fair share of the processors, and took 0.5 to 2.5 s for a me
 **Still open.** A backlog slows no writer, so with still less processor time it lasts until the load falls.
 `disks::a_restored_depot_catches_up_while_clients_write_as_fast_as_they_can` may fail for this reason. Its first load is sent once. If an overloaded machine
 refuses that by [guards-15](guards-15-a-held-write-is-too-far-behind.md), the test goes on with what was taken. Any other error fails it.
+With three copies of it on one processor of a busy machine, all caught up within 60 s. With ten, one did.
+
+**Failed attempt.** Backlogs between core cells no longer gave way to clients' writes at a crowded disk, and merged at the same priority as clients. Five copies with that and five without shared one processor.
+With it, three caught up in time and two did not. Without it, none did. So it only moves the point at which merges fall behind, and every client would pay during every move. It was not kept.
+
+**Why no priority will do.** Each write that a client makes is one more for the restored depot to merge. If that depot gets too little time for those alone, it can catch up only if the other cells slow or refuse their writers.
+A sound cell would then be as slow as the slowest replica, and writes must never wait for another cell's backlog.

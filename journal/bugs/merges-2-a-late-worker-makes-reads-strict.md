@@ -18,3 +18,16 @@ is expected to fail. That this accounts for all of the storm's remaining refusal
 
 **Tried.** The worker shares a small pool of threads with the links' polls, so it was given a thread of its own, and its turns were timed. The reproduction ran once each way, on a machine with five or more runnable threads for each processor.
 Neither run reached its verdict in 480 s. Up to then, a turn in the shared pool had waited for a thread for about 0.1 s at most, so nothing pointed to the pool. That was not kept.
+
+**Tried again, and failed.** The worker got a thread of its own with the short time slice of urgent work, and a late turn left out background fetches while any read waited. The reproduction ran with and without that at the same time,
+on the same six processors of a machine with a load average of 200 to 400. Both were offered more than they could serve.
+
+| | refused in the first 50 s | from 80 s on |
+| --- | --- | --- |
+| without | 2.4% | 12.7% |
+| with | 2.6% | 11.7%, some for keys that no ship holds |
+
+That is no gain beyond chance, so it was not kept. Alone on three processors of that machine, 0.5.0 refused 0.8% and 12.9%.
+
+**Why some refusals must stay.** An overdue write that is only on the ship must be shown, so the read needs turns of threads at both cells within its 2.9 s. If they get none, its only other answers are a stale value or a late one,
+after which stock clients send their pipeline again.

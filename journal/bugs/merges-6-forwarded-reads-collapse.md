@@ -21,6 +21,14 @@ queue takes half of the deadline, so under overload about half of the 20 kB valu
 `pacer::tests::a_link_that_slows_down_is_paced_anew_within_seconds` is expected to fail for the first.
 
 **Tried for those.** Halving the least window, to shorten the line's queue, gave 46 to 50 of 60 values in time in eight runs. That is no clear gain, since seven of eight runs without it gave over 45.
-Remembering peaks for 2 s in place of 10 s made the pacer's test pass. It was not kept, since that memory also holds the bursts that keep a lossy link's window wide, and it was not measured on one.
+Two changes made the pacer's test pass, and both failed on a model of a lossy link: 20 Mbit/s, a round trip of 0.6 s, and 1% of packets repaired late, for ten minutes.
+
+| peaks are remembered for | share of the link that is used | the same with a stall of 3 s about every 20 s |
+| --- | --- | --- |
+| 10 s, as now | 76% | 58% |
+| 2 s | 29% | 22% |
+| 2 s or four round trips, but only while a long queue lasts | 76% | 42% |
+
+A stall looks like a slower link until it ends. Neither was kept, since each trades 20 s of delay on one kind of link for a lasting loss on another.
 
 **Cost.** Replies go in smaller messages until a link has shown its rate.
