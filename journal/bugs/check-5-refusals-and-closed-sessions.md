@@ -14,8 +14,21 @@ a second after the write's lease. Other connections' writes passed the uncertain
 
 **Cost.** When a home hangs, a write that must see an uncertain one waits up to 2.6 s from the stall, and not 1 s.
 
-**The refusals are open.** Two were repeated on seed 2501, with 82% of the processors busy and a change of the map every half second. Both were `STRICT` reads of one tag, which waited just after a move of its slot and two drains.
+**The refusals.** Two were repeated on seed 2501, with 82% of the processors busy and a change of the map every half second. Both were `STRICT` reads of one tag, which waited just after a move of its slot and two drains.
 Seed 2504 gave three more, at 83%. Yet 41 simulated runs of `STRICT` reads through two moves and a split refused nothing, with the mesh, the log, sync or reading ahead slowed to one turn in up to 0.9 s.
 Traces showed that each change of a range's links shuts it for 0.5 s or more, and that such waits overlap. [One cause](tlast-1-an-idle-return-refuses-reads.md#refusals-during-plain-moves) is mended, and the wait now ends on time and not at the next tick.
-On a busy machine, `split,move,hold,drain` still had one such refusal in 2 rounds of 7. A read also waits for doubts that arose after it came. Letting it pass those was not built: one doubt often takes over from another as a range
-changes links, and a read that passed the second would be stale. `words::nor_does_it_refuse_one_in_that_range` is expected to fail.
+On a busy machine, `split,move,hold,drain` still had one such refusal in 2 rounds of 7 after that. A read also waits for doubts that arose after it came. Letting it pass those was not built: one doubt often takes over from another as a range
+changes links, and a read that passed the second would be stale.
+
+**Fix.** When a linked replica says that a range has a home again, its word is due by way of that home. Reads waited 0.5 s for that, however brief the change had been. They now wait only for as long as it lasted
+beyond 0.5 s, and at most as before (`goals/expected.rs`). Within that time nothing becomes due: what was announced earlier stays parked at the old home, and the rest is at most 3.5 s old. A new link, and a cell that has just
+started, get the whole wait.
+
+**Test.** `words::nor_does_it_refuse_one_in_that_range`. The check ran `split,move,hold,drain` on seed 2501 with three more `STRICT` readers at each cell, four rounds on each build side by side, at 43 to 62% of the processors:
+
+| `STRICT` reads | all | waited over 1 s | longest | refused |
+| --- | --- | --- | --- | --- |
+| before | 14,884 | 199 | 2.65 s | 8 |
+| after | 22,933 | 7 | 1.47 s | 0 |
+
+A machine with no CPU to spare can still make a word late for longer than a read may wait.

@@ -13,5 +13,15 @@ for neighbours too, and a cell whose only links are to neighbours renews it whil
 
 **Cost.** A small write every 5 s at such cells.
 
-**Still open.** Neighbours that were switched off for about a minute or more, or had an old backlog, wait as before. An old note cannot be told from one that a failed disk did not renew, and a wrong answer is worse than
-a refusal. Doubts that name their origin would end sooner, and were not built. `words::so_they_do_after_they_were_switched_off_for_long` is expected to fail.
+## After a long time switched off
+
+Neighbours that were switched off for about a minute or more, or had an old backlog, still waited for 8 s. An old note cannot be told from one that a failed disk did not renew.
+
+**Fix.** A doubt that is passed on to a neighbour names the peer that it began at. It goes no further than the next cell that has that peer's own word (`goals/echoes.rs`), so it goes round no cycle. Reads still wait for
+the first words and one more link, about 3.5 s over links of 0.3 s. So only a read in the first second can be refused.
+
+The name travels as one more entry among the doubts, which 0.5.0 passes on and ignores. Neighbours that still run it add none, and their doubts go round as before.
+
+**Tests.** `words::so_they_do_after_they_were_switched_off_for_long` and `a_doubt_reaches_every_neighbour_of_a_ring_for_as_long_as_it_lasts_and_then_soon_ends`.
+
+**Cost.** About 10 bytes for each such peer, in announcements between neighbours that have a doubt.

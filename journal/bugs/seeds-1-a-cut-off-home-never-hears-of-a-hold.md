@@ -1,9 +1,9 @@
 # seeds-1: a home that is cut off from the voters never hears of a new hold
 
-Found by the simulator, with seeds 732687 and 803863 on 0.5.0.
+Found by the simulator, with seeds 732687, 803863 and 806283 on 0.5.0.
 
 **How it showed.** A `STRICT` read at a home lacked a ship's write, though the two had been linked for seconds. The home was cut off from the other core cells, and the ship had been given the range since.
-Their link synced nothing for as long as that cut lasted, so default reads would have been stale too.
+In the third seed the home had restarted with an older map than it had heard. Their link synced nothing for as long as that cut lasted, so default reads would have been stale too.
 
 **Cause.** A link syncs a range only if both ends' maps list both. The ship had the later map, but a core cell took none from a field cell unless it had lost its own. It even checked the seal of that map, to ask the
 voters whether they had lost it, and then threw it away.

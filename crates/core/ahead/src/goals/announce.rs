@@ -8,7 +8,7 @@ use cellmesh_crdt::{Knowledge, RING, Spans, without};
 use cellmesh_replica::Replica;
 
 use super::source::Source;
-use super::{Announcement, Goal, Reach};
+use super::{Announcement, Goal, Reach, echoes};
 use crate::knowledge::{Outline, Packed};
 use crate::share::Share;
 use crate::{Config, Neighbor};
@@ -182,8 +182,10 @@ impl Announcer {
         let spans = without(&shared, &without(&awaited, &self.spans));
         let goal = self.goal(to, &spans, own, &confirmed, reach);
         let lateness = reach.own_doubts(to.id, now).over(spans.iter());
-        let doubts =
-            Goal::gather(lateness, others().map(|source| (&source.doubts, &spans, usize::MAX)), &Knowledge::default());
+        let is_to_neighbor = !to.link.is_uplink() && !to.link.is_in_core() && !to.link.is_to_holder();
+        let heard = others().map(|it| if is_to_neighbor { echoes::for_neighbor(it, reach) } else { it.doubts.clone() });
+        let heard = Vec::from_iter(heard);
+        let doubts = Goal::gather(lateness, heard.iter().map(|it| (it, &spans, usize::MAX)), &Knowledge::default());
         let told = goal.all();
 
         // A peer must hear at once of a cell that has come or gone, but not of each write.

@@ -3,7 +3,7 @@
 //! A span is *placed* at a cell while some core cell speaks for it there. If it is not placed at one end of a link and the
 //! other holds it too, nothing may join them but that link, and it is about to sync the span.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cellmesh_crdt::{RING, Span, Spans, without};
@@ -46,7 +46,9 @@ pub(super) struct Expected {
     pub is_unsettled: bool,
     pub hears: BTreeMap<u64, bool>,
     /// What the peer has just placed, and when its word there will have come by way of that home.
-    placing: VecDeque<(Spans, Duration)>,
+    placing: Vec<(Spans, Duration)>,
+    /// Since when it has had spans that are not placed, unless that is since it began to hold any.
+    unplaced_since: Option<Duration>,
     /// When it last said that it had placed something. That may be the first thing that it says.
     placed_at: Duration,
     /// All that the link may come to sync, and until when. By then the two cells have agreed that it does not.
@@ -64,13 +66,19 @@ impl Expected {
     pub fn handle_holdings(&mut self, said: Holdings, config: &Config, now: Duration) {
         let [held, unplaced] =
             [said.held, said.unplaced].map(|all| all.into_iter().filter(|it| !it.is_empty()).collect());
+        if self.unplaced.is_empty() {
+            self.unplaced_since = (!self.held.is_empty()).then_some(now);
+        }
         let placed = without(&std::mem::replace(&mut self.unplaced, unplaced), &self.unplaced);
         self.placed_at = if placed.is_empty() { self.placed_at } else { now };
         if std::mem::replace(&mut self.has_heard, true) && !placed.is_empty() {
+            // A brief change of homes needs no wait. What was announced before it is parked, and the rest is not due yet.
+            let spell = self.unplaced_since.map_or(Duration::MAX, |since| now - since);
+            let way = spell.saturating_sub(config.tick()).min(config.tick());
             // Each span has its own time, or a run of moves would keep them all shut.
-            match self.placing.back_mut().filter(|(_, until)| *until >= now + config.tick()) {
+            match self.placing.iter_mut().find(|(_, until)| (now + way..=now + way + config.look()).contains(until)) {
                 Some((spans, _)) => spans.extend(placed),
-                None => self.placing.push_back((placed, now + config.tick() + config.look())),
+                None => self.placing.push((placed, now + way + config.look())),
             }
         }
         (self.held, self.is_unsettled, self.hears) = (held, said.is_unsettled, said.hears);
@@ -78,7 +86,7 @@ impl Expected {
 
     /// When the next of the spans that the peer has just placed needs its word no longer.
     pub fn next_placed(&self) -> Option<Duration> {
-        self.placing.front().map(|(_, until)| *until)
+        self.placing.iter().map(|(_, until)| *until).min()
     }
 
     /// Takes in what this cell holds and has placed, what the peer speaks for, and where it has writes that this cell has not

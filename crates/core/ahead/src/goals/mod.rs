@@ -18,6 +18,7 @@
 mod announce;
 mod blanks;
 mod darkness;
+mod echoes;
 mod expected;
 mod inventory;
 mod reach;

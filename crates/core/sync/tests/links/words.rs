@@ -300,9 +300,7 @@ fn a_ship_that_keeps_changing_homes_for_one_range_holds_up_no_strict_read_in_ano
     }
 }
 
-/// A known bug. Each change of homes shuts the range for half a second, and a read also waits for those that came after it.
 #[test]
-#[should_panic(expected = "it waits until it is refused")]
 fn nor_does_it_refuse_one_in_that_range() {
     let [key] = late();
     let mut net = calm(&key);
@@ -638,11 +636,27 @@ fn neighbours_in_a_cycle_that_restart_together_soon_answer_again() {
     restart_neighbours_in_a_cycle(Duration::ZERO);
 }
 
-/// A known bug. Each waits for the others' word before it gives its own, and their doubts then go round.
 #[test]
-#[should_panic(expected = "dark neighbours still wait for each other")]
 fn so_they_do_after_they_were_switched_off_for_long() {
     restart_neighbours_in_a_cycle(seconds(3600));
+}
+
+#[test]
+fn a_doubt_reaches_every_neighbour_of_a_ring_for_as_long_as_it_lasts_and_then_soon_ends() {
+    let ([key], mut net) = (late(), Net::new(6, SHORT_HISTORY));
+    net.set(0, &key, b"old");
+    let (ring, outsider) = ([0, 1, 2, 3, 4], 5);
+    ring.into_iter().for_each(|cell| net.connect(cell, (cell + 1) % ring.len()));
+    net.connect(0, outsider);
+    net.catch_up();
+    net.delay = 60 * TICK;
+    net.run(seconds(70));
+    net.congest(outsider, 0, seconds(15));
+    net.set(outsider, &key, b"new");
+    net.run(seconds(5));
+    assert_never_old(&mut net, Mode::Strict, &ring, &key, seconds(10));
+    net.run(Duration::from_millis(2500));
+    assert!(ring.iter().all(|cell| answers_at_once(&net, *cell, &key, Mode::Strict)), "the doubt still goes round");
 }
 
 #[test]
