@@ -1,21 +1,28 @@
-//! How much of a large key a write under a deadline reads.
+//! How much of a large key a write reads or changes.
 
 use std::ops::ControlFlow;
 
-use cellmesh_crdt::{Actor, Blob, Key, Memo, NAME_BYTES, Unit, Vector, Version};
+use cellmesh_crdt::{Actor, Blob, Key, Memo, NAME_BYTES, Step, Unit, Vector, Version};
 use cellmesh_types::Command;
-use cellmesh_types::testing::Cell;
+use cellmesh_types::testing::{Cell, cells};
 use itertools::Itertools;
 
 use crate::script::play;
 
-/// Counts the units that scans visit.
-struct Counting<'a>(&'a mut dyn Key, usize);
+#[derive(Default)]
+struct Counts {
+    scanned: usize,
+    changed: usize,
+    put_off: usize,
+}
+
+/// Counts what a command does to a key.
+struct Counting<'a>(&'a mut dyn Key, Counts);
 
 impl Key for Counting<'_> {
     fn scan(&mut self, from: &[u8], visit: &mut dyn FnMut(&Unit) -> ControlFlow<()>) {
         self.0.scan(from, &mut |unit| {
-            self.1 += 1;
+            self.1.scanned += 1;
             visit(unit)
         });
     }
@@ -23,9 +30,11 @@ impl Key for Counting<'_> {
         self.0.unit(name)
     }
     fn put(&mut self, unit: &[u8], part: &[u8], time_ms: u64, payload: Blob) {
+        self.1.changed += 1;
         self.0.put(unit, part, time_ms, payload);
     }
     fn retain(&mut self, unit: &[u8], part: &[u8], keep: &dyn Fn(&Version) -> bool) {
+        self.1.changed += 1;
         self.0.retain(unit, part, keep);
     }
     fn clear(&mut self) {
@@ -33,6 +42,13 @@ impl Key for Counting<'_> {
     }
     fn memo(&mut self) -> &mut Option<Box<dyn Memo>> {
         self.0.memo()
+    }
+    fn has_room_to_delete(&self, count: usize, bytes: usize) -> bool {
+        self.0.has_room_to_delete(count, bytes)
+    }
+    fn put_off(&mut self, _: Step) -> bool {
+        self.1.put_off += 1;
+        true
     }
     fn actor(&self) -> Actor {
         self.0.actor()
@@ -54,10 +70,10 @@ impl Key for Counting<'_> {
     }
 }
 
-fn units_scanned(cell: &mut Cell, line: &str) -> usize {
+fn counts(cell: &mut Cell, line: &str) -> Counts {
     let args = line.split(' ').map(str::as_bytes).collect_vec();
     cell.with_key("k", |key| {
-        let mut counting = Counting(key, 0);
+        let mut counting = Counting(key, Counts::default());
         Command::find(args[0]).unwrap().run(&args, &mut [&mut counting]);
         counting.1
     })
@@ -73,7 +89,7 @@ fn list_with_a_loser() -> String {
 fn a_deadline_of_a_losing_value_makes_only_one_write_scan_the_key() {
     let [mut a, ..] = play(&format!("{}; a: ZADD k 1 first", list_with_a_loser()));
     for index in 0..10 {
-        let count = units_scanned(&mut a, &format!("ZADD k 1 n{index}"));
+        let count = counts(&mut a, &format!("ZADD k 1 n{index}")).scanned;
         assert!(count < 50, "{count} units scanned");
     }
 }
@@ -95,7 +111,7 @@ fn only_the_first_deadline_reads_the_part_of_a_key_that_has_arrived() {
     b.run("EXPIRE k 5");
     for index in 0..10 {
         b.run(&format!("SADD k n{index}"));
-        let count = units_scanned(&mut b, "EXPIRE k 5");
+        let count = counts(&mut b, "EXPIRE k 5").scanned;
         assert!(count < 50, "{count} units scanned");
     }
     b.hear_start(&a, b"1800");
@@ -111,4 +127,15 @@ fn a_much_edited_document_has_the_longer_life() {
     let start = format!("a: JSON.SET k $ {{}}; a: EXPIRE k 6; {edits}; a: EXPIRE k 6; merge");
     let shorter = "a: JSON.SET k $.late 1; a: EXPIRE k 6; wait 7; a: EXISTS k = 0";
     play(&format!("{start}; b: EXPIRE k 50; {shorter}; all: JSON.OBJLEN k = 41; wait 50; all: EXISTS k = 0"));
+}
+
+/// Each try would otherwise make and undo a large deletion, and the next would wait for the store.
+#[test]
+fn a_deletion_is_put_off_before_it_has_removed_anything() {
+    let [mut a, mut b, _] = cells();
+    (0..6_000).for_each(|field| _ = a.run(&format!("HINCRBY k {field} 1")));
+    b.hear(&a);
+    b.deletions_max = 10_000;
+    let Counts { put_off, changed, .. } = counts(&mut b, "DEL k");
+    assert_eq!((put_off, changed), (1, 0));
 }
