@@ -19,7 +19,7 @@ A command whose changes would take over 2 GiB of the log is undone.
 | an erasure with no pledges | A merge can replace a run before it is swept. `DEL` ‖ `INCRBY 3` on 10 then gives 13. |
 
 The tester of values found that each try first removed as much as it had room for, and undid that. The next try then waited for the store, so a small cell refused for 10 s.
-The command now counts before it removes.
+The command now counts before it removes: `searches::a_deletion_is_put_off_before_it_has_removed_anything`.
 
 **Tests.** `growth::deleting_very_many_counters_stays_within_memory` now passes, and `deleting_another_cells_counters_stays_within_memory_and_merges_exactly` has a dark ship, a kill and a concurrent increment. `growth::a_key_can_be_deleted_however_many_counters_it_has`
 accepts no `UNCERTAIN` any more. `erasures::an_erasure_merges_as_a_plain_deletion_does` plays random histories with rounds and deadlines both ways.
@@ -28,3 +28,6 @@ The replica's `room::not_even_a_deletion_may_pass_what_a_log_entry_holds` has th
 **Cost.** The store, courier files and links have a new version. Pledges take about as long as the old deletion did, and the first `DEL` gets `BEHIND` if they outlast its deadline.
 The space is freed only after the keeper has heard of the erasure, and until then the key has no stored index. Of a key that is still arriving, the members that are ahead of the rest are removed
 one by one, and get `OOM` if they do not fit.
+
+**Still open.** No fix was built for that `BEHIND`. A concurrent increment must count from the total that was deleted, so each other actor's total has to be saved before the reply, and that takes time in step with the key.
+Stopping the pledges at the deadline would make the refusal prompt. But each try would then pass over all earlier pledges again, so the deletion would take more tries and longer.

@@ -7,12 +7,12 @@
 **Cause.** A life now keeps every write that would end within it. 0.3.0 kept a write of another line only if the life was older than that line, and its stored lives
 were read by the new rule.
 
-**Fix.** A life that an earlier release set keeps such writes by that release's rule. `TTL` still shows the life's time.
+**Fix.** A life that an earlier release set keeps such writes by that release's rule.
 
 **Test.** `longer_lives::a_stored_life_brings_back_no_write_that_had_its_own_end`.
 
-**Cost.** Until such a key gets a new life, a write of it can end before the time that `TTL` shows, as it did in 0.3.0.
+**That left a rest.** `TTL` showed the life's time, so a write could end before it, as in 0.3.0. It was first held that `TTL` could not show the write's time, since each later write and each export would
+take that and end early. Neither need: a later write ends with the life that its time falls in, and exports and copies take each value's last end. So `TTL` now shows the first end here too:
+`longer_lives::ttl_shows_an_end_within_a_life_that_an_earlier_release_stored`.
 
-**Why that stays.** Under 0.3.0 such a key shows one time, and loses a write before it. The upgrade can keep the write for longer, which was this bug, since a cell cannot tell whether it has
-already been seen to end. Or it can have `TTL` show the write's time, and then each later write and each export would take that shorter time, and end early.
-`longer_lives::known_bug_a_write_can_end_within_a_life_that_an_earlier_release_stored` shows it.
+**Cost.** Such a key's `TTL` is shorter than the earlier release showed, until that write has ended.

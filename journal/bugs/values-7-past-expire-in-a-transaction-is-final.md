@@ -13,9 +13,23 @@
 The tester of values then showed the rest with a plain pipeline, whose writes to one key share a dot too. Such a streak now ends at a deadline in the past:
 the session's `commands::a_deadline_in_the_past_shares_no_record_with_the_pipelined_writes_after_it`.
 
-**Still open.** A member that the same transaction wrote *before* the `EXPIRE` has the dot of those after it, and is deleted. So is a string or a document.
-No record of dots can tell the two apart. A second dot was not built. The earlier writes' records must name it before the commit, and the log gives out numbers only at a commit. One that is taken
-early would let later writes of other keys raise the knowledge over it, so that a peer took the transaction's first half for removed. Holding the log meanwhile would stop every writer for up to 30 s.
+**Still open.** A member or number that the same transaction wrote *before* the `EXPIRE` has the dot of the writes after it, and is deleted, with its earlier value. So is a string or a document.
+
+**Tried, and undone.** Such a member stayed stored, with a tie that named a write of the lapse and took its fate. The expected failure then passed. Every transaction of five commands from a small set was
+compared with the same commands sent one by one, beside a `PERSIST`:
+
+| key | transactions | wrong after the merge | with the tie |
+| --- | --- | --- | --- |
+| set | 15,552 | 2,136 | 661 |
+| hash | 6,250 | 534 | 210 |
+| hash of counters | 486 | 256 | 216 |
+| counter | 64 | 32 | 32 |
+
+A lapse may have no write to name, and a run cannot be cut inside one dot. By the code, 0.5.0 would also ignore such a tie and show the expired member, with no concurrent life at all.
+
+**Why the present formats allow no fix.** A log entry has one dot. A replica of 0.5.0 ends a value by its dot or by that of its tie, and both are the transaction's. So it shows the
+writes before the `EXPIRE` just when it shows those after, or it lacks them. A second dot would need a new log entry, whose records name that dot before the commit gives it a number.
+Two entries would let a crash tear the transaction.
 
 **Tests.** `longer_lives::a_longer_life_overrules_a_past_deadline_with_a_write_after_it_in_one_transaction`, and
 `known_bug_a_longer_life_lacks_what_a_transaction_wrote_before_a_past_deadline`.

@@ -12,6 +12,12 @@ Nothing that it can read in the dark tells the two apart. To believe the clock w
 writes replace them. That loss was seen with a slow clock, in [mesh-4](mesh-4-a-restart-forgets-the-time.md). To refuse deadlines until a link returns
 would stop a dark ship's writes after each reboot.
 
+**Why no fix covers every case.** Both ships store the same deadline for `SET k v EX 18`, and the right ones differ by 20 s. Only a link that tells the time can show which ship it was.
+A courier file tells nothing, since nobody knows how long it travelled. So the depot gets the same bytes from both, and must end one key 20 s early or the other 20 s late. Always taking the later time loses nothing, but
+is wrong after each reboot of a dark cell whose clock is still fast.
+
+A ship that links could mend its deadlines. That is the second option here, and needs a new format.
+
 **Weighed, and not built.**
 
 | option | fault |

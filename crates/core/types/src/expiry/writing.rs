@@ -14,11 +14,13 @@ use crate::screened::Screened;
 /// The key's deadline: the first time at which anything that shows ends.
 pub(crate) fn end_of_key_ms(key: &mut dyn Key, survivors: &mut Option<Box<Survivors>>) -> Option<u64> {
     let expiry = read(key);
-    shown_end_ms(key, survivors, &expiry)
+    let mut times_ms = coming_ms(&expiry, key.clock_ms()).rev();
+    times_ms.find(|end_ms| ends_anything(key, survivors, &expiry, *end_ms, Values::Winning))
 }
 
-fn shown_end_ms(key: &mut dyn Key, survivors: &mut Option<Box<Survivors>>, expiry: &Expiry) -> Option<u64> {
-    // Writes can end within a life that a release up to 0.3 set. The key still shows that life's time.
+/// When a new write ends. That is the key's deadline, unless that lies within a life.
+fn end_of_write_ms(key: &mut dyn Key, survivors: &mut Option<Box<Survivors>>, expiry: &Expiry) -> Option<u64> {
+    // Only older writes can end within a life, and only if a release up to 0.3 set it.
     let (life_ms, clock_ms) = (expiry.lives.iter().map(|life| life.record.end_ms).max(), key.clock_ms());
     let times_ms =
         |is_within| coming_ms(expiry, clock_ms).rev().filter(move |at_ms| (Some(*at_ms) < life_ms) == is_within);
@@ -38,7 +40,7 @@ pub(crate) fn read_for_write(key: &mut dyn Key, survivors: &mut Option<Box<Survi
         lapse_at_once(key, survivors, &expiry);
         (expiry, *survivors) = (read(key), Survivors::renew(None, key));
     }
-    let under_ms = shown_end_ms(key, survivors, &expiry);
+    let under_ms = end_of_write_ms(key, survivors, &expiry);
     let later_ms = coming_ms(&expiry, clock_ms).take_while(|end_ms| Some(*end_ms) != under_ms);
     let void_ms = Vec::from_iter(later_ms.filter(|at_ms| !ends_anything(key, survivors, &expiry, *at_ms, Values::All)));
     if !void_ms.is_empty() {

@@ -373,9 +373,9 @@ fn with_a_stored_life_and_an_earlier_claim() -> Cell {
 #[test]
 fn a_stored_life_brings_back_no_write_that_had_its_own_end() {
     let mut b = with_a_stored_life_and_an_earlier_claim();
-    assert_eq!([b.run("SMEMBERS k"), b.run("TTL k")], ["[expired, new]", "1000"]);
+    assert_eq!(b.run("SMEMBERS k"), "[expired, new]");
     b.clock_ms += 9_000;
-    assert_eq!(b.run("SMEMBERS k"), "[new]");
+    assert_eq!([b.run("SMEMBERS k"), b.run("TTL k")], ["[new]", "991"]);
 }
 
 #[test]
@@ -496,14 +496,16 @@ fn very_many_additions_to_an_expired_key_show_as_few_do() {
     assert_eq!(["ZCARD k", "ZSCORE k n"].map(|line| a.run(line)), ["30004", "6"]);
 }
 
-/// See `journal/bugs/ttools-10-the-upgrade-revives-expired-writes.md`.
 #[test]
-#[should_panic(expected = "it ended before the time that TTL showed")]
-fn known_bug_a_write_can_end_within_a_life_that_an_earlier_release_stored() {
+fn ttl_shows_an_end_within_a_life_that_an_earlier_release_stored() {
     let mut cell = with_a_stored_life_and_an_earlier_claim();
     let (members, left_ms) = (cell.run("SMEMBERS k"), cell.run("PTTL k").parse::<u64>().unwrap());
     cell.clock_ms += left_ms - 1;
     assert!(cell.run("SMEMBERS k") == members, "it ended before the time that TTL showed");
+    cell.run("SADD k later");
+    cell.run("COPY k copy");
+    cell.clock_ms += 2_000;
+    assert_eq!(["SMEMBERS k", "TTL k", "TTL copy"].map(|line| cell.run(line)), ["[later, new]", "990", "990"]);
 }
 
 /// See `journal/bugs/values-9-an-expired-edit-shows.md`.
