@@ -11,9 +11,15 @@ core with what it passes on of its neighbours, which now says whether writes are
 
 A field cell's courier file now begins with the writes of its own that it brings. If only a part can be unpacked, the core waits for the rest as after a link that broke.
 
-**Still open, and not tried.** A depot does not tell field cells of its writes in ranges that they do not hold, so half a transaction that reached only them is not listed. Nor is one whose rest only a cell knew of that was lost too.
-`damaged_files::a_lost_depots_transaction_whose_half_reached_only_a_ship_is_listed` is expected to fail. The second case has no test.
+**A depot's half that reached only a ship.** Ahead of a batch that may have a part of a transaction across ranges, a depot now tells the ship how far those have gone in all its ranges. The ship notes that when the link ends, and tells the core.
+A stolen ship could make it up, so the core believes it only once the map has replaced or retired the depot's disk. Until then the ship keeps its word, unless the depot is linked to the core cell that it tells. The messages are those of 0.5.0.
+`damaged_files::a_lost_depots_transaction_whose_half_reached_only_a_ship_is_listed` fails without that, and `damaged_files::one_that_had_reached_the_other_depots_is_not` shows the other side.
+
+**Still open: the cell that knew of the rest fails too.** If its disk is lost, the half that is left has the same bytes as a write of that key alone, and no cell has any other record. Only a mark on each stored write could tell them apart, which is a new format
+of the store, links and courier files. If it only crashes before that link ends, it forgets what the link had told it. Saving each such word first would put a sync before each batch, and was not built.
+`damaged_files::so_it_is_if_the_ship_crashes_before_its_link_has_ended` is expected to fail.
 
 **Tests.** `damaged_files::a_transaction_that_damage_tears_is_listed_with_its_range` and `operations::what_a_courier_file_that_is_cut_short_lacks_is_listed_once_its_ship_is_lost` fail without the fix.
 
 **Cost.** Knowledge does not say which keys a write changed, so a range is listed even if its unsent writes all lay beside the damage. Other ranges of that run are listed until their backlog has come.
+A ship's link carries a few bytes for each range in which its depot has had a transaction across ranges, ahead of a batch with such a part. A stolen ship can have ranges of a depot whose disk is gone listed falsely.

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use cellmesh_harness::{CellPlan, Cluster, Cut, ReplyExt, Tier, command};
+use cellmesh_harness::{CellPlan, Cluster, Cut, ReplyExt, Tier, command, may_fail};
 use itertools::Itertools;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -179,15 +179,25 @@ async fn a_transaction_that_damage_tears_is_listed_with_its_range() -> Result<()
     Ok(())
 }
 
-/// A known bug: see `journal/bugs/disk-5-damage-tears-a-transaction-unlisted.md`.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "no range is listed")]
-async fn a_lost_depots_transaction_whose_half_reached_only_a_ship_is_listed() {
-    assert!(lose_all_but_a_ships_half().await.unwrap()[0].is_object(), "no range is listed");
+async fn a_lost_depots_transaction_whose_half_reached_only_a_ship_is_listed() -> Result<()> {
+    let cluster = lose_all_but_a_ships_half(false).await?;
+    cluster.wait_for("the lost half", || check_listed(&cluster)).await
 }
 
-/// Returns `lost_writes`.
-async fn lose_all_but_a_ships_half() -> Result<Value> {
+/// A known bug: see `journal/bugs/disk-5-damage-tears-a-transaction-unlisted.md`.
+#[tokio::test(flavor = "multi_thread")]
+async fn so_it_is_if_the_ship_crashes_before_its_link_has_ended() -> Result<()> {
+    may_fail("no range is listed", check_listed(&lose_all_but_a_ships_half(true).await?).await)
+}
+
+async fn check_listed(cluster: &Cluster) -> Result<()> {
+    let status: Value = cluster.connect(DEPOT).await?.run("MESH STATUS").await?.json()?;
+    ensure!(status["lost_writes"][0]["cell"] == "core-2", "no range is listed");
+    Ok(())
+}
+
+async fn lose_all_but_a_ships_half(does_ship_crash: bool) -> Result<Cluster> {
     let cluster = Cluster::start(plan(3, 0).with(CellPlan::field("ship", ["{a}"]))).await?;
     cluster.wait_until_caught_up().await?;
     for (cell, other) in ["core-2", "ship"].into_iter().cartesian_product([DEPOT, "core-3"]) {
@@ -195,7 +205,13 @@ async fn lose_all_but_a_ships_half() -> Result<Value> {
     }
     run_when_ready(&cluster, "core-2", "MSET {a}x 1 {b}x 1").await?;
     cluster.wait_for_reply("ship", "GET {a}x", "1").await?;
+    if does_ship_crash {
+        cluster.kill("ship").await?;
+    }
     cluster.kill("core-2").await?;
+    if does_ship_crash {
+        cluster.serve("ship").await?;
+    }
     cluster.wipe("core-2")?;
     cluster.relay.heal();
     cluster.serve("core-2").await?;
@@ -204,9 +220,33 @@ async fn lose_all_but_a_ships_half() -> Result<Value> {
     let once_lost = || async {
         let status: Value = cluster.connect(DEPOT).await?.run("MESH STATUS").await?.json()?;
         ensure!(status["lost_disks"][0]["cell"] == "core-2", "{status}");
-        Ok(status["lost_writes"].clone())
+        Ok(())
     };
-    cluster.wait_for("the lost disk", once_lost).await
+    cluster.wait_for("the lost disk", once_lost).await?;
+    Ok(cluster)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_that_had_reached_the_other_depots_is_not() -> Result<()> {
+    let cluster = Cluster::start(plan(3, 0).with(CellPlan::field("ship", ["{a}"]))).await?;
+    [DEPOT, "core-3"].into_iter().for_each(|other| cluster.relay.separate("ship", other, Cut::Reset));
+    run_when_ready(&cluster, "core-2", "MSET {a}x 1 {b}x 1").await?;
+    cluster.wait_for_reply("ship", "GET {a}x", "1").await?;
+    cluster.wait_until_caught_up().await?;
+    cluster.kill("core-2").await?;
+    cluster.wipe("core-2")?;
+    cluster.relay.isolate("ship", Cut::Reset);
+    cluster.serve("core-2").await?;
+    let losses = async || -> Result<Value> {
+        let status: Value = cluster.connect(DEPOT).await?.run("MESH STATUS").await?.json()?;
+        ensure!(status["lost_disks"][0]["cell"] == "core-2", "{status}");
+        Ok(status["lost_writes"][0].clone())
+    };
+    cluster.wait_for("the lost disk", losses).await?;
+    cluster.relay.heal();
+    cluster.wait_until_caught_up().await?;
+    assert_eq!(losses().await?, Value::Null);
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -83,6 +83,8 @@ pub struct Published {
     pub knowledge: Arc<Knowledge>,
     /// For each range, how far this run's writes went when it last had one that changed several keys.
     pub transactions: Arc<Knowledge>,
+    /// The same for those that may have changed several ranges.
+    pub crossings: Arc<Knowledge>,
     /// The positions of the records that history still has.
     pub history: Range<u64>,
     /// The place in the log that this reflects.

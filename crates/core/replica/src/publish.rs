@@ -46,6 +46,7 @@ pub(crate) struct Publisher {
     joined_bytes: Option<usize>,
     /// The last record with a transaction in each range.
     transactions: Arc<Knowledge>,
+    crossings: Arc<Knowledge>,
     /// The last write to each shattered range, by which its untouched stretches are still to be raised.
     deferred: BTreeMap<(WrittenRange, Actor), u64>,
     /// A range with more stretches of knowledge than this is shattered.
@@ -196,7 +197,9 @@ impl Publisher {
                 before.with(dot)
             });
             if has_transaction {
-                Arc::make_mut(&mut self.transactions).raise(&range.span(), &Vector::from_iter([dot]));
+                for known in [&mut self.transactions].into_iter().chain(are_joined.then_some(&mut self.crossings)) {
+                    Arc::make_mut(known).raise(&range.span(), &Vector::from_iter([dot]));
+                }
             }
             for (later_count, record) in self.records[first_new..].iter_mut().rev().enumerate() {
                 record.has_transaction = has_transaction || are_joined;
@@ -327,6 +330,7 @@ impl Replica {
         let expelled = history.extend(records, if is_unread { 0 } else { self.config.history_bytes });
         let outdated = knowledge.map(|knowledge| std::mem::replace(&mut history.published.knowledge, knowledge));
         (history.published.lsn, history.published.transactions) = (lsn, publisher.transactions.clone());
+        history.published.crossings = publisher.crossings.clone();
         drop(history);
         self.health.announce(Event::Published);
         drop((expelled, outdated));
@@ -349,7 +353,8 @@ impl Replica {
         }
         probe!("history is read back from the log");
         let (start, transactions) = (published.history.end + 1, publisher.transactions.clone());
-        let mut anew = Publisher { is_followed: publisher.is_followed, transactions, ..Publisher::default() };
+        let (is_followed, crossings) = (publisher.is_followed, publisher.crossings.clone());
+        let mut anew = Publisher { is_followed, transactions, crossings, ..Publisher::default() };
         anew.resume(&self.config, (*stored.knowledge).clone(), start);
         self.log.reread(stored.lsn, published.lsn, |entry| anew.reread_entry(entry))?;
         anew.end_writes(&RING);

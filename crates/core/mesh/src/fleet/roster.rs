@@ -15,7 +15,7 @@ use super::links::{LinkState, Parting};
 use super::lost_disks::dropped_between;
 use super::retired_disks::RetiredDisks;
 use super::sole::SoleWrites;
-use super::unsent::{backlog_elsewhere, own_writes_lacked};
+use super::unsent::{Run, backlog_elsewhere, own_writes_lacked};
 use super::{Fate, Finding, Fleet, LinkBacklog, Loss, LostDisk, LostDisks, Message, Surroundings, telling};
 use crate::NotebookError;
 use crate::notebook::{read, write};
@@ -212,11 +212,15 @@ impl Roster {
             Message::Facts(_) | Message::Losses(_) | Message::Expected(_) => {}
             Message::Saved(saved) => self.note_known(from, &saved, around),
             Message::Own(writes) => self.note_saved(from, &backlog_elsewhere(from, &writes, around), around),
-            Message::Hearsay(hearsay) => {
+            Message::Hearsay(mut hearsay) => {
                 let near = map.neighborhood(from);
-                for told in hearsay.iter().filter(|(run, ..)| near.contains(&run.cell)) {
+                let is_believed = |run: &Run| near.contains(&run.cell) || (run.is_of_core(map) && run.is_gone(map));
+                for told in hearsay.iter().filter(|(run, ..)| is_believed(run)) {
                     self.board.unsent.note_hearsay(told, around);
                 }
+                // A core cell that is linked to another tells it of its writes. Otherwise the field cell must keep its word.
+                let is_told = |run: &Run| around.own.is_core() && around.announced(&run.cell).is_some();
+                hearsay.retain(|(run, ..)| !run.is_of_core(map) || is_believed(run) || is_told(run));
                 self.outbox.push((from.clone(), Message::Noted(hearsay)));
             }
             Message::Noted(_) if around.own.is_core() => {}

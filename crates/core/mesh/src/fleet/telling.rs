@@ -61,8 +61,8 @@ impl Told {
     }
 
     fn hearsay(&mut self, peer: &CellId, board: &Board, around: &Surroundings) -> Option<Message> {
-        let hearsay =
-            (!around.own.is_core() && is_nearer_to_core(peer, around)).then(|| board.unsent.hearsay_for(peer))?;
+        let hearsay = (!around.own.is_core() && is_nearer_to_core(peer, around))
+            .then(|| board.unsent.hearsay_for(peer, around.map))?;
         let is_news = std::mem::replace(&mut self.hearsay, hearsay.clone()) != hearsay && !hearsay.is_empty();
         is_news.then_some(Message::Hearsay(hearsay))
     }

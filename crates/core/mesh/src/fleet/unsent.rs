@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cellmesh_crdt::{Actor, CellId, Dot, Knowledge, Packed, Span, Spans, Vector};
-use cellmesh_map::{Range, Version};
+use cellmesh_map::{Map, Range, Version};
 use cellmesh_types::collect::CONFLICT_KEPT_MS;
 use serde::{Deserialize, Serialize};
 
@@ -108,6 +108,17 @@ pub(crate) struct Run {
     announced: Version,
 }
 
+impl Run {
+    /// Whether the map has replaced or retired its disk.
+    pub fn is_gone(&self, map: &Map) -> bool {
+        map.cell(&self.cell).is_some_and(|cell| cell.is_retired() || cell.announced > self.announced)
+    }
+
+    pub fn is_of_core(&self, map: &Map) -> bool {
+        map.cell(&self.cell).is_some_and(|cell| cell.is_core())
+    }
+}
+
 pub(super) type Unsent = Table<Run, Awaited>;
 
 impl Unsent {
@@ -154,10 +165,9 @@ impl Unsent {
                     later.changed_ms = now_ms;
                 }
             }
-            let is_gone = map.cell(&run.cell).is_some_and(|cell| cell.is_retired() || cell.announced > run.announced);
             // Only a current home can tell that they have not arrived.
             let is_own = |range: &Range| range.active_homes().any(|home| home == around.own.name());
-            if is_gone && map.ranges_over(&later.missing()).any(is_own) {
+            if run.is_gone(map) && map.ranges_over(&later.missing()).any(is_own) {
                 later.lost_ms.get_or_insert(now_ms);
             }
             changes.extend((later != *awaited).then(|| (run.clone(), later)));
@@ -183,26 +193,28 @@ impl Unsent {
         own_writes_beyond(peer, &expected, around)
     }
 
-    /// What this field cell knows to be missing of cells other than the peer.
-    pub fn hearsay_for(&self, peer: &CellId) -> Hearsay {
-        let awaited = self.iter().filter(|(run, awaited)| run.cell != *peer && !awaited.has_arrived());
-        awaited
-            .map(|(run, awaited)| {
-                (run.clone(), awaited.saved.over(awaited.missing().iter()), awaited.lost_ms.is_some())
-            })
-            .collect()
+    /// What this field cell knows to be missing of cells other than the peer, or of any core cell. Such a one's is news
+    /// again once its disk is gone.
+    pub fn hearsay_for(&self, peer: &CellId, map: &Map) -> Hearsay {
+        let awaited = self.iter().filter(|(run, it)| (run.cell != *peer || run.is_of_core(map)) && !it.has_arrived());
+        let told = |(run, awaited): (&Run, &Awaited)| {
+            let are_lost = awaited.lost_ms.is_some() || (run.is_of_core(map) && run.is_gone(map));
+            (run.clone(), awaited.saved.over(awaited.missing().iter()), are_lost)
+        };
+        awaited.map(told).collect()
     }
 
-    /// Notes what a field cell says of itself, or of one of its neighbours.
+    /// Notes what a field cell says of itself, of one of its neighbours, or of a core cell whose disk is gone.
     pub fn note_hearsay(&mut self, (run, writes, are_lost): &(Run, Knowledge, bool), around: &Surroundings) {
         if let Some(cell) =
             around.map.cell(&run.cell).filter(|cell| run.announced <= cell.announced && run.actor.is_of(&run.cell))
         {
-            let ranges = around.map.ranges_over(&cell.granted).map(Range::span);
+            let spans = if cell.is_core() { writes.spans() } else { cell.granted.clone() };
+            let ranges = around.map.ranges_over(&spans).map(Range::span);
             let dot = |span: &Span| Dot { actor: run.actor, sequence: writes.least(span).get(run.actor) };
             let saved = Vec::from_iter(ranges.map(|span| (span.clone(), Vector::from_iter([dot(&span)]))));
             self.note_saved(&run.cell, run.announced, &saved.into(), around.now.unix_ms);
-            if *are_lost {
+            if *are_lost && !cell.is_core() {
                 self.note_forgotten(&run.cell, &[run.actor], around.now.unix_ms);
             }
         }
