@@ -8,7 +8,10 @@
 filled, so its ships stayed with it, and the new home waited for that same backlog.
 
 **Fix.** A field cell ranks a home last that its slot no longer lists, and leaves it at once if it has a backlog and another home is linked (`mesh/src/attach.rs`). It would have had to leave at the end of the move anyway.
-With that, the drain of the same tag took 46 s. One of a tag with no ship at that depot had taken 55 s before, and took 120 s on a machine with ten runnable threads for each processor.
+With the check changed to drain the depot that the ships sync with, on an overloaded machine, the drain took 123 s without the fix, and 106 s and about 70 s with it.
+
+**What it still takes.** In the slower of those two runs the backlog crossed twice, since the other homes [go round a slow link](../../docs/sync.md#which-links-sync). Not going round for a home that the slot is leaving gave 60 s
+in one run, beside the one of 70 s. That was not kept: the gain is unclear, and a paused first home would then hold up that depot's writes for 4 s during any move.
 
 **Test.** `routes::a_field_cell_with_a_backlog_leaves_a_home_that_is_being_drained` in `mesh`. It fails without the fix.
 

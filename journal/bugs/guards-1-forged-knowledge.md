@@ -39,7 +39,8 @@ Evidence of a clone must travel with the writes, and only knowledge does. So bef
 have written: one entry, whose id is the disk's count of progress at that start, signed by the cell. A run believes a claim that comes with the stamp of a later start than its own. A thief has seen only
 earlier ones. A run's own actor would not do, since anyone can make one up, and a clone need not write.
 
-`trust::a_clones_write_that_crossed_by_a_neighbour_stays_removed_after_a_retirement` failed before, and `a_thief_cannot_pass_its_claim_off_as_a_clones` guards the second fix.
+`trust::a_clones_write_that_crossed_by_a_neighbour_stays_removed_after_a_retirement` failed before, and so did `operations::a_clones_write_that_went_by_courier_stays_removed_after_a_retirement`.
+`a_thief_cannot_pass_its_claim_off_as_a_clones` guards the second fix.
 
 It costs one more entry in those ranges for each such run. No format changed: to 0.5.0 a stamp is a write that was removed. A clone that runs 0.5.0, or whose disk is full or has failed, adds none.
 

@@ -5,7 +5,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use cellmesh_harness::{CellPlan, Cluster, Cut};
+use cellmesh_harness::{CellPlan, Cluster, Cut, unused_loopback};
+use cellmesh_settings::CellFolder;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::data::{Crates, placement, run_when_ready, start_unbalanced};
@@ -216,6 +217,47 @@ async fn a_courier_syncs_a_dark_ship_both_ways_and_the_link_then_sends_nothing_a
     let after = cluster.relay.traffic("ship");
     assert!(after.sent_bytes - before.sent_bytes + after.received_bytes - before.received_bytes < 40_000);
     assert_eq!(cluster.run("ship", "GET {east}stock").await?, "7");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_clones_write_that_went_by_courier_stays_removed_after_a_retirement() -> Result<()> {
+    let (cluster, drive) = (start(1, 2).await?, tempfile::tempdir()?);
+    let [backup, clone, file] = ["backup", "clone", "file"].map(|name| text(drive.path().join(name)));
+    let original = cluster.folder("field-1");
+    cluster.relay.isolate("field-1", Cut::Reset);
+    cluster.run("field-1", "SADD crew ana bo").await?;
+    output_of(&["backup", "--dir", &text(&original), "--to", &backup]).await?;
+
+    // The clone has the same name and keys, and only other addresses.
+    fs::create_dir(&clone)?;
+    for entry in fs::read_dir(&original)? {
+        let entry = entry?;
+        if entry.file_type()?.is_file() {
+            fs::copy(entry.path(), Path::new(&clone).join(entry.file_name()))?;
+        }
+    }
+    let mut settings = CellFolder::new(&original).settings()?;
+    let own = settings.cluster.cells.iter_mut().find(|entry| entry.name.as_str() == "field-1").context("no entry")?;
+    let address = format!("{}:{}", unused_loopback(), cluster.address("field-1")?.port());
+    (own.client, own.peer, own.listen) = (address.parse().map_err(anyhow::Error::msg)?, None, None);
+    fs::write(Path::new(&clone).join("cell.toml"), toml::to_string(&settings)?)?;
+    output_of(&["restore", "--dir", &clone, "--from", &backup]).await?;
+    let mut running = cluster.program().args(["serve", "--threads=2", "--dir", &clone]).kill_on_drop(true).spawn()?;
+    let pack = ["courier", "pack", &file, "--dir", &clone];
+    cluster.wait_for("the clone to pack a file", || output_of(&pack)).await?;
+    running.kill().await?;
+
+    courier(&cluster, "core-1", &["unpack", &file]).await?;
+    cluster.wait_for_reply("core-1", "SCARD crew", "2").await?;
+    cluster.run("core-1", "SREM crew bo").await?;
+    assert_eq!(cluster.run("core-1", "MESH RETIRE field-2 FORCE").await?, "OK");
+    cluster.run("field-1", "SADD crew cy").await?;
+    cluster.relay.heal();
+    cluster.wait_for_reply("core-1", "SISMEMBER crew cy", "1").await?;
+    for cell in ["core-1", "field-1"] {
+        cluster.wait_for_reply(cell, "SISMEMBER crew bo", "0").await?;
+    }
     Ok(())
 }
 
