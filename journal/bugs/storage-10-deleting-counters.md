@@ -31,3 +31,4 @@ one by one, and get `OOM` if they do not fit.
 
 **Still open.** No fix was built for that `BEHIND`. A concurrent increment must count from the total that was deleted, so each other actor's total has to be saved before the reply, and that takes time in step with the key.
 Stopping the pledges at the deadline would make the refusal prompt. But each try would then pass over all earlier pledges again, so the deletion would take more tries and longer.
+The first `DEL` of `deleting_another_cells_counters_stays_within_memory_and_merges_exactly` is expected to fail on a busy machine.

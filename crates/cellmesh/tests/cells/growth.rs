@@ -341,6 +341,9 @@ async fn deleting_another_cells_counters_stays_within_memory_and_merges_exactly(
     wait_through_steps(&cluster, "field-1", "HLEN {a}tally", "400000").await?;
     cluster.relay.isolate("field-1", Cut::Reset);
     // The counters are another cell's, so each needs a pledge first. That may outlast the deadline, so it is sent again.
+    // See `journal/bugs/storage-10-deleting-counters.md`.
+    let first_try = cluster.run("field-1", "DEL {a}tally").await.context("the first DEL was refused or late");
+    cellmesh_harness::may_fail("the first DEL was refused or late", first_try.map(|reply| assert_eq!(reply, "1")))?;
     wait_through_steps(&cluster, "field-1", "DEL {a}tally", "0").await?;
     cluster.run("core-1", "HINCRBY {a}tally 7 3").await?;
     check_peaks(&cluster)?;
