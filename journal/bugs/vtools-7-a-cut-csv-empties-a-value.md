@@ -8,6 +8,7 @@
 
 **Fix.** A file in the form of an export is refused if its last row is short and has no line's end. Either alone is how some spreadsheets save a whole file.
 That missed a cut just after the last comma, which takes `encoding`, so a file that ends in a quote and a comma is refused too.
+A tester then showed that a line break in the last but one byte passed for a line's end, which is right only in UTF-16.
 
 **Test.** `transfer::an_export_that_is_cut_within_a_row_changes_no_key`.
 

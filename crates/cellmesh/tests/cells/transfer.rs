@@ -144,14 +144,16 @@ async fn a_bad_file_is_refused_with_its_cause_before_anything_is_written() -> Re
 async fn an_export_that_is_cut_within_a_row_changes_no_key() -> Result<()> {
     let (cluster, folder) = (start(1, 0).await?, tempfile::tempdir()?);
     let file = folder.path().join("all.csv");
-    cluster.run(CELL, "SET rice 480 PXAT 4000000000000").await?;
+    let set = Command::default().with("SET").with("rice").with("48\n\"0\n").with("PXAT").with("4000000000000");
+    cluster.run(CELL, set).await?;
+    let value = cluster.run(CELL, "GET rice").await?;
     transfer(&cluster, "export", &file, &[]).await?;
     let whole = fs::read_to_string(&file)?.trim_end().to_owned();
     for end in whole.find("rice").unwrap() + 1..=whole.len() {
         fs::write(&file, &whole[..end])?;
         let said = transfer(&cluster, "import", &file, &[]).await;
         assert_eq!(said.is_ok(), end == whole.len(), "{:?} gave {said:?}", &whole[..end]);
-        assert_eq!(cluster.run(CELL, "GET rice").await?, "480");
+        assert_eq!(cluster.run(CELL, "GET rice").await?, value);
         assert_eq!(cluster.run(CELL, "PEXPIRETIME rice").await?, "4000000000000");
     }
     Ok(())
@@ -162,11 +164,12 @@ async fn an_untidy_table_reads_like_a_clean_one_or_is_refused() -> Result<()> {
     let (cluster, folder) = (start(1, 0).await?, tempfile::tempdir()?);
     let file = folder.path().join("stock.csv");
     let joined = "\u{feff}id,kg\r\na,5\r\n\u{feff}id,kg\r\n\u{feff}\"id\",\"kg\"\r\n";
-    let cases: [(&[u8], &[&str], &str); 7] = [
+    let cases: [(&[u8], &[&str], &str); 8] = [
         (b"id,kg,note\na,4,wet\na,5,\n", &["--keep-last"], "[a] [id, a, kg, 5]"),
         (joined.as_bytes(), &[], "[a] [id, a, kg, 5]"),
-        (b"id\nid;kg\na;5\n", &[], "[a] [id, a, kg, 5]"),
-        (b"id\na\n", &[], "[a] [id, a]"),
+        (b"id\nid;kg\na;5\n", &[], "rows 1 and 2 could each be the header"),
+        (b"id\na\nprice;id\n", &[], "rows 1 and 3 could each be the header"),
+        (b"id\n\"price;id\"\n", &[], "[price;id] [id, price;id]"),
         (b"id,kg\n'Total,'t\n", &[], "[Total] [id, Total, kg, 't]"),
         (b"id,kg\nC\xF4te,5\n", &["--encoding", "utf-8"], "line 2: the text is not UTF-8"),
         (b"id,kg\na\x81,5\n", &["--encoding", "shift_jis"], "line 2: the text is not Shift_JIS"),

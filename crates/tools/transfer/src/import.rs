@@ -107,7 +107,7 @@ impl ImportOptions {
         // In UTF-16 a line's end has two bytes.
         let mut ending = [0; 2];
         file.read_at(&mut ending, metadata.len().saturating_sub(2))?;
-        let ends_within_a_line = !ending.iter().any(|byte| b"\r\n".contains(byte));
+        let ends_within_a_line = !matches!(ending, [_, b'\r' | b'\n'] | [b'\r' | b'\n', 0]);
         // The decoder puts a mark in the place of bytes that it cannot read. UTF-8 is passed on as it is, and checked later.
         let encoding = self.encoding.filter(|encoding| *encoding != UTF_8);
         let style = ProgressStyle::with_template("{msg} {wide_bar} {bytes}/{total_bytes}, {eta} left")?;

@@ -148,7 +148,7 @@ fn rows(text: impl Read, delimiter: u8) -> impl Iterator<Item = Result<(u64, csv
     })
 }
 
-/// The delimiter that gives the earliest header, and that row's index. A row with one name may be a title, so it comes last.
+/// The delimiter that gives the earliest header, and that row's index.
 fn find_header(preamble: &[u8], columns: &[&str]) -> Result<(u8, usize)> {
     let is_header = |row: &csv::ByteRecord| {
         columns.iter().all(|column| row.iter().any(|name| is_named(&String::from_utf8_lossy(name), column)))
@@ -156,10 +156,18 @@ fn find_header(preamble: &[u8], columns: &[&str]) -> Result<(u8, usize)> {
     let has_one_name = |row: csv::ByteRecord| row.iter().filter(|name| !name.trim_ascii().is_empty()).count() == 1;
     let found = DELIMITERS.into_iter().flat_map(|delimiter| {
         let rows = reader(preamble, delimiter).into_byte_records().enumerate();
-        rows.filter_map(move |(index, row)| Some((has_one_name(row.ok().filter(is_header)?), index, delimiter)))
+        rows.filter_map(move |(index, row)| Some((index, has_one_name(row.ok().filter(is_header)?), delimiter)))
     });
-    let best = found.min_by_key(|(has_one_name, index, _)| (*has_one_name, *index));
-    best.map(|(_, index, delimiter)| (delimiter, index)).with_context(|| match preamble {
+    let found = found.sorted_by_key(|(index, has_one_name, _)| (*index, *has_one_name)).collect_vec();
+    if let Some((first, true, _)) = found.first()
+        && let Some((later, ..)) = found.iter().find(|(_, has_one_name, _)| !has_one_name)
+    {
+        let (first, later) = (first + 1, later + 1);
+        bail!(
+            "rows {first} and {later} could each be the header; remove the first if it is a title, or else quote the other"
+        );
+    }
+    found.first().map(|&(index, _, delimiter)| (delimiter, index)).with_context(|| match preamble {
         [] => "the file is empty".to_owned(),
         _ if preamble.contains(&0) => {
             "the file is not UTF-8 text; save it as CSV in UTF-8, or give --encoding".to_owned()
