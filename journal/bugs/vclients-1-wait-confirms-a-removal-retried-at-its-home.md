@@ -6,7 +6,7 @@ Found by the tester of clients. It is the rest of [sess-6](sess-6-wait-overcount
 
 **Cause.** A write that changed nothing stood for the writes of cells that this one had forwarded to, and not for those that it had run for others.
 
-**Fix.** It stands for the cell's own writes there too, of any run. A second try at a third cell still stands for nothing, since no promise holds between cells.
+**Fix.** It stands for the cell's own writes there too, of any run. At first a second try with a token was left out (vclients-6). A second try at a third cell still stands for nothing, since no promise holds between cells.
 
 **Test.** `confirming::wait_follows_a_write_whose_second_try_is_sent_to_the_home_that_ran_the_first` in the `sessions` tests.
 

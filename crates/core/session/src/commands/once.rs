@@ -55,7 +55,7 @@ pub(super) fn start(session: &mut Session, (attempt, job): (Attempt, Job), now: 
     }
     if session.is_local(&job.positions) && executor.tokens.claim([&attempt.token]) {
         let is_unbound = executor.tokens.binding(&attempt).is_ok_and(|binding| binding.is_none());
-        let outcome = is_unbound.then(|| executor.run_own(&job, session.protocol, now));
+        let outcome = is_unbound.then(|| session.run_here(&job, now));
         executor.tokens.release([&attempt.token]);
         if let Some(Ok(outcome)) = outcome {
             return session.reply_with(outcome);

@@ -7,7 +7,9 @@ use cellmesh_crdt::{Border, CellId, Dot, Now, Position};
 use cellmesh_replica::Lsn;
 
 use super::Session;
+use crate::forward::{Job, Outcome};
 use crate::leaders::Uncopied;
+use crate::work::Stop;
 
 /// A home that needs longer than this is not waited for.
 const HOLD_MAX: Duration = Duration::from_millis(400);
@@ -65,6 +67,16 @@ impl Session {
             Some(writer) => executor.answered.note(writer, dot, positions, &executor.table.load()),
             None => executor.answered.note(&executor.cell, dot, positions, &self.table),
         }
+    }
+
+    /// Runs a job on this cell's replica, and notes it if it is a write that changed nothing.
+    #[inline]
+    pub fn run_here(&self, job: &Job, now: Now) -> Result<Outcome, Stop> {
+        let mut outcome = self.service.executor.run_own(job, self.protocol, now)?;
+        if let (true, Outcome::Done { lsn, written: None, .. }) = (job.is_write, &mut outcome) {
+            *lsn = self.note_unchanged(&job.positions).max(*lsn);
+        }
+        Ok(outcome)
     }
 
     /// Notes a write that changed nothing here. It may be the second try of one that lost its answer, and `WAIT` must then

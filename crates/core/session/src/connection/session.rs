@@ -433,13 +433,8 @@ impl Session {
                 is_local.then(|| probe!("session: a token is bound to a cell that has handed over its key"));
                 self.is_diverted |= is_local;
             }
-            Goal::Run | Goal::RunAt(_) if is_local => match executor.run_own(&job, self.protocol, now) {
-                Ok(mut outcome) => {
-                    if let (true, Outcome::Done { lsn, written: None, .. }) = (job.is_write, &mut outcome) {
-                        *lsn = self.note_unchanged(&job.positions).max(*lsn);
-                    }
-                    return self.deliver(ticket, outcome);
-                }
+            Goal::Run | Goal::RunAt(_) if is_local => match self.run_here(&job, now) {
+                Ok(outcome) => return self.deliver(ticket, outcome),
                 Err(_) => self.is_diverted = true,
             },
             _ => {}

@@ -147,7 +147,7 @@ fn wait_follows_a_write_whose_second_try_ran_at_the_cell_itself_or_after_its_res
 
 #[test]
 fn wait_follows_a_write_whose_second_try_is_sent_to_the_home_that_ran_the_first() {
-    for is_restarted in [false, true] {
+    for (is_restarted, second_try) in [(false, "SREM k a"), (true, "SREM k a"), (false, "MESH ONCE t SREM k a")] {
         let mut world = World::new();
         let [first, second] = world.homes("k");
         assert_eq!(world.run_at(first, "SADD k a b"), "2");
@@ -160,7 +160,7 @@ fn wait_follows_a_write_whose_second_try_is_sent_to_the_home_that_ran_the_first(
             world.restart(first);
         }
         world.rejoin(second);
-        assert_eq!(world.run_at(first, "SREM k a; WAIT 1 200"), "0; 0", "{is_restarted}");
+        assert_eq!(world.run_at(first, &format!("{second_try}; WAIT 1 200")), "0; 0", "{is_restarted}, {second_try}");
     }
 }
 
