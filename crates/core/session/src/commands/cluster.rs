@@ -14,7 +14,8 @@ use crate::leaders::Node;
 type Leads = Vec<(RangeInclusive<u16>, Node)>;
 
 pub(super) fn cluster(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Next, Reply> {
-    if awaits_map(session) && !session.must_stop_waiting(now) {
+    let awaits_links = names_leaders(session) && session.service.executor.leaders.awaits_links(now.uptime);
+    if (awaits_map(session) || awaits_links) && !session.must_stop_waiting(now) {
         return Ok(session.try_again_soon(now));
     }
     let executor = &session.service.executor;
@@ -48,10 +49,11 @@ pub(super) fn cluster(session: &mut Session, args: &[&[u8]], now: Now) -> Result
 
 /// Whether this cell cannot tell yet if there are cluster ports to name. A client would stay with whichever it is given.
 fn awaits_map(session: &Session) -> bool {
-    let executor = &session.service.executor;
-    matches!(session.entrance, Some(Entrance::Client(_) | Entrance::Cluster(_)))
-        && !executor.is_field()
-        && executor.leaders.awaits_ports()
+    names_leaders(session) && session.service.executor.leaders.awaits_ports()
+}
+
+fn names_leaders(session: &Session) -> bool {
+    matches!(session.entrance, Some(Entrance::Client(_) | Entrance::Cluster(_))) && !session.service.executor.is_field()
 }
 
 /// A cell that has no cluster ports to name gives all hash slots to the port that was asked.

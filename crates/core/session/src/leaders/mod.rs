@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use cellmesh_crdt::{CellId, Position, Span, Spans, overlap};
-use cellmesh_map::Map;
+use cellmesh_map::{Cell, Map};
 use cellmesh_mesh::Fleet;
 use copies::Copies;
 pub(crate) use copies::Uncopied;
@@ -31,6 +31,9 @@ use parking_lot::Mutex;
 
 use crate::forward::Job;
 use crate::work::{Executor, Work};
+
+/// A core cell that has started has by then linked to those that are running.
+const LINKING_TIME: Duration = Duration::from_secs(2);
 
 pub(crate) struct Leaders {
     cell: CellId,
@@ -47,6 +50,8 @@ pub(crate) struct Leaders {
 #[derive(Default)]
 struct Facts {
     map: Option<Arc<Map>>,
+    /// When this run first had one.
+    mapped_at: Option<Duration>,
     linked: BTreeSet<CellId>,
     /// The cells that other core cells have links to.
     reported: BTreeSet<CellId>,
@@ -109,6 +114,7 @@ impl Leaders {
 
     pub fn handle_map(&self, map: Option<Arc<Map>>, now: Duration) {
         let facts = &mut *self.facts.lock();
+        facts.mapped_at = facts.mapped_at.or(map.as_ref().map(|_| now));
         facts.map = map;
         self.renew(facts, None, true, now);
     }
@@ -145,6 +151,14 @@ impl Leaders {
         let facts = self.facts.lock();
         let own = facts.map.as_ref().and_then(|map| map.cell(&self.cell));
         self.layout.load().leads.is_empty() && own.is_none_or(|own| own.announced == 0)
+    }
+
+    /// Whether this cell has only just started, and has yet to hear of a core cell that may be leading.
+    pub fn awaits_links(&self, now: Duration) -> bool {
+        let facts = self.facts.lock();
+        let may_lead = |cell: &&Cell| cell.is_core() && !cell.is_retired() && cell.spec.cluster_address.is_some();
+        let mut leaders = facts.map.iter().flat_map(|map| map.cells()).filter(may_lead);
+        facts.mapped_at.is_some_and(|at| now < at + LINKING_TIME) && leaders.any(|it| !facts.up.contains(it.name()))
     }
 
     fn up(&self) -> BTreeSet<CellId> {

@@ -133,6 +133,30 @@ fn a_new_leader_shows_what_a_dead_one_had_read_ahead_of_a_backlog() {
     assert_eq!(values.find(|value| value != "OK; -MOVED").as_deref(), Some("OK; 10"));
 }
 
+#[test]
+fn a_new_leaders_writes_follow_what_a_dead_one_had_read_ahead_of_a_backlog() {
+    for (write, replies) in [("INCR {own}k", "11; 11"), ("DEL {own}k", "1; nil"), ("SET {own}k 5", "OK; 5")] {
+        let mut world = World::meshed(3);
+        let old = leader_among(&mut world, &CORES, "{own}k");
+        world.cut(FIELD, &CORES);
+        world.pass(SECOND * 15);
+        world.run_at(FIELD, "INCRBY {own}k 10");
+        world.cut(FIELD, &others(old));
+        world.pass_behind_backlog(SECOND * 20);
+        assert_eq!(run_at_cluster_port(&mut world, old, "MESH READS STRICT; GET {own}k"), "OK; 10");
+        world.cut(FIELD, &[]);
+        world.crash(old);
+        world.pass_behind_backlog(SECOND * 3);
+        let mut all = others(old).into_iter().map(|cell| {
+            let client = world.connect_to_cluster_port(cell);
+            world.send(client, &format!("{write}; GET {{own}}k"));
+            world.pass_behind_backlog(SECOND * 3);
+            world.take(client)
+        });
+        assert_eq!(all.find(|it| !it.starts_with("-MOVED")).as_deref(), Some(replies), "{write}");
+    }
+}
+
 /// A known bug: see `journal/bugs/tsess-4-a-failover-refuses-writes-beside-a-backlog.md`.
 #[test]
 #[should_panic(expected = "the write waited for the ship's link")]
@@ -403,6 +427,25 @@ fn a_leader_whose_disk_is_full_gives_way_to_a_home_that_takes_writes() {
     world.tell_fleets();
     let last = leader_among(&mut world, &CORES, "k");
     assert_eq!(run_at_cluster_port(&mut world, last, "GET k; INCR k"), "2; -MISCONF");
+}
+
+#[test]
+fn a_core_cell_that_has_just_started_names_the_others_or_waits_a_moment_for_them() {
+    for is_dark in [false, true] {
+        let mut world = World::meshed(3);
+        world.cut("c", &["a", "b", FIELD]);
+        world.reboot("c");
+        world.pass(SECOND / 10);
+        let client = world.connect_to_client_port("c");
+        world.send(client, "CLUSTER SLOTS");
+        world.pass(SECOND / 10);
+        (!is_dark).then(|| world.cut("c", &[]));
+        let slots = world.receive(client, 1);
+        assert_eq!(CORES.map(|cell| slots.contains(&format!("[{cell} 1 "))), [!is_dark, !is_dark, true], "{slots}");
+        world.send(client, "CLUSTER INFO");
+        world.step();
+        assert!(world.take(client).starts_with("cluster_state:ok"));
+    }
 }
 
 #[test]
