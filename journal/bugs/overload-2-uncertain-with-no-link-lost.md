@@ -2,9 +2,15 @@
 
 **Open. Found by** the check of the promises, once, during a move on an overloaded machine.
 
-**Cause.** The record does not show it, but the code has one such way. A link that is silent for 0.75 s under a client's request counts as stalled, and the router gives up all that it has sent there (`forward/src/asking/router.rs`).
-A home that gets no processor time for that long looks the same as one that hangs. The reply is true, since the write may have run, and `MESH ONCE` makes it safe to send again.
+**How it showed.** Forwarded writes got `UNCERTAIN` after 0.4 to 2.4 s, though no link had ended. A move had just finished, and had no part in it.
 
-**Why it stays.** No fix was attempted. The write could wait out its deadline. But when a home does hang, that would hold up its connection for 2.6 s, and with it the later requests that another home could have served.
+**Cause.** In the record, the requests that one depot had under way failed in the same few milliseconds, and the reads among them said that the link had broken. Four depots met that within a second.
+With no link ending, only a stall does so: a home that has been silent for 0.75 s, or whose kernel has for 0.15 s, is [given up](../outliving-a-home.md), with all that it was sent. A starved process or proxy can be silent for that long.
+
+**Tried.** At a stall, only the sessions with no write under way gave up their requests. The others waited for the answer until their own time ran out or the link ended.
+A write whose home was silent for 1.2 s then got its reply. But a connection with a write at a dead home stood for up to 2.85 s, with all its later replies, where it now goes on after 0.15 to 0.75 s.
+`forwarding::a_stalled_home_is_given_up_and_its_late_answer_is_ignored` holds that bound, and failed, as did one other test that expects the early error. It was not kept.
+
+A cell cannot tell a process that will answer in a second from one that never will, so one of the two must pay. Waiting only where the kernel still acknowledges would spare a loss of power, but not a hung process or a proxied link. That was not built.
 
 **Test.** `overload::a_forwarded_write_outwaits_a_short_silence_of_its_home` in `sessions` is expected to fail.

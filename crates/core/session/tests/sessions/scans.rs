@@ -143,3 +143,22 @@ fn a_scan_of_all_cells_has_every_key_though_one_that_the_first_cannot_ask_is_dra
     keys.extend(walk_all(&mut world, &["a", "c"]));
     assert_eq!(keys.iter().unique().count(), KEY_COUNT);
 }
+
+/// A known bug: see `journal/bugs/vclients-4-an-old-list-of-cells-misses-keys.md`.
+#[test]
+#[should_panic(expected = "the cell that returned was not asked")]
+fn a_flush_of_all_the_cells_that_a_client_knows_leaves_no_key() {
+    let mut world = filled_world(3);
+    let key = (0..).map(|key| format!("k{key}")).find(|key| leader_among(&mut world, &CORES, key) == "c").unwrap();
+    world.crash("c");
+    leader_among(&mut world, &["a", "b"], &key);
+    let clients = ["a", "b"].map(|cell| world.connect_to_cluster_port(cell));
+    world.start_meshed("c");
+    assert_eq!(clients.map(|client| world.run(client, "FLUSHALL")), ["OK", "OK"]);
+    world.pass(Duration::from_secs(1));
+    assert_eq!(
+        run_at_cluster_port(&mut world, "c", &format!("GET {key}")),
+        "nil",
+        "the cell that returned was not asked"
+    );
+}
