@@ -6,8 +6,11 @@ Found by the tester of clients. It is the rest of [sess-6](sess-6-wait-overcount
 
 **Cause.** A write that changed nothing stood for the writes of cells that this one had forwarded to, and not for those that it had run for others.
 
-**Fix.** It stands for the cell's own writes there too, of any run. At first a second try with a token was left out (vclients-6). A second try at a third cell still stands for nothing, since no promise holds between cells.
+**Fix.** It also stands for the last write that this run of the cell has made for another in its hash slot. At first a second try with a token was left out (vclients-6).
+A second try at a third cell, or at the home after its restart, still stands for nothing. No promise holds between cells, and a try at the cell that gave `UNCERTAIN` is covered.
 
-**Test.** `confirming::wait_follows_a_write_whose_second_try_is_sent_to_the_home_that_ran_the_first` in the `sessions` tests.
+**A failed attempt.** At first it stood for all the cell's own writes in its range, of any run. The tester of sync found that one `DEL` of a missing key then made `WAIT` give 0 at a dark ship, though every write had its copies (vsync-1).
 
-**Cost.** A write that changes nothing reads its range's knowledge, which was not timed. After it, `WAIT` also waits for what the cell has written there for other cells.
+**Tests.** `confirming::wait_follows_a_write_whose_second_try_is_sent_to_the_home_that_ran_the_first` in the `sessions` tests, and the one after it.
+
+**Cost.** 128 KiB at a cell that runs writes for others. A write that changes nothing, after such a one in its hash slot, waits for one sync.

@@ -85,13 +85,14 @@ impl Session {
     pub(super) fn note_unchanged(&self, positions: &[Position]) -> Lsn {
         let (executor, mut lsn) = (&self.service.executor, Lsn::default());
         for &position in positions {
-            let (span, suspects) = (Border::around(position..=position), self.service.forwarder.suspects_at(position));
-            for dot in executor.replica.latest(&span).0.most(&span).dots() {
-                if dot.actor == executor.replica.actor() {
-                    lsn = lsn.max(executor.answered.note(&executor.cell, dot, &[position], &self.table));
-                } else if let Some(writer) = suspects.iter().chain([&executor.cell]).find(|it| dot.actor.is_of(it)) {
-                    let stretch = self.table.stretch(self.table.index_of(position));
-                    lsn = lsn.max(executor.answered.note_held(writer, dot, stretch));
+            let stretch = || self.table.stretch(self.table.index_of(position));
+            if let Some(dot) = executor.answered.served_at(position) {
+                lsn = lsn.max(executor.answered.note_held(&executor.cell, dot, stretch()));
+            }
+            for writer in self.service.forwarder.suspects_at(position) {
+                let span = Border::around(position..=position);
+                for dot in executor.replica.latest(&span).0.most(&span).dots().filter(|dot| dot.actor.is_of(&writer)) {
+                    lsn = lsn.max(executor.answered.note_held(&writer, dot, stretch()));
                 }
             }
         }

@@ -359,7 +359,10 @@ impl Home {
 
 #[inline]
 fn add<R>(executor: &Executor, batch: &mut Batch, ran: Ran<R>, write: impl FnOnce(&R, &mut Vec<u8>)) -> Answer {
-    ran.dot.inspect(|dot| executor.note_uncopied(*dot, &ran.positions));
+    if let Some(dot) = ran.dot {
+        executor.note_uncopied(dot, &ran.positions);
+        executor.answered.note_served(dot, &ran.positions);
+    }
     batch.lsn = batch.lsn.max(ran.lsn);
     batch.positions.extend_from_slice(&ran.positions);
     batch.reply(ran.dot, |message| write(&ran.reply, message))

@@ -5,10 +5,10 @@
 //! two. After a restart, the writer is asked how far an open entry went.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 
-use cellmesh_crdt::{Actor, CellId, Dot, Position, RING, Spans, Vector};
+use cellmesh_crdt::{Actor, CellId, Dot, HASH_SLOTS, Position, RING, Spans, Vector};
 use cellmesh_map::{Map, Stretch, Version};
 use cellmesh_mesh::LostDisks;
 use cellmesh_replica::{Lsn, Note, Refusal, Replica, StorageError};
@@ -75,6 +75,8 @@ pub(crate) struct Answered {
     /// It is locked before any tally.
     state: Mutex<State>,
     tallies: [CachePadded<Mutex<Tally>>; TALLIES],
+    /// For each hash slot, the last write that this run has made for another cell, or 0.
+    served: OnceLock<Box<[AtomicU64]>>,
 }
 
 impl Entry {
@@ -113,7 +115,7 @@ impl Answered {
             // On a full disk, the next start does this again.
             drop(replica.put_notes(notes.chain([Note { name: BEGUN.into(), value: Some(b"".into()) }]).collect()));
         }
-        Ok(Self { replica, state: Mutex::new(state), tallies: Default::default() })
+        Ok(Self { replica, state: Mutex::new(state), tallies: Default::default(), served: OnceLock::new() })
     }
 
     /// The last write of each entry whose writer is another cell.
@@ -152,7 +154,25 @@ impl Answered {
         opened
     }
 
-    /// Notes another cell's write that this replica has. It opens no entry, since a restart would then have to ask that cell.
+    /// Notes a write that this cell has run for another. That one answers for it, but its second try may come here.
+    #[inline]
+    pub fn note_served(&self, dot: Dot, positions: &[Position]) {
+        if dot.actor == self.replica.actor() {
+            let served = self.served.get_or_init(|| (0..HASH_SLOTS).map(|_| AtomicU64::new(0)).collect());
+            positions
+                .iter()
+                .for_each(|at| _ = served[usize::from(at.hash_slot())].fetch_max(dot.sequence, Ordering::AcqRel));
+        }
+    }
+
+    /// The last such write that may have been to this position.
+    #[inline]
+    pub fn served_at(&self, position: Position) -> Option<Dot> {
+        let sequence = self.served.get()?[usize::from(position.hash_slot())].load(Ordering::Acquire);
+        (sequence > 0).then(|| Dot { actor: self.replica.actor(), sequence })
+    }
+
+    /// Notes a write that this replica has, and another cell ran or answered. It opens no entry, since a restart would then have to ask that cell.
     pub fn note_held(&self, writer: &CellId, dot: Dot, stretch: Stretch) -> Lsn {
         let (mut state, place) = (self.state.lock(), (stretch, dot.actor));
         let entry = state.entries.entry(place).or_insert_with(|| Entry::new(writer.clone(), 0));

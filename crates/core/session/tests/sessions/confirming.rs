@@ -147,21 +147,30 @@ fn wait_follows_a_write_whose_second_try_ran_at_the_cell_itself_or_after_its_res
 
 #[test]
 fn wait_follows_a_write_whose_second_try_is_sent_to_the_home_that_ran_the_first() {
-    for (is_restarted, second_try) in [(false, "SREM k a"), (true, "SREM k a"), (false, "MESH ONCE t SREM k a")] {
+    for second_try in ["SREM k a", "MESH ONCE t SREM k a"] {
         let mut world = World::new();
         let [first, second] = world.homes("k");
         assert_eq!(world.run_at(first, "SADD k a b"), "2");
         world.replicate(first, second);
         assert_eq!(world.run_at(first, "WAIT 1 200"), "1");
-        is_restarted.then(|| world.restart(first));
         world.isolate(second);
         assert_eq!(world.run_at(FIELD, "SREM k a"), "1");
-        if is_restarted {
-            world.restart(first);
-        }
         world.rejoin(second);
-        assert_eq!(world.run_at(first, &format!("{second_try}; WAIT 1 200")), "0; 0", "{is_restarted}, {second_try}");
+        assert_eq!(world.run_at(first, &format!("{second_try}; WAIT 1 200")), "0; 0", "{second_try}");
+        world.replicate(first, second);
+        assert_eq!(world.run_at(first, "WAIT 1 200"), "1");
+        world.isolate(second);
+        assert_eq!(world.run_at(first, "SREM k a; WAIT 1 200"), "0; 1");
     }
+}
+
+#[test]
+fn a_dark_cells_write_that_changes_nothing_takes_no_copy_from_wait() {
+    let mut world = World::meshed(3);
+    assert_eq!(world.run_at(FIELD, "SADD {own}k a; WAIT 3 0"), "1; 3");
+    world.cut(FIELD, &CORES);
+    world.pass(STEP * 3000);
+    assert_eq!(world.run_at(FIELD, "SREM {own}k b; DEL {own}j; WAIT 1 200"), "0; 0; 3");
 }
 
 #[test]
