@@ -9,8 +9,9 @@ members with `TTL` -1, until their removals had come.
 
 **Fix.** A key that has been large stays in separate rows for as long as it has any unit, so the store knows. Such a key gets a shroud, also when it is emptied beside expired data.
 
-A cell that never had the key while it was large cannot know. If that cell deletes it, another's members still show for as long as their removals take to arrive.
+**Still open.** A cell that never had the key while it was large cannot know. If that cell deletes it, another's expired members show for as long as their removals take to arrive.
+A shroud for every collection with a deadline would mend that, but each small one would then leave a record for more visits of the keeper. That was not built.
 
-**Test.** The mesh's `expiry::a_large_key_that_has_shrunk_stays_expired_while_its_removal_arrives`.
+**Test.** The mesh's `expiry::a_large_key_that_has_shrunk_stays_expired_while_its_removal_arrives`, and `arriving::known_bug_a_cell_that_had_a_key_only_after_it_had_shrunk_leaves_no_shroud` for the rest.
 
 **Cost.** Such a key leaves a shroud's 12 B for each writer, as a large one does.

@@ -163,3 +163,14 @@ fn members_that_had_yet_to_arrive_get_the_longer_of_two_new_deadlines() {
         }
     }
 }
+
+/// See `journal/bugs/vcore-1-a-shrunken-key-loses-its-deadline.md`.
+#[test]
+#[should_panic(expected = "an expired member is back")]
+fn known_bug_a_cell_that_had_a_key_only_after_it_had_shrunk_leaves_no_shroud() {
+    let removed = Vec::from_iter((101..200).map(|field| field.to_string())).join(" ");
+    let start = format!("{}; a: EXPIRE k 3; b hears a; a: HDEL k {removed}", fill("HSET"));
+    let [_, mut b, c] = play(&format!("{start}; c hears a; c: DEL k; wait 4; b: HLEN k = 0"));
+    b.hear_start(&c, b"110");
+    assert!(b.run("HGET k 150") == "nil", "an expired member is back");
+}
