@@ -6,9 +6,12 @@
 
 **Cause.** A transaction asks for the sum of a key's takes, and an errand that cannot get it all brings nothing.
 
-**Fix.** A failed errand shows that its amount is too much, and so is anything above the key's total. The need is worked out again in the transaction's order, without each take that would reach that amount,
-and the cell asks for the rest. That goes on until an errand succeeds, nothing is left, or the 2 s are over.
+**Fix.** The need is worked out in the transaction's order, without each take that would pass a limit. The cell first asks for what fits the key's total, and then for the rest. After a failed errand the limit is below its amount, and at most what
+homes and linked cells have. No further errand begins with less than twice the time left that the last one took.
+
+**vvalues-2: the first version** asked for the whole sum first, and then dropped one take for each errand. At round trips of 0.5 s the stock came after the 2 s, so the takes were `SHORT` and other shares were emptied all the same.
+`stock::a_transaction_gets_the_takes_that_fit_without_a_dark_ships_share` holds the limit after a failure. The order of the errands and the rule of time were checked only with the tester's script.
 
 **Test.** `stock::a_hopeless_take_in_a_transaction_leaves_a_small_one_its_stock` in `cells` fails without the fix.
 
-**Cost.** Such a transaction waits for another errand, and for more if much of the stock is out of reach. A single take waits as before.
+**Cost.** Such a transaction waits for another errand. After a failed one, a ship asks for no more than homes and its own neighbours have. A single take waits as before.

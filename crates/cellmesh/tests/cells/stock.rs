@@ -105,6 +105,33 @@ async fn a_transaction_fetches_all_its_articles_at_once_and_a_take_that_has_no_t
     Ok(())
 }
 
+/// Which takes of a transaction at `field-1` are served, once any is.
+async fn take_together(cluster: &Cluster, key: &str, amounts: &[u64]) -> Result<Vec<bool>> {
+    let takes = amounts.iter().map(|amount| command!["STOCK.TAKE", key, *amount]);
+    let order = Vec::from_iter(["MULTI".into()].into_iter().chain(takes).chain(["EXEC".into()]));
+    let serve = || async {
+        let replies = cluster.connect("field-1").await?.pipeline(&order).await?;
+        let served = replies[order.len() - 1].as_list().into_iter().flatten().map(|reply| !reply.is_error());
+        let served = Vec::from_iter(served);
+        ensure!(served.contains(&true), "all takes are short");
+        Ok(served)
+    };
+    cluster.wait_for("a take", serve).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transaction_gets_the_takes_that_fit_without_a_dark_ships_share() -> Result<()> {
+    let cluster = &start(1, 2).await?;
+    cluster.run("core-1", "STOCK.ADD rice 200").await?;
+    cluster.wait_for_reply("core-1", "STOCK.GIVE rice field-2 190", "10").await?;
+    cluster.wait_until_caught_up().await?;
+    cluster.relay.isolate("field-2", Cut::Reset);
+    cluster.relay.shape("field-1", Shape { round_trip: Duration::from_millis(60), ..Shape::default() });
+    let served = take_together(cluster, "rice", &[1; 240]).await?;
+    assert_eq!(served.iter().filter(|is_served| **is_served).count(), 10);
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_hopeless_take_in_a_transaction_leaves_a_small_one_its_stock() -> Result<()> {
     let cluster = &start(1, 1).await?;
@@ -112,11 +139,7 @@ async fn a_hopeless_take_in_a_transaction_leaves_a_small_one_its_stock() -> Resu
     for (key, amounts, expected, left) in orders {
         cluster.run("core-1", command!["STOCK.ADD", key, 100]).await?;
         cluster.wait_for_reply("field-1", command!["STOCK.GET", key], "[100, 0]").await?;
-        let takes = amounts.map(|amount| command!["STOCK.TAKE", key, amount]);
-        let order = [&["MULTI".into()], &takes[..], &["EXEC".into()]].concat();
-        let replies = cluster.connect("field-1").await?.pipeline(&order).await?;
-        let taken = Vec::from_iter(replies[4].as_list().into_iter().flatten().map(|reply| !reply.is_error()));
-        assert_eq!(taken, expected, "{replies:?}");
+        assert_eq!(take_together(cluster, key, &amounts).await?, expected);
         assert_eq!(cluster.run("field-1", command!["STOCK.GET", key]).await?, format!("[{left}, 0]"));
     }
     Ok(())

@@ -99,9 +99,15 @@ impl Batch {
 fn check_types(rows: &[(u64, Write)], connection: &mut dyn Connection) -> Result<()> {
     let timed = rows.iter().filter(|(_, write)| write.life != Life::Settled && write.needed_kind().is_some());
     let keys = timed.map(|(_, write)| write.key().to_vec()).unique().collect_vec();
-    let replies = connection::send(connection, &keys.iter().map(|key| request(&[b"TYPE", key])).collect_vec())?;
+    if keys.is_empty() {
+        return Ok(());
+    }
+    // A write goes by what the cell has, and waits for no backlog.
+    let [local, usual] = [&b"LOCAL"[..], b"MERGED"].map(|mode| request(&[b"MESH", b"READS", mode]));
+    let questions = [local].into_iter().chain(keys.iter().map(|key| request(&[b"TYPE", key]))).chain([usual]);
+    let replies = connection::send(connection, &questions.collect_vec())?;
     let kind_in = |reply: &Reply| Kind::parse(str::from_utf8(reply.as_bytes()?).ok()?);
-    let mut kinds: HashMap<_, _> = keys.into_iter().zip(replies.iter().map(kind_in)).collect();
+    let mut kinds: HashMap<_, _> = keys.into_iter().zip(replies.iter().skip(1).map(kind_in)).collect();
     for (line, write) in rows {
         if write.request[0] == b"DEL" {
             kinds.remove(write.key());
@@ -147,10 +153,60 @@ fn time_of(connection: &mut dyn Connection) -> Result<i64> {
 fn send(connection: &mut dyn Connection, requests: Vec<(u64, Request)>) -> Result<Vec<Reply>> {
     let (lines, requests): (Vec<_>, Vec<_>) = requests.into_iter().unzip();
     let replies = connection::send(connection, &requests)?;
-    for (line, reply) in lines.into_iter().zip(&replies) {
+    // The commands of a user who may begin no transaction run one by one.
+    let mut is_loose = false;
+    for ((line, request), reply) in lines.into_iter().zip(&requests).zip(&replies) {
+        if request[0] == b"MULTI" {
+            is_loose = matches!(reply, Reply::Error(text) if text.starts_with("NOPERM"));
+        }
+        if is_loose && matches!(&*request[0], b"MULTI" | b"EXEC") {
+            continue;
+        }
         if let Reply::Error(text) = reply.as_list().and_then(<[Reply]>::first).unwrap_or(reply) {
             bail!("line {line}: {text}");
         }
     }
     Ok(replies)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A cell behind a backlog, whose user may begin no transaction.
+    #[derive(Default)]
+    struct Cell {
+        reads_locally: bool,
+        writes: Vec<String>,
+    }
+
+    impl Connection for Cell {
+        fn pipeline(&mut self, requests: &[Request]) -> Result<Vec<Reply>> {
+            let answer = |request: &Request| match &*request[0] {
+                b"TIME" => Ok(Reply::Array(vec![Reply::bulk("1"), Reply::bulk("0")])),
+                b"MESH" => {
+                    self.reads_locally = request[2] == b"LOCAL";
+                    Ok(Reply::bulk("OK"))
+                }
+                b"TYPE" if self.reads_locally => Ok(Reply::bulk("none")),
+                b"TYPE" => bail!("it would wait for the backlog"),
+                b"MULTI" | b"EXEC" => Ok(Reply::error("NOPERM".to_owned())),
+                name => {
+                    self.writes.push(String::from_utf8_lossy(name).into_owned());
+                    Ok(Reply::Integer(1))
+                }
+            };
+            requests.iter().map(answer).collect()
+        }
+    }
+
+    #[test]
+    fn a_document_with_a_deadline_needs_no_backlog_and_no_right_to_transactions() -> Result<()> {
+        let (mut batch, mut cell) = (Batch::default(), Cell::default());
+        batch.add(1, Write { request: request(&[b"JSON.SET", b"k", b"$", b"1"]), life: Life::Until(5000) });
+        batch.send(&mut cell)?;
+        assert_eq!(cell.writes, ["JSON.SET", "PEXPIREAT"]);
+        assert!(!cell.reads_locally);
+        Ok(())
+    }
 }

@@ -6,7 +6,7 @@ use cellmesh_crdt::{Blob, Key, Now, Position};
 use cellmesh_replica::Access;
 use cellmesh_resp::Reply;
 use cellmesh_types::Command;
-use cellmesh_types::stock::{Need, Standing, standing};
+use cellmesh_types::stock::{Holder, Need, Standing, standing};
 use itertools::Itertools;
 
 use super::{Executor, Work};
@@ -53,14 +53,16 @@ impl Executor {
         needs.into_iter().filter(lacks).map(|(key, need)| (key.into(), need)).collect()
     }
 
-    /// What to take for too much of a key, once the cells in reach have failed to meet this need.
-    pub fn too_much_stock(&self, name: &[u8], need: Need, now: Now) -> u64 {
+    /// One more than this cell sees of a key: in all purses, or only in those of homes and linked cells.
+    pub fn stock_beyond(&self, name: &[u8], is_only_near: bool, now: Now) -> u64 {
+        let view = self.view.load();
         let read = self.ahead.execute(&[name], Access::Read, now, |locked, _| {
-            let Standing { spendable, others, .. } = standing(locked[0], name, &**self.view.load(), need);
-            others.iter().fold(spendable, |sum, (_, amount)| sum.saturating_add(*amount))
+            let Standing { spendable, others, .. } = standing(locked[0], name, &**view, Need::Amount(0));
+            let is_near = |of: &Holder| of.is_home() || view.linked.contains(of.cell());
+            let counted = others.iter().filter(|(of, _)| !is_only_near || of.as_ref().is_none_or(is_near));
+            counted.fold(spendable, |sum, (_, amount)| sum.saturating_add(*amount))
         });
-        let above_all = read.map_or(0, |read| read.value.saturating_add(1));
-        if let Need::Amount(amount) = need { amount.min(above_all) } else { above_all }
+        read.map_or(0, |read| read.value.saturating_add(1))
     }
 
     /// Whether it lacks some of one key that is locked.
