@@ -20,7 +20,7 @@ None of the first three was built.
 ## Decision
 
 The cell stops answering and starts again in place. The salvage finds the ends of each unreadable stretch by doubling and
-halving a seek. Those positions are dropped, knowledge and all, by the same log entry that ends a move. Their map ranges
+halving a seek. Those spans are dropped, knowledge and all, and may [begin or end inside a large key](bugs/vtools-6-damage-costs-a-whole-key.md). Their map ranges
 then wait for a home to vouch, like a join. No new protocol was needed. In the tests one flipped bit in a store of 5,500
 keys costs under 100 keys, or one key if it hits a blob.
 

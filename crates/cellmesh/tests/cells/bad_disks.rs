@@ -168,6 +168,52 @@ async fn damage_is_never_served_or_spread_and_is_refilled() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn damaged_members_cost_a_dark_cell_no_other_write_to_their_key() -> Result<()> {
+    let (cluster, [photo, note]) = (start(1, 1).await?, [1, 2].map(|seed| noise(seed, 20_000)));
+    cluster.run("field-1", command!["HSET", "cargo", "photo", photo]).await?;
+    cluster.wait_for_reply("core-1", "HLEN cargo", "1").await?;
+    cluster.relay.isolate("field-1", Cut::Reset);
+    let mut client = cluster.connect("field-1").await?;
+    for number in 0..50 {
+        client.run(command!["HINCRBY", "cargo", format!("crate-{number}"), 3]).await?;
+    }
+    let add_note = || command!["MESH", "ONCE", "token", "HSET", "cargo", "note", note];
+    client.run(add_note()).await?;
+    cluster.stop("field-1").await?;
+    let data = cluster.folder("field-1").join("data");
+    for file in files_under(&data.join("store"))? {
+        let mut bytes = fs::read(&file)?;
+        for victim in [&photo, &note] {
+            let offset = bytes.windows(32).position(|window| window == &victim.as_bytes()[100..132]);
+            offset.inspect(|offset| bytes[*offset] ^= 1);
+        }
+        fs::write(file, bytes)?;
+    }
+
+    cluster.serve("field-1").await?;
+    let is_salvaged = async || {
+        _ = cluster.run("field-1", "HGETALL cargo").await;
+        ensure!(data.join("store.damaged/cause").exists(), "the damage was not met");
+        Ok(())
+    };
+    cluster.wait_for("the salvage", is_salvaged).await?;
+    cluster.relay.heal();
+    let is_refilled = async || {
+        ensure!(cluster.run("field-1", "MESH STATUS").await?.contains("damaged_spans\":0"), "it is still damaged");
+        Ok(())
+    };
+    cluster.wait_for("the refill", is_refilled).await?;
+    for cell in cluster.names() {
+        cluster.wait_for_reply(&cell, "HLEN cargo", "51").await?;
+        cluster.wait_for_reply(&cell, "HGET cargo crate-49", "3").await?;
+        cluster.wait_for_reply(&cell, "HGET cargo photo", &photo).await?;
+    }
+    let repeat = render(&cluster.connect("field-1").await?.call(add_note()).await?);
+    ensure!(repeat.contains("UNCERTAIN"), "a lost write got the reply {repeat}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_cell_with_part_of_the_ring_is_whole_again_after_losing_its_store() -> Result<()> {
     let cluster = start(4, 0).await?;
     let crates = Crates { count: 100, size_bytes: 100 };

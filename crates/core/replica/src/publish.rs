@@ -128,12 +128,7 @@ impl Publisher {
                 self.end_writes(&span);
                 self.raise(&span, dot);
             }
-            Head::Drop { positions, .. } => {
-                let span = Border::around(positions);
-                self.end_writes(&span);
-                self.end_deferred();
-                self.record(self.knowledge.pieces(&span), &Origin::Drop, Default::default(), |_| Vector::default());
-            }
+            Head::Drop { positions, .. } => self.forget(&Border::around(positions)),
             Head::Cut => {
                 self.end_writes(&RING);
                 self.end_deferred();
@@ -142,6 +137,12 @@ impl Publisher {
             }
         }
         Ok(())
+    }
+
+    pub fn forget(&mut self, span: &Span) {
+        self.end_writes(span);
+        self.end_deferred();
+        self.record(self.knowledge.pieces(span), &Origin::Drop, Default::default(), |_| Vector::default());
     }
 
     /// Ends the range's record before the next write, if it is long and would have a transaction.

@@ -79,6 +79,24 @@ pub(crate) fn payload(row: &[u8], ordinal: usize) -> Vec<u8> {
     [row, &(ordinal as u32).to_be_bytes()].concat()
 }
 
+/// The payloads of the rows in a span, but for any that sort among those of an earlier row.
+pub(crate) fn payloads_within(within: &Span) -> Option<Range<Vec<u8>>> {
+    let mut rows = span(within);
+    // An ordinal starts with a zero, and so may look like the rest of a longer name.
+    if let Border::At { unit, .. } = &within.start
+        && let Some(zero) = unit.iter().position(|&byte| byte == 0)
+    {
+        rows.start.truncate(rows.start.len() - unit.len() + zero);
+        rows.start.push(1);
+    }
+    (rows.start < rows.end).then_some(rows)
+}
+
+/// What all rows at a position start with.
+pub(crate) fn prefix(position: Position) -> Vec<u8> {
+    [&[START][..], &position.0.to_be_bytes()].concat()
+}
+
 /// The rows that lie in a span. Where the span starts inside a key, they leave out that key's head.
 pub(crate) fn span(span: &Span) -> Range<Vec<u8>> {
     let at = |border: &Border| match border {

@@ -2,6 +2,7 @@
 
 mod damage;
 mod formats;
+mod large_keys;
 mod mending;
 mod reopen;
 mod support;

@@ -1,0 +1,104 @@
+//! Damage inside a large key costs the members that it hits, and the cell claims no write to those.
+
+use std::fs;
+use std::ops::ControlFlow;
+use std::path::Path;
+
+use cellmesh_crdt::{Blob, Border, Key, Now, Position, RING};
+use cellmesh_replica::{Access, Replica};
+
+use crate::support::{copy, files, open, value};
+
+const KEY: &[u8] = b"cargo";
+const STORED: u32 = 5000;
+const MEMBERS: u32 = 5500;
+
+/// Those that are only in the log lie all among the others.
+fn name(member: u32) -> Vec<u8> {
+    format!("crate {}", member * 7919 % MEMBERS).into()
+}
+
+fn with_key<T>(replica: &Replica, access: Access, work: impl FnOnce(&mut dyn Key) -> T) -> T {
+    replica.execute(&[KEY], access, Now::default(), |keys, _| work(keys[0])).expect("the key is served").value
+}
+
+fn put(replica: &Replica, members: std::ops::Range<u32>) {
+    members.for_each(|member| with_key(replica, Access::Write, |key| key.put(&name(member), b"", 0, value(member))));
+    replica.settle().expect("the log syncs");
+}
+
+/// Flips a bit in this member's value, kills the cell, and returns the members that are lost after its repair.
+fn lost_members(victim: u32) -> Vec<u32> {
+    let (folder, killed) = (tempfile::tempdir().expect("a folder"), tempfile::tempdir().expect("a folder"));
+    let disk = open(folder.path(), 1);
+    put(disk.replica(), 0..STORED);
+    disk.replica().trim_log().expect("the log is trimmed");
+    put(disk.replica(), STORED..MEMBERS);
+    disk.flag_damage("a flipped bit").expect("the flag is written");
+    copy(folder.path(), killed.path());
+    flip(killed.path(), &value(victim)[20..40]);
+
+    let lost = lost_in(open(killed.path(), 2).replica());
+    let disk = open(killed.path(), 3);
+    assert_eq!(lost_in(disk.replica()), lost, "a restart has changed what is lost");
+    for member in 0..MEMBERS {
+        with_key(disk.replica(), Access::Write, |key| key.remove(&name(member), b""));
+    }
+    disk.replica().trim_log().expect("the log is trimmed");
+    drop(disk);
+    let is_large = with_key(open(killed.path(), 4).replica(), Access::Read, |key| key.has_been_large());
+    assert!(!is_large, "the key's members were miscounted");
+    lost
+}
+
+fn flip(folder: &Path, wanted: &[u8]) {
+    let find = |file| {
+        let bytes = fs::read(&file).expect("the file is read");
+        bytes.windows(wanted.len()).position(|found| found == wanted).map(|at| (file, bytes, at))
+    };
+    let (file, mut bytes, at) = files(&folder.join("store")).into_iter().find_map(find).expect("the value is stored");
+    bytes[at] ^= 1;
+    fs::write(file, bytes).expect("the file is written");
+}
+
+fn lost_in(replica: &Replica) -> Vec<u32> {
+    let (known, damaged) = (replica.latest(&RING).0, replica.damaged());
+    let snapshot = replica.snapshot(&RING).expect("a salvaged store reads");
+    assert_eq!(**snapshot.knowledge(), known, "links would claim other knowledge");
+    let is_lost = |&member: &u32| {
+        let border = Border::at(Position::of(KEY), KEY, &name(member));
+        let is_known = !known.at(&border).is_empty();
+        let read = |key: &mut dyn Key| key.unit(&name(member)).map(|unit| unit.parts[0].versions[0].payload.clone());
+        let found: Option<Blob> = with_key(replica, Access::Read, read);
+        assert_eq!(found, is_known.then(|| value(member)), "knowledge must be forgotten with the data");
+        assert!(is_known || damaged.contains(&border), "a lost member would be served");
+        !is_known
+    };
+    let (lost, mut swept) = (Vec::from_iter((0..MEMBERS).filter(is_lost)), 0);
+    let count = |stored| {
+        swept += snapshot.load(&stored, |_| true).expect("its payloads are there").parts.len();
+        ControlFlow::Continue(())
+    };
+    snapshot.scan(&RING, count).expect("a salvaged store reads");
+    assert_eq!(swept + lost.len(), MEMBERS as usize);
+    lost
+}
+
+#[test]
+fn a_damaged_payload_costs_one_member() {
+    for victim in [0, 10, 4990] {
+        let lost = lost_members(victim);
+        assert!(lost == [victim], "{} members are lost", lost.len());
+    }
+}
+
+#[test]
+fn a_damaged_block_costs_only_the_members_in_it() {
+    // The first and the last name are among them.
+    let stored = || (0..STORED).filter(|member| !member.is_multiple_of(10));
+    for victim in [stored().min_by_key(|it| name(*it)), Some(1234), stored().max_by_key(|it| name(*it))] {
+        let victim = victim.expect("there are members");
+        let lost = lost_members(victim);
+        assert!(lost.contains(&victim) && lost.len() < 300, "{} members are lost", lost.len());
+    }
+}
