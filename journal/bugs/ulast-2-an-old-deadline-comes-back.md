@@ -11,6 +11,8 @@ also at the depot, which had shown the key as gone. It repeated 6 times of 6, an
 It need not name the life that it stands in for: the cell's own `EXPIRE` has replaced that one, whoever else had seen it.
 
 A fallback is told by the slot in its name, so 0.5.0 reads it as the claim that it would have written. Until it is upgraded, such a replica still shows the old deadline, and so do claims that it has stored.
+The tester of values showed that beside a keeper of 0.5.0 the members were gone at an upgraded ship for 54 s, and then came back. By the code, that keeper writes the claim again as an ordinary one.
+No new cell can prevent that, and no test in CI runs an old one. The changelog says to upgrade the core first.
 
 **Tests.** `arriving::a_deadline_that_two_cells_have_shortened_stays_short` and `members_that_had_yet_to_arrive_get_the_longer_of_two_new_deadlines`.
 
