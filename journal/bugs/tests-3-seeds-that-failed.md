@@ -53,5 +53,15 @@ With that fix, 1,000 fresh seeds with backlogs still had four failures. Those se
 
 The first version of the request also broke the scenario `a_sweep_keeps_to_the_receivers_snapshot`, whose frames come before they are asked for. Requests now leave before any batch is unpacked.
 
-**Still open.** 2,000 further seeds with backlogs had one failure, seed 602203 on the code just before f26f6244. One range went through 140 rounds of collection in an idle cluster. Its keys had been given
-deadlines under wrong clocks and failing disks. That was not traced. The seed passes on later code, whose timing differs, so there is no test.
+## Rounds that never end
+
+2,000 further seeds with backlogs had one failure, seed 602203 on the code just before f26f6244. One range went through 140 rounds of collection in an idle cluster. Wrong clocks and failing disks were suspected, wrongly.
+
+**Cause.** A deadline that is set on a part of a key *ties* the values that have come. A tie is garbage once its value has gone. A survey loaded only a unit's numbers and conflicts, so it saw the tie without its value, and
+found a round due. The round saw both, and removed nothing. So one such key kept its range in rounds for as long as it lived. No answer was wrong.
+
+**Fix.** A survey loads all of a unit that has a tie (`collect::concerns_all`).
+
+**Test.** The mesh's `expiry::a_deadline_that_was_set_on_a_part_of_a_key_starts_no_rounds`. The seed itself passes on later code, whose timing differs.
+
+**Cost.** Surveys read the large values of such units.

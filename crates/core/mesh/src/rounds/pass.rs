@@ -231,7 +231,8 @@ impl Pass {
     }
 
     fn visit(&mut self, snapshot: &Snapshot, stored: &StoredUnit, local: &Local) -> Result<(), Refusal> {
-        let (unit, name) = (snapshot.load(stored, collect::concerns)?, &stored.unit.name);
+        let (needs_all, name) = (collect::concerns_all(&stored.unit), &stored.unit.name);
+        let unit = snapshot.load(stored, |part| needs_all || collect::concerns(part))?;
         let closings = local.replica.closings_of(stored.position, &stored.key);
         let expiry = self.expiry.as_ref().filter(|(key, _)| *key == stored.key).map(|(_, expiry)| expiry);
         let is_retired = &|cell: &_| local.map().and_then(|map| map.cell(cell)).is_some_and(|cell| cell.is_retired());

@@ -28,10 +28,15 @@ fn set_for_a_second(world: &mut World, cell: &str, key: &[u8]) {
 
 /// The key's deadlines as a frame that ends before its value, if it has any.
 fn deadlines(world: &mut World, cell: &str, key: &[u8]) -> Option<Frame> {
+    first_unit(world, cell, key, EXPIRY_UNIT)
+}
+
+/// A frame that ends inside the key, just after its first unit.
+fn first_unit(world: &mut World, cell: &str, key: &[u8], name: &[u8]) -> Option<Frame> {
     let (now, replica, position) = (world.clock(cell), &world.cell(cell).replica, Position::of(key));
-    let unit = replica.execute(&[key], Access::Relay, now, |keys, _| keys[0].unit(EXPIRY_UNIT).cloned());
+    let unit = replica.execute(&[key], Access::Relay, now, |keys, _| keys[0].unit(name).cloned());
     let units = [unit.unwrap().value?].into();
-    let span = Border::around_key(position, key).start..Border::at(position, key, &[EXPIRY_UNIT, &[0]].concat());
+    let span = Border::around_key(position, key).start..Border::at(position, key, &[name, &[0]].concat());
     let delta = KeyDelta { position, key: key.into(), whole: true, units };
     let upto = replica.published().knowledge.least(&span);
     Some(Frame { keys: vec![delta], ..Frame::rise(span, Vector::default(), upto) })
@@ -56,6 +61,29 @@ fn calls_die_down_for_a_key_that_waits_for_lost_writes_and_hold_up_no_other() {
     set_for_a_second(&mut world, "c0", OTHER_KEY);
     world.run_for(Duration::from_mins(3));
     assert!(deadlines(&mut world, "c0", OTHER_KEY).is_none());
+}
+
+#[test]
+fn a_deadline_that_was_set_on_a_part_of_a_key_starts_no_rounds() {
+    const VALUE_UNIT: &[u8] = &[1];
+    let mut world = World::new(1, 1, &[field("ship", &["{east}"])]);
+    world.limits.mesh.as_mut().unwrap().rounds = RoundsConfig::for_horizon(Duration::from_secs(10));
+    world.restart("c0");
+    world.settle();
+    world.dark.insert("ship".into());
+    world.tick();
+    run(&mut world, "ship", [b"SET", KEY, b"text"]);
+    let (frame, now) = (first_unit(&mut world, "ship", KEY, VALUE_UNIT).unwrap(), world.clock("c0"));
+    world.cell("c0").replica.accept(&frame, Source(0), now).unwrap();
+    run(&mut world, "c0", [b"EXPIRE", KEY, b"1000000"]);
+    let value = first_unit(&mut world, "c0", KEY, VALUE_UNIT).unwrap();
+    assert_eq!(value.keys[0].units[0].parts.len(), 2, "the value is not tied to the deadline");
+    world.dark.clear();
+    let [before, after] = [3, 3].map(|minutes| {
+        world.run_for(Duration::from_mins(minutes));
+        world.map.version()
+    });
+    assert_eq!(after, before, "rounds go on in an idle cluster");
 }
 
 #[test]

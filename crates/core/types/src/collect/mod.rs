@@ -76,6 +76,11 @@ pub fn concerns(part: &Part) -> bool {
     number::is_number_part(part) || part.versions.len() > 1
 }
 
+/// Whether a round also looks at the unit's other parts. A tie is garbage only if none of them has its write.
+pub fn concerns_all(unit: &Unit) -> bool {
+    Item::all(number::number_parts(unit)).any(|item| item.role == Role::Tie)
+}
+
 /// Whether the unit's worth or its conflicts rest on a closing before the last. Only an old disk brings that about.
 pub fn needs_old_closings(unit: &Unit, closings: &[Closing]) -> bool {
     number::places(unit).into_iter().map(|place| Number::read(unit, place, closings)).any(|number| {
