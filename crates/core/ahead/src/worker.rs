@@ -146,7 +146,9 @@ impl Worker {
         let ticks = uptime >= self.tick_at;
         let is_late = {
             let watch = ahead.watch.read();
-            !watch.unexamined.is_empty() || watch.strict_until.is_some_and(|at| uptime >= at)
+            !watch.unexamined.is_empty()
+                || !watch.new_links.is_empty()
+                || watch.strict_until.is_some_and(|at| uptime >= at)
         };
         // Goals cost in proportion to the links, so a cell with many gathers news for longer.
         let has_rested = uptime >= self.announced_at + config.look() * (1 + neighbors.len() as u32 / 4);

@@ -61,8 +61,13 @@ pub(crate) fn start(
 }
 
 impl Handler for Driver {
-    fn link_up(&self, _: &Link) {
+    fn link_up(&self, link: &Link) {
+        self.ahead.note_link(link.id().0, true);
         self.waker.wake_by_ref();
+    }
+
+    fn link_down(&self, link: &Link) {
+        self.ahead.note_link(link.id().0, false);
     }
 
     fn delay_changed(&self, _: &Link) {

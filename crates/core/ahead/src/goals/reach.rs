@@ -48,6 +48,8 @@ pub(crate) struct Watch {
     /// The spans that peers have spoken for, and others that a link has begun to sync since this was worked out.
     pub heard: Spans,
     pub unexamined: Spans,
+    /// The links that have come up since then.
+    pub new_links: Vec<u64>,
     /// When an announcement or a ping is late. From then on this may be out of date for a `STRICT` read.
     pub strict_until: Option<Duration>,
 }
@@ -125,6 +127,7 @@ impl Reach {
             behind: &(&self.in_reach.spans() | &self.unheard_strict) | &self.unheard_merged,
             heard: self.heard.clone(),
             unexamined: Spans::new(),
+            new_links: Vec::new(),
             strict_until: announced_by.chain(pinged_by).filter(|at| *at > now).min(),
         }
     }

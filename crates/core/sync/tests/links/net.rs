@@ -109,6 +109,7 @@ impl Net {
     }
 
     pub fn connect(&mut self, left: usize, right: usize) {
+        self.note_link([left, right], false);
         self.world.connect(left, right, |from, plan| {
             let to = if from == left { right } else { left };
             let shares_line = self.config.shares_line || self.ships.contains(&from);
@@ -118,9 +119,18 @@ impl Net {
         });
         self.link(left, right).set_spans(everything());
         self.link(right, left).set_spans(everything());
+        self.note_link([left, right], true);
+    }
+
+    fn note_link(&self, [left, right]: [usize; 2], is_up: bool) {
+        for (from, to) in [(left, right), (right, left)] {
+            let Some(cell) = &self.cells[from].process else { continue };
+            cell.ends.get(&to).inspect(|end| cell.ahead.note_link(end.connection, is_up));
+        }
     }
 
     pub fn cut(&mut self, left: usize, right: usize) {
+        self.note_link([left, right], false);
         self.hang_up(left, right);
     }
 

@@ -823,3 +823,18 @@ fn strict_reads_wait_for_a_ship_from_the_moment_that_it_is_linked_again() {
         assert_eq!(read_in(Mode::Strict, &mut net, HOME, &key).0, [Blob::from("new")]);
     }
 }
+
+#[test]
+fn so_they_do_while_reading_ahead_has_yet_to_get_a_turn() {
+    let [key] = late();
+    let mut net = calm(&key);
+    net.cut(SHIP, HOME);
+    net.set(SHIP, &key, b"new");
+    net.run(seconds(12));
+    net.starve(HOME, seconds(1));
+    net.tick();
+    net.delay = 60 * TICK;
+    net.connect(SHIP, HOME);
+    assert_never_old(&mut net, Mode::Strict, &[HOME], &key, seconds(2));
+    assert_eq!(read_in(Mode::Strict, &mut net, HOME, &key).0, [Blob::from("new")]);
+}
