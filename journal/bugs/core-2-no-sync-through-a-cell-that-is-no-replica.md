@@ -52,5 +52,6 @@ A snapshot that only a home can recognise answered for the second that its carri
 ## Still open
 
 A carrier dials the next cell, and a core cell cannot dial a field cell. So a field cell that is no replica joins neither two depots, nor two other field cells that reach no home. That would need connections
-carried inside existing links, with flow control of their own, and was not built. `relays::two_homes_sync_through_a_field_cell_that_does_not_hold_their_range` is expected to fail.
+carried inside existing links, with flow control of their own. Or the field cell could dial both and join them, which needs a new handshake message, a rule for which of 240 does so,
+and a bound on what two depots then send over its line. Either changes the link protocol, and neither was built. `relays::two_homes_sync_through_a_field_cell_that_does_not_hold_their_range` is expected to fail.
 Until a carried link is up, some seconds after the last direct one has ended, a field cell and its home still take each other for dark. Two homes [do not](ucore-4-a-congested-home-falls-silent.md).

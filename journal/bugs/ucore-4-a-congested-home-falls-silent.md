@@ -18,3 +18,14 @@ An idle core cell looks at its links a few times in 4 s.
 
 **Not traced.** Before this fix, one round of `split,move,hold,drain,congest` on seed 9403 had two `STRICT` reads that lacked writes of 13 s before, 5 s after a home's congestion had ended. No link ended then.
 25 further rounds did not repeat it. It may be this bug, on a link that was silent and stayed up, but that has not been shown.
+
+The round's record shows more. All stale reads ran at the congested home, without waiting, within 0.8 s. It had their keys as of 14 s before, and its backlog arrived just afterwards. They began 4.1 s after the congestion had ended,
+which fits a link that was silent from then on and so counted as down. These tries to repeat that all gave right answers or `BEHIND`:
+
+| try | runs |
+| --- | --- |
+| real cells, with a congested home's link to one other home silent for 6 s as the congestion ends | 18 on 0.4.0, one way or both; 6 on 0.5.0 |
+| the check with `congest,split,move`, and three more `STRICT` readers at each cell that pick keys written 10 to 17 s before | 17 rounds on 0.4.0; 10 on 0.5.0 |
+| the links' harness, with the third home speaking early, late or never, and links of 10 and 500 ms | 96 variants |
+
+So the cause is not known. There is no test, since no run has been found that fails.

@@ -174,12 +174,31 @@ impl Local {
         peer.tier == Tier::Core || self.notebook.seal.is_some() || self.needs_map_of(peer)
     }
 
-    /// No voter can outlive a later group's versions. And a cell that is cut off from the voters must still hear what a field
-    /// cell has come to hold, or their link would not sync it.
+    /// No voter can outlive a later group's versions.
     pub fn needs_map_of(&self, peer: &Peer) -> bool {
         let is_of_later_group = generation_of(peer.version()) > generation_of(self.notebook.version());
-        let is_only_way = || peer.version() > self.notebook.version() && !self.reaches_most_voters();
-        self.is_core() && (is_of_later_group || self.own_map().is_none() || is_only_way())
+        self.is_core() && (is_of_later_group || self.own_map().is_none())
+    }
+
+    /// A core cell that is cut off from the voters must hear what a field cell has come to hold, or their link would not sync it.
+    pub fn may_use_map_of(&self, peer: &Peer) -> bool {
+        let is_later = (peer.declined_version..peer.version()).contains(&self.notebook.version());
+        self.is_core() && peer.tier == Tier::Field && is_later && !self.reaches_most_voters()
+    }
+
+    /// Whether a later map takes no range from the core cells that may be cut off with this one. They could not hand it over,
+    /// and nobody there would serve it.
+    pub fn can_serve_on_under(&self, later: &Map) -> bool {
+        let (Some(map), is_alone) = (self.map(), !self.reaches_core()) else { return true };
+        let cores = map.cells().filter(|cell| cell.is_core()).map(Cell::name);
+        cores.filter(|cell| !is_alone || *cell == self.name()).all(|cell| {
+            let keeps = |range: &Range| {
+                let listed =
+                    |it: &Range| it.member(cell).map(|member| (member.since, member.status == Status::Leaving));
+                later.ranges_in(range.stretch).all(|it| listed(it) == listed(range))
+            };
+            map.ranges_of(cell).all(|(range, member)| member.status == Status::Leaving || keeps(range))
+        })
     }
 
     fn reaches_most_voters(&self) -> bool {

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use cellmesh_map::{CellSpec, Change};
+use cellmesh_crdt::Position;
+use cellmesh_map::{CellSpec, Change, Slot};
 use cellmesh_replica::memory::Fault;
 use cellmesh_sim::{SimLane, TaskKind};
 use itertools::Itertools;
@@ -226,6 +227,49 @@ fn a_home_that_is_cut_off_from_the_voters_syncs_what_a_field_cell_has_come_to_ho
         }
         exchange(&mut world, &["ship", "c1", cut_off[0]]);
     }
+}
+
+#[test]
+fn it_takes_no_map_from_that_cell_under_which_it_or_a_home_beside_it_would_stop_serving() {
+    for cut_off in [&["c0"][..], &["c4"], &["c0", "c4"], &["c4", "c0"]] {
+        let mut world = World::new(5, 3, &[field("ship", &["*"])]);
+        let others = ["c0", "c1", "c2", "c3", "c4"].into_iter().filter(|cell| !cut_off.contains(cell)).collect_vec();
+        let served = world.view(cut_off[0]).served.clone();
+        cut(&mut world, &cut_off.iter().copied().cartesian_product(others.iter().copied()).collect_vec());
+        cut_off.get(1).inspect(|_| cut(&mut world, &[("ship", cut_off[0])]));
+        let is_its = |slot: &&Slot| slot.homes.iter().any(|home| home.as_str() == cut_off[0]);
+        let slot = world.map.slots().find(is_its).unwrap().clone();
+        let to = others.iter().find(|cell| !slot.homes.contains(&(**cell).into())).unwrap();
+        world.propose("c1", Change::Move { slot: slot.id, from: cut_off[0].into(), to: (*to).into() }).unwrap();
+        world.run_for(2 * A_WHILE);
+        assert_eq!(world.view(cut_off[0]).served, served, "{cut_off:?}");
+        let mut keys = (0..).map(|index| format!("key{index}"));
+        let key = keys.find(|key| world.serves(cut_off[0], key)).unwrap();
+        let count = world.known_writes("ship", &key);
+        assert!(world.write(cut_off[0], &key));
+        (cut_off.len() == 1).then(|| world.run_until(|world| world.known_writes("ship", &key) > count));
+    }
+}
+
+/// A known bug: that home goes by its old map, which does not list the field cell.
+#[test]
+#[should_panic(expected = "their link does not sync the new hold")]
+fn nor_does_such_a_map_keep_a_new_hold_from_syncing() {
+    let mut world = World::new(5, 4, &[field("ship", &["{west}"])]);
+    let (all, homes) = (["c0", "c1", "c2", "c3", "c4"], world.homes(KEY));
+    let home = homes[0].as_str();
+    let others = all.into_iter().filter(|cell| *cell != home).collect_vec();
+    cut(&mut world, &others.iter().map(|other| (home, *other)).collect_vec());
+    let is_its = |slot: &&Slot| {
+        slot.homes.contains(&home.into()) && slot.id != world.map.slot_at(Position::of(KEY.as_bytes())).id
+    };
+    let slot = world.map.slots().find(is_its).unwrap().clone();
+    let to = others.iter().find(|cell| !slot.homes.contains(&(**cell).into())).unwrap();
+    world.propose(others[0], Change::Move { slot: slot.id, from: home.into(), to: (*to).into() }).unwrap();
+    world.propose(others[0], Change::Hold("ship".into(), "{east}".parse().unwrap())).unwrap();
+    assert!(world.write(home, KEY));
+    world.run_for(Duration::from_secs(60));
+    assert_eq!(world.known_writes("ship", KEY), 1, "their link does not sync the new hold");
 }
 
 #[test]
