@@ -1,10 +1,21 @@
 # tokens-T12: a token from before the upgrade to 0.4.0 can still count twice
 
-**This is open, and no fix was built.** It has no test.
-
 **Found by** reading the fixes of [T3](tokens-T3-a-home-filled-through-a-spared-ship.md), [T4](tokens-T4-repeats-outlive-a-removal.md) and [T6](tokens-T6-a-reply-expires-before-its-binding.md).
 
-**Cause.** Each of those fixes saves something with the token: a floor where a ship was spared its receipt, a ticket in its binding, or a void for each step. Release 0.3.0 saved none of these, and they cannot be worked out from what it did save.
+**Cause.** Each of those fixes saves something with the token: a floor where a ship was spared its receipt, a ticket in its binding, or a void for each step. Release 0.3.0 saved none of these.
 It ends when those tokens have had their 7 days of running time.
 
-**To try.** A cell that opens a store of 0.3.0 could assume the worst: a floor over all that a field cell knows, and `UNCERTAIN` for each binding with no ticket whose home has no reply. That would not help a folder that 0.4.0 has opened, nor the voids.
+**Fix, for bindings.** A home that has run for 7 days no longer says that it never ran a try with no ticket, so the retry gets `UNCERTAIN`.
+`once::nor_if_the_binding_is_of_0_3_0_and_has_no_ticket` in `sessions` fails without that.
+
+**Fix, for floors.** A field cell that opens a store of 0.3.0 or earlier assumes a floor over all that it has of the core cells' writes. A note that is written with the store's new version keeps that due across a crash.
+`once::a_ship_that_0_3_0_may_have_spared_gets_a_floor_over_the_writes_of_the_core` shows the floor.
+
+**Still open.**
+
+- Another ship's writes. The store has the same bytes whether the ship was spared a receipt or the write had no token. A floor over those would also cover all that a ship carries for a dark neighbour. No home could fill that, so cluster clients
+  would get no token through for 7 days, after an upgrade with no fault. `once::so_does_one_over_the_writes_of_another_ship` is expected to fail.
+- A folder that 0.4.0 or 0.5.0 has opened no longer says that it was of 0.3.0.
+- Voids that 0.3.0 joined. A home could make their steps again from its receipts, by reading all of those once. That was not built, and has no test.
+
+**Cost.** A binding of 0.3.0 whose write never arrived gets `UNCERTAIN`. A home that is filled from such a ship has a floor for 7 days, or until another home fills it, and the ship keeps its own for up to 14.

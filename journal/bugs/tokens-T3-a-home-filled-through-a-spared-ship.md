@@ -15,7 +15,7 @@ token's life. A field cell never refuses its own clients. A floor expires as a r
 Sparing nobody would take 1.8 Mbit/s of each holder's link under the hot counter. A floor that is sent once and has no end would cost nothing in each
 batch, but no home could ever fill it after a holder had stood in for a second home.
 
-Ships that 0.3.0 spared have no floor for that time.
+For ships that 0.3.0 spared, see [T12](tokens-T12-tokens-from-before-0.4.0.md).
 
 The first version asked again twice a second. The simulator showed that a floor which nobody can fill then keeps an idle link busy.
 

@@ -11,5 +11,5 @@ cell. It vouches for no ticket up to there, so the retry gets `UNCERTAIN`. Compa
 
 **Tests.** `once::a_home_that_has_let_a_reply_expire_does_not_say_that_it_never_ran_the_write` in `sessions`. It fails without the fix.
 
-**Cost.** One note of about 30 B stays at a home for each run of a cell that forwarded tokens to it. Bindings of 0.3.0 have no ticket, and are not
-covered.
+**Cost.** One note of about 30 B stays at a home for each run of a cell that forwarded tokens to it. Bindings of 0.3.0 have no ticket, and are
+covered by [T12](tokens-T12-tokens-from-before-0.4.0.md).

@@ -21,5 +21,9 @@ parts, and each export has them until they no longer do.
 
 **Still open.** A copy that one import has made keeps the part that ends at the source: the old members, and the counter's old amount. That is
 less harm than the loss, and the export says so. No sequence of commands at one cell can make such a key, since `EXPIRE` covers all that the cell
-shows, and a later write gets that time. It would take a new command whose write escapes the deadline, and rows that split a counter or a document
-into its writes, which would no longer only assign. That was not built. `transfer::known_bug_an_import_keeps_all_of_a_key_until_its_last_end` shows it.
+shows, and a later write gets that time. `transfer::known_bug_an_import_keeps_all_of_a_key_until_its_last_end` shows it.
+
+**An attempt, built and not kept.** A new form of `PERSIST` took just its own transaction out from under the key's deadline, with no new format. The import wrote a collection's rows with an end first, and then each endless row in such a transaction.
+It was run on a depot and two ships past a real deadline, after two imports of one file. The set then had only its new member, and one of 6,000 members had the right 3,000.
+The counter stayed at 105 for 100, and a member whose end was the earlier of two stayed. Mending those, and documents, takes rows that split a value into its writes, and a deadline for each write.
+So it closed only a part of the bug, for a new command in a release that only mends.

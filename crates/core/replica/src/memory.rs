@@ -85,6 +85,14 @@ impl MemoryDisk {
         }
     }
 
+    /// Gives the flushed store the version that 0.3.0 wrote.
+    pub fn mark_as_of_0_3(&self) {
+        let state = &mut *self.state.lock();
+        let rows = Arc::make_mut(&mut state.flushed.0[Table::Meta as usize]);
+        let row = rows.get_mut(crate::store::meta::ROW_KEY).expect("it has been flushed");
+        *row = [&[3], &row[1..]].concat().into();
+    }
+
     /// How many rows have been read from the live store.
     pub fn rows_read(&self) -> usize {
         self.rows_read.load(Ordering::Relaxed)

@@ -13,6 +13,8 @@ use super::{Latest, Receipt, UnreadReceipts};
 use crate::{Note, Refusal, Replica};
 
 const FLOOR: &[u8] = b"receipt1/floor";
+/// The note that the store is from before there were floors, and has not been given one.
+pub(crate) const UNFLOORED: &[u8] = b"receipt1/unfloored";
 
 /// Writes whose receipts may be missing.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -133,6 +135,22 @@ impl Replica {
         })
     }
 
+    /// Gives a store from before there were floors one over all that it has of these writers.
+    pub fn assume_spared(&self, may_be_spared: impl Fn(Actor) -> bool) -> Result<(), Refusal> {
+        if self.note(UNFLOORED)?.is_none() {
+            return Ok(());
+        }
+        let upto = retained(&self.latest(&RING).0, |dot| may_be_spared(dot.actor));
+        if !upto.is_empty() {
+            self.change_floor(|OwnFloor { floor, risen_at }, seconds| {
+                risen_at.extend(upto.most(&RING).dots().map(|dot| (dot.actor, seconds)));
+                floor.upto.join(&upto);
+                floor.after = Vector::default();
+            })?;
+        }
+        self.put_notes(vec![Note { name: UNFLOORED.into(), value: None }]).map(drop)
+    }
+
     /// The part of another cell's floor of which this cell has every receipt, and where to read them.
     pub fn receipts_under(&self, theirs: &ReceiptFloor) -> (ReceiptFloor, UnreadReceipts) {
         let (known, own, mut whole) = (self.published().knowledge, self.receipt_floor(), Vec::new());
@@ -159,7 +177,9 @@ impl Replica {
         if self.receipts.read().floor.risen_at.values().all(|seconds| *seconds >= cutoff_seconds) {
             return Ok(());
         }
-        self.change_floor(|OwnFloor { floor, risen_at }, _| {
+        self.change_floor(|OwnFloor { floor, risen_at }, seconds| {
+            // A floor that was assumed at a start rose before the running time was known.
+            risen_at.values_mut().filter(|at| **at == 0).for_each(|at| *at = seconds);
             floor.upto = retained(&floor.upto, |dot| risen_at.get(&dot.actor) >= Some(&cutoff_seconds));
         })
     }

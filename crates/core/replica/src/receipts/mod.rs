@@ -14,6 +14,7 @@ use std::time::Duration;
 use cellmesh_crdt::{Actor, Blob, Border, Dot, Knowledge, Position, RING, Span, Vector};
 use floor::OwnFloor;
 pub use floor::ReceiptFloor;
+pub(crate) use floor::UNFLOORED;
 use itertools::Itertools;
 use repeats::Repeats;
 pub use repeats::{Settle, TokenWrite};

@@ -5,11 +5,13 @@ use itertools::Itertools;
 
 use super::actors::ActorTable;
 use super::{Batch, Rows, Store, Table, malformed, put, take};
-use crate::{Lsn, StorageError};
+use crate::receipts::UNFLOORED;
+use crate::{Lsn, StorageError, notes};
 
 /// The version of everything in the store: this row, row keys and row values. Version 2 adds shorter forms and
 /// indexes, version 3 the journals, and versions 4 and 5 notes and parts of keys, so the rows of earlier versions are read as they are.
 const FORMAT_VERSION: u8 = 5;
+const FIRST_VERSION_WITH_FLOORS: u8 = 4;
 
 pub(crate) const ROW_KEY: &[u8] = b"m";
 
@@ -31,10 +33,14 @@ impl Meta {
 
     /// Gives the store this release's version, so that an older one refuses the folder before it misreads the log.
     pub fn claim(&self, store: &dyn Store) -> Result<(), StorageError> {
-        if store.get(Table::Meta, ROW_KEY)?.is_some_and(|row| row.first() == Some(&FORMAT_VERSION)) {
+        let found = store.get(Table::Meta, ROW_KEY)?.and_then(|row| row.first().copied());
+        if found == Some(FORMAT_VERSION) {
             return Ok(());
         }
         let mut batch = Batch::default();
+        if found.is_some_and(|found| found < FIRST_VERSION_WITH_FLOORS) {
+            batch.set(Table::Meta, &notes::row_key(UNFLOORED), Some(&[]));
+        }
         batch.set(Table::Meta, ROW_KEY, Some(&Self::encode(self.lsn, &self.knowledge, &self.actors)));
         store.write(&batch).and_then(|()| store.flush())
     }

@@ -63,6 +63,31 @@ fn a_key_that_was_read_after_an_unnoticed_snapshot_is_listed_or_rescanned() {
     }
 }
 
+/// A known bug: see `journal/bugs/tokens-F7-no-rescan-after-an-unnoticed-snapshot.md`.
+#[test]
+#[should_panic(expected = "the consumer keeps the lost value")]
+fn so_is_one_whose_consumer_goes_on_at_another_home() {
+    let mut world = World::new();
+    let [first, second] = world.homes("{t}k");
+    let page_at = |world: &mut World, cell: &str, last: &Value| -> Value {
+        let command = format!("MESH CHANGES {} MATCH {{t}}*", last["cursor"].as_str().unwrap_or("0"));
+        serde_json::from_str(&world.run_at(cell, &command)).unwrap()
+    };
+    world.run_at(first, "SET {t}k kept");
+    world.replicate(first, second);
+    let snapshot = world[first].disk.copy();
+    world.run_at(first, "SET {t}k lost");
+    let listed = page_at(&mut world, first, &Value::Null);
+    let mut last = page_at(&mut world, first, &listed);
+    world.start(first, snapshot, Vec::new());
+    let is_told = [second, first].into_iter().any(|cell| {
+        assert_eq!(world.run_at(cell, "GET {t}k"), "kept");
+        last = page_at(&mut world, cell, &last);
+        last["keys"][0] == "{t}k" || last["rescan"][0].is_object()
+    });
+    assert!(is_told, "the consumer keeps the lost value");
+}
+
 #[test]
 fn a_cursor_that_began_with_the_present_where_it_was_told_nothing_is_to_rescan_forgotten_removals() {
     for is_dark in [false, true] {
