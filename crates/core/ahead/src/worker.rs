@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::fetches::{Ask, Claim, Fetcher, Note, Progress, Said};
 use crate::goals::{
-    Announcement, Announcer, Darkness, Holdings, Inventory, Own, Reach, Source, Standing, Tenure, Tenures,
+    Announcement, Announcer, Darkness, Holdings, Inventory, Overdue, Own, Reach, Source, Standing, Tenure, Tenures,
 };
 use crate::lists::{Lister, MARK_BYTES, Page, Rounds};
 use crate::share::bytes_per_second;
@@ -100,6 +100,7 @@ pub(crate) struct Worker {
     channels: BTreeMap<u64, Channel>,
     tenures: Tenures,
     darkness: Darkness,
+    overdue: Overdue,
     /// The field cells that have withheld their word, and until when they are kept out.
     shunned: BTreeMap<cellmesh_replica::Source, Duration>,
     own: Own,
@@ -119,7 +120,9 @@ impl Worker {
     pub fn start(reach: &mut Reach, replica: &Replica) -> Self {
         let (darkness, tenures) = Darkness::recall(replica, &reach.config);
         reach.timeline.undated = (*replica.published().knowledge).clone();
-        Self { darkness, tenures, ..Self::default() }
+        let overdue;
+        (overdue, reach.recalled) = Overdue::recall(replica, &reach.config);
+        Self { darkness, overdue, tenures, ..Self::default() }
     }
 
     pub fn poll(&mut self, ahead: &ReadAhead, messages: Vec<LaneMessage>, neighbors: &[Neighbor], now: Now) -> Step {
@@ -157,6 +160,8 @@ impl Worker {
         if is_due || have_links_changed || is_late || is_at_deadline {
             self.forget_dropped_spans(ahead);
             self.has_news |= ahead.update_reach(neighbors, uptime) || have_links_changed;
+            let overdue = ahead.reach.read().overdue(&self.known);
+            self.overdue.follow(overdue, &ahead.overlay.replica, config, uptime);
             self.tell_holdings(ahead, neighbors, uptime);
             self.shun_withholders(ahead, neighbors, &mut step, uptime);
         }

@@ -23,6 +23,8 @@ pub(crate) struct Reach {
     /// What the replica lacked of the writes in reach.
     pub in_reach: Knowledge,
     pub holdings: Holdings,
+    /// Where a backlog was overdue before the start. Its link counts as long as one that has ended.
+    pub recalled: Spans,
     blanks: Blanks,
     /// Where `MERGED` reads were in doubt because of a link that has since gone, and until when that counts.
     left_in_doubt: (Spans, Duration),
@@ -120,6 +122,7 @@ impl Reach {
         let in_reach = Knowledge::joined(self.sources.values().map(|source| &source.writes)).lacked_by(known);
         self.timeline.advance(&self.in_reach, &in_reach, known, config.gap(), now);
         self.in_reach = in_reach;
+        self.await_recalled(accepted, now);
         let announced_at = self.working(None).filter_map(|source| source.announced_at);
         let announced_by = announced_at.map(|at| at + config.strict - config.lag());
         let pinged_by = self.sources.values().filter(|it| it.is_core && !it.has_ended).map(|source| source.pinged_by);
@@ -139,6 +142,22 @@ impl Reach {
         for (spans, level) in [(&spans & lost, Doubt::Merged), (spans, Doubt::Strict)] {
             spans.iter().for_each(|span| self.severed_doubts.raise(span, &doubt(level)));
         }
+    }
+
+    /// That backlog's link may be back at another cell, whose word of it has yet to come.
+    fn await_recalled(&mut self, accepted: &Spans, now: Duration) {
+        let is_open = now < self.config.silence;
+        self.recalled = if is_open { without(&self.recalled, &self.in_reach.spans()) } else { Spans::new() };
+        if self.working(None).next().is_some() {
+            let spans = &self.recalled & accepted;
+            self.unheard_merged.extend(spans.clone());
+            self.unheard_strict.extend(spans);
+        }
+    }
+
+    /// Where the replica lacks writes that are due.
+    pub fn overdue(&self, known: &Knowledge) -> Spans {
+        self.in_reach.meet(&self.timeline.due).lacked_by(known).spans()
     }
 
     fn settle_inventories(&mut self, known: &Knowledge) {

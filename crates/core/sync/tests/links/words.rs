@@ -194,8 +194,8 @@ fn the_field_cells_of_a_lone_home_that_restarts_wait_with_it_for_a_ships_first_w
     }
 }
 
-/// Reads begin this long after the neighbour's link is up.
-fn restart_homes_with_a_relay(pause: Duration) {
+/// The neighbour's link is up after the gap, and reads begin after the pause.
+fn restart_homes_with_a_relay(gap: Duration, pause: Duration) {
     let [key] = late();
     let mut net = calm(&key);
     let truck = net.add_cell();
@@ -213,7 +213,7 @@ fn restart_homes_with_a_relay(pause: Duration) {
     net.run(seconds(66));
     net.cut(truck, SHIP);
     restart(&mut net, &[SHIP, HOME, FAR], seconds(1));
-    net.run(seconds(1));
+    net.run(gap - seconds(1));
     link_to_ship(&mut net);
     let until = net.now + seconds(2);
     net.hold_back(SHIP, truck, &[SimLane::SyncControl], until);
@@ -224,14 +224,19 @@ fn restart_homes_with_a_relay(pause: Duration) {
 
 #[test]
 fn homes_that_restart_with_a_relay_wait_for_the_first_word_of_the_neighbour_behind_it() {
-    restart_homes_with_a_relay(Duration::from_millis(200));
+    [2, 5].into_iter().for_each(|gap| restart_homes_with_a_relay(seconds(gap), Duration::from_millis(200)));
 }
 
-/// A known bug. They have forgotten the backlog, and have yet to hear that its link is back.
+#[test]
+fn so_they_do_from_the_moment_that_its_link_is_up() {
+    restart_homes_with_a_relay(seconds(2), TICK);
+}
+
+/// A known bug. That link counts as down by then, and they have yet to hear that it is back.
 #[test]
 #[should_panic(expected = "after 0ns")]
-fn so_they_do_from_the_moment_that_its_link_is_up() {
-    restart_homes_with_a_relay(TICK);
+fn also_if_that_link_was_down_for_five_seconds() {
+    restart_homes_with_a_relay(seconds(5), TICK);
 }
 
 /// The ship links to both homes over a slow line, and syncs with one of them after a round trip.
