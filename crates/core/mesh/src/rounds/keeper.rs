@@ -5,11 +5,12 @@ use std::time::Duration;
 use cellmesh_crdt::{Actor, CellId, Dot, Knowledge, Vector, probe};
 use cellmesh_map::{Claim, Range, RoundStep, Stretch};
 use cellmesh_replica::Refusal;
+use itertools::Itertools;
 
 use super::RoundStatus;
 use super::pass::{Pass, Work, begin_pass};
 use super::progress::{Progress, SavedRounds};
-use super::reports::Reports;
+use super::reports::{Report, Reports};
 use super::surveys::{Settlement, Surveys};
 use crate::catch_up::CatchUp;
 use crate::fleet::Roster;
@@ -183,7 +184,8 @@ impl Keeper {
         }
         self.step = match (call.purpose, &mut self.progress) {
             (Purpose::Expire, _) | (_, None) => {
-                self.surveys.settle(range, Settlement { before_ms, exposed: None }, local);
+                let reported = reported(range.members().iter().filter_map(|it| reports.get(range, &it.cell)));
+                self.surveys.settle(range, Settlement { before_ms, exposed: None, reported }, local);
                 Step::Resting
             }
             (Purpose::Anchor, Some(progress)) => begin_round_pass(range, Work::Anchor { round: progress.round }, local),
@@ -297,8 +299,12 @@ impl RollCall {
         let mut exposed = Knowledge::default();
         answers().for_each(|answer| exposed.join(&answer.exposed));
         let before_ms = answers().map(|answer| answer.clock_ms).min().filter(|_| self.is_partly_settled)?;
-        Some(Settlement { before_ms, exposed: Some(exposed) })
+        Some(Settlement { before_ms, exposed: Some(exposed), reported: reported(answers()) })
     }
+}
+
+fn reported<'a>(reports: impl Iterator<Item = &'a Report>) -> Vec<Knowledge> {
+    reports.map(|report| &report.known).dedup().cloned().collect()
 }
 
 pub(super) fn begin_keeping(range: &Range, saved: &SavedRounds, local: &Local) -> Keeper {

@@ -11,7 +11,7 @@ use cellmesh_map::Range;
 use cellmesh_replica::{Access, Refusal, Snapshot, StoredUnit};
 use cellmesh_types::{
     ERASURE_UNIT, EXPIRY_UNIT, LONG_BEFORE, collect, deadline_ms, delete_expired, delete_some_expired, key_rests_on,
-    rests_on, sweep_some,
+    passed_deadlines, rests_on, sweep_some,
 };
 
 use super::absent::Absent;
@@ -176,7 +176,7 @@ impl Pass {
         let expiry = snapshot.load(stored, |_| true)?;
         let next_member = self.next_member.take();
         let (mut next_ms, horizon_ms) = (deadline_ms(&expiry), local.config.rounds.horizon.as_millis() as u64);
-        if let Work::Expire(Settlement { before_ms, exposed }) = &self.work
+        if let Work::Expire(Settlement { before_ms, exposed, reported }) = &self.work
             && let Some(absent) = &self.absent
             && let Some(at_ms) = next_ms.filter(|at_ms| at_ms < before_ms)
         {
@@ -188,7 +188,11 @@ impl Pass {
                 let from = next_member.as_ref().map_or(&[][..], |(_, member)| member);
                 let written = local.replica.execute(&[&stored.key], Access::Upkeep, local.now, |keys, _| {
                     let (key, mut next) = (&mut *keys[0], None);
-                    if is_none_exposed || !key_rests_on(key, &is_exposed) {
+                    let is_reported = |dot| reported.iter().all(|known| known.at(&border_before(stored)).has(dot));
+                    let has_passed_everywhere = key
+                        .unit(EXPIRY_UNIT)
+                        .is_none_or(|unit| passed_deadlines(unit, *before_ms).into_iter().all(is_reported));
+                    if has_passed_everywhere && (is_none_exposed || !key_rests_on(key, &is_exposed)) {
                         // A dark cell may have made a key of the same name, with a longer life.
                         let spared_bytes = (exposed.is_some() && from.is_empty())
                             .then(|| self.spared_bytes + stored.key.len() + content_bytes(key))

@@ -25,6 +25,8 @@ pub(super) struct Settlement {
     pub before_ms: u64,
     /// If some replicas are dark, the writes that they may have. It says nothing of keys with any of those.
     pub exposed: Option<Knowledge>,
+    /// What each replica knew when it answered. One that lacked a deadline has not seen it pass, and may yet overrule it.
+    pub reported: Vec<Knowledge>,
 }
 
 pub(super) struct Surveys {

@@ -305,3 +305,30 @@ fn known_bug_a_large_part_of_an_arriving_key_takes_no_deadline() {
     world.cell("ship").replica.accept(&frame, Source(0), now).unwrap();
     run(&mut world, "ship", [b"EXPIRE", KEY, b"5"]);
 }
+
+#[test]
+fn a_replica_that_reported_before_a_deadline_had_reached_it_can_still_overrule_that() {
+    for starts_anew in [false, true] {
+        let mut world = World::new(1, 1, &[field("early", &["{east}"]), field("late", &["{east}"])]);
+        run(&mut world, "c0", [b"SADD", KEY, b"kept"]);
+        world.run_for(Duration::from_secs(5));
+        world.dark.insert("late".into());
+        world.tick();
+        run(&mut world, "late", [b"PEXPIRE", KEY, b"1000"]);
+        set_for_a_second(&mut world, "c0", OTHER_KEY);
+        world.run_for(Duration::from_mins(3));
+        if starts_anew {
+            run(&mut world, "late", [b"SADD", KEY, b"new"]);
+            run(&mut world, "late", [b"EXPIRE", KEY, b"9999"]);
+        }
+        world.dark = ["early".into()].into();
+        world.run_for(Duration::from_mins(3));
+        run(&mut world, "early", [b"EXPIRE", KEY, b"9999"]);
+        world.dark.clear();
+        world.run_for(Duration::from_mins(3));
+        let (now, args) = (world.clock("c0"), [b"SISMEMBER", KEY, b"kept"]);
+        let read = |keys: &mut [&mut dyn Key]| Command::find(args[0]).unwrap().run(&args, keys);
+        let found = world.cell("c0").replica.execute(&[KEY], Access::Read, now, |keys, _| read(keys));
+        assert_eq!(found.unwrap().value, 1.into(), "started anew: {starts_anew}");
+    }
+}
