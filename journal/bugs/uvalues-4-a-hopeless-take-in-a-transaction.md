@@ -6,11 +6,17 @@
 
 **Cause.** A transaction asks for the sum of a key's takes, and an errand that cannot get it all brings nothing.
 
-**Fix.** The need is worked out in the transaction's order, without each take that would pass a limit. The cell first asks for what fits the key's total, and then for the rest. After a failed errand the limit is below its amount, and at most what
+**Fix.** After a failed errand the need is worked out again in the transaction's order, without each take that would pass a limit. That is below its amount, and at most what
 homes and linked cells have. No further errand begins with less than twice the time left that the last one took.
 
 **vvalues-2: the first version** asked for the whole sum first, and then dropped one take for each errand. At round trips of 0.5 s the stock came after the 2 s, so the takes were `SHORT` and other shares were emptied all the same.
-`stock::a_transaction_gets_the_takes_that_fit_without_a_dark_ships_share` holds the limit after a failure. The order of the errands and the rule of time were checked only with the tester's script.
+`stock::a_transaction_gets_the_takes_that_fit_without_a_dark_ships_share` holds the limit after a failure. The rule of time was checked only with the tester's script.
+
+**vvalues-5: the second version** asked first for the takes that fit the total that the cell saw. Just after a delivery at the core that left out a take which could be covered, and over a slow link no time was left for it.
+That was undone, so the first errand asks for all, as it always did.
+
+**Still open.** If the failed errand takes over 0.65 s, there is no time for a second, and the small take is `SHORT`. One errand that brings a part of what it asks for would need a new link message.
+`stock::over_a_very_slow_link_a_hopeless_take_leaves_a_small_one_its_stock_too` is expected to fail.
 
 **Test.** `stock::a_hopeless_take_in_a_transaction_leaves_a_small_one_its_stock` in `cells` fails without the fix.
 

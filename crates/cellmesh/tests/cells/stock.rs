@@ -132,6 +132,19 @@ async fn a_transaction_gets_the_takes_that_fit_without_a_dark_ships_share() -> R
     Ok(())
 }
 
+/// A known bug: see `journal/bugs/uvalues-4-a-hopeless-take-in-a-transaction.md`.
+#[tokio::test(flavor = "multi_thread")]
+async fn over_a_very_slow_link_a_hopeless_take_leaves_a_small_one_its_stock_too() -> Result<()> {
+    let cluster = &start(1, 1).await?;
+    cluster.run("core-1", "STOCK.ADD rice 100").await?;
+    cluster.wait_for_reply("field-1", "STOCK.GET rice", "[100, 0]").await?;
+    cluster.relay.shape("field-1", Shape { round_trip: Duration::from_millis(900), ..Shape::default() });
+    let order = ["MULTI", "STOCK.TAKE rice 2", "STOCK.TAKE rice 500", "EXEC"].map(Command::from);
+    let replies = cluster.connect("field-1").await?.pipeline(&order).await?;
+    let is_served = replies[3].as_list().and_then(<[Reply]>::first) == Some(&0.into());
+    may_fail("is short", is_served.then_some(()).ok_or_else(|| anyhow::anyhow!("the small take is short")))
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_hopeless_take_in_a_transaction_leaves_a_small_one_its_stock() -> Result<()> {
     let cluster = &start(1, 1).await?;

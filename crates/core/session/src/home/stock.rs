@@ -1,6 +1,6 @@
 //! Holds a request back while the mesh fetches the stock that it lacks.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
@@ -43,8 +43,6 @@ struct Fetch {
     short: BTreeMap<Blob, u64>,
     /// The uptime at which it gives up.
     until: Duration,
-    /// The keys of which it has asked for less than it needs.
-    reduced: BTreeSet<Blob>,
     /// When the last round began.
     tried_at: Option<Duration>,
 }
@@ -64,10 +62,7 @@ impl Fetches {
     fn begin(&mut self, number: u64, executor: &Executor, now: Now) {
         // The rest of the wait is for the answer to reach a client that is far away.
         let until = now.uptime + executor.config.forward.wait_max * 3 / 4;
-        self.0.insert(
-            number,
-            Fetch { keys: BTreeMap::new(), short: BTreeMap::new(), until, reduced: BTreeSet::new(), tried_at: None },
-        );
+        self.0.insert(number, Fetch { keys: BTreeMap::new(), short: BTreeMap::new(), until, tried_at: None });
     }
 
     pub fn poll(&mut self, run: &Run<Work>, reader: u64, executor: &Executor, waker: &Waker, now: Now) -> Supply {
@@ -77,8 +72,7 @@ impl Fetches {
             }
             self.begin(run.number, executor, now);
         }
-        let Fetch { keys, short, until, reduced, tried_at } =
-            self.0.get_mut(&run.number).expect("it has just been made");
+        let Fetch { keys, short, until, tried_at } = self.0.get_mut(&run.number).expect("it has just been made");
         if now.uptime >= *until {
             return Supply::Short;
         }
@@ -90,7 +84,7 @@ impl Fetches {
                         Poll::Ready(Some(grants)) => *stage = Stage::Arriving(grants),
                         Poll::Ready(None) => {
                             let asked = if let Need::Amount(amount) = *need { amount } else { u64::MAX };
-                            short.insert(key.clone(), asked.min(executor.stock_beyond(key, true, now)));
+                            short.insert(key.clone(), asked.min(executor.stock_beyond_near(key, now)));
                         }
                     }
                 }
@@ -107,24 +101,15 @@ impl Fetches {
             let mut lacking = executor.lacking_stock_below(&run.work, |key| short.get(key).copied(), now);
             // Stock that comes too late would have left its share for nothing.
             let is_too_late = |began_at: Duration| now.uptime + now.uptime.saturating_sub(began_at) * 2 > *until;
-            let is_new_need = |(key, _): &(Blob, Need)| short.contains_key(key) || reduced.contains(key);
             let is_late = tried_at.is_some_and(is_too_late);
-            lacking.retain(|it| !is_late || !is_new_need(it));
+            lacking.retain(|(key, _)| !is_late || !short.contains_key(key));
             if lacking.is_empty() {
                 return Supply::Short;
             } else if !run.may_wait {
                 return Supply::Late;
             }
-            lacking.truncate(KEYS_AT_ONCE_MAX);
             *tried_at = Some(now.uptime);
-            // The takes that fit what this cell sees come first, since a round that fails takes time too.
-            let limit = |key: &Blob| short.get(key).copied().unwrap_or_else(|| executor.stock_beyond(key, false, now));
-            let limits = BTreeMap::from_iter(lacking.iter().map(|(key, _)| (&**key, limit(key))));
-            let likely =
-                BTreeMap::from_iter(executor.lacking_stock_below(&run.work, |key| limits.get(key).copied(), now));
-            for (key, whole) in lacking {
-                let need = likely.get(&key).copied().filter(|_| whole != Need::WholeShare).unwrap_or(whole);
-                reduced.extend((need != whole).then(|| key.clone()));
+            for (key, need) in lacking.into_iter().take(KEYS_AT_ONCE_MAX) {
                 let answer = executor.host.fetch_stock(Shortage { key: key.clone(), need, until: *until });
                 keys.insert(key, Stage::Asking(need, answer));
             }

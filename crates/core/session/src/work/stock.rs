@@ -53,13 +53,13 @@ impl Executor {
         needs.into_iter().filter(lacks).map(|(key, need)| (key.into(), need)).collect()
     }
 
-    /// One more than this cell sees of a key: in all purses, or only in those of homes and linked cells.
-    pub fn stock_beyond(&self, name: &[u8], is_only_near: bool, now: Now) -> u64 {
+    /// One more than this cell sees of a key in the purses of homes and linked cells.
+    pub fn stock_beyond_near(&self, name: &[u8], now: Now) -> u64 {
         let view = self.view.load();
         let read = self.ahead.execute(&[name], Access::Read, now, |locked, _| {
             let Standing { spendable, others, .. } = standing(locked[0], name, &**view, Need::Amount(0));
             let is_near = |of: &Holder| of.is_home() || view.linked.contains(of.cell());
-            let counted = others.iter().filter(|(of, _)| !is_only_near || of.as_ref().is_none_or(is_near));
+            let counted = others.iter().filter(|(of, _)| of.as_ref().is_none_or(is_near));
             counted.fold(spendable, |sum, (_, amount)| sum.saturating_add(*amount))
         });
         read.map_or(0, |read| read.value.saturating_add(1))
