@@ -15,6 +15,9 @@ homes and linked cells have. No further errand begins with less than twice the t
 **vvalues-5: the second version** asked first for the takes that fit the total that the cell saw. Just after a delivery at the core that left out a take which could be covered, and over a slow link no time was left for it.
 That was undone, so the first errand asks for all, as it always did.
 
+**A race in both.** They read the key twice. Stock that came between the two reads made a plain take count as short, and `stock::takes_with_tokens_that_race_for_fetched_stock_are_not_short` failed in 2 of 24 runs.
+The second read is now made only after a failed errand.
+
 **Still open.** If the failed errand takes over 0.65 s, there is no time for a second, and the small take is `SHORT`. One errand that brings a part of what it asks for would need a new link message.
 `stock::over_a_very_slow_link_a_hopeless_take_leaves_a_small_one_its_stock_too` is expected to fail.
 

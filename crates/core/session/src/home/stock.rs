@@ -94,11 +94,14 @@ impl Fetches {
             if !keys.is_empty() {
                 return if run.may_wait { Supply::Coming } else { Supply::Late };
             }
-            if executor.lacking_stock(&run.work, now).is_empty() {
+            let mut lacking = executor.lacking_stock(&run.work, now);
+            if lacking.is_empty() {
                 return Supply::Arrived;
             }
-            // A transaction's smaller takes may still be covered.
-            let mut lacking = executor.lacking_stock_below(&run.work, |key| short.get(key).copied(), now);
+            if !short.is_empty() {
+                // A transaction's smaller takes may still be covered.
+                lacking = executor.lacking_stock_below(&run.work, |key| short.get(key).copied(), now);
+            }
             // Stock that comes too late would have left its share for nothing.
             let is_too_late = |began_at: Duration| now.uptime + now.uptime.saturating_sub(began_at) * 2 > *until;
             let is_late = tried_at.is_some_and(is_too_late);
