@@ -154,7 +154,8 @@ async fn a_value_of_a_quarter_of_the_budget_is_written_within_memory() -> Result
     let serve_arguments = vec!["--threads=2".into(), "--memory=256MiB".into()];
     let cluster = Cluster::start(ClusterPlan { serve_arguments, ..plan(1, 0) }).await?;
     // A busy machine may save it too late for the reply, which takes the same memory.
-    cluster.connect("core-1").await?.show(command!["SET", "scan", noise(0, 64 << 20)]).await?;
+    let reply = cluster.connect("core-1").await?.show(command!["SET", "scan", noise(0, 64 << 20)]).await?;
+    ensure!(["OK", "UNCERTAIN", "BEHIND"].iter().any(|word| reply.contains(word)), "{reply}");
     let peak = peak_mebibytes(&cluster, "core-1")?;
     may_fail(OVER, if peak < 256 { Ok(()) } else { Err(anyhow!("the cell took {peak} MiB, which is {OVER}")) })
 }
@@ -342,7 +343,9 @@ async fn deleting_another_cells_counters_stays_within_memory_and_merges_exactly(
     cluster.relay.isolate("field-1", Cut::Reset);
     // The counters are another cell's, so each needs a pledge first. That may outlast the deadline, so it is sent again.
     // See `journal/bugs/storage-10-deleting-counters.md`.
-    let first_try = cluster.run("field-1", "DEL {a}tally").await.context("the first DEL was refused or late");
+    let first_try = cluster.run("field-1", "DEL {a}tally").await;
+    ensure!(!format!("{first_try:?}").contains("OOM"), "{first_try:?}");
+    let first_try = first_try.context("the first DEL was refused or late");
     cellmesh_harness::may_fail("the first DEL was refused or late", first_try.map(|reply| assert_eq!(reply, "1")))?;
     wait_through_steps(&cluster, "field-1", "DEL {a}tally", "0").await?;
     cluster.run("core-1", "HINCRBY {a}tally 7 3").await?;

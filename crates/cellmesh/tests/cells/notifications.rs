@@ -78,7 +78,16 @@ async fn a_dark_cells_subscriber_hears_the_neighbor_that_it_reads_at_and_then_th
     cluster.relay.heal();
     cluster.wait_until_caught_up().await?;
     cluster.relay.separate("ship", "core-1", Cut::Reset);
-    cluster.run("core-1", "SET {a}k new").await?;
-    while !render(&timeout(PATIENCE, replies.next()).await??).contains("{a}k") {}
-    Ok(())
+    // The subscription may still be on its way back to the core.
+    let write = async {
+        loop {
+            cluster.run("core-1", "SET {a}k new").await?;
+            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        }
+    };
+    let hear = async {
+        while !render(&timeout(PATIENCE, replies.next()).await??).contains("{a}k") {}
+        Ok(())
+    };
+    tokio::select! { failed = write => failed, heard = hear => heard }
 }

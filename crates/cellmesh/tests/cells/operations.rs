@@ -255,6 +255,8 @@ async fn a_clones_write_that_went_by_courier_stays_removed_after_a_retirement() 
     cluster.run("field-1", "SADD crew cy").await?;
     cluster.relay.heal();
     cluster.wait_for_reply("core-1", "SISMEMBER crew cy", "1").await?;
+    cluster.run("core-1", "SADD crew di").await?;
+    cluster.wait_for_reply("field-1", "SISMEMBER crew di", "1").await?;
     for cell in ["core-1", "field-1"] {
         cluster.wait_for_reply(cell, "SISMEMBER crew bo", "0").await?;
     }

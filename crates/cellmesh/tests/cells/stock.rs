@@ -141,7 +141,9 @@ async fn over_a_very_slow_link_a_hopeless_take_leaves_a_small_one_its_stock_too(
     cluster.relay.shape("field-1", Shape { round_trip: Duration::from_millis(900), ..Shape::default() });
     let order = ["MULTI", "STOCK.TAKE rice 2", "STOCK.TAKE rice 500", "EXEC"].map(Command::from);
     let replies = cluster.connect("field-1").await?.pipeline(&order).await?;
-    let is_served = replies[3].as_list().and_then(<[Reply]>::first) == Some(&0.into());
+    let small = replies[3].as_list().and_then(<[Reply]>::first);
+    let is_served = small == Some(&0.into());
+    ensure!(is_served || small.and_then(Reply::error_code) == Some("SHORT"), "{replies:?}");
     may_fail("is short", is_served.then_some(()).ok_or_else(|| anyhow::anyhow!("the small take is short")))
 }
 

@@ -121,7 +121,9 @@ fn a_cell_lists_what_it_once_led_though_it_cannot_ask_the_present_leader() {
         world.tell_fleets();
         world.tell_link_down(heir, "c");
         // With two homes, it leads without the other's word only after this.
-        world.pass(Duration::from_secs(5));
+        if copies == 2 {
+            world.pass(Duration::from_secs(5));
+        }
         assert!(walk(&mut world, heir, Duration::ZERO).contains(&key));
         // No other home hears of this.
         world.hold("c", TaskKind::Send, true);

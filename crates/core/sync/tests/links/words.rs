@@ -469,6 +469,24 @@ fn a_slow_link_between_restarted_homes_holds_up_no_read_in_a_ships_first_minute(
     assert!(answers_at_once(&net, SHIP, &key, Mode::Merged), "a bystander waits though nothing can be due");
 }
 
+/// A known bug: see `journal/bugs/faults-1-young-writes-pass-for-due.md`.
+#[test]
+#[should_panic(expected = "waits for a write that is 10 s old")]
+fn nor_does_a_young_write_that_only_one_of_them_has() {
+    let [key] = late();
+    let mut net = calm(&key);
+    net.cut(HOME, FAR);
+    fill(&mut net, FAR, "bulk", 1000, 5000);
+    net.set(FAR, &key, b"new");
+    net.bytes_per_second = 20_000;
+    net.connect(HOME, FAR);
+    net.run(seconds(4));
+    assert!(answers_at_once(&net, SHIP, &late_keys().nth(1).unwrap(), Mode::Merged), "it waits before the restart");
+    restart(&mut net, &[HOME, FAR], seconds(1));
+    net.run(seconds(5));
+    assert!(answers_at_once(&net, SHIP, &key, Mode::Merged), "the ship waits for a write that is 10 s old");
+}
+
 #[test]
 fn a_restart_does_not_end_the_minute_at_cells_that_remember_when_it_began() {
     let [key] = late();

@@ -147,6 +147,7 @@ fn a_deadline_that_two_cells_have_shortened_stays_short() {
 #[test]
 fn members_that_had_yet_to_arrive_get_the_longer_of_two_new_deadlines() {
     for (whole, part, counts) in [
+        ("EXPIRE k 4", "EXPIRE k 4", ["0", "0"]),
         ("EXPIRE k 2", "EXPIRE k 8", ["100", "0"]),
         ("EXPIRE k 8", "EXPIRE k 2", ["100", "0"]),
         ("EXPIRE k 2000", "EXPIRE k 2", ["100", "100"]),
