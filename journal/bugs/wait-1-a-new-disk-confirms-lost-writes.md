@@ -14,11 +14,13 @@ disk until the core has listed that one. A replaced disk is listed also if it he
 **Cost.** After a new disk, a restore or a copy of a folder, `WAIT` at that cell gives 0 until `MESH ACCEPTLOSS`. After any start it waits for the check, which takes up to 4 s in the dark.
 
 **That cost fails a test that 0.4.0 passed.** In the list of bugs' `power_loss_loses_no_saved_write.py`, `copies` gets `WAIT 1`, cuts all power and wipes that cell. Later it waits for `WAIT 1` there again,
-without the `MESH ACCEPTLOSS` that the runbook of 0.3.0 already asked for, and times out. With that one command added after each wipe, and nothing else changed, two seeds held through 150 wipes.
+without the `MESH ACCEPTLOSS` that the runbook of 0.3.0 already asked for, and times out. With a wait for the listing and that command added after each wipe, two seeds held through 150 wipes.
+Both scripts are outside this repository, and the unchanged one still fails.
 The failure of `salvage` in the same script was a bug of its own, [power-8](power-8-a-cut-during-a-repair.md).
 
 **No rule can both pass `copies` and never confirm a lost write.** Let the wiped cell outlive the others' power by a moment, and answer one more write. A write to a held key may not wait for a link, so it can.
-The other disks are then the same, byte for byte, as in `copies`, and `WAIT` must give the same answer in both. Two narrower holds were weighed, and not built:
+The other disks are then the same, byte for byte, as in `copies`, and `WAIT` must give the same answer in both. `WAIT` covers earlier connections and disks too: one for its own connection alone would pass, and confirm a lost write to a client that reconnects.
+Two narrower holds were weighed, and not built:
 
 | hold `WAIT` only | why not |
 | --- | --- |
