@@ -9,3 +9,6 @@
 | two tests of very many counters in `growth` | their 60 s ran out | The deletion takes 15 s at a load of 100, and no more than before. |
 | `stock::two_dark_ships_issue_only_their_shares_and_ask_for_more_when_linked` | the fifth take of a pipeline got `SHORT` | Fixed: [tokens-S8](tokens-S8-takes-are-short-beside-enough.md). |
 | `disks::a_core_cell_restored_to_a_map_that_has_the_other_as_retired_hears_of_its_return` | `ADMIT` found no majority | It passed 144 further runs, 24 of them with slow syncs. Not traced. |
+
+**On two shared cores,** 0.5.1 failed 2 of the 303 tests in `cells`. Neither was traced or changed. In `leaving::an_upload_that_ends_after_a_crash_…`, both tries of `RETIRE` were refused for unsent writes.
+In `checkers::the_fault_suite_catches_a_drop_before_the_handover` the suite failed as it should, but for stale and refused reads, and not for a loss.

@@ -29,6 +29,13 @@ int fdatasync(int file) {
 
 /// A dark ship that has saved the crates, and then met this error.
 async fn failed_ship(error: rustix::io::Errno) -> Result<(Cluster, TempDir)> {
+    let (cluster, scratch) = failing_ship(error).await?;
+    ensure!(cluster.run(SHIP, "SET probe 1").await.is_err());
+    Ok((cluster, scratch))
+}
+
+/// The same, before its next sync.
+async fn failing_ship(error: rustix::io::Errno) -> Result<(Cluster, TempDir)> {
     let (cluster, scratch) = (Cluster::provision(plan(1, 1)).await?, tempfile::tempdir()?);
     let (mut command, flag) = (Command::new(PROGRAM), scratch.path().join("flag"));
     command.env("LD_PRELOAD", shims::compile(FAILING_SYNCS, scratch.path())?);
@@ -39,8 +46,17 @@ async fn failed_ship(error: rustix::io::Errno) -> Result<(Cluster, TempDir)> {
     cluster.relay.isolate(SHIP, Cut::Reset);
     CRATES.write(&cluster, SHIP).await?;
     fs::write(&flag, "")?;
-    ensure!(cluster.run(SHIP, "SET probe 1").await.is_err());
     Ok((cluster, scratch))
+}
+
+/// A known bug: see `journal/bugs/check-10-a-failed-sync-closes-its-writer.md`.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_whose_sync_fails_gets_a_reply() -> Result<()> {
+    const UNANSWERED: &str = "the write got no reply";
+    let (cluster, _scratch) = failing_ship(rustix::io::Errno::IO).await?;
+    let reply = cluster.connect(SHIP).await?.call("SET probe 1").await;
+    let reply = reply.map_err(|error| error.context(UNANSWERED));
+    cellmesh_harness::may_fail(UNANSWERED, reply.map(|reply| assert!(reply.is_error(), "{reply:?}")))
 }
 
 #[tokio::test(flavor = "multi_thread")]

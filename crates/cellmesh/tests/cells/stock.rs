@@ -143,7 +143,7 @@ async fn over_a_very_slow_link_a_hopeless_take_leaves_a_small_one_its_stock_too(
     let replies = cluster.connect("field-1").await?.pipeline(&order).await?;
     let small = replies[3].as_list().and_then(<[Reply]>::first);
     let is_served = small == Some(&0.into());
-    ensure!(is_served || small.and_then(Reply::error_code) == Some("SHORT"), "{replies:?}");
+    ensure!(is_served || small.and_then(cellmesh_harness::ReplyExt::error_code) == Some("SHORT"), "{replies:?}");
     may_fail("is short", is_served.then_some(()).ok_or_else(|| anyhow::anyhow!("the small take is short")))
 }
 

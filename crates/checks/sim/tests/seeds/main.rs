@@ -128,3 +128,23 @@ fn every_planted_bug_is_caught() {
         assert!((0..SEEDS).any(|seed| run(&Script::from_seed(seed), false).is_err()), "{name} went unnoticed");
     }
 }
+
+/// Known bugs: see `journal/bugs/seeds-2-seven-seeds-that-fail.md`. A change to the cells may shift a seed past its bug.
+#[test]
+fn seven_seeds_may_fail_for_their_known_reasons() {
+    let known = [
+        (1004555, "stale read: Strict"),
+        (1018779, "stale read: Strict"),
+        (1009967, "stale read: Merged"),
+        (1009614, "doubled or refused"),
+        (1016536, "last answers differ"),
+        (1011022, "refused fetches"),
+        (1018579, "refused fetches"),
+    ];
+    known.into_par_iter().for_each(|(seed, words)| {
+        if let Err(failure) = run(&Script::from_seed(seed), false) {
+            assert!(failure.contains(words), "seed {seed}: {failure}");
+            println!("seed {seed} failed as expected: {failure}");
+        }
+    });
+}

@@ -1,0 +1,15 @@
+# faults-1: after restarts, young writes pass for due, and the fault suite fails
+
+**This is open, and no fix was attempted.** It costs refusals, and no data or wrong answer. **Found by** `make faults` on 0.5.1. 0.5.0 has it too, and the runs of 0.3.0 did not.
+
+**How it showed.** Default reads of held keys got `BEHIND` at ships that had not restarted, where no backlog was a minute old. [The runs](../../docs/performance/faults.md#the-latest-runs) are listed with their seeds.
+
+**Cause, from one traced run.** It is the price of [merges-9](merges-9-restarts-start-the-minute-again.md). A depot that restarts has forgotten the ages of its writes, so they count as due wherever nobody else remembers them.
+Reads there wait for those writes, which a slow link does not bring in time. The doubts that follow are passed on to other cells, and one whose link ends counts for 16 s more, so faults in a row keep it alive.
+The other runs were not traced.
+
+**Why it is open.** A depot would have to note on disk how old its unsent writes can be, as a field cell does. A mistake there gives stale reads, and it was found too late to be checked.
+
+**A second refusal.** Seed 58001, with no fault but changes of the map, refused one request twice at a ship, a second after that had got a new hold. The machine was overloaded. It was not traced, and has no test.
+
+**Test.** `words::nor_does_a_young_write_that_only_one_of_them_has` in the links' tests, which is expected to fail.
