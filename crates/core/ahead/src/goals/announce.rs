@@ -8,7 +8,7 @@ use cellmesh_crdt::{Knowledge, RING, Spans, without};
 use cellmesh_replica::Replica;
 
 use super::source::Source;
-use super::{Announcement, Goal, Reach, echoes};
+use super::{Announcement, Doubt, Goal, Reach, doubted, echoes};
 use crate::knowledge::{Outline, Packed};
 use crate::share::Share;
 use crate::{Config, Neighbor};
@@ -130,17 +130,25 @@ impl Announcer {
         !self.goes_on && !self.is_outdated(to)
     }
 
-    /// The writes of this cell's own that the peer is to hear of.
-    fn own_writes(&self, spans: &Spans, own: &Own, confirmed: &Knowledge) -> Knowledge {
+    /// The writes of this cell's own that the peer is to hear of. `cleared` are the spans whose doubt ends.
+    fn own_writes(&self, [spans, cleared]: [&Spans; 2], own: &Own, confirmed: &Knowledge) -> Knowledge {
         let unconfirmed = own.latest().over(spans.iter()).lacked_by(confirmed);
-        // A write stays in the goal when it arrives here. And nothing says how old the writes in a new span are.
-        let mut writes =
-            Knowledge::joined([&unconfirmed.meet(&self.told), &unconfirmed.over(without(spans, &self.spans).iter())]);
+        // A write stays in the goal when it arrives here. And nothing says how old the writes in a new span are, or
+        // those that came before the word which a doubt waited for.
+        let of_any_age = &without(spans, &self.spans) | cleared;
+        let mut writes = Knowledge::joined([&unconfirmed.meet(&self.told), &unconfirmed.over(of_any_age.iter())]);
         own.samples.front().into_iter().for_each(|(_, waiting)| writes.join(&unconfirmed.meet(waiting)));
         writes
     }
 
-    fn goal(&self, to: &Neighbor, spans: &Spans, own: &Own, confirmed: &Knowledge, reach: &Reach) -> Goal {
+    fn goal(
+        &self,
+        to: &Neighbor,
+        [spans, cleared]: [&Spans; 2],
+        own: &Own,
+        confirmed: &Knowledge,
+        reach: &Reach,
+    ) -> Goal {
         let mut named = spans.clone();
         if to.link.is_uplink() {
             let homes = reach.sources.iter().filter(|(id, source)| **id != to.id && source.is_working());
@@ -160,7 +168,11 @@ impl Announcer {
         let held = own_source.map(|source| source.expected.held.clone()).unwrap_or_default();
         let left = others().filter(|source| source.is_holder).flat_map(|source| &source.parked);
         let left = left.map(|(_, goal)| (goal, &held, usize::MAX));
-        Goal::gather(self.own_writes(&named, own, confirmed), heard.chain(parked).chain(strays).chain(left), confirmed)
+        Goal::gather(
+            self.own_writes([&named, cleared], own, confirmed),
+            heard.chain(parked).chain(strays).chain(left),
+            confirmed,
+        )
     }
 
     /// The next announcement, if one is due.
@@ -180,12 +192,13 @@ impl Announcer {
         // A cell cannot speak for a span that it has yet to hear of on another link.
         let awaited = others().filter(|it| !it.is_overdue(now)).flat_map(|it| it.awaited.clone()).collect();
         let spans = without(&shared, &without(&awaited, &self.spans));
-        let goal = self.goal(to, &spans, own, &confirmed, reach);
         let lateness = reach.own_doubts(to.id, now).over(spans.iter());
         let is_to_neighbor = !to.link.is_uplink() && !to.link.is_in_core() && !to.link.is_to_holder();
         let heard = others().map(|it| if is_to_neighbor { echoes::for_neighbor(it, reach) } else { it.doubts.clone() });
         let heard = Vec::from_iter(heard);
         let doubts = Goal::gather(lateness, heard.iter().map(|it| (it, &spans, usize::MAX)), &Knowledge::default());
+        let [was_doubted, is_doubted] = [&self.doubts, &doubts].map(|it| doubted(&it.all(), Doubt::Strict));
+        let goal = self.goal(to, [&spans, &without(&was_doubted, &is_doubted)], own, &confirmed, reach);
         let told = goal.all();
 
         // A peer must hear at once of a cell that has come or gone, but not of each write.

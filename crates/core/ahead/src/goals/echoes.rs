@@ -3,7 +3,7 @@
 //! Neighbours that start together all say at first that they have yet to hear. So a doubt that is passed on to a neighbour names
 //! the peer that it began at. It goes no further than the next cell that has that peer's own word, and passes that on instead.
 
-use cellmesh_crdt::{Actor, Dot, Knowledge, Span, Vector};
+use cellmesh_crdt::{Actor, Dot, Knowledge, Span, Spans, Vector};
 
 use super::{Goal, Reach, Source, unsettled};
 use crate::knowledge::Packed;
@@ -23,19 +23,26 @@ pub(super) fn for_neighbor(source: &Source, reach: &Reach) -> Goal {
         let mut neighbors = reach.working(None).filter(|it| !it.is_core && origin(it) == *dot);
         neighbors.any(|neighbor| neighbor.spoken.gaps(span).next().is_none())
     };
-    let all = source.doubts.all();
-    let pass_on = |hops: usize, (span, said): (&Span, &Vector)| {
-        if hops == 0 || source.is_core {
-            return Some((span.clone(), said.with(origin(source))));
+    let (mut nearer, mut passed, mut layers) = (Knowledge::default(), Spans::new(), Vec::new());
+    for (hops, doubts) in source.doubts.by_hops().enumerate() {
+        nearer.join(doubts);
+        let mut layer = Knowledge::default();
+        for (span, said) in doubts.iter() {
+            if hops == 0 || source.is_core {
+                layer.raise(span, &said.with(origin(source)));
+                continue;
+            }
+            let (echoes, others): (Vec<_>, Vec<_>) = said.dots().filter(is_origin).partition(|dot| speaks(dot, span));
+            // A name or a level stands only with the nearest doubt that has it. So this layer may be of a nearer one's peer,
+            // or have its level. But no level is brought nearer, or it would outlast any number of links in a cycle.
+            let whole = Spans::from_iter([span.clone()]);
+            let spans = if echoes.is_empty() || !others.is_empty() { whole } else { &whole & &passed };
+            let most = nearer.most(span);
+            let said = Vector::from_iter(most.dots().filter(|dot| !is_origin(dot)).chain(others));
+            spans.iter().for_each(|span| layer.raise(span, &said));
         }
-        let (echoes, others): (Vec<_>, Vec<_>) = said.dots().filter(is_origin).partition(|dot| speaks(dot, span));
-        // A level is named only with the nearest doubt that has it.
-        let most = all.most(span);
-        let levels = most.dots().filter(|dot| !is_origin(dot));
-        (echoes.is_empty() || !others.is_empty()).then(|| (span.clone(), levels.chain(others).collect()))
-    };
-    let layer = |(hops, doubts): (usize, &Knowledge)| {
-        Packed(Vec::from_iter(doubts.iter().filter_map(|stretch| pass_on(hops, stretch))).into())
-    };
-    Goal(source.doubts.by_hops().enumerate().map(layer).collect())
+        passed.extend(layer.spans());
+        layers.push(Packed(layer));
+    }
+    Goal(layers)
 }

@@ -4,6 +4,7 @@ mod ahead;
 mod bounds;
 mod bulk_reads;
 mod costs;
+mod doubts;
 mod faults;
 mod forgotten;
 mod freshness;

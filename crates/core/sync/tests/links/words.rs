@@ -14,7 +14,7 @@ use crate::bounds::overdue;
 use crate::costs::fill;
 use crate::net::{LANES, Net, TICK, everything, tag};
 
-fn seconds(seconds: u64) -> Duration {
+pub fn seconds(seconds: u64) -> Duration {
     Duration::from_secs(seconds)
 }
 
@@ -30,17 +30,17 @@ fn restart(net: &mut Net, cells: &[usize], gap: Duration) {
     net.tick();
 }
 
-fn sync(net: &mut Net, (left, right): (usize, usize), spans: Spans) {
+pub fn sync(net: &mut Net, (left, right): (usize, usize), spans: Spans) {
     net.link(left, right).set_spans(spans.clone());
     net.link(right, left).set_spans(spans);
 }
 
-fn answers_at_once(net: &Net, cell: usize, key: &str, mode: Mode) -> bool {
+pub fn answers_at_once(net: &Net, cell: usize, key: &str, mode: Mode) -> bool {
     net.poll_read(cell, key, mode, (0, net.now)) == Poll::Ready(Freshness::Current)
 }
 
 /// For this long, a read either waits or gives the new value.
-fn assert_never_old(net: &mut Net, mode: Mode, cells: &[usize], key: &str, time: Duration) {
+pub fn assert_never_old(net: &mut Net, mode: Mode, cells: &[usize], key: &str, time: Duration) {
     let start = net.now;
     while net.now < start + time {
         for &cell in cells.iter().filter(|cell| answers_at_once(net, **cell, key, mode)) {
@@ -51,7 +51,7 @@ fn assert_never_old(net: &mut Net, mode: Mode, cells: &[usize], key: &str, time:
 }
 
 /// A ship, its home and a far home that have long agreed on the key.
-fn calm(key: &str) -> Net {
+pub fn calm(key: &str) -> Net {
     let mut net = Net::new(3, SHORT_HISTORY);
     (net.ships, net.config.is_in_core) = (vec![SHIP], true);
     net.set(SHIP, key, b"old");

@@ -1,0 +1,110 @@
+//! A doubt lasts until the word that it waits for has been passed on, and no longer.
+
+use std::time::Duration;
+
+use cellmesh_ahead::Mode;
+use cellmesh_crdt::{Blob, Spans};
+use cellmesh_sim::SimLane;
+
+use crate::ahead::{FAR, HOME, SHIP, SHORT_HISTORY, late};
+use crate::costs::fill;
+use crate::net::{LANES, Net, TICK, everything};
+use crate::words::{answers_at_once, assert_never_old, calm, seconds, sync};
+
+/// Runs with pings, which keep the links from falling silent.
+fn run_with_pings(net: &mut Net, links: &[(usize, usize)], time: Duration) {
+    let end = net.now + time;
+    while net.now < end {
+        for &(one, other) in links {
+            net.congest(one, other, 2 * TICK);
+            net.congest(other, one, 2 * TICK);
+        }
+        net.run(20 * TICK);
+    }
+}
+
+/// The ship's home is gone, and the ship takes long to give it up. Meanwhile it has a new value, and an idle link to the far
+/// home. Returns a third home, which that value has been in reach of for longer than two links allow.
+fn ship_with_a_dead_home(key: &str) -> (Net, usize) {
+    let mut net = calm(key);
+    let reader = net.add_cell();
+    [reader, SHIP].into_iter().for_each(|cell| net.connect(cell, FAR));
+    sync(&mut net, (SHIP, FAR), Spans::new());
+    net.run(seconds(20));
+    net.cut(HOME, FAR);
+    let until = net.now + seconds(100);
+    [(HOME, SHIP), (SHIP, HOME)].into_iter().for_each(|(from, to)| net.hold_back(from, to, &LANES, until));
+    net.set(SHIP, key, b"new");
+    run_with_pings(&mut net, &[(SHIP, FAR), (reader, FAR)], seconds(11));
+    assert!(!answers_at_once(&net, reader, key, Mode::Strict), "the far home raises no doubt");
+    (net, reader)
+}
+
+#[test]
+fn other_homes_wait_from_the_end_of_a_ships_dead_link_until_it_has_spoken_on_the_next() {
+    let [key] = late();
+    let (mut net, reader) = ship_with_a_dead_home(&key);
+    net.cut(SHIP, HOME);
+    assert_never_old(&mut net, Mode::Strict, &[FAR, reader], &key, seconds(3));
+    sync(&mut net, (SHIP, FAR), everything());
+    assert_never_old(&mut net, Mode::Strict, &[FAR, reader], &key, seconds(1));
+    assert!(answers_at_once(&net, reader, &key, Mode::Strict), "the doubt outlasts the word");
+}
+
+#[test]
+fn a_write_that_overtakes_the_word_that_ends_a_doubt_is_announced_with_that_end() {
+    let [key] = late();
+    let (mut net, reader) = ship_with_a_dead_home(&key);
+    let until = net.now + seconds(100);
+    net.hold_back(FAR, reader, &[SimLane::SyncBulk], until);
+    net.starve(SHIP, seconds(1));
+    net.cut(SHIP, HOME);
+    sync(&mut net, (SHIP, FAR), everything());
+    assert_never_old(&mut net, Mode::Strict, &[reader], &key, seconds(5));
+    assert!(answers_at_once(&net, reader, &key, Mode::Strict), "the key is never fetched");
+}
+
+/// Each ship also has an idle link to a core cell, whose word it expects while a link of its home's is about to end.
+#[test]
+fn a_doubt_ends_though_neighbours_and_their_home_form_a_cycle() {
+    let ([key], mut net) = (late(), Net::new(6, SHORT_HISTORY));
+    let (home, ships, failing, bystander) = (0, [1, 2, 3], 4, 5);
+    net.set(home, &key, b"old");
+    ships.windows(2).for_each(|pair| net.connect(pair[0], pair[1]));
+    (net.ships, net.config.is_in_core) = (ships.to_vec(), true);
+    net.connect(failing, home);
+    for ship in ships {
+        [home, bystander].into_iter().for_each(|core| net.connect(ship, core));
+        sync(&mut net, (ship, bystander), Spans::new());
+    }
+    let links = Vec::from_iter(net.links().filter(|(one, other)| one < other && *other != failing));
+    run_with_pings(&mut net, &links, seconds(20));
+    let until = net.now + seconds(100);
+    net.hold_back(failing, home, &LANES, until);
+    net.set(home, "unanswered", b"1");
+    run_with_pings(&mut net, &links, seconds(5));
+    assert!(ships.iter().all(|ship| !answers_at_once(&net, *ship, &key, Mode::Strict)), "no doubt is raised");
+    net.cut(failing, home);
+    run_with_pings(&mut net, &links, seconds(15));
+    assert!(ships.iter().all(|ship| answers_at_once(&net, *ship, &key, Mode::Strict)), "the doubt still goes round");
+}
+
+#[test]
+fn a_home_that_restarts_gets_no_new_minute_from_one_that_only_a_ship_had_joined_it_to() {
+    let [key] = late();
+    let mut net = calm(&key);
+    net.cut(HOME, FAR);
+    net.connect(SHIP, FAR);
+    net.run(seconds(5));
+    net.bytes_per_second = 20_000;
+    fill(&mut net, SHIP, "bulk", 1000, 5000);
+    net.set(SHIP, &key, b"new");
+    net.run(seconds(61));
+    net.connect(HOME, FAR);
+    net.run(seconds(5));
+    net.restart(FAR, net.cells[FAR].disk.clone());
+    net.connect(HOME, FAR);
+    net.tick();
+    assert_never_old(&mut net, Mode::Merged, &[FAR], &key, seconds(5));
+    assert_eq!(net.payloads(FAR, &key), [Blob::from("new")]);
+}
