@@ -123,6 +123,12 @@ impl Service {
         self.leases.lock().silence.note(peer, false, now.uptime);
     }
 
+    /// The link to this cell ended in favour of a new connection, so the cell is still in reach.
+    pub fn handle_link_replaced(&self, peer: &CellId, now: Now) {
+        self.forwarder.handle_link_replaced(peer, now);
+        self.handle_link_down(peer, now);
+    }
+
     /// The peer has fallen silent with a request outstanding, or is heard again.
     pub fn handle_link_stall(&self, peer: &CellId, is_stalled: bool, now: Now) {
         self.forwarder.handle_link_stall(peer, is_stalled, now);

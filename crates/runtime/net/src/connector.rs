@@ -205,6 +205,7 @@ impl Connector {
                 (NetError::Closed("the direct way works again".into()), Some(Replacement::Ours(secured)))
             }
         };
+        link.state().is_replaced = replacement.is_some();
         self.network.link_down(&link, &handlers, &cause);
         self.expects_welcome = started.elapsed() >= HEALTHY_AFTER && !matches!(cause, NetError::Refused(_));
         if self.expects_welcome {

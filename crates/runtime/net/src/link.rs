@@ -123,6 +123,7 @@ pub(crate) struct LinkState {
     /// Whether both ends are core cells.
     pub(crate) is_in_core: bool,
     pub(crate) carried_by: Option<CellId>,
+    pub(crate) is_replaced: bool,
     pub(crate) heard_at: Instant,
     pub(crate) delay: Duration,
     pub(crate) is_lossy: bool,
@@ -152,6 +153,7 @@ impl Link {
             is_awaited: false,
             is_in_core: false,
             carried_by: None,
+            is_replaced: false,
             heard_at: Instant::now(),
             delay: Duration::ZERO,
             is_lossy: false,
@@ -207,6 +209,11 @@ impl Link {
     /// The cell that this one dialed it through, if any.
     pub fn carried_by(&self) -> Option<CellId> {
         self.state().carried_by.clone()
+    }
+
+    /// Whether it has ended in favour of a new connection to its peer.
+    pub fn is_replaced(&self) -> bool {
+        self.state().is_replaced
     }
 
     /// The round trip of the link when no queue has built up on it.

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellmesh_crdt::{CellId, Spans, probe};
-use cellmesh_session::{Home, LinkFacts, greeting};
+use cellmesh_crdt::{CellId, Now, Spans, probe};
+use cellmesh_session::{Home, LinkFacts, Service, greeting};
 use cellmesh_sync::{LinkSync, Pace, Step};
 use itertools::Itertools;
 use strum::EnumCount;
@@ -247,7 +247,7 @@ impl World {
     }
 
     fn open_end(&mut self, cell: usize, peer: usize, plan: LinkPlan) {
-        self.close_end(cell, peer);
+        self.end_link(cell, peer, Service::handle_link_replaced);
         let (name, tier) = (self.cells[peer].spec.name.clone(), self.cells[peer].spec.tier);
         self.trace(format_args!("{} links to {name}", self.cells[cell].spec.name));
         let (now, connection) = (self.cells[cell].now(self.now), self.network.connections);
@@ -284,6 +284,10 @@ impl World {
 
     /// Ends a link at one cell. The peer finds out in its own time.
     pub fn close_end(&mut self, cell: usize, peer: usize) {
+        self.end_link(cell, peer, Service::handle_link_down);
+    }
+
+    fn end_link(&mut self, cell: usize, peer: usize, tell: fn(&Service, &CellId, Now)) {
         let (name, now) = (self.cells[peer].spec.name.clone(), self.cells[cell].now(self.now));
         let Some(process) = &mut self.cells[cell].process else { return };
         if let Some(end) = process.ends.remove(&peer) {
@@ -292,7 +296,7 @@ impl World {
                 mesh.handle_link_down(&name);
             }
             process.service.notifier().handle_link_down(&name);
-            process.service.handle_link_down(&name, now);
+            tell(&process.service, &name, now);
             process.surroundings.links.lock().remove(&peer);
             self.trace(format_args!("{} loses its link to {name}", self.cells[cell].spec.name));
             self.run_soon(cell, Task::Mesh);

@@ -187,6 +187,11 @@ impl<W: Work> Forwarder<W> {
         self.with_router(now, |router| router.handle_link_down(peer, now));
     }
 
+    /// The link to this cell ended in favour of a new connection, so requests wait for that as for a dial.
+    pub fn handle_link_replaced(&self, peer: &CellId, now: Now) {
+        self.with_router(now, |router| router.handle_link_replaced(peer, now));
+    }
+
     /// The peer has fallen silent with a request outstanding, or is heard again.
     pub fn handle_link_stall(&self, peer: &CellId, is_stalled: bool, now: Now) {
         self.with_router(now, |router| router.handle_link_stall(peer, is_stalled, now));

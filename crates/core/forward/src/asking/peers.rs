@@ -209,11 +209,15 @@ impl<W: Work> Destinations<W> {
         if let Some(want) = &mut self[peer].want {
             want.last_used = now;
         } else if peer != HERE {
-            let slowest = self.links().map(|(_, link)| link.facts.round_trip).max().unwrap_or_default();
-            let dialing_until = now + self.config.dial_wait + slowest * ROUND_TRIPS_PER_DIAL;
-            self[peer].want = Some(Want { dialing_until, last_used: now });
+            self[peer].want = Some(Want { dialing_until: now + self.dial_time(), last_used: now });
             self.wants_changed = true;
         }
+    }
+
+    /// How long a link that is being made may take.
+    pub fn dial_time(&mut self) -> Duration {
+        let slowest = self.links().map(|(_, link)| link.facts.round_trip).max().unwrap_or_default();
+        self.config.dial_wait + slowest * ROUND_TRIPS_PER_DIAL
     }
 
     /// Hands over what is to be sent and dialed.

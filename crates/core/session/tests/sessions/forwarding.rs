@@ -67,6 +67,29 @@ fn a_dark_cell_serves_what_it_holds_and_refuses_the_rest() {
 }
 
 #[test]
+fn a_read_waits_for_the_connection_that_replaces_its_only_link() {
+    let mut world = World::new();
+    let [first, _] = world.homes("k");
+    // The other home has been dialed in vain.
+    world.isolate(FIELD);
+    assert_eq!(world.run_at(FIELD, "GET k"), "-NOREPLICA");
+    world.link(FIELD, first);
+    let client = world.connect(FIELD);
+    assert_eq!(world.run(client, "SET k 1"), "OK");
+    world.send(client, "GET k");
+    world[FIELD].service.handle_link_replaced(&first.into(), world.clock(FIELD));
+    world.pass(Duration::from_millis(300));
+    world.link(FIELD, first);
+    assert_eq!(world.receive(client, 1), "1");
+
+    // That connection may fail too.
+    world[FIELD].service.handle_link_replaced(&first.into(), world.clock(FIELD));
+    world.isolate(first);
+    world.pass(Duration::from_secs(2));
+    assert_eq!(world.run_at(FIELD, "GET k"), "-NOREPLICA");
+}
+
+#[test]
 fn only_the_sessions_that_saw_a_lost_homes_last_write_are_ended() {
     let mut world = World::new();
     let [first, second] = world.homes("k");

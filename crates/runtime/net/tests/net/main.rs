@@ -320,6 +320,7 @@ async fn a_core_cell_carries_a_link_until_the_direct_way_works() {
     ship.network.set_carriers([].into());
     ship.network.set_address(&b.name, b.address);
     while ship.next().await != Event::Down(carried.id()) {}
+    assert!(carried.is_replaced());
     let before = a.network.bytes_received();
     assert!(ship.network.connect(&b.name).await.send(Lane::SyncBulk, vec![7; 3_000_000]));
     assert_eq!(b.next_message().await.0, Lane::SyncBulk);

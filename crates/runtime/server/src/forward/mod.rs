@@ -179,6 +179,7 @@ impl Handler for Forwarding {
 
     fn link_down(&self, link: &Link) {
         self.links.write().remove(&link.id().0).inspect(|streams| streams.wake());
-        self.service.handle_link_down(link.peer(), self.clock.now());
+        let handle = if link.is_replaced() { Service::handle_link_replaced } else { Service::handle_link_down };
+        handle(&self.service, link.peer(), self.clock.now());
     }
 }
