@@ -4,6 +4,7 @@
 //! exactly which increments it holds, and one that counted twice shows as a digit above 1.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use cellmesh_crdt::probe;
 use cellmesh_resp::{Reply, parse_reply, write_request};
@@ -17,6 +18,8 @@ use crate::world::World;
 const COUNTERS: usize = 4;
 const INCREMENTS_MAX: u32 = 31;
 const SESSIONS_PER_CELL: usize = 2;
+/// Two runs of a token that are further apart are separate uses of it.
+const TOKEN_LIFE: Duration = Duration::from_hours(7 * 24);
 
 /// A set of one counter's increments, which is also their sum.
 type Increments = u64;
@@ -29,6 +32,8 @@ pub struct Request {
     /// Whether it carries a `MESH ONCE` token, and whether that has been sent before.
     is_once: bool,
     is_repeat: bool,
+    /// When its token was first sent.
+    first_sent_at: Duration,
     /// What the cell had answered any of its clients when this was sent.
     answered_before: Increments,
     /// In a transaction, the second counter and its increment.
@@ -99,6 +104,11 @@ impl Clients {
             .extend(session.waiting.into_iter().flatten().filter(|request| request.is_once));
     }
 
+    /// After a token's life, a disk that has forgotten it rightly runs it anew.
+    fn may_repeat(&self, request: &Request, now: Duration) -> bool {
+        !self.had_disk_loss || now <= request.first_sent_at + TOKEN_LIFE
+    }
+
     fn check(&mut self, cell: usize, seen: &mut [Increments], request: Request, reply: &Reply) {
         if request.is_once && reply.is_error() && is_unknown(request, reply) {
             self.unsure.entry(cell).or_default().push(request);
@@ -157,14 +167,15 @@ impl World {
         }
         let clients = &mut self.clients;
         let answered_before = clients.answered.get(&(cell, counter)).copied().unwrap_or(0);
-        let mut request = Request { counter, answered_before, ..Request::default() };
+        let mut request = Request { counter, answered_before, first_sent_at: self.now, ..Request::default() };
         let unsure = clients.unsure.get_mut(&cell).filter(|_| kind >= 3).and_then(Vec::pop);
         // A cell that has lost its disk may run a saved one again.
         let is_saved =
             |(at, it): &&(usize, Request)| *at == cell && clients.counters[it.counter].saved & it.increment != 0;
         let saved = clients.tokens.iter().rfind(is_saved).filter(|_| kind == 4 && clients.had_disk_loss);
+        let earlier = unsure.or(saved.map(|(_, request)| *request)).filter(|it| clients.may_repeat(it, self.now));
         let state = &mut clients.counters[counter];
-        if let Some(earlier) = unsure.or(saved.map(|(_, request)| *request)) {
+        if let Some(earlier) = earlier {
             request = Request { is_repeat: true, ..earlier };
         } else if matches!(kind, 1..=3) && state.sent < INCREMENTS_MAX {
             request = Request { increment: state.next_increment(), is_once: kind > 1, ..request };
@@ -179,8 +190,8 @@ impl World {
         let counters = &mut self.clients.counters;
         if self.cells[cell].process.is_some() && counters[counter].sent.max(counters[other].sent) < INCREMENTS_MAX {
             let (increment, second) = (counters[counter].next_increment(), counters[other].next_increment());
-            let request =
-                Request { counter, increment, is_once: true, second: Some((other, second)), ..Request::default() };
+            let (second, first_sent_at) = (Some((other, second)), self.now);
+            let request = Request { counter, increment, is_once: true, first_sent_at, second, ..Request::default() };
             self.clients.tokens.push((cell, request));
             self.send_request(cell, which % SESSIONS_PER_CELL, request);
         }
@@ -189,7 +200,8 @@ impl World {
     /// Once the replicas agree, no lost disk can make a repeat count twice.
     pub(crate) fn repeat_every_token(&mut self) {
         for (cell, request) in std::mem::take(&mut self.clients.tokens) {
-            if self.clients.counters[request.counter].possible & request.increment != 0 {
+            let is_possible = self.clients.counters[request.counter].possible & request.increment != 0;
+            if is_possible && self.clients.may_repeat(&request, self.now) {
                 self.send_request(cell, SESSIONS_PER_CELL + 1, Request { is_repeat: true, ..request });
             }
         }

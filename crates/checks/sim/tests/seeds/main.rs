@@ -129,22 +129,19 @@ fn every_planted_bug_is_caught() {
     }
 }
 
-/// Known bugs: see `journal/bugs/seeds-2-seven-seeds-that-fail.md`. A change to the cells may shift a seed past its bug.
+/// See `journal/bugs/seeds-2-seven-seeds-that-fail.md`.
 #[test]
-fn seven_seeds_may_fail_for_their_known_reasons() {
-    let known = [
-        (1004555, "stale read: Strict"),
-        (1018779, "stale read: Strict"),
-        (1009967, "stale read: Merged"),
-        (1009614, "doubled or refused"),
-        (1016536, "last answers differ"),
-        (1011022, "refused fetches"),
-        (1018579, "refused fetches"),
-    ];
-    known.into_par_iter().for_each(|(seed, words)| {
-        if let Err(failure) = run(&Script::from_seed(seed), false) {
-            assert!(failure.contains(words), "seed {seed}: {failure}");
-            println!("seed {seed} failed as expected: {failure}");
-        }
+fn seven_seeds_that_once_failed_pass() {
+    [1004555, 1018779, 1009967, 1009614, 1016536, 1011022, 1018579].into_par_iter().for_each(|seed| {
+        run(&Script::from_seed(seed), false).unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
+    });
+}
+
+/// They are kept apart from the known cases, since each new one of those changes the script of every third seed.
+#[test]
+fn so_do_their_shrunk_scripts() {
+    Vec::from_iter(include_str!("shrunk.txt").split("\n\n")).into_par_iter().for_each(|case| {
+        let script: Script = case.split_once('\n').expect("a comment comes first").1.parse().unwrap();
+        run(&script, false).unwrap_or_else(|failure| panic!("{script}: {failure}"));
     });
 }
