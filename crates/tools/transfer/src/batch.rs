@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use cellmesh_resp::Reply;
 use itertools::Itertools;
 
@@ -107,17 +107,23 @@ fn check_types(rows: &[(u64, Write)], connection: &mut dyn Connection) -> Result
     let questions = [local].into_iter().chain(keys.iter().map(|key| request(&[b"TYPE", key]))).chain([usual]);
     let replies = connection::send(connection, &questions.collect_vec())?;
     let kind_in = |reply: &Reply| Kind::parse(str::from_utf8(reply.as_bytes()?).ok()?);
-    let mut kinds: HashMap<_, _> = keys.into_iter().zip(replies.iter().skip(1).map(kind_in)).collect();
+    let mut types: HashMap<_, _> = keys.into_iter().zip(replies.into_iter().skip(1)).collect();
+    let mut trials = Vec::new();
     for (line, write) in rows {
         if write.request[0] == b"DEL" {
-            kinds.remove(write.key());
-        } else if let Some((Some(kind), needed)) = kinds.get(write.key()).zip(write.needed_kind())
-            && *kind != needed
-        {
+            types.remove(write.key());
+        }
+        let Some((reply, needed)) = types.get(write.key()).zip(write.needed_kind()) else { continue };
+        if let Reply::Error(text) = reply {
+            // For a user who may only write, the row alone shows the type. But alone it would be without its deadline.
+            ensure!(write.life == Life::Endless, "line {line}: a row with a deadline needs TYPE, which got: {text}");
+            trials.push((*line, write.request.clone()));
+            types.remove(write.key());
+        } else if kind_in(reply).is_some_and(|kind| kind != needed) {
             bail!("line {line}: WRONGTYPE its key holds a value of another type");
         }
     }
-    Ok(())
+    send(connection, trials).map(drop)
 }
 
 /// The earliest that a collection may end.
@@ -172,6 +178,40 @@ fn send(connection: &mut dyn Connection, requests: Vec<(u64, Request)>) -> Resul
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// A cell with a hash at the key `taken`, whose user may only write.
+    #[derive(Default)]
+    struct BlindCell {
+        writes: Vec<String>,
+    }
+
+    impl Connection for BlindCell {
+        fn pipeline(&mut self, requests: &[Request]) -> Result<Vec<Reply>> {
+            let answer = |request: &Request| match &*request[0] {
+                b"TIME" => Reply::Array(vec![Reply::bulk("1"), Reply::bulk("0")]),
+                b"MESH" | b"TYPE" => Reply::error("NOPERM".to_owned()),
+                b"JSON.SET" if request[1] == b"taken" => Reply::error("WRONGTYPE".to_owned()),
+                name => {
+                    self.writes.push(String::from_utf8_lossy(name).into_owned());
+                    Reply::Integer(1)
+                }
+            };
+            Ok(requests.iter().map(answer).collect())
+        }
+    }
+
+    #[test]
+    fn a_user_who_may_not_ask_for_types_changes_no_deadline_of_another_type() {
+        let import = |key: &[u8], life| {
+            let (mut batch, mut cell) = (Batch::default(), BlindCell::default());
+            batch.add(1, Write { request: request(&[b"JSON.SET", key, b"$", b"1"]), life });
+            (batch.send(&mut cell).err().map(|error| error.to_string()), cell.writes.join(" "))
+        };
+        let refusal = "line 1: a row with a deadline needs TYPE, which got: NOPERM";
+        assert_eq!(import(b"taken", Life::Until(5000)), (Some(refusal.into()), String::new()));
+        assert_eq!(import(b"taken", Life::Endless), (Some("line 1: WRONGTYPE".into()), String::new()));
+        assert_eq!(import(b"free", Life::Endless), (None, "JSON.SET PERSIST JSON.SET".into()));
+    }
 
     /// A cell behind a backlog, whose user may begin no transaction.
     #[derive(Default)]
