@@ -1,10 +1,11 @@
 //! Cells whose syncs fail, or that run out of files.
 
 use std::fs;
+use std::ops::RangeInclusive;
 use std::process::Command;
 
 use anyhow::{Result, ensure};
-use cellmesh_harness::{Cluster, Cut, command};
+use cellmesh_harness::{Cluster, Cut, command, render};
 use tempfile::TempDir;
 
 use crate::data::{Crates, run_when_ready};
@@ -30,11 +31,12 @@ int fdatasync(int file) {
 /// A dark ship that has saved the crates, and then met this error.
 async fn failed_ship(error: rustix::io::Errno) -> Result<(Cluster, TempDir)> {
     let (cluster, scratch) = failing_ship(error).await?;
+    fs::write(scratch.path().join("flag"), "")?;
     ensure!(cluster.run(SHIP, "SET probe 1").await.is_err());
     Ok((cluster, scratch))
 }
 
-/// The same, before its next sync.
+/// The same, before its flag is written.
 async fn failing_ship(error: rustix::io::Errno) -> Result<(Cluster, TempDir)> {
     let (cluster, scratch) = (Cluster::provision(plan(1, 1)).await?, tempfile::tempdir()?);
     let (mut command, flag) = (Command::new(PROGRAM), scratch.path().join("flag"));
@@ -45,18 +47,54 @@ async fn failing_ship(error: rustix::io::Errno) -> Result<(Cluster, TempDir)> {
     cluster.wait_until_caught_up().await?;
     cluster.relay.isolate(SHIP, Cut::Reset);
     CRATES.write(&cluster, SHIP).await?;
-    fs::write(&flag, "")?;
     Ok((cluster, scratch))
 }
 
-/// A known bug: see `journal/bugs/check-10-a-failed-sync-closes-its-writer.md`.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_write_whose_sync_fails_gets_a_reply() -> Result<()> {
-    const UNANSWERED: &str = "the write got no reply";
-    let (cluster, _scratch) = failing_ship(rustix::io::Errno::IO).await?;
-    let reply = cluster.connect(SHIP).await?.call("SET probe 1").await;
-    let reply = reply.map_err(|error| error.context(UNANSWERED));
-    cellmesh_harness::may_fail(UNANSWERED, reply.map(|reply| assert!(reply.is_error(), "{reply:?}")))
+async fn a_write_whose_sync_fails_gets_a_reply_even_if_the_cell_then_starts_again() -> Result<()> {
+    for error in [rustix::io::Errno::IO, rustix::io::Errno::MFILE] {
+        let (cluster, scratch) = failing_ship(error).await?;
+        let mut client = cluster.connect(SHIP).await?;
+        client.run("INCR probe").await?;
+        fs::write(scratch.path().join("flag"), "")?;
+        let reply = client.show("INCR probe").await?;
+        // Another sync may have failed first, and the write then never ran.
+        assert!(reply.starts_with("UNCERTAIN") || reply.starts_with("MISCONF"), "{reply}");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pipelines_in_a_failing_sync_show_only_saved_writes_and_keep_their_connections() -> Result<()> {
+    let (cluster, scratch) = failing_ship(rustix::io::Errno::IO).await?;
+    let count_until_refused = async |key: &str| -> Result<RangeInclusive<u64>> {
+        let (mut client, mut saved, mut uncertain) = (cluster.connect(SHIP).await?, 0, 0);
+        let round = [command!["INCR", key], command!["GET", key], command!["PING"]];
+        loop {
+            for replies in client.pipeline(&[round.clone(), round.clone()].concat()).await?.chunks(round.len()) {
+                let [write, read, ping] = [0, 1, 2].map(|index| render(&replies[index]));
+                saved += u64::from(write == (saved + 1).to_string());
+                uncertain += u64::from(write.starts_with("UNCERTAIN"));
+                let shown = if saved == 0 { "nil".to_owned() } else { saved.to_string() };
+                ensure!(ping == "PONG" && (read == shown || read.starts_with("MISCONF")), "{replies:?}");
+                if write.starts_with("MISCONF") {
+                    return Ok(saved..=saved + uncertain);
+                }
+                ensure!(write == shown || write.starts_with("UNCERTAIN"), "{write} after {saved}");
+            }
+            if saved >= 20 {
+                fs::write(scratch.path().join("flag"), "")?;
+            }
+        }
+    };
+    let (left, right) = tokio::try_join!(count_until_refused("left"), count_until_refused("right"))?;
+    cluster.kill(SHIP).await?;
+    cluster.serve(SHIP).await?;
+    for (key, legal) in [("left", left), ("right", right)] {
+        let count = run_when_ready(&cluster, SHIP, &format!("INCRBY {key} 0")).await?.parse()?;
+        assert!(legal.contains(&count), "{count} is not in {legal:?}");
+    }
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]

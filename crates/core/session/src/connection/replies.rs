@@ -10,7 +10,7 @@ use smallvec::{SmallVec, smallvec};
 
 use super::IDLE_BUFFER_BYTES_MAX;
 use super::split::Join;
-use super::unsaved::{Basis, Unsaved};
+use super::unsaved::{Basis, StandIns, Unsaved};
 use crate::forward::Failure;
 
 const FIRST_READ_WINDOW: usize = 4;
@@ -183,11 +183,20 @@ impl Replies {
         while let Some(first) = self.awaited.pop_front() {
             self.put_in_order(first);
         }
+        self.refuse_unsaved(synced, StandIns::STALLED, protocol);
+    }
+
+    /// Lets the replies go that are in order. One that waits for the log becomes an error.
+    pub(super) fn refuse_unsaved(&mut self, synced: Lsn, errors: StandIns, protocol: Protocol) {
         let made_bytes = self.made_bytes();
-        std::mem::take(&mut self.unsaved).replace_with_errors(&mut self.bytes, synced, protocol);
+        std::mem::take(&mut self.unsaved).replace_with_errors(&mut self.bytes, synced, errors, protocol);
         self.removed_bytes = self.removed_bytes.max(made_bytes.saturating_sub(self.bytes.len() as u64));
-        (self.released, self.lsn) = (self.bytes.len(), Lsn::default());
+        self.released = self.bytes.len();
         self.gates.clear();
+        // Replies behind an awaited one may show unsaved writes too.
+        if self.awaited.is_empty() {
+            self.lsn = Lsn::default();
+        }
     }
 
     /// Makes the replies since the last call wait for one sync together. The client has waited for them since then.

@@ -1,5 +1,5 @@
 //! Which of a connection's replies show something that may not be on disk, so that errors can stand in for them if the
-//! disk stalls.
+//! disk stalls or fails.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -9,6 +9,21 @@ use cellmesh_resp::{Protocol, Reply, parse_reply};
 
 const UNSAVED_WRITE: &str = "UNCERTAIN the cell's disk has not saved the write in time";
 pub(super) const SLOW_DISK: &str = "BEHIND the cell's disk has not answered in time";
+
+/// The errors that stand in for the replies to writes, and for all others.
+#[derive(Clone, Copy)]
+pub(super) struct StandIns {
+    write: &'static str,
+    other: &'static str,
+}
+
+impl StandIns {
+    pub const STALLED: Self = Self { write: UNSAVED_WRITE, other: SLOW_DISK };
+    pub const FAILED: Self = Self {
+        write: "UNCERTAIN the cell's disk has failed, and may or may not have saved the write",
+        other: "MISCONF the cell's disk has failed, and may not have saved what the reply would show",
+    };
+}
 
 /// What a reply rests on.
 #[derive(Clone, Copy, Debug, Default)]
@@ -51,13 +66,13 @@ impl Unsaved {
     }
 
     /// Puts an error in the place of each reply that needs more of the log than is synced.
-    pub fn replace_with_errors(self, buffer: &mut Vec<u8>, synced: Lsn, protocol: Protocol) {
+    pub fn replace_with_errors(self, buffer: &mut Vec<u8>, synced: Lsn, errors: StandIns, protocol: Protocol) {
         let (old, mut copied) = (std::mem::take(buffer), 0);
         for (replies, basis) in self.0.into_iter().filter(|(_, basis)| basis.lsn > synced) {
             buffer.extend_from_slice(&old[copied..replies.start]);
             copied = replies.start;
             while copied < replies.end {
-                Reply::error(if basis.is_write { UNSAVED_WRITE } else { SLOW_DISK }).write(protocol, buffer);
+                Reply::error(if basis.is_write { errors.write } else { errors.other }).write(protocol, buffer);
                 let reply = parse_reply(&old[copied..replies.end]).ok().flatten();
                 copied = reply.map_or(replies.end, |(_, length)| copied + length);
             }

@@ -71,6 +71,13 @@ impl Duty for Client {
         Ok(())
     }
 
+    /// A stock client would answer a broken connection by sending the write again.
+    fn handle_failed_log(&mut self) -> io::Result<()> {
+        self.connection.handle_failed_log();
+        self.wake_at = Some(Duration::ZERO);
+        Ok(())
+    }
+
     fn send(&mut self, now: Now) -> Option<Wait> {
         let must_poll = self.write(now).ok()?;
         if self.connection.is_finished() && self.finish(now) {

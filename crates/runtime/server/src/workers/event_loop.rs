@@ -37,6 +37,7 @@ pub(super) struct Worker {
     is_asleep: AtomicBool,
     /// The earliest place in the log that one of its duties waits for.
     awaited_lsn: AtomicU64,
+    has_told_of_failure: AtomicBool,
     /// How many duties it has without a socket, and with one.
     duty_counts: [AtomicUsize; 2],
     arrivals: Mutex<Vec<Box<dyn Duty>>>,
@@ -56,6 +57,7 @@ impl Worker {
             bell: mio::Waker::new(poll.registry(), BELL)?,
             is_asleep: AtomicBool::new(false),
             awaited_lsn: AtomicU64::new(NO_LSN.0),
+            has_told_of_failure: AtomicBool::new(false),
             duty_counts: Default::default(),
             arrivals: Mutex::default(),
             woken: Mutex::default(),
@@ -82,6 +84,10 @@ impl Worker {
 
     pub fn duty_count(&self, has_socket: bool) -> usize {
         self.duty_counts[usize::from(has_socket)].load(SeqCst)
+    }
+
+    pub fn has_told_of_failure(&self) -> bool {
+        self.has_told_of_failure.load(SeqCst)
     }
 
     pub fn adopt(&self, mut duty: Box<dyn Duty>) {
@@ -299,8 +305,12 @@ impl EventLoop {
         for (key, lsn) in released {
             self.slots[key].is_unsynced = false;
             let now = *now.get_or_insert_with(|| self.clock.now());
-            // Whether the write was saved is unknown, which a broken connection says.
-            self.attend(key, now, if lsn <= synced { Ok(()) } else { Err(ErrorKind::Other.into()) });
+            let failed = self.slots[key].present.as_mut().filter(|_| lsn > synced);
+            let outcome = failed.map_or(Ok(()), |(duty, _)| duty.handle_failed_log());
+            self.attend(key, now, outcome);
+        }
+        if has_stopped && self.away_count == 0 && self.unsynced.is_empty() {
+            self.worker.has_told_of_failure.store(true, SeqCst);
         }
         synced
     }

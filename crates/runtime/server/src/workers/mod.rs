@@ -21,7 +21,7 @@ use relief::Relief;
 
 use crate::{Clock, Storage};
 
-/// Something that one thread looks after until it ends. It is dropped early if the log that it waits for has failed.
+/// Something that one thread looks after until it ends.
 pub(crate) trait Duty: Send {
     /// The socket whose events give it a turn.
     fn socket(&mut self) -> Option<&mut TcpStream> {
@@ -32,6 +32,11 @@ pub(crate) trait Duty: Send {
 
     /// Takes input, with `buffer` as scratch space, and runs what has come. `waker` gives it another turn.
     fn take_turn(&mut self, buffer: &mut [u8], waker: &Waker, now: Now) -> io::Result<()>;
+
+    /// The log that it waits for has failed. An error ends it.
+    fn handle_failed_log(&mut self) -> io::Result<()> {
+        Err(io::ErrorKind::Other.into())
+    }
 
     /// Sends the output that may go. Returns what it waits for now, or none if it has ended.
     fn send(&mut self, now: Now) -> Option<Wait>;
@@ -62,6 +67,11 @@ impl Workers {
     /// Gives every duty a turn.
     pub fn wake_all(&self) {
         self.started.lock().iter().for_each(|worker| worker.wake_all());
+    }
+
+    /// Whether the log has failed, and every duty that was waiting for it has been told. Wake them all before asking.
+    pub fn have_told_of_failure(&self) -> bool {
+        self.started.lock().iter().all(|worker| worker.has_told_of_failure())
     }
 
     /// Gives the duty to the thread that has fewest of its kind.
