@@ -18,5 +18,24 @@ gets `UNCERTAIN`. So does one whose write survived in that key, since a receipt 
 `EXPIRE` and `PERSIST` answered as for a sound key, but an expired key was not freed. [Storage](../../docs/storage.md#bad-disks) lists what else follows. Raising the knowledge after the refill would end that, but would
 claim lost writes, and so remove them at a dark neighbour that has them.
 
-**Still open: a small key goes whole.** It is one row, of at most 32 members. Keeping its sound units was not built: a string's deadline is a unit too, so a lost `SET … EX` would leave its
-deadline on the older value that comes back. `damage::a_damaged_payload_costs_no_other_member_of_its_key` in `disk` is expected to fail.
+## Small keys and documents
+
+That fix left out a small key, which is one row. It also lost the unsent edits of a document whose text was damaged, though another cell had that text.
+
+**Fix.** A value of 1 KiB or more is stored apart from its row, so the row is sound and names every dot. The salvage copies it with a stand-in for the payload. After the replay, the start looks for stand-ins:
+
+| it finds | the hole |
+| --- | --- |
+| none, since the log has replaced them | none |
+| members, beside sound ones | those members |
+| any other value | the key, or a lost `SET … EX` would leave its deadline on the older value that comes back |
+
+What the hole held is saved as a frame, its *remnant*, before it is dropped. The merge never takes a version whose dot the cell knows. So once a refill has brought the dots of the stand-ins, the remnant is merged like
+any late frame. That brings back the unsent writes and removals in the hole, and its knowledge, so the key does not stay one that is arriving.
+
+**Tests.** `damage::a_damaged_payload_costs_no_other_member_of_its_key` in `disk`, `damaged_files::damage_to_values_that_another_cell_has_costs_no_unsent_write_and_leaves_no_home_shut` and
+`damage_to_unsent_values_costs_only_those_and_gives_no_old_value_their_deadline` fail without the fix.
+
+**Cost.** Two more notes, which 0.5.0 ignores. A small key that loses an unsent member for good now stays one that is arriving, and merges in pieces, as a large one does. One salvage keeps at most 16,384 remnants and 16 MiB.
+
+**What is left.** If the damaged value itself was never sent, the later edits of that value go with it. A damaged block of a table has no rows left to read, so the keys in it go whole.

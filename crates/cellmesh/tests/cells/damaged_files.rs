@@ -302,6 +302,88 @@ async fn homes_that_are_all_damaged_serve_again_once_they_have_it_all_back() -> 
     Ok(())
 }
 
+/// Has a cut-off cell repair the damage to these large values, and then links it.
+async fn damage_and_return(cluster: &Cluster, cell: &str, key: &str, values: &[&str]) -> Result<()> {
+    cluster.stop(cell).await?;
+    let data = cluster.folder(cell).join("data");
+    values.iter().try_for_each(|value| flip_within(&data.join("store"), value))?;
+    cluster.serve(cell).await?;
+    let is_salvaged = async || {
+        _ = cluster.run(cell, command!["TYPE", key]).await;
+        ensure!(data.join("store.damaged/cause").exists(), "the damage was not met");
+        cluster.run(cell, "PING").await
+    };
+    cluster.wait_for("the salvage", is_salvaged).await?;
+    cluster.kill(cell).await?;
+    cluster.serve(cell).await?;
+    cluster.relay.heal();
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damage_to_values_that_another_cell_has_costs_no_unsent_write_and_leaves_no_home_shut() -> Result<()> {
+    for damaged in ["field-1", DEPOT] {
+        let (cluster, values) = (start(1, 1).await?, [0, 1, 2].map(|seed| noise(seed, 5000)));
+        let document = serde_json::json!({"notes": values[0], "count": 1, "tags": []}).to_string();
+        cluster.run(damaged, command!["JSON.SET", "document", "$", document]).await?;
+        cluster.run(damaged, command!["HSET", "hash", "photo", &values[1], "old", "1"]).await?;
+        cluster.run(damaged, command!["SET", "string", &values[2], "EX", "9000"]).await?;
+        cluster.wait_for_reply(damaged, "WAIT 1 1000", "1").await?;
+        cluster.relay.isolate("field-1", Cut::Reset);
+        for write in [
+            "JSON.NUMINCRBY document $.count 2",
+            "HINCRBY hash crates 3",
+            "HDEL hash old",
+            "PERSIST string",
+            "INCR other",
+        ] {
+            cluster.run(damaged, write).await?;
+        }
+        damage_and_return(&cluster, damaged, "hash", &values.each_ref().map(String::as_str)).await?;
+        for cell in cluster.names() {
+            cluster.wait_for_reply(&cell, "JSON.GET document $.count", "[3]").await?;
+            cluster
+                .wait_for_reply(&cell, "JSON.GET document $.notes", &serde_json::json!([values[0]]).to_string())
+                .await?;
+            cluster.wait_for_reply(&cell, "HMGET hash crates old", "[3, nil]").await?;
+            cluster.wait_for_reply(&cell, "HGET hash photo", &values[1]).await?;
+            cluster.wait_for_reply(&cell, "GET string", &values[2]).await?;
+            cluster.wait_for_reply(&cell, "TTL string", "-1").await?;
+        }
+        cluster.wait_until_caught_up().await?;
+        let is_whole = || async {
+            let status: Value = cluster.connect(damaged).await?.run("MESH STATUS").await?.json()?;
+            ensure!(status["damaged_spans"] == 0 && status["lost_writes"][0].is_null(), "{status}");
+            Ok(())
+        };
+        cluster.wait_for("the cell to be whole", is_whole).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damage_to_unsent_values_costs_only_those_and_gives_no_old_value_their_deadline() -> Result<()> {
+    const SHIP: &str = "field-1";
+    let (cluster, [photo, text]) = (start(1, 1).await?, [0, 1].map(|seed| noise(seed, 5000)));
+    for write in ["HSET hash photo none old 1", "SET string old"] {
+        cluster.run(SHIP, write).await?;
+    }
+    cluster.wait_for_reply(SHIP, "WAIT 1 1000", "1").await?;
+    cluster.relay.isolate(SHIP, Cut::Reset);
+    cluster.run(SHIP, command!["HSET", "hash", "photo", &photo, "name", "rice"]).await?;
+    cluster.run(SHIP, "HDEL hash old").await?;
+    cluster.run(SHIP, command!["SET", "string", &text, "EX", "9000"]).await?;
+    damage_and_return(&cluster, SHIP, "hash", &[&photo, &text]).await?;
+    cluster.wait_until_caught_up().await?;
+    for cell in cluster.names() {
+        cluster.wait_for_reply(&cell, "HMGET hash photo name old", "[none, rice, nil]").await?;
+        cluster.wait_for_reply(&cell, "GET string", "old").await?;
+        assert_eq!(cluster.run(&cell, "TTL string").await?, "-1");
+    }
+    cluster.run(DEPOT, "DEL hash").await?;
+    cluster.wait_for_reply(SHIP, "EXISTS hash", "0").await
+}
+
 /// Flips a bit of this large value in each file that has it.
 fn flip_within(store: &Path, value: &str) -> Result<()> {
     let part = &value.as_bytes()[value.len() / 2..][..16];

@@ -56,6 +56,13 @@ impl Replica {
         self.damaged.lock().clone()
     }
 
+    /// Reads every row of the store, so that any damage shows. The replica then stops, as after any read.
+    pub fn read_all(&self) -> Result<(), StorageError> {
+        let (store, all) = (&self.cache.backing.store, &[][..]..&[u8::MAX][..]);
+        let read = |table| store.scan(table, all.clone(), &mut |_, _| Ok(ControlFlow::Continue(())));
+        Table::ALL.into_iter().try_for_each(read).inspect_err(|error| _ = self.health.read_failed(error.clone()))
+    }
+
     /// Notes that a span is whole again, or that what it lost is given up.
     pub fn mark_refilled(&self, span: &Span) -> Result<Lsn, Refusal> {
         let mut damaged = self.damaged.lock();
@@ -112,8 +119,13 @@ impl Replica {
     /// Reads what is damaged, and drops what a salvage left incomplete. It comes after the replay, before all else.
     pub(crate) fn recall_damage(&self) -> Result<(), Refusal> {
         let mut damaged: Spans = self.decoded_note(DAMAGED)?.unwrap_or_default();
-        let holes = salvage::noted_holes(|name| self.note(name))?;
-        let dropped = holes.clone().unwrap_or_default();
+        let harm = salvage::noted_harm(|name| self.note(name))?;
+        let mut dropped = harm.as_ref().map(|harm| harm.holes.clone()).unwrap_or_default();
+        if let Some(harm) = harm.as_ref().filter(|harm| !harm.marked.is_empty()) {
+            let (holes, remnants) = self.find_remnants(&harm.marked, &harm.holes)?;
+            self.log_notes(Vec::from_iter((!holes.is_empty()).then_some(remnants)));
+            dropped = &dropped | &holes;
+        }
         let is_unbounded = self.note(GAP)?.is_some();
         let found = if is_unbounded { Spans::from_iter([RING.clone()]) } else { dropped.clone() };
         if !found.is_empty() {
@@ -127,14 +139,14 @@ impl Replica {
                 Note { name: GAP.into(), value: None },
             ]);
         }
-        if holes.is_some() {
+        if harm.is_some() {
             probe!("a salvaged store is opened");
             self.drop_holes(&dropped)?;
             self.put_notes(salvage::NOTES.map(|name| Note { name: name.into(), value: None }).into())?;
             self.write_back()?;
         }
         *self.damaged.lock() = damaged;
-        Ok(())
+        self.load_remnants()
     }
 
     /// Deletes the knowledge in the holes, and what the replay has put there. Nothing else may be running.

@@ -10,7 +10,7 @@
 //! | [`Replica::write_back`] | writes the changed keys to the store, as of one place in the log |
 //! | [`Replica::trim_log`] | flushes the store, and frees the log below that place |
 //!
-//! Locks are taken in this order: span, forgeries, closings, key shards, knowledge, notes, removals, log tail, inlets, receipts.
+//! Locks are taken in this order: remnants, span, forgeries, closings, key shards, knowledge, notes, removals, log tail, inlets, receipts.
 
 mod accept;
 mod browse;
@@ -37,6 +37,7 @@ mod open_key;
 mod publish;
 mod receipts;
 mod recover;
+mod remnants;
 mod replica;
 mod room;
 mod round_limit;

@@ -1,6 +1,8 @@
 //! Copying what can be read of a damaged store, and finding the *holes*, which are the spans that cannot.
 //!
-//! A small key is one row, and goes whole. A large key has a row for each unit, so a hole may begin or end inside it.
+//! A small key is one row, and goes whole with that. A large key has a row for each unit, so a hole may begin or end
+//! inside it. A sound row with a damaged payload is copied and *marked*, and the next start finds its
+//! [remnant](crate::remnants).
 
 use std::collections::BTreeSet;
 use std::mem::take;
@@ -8,20 +10,23 @@ use std::ops::{ControlFlow, Range};
 
 use cellmesh_crdt::{Blob, Border, Position, RING, Span, Spans};
 
+use crate::remnants::STAND_IN;
 use crate::store::meta::Meta;
-use crate::store::row::{Content, Head, RowCodec};
+use crate::store::row::{Apart, Content, Decoded, Head, RowCodec};
 use crate::store::row_key::Parsed;
 use crate::store::{Batch, Rows, Store, Table, row_key};
 use crate::{Note, Positions, StorageError, notes};
 
 /// The note with the holes, which the next start must drop.
 const HOLES: &[u8] = b"replica/holes";
-/// The note with the positions that they reach into. Releases up to 0.5.0 have only this one.
+/// The note with the spans whose rows have stand-ins.
+const MARKED: &[u8] = b"replica/marked";
+/// The note with the positions that both reach into. Releases up to 0.5.0 have only this one.
 const UNREADABLE: &[u8] = b"replica/unreadable";
 /// The note with the position that a salvage has yet to copy from.
 const UNCOPIED: &[u8] = b"replica/uncopied";
 /// All that a salvage leaves for the next start.
-pub(crate) const NOTES: [&[u8]; 3] = [HOLES, UNREADABLE, UNCOPIED];
+pub(crate) const NOTES: [&[u8]; 4] = [HOLES, MARKED, UNREADABLE, UNCOPIED];
 /// How much a salvage copies in one batch.
 const COPY_BYTES: usize = 8 << 20;
 /// A hole's borders stay in the knowledge, so they name no longer key and unit than this.
@@ -46,7 +51,7 @@ pub fn salvage(
         codec: RowCodec { actors: Meta::read(damaged)?.actors, payload_apart_bytes_min: usize::MAX },
         batch: Batch::default(),
         batch_bytes: 0,
-        holes: Spans::new(),
+        harm: Harm::default(),
     };
     let mut next = Some(0);
     if resumes {
@@ -57,21 +62,24 @@ pub fn salvage(
         })?;
         salvage.write()?;
     }
-    salvage.holes = noted_holes(|name| copy.get(Table::Meta, &notes::row_key(name)))?.unwrap_or_default();
+    salvage.harm = noted_harm(|name| copy.get(Table::Meta, &notes::row_key(name)))?.unwrap_or_default();
     while let Some(from) = next {
         next = salvage.copy_items(from)?;
-        let (holes, positions) = (&salvage.holes, salvage.positions());
-        for note in
-            [Note::encoding(UNCOPIED, &next), Note::encoding(HOLES, holes), Note::encoding(UNREADABLE, &positions)]
-        {
+        let Harm { holes, marked } = &salvage.harm;
+        for note in [
+            Note::encoding(UNCOPIED, &next),
+            Note::encoding(HOLES, holes),
+            Note::encoding(MARKED, marked),
+            Note::encoding(UNREADABLE, &salvage.positions()),
+        ] {
             salvage.batch.set(Table::Meta, &notes::row_key(&note.name), note.value.as_deref());
         }
         salvage.write()?;
         let end = next.map_or(Border::End, |next| Border::before(Position(next)));
-        let holes = Vec::from_iter(salvage.holes.iter().map(row_key::span));
+        let holes = Vec::from_iter(salvage.harm.spans().iter().map(row_key::span));
         copied(row_key::borrow(&row_key::span(&(RING.start.clone()..end))), &holes)?;
     }
-    for hole in salvage.holes.iter() {
+    for hole in salvage.harm.holes.iter() {
         salvage.batch.cleared.push((Table::Items, row_key::span(hole)));
         salvage.batch.cleared.extend(row_key::payloads_within(hole).map(|rows| (Table::Payloads, rows)));
     }
@@ -81,17 +89,33 @@ pub fn salvage(
     Ok(salvage.positions())
 }
 
-/// The holes of a salvage, if no start has dropped them yet.
-pub(crate) fn noted_holes<E: From<StorageError>>(
+/// What a salvage could not copy as it was.
+#[derive(Default)]
+pub(crate) struct Harm {
+    pub holes: Spans,
+    pub marked: Spans,
+}
+
+impl Harm {
+    fn spans(&self) -> Spans {
+        &self.holes | &self.marked
+    }
+}
+
+/// That of a salvage, if no start has dealt with it yet.
+pub(crate) fn noted_harm<E: From<StorageError>>(
     note: impl Fn(&[u8]) -> Result<Option<Blob>, E>,
-) -> Result<Option<Spans>, E> {
+) -> Result<Option<Harm>, E> {
     let Some(unreadable) = note(UNREADABLE)? else { return Ok(None) };
-    let decode = |holes: Option<Blob>| {
-        let holes: Spans = holes.map(|holes| postcard::from_bytes(&holes)).transpose()?.unwrap_or_default();
+    let decode = |holes: Option<Blob>, marked: Option<Blob>| {
+        let spans = |note: Option<Blob>| note.map_or(Ok(Spans::new()), |spans| postcard::from_bytes(&spans));
+        let mut harm = Harm { holes: spans(holes)?, marked: spans(marked)? };
         let unreadable = postcard::from_bytes::<Vec<Positions>>(&unreadable)?.into_iter().map(Border::around);
-        Ok::<_, StorageError>(&holes | &unreadable.filter(|span| !holes.overlaps(span)).collect())
+        let noted = harm.spans();
+        harm.holes.extend(unreadable.filter(|span| !noted.overlaps(span)));
+        Ok::<_, StorageError>(harm)
     };
-    Ok(Some(decode(note(HOLES)?)?))
+    Ok(Some(decode(note(HOLES)?, note(MARKED)?)?))
 }
 
 struct Salvage<'a> {
@@ -100,7 +124,7 @@ struct Salvage<'a> {
     codec: RowCodec,
     batch: Batch,
     batch_bytes: usize,
-    holes: Spans,
+    harm: Harm,
 }
 
 impl Salvage<'_> {
@@ -109,7 +133,7 @@ impl Salvage<'_> {
             Some(position) if *end == Border::before(position) => Position(position.0 - 1),
             position => position.unwrap_or(Position(u64::MAX)),
         };
-        self.holes.iter().filter_map(|hole| Some(hole.start.position()?..=last(&hole.end))).collect()
+        self.harm.spans().iter().filter_map(|hole| Some(hole.start.position()?..=last(&hole.end))).collect()
     }
 
     fn add(&mut self, table: Table, row: &[u8], value: &[u8]) -> Result<(), StorageError> {
@@ -124,17 +148,24 @@ impl Salvage<'_> {
         self.copy.write(&take(&mut self.batch))
     }
 
-    /// Copies a row, or makes it a hole if one of its payloads cannot be read.
+    /// Copies a row. If one of its payloads cannot be read, the copy has them all within it, and is marked.
     fn copy_row(&mut self, (row, parsed): (&[u8], &Parsed), value: &[u8]) -> Result<(), StorageError> {
-        let apart = self.codec.decode(parsed.unit, value)?.apart;
+        let Decoded { mut units, apart } = self.codec.decode(parsed.unit, value)?;
         let names = (0..apart.len()).map(|ordinal| row_key::payload(row, ordinal));
-        let payloads = apart.iter().map(|apart| apart.read(self.damaged, row)).collect::<Result<Vec<_>, _>>();
-        let Some(payloads) = unless_damaged(payloads)? else {
+        let payloads = apart.iter().map(|apart| unless_damaged(apart.read(self.damaged, row)));
+        let payloads = payloads.collect::<Result<Vec<_>, _>>()?;
+        if payloads.contains(&None) {
             names.for_each(|name| self.batch.set(Table::Payloads, &name, None));
-            self.holes.insert(span_of_unit(parsed).unwrap_or(Border::around(parsed.position..=parsed.position)));
-            return Ok(());
-        };
-        for (name, payload) in names.zip(payloads) {
+            for (Apart { unit, part, version, .. }, payload) in apart.into_iter().zip(payloads) {
+                units[unit].parts[part].versions[version].payload = payload.unwrap_or_else(|| STAND_IN.into());
+            }
+            let content = if parsed.unit.is_some() { Content::Unit(&units[0]) } else { Content::Whole(&units) };
+            let mut value = Vec::new();
+            self.codec.encode(&content, &mut value, &mut Vec::new());
+            self.harm.marked.insert(span_of_row(parsed).unwrap_or(Border::around(parsed.position..=parsed.position)));
+            return self.add(Table::Items, row, &value);
+        }
+        for (name, payload) in names.zip(payloads.into_iter().flatten()) {
             if self.copy.get(Table::Payloads, &name)?.is_none() {
                 self.add(Table::Payloads, &name, &payload)?;
             }
@@ -155,7 +186,7 @@ impl Salvage<'_> {
                     return Ok(ControlFlow::Break(()));
                 }
                 reached = parsed.position;
-                start = span_of_unit(&parsed).map_or(Border::before(reached), |unit| unit.end);
+                start = span_of_row(&parsed).map_or(Border::before(reached), |unit| unit.end);
                 row.clone_into(&mut last_row);
                 written = self.copy_row((row, &parsed), value);
                 Ok(if written.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
@@ -166,7 +197,7 @@ impl Salvage<'_> {
             }
             let last = self.last_unreadable(reached.0)?;
             let end = self.first_sound_unit(last, &last_row)?.unwrap_or(Border::after(last));
-            self.holes.extend((start < end).then(|| start..end.clone()));
+            self.harm.holes.extend((start < end).then(|| start..end.clone()));
             start = end;
         }
         Ok(None)
@@ -217,7 +248,7 @@ impl Salvage<'_> {
         };
         let mut first = None;
         unless_damaged(self.damaged.scan(Table::Items, row_key::borrow(&rows), &mut |row, _| {
-            first = span_of_unit(&row_key::parse(row)?).map(|unit| unit.start);
+            first = span_of_row(&row_key::parse(row)?).map(|unit| unit.start);
             Ok(if first.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
         }))?;
         Ok(first)
@@ -229,7 +260,7 @@ impl Salvage<'_> {
             Border::At { position, key, unit } if !unit.is_empty() => Some((*position, key.clone())),
             _ => None,
         };
-        let borders = self.holes.iter().flat_map(|hole| [&hole.start, &hole.end]);
+        let borders = self.harm.holes.iter().flat_map(|hole| [&hole.start, &hole.end]);
         for (position, key) in BTreeSet::from_iter(borders.filter_map(cut_key)) {
             let (head, mut units) = (row_key::head(position, &key), 0);
             self.copy.scan(Table::Items, row_key::borrow(&row_key::units_from(position, &key, &[])), &mut |_, _| {
@@ -248,10 +279,15 @@ impl Salvage<'_> {
 }
 
 /// The span of a unit's own row, if a hole may have such borders.
-fn span_of_unit(Parsed { position, key, unit }: &Parsed) -> Option<Span> {
-    let unit = unit.filter(|unit| !unit.is_empty() && key.len() + unit.len() <= BORDER_BYTES_MAX)?;
-    let before = |unit| Border::At { position: *position, key: key.clone(), unit };
-    Some(before(unit.into())..before(Blob::fused(unit, &[0])))
+fn span_of_row(Parsed { position, key, unit }: &Parsed) -> Option<Span> {
+    span_of_unit(*position, key, (*unit)?)
+}
+
+/// The same for any unit.
+pub(crate) fn span_of_unit(position: Position, key: &Blob, unit: &[u8]) -> Option<Span> {
+    let before = |unit| Border::At { position, key: key.clone(), unit };
+    let is_fit = !unit.is_empty() && key.len() + unit.len() <= BORDER_BYTES_MAX;
+    is_fit.then(|| before(unit.into())..before(Blob::fused(unit, &[0])))
 }
 
 /// Only damage makes rows unreadable. Any other failure may pass, or is the program's, and must not cost them.

@@ -78,7 +78,8 @@ impl Kind {
     }
 }
 
-pub(crate) fn is_member(unit: &Unit) -> bool {
+/// Whether a unit is one member of a collection.
+pub fn is_member(unit: &Unit) -> bool {
     Kind::of(unit).is_some_and(Kind::is_collection)
 }
 

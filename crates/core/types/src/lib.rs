@@ -43,6 +43,6 @@ pub use expiry::{
 pub use glob::{check_pattern, glob_matches};
 pub use index::derive;
 pub use inspect::{Conflict, KeyInfo, conflicts, key_info, kind_of, needs_deleting};
-pub use kind::Kind;
+pub use kind::{Kind, is_member};
 pub use once::{Recorder, settle_repeats};
 pub use rights::KeyUse;

@@ -24,6 +24,7 @@ impl Archive {
         shadow(&data.canonicalize()?, scratch)?;
         let mut config = Config::default();
         config.large_keys.derive = Some(cellmesh_types::derive);
+        config.is_member = cellmesh_types::is_member;
         let disk = Disk::open(scratch, &config, &StoreConfig::default(), Actor::from_random(rand::random()))?;
         anyhow::ensure!(disk.replica().damaged().is_empty(), "some of its data is damaged");
         let unix_ms = cellmesh_mesh::corrected_time_ms(disk.replica(), unix_ms)?;
@@ -32,7 +33,7 @@ impl Archive {
 
     /// Fails if any of the data is damaged.
     pub fn check(&self) -> Result<()> {
-        Ok(self.disk.read_all()?)
+        Ok(self.disk.replica().read_all()?)
     }
 
     /// About `count` names from this position on, less those that do not match, and where the next page starts. Some may be of keys that have gone.

@@ -1,6 +1,6 @@
 //! Torn writes, full and failing disks, and damage.
 
-use cellmesh_crdt::{Actor, Border, Dot, Frame, Now, Position, RING, Spans, Vector};
+use cellmesh_crdt::{Actor, Border, Dot, Frame, KeyDelta, Now, Position, RING, Removals, Span, Spans, Vector};
 use cellmesh_replica::memory::{Fault, MemoryDisk};
 use cellmesh_replica::{Access, Config, Refusal, Source, StorageError, TokenId};
 
@@ -114,6 +114,44 @@ fn damage_to_both_copies_of_a_block_costs_no_later_write() {
     damage_both_copies(&cell, 100);
     cell = Cell::open(cell.disk.clone(), tiny(), 2);
     assert_eq!(cell.show("sound").len(), 1, "the sound write is lost");
+}
+
+/// All that a cell has, as a sweep for a peer that has nothing would send it.
+fn whole_state(cell: &Cell) -> Vec<Frame> {
+    cell.settle().expect("the log syncs");
+    let (position, key) = (Position::of(b"k"), "k".into());
+    let keys = [KeyDelta { position, key, whole: true, units: cell.units("k").into() }];
+    let frame = |(span, upto): (&Span, &Vector)| Frame {
+        swept: true,
+        keys: KeyDelta::all_within(&keys, span).collect(),
+        removals: Removals::unknown(upto),
+        ..Frame::rise(span.clone(), Vector::default(), upto.clone())
+    };
+    cell.latest(&RING).0.iter().map(frame).collect()
+}
+
+/// The history that rules out keeping the later write in the test above. Its disk has the same sound bytes whether or not
+/// the writes were handed over, and whichever key the lost one was to.
+#[test]
+fn a_lost_block_that_was_handed_over_removes_nothing_elsewhere_and_brings_nothing_back() {
+    let (mut cell, peer) = (Cell::new(1), Cell::new(2));
+    for part in ["lost", "later"] {
+        cell.write("k", |key| key.put(b"", part.as_bytes(), 0, part.repeat(60).as_str().into()));
+        cell.write_log().unwrap();
+    }
+    cell.disk.set_fault(Fault::FailingSync);
+    peer.merge_all(&cell.frames());
+    peer.write("k", |key| key.remove(b"", b"later"));
+    cell.disk.set_fault(Fault::None);
+    damage_both_copies(&cell, 100);
+    cell = Cell::open(cell.disk.clone(), tiny(), 3);
+    assert!(!cell.damaged().is_empty());
+
+    peer.merge_all(&whole_state(&cell));
+    cell.merge_all(&whole_state(&peer));
+    let parts =
+        |cell: &Cell| Vec::from_iter(cell.units("k").into_iter().flat_map(|unit| unit.parts).map(|part| part.name));
+    assert_eq!([parts(&cell), parts(&peer)], [["lost".into()], ["lost".into()]]);
 }
 
 #[test]

@@ -102,9 +102,7 @@ fn so_it_does_if_much_of_its_file_is_garbage() {
     assert_eq!(lost_keys(folder.path()), 1);
 }
 
-/// A known bug: see `journal/bugs/vtools-6-damage-costs-a-whole-key.md`.
 #[test]
-#[should_panic(expected = "the sound member is gone")]
 fn a_damaged_payload_costs_no_other_member_of_its_key() {
     let folder = tempfile::tempdir().expect("a folder");
     let disk = open(folder.path(), 1);
@@ -155,24 +153,35 @@ fn a_dropped_key_that_has_come_back_is_whole_after_an_accepted_loss_or_earlier_d
     }
 }
 
+#[test]
+fn so_it_is_though_a_write_to_another_key_was_never_sent() {
+    is_whole_again_with_an_unsent_write(1, ".blob");
+}
+
 /// A known bug: see `journal/bugs/vtools-9-an-unsent-write-keeps-a-lone-home-shut.md`.
 #[test]
 #[should_panic(expected = "it stays shut")]
-fn so_it_is_though_a_write_to_another_key_was_never_sent() {
+fn and_though_it_is_a_block_that_is_damaged() {
+    is_whole_again_with_an_unsent_write(STORED + 1, ".sst");
+}
+
+fn is_whole_again_with_an_unsent_write(sent_count: u32, file: &str) {
     let folder = tempfile::tempdir().expect("a folder");
     let disk = open(folder.path(), 1);
-    write(disk.replica(), 0..1);
+    write(disk.replica(), 0..sent_count);
     let sent = disk.replica().latest(&RING).0.most(&RING);
-    write(disk.replica(), 1..2);
+    write(disk.replica(), sent_count..sent_count + 1);
     disk.replica().trim_log().expect("the log is trimmed");
     disk.flag_damage("a flipped bit").expect("the flag is written");
     drop(disk);
-    flip(folder.path(), ".blob", 50);
+    flip(folder.path(), file, 50);
     let disk = open(folder.path(), 2);
+    assert!(!disk.replica().damaged().is_empty());
     for span in disk.replica().damaged() {
         let frame = Frame::rise(span, Vector::default(), sent.clone());
         disk.replica().accept(&frame, Source(1), Now::default()).expect("the frame merges");
     }
+    disk.replica().merge_remnants(Now::default()).expect("the log takes merges");
     disk.replica().settle().and_then(|()| disk.replica().mark_regained()).expect("the log takes notes");
     assert!(disk.replica().damaged().is_empty(), "it stays shut");
 }

@@ -53,6 +53,7 @@ impl Storage {
         let scalable_bytes = memory::scalable_bytes(memory_bytes);
         let mut config = Config::for_memory(scalable_bytes / 2);
         config.large_keys.derive = Some(cellmesh_types::derive);
+        config.is_member = cellmesh_types::is_member;
         let store_config = StoreConfig {
             memory_bytes: scalable_bytes / 6,
             background_jobs: (threads / 2).clamp(2, 8),
