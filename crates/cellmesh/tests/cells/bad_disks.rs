@@ -354,3 +354,26 @@ async fn a_backup_of_a_damaged_store_is_not_reported_as_done() -> Result<()> {
     assert!(complaint.contains("is not whole"), "{complaint}");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_running_cell_repairs_the_damage_that_its_backup_finds() -> Result<()> {
+    let cluster = start(2, 0).await?;
+    Crates { count: 100, size_bytes: 20_000 }.write(&cluster, "core-1").await?;
+    cluster.wait_for_reply("core-1", "WAIT 1 1000", "1").await?;
+    cluster.stop("core-1").await?;
+    damage_largest(&cluster, "core-1", "blob")?;
+    cluster.serve("core-1").await?;
+    cluster.wait_until_caught_up().await?;
+    let [dir, first, second] = ["core-1", "first", "second"].map(|name| cluster.folder(name).display().to_string());
+    let complaint = crate::complaint_of(&["backup", "--dir", &dir, "--to", &first]).await?;
+    assert!(complaint.contains("is not whole"), "{complaint}");
+    let is_repaired = async || {
+        ensure!(cluster.folder("core-1").join("data/store.damaged/cause").exists(), "the damage was not met");
+        ensure!(cluster.run("core-1", "MESH STATUS").await?.contains("damaged_spans\":0"), "it is still damaged");
+        Ok(())
+    };
+    cluster.wait_for("the repair", is_repaired).await?;
+    let output = crate::cellmesh().args(["backup", "--dir", &dir, "--to", &second]).output().await?;
+    ensure!(output.status.success(), "{output:?}");
+    Ok(())
+}

@@ -93,6 +93,7 @@ impl Control {
             Request::Checkpoint => self.lend_checkpoint(channel),
             Request::Pack { field_cell, changes_only } => self.pack(field_cell, changes_only, &file?, channel),
             Request::Unpack => self.unpack(&file?, channel),
+            Request::ReadAll => Ok(self.storage.replica().read_all()?),
         }
     }
 

@@ -36,6 +36,8 @@ pub enum Request {
     },
     /// Merge the courier file that comes with the request.
     Unpack,
+    /// Read all of the store, and so repair any damage in it. The channel closes at the end.
+    ReadAll,
 }
 
 /// What the cell says while it works on a request.

@@ -1,0 +1,13 @@
+# wtools-1: a backup finds damage that nothing repairs
+
+**Fixed. Found by** the tester of the tools.
+
+**How it showed.** After one flipped bit in the index of a large ranked list, every `cellmesh backup` of that cell failed. The remedy that it named, a restart and `cellmesh verify`, passed and repaired nothing.
+
+**Cause.** A backup reads every row, but of its own copy. `verify` reads every key, which touches no index and no journal. So the cell never met the damage.
+
+**Fix.** A backup that finds damage has the running cell read all of its own store. The cell repairs what it meets, as after any read. If only the copy was bad, it meets nothing.
+
+**Test.** `bad_disks::a_running_cell_repairs_the_damage_that_its_backup_finds` fails without the fix.
+
+**Cost.** A failed backup reads the store once more, and the cell then starts again.
