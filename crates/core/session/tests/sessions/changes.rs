@@ -63,29 +63,91 @@ fn a_key_that_was_read_after_an_unnoticed_snapshot_is_listed_or_rescanned() {
     }
 }
 
+/// Moves a cursor on at a cell. Returns whether its consumer is to read `{t}k` again, and whether that is by a rescan.
+fn follow(world: &mut World, cell: &str, cursor: &mut String) -> (bool, bool) {
+    let page: Value =
+        serde_json::from_str(&world.run_at(cell, &format!("MESH CHANGES {cursor} MATCH {{t}}*"))).unwrap();
+    page["cursor"].as_str().unwrap().clone_into(cursor);
+    (page["keys"][0] == "{t}k" || page["rescan"][0].is_object(), page["rescan"][0].is_object())
+}
+
+/// A consumer reads a write at one home, which then goes back to a snapshot. Gives the homes and the cursor.
+fn lose_a_listed_write(world: &mut World, later_pages: usize) -> ([&'static str; 2], String) {
+    let ([first, second], mut cursor) = (world.homes("{t}k"), "0".to_owned());
+    world.run_at(first, "SET {t}k kept");
+    world.replicate(first, second);
+    follow(world, first, &mut cursor);
+    let snapshot = world[first].disk.copy();
+    world.run_at(first, "SET {t}k lost");
+    (0..later_pages).for_each(|_| _ = follow(world, first, &mut cursor));
+    world.start(first, snapshot, Vec::new());
+    assert_eq!([first, second].map(|cell| world.run_at(cell, "GET {t}k")), ["kept"; 2]);
+    ([first, second], cursor)
+}
+
+#[test]
+fn so_is_one_that_only_the_lost_write_had_put_on_the_last_page() {
+    let mut world = World::new();
+    let ([first, _], mut cursor) = lose_a_listed_write(&mut world, 1);
+    assert_eq!([(); 2].map(|()| follow(&mut world, first, &mut cursor).0), [true, false]);
+}
+
+#[test]
+fn so_is_one_whose_consumer_goes_on_at_another_home() {
+    let mut world = World::new();
+    let ([first, second], mut cursor) = lose_a_listed_write(&mut world, 2);
+    let is_told = [second, first].into_iter().any(|cell| follow(&mut world, cell, &mut cursor).0);
+    assert!(is_told, "the consumer keeps the lost value");
+}
+
+#[test]
+fn so_it_is_once_if_the_consumer_stays_there() {
+    let mut world = World::new();
+    let ([_, second], mut cursor) = lose_a_listed_write(&mut world, 2);
+    let told = [0, 20, 20, 40].map(|seconds| {
+        world.pass(Duration::from_secs(seconds));
+        follow(&mut world, second, &mut cursor).0
+    });
+    assert_eq!(told, [false, false, true, false]);
+}
+
 /// A known bug: see `journal/bugs/tokens-F7-no-rescan-after-an-unnoticed-snapshot.md`.
 #[test]
 #[should_panic(expected = "the consumer keeps the lost value")]
-fn so_is_one_whose_consumer_goes_on_at_another_home() {
+fn so_it_is_if_the_consumer_read_a_write_that_was_newer_than_its_last_page() {
     let mut world = World::new();
-    let [first, second] = world.homes("{t}k");
-    let page_at = |world: &mut World, cell: &str, last: &Value| -> Value {
-        let command = format!("MESH CHANGES {} MATCH {{t}}*", last["cursor"].as_str().unwrap_or("0"));
-        serde_json::from_str(&world.run_at(cell, &command)).unwrap()
-    };
-    world.run_at(first, "SET {t}k kept");
-    world.replicate(first, second);
-    let snapshot = world[first].disk.copy();
-    world.run_at(first, "SET {t}k lost");
-    let listed = page_at(&mut world, first, &Value::Null);
-    let mut last = page_at(&mut world, first, &listed);
-    world.start(first, snapshot, Vec::new());
-    let is_told = [second, first].into_iter().any(|cell| {
-        assert_eq!(world.run_at(cell, "GET {t}k"), "kept");
-        last = page_at(&mut world, cell, &last);
-        last["keys"][0] == "{t}k" || last["rescan"][0].is_object()
+    let ([first, second], mut cursor) = lose_a_listed_write(&mut world, 0);
+    let is_told = [second, second, first].into_iter().any(|cell| {
+        world.pass(Duration::from_secs(40));
+        follow(&mut world, cell, &mut cursor).0
     });
     assert!(is_told, "the consumer keeps the lost value");
+}
+
+#[test]
+fn a_consumer_that_changes_cells_needs_no_rescan_for_writes_that_are_only_late_or_dark() {
+    let (mut world, mut cursor) = (World::meshed(3), "0".to_owned());
+    for cell in CORES.into_iter().cycle().take(12) {
+        world.tell_fleets();
+        world.run_at(cell, "INCR {t}k");
+        assert_eq!(follow(&mut world, cell, &mut cursor), (true, false));
+        assert!(!follow(&mut world, others(cell)[0], &mut cursor).1);
+        world.pass(Duration::from_secs(16));
+    }
+    let [dark, other, _] = CORES;
+    world.cut(dark, &[other, CORES[2], FIELD]);
+    world.pass(Duration::from_secs(20));
+    world.run_at(dark, "INCR {t}k");
+    assert_eq!(follow(&mut world, dark, &mut cursor), (true, false));
+    for _ in 0..3 {
+        world.tell_fleets();
+        assert_eq!(follow(&mut world, other, &mut cursor), (false, false));
+        world.pass(Duration::from_secs(40));
+    }
+    world.cut(dark, &[]);
+    world.pass(Duration::from_secs(40));
+    world.tell_fleets();
+    assert_eq!(follow(&mut world, other, &mut cursor), (true, false));
 }
 
 #[test]

@@ -203,6 +203,7 @@ impl World {
             let process = self.sim.cells[cell].process.as_mut().unwrap();
             let fleet = process.mesh().fleet().clone();
             process.service.handle_fleet(&fleet, now);
+            *process.surroundings.fleet.lock() = fleet;
         }
     }
 
