@@ -151,6 +151,14 @@ impl Border {
         }
     }
 
+    /// The start of the key that this border cuts, if it cuts one.
+    pub fn start_of_cut_key(&self) -> Option<Self> {
+        match self {
+            Self::At { position, key, unit } if !unit.is_empty() => Some(Self::at(*position, key, &[])),
+            _ => None,
+        }
+    }
+
     /// Whether the unit lies at or after this border.
     pub fn precedes(&self, position: Position, key: &[u8], unit: &[u8]) -> bool {
         match self {

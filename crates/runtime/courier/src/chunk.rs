@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use cellmesh_crdt::{Blob, Border, Closing, Knowledge, Position, Removals, Span, Spans, Unit, Vector, overlap};
-use cellmesh_replica::{Refusal, Replica, Snapshot};
+use cellmesh_replica::{Refusal, Replica, Snapshot, StoredUnit};
 use serde::{Deserialize, Serialize};
 
 /// The sizes at which chunks and frames are cut.
@@ -18,6 +18,29 @@ pub struct Limits {
 impl Default for Limits {
     fn default() -> Self {
         Self { content_bytes: 4 << 20, units: 16_384 }
+    }
+}
+
+/// Says where a scan ends that has reached its limits. It goes a little further to end a key, since each frame shows at once.
+pub(crate) struct Cutter {
+    limits: Limits,
+    last_key: Option<Blob>,
+}
+
+impl Cutter {
+    /// A key may pass the limits by one part in this many.
+    const UNCUT_SHARE: usize = 128;
+
+    pub fn new(limits: Limits) -> Self {
+        Self { limits, last_key: None }
+    }
+
+    /// The end before the scan's next unit, if this many units and bytes are enough.
+    pub fn end_before(&mut self, next: &StoredUnit, units: usize, content_bytes: usize) -> Option<Border> {
+        let is_in_key = self.last_key.replace(next.key.clone()).is_some_and(|last| last == next.key);
+        let bound = |limit: usize| limit.saturating_add(if is_in_key { limit / Self::UNCUT_SHARE } else { 0 });
+        let is_enough = units >= bound(self.limits.units) || content_bytes >= bound(self.limits.content_bytes);
+        is_enough.then(|| if is_in_key { next.border() } else { Border::at(next.position, &next.key, &[]) })
     }
 }
 
@@ -132,15 +155,19 @@ fn next_chunk(
     base: &Vector,
     limits: Limits,
 ) -> Result<Chunk, Refusal> {
-    let mut difference = snapshot.difference(rest, base, limits.content_bytes)?;
+    let difference_from = |span: &Span, base: &Vector| {
+        snapshot.difference_of_whole_keys(span, base, limits.content_bytes, limits.content_bytes / Cutter::UNCUT_SHARE)
+    };
+    let mut difference = difference_from(rest, base)?;
     // A file cannot ask its reader anything, so where removals are forgotten it holds everything.
     if !base.is_empty() && !difference.removals.forgotten.is_empty() {
-        difference = snapshot.difference(&difference.span, &Vector::default(), limits.content_bytes)?;
+        difference = difference_from(&difference.span, &Vector::default())?;
     }
     let (mut stored, mut content_bytes, mut end) = (Vec::new(), 0, difference.span.end.clone());
+    let mut cutter = Cutter::new(limits);
     snapshot.scan_difference(&difference, |next| {
-        if stored.len() >= limits.units || content_bytes >= limits.content_bytes {
-            end = next.border();
+        if let Some(border) = cutter.end_before(&next, stored.len(), content_bytes) {
+            end = border;
             return ControlFlow::Break(());
         }
         if next.unit.parts.iter().any(|part| difference.lists(&next, part)) {

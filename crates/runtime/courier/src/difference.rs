@@ -6,7 +6,7 @@ use cellmesh_crdt::{Frame, KeyDelta, Part, Span, Unit, Vector};
 use cellmesh_replica::Snapshot;
 use itertools::Itertools;
 
-use crate::chunk::Entry;
+use crate::chunk::{Cutter, Entry};
 use crate::{Chunk, Error, Limits};
 
 /// The frames that bring the snapshot's cell up to the chunk within `span`, which must lie in the chunk's.
@@ -40,9 +40,10 @@ fn next_frame(
     // Only removals that the chunk cannot name take a look at all that is here.
     let unnamed =
         rest.start.clone()..if known.covers(&chunk.removals.forgotten) { &rest.start } else { &rest.end }.clone();
+    let mut cutter = Cutter::new(limits);
     snapshot.scan(&unnamed, |mine| {
-        if losers.len() >= limits.units {
-            end = mine.border();
+        if let Some(border) = cutter.end_before(&mine, losers.len(), 0) {
+            end = border;
             return ControlFlow::Break(());
         }
         let mine = Entry { position: mine.position, key: mine.key, unit: mine.unit };

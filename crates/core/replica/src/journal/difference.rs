@@ -104,6 +104,32 @@ impl Journal {
         }
         Ok(Found { end: span.end, marks, floor })
     }
+
+    /// The same, but it ends inside a key only after about `uncut_marks` of that key's marks, or several leaves.
+    fn find_uncut(
+        &self,
+        stored: &Stored,
+        span: &Span,
+        known: (&Vector, &Vector),
+        (marks_max, uncut_marks): (usize, usize),
+    ) -> Result<Found, StorageError> {
+        /// A leaf, a stretch of its floor and the count of marks may each end inside one small key.
+        const EXTENSIONS_MAX: usize = 3;
+        let mut found = self.find(stored, span, known, marks_max)?;
+        for _ in 0..EXTENSIONS_MAX {
+            match found.end.start_of_cut_key().filter(|_| uncut_marks > 0 && found.end < span.end) {
+                Some(start) if start > span.start => found.end = start,
+                Some(ref start @ Border::At { position, ref key, .. }) if *start == span.start => {
+                    let rest = found.end..Border::after_key(position, key).min(span.end.clone());
+                    let more = self.find(stored, &rest, known, uncut_marks)?;
+                    found.marks.extend(more.marks);
+                    (found.end, found.floor) = (more.end, found.floor.join(&more.floor));
+                }
+                _ => break,
+            }
+        }
+        Ok(found)
+    }
 }
 
 impl Snapshot {
@@ -111,29 +137,48 @@ impl Snapshot {
     ///
     /// Its removals take about `bytes_max` of memory at most. Its cost follows what differs, and not what the span holds.
     pub fn difference(&self, span: &Span, base: &Vector, bytes_max: usize) -> Result<Difference, Refusal> {
-        self.find_difference(span, base, bytes_max).map_err(|error| self.health.read_failed(error))
+        self.difference_of_whole_keys(span, base, bytes_max, 0)
     }
 
-    fn find_difference(&self, span: &Span, base: &Vector, bytes_max: usize) -> Result<Difference, StorageError> {
+    /// The same for a frame, whose keys show as soon as it is merged. It cuts none whose changes take under `uncut_bytes`.
+    pub fn difference_of_whole_keys(
+        &self,
+        span: &Span,
+        base: &Vector,
+        bytes_max: usize,
+        uncut_bytes: usize,
+    ) -> Result<Difference, Refusal> {
+        self.find_difference(span, base, (bytes_max, uncut_bytes)).map_err(|error| self.health.read_failed(error))
+    }
+
+    fn find_difference(
+        &self,
+        span: &Span,
+        base: &Vector,
+        (bytes_max, uncut_bytes): (usize, usize),
+    ) -> Result<Difference, StorageError> {
         const PLACES_MAX: usize = 4096;
         let (stored, journals) = (&*self.stored, &self.stored.journals);
         let (mut span, upto) = self.knowledge().first_piece(span);
         let base = &base.believed_by(&upto);
+        let [removals_max, uncut_marks] = [bytes_max, uncut_bytes].map(|bytes| bytes / size_of::<Removal>());
         let written = match base.is_empty() {
             true => None,
-            false => Some(journals.written.find(stored, &span, (base, &upto), PLACES_MAX)?),
+            false => Some(journals.written.find_uncut(stored, &span, (base, &upto), (PLACES_MAX, uncut_marks))?),
         };
         written.iter().for_each(|written| span.end = written.end.clone());
-        let removed = journals.removed.find(stored, &span, (base, &upto), bytes_max / size_of::<Removal>())?;
+        let removed = journals.removed.find_uncut(stored, &span, (base, &upto), (removals_max, uncut_marks))?;
         span.end = removed.end;
         let named = removed.marks.iter().cloned().filter_map(Mark::into_removal).collect();
         let mut removals = Removals::new(named, removed.floor);
         let mut bytes = 0;
-        let extra = removals.named.iter().filter(|removal| {
+        let first_extra = removals.named.iter().find_map(|removal| {
             bytes += removal.memory_bytes();
-            bytes > bytes_max
+            let start = (bytes > bytes_max).then(|| removal.start())?;
+            let is_uncut = |key: &Border| *key > span.start || (*key == span.start && bytes <= uncut_bytes);
+            let key_start = start.start_of_cut_key().filter(|key| uncut_bytes > 0 && is_uncut(key));
+            Some(key_start.unwrap_or(start)).filter(|start| *start > span.start)
         });
-        let first_extra = extra.map(Removal::start).find(|start| *start > span.start);
         span.end = span.end.min(first_extra.unwrap_or(Border::End));
         removals = removals.between(&span, base, &upto);
         let places = written.filter(|written| written.floor.is_empty()).map(|written| {

@@ -19,6 +19,9 @@ use crate::wire::Malformed;
 /// is at most this many times the bound.
 const OWN_SIDE_FACTOR: usize = 4;
 
+/// A scan may pass its bound by one part in this many to end a key, so that no small key is cut.
+const UNCUT_SHARE: usize = 64;
+
 /// The search for one chunk's removals. It may compare blocks first, and then only the items of those that differ.
 pub(super) struct Search {
     stage: Stage,
@@ -246,7 +249,10 @@ fn scan(
     let mut listed_keys = frame.keys.iter().peekable();
     let mut visit = |stored: StoredUnit| {
         let order = (stored.position, &*stored.key);
-        if let Some((position, key)) = last.as_ref().filter(|_| items >= items_max) {
+        let is_over = |(_, key): &&(Position, Blob)| {
+            items >= items_max && (*key != stored.key || items - items_max >= items_max / UNCUT_SHARE)
+        };
+        if let Some((position, key)) = last.as_ref().filter(is_over) {
             end = Some(border_between((*position, key), stored.position, &stored.key, &stored.unit.name));
             return ControlFlow::Break(());
         }

@@ -59,8 +59,10 @@ fn blocks_for(
     if !difference.hides_removals() || !known.covers(&difference.removals.forgotten) {
         return Ok(None);
     }
-    let blocks = snapshot.blocks(&span, room.compared_items.div_ceil(BLOCK_UNITS).max(1))?;
-    difference.span.end = blocks.last().map_or(span.end, |last| last.span.end.clone());
+    // Of two blocks, the second does not end in a small key at the chunk's start.
+    let blocks = snapshot.blocks(&span, room.compared_items.div_ceil(BLOCK_UNITS).max(2))?;
+    let end = blocks.last().map_or(span.end.clone(), |last| last.span.end.clone());
+    difference.span.end = end.start_of_cut_key().filter(|key| *key > span.start && end < span.end).unwrap_or(end);
     room.compared_items = room.compared_items.saturating_sub(blocks.len() * BLOCK_UNITS / 2);
     Ok(Some((blocks, known)))
 }
@@ -93,7 +95,7 @@ impl Chunk {
     /// Reads from the start of the span, for a peer that knows `base` there, at most until the room is used up.
     pub fn read(snapshot: &Snapshot, span: &Span, base: &Vector, room: &mut Room) -> Result<Self, Refusal> {
         // A removed item takes about as much in the frame as its removal.
-        let mut difference = snapshot.difference(span, base, room.weight / 3)?;
+        let mut difference = snapshot.difference_of_whole_keys(span, base, room.weight / 3, room.uncut_weight)?;
         let blocks = blocks_for(snapshot, &mut difference, room)?;
         let is_compared = difference.hides_removals() && blocks.is_none();
         if is_compared {
@@ -103,7 +105,8 @@ impl Chunk {
         let (span, mut reached) = (&difference.span, difference.span.clone());
         let (mut keys, mut fingerprints, mut oversize) = (Vec::new(), Vec::new(), None::<(Position, usize)>);
         // A key may take as much room again before it is cut, so that only large collections are.
-        let spare = Room { weight: room.weight.max(room.uncut_weight), ..*room };
+        let compared_items = room.compared_items.max(room.uncut_weight / weight::OVERHEAD_BYTES);
+        let spare = Room { weight: room.weight.max(room.uncut_weight), compared_items, ..*room };
         let mut spare_left = spare;
         let (mut last, mut failure): (Option<(Position, Blob)>, _) = (None, Ok(()));
         let (mut last_unit, mut compared_before_position) = (Blob::default(), 0);

@@ -13,14 +13,14 @@ use crate::faults::run_seeds;
 use crate::net::{Net, TICK};
 use crate::versions::Change;
 
-fn upgrade(net: &mut Net, cell: usize) {
+pub fn upgrade(net: &mut Net, cell: usize) {
     net.cells[cell].replica.trim_log().expect("the store is flushed");
     let disk = net.cells[cell].disk.copy();
     disk.remove_journals();
     net.restart(cell, disk);
 }
 
-fn backfill(net: &Net, cell: usize) -> bool {
+pub fn backfill(net: &Net, cell: usize) -> bool {
     net.cells[cell].replica.backfill().expect("the store is read")
 }
 

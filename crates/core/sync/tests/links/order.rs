@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use cellmesh_replica::{Config, JournalLimits};
+
+use crate::forgotten::{backfill, upgrade};
 use crate::net::Net;
 use crate::oversize::noise;
 use crate::versions::Change;
@@ -34,4 +37,50 @@ fn a_small_key_shows_no_write_without_the_earlier_ones() {
 #[should_panic(expected = "the last write shows without earlier ones")]
 fn known_bug_a_large_key_shows_no_write_without_the_earlier_ones() {
     follow_a_backlog(2_000);
+}
+
+/// One cell removes members from many keys of five, and then starts again. The other merges that in many frames.
+fn sweep_small_keys(removed_count: u32, leaf_bytes_max: usize, restart: fn(&mut Net)) {
+    let journal = JournalLimits { leaf_bytes_max, ..Config::default().journal };
+    let mut net = Net::with(2, Config { history_bytes: 64 << 20, shards: 2, journal, ..Config::default() });
+    net.config.compared_items_max = 509;
+    let members = |count| (0..2_000).flat_map(move |key| (0..count).map(move |member| (format!("k{key}"), member)));
+    members(5).for_each(|(key, member)| net.write(0, &key, Change::Put(member, 0, Default::default())));
+    net.connect(0, 1);
+    net.catch_up();
+    net.cut(0, 1);
+    members(removed_count).for_each(|(key, member)| net.write(0, &key, Change::Remove(member, 0)));
+    restart(&mut net);
+    let first = net.cells[1].replica.published().history.end;
+    net.bytes_per_second = 20_000;
+    net.connect(0, 1);
+    net.catch_up();
+    let records = net.cells[1].replica.history(first, usize::MAX).expect("history reaches back");
+    let cuts = Vec::from_iter(records.iter().map(|it| &it.span.end).filter(|end| end.start_of_cut_key().is_some()));
+    assert!(records.len() > 5 && cuts.is_empty(), "of {} frames, these end inside a key: {cuts:?}", records.len());
+}
+
+#[test]
+fn a_sweep_of_many_removals_cuts_no_small_key() {
+    for leaf_bytes_max in [256 << 10, 2 << 10] {
+        sweep_small_keys(3, leaf_bytes_max, |net| {
+            net.cells[0].replica.trim_log().expect("the store is flushed");
+            net.restart(0, net.cells[0].disk.copy());
+        });
+    }
+}
+
+#[test]
+fn nor_does_one_that_must_compare_their_items() {
+    [2, 5].into_iter().for_each(|removed_count| sweep_small_keys(removed_count, 256 << 10, |net| upgrade(net, 0)));
+}
+
+#[test]
+fn nor_does_one_that_compares_blocks() {
+    sweep_small_keys(2, 256 << 10, |net| {
+        for cell in [0, 1] {
+            upgrade(net, cell);
+            while backfill(net, cell) {}
+        }
+    });
 }

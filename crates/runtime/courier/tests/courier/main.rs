@@ -281,3 +281,28 @@ fn a_file_has_a_burst_that_outran_history_before_the_disk_failed() {
     let found = ["STRLEN photo", "INCRBY photos 0", "SCARD crew"].map(|line| other.run(line));
     assert_eq!(found, [1 << 20, count, 1].map(Reply::Integer));
 }
+
+#[test]
+fn no_frame_of_a_file_ends_inside_a_small_key() {
+    let limits = Limits { content_bytes: 1 << 17, units: 1_021 };
+    // The third cell's files name no removals.
+    for writer in [1, 3].map(Cell::new) {
+        let reader = Cell::new(2);
+        for command in ["SADD # a b c d e", "SREM # a b c"] {
+            (0..1_500).for_each(|key| drop(writer.run(&command.replace('#', &format!("k{key}")))));
+            let [mine, theirs] = [&writer, &reader].map(|cell| {
+                cell.0.settle().unwrap();
+                cell.0.snapshot(&RING).unwrap()
+            });
+            let mut ends = Vec::new();
+            for chunk in chunks(&writer.0, &mine, (&whole_ring(), theirs.knowledge()), limits).map(Result::unwrap) {
+                for frame in frames(&theirs, &chunk, &chunk.span, limits).map(Result::unwrap) {
+                    assert!(matches!(reader.0.accept(&frame, Source(1), NOW), Ok(Verdict::Accepted(_))));
+                    ends.push(frame.span.end);
+                }
+            }
+            assert!(ends.len() > 2 && ends.iter().all(|end| end.start_of_cut_key().is_none()), "{ends:?}");
+        }
+        assert_eq!(reader.run("SCARD k700"), Reply::Integer(2));
+    }
+}
