@@ -3,21 +3,14 @@
 //! A large key merges in pieces, and its deadlines come first. Without a shroud, its other members would show with no
 //! deadline until their own piece came. So a shroud hides its writes at a cell that has it for only a part of the key.
 
-use std::ops::ControlFlow;
-
 use cellmesh_crdt::{Dot, Key, Unit, probe};
 
 use super::stretches::{Stretches, up_to};
 use super::{EXPIRY_UNIT, Expiry, has_passed, read};
-use crate::kind::{is_member, scan_prefix};
 use crate::{erasure, index, payload};
 
 /// The name of the part that holds a key's shrouds.
 pub(super) const SHROUDS: &[u8] = &[0, 0, 2];
-
-/// Neither a link nor a merge cuts a key of fewer members and bytes.
-const UNCUT_UNITS_MAX: usize = 32;
-const UNCUT_BYTES_MAX: usize = 8 << 10;
 
 pub(super) struct Shroud {
     pub dot: Dot,
@@ -50,13 +43,17 @@ pub(super) fn hidden(key: &mut dyn Key, shrouds: &[Shroud]) -> Stretches {
     arriving.flat_map(|shroud| shroud.writes.iter()).collect()
 }
 
-/// Deletes the whole key by `delete`, and shrouds the writes that had a deadline.
+/// Deletes the whole key by `delete`, and shrouds the writes that may have a deadline at some cell.
 pub(crate) fn shrouding_all(key: &mut dyn Key, delete: impl FnOnce(&mut dyn Key)) {
     if !index::tags(key).has_expiry() {
         return delete(key);
     }
     let expiry = read(key);
-    shrouding(key, &expiry, &expiry.timed(), delete);
+    let records = expiry.records().chain(expiry.claims.iter().map(|claim| &claim.record));
+    let writes: Stretches = records.flat_map(|record| record.writes.iter()).collect();
+    // The writes between those go too. So a key that is deleted again and again keeps one stretch for each actor.
+    let writes = if writes.is_empty() { writes } else { writes.with(&all_writes(&expiry.shrouds)).without_gaps() };
+    shrouding(key, &expiry, &writes, delete);
 }
 
 /// Deletes these writes by `delete`, and shrouds them if the key may merge in pieces.
@@ -73,22 +70,11 @@ pub(super) fn shrouding(key: &mut dyn Key, expiry: &Expiry, writes: &Stretches, 
     }
 }
 
-/// A key that has shrunk merges in pieces too, at a cell that still has its members.
+/// Any key may, but for a string or a document, which comes with its deadlines. A peer may still have a small key as it
+/// was before it shrank, or may get it after it has grown.
 fn may_be_cut(key: &mut dyn Key) -> bool {
-    let (mut count, mut bytes) = (0, 0);
-    key.has_been_large()
-        || index::tags(key).has_collection()
-            && scan_prefix(key, b"", |unit| {
-                if !is_member(unit) {
-                    return ControlFlow::Continue(());
-                }
-                (count, bytes) = (count + 1, bytes + unit.content_bytes());
-                if count > UNCUT_UNITS_MAX || bytes > UNCUT_BYTES_MAX {
-                    ControlFlow::Break(())
-                } else {
-                    ControlFlow::Continue(())
-                }
-            })
+    let tags = index::tags(key);
+    tags.has_collection() || tags.kinds().next().is_none() || key.has_been_large()
 }
 
 pub(crate) fn has_shroud(key: &mut dyn Key) -> bool {

@@ -6,6 +6,7 @@ use super::claim::{Claim, Terms};
 use super::record::{NEVER, Record, distinct};
 use super::searches::{Values, holds_any};
 use super::setting::lapse_at_once;
+use super::shroud::shrouding;
 use super::stretches::{Stretch, Stretches};
 use super::traces::{keep_ends, leaving_traces, remove_records};
 use super::{EXPIRY_UNIT, Expiry, Survivors, has_passed, read, shown};
@@ -50,7 +51,7 @@ pub(crate) fn read_for_write(key: &mut dyn Key, survivors: &mut Option<Box<Survi
         let ending = expiry.ends.iter().filter(|(end_ms, _)| void_ms.contains(end_ms));
         let ending: Stretches = ending.flat_map(|(_, writes)| writes.iter()).collect();
         let void = expiry.records().filter(|it| ending.covers(&it.writes) && it.writes.iter().all(has_come));
-        leaving_traces(key, |key| remove_records(key, void));
+        shrouding(key, &expiry, &ending, |key| leaving_traces(key, |key| remove_records(key, void)));
         keep_ends(key, &expiry, |end_ms| !void_ms.contains(&end_ms));
         survivors.iter_mut().for_each(|left| left.note_change(EXPIRY_UNIT));
         expiry = read(key);
