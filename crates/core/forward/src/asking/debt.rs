@@ -3,14 +3,18 @@
 use std::collections::BTreeSet;
 
 use cellmesh_crdt::planted::{self, Bug};
-use cellmesh_crdt::{Knowledge, Span};
+use cellmesh_crdt::{Knowledge, Position};
+use cellmesh_map::Stretch;
 
+use super::exposure::Usage;
 use super::ledger::Loss;
 use super::peers::PeerIndex;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Debt {
     owed: Knowledge,
+    /// What of that a request for a key has to wait for. Without it, that is all.
+    usage: Option<Usage>,
     /// Changes whenever a server has to be told anew. It is 0 while nothing is owed.
     edition: u64,
     /// Every replica that has answered for the range.
@@ -35,25 +39,42 @@ impl Debt {
         self.edition == 0
     }
 
+    /// Whether some keys need less than is owed.
+    #[inline]
+    pub fn has_usage(&self) -> bool {
+        self.usage.is_some()
+    }
+
+    /// A part of the range around a position in which the server has all that was seen, unless it lacks some there.
+    pub fn free_part_at(&self, position: Position, range: Stretch) -> Option<Stretch> {
+        let usage = self.usage.as_ref()?;
+        usage.gap_at(position, range).filter(|gap| usage.general.stretches_over(gap.span()).next().is_none())
+    }
+
     /// The debt of a part of the range.
-    pub fn within(&self, span: &Span) -> Self {
-        let (owed, dormant) = (self.owed.within(span), self.dormant.within(span));
-        let mut part = Self { owed, dormant, sources: self.sources.clone(), absent: self.absent.clone(), ..*self };
+    pub fn within(&self, stretch: Stretch) -> Self {
+        let (owed, dormant) = (self.owed.within(&stretch.span()), self.dormant.within(&stretch.span()));
+        let (usage, sources) = (self.usage.as_ref().map(|usage| usage.within(stretch)), self.sources.clone());
+        let mut part = Self { owed, usage, dormant, sources, absent: self.absent.clone(), ..*self };
         part.set_edition(self.edition);
         part
     }
 
     /// Adds the debt of the next range.
     pub fn absorb(&mut self, next: Self, edition: u64) {
-        self.raise(&next.owed, edition);
+        self.raise(&next.owed, next.usage, edition);
         self.dormant.join(&next.dormant);
         self.sources.extend(next.sources);
         self.absent.extend(next.absent);
     }
 
     /// Owes this too.
-    pub fn raise(&mut self, shown: &Knowledge, edition: u64) {
+    pub fn raise(&mut self, shown: &Knowledge, usage: Option<Usage>, edition: u64) {
         if !planted::on(Bug::StaleSessionRead) {
+            if self.usage.is_some() || usage.is_some() {
+                let earlier = self.usage.take().unwrap_or_else(|| Usage::all_of(&self.owed));
+                self.usage = earlier.join(usage.unwrap_or_else(|| Usage::all_of(shown)));
+            }
             self.owed.join(shown);
             self.set_edition(edition);
         }
@@ -63,6 +84,7 @@ impl Debt {
     pub fn pay(&mut self, shown: &Knowledge) {
         if !self.is_paid() {
             self.owed = self.owed.beyond(shown);
+            self.usage.iter_mut().for_each(|usage| usage.general = usage.general.beyond(shown));
             self.set_edition(self.edition);
         }
     }
@@ -70,6 +92,7 @@ impl Debt {
     /// Owes no more what is lost, but for these writes when one of these peers is back.
     pub fn waive(&mut self, loss: &Loss, writes: &Knowledge, absent: Vec<PeerIndex>, edition: u64) {
         loss.cut(&mut self.owed);
+        self.usage.iter_mut().for_each(|usage| _ = loss.cut(&mut usage.general));
         self.set_edition(edition);
         if !absent.is_empty() {
             self.dormant.join(writes);
@@ -86,5 +109,6 @@ impl Debt {
 
     fn set_edition(&mut self, edition: u64) {
         self.edition = if self.owed.stretch_count() == 0 { 0 } else { edition };
+        self.usage.take_if(|_| self.edition == 0);
     }
 }

@@ -1,7 +1,7 @@
 //! How much of what a peer has this cell's clients may have seen.
 //!
-//! An answer shows only its own keys. While few keys of a range have been asked for, only those are owed when its requests
-//! go elsewhere, and the others need not wait for the old server's last writes.
+//! An answer shows only its own keys. So when a range's requests go elsewhere, the keys that were not asked for need not wait
+//! for the old server's last writes. If few were, only those are owed. Otherwise all is owed, and a [`Usage`] goes with it.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -11,11 +11,50 @@ use cellmesh_map::Stretch;
 
 use super::routes::around;
 
-/// With more than these on a link, or in one range, all counts as seen.
-const POSITIONS_MAX: usize = 1024;
-const POSITIONS_PER_RANGE_MAX: usize = 16;
+/// With more than these on a link, all counts as seen.
+const POSITIONS_MAX: usize = 16_384;
+const STRETCHES_MAX: usize = 1024;
 /// Positions are then counted afresh after this long.
 const RENEWAL: Duration = Duration::from_secs(10);
+/// Each position is a stretch of a debt, which has to cross with each need and be walked by each check.
+const POSITIONS_OWED_MAX: usize = 16;
+
+/// Narrows some knowledge down to what was seen of it: all at these positions, and elsewhere no more than `general`.
+#[derive(Clone, Debug)]
+pub(super) struct Usage {
+    pub general: Knowledge,
+    positions: BTreeSet<Position>,
+}
+
+impl Usage {
+    /// All of this was seen.
+    pub fn all_of(general: &Knowledge) -> Self {
+        Self { general: general.clone(), positions: BTreeSet::new() }
+    }
+
+    /// What either has seen, unless that is too much to remember.
+    pub fn join(mut self, other: Self) -> Option<Self> {
+        self.general.join(&other.general);
+        self.positions.extend(other.positions);
+        (self.positions.len() <= POSITIONS_MAX).then_some(self)
+    }
+
+    pub fn within(&self, stretch: Stretch) -> Self {
+        let positions = self.positions.range(stretch.positions()).copied().collect();
+        Self { general: self.general.within(&stretch.span()), positions }
+    }
+
+    /// The part of a range around a position that reaches up to the nearest used ones, unless it was used itself.
+    pub fn gap_at(&self, position: Position, range: Stretch) -> Option<Stretch> {
+        let after = self.positions.range(position..=range.end).next();
+        if after == Some(&position) {
+            return None;
+        }
+        let before = self.positions.range(range.start..position).next_back();
+        let start = before.map_or(range.start, |used| Position(used.0 + 1));
+        Some(Stretch { start, end: after.map_or(range.end, |used| Position(used.0 - 1)) })
+    }
+}
 
 #[derive(Debug, Default)]
 pub(super) struct Exposure {
@@ -44,7 +83,7 @@ impl Exposure {
         if self.positions.is_some() {
             let count = self.general.stretch_count();
             self.general.join(seen);
-            self.positions.take_if(|_| self.general.stretch_count() > count.max(POSITIONS_MAX));
+            self.positions.take_if(|_| self.general.stretch_count() > count.max(STRETCHES_MAX));
         }
     }
 
@@ -65,12 +104,18 @@ impl Exposure {
         let (Some(positions), Some(Stretch { start, end })) = (&self.positions, Stretch::around(span)) else {
             return shown.within(span);
         };
-        let spans =
-            Vec::from_iter(positions.range(start..=end).take(POSITIONS_PER_RANGE_MAX + 1).map(|at| around(*at)));
+        let spans = Vec::from_iter(positions.range(start..=end).take(POSITIONS_OWED_MAX + 1).map(|at| around(*at)));
         let shown = shown.within(span);
-        if spans.len() > POSITIONS_PER_RANGE_MAX {
+        if spans.len() > POSITIONS_OWED_MAX {
             return shown;
         }
         Knowledge::joined([&self.general.within(span).meet(&shown), &shown.over(&spans)])
+    }
+
+    /// What narrows [`Self::within`] down, if anything.
+    pub fn usage(&self, span: &Span) -> Option<Usage> {
+        let positions = self.positions.as_ref()?.range(Stretch::around(span)?.positions());
+        positions.clone().nth(POSITIONS_OWED_MAX)?;
+        Some(Usage { general: self.general.within(span), positions: positions.copied().collect() })
     }
 }

@@ -283,7 +283,7 @@ impl<W: Work> Session<W> {
         };
         let is_spared = is_spared
             || (peers.is_field && peer != HERE && !request.job.is_write && request.job.work.is_walk() && is_newcomer());
-        indexes.iter().for_each(|index| routes.tell_need(*index, (peer, flight.stream), peers, now));
+        indexes.iter().for_each(|index| routes.tell_need_of(&request.job, *index, (peer, flight.stream), peers, now));
         peers.want(peer, now);
         let user = peers.is_field.then_some(&*self.user);
         let passed_ms = peers.fences.passed_ms;

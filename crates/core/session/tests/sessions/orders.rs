@@ -102,6 +102,9 @@ proptest! {
     #[test]
     fn no_session_sees_a_value_that_it_has_left(copies in 2..=3_usize, faults in [fault(), fault(), fault()], choices: [u8; 31]) {
         let mut world = World::meshed(copies);
+        // A range in which many keys were used is owed in another way.
+        let reads = Vec::from_iter((0..20).map(|key| format!("GET {{shared}}read{key}"))).join(";");
+        CORES.into_iter().chain([FIELD]).filter(|_| choices[0] % 2 == 0).for_each(|cell| drop(world.run_at(cell, &reads)));
         let cells = [None, None, Some("a"), Some("b"), Some("c"), Some(FIELD), Some(FIELD), Some(FIELD)];
         let modes = ["MERGED", "LOCAL", "STRICT"].into_iter().cycle();
         let mut users = Vec::from_iter(cells.into_iter().zip(modes).map(|(cell, mode)| User::new(cell, mode)));
