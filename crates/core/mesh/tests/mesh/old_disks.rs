@@ -5,6 +5,7 @@ use std::time::Duration;
 use cellmesh_crdt::Tier;
 use cellmesh_map::CellSpec;
 use cellmesh_replica::memory::MemoryDisk;
+use cellmesh_sim::TaskKind;
 
 use crate::world::{TICK, World, field};
 
@@ -90,6 +91,23 @@ fn an_old_field_cell_waits_for_a_link_that_another_core_cell_carries() {
         world.clogged.insert("ship".into());
         serve_only_with_the_write(&mut world, &["ship"]);
     }
+}
+
+#[test]
+fn a_field_cells_snapshot_does_not_serve_while_the_answers_to_its_check_are_slow() {
+    let mut world = cluster(3);
+    let (backup, homes) = (world.backup("ship"), [0, 1, 2].map(|home| world.index(&format!("c{home}"))));
+    world.write("ship", KEY);
+    world.run_for(A_WHILE);
+    homes.into_iter().for_each(|home| world.hold(home, TaskKind::Mesh, true));
+    world.start_on("ship", backup);
+    world.clogged.insert("ship".into());
+    for _ in 0..Duration::from_secs(9).div_duration_f64(TICK) as u32 {
+        world.tick();
+        assert!(!world.serves("ship", KEY), "it answers from a bad disk");
+    }
+    homes.into_iter().for_each(|home| world.hold(home, TaskKind::Mesh, false));
+    serve_only_with_the_write(&mut world, &["ship"]);
 }
 
 #[test]
