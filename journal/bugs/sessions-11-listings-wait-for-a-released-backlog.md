@@ -13,9 +13,15 @@ From the list of known bugs.
 **Cost.** None.
 
 **Open.** A connection that wrote there before the release is still refused until the backlog has crossed, since the ship reads nothing of a released range and the home lacks its keys. A new connection is not.
-`backlogs::a_listing_shows_its_sessions_keys_in_a_released_backlog` is expected to fail. Neither of these was built:
+`backlogs::a_listing_shows_its_sessions_keys_in_a_released_backlog` is expected to fail.
+
+**Tried, and failed: read the session's keys ahead.** A session kept the names that it wrote. `DBSIZE` first sent `EXISTS` for those that had been released, so that the home fetched them, and then walked as on a new connection.
+Behind a held backlog it gave the right count. But when the home crashed between the two steps, the other home counted 0 of the session's 1 key, in 4 of 14 moments that were tried, and the session stayed open. A listing does not wait for keys that were read ahead.
+That is a wrong answer, so it was taken out.
+
+Neither of these was built:
 
 | way | why not |
 | --- | --- |
 | Join the ship's keys to the home's page | A key that the session deleted at either end is still in the other list, which is a wrong answer. |
-| Keep the names that each session wrote, and read those ahead | A pool's connection writes without bound in days of darkness. With a bound, the refusal stays for the connections that meet it now. |
+| Correct each page by the replies to `EXISTS` | A pool's connection writes without bound in days of darkness. With a bound on the names, the refusal stays for the connections that meet it now. |

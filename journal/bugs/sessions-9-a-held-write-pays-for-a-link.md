@@ -14,7 +14,11 @@ If the tokens' time then runs out, each gets `UNCERTAIN`, also one that had not 
 
 **Open.** That last refusal, for a write behind a listing, behind a forwarded command that is itself held up, or in a `MULTI` behind a token. It is truthful, and needs a disk that is behind just when a link has used up a small pipeline's time.
 redis-py, ioredis and node-redis get a new wait with each reply, and never meet it. Any other client may be a go-redis that does not name itself, where waiting on would turn the refusal into a write that counts twice.
-A write cannot pass a listing, which would then show it, so no fix is possible there. Passing the others needs a queue of commands that have yet to start, which was not built.
+Passing a command that has yet to start needs a queue of such commands. Passing a listing needs its held ranges walked first, or it would show the write. Neither was built.
+
+**Tried, and failed: end the listing sooner.** It ended at 2.6 s by its own clock, without the 250 ms for late answers. That left the write 290 ms, and the test passed. But a disk that was behind for 350 ms still refused the write,
+and a `KEYS` whose answer came after 2.7 s got `BEHIND` beside a sound disk, where it had succeeded. That trades a rare refusal for a likelier one, so it was taken out. Any other division of the 2.9 s does the same: when the cell must choose,
+it cannot know whether the listing's answer or the disk's stall comes next.
 
 **Tests.** `held_behind_links::` in the `sessions` tests. `a_held_write_behind_a_listing_outwaits_a_tenth_of_a_second_of_backpressure` is expected to fail.
 

@@ -6,8 +6,11 @@
 
 **Fix, for quiet ranges.** It owes only [the keys that were used](sessions-12-a-move-shuts-a-range.md), and those that it can fetch do not count against its own replica. So it serves the range itself as soon as its check ends.
 
-**Why the rest is open.** After over 16 keys the whole range is owed. Serving it then would make every key wait for a fetch over the same link. Holding requests during the check, as a ship does, would refuse them for up to 10 s after each restart behind a backlog.
+**Tried, and failed: the same for busy ranges.** The depot took a range back if it had what was shown of every key, and could fetch the rest. With 100 used keys, a write to another key then passed a congested link.
+But each used key waited for its fetch. With fetches held up and forwarding sound, `INCR` and `GET` of those keys got `BEHIND`, which the other home answers today. The used keys are the busy ones, and a fetch moves a whole value, so this was taken out.
 
-**Tests.** In `sessions`, `detours::a_home_that_forwarded_a_few_keys_as_it_started_…`. The same for `many_keys` is expected to fail.
+Holding requests during the check, as a ship does, would refuse them for up to 10 s after each restart behind a backlog. Giving the used and the unused keys of one range different servers was not built.
+
+**Tests.** In `sessions`, `detours::a_home_that_forwarded_a_few_keys_as_it_started_…`. The same for `many_keys` is expected to fail. `…_answers_for_them_while_it_cannot_fetch` is what the attempt broke.
 
 **Cost.** The first request for each used key may wait for a fetch.

@@ -4,6 +4,16 @@
 
 **How it showed.** A write to a held key got `UNCERTAIN` about 6 s after its ship had restarted on a slow link.
 
-**Cause, from one log.** The check at start took 9 s, which is past the 5 s after which a ship forwards.
+**Cause.** A ship serves only once a linked home has answered its check at start. That took 9 s, and after 5 s a ship forwards. Holding up the homes' answers in the simulator repeats it.
 
-**Why it is open.** It was found too late for an attempt. It has no test, since no run has been made to repeat it.
+**Tried, and failed.**
+
+| way | result |
+| --- | --- |
+| Serve after 4.9 s without the answer | The write is taken. But a snapshot that lacks the ship's own answered write serves too, which is a wrong answer. |
+| Hold requests until the check ends | No write is `UNCERTAIN`, but each gets `NOTREADY`, also those that a home takes today. |
+
+**No fix is possible while the answer is on its way.** A plain restart and a snapshot of the device have the same disk, and have heard the same. The first should take the write at once. The second must catch up before it answers, since a
+home is in reach. So the write must wait for the link, either for the answer or as a forwarded request. Why the answer took 9 s in that run is not traced.
+
+**Tests.** `before_restarts::a_ship_takes_writes_itself_though_its_check_at_start_is_slow` in `sessions` is expected to fail. `old_disks::a_field_cells_snapshot_does_not_serve_while_…` in `crates/core/mesh` is what the first way broke.
