@@ -16,7 +16,7 @@
 | at a home that slows its writers | Another home falls ever further behind. |
 | on a cluster port | A new leader lacks what the old one showed: [sessions-13](sessions-13-a-dead-leaders-last-writes.md). |
 
-**Narrowed.** In a quiet range, only [the keys that were forwarded](sessions-12-a-move-shuts-a-range.md) now wait, until the cell restarts. Letting sums pass after a restart was tried, and gave wrong sums (sessions-8).
+**Narrowed.** Unless over 16,384 keys were used on the link, only [the keys that were forwarded](sessions-12-a-move-shuts-a-range.md) now wait, until the cell restarts. Letting sums pass after a restart was tried, and gave wrong sums (sessions-8).
 
 **What cannot be mended.** Here two promises collide, and the wait is the only way that gives no wrong answer.
 
@@ -24,6 +24,6 @@
 - Replies come in order, so one behind a read that waits cannot leave earlier, whenever the write runs.
 - A cluster client's session spans cells, so a leader must hear that no other answers. The ordinary port takes those writes without that wait.
 
-**What could be, and was not tried.** The wait of a busy range's other keys, and of all its keys after a restart, needs a record of each forwarded key, on the disk too. A home that did not slow its writers would leave another ever further behind, and its reads refused.
+**What could be, and was not tried.** The wait of the other keys beyond that count, and of all keys after a restart, needs a record of each forwarded key, on the disk too. A home that did not slow its writers would leave another ever further behind, and its reads refused.
 
 **Test.** `held::a_write_to_a_newly_held_key_does_not_wait_for_one_that_was_forwarded` and the one after it, in `sessions`, are expected to fail. They show the first wait, before and after a restart. The others have no test of that kind.

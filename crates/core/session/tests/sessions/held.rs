@@ -317,11 +317,14 @@ fn a_read_of_several_held_ranges_is_split_anew_if_they_leave_while_it_waits() {
 
 #[test]
 fn a_write_to_a_newly_held_key_does_not_wait_for_one_that_was_forwarded_to_another() {
-    let mut world = World::new();
-    assert_eq!(world.run_at(FIELD, "INCR {new}k"), "1");
-    hold(&mut world, "{new}");
-    let client = world.connect(FIELD);
-    assert_eq!(run_at_once(&mut world, client, "INCR {new}j"), "1");
+    for count in [1, 100] {
+        let mut world = World::new();
+        (0..count).for_each(|key| assert_eq!(world.run_at(FIELD, &format!("INCR {{new}}k{key}")), "1"));
+        hold(&mut world, "{new}");
+        let client = world.connect(FIELD);
+        assert_eq!(run_at_once(&mut world, client, "INCR {new}j"), "1");
+        assert_eq!(world.run(client, "INCR {new}k0"), "-BEHIND");
+    }
 }
 
 /// A known bug: see `journal/bugs/held-1-writes-to-held-keys-wait-for-links.md`.
