@@ -139,6 +139,26 @@ async fn the_backup_of_a_ship_whose_clock_is_fast_is_read_by_the_corrected_time(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_backup_that_waits_for_its_turn_is_dated_after_that() -> Result<()> {
+    use cellmesh_server::{Channel, Request};
+    let (cluster, drive) = (start(1, 0).await?, tempfile::tempdir()?);
+    let folder = cellmesh_settings::CellFolder::new(cluster.folder("core-1"));
+    let mut other_job = Channel::open(&folder, &Request::Checkpoint, None)?.expect("the cell is running");
+    other_job.next_report()?;
+    let arguments = ["backup", "--dir", &text(cluster.folder("core-1")), "--to", &text(drive.path())];
+    let end_other_job = async {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        let ended_at = std::time::SystemTime::now();
+        drop(other_job);
+        Ok(ended_at)
+    };
+    let (_, ended_at) = tokio::try_join!(output_of(&arguments), end_other_job)?;
+    let manifest: serde_json::Value = serde_json::from_slice(&fs::read(drive.path().join("backup.json"))?)?;
+    assert!(humantime::parse_rfc3339(manifest["taken"].as_str().unwrap_or_default())? >= ended_at, "{manifest}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_damaged_backup_is_refused_and_leaves_the_folder_empty() -> Result<()> {
     let (cluster, drive) = (start(1, 0).await?, tempfile::tempdir()?);
     let (dir, backup) = (text(cluster.folder("core-1")), text(drive.path()));
