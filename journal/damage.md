@@ -22,7 +22,7 @@ None of the first three was built.
 The cell stops answering and starts again in place. The salvage finds the ends of each unreadable stretch by doubling and
 halving a seek. Those spans are dropped, knowledge and all, and may [begin or end inside a large key](bugs/vtools-6-damage-costs-a-whole-key.md). Their map ranges
 then wait for a home to vouch, like a join. No new protocol was needed. In the tests one flipped bit in a store of 5,500
-keys costs under 100 keys, or one key if it hits a blob.
+keys costs under 100 keys, or one value if it hits a blob. That value's row is sound, so its unsent changes are kept until another cell has sent it again.
 
 In the log, a bad block with a sound one after it cannot be a torn end, since each block is synced before the next is
 written. The state before it is exactly an old copy of the disk, which the design already handles.
