@@ -15,11 +15,14 @@ A field cell's courier file now begins with the writes of its own that it brings
 A stolen ship could make it up, so the core believes it only once the map has replaced or retired the depot's disk. Until then the ship keeps its word, unless the depot is linked to the core cell that it tells. The messages are those of 0.5.0.
 `damaged_files::a_lost_depots_transaction_whose_half_reached_only_a_ship_is_listed` fails without that, and `damaged_files::one_that_had_reached_the_other_depots_is_not` shows the other side.
 
+**A ship that crashes before that link ends** forgot what the link had told it. Saving each such word was thought to put a sync before each batch, but the log is in order: a note ahead of the batch is
+saved whenever the batch is. So the ship now logs each word as it comes, and its next start treats them as at a link's end. `damaged_files::so_it_is_if_the_ship_crashes_before_its_link_has_ended` fails without that.
+
 **Still open: the cell that knew of the rest fails too.** If its disk is lost, the half that is left has the same bytes as a write of that key alone, and no cell has any other record. Only a mark on each stored write could tell them apart, which is a new format
-of the store, links and courier files. If it only crashes before that link ends, it forgets what the link had told it. Saving each such word first would put a sync before each batch, and was not built.
-`damaged_files::so_it_is_if_the_ship_crashes_before_its_link_has_ended` is expected to fail.
+of the store, links and courier files. A depot that crashes before the link ends still forgets the word, and so does a ship of its neighbour's. Depots get one with most batches, and saving those was not built.
+`damaged_files::and_if_the_ship_is_lost_after_it_has_passed_its_half_on` is expected to fail.
 
 **Tests.** `damaged_files::a_transaction_that_damage_tears_is_listed_with_its_range` and `operations::what_a_courier_file_that_is_cut_short_lacks_is_listed_once_its_ship_is_lost` fail without the fix.
 
 **Cost.** Knowledge does not say which keys a write changed, so a range is listed even if its unsent writes all lay beside the damage. Other ranges of that run are listed until their backlog has come.
-A ship's link carries a few bytes for each range in which its depot has had a transaction across ranges, ahead of a batch with such a part. A stolen ship can have ranges of a depot whose disk is gone listed falsely.
+A ship's link carries a few bytes for each range in which its depot has had a transaction across ranges, ahead of a batch with such a part, and its log takes a note of that size. A stolen ship can have ranges of a depot whose disk is gone listed falsely.

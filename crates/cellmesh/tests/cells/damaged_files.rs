@@ -181,14 +181,27 @@ async fn a_transaction_that_damage_tears_is_listed_with_its_range() -> Result<()
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_lost_depots_transaction_whose_half_reached_only_a_ship_is_listed() -> Result<()> {
-    let cluster = lose_all_but_a_ships_half(false).await?;
+    let cluster = lose_all_but_a_ships_half(ShipFault::None).await?;
+    cluster.wait_for("the lost half", || check_listed(&cluster)).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn so_it_is_if_the_ship_crashes_before_its_link_has_ended() -> Result<()> {
+    let cluster = lose_all_but_a_ships_half(ShipFault::Crash).await?;
     cluster.wait_for("the lost half", || check_listed(&cluster)).await
 }
 
 /// A known bug: see `journal/bugs/disk-5-damage-tears-a-transaction-unlisted.md`.
 #[tokio::test(flavor = "multi_thread")]
-async fn so_it_is_if_the_ship_crashes_before_its_link_has_ended() -> Result<()> {
-    may_fail("no range is listed", check_listed(&lose_all_but_a_ships_half(true).await?).await)
+async fn and_if_the_ship_is_lost_after_it_has_passed_its_half_on() -> Result<()> {
+    may_fail("no range is listed", check_listed(&lose_all_but_a_ships_half(ShipFault::Loss).await?).await)
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum ShipFault {
+    None,
+    Crash,
+    Loss,
 }
 
 async fn check_listed(cluster: &Cluster) -> Result<()> {
@@ -197,7 +210,7 @@ async fn check_listed(cluster: &Cluster) -> Result<()> {
     Ok(())
 }
 
-async fn lose_all_but_a_ships_half(does_ship_crash: bool) -> Result<Cluster> {
+async fn lose_all_but_a_ships_half(fault: ShipFault) -> Result<Cluster> {
     let cluster = Cluster::start(plan(3, 0).with(CellPlan::field("ship", ["{a}"]))).await?;
     cluster.wait_until_caught_up().await?;
     for (cell, other) in ["core-2", "ship"].into_iter().cartesian_product([DEPOT, "core-3"]) {
@@ -205,21 +218,28 @@ async fn lose_all_but_a_ships_half(does_ship_crash: bool) -> Result<Cluster> {
     }
     run_when_ready(&cluster, "core-2", "MSET {a}x 1 {b}x 1").await?;
     cluster.wait_for_reply("ship", "GET {a}x", "1").await?;
-    if does_ship_crash {
+    if fault == ShipFault::Crash {
         cluster.kill("ship").await?;
     }
     cluster.kill("core-2").await?;
-    if does_ship_crash {
+    if fault == ShipFault::Crash {
         cluster.serve("ship").await?;
     }
     cluster.wipe("core-2")?;
     cluster.relay.heal();
+    if fault == ShipFault::Loss {
+        cluster.wait_for_reply(DEPOT, "GET {a}x", "1").await?;
+        cluster.wait_for_reply("core-3", "GET {a}x", "1").await?;
+        cluster.kill("ship").await?;
+        cluster.wipe("ship")?;
+        cluster.serve("ship").await?;
+    }
     cluster.serve("core-2").await?;
     cluster.wait_for_reply(DEPOT, "MGET {a}x {b}x", "[1, nil]").await?;
     cluster.wait_until_caught_up().await?;
     let once_lost = || async {
         let status: Value = cluster.connect(DEPOT).await?.run("MESH STATUS").await?.json()?;
-        ensure!(status["lost_disks"][0]["cell"] == "core-2", "{status}");
+        ensure!(status["lost_disks"].as_array().into_iter().flatten().any(|disk| disk["cell"] == "core-2"), "{status}");
         Ok(())
     };
     cluster.wait_for("the lost disk", once_lost).await?;
@@ -228,14 +248,25 @@ async fn lose_all_but_a_ships_half(does_ship_crash: bool) -> Result<Cluster> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn one_that_had_reached_the_other_depots_is_not() -> Result<()> {
+    lose_a_depot_that_had_sent_all(false).await?;
+    lose_a_depot_that_had_sent_all(true).await
+}
+
+async fn lose_a_depot_that_had_sent_all(does_ship_crash: bool) -> Result<()> {
     let cluster = Cluster::start(plan(3, 0).with(CellPlan::field("ship", ["{a}"]))).await?;
     [DEPOT, "core-3"].into_iter().for_each(|other| cluster.relay.separate("ship", other, Cut::Reset));
     run_when_ready(&cluster, "core-2", "MSET {a}x 1 {b}x 1").await?;
     cluster.wait_for_reply("ship", "GET {a}x", "1").await?;
     cluster.wait_until_caught_up().await?;
+    if does_ship_crash {
+        cluster.kill("ship").await?;
+    }
     cluster.kill("core-2").await?;
     cluster.wipe("core-2")?;
     cluster.relay.isolate("ship", Cut::Reset);
+    if does_ship_crash {
+        cluster.serve("ship").await?;
+    }
     cluster.serve("core-2").await?;
     let losses = async || -> Result<Value> {
         let status: Value = cluster.connect(DEPOT).await?.run("MESH STATUS").await?.json()?;

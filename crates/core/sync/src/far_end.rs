@@ -67,6 +67,8 @@ pub(crate) struct FarEnd {
     pub has_risen: bool,
     /// How far its transactions have gone, also in ranges that this link does not sync.
     pub transactions: Knowledge,
+    /// Whether it has told of more since the driver last asked.
+    pub has_new_transactions: bool,
     /// The spans that the peer wants.
     pub wanted: Spans,
     /// The field cells that it may pass data on to.

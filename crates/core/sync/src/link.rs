@@ -297,6 +297,7 @@ impl LinkSync {
             }
             ToSender::Transactions(transactions) => {
                 peer.transactions.join(&transactions);
+                peer.has_new_transactions = true;
                 return Ok(None);
             }
             ToSender::HoldWriters(time, rate) if self.config.is_in_core => send::Event::HoldWriters(time, rate),
@@ -455,6 +456,12 @@ impl LinkSync {
     /// The peer's own writes, in any range, without which the frames that it has sent may leave a transaction torn.
     pub fn transactions(&self) -> Knowledge {
         self.peer.lock().transactions.clone()
+    }
+
+    /// The same, if the peer has told of more since the last call.
+    pub fn take_new_transactions(&self) -> Option<Knowledge> {
+        let mut peer = self.peer.lock();
+        std::mem::take(&mut peer.has_new_transactions).then(|| peer.transactions.clone())
     }
 
     /// Whether the peer is known to have this on its disk, all over the span.

@@ -203,6 +203,12 @@ impl Handler for Syncer {
             Ok(half) => connection.wake(half),
             Err(error) => connection.fail(&error),
         }
+        if (self.0.tier, socket.peer_tier()) == (Tier::Field, Tier::Core)
+            && let Some(transactions) = connection.link.take_new_transactions()
+        {
+            // A disk that refuses this merges no part of them either.
+            _ = cellmesh_mesh::save_transactions(self.0.storage.replica(), socket.peer(), transactions);
+        }
         self.0.changed.send_replace(());
     }
 

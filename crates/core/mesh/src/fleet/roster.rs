@@ -16,7 +16,7 @@ use super::lost_disks::dropped_between;
 use super::retired_disks::RetiredDisks;
 use super::sole::SoleWrites;
 use super::unsent::{Run, backlog_elsewhere, own_writes_lacked};
-use super::{Fate, Finding, Fleet, LinkBacklog, Loss, LostDisk, LostDisks, Message, Surroundings, telling};
+use super::{Fate, Finding, Fleet, LinkBacklog, Loss, LostDisk, LostDisks, Message, Surroundings, parts, telling};
 use crate::NotebookError;
 use crate::notebook::{read, write};
 
@@ -64,6 +64,7 @@ pub(crate) struct Roster {
     /// The run that found damage, until the loss is accepted.
     damaged_run: Option<Actor>,
     has_noted_dropped: bool,
+    has_recalled_transactions: bool,
     /// They are saved and published at the next poll, without waiting for other news.
     found_disks: LostDisks,
     retired_disks: RetiredDisks,
@@ -165,6 +166,15 @@ impl Roster {
         self.note_saved(cell, &own_writes_lacked(cell, transactions, around, |_| true), around);
     }
 
+    /// The last run's links have ended too.
+    fn recall_transactions(&mut self, around: &Surroundings) {
+        for (depot, transactions, deletion) in parts::saved(around.replica) {
+            self.note_transactions(&depot, &transactions, around);
+            self.save(around);
+            around.replica.put_notes(vec![deletion]).ok();
+        }
+    }
+
     fn note_saved(&mut self, cell: &CellId, writes: &Knowledge, around: &Surroundings) {
         let of_line = around.announced(cell).or_else(|| self.lines.get(cell)?.announced);
         if let Some(announced) = of_line.or_else(|| Some(around.map.cell(cell)?.announced)) {
@@ -251,6 +261,9 @@ impl Roster {
     /// Does what is due, and returns the uptime at which there may be more to do.
     pub(super) fn poll(&mut self, around: &Surroundings) -> Option<Duration> {
         let uptime = around.now.uptime;
+        if !std::mem::replace(&mut self.has_recalled_transactions, true) {
+            self.recall_transactions(around);
+        }
         self.follow_map(around);
         self.publish_lost_disks(around);
         self.note_dropped(around);
