@@ -68,6 +68,11 @@ impl Reach {
         if now >= self.updated_at + config.patience() || replica.health().is_err() {
             self.sources.values_mut().for_each(|source| source.withholds_since = None);
         }
+        // Nor is the time that a link of its own takes to fail, in which it expects the word of every linked replica.
+        if !self.failing.0.is_empty() {
+            let starts = self.sources.values_mut().filter_map(|source| source.withholds_since.as_mut());
+            starts.for_each(|since| *since += now.saturating_sub(self.updated_at));
+        }
         if now > std::mem::replace(&mut self.updated_at, now) + 2 * config.tick() {
             self.listening_since = now;
         }
@@ -108,7 +113,10 @@ impl Reach {
         }
         let hears = self.sources.values().filter(|source| source.is_sound_in_core(now));
         let hears = hears.map(|source| (source.peer, source.has_spoken())).collect();
-        self.holdings = Holdings::new(accepted, &placed, is_unsettled, hears);
+        // A full buffer goes on bringing the bytes of a home that is gone, so the other homes must not count on that one.
+        let timely = self.sources.values().filter(|source| !source.is_late_home(now));
+        let timely = &Spans::from_iter(timely.flat_map(|source| source.placed(now))) & &placed;
+        self.holdings = Holdings::new(accepted, &timely, is_unsettled || timely != placed, hears);
         self.judge_severed(accepted, &lost, now);
         let mut kept = self.find_unheard(accepted, now);
         let is_stuck = |it: &&Source| !it.is_holder && it.word_at().is_some_and(|at| now >= at + config.patience());

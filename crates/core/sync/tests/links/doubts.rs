@@ -6,7 +6,7 @@ use cellmesh_ahead::Mode;
 use cellmesh_crdt::{Blob, Spans};
 use cellmesh_sim::SimLane;
 
-use crate::ahead::{FAR, HOME, SHIP, SHORT_HISTORY, late};
+use crate::ahead::{FAR, HOME, SHIP, SHORT_HISTORY, late, read_in};
 use crate::costs::fill;
 use crate::net::{LANES, Net, TICK, everything};
 use crate::words::{answers_at_once, assert_never_old, calm, seconds, sync};
@@ -64,6 +64,28 @@ fn a_write_that_overtakes_the_word_that_ends_a_doubt_is_announced_with_that_end(
     assert!(answers_at_once(&net, reader, &key, Mode::Strict), "the key is never fetched");
 }
 
+#[test]
+fn a_ships_writes_stay_in_reach_while_a_full_buffer_still_brings_it_the_bytes_of_a_dead_home() {
+    let [key] = late();
+    let mut net = calm(&key);
+    net.connect(SHIP, FAR);
+    sync(&mut net, (SHIP, FAR), Spans::new());
+    let until = net.now + seconds(100);
+    net.hold_back(SHIP, HOME, &[SimLane::SyncBulk, SimLane::Fetch], until);
+    net.set(SHIP, &key, b"new");
+    run_with_pings(&mut net, &[(SHIP, FAR)], seconds(12));
+    net.cut(HOME, FAR);
+    net.congest(HOME, SHIP, seconds(10));
+    net.hold_back(SHIP, HOME, &LANES, until);
+    for _ in 0..100 {
+        run_with_pings(&mut net, &[(SHIP, FAR)], 20 * TICK);
+        assert!(!answers_at_once(&net, FAR, &key, Mode::Strict), "a read goes without the ship's write");
+    }
+    net.cut(SHIP, HOME);
+    sync(&mut net, (SHIP, FAR), everything());
+    assert_eq!(read_in(Mode::Strict, &mut net, FAR, &key).0, [Blob::from("new")]);
+}
+
 /// Each ship also has an idle link to a core cell, whose word it expects while a link of its home's is about to end.
 #[test]
 fn a_doubt_ends_though_neighbours_and_their_home_form_a_cycle() {
@@ -107,4 +129,25 @@ fn a_home_that_restarts_gets_no_new_minute_from_one_that_only_a_ship_had_joined_
     net.tick();
     assert_never_old(&mut net, Mode::Merged, &[FAR], &key, seconds(5));
     assert_eq!(net.payloads(FAR, &key), [Blob::from("new")]);
+}
+
+#[test]
+fn the_time_that_a_ships_own_link_takes_to_fail_is_not_held_against_its_neighbour() {
+    let ([key], mut net, neighbour) = (late(), Net::new(3, SHORT_HISTORY), FAR);
+    net.set(SHIP, &key, b"old");
+    net.connect(SHIP, neighbour);
+    sync(&mut net, (SHIP, neighbour), Spans::new());
+    (net.ships, net.may_withhold) = (vec![SHIP, neighbour], true);
+    [SHIP, neighbour].into_iter().for_each(|ship| net.connect(ship, HOME));
+    run_with_pings(&mut net, &[(SHIP, neighbour), (SHIP, HOME), (neighbour, HOME)], seconds(70));
+    let until = net.now + seconds(1000);
+    net.hold_back(HOME, SHIP, &LANES, until);
+    run_with_pings(&mut net, &[(SHIP, neighbour), (neighbour, HOME)], seconds(35));
+    net.congest(neighbour, SHIP, seconds(1000));
+    net.run(seconds(5));
+    net.cut(SHIP, HOME);
+    net.run(seconds(65));
+    assert!(net.is_linked(SHIP, neighbour), "it is disconnected though it was late for only 70 s");
+    net.run(seconds(20));
+    assert!(!net.is_linked(SHIP, neighbour));
 }
