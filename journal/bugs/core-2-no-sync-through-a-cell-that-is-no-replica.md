@@ -55,3 +55,15 @@ A carrier dials the next cell, and a core cell cannot dial a field cell. So a fi
 carried inside existing links, with flow control of their own. Or the field cell could dial both and join them, which needs a new handshake message, a rule for which of 240 does so,
 and a bound on what two depots then send over its line. Either changes the link protocol, and neither was built. `relays::two_homes_sync_through_a_field_cell_that_does_not_hold_their_range` is expected to fail.
 Until a carried link is up, some seconds after the last direct one has ended, a field cell and its home still take each other for dark. Two homes [do not](ucore-4-a-congested-home-falls-silent.md).
+
+### A failed attempt: refusing such reads
+
+This needs no new format. A field cell named its homes among the cells that it `hears`. A depot then kept its doubt of a severed home for as long as a linked field cell heard that home,
+and held default reads too after 54 s. It was built, and run in the links' world on two homes, a ship between them, and a camp with a neighbour. Both homes stopped giving old values, but:
+
+- Every read of the range was refused for as long as the cut lasted, at all replicas, also at the home that had the only new write. Nothing can bring the key, so no retry helps.
+- After 80 s the camp's neighbour disconnected it for passing on a doubt that does not end. That neighbour then gave the old value, and lost its only way to the core.
+
+The rule of 80 s cannot spare such doubts, since a stolen cell could send the same. By the code, one could also shut ranges that it does not hold, by claiming to hear a home that is down. So the change was dropped.
+
+A depot cannot tell whether the other has written unless bytes about the range cross the field cell. So only a carried link can give right answers here. Over a rationed line, or more than four cells, only a refusal is left.

@@ -1,0 +1,29 @@
+# seeds-3: two more causes of failing seeds
+
+**Found by** the simulator, just after the fixes of [seeds-2](seeds-2-seven-seeds-that-fail.md).
+
+## The last bytes of a dead home
+
+**How it showed.** A `STRICT` read at a depot lacked a ship's write of 4.5 s before, where the bound was 3 s. That was seed 2002179, the only failure in 3,000, and seed 439 on other code.
+
+**Cause.** The ship's home had restarted or reset their link, but bytes that were under way kept arriving. So the ship did not take the link for failing, and told another home that its range was placed.
+That home dropped the backlog with the first one's word, although its own link to the ship worked. A full buffer on a satellite line does the same.
+
+**Fix.** A ship counts a range as placed only at a home whose word is on time (`goals/reach.rs`). Having the other home wait wherever a linked ship's own writes leave its reach would cost less.
+But that would miss writes that were never announced, and those of a neighbour.
+
+**Test.** The links' `doubts::a_ships_writes_stay_in_reach_while_a_full_buffer_still_brings_it_the_bytes_of_a_dead_home`.
+
+**Cost.** While a home's word is 2.5 s late at a ship that is also linked to another replica, `STRICT` reads of its ranges wait at every replica. Before, they waited only at the ship.
+
+## An honest neighbour was disconnected
+
+**How it showed.** In seed 751, on code whose timing differed, a ship disconnected its neighbour for withholding its word.
+
+**Cause.** Depots restarted or reset their links six times in a row, so some range was always in doubt. While a ship's own link is failing, it expects its neighbour's word, and that counted against the neighbour.
+
+**Fix.** The 80 s stand still while a link of the cell's own to the core is failing. That seed then passes on the same code. A neighbour whose own links keep failing for 80 s is still disconnected, since it does keep reads waiting.
+
+**Test.** `doubts::the_time_that_a_ships_own_link_takes_to_fail_is_not_held_against_its_neighbour`.
+
+**Cost.** A stolen cell can withhold its word for that much longer.
