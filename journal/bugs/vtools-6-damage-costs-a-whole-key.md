@@ -39,3 +39,4 @@ any late frame. That brings back the unsent writes and removals in the hole, and
 **Cost.** Two more notes, which 0.5.0 ignores. A small key that loses an unsent member for good now stays one that is arriving, and merges in pieces, as a large one does. One salvage keeps at most 16,384 remnants and 16 MiB.
 
 **What is left.** If the damaged value itself was never sent, the later edits of that value go with it. A damaged block of a table has no rows left to read, so the keys in it go whole.
+A collection whose lost member does not come back stays one that is arriving, for the reason under the first cost: `damage::and_that_key_is_whole_once_the_loss_is_given_up` in `disk` is expected to fail.

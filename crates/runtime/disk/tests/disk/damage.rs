@@ -102,8 +102,8 @@ fn so_it_does_if_much_of_its_file_is_garbage() {
     assert_eq!(lost_keys(folder.path()), 1);
 }
 
-#[test]
-fn a_damaged_payload_costs_no_other_member_of_its_key() {
+/// A folder whose key `k` has two unsent members, of which `large` is damaged.
+fn folder_with_a_damaged_member() -> TempDir {
     let folder = tempfile::tempdir().expect("a folder");
     let disk = open(folder.path(), 1);
     for (member, index) in [(b"large", 0), (b"small", 1)] {
@@ -114,9 +114,32 @@ fn a_damaged_payload_costs_no_other_member_of_its_key() {
     disk.flag_damage("a flipped bit").expect("the flag is written");
     drop(disk);
     flip(folder.path(), ".blob", 50);
+    folder
+}
+
+#[test]
+fn a_damaged_payload_costs_no_other_member_of_its_key() {
+    let folder = folder_with_a_damaged_member();
     let has_small = |keys: &mut [&mut dyn Key], _: &mut Notes| keys[0].unit(b"small").is_some();
     let read = open(folder.path(), 2).replica().execute(&[b"k"], Access::Read, Now::default(), has_small);
     assert!(read.expect("a salvaged store reads").value, "the sound member is gone");
+}
+
+/// A known bug: see `journal/bugs/vtools-6-damage-costs-a-whole-key.md`.
+#[test]
+#[should_panic(expected = "the key is still arriving")]
+fn and_that_key_is_whole_once_the_loss_is_given_up() {
+    let folder = folder_with_a_damaged_member();
+    let disk = open(folder.path(), 2);
+    let replica = disk.replica();
+    replica.mark_refilled(&RING).and_then(|_| replica.accept_loss()).expect("the notes are taken");
+    replica.merge_remnants(Now::default()).and_then(|()| replica.settle()).expect("the log syncs");
+    let has_arrived = |keys: &mut [&mut dyn Key], _: &mut Notes| {
+        let dot = keys[0].unit(b"small").expect("the sound member is there").parts[0].versions[0].dot;
+        keys[0].seen().has(dot)
+    };
+    let read = replica.execute(&[b"k"], Access::Read, Now::default(), has_arrived);
+    assert!(read.expect("a salvaged store reads").value, "the key is still arriving");
 }
 
 #[test]
