@@ -13,8 +13,12 @@
 
 Small keys are often deleted again and again, so that their shroud is never old enough to go. A deletion therefore joins its stretches, and the keeper lifts an old shroud before it writes the next.
 
-**Tests.** In the types' `arriving`: `the_members_of_a_small_key_stay_expired_while_it_merges_as_a_large_one` and `so_do_those_of_a_key_that_two_cells_had_emptied_between_them`.
+**The first version had two faults.** Every shroud waited for a dark cell, so each session that was deleted during a blackout left a tombstone. A shroud now ends with the first
+dots of the lives that went, which 0.5.0 ignores, and waits only for a cell that may have one. And a shroud that was due let the keeper delete what a fresh `EXPIRE` in the past had hidden, before a concurrent `PERSIST` had come.
+
+**Tests.** The mesh's `made_apart::a_dark_cell_keeps_only_the_shrouds_of_keys_whose_deadlines_it_has`, and the types' `arriving::a_shroud_that_is_due_settles_no_later_deadline_in_the_past`, for those.
+In the types' `arriving`: `the_members_of_a_small_key_stay_expired_while_it_merges_as_a_large_one` and `so_do_those_of_a_key_that_two_cells_had_emptied_between_them`.
 `a_shroud_does_not_grow_with_the_deletions_of_its_key` and `nor_with_the_runs_of_its_writers_if_the_key_never_rests` show the bounds. Five tests that look for an empty key now let the keeper visit once more.
 
-**Cost.** A removed or expired collection that had a deadline leaves its name and about 12 B for each writer, for one or two more visits of the keeper, and while a replica is dark.
-So the keeper writes twice for each expired collection. A key of few counters that has left a shroud waits for a dark cell before it is deleted again.
+**Cost.** A removed or expired collection that had a deadline leaves its name and about 20 B for each writer, for one or two more visits of the keeper, and while a replica is dark that may have had the deadline.
+So the keeper writes twice for each expired collection.

@@ -4,9 +4,11 @@
 //! deadline until their own piece came. So a shroud hides its writes at a cell that has it for only a part of the key.
 
 use cellmesh_crdt::{Dot, Key, Unit, probe};
+use smallvec::smallvec;
 
+use super::record::{Dots, Record, distinct};
 use super::stretches::{Stretches, up_to};
-use super::{EXPIRY_UNIT, Expiry, has_passed, read};
+use super::{EXPIRY_UNIT, Expiry, LONG_BEFORE, deadline_ms, has_passed, read};
 use crate::{erasure, index, payload};
 
 /// The name of the part that holds a key's shrouds.
@@ -16,24 +18,45 @@ pub(super) struct Shroud {
     pub dot: Dot,
     pub made_ms: u64,
     pub writes: Stretches,
+    /// A cell that has none of these has none of the deadlines that went, and so does not need the shroud.
+    pub firsts: Dots,
 }
 
 impl Shroud {
     pub fn read_all(expiry: &Unit) -> impl Iterator<Item = Self> {
         expiry.versions(SHROUDS).iter().filter_map(|version| {
-            let (_, made_ms, writes): (Option<u64>, _, _) = payload::decode(version)?;
-            Some(Self { dot: version.dot, made_ms, writes })
+            let ((_, made_ms, writes), rest): ((Option<u64>, _, _), _) =
+                postcard::take_from_bytes(&version.payload).ok()?;
+            // Release 0.5.0 stored no more.
+            let firsts = postcard::from_bytes(rest).unwrap_or_else(|_| smallvec![LONG_BEFORE]);
+            Some(Self { dot: version.dot, made_ms, writes, firsts })
         })
     }
 
     /// Like every record, it starts with its writes' end, which is none.
-    fn put(key: &mut dyn Key, writes: &Stretches) {
-        key.put(EXPIRY_UNIT, SHROUDS, 0, payload::encode(&(None::<u64>, key.clock_ms(), writes)));
+    fn put(key: &mut dyn Key, writes: &Stretches, earlier: &[Self], more_firsts: impl Iterator<Item = Dot>) {
+        let firsts = Vec::from_iter(earlier.iter().flat_map(|it| it.firsts.clone()).chain(more_firsts));
+        let mut firsts = distinct(firsts.iter());
+        firsts.dedup_by_key(|dot| dot.actor);
+        key.put(EXPIRY_UNIT, SHROUDS, 0, payload::encode(&(None::<u64>, key.clock_ms(), writes, firsts)));
     }
 }
 
 fn all_writes(shrouds: &[Shroud]) -> Stretches {
     shrouds.iter().flat_map(|shroud| shroud.writes.iter()).collect()
+}
+
+/// A cell that has this record, or a life that it stands for, has one of these writes.
+fn firsts_of(record: &Record) -> Dots {
+    match (record.roots.is_empty(), record.held.is_empty()) {
+        (false, _) => record.roots.clone(),
+        (true, false) => record.held.firsts().collect(),
+        (true, true) => smallvec![LONG_BEFORE],
+    }
+}
+
+fn all_records(expiry: &Expiry) -> impl Iterator<Item = &Record> {
+    expiry.records().chain(expiry.claims.iter().filter(|claim| claim.is_spared()).map(|claim| &claim.record))
 }
 
 /// The writes that these shrouds hide at this cell.
@@ -49,8 +72,7 @@ pub(crate) fn shrouding_all(key: &mut dyn Key, delete: impl FnOnce(&mut dyn Key)
         return delete(key);
     }
     let expiry = read(key);
-    let records = expiry.records().chain(expiry.claims.iter().map(|claim| &claim.record));
-    let writes: Stretches = records.flat_map(|record| record.writes.iter()).collect();
+    let writes: Stretches = all_records(&expiry).flat_map(|record| record.writes.iter()).collect();
     // The writes between those go too. So a key that is deleted again and again keeps one stretch for each actor.
     let writes = if writes.is_empty() { writes } else { writes.with(&all_writes(&expiry.shrouds)).without_gaps() };
     shrouding(key, &expiry, &writes, delete);
@@ -66,7 +88,7 @@ pub(super) fn shrouding(key: &mut dyn Key, expiry: &Expiry, writes: &Stretches, 
     // An earlier shroud hides nothing at a cell that has all of its write, so this write needs its own.
     if !shrouded.is_empty() && (!has_shroud(key) || !writes.is_empty()) {
         probe!("the members of a large key are shrouded");
-        Shroud::put(key, &shrouded);
+        Shroud::put(key, &shrouded, &expiry.shrouds, all_records(expiry).flat_map(firsts_of));
     }
 }
 
@@ -77,14 +99,20 @@ fn may_be_cut(key: &mut dyn Key) -> bool {
     tags.has_collection() || tags.kinds().next().is_none() || key.has_been_large()
 }
 
+/// Whether nothing in an expiry unit is due before this time, but perhaps its shrouds.
+pub fn is_due_only_for_shrouds(expiry: &Unit, before_ms: u64) -> bool {
+    let parts = expiry.parts.iter().filter(|part| *part.name != *SHROUDS).cloned().collect();
+    deadline_ms(&Unit { parts, ..Unit::default() }).is_none_or(|at_ms| !has_passed(at_ms, before_ms))
+}
+
 pub(crate) fn has_shroud(key: &mut dyn Key) -> bool {
     key.unit(EXPIRY_UNIT).is_some_and(|unit| !unit.versions(SHROUDS).is_empty())
 }
 
-/// Writes the key's shrouds again as one, which is empty if there were none.
+/// Writes the key's shrouds again as one that waits for every replica. It is empty if there were none.
 pub(crate) fn renew_shroud(key: &mut dyn Key) {
     let shrouds = Vec::from_iter(key.unit(EXPIRY_UNIT).into_iter().flat_map(Shroud::read_all));
-    Shroud::put(key, &all_writes(&shrouds));
+    Shroud::put(key, &all_writes(&shrouds), &shrouds, std::iter::once(LONG_BEFORE));
 }
 
 /// Removes the shrouds and the echoes of erasures once every replica has the whole key.
@@ -99,6 +127,6 @@ pub(super) fn lift(key: &mut dyn Key, settled_ms: u64) {
         key.remove(EXPIRY_UNIT, SHROUDS);
         erasure::remove_echoes(key);
     } else if hidden(key, &shrouds).is_empty() {
-        renew_shroud(key);
+        Shroud::put(key, &all_writes(&shrouds), &shrouds, std::iter::empty());
     }
 }

@@ -5,8 +5,8 @@ use std::ops::ControlFlow;
 
 use cellmesh_crdt::{Blob, Key, Unit};
 
-use super::shroud::shrouding;
-use super::{EXPIRY_UNIT, deadline_ms, expire_unit, has_all_ended, has_passed, may_survive, read_settled};
+use super::shroud::{is_due_only_for_shrouds, shrouding};
+use super::{EXPIRY_UNIT, expire_unit, has_all_ended, may_survive, read_settled};
 use crate::kind::{Kind, scan_prefix};
 use crate::{erasure, index};
 
@@ -19,7 +19,7 @@ const UNITS_PER_STEP: usize = 4096;
 pub fn delete_some_expired(key: &mut dyn Key, settled_ms: u64, from: &[u8]) -> Option<Blob> {
     let settled_ms = settled_ms.min(key.clock_ms());
     (key.index().is_some() && !erasure::is_unswept(key)).then_some(())?;
-    key.unit(EXPIRY_UNIT).and_then(deadline_ms).filter(|deadline| has_passed(*deadline, settled_ms))?;
+    key.unit(EXPIRY_UNIT).filter(|unit| !is_due_only_for_shrouds(unit, settled_ms))?;
     let expiry = read_settled(key, settled_ms);
     let ended = Some(expiry.ended(settled_ms)).filter(|ended| !ended.is_empty())?;
     // A key of few numbers is cleared by one record, if nothing of it survives.

@@ -1,7 +1,7 @@
 //! Deadlines at a cell that has merged only the start of a large key.
 
 use cellmesh_crdt::Actor;
-use cellmesh_types::testing::{Cell, merge_all};
+use cellmesh_types::testing::{Cell, START_MS, merge_all};
 use cellmesh_types::{delete_expired, pledge_some};
 use itertools::iproduct;
 
@@ -226,4 +226,13 @@ fn nor_with_the_runs_of_its_writers_if_the_key_never_rests() {
         bytes
     }));
     assert!(bytes[49] <= bytes[5] + 4, "{bytes:?}");
+}
+
+#[test]
+fn a_shroud_that_is_due_settles_no_later_deadline_in_the_past() {
+    let remade = "a: SADD k old; a: EXPIRE k 9; a: DEL k; a: SADD k m; merge; wait 60";
+    let [mut a, b, _] = play(&format!("{remade}; a: EXPIRE k 0; b: PERSIST k"));
+    assert!(a.with_key("k", |key| delete_expired(key, START_MS + 30_000)));
+    a.hear(&b);
+    assert_eq!(a.run("SMEMBERS k"), "[m]");
 }
