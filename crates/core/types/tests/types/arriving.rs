@@ -236,3 +236,23 @@ fn a_shroud_that_is_due_settles_no_later_deadline_in_the_past() {
     a.hear(&b);
     assert_eq!(a.run("SMEMBERS k"), "[m]");
 }
+
+#[test]
+fn members_that_were_written_again_beside_a_deadline_show_while_their_key_merges() {
+    for later in ["HSET k 100 5", "EXPIRE k 9000", "PERSIST k", "HDEL k y"] {
+        let rewritten = "a: HSET k x 1 y 1; merge; a: EXPIRE k 3600; c: HSET k x 2 y 2; a hears c; a: TTL k = -1";
+        let [a, mut b, _] = play(&format!("{rewritten}; a: {later}; {}", fill("HSET")));
+        b.hear_start(&a, b"110");
+        assert_eq!(b.run("HGET k x"), "1", "{later}");
+    }
+}
+
+/// See `journal/bugs/wcore-1-a-refilled-key-shows-expired-members.md`.
+#[test]
+#[should_panic(expected = "an expired member is back")]
+fn known_bug_a_deadline_that_came_to_cover_nothing_leaves_no_shroud_beside_other_members() {
+    let removed = "a: HSET k x 1; a: EXPIRE k 3; b hears a; c: HSET k y 1; a hears c; a: HDEL k x";
+    let [a, mut b, _] = play(&format!("{removed}; {}; wait 4; b: HLEN k = 0", fill("HSET")));
+    b.hear_start(&a, b"110");
+    assert!(b.run("HGET k x") == "nil", "an expired member is back");
+}
