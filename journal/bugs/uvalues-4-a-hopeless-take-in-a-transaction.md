@@ -15,12 +15,17 @@ homes and linked cells have. No further errand begins with less than twice the t
 **vvalues-5: the second version** asked first for the takes that fit the total that the cell saw. Just after a delivery at the core that left out a take which could be covered, and over a slow link no time was left for it.
 That was undone, so the first errand asks for all, as it always did.
 
-**A race in both.** They read the key twice. Stock that came between the two reads made a plain take count as short, and `stock::takes_with_tokens_that_race_for_fetched_stock_are_not_short` failed in 2 of 24 runs.
+**wclients-1: the stock was at another ship.** The tester of clients found that a take which only another ship's share covered was still `SHORT`, since the limit counts only cells that are linked to the asker.
+A ship cannot tell which other ships are dark. So once it has what the near cells give, one more errand asks for the takes that fit all shares.
+`stock::a_hopeless_take_leaves_a_small_one_the_stock_of_another_ship` fails without that.
+
+**A race in both first versions.** They read the key twice. Stock that came between the two reads made a plain take count as short, and `stock::takes_with_tokens_that_race_for_fetched_stock_are_not_short` failed in 2 of 24 runs.
 The second read is now made only after a failed errand.
 
 **Still open.** If the failed errand takes over 0.65 s, there is no time for a second, and the small take is `SHORT`. One errand that brings a part of what it asks for would need a new link message.
 `stock::over_a_very_slow_link_a_hopeless_take_leaves_a_small_one_its_stock_too` is expected to fail.
+If the takes that fit all shares need a dark ship's, the last errand fails too, and one that a linked ship could cover is `SHORT`. That has no test.
 
 **Test.** `stock::a_hopeless_take_in_a_transaction_leaves_a_small_one_its_stock` in `cells` fails without the fix.
 
-**Cost.** Such a transaction waits for another errand. After a failed one, a ship asks for no more than homes and its own neighbours have. A single take waits as before.
+**Cost.** Such a transaction waits for another errand, and for a third if other ships have shares. A single take waits as before.

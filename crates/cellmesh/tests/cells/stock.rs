@@ -161,6 +161,20 @@ async fn a_hopeless_take_in_a_transaction_leaves_a_small_one_its_stock() -> Resu
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_hopeless_take_leaves_a_small_one_the_stock_of_another_ship() -> Result<()> {
+    let cluster = &start(1, 2).await?;
+    let orders = [("rice", [500, 2, 30], [false, true, true], 78), ("salt", [60, 60, 5], [true, false, true], 45)];
+    for (key, amounts, expected, left) in orders {
+        cluster.run("core-1", command!["STOCK.ADD", key, 10]).await?;
+        cluster.run("field-2", command!["STOCK.ADD", key, 100]).await?;
+        cluster.wait_for_reply_everywhere(command!["STOCK.SHARES", key], "[*, 10, field-2, 100]").await?;
+        assert_eq!(take_together(cluster, key, &amounts).await?, expected);
+        assert_eq!(cluster.run("field-1", command!["STOCK.GET", key]).await?, format!("[{left}, 0]"));
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_request_for_stock_that_arrives_too_late_issues_and_loses_none() -> Result<()> {
     let cluster = &start(1, 1).await?;
     cluster.run("field-1", "STOCK.ADD blankets 10").await?;

@@ -41,6 +41,8 @@ struct Fetch {
     keys: BTreeMap<Blob, Stage>,
     /// The keys of which the cells in reach have too little, each with an amount that they cannot give.
     short: BTreeMap<Blob, u64>,
+    /// The same amounts if field cells that are not linked to this one count too. They may be dark, so they get one try.
+    far: BTreeMap<Blob, u64>,
     /// The uptime at which it gives up.
     until: Duration,
     /// When the last round began.
@@ -62,7 +64,8 @@ impl Fetches {
     fn begin(&mut self, number: u64, executor: &Executor, now: Now) {
         // The rest of the wait is for the answer to reach a client that is far away.
         let until = now.uptime + executor.config.forward.wait_max * 3 / 4;
-        self.0.insert(number, Fetch { keys: BTreeMap::new(), short: BTreeMap::new(), until, tried_at: None });
+        let (keys, short, far) = Default::default();
+        self.0.insert(number, Fetch { keys, short, far, until, tried_at: None });
     }
 
     pub fn poll(&mut self, run: &Run<Work>, reader: u64, executor: &Executor, waker: &Waker, now: Now) -> Supply {
@@ -72,7 +75,7 @@ impl Fetches {
             }
             self.begin(run.number, executor, now);
         }
-        let Fetch { keys, short, until, tried_at } = self.0.get_mut(&run.number).expect("it has just been made");
+        let Fetch { keys, short, far, until, tried_at } = self.0.get_mut(&run.number).expect("it has just been made");
         if now.uptime >= *until {
             return Supply::Short;
         }
@@ -84,7 +87,10 @@ impl Fetches {
                         Poll::Ready(Some(grants)) => *stage = Stage::Arriving(grants),
                         Poll::Ready(None) => {
                             let asked = if let Need::Amount(amount) = *need { amount } else { u64::MAX };
-                            short.insert(key.clone(), asked.min(executor.stock_beyond_near(key, now)));
+                            let [near, all] = executor.stock_beyond(key, now).map(|beyond| beyond.min(asked));
+                            if short.insert(key.clone(), near).is_none() && near < all {
+                                far.insert(key.clone(), all);
+                            }
                         }
                     }
                 }
@@ -101,6 +107,10 @@ impl Fetches {
             if !short.is_empty() {
                 // A transaction's smaller takes may still be covered.
                 lacking = executor.lacking_stock_below(&run.work, |key| short.get(key).copied(), now);
+            }
+            if lacking.is_empty() && !far.is_empty() && run.may_wait {
+                let far = std::mem::take(far);
+                lacking = executor.lacking_stock_below(&run.work, |key| far.get(key).or(short.get(key)).copied(), now);
             }
             // Stock that comes too late would have left its share for nothing.
             let is_too_late = |began_at: Duration| now.uptime + now.uptime.saturating_sub(began_at) * 2 > *until;

@@ -53,16 +53,18 @@ impl Executor {
         needs.into_iter().filter(lacks).map(|(key, need)| (key.into(), need)).collect()
     }
 
-    /// One more than this cell sees of a key in the purses of homes and linked cells.
-    pub fn stock_beyond_near(&self, name: &[u8], now: Now) -> u64 {
+    /// One more than this cell sees of a key in the purses of homes and linked cells, and than in all purses.
+    pub fn stock_beyond(&self, name: &[u8], now: Now) -> [u64; 2] {
         let view = self.view.load();
         let read = self.ahead.execute(&[name], Access::Read, now, |locked, _| {
             let Standing { spendable, others, .. } = standing(locked[0], name, &**view, Need::Amount(0));
             let is_near = |of: &Holder| of.is_home() || view.linked.contains(of.cell());
-            let counted = others.iter().filter(|(of, _)| of.as_ref().is_none_or(is_near));
-            counted.fold(spendable, |sum, (_, amount)| sum.saturating_add(*amount))
+            [false, true].map(|counts_all| {
+                let counted = others.iter().filter(|(of, _)| counts_all || of.as_ref().is_none_or(is_near));
+                counted.fold(spendable, |sum, (_, amount)| sum.saturating_add(*amount)).saturating_add(1)
+            })
         });
-        read.map_or(0, |read| read.value.saturating_add(1))
+        read.map_or([0; 2], |read| read.value)
     }
 
     /// Whether it lacks some of one key that is locked.
