@@ -47,6 +47,7 @@ mod snapshot;
 mod span_lock;
 mod store;
 mod undo;
+mod unready;
 mod write_back;
 
 use std::ops::RangeInclusive;

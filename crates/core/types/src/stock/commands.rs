@@ -139,7 +139,8 @@ impl Command {
         self.name.starts_with("stock.")
     }
 
-    pub(crate) fn is_deletion(&self) -> bool {
+    /// Whether all that it does is to delete its keys.
+    pub fn is_deletion(&self) -> bool {
         matches!(self.name, "del" | "unlink")
     }
 
