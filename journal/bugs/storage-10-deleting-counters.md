@@ -48,7 +48,7 @@ One run of each, on a lone cell that was restarted after the counters were made.
 A first version timed only plain commands. A transaction at a field cell then waited until it got `UNCERTAIN`, so the serving side now has the same limit.
 
 **Tests.** `deletions::a_deletion_whose_pledges_outlast_the_deadline_is_refused_in_time_and_changes_nothing` in `sessions`, and the replica's
-`room::a_command_that_is_put_off_is_undone_and_each_try_takes_one_more_step`.
+`room::a_command_that_is_put_off_is_undone_and_each_try_takes_one_more_step`. Without the fix the first gets no refusal: the command drives the store itself, and replies after 2.1 s.
 
 **Cost.** A deletion that used to succeed after more than 1.3 s is now refused, and must be sent again. Pledges go on only while some client tries.
 A transaction runs up to its first deletion once for each step. A deletion that is never sent again leaves its key's name and place in memory until a restart.
