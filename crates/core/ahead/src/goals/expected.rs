@@ -107,8 +107,11 @@ impl Expected {
             unplaced.extend(owed & &self.held);
         }
         let open = without(&(&unplaced & held), spoken);
-        let is_news =
-            !without(&open, &self.open.0).is_empty() || ((is_held_up || self.is_unsettled) && !self.spans.is_empty());
+        // What they agreed on no longer holds once the peer's own way there is failing.
+        let is_moving = self.is_unsettled && self.unplaced.iter().any(|span| open.overlaps(span));
+        let is_news = is_moving
+            || !without(&open, &self.open.0).is_empty()
+            || ((is_held_up || self.is_unsettled) && !self.spans.is_empty());
         self.open = (open, if is_news { now + config.silence } else { self.open.1 });
         self.spans = if now < self.open.1 { self.open.0.clone() } else { Spans::new() };
     }

@@ -151,3 +151,22 @@ fn the_time_that_a_ships_own_link_takes_to_fail_is_not_held_against_its_neighbou
     net.run(seconds(20));
     assert!(!net.is_linked(SHIP, neighbour));
 }
+
+#[test]
+fn a_home_that_had_ceased_to_expect_a_ships_word_expects_it_again_when_that_ships_link_fails() {
+    let [key] = late();
+    let mut net = calm(&key);
+    net.connect(SHIP, FAR);
+    sync(&mut net, (SHIP, FAR), Spans::new());
+    net.cut(HOME, FAR);
+    run_with_pings(&mut net, &[(SHIP, FAR), (SHIP, HOME)], seconds(20));
+    assert!(answers_at_once(&net, FAR, &key, Mode::Strict));
+    let until = net.now + seconds(100);
+    [(HOME, SHIP), (SHIP, HOME)].into_iter().for_each(|(from, to)| net.hold_back(from, to, &LANES, until));
+    net.set(SHIP, &key, b"new");
+    run_with_pings(&mut net, &[(SHIP, FAR)], seconds(6));
+    assert!(!answers_at_once(&net, FAR, &key, Mode::Strict), "a read goes without the ship's write");
+    net.cut(SHIP, HOME);
+    sync(&mut net, (SHIP, FAR), everything());
+    assert_eq!(read_in(Mode::Strict, &mut net, FAR, &key).0, [Blob::from("new")]);
+}
