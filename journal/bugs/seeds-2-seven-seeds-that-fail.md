@@ -63,4 +63,5 @@ Neighbours that synced with each other and with a depot formed a cycle. In it th
 
 **Cause.** A token holds for 7 days of the cell's running time, and [two runs that are further apart are separate uses](../../docs/clients.md#writing-exactly-once). The simulator's clients repeated tokens of any age.
 
-**Fix.** Once a disk has been lost, they repeat only those of the last 7 days. Every reply is checked as before, and with no lost disk they still repeat any token. The same script with 6 days is kept beside the shrunk one.
+**Fix.** They no longer repeat a token that is over 7 days old if a disk was lost since it was first sent. Every reply is checked as before. The same script with 6 days is kept beside the shrunk one.
+The first version spared old tokens after any lost disk, even an earlier one. The tester of sync showed that this was less strict, with a script that is kept too.

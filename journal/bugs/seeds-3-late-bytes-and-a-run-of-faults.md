@@ -1,4 +1,4 @@
-# seeds-3: two more causes of failing seeds
+# seeds-3: three more causes of failing seeds
 
 **Found by** the simulator, just after the fixes of [seeds-2](seeds-2-seven-seeds-that-fail.md).
 
@@ -27,3 +27,15 @@ But that would miss writes that were never announced, and those of a neighbour.
 **Test.** `doubts::the_time_that_a_ships_own_link_takes_to_fail_is_not_held_against_its_neighbour`.
 
 **Cost.** A stolen cell can withhold its word for that much longer.
+
+## A word that was no longer expected
+
+**How it showed.** A stale `STRICT` read at a depot in seed 443, on code whose timing differed.
+
+**Cause.** A home that no other core cell speaks to expects a linked ship's word for 4 s, and then takes it that their link will not sync the range. When the ship's own link began to fail later, that only prolonged a wait, and began none.
+
+**Fix.** The word is expected for as long as the peer says that its way to those ranges is failing (`goals/expected.rs`). The seed was not run again on that code.
+
+**Test.** `doubts::a_home_that_had_ceased_to_expect_a_ships_word_expects_it_again_when_that_ships_link_fails`.
+
+**Cost.** `STRICT` reads at such a home wait for that time, as they do at any other.

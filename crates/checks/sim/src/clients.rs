@@ -85,6 +85,8 @@ pub struct Clients {
     /// Whether any cell has been out of reach, and whether any disk has been replaced.
     pub had_faults: bool,
     pub had_disk_loss: bool,
+    /// When one last was.
+    pub disk_lost_at: Option<Duration>,
     /// Whether an old copy of a disk has started in the place of the original.
     pub had_snapshot: bool,
 }
@@ -106,7 +108,7 @@ impl Clients {
 
     /// After a token's life, a disk that has forgotten it rightly runs it anew.
     fn may_repeat(&self, request: &Request, now: Duration) -> bool {
-        !self.had_disk_loss || now <= request.first_sent_at + TOKEN_LIFE
+        self.disk_lost_at < Some(request.first_sent_at) || now <= request.first_sent_at + TOKEN_LIFE
     }
 
     fn check(&mut self, cell: usize, seen: &mut [Increments], request: Request, reply: &Reply) {
