@@ -3,7 +3,7 @@
 **Found by** `cellmesh-sim seeds 20000 --from 1000000` on 0.5.1. The seven had five causes in the cells, and one in the simulator.
 
 Any change to the cells shifts a seed, so a seed that passes proves little. Each cause in the cells has a test of its own, which failed before its fix.
-The simulator's `seven_seeds_that_once_failed_pass` and `so_do_their_shrunk_scripts` run the seeds too.
+The simulator's `seven_seeds_that_once_failed_pass` and `so_do_their_shrunk_scripts` run the seeds too. Shrinking 1018579 did not end in 50 minutes.
 
 ## A doubt ended before its word had come (1004555, 1018779)
 
@@ -30,7 +30,7 @@ since the ship may have been linked only to the one that restarted.
 
 **Test.** `doubts::a_home_that_restarts_gets_no_new_minute_from_one_that_only_a_ship_had_joined_it_to`.
 
-**Cost.** If a depot returns from a long cut, and links to one that has just restarted, default reads at the latter wait for its word, and for the keys that it has had for a minute.
+**Cost.** If a depot returns from a long cut, and links to one that has just restarted, its backlog gets no minute at any replica. That is the open bug [xsync-1](xsync-1-no-minute-beside-a-restart.md).
 
 ## A doubt that never ended (1011022, 1018579)
 

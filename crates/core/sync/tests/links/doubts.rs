@@ -170,3 +170,52 @@ fn a_home_that_had_ceased_to_expect_a_ships_word_expects_it_again_when_that_ship
     sync(&mut net, (SHIP, FAR), everything());
     assert_eq!(read_in(Mode::Strict, &mut net, FAR, &key).0, [Blob::from("new")]);
 }
+
+/// The home and its ship have been apart from the far home for over a minute, and have a backlog for it.
+fn long_split(key: &str) -> Net {
+    let mut net = calm(key);
+    net.cut(HOME, FAR);
+    fill(&mut net, HOME, "bulk", 1000, 5000);
+    net.set(HOME, key, b"new");
+    run_with_pings(&mut net, &[(SHIP, HOME)], seconds(70));
+    net.bytes_per_second = 20_000;
+    net
+}
+
+fn assert_has_its_minute(net: &mut Net, key: &str) {
+    net.run(seconds(10));
+    assert!(answers_at_once(net, FAR, key, Mode::Merged), "a read waits for a write that came in reach 10 s ago");
+}
+
+#[test]
+fn the_backlog_of_a_home_that_returns_from_a_long_split_has_its_minute() {
+    let [key] = late();
+    let mut net = long_split(&key);
+    net.connect(HOME, FAR);
+    assert_has_its_minute(&mut net, &key);
+}
+
+/// A known bug: see `journal/bugs/xsync-1-no-minute-beside-a-restart.md`.
+#[test]
+#[should_panic(expected = "a read waits for a write that came in reach 10 s ago")]
+fn so_it_has_at_a_home_that_has_just_restarted() {
+    let [key] = late();
+    let mut net = long_split(&key);
+    // A home that was dark when it stopped has nothing to forget.
+    let third = net.add_cell();
+    net.connect(third, FAR);
+    net.run(seconds(1));
+    net.restart(FAR, net.cells[FAR].disk.clone());
+    net.connect(HOME, FAR);
+    assert_has_its_minute(&mut net, &key);
+}
+
+/// A known bug: see `journal/bugs/xsync-2-no-minute-after-a-split.md`.
+#[test]
+#[should_panic(expected = "a read waits for a write that came in reach 10 s ago")]
+fn so_it_has_if_its_ship_reaches_the_other_side_too() {
+    let [key] = late();
+    let mut net = long_split(&key);
+    [HOME, SHIP].into_iter().for_each(|cell| net.connect(cell, FAR));
+    assert_has_its_minute(&mut net, &key);
+}
