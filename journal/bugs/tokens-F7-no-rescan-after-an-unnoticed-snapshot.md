@@ -17,3 +17,6 @@ does so once it has lacked them for 30 s, in which their cell was not known to b
 
 **Still open.** A consumer reads a listed key after its page, and so may get a later write that no cursor names. If a snapshot takes that write, and the next call goes to another cell, nothing tells of it.
 `so_it_is_if_the_consumer_read_a_write_that_was_newer_than_its_last_page` is expected to fail.
+
+**Tried, and undone.** The last page came again at every change of cell, as it does after a restart. That test then passed. But a consumer that took turns between two homes
+never got past its first page: it had 5 of 50 keys after 100 calls. Only the first cell can say whether it has restarted since.

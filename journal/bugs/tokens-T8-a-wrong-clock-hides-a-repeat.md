@@ -23,7 +23,18 @@ That argument covers a new use that is voided because the first run's clock was 
 - The home sees a receipt that it has had since day 0, dated 30, and a second that is dated 31. That is just what it sees if the ship repeated on day 1 with its clock still ahead, and stayed dark, which it must void.
 
 Each replica voids by itself, and a void is never undone. So a fix must bring both ages to every replica before it settles: a new form of receipts on links and in courier files, which no earlier release could be linked to.
-That is a redesign, and was not built.
+That form was not built, and it would mend only a ship that runs on until it links.
+
+**Tried, and undone.** A core cell added its own time to each receipt as it came, after the bytes that earlier releases read. If that showed the first run to be misdated and over 7 days older, homes left the
+verdict to the ship, which knows its own run's age.
+
+| history | before | with that |
+| --- | --- | --- |
+| The clock is 30 days ahead at the first use, and right at a new use on day 30. | voided | right |
+| The same, but the ship restarts before it links. | voided | voided |
+| The clock stays 30 days ahead, and a repeat of day 1 reaches a home on day 9. | right | twice, until the ship's void comes, if ever |
+
+So it traded a wrong answer for a likelier one. The second row allows no fix: every cell then has the same bytes and clocks as after a repeat on day 0 with the clock still ahead, at a ship that was off until day 30.
 
 **Tests.** In `sessions`: `once::a_repeat_counts_once_though_the_restored_cells_clock_is_30_days_off` fails without the fix, and
 `once::a_new_use_of_a_token_counts_though_the_restored_cells_clock_is_30_days_off` shows the other side.
