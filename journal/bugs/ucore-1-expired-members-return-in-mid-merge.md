@@ -8,7 +8,7 @@ link dropped at that point showed 19,600 of them until its return, and a `COPY` 
 **Cause.** A large key merges in pieces, and its deadlines come first. The first piece removed the life that hid the members, and they stayed until their own piece came.
 
 **Fix.** Whoever deletes a large key's deadlines with their writes leaves a *shroud* in their place, which names those writes. It hides them at a cell that has the shroud's dot
-for only a part of the key. The keeper removes it after a roll call that every replica has answered. A link no longer cuts a key of under 32 KiB, but a small key [needs one too](wcore-1-a-refilled-key-shows-expired-members.md).
+for only a part of the key. The keeper removes it after a roll call that every replica has answered. A link no longer cuts a key of under 32 KiB, so a small key needs none.
 
 A closed claim would also hide them, but a refilled key would then count as expired, and be slower, for as long as a cell is dark.
 

@@ -7,8 +7,11 @@ members with `TTL` -1, until their removals had come.
 
 **Cause.** The [shroud](ucore-1-expired-members-return-in-mid-merge.md) was written only for a key that was large when its deadline went. The ship still had the large key, and merged the removals in pieces.
 
-**The first fix** gave a shroud to a key that had ever been large at the deleting cell. A cell that had it only since it shrank cannot know that.
+**Fix.** A key that has been large stays in separate rows for as long as it has any unit, so the store knows. Such a key gets a shroud, also when it is emptied beside expired data.
 
-**Fix.** Every collection gets one: see [wcore-1](wcore-1-a-refilled-key-shows-expired-members.md), which also has the cost.
+**Still open.** A cell that never had the key while it was large cannot know. If that cell deletes it, another's expired members show for as long as their removals take to arrive.
+A shroud for every collection with a deadline mended that, but [was undone](wcore-1-a-refilled-key-shows-expired-members.md).
 
-**Tests.** The mesh's `expiry::a_large_key_that_has_shrunk_stays_expired_while_its_removal_arrives`, and `arriving::a_cell_that_had_a_key_only_after_it_had_shrunk_leaves_a_shroud`.
+**Test.** The mesh's `expiry::a_large_key_that_has_shrunk_stays_expired_while_its_removal_arrives`, and `arriving::known_bug_a_cell_that_had_a_key_only_after_it_had_shrunk_leaves_no_shroud` for the rest.
+
+**Cost.** Such a key leaves a shroud's 12 B for each writer, as a large one does.

@@ -10,8 +10,8 @@ use cellmesh_crdt::{Blob, Border, Key, Knowledge, Position, Span, Unit, probe};
 use cellmesh_map::Range;
 use cellmesh_replica::{Access, Refusal, Snapshot, StoredUnit};
 use cellmesh_types::{
-    ERASURE_UNIT, EXPIRY_UNIT, LONG_BEFORE, collect, deadline_ms, delete_expired, delete_some_expired,
-    is_due_only_for_shrouds, key_rests_on, passed_deadlines, rests_on, sweep_some,
+    ERASURE_UNIT, EXPIRY_UNIT, LONG_BEFORE, collect, deadline_ms, delete_expired, delete_some_expired, key_rests_on,
+    passed_deadlines, rests_on, sweep_some,
 };
 
 use super::absent::Absent;
@@ -193,12 +193,10 @@ impl Pass {
                         .unit(EXPIRY_UNIT)
                         .is_none_or(|unit| passed_deadlines(unit, *before_ms).into_iter().all(is_reported));
                     if has_passed_everywhere && (is_none_exposed || !key_rests_on(key, &is_exposed)) {
-                        // A dark cell may have made a key of the same name, with a longer life. That keeps no shroud.
-                        let has_ended = |unit: &Unit| !is_due_only_for_shrouds(unit, *before_ms);
-                        let spared_bytes =
-                            (exposed.is_some() && from.is_empty() && key.unit(EXPIRY_UNIT).is_some_and(has_ended))
-                                .then(|| self.spared_bytes + stored.key.len() + content_bytes(key))
-                                .filter(|bytes| *bytes <= local.config.rounds.spared_bytes);
+                        // A dark cell may have made a key of the same name, with a longer life.
+                        let spared_bytes = (exposed.is_some() && from.is_empty())
+                            .then(|| self.spared_bytes + stored.key.len() + content_bytes(key))
+                            .filter(|bytes| *bytes <= local.config.rounds.spared_bytes);
                         self.spared_bytes = spared_bytes.unwrap_or(self.spared_bytes);
                         let settled_ms = before_ms.saturating_sub(spared_bytes.map_or(0, |_| horizon_ms));
                         // A key that is due at 0 does not tell its age.

@@ -154,29 +154,3 @@ fn known_bug_a_forgotten_ship_that_stays_dark_beyond_the_horizon_merges_like_an_
     world.run_for(Duration::from_mins(2));
     assert!(run(&mut world, "c0", ["SISMEMBER", KEY, "old"]) == "1", "the longer life is lost");
 }
-
-#[test]
-fn a_dark_cell_keeps_only_the_shrouds_of_keys_whose_deadlines_it_has() {
-    let mut world = World::new(2, 2, &[field("ship", &["{east}"])]);
-    let make =
-        |world: &mut World, cell, key| [["SADD", key, "m"], ["EXPIRE", key, "100000"]].map(|it| run(world, cell, it));
-    let keys = ["{east}known", "{east}known and remade", "{east}undated", "{east}of c0", "{east}of c1"];
-    make(&mut world, "c0", keys[0]);
-    make(&mut world, "c0", keys[1]);
-    run(&mut world, "c0", ["SADD", keys[2], "m"]);
-    world.run_for(Duration::from_secs(5));
-    world.dark.insert("ship".into());
-    world.run_for(Duration::from_mins(1));
-    run(&mut world, "c0", ["SREM", keys[1], "m"]);
-    for (key, cell) in keys.into_iter().zip(["c0", "c0", "c0", "c0", "c1"]) {
-        make(&mut world, cell, key);
-        assert_eq!(run(&mut world, cell, ["SREM", key, "m"]), "1");
-    }
-    let left = |world: &mut World| {
-        world.run_for(Duration::from_mins(8));
-        keys.map(|key| with_key(world, "c0", key, |key| key.unit(EXPIRY_UNIT).is_some()))
-    };
-    assert_eq!(left(&mut world), [true, true, false, false, false]);
-    world.dark.clear();
-    assert_eq!(left(&mut world)[1..], [false; 4]);
-}

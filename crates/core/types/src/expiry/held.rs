@@ -10,7 +10,7 @@ use cellmesh_crdt::{Actor, Dot, Key, Unit, Vector};
 
 use super::record::Record;
 use super::retired::Retired;
-use super::shroud::Shroud;
+use super::shroud::SHROUDS;
 use super::stretches::{Stretch, Stretches, only};
 use super::{EXPIRY_UNIT, Expiry};
 use crate::kind::{Kind, scan_prefix};
@@ -115,6 +115,6 @@ pub fn rests_on(unit: &Unit, is_chosen: &dyn Fn(Dot) -> bool) -> bool {
         || Item::all(number::number_parts(unit)).filter_map(run_of).any(is_chosen)
         || (*unit.name == *EXPIRY_UNIT
             && (Expiry::read(unit).records().any(may_be_known)
-                || Shroud::read_all(unit).flat_map(|shroud| shroud.firsts).any(is_chosen)
+                || (!unit.versions(SHROUDS).is_empty() && is_chosen(LONG_BEFORE))
                 || Retired::read_all(unit).flat_map(|note| note.roots).any(is_chosen)))
 }

@@ -6,11 +6,9 @@ use super::claim::{Claim, Terms};
 use super::record::{NEVER, Record, distinct};
 use super::searches::{Values, holds_any};
 use super::setting::lapse_at_once;
-use super::shroud::shrouding;
 use super::stretches::{Stretch, Stretches};
 use super::traces::{keep_ends, leaving_traces, remove_records};
 use super::{EXPIRY_UNIT, Expiry, Survivors, has_passed, read, shown};
-use crate::kind::Tags;
 use crate::screened::Screened;
 
 /// The key's deadline: the first time at which anything that shows ends.
@@ -52,9 +50,7 @@ pub(crate) fn read_for_write(key: &mut dyn Key, survivors: &mut Option<Box<Survi
         let ending = expiry.ends.iter().filter(|(end_ms, _)| void_ms.contains(end_ms));
         let ending: Stretches = ending.flat_map(|(_, writes)| writes.iter()).collect();
         let void = expiry.records().filter(|it| ending.covers(&it.writes) && it.writes.iter().all(has_come));
-        // Beside other members they may have been replaced, and must then show until their successors have come.
-        let removed = if Tags::read(key).kinds().next().is_none() { ending.clone() } else { Stretches::default() };
-        shrouding(key, &expiry, &removed, |key| leaving_traces(key, |key| remove_records(key, void)));
+        leaving_traces(key, |key| remove_records(key, void));
         keep_ends(key, &expiry, |end_ms| !void_ms.contains(&end_ms));
         survivors.iter_mut().for_each(|left| left.note_change(EXPIRY_UNIT));
         expiry = read(key);

@@ -5,7 +5,6 @@ use std::ops::Add;
 use cellmesh_types::delete_expired;
 use cellmesh_types::testing::START_MS;
 
-use crate::arriving::keep;
 use crate::script::play;
 
 #[test]
@@ -63,8 +62,7 @@ fn only_the_concurrent_increments_outlive_the_deadline() {
 
 #[test]
 fn a_deadline_does_not_pass_to_a_new_key_of_the_same_name() {
-    let [mut a, ..] = play("a: SADD k m; a: EXPIRE k 10; a: SREM k m");
-    keep(&mut a);
+    let [a, ..] = play("a: SADD k m; a: EXPIRE k 10; a: SREM k m");
     assert_eq!(a.units("k"), []);
     play(
         "a: SADD k m; merge; a: EXPIRE k 10; b: DEL k; merge; c: SADD k n; all: TTL k = -1; wait 11; all: SCARD k = 1",
@@ -77,8 +75,6 @@ fn an_unwritten_key_is_deleted_only_once_its_deadline_is_settled() {
     assert!(!a.with_key("k", |key| delete_expired(key, START_MS + 10_000)));
     assert_eq!(a.units("k").len(), 2);
     assert!(a.with_key("k", |key| delete_expired(key, START_MS + 11_000)));
-    assert_eq!(a.units("k").len(), 1, "only its shroud is left");
-    keep(&mut a);
     assert_eq!(a.units("k"), []);
 }
 
@@ -164,9 +160,7 @@ fn a_write_has_the_longer_of_two_concurrent_lives_whichever_is_deleted() {
 fn the_note_of_a_longer_life_goes_once_no_write_can_be_under_the_shorter() {
     let start = "a: SADD k m; a: EXPIRE k 10; merge; a: PERSIST k; a: DEL k";
     let [mut a, ..] = play(&format!("{start}; wait 60"));
-    // The first visit lifts the shroud.
-    let visits = [(); 2].map(|()| a.with_key("k", |key| delete_expired(key, START_MS + 10_000)));
-    assert_eq!((visits, a.units("k").len()), ([true, false], 1));
+    assert!(!a.with_key("k", |key| delete_expired(key, START_MS + 10_000)));
     assert!(a.with_key("k", |key| delete_expired(key, START_MS + 11_000)));
     assert_eq!(a.units("k"), []);
 
@@ -210,7 +204,6 @@ fn a_longer_life_counts_however_many_lives_follow_it() {
     let start = "a: SADD k m; a: EXPIRE k 10; merge; b: SADD k n; a: EXPIRE k 20; c hears a; c: SADD k doomed";
     let [mut a, ..] = play(&format!("{start}; a: DEL k; {lives} wait 100; all: SMEMBERS k = [n]; all: TTL k = -1"));
     assert!(a.with_key("k", |key| delete_expired(key, u64::MAX)));
-    keep(&mut a);
     assert_eq!((a.run("SMEMBERS k"), a.units("k").len()), ("[n]".to_owned(), 1));
 }
 

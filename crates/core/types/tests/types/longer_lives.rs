@@ -9,7 +9,6 @@ use itertools::Itertools;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::arriving::keep;
 use crate::script::play;
 
 const LONGER_LIVES: [&str; 3] = ["a: PERSIST k", "a: EXPIRE k 500", "a: EXPIRE k 300; a: EXPIRE k 500"];
@@ -143,7 +142,6 @@ fn a_rate_limit_does_not_grow_with_its_windows() {
 fn what_had_ended_is_deleted_once_it_is_settled() {
     let [mut a, ..] = play("a: SADD k m; a: EXPIRE k 6; wait 7; a: SADD k n");
     assert!(a.with_key("k", |key| delete_expired(key, u64::MAX)));
-    keep(&mut a);
     assert_eq!((a.run("SMEMBERS k"), a.units("k").len()), ("[n]".to_owned(), 1));
 }
 
