@@ -11,3 +11,6 @@
 **Test.** `bad_disks::a_running_cell_repairs_the_damage_that_its_backup_finds` fails without the fix.
 
 **Cost.** A failed backup reads the store once more, and the cell then starts again.
+
+**The fix had a bug (xdisks-5),** which the tester of disks found. A backup that was retried at once took the folder while the cell was starting again, and the cell exited.
+A cell that starts again now waits for its folder: `bad_disks::even_if_another_backup_takes_its_folder_while_it_starts_again`.

@@ -10,7 +10,7 @@ use std::{panic, process, thread};
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use cellmesh_server::{Cell, Options};
-use cellmesh_settings::CellFolder;
+use cellmesh_settings::{CellFolder, FolderLock};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
@@ -30,6 +30,8 @@ const SPARE_BLOCKING_THREADS: usize = 3;
 const MEMORY_MIN: ByteSize = ByteSize::mib(64);
 /// Each busy thread has partly used pages of every size, so a small budget bears few.
 const MEMORY_PER_THREAD: ByteSize = ByteSize::mib(30);
+/// The variable that a cell sets for the process that replaces it.
+const STARTED_AGAIN: &str = "CELLMESH_STARTED_AGAIN";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -73,6 +75,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
     stop_on_panic();
     check_machine()?;
     raise_open_file_limit()?;
+    if std::env::var_os(STARTED_AGAIN).is_some() {
+        // A backup may have taken the cell for stopped meanwhile.
+        drop(FolderLock::wait_for(&arguments.dir)?);
+    }
 
     let affordable =
         (arguments.memory.as_u64().saturating_sub(MEMORY_MIN.as_u64()) / MEMORY_PER_THREAD.as_u64()).max(1);
@@ -155,7 +161,8 @@ fn start_again() -> Result<()> {
     tracing::error!("starting again to get past that failure");
     // Consent to the loss that was known does not cover this one.
     let arguments = std::env::args_os().skip(1).filter(|argument| argument != "--accept-data-loss");
-    Err(process::Command::new(std::env::current_exe()?).args(arguments).exec()).context("cannot start again")
+    Err(process::Command::new(std::env::current_exe()?).args(arguments).env(STARTED_AGAIN, "1").exec())
+        .context("cannot start again")
 }
 
 fn start_logging(arguments: &Arguments) {

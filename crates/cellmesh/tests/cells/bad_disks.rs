@@ -357,6 +357,15 @@ async fn a_backup_of_a_damaged_store_is_not_reported_as_done() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_running_cell_repairs_the_damage_that_its_backup_finds() -> Result<()> {
+    repair_after_a_backup(false).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn even_if_another_backup_takes_its_folder_while_it_starts_again() -> Result<()> {
+    repair_after_a_backup(true).await
+}
+
+async fn repair_after_a_backup(is_folder_taken: bool) -> Result<()> {
     let cluster = start(2, 0).await?;
     Crates { count: 100, size_bytes: 20_000 }.write(&cluster, "core-1").await?;
     cluster.wait_for_reply("core-1", "WAIT 1 1000", "1").await?;
@@ -365,6 +374,11 @@ async fn a_running_cell_repairs_the_damage_that_its_backup_finds() -> Result<()>
     cluster.serve("core-1").await?;
     cluster.wait_until_caught_up().await?;
     let [dir, first, second] = ["core-1", "first", "second"].map(|name| cluster.folder(name).display().to_string());
+    if is_folder_taken {
+        let folder = cluster.folder("core-1");
+        let hold = |_lock| std::thread::sleep(std::time::Duration::from_secs(2));
+        std::thread::spawn(move || cellmesh_settings::FolderLock::wait_for(&folder).map(hold));
+    }
     let complaint = crate::complaint_of(&["backup", "--dir", &dir, "--to", &first]).await?;
     assert!(complaint.contains("is not whole"), "{complaint}");
     let is_repaired = async || {
