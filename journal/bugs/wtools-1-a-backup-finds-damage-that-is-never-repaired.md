@@ -14,3 +14,4 @@
 
 **The fix had a bug (xdisks-5),** which the tester of disks found. A backup that was retried at once took the folder while the cell was starting again, and the cell exited.
 A cell that starts again now waits for its folder: `bad_disks::even_if_another_backup_takes_its_folder_while_it_starts_again`.
+A first version waited, let go and locked again, and lost that race in 1 of 6 runs of the tester's script.

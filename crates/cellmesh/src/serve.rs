@@ -10,7 +10,7 @@ use std::{panic, process, thread};
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use cellmesh_server::{Cell, Options};
-use cellmesh_settings::{CellFolder, FolderLock};
+use cellmesh_settings::CellFolder;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
@@ -75,10 +75,6 @@ pub fn run(arguments: Arguments) -> Result<()> {
     stop_on_panic();
     check_machine()?;
     raise_open_file_limit()?;
-    if std::env::var_os(STARTED_AGAIN).is_some() {
-        // A backup may have taken the cell for stopped meanwhile.
-        drop(FolderLock::wait_for(&arguments.dir)?);
-    }
 
     let affordable =
         (arguments.memory.as_u64().saturating_sub(MEMORY_MIN.as_u64()) / MEMORY_PER_THREAD.as_u64()).max(1);
@@ -89,6 +85,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         threads,
         memory_bytes: arguments.memory.as_u64(),
         accept_data_loss: arguments.accept_data_loss,
+        is_started_again: std::env::var_os(STARTED_AGAIN).is_some(),
     };
     let runtime = runtime(threads)?;
     let result = runtime.block_on(serve(&options, arguments.stop_with_stdin));
