@@ -17,6 +17,7 @@
 
 mod announce;
 mod blanks;
+mod calendar;
 mod darkness;
 mod echoes;
 mod expected;
