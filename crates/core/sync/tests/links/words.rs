@@ -387,6 +387,8 @@ fn a_ships_own_reads_have_grace_only_if_it_had_ceased_to_receive() {
         fill(&mut net, HOME, "bulk", 2000, 5000);
         net.set(HOME, &key, b"new");
         net.run(seconds(2));
+        // The homes' own notes would show that the write is young.
+        [HOME, FAR].into_iter().for_each(|home| net.cells[home].clock_error_ms = 100_000);
         net.bytes_per_second = 50_000;
         restart(&mut net, &[SHIP, HOME, FAR], seconds(1));
         net.run(seconds(5));
