@@ -493,6 +493,20 @@ fn nor_does_a_young_write_that_only_one_of_them_has() {
     assert!(answers_at_once(&net, SHIP, &key, Mode::Merged), "the ship waits for a write that is 10 s old");
 }
 
+/// A known bug: see `journal/bugs/faults-1-young-writes-pass-for-due.md`.
+#[test]
+#[should_panic(expected = "waits for a write that is under 30 s old")]
+fn nor_does_it_after_four_restarts() {
+    let [key] = late();
+    let mut net = far_home_just_linked(&key);
+    for _ in 0..4 {
+        net.run(seconds(4));
+        restart(&mut net, &[HOME, FAR], seconds(1));
+    }
+    net.run(seconds(5));
+    assert!(answers_at_once(&net, SHIP, &key, Mode::Merged), "the ship waits for a write that is under 30 s old");
+}
+
 #[test]
 fn that_write_is_due_in_time_though_restarts_take_no_time_by_the_clock() {
     for (pause, gap) in [(1, 8), (4, 1), (19, 8), (29, 1), (50, 8)] {
