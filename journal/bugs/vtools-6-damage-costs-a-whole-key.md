@@ -38,5 +38,8 @@ any late frame. That brings back the unsent writes and removals in the hole, and
 
 **Cost.** Two more notes, which 0.5.0 ignores. A small key that loses an unsent member for good now stays one that is arriving, and merges in pieces, as a large one does. One salvage keeps at most 16,384 remnants and 16 MiB.
 
+**That fix had a bug**, [xdisks-3](xdisks-3-a-token-runs-again-beside-its-remnant.md), and three gaps: [xdisks-1](xdisks-1-damage-costs-a-key-that-the-log-has-grown.md),
+[xdisks-2](xdisks-2-damage-to-the-last-member-undoes-removals.md) and [xdisks-4](xdisks-4-a-released-range-leaves-its-remnants-behind.md). The last two are open.
+
 **What is left.** If the damaged value itself was never sent, the later edits of that value go with it. A damaged block of a table has no rows left to read, so the keys in it go whole.
 A collection whose lost member does not come back stays one that is arriving, for the reason under the first cost: `damage::and_that_key_is_whole_once_the_loss_is_given_up` in `disk` is expected to fail.

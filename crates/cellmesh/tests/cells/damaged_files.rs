@@ -292,9 +292,7 @@ async fn a_ship_whose_damage_is_given_up_at_the_start_that_finds_it_issues_nothi
     assert_eq!(run_when_ready(&cluster, SHIP, "STOCK.TAKE rice 40").await?, "0");
     cluster.kill(SHIP).await?;
     fs::remove_dir_all(cluster.folder(SHIP).join("data/log"))?;
-    let mut with_flag = std::process::Command::new("sh");
-    with_flag.args(["-c", r#"exec "$@" --accept-data-loss"#, "sh", crate::PROGRAM]);
-    cluster.spawn_through(SHIP, with_flag)?;
+    cluster.spawn_through(SHIP, accepting_data_loss())?;
     run_when_ready(&cluster, SHIP, "STOCK.GET rice").await?;
     let taken = cluster.connect(SHIP).await?.show("STOCK.TAKE rice 40").await?;
     assert!(taken.starts_with("SHORT"), "{taken}");
@@ -336,6 +334,14 @@ async fn homes_that_are_all_damaged_serve_again_once_they_have_it_all_back() -> 
 /// Has a cut-off cell repair the damage to these large values, and then links it.
 async fn damage_and_return(cluster: &Cluster, cell: &str, key: &str, values: &[&str]) -> Result<()> {
     cluster.stop(cell).await?;
+    damage_and_repair(cluster, cell, key, values).await?;
+    cluster.serve(cell).await?;
+    cluster.relay.heal();
+    Ok(())
+}
+
+/// The same for a cell that is down, and is down again afterwards.
+async fn damage_and_repair(cluster: &Cluster, cell: &str, key: &str, values: &[&str]) -> Result<()> {
     let data = cluster.folder(cell).join("data");
     values.iter().try_for_each(|value| flip_within(&data.join("store"), value))?;
     cluster.serve(cell).await?;
@@ -345,10 +351,7 @@ async fn damage_and_return(cluster: &Cluster, cell: &str, key: &str, values: &[&
         cluster.run(cell, "PING").await
     };
     cluster.wait_for("the salvage", is_salvaged).await?;
-    cluster.kill(cell).await?;
-    cluster.serve(cell).await?;
-    cluster.relay.heal();
-    Ok(())
+    cluster.kill(cell).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -413,6 +416,105 @@ async fn damage_to_unsent_values_costs_only_those_and_gives_no_old_value_their_d
     }
     cluster.run(DEPOT, "DEL hash").await?;
     cluster.wait_for_reply(SHIP, "EXISTS hash", "0").await
+}
+
+/// A mesh whose ship is cut off, and has sent the document `k` with this text.
+async fn dark_with_a_document(ship: &str, text: &str) -> Result<Cluster> {
+    let cluster = start(1, 1).await?;
+    let document = serde_json::json!({"text": text, "tags": []}).to_string();
+    cluster.run(ship, command!["JSON.SET", "k", "$", document]).await?;
+    cluster.wait_for_reply(ship, "WAIT 1 1000", "1").await?;
+    cluster.relay.isolate(ship, Cut::Reset);
+    Ok(cluster)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_token_whose_write_waits_for_a_damaged_value_does_not_run_again() -> Result<()> {
+    const SHIP: &str = "field-1";
+    const APPEND: &str = "MESH ONCE token JSON.ARRAPPEND k $.tags 7";
+    let text = noise(0, 5000);
+    let cluster = dark_with_a_document(SHIP, &text).await?;
+    assert_eq!(cluster.run(SHIP, APPEND).await?, "[1]");
+    cluster.stop(SHIP).await?;
+    damage_and_repair(&cluster, SHIP, "k", &[&text]).await?;
+    cluster.spawn_through(SHIP, accepting_data_loss())?;
+    cluster.wait_for_reply(SHIP, "EXISTS k", "0").await?;
+    let repeat = cluster.connect(SHIP).await?.show(APPEND).await?;
+    assert!(repeat.starts_with("UNCERTAIN"), "{repeat}");
+    cluster.relay.heal();
+    for cell in cluster.names() {
+        cluster.wait_for_reply(&cell, "JSON.GET k $.tags", "[[7]]").await?;
+    }
+    cluster.wait_for_reply(SHIP, APPEND, "[1]").await?;
+    assert_eq!(cluster.run(SHIP, "JSON.GET k $.tags").await?, "[[7]]");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damage_to_a_small_key_costs_none_of_the_members_that_the_log_has_added() -> Result<()> {
+    const SHIP: &str = "field-1";
+    let (cluster, photo) = (start(1, 1).await?, noise(0, 5000));
+    cluster.run(SHIP, command!["HSET", "k", "photo", &photo, "name", "rice"]).await?;
+    cluster.wait_for_reply(SHIP, "WAIT 1 1000", "1").await?;
+    cluster.relay.isolate(SHIP, Cut::Reset);
+    cluster.stop(SHIP).await?;
+    cluster.serve(SHIP).await?;
+    run_when_ready(&cluster, SHIP, &format!("HSET k {}", (0..2000).map(|index| format!("f{index} 1")).join(" ")))
+        .await?;
+    cluster.kill(SHIP).await?;
+    damage_and_repair(&cluster, SHIP, "k", &[&photo]).await?;
+    cluster.serve(SHIP).await?;
+    cluster.relay.heal();
+    for cell in cluster.names() {
+        cluster.wait_for_reply(&cell, "HLEN k", "2002").await?;
+        cluster.wait_for_reply(&cell, "HGET k photo", &photo).await?;
+    }
+    Ok(())
+}
+
+/// A known bug: see `journal/bugs/xdisks-2-damage-to-the-last-member-undoes-removals.md`.
+#[tokio::test(flavor = "multi_thread")]
+async fn damage_to_the_only_member_undoes_no_removal_of_others() -> Result<()> {
+    const SHIP: &str = "field-1";
+    let (cluster, photo) = (start(1, 1).await?, noise(0, 5000));
+    cluster.run(SHIP, "HSET k old 1").await?;
+    cluster.wait_for_reply(SHIP, "WAIT 1 1000", "1").await?;
+    cluster.relay.isolate(SHIP, Cut::Reset);
+    cluster.run(SHIP, command!["HSET", "k", "photo", &photo]).await?;
+    cluster.run(SHIP, "HDEL k old").await?;
+    damage_and_return(&cluster, SHIP, "k", &[&photo]).await?;
+    cluster.wait_until_caught_up().await?;
+    may_fail("an unsent write is lost", check_arrived(&cluster, "HEXISTS k old", "0").await)
+}
+
+/// A known bug: see `journal/bugs/xdisks-4-a-released-range-leaves-its-remnants-behind.md`.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_released_range_hands_over_the_edits_of_a_damaged_value() -> Result<()> {
+    const SHIP: &str = "field-1";
+    let text = noise(0, 5000);
+    let cluster = dark_with_a_document(SHIP, &text).await?;
+    cluster.run(SHIP, "JSON.ARRAPPEND k $.tags 7").await?;
+    cluster.change_map(DEPOT, "MESH RELEASE field-1 *").await?;
+    damage_and_return(&cluster, SHIP, "k", &[&text]).await?;
+    let is_dropped = || async {
+        let replicas = cluster.connect(SHIP).await?.locate("k").await?.replicas;
+        ensure!(replicas == [DEPOT], "the replicas are {replicas:?}");
+        Ok(())
+    };
+    cluster.wait_for("the range to be dropped", is_dropped).await?;
+    may_fail("an unsent write is lost", check_arrived(&cluster, "JSON.GET k $.tags", "[[7]]").await)
+}
+
+async fn check_arrived(cluster: &Cluster, read: &str, expected: &str) -> Result<()> {
+    let found = run_when_ready(cluster, DEPOT, read).await?;
+    ensure!(found == expected, "an unsent write is lost: {read} gives {found}");
+    Ok(())
+}
+
+fn accepting_data_loss() -> std::process::Command {
+    let mut shell = std::process::Command::new("sh");
+    shell.args(["-c", r#"exec "$@" --accept-data-loss"#, "sh", crate::PROGRAM]);
+    shell
 }
 
 /// Flips a bit of this large value in each file that has it.

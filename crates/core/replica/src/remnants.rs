@@ -4,9 +4,12 @@
 //! a frame with a [`STAND_IN`] for each damaged payload. A merge never takes a version whose dot it knows, so from then on
 //! the frame is as good as a whole one. It brings back the unsent writes in the hole, and the knowledge there.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
-use cellmesh_crdt::{Blob, Dot, Frame, KeyDelta, Knowledge, Now, Packed, RING, Removals, Span, Spans, Unit, Vector};
+use cellmesh_crdt::{
+    Blob, Dot, Frame, KeyDelta, Knowledge, Now, Packed, RING, Removals, Span, Spans, Unit, Vector, overlap,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::salvage::span_of_unit;
@@ -19,7 +22,7 @@ const REMNANTS: &[u8] = b"replica/remnants";
 /// Remnants stay in memory and are looked at often, so a salvage keeps no more keys and bytes than this.
 const KEYS_MAX: usize = 16_384;
 const BYTES_MAX: usize = 16 << 20;
-/// A marked span has more only if it is a large key whose names are too long for a border.
+/// A hole with more has no remnant. It is a whole key: one whose names are too long for a border, or that the log has grown.
 const UNITS_MAX: usize = 1024;
 
 /// The remnants of one salvage.
@@ -33,6 +36,13 @@ pub(crate) struct Saved {
 pub(crate) struct Remnant {
     frame: Frame,
     /// The writes whose payloads are stand-ins.
+    awaited: Vector,
+}
+
+/// Which writes a remnant may bring back: those in `upto`, but for the `awaited`, which must come from another cell.
+pub(crate) struct Outline {
+    span: Span,
+    upto: Vector,
     awaited: Vector,
 }
 
@@ -70,8 +80,7 @@ impl Replica {
         let snapshot = self.stored_snapshot(&RING)?;
         let (mut holes, mut saved, mut bytes) = (Spans::new(), Saved::default(), 0);
         for span in marked.iter() {
-            let members = few_units(&snapshot, span)?.and_then(|units| self.damaged_members(&units));
-            holes.extend(members.unwrap_or_else(|| vec![span.clone()]));
+            holes.extend(self.damaged_members(&snapshot, span)?.unwrap_or_else(|| vec![span.clone()]));
         }
         for hole in holes.iter().filter(|hole| !other_holes.overlaps(hole)) {
             let Some(units) = few_units(&snapshot, hole)? else { continue };
@@ -96,21 +105,42 @@ impl Replica {
 
     /// The spans of the units with stand-ins, if each is a member beside sound ones. There are none if the log has replaced
     /// them. Any other value takes its key with it, since an older one that came back must not get its deadline.
-    fn damaged_members(&self, units: &[StoredUnit]) -> Option<Vec<Span>> {
+    fn damaged_members(&self, snapshot: &Snapshot, span: &Span) -> Result<Option<Vec<Span>>, Refusal> {
         let is_member = |stored: &StoredUnit| (self.config.is_member)(&stored.unit);
-        let (damaged, sound): (Vec<_>, Vec<_>) = units.iter().partition(|it| stand_ins(&it.unit).next().is_some());
+        let (mut damaged, mut with_sound_member) = (Vec::new(), BTreeSet::new());
+        snapshot.scan(span, |stored| {
+            if stand_ins(&stored.unit).next().is_some() {
+                damaged.push(stored);
+            } else if is_member(&stored) {
+                with_sound_member.insert(stored.key);
+            }
+            ControlFlow::Continue(())
+        })?;
         let alone = |stored: &StoredUnit| {
-            let has_sound_member = sound.iter().any(|other| other.key == stored.key && is_member(other));
             span_of_unit(stored.position, &stored.key, &stored.unit.name)
-                .filter(|_| is_member(stored) && has_sound_member)
+                .filter(|_| is_member(stored) && with_sound_member.contains(&stored.key))
         };
-        damaged.into_iter().map(alone).collect()
+        Ok(damaged.iter().map(alone).collect())
     }
 
     pub(crate) fn load_remnants(&self) -> Result<(), Refusal> {
         let saved: Vec<Saved> = self.decoded_note(REMNANTS)?.unwrap_or_default();
-        *self.remnants.lock() = saved.iter().flat_map(Saved::remnants).collect();
+        let remnants = Vec::from_iter(saved.iter().flat_map(Saved::remnants));
+        let outline = |Remnant { frame, awaited }: &Remnant| Outline {
+            span: frame.span.clone(),
+            upto: frame.upto.clone(),
+            awaited: awaited.clone(),
+        };
+        *self.remnant_outlines.lock() = remnants.iter().map(outline).collect();
+        *self.remnants.lock() = remnants;
         Ok(())
+    }
+
+    /// Whether a write is missing in this span, and a remnant may yet bring it back. Keys may be locked meanwhile.
+    pub fn waits_in_remnant(&self, span: &Span, dot: Dot) -> bool {
+        let hole = |it: &Outline| overlap(&it.span, span).filter(|_| it.upto.has(dot) && !it.awaited.has(dot));
+        let holes = Vec::from_iter(self.remnant_outlines.lock().iter().filter_map(hole));
+        holes.iter().any(|hole| !self.latest(hole).0.least(hole).has(dot))
     }
 
     /// Merges what was left of damaged values, wherever their payloads have come back. Call it now and then, from the
@@ -132,6 +162,7 @@ impl Replica {
         // Until then a restart merges them all again, which changes nothing.
         if remnants.is_empty() {
             self.put_notes(vec![Note { name: Blob::from(REMNANTS), value: None }])?;
+            self.remnant_outlines.lock().clear();
         }
         Ok(())
     }
