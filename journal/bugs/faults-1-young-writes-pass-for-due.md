@@ -28,5 +28,5 @@ A restarted cell's earlier dates also count at peers that remember the true ones
 
 - Three restarts in a row can still use up a young write's minute. So does one that takes about 45 s. `words::nor_does_it_after_four_restarts` is expected to fail.
 - The doubts still keep each other alive, if writes are due.
-- The other failed runs were not traced, since none of five runs with logging failed.
+- The other failed runs were not traced, since none of five runs with logging failed, of which four had the fix.
 - Seed 58001, with no fault but changes of the map, refused one request twice at a ship, a second after that had got a new hold. The machine was overloaded. It was not traced, and has no test.
