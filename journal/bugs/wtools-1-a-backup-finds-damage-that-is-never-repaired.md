@@ -8,7 +8,7 @@
 
 **Fix.** A backup that finds damage has the running cell read all of its own store. The cell repairs what it meets, as after any read. If only the copy was bad, it meets nothing.
 
-**Test.** `bad_disks::a_running_cell_repairs_the_damage_that_its_backup_finds` fails without the fix.
+**Test.** `bad_disks::a_running_cell_repairs_the_damage_that_its_backup_finds` fails without the fix. At first it damaged the stopped cell, whose start then met the damage in one run of six on a busy machine.
 
 **Cost.** A failed backup reads the store once more, and the cell then starts again.
 

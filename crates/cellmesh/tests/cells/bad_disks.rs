@@ -370,9 +370,10 @@ async fn repair_after_a_backup(is_folder_taken: bool) -> Result<()> {
     Crates { count: 100, size_bytes: 20_000 }.write(&cluster, "core-1").await?;
     cluster.wait_for_reply("core-1", "WAIT 1 1000", "1").await?;
     cluster.stop("core-1").await?;
-    damage_largest(&cluster, "core-1", "blob")?;
     cluster.serve("core-1").await?;
     cluster.wait_until_caught_up().await?;
+    // Any earlier, the start itself might meet it.
+    damage_largest(&cluster, "core-1", "blob")?;
     let [dir, first, second] = ["core-1", "first", "second"].map(|name| cluster.folder(name).display().to_string());
     if is_folder_taken {
         let folder = cluster.folder("core-1");
