@@ -383,7 +383,7 @@ async fn repair_after_a_backup(is_folder_taken: bool) -> Result<()> {
     let complaint = crate::complaint_of(&["backup", "--dir", &dir, "--to", &first]).await?;
     assert!(complaint.contains("is not whole"), "{complaint}");
     let is_repaired = async || {
-        ensure!(cluster.folder("core-1").join("data/store.damaged/cause").exists(), "the damage was not met");
+        ensure!(cluster.log("core-1")?.contains("damage took data here"), "it has not started again");
         ensure!(cluster.run("core-1", "MESH STATUS").await?.contains("damaged_spans\":0"), "it is still damaged");
         Ok(())
     };

@@ -131,6 +131,30 @@ fn a_home_that_restarts_gets_no_new_minute_from_one_that_only_a_ship_had_joined_
     assert_eq!(net.payloads(FAR, &key), [Blob::from("new")]);
 }
 
+/// A known bug: see `journal/bugs/zsync-1-a-restart-forgets-what-was-due.md`.
+#[test]
+#[should_panic(expected = "Merged at 2 after")]
+fn nor_from_a_ship_that_has_lately_returned_and_is_left_as_the_only_source() {
+    let [key] = late();
+    let mut net = calm(&key);
+    net.cut(SHIP, HOME);
+    net.run(seconds(70));
+    let until = net.now + seconds(1000);
+    net.hold_back(HOME, FAR, &[SimLane::SyncBulk], until);
+    fill(&mut net, HOME, "bulk", 1000, 5000);
+    net.set(HOME, &key, b"new");
+    net.run(seconds(50));
+    net.connect(SHIP, HOME);
+    net.run(seconds(15));
+    assert_eq!(net.payloads(SHIP, &key), [Blob::from("new")]);
+    [SHIP, FAR].into_iter().for_each(|cell| net.cut(HOME, cell));
+    net.bytes_per_second = 20_000;
+    net.restart(FAR, net.cells[FAR].disk.clone());
+    net.connect(SHIP, FAR);
+    net.run(seconds(5));
+    assert_never_old(&mut net, Mode::Merged, &[FAR], &key, seconds(5));
+}
+
 #[test]
 fn the_time_that_a_ships_own_link_takes_to_fail_is_not_held_against_its_neighbour() {
     let ([key], mut net, neighbour) = (late(), Net::new(3, SHORT_HISTORY), FAR);
