@@ -62,14 +62,15 @@ impl Replica {
     ) -> Result<Executed<R>, Refusal> {
         self.cache.set_second(now.uptime.as_secs() as u32);
         // The entry's steps are announced only now that the keys are unlocked.
-        let allowance = self.allowance(keys, access);
+        let allowance = self.allowance(access);
         let outcome = match keys {
             [key] => self.execute_on_one(key, (access, &allowance), now, command),
             _ => self.execute_on_many(keys, (access, &allowance), now, command),
         };
-        if allowance.is_put_off() {
+        if outcome.is_err() {
+            let unready = allowance.take_unready();
             drop(allowance);
-            self.take_step(keys, now)?;
+            self.make_ready(unready, now)?;
         }
         let (mut executed, _appended) = outcome?;
         if planted::on(Bug::ReplyBeforeSync) {
@@ -157,9 +158,8 @@ impl Replica {
     }
 
     /// The cell's own work goes in small steps, and has nobody to be refused to.
-    fn allowance<'a>(&'a self, keys: &'a [&'a [u8]], access: Access) -> Allowance<'a> {
-        let room_bytes = if access.is_load() { self.config.room_bytes } else { usize::MAX };
-        Allowance::new(self, room_bytes, if access == Access::Write { keys } else { &[] })
+    fn allowance(&self, access: Access) -> Allowance<'_> {
+        Allowance::new(self, if access.is_load() { self.config.room_bytes } else { usize::MAX })
     }
 
     fn admit(&self, access: Access) -> Result<(), Refusal> {

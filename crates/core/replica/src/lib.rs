@@ -47,7 +47,6 @@ mod snapshot;
 mod span_lock;
 mod store;
 mod undo;
-mod unready;
 mod write_back;
 
 use std::ops::RangeInclusive;

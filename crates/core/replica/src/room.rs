@@ -5,12 +5,12 @@
 //! Deleting a key is the exception, since a user must be able to get rid of whatever the cell let grow. It asks how much
 //! it may change, and has other ways beyond that.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
-use cellmesh_crdt::{Blob, Step};
+use cellmesh_crdt::{Blob, Now, Step};
 
-use crate::{Event, Notes, Refusal, Replica};
+use crate::{Access, Event, Notes, Refusal, Replica};
 
 /// What a changed item takes until the store has it, beside its names and payload: in the cache, in history, in the
 /// store's batch and in the journals.
@@ -38,10 +38,8 @@ pub(crate) struct Allowance<'a> {
     change_bytes: Cell<usize>,
     /// An upper bound on what its keys take in its log entry.
     logged_bytes: Cell<usize>,
-    /// The keys whose [steps](crate::unready) it must wait for before it deletes anything.
-    awaited_keys: &'a [&'a [u8]],
-    has_deleted: Cell<bool>,
-    is_put_off: Cell<bool>,
+    /// The keys that must take steps before it can run.
+    unready: RefCell<Vec<(Blob, Step)>>,
 }
 
 /// What an abandoned command unwinds with.
@@ -60,9 +58,9 @@ impl Notes<'_> {
 }
 
 impl<'a> Allowance<'a> {
-    pub fn new(replica: &'a Replica, room_bytes: usize, awaited_keys: &'a [&'a [u8]]) -> Self {
+    pub fn new(replica: &'a Replica, room_bytes: usize) -> Self {
         let (needed_bytes, taken_bytes, is_deleting, deletion_bytes, change_bytes) = Default::default();
-        let (logged_bytes, has_deleted, is_put_off) = Default::default();
+        let (logged_bytes, unready) = Default::default();
         Self {
             replica,
             room_bytes,
@@ -72,9 +70,7 @@ impl<'a> Allowance<'a> {
             deletion_bytes,
             change_bytes,
             logged_bytes,
-            awaited_keys,
-            has_deleted,
-            is_put_off,
+            unready,
         }
     }
 
@@ -88,13 +84,18 @@ impl<'a> Allowance<'a> {
     }
 
     pub fn put_off(&self, key: Blob, step: Step) {
-        self.replica.unready.add(key, step);
-        self.is_put_off.set(true);
+        self.unready.borrow_mut().push((key, step));
     }
 
     #[inline]
     pub fn is_put_off(&self) -> bool {
-        self.is_put_off.get()
+        !self.unready.borrow().is_empty()
+    }
+
+    /// The keys for which the command was put off, with their steps.
+    #[inline]
+    pub fn take_unready(&self) -> Vec<(Blob, Step)> {
+        self.unready.take()
     }
 
     /// Returns only if the command's log entry can hold so many more bytes.
@@ -107,11 +108,6 @@ impl<'a> Allowance<'a> {
     }
 
     pub fn set_deleting(&self, is_deleting: bool) {
-        // To find out by itself that steps are left, it would pass over all that have been taken.
-        if is_deleting && !self.has_deleted.replace(true) && !self.replica.unready.release(self.awaited_keys) {
-            self.is_put_off.set(true);
-            abandon(Refusal::Busy);
-        }
         self.is_deleting.set(is_deleting);
     }
 
@@ -199,6 +195,22 @@ impl Drop for Allowance<'_> {
 }
 
 impl Replica {
+    /// Takes the steps for which a command was put off. Each is a write of its own, and none outruns the store.
+    #[cold]
+    pub(crate) fn make_ready(&self, unready: Vec<(Blob, Step)>, now: Now) -> Result<(), Refusal> {
+        for (key, step) in unready {
+            let mut next = Some(Blob::default());
+            while let Some(from) = &next {
+                match self.execute(&[&key], Access::Upkeep, now, |keys, _| step(keys[0], from)) {
+                    Ok(executed) => next = executed.value,
+                    Err(Refusal::Busy) if self.write_back()? => {}
+                    Err(refusal) => return Err(refusal),
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Says that a client's buffers have gone from one size to another. The cache and large commands get that much less.
     pub fn note_buffers(&self, earlier_bytes: usize, bytes: usize) {
         self.lend(earlier_bytes, bytes);

@@ -203,30 +203,17 @@ fn not_even_a_deletion_may_pass_what_a_log_entry_holds() {
 }
 
 #[test]
-fn a_command_that_is_put_off_is_undone_and_each_try_takes_one_more_step() {
-    let (cell, mut passes) = (Cell::new(1), 0);
-    let mut delete = || {
-        let deleted = cell.execute(&[b"a"], Access::Write, NOW, |keys, _| {
-            keys[0].put(b"last", b"", 0, Blob::default());
-            keys[0].set_deleting(true);
-            passes += 1;
-            if keys[0].unit(&[2]).is_none() {
-                keys[0].put_off(|key, from| {
-                    key.put(&[from.len() as u8], b"", 0, Blob::default());
-                    (from.len() < 2).then(|| Blob::fused(from, b"x"))
-                });
-            }
-        });
-        (deleted.map(drop), Vec::from_iter(cell.units("a").iter().map(|unit| unit.name[0])))
-    };
-    assert_eq!(delete(), (Err(Refusal::Busy), vec![0]));
-    // Other writes neither wait for the steps nor take them.
-    cell.put("a", "b", "v");
-    assert_eq!(delete(), (Err(Refusal::Busy), vec![0, 1, b'b']));
-    assert_eq!(delete(), (Err(Refusal::Busy), vec![0, 1, 2, b'b']));
-    assert_eq!(delete(), (Ok(()), vec![0, 1, 2, b'b', b'l']));
-    assert_eq!(passes, 2);
-    assert!(!cell.has_put_off(&[b"a"]));
+fn a_command_that_is_put_off_is_undone_and_its_steps_are_taken() {
+    let cell = Cell::new(1);
+    let refused = cell.execute(&[b"a"], Access::Write, NOW, |keys, _| {
+        keys[0].put(b"undone", b"", 0, Blob::default());
+        keys[0].put_off(|key, from| {
+            key.put(&[from.len() as u8], b"", 0, Blob::default());
+            (from.len() < 2).then(|| Blob::fused(from, b"x"))
+        })
+    });
+    assert_eq!(refused.unwrap_err(), Refusal::Busy);
+    assert_eq!(Vec::from_iter(cell.units("a").iter().map(|unit| unit.name[0])), [0, 1, 2]);
 }
 
 #[test]

@@ -193,17 +193,11 @@ impl Home {
             Readiness::Waits => return self.hold(asked),
             Readiness::Lacks => Err(Stop::Busy),
         };
-        let is_too_late_to_erase = || {
-            let (executor, since) = (&self.service.executor, asked.arrived_at);
-            run.work.commands().any(|(command, args)| executor.is_too_late_to_erase(command, &args, since, now))
-        };
         let answer = match result {
             Ok(None) => return,
             Ok(Some(answer)) => answer,
             // A write to a held key does not pay for an earlier command's wait for a link.
-            Err(Stop::Busy)
-                if (run.may_wait || (self.is_own && self.peer_tier == Tier::Field)) && !is_too_late_to_erase() =>
-            {
+            Err(Stop::Busy) if run.may_wait || (self.is_own && self.peer_tier == Tier::Field) => {
                 self.must_look_again = true;
                 return self.hold(asked);
             }

@@ -273,11 +273,6 @@ impl World {
         self.sim.limits.replica.unwritten_bytes_max = bytes;
     }
 
-    /// Sets how much a deletion may change at cells that start from now on.
-    pub fn set_deletion_bytes_max(&mut self, bytes: usize) {
-        self.sim.limits.replica.deletion_bytes_max = bytes;
-    }
-
     pub fn pause(&mut self, name: &str, time: Duration) {
         self.sim.pause(self.number(name), time);
     }

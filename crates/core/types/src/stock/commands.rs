@@ -139,8 +139,7 @@ impl Command {
         self.name.starts_with("stock.")
     }
 
-    /// Whether all that it does is to delete its keys.
-    pub fn is_deletion(&self) -> bool {
+    pub(crate) fn is_deletion(&self) -> bool {
         matches!(self.name, "del" | "unlink")
     }
 
