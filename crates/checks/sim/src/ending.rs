@@ -14,8 +14,6 @@ const PROMISED_SECONDS: u32 = 60;
 const STRAGGLER_SECONDS: u32 = 20;
 const SETTLING: Duration = Duration::from_secs(30);
 const IDLING: Duration = Duration::from_mins(2);
-/// Announcements and reports follow a round's last step for up to this long.
-const AFTERMATH: Duration = Duration::from_secs(5);
 const SPELLS_MAX: usize = 4;
 /// For the whole cluster, a quarter of the 10 MB a day that one idle link may cost.
 const IDLE_BYTES_MAX: usize = 3300;
@@ -58,9 +56,7 @@ impl World {
     /// spell with either in it is not idle.
     fn demand_quiet(&mut self) {
         for _ in 0..SPELLS_MAX {
-            let before = (self.round_steps, self.map.version());
-            self.run_for(AFTERMATH);
-            let bytes_before = self.network.bytes_sent;
+            let (bytes_before, before) = (self.network.bytes_sent, (self.round_steps, self.map.version()));
             self.run_for(IDLING);
             if (self.round_steps, self.map.version()) == before {
                 let idle_bytes = self.network.bytes_sent - bytes_before;

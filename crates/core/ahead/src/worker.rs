@@ -101,7 +101,6 @@ pub(crate) struct Worker {
     tenures: Tenures,
     darkness: Darkness,
     overdue: Overdue,
-    has_recalled_dates: bool,
     /// The field cells that have withheld their word, and until when they are kept out.
     shunned: BTreeMap<cellmesh_replica::Source, Duration>,
     own: Own,
@@ -128,9 +127,6 @@ impl Worker {
 
     pub fn poll(&mut self, ahead: &ReadAhead, messages: Vec<LaneMessage>, neighbors: &[Neighbor], now: Now) -> Step {
         let (config, mut step, uptime) = (&ahead.config, Step::default(), now.uptime);
-        if !std::mem::replace(&mut self.has_recalled_dates, true) {
-            ahead.reach.write().timeline.recall(&ahead.overlay.replica, config, now);
-        }
         if !neighbors.is_empty() {
             self.darkness.hand_on_ages(&mut self.tenures, &ahead.overlay.replica, config, now);
         }
@@ -193,8 +189,7 @@ impl Worker {
         let standing = Standing { is_clear, is_placed: ahead.reach.read().is_placed(), has_lost_link, is_cut_off };
         let dark_at =
             self.darkness.follow((neighbors, standing), &mut self.tenures, &ahead.overlay.replica, config, now);
-        let renew_at = ahead.reach.write().timeline.calendar.follow(&ahead.overlay.replica, config, now);
-        step.again = step.again.into_iter().chain(dark_at).chain(renew_at).min();
+        step.again = step.again.into_iter().chain(dark_at).min();
         if cut_short > 0 || self.channels.values().any(Channel::has_unread) || ahead.wants.lock().has_news() {
             step.again = Some(uptime);
         }

@@ -17,7 +17,6 @@
 
 mod announce;
 mod blanks;
-mod calendar;
 mod darkness;
 mod echoes;
 mod expected;
