@@ -25,35 +25,19 @@ The command now counts before it removes: `searches::a_deletion_is_put_off_befor
 accepts no `UNCERTAIN` any more. `erasures::an_erasure_merges_as_a_plain_deletion_does` plays random histories with rounds and deadlines both ways.
 The replica's `room::not_even_a_deletion_may_pass_what_a_log_entry_holds` has the bound.
 
-**Cost.** The store, courier files and links have a new version. Pledges take about as long as the old deletion did, and `DEL` gets `BEHIND` while they outlast half of its deadline.
+**Cost.** The store, courier files and links have a new version. Pledges take about as long as the old deletion did, and the first `DEL` gets `BEHIND` if they outlast its deadline.
 The space is freed only after the keeper has heard of the erasure, and until then the key has no stored index. Of a key that is still arriving, the members that are ahead of the rest are removed
 one by one, and get `OOM` if they do not fit.
 
-## Late replies during the pledges
+**Still open.** A concurrent increment must count from the total that was deleted, so each other actor's total has to be saved before the reply, and that takes time in step with the key.
+The first `DEL` of `deleting_another_cells_counters_stays_within_memory_and_merges_exactly` is expected to fail on a busy machine.
 
-**Cause.** All pledges were made inside one call, which also waited for the store. The connection's clock could not ring meanwhile.
+**Tried, and undone.** Each try of the command took one step of pledges, the replica remembered where the next began, and `DEL` got `BEHIND` after half of its deadline. These are single runs on an overloaded machine:
 
-**Fix.** Each try takes one step, and `replica/src/unready` remembers in memory where the next starts. A deletion whose key has steps left stops before it passes over the key.
-`DEL` and `UNLINK` get `BEHIND` after half of the deadline, also in a transaction, with a token or forwarded. The other half is for the last pass.
-The remembered place decides no answer: the last pass still checks every pledge.
-
-One run of each, on a lone cell that was restarted after the counters were made. The machine had about four runnable threads for each processor.
-
-| counters | memory | before | after |
+| counters | memory | as it is | with that |
 | --- | --- | --- | --- |
 | 400,000 | 256 MiB | `UNCERTAIN` after 12.8 s | 5 refusals of at most 1.5 s, then `1` in 0.7 s |
-| 2 million | 256 MiB | `BEHIND` after 39.7 s, then `1` in 25.8 s | 20 such refusals, then `1` in 3.6 s |
 | 2 million | 1 GiB | `1` after 45.4 s | 14 such refusals, then `1` in 4.0 s |
 
-A first version timed only plain commands. A transaction at a field cell then waited until it got `UNCERTAIN`, so the serving side now has the same limit.
-
-**Tests.** `deletions::a_deletion_whose_pledges_outlast_the_deadline_is_refused_in_time_and_changes_nothing` in `sessions`, and the replica's
-`room::a_command_that_is_put_off_is_undone_and_each_try_takes_one_more_step`. Without the fix the first gets no refusal: the command drives the store itself, and replies after 2.1 s.
-
-**Cost.** A deletion that used to succeed after more than 1.3 s is now refused, and must be sent again. Pledges go on only while some client tries.
-A transaction runs up to its first deletion once for each step. A deletion that is never sent again leaves its key's name and place in memory until a restart.
-
-**Still open.** The refusal stays. A concurrent increment must count from the total that was deleted, so each other actor's total has to be saved before the reply.
-The last try reads the whole key at once, so with millions of counters it can be late or get `UNCERTAIN`. Skipping that pass needs proof that no run has changed since its pledge, which was not built.
-It can also start with less than half of the time left: in a forwarded command, whose home times it anew when its lease ends, and in other commands that delete a key, such as `SET` or `FLUSHALL`.
-The first `DEL` of `deleting_another_cells_counters_stays_within_memory_and_merges_exactly` is expected to fail on a busy machine.
+A tester of disks then found two faults. If another cell added to 70,000 of 200,000 counters between tries, all 20 tries were refused, where the first had succeeded (zdisks-2). And after one refused `DEL`, a transaction that
+touched that key and deleted a tiny one was refused for 14 s (zdisks-1). A deletion that never ends is worse than a late one.
