@@ -14,7 +14,7 @@ that must get no excuse. It also fails if a promise is neither judged nor tried.
 
 | exception | granted only if |
 | --- | --- |
-| X14 | The lost disk may have had the write first, no other home surely had it by then, and it did not survive. It never excuses a token's second reply. |
+| X14 | The lost disk may have had the write first, no other home surely had it by then, and it did not survive. It never excuses a token's second reply, nor one bad bit in the log. |
 | X18 | The transaction may be lost, and its cell restarted, had a backlog or was damaged, or its keys were in different slots. |
 | X21 | That cell's copy or retirement is older than the horizon, and `MESH CONFLICTS` lists the amount or the number was deleted since. |
 | X26 | The client's own cell was down, or may have lost a home, during the request. |
@@ -22,14 +22,14 @@ that must get no excuse. It also fails if a promise is neither judged nor tried.
 | X31 | A cell that may have run the write is out of reach, or lost it with its disk while another home is; and no home in reach surely has it. A home with a lost disk counts again once it has refilled. |
 | X32 | The same, and no second home may have confirmed the write in time, or two homes are out of reach. |
 | X37 | The restored cell may have answered, and reached no home. |
-| X38, X41 | The snapshot had been linked for under 2 s since it was made. For X38, another replica was also out of its reach; for X41, it is a replica of the key. |
+| X38, X41 | The snapshot had been linked for under 2 s since it was made. For X38, another replica was also out of its reach; for X41, it is a replica of the key, and the consumer may have read a lost write. |
 | X38, for `WAIT` | Between the write and `WAIT`, the cell that answered or one that may have run the write started on such a snapshot. |
 | X42 | A snapshot started alone, or lacked only unsent takes. |
 | X45 | A refused listing: a link among its cell and the tag's homes had trouble in the last 16 s, or one of them is refilling. |
 | X53 | A cell that it may forward to, or read ahead from, went out of its reach. |
 | X54 to X56 | The cell has just started, or has not said `caught_up` since it lost its disk. |
 | X57, X59, X65 | An earlier read of the pipeline waited for over 1 s; the cell had just forwarded the key; data of a split tag is moving. |
-| X60 to X63, X71 | The trouble is among the asked cell and the key's replicas, and at most 12 to 30 s old. A dark cell has no excuse for a refused read. |
+| X60 to X63, X71 | The trouble is among the asked cell and the key's replicas, and at most 12 to 30 s old. A dark cell has no excuse for a refused read. A failed disk excuses `UNCERTAIN` for a held key only in its first 4 s, and never a closed connection. |
 | X71, too | A forwarded request is refused behind a forwarded write of its pipeline, which waited all 2.6 s for a home in trouble. |
 | X9, X11, X12 | The machine had no CPU to spare during that request. These still fail the run. |
 

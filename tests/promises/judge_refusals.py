@@ -104,8 +104,10 @@ class RefusalJudge:
             return "X55"
         if op.reply.startswith(("NOREPLICA", "NOTREADY")):
             return ""
-        if time.faults([op.cell], op.sent - GRACE, op.done, ("disk",)):
-            return "X60"
+        for fault in time.faults([op.cell], op.sent - GRACE, op.done, ("disk",)):
+            is_past_the_sync = fault.kind == "failed-disk" and op.sent > fault.start + GRACE
+            if not (is_past_the_sync and op.reply.startswith("UNCERTAIN")):
+                return "X60"
         if op.reply.startswith("BEHIND") and op.verb in ("read", "clear") and (excuse := self.excuse_for_waiting(op)):
             return excuse if op.verb == "read" else "X57"
         is_troubled = time.faults(time.homes(op.key, op.done) | {op.cell}, op.sent - GRACE, op.done, TROUBLE)
