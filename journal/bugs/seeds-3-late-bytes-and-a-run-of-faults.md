@@ -40,3 +40,5 @@ A tester of sync saw them refused for up to 6 s, in 4 of 5 runs (zsync-3).
 **Test.** `doubts::a_home_that_had_ceased_to_expect_a_ships_word_expects_it_again_when_that_ships_link_fails`.
 
 **Cost.** `STRICT` reads at such a home wait for that time, as they do at any other.
+
+After these fixes, `cellmesh-sim seeds 5000 --from 8000000` had no failure.
