@@ -41,4 +41,4 @@ A tester of sync saw them refused for up to 6 s, in 4 of 5 runs (zsync-3).
 
 **Cost.** `STRICT` reads at such a home wait for that time, as they do at any other.
 
-After these fixes, `cellmesh-sim seeds 5000 --from 8000000` had no failure.
+After these fixes, 18,000 fresh seeds had [one failure](seeds-4-a-depot-stays-behind.md), of another kind.
