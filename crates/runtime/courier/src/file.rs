@@ -15,8 +15,8 @@ use crate::{Chunk, Error};
 
 const MAGIC: &[u8; 16] = b"cellmesh courier";
 /// Format 1 had no receipts, and those of format 2 had no effects. Neither named removals. Format 4 adds floors,
-/// and items that an earlier release would misread. Format 5 adds more such items.
-pub(crate) const VERSION: u8 = 5;
+/// and items that an earlier release would misread. Formats 5 and 6 add more such items.
+pub(crate) const VERSION: u8 = 6;
 const LABEL_BYTES_MAX: u32 = 1024;
 /// Room for the largest value that a client may send.
 const RECORD_BYTES_MAX: u32 = 1 << 30;

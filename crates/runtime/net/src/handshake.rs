@@ -17,7 +17,7 @@ use crate::detour::Route;
 use crate::tls::Stream;
 
 /// The version of the handshake and of `wire`. It leads each handshake message, so any release can read it.
-const VERSION: u8 = 5;
+const VERSION: u8 = 6;
 /// The version, and the length of the rest.
 const HEADER_BYTES: usize = 3;
 /// More than a dialer sends in the round trip before the answer.

@@ -9,8 +9,8 @@ use crate::receipts::UNFLOORED;
 use crate::{Lsn, StorageError, notes};
 
 /// The version of everything in the store: this row, row keys and row values. Version 2 adds shorter forms and
-/// indexes, version 3 the journals, and versions 4 and 5 notes and parts of keys, so the rows of earlier versions are read as they are.
-const FORMAT_VERSION: u8 = 5;
+/// indexes, version 3 the journals, and versions 4 to 6 notes and parts of keys, so the rows of earlier versions are read as they are.
+const FORMAT_VERSION: u8 = 6;
 const FIRST_VERSION_WITH_FLOORS: u8 = 4;
 
 pub(crate) const ROW_KEY: &[u8] = b"m";
