@@ -1,8 +1,9 @@
 //! The end of every run: all faults stop, and the cluster has a minute to be right. Then it must go quiet.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use cellmesh_crdt::{RING, Spans};
+use cellmesh_crdt::{Knowledge, RING, Spans};
 use cellmesh_map::{Change, Range, Standing, Status};
 use cellmesh_replica::memory::Fault;
 use itertools::Itertools;
@@ -12,6 +13,8 @@ use crate::world::World;
 const PROMISED_SECONDS: u32 = 60;
 /// A proposal from before the healing may still be on its way for this long.
 const STRAGGLER_SECONDS: u32 = 20;
+/// How much longer the writes that collection made after the healing may take to spread. No read shows them.
+const COLLECTION_SECONDS: u32 = 60;
 const SETTLING: Duration = Duration::from_secs(30);
 const IDLING: Duration = Duration::from_mins(2);
 const SPELLS_MAX: usize = 4;
@@ -31,14 +34,22 @@ impl World {
             self.cells[cell].set_fault(Fault::None);
             self.start(cell);
         }
-        for second in 1..=PROMISED_SECONDS {
+        let known = self.all().filter_map(|cell| Some(self.awake(cell)?.replica.latest(&RING).0)).collect_vec();
+        let (earlier, round_steps) = (Knowledge::joined(&known), self.round_steps);
+        if !self.converges_within(STRAGGLER_SECONDS + 1..=PROMISED_SECONDS) && self.round_steps > round_steps {
+            self.demand(self.check_agreement(Some(&earlier)));
+            self.converges_within(1..=COLLECTION_SECONDS);
+        }
+        self.demand(self.check_convergence());
+    }
+
+    /// Runs for the last of these seconds, or until one of them ends with the cluster converged.
+    fn converges_within(&mut self, seconds: RangeInclusive<u32>) -> bool {
+        (1..=*seconds.end()).any(|second| {
             self.repair_the_map();
             self.run_for(Duration::from_secs(1));
-            if second > STRAGGLER_SECONDS && self.check_convergence().is_ok() {
-                break;
-            }
-        }
-        self.demand_convergence();
+            seconds.contains(&second) && self.check_convergence().is_ok()
+        })
     }
 
     pub(crate) fn end(&mut self) {
@@ -49,16 +60,17 @@ impl World {
         self.run_for(SETTLING);
         self.check_last_answers();
         self.demand_quiet();
-        self.demand_convergence();
+        self.demand(self.check_convergence());
     }
 
     /// Collection may owe a range a round or two after the last write, and the balancer a move after the last reads. A
-    /// spell with either in it is not idle.
+    /// spell with either in it is not idle, nor is one that begins with their writes still on the way.
     fn demand_quiet(&mut self) {
         for _ in 0..SPELLS_MAX {
             let (bytes_before, before) = (self.network.bytes_sent, (self.round_steps, self.map.version()));
+            let was_level = self.check_convergence().is_ok();
             self.run_for(IDLING);
-            if (self.round_steps, self.map.version()) == before {
+            if was_level && (self.round_steps, self.map.version()) == before {
                 let idle_bytes = self.network.bytes_sent - bytes_before;
                 return assert!(idle_bytes <= IDLE_BYTES_MAX, "the idle cluster sent {idle_bytes} bytes in {IDLING:?}");
             }
@@ -77,24 +89,33 @@ impl World {
         changes.into_iter().for_each(|change| self.command(change));
     }
 
-    fn demand_convergence(&self) {
-        if let Err(fault) = self.check_convergence() {
+    fn demand(&self, verdict: Result<(), String>) {
+        if let Err(fault) = verdict {
             self.trace(format_args!("{:#?}", self.map));
             panic!("no convergence: {fault}");
         }
     }
 
     fn check_convergence(&self) -> Result<(), String> {
-        self.map.ranges().try_for_each(|range| self.check_range(range))?;
+        self.check_agreement(None)?;
+        self.all().try_for_each(|cell| self.check_links(cell))
+    }
+
+    /// All must show the same values, and know the same of these writes, or else of all.
+    fn check_agreement(&self, writes: Option<&Knowledge>) -> Result<(), String> {
+        self.map.ranges().try_for_each(|range| self.check_range(range, writes))?;
         (0..self.cells.len()).try_for_each(|cell| self.check_cell(cell))?;
         (0..self.keys.all.len()).try_for_each(|key| self.check_replicas(key))
     }
 
-    fn check_range(&self, range: &Range) -> Result<(), String> {
+    fn check_range(&self, range: &Range, writes: Option<&Knowledge>) -> Result<(), String> {
         if let Some(member) = range.members().iter().find(|member| member.status != Status::Active) {
             return Err(format!("{} is still {:?} in {:?}", member.cell, member.status, range.span()));
         }
-        let knowledge = |name| Some(self.awake(self.index_of(name))?.replica.latest(&range.span()).0);
+        let knowledge = |name| {
+            let known = self.awake(self.index_of(name))?.replica.latest(&range.span()).0;
+            Some(writes.map_or_else(|| known.clone(), |writes| known.meet(writes)))
+        };
         let known = range.members().iter().map(|member| (&member.cell, knowledge(&member.cell))).collect_vec();
         let is_level = known.iter().map(|(_, known)| known).all_equal();
         is_level.then_some(()).ok_or_else(|| format!("the replicas know different things: {known:#?}"))
@@ -105,7 +126,6 @@ impl World {
         let process = self.awake(cell).ok_or("a cell is frozen")?;
         let (view, held) = (process.view(), self.map.held_by(name));
         let known: Spans = process.replica.latest(&RING).0.iter().map(|(span, _)| span.clone()).collect();
-        let lagging = process.ends.iter().find(|(_, end)| !end.link.status(&process.replica).caught_up);
         let fault = if view.map.as_deref() != Some(&self.map) {
             "has an old map".to_owned()
         } else if view.served != held || !view.attached {
@@ -114,12 +134,16 @@ impl World {
             format!("keeps {known:?}, but holds only {held:?}")
         } else if process.replica.journal_faults() > 0 {
             "has a write that its journal lacks".to_owned()
-        } else if let Some((peer, _)) = lagging {
-            format!("does not report its link to cell {peer} as caught up")
         } else {
             return Ok(());
         };
         Err(format!("{name} {fault}"))
+    }
+
+    fn check_links(&self, cell: usize) -> Result<(), String> {
+        let (name, process) = (&self.cells[cell].spec.name, self.awake(cell).ok_or("a cell is frozen")?);
+        let lagging = process.ends.iter().find(|(_, end)| !end.link.status(&process.replica).caught_up);
+        lagging.map_or(Ok(()), |(peer, _)| Err(format!("{name} does not report its link to cell {peer} as caught up")))
     }
 
     fn check_replicas(&self, index: usize) -> Result<(), String> {
