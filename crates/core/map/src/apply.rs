@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cellmesh_crdt::{CellId, HASH_SLOTS, Tier};
 
-use crate::{Cell, Change, Map, Refusal, Step, Version};
+use crate::{Cell, Change, FlushSwitch, Map, Refusal, Step, Version};
 
 /// How many tokens the map remembers. A proposal is retried for seconds, and these take minutes to make.
 pub(crate) const TOKENS_MAX: usize = 1024;
@@ -64,7 +64,10 @@ impl Map {
             Change::Recover(slot) => self.recover(*slot)?,
             Change::Priority(stretch, 0) => self.policy_mut().priorities.remove(stretch.span()),
             Change::Priority(stretch, priority) => self.policy_mut().priorities.insert(stretch.span(), *priority),
-            Change::Balance(on) => self.policy_mut().balancing = *on,
+            Change::Balance(on) => self.policy_mut().switches.balancing = *on,
+            Change::Flush(is_on) => {
+                self.policy_mut().switches.flush = Some(FlushSwitch { is_on: *is_on, version: self.version });
+            }
             Change::Outlive(seen) => self.outlive(*seen),
             Change::Each(changes) => {
                 for change in changes {

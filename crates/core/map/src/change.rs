@@ -114,6 +114,8 @@ pub enum Change {
         /// Its homes that are out of reach, and so count as lost.
         gone: Vec<CellId>,
     },
+    /// Allows or forbids the commands that delete every key.
+    Flush(bool),
 }
 
 /// Why the map stays as it was.

@@ -17,6 +17,7 @@ mod recall;
 mod rounds;
 mod slots;
 mod stretch;
+mod switches;
 
 pub use balance::{BalanceConfig, LARGE_TAG_HOLDERS_MAX, MERGE_COST, Observations, Reason, Report, Step};
 pub use cell::{Cell, CellSpec, DiskId, Standing};
@@ -28,3 +29,4 @@ pub use placement::first_voters;
 pub use range::{Member, Range, Status};
 pub use rounds::{RoundStep, Rounds};
 pub use stretch::{Stretch, StretchError};
+pub use switches::FlushSwitch;

@@ -8,6 +8,7 @@ use itertools::Itertools;
 use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
 
+use crate::switches::Switches;
 use crate::{Cell, Member, Range, Reason, Status, Stretch};
 
 /// Counts the changes to a map. The first map has version 1.
@@ -62,7 +63,7 @@ pub struct Slot {
 pub(crate) struct Policy {
     pub copies: usize,
     pub voters: Vec<CellId>,
-    pub balancing: bool,
+    pub switches: Switches,
     pub last_step: Option<(Version, Reason)>,
     pub priorities: RangeMap<Border, i64>,
     pub changed: Version,
@@ -139,11 +140,6 @@ impl Map {
     /// The core cells that vote on changes.
     pub fn voters(&self) -> &[CellId] {
         &self.policy.voters
-    }
-
-    /// Whether the balancer may split and move slots.
-    pub fn is_balancing(&self) -> bool {
-        self.policy.balancing
     }
 
     /// The order in which backlogs cross links, highest first. All that is not listed has priority 0.

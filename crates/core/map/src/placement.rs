@@ -8,6 +8,7 @@ use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::map::Policy;
+use crate::switches::Switches;
 use crate::{Cell, CellSpec, ClusterId, Map, Range, Slot, SlotId, Stretch, VOTERS_MAX};
 
 /// Enough that a lost cell's load spreads over many others, and few enough that knowledge stays in few pieces.
@@ -36,7 +37,7 @@ impl Map {
         let policy = Policy {
             copies,
             voters: voters.to_vec(),
-            balancing: true,
+            switches: Switches { balancing: true, flush: None },
             last_step: None,
             priorities: Default::default(),
             changed: version,

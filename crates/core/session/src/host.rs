@@ -9,6 +9,8 @@ use cellmesh_map::Change;
 use cellmesh_mesh::{Fleet, ProposalError, Shortage};
 use serde_json::{Map, Value};
 
+use crate::FlushEvent;
+
 /// A result that comes later. Sessions poll it themselves, so it must not need a runtime's thread.
 pub type Pending<T> = Pin<Box<dyn Future<Output = T> + Send>>;
 
@@ -30,6 +32,14 @@ pub trait Host: Send + Sync {
 
     /// Gives up, at every cell, the writes that went with this cell's lost disks.
     fn accept_loss(&self, _cell: &CellId) {}
+
+    /// Whether every address of the cluster is on loopback, as in a trial on one machine. A host with none says yes.
+    fn is_on_loopback(&self) -> bool {
+        true
+    }
+
+    /// Says what has become of a flush that this user sent from this address.
+    fn note_flush(&self, _user: &str, _address: &str, _event: FlushEvent) {}
 
     /// A new reading of the uptime, during a turn that began at this time. Unless the host has a clock, turns take none.
     fn uptime(&self, turn: Now) -> Duration {

@@ -27,7 +27,7 @@ mod work;
 
 pub use access::{Account, Passwords, RulesError, Users};
 pub use cellmesh_forward::{Direction, LinkFacts, STREAMS, Transmits, WireError, greeting, limit_requests};
-pub use commands::Entrance;
+pub use commands::{Entrance, FlushEvent};
 pub use config::Config;
 pub use connection::Connection;
 pub use home::{Home, OwnHome};

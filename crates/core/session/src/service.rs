@@ -196,6 +196,7 @@ impl Service {
             ("tier", json!(self.executor.tier.to_string())),
             ("map_version", json!(view.map.as_ref().map_or(0, |map| map.version()))),
             ("attached", json!(view.attached)),
+            ("flush", json!(if self.executor.check_flush(0).is_ok() { "on" } else { "off" })),
             ("stale_reads", json!(ahead.stale_reads)),
             ("fetched_reads", json!(ahead.waits)),
             ("fetch_bytes_sent", json!(ahead.bytes_sent)),

@@ -10,7 +10,8 @@ use cellmesh_crdt::{CellId, Knowledge, Now, Position, Tier, Vector};
 use cellmesh_map::Change;
 use cellmesh_mesh::{Finding, Fleet, Loss, LostDisk, ProposalError, Shortage};
 use cellmesh_net::{Network, PeerStatus};
-use cellmesh_session::{Host, Pending};
+use cellmesh_session::{FlushEvent, Host, Pending};
+use cellmesh_settings::Address;
 use cellmesh_sync::Status;
 use serde_json::{Map, Value, json};
 
@@ -27,6 +28,8 @@ pub(crate) struct CellHost {
     pub storage: Storage,
     pub data_path: PathBuf,
     pub clock: Clock,
+    /// Whether every address in its copy of the cluster file is on loopback.
+    pub is_file_on_loopback: bool,
 }
 
 impl CellHost {
@@ -74,6 +77,22 @@ impl Host for CellHost {
 
     fn accept_loss(&self, cell: &CellId) {
         self.mesh.accept_loss(cell);
+    }
+
+    fn is_on_loopback(&self) -> bool {
+        // The file need not name the cells that came later.
+        let map = self.mesh.view().borrow().map.clone();
+        let mut peers = map.iter().flat_map(|map| map.cells()).filter_map(|cell| cell.spec.peer.as_ref());
+        self.is_file_on_loopback && peers.all(|peer| peer.parse().is_ok_and(|peer: Address| peer.is_loopback()))
+    }
+
+    fn note_flush(&self, user: &str, address: &str, event: FlushEvent) {
+        match event {
+            FlushEvent::Refused(reason) => tracing::warn!(%user, %address, reason, "a flush was refused"),
+            FlushEvent::Began => tracing::warn!(%user, %address, "a flush has begun, which deletes every key"),
+            FlushEvent::Ended => tracing::warn!(%user, %address, "a flush has ended"),
+            FlushEvent::Failed(reason) => tracing::warn!(%user, %address, reason, "a flush has failed"),
+        }
     }
 
     fn status(&self) -> Map<String, Value> {

@@ -77,6 +77,12 @@ impl ClusterFile {
         Some((bound.clone(), if bound.is_wildcard() { peer.with_port(bound.port()) } else { bound }))
     }
 
+    /// Whether every address in the file is on loopback.
+    pub fn is_on_loopback(&self) -> bool {
+        let own = self.cells.iter().flat_map(CellEntry::addresses).map(|(_, address)| address);
+        own.chain(self.cells.iter().flat_map(|cell| cell.via.values())).all(Address::is_loopback)
+    }
+
     /// The entry of the cell with this name.
     pub fn cell(&self, name: &CellId) -> Option<&CellEntry> {
         self.cells.iter().find(|cell| cell.name == *name)

@@ -3,17 +3,15 @@
 mod walk;
 
 use cellmesh_crdt::{Blob, Now, Position, hash_tag};
-use cellmesh_forward::Sectors;
 use cellmesh_map::Stretch;
 use cellmesh_resp::Reply;
 use cellmesh_types::check_pattern;
 pub(super) use walk::{Walk, wait_for_backlog};
 
 use super::{SYNTAX, error, integer, keyword};
-use crate::connection::{Next, ReadMode, Session};
-use crate::forward::{Failure, Job};
+use crate::connection::{Next, Session};
 use crate::leaders::scans;
-use crate::work::{CURSOR_STEP, Filter, Purpose, Work, encode_request};
+use crate::work::{CURSOR_STEP, Filter, Purpose};
 
 const DEFAULT_COUNT: usize = 10;
 
@@ -105,33 +103,5 @@ pub(super) fn random_key(session: &mut Session, _: &[&[u8]], now: Now) -> Result
             }
         }
         Ok(Reply::Null.into())
-    }))
-}
-
-pub(super) fn flush(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Next, Reply> {
-    if args.len() > 1 || args.iter().any(|mode| !["sync", "async"].contains(&&*keyword(mode))) {
-        return Err(SYNTAX);
-    }
-    if !session.user.as_ref().is_some_and(|user| user.may_use_all_keys(true)) {
-        return Err(error("NOPERM No permissions to access all keys"));
-    }
-    // Its steps name only their first positions.
-    session.written_here = Sectors::ALL;
-    let walk = Walk::everything(Filter::default(), Purpose::Delete).of(session);
-    Ok(session.task(async |port| {
-        let mut kept_count = 0;
-        // A stock key goes only once the core's share has been gathered, as a `DEL` has it.
-        for key in walk.run(&port, ReadMode::Local).await?.keys {
-            let delete = Job::read(Work::Command(encode_request(&[b"del", &key])), Position::of(&key));
-            let reply = port.run(Job { is_write: true, ..delete }).await.into_reply().or(Err(Failure::Uncertain))?;
-            kept_count += usize::from(reply.starts_with(b"-"));
-            port.renew_deadline();
-        }
-        let kept = || {
-            format!(
-                "ERR {kept_count} stock keys stay, since other cells have some of their stock; the rest are deleted"
-            )
-        };
-        Ok(if kept_count == 0 { Reply::OK } else { Reply::error(kept()) }.into())
     }))
 }

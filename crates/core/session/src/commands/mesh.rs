@@ -32,7 +32,7 @@ CHANGES <cursor> [MATCH <pattern>] [COUNT <count>] [BLOCK <ms>]
 READS MERGED|LOCAL|STRICT
 ONCE <token> <command> [<arg> ...]
 SPLIT <slot> [<position>] | MOVE <slot> <from> <to> | RECOVER <slot> | BALANCE ON|OFF
-HOLD <cell> <what> | RELEASE <cell> <what> | PRIORITY <what> <n>
+HOLD <cell> <what> | RELEASE <cell> <what> | PRIORITY <what> <n> | FLUSH ON|OFF
 DRAIN <cell> | RETIRE <cell> [FORCE] | ADMIT <cell> | ACCEPTLOSS <cell> | RESTOREVOTERS";
 
 pub(super) fn mesh(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Next, Reply> {
@@ -174,6 +174,7 @@ impl MapCommand {
         let number = |arg: &[u8]| parse_integer(arg).ok_or_else(|| format!("ERR '{}' is not an integer", quoted(arg)));
         let slot =
             |id: &[u8]| SlotId::try_from(number(id)?).map_err(|_| format!("ERR there is no slot {}", quoted(id)));
+        let is_switch = |word: &[u8]| ["on", "off"].contains(&&*keyword(word));
         let (subcommand, rest) = args.split_first().ok_or("ERR MESH needs a subcommand")?;
         let change = match (&*keyword(subcommand), rest) {
             ("split", [id]) => return Ok(Self::Halve(slot(id)?)),
@@ -189,9 +190,8 @@ impl MapCommand {
             ("admit", [name]) => Change::Admit(cell(name)),
             ("recover", [id]) => Change::Recover(slot(id)?),
             ("priority", [what, priority]) => Change::Priority(stretch(what)?, number(priority)?),
-            ("balance", [switch]) if ["on", "off"].contains(&&*keyword(switch)) => {
-                Change::Balance(keyword(switch) == "on")
-            }
+            ("balance", [word]) if is_switch(word) => Change::Balance(keyword(word) == "on"),
+            ("flush", [word]) if is_switch(word) => Change::Flush(keyword(word) == "on"),
             _ => {
                 return Err(format!(
                     "ERR unknown subcommand or wrong arguments for 'MESH {}'; try MESH HELP",

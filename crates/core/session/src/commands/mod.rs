@@ -4,6 +4,7 @@ mod changes;
 mod client;
 mod cluster;
 mod fleet;
+mod flush;
 mod keyspace;
 mod mesh;
 mod once;
@@ -18,6 +19,7 @@ use std::borrow::Cow;
 use cellmesh_crdt::Now;
 use cellmesh_resp::{Reply, parse_integer};
 use cellmesh_types::Command;
+pub use flush::FlushEvent;
 use itertools::Itertools;
 pub(crate) use keyspace::stretch_of_pattern;
 pub(crate) use mesh::{MapCommand, propose};
@@ -99,8 +101,8 @@ const BUILTINS: &[Builtin] = &[
     Builtin::new("keys", 2, ["read", "dangerous"], Timing::Alone, keyspace::keys),
     Builtin::new("randomkey", 1, READ_KEYS, Timing::Alone, keyspace::random_key),
     Builtin::new("dbsize", 1, READ_KEYS, Timing::Alone, keyspace::size),
-    Builtin::new("flushall", -1, WRITE_KEYS, Timing::Alone, keyspace::flush),
-    Builtin::new("flushdb", -1, WRITE_KEYS, Timing::Alone, keyspace::flush),
+    Builtin::new("flushall", -1, WRITE_KEYS, Timing::Alone, flush::flush),
+    Builtin::new("flushdb", -1, WRITE_KEYS, Timing::Alone, flush::flush),
 ];
 
 /// These need no password, as in Redis.
@@ -160,6 +162,14 @@ impl Builtin {
 
 /// Runs a builtin, or queues any command of a transaction. `data` is the data command of that name, if there is one.
 pub(crate) fn run(session: &mut Session, data: Option<&'static Command>, args: &[&[u8]], now: Now) -> Next {
+    let next = dispatch(session, data, args, now);
+    if let Next::Reply(Reply::Error(reason)) = &next {
+        flush::note_refusal(session, args, reason);
+    }
+    next
+}
+
+fn dispatch(session: &mut Session, data: Option<&'static Command>, args: &[&[u8]], now: Now) -> Next {
     if session.is_listening_only() && !subscribe::ALLOWED.contains(&&*keyword(args[0])) {
         let allowed = "only (P)SUBSCRIBE / (P)UNSUBSCRIBE / PING / QUIT / RESET are allowed in this context";
         return Reply::error(format!("ERR Can't execute '{}': {allowed}", keyword(args[0]))).into();

@@ -126,9 +126,10 @@ impl Walk {
         };
         let mut chosen = Vec::from_iter(steps.iter_mut().take_while(is_needed).filter(|(_, page)| page.is_none()));
         let later_count = count.min(PAGES_PER_ROUND * page_keys / chosen.len() + 1);
+        let flush_version = port.service.executor.flush_switch().map_or(0, |switch| switch.version);
         let jobs = chosen.iter().enumerate().map(|(index, (stretch, _))| {
             let (count, filter) = (if index == 0 { count } else { later_count }, self.filter.clone());
-            let scan = Scan { stretch: *stretch, count, filter, purpose: self.purpose, is_strict };
+            let scan = Scan { stretch: *stretch, count, filter, purpose: self.purpose, is_strict, flush_version };
             let work = Work::Scan(Box::new(scan));
             match self.is_led {
                 true => port.service.executor.job_at_leader(work, stretch.start),
