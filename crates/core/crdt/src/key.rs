@@ -3,7 +3,7 @@
 use std::any::Any;
 use std::ops::ControlFlow;
 
-use crate::{Actor, Blob, Closings, Index, Unit, Vector, Version};
+use crate::{Actor, Blob, Closings, Dot, Index, Unit, Vector, Version};
 
 /// The length of a name from [`Key::fresh_name`].
 pub const NAME_BYTES: usize = 16;
@@ -40,6 +40,11 @@ pub trait Key {
 
     /// Removes every item, at the cost of one record however many there are, and drops the memo.
     fn clear(&mut self);
+
+    /// Gives the pending versions a dot of their own, and returns it. Later changes get a later one, as a next command's would.
+    ///
+    /// All of them are still saved and sent together or not at all. It may unwind the command, to be tried again.
+    fn number_pending(&mut self) -> Dot;
 
     /// What the data types keep beside this key while it is cached.
     fn memo(&mut self) -> &mut Option<Box<dyn Memo>>;

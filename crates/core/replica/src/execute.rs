@@ -11,6 +11,7 @@ use crate::cache::entry::Entry;
 use crate::health::StopOnPanic;
 use crate::log::entry::Head;
 use crate::log::tail::Appended;
+use crate::numbering::EarlyNumbers;
 use crate::open_key::{OpenKey, Residence};
 use crate::room::Allowance;
 use crate::scope::Served;
@@ -197,8 +198,8 @@ impl Replica {
             return Ok((Executed { value, lsn, dot: None }, None));
         }
         let (appended, dot) = match open {
-            [key] if notes.written.is_empty() => self.commit_one(key),
-            _ => self.commit_many(open, notes.written),
+            [key] if notes.written.is_empty() && !allowance.numbers.are_taken() => self.commit_one(key),
+            _ => self.commit_many(open, notes.written, &allowance.numbers).inspect_err(|_| self.undo(open))?,
         };
         if let Some(dot) = dot {
             changed(open).for_each(|key| key.stamp(dot, appended.lsn));
@@ -233,7 +234,19 @@ impl Replica {
         (appended, Some(Dot { actor, sequence }))
     }
 
-    fn commit_many(&self, open: &mut [OpenKey], mut notes: Vec<Note>) -> (Appended<'_>, Option<Dot>) {
+    fn commit_many(
+        &self,
+        open: &mut [OpenKey],
+        mut notes: Vec<Note>,
+        numbers: &EarlyNumbers,
+    ) -> Result<(Appended<'_>, Option<Dot>), Refusal> {
+        let has_notes = !notes.is_empty();
+        let lock = || (has_notes.then(|| self.notes.lock()), self.log.lock_tail());
+        // Keys that are encoded can no longer be undone, so the numbers must be certain first.
+        let mut locked = numbers.are_taken().then(lock);
+        if locked.as_mut().is_some_and(|(_, tail)| !numbers.skip(tail)) {
+            return Err(Refusal::Busy);
+        }
         let actor = open.first().map_or_else(|| self.actor(), |key| key.served.actor);
         let ranges: SmallVec<_> = changed(open).map(|key| key.served.range).collect();
         let (has_keys, mut body) = (!ranges.is_empty(), Vec::with_capacity(1024));
@@ -244,8 +257,7 @@ impl Replica {
             dirtied_bytes += take(&mut key.entry.dirtied_bytes);
         }
 
-        let unstored_notes = (!notes.is_empty()).then(|| self.notes.lock());
-        let mut tail = self.log.lock_tail();
+        let (unstored_notes, mut tail) = locked.unwrap_or_else(lock);
         let dot = has_keys.then(|| tail.next_dot(changed(open).map(|key| key.served.index)));
         // Once the write is in the log a link may send it, and must then find its receipts.
         if let (Some(dot), Some(unstored_notes)) = (dot, &unstored_notes) {
@@ -256,7 +268,7 @@ impl Replica {
         if let Some(mut unstored_notes) = unstored_notes {
             unstored_notes.record(notes, appended.lsn);
         }
-        (appended, dot)
+        Ok((appended, dot))
     }
 }
 

@@ -33,6 +33,7 @@ mod loading;
 mod log;
 pub mod memory;
 mod notes;
+mod numbering;
 mod open_key;
 mod publish;
 mod receipts;

@@ -10,6 +10,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use cellmesh_crdt::{Blob, Now, Step};
 
+use crate::numbering::EarlyNumbers;
 use crate::{Access, Event, Notes, Refusal, Replica};
 
 /// What a changed item takes until the store has it, beside its names and payload: in the cache, in history, in the
@@ -40,6 +41,7 @@ pub(crate) struct Allowance<'a> {
     logged_bytes: Cell<usize>,
     /// The keys that must take steps before it can run.
     unready: RefCell<Vec<(Blob, Step)>>,
+    pub numbers: EarlyNumbers<'a>,
 }
 
 /// What an abandoned command unwinds with.
@@ -71,6 +73,7 @@ impl<'a> Allowance<'a> {
             change_bytes,
             logged_bytes,
             unready,
+            numbers: EarlyNumbers::new(&replica.lead),
         }
     }
 
@@ -81,6 +84,12 @@ impl<'a> Allowance<'a> {
             || is_small
             || self.room_bytes == usize::MAX
             || needed_bytes <= self.replica.config.deletion_bytes_max
+    }
+
+    /// Returns only if the command can have a number for a dot before its commit.
+    pub fn take_number(&self) -> u64 {
+        let count = || self.replica.last_dot().sequence;
+        self.numbers.take(count).unwrap_or_else(|| abandon(Refusal::Busy))
     }
 
     pub fn put_off(&self, key: Blob, step: Step) {

@@ -5,7 +5,7 @@
 use std::ops::ControlFlow;
 use std::rc::Rc;
 
-use cellmesh_crdt::{Actor, Blob, Closing, Closings, Key, Memo, NAME_BYTES, Unit, Vector, Version};
+use cellmesh_crdt::{Actor, Blob, Closing, Closings, Dot, Key, Memo, NAME_BYTES, Unit, Vector, Version};
 
 use crate::expiry::{self, EXPIRY_UNIT, Expiry, Origin, Survivors};
 use crate::failure::{Failure, Outcome};
@@ -34,6 +34,10 @@ impl<'a> Entry<'a> {
     /// Runs one command's work on a key.
     pub(crate) fn with<T>(stored: &'a mut dyn Key, work: impl FnOnce(&mut Self) -> T) -> T {
         let (mut tags, closings) = (index::tags(stored), stored.closings());
+        // Deadlines tell writes apart by their dots, so one that has passed must not share a dot with what follows it.
+        if tags.has_expiry() && expiry::is_ended_by_this_write(stored) {
+            stored.number_pending();
+        }
         let mut stored = Screened::erased(stored, tags);
         let mut survivors = tags.has_expiry().then(|| Survivors::take(&mut stored)).flatten();
         if let Some(survivors) = &mut survivors {
@@ -353,6 +357,10 @@ impl Key for Entry<'_> {
 
     fn clear(&mut self) {
         self.delete();
+    }
+
+    fn number_pending(&mut self) -> Dot {
+        self.key.under.number_pending()
     }
 
     fn memo(&mut self) -> &mut Option<Box<dyn Memo>> {

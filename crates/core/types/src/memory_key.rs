@@ -147,6 +147,16 @@ impl Key for MemoryKey {
         (self.units, self.gathered, self.memo) = Default::default();
     }
 
+    fn number_pending(&mut self) -> Dot {
+        self.catch_up();
+        let Surroundings { actor, seen, .. } = &mut self.surroundings;
+        let dot = Dot { actor: *actor, sequence: seen.get(*actor) + 1 };
+        *seen = seen.with(dot);
+        let versions = self.units.values_mut().flat_map(|unit| &mut unit.parts).flat_map(|part| &mut part.versions);
+        versions.filter(|version| version.dot.is_pending()).for_each(|version| version.dot = dot);
+        dot
+    }
+
     fn memo(&mut self) -> &mut Option<Box<dyn Memo>> {
         self.catch_up();
         &mut self.memo

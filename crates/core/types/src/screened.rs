@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use cellmesh_crdt::{Actor, Blob, Closing, Closings, Index, Key, Memo, NAME_BYTES, Step, Unit, Vector, Version};
+use cellmesh_crdt::{Actor, Blob, Closing, Closings, Dot, Index, Key, Memo, NAME_BYTES, Step, Unit, Vector, Version};
 
 use crate::erasure::{ERASURE_UNIT, Erasure};
 use crate::expiry::Ended;
@@ -238,6 +238,10 @@ impl<K: Under> Key for Screened<K> {
     fn clear(&mut self) {
         assert!(self.screen.is_none(), "clearing an erased key would lose its cuts");
         self.under.key().clear();
+    }
+
+    fn number_pending(&mut self) -> Dot {
+        self.under.key().number_pending()
     }
 
     #[inline]

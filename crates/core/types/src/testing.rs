@@ -142,7 +142,8 @@ impl Cell {
         self.hybrid_time_ms = self.clock_ms.max(self.hybrid_time_ms + 1);
         let mut keys = names.iter().map(|name| self.take_key(name)).collect_vec();
         let result = work(&mut keys.iter_mut().map(|key| key as &mut dyn Key).collect_vec());
-        let dot = Dot { actor: self.actor, sequence: self.known.get(self.actor) + 1 };
+        let numbered = keys.iter().map(|key| key.surroundings.seen.get(self.actor));
+        let dot = Dot { actor: self.actor, sequence: numbered.fold(self.known.get(self.actor), u64::max) + 1 };
         self.known = self.known.with(dot);
         for (name, mut key) in names.iter().zip(keys) {
             key.commit(dot);

@@ -66,6 +66,7 @@ struct Draft {
     names: Vec<[u8; NAME_BYTES]>,
     names_used: usize,
     is_cleared: bool,
+    needs_several_dots: bool,
     memo: Option<Box<dyn Memo>>,
 }
 
@@ -81,7 +82,7 @@ impl<'a> View<'a> {
         Self { under, merger, draft: Draft::default() }
     }
 
-    /// None if the command clears the key.
+    /// None if the command clears the key, or its edits cannot be repeated under one dot.
     fn try_write<R>(
         mut self,
         time_ms: u64,
@@ -90,7 +91,7 @@ impl<'a> View<'a> {
     ) -> Option<(R, Draft)> {
         (self.draft.time_ms, self.draft.names) = (Some(time_ms), names);
         let reply = command(&mut self);
-        (!self.draft.is_cleared).then_some((reply, self.draft))
+        (!self.draft.is_cleared && !self.draft.needs_several_dots).then_some((reply, self.draft))
     }
 
     fn load(&mut self, name: &[u8]) {
@@ -169,6 +170,11 @@ impl Key for View<'_> {
     fn clear(&mut self) {
         (self.draft.units, self.draft.gathered, self.draft.memo, self.merger) = Default::default();
         self.draft.is_cleared = true;
+    }
+
+    fn number_pending(&mut self) -> Dot {
+        self.draft.needs_several_dots = true;
+        Dot::pending(self.actor())
     }
 
     fn memo(&mut self) -> &mut Option<Box<dyn Memo>> {

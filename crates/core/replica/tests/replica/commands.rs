@@ -248,3 +248,51 @@ fn an_ended_actor_is_stored_once_however_many_ranges_there_are() {
     let meta_bytes = disk.approximate_bytes(Table::Meta, &b"m"[..]..&b"n"[..]);
     assert!((8 * RUNS..12 * RUNS).contains(&meta_bytes), "{meta_bytes} bytes");
 }
+
+/// Writes two members of a key under two dots, and calls `between` after the first has its own.
+fn write_twice(cell: &Cell, key: &str, between: impl FnOnce()) -> Result<[Dot; 2], Refusal> {
+    let executed = cell.try_write(key, |key| {
+        key.put(b"early", b"", 0, "1".into());
+        let early = key.number_pending();
+        assert!(key.seen().has(early));
+        between();
+        key.put(b"late", b"", 0, "2".into());
+        early
+    })?;
+    Ok([executed.value, executed.dot.expect("it has written")])
+}
+
+fn dots(cell: &Cell, key: &str) -> Vec<Dot> {
+    cell.units(key).iter().map(|unit| unit.parts[0].versions[0].dot).collect()
+}
+
+#[test]
+fn a_write_with_two_dots_is_saved_and_sent_as_one() {
+    let (mut cell, peer) = (Cell::new(1), Cell::new(2));
+    let before = cell.appended();
+    let written = write_twice(&cell, "k", || ()).unwrap();
+    assert!(written[0] < written[1] && dots(&cell, "k") == written);
+    assert_eq!((cell.appended(), cell.frames().len()), (Lsn(before.0 + 1), 1));
+    assert!(cell.put("next", "", "v").dot > Some(written[1]));
+    peer.merge_all(&cell.frames());
+    cell.crash(0, 3);
+    assert_eq!([dots(&cell, "k"), dots(&peer, "k")], [written; 2]);
+}
+
+#[test]
+fn a_write_with_two_dots_holds_up_no_other_and_shares_a_dot_with_none() {
+    let cell = Cell::open(MemoryDisk::default(), Config::default(), 1);
+    cell.put("k", "early", "old");
+    let mut others = Vec::new();
+    let mut try_beside_others = || {
+        write_twice(&cell, "k", || {
+            others.extend((0..1000).map(|_| cell.put("other", "", "v").dot.unwrap()));
+            assert_eq!(write_twice(&cell, "second", || ()), Err(Refusal::Busy));
+            cell.write_log().unwrap();
+        })
+    };
+    assert_eq!(try_beside_others(), Err(Refusal::Busy));
+    assert_eq!([cell.show("k"), cell.show("second")], [vec!["early=old"], vec![]]);
+    let [early, _] = try_beside_others().unwrap();
+    assert!(others.iter().all(|other| *other < early));
+}

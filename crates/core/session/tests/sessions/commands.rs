@@ -146,3 +146,24 @@ fn a_deadline_in_the_past_shares_no_record_with_the_pipelined_writes_after_it() 
     assert_eq!(world.receive(client, 6), "1; 2; 3; 1; 1; 2");
     assert_eq!(world[FIELD].replica.last_dot().sequence, 4);
 }
+
+#[test]
+fn a_transaction_keeps_what_it_wrote_before_a_past_deadline_under_a_dot_of_its_own() {
+    let (mut world, mut requests) = (World::new(), Vec::new());
+    for command in ["MULTI", "SADD # early", "EXPIRE # 0", "SADD # late", "SMEMBERS #", "EXEC"] {
+        write_request(&command.replace('#', "{own}k").split(' ').collect_vec(), &mut requests);
+    }
+    let client = world.connect(FIELD);
+    world.send_bytes(client, &requests);
+    assert_eq!(world.receive(client, 6), "OK; QUEUED; QUEUED; QUEUED; QUEUED; [1 1 1 [late]]");
+    let stored =
+        world[FIELD].replica.execute(&[b"{own}k"], cellmesh_replica::Access::Read, Default::default(), |keys, _| {
+            let mut dots = Vec::new();
+            keys[0].scan(&[1], &mut |unit| {
+                dots.push(unit.parts[0].versions[0].dot);
+                std::ops::ControlFlow::Continue(())
+            });
+            dots
+        });
+    assert!(matches!(stored.unwrap().value[..], [early, late] if early < late));
+}

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cellmesh_crdt::{Blob, Dot, Key, Unit, Vector, probe};
+use cellmesh_crdt::{Blob, Dot, Key, Vector, probe};
 
 use super::claim::Terms;
 use super::held::{Held, Origin};
@@ -16,8 +16,8 @@ use super::stretches::{Stretches, only};
 use super::traces::{leaving_traces, remove_parts};
 use super::{EXPIRY_UNIT, Expiry, LONG_AGO_MS, Survivors, expire_unit, has_passed, read, shown};
 use crate::index::{self, Writers};
-use crate::kind::{for_each_unit, scan_step};
-use crate::number::{self, Item, Role};
+use crate::kind::scan_step;
+use crate::number;
 use crate::screened::Screened;
 
 /// What a `SET … EX` must know of a key that exists, before it replaces it.
@@ -119,27 +119,6 @@ fn tie_what_has_come(key: &mut dyn Key, survivors: &mut Option<Box<Survivors>>, 
         }
     }
     index::of(key).searches.note_tied(writes);
-}
-
-/// Swaps a life that the present transaction has set in the past for a lapse, which spares the transaction's later writes.
-/// The members that it has written so far share their dot, and so are deleted.
-pub(super) fn lapse_at_once(key: &mut dyn Key, survivors: &mut Option<Box<Survivors>>, expiry: &Expiry) {
-    let (actor, clock_ms, mut written) = (key.actor(), key.clock_ms(), Vec::new());
-    let mut past = past(key, survivors, expiry);
-    let uncommitted = (key.seen().get(actor) + 1, Dot::pending(actor));
-    past.writes = past.writes.without(&Stretches::from_iter([uncommitted]));
-    for_each_unit(key, b"", |unit| written.extend(has_pending_value(unit).then(|| unit.name.clone())));
-    written.iter().for_each(|name| expire_unit(key, name, expiry, clock_ms));
-    leaving_traces(key, |key| {
-        remove_lives_and_claims(key);
-        write_lapse(key, expiry, &past);
-    });
-}
-
-fn has_pending_value(unit: &Unit) -> bool {
-    let plain = unit.parts.iter().filter(|part| !number::is_number_part(part)).flat_map(|part| &part.versions);
-    let runs = Item::all(number::number_parts(unit)).filter(|item| matches!(item.role, Role::Run | Role::Tie));
-    plain.chain(runs.map(|run| run.version)).any(|version| version.dot.is_pending())
 }
 
 fn remove_lives_and_claims(key: &mut dyn Key) {

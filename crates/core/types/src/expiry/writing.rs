@@ -5,7 +5,6 @@ use cellmesh_crdt::{Dot, Key, probe};
 use super::claim::{Claim, Terms};
 use super::record::{NEVER, Record, distinct};
 use super::searches::{Values, holds_any};
-use super::setting::lapse_at_once;
 use super::stretches::{Stretch, Stretches};
 use super::traces::{keep_ends, leaving_traces, remove_records};
 use super::{EXPIRY_UNIT, Expiry, Survivors, has_passed, read, shown};
@@ -35,11 +34,6 @@ fn coming_ms(expiry: &Expiry, clock_ms: u64) -> impl DoubleEndedIterator<Item = 
 /// that they were set for.
 pub(crate) fn read_for_write(key: &mut dyn Key, survivors: &mut Option<Box<Survivors>>) -> Expiry {
     let (mut expiry, clock_ms, actor) = (read(key), key.clock_ms(), key.actor());
-    // A transaction's writes share one dot, so those after its own deadline could not be told from those before.
-    if expiry.has_ended(Dot::pending(actor), clock_ms) {
-        lapse_at_once(key, survivors, &expiry);
-        (expiry, *survivors) = (read(key), Survivors::renew(None, key));
-    }
     let under_ms = end_of_write_ms(key, survivors, &expiry);
     let later_ms = coming_ms(&expiry, clock_ms).take_while(|end_ms| Some(*end_ms) != under_ms);
     let void_ms = Vec::from_iter(later_ms.filter(|at_ms| !ends_anything(key, survivors, &expiry, *at_ms, Values::All)));

@@ -114,6 +114,12 @@ impl Key for Recorder<'_> {
         self.key.clear();
     }
 
+    /// A receipt names increments by the write's last dot. Those before have expired, and a repeat only reports them.
+    fn number_pending(&mut self) -> Dot {
+        self.runs.clear();
+        self.key.number_pending()
+    }
+
     fn unit(&mut self, name: &[u8]) -> Option<&Unit> {
         self.key.unit(name)
     }

@@ -458,23 +458,6 @@ fn a_longer_life_overrules_a_past_deadline_with_a_write_after_it_in_one_transact
     }
 }
 
-/// A transaction's writes share one dot, so those before its deadline cannot stay hidden beside those after it.
-#[test]
-#[should_panic(expected = "what the transaction wrote first is lost")]
-fn known_bug_a_longer_life_lacks_what_a_transaction_wrote_before_a_past_deadline() {
-    let [alone, merged] = read_after_transaction("a: SADD k 1", &["SADD k 2", "EXPIRE k 0", "SADD k 3"], "SMEMBERS k");
-    assert_eq!(alone, "[3]");
-    assert!(merged == "[1, 2, 3]", "what the transaction wrote first is lost");
-}
-
-/// See `journal/bugs/tvalues-3-all-windows-come-back.md`.
-#[test]
-#[should_panic(expected = "left: \"1003\"")]
-fn known_bug_a_life_that_overlaps_several_windows_keeps_those_before_it_too() {
-    let windows = ["b: INCR k; b: EXPIRE k 6"; 3].join("; wait 7; ");
-    play(&format!("b: INCRBY k 1000; b: EXPIRE k 6; wait 8; a: INCRBY k 0; a: EXPIRE k 60; {windows}; all: GET k = 3"));
-}
-
 /// So many are not copied, but read through a screen.
 #[test]
 fn very_many_additions_to_an_expired_key_show_as_few_do() {
@@ -506,16 +489,6 @@ fn ttl_shows_an_end_within_a_life_that_an_earlier_release_stored() {
     cell.run("COPY k copy");
     cell.clock_ms += 2_000;
     assert_eq!(["SMEMBERS k", "TTL k", "TTL copy"].map(|line| cell.run(line)), ["[later, new]", "990", "990"]);
-}
-
-/// See `journal/bugs/values-9-an-expired-edit-shows.md`.
-#[test]
-#[should_panic(expected = "JSON.GET k")]
-fn known_bug_an_expired_edit_shows_on_a_concurrent_text() {
-    play(
-        r#"a: JSON.SET k $ {"n":1}; merge; a: EXPIRE k 5; a: JSON.SET k $.m 2; b: JSON.SET k $ {"n":3}; wait 6;
-           all: JSON.GET k = {"n":3}"#,
-    );
 }
 
 #[test]

@@ -40,6 +40,9 @@ impl Key for Counting<'_> {
     fn clear(&mut self) {
         self.0.clear();
     }
+    fn number_pending(&mut self) -> cellmesh_crdt::Dot {
+        self.0.number_pending()
+    }
     fn memo(&mut self) -> &mut Option<Box<dyn Memo>> {
         self.0.memo()
     }
