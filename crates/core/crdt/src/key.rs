@@ -46,6 +46,10 @@ pub trait Key {
     /// All of them are still saved and sent together or not at all. It may unwind the command, to be tried again.
     fn number_pending(&mut self) -> Dot;
 
+    /// Unwinds the command if one of the items that it needs, by their units and parts, has a
+    /// [stand-in](Version::stand_in). Nothing else keeps it from taking one for a value.
+    fn refuse_lost(&mut self, is_needed: &dyn Fn(&[u8], &[u8]) -> bool);
+
     /// What the data types keep beside this key while it is cached.
     fn memo(&mut self) -> &mut Option<Box<dyn Memo>>;
 

@@ -139,6 +139,7 @@ impl Replica {
                 Note { name: GAP.into(), value: None },
             ]);
         }
+        self.recall_lost()?;
         if harm.is_some() {
             probe!("a salvaged store is opened");
             self.drop_holes(&dropped)?;

@@ -2,6 +2,11 @@
 
 use std::io;
 
+use cellmesh_crdt::Blob;
+
+/// How much of a key an error shows.
+const SHOWN_KEY_BYTES_MAX: usize = 128;
+
 /// A failure of the store or of the log's device.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StorageError {
@@ -87,6 +92,12 @@ pub enum Refusal {
     /// The transaction was undone, because it had held its keys for this long.
     #[error("the transaction ran for over {0:?}, and has changed nothing; split it")]
     TooSlow(std::time::Duration),
+    /// The command was undone, because it needs a payload of this key that damage took.
+    #[error(
+        "damage to a disk took a value of the key '{}', and no other cell has sent it yet; try again, or replace or delete it",
+        .0[..SHOWN_KEY_BYTES_MAX.min(.0.len())].escape_ascii()
+    )]
+    PayloadLost(Blob),
     /// The disk failed, and the cell must be restarted.
     #[error("this cell has stopped, because {0}")]
     Stopped(StorageError),
@@ -99,6 +110,7 @@ impl Refusal {
             Self::NotServed | Self::NotAccepted | Self::Busy => None,
             Self::DiskFull | Self::Stopped(_) => Some(format!("MISCONF {self}")),
             Self::TooSlow(_) => Some(format!("EXECABORT {self}")),
+            Self::PayloadLost(_) => Some(format!("NOTREADY {self}")),
             Self::NoRoom => Some(format!("OOM {self}")),
             Self::ValueTooLarge(_) | Self::WriteTooLarge(_) | Self::NameTooLong(_) | Self::ReceiptTooLarge(_) => {
                 Some(format!("ERR {self}"))

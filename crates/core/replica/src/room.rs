@@ -186,6 +186,12 @@ impl<'a> Allowance<'a> {
         }
     }
 
+    /// Abandons any command.
+    #[cold]
+    pub fn abandon(&self, refusal: Refusal) -> ! {
+        abandon(refusal)
+    }
+
     /// Abandons a client's command. The cell's own work and deletions go on.
     #[cold]
     pub fn refuse(&self, refusal: Refusal) {

@@ -229,8 +229,13 @@ impl Replica {
         let mut knowledge = self.lock_knowledge();
         knowledge.set(span, Vector::default());
         let mut unstored_notes = self.notes.lock();
-        let lsn = self.log.append_head(self.log.lock_tail(), &Head::Drop { positions, notes: notes.clone() }).lsn;
+        let lsn = self
+            .log
+            .append_head(self.log.lock_tail(), &Head::Drop { positions: positions.clone(), notes: notes.clone() })
+            .lsn;
         unstored_notes.record(notes, lsn);
+        drop((unstored_notes, knowledge));
+        self.forget_lost(&positions)?;
         Ok(lsn)
     }
 

@@ -14,6 +14,7 @@ use crate::arguments::{self, Args};
 use crate::entry::Entry;
 use crate::failure::{Failure, Outcome};
 use crate::kind::Kind;
+use crate::lost::Needs;
 use crate::memory_key::MemoryKey;
 use crate::stock::{self, Nowhere, Site};
 use crate::{commands, index};
@@ -168,7 +169,7 @@ impl Command {
             return reply;
         }
         let outcome = match self.handler {
-            Handler::One(handler) => Entry::with(keys[0], |entry| {
+            Handler::One(handler) => Entry::needing(Needs::Of(self, args), keys[0], |entry| {
                 if self.is_write {
                     stock::protect(entry)?;
                 }
@@ -176,7 +177,7 @@ impl Command {
             }),
             Handler::Many(_, handler) => {
                 let locked = keys.iter_mut().map(|key| &mut **key as &mut dyn Key);
-                let mut keys = Keys::new(self.keys(args).into_iter().zip_eq(locked), site);
+                let mut keys = Keys::new(self.keys(args).into_iter().zip_eq(locked), site, Needs::Of(self, args));
                 self.check_stock(&mut keys).and_then(|()| handler(&mut keys, &args[1..]))
             }
         };
@@ -206,7 +207,7 @@ impl Command {
         }
         for (name, key) in &mut keys.locked {
             if index::tags(*key).has(Kind::Stock) {
-                Entry::with(*key, |entry| match self.is_deletion() {
+                Entry::needing(Needs::None, *key, |entry| match self.is_deletion() {
                     true => stock::check_deletion(entry, name, keys.site),
                     false => stock::protect(entry),
                 })?;
@@ -227,11 +228,12 @@ fn distinct(mut names: KeyNames) -> KeyNames {
 pub(crate) struct Keys<'a> {
     locked: SmallVec<[(&'a [u8], &'a mut dyn Key); 4]>,
     site: &'a dyn Site,
+    needs: Needs<'a>,
 }
 
 impl<'a> Keys<'a> {
-    fn new(keys: impl Iterator<Item = (&'a [u8], &'a mut dyn Key)>, site: &'a dyn Site) -> Self {
-        let mut keys = Self { locked: keys.collect(), site };
+    fn new(keys: impl Iterator<Item = (&'a [u8], &'a mut dyn Key)>, site: &'a dyn Site, needs: Needs<'a>) -> Self {
+        let mut keys = Self { locked: keys.collect(), site, needs };
         keys.locked.sort_unstable_by_key(|(name, _)| *name);
         keys
     }
@@ -264,6 +266,7 @@ impl<'a> Keys<'a> {
     /// Works on the key with this name.
     pub(crate) fn with<'b, T>(&'b mut self, name: &[u8], work: impl FnOnce(&mut Entry<'b>) -> T) -> T {
         let index = self.locked.binary_search_by_key(&name, |(name, _)| name);
-        Entry::with(self.locked[index.expect("a command uses only the keys that its layout names")].1, work)
+        let index = index.expect("a command uses only the keys that its layout names");
+        Entry::needing(self.needs, self.locked[index].1, work)
     }
 }

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Command;
 use crate::kind::for_each_unit;
+use crate::lost::Needs;
 use crate::memory_key::{MemoryKey, Surroundings};
 
 /// All of one key, which reads anywhere as it did at the cell and the time that it was copied.
@@ -20,6 +21,7 @@ pub struct KeyCopy {
 impl KeyCopy {
     /// Copies a locked key.
     pub fn of(key: &mut dyn Key) -> Self {
+        Needs::All.check(key);
         let mut units = Vec::new();
         for_each_unit(key, b"", |unit| units.push(unit.clone()));
         Self { units, closings: key.closings().to_vec(), actor: key.actor(), clock_ms: key.clock_ms() }

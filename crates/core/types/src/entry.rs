@@ -10,6 +10,7 @@ use cellmesh_crdt::{Actor, Blob, Closing, Closings, Dot, Key, Memo, NAME_BYTES, 
 use crate::expiry::{self, EXPIRY_UNIT, Expiry, Origin, Survivors};
 use crate::failure::{Failure, Outcome};
 use crate::kind::{Kind, Tags, for_each_unit, member_of};
+use crate::lost::Needs;
 use crate::screened::Screened;
 use crate::{erasure, index, json, removal, value};
 
@@ -31,8 +32,19 @@ pub(crate) struct Entry<'a> {
 }
 
 impl<'a> Entry<'a> {
-    /// Runs one command's work on a key.
+    /// Runs one command's work on a key, unless that has lost a payload.
     pub(crate) fn with<T>(stored: &'a mut dyn Key, work: impl FnOnce(&mut Self) -> T) -> T {
+        Self::needing(Needs::All, stored, work)
+    }
+
+    /// The same for work that looks at only some values.
+    pub(crate) fn needing<T>(needs: Needs, stored: &'a mut dyn Key, work: impl FnOnce(&mut Self) -> T) -> T {
+        needs.check(stored);
+        Self::despite_loss(stored, work)
+    }
+
+    /// The same for work that must go on, and can take a lost record for one that was never written.
+    pub(crate) fn despite_loss<T>(stored: &'a mut dyn Key, work: impl FnOnce(&mut Self) -> T) -> T {
         let (mut tags, closings) = (index::tags(stored), stored.closings());
         // Deadlines tell writes apart by their dots, so one that has passed must not share a dot with what follows it.
         if tags.has_expiry() && expiry::is_ended_by_this_write(stored) {
@@ -373,6 +385,10 @@ impl Key for Entry<'_> {
 
     fn set_deleting(&mut self, is_deleting: bool) {
         self.key.under.set_deleting(is_deleting);
+    }
+
+    fn refuse_lost(&mut self, is_needed: &dyn Fn(&[u8], &[u8]) -> bool) {
+        self.key.under.refuse_lost(is_needed);
     }
 
     fn actor(&self) -> Actor {

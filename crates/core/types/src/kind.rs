@@ -59,7 +59,12 @@ impl Kind {
     }
 
     pub(crate) fn of(unit: &Unit) -> Option<Self> {
-        Self::ALL.get(usize::from(unit.name.first()?.checked_sub(1)?)).copied()
+        Self::named(&unit.name)
+    }
+
+    /// The type of the unit with this name.
+    pub(crate) fn named(unit_name: &[u8]) -> Option<Self> {
+        Self::ALL.get(usize::from(unit_name.first()?.checked_sub(1)?)).copied()
     }
 
     /// Whether it has a unit for each member, not one for the whole value.

@@ -166,6 +166,9 @@ impl Key for MemoryKey {
         count <= self.deletions_max
     }
 
+    /// It is made from a key that has passed that check.
+    fn refuse_lost(&mut self, _: &dyn Fn(&[u8], &[u8]) -> bool) {}
+
     fn actor(&self) -> Actor {
         self.surroundings.actor
     }

@@ -295,6 +295,10 @@ impl<K: Under> Key for Screened<K> {
         self.under.key().put_off(step)
     }
 
+    fn refuse_lost(&mut self, is_needed: &dyn Fn(&[u8], &[u8]) -> bool) {
+        self.under.key().refuse_lost(is_needed);
+    }
+
     fn actor(&self) -> Actor {
         self.under.get().actor()
     }

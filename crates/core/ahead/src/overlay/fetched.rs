@@ -30,7 +30,7 @@ impl Fetched {
         Self { frame: Frame { keys, ..Frame::rise(span, base, upto) }, latest_ms }
     }
 
-    /// All of a key, unless it is large, weighs more than this, or the knowledge changes inside it.
+    /// All of a key, unless it is large, weighs more than this, has lost a payload, or the knowledge changes inside it.
     pub fn of(name: &Blob, key: &mut dyn Key, replica: &Replica, weight_max: usize) -> Option<Self> {
         let span = Border::around_key(Position::of(name), name);
         if replica.latest(&span).0.pieces(&span).len() > 1 {
@@ -43,7 +43,8 @@ impl Fetched {
             units.push(unit.clone());
             if fits(&units, weight) { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         });
-        fits(&units, weight).then(|| Self::new(name.clone(), Vector::default(), key.seen(), units))
+        let is_sound = !versions(&units).any(Version::is_lost);
+        (fits(&units, weight) && is_sound).then(|| Self::new(name.clone(), Vector::default(), key.seen(), units))
     }
 
     pub fn delta(&self) -> &KeyDelta {

@@ -202,6 +202,10 @@ impl Key for View<'_> {
         self.under.put_off(step)
     }
 
+    fn refuse_lost(&mut self, is_needed: &dyn Fn(&[u8], &[u8]) -> bool) {
+        self.under.refuse_lost(is_needed);
+    }
+
     fn actor(&self) -> Actor {
         self.under.actor()
     }

@@ -135,8 +135,9 @@ impl RowCodec {
                 }
                 None => put(value, &(&part.name, part.versions.len())),
             }
-            for Version { dot, time_ms, payload } in &part.versions {
-                let is_apart = payload.len() >= self.payload_apart_bytes_min;
+            for version @ Version { dot, time_ms, payload } in &part.versions {
+                // A stand-in stays in its row, where a scan sees it, and has no fingerprint that its payload would have.
+                let is_apart = payload.len() >= self.payload_apart_bytes_min && !version.is_lost();
                 let size = payload.len() << 1 | usize::from(is_apart);
                 match (self.actors.index(dot.actor), actor_at) {
                     (actor, Some(_)) => put(value, &(actor, dot.sequence, size)),

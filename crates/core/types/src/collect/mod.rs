@@ -83,6 +83,9 @@ pub fn concerns_all(unit: &Unit) -> bool {
 
 /// Whether the unit's worth or its conflicts rest on a closing before the last. Only an old disk brings that about.
 pub fn needs_old_closings(unit: &Unit, closings: &[Closing]) -> bool {
+    if crate::lost::is_in(number::number_parts(unit)) {
+        return true;
+    }
     number::places(unit).into_iter().map(|place| Number::read(unit, place, closings)).any(|number| {
         let is_older_than_a_fold = |round: u64| number.folds.iter().any(|fold| round < fold.round);
         number.doubted().next().is_some() || number.runs.iter().any(|run| is_older_than_a_fold(run.round))

@@ -168,6 +168,10 @@ impl Key for Recorder<'_> {
         self.key.put_off(step)
     }
 
+    fn refuse_lost(&mut self, is_needed: &dyn Fn(&[u8], &[u8]) -> bool) {
+        self.key.refuse_lost(is_needed);
+    }
+
     fn actor(&self) -> Actor {
         self.key.actor()
     }

@@ -53,6 +53,7 @@ impl Key for Counting<'_> {
         self.1.put_off += 1;
         true
     }
+    fn refuse_lost(&mut self, _: &dyn Fn(&[u8], &[u8]) -> bool) {}
     fn actor(&self) -> Actor {
         self.0.actor()
     }
