@@ -192,7 +192,7 @@ async fn wipe_all(cluster: &Cluster, cells: &[String]) -> Result<()> {
 }
 
 /// Asks for well past the time that voters give other cells to dial in at a first start.
-async fn never_denies(cluster: &Cluster, key: &str) -> Result<()> {
+pub async fn never_denies(cluster: &Cluster, key: &str) -> Result<()> {
     for _ in 0..6 {
         let mut client = cluster.connect("core-1").await?;
         let (reply, ()) = tokio::join!(client.call(command!["EXISTS", key]), sleep(Duration::from_secs(1)));

@@ -7,12 +7,22 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
+use rustix::fs::{StatVfsMountFlags, fstatvfs};
 use tempfile::NamedTempFile;
 use walkdir::WalkDir;
 
 /// Saves a file's content, or the names in a folder.
 pub fn sync(path: &Path) -> io::Result<()> {
-    File::open(path)?.sync_all()
+    sync_file(&File::open(path)?)
+}
+
+/// A read-only image has nothing to save, and may not know the call. A disk that has turned read-only gives another error.
+fn sync_file(file: &File) -> io::Result<()> {
+    let is_read_only = || fstatvfs(file).is_ok_and(|system| system.f_flag.contains(StatVfsMountFlags::RDONLY));
+    match file.sync_all() {
+        Err(error) if error.kind() == ErrorKind::InvalidInput && is_read_only() => Ok(()),
+        synced => synced,
+    }
 }
 
 /// Saves the making, renaming or removal of this name, and the names of the folders above it, which may be new too.
@@ -29,7 +39,7 @@ pub fn sync_name(path: &Path) -> io::Result<()> {
         if found.dev() != synced.dev() || found.ino() == synced.ino() {
             return Ok(());
         }
-        above.sync_all()?;
+        sync_file(&above)?;
         synced = found;
     }
 }

@@ -46,6 +46,7 @@ pub fn start(
     let (copies, founders) = (settings.cluster.copies, first_voters(&specs));
     // Voters that all start on empty disks form the same cluster again, so the other cells' data can refill them.
     let cluster = ClusterId(xxh3_64(folder.credentials()?.authority_pem.trim().as_bytes()));
+    let is_first_start = known.borrow().is_none() && is_first_start(folder);
     let options = Options {
         me: settings.name.clone(),
         file: folder.data_path().join("raft"),
@@ -54,7 +55,7 @@ pub fn start(
         unix_seconds: Box::new(|| std::time::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_secs())),
         first_map: Box::new(move || Map::first(cluster, copies, &specs, &founders)),
         cells: cells.iter().map(|cell| (cell.name.clone(), cell.tier)).collect(),
-        is_first_start: folder.is_first_start(),
+        is_first_start,
         canvassed,
         known,
     };
@@ -68,6 +69,17 @@ pub fn start(
     calls.consensus.get_or_init(|| Arc::downgrade(&consensus));
     network.add_handler(&[Lane::Raft], calls);
     Ok(consensus)
+}
+
+fn is_first_start(folder: &CellFolder) -> bool {
+    folder.is_first_start().unwrap_or_else(|error| {
+        tracing::warn!(
+            %error,
+            "this cell could not delete `first-start`, so it cannot tell a new cluster from one that has lost its disks; \
+             if the cluster is new, send MESH RESTOREVOTERS once"
+        );
+        false
+    })
 }
 
 type Waiting = HashMap<(LinkId, u64), oneshot::Sender<Bytes>>;
