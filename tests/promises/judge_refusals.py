@@ -4,14 +4,19 @@ import math
 
 import keys
 from layout import CORES, SHIPS
-from record import Op
+from record import Fault, Op
 from timeline import GRACE, HARD, TROUBLE, Timeline
 from verdicts import Verdicts
 
-REFUSALS = ("NOREPLICA", "BEHIND", "NOTREADY", "UNCERTAIN")
+BEHIND = ("BEHIND", "OVERLOAD")  # whatever excuses the first excuses the second
+REFUSALS = ("NOREPLICA", *BEHIND, "NOTREADY", "UNCERTAIN")
 WRITES = ("add", "remove", "clear", "bulk", "stock-add")
 DEADLINE = 3.2  # 2.9 s, and some slack for the checker's own turn on a processor
 AFTERMATH = 16  # for how long reads may wait after a link's trouble, by docs/reading-ahead.md
+
+
+def are_clean_stops(faults: list[Fault]) -> bool:
+    return all(fault.kind == "term" for fault in faults)
 
 
 class RefusalJudge:
@@ -37,8 +42,9 @@ class RefusalJudge:
         excuse = self.excuse_for_held(op) if is_held else self.excuse_for_forwarded(op)
         if not excuse and follows_a_wait and not op.reply.startswith("NOREPLICA"):
             excuse = "X57"
-        if not excuse and spender and not is_held and op.reply.startswith(("BEHIND", "UNCERTAIN")):
-            excuse = "X71" * (self.excuse_for_forwarded(spender) == "X71" and op.done - op.sent < DEADLINE)
+        if not excuse and spender and not is_held and op.reply.startswith((*BEHIND, "UNCERTAIN")):
+            spenders = self.excuse_for_forwarded(spender)
+            excuse = spenders * (spenders in ("X71", "X79") and op.done - op.sent < DEADLINE)
         excuse = excuse or self.excuse_for_transaction(op) or self.excuse_for_crowding(op)
         what = "a cell refuses a key that it holds" if is_held else "a request is refused, with its replicas sound"
         self.out.broken(promise, excuse, what, op)
@@ -80,7 +86,7 @@ class RefusalJudge:
             replicas = time.replicas(op.key, op.done) | {op.cell}
             is_lost = op.reply.startswith("UNCERTAIN") and time.faults(replicas, -math.inf, op.done, ("loss",))
             if trouble or is_lost:
-                return "X63"
+                return "X79" if are_clean_stops(trouble) and not is_lost else "X63"
         if losses := time.refilling(cells, op.sent, op.done):
             return "X54" if losses[0].kind == "wipe" else "X56"
         if trouble and all(f.kind == "dead-home" and f.start < op.sent - GRACE and op.done < f.end for f in trouble):
@@ -88,7 +94,7 @@ class RefusalJudge:
         edges = [at for f in trouble for at in (f.start, f.end)]
         is_steady = all(f.effect in HARD for f in trouble) and not any(op.sent - 8 < at < op.done for at in edges)
         if trouble and not (is_steady and self.has_home_in_reach(op)):
-            return "X60" if all(f.effect == "disk" for f in trouble) else "X71"
+            return "X60" if all(f.effect == "disk" for f in trouble) else "X79" if are_clean_stops(trouble) else "X71"
         return self.excuse_for_waiting(op) if op.verb in ("read", "clear") else ""
 
     def excuse_for_held(self, op: Op) -> str:
@@ -108,11 +114,11 @@ class RefusalJudge:
             is_past_the_sync = fault.kind == "failed-disk" and op.sent > fault.start + GRACE
             if not (is_past_the_sync and op.reply.startswith("UNCERTAIN")):
                 return "X60"
-        if op.reply.startswith("BEHIND") and op.verb in ("read", "clear") and (excuse := self.excuse_for_waiting(op)):
+        if op.reply.startswith(BEHIND) and op.verb in ("read", "clear") and (excuse := self.excuse_for_waiting(op)):
             return excuse if op.verb == "read" else "X57"
         is_troubled = time.faults(time.homes(op.key, op.done) | {op.cell}, op.sent - GRACE, op.done, TROUBLE)
         has_forwarded = op.cell in CORES and not time.serves(op.cell, op.key, op.sent - GRACE)
-        return "X59" * bool(op.reply.startswith("BEHIND") and is_troubled and has_forwarded)
+        return "X59" * bool(op.reply.startswith(BEHIND) and is_troubled and has_forwarded)
 
     def excuse_for_transaction(self, op: Op) -> str:
         """The first one on a split tag waits for the map to join the tag, and for its data to move."""
@@ -120,7 +126,7 @@ class RefusalJudge:
         is_multi = op.verb == "clear" or (op.verb != "bulk" and op.key[3] == ":" and keys.kind_of(op.key) == "pair")
         may_be_joining = time.is_moving(op.sent - 1, op.done + 1) or time.faults(CORES, op.sent - GRACE, op.done, HARD)
         is_split = time.had("split", before=op.done)
-        return "X65" * bool(is_multi and op.reply.startswith("BEHIND") and is_split and may_be_joining)
+        return "X65" * bool(is_multi and op.reply.startswith(BEHIND) and is_split and may_be_joining)
 
     def excuse_for_crowding(self, op: Op) -> str:
         if op.done - op.sent < 0.7 or not self.time.was_overloaded(op.sent, op.done):

@@ -9,6 +9,7 @@ from collections.abc import Awaitable, Callable, Iterable
 from typing import Any
 
 from faults import Faults, between
+from judge_refusals import BEHIND
 from layout import CELLS
 from resp import Command, ask, ask_all
 from settling import why_not_level
@@ -75,7 +76,7 @@ async def transactions(cell: str, each: Iterable[list[Command]]) -> list[Any]:
 async def served(cell: str, *command: str | int) -> Any:
     """Asks until the reply is no refusal, as after a start."""
     deadline = time.monotonic() + 30
-    while str(reply := await ask(cell, *command)).startswith(("NOTREADY", "BEHIND", "NOREPLICA", "CLOSED")):
+    while str(reply := await ask(cell, *command)).startswith((*BEHIND, "NOTREADY", "NOREPLICA", "CLOSED")):
         if time.monotonic() > deadline:
             break
         await asyncio.sleep(0.1)
