@@ -200,10 +200,11 @@ impl Knowledge {
     #[must_use]
     pub fn lacked_by(&self, other: &Self) -> Self {
         let (mut lacked, mut gains) = (Self::default(), other.gains(self).peekable());
-        for (stretch, _) in self.iter() {
+        for (stretch, mine) in self.iter() {
             let mut entries = Vector::default();
-            while let Some((_, theirs, mine)) = gains.next_if(|(span, ..)| span.end <= stretch.end) {
-                entries = mine.beyond(theirs).fold(entries, |entries, dot| entries.with(dot));
+            while let Some((_, theirs, _)) = gains.next_if(|(span, ..)| span.end <= stretch.end) {
+                // A vector is built anew for each change, so all the entries go in as one.
+                entries = entries.changed(mine.beyond(theirs).filter(|dot| !entries.has(*dot)));
             }
             (!entries.is_empty()).then(|| lacked.set(stretch.clone(), entries));
         }

@@ -60,6 +60,19 @@ proptest! {
     }
 
     #[test]
+    fn a_stretch_keeps_whole_each_entry_that_the_other_lacks_anywhere_in_it(left in table(), right in table()) {
+        let (mut expected, mut start) = ([[0; 3]; POSITIONS], 0);
+        for run in left.chunk_by(|one, other| one == other) {
+            let places = start..start + run.len();
+            let is_lacked = |actor: usize| right[places.clone()].iter().any(|theirs| theirs[actor] < run[0][actor]);
+            let lacked = std::array::from_fn(|actor| if is_lacked(actor) { run[0][actor] } else { 0 });
+            start = places.end;
+            expected[places].fill(lacked);
+        }
+        prop_assert_eq!(knowledge(left).lacked_by(&knowledge(right)), knowledge(expected));
+    }
+
+    #[test]
     fn knowledge_equals_a_table(
         steps in prop::collection::vec((stretch(), naive(), prop::bool::weighted(0.8)), 0..12),
         (start, end) in stretch(),

@@ -106,6 +106,7 @@ impl Board {
         for member in map.ranges().flat_map(Range::members).filter(|member| member.status == Status::Joining) {
             contacts.get_mut(&member.cell).into_iter().for_each(|contact| contact.is_merging = true);
         }
+        let homeless = self.holders_that_lack_a_home(map, linked);
         for (name, contact) in &mut contacts {
             let is_listed = |missing: Spans| map.ranges_over(&missing).any(|range| range.member(name).is_some());
             let mut awaited = self.unsent.of(name).map(|(_, awaited)| awaited);
@@ -117,19 +118,13 @@ impl Board {
                 false => map.cell(teller).is_some_and(|teller| !teller.is_retired()),
             };
             let has_sole_writes = self.testimonies.show_sole_writes(name, (map, lost), is_believed);
-            let is_unheard = |(range, _): (&Range, _)| {
-                !range
-                    .members()
-                    .iter()
-                    .any(|it| it.home && linked.contains(&it.cell) && self.sightings.has_link(&it.cell, name))
-            };
             *contact = match linked.contains(name) {
                 true => Contact {
                     is_linked: true,
                     has_unsent_writes,
                     has_sole_writes,
                     is_unwritable: self.sightings.links_of(name).any(|(_, link)| link.is_unwritable),
-                    lacks_a_home: !is_core(name) && map.ranges_of(name).any(is_unheard),
+                    lacks_a_home: !is_core(name) && homeless.contains(name),
                     ..*contact
                 },
                 false => Contact {
@@ -144,6 +139,17 @@ impl Board {
             };
         }
         contacts
+    }
+
+    /// The cells that hold some range with none of whose homes they have a link. It walks the map once, whatever the fleet's size.
+    fn holders_that_lack_a_home<'a>(&self, map: &'a Map, linked: &BTreeSet<CellId>) -> BTreeSet<&'a CellId> {
+        let in_range = |range: &'a Range| {
+            let (homes, holders): (Vec<_>, Vec<_>) = range.members().iter().partition(|member| member.home);
+            let homes = homes.into_iter().map(|home| &home.cell).filter(|home| linked.contains(home)).collect_vec();
+            let holders = holders.into_iter().map(|holder| &holder.cell);
+            holders.filter(move |holder| !homes.iter().any(|home| self.sightings.has_link(home, holder)))
+        };
+        map.ranges().flat_map(in_range).collect()
     }
 
     pub fn losses(&self, map: &Map) -> Vec<Loss> {
