@@ -31,6 +31,11 @@ const CHECKED_WRITES_MAX: usize = 256;
 /// The promise: this long after the links are back, a default read shows every earlier write or is refused.
 pub const FRESH_AFTER: Duration = Duration::from_secs(60);
 
+/// A read that lacks a write, though [`FRESH_AFTER`] has passed.
+#[derive(Debug, thiserror::Error)]
+#[error("it lacks a write from the blackout")]
+struct OlderValue;
+
 /// What became of some requests.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Tally {
@@ -47,6 +52,9 @@ pub struct Tally {
     pub last_behind_ns: u64,
     /// Requests answered with `BEHIND`, `UNCERTAIN` and the like, where that is allowed.
     pub refusals: Findings,
+    /// The same where it is not, and any other error. These fail a run, as wrong answers do.
+    pub forbidden_refusals: Findings,
+    /// Replies with a value that breaks a promise.
     pub wrong: Findings,
 }
 
@@ -61,6 +69,7 @@ impl Tally {
         self.reads_behind += other.reads_behind;
         self.last_behind_ns = self.last_behind_ns.max(other.last_behind_ns);
         self.refusals.absorb(other.refusals);
+        self.forbidden_refusals.absorb(other.forbidden_refusals);
         self.wrong.absorb(other.wrong);
     }
 }
@@ -224,7 +233,10 @@ impl Load {
                 watched.record(request.due.elapsed());
             }
             if let Err(fault) = self.judge(&request, &reply, tally) {
-                tally.wrong.add(format_args!("{:?} at {}: {fault:#}", request.operation.command(), self.name));
+                let cause = if fault.is::<OlderValue>() { "older than the return" } else { "not legal" };
+                tally
+                    .wrong
+                    .add_for(cause, format_args!("{:?} at {}: {fault:#}", request.operation.command(), self.name));
             }
         }
         Ok(())
@@ -250,12 +262,12 @@ impl Load {
                 self.oracle.expect(operation.key, operation.item, read).check(&Default::default())?;
             }
             _ if found_nothing => {}
-            Some(code @ ("BEHIND" | "NOTREADY" | "NOREPLICA" | "UNCERTAIN"))
-                if !self.holds_its_keys || (code == "BEHIND" && may_be_behind) =>
-            {
-                tally.refusals.add(format_args!("{:?} at {}: {}", operation.command(), self.name, render(reply)));
+            Some(code) => {
+                let is_refusal = matches!(code, "BEHIND" | "NOTREADY" | "NOREPLICA" | "UNCERTAIN");
+                let is_allowed = is_refusal && (!self.holds_its_keys || (code == "BEHIND" && may_be_behind));
+                let findings = if is_allowed { &mut tally.refusals } else { &mut tally.forbidden_refusals };
+                findings.add_for(code, format_args!("{:?} at {}: {}", operation.command(), self.name, render(reply)));
             }
-            Some(_) => anyhow::bail!(render(reply)),
             None if operation.effect.is_some() => {}
             None => {
                 let contents = operation.contents(reply)?;
@@ -269,7 +281,7 @@ impl Load {
                     if self.oracle.is_behind_the_return(operation.key, operation.item, &contents) {
                         tally.reads_behind += 1;
                         tally.last_behind_ns = moment.sent_ns;
-                        ensure!(!self.must_be_fresh || !self.is_late(moment), "it lacks a write from the blackout");
+                        ensure!(!self.must_be_fresh || !self.is_late(moment), OlderValue);
                     }
                 }
             }
@@ -283,4 +295,32 @@ async fn flush(sessions: &mut [Session]) -> Result<()> {
         session.requests.flush().await?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::mix::{Key, Model};
+
+    #[test]
+    fn a_refusal_is_counted_by_its_first_word_and_never_as_a_wrong_value() -> Result<()> {
+        let (load, mut tally) = (Load::new(Arc::default(), 0, "ship", true), Tally::default());
+        let key = Key { tag: Tag::Stock, run: 0, model: Model::Counter, number: 0 };
+        let request = Pending {
+            operation: Operation { key, item: Some(0), effect: None },
+            moment: Moment { cell: 0, sent_ns: 0, answered_ns: Moment::NEVER },
+            due: Instant::now(),
+            _in_flight: Arc::new(Semaphore::new(1)).try_acquire_owned()?,
+            _in_session: Arc::default(),
+        };
+        let mut refuse = |text: &str| load.judge(&request, &Reply::error(text.to_owned()), &mut tally);
+        refuse("BEHIND in the dark")?;
+        load.oracle.note_dark(0..1);
+        load.oracle.note_return();
+        refuse("BEHIND a backlog")?;
+        refuse("NOREPLICA of a held key")?;
+        let counts = [tally.refusals, tally.forbidden_refusals, tally.wrong].map(|findings| findings.counts());
+        assert_eq!(counts, ["1 (BEHIND: 1)", "2 (BEHIND: 1, NOREPLICA: 1)", "0"]);
+        Ok(())
+    }
 }

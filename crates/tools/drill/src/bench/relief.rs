@@ -89,6 +89,7 @@ pub async fn run(options: &Options) -> Result<Measured> {
     let latencies = measured.reads.clone();
     total.absorb(measured);
     total.wrong.absorb(check_everything(options, &oracle).await?);
+    total.refusals.absorb(total.forbidden_refusals);
     Ok(Measured { refusals: total.refusals, ..Measured::new(Test::Mix, &latencies, elapsed, total.wrong) })
 }
 

@@ -118,10 +118,11 @@ impl Drill {
         let mut total = Tally { wrong: checked.wrong, ..Tally::default() };
         [seeding, calm, backlog, linked, merge.foreground].into_iter().flatten().for_each(|tally| total.absorb(tally));
         Ok(Report {
-            passed: merge.seconds.is_some() && total.wrong.count == 0,
+            passed: merge.seconds.is_some() && total.wrong.count + total.forbidden_refusals.count == 0,
             wrong_answers: total.wrong.count,
             wrong_examples: total.wrong.examples,
             refusals: total.refusals,
+            forbidden_refusals: total.forbidden_refusals,
             dark_writes,
             dark_bytes: self.dark_bytes.load(Relaxed),
             held_keys: self.options.held_keys(),

@@ -12,12 +12,14 @@ use crate::{Latencies, Percentiles};
 /// The result of one drill.
 #[derive(Debug, Serialize)]
 pub struct Report {
-    /// The merge ended, and no answer was wrong.
+    /// The merge ended, no answer was wrong and no refusal was forbidden.
     pub passed: bool,
     pub(super) wrong_answers: u64,
     pub(super) wrong_examples: Vec<String>,
     /// Errors that the interface allows, such as `BEHIND` at a core cell.
     pub(super) refusals: Findings,
+    /// Other errors, such as `BEHIND` at a dark cell.
+    pub(super) forbidden_refusals: Findings,
     pub(super) dark_writes: u64,
     pub(super) dark_bytes: u64,
     /// At each dark cell, besides those of the mix.
@@ -147,7 +149,8 @@ impl fmt::Display for Report {
         let size = |bytes| ByteSize(bytes).display().si();
         let seconds =
             |time: Option<f64>, otherwise: &str| time.map_or(otherwise.to_owned(), |time| format!("{time:.2} s"));
-        let wrong = Findings { count: self.wrong_answers, examples: self.wrong_examples.clone() };
+        let wrong =
+            Findings { count: self.wrong_answers, examples: self.wrong_examples.clone(), ..Findings::default() };
         let rows = [
             ("in the dark", format!("{} writes, {}", self.dark_writes, size(self.dark_bytes))),
             ("also held", format!("{} keys at each dark cell", self.held_keys)),
@@ -169,6 +172,7 @@ impl fmt::Display for Report {
                 ),
             ),
             ("refusals", self.refusals.to_string()),
+            ("forbidden", self.forbidden_refusals.to_string()),
             ("wrong answers", wrong.to_string()),
         ];
         rows.iter().try_for_each(|(label, value)| writeln!(formatter, "{label:<14} {value}"))?;

@@ -93,11 +93,12 @@ impl Host {
                     let figures =
                         LoadFigures::of(&format!("{name} {passed}"), std::slice::from_ref(&period), self.layout.core);
                     self.announce(&figures);
-                    for findings in period.tallies.iter().flat_map(|tally| [&tally.refusals, &tally.wrong]) {
-                        findings
-                            .examples
-                            .first()
-                            .inspect(|example| self.announce(&format_args!("  such as {example}")));
+                    for Tally { refusals, forbidden_refusals, wrong, .. } in &period.tallies {
+                        for findings in [refusals, forbidden_refusals, wrong] {
+                            let show =
+                                |example| self.announce(&format_args!("  {}, such as {example}", findings.counts()));
+                            findings.examples.first().map(show);
+                        }
                     }
                     self.report.lock().periods.push(figures);
                     self.count(period.tallies.clone());
@@ -139,6 +140,7 @@ impl Host {
         for tally in tallies {
             report.reads_checked += tally.reads_checked;
             report.refusals.absorb(tally.refusals);
+            report.forbidden_refusals.absorb(tally.forbidden_refusals);
             report.wrong_answers.absorb(tally.wrong);
         }
     }

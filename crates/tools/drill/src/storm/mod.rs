@@ -75,7 +75,8 @@ pub async fn run(program: PathBuf, options: Options) -> Result<Option<Report>> {
         return stopped.map_or(Ok(None), Err);
     }
     let report = host.report.into_inner();
-    let passed = stopped.is_none() && report.wrong_answers.count + report.broken_loads.count == 0;
+    let failures = [&report.wrong_answers, &report.forbidden_refusals, &report.broken_loads];
+    let passed = stopped.is_none() && failures.iter().all(|findings| findings.count == 0);
     Ok(Some(Report { passed, stopped: stopped.map(|failure| format!("{failure:#}")), ..report }))
 }
 

@@ -15,7 +15,7 @@ const MERGE_AIM: (f64, f64) = (1.25, 8.0);
 /// The result of one storm.
 #[derive(Debug, Default, Serialize)]
 pub struct Report {
-    /// Every step ran to its end, no client broke off, and no answer was wrong.
+    /// Every step ran to its end, no client broke off, no answer was wrong and no refusal was forbidden.
     pub passed: bool,
     /// Why the run stopped early.
     pub(super) stopped: Option<String>,
@@ -28,6 +28,8 @@ pub struct Report {
     pub(super) copies_checked: u64,
     /// Errors that the interface allows, such as `BEHIND` at a core cell.
     pub(super) refusals: Findings,
+    /// Other errors, such as `BEHIND` at a field cell before any backlog has returned.
+    pub(super) forbidden_refusals: Findings,
     pub(super) wrong_answers: Findings,
     /// Clients that got no reply, or whose connections were closed though no cell had been made to fail.
     pub(super) broken_loads: Findings,
@@ -61,6 +63,7 @@ pub struct LoadFigures {
     linked_field: Percentiles,
     dark_field: Percentiles,
     refused: u64,
+    forbidden_refusals: u64,
     wrong: u64,
 }
 
@@ -82,6 +85,7 @@ impl LoadFigures {
             core_writes: all.tallies[0].writes.percentiles(),
             core_on_dark_tags: together(&[&all.tallies[0].watched_writes, &all.tallies[0].watched_reads]),
             refused: all.tallies.iter().map(|tally| tally.refusals.count).sum(),
+            forbidden_refusals: all.tallies.iter().map(|tally| tally.forbidden_refusals.count).sum(),
             wrong: all.tallies.iter().map(|tally| tally.wrong.count).sum(),
             core,
             linked_field,
@@ -92,7 +96,8 @@ impl LoadFigures {
 
 impl fmt::Display for LoadFigures {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { name, per_second, per_second_at_each_core_cell: each, refused, wrong, .. } = self;
+        let Self { name, per_second, per_second_at_each_core_cell: each, refused, forbidden_refusals, wrong, .. } =
+            self;
         write!(formatter, "{name:<28} {per_second:>8.0}/s, {each:>6.0} a core cell; core p50 {:.1}", self.core.p50_ms)?;
         let p99 = [
             ("; p99 core", self.core),
@@ -104,7 +109,7 @@ impl fmt::Display for LoadFigures {
         for (label, latency) in p99.into_iter().filter(|(_, latency)| latency.count > 0) {
             write!(formatter, "{label} {:.1}", latency.p99_ms)?;
         }
-        write!(formatter, " ms; {refused} refused, {wrong} wrong")
+        write!(formatter, " ms; {refused} refused, {forbidden_refusals} forbidden refusals, {wrong} wrong")
     }
 }
 
@@ -155,7 +160,8 @@ impl fmt::Display for Report {
             "checked: {} reads under load, then {} copies of keys",
             self.reads_checked, self.copies_checked
         )?;
-        writeln!(formatter, "refusals: {}\nwrong answers: {}", self.refusals, self.wrong_answers)?;
+        writeln!(formatter, "refusals: {}\nforbidden refusals: {}", self.refusals, self.forbidden_refusals)?;
+        writeln!(formatter, "wrong answers: {}", self.wrong_answers)?;
         writeln!(formatter, "clients that broke off: {}", self.broken_loads)?;
         match &self.stopped {
             Some(failure) => write!(formatter, "The storm STOPPED: {failure}"),
