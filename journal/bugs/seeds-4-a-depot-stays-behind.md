@@ -18,6 +18,9 @@ The first guess was wcore-2's fix, which had changed where frames end. That was 
 | no rounds during the ending | Folds beside a merge are where the deep bugs have been. |
 | as before, but if a round has taken a step since the healing, writes made since then get 60 s more | **Chosen.** Values, saved writes, the map and what each cell serves are still judged at 60 s. So is the knowledge of every write that any cell had at the healing. |
 
-A spell that begins with the replicas apart no longer counts as idle. It uses up one of the four, so a cluster that never gets level still fails.
+`caught_up` gets those 60 s too, since a link does not tell whose writes it is behind on.
+
+A spell that begins with the replicas apart no longer counts as idle, if a round or the map has taken a step since the spell before. The first form of this lacked
+that condition, and a second reader found that it let a link stay behind for six minutes with no cause.
 
 **Test.** The shrunk script is in `seeds/shrunk.txt`.

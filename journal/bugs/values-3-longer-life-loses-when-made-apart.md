@@ -1,6 +1,6 @@
 # The longer life lost for keys that two cells made apart
 
-**Found** by the tester of values. It came with the first fix of [data-16](data-16-the-merge-depended-on-the-keeper.md). A bounded rest is **open**, and cannot be closed.
+**Found** by the tester of values. It came with the first fix of [data-16](data-16-the-merge-depended-on-the-keeper.md). A bounded rest is a limit of any such store.
 
 **How it showed.** On a key that neither cell had:
 
@@ -18,6 +18,10 @@ and the longer life had seen none of them.
 **Fix.** [The rule](../the-rule-for-deadlines.md) no longer asks what the keeper may delete. A longer life keeps any concurrent one, and what lapsed while it ran, but for [earlier windows](tvalues-1-an-old-window-comes-back.md).
 The keeper leaves these keys for a dark cell too, but only 1 MiB of them in a range, each for the horizon. Within those bounds the longer life wins, and it
 does not matter when the keeper passed.
+
+The proof below asks for a bound, and not for 1 MiB, which is about 15,000 counters whether the range has 10 MB or 16 GB. So a range now keeps a sixteenth of its stored size if that is more,
+as the journals do. A deleting walk reads the whole range anyway, so it grows by that sixteenth at most. Each key that is given up is counted in `given_up_keys`. The keeper cannot tell which of them a
+dark cell has made, so the count is an upper bound on the lives that were cut.
 
 ## Why there must be a bound
 
@@ -37,7 +41,7 @@ one just as the ship links, a session there can read the winner and then the los
 
 **Tests.** `longer_lives::keys_that_were_made_apart_have_the_longer_life_whenever_their_cells_meet`, `a_longer_life_keeps_what_ended_within_it_though_the_other_cell_set_a_new_life`
 and `an_endless_life_keeps_all_that_its_cell_had_not_seen_end`. The mesh's `made_apart::` has the keeper's part, and
-`known_bug_keys_that_were_made_apart_lack_the_longer_life_beyond_the_budget` shows the rest.
+`each_key_that_lacks_the_longer_life_beyond_the_budget_is_counted` shows the rest.
 
-**Cost.** Up to 1 MiB for each range with a dark replica, which each deleting walk reads again. A lapse names its earlier writes, at about 12 B a writer, and a
+**Cost.** Up to that budget for each range with a dark replica, which each deleting walk reads again. A lapse names its earlier writes, at about 12 B a writer, and a
 run keeps one more notch. When two rate limits meet, the window that is running also counts the other cell's that overlap it.

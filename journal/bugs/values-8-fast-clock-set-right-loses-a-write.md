@@ -1,6 +1,6 @@
 # A fast clock that is set right while the machine is off leaves the cell behind
 
-**Open. Found** by the tester of values. 0.3.0 has it too.
+**A limit, with a notice. Found** by the tester of values. 0.3.0 has it too.
 
 **How it shows.** A ship's clock is 20 s fast while it is linked. The machine is off for 25 s, and starts in the dark with a right clock. The cell still
 takes 20 s off, so its `SET k v EX 18` has expired when it reaches the depot.
@@ -25,4 +25,6 @@ A ship that links could mend its deadlines. That is the second option here, and 
 | Hide by the earlier guess, and set deadlines by the later. | Nothing is lost. But a clock that is still an hour fast, the likelier case, makes each `EX 6` last an hour. |
 | Once the true time is known, the cell moves its deadlines on by its lag, and answers no roll call until then. | This would mend it, and a clock that stood still too. A life must then say that its time was relative, or `EXPIREAT` moves as well. It also needs a walk of the whole store that survives restarts. |
 
-**Test.** The mesh's `clocks::known_bug_a_fast_clock_that_is_set_right_while_the_machine_is_off_leaves_the_cell_behind`.
+**The notice.** `MESH STATUS` has `time_source`, which is `guessed` from a reboot until core cells have agreed on the time, and then `time_guess_lag_ms`, which says how far off the guess was.
+
+**Test.** The mesh's `clocks::a_time_that_is_guessed_after_a_reboot_says_so_and_shows_its_error_once_a_link_tells_it`.

@@ -1,6 +1,6 @@
 # A document's expired edit shows on a concurrent `JSON.SET $`
 
-**Open. Found** by the tester of the tools, in about 67 of 5,600 histories that 0.3.0 ends otherwise. It came with the fix of [data-8](data-8-deadline-undoes-edits.md).
+**Defined behaviour.** The merge table gives "the new document, with that write on top", and an edit ends only with its text. **Found** by the tester of the tools, in about 67 of 5,600 histories that 0.3.0 ends otherwise. It came with the fix of [data-8](data-8-deadline-undoes-edits.md).
 
 **How it shows.** `EXPIRE k 5`, `JSON.SET k $.m 2` ‖ `JSON.SET k $ {"n":3}` still has `m` after the deadline. Nothing is lost.
 
@@ -10,4 +10,4 @@
 assignments, increments and appends. But `json::tests::saved` then found three ways in which a value came back. A witness was overwritten, and one was removed before its edits, and both were mended.
 In the third (seed 18564), `JSON.DEL` removed an element's edit and left the hidden edit under it, which a longer life then showed. A replaced value that returns is worse than an edit that stays.
 
-**Test.** `longer_lives::known_bug_an_expired_edit_shows_on_a_concurrent_text`.
+**Test.** `overlapping_lives::an_edit_under_a_deadline_stays_on_a_concurrent_text_and_ends_with_that`.

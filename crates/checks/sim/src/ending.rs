@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use cellmesh_crdt::{Knowledge, RING, Spans};
-use cellmesh_map::{Change, Range, Standing, Status};
+use cellmesh_map::{Change, Range, Standing, Status, Version};
 use cellmesh_replica::memory::Fault;
 use itertools::Itertools;
 
@@ -54,28 +54,36 @@ impl World {
 
     pub(crate) fn end(&mut self) {
         self.heal();
+        let work = self.work_done();
         self.repeat_every_token();
         self.run_for(SETTLING);
         self.ask_everywhere();
         self.run_for(SETTLING);
         self.check_last_answers();
-        self.demand_quiet();
+        self.demand_quiet(work);
         self.demand(self.check_convergence());
     }
 
     /// Collection may owe a range a round or two after the last write, and the balancer a move after the last reads. A
     /// spell with either in it is not idle, nor is one that begins with their writes still on the way.
-    fn demand_quiet(&mut self) {
+    fn demand_quiet(&mut self, mut earlier_work: (u64, Version)) {
         for _ in 0..SPELLS_MAX {
-            let (bytes_before, before) = (self.network.bytes_sent, (self.round_steps, self.map.version()));
-            let was_level = self.check_convergence().is_ok();
+            let (bytes_before, work, level) = (self.network.bytes_sent, self.work_done(), self.check_convergence());
+            if work == std::mem::replace(&mut earlier_work, work) {
+                self.demand(level.clone());
+            }
             self.run_for(IDLING);
-            if was_level && (self.round_steps, self.map.version()) == before {
+            if level.is_ok() && self.work_done() == work {
                 let idle_bytes = self.network.bytes_sent - bytes_before;
                 return assert!(idle_bytes <= IDLE_BYTES_MAX, "the idle cluster sent {idle_bytes} bytes in {IDLING:?}");
             }
         }
         panic!("rounds or moves never end in an idle cluster");
+    }
+
+    /// It changes with each step of a round, and each other change of the map.
+    fn work_done(&self) -> (u64, Version) {
+        (self.round_steps, self.map.version())
     }
 
     /// What only an operator may decide: to let a retired cell in again, and to serve a slot that no disk has whole.

@@ -32,6 +32,16 @@ pub(crate) struct Reading {
     agreed_ms: Option<u64>,
 }
 
+/// What a cell's time rests on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum TimeSource {
+    /// Core cells have agreed on it since the machine last started.
+    Agreed,
+    /// They have not, so it is the machine's clock with its last known correction, and may be off.
+    Guessed,
+}
+
 #[derive(Default)]
 pub(crate) struct Clocks {
     /// The cell's own clock.
@@ -45,6 +55,8 @@ pub(crate) struct Clocks {
     /// What the peers were last told: this cell's own clock and the agreed one.
     told: (Origin, Option<Origin>),
     kept: Option<KeptTime>,
+    /// How far the last guess was behind the time that was then agreed on.
+    pub guess_lag_ms: Option<i64>,
 }
 
 pub(crate) fn origin(unix_ms: u64, uptime: Duration) -> Origin {
@@ -73,6 +85,10 @@ impl Clocks {
             None => self.heard.values().copied().min().unwrap_or(0),
         };
         local.now.corrected(Some(sure.min(gone_by))).unix_ms.min(local.now.unix_ms)
+    }
+
+    pub fn source(&self) -> TimeSource {
+        if self.kept.is_some_and(|kept| kept.is_exact) { TimeSource::Agreed } else { TimeSource::Guessed }
     }
 
     pub fn forget(&mut self, cell: &CellId) {
@@ -143,6 +159,9 @@ impl Clocks {
         let own = self.own;
         let agreed = self.agreed_clock(own, local).map(|agreed| if is_near(agreed, own) { own } else { agreed });
         if let Some(agreed) = agreed {
+            if self.source() == TimeSource::Guessed {
+                self.guess_lag_ms = Some(agreed.saturating_sub(self.corrected.unwrap_or(own)));
+            }
             self.kept = Some(KeptTime::agreed(self.kept, agreed, own));
         }
         if let Some(kept) = &mut self.kept {

@@ -39,6 +39,7 @@ mod spread;
 mod stock;
 mod view;
 
+pub use clock::TimeSource;
 pub use config::Config;
 pub use fleet::{
     Contact, Fate, Finding, Fleet, LinkBacklog, Loss, LostDisk, LostDisks, Objection, Row, UNSENT_WRITES_KNOWN_AFTER,

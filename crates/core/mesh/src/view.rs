@@ -9,7 +9,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{LostDisks, Objection, Proofs, RoundStatus};
+use crate::{LostDisks, Objection, Proofs, RoundStatus, TimeSource};
 
 /// The routing view. A new one is published whenever any part of it changes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,6 +29,12 @@ pub struct View {
     pub attached: bool,
     /// The time at uptime zero by the core cells' clocks, if this cell's own is far off.
     pub clock_origin_ms: Option<i64>,
+    /// What the time that it goes by rests on.
+    pub time_source: TimeSource,
+    /// How far behind the core's time its last guess turned out to be, or ahead if negative.
+    pub time_guess_lag_ms: Option<i64>,
+    /// How many expired keys it has deleted since its start, though a dark cell may have given their names a longer life.
+    pub given_up_keys: u64,
     /// The collection that is under way in the ranges that it is the keeper of.
     pub rounds: Vec<RoundStatus>,
     /// The purses of stock that it may take from.
@@ -53,6 +59,9 @@ impl View {
             linked,
             attached: false,
             clock_origin_ms: None,
+            time_source: TimeSource::Guessed,
+            time_guess_lag_ms: None,
+            given_up_keys: 0,
             rounds: Vec::new(),
             stock: Arc::default(),
             lost_disks: Arc::default(),

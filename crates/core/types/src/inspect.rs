@@ -8,7 +8,7 @@ use crate::entry::Entry;
 use crate::kind::{Kind, for_each_unit, member_of};
 use crate::number::{self, Number, WHOLE_UNIT};
 use crate::value::{self, ASSIGNMENT, Text};
-use crate::{json, once};
+use crate::{expiry, json, once};
 
 /// The type that the key shows, unless it does not exist.
 pub fn kind_of(key: &mut dyn Key) -> Option<Kind> {
@@ -43,6 +43,7 @@ impl Conflict {
 
 /// The concurrent values that lost, in the order of their units.
 pub fn conflicts(key: &mut dyn Key) -> Vec<Conflict> {
+    let is_kept_in_doubt = expiry::kept_in_doubt(key);
     Entry::with(key, |entry| {
         let (shown, closings, mut conflicts) = (entry.kind(), entry.closings(), Vec::new());
         for_each_unit(entry, b"", |unit| match Kind::of(unit) {
@@ -58,6 +59,9 @@ pub fn conflicts(key: &mut dyn Key) -> Vec<Conflict> {
                 let lost = lost_values(kind, unit, Some(kind) == shown, &closings).into_iter();
                 conflicts.extend(lost.map(|(version, value)| Conflict::new(kind, path(kind, unit), value, version)));
                 conflicts.extend(once::reruns(unit, path));
+                conflicts.extend(number::counts_of_windows(unit, &is_kept_in_doubt).into_iter().map(|(run, count)| {
+                    Conflict::new(kind, path(kind, unit), format!("up to {count} may have expired"), run)
+                }));
             }
         });
         conflicts

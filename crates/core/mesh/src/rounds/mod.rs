@@ -66,6 +66,7 @@ pub struct RoundsConfig {
     /// The pause after a step of a survey, which nothing waits for.
     pub survey_step_pause: Duration,
     /// How much of a range's expired keys waits for a dark cell that never had them, and may have made their like.
+    /// A large range keeps a share of its size instead.
     pub spared_bytes: usize,
 }
 
@@ -128,6 +129,11 @@ impl Collection {
             next_proposal_at: Duration::ZERO,
             status: Vec::new(),
         })
+    }
+
+    /// How many expired keys this run has deleted though a dark cell may have made their like, with a longer life.
+    pub fn given_up_keys(&self) -> u64 {
+        self.pace.given_up_keys
     }
 
     /// Whether a roll call waits for the replica to sync or publish more.

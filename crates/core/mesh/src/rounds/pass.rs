@@ -23,6 +23,9 @@ use crate::local::Local;
 /// keep up with them.
 const FREE_UNITS_PER_DELETION: usize = 4;
 
+/// The expired keys that wait for a dark cell which never had them may take one part in this many of their range.
+const SPARED_SHARE: u64 = 16;
+
 #[derive(PartialEq, Eq)]
 pub(super) enum Work {
     Survey,
@@ -65,6 +68,9 @@ pub(super) struct Pass {
     pub deletions: usize,
     /// The size of the expired keys that it has left only because a dark cell may have made one of the same name.
     spared_bytes: usize,
+    spared_bytes_max: usize,
+    /// How many such keys it has deleted all the same.
+    given_up_keys: u64,
     settled_ms: u64,
     stepped_at: Option<Duration>,
     /// What is left to walk.
@@ -80,6 +86,8 @@ pub(super) struct Pass {
 pub(super) struct Pace {
     next_step_at: Duration,
     next_survey_step_at: Duration,
+    /// The expired keys that the ended passes have deleted while a replica was dark.
+    pub given_up_keys: u64,
 }
 
 fn earliest(known: &mut Option<u64>, found: Option<u64>) {
@@ -110,8 +118,35 @@ impl Pace {
     /// Takes one pass that writes a step on, and one survey. The ranges take turns.
     pub fn step(&mut self, keepers: &mut BTreeMap<Position, Keeper>, local: &mut Local) {
         let (step_pause, survey_pause) = (local.config.rounds.step_pause, local.config.rounds.survey_step_pause);
-        self.next_step_at = step_one(keepers, false, self.next_step_at, step_pause, local);
-        self.next_survey_step_at = step_one(keepers, true, self.next_survey_step_at, survey_pause, local);
+        self.next_step_at = self.step_one(keepers, false, self.next_step_at, step_pause, local);
+        self.next_survey_step_at = self.step_one(keepers, true, self.next_survey_step_at, survey_pause, local);
+    }
+
+    /// Returns when the next such step is due.
+    fn step_one(
+        &mut self,
+        keepers: &mut BTreeMap<Position, Keeper>,
+        is_survey: bool,
+        due_at: Duration,
+        full_pause: Duration,
+        local: &mut Local,
+    ) -> Duration {
+        let turn =
+            |keeper: &Keeper| Some(keeper.pass().filter(|it| (it.work == Work::Survey) == is_survey)?.stepped_at);
+        let keeper = keepers.values_mut().filter(|keeper| turn(keeper).is_some()).min_by_key(|keeper| turn(keeper));
+        let Some(keeper) = keeper.filter(|_| local.has_passed(due_at)) else { return due_at };
+        let Some(pass) = keeper.pass_mut() else { return due_at };
+        let pause = pass.step_pass(local).map_or(local.config.retry_pause, |charged| {
+            full_pause.mul_f64(charged as f64 / local.config.rounds.units_per_step as f64)
+        });
+        if (pass.rest.is_empty() || pass.findings.is_partial)
+            && let Some(pass) = keeper.take_pass()
+        {
+            self.given_up_keys += pass.given_up_keys;
+            keeper.end_pass(*pass, local);
+        }
+        local.wake_by(local.now.uptime + pause);
+        local.now.uptime + pause
     }
 }
 
@@ -196,7 +231,7 @@ impl Pass {
                         // A dark cell may have made a key of the same name, with a longer life.
                         let spared_bytes = (exposed.is_some() && from.is_empty())
                             .then(|| self.spared_bytes + stored.key.len() + content_bytes(key))
-                            .filter(|bytes| *bytes <= local.config.rounds.spared_bytes);
+                            .filter(|bytes| *bytes <= self.spared_bytes_max);
                         self.spared_bytes = spared_bytes.unwrap_or(self.spared_bytes);
                         let settled_ms = before_ms.saturating_sub(spared_bytes.map_or(0, |_| horizon_ms));
                         // A key that is due at 0 does not tell its age.
@@ -214,7 +249,9 @@ impl Pass {
                     return Ok(());
                 }
                 // A key stays due while it waits for expired writes that have not come, and may have been lost.
-                self.deletions += usize::from(written.dot.is_some() && next_ms != deadline_ms(&expiry));
+                let has_deleted = written.dot.is_some() && next_ms != deadline_ms(&expiry);
+                self.deletions += usize::from(has_deleted);
+                self.given_up_keys += u64::from(has_deleted && exposed.is_some());
             }
         }
         if let Some(at_ms) = next_ms.filter(|at_ms| *at_ms < self.settled_ms) {
@@ -260,6 +297,12 @@ impl Pass {
 pub(super) fn begin_pass(range: &Range, work: Work, settled_ms: u64, local: &Local) -> Box<Pass> {
     let rest = range.span();
     let findings = Findings { known: local.replica.published().knowledge.within(&rest), ..Findings::default() };
+    let share_bytes = match &work {
+        Work::Expire(Settlement { exposed: Some(_), .. }) => {
+            local.replica.bytes_in(range.stretch.positions()) / SPARED_SHARE
+        }
+        _ => 0,
+    };
     let (absent, units, deletions, spared_bytes, stepped_at, expiry, next_member) = Default::default();
     Box::new(Pass {
         work,
@@ -268,6 +311,8 @@ pub(super) fn begin_pass(range: &Range, work: Work, settled_ms: u64, local: &Loc
         units,
         deletions,
         spared_bytes,
+        spared_bytes_max: local.config.rounds.spared_bytes.max(share_bytes as usize),
+        given_up_keys: 0,
         settled_ms,
         stepped_at,
         rest,
@@ -283,30 +328,6 @@ fn content_bytes(key: &mut dyn Key) -> usize {
         ControlFlow::Continue(())
     });
     bytes
-}
-
-/// Returns when the next such step is due.
-fn step_one(
-    keepers: &mut BTreeMap<Position, Keeper>,
-    is_survey: bool,
-    due_at: Duration,
-    full_pause: Duration,
-    local: &mut Local,
-) -> Duration {
-    let turn = |keeper: &Keeper| Some(keeper.pass().filter(|it| (it.work == Work::Survey) == is_survey)?.stepped_at);
-    let keeper = keepers.values_mut().filter(|keeper| turn(keeper).is_some()).min_by_key(|keeper| turn(keeper));
-    let Some(keeper) = keeper.filter(|_| local.has_passed(due_at)) else { return due_at };
-    let Some(pass) = keeper.pass_mut() else { return due_at };
-    let pause = pass.step_pass(local).map_or(local.config.retry_pause, |charged| {
-        full_pause.mul_f64(charged as f64 / local.config.rounds.units_per_step as f64)
-    });
-    if (pass.rest.is_empty() || pass.findings.is_partial)
-        && let Some(pass) = keeper.take_pass()
-    {
-        keeper.end_pass(*pass, local);
-    }
-    local.wake_by(local.now.uptime + pause);
-    local.now.uptime + pause
 }
 
 fn write<T>(key: &[u8], change: impl FnOnce(&mut dyn Key) -> T, local: &Local) -> Result<T, Refusal> {

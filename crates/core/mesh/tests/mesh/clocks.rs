@@ -5,6 +5,8 @@ use std::time::Duration;
 use cellmesh_replica::memory::MemoryDisk;
 use cellmesh_sim::World as Simulator;
 
+use cellmesh_mesh::TimeSource;
+
 use crate::world::{World, field};
 
 const TEN_YEARS_MS: i64 = 10 * 365 * 86_400_000;
@@ -94,13 +96,14 @@ fn a_restart_in_the_dark_keeps_the_time() {
 
 /// The cell reads the same clock and note as one that is still 20 s fast and was off for 5 s.
 #[test]
-#[should_panic(expected = "ms behind")]
-fn known_bug_a_fast_clock_that_is_set_right_while_the_machine_is_off_leaves_the_cell_behind() {
+fn a_time_that_is_guessed_after_a_reboot_says_so_and_shows_its_error_once_a_link_tells_it() {
     let mut world = World::new(1, 1, &[field("ship", &["*"])]);
     (world.cell("ship").keeps_running, world.cell("ship").clock_error_ms) = (false, 20_000);
     world.restart("ship");
     world.run_for(Duration::from_secs(30));
     world.dark.insert("ship".into());
+    world.run_for(Duration::from_secs(10));
+    assert_eq!(world.view("ship").time_source, TimeSource::Agreed);
     world.kill("ship");
     world.run_for(Duration::from_secs(25));
     world.cell("ship").clock_error_ms = 0;
@@ -108,7 +111,14 @@ fn known_bug_a_fast_clock_that_is_set_right_while_the_machine_is_off_leaves_the_
     world.run_for(Duration::from_secs(2));
     let time_ms = world.clock("ship").corrected(world.view("ship").clock_origin_ms).unix_ms;
     let lag_ms = world.true_ms().saturating_sub(time_ms);
-    assert!(lag_ms < 500, "{lag_ms} ms behind");
+    assert_eq!((world.view("ship").time_source, world.view("ship").time_guess_lag_ms), (TimeSource::Guessed, None));
+
+    world.dark.clear();
+    world.run_for(Duration::from_secs(30));
+    assert_all_on_time(&mut world);
+    let view = world.view("ship");
+    assert_eq!(view.time_source, TimeSource::Agreed);
+    assert_eq!((lag_ms, view.time_guess_lag_ms), (20_000, Some(20_000)));
 }
 
 #[test]

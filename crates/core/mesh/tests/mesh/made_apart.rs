@@ -24,9 +24,12 @@ fn run(world: &mut World, cell: &str, words: [&str; 3]) -> String {
 }
 
 /// The core and a dark ship each make these counters, and only the ship's have a long life. They meet after this long.
-/// Returns how many the core had kept, and how many then have both counts.
-fn count_apart(count: usize, rounds: RoundsConfig, dark_for: Duration) -> [usize; 2] {
-    let mut world = World::new(1, 1, &[field("ship", &["{east}"])]);
+/// Returns how many the core had kept, how many then have both counts, and how many it says that it gave up.
+fn count_apart(count: usize, rounds: RoundsConfig, dark_for: Duration) -> [usize; 3] {
+    count_apart_in(World::new(1, 1, &[field("ship", &["{east}"])]), count, rounds, dark_for)
+}
+
+fn count_apart_in(mut world: World, count: usize, rounds: RoundsConfig, dark_for: Duration) -> [usize; 3] {
     world.limits.mesh.as_mut().unwrap().rounds = rounds;
     world.restart("c0");
     world.settle();
@@ -43,29 +46,40 @@ fn count_apart(count: usize, rounds: RoundsConfig, dark_for: Duration) -> [usize
     let kept = keys.iter().filter(|key| with_key(&mut world, "c0", key, |key| key.unit(EXPIRY_UNIT).is_some())).count();
     world.dark.clear();
     world.run_for(Duration::from_mins(3));
-    [kept, keys.iter().filter(|key| run(&mut world, "c0", ["INCRBY", key, "0"]) == "2").count()]
+    let whole = keys.iter().filter(|key| run(&mut world, "c0", ["INCRBY", key, "0"]) == "2").count();
+    [kept, whole, world.view("c0").given_up_keys as usize]
 }
 
 #[test]
 fn a_dark_cells_longer_life_keeps_keys_that_were_made_apart_however_often_the_keeper_has_passed() {
-    assert_eq!(count_apart(20, RoundsConfig::default(), Duration::from_mins(20)), [20, 20]);
+    assert_eq!(count_apart(20, RoundsConfig::default(), Duration::from_mins(20)), [20, 20, 0]);
 }
 
 #[test]
 fn keys_that_a_dark_cell_never_had_wait_for_it_only_within_the_horizon_and_a_budget() {
     let rounds = RoundsConfig::for_horizon(Duration::from_mins(10));
     assert_eq!(count_apart(20, rounds.clone(), Duration::from_mins(14))[0], 0);
-    let [kept, whole] = count_apart(100, RoundsConfig { spared_bytes: 1_000, ..rounds }, Duration::from_mins(5));
+    let [kept, whole, _] = count_apart(100, RoundsConfig { spared_bytes: 1_000, ..rounds }, Duration::from_mins(5));
     assert!((1..30).contains(&kept) && whole == kept, "{kept} were kept, and {whole} are whole");
 }
 
 /// No cell can keep them all in bounded space. See `journal/bugs/values-3-longer-life-loses-when-made-apart.md`.
 #[test]
-#[should_panic(expected = "lack the longer life")]
-fn known_bug_keys_that_were_made_apart_lack_the_longer_life_beyond_the_budget() {
+fn each_key_that_lacks_the_longer_life_beyond_the_budget_is_counted() {
     let rounds = RoundsConfig { spared_bytes: 1_000, ..RoundsConfig::default() };
-    let [_, whole] = count_apart(100, rounds, Duration::from_mins(5));
-    assert!(whole == 100, "{} keys lack the longer life", 100 - whole);
+    let [_, whole, given_up] = count_apart(100, rounds, Duration::from_mins(5));
+    assert!(given_up > 0 && whole + given_up == 100, "{whole} are whole, and {given_up} were given up");
+}
+
+#[test]
+fn a_large_range_keeps_more_expired_keys_for_a_dark_cell_than_the_least_budget() {
+    let mut world = World::new(1, 1, &[field("ship", &["{east}"])]);
+    world.settle();
+    for index in 0..100 {
+        run(&mut world, "c0", ["SET", &format!("{{east}}manifest-{index}"), &"x".repeat(5_000)]);
+    }
+    let rounds = RoundsConfig { spared_bytes: 1_000, ..RoundsConfig::default() };
+    assert_eq!(count_apart_in(world, 100, rounds, Duration::from_mins(5)), [100, 100, 0]);
 }
 
 #[test]

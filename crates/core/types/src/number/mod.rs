@@ -21,7 +21,7 @@ mod write;
 pub(crate) use amount::Amount;
 pub(crate) use erasing::{erasing, has_unpledged_run, is_erased_in_part, is_pledge, pledge};
 pub(crate) use long_double::LongDouble;
-pub(crate) use notches::{is_watched, renew_notches};
+pub(crate) use notches::{counts_of_windows, is_watched, renew_notches};
 pub(crate) use parts::{
     Cut, Fold, Item, Role, Run, is_number_name, is_number_part, is_run_name, number_parts, parts_under, places,
 };

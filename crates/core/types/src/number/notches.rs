@@ -6,9 +6,10 @@
 //! A longer life may need any notch, but a run keeps only its first few and its last two. So whoever sets a deadline on
 //! a run with that many writes the notch that it needs again, and it then arrives together with the deadline.
 
-use cellmesh_crdt::{Blob, Dot, Key, Unit};
+use cellmesh_crdt::{Blob, Dot, Key, Unit, Version};
 use itertools::Itertools;
 
+use super::Amount;
 use super::parts::{Cut, Item, Role, Run, number_parts};
 use super::write::{Edits, edit, runs};
 use crate::payload::{self, Buffer};
@@ -59,6 +60,18 @@ impl<'a> Run<'a> {
     fn is_crowded(&self, unit: &Unit) -> bool {
         self.notches(unit).nth(CROWDED - 1).is_some()
     }
+}
+
+/// What each run still counts from the windows whose writes these are, if it ran through several.
+pub(crate) fn counts_of_windows(unit: &Unit, is_among: impl Fn(Dot) -> bool) -> Vec<(&Version, Amount)> {
+    let count_of = |run: Run<'_>| {
+        let cut = run.highest(Role::Cut, unit);
+        let is_uncut = |notch: &Cut| cut.as_ref().is_none_or(|cut| cut.seen_sequence < notch.seen_sequence);
+        let ends = run.notches(unit).filter(|notch| is_uncut(notch) && is_among(notch.seen()));
+        let last = ends.dedup_by(|one, next| one.seen_sequence == next.seen_sequence).skip(1).last()?;
+        Some(cut.map_or_else(|| last.total.clone(), |cut| &last.total - &cut.total))
+    };
+    runs(unit).filter_map(|run| Some((run.item.version, count_of(run)?))).collect()
 }
 
 /// Whether the unit has an anchor, or a run with many notches.
