@@ -42,12 +42,15 @@ class Dashboard:
         self.cursor, self.total, self.orders = "0", 0, dict[Any, Any]()
 
     def refresh(self, cell: redis.Redis) -> None:
-        while (page := mesh(cell, "CHANGES", self.cursor, "MATCH", "{stock}*"))["keys"]:
-            if BLANKETS in page["keys"]:
-                self.total = cell.execute_command("STOCK.GET", BLANKETS)[0]
-            if ORDERS in page["keys"]:
-                self.orders = dict(sorted(cell.hgetall(ORDERS).items()))
-            self.cursor = page["cursor"]
+        has_more = True
+        while has_more:
+            page = mesh(cell, "CHANGES", self.cursor, "MATCH", "{stock}*")
+            total, orders = self.total, self.orders
+            if BLANKETS in page["keys"] or page["rescan"]:
+                total = cell.execute_command("STOCK.GET", BLANKETS)[0]
+            if ORDERS in page["keys"] or page["rescan"]:
+                orders = dict(sorted(cell.hgetall(ORDERS).items()))
+            self.cursor, self.total, self.orders, has_more = page["cursor"], total, orders, page["more"]
         print(f"dashboard: {self.total} blankets; orders {self.orders}")
 
 

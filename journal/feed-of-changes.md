@@ -21,6 +21,30 @@ Only the last was built. Four things were not obvious.
   for each 16 units. Raising that to 2,048 cured it, and broke an older promise with a test of its own: a new cell is sent only
   live data (it took over 1,000 bytes for one live key). So the budget stays, and the test's consumer now obeys `rescan`.
 
+## A cursor never runs ahead of the reads
+
+A cursor vouches for names. The values come from later reads, which may show less than it says, or more.
+
+| the consumer | what went wrong | what a call now does |
+| --- | --- | --- |
+| reads all its keys for a rescan of one range | It read an old value in a range that the page had not walked, so the cursor was not lowered there. | A page with a rescan asks every range of the pattern what it has, and lowers the cursor. A range that does not answer gets a rescan later. |
+| stores some reads, and goes on from its old cursor | The next replica saw no cause for the rescan, and the old value stayed. | While the presented cursor is ahead of a replica, a page with a new rescan or with keys that come again is held back. The consumer first gets an empty page, whose cursor owes it those at any cell. |
+| reads a write that is newer than its page | [tokens-F7](bugs/tokens-F7-no-rescan-after-an-unnoticed-snapshot.md) | The next call asks that replica what it has. |
+
+| other ways to the second row | why not |
+| --- | --- |
+| Only a rule in the manual | The manual's own sample, the fault suite and the check of the promises all broke it. The rule is stated too. |
+| The cell remembers the cursors that it answered with a rescan | Pages are mostly given up because the cell restarted, or the consumer moved. |
+| Announce every rescan one page early | It is simpler, and needs no rule at all. But a consumer that stops at the first empty page would miss each rescan until its next call, with no fault at all. |
+| A page that carries its values | The deeper cure, and worth having as a feature. The form with names is promised, so it would delete nothing. |
+
+So one case needs the manual's rule: the cell loses a home between a rescan's page and its reads, the client connects again unnoticed, stores older values, and then gives the page up.
+
+**Tests.** In the session's `changes`, `a_key_that_is_read_for_another_ranges_rescan_ends_right`, the two that follow it and `a_page_that_comes_again_at_a_replica_that_lags_is_owed_by_the_cursor_before_it`
+fail on 0.5.1. The simulator's consumers now store each read as it comes, give up one page in five, and with even seeds read everything for a rescan.
+
+**Cost.** A small request for each range on a page with a rescan. One more rescan for the ranges that were then out of reach.
+
 ## Open: two consumers ended with other values for four keys
 
 `cellmesh faults --seed 6348` broke `FollowersEndEqual` once, in round 2, at commit `ed74d7e`. The consumers at a core cell and at a
@@ -56,5 +80,5 @@ The tag had been split at the start of the round, and all four keys lie in the l
 a script that split that tag at the same place, then cut a field cell off, split or moved, and ended with such a turn. The three runs of the suite
 shared eight cores with the script, and each ended on another failure: two on `HeldKeysAreServed`, one on an old disk that did not catch up in 60 s.
 
-**Next.** When a consumer differs, the suite should read the replicas again, and print the key's last requests and the consumer's last page
-and error. One more failure would then tell the suspects apart.
+**Next.** When a consumer differs, the suite now reads the replicas again, and prints the consumer's last page and error. Its consumer also does both things that the
+section above closes, which makes a third suspect. One more failure would then tell the suspects apart.

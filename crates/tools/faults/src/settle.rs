@@ -236,7 +236,7 @@ mod tests {
         let (key, element) = suite.next_element(Tag::Stock, crate::workload::PAIR_LANE.wrapping_add(1));
         let source = Source::Session { cell: 0, opened: Time::ZERO, reads: Reads::Merged };
         suite.record(key, Event::new(source, Action::Add(element), Time::ZERO..Time::ZERO, Outcome::Uncertain));
-        suite.mirrors.lock().insert(0, [(key, 1 << element)].into());
+        suite.mirrors.lock().entry(0).or_default().copy = [(key, 1 << element)].into();
         // With no time left, each check is made once.
         Ok(suite.settle(vec![key], Time::ZERO).await.into_iter().map(|(promise, _)| promise).collect())
     }

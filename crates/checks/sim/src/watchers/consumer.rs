@@ -1,6 +1,9 @@
 //! A consumer of `MESH CHANGES`, whose copy must end equal to the store.
+//!
+//! It is as careless as real ones: it stores each read as it comes, also of a page that it then gives up, and may take a
+//! rescan of any range as a cause to read all its keys.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use cellmesh_resp::Reply;
@@ -16,13 +19,14 @@ use crate::world::World;
 enum Stage {
     Resting(Duration),
     AwaitingPage,
-    /// The page, and its keys by their numbers.
-    Reading(Value, Vec<usize>),
+    /// The page, and the numbers of the keys whose reads are yet to be answered.
+    Reading(Value, VecDeque<usize>),
 }
 
 pub struct Consumer {
     /// The cell that it keeps to, if any.
     cell: Option<usize>,
+    reads_all_for_a_rescan: bool,
     line: Option<Line>,
     cursor: String,
     /// What the reads of each key last gave.
@@ -31,8 +35,9 @@ pub struct Consumer {
 }
 
 impl Consumer {
-    pub fn new(cell: Option<usize>) -> Self {
-        Self { cell, line: None, cursor: "0".into(), copy: BTreeMap::new(), stage: Stage::Resting(Duration::ZERO) }
+    pub fn new(cell: Option<usize>, reads_all_for_a_rescan: bool) -> Self {
+        let (cursor, stage) = ("0".into(), Stage::Resting(Duration::ZERO));
+        Self { cell, reads_all_for_a_rescan, line: None, cursor, copy: BTreeMap::new(), stage }
     }
 
     pub fn step(&mut self, world: &mut World, random: &mut Random) {
@@ -49,52 +54,57 @@ impl Consumer {
             self.stage = Stage::AwaitingPage;
         }
         // After a refusal or a broken connection it starts again from its cursor.
-        self.line =
-            self.line.take().and_then(|mut line| (line.poll(world) && self.go_on(&mut line, world)).then_some(line));
+        self.line = self.line.take().and_then(|mut line| {
+            let is_open = line.poll(world);
+            (self.go_on(&mut line, world, random) && is_open).then_some(line)
+        });
         if self.line.is_none() || matches!(self.stage, Stage::Resting(until) if until > world.now) {
             self.stage = rest;
         }
     }
 
-    /// Returns false if it was refused.
-    fn go_on(&mut self, line: &mut Line, world: &World) -> bool {
+    /// Returns false if it was refused, or gives up its page as if its last read had been.
+    fn go_on(&mut self, line: &mut Line, world: &World, random: &mut Random) -> bool {
         let is_refusal =
             |reply: &Reply| reply.is_error() && !["WRONGTYPE", "ERR"].iter().any(|it| show(reply).starts_with(it));
-        if line.replies.iter().any(is_refusal) {
-            return false;
-        }
         let reads = |key: &usize| world.keys.get(*key).reads();
-        match &self.stage {
-            Stage::AwaitingPage if !line.replies.is_empty() => {
-                let text = line.replies.drain(..).map(|reply| show(&reply)).join("");
-                let page: Value = serde_json::from_str(&text).unwrap_or_else(|_| panic!("a consumer got {text}"));
-                world.trace(format_args!(
-                    "consumer {:?} at {} gets {} {}",
-                    self.cell, line.cell, page["keys"], page["rescan"]
-                ));
-                let keys = (0..world.keys.all.len()).filter(|key| self.must_read(*key, &page, world)).collect_vec();
-                keys.iter().flat_map(reads).for_each(|read| line.send(&read));
-                self.stage = Stage::Reading(page, keys);
+        if matches!(self.stage, Stage::AwaitingPage) && line.replies.front().is_some_and(|reply| !is_refusal(reply)) {
+            let text = line.replies.drain(..).map(|reply| show(&reply)).join("");
+            let page: Value = serde_json::from_str(&text).unwrap_or_else(|_| panic!("a consumer got {text}"));
+            world.trace(format_args!(
+                "consumer {:?} at {} gets {} {}",
+                self.cell, line.cell, page["keys"], page["rescan"]
+            ));
+            let keys = VecDeque::from_iter((0..world.keys.all.len()).filter(|key| self.must_read(*key, &page, world)));
+            keys.iter().flat_map(reads).for_each(|read| line.send(&read));
+            self.stage = Stage::Reading(page, keys);
+        } else if let Stage::Reading(page, keys) = &mut self.stage {
+            let answered = |key: &usize, line: &Line| {
+                line.replies.iter().take_while(|it| !is_refusal(it)).count() >= reads(key).len()
+            };
+            while let Some(key) = keys.pop_front_if(|key| answered(key, line)) {
+                let shown = line.replies.drain(..reads(&key).len()).map(|reply| show(&reply)).collect_vec();
+                world.trace(format_args!("consumer {:?} reads {} {shown:?}", self.cell, world.keys.get(key).name));
+                self.copy.insert(key, shown);
             }
-            Stage::Reading(page, keys) if line.replies.len() == keys.iter().flat_map(reads).count() => {
-                for key in keys {
-                    let shown = line.replies.drain(..reads(key).len()).map(|reply| show(&reply)).collect_vec();
-                    world.trace(format_args!("consumer {:?} reads {} {shown:?}", self.cell, world.keys.get(*key).name));
-                    self.copy.insert(*key, shown);
+            if keys.is_empty() {
+                if random.random_ratio(1, 5) {
+                    world.trace(format_args!("consumer {:?} gives up its page", self.cell));
+                    return false;
                 }
                 self.cursor = page["cursor"].as_str().expect("a page has a cursor").into();
                 self.stage = Stage::Resting(if page["more"] == true { world.now } else { Duration::MAX });
             }
-            _ => {}
         }
-        true
+        !line.replies.iter().any(is_refusal)
     }
 
     fn must_read(&self, index: usize, page: &Value, world: &World) -> bool {
         let (key, list) = (world.keys.get(index), |field: &str| page[field].as_array().into_iter().flatten());
         let position = format!("{:016x}", key.position.0);
         let has_key = |range: &Value| (range["start"].as_str()..=range["end"].as_str()).contains(&Some(&position));
-        list("keys").any(|name| *name == *key.name) || (self.copy.contains_key(&index) && list("rescan").any(has_key))
+        let is_rescanned = list("rescan").any(|range| self.reads_all_for_a_rescan || has_key(range));
+        list("keys").any(|name| *name == *key.name) || (self.copy.contains_key(&index) && is_rescanned)
     }
 
     pub fn check(&self, world: &World) -> Result<(), String> {

@@ -31,9 +31,11 @@ pub struct Watchers {
 }
 
 impl Watchers {
-    /// One consumer keeps to the first cell, one to the last, and one goes from cell to cell.
+    /// One consumer keeps to the first cell, one to the last, and one goes from cell to cell. With
+    /// even seeds they read all their keys for a rescan.
     pub fn new(seed: u64, world: &World) -> Self {
-        let consumers = [Some(0), Some(world.cells.len() - 1), None].map(Consumer::new).into();
+        let consumers =
+            [Some(0), Some(world.cells.len() - 1), None].map(|cell| Consumer::new(cell, seed.is_multiple_of(2))).into();
         Self { random: Random::seed_from_u64(seed), consumers, subscribers: BTreeMap::new() }
     }
 

@@ -21,7 +21,7 @@ use cellmesh_map::Stretch;
 use cellmesh_replica::Wanted;
 use cellmesh_resp::{Args, RequestLimits, RequestParser, write_request};
 use cellmesh_types::Command;
-pub(crate) use changes::{Changes, ChangesPage};
+pub(crate) use changes::{Changes, ChangesPage, Source};
 pub(crate) use executor::{Caller, Executor, Holding, Ran, Stop, encode_reply};
 pub(crate) use scan::{CURSOR_STEP, Filter, Page, Purpose, Scan, is_at_cursor};
 use serde::{Deserialize, Serialize};

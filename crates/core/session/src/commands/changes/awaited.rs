@@ -1,4 +1,4 @@
-//! The writes that a consumer was told of, and that its cursor has gone back before.
+//! The writes that a consumer may have read, and that its cursor does not cover.
 //!
 //! Mostly they soon come again. One that was lost with an unnoticed snapshot never does, and the consumer would keep it.
 
@@ -10,9 +10,9 @@ use serde::{Deserialize, Serialize};
 use crate::work::Executor;
 
 /// How long a write may take to reach every replica while its cell is linked and has no backlog.
-const PATIENCE_SECONDS: u64 = 30;
+pub(super) const PATIENCE_SECONDS: u64 = 30;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Awaited {
     /// By their actor, and the second from which they should have been on their way.
     writes: BTreeMap<(Actor, u64), Knowledge>,
@@ -26,7 +26,13 @@ impl Awaited {
         self.second = now.unix_ms / 1000;
     }
 
+    /// A later write stands for its actor's earlier ones. The wait still ends, since a run that has lost writes makes no more.
     pub fn add(&mut self, writes: &Knowledge) {
+        if writes.is_empty() {
+            return;
+        }
+        let writes = writes.beyond(&Knowledge::joined(self.writes.values()));
+        self.settle(&writes, &Spans::new());
         for (span, vector) in writes.iter() {
             for dot in vector.dots() {
                 self.writes.entry((dot.actor, self.second)).or_default().raise(span, &Vector::from_iter([dot]));
