@@ -22,4 +22,4 @@ It costs one more note for each forwarded token, which no reply waits for.
 If the answer was lost too, no cell in reach has a trace of the first run, and the write runs again as after a plain restart. Should the first turn up, their receipts meet.
 
 **No fix is possible for that.** The taker has the same binding, and the home the same bytes, as if the link had broken before the write arrived. In that case the retry must run it, or a token would never get through a broken link.
-`once::a_home_on_a_snapshot_that_nobody_detects_does_not_run_a_write_again_whose_answer_was_lost` is expected to fail.
+`once::a_write_that_went_with_an_unnoticed_snapshot_and_whose_answer_was_lost_runs_anew_and_counts_once` shows the limit.

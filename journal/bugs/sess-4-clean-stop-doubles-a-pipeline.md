@@ -20,4 +20,4 @@ A change of the map that is waiting gets `UNCERTAIN` at the stop, and the rest o
 
 **What is left cannot be mended.** Nothing marks the end of a pipeline, so a gap between two requests looks the same as the end. If the cell keeps the last byte back for longer, the client gives up and sends the
 pipeline again, which is this bug. If it lets that byte go and stays, the client begins the next pipeline, and the stop never ends. The same holds for a sender that never pauses, which gets a minute.
-Use `MESH ONCE`. `stops::a_stop_answers_all_of_a_pipeline_with_a_longer_gap` is expected to fail.
+Use `MESH ONCE`. `stops::a_stop_answers_what_has_come_and_closes_a_connection_that_then_stays_silent` shows the limit.

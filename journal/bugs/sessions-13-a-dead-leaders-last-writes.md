@@ -17,7 +17,7 @@ A dead leader also took with it what it had read ahead of a ship's backlog. So a
 though a dark cell must take writes. The leader could only have withheld its reply, though a write must not wait on a dark link. The interface excepts a write that only a cell out of reach has.
 
 **Tests.** In the `sessions` tests, `leaders::what_a_leader_has_shown_outlives_it`, `a_new_leader_shows_what_a_dead_one_had_read_ahead_of_a_backlog` and `leaders::homes_that_confirm_nothing_hold_up_one_reply_for_a_moment_and_no_other`.
-`leaders::a_write_that_no_home_confirmed_in_time_outlives_its_leader` shows what is left, and is expected to fail.
+`leaders::a_write_that_only_its_dead_leader_has_is_missing_until_that_is_back` shows what is left, and shows the limit.
 
 **Cost.** A write on the cluster port takes a round trip to the nearest home and that home's sync longer, and its sync between homes is no longer batched. 128 KiB for each leader.
 After a failover beside a backlog, cluster clients wait for each key that the backlog has changed, writes too. That is the open bug [tsess-4](tsess-4-a-failover-refuses-writes-beside-a-backlog.md).

@@ -15,6 +15,6 @@ new connection. In the other the client gives up without a resend, and another c
 its client gone: it may stop just after its last look at the socket, or the reply may be lost on the way, and other clients may have read the write. Only a token tells the two runs apart.
 The kernel also knows only when the *last* data came, so a client that keeps sending hides the age of its first request.
 
-**Tests.** `deadlines::a_write_that_waited_in_the_socket_until_its_client_is_about_to_send_it_again_does_not_start`. `limits::a_write_whose_reply_is_held_up_past_its_clients_timeout_counts_once` in the `sessions` tests shows the gap, and is expected to fail.
+**Tests.** `deadlines::a_write_that_waited_in_the_socket_until_its_client_is_about_to_send_it_again_does_not_start`. `limits::a_write_that_is_sent_again_after_its_clients_timeout_counts_once_only_with_a_token` in the `sessions` tests shows the gap, and shows the limit.
 
 **Cost.** One more system call for a request that follows 20 ms of silence, and a reading of the clock for each write of those two libraries.

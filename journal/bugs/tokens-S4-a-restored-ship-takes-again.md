@@ -17,7 +17,7 @@ Some copies by [rsync](tvalues-4-a-restore-by-rsync.md) are like a snapshot.
 
 **Tests.** In `mesh`: `stock::takes_that_were_lost_with_a_disk_and_turn_up_later_overdraw_nothing` and
 `stock::a_restored_ship_takes_nothing_from_a_purse_whose_last_take_a_dark_neighbor_has`, which fail without the fix.
-`stock::a_snapshot_whose_later_takes_are_out_of_reach_issues_nothing_twice` and
-`stock::a_reclaim_of_a_share_that_was_issued_from_unheard_issues_nothing_twice` are expected to fail.
+`stock::what_a_snapshot_issues_again_while_its_later_takes_are_out_of_reach_is_listed` and
+`stock::what_is_issued_again_from_a_share_that_was_reclaimed_unheard_is_listed` show the limit.
 
 **Cost.** After each restore or new disk, an operator must reclaim that cell's stock and give it back.

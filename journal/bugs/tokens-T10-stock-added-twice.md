@@ -11,6 +11,6 @@ is looked for in the whole unit. If both were issued from before they met, the v
 on an unproven disk was rejected: it would not cover a cluster client's repeat at another home.
 
 **Tests.** `repeats::stock_is_added_once_even_if_the_two_runs_fill_different_purses` in `types`. It fails without the fix.
-`repeats::an_addition_that_ran_twice_and_was_issued_from_at_both_cells_overdraws_nothing` is expected to fail: each cell sees just what it would if its run were the only one, and its share must wait for no link.
+`repeats::an_addition_that_ran_twice_and_was_issued_from_at_both_cells_is_listed_as_an_overdraft` shows the limit: each cell sees just what it would if its run were the only one, and its share must wait for no link.
 
 **Cost.** A receipt of a `STOCK.ADD` names its purse.

@@ -13,7 +13,7 @@ one, and that spreads like any write. It tries again each minute until it has th
 **Rejected.** Deciding by cause calls every run a repeat that had not seen the first, and so voids a right new use at a restored ship. Letting every replica bound the gap by
 when the receipts came does so at a home that is refilled. Forbidding a second use would turn uses that work today into lost writes.
 
-**What stays open.** The running time does not count while a cell is off. Take a ship whose clock is 30 days ahead at the repeat on day 1, and that is then off until day 31, when its clock is right.
+**The limit.** The running time does not count while a cell is off. Take a ship whose clock is 30 days ahead at the repeat on day 1, and that is then off until day 31, when its clock is right.
 Every cell then has the same bytes and clocks as if the ship had rightly used the token anew on day 31, which must count. So no rule is right for both. The same goes for a clock that was behind before a restart,
 which looks like time spent off, and for the first run's clock if its disk is gone: only the arrival of its receipt bounds it.
 
@@ -38,7 +38,13 @@ So it traded a wrong answer for a likelier one. The second row allows no fix: ev
 
 **Tests.** In `sessions`: `once::a_repeat_counts_once_though_the_restored_cells_clock_is_30_days_off` fails without the fix, and
 `once::a_new_use_of_a_token_counts_though_the_restored_cells_clock_is_30_days_off` shows the other side.
-`once::a_repeat_counts_once_though_the_clock_is_set_right_while_its_cell_is_off_for_as_long` and `once::a_new_use_of_a_token_counts_though_the_clock_was_30_days_ahead_at_the_first` are expected to fail.
+`once::a_repeat_whose_clock_is_set_right_while_its_cell_is_off_for_as_long_counts_again_and_is_listed` and
+`once::a_new_use_of_a_token_whose_first_was_dated_30_days_ahead_is_taken_for_a_repeat_and_listed` show the limit and its notice.
+
+**The notice.** The verdicts are as before, and a doubtful one is listed in `MESH CONFLICTS`. The ship lists its run if it was taken for a new use, was written in the dark before a restart, and the running time
+does not show 7 days between the two. A home lists a run that was taken for a repeat if the first receipt reached it before the date that it bears, and over 7 days before the second's.
+Listing every pair that had an unconfirmed clock was rejected: that is each ordinary repeat of a ship that was restored in the dark, and thousands of true repeats would hide the one in doubt.
+So nothing is listed if the first run was misdated and reached no home in those 7 days, or if it alone had a clock that was behind.
 
 **Cost.** One byte after each stored receipt. A home shows such a repeat twice until the ship's void has come. If the first run's clock was ahead, a right new use at a restored
 ship is voided if the ship hears of the first within 7 days.

@@ -16,4 +16,4 @@ Neither of these partial ways was built:
 | Cover what the cell has led since the connection began | A client that has the fresh list and an old connection then counts those keys twice, which is as wrong. |
 | Refuse an old connection's first listing | Only `CLUSTERDOWN` or a closed connection makes redis-py fetch the list, and either makes a client send a whole pipeline again. Clients that are right would be refused after each restart too. |
 
-**Test.** `scans::a_flush_of_all_the_cells_that_a_client_knows_leaves_no_key` in `sessions`, which is expected to fail.
+**Test.** `scans::a_flush_by_an_old_list_of_cells_leaves_the_keys_of_one_that_has_returned_and_the_ordinary_port_does_not` in `sessions`, which shows the limit.

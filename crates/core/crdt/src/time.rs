@@ -27,4 +27,6 @@ pub enum Age {
     Exactly(Duration),
     /// The cell may have been off since, or have heard of it late.
     AtLeast(Duration),
+    /// The same, of another cell's write whose date only that cell may correct.
+    Held(Duration),
 }

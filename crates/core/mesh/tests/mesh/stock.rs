@@ -455,10 +455,9 @@ fn a_snapshot_takes_nothing_again_that_a_neighbor_in_reach_has_heard_of() {
     assert!(world.run("camp", "STOCK.TAKE K 100").unwrap().starts_with("SHORT"));
 }
 
-/// A plain restart leaves the same bytes and brings the same messages, and after that the ship must issue.
+/// No cell can prevent that. See `journal/bugs/tokens-S4-a-restored-ship-takes-again.md`.
 #[test]
-#[should_panic(expected = "issued twice")]
-fn a_snapshot_whose_later_takes_are_out_of_reach_issues_nothing_twice() {
+fn what_a_snapshot_issues_again_while_its_later_takes_are_out_of_reach_is_listed() {
     let mut world = cluster(3);
     world.supply("ship");
     let snapshot = world.backup("ship");
@@ -469,13 +468,12 @@ fn a_snapshot_whose_later_takes_are_out_of_reach_issues_nothing_twice() {
     world.run_until(|world| world.serves("ship", KEY));
     world.run("ship", "STOCK.TAKE K 100");
     world.heal();
-    assert_ne!(world.overdrafts("truck"), ["ship=-100"], "issued twice");
+    assert_eq!(world.overdrafts("truck"), ["ship=-100"]);
 }
 
-/// The core sees the same whether the lost ship has issued all or nothing.
+/// No cell can prevent that. See `journal/bugs/tokens-S4-a-restored-ship-takes-again.md`.
 #[test]
-#[should_panic(expected = "issued twice")]
-fn a_reclaim_of_a_share_that_was_issued_from_unheard_issues_nothing_twice() {
+fn what_is_issued_again_from_a_share_that_was_reclaimed_unheard_is_listed() {
     let mut world = cluster(3);
     let heir = world.supply("ship");
     world.dark.insert("ship".into());
@@ -486,7 +484,7 @@ fn a_reclaim_of_a_share_that_was_issued_from_unheard_issues_nothing_twice() {
     world.take(&heir, 100);
     world.change(Change::Admit("ship".into()));
     world.heal();
-    assert_ne!(world.overdrafts("truck"), ["ship=-100"], "issued twice");
+    assert_eq!(world.overdrafts("truck"), ["ship=-100"]);
 }
 
 #[test]

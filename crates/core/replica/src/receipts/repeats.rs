@@ -18,11 +18,11 @@ const UNSETTLED: &[u8] = b"receipt1/unsettled/";
 /// Makes up for the repeats in one key. Each list has one token's writes.
 pub type Settle = fn(&mut dyn Key, &[Vec<TokenWrite>]);
 
-/// A write, its effect's summary if it has any, and its age by the running time if its own clock is in doubt.
-pub type TokenWrite<'a> = (Dot, Option<&'a [u8]>, Option<Age>);
+/// A write, its effect's summary if it has any, and its age by the running time.
+pub type TokenWrite<'a> = (Dot, Option<&'a [u8]>, Age);
 
 /// A receipt, with the same age.
-type Dated = (Receipt, Option<Age>);
+type Dated = (Receipt, Age);
 
 #[derive(Default)]
 pub(super) struct Repeats {
@@ -146,7 +146,8 @@ impl Replica {
             for (repeat, receipts) in repeats.iter().zip(&tokens) {
                 let dots = receipts.iter().map(|(receipt, _)| receipt.dot);
                 let awaited: Dots = dots.filter(|dot| !seen.iter().all(|seen| seen.has(*dot))).collect();
-                let awaits_the_time = !index.is_clock_checked && receipts.iter().any(|(_, age)| age.is_some());
+                let is_in_doubt = receipts.iter().any(|(_, age)| !matches!(age, Age::Held(_)));
+                let awaits_the_time = is_in_doubt && !index.is_clock_checked;
                 if awaits_the_time || !awaited.is_empty() {
                     waiting.insert(*repeat, awaited);
                 } else if !due.contains(repeat) {
@@ -168,7 +169,11 @@ impl Replica {
                 let time = Duration::from_secs(running_seconds.saturating_sub(saved.seconds));
                 let is_exact = dot.actor == self.actor();
                 is_in_doubt |= saved.is_undated;
-                let age = is_in_doubt.then_some(if is_exact { Age::Exactly(time) } else { Age::AtLeast(time) });
+                let age = match (is_in_doubt, is_exact) {
+                    (false, _) => Age::Held(time),
+                    (true, false) => Age::AtLeast(time),
+                    (true, true) => Age::Exactly(time),
+                };
                 receipts.push((saved.at(dot, token.position), age));
             }
         }

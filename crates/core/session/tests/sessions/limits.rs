@@ -254,14 +254,14 @@ fn a_long_pipeline_of_writes_crosses_in_messages_that_can_be_answered_one_by_one
 }
 
 #[test]
-#[should_panic(expected = "the client's second try counted too")]
-fn a_write_whose_reply_is_held_up_past_its_clients_timeout_counts_once() {
+fn a_write_that_is_sent_again_after_its_clients_timeout_counts_once_only_with_a_token() {
     let mut world = World::new();
     let client = world.connect(FIELD);
     assert_eq!(world.run(client, "CLIENT SETINFO LIB-NAME redis-py"), "OK");
-    world.send(client, "INCR {own}k");
+    let writes = "INCR {own}k; MESH ONCE t INCR {own}once";
+    world.send(client, writes);
     world.sleep(std::time::Duration::from_secs(6));
-    assert_eq!(world.run_at(FIELD, "INCR {own}k"), "1", "the client's second try counted too");
+    assert_eq!(world.run_at(FIELD, writes), "2; 1");
 }
 
 #[test]

@@ -45,6 +45,9 @@ struct Summary {
     /// By the clock of the cell that settles, if the write's age shows that the writer's was wrong.
     #[serde(skip)]
     true_minute: Option<u64>,
+    /// By that cell's running time.
+    #[serde(skip)]
+    age: Option<Age>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -56,7 +59,18 @@ struct Addition {
     amount: Amount,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+/// Why a write is listed.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+enum Finding {
+    #[default]
+    RanTwice,
+    /// It counts, since its date is over 7 days after its twin's. One of those dates may be wrong.
+    TakenForNewUse,
+    /// It counts only once with its twin, whose date was wrong.
+    TakenForRepeat,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Rerun {
     command: String,
     /// The first that it changed.
@@ -66,8 +80,8 @@ struct Rerun {
 /// One of a token's writes. Release 0.2.0 kept no summary.
 type Write = (Dot, Option<Summary>);
 
-/// The same, as its receipt has it, with its age if its writer's clock is in doubt.
-type Encoded<'a> = (Dot, Option<&'a [u8]>, Option<Age>);
+/// The same, as its receipt has it, with its age.
+type Encoded<'a> = (Dot, Option<&'a [u8]>, Age);
 
 impl Summary {
     fn repeats(&self, other: &Self) -> bool {
@@ -76,14 +90,44 @@ impl Summary {
         self.digest == other.digest && gaps.iter().any(|gap| !REUSE_MINUTES.contains(gap))
     }
 
-    fn dated(self, age: Option<Age>, now_ms: u64) -> Self {
-        let minute = |age: Duration| (now_ms / 60_000).saturating_sub(age.as_secs() / 60);
-        let minute = age.map(|age| match age {
-            Age::Exactly(age) => minute(age),
-            Age::AtLeast(age) => minute(age).min(self.minute),
-        });
-        Self { true_minute: minute.filter(|minute| minute.abs_diff(self.minute) > MISDATED_MINUTES), ..self }
+    fn dated(self, age: Age, now_ms: u64) -> Self {
+        let minute = match age {
+            Age::Exactly(age) => minute_before(now_ms, age),
+            Age::AtLeast(age) => minute_before(now_ms, age).min(self.minute),
+            Age::Held(_) => self.minute,
+        };
+        let true_minute = Some(minute).filter(|minute| minute.abs_diff(self.minute) > MISDATED_MINUTES);
+        Self { true_minute, age: Some(age), ..self }
     }
+
+    /// Whether only a clock that may have been wrong decides if this write repeats one that is dated no later.
+    fn doubt_beside(&self, first: &Self, now_ms: u64) -> Option<Finding> {
+        let is_a_new_use = |gap: Duration| REUSE_MINUTES.contains(&(gap.as_secs() / 60));
+        match (first.age?, self.age?) {
+            _ if self.digest != first.digest => None,
+            (Age::Held(held), _) => {
+                let arrived_minute = minute_before(now_ms, held);
+                let is_misdated = first.minute > arrived_minute + MISDATED_MINUTES;
+                let gap = Duration::from_mins(self.minute.saturating_sub(arrived_minute));
+                (is_misdated && is_a_new_use(gap) && self.repeats(first)).then_some(Finding::TakenForRepeat)
+            }
+            (Age::Exactly(older) | Age::AtLeast(older), Age::AtLeast(age)) => {
+                (!is_a_new_use(older.saturating_sub(age)) && !self.repeats(first)).then_some(Finding::TakenForNewUse)
+            }
+            _ => None,
+        }
+    }
+
+    /// What to list for it, whatever it did.
+    fn rerun(&self) -> Option<Rerun> {
+        let increment =
+            || self.additions.first().map(|it| Rerun { command: "an increment".into(), unit: it.unit.clone() });
+        self.other.clone().or_else(increment)
+    }
+}
+
+fn minute_before(now_ms: u64, age: Duration) -> u64 {
+    (now_ms / 60_000).saturating_sub(age.as_secs() / 60)
 }
 
 impl Addition {
@@ -174,7 +218,13 @@ pub fn settle_repeats(key: &mut dyn Key, tokens: &[Vec<Encoded>]) {
                 numbers.entry((&addition.unit, &addition.place)).or_default().push(repeat);
             }
             let have_both_come = seen.has(*dot) && earlier.iter().any(|(dot, _)| seen.has(*dot));
-            summary.other.iter().filter(|_| have_both_come).for_each(|rerun| rerun.note(*dot, key));
+            summary.other.iter().filter(|_| have_both_come).for_each(|rerun| rerun.note(*dot, Finding::RanTwice, key));
+            let others = writes.iter().filter(|(other, _)| other != dot).filter_map(|(_, other)| other.as_ref());
+            let mut doubts =
+                others.filter(|it| it.minute <= summary.minute).filter_map(|it| summary.doubt_beside(it, now_ms));
+            if let Some((finding, rerun)) = doubts.next().filter(|_| seen.has(*dot)).zip(summary.rerun()) {
+                rerun.note(*dot, finding, key);
+            }
         }
     }
     let no_unit = Unit::default();
@@ -194,7 +244,7 @@ pub fn settle_repeats(key: &mut dyn Key, tokens: &[Vec<Encoded>]) {
 }
 
 impl Rerun {
-    fn note(&self, dot: Dot, key: &mut dyn Key) {
+    fn note(&self, dot: Dot, finding: Finding, key: &mut dyn Key) {
         let id = [dot.actor.0, dot.sequence].map(u64::to_be_bytes);
         let (unit_name, name) = ([Kind::String.tag()], Role::Rerun.part_name(WHOLE_UNIT, id.as_flattened()));
         let has_room = |unit: &Unit| {
@@ -202,7 +252,7 @@ impl Rerun {
         };
         if key.unit(&unit_name).is_none_or(|unit| unit.versions(&name).is_empty() && has_room(unit)) {
             let time_ms = key.clock_ms();
-            key.put(&unit_name, &name, time_ms, payload::encode(&(dot.actor, self)));
+            key.put(&unit_name, &name, time_ms, payload::encode(&(dot.actor, self, finding)));
         }
     }
 }
@@ -211,10 +261,18 @@ impl Rerun {
 pub(crate) fn reruns(unit: &Unit, path_of: impl Fn(Kind, &Unit) -> String) -> impl Iterator<Item = Conflict> {
     let items = Item::at(unit, WHOLE_UNIT, b"").filter(|item| item.role == Role::Rerun);
     items.dedup_by(|one, next| one.part == next.part).filter_map(move |item| {
-        let (actor, Rerun { command, unit }) = payload::decode(item.version)?;
+        let ((actor, Rerun { command, unit }), rest) = postcard::take_from_bytes(&item.version.payload).ok()?;
         let changed = Unit::named(unit);
         let (kind, path) = Kind::of(&changed).map_or((Kind::String, String::new()), |it| (it, path_of(it, &changed)));
-        let value = format!("{} ran twice under one MESH ONCE token", command.to_uppercase());
+        let value = match postcard::from_bytes(rest).unwrap_or_default() {
+            Finding::RanTwice => format!("{} ran twice under one MESH ONCE token", command.to_uppercase()),
+            Finding::TakenForNewUse => {
+                format!("{command} was taken for a new use of its MESH ONCE token, by a clock that may have been wrong")
+            }
+            Finding::TakenForRepeat => {
+                format!("{command} was taken for a repeat of its MESH ONCE token, by a clock that was wrong")
+            }
+        };
         Some(Conflict { kind, path, value, actor, time_ms: item.version.time_ms })
     })
 }

@@ -77,7 +77,7 @@ impl<'a> Recorder<'a> {
             })
         };
         let additions = self.runs.into_iter().filter_map(addition).collect();
-        Some(payload::encode(&Summary { digest, minute, additions, other: self.other, true_minute: None }))
+        Some(payload::encode(&Summary { digest, minute, additions, other: self.other, true_minute: None, age: None }))
     }
 
     fn note_change(&mut self, unit: &[u8]) {

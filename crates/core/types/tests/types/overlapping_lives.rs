@@ -1,0 +1,36 @@
+//! What a life keeps beyond its own cell's data, where the store errs towards keeping.
+
+use crate::script::play;
+
+/// See `journal/bugs/tvalues-3-all-windows-come-back.md`.
+#[test]
+fn a_life_that_overlaps_several_windows_keeps_those_before_it_too_and_lists_their_count() {
+    let before = "b: INCRBY k 1000; b: EXPIRE k 6; wait 8; a: INCRBY k 0; a: EXPIRE k 600";
+    let windows = |count| vec!["b: INCR k; b: EXPIRE k 6"; count].join("; wait 7; ");
+    for (count, doubted) in [(3, 1001), (20, 1018)] {
+        play(&format!(
+            "{before}; {}; all: GET k = {}; all: CONFLICTS k = [=up to {doubted} may have expired]; \
+             a: SET k 0; all: CONFLICTS k = []",
+            windows(count),
+            1000 + count
+        ));
+    }
+    play(&format!("{before}; {}; all: GET k = 2; all: CONFLICTS k = []", windows(2)));
+}
+
+#[test]
+fn a_life_that_saw_the_first_window_keeps_all_the_later_ones_with_no_doubt() {
+    let windows = ["b: INCR k; b: EXPIRE k 6"; 4].join("; wait 7; ");
+    play(&format!(
+        "b: INCRBY k 1000; b: EXPIRE k 6; merge; a: EXPIRE k 600; wait 8; {windows}; all: GET k = 1004; all: CONFLICTS k = []"
+    ));
+}
+
+/// See `journal/bugs/values-9-an-expired-edit-shows.md`.
+#[test]
+fn an_edit_under_a_deadline_stays_on_a_concurrent_text_and_ends_with_that() {
+    play(
+        r#"a: JSON.SET k $ {"n":1}; merge; a: EXPIRE k 5; a: JSON.SET k $.m 2; b: JSON.SET k $ {"n":3}; wait 6;
+           all: JSON.GET k = {"n":3,"m":2}; b: EXPIRE k 5; wait 6; all: EXISTS k = 0"#,
+    );
+}
