@@ -14,4 +14,18 @@ the fork, each of its retirements is made again. No format changed.
 
 **Cost.** If the lost history had over 1,024 changes, a cell that was retired before the backup and admitted after the restore is retired once more.
 
-**Limit.** A retirement is still missed if the restored voters have made 1,024 changes before any cell with the lost map links, and have taken a new disk of the retired cell meanwhile.
+## After a new disk
+
+**How it showed.** A retirement was still missed if the restored voters had made 1,024 changes before any cell with the lost map linked, and had taken a new disk of the retired cell meanwhile.
+
+**Cause.** The present map then looks just like one that had the retirement, admitted the cell again and forgot both tokens.
+
+**Fix.** A retirement's token is never forgotten (`map/src/tokens.rs`). A map that has one which the present map lacks is of a lost history. The proposer marks such a token by its top 24 bits.
+
+A count of retirements in each cell's entry would have told the same. But it changes the stored map, and the effect of entries in stored Raft logs, so an upgrade would have had to found the voters again.
+
+**Test.** `recall::a_lost_retirement_is_made_again_though_the_thief_has_brought_a_new_disk_long_ago`.
+
+**Cost.** About 15 bytes of the map for each retirement.
+
+**Limit.** A retirement that a release up to 0.5 made has an ordinary token, and is judged as above.

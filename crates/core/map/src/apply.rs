@@ -6,9 +6,6 @@ use cellmesh_crdt::{CellId, HASH_SLOTS, Tier};
 
 use crate::{Cell, Change, FlushSwitch, Map, Refusal, Step, Version};
 
-/// How many tokens the map remembers. A proposal is retried for seconds, and these take minutes to make.
-pub(crate) const TOKENS_MAX: usize = 1024;
-
 impl Map {
     /// Applies the change, and returns the version from which the map has it.
     ///
@@ -117,13 +114,6 @@ impl Map {
             self.remember_token(token, self.version);
         }
         Ok(())
-    }
-
-    pub(crate) fn remember_token(&mut self, token: u64, version: Version) {
-        if self.tokens.len() >= TOKENS_MAX {
-            self.tokens.pop_front();
-        }
-        self.tokens.push_back((token, version));
     }
 
     pub(crate) fn known_cell(&self, name: &CellId) -> Result<&Cell, Refusal> {

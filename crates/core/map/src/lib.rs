@@ -18,6 +18,7 @@ mod rounds;
 mod slots;
 mod stretch;
 mod switches;
+mod tokens;
 
 pub use balance::{BalanceConfig, LARGE_TAG_HOLDERS_MAX, MERGE_COST, Observations, Reason, Report, Step};
 pub use cell::{Cell, CellSpec, DiskId, Standing};

@@ -82,7 +82,7 @@ pub struct Map {
     pub(crate) ranges: BTreeMap<Position, Arc<Range>>,
     /// The hash slots in which `MULTI` has run on some tag, with the versions that noted so.
     pub(crate) pins: Arc<BTreeMap<u16, Version>>,
-    /// The latest tokens of [`Change::Once`](crate::Change::Once), oldest first, with the versions that they made.
+    /// The [remembered](crate::tokens) tokens of [`Change::Once`](crate::Change::Once), oldest first, with the versions that they made.
     pub(crate) tokens: VecDeque<(u64, Version)>,
 }
 
