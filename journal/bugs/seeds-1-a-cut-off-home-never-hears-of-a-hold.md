@@ -19,5 +19,18 @@ Refusing reads while such a ship is linked was the other choice. It would have s
 
 **Cost.** During such a cut, the whole map crosses one field cell's link for each version. A restored core cell that meets a field cell before the voters may take its map at once, as it would another core cell's.
 
-**Still open.** If the map is declined, the link syncs no new hold, as in 0.5.0. Taking it all the same was the first version. The cell would have to go by two maps at once, one for what it serves and one for its links,
-which was not built. `relays::nor_does_such_a_map_keep_a_new_hold_from_syncing` is expected to fail.
+## When the map is declined
+
+**How it showed.** The link then synced no new hold. Nor did it sync a range that the later map has the home as leaving, though the home still served it and took writes there.
+
+**Fix.** The home keeps the latest map that it has declined, until it has one as late or reaches the voters. It serves by its own. A link to a field cell syncs what the home has by its own map and the field cell holds by either.
+The field cell would not attach to a home with an older map, or to one that is leaving, so the home attaches (`attach_by_declined_map` in `mesh/src/attach.rs`). The field cell needs no new rule, since its map lists both.
+
+A frame does no harm at the wrong cell, and the home vouches for no joiner by that map. Two things did need care:
+
+- The home's answer to a roll call bounds what dark cells may have, by the cells that its map lists. While it has a declined map, it counts all that it has.
+- A field cell that starts asks whoever syncs with it, and would wait for ever for this home, whose map does not list it. So it asks no core cell with a map from before its listing.
+
+**Tests.** `relays::a_home_that_declines_such_a_map_syncs_the_holds_that_are_in_it` and `a_home_that_serves_a_range_by_its_old_map_syncs_it_with_a_field_cell_that_knows_it_to_be_leaving`.
+
+**Cost.** Several such homes of one range may each attach to a field cell, which then sends its writes to each.

@@ -257,7 +257,9 @@ impl Inquiry {
         let (has_guide, has_no_home) = (linked().any(is_guide), range.active_homes().next().is_none());
         let is_asked = |member: &&Member| {
             let peer = &local.peers[&member.cell];
-            let syncs = peer.attached_in.0.contains(&start) || peer.attached_out.0.contains(&start);
+            // A core cell takes no map from a field cell's question, and answers none by a map that it has declined.
+            let can_answer = local.is_core() || peer.tier == Tier::Field || peer.version() >= own.since;
+            let syncs = can_answer && (peer.attached_in.0.contains(&start) || peer.attached_out.0.contains(&start));
             let is_holder = !member.home && member.status == Status::Active;
             is_guide(member)
                 || self.may_have_been_home(&member.cell, range, own, local)

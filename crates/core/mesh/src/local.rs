@@ -26,6 +26,9 @@ pub(crate) struct Local {
     pub identity: Identity,
     pub replica: Arc<Replica>,
     pub notebook: Notebook,
+    /// A later map that a field cell has shown under the core's seal, and that this cell could not serve on under. Links
+    /// to field cells go by it too.
+    pub declined_map: Option<Arc<Map>>,
     /// The map ranges that list this cell.
     pub listed: Vec<Stretch>,
     /// Encoded diffs to the present map, by the version that they start from and whether they are for a field cell.
@@ -55,6 +58,7 @@ impl Local {
             identity,
             replica,
             notebook,
+            declined_map: None,
             listed: Vec::new(),
             diffs: BTreeMap::new(),
             peers: BTreeMap::new(),
@@ -182,7 +186,8 @@ impl Local {
 
     /// A core cell that is cut off from the voters must hear what a field cell has come to hold, or their link would not sync it.
     pub fn may_use_map_of(&self, peer: &Peer) -> bool {
-        let is_later = (peer.declined_version..peer.version()).contains(&self.notebook.version());
+        let declined_version = self.declined_map.as_ref().map_or(0, |map| map.version());
+        let is_later = peer.version() > declined_version.max(self.notebook.version());
         self.is_core() && peer.tier == Tier::Field && is_later && !self.reaches_most_voters()
     }
 
@@ -199,6 +204,22 @@ impl Local {
             };
             map.ranges_of(cell).all(|(range, member)| member.status == Status::Leaving || keeps(range))
         })
+    }
+
+    /// A cell that reaches the voters gets a later map from them, if their history has one.
+    pub fn review_declined_map(&mut self) {
+        if self
+            .declined_map
+            .as_ref()
+            .is_some_and(|it| it.version() <= self.notebook.version() || self.reaches_most_voters())
+        {
+            self.declined_map = None;
+        }
+    }
+
+    /// The declined map, if the link to this cell goes by it too.
+    pub fn declined_map_for(&self, cell: &CellId) -> Option<&Arc<Map>> {
+        self.declined_map.as_ref().filter(|map| self.peers[cell].tier == Tier::Field && self.may_sync(map, cell))
     }
 
     fn reaches_most_voters(&self) -> bool {

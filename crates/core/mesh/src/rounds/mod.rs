@@ -162,7 +162,7 @@ impl Collection {
         local: &mut Local,
     ) {
         let Some(map) = local.own_map() else { return };
-        self.exposure.follow(&local.replica, local.listed.iter().map(|stretch| map.range_at(stretch.start)));
+        self.exposure.follow(&map, local);
         if local.is_core() {
             self.losses.follow(&map, roster, local);
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cellmesh_crdt::Position;
-use cellmesh_map::{CellSpec, Change, Slot};
+use cellmesh_map::{CellSpec, Change, Slot, Status};
 use cellmesh_replica::memory::Fault;
 use cellmesh_sim::{SimLane, TaskKind};
 use itertools::Itertools;
@@ -251,25 +251,61 @@ fn it_takes_no_map_from_that_cell_under_which_it_or_a_home_beside_it_would_stop_
     }
 }
 
-/// A known bug: that home goes by its old map, which does not list the field cell.
-#[test]
-#[should_panic(expected = "their link does not sync the new hold")]
-fn nor_does_such_a_map_keep_a_new_hold_from_syncing() {
-    let mut world = World::new(5, 4, &[field("ship", &["{west}"])]);
-    let (all, homes) = (["c0", "c1", "c2", "c3", "c4"], world.homes(KEY));
-    let home = homes[0].as_str();
-    let others = all.into_iter().filter(|cell| *cell != home).collect_vec();
-    cut(&mut world, &others.iter().map(|other| (home, *other)).collect_vec());
-    let is_its = |slot: &&Slot| {
-        slot.homes.contains(&home.into()) && slot.id != world.map.slot_at(Position::of(KEY.as_bytes())).id
-    };
+/// Cuts the key's first home off from the other core cells, and then moves a slot away from it: the key's, or another.
+fn strand_home(world: &mut World, moves_key: bool) -> (String, &'static str) {
+    let home = world.homes(KEY).remove(0);
+    let others = ["c0", "c1", "c2", "c3", "c4"].into_iter().filter(|cell| *cell != home).collect_vec();
+    cut(world, &others.iter().map(|other| (home.as_str(), *other)).collect_vec());
+    let of_key = world.map.slot_at(Position::of(KEY.as_bytes())).id;
+    let is_its = |slot: &&Slot| slot.homes.contains(&home.as_str().into()) && (slot.id == of_key) == moves_key;
     let slot = world.map.slots().find(is_its).unwrap().clone();
     let to = others.iter().find(|cell| !slot.homes.contains(&(**cell).into())).unwrap();
-    world.propose(others[0], Change::Move { slot: slot.id, from: home.into(), to: (*to).into() }).unwrap();
-    world.propose(others[0], Change::Hold("ship".into(), "{east}".parse().unwrap())).unwrap();
-    assert!(world.write(home, KEY));
-    world.run_for(Duration::from_secs(60));
-    assert_eq!(world.known_writes("ship", KEY), 1, "their link does not sync the new hold");
+    world.propose(others[0], Change::Move { slot: slot.id, from: home.as_str().into(), to: (*to).into() }).unwrap();
+    let other_home = others.into_iter().find(|cell| world.serves(cell, KEY)).unwrap();
+    (home, other_home)
+}
+
+#[test]
+fn a_home_that_declines_such_a_map_syncs_the_holds_that_are_in_it() {
+    for is_new_cell in [false, true] {
+        let mut world = World::new(5, 4, &Vec::from_iter((!is_new_cell).then(|| field("ship", &["{west}"]))));
+        let (home, other) = strand_home(&mut world, false);
+        let served = world.view(&home).served.clone();
+        is_new_cell.then(|| world.add(field("ship", &["{west}"])));
+        // The hold comes after a map has been declined already.
+        world.run_for(A_WHILE);
+        world.propose(other, Change::Hold("ship".into(), "{east}".parse().unwrap())).unwrap();
+        world.run_until(|world| world.serves("ship", KEY));
+        for restarted in [&home, "ship"] {
+            exchange(&mut world, &[&home, "ship", other]);
+            world.restart(restarted);
+            world.run_until(|world| world.serves(restarted, KEY));
+        }
+        assert_eq!(world.view(&home).served, served);
+
+        // That home answers no question of the ship's, which must not wait for it.
+        cut(
+            &mut world,
+            &["c0", "c1", "c2", "c3", "c4"].into_iter().filter(|it| *it != home).map(|it| ("ship", it)).collect_vec(),
+        );
+        world.restart("ship");
+        world.run_until(|world| world.serves("ship", KEY));
+        exchange(&mut world, &[&home, "ship"]);
+        world.cut.clear();
+        world.settle();
+    }
+}
+
+#[test]
+fn a_home_that_serves_a_range_by_its_old_map_syncs_it_with_a_field_cell_that_knows_it_to_be_leaving() {
+    let mut world = World::new(5, 4, &[field("ship", &["*"])]);
+    let (home, other) = strand_home(&mut world, true);
+    world.run_for(A_WHILE);
+    let listing = world.map.range_at(Position::of(KEY.as_bytes())).member(&home.as_str().into()).unwrap().status;
+    assert_eq!(listing, Status::Leaving);
+    exchange(&mut world, &[&home, "ship", other]);
+    world.cut.clear();
+    world.settle();
 }
 
 #[test]
