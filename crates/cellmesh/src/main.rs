@@ -60,6 +60,8 @@ enum Command {
     Import(transfer::ImportArguments),
     /// Write keys to a CSV or JSON Lines file
     Export(transfer::ExportArguments),
+    /// Write back the keys that backups have and the cluster lacks
+    Undelete(transfer::UndeleteArguments),
     /// Copy a cell's data, while it runs or not
     Backup(backup::BackupArguments),
     /// Put a backup into a cell's folder
@@ -96,6 +98,7 @@ fn main() -> ExitCode {
         Command::Retire(arguments) => admin::retire(&arguments),
         Command::Import(arguments) => transfer::import(&arguments),
         Command::Export(arguments) => transfer::export(&arguments),
+        Command::Undelete(arguments) => transfer::undelete(&arguments),
         Command::Backup(arguments) => backup::backup(&arguments),
         Command::Restore(arguments) => backup::restore(&arguments),
         Command::Courier(arguments) => courier::run(&arguments),

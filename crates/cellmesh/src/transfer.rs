@@ -1,13 +1,15 @@
-//! `cellmesh import` and `cellmesh export`.
+//! `cellmesh import`, `export` and `undelete`.
 
+use std::cmp::Reverse;
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use cellmesh_resp::Reply;
 use cellmesh_server::Archive;
-use cellmesh_transfer::{Connection, ExportOptions, ImportOptions, Request};
+use cellmesh_transfer::{Connection, ExportOptions, ImportOptions, Request, UndeleteOptions, Verdict};
 use itertools::Itertools;
 
+use crate::backup::{self, Opened};
 use crate::client::Target;
 
 #[derive(clap::Args)]
@@ -36,9 +38,23 @@ pub struct ExportArguments {
 
 pub fn export(ExportArguments { options, backup, target }: &ExportArguments) -> Result<()> {
     if let Some(backup) = backup {
-        let (archive, _scratch, origin) = crate::backup::open(backup)?;
-        let exported = cellmesh_transfer::export_as_it_is(options, &mut ArchiveSession(archive))?;
-        println!("exported {} rows, from {origin}", exported.rows);
+        let (backup, pattern) = (backup::open(backup)?, &options.pattern);
+        let wanted = Archive::spans_of(pattern.as_bytes());
+        let lacked = backup.archive.lacks(&wanted);
+        ensure!(
+            lacked != wanted,
+            "nothing was exported: {} held none of the ranges of {pattern:?}; use the backup of one of their homes",
+            backup.cell
+        );
+        let exported = cellmesh_transfer::export_as_it_is(options, &mut ArchiveSession(&backup.archive))?;
+        println!("exported {} rows, from {backup}", exported.rows);
+        if !lacked.is_empty() {
+            eprintln!(
+                "the file lacks the keys of these ranges, which {} did not hold: {}",
+                backup.cell,
+                Archive::name_ranges(&lacked)
+            );
+        }
         eprint!("{}", exported.warnings());
         return Ok(());
     }
@@ -49,19 +65,63 @@ pub fn export(ExportArguments { options, backup, target }: &ExportArguments) -> 
     Ok(())
 }
 
-/// Answers an export's requests from a backup.
-struct ArchiveSession(Archive);
+#[derive(clap::Args)]
+pub struct UndeleteArguments {
+    /// Folders that `backup` wrote. Together they must cover the pattern. Each key comes from the newest that has it
+    #[arg(long = "backup", value_name = "DIR", required = true, num_args = 1..)]
+    backups: Vec<PathBuf>,
+    #[command(flatten)]
+    options: UndeleteOptions,
+    #[command(flatten)]
+    target: Target,
+}
 
-impl ArchiveSession {
+pub fn undelete(UndeleteArguments { backups, options, target }: &UndeleteArguments) -> Result<()> {
+    let mut cluster = target.connect()?;
+    let mut backups: Vec<Opened> = backups.iter().map(|path| backup::open(path)).try_collect()?;
+    ensure!(
+        backups.iter().map(|it| &it.cluster).all_equal(),
+        "nothing was written: the backups are of different clusters"
+    );
+    let wanted = Archive::spans_of(options.pattern.as_bytes());
+    let lacked = backups.iter().fold(wanted, |lacked, backup| backup.archive.lacks(&lacked));
+    ensure!(
+        lacked.is_empty(),
+        "nothing was written: no backup covers these ranges of {:?}: {}. Add backups of their homes, which `cellmesh slots` names",
+        options.pattern,
+        Archive::name_ranges(&lacked)
+    );
+    backups.sort_by_key(|backup| Reverse(backup.taken));
+    let mut sessions = backups.iter().map(|backup| ArchiveSession(&backup.archive)).collect_vec();
+    let mut report = |key: &[u8], verdict| {
+        let key = str::from_utf8(key).map_or_else(|_| format!("\"{}\"", key.escape_ascii()), |key| format!("{key:?}"));
+        match verdict {
+            Verdict::Restored if options.dry_run => println!("would restore {key}"),
+            Verdict::Restored | Verdict::Same => {}
+            _ => println!("left {key}: {verdict}"),
+        }
+    };
+    let undeleted = cellmesh_transfer::undelete(options, &mut sessions, &mut cluster, &mut report)?;
+    println!("{undeleted}");
+    eprint!("{}", undeleted.warnings());
+    Ok(())
+}
+
+/// Answers requests from the ranges that a backup covers. Elsewhere it may have only a part of a key.
+struct ArchiveSession<'a>(&'a Archive);
+
+impl ArchiveSession<'_> {
     fn answer(&self, request: &[&[u8]]) -> Result<Reply> {
-        let [b"SCAN", cursor, b"MATCH", pattern, b"COUNT", count] = request else { return self.0.read(request) };
+        let [b"SCAN", cursor, b"MATCH", pattern, b"COUNT", count] = request else {
+            return if self.0.covers(request[1]) { self.0.read(request) } else { Ok(Reply::Null) };
+        };
         let (names, next) = self.0.names(str::from_utf8(cursor)?.parse()?, pattern, str::from_utf8(count)?.parse()?)?;
         let names = Reply::Array(names.into_iter().map(Reply::Bulk).collect());
         Ok(Reply::Array(vec![Reply::bulk(next.unwrap_or(0).to_string()), names]))
     }
 }
 
-impl Connection for ArchiveSession {
+impl Connection for ArchiveSession<'_> {
     fn pipeline(&mut self, requests: &[Request]) -> Result<Vec<Reply>> {
         requests.iter().map(|request| self.answer(&request.iter().map(Vec::as_slice).collect_vec())).collect()
     }

@@ -1,5 +1,7 @@
 //! `cellmesh import` and `cellmesh export`.
 
+mod undelete;
+
 use std::fs;
 use std::path::Path;
 use std::process::Output;

@@ -47,7 +47,7 @@ pub use fleet::{
 };
 pub use kept_time::{Boot, TIME_SAVE_PERIOD, corrected_time_ms};
 pub use mesh::{Effect, Identity, Mesh};
-pub use notebook::NotebookError;
+pub use notebook::{NotebookError, whole_spans};
 pub use proposals::Ticket;
 pub use rounds::{RoundStatus, RoundsConfig, note_courier_file};
 pub use seal::Proof;

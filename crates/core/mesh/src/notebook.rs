@@ -72,6 +72,11 @@ pub enum NotebookError {
     Map(#[from] DiffError),
 }
 
+/// Where a replica that no cell runs on, such as a backup's, was filled and has not handed its keys over.
+pub fn whole_spans(replica: &Replica) -> Result<Spans, NotebookError> {
+    Ok(Notebook::open(replica, DiskId(0), 0)?.state.whole)
+}
+
 /// The state and the map, and how much of them is on disk.
 pub(crate) struct Notebook {
     pub state: State,

@@ -27,7 +27,7 @@ mod work;
 
 pub use access::{Account, Passwords, RulesError, Users};
 pub use cellmesh_forward::{Direction, LinkFacts, STREAMS, Transmits, WireError, greeting, limit_requests};
-pub use commands::{Entrance, FlushEvent};
+pub use commands::{Entrance, FlushEvent, stretch_of_pattern};
 pub use config::Config;
 pub use connection::Connection;
 pub use home::{Home, OwnHome};

@@ -26,6 +26,8 @@ pub(crate) struct Entry<'a> {
     expiry: Option<Rc<Expiry>>,
     /// The type that the command asked for.
     expected: Option<Kind>,
+    /// The time of its assignments, if that is not the clock's.
+    fixed_time_ms: Option<u64>,
     is_writing: bool,
     has_added: bool,
     has_removed: bool,
@@ -62,6 +64,7 @@ impl<'a> Entry<'a> {
             closings,
             expiry: None,
             expected: None,
+            fixed_time_ms: None,
             is_writing: false,
             has_added: false,
             has_removed: false,
@@ -100,6 +103,11 @@ impl<'a> Entry<'a> {
     /// Interprets one unit, if it is there.
     pub(crate) fn read<T>(&mut self, name: &[u8], read: impl FnOnce(&Unit, &[Closing]) -> Option<T>) -> Option<T> {
         read(expiry::shown(&mut self.key, &mut self.survivors).unit(name)?, &self.closings)
+    }
+
+    /// Gives the command's assignments this time, which decides between concurrent ones.
+    pub(crate) fn fix_time(&mut self, time_ms: u64) {
+        self.fixed_time_ms = Some(time_ms);
     }
 
     /// Whether reads see a copy, which must follow each write.
@@ -408,7 +416,7 @@ impl Key for Entry<'_> {
     }
 
     fn hybrid_time_ms(&mut self) -> u64 {
-        self.key.under.hybrid_time_ms()
+        self.fixed_time_ms.unwrap_or_else(|| self.key.under.hybrid_time_ms())
     }
 
     fn clock_ms(&self) -> u64 {

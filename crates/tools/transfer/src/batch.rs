@@ -148,7 +148,7 @@ fn ends_of_collections(rows: &[(u64, Write)], connection: &mut dyn Connection) -
 }
 
 /// Deadlines go by the cell's clock.
-fn time_of(connection: &mut dyn Connection) -> Result<i64> {
+pub(crate) fn time_of(connection: &mut dyn Connection) -> Result<i64> {
     let reply = connection.pipeline(&[request(&[b"TIME"])])?.remove(0);
     let number = |part: &Reply| str::from_utf8(part.as_bytes()?).ok()?.parse::<i64>().ok();
     let time = reply.as_list().into_iter().flatten().filter_map(number).collect_tuple();

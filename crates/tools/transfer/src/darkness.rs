@@ -71,14 +71,20 @@ impl Darkness {
         let dark = list.as_array().into_iter().flatten().filter(is_dark);
         self.cells.extend(dark.filter_map(|cell| cell[name].as_str()).map(str::to_owned));
     }
-}
 
-/// A line for each thing that there is to say.
-impl fmt::Display for Darkness {
-    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        if !self.cells.is_empty() {
-            writeln!(out, "the file lacks any unsent writes of these dark cells: {}", self.cells.iter().join(", "))?;
-        }
-        self.blindness.iter().try_for_each(|why| writeln!(out, "the file may lack writes of unnamed dark cells: {why}"))
+    /// A line for each thing that there is to say of this result.
+    pub fn warnings(&self, result: &'static str) -> impl fmt::Display {
+        fmt::from_fn(move |out| {
+            if !self.cells.is_empty() {
+                writeln!(
+                    out,
+                    "{result} lacks any unsent writes of these dark cells: {}",
+                    self.cells.iter().join(", ")
+                )?;
+            }
+            self.blindness
+                .iter()
+                .try_for_each(|why| writeln!(out, "{result} may lack writes of unnamed dark cells: {why}"))
+        })
     }
 }

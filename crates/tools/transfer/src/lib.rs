@@ -1,4 +1,4 @@
-//! Import and export of CSV and JSON Lines, through a cell's client port.
+//! Import and export of CSV and JSON Lines, and writing deleted keys back, through a cell's client port.
 //!
 //! An import only assigns, so running it again, or sending a command twice, doubles nothing.
 
@@ -7,12 +7,14 @@ mod connection;
 mod darkness;
 mod export;
 mod import;
+mod reading;
 mod records;
 mod repeats;
 mod row;
 mod since;
 mod spreadsheet;
 mod table;
+mod undelete;
 mod write;
 
 use std::path::Path;
@@ -22,6 +24,7 @@ use anyhow::{Result, bail};
 pub use connection::{Connection, Request};
 pub use export::{ExportOptions, Exported, export, export_as_it_is};
 pub use import::{ImportOptions, Imported, import};
+pub use undelete::{UndeleteOptions, Undeleted, Verdict, undelete};
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 enum Format {

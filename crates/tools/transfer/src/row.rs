@@ -50,7 +50,7 @@ impl Kind {
         all.into_iter().find(|kind| is_named(name, kind.name())).or((name == "ReJSON-RL").then_some(Self::Json))
     }
 
-    fn name(self) -> &'static str {
+    pub(crate) fn name(self) -> &'static str {
         match self {
             Self::String => "string",
             Self::Json => "json",

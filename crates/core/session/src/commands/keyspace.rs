@@ -41,7 +41,7 @@ pub(super) fn pattern_of(argument: &[u8]) -> Result<Blob, Reply> {
 
 /// Where the keys that match can lie. A pattern that spells out a hash tag needs only that tag's range, so a dark cell
 /// can list what it holds.
-pub(crate) fn stretch_of_pattern(pattern: &[u8]) -> Stretch {
+pub fn stretch_of_pattern(pattern: &[u8]) -> Stretch {
     let literal_length = pattern.iter().take_while(|byte| !b"*?[\\".contains(byte)).count();
     hash_tag(&pattern[..literal_length]).map_or(Stretch::RING, |tag| Position::of_tag(tag).into())
 }

@@ -21,7 +21,7 @@ use cellmesh_resp::{Reply, parse_integer};
 use cellmesh_types::Command;
 pub use flush::FlushEvent;
 use itertools::Itertools;
-pub(crate) use keyspace::stretch_of_pattern;
+pub use keyspace::stretch_of_pattern;
 pub(crate) use mesh::{MapCommand, propose};
 pub(crate) use once::Batch;
 pub use redirect::Entrance;

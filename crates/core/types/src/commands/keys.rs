@@ -89,15 +89,15 @@ fn rename(keys: &mut Keys, args: Args, replaces: bool) -> Outcome<bool> {
 }
 
 /// What a key shows, as assignments with no history.
-struct Contents {
-    kind: Kind,
+pub(super) struct Contents {
+    pub kind: Kind,
     /// Each member with its payload.
-    members: Vec<(Blob, Blob)>,
-    deadline_ms: Option<u64>,
+    pub members: Vec<(Blob, Blob)>,
+    pub deadline_ms: Option<u64>,
 }
 
 impl Contents {
-    fn read(entry: &mut Entry) -> Option<Self> {
+    pub fn read(entry: &mut Entry) -> Option<Self> {
         let kind = entry.kind()?;
         let payload = |unit: &Unit, closings: &[Closing]| match kind {
             Kind::String | Kind::Hash => value::text(unit, closings),
@@ -113,11 +113,26 @@ impl Contents {
     }
 
     /// Makes the key hold just this, unless it exists and may not be replaced.
-    fn write(self, entry: &mut Entry, replaces: bool) -> bool {
+    pub fn write(self, entry: &mut Entry, replaces: bool) -> bool {
         if !replaces && entry.exists() {
             return false;
         }
         entry.delete();
+        let deadline_ms = self.deadline_ms;
+        self.put_members(entry);
+        if deadline_ms.is_some() {
+            entry.set_deadline(deadline_ms);
+        }
+        true
+    }
+
+    /// Adds the members that the collection lacks, under the deadline that it has.
+    pub fn add_absent(mut self, entry: &mut Entry) {
+        self.members.retain(|(member, _)| !entry.has_unit(&self.kind.unit_name(member)));
+        self.put_members(entry);
+    }
+
+    fn put_members(self, entry: &mut Entry) {
         let time_ms = if self.kind == Kind::Set { 0 } else { entry.hybrid_time_ms() };
         for (member, payload) in self.members {
             match self.kind {
@@ -125,10 +140,6 @@ impl Contents {
                 _ => entry.put(&self.kind.unit_name(&member), ASSIGNMENT, time_ms, payload),
             }
         }
-        if self.deadline_ms.is_some() {
-            entry.set_deadline(self.deadline_ms);
-        }
-        true
     }
 }
 

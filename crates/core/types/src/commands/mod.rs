@@ -9,6 +9,7 @@ mod lifetimes;
 mod members;
 mod paths;
 mod ranked;
+mod restore;
 mod sampling;
 mod scans;
 mod sets;
@@ -19,6 +20,7 @@ use crate::Command;
 /// Each family, with its category in access rules.
 pub(crate) const FAMILIES: &[(&str, &[Command])] = &[
     ("keyspace", keys::COMMANDS),
+    ("keyspace", restore::COMMANDS),
     ("keyspace", lifetimes::COMMANDS),
     ("string", strings::COMMANDS),
     ("json", crate::json::COMMANDS),

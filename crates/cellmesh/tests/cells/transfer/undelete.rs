@@ -1,0 +1,216 @@
+//! `cellmesh undelete`, and which ranges a backup covers.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Result;
+use cellmesh_harness::{Cluster, Command, Cut, command};
+use itertools::Itertools;
+
+use super::CELL;
+use crate::data::{run_all, start_unbalanced};
+use crate::{cellmesh, complaint_of, output_of, start};
+
+async fn back_up(cluster: &Cluster, cell: &str, to: &Path) -> Result<String> {
+    let [dir, to] = [&cluster.folder(cell), to].map(|path| path.display().to_string());
+    output_of(&["backup", "--dir", &dir, "--to", &to]).await?;
+    Ok(to)
+}
+
+async fn undelete(cluster: &Cluster, options: &[&str]) -> Result<String> {
+    let address = cluster.address(CELL)?;
+    let (host, port) = (address.ip().to_string(), address.port().to_string());
+    output_of(&[&["undelete", "--host", &host, "--port", &port], options].concat()).await
+}
+
+async fn write(cluster: &Cluster, cell: &str, lines: &[&str]) -> Result<()> {
+    run_all(cluster, cell, lines.iter().copied().map(Command::from)).await
+}
+
+async fn contents(cluster: &Cluster, keys: &str) -> Result<Vec<String>> {
+    let (mut client, mut shown) = (cluster.connect(CELL).await?, Vec::new());
+    for key in keys.split(' ') {
+        shown.push(client.show(format!("KEY.READ {key} 0 COUNT 100000 WITHENDS")).await?);
+    }
+    Ok(shown)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deleted_keys_of_every_type_come_back_with_their_deadlines_and_no_other_key_changes() -> Result<()> {
+    const DELETED: &str = "count note document hash crew ranked graph";
+    let (cluster, drive) = (start(1, 0).await?, tempfile::tempdir()?);
+    let shrunk = (0..500).map(|member| format!("{} m{member}", 500 - member)).collect_vec();
+    let writes = [
+        "INCRBY count -7",
+        "SET note =1 PXAT 4000000000000",
+        r#"JSON.SET document $ {"b":[1,null],"a":"é"}"#,
+        "PEXPIREAT document 4000000000001",
+        "HSET hash f 1 g 2",
+        "SADD crew a b",
+        "PEXPIREAT crew 4000000000002",
+        &format!("ZADD ranked -inf low 1.5e-7 high {}", shrunk.join(" ")),
+        "ZREMRANGEBYSCORE ranked 3 500",
+        r#"EDGE.ADD graph a b 2.5 {"km":4}"#,
+        "EDGE.ADD graph b c 0",
+        "STOCK.ADD stock 12",
+        "MSET same 1 changed 1",
+        "SADD thinned a b",
+    ];
+    write(&cluster, CELL, &writes).await?;
+    cluster.run(CELL, command!["SET"].with([0xFF]).with("")).await?;
+    let before = contents(&cluster, DELETED).await?;
+    let backup = back_up(&cluster, CELL, drive.path()).await?;
+    write(&cluster, CELL, &[&format!("DEL {DELETED} stock"), "INCR changed", "SREM thinned b"]).await?;
+    cluster.run(CELL, command!["DEL"].with([0xFF])).await?;
+
+    let options = ["--backup", &backup, "--match", "*", "--dry-run"];
+    let said = undelete(&cluster, &options).await?;
+    assert!(said.contains("would restore \"crew\"\n") && said.contains("would restore 8 keys"), "{said}");
+    assert_eq!(cluster.run(CELL, "DBSIZE").await?, "3");
+    for (restored, unchanged) in [(8, 1), (0, 9)] {
+        let said = undelete(&cluster, &options[..4]).await?;
+        let expected = [
+            "left \"changed\": existing, but different",
+            "left \"stock\": stock",
+            "left \"thinned\": existing, but different",
+            &format!(
+                "restored {restored} keys; left {unchanged} unchanged; left 2 existing, but different; left 1 stock"
+            ),
+        ];
+        assert_eq!(said.lines().sorted().collect_vec(), expected);
+        assert_eq!(contents(&cluster, DELETED).await?, before);
+        for (read, expected) in [("GET changed", "2"), ("SCARD thinned", "1"), ("EXISTS stock", "0"), ("DBSIZE", "11")]
+        {
+            assert_eq!(cluster.run(CELL, read).await?, expected, "{read}");
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_that_a_dark_ship_made_since_the_backup_still_wins() -> Result<()> {
+    let (cluster, drive) = (start(1, 1).await?, tempfile::tempdir()?);
+    write(&cluster, CELL, &["SET note old", "INCRBY rice 10", "HSET hash f old g old", "JSON.SET document $ 1"])
+        .await?;
+    cluster.wait_until_caught_up().await?;
+    let backup = back_up(&cluster, CELL, drive.path()).await?;
+    cluster.relay.isolate("field-1", Cut::Reset);
+    write(&cluster, "field-1", &["SET note new", "INCRBY rice 3", "HSET hash g new", "JSON.SET document $ 2"]).await?;
+    cluster.run(CELL, "DEL note rice hash document").await?;
+    assert_eq!(undelete(&cluster, &["--backup", &backup, "--match", "*"]).await?, "restored 4 keys\n");
+    cluster.relay.heal();
+    for (read, expected) in [
+        ("GET note", "new"),
+        ("GET rice", "13"),
+        ("HGET hash f", "old"),
+        ("HGET hash g", "new"),
+        ("JSON.GET document", "2"),
+    ] {
+        cluster.wait_for_reply_everywhere(read, expected).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_stays_gone_if_its_deadline_has_passed_or_no_one_deadline_fits_it() -> Result<()> {
+    let (cluster, drive) = (start(1, 1).await?, tempfile::tempdir()?);
+    cluster.run(CELL, "SADD crew a").await?;
+    cluster.wait_until_caught_up().await?;
+    cluster.relay.isolate("field-1", Cut::Reset);
+    cluster.run("field-1", "SADD crew b").await?;
+    cluster.run(CELL, "EXPIRE crew 36000").await?;
+    cluster.relay.heal();
+    cluster.wait_for_reply(CELL, "SCARD crew", "2").await?;
+    cluster.run(CELL, "SET permit 1 EX 10").await?;
+    let backup = back_up(&cluster, CELL, drive.path()).await?;
+    cluster.run(CELL, "DEL crew").await?;
+    cluster.wait_for_reply(CELL, "EXISTS permit", "0").await?;
+    let said = undelete(&cluster, &["--backup", &backup, "--match", "*"]).await?;
+    assert!(said.contains("left \"crew\": ending in parts") && said.contains("left \"permit\": expired"), "{said}");
+    assert_eq!(cluster.run(CELL, "DBSIZE").await?, "0");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_key_comes_back_whole_and_one_that_was_left_unfinished_is_finished() -> Result<()> {
+    const KEYS: &str = "set hash ranked";
+    let (cluster, drive) = (start(1, 0).await?, tempfile::tempdir()?);
+    let names = |range: std::ops::Range<usize>| range.map(|number| format!("{number:05}"));
+    let adds = [
+        format!("SADD set {}", names(0..30_000).join(" ")),
+        format!("HSET hash {}", names(0..25_000).map(|name| format!("{name} v{name}")).join(" ")),
+        format!("ZADD ranked {}", names(0..25_000).map(|name| format!("-1{name} {name}")).join(" ")),
+    ];
+    write(&cluster, CELL, &[&adds[0], &adds[1], &adds[2], "PEXPIREAT hash 4000000000000"]).await?;
+    let (before, backup) = (contents(&cluster, KEYS).await?, back_up(&cluster, CELL, drive.path()).await?);
+    let removals = [
+        (format!("DEL {KEYS}"), "restored 3 keys\n"),
+        (format!("HDEL hash {}", names(10_000..25_000).join(" ")), "restored 1 keys; left 2 unchanged\n"),
+    ];
+    for (removal, expected) in removals {
+        cluster.run(CELL, removal).await?;
+        assert_eq!(undelete(&cluster, &["--backup", &backup, "--match", "*"]).await?, expected);
+        assert!(contents(&cluster, KEYS).await? == before);
+    }
+    cluster.run(CELL, "SREM set 29999").await?;
+    assert!(undelete(&cluster, &["--backup", &backup, "--match", "set"]).await?.starts_with("left \"set\""));
+    assert_eq!(cluster.run(CELL, "SCARD set").await?, "29999");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_write_of_a_client_that_races_it_is_lost() -> Result<()> {
+    let (cluster, drive, keys) = (start(1, 0).await?, tempfile::tempdir()?, 0..5000);
+    run_all(&cluster, CELL, keys.clone().map(|key| command!["SET", key, "old"])).await?;
+    let backup = back_up(&cluster, CELL, drive.path()).await?;
+    run_all(&cluster, CELL, keys.clone().map(|key| command!["DEL", key])).await?;
+    let race = async {
+        while cluster.run(CELL, "DBSIZE").await? == "0" {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        run_all(&cluster, CELL, keys.clone().step_by(2).map(|key| command!["SET", key, "new"])).await
+    };
+    let options = ["--backup", &backup, "--match", "*"];
+    tokio::try_join!(undelete(&cluster, &options), race)?;
+    let mut client = cluster.connect(CELL).await?;
+    for key in keys {
+        assert_eq!(client.show(command!["GET", key]).await?, ["new", "old"][key % 2], "{key}");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_backups_must_cover_the_pattern_and_each_key_comes_from_the_newest_that_has_it() -> Result<()> {
+    let (cluster, drive) = (start_unbalanced(2, 0, 1).await?, tempfile::tempdir()?);
+    let home = cluster.slot_of(CELL, "{east}").await?.homes.remove(0);
+    let other = if home == CELL { "core-2" } else { CELL };
+    run_all(&cluster, CELL, (0..100).map(|key| command!["SET", key, 1])).await?;
+    cluster.run(CELL, "MSET {east}early monday {east}late monday").await?;
+    let monday = back_up(&cluster, &home, &drive.path().join("monday")).await?;
+    write(&cluster, CELL, &["DEL {east}early", "SET {east}late tuesday"]).await?;
+    let tuesday = back_up(&cluster, &home, &drive.path().join("tuesday")).await?;
+    let rest = back_up(&cluster, other, &drive.path().join("rest")).await?;
+    cluster.run(CELL, format!("DEL {{east}}late {}", (0..100).join(" "))).await?;
+
+    let file = drive.path().join("rows.jsonl").display().to_string();
+    let complaint = complaint_of(&["export", &file, "--backup", &rest, "--match", "{east}*"]).await?;
+    assert!(complaint.contains("held none of the ranges") && !Path::new(&file).exists(), "{complaint}");
+    let position = cluster.connect(CELL).await?.locate_all(["{east}late".to_owned()]).await?.remove(0).position;
+    let names_the_tag = |said: &str| {
+        let ranges = said.split([' ', ',', '.', '\n']).filter_map(|word| word.split_once('-'));
+        ranges.filter(|(start, _)| start.len() == 16).any(|(start, end)| (start..=end).contains(&&*position))
+    };
+    let partial = cellmesh().args(["export", &file, "--backup", &rest]).output().await?;
+    assert!(partial.status.success() && names_the_tag(&String::from_utf8(partial.stderr)?));
+
+    let complaint = undelete(&cluster, &["--backup", &rest, "--match", "*"]).await.unwrap_err().to_string();
+    assert!(complaint.contains("no backup covers") && names_the_tag(&complaint), "{complaint}");
+    assert_eq!(cluster.run(CELL, "DBSIZE").await?, "0");
+    let said = undelete(&cluster, &["--backup", &monday, &rest, "--backup", &tuesday, "--match", "*"]).await?;
+    assert_eq!(said, "restored 102 keys\n");
+    assert_eq!(
+        [cluster.run(CELL, "GET {east}early").await?, cluster.run(CELL, "GET {east}late").await?],
+        ["monday", "tuesday"]
+    );
+    Ok(())
+}

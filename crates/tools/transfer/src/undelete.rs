@@ -1,0 +1,277 @@
+//! `cellmesh undelete`: writes back the keys that backups have and the cluster lacks.
+//!
+//! The cell itself makes sure that a key is still absent, and dates what is written before every other write. A large
+//! collection goes back a page at a time, so a key that has just its first pages is one that an earlier run left unfinished.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fmt::{self, Display};
+
+use anyhow::{Context, Result};
+use cellmesh_resp::Reply;
+use itertools::Itertools;
+
+use crate::batch::time_of;
+use crate::connection::{Connection, Request, request};
+use crate::darkness::Darkness;
+use crate::reading::{FIRST_CURSOR, State, ask, catch_up, for_each_page_of_keys, page, read};
+use crate::row::Kind;
+
+/// A collection of up to this many comes back in one write.
+const MEMBERS_PER_PAGE: usize = 10_000;
+/// About the most of the backups' keys that is held at once.
+const BATCH_BYTES: usize = 4 << 20;
+
+/// What to get back.
+#[derive(clap::Args)]
+pub struct UndeleteOptions {
+    /// The keys to get back, as a glob pattern
+    #[arg(long = "match", value_name = "PATTERN")]
+    pub pattern: String,
+    /// List what would be written back, and write nothing
+    #[arg(long)]
+    pub dry_run: bool,
+}
+
+/// What became of a key that a backup has.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Verdict {
+    /// The cluster lacked it.
+    Restored,
+    /// The cluster has it as the backup does.
+    Same,
+    /// Its deadline has passed since the backup.
+    Expired,
+    /// The cluster has something else there.
+    Differs,
+    /// Some of it may have been issued since.
+    Stock,
+    /// No one write can give its parts their deadlines.
+    EndsInParts,
+}
+
+impl Display for Verdict {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.write_str(match self {
+            Self::Restored => "missing",
+            Self::Same => "unchanged",
+            Self::Expired => "expired since the backup",
+            Self::Differs => "existing, but different",
+            Self::Stock => "stock",
+            Self::EndsInParts => "ending in parts",
+        })
+    }
+}
+
+/// What a run did.
+pub struct Undeleted {
+    counts: BTreeMap<Verdict, u64>,
+    is_dry_run: bool,
+    darkness: Darkness,
+}
+
+impl Undeleted {
+    /// Lines that name the cells whose writes it could not see.
+    pub fn warnings(&self) -> impl Display {
+        self.darkness.warnings("the comparison")
+    }
+}
+
+impl Display for Undeleted {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let verb = if self.is_dry_run { "would restore" } else { "restored" };
+        write!(out, "{verb} {} keys", self.counts.get(&Verdict::Restored).unwrap_or(&0))?;
+        let mut left = self.counts.iter().filter(|(verdict, _)| **verdict != Verdict::Restored);
+        left.try_for_each(|(verdict, count)| write!(out, "; left {count} {verdict}"))
+    }
+}
+
+/// Takes each key from the first of the backups that has it, and tells `report` what became of it.
+pub fn undelete(
+    options: &UndeleteOptions,
+    backups: &mut [impl Connection],
+    cluster: &mut dyn Connection,
+    report: &mut dyn FnMut(&[u8], Verdict),
+) -> Result<Undeleted> {
+    let darkness = catch_up(cluster, &options.pattern).context("nothing was written")?;
+    let mut counts = BTreeMap::new();
+    let mut report = |key: &[u8], verdict| {
+        *counts.entry(verdict).or_default() += 1;
+        report(key, verdict);
+    };
+    let mut job = Job { cluster, is_dry_run: options.dry_run, report: &mut report };
+    for index in 0..backups.len() {
+        let (earlier, rest) = backups.split_at_mut(index);
+        let done = for_each_page_of_keys(&mut rest[0], &options.pattern, |backup, keys| {
+            let mut keys = keys.to_vec();
+            for other in &mut *earlier {
+                let found = ask(other, &keys.iter().map(|key| request(&[b"EXISTS", key])).collect_vec())?;
+                keys =
+                    keys.into_iter().zip(found).filter(|(_, it)| it.as_integer() != Some(1)).map(|it| it.0).collect();
+            }
+            job.take_keys(backup, &keys)
+        });
+        done.context("not every key is back; run it again, which also finishes a large key")?;
+    }
+    Ok(Undeleted { counts, is_dry_run: options.dry_run, darkness })
+}
+
+/// A value, or a page of a collection.
+struct Page {
+    kind: Kind,
+    /// -1 for none.
+    deadline_ms: i64,
+    ends_in_parts: bool,
+    /// As `KEY.RESTORE` takes them.
+    words: Vec<Vec<u8>>,
+    next: Option<Vec<u8>>,
+}
+
+impl Page {
+    /// Gives nothing if the key does not exist.
+    fn of(key: &[u8], reply: &Reply) -> Result<Option<Self>> {
+        let Some(State { blank, deadline, contents, ends }) = State::of(key, reply)? else { return Ok(None) };
+        let (next, words) = match blank.kind {
+            Kind::Hash | Kind::Set | Kind::Zset | Kind::Graph => page(contents)?,
+            _ => (None, std::slice::from_ref(contents)),
+        };
+        let mut words = words.iter().map(|word| word.as_bytes().unwrap_or_default().to_vec()).collect_vec();
+        if blank.kind == Kind::Zset {
+            // A small one may come in the order of its scores, or of its members.
+            words.as_chunks_mut::<2>().0.sort();
+        }
+        let deadline_ms = deadline.as_integer().context("a key's deadline is no number")?;
+        Ok(Some(Self { kind: blank.kind, deadline_ms, ends_in_parts: !ends.is_empty(), words, next }))
+    }
+
+    /// The first page from this cursor on that has anything.
+    fn read(connection: &mut dyn Connection, key: &[u8], cursor: &[u8]) -> Result<Option<Self>> {
+        let mut cursor = Some(cursor.to_vec());
+        while let Some(from) = cursor {
+            match Self::of(key, &ask(connection, &[read(key, &from, MEMBERS_PER_PAGE)])?[0])? {
+                Some(page) if page.words.is_empty() => cursor = page.next,
+                page => return Ok(page),
+            }
+        }
+        Ok(None)
+    }
+
+    /// The page after this one, unless the key has ended, gone or changed its type.
+    fn following(&self, connection: &mut dyn Connection, key: &[u8]) -> Result<Option<Self>> {
+        let Some(cursor) = &self.next else { return Ok(None) };
+        Ok(Self::read(connection, key, cursor)?.filter(|next| next.kind == self.kind))
+    }
+
+    fn restoring(&self, key: &[u8], condition: &[u8]) -> Request {
+        let name = if self.kind == Kind::Json { "ReJSON-RL" } else { self.kind.name() };
+        let head = request(&[b"KEY.RESTORE", key, condition, name.as_bytes(), self.deadline_ms.to_string().as_bytes()]);
+        [head, self.words.clone()].concat()
+    }
+}
+
+struct Job<'a> {
+    cluster: &'a mut dyn Connection,
+    is_dry_run: bool,
+    report: &'a mut dyn FnMut(&[u8], Verdict),
+}
+
+impl Job<'_> {
+    fn take_keys(&mut self, backup: &mut dyn Connection, keys: &[&[u8]]) -> Result<()> {
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        for key in keys {
+            let Some(first) = Page::read(backup, key, FIRST_CURSOR)? else { continue };
+            bytes += first.words.iter().map(Vec::len).sum::<usize>();
+            batch.push((*key, first));
+            if bytes >= BATCH_BYTES {
+                self.take_batch(backup, &std::mem::take(&mut batch))?;
+                bytes = 0;
+            }
+        }
+        if batch.is_empty() { Ok(()) } else { self.take_batch(backup, &batch) }
+    }
+
+    /// Each key comes with its first page in the backup.
+    fn take_batch(&mut self, backup: &mut dyn Connection, batch: &[(&[u8], Page)]) -> Result<()> {
+        let reads = batch.iter().map(|(key, _)| read(key, FIRST_CURSOR, MEMBERS_PER_PAGE)).collect_vec();
+        let (replies, now_ms, mut absent) = (ask(self.cluster, &reads)?, time_of(self.cluster)?, Vec::new());
+        for ((key, saved), reply) in batch.iter().zip(replies) {
+            let verdict = match Page::of(key, &reply)? {
+                _ if saved.kind == Kind::Stock => Verdict::Stock,
+                Some(live) => self.compare(backup, key, saved, live)?,
+                None if ends_in_parts(backup, key, saved)? => Verdict::EndsInParts,
+                None if (0..=now_ms).contains(&saved.deadline_ms) => Verdict::Expired,
+                None if self.is_dry_run => Verdict::Restored,
+                None => {
+                    absent.push((*key, saved));
+                    continue;
+                }
+            };
+            (self.report)(key, verdict);
+        }
+        let writes = absent.iter().map(|(key, saved)| saved.restoring(key, b"NX")).collect_vec();
+        for ((key, saved), reply) in absent.into_iter().zip(ask(self.cluster, &writes)?) {
+            let verdict = if reply.as_integer() == Some(1) {
+                let second = saved.following(backup, key)?;
+                self.finish(backup, key, second)?
+            } else {
+                // Another client has made the key meanwhile, or this write ran before its answer was lost.
+                match Page::read(self.cluster, key, FIRST_CURSOR)? {
+                    Some(live) => self.compare(backup, key, saved, live)?,
+                    None if saved.deadline_ms >= 0 => Verdict::Expired,
+                    None => Verdict::Differs,
+                }
+            };
+            (self.report)(key, verdict);
+        }
+        Ok(())
+    }
+
+    /// Compares a key from its first pages on, and finishes it if the cluster has just the first of the backup's.
+    fn compare(&mut self, backup: &mut dyn Connection, key: &[u8], first: &Page, live: Page) -> Result<Verdict> {
+        if (first.kind, first.deadline_ms) != (live.kind, live.deadline_ms) {
+            return Ok(Verdict::Differs);
+        }
+        // The two may end their pages at different members.
+        let (mut unmatched, mut live, mut later) = (VecDeque::new(), Some(live), None);
+        loop {
+            let saved = later.as_ref().unwrap_or(first);
+            while let Some(page) = live.take_if(|_| unmatched.len() <= saved.words.len()) {
+                live = page.following(self.cluster, key)?;
+                unmatched.extend(page.words);
+            }
+            if !unmatched.drain(..saved.words.len().min(unmatched.len())).eq(saved.words.iter().cloned()) {
+                return Ok(Verdict::Differs);
+            }
+            later = saved.following(backup, key)?;
+            match (&later, unmatched.is_empty()) {
+                (None, true) => return Ok(Verdict::Same),
+                (None, false) => return Ok(Verdict::Differs),
+                (Some(_), true) if ends_in_parts(backup, key, first)? => return Ok(Verdict::Differs),
+                (Some(_), true) => return self.finish(backup, key, later),
+                (Some(_), false) => {}
+            }
+        }
+    }
+
+    /// Writes a collection's pages from this one on. It stops if another client deletes or replaces the key.
+    fn finish(&mut self, backup: &mut dyn Connection, key: &[u8], mut next: Option<Page>) -> Result<Verdict> {
+        while let Some(page) = next.filter(|_| !self.is_dry_run) {
+            if ask(self.cluster, &[page.restoring(key, b"XX")])?[0].as_integer() != Some(1) {
+                return Ok(Verdict::Differs);
+            }
+            next = page.following(backup, key)?;
+        }
+        Ok(Verdict::Restored)
+    }
+}
+
+fn ends_in_parts(backup: &mut dyn Connection, key: &[u8], first: &Page) -> Result<bool> {
+    // Without a deadline, nothing of it ends.
+    if first.ends_in_parts || first.deadline_ms < 0 {
+        return Ok(first.ends_in_parts);
+    }
+    let mut next = first.following(backup, key)?;
+    while let Some(page) = next.take_if(|page| !page.ends_in_parts) {
+        next = page.following(backup, key)?;
+    }
+    Ok(next.is_some())
+}
