@@ -13,14 +13,16 @@ A field cell's courier file now begins with the writes of its own that it brings
 
 **A depot's half that reached only a ship.** Ahead of a batch that may have a part of a transaction across ranges, a depot now tells the ship how far those have gone in all its ranges. The ship notes that when the link ends, and tells the core.
 A stolen ship could make it up, so the core believes it only once the map has replaced or retired the depot's disk. Until then the ship keeps its word, unless the depot is linked to the core cell that it tells. The messages are those of 0.5.0.
-`damaged_files::a_lost_depots_transaction_whose_half_reached_only_a_ship_is_listed` fails without that, and `damaged_files::one_that_had_reached_the_other_depots_is_not` shows the other side.
+`torn_transactions::a_lost_depots_transaction_whose_half_reached_only_a_ship_is_listed` fails without that, and `torn_transactions::one_that_had_reached_the_other_depots_is_not` shows the other side.
 
 **A ship that crashes before that link ends** forgot what the link had told it. Saving each such word was thought to put a sync before each batch, but the log is in order: a note ahead of the batch is
-saved whenever the batch is. So the ship now logs each word as it comes, and its next start treats them as at a link's end. `damaged_files::so_it_is_if_the_ship_crashes_before_its_link_has_ended` fails without that.
+saved whenever the batch is. So the ship now logs each word as it comes, and its next start treats them as at a link's end. `torn_transactions::so_it_is_if_the_ship_crashes_before_its_link_has_ended` fails without that.
 
-**Still open: the cell that knew of the rest fails too.** If its disk is lost, the half that is left has the same bytes as a write of that key alone, and no cell has any other record. Only a mark on each stored write could tell them apart, which is a new format
-of the store, links and courier files. A depot that crashes before the link ends still forgets the word, and so does a ship of its neighbour's. Depots get one with most batches, and saving those was not built.
-`damaged_files::and_if_the_ship_is_lost_after_it_has_passed_its_half_on` is expected to fail.
+**A depot or a neighbour that crashes** forgot it too, and now logs it in the same way. A depot gets such a word with most batches, and the whole of it names every range of its peer. So only one note in 64 has the whole, and the others have
+what was new, which is no more than the link has just carried. The two tests of `torn_transactions` whose names end in `crashes_before_its_link_has_ended` and begin with `the_lost_half` fail without that.
+
+**A limit: the cell that knew of the rest loses its disk too.** The half that is left then has the same bytes as a write of that key alone, and no cell has any other record. A mark on each stored write could tell them apart, at a cost to
+every transaction's items for good. Instead each entry of `lost_disks` names all the `ranges` that the disk held, as possibly torn.
 
 **Tests.** `damaged_files::a_transaction_that_damage_tears_is_listed_with_its_range` and `operations::what_a_courier_file_that_is_cut_short_lacks_is_listed_once_its_ship_is_lost` fail without the fix.
 

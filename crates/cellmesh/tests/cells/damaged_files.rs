@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use cellmesh_harness::{CellPlan, Cluster, Cut, ReplyExt, Tier, command, may_fail};
+use cellmesh_harness::{Cluster, Cut, ReplyExt, Tier, command, may_fail};
 use itertools::Itertools;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -13,7 +13,7 @@ use serde_json::Value;
 use walkdir::WalkDir;
 
 use crate::data::{noise, run_all, run_when_ready};
-use crate::{plan, start};
+use crate::start;
 
 const DEPOT: &str = "core-1";
 const LARGE: Range<usize> = 0..3;
@@ -176,107 +176,6 @@ async fn a_transaction_that_damage_tears_is_listed_with_its_range() -> Result<()
         };
         cluster.wait_for("the range in lost_writes", is_listed).await?;
     }
-    Ok(())
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_lost_depots_transaction_whose_half_reached_only_a_ship_is_listed() -> Result<()> {
-    let cluster = lose_all_but_a_ships_half(ShipFault::None).await?;
-    cluster.wait_for("the lost half", || check_listed(&cluster)).await
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn so_it_is_if_the_ship_crashes_before_its_link_has_ended() -> Result<()> {
-    let cluster = lose_all_but_a_ships_half(ShipFault::Crash).await?;
-    cluster.wait_for("the lost half", || check_listed(&cluster)).await
-}
-
-/// A known bug: see `journal/bugs/disk-5-damage-tears-a-transaction-unlisted.md`.
-#[tokio::test(flavor = "multi_thread")]
-async fn and_if_the_ship_is_lost_after_it_has_passed_its_half_on() -> Result<()> {
-    may_fail("no range is listed", check_listed(&lose_all_but_a_ships_half(ShipFault::Loss).await?).await)
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum ShipFault {
-    None,
-    Crash,
-    Loss,
-}
-
-async fn check_listed(cluster: &Cluster) -> Result<()> {
-    let status: Value = cluster.connect(DEPOT).await?.run("MESH STATUS").await?.json()?;
-    ensure!(status["lost_writes"][0]["cell"] == "core-2", "no range is listed");
-    Ok(())
-}
-
-async fn lose_all_but_a_ships_half(fault: ShipFault) -> Result<Cluster> {
-    let cluster = Cluster::start(plan(3, 0).with(CellPlan::field("ship", ["{a}"]))).await?;
-    cluster.wait_until_caught_up().await?;
-    for (cell, other) in ["core-2", "ship"].into_iter().cartesian_product([DEPOT, "core-3"]) {
-        cluster.relay.separate(cell, other, Cut::Reset);
-    }
-    run_when_ready(&cluster, "core-2", "MSET {a}x 1 {b}x 1").await?;
-    cluster.wait_for_reply("ship", "GET {a}x", "1").await?;
-    if fault == ShipFault::Crash {
-        cluster.kill("ship").await?;
-    }
-    cluster.kill("core-2").await?;
-    if fault == ShipFault::Crash {
-        cluster.serve("ship").await?;
-    }
-    cluster.wipe("core-2")?;
-    cluster.relay.heal();
-    if fault == ShipFault::Loss {
-        cluster.wait_for_reply(DEPOT, "GET {a}x", "1").await?;
-        cluster.wait_for_reply("core-3", "GET {a}x", "1").await?;
-        cluster.kill("ship").await?;
-        cluster.wipe("ship")?;
-        cluster.serve("ship").await?;
-    }
-    cluster.serve("core-2").await?;
-    cluster.wait_for_reply(DEPOT, "MGET {a}x {b}x", "[1, nil]").await?;
-    cluster.wait_until_caught_up().await?;
-    let once_lost = || async {
-        let status: Value = cluster.connect(DEPOT).await?.run("MESH STATUS").await?.json()?;
-        ensure!(status["lost_disks"].as_array().into_iter().flatten().any(|disk| disk["cell"] == "core-2"), "{status}");
-        Ok(())
-    };
-    cluster.wait_for("the lost disk", once_lost).await?;
-    Ok(cluster)
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn one_that_had_reached_the_other_depots_is_not() -> Result<()> {
-    lose_a_depot_that_had_sent_all(false).await?;
-    lose_a_depot_that_had_sent_all(true).await
-}
-
-async fn lose_a_depot_that_had_sent_all(does_ship_crash: bool) -> Result<()> {
-    let cluster = Cluster::start(plan(3, 0).with(CellPlan::field("ship", ["{a}"]))).await?;
-    [DEPOT, "core-3"].into_iter().for_each(|other| cluster.relay.separate("ship", other, Cut::Reset));
-    run_when_ready(&cluster, "core-2", "MSET {a}x 1 {b}x 1").await?;
-    cluster.wait_for_reply("ship", "GET {a}x", "1").await?;
-    cluster.wait_until_caught_up().await?;
-    if does_ship_crash {
-        cluster.kill("ship").await?;
-    }
-    cluster.kill("core-2").await?;
-    cluster.wipe("core-2")?;
-    cluster.relay.isolate("ship", Cut::Reset);
-    if does_ship_crash {
-        cluster.serve("ship").await?;
-    }
-    cluster.serve("core-2").await?;
-    let losses = async || -> Result<Value> {
-        let status: Value = cluster.connect(DEPOT).await?.run("MESH STATUS").await?.json()?;
-        ensure!(status["lost_disks"][0]["cell"] == "core-2", "{status}");
-        Ok(status["lost_writes"][0].clone())
-    };
-    cluster.wait_for("the lost disk", losses).await?;
-    cluster.relay.heal();
-    cluster.wait_until_caught_up().await?;
-    assert_eq!(losses().await?, Value::Null);
     Ok(())
 }
 

@@ -42,8 +42,8 @@ mod view;
 pub use clock::TimeSource;
 pub use config::Config;
 pub use fleet::{
-    Contact, Fate, Finding, Fleet, LinkBacklog, Loss, LostDisk, LostDisks, Objection, Row, UNSENT_WRITES_KNOWN_AFTER,
-    save_transactions,
+    Contact, Fate, Finding, Fleet, LinkBacklog, Loss, LostDisk, LostDisks, Objection, Row, TransactionNotes,
+    UNSENT_WRITES_KNOWN_AFTER,
 };
 pub use kept_time::{Boot, TIME_SAVE_PERIOD, corrected_time_ms};
 pub use mesh::{Effect, Identity, Mesh};

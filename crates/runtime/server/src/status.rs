@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use cellmesh_ahead::ReadAhead;
 use cellmesh_crdt::{CellId, Knowledge, Now, Position, Tier, Vector};
-use cellmesh_map::Change;
+use cellmesh_map::{Change, Stretch};
 use cellmesh_mesh::{Finding, Fleet, Loss, LostDisk, ProposalError, Shortage};
 use cellmesh_net::{Network, PeerStatus};
 use cellmesh_session::{FlushEvent, Host, Pending};
@@ -202,7 +202,9 @@ fn describe_loss(Loss { cell, time_ms, stretch }: &Loss) -> Value {
 }
 
 fn describe_lost_disk((LostDisk { cell, fate }, finding): (&LostDisk, &Finding)) -> Value {
-    json!({"cell": cell, "fate": fate.word(), "time": finding.found_ms, "last_heard": finding.heard_ms})
+    let describe = |Stretch { start, end, .. }| json!({"start": start.to_string(), "end": end.to_string()});
+    let ranges: Value = finding.spans.iter().filter_map(Stretch::around).map(describe).collect();
+    json!({"cell": cell, "fate": fate.word(), "time": finding.found_ms, "last_heard": finding.heard_ms, "ranges": ranges})
 }
 
 fn describe_link(peer: &PeerStatus, sync: Option<&Status>) -> Value {

@@ -8,9 +8,10 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use cellmesh_crdt::{CellId, Knowledge, Span, Spans, Tier, Vector};
 use cellmesh_map::Map;
+use cellmesh_mesh::TransactionNotes;
 use cellmesh_net::{Handler, Lane, Network};
 use cellmesh_sync::{Budget, Config, Error, Half, LinkSync, MIND_EVERY, Path, Status, Step};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit, watch};
 
@@ -63,6 +64,7 @@ enum Effort {
 pub(crate) struct Connection {
     pub socket: cellmesh_net::Link,
     pub link: LinkSync,
+    transactions: Mutex<TransactionNotes>,
     send_due: Notify,
     receive_due: Notify,
 }
@@ -203,11 +205,9 @@ impl Handler for Syncer {
             Ok(half) => connection.wake(half),
             Err(error) => connection.fail(&error),
         }
-        if (self.0.tier, socket.peer_tier()) == (Tier::Field, Tier::Core)
-            && let Some(transactions) = connection.link.take_new_transactions()
-        {
+        if let Some(transactions) = connection.link.take_new_transactions() {
             // A disk that refuses this merges no part of them either.
-            _ = cellmesh_mesh::save_transactions(self.0.storage.replica(), socket.peer(), transactions);
+            _ = connection.transactions.lock().save(self.0.storage.replica(), socket.peer(), transactions);
         }
         self.0.changed.send_replace(());
     }
@@ -243,8 +243,8 @@ impl Shared {
         let link =
             LinkSync::new(peer, Config::between(self.tier, socket.peer_tier(), state.policy.core_pace()), &self.budget);
         state.policy.apply(&link, peer, None);
-        let connection =
-            Arc::new(Connection { socket: socket.clone(), link, send_due: Notify::new(), receive_due: Notify::new() });
+        let (transactions, send_due, receive_due) = Default::default();
+        let connection = Arc::new(Connection { socket: socket.clone(), link, transactions, send_due, receive_due });
         for half in [Half::Send, Half::Receive] {
             self.runtime.spawn(self.clone().run(connection.clone(), half));
         }

@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 use self::board::Facts;
 pub use self::links::LinkBacklog;
 pub use self::lost_disks::{Fate, Finding, LostDisk, LostDisks};
-pub use self::parts::save_transactions;
+pub use self::parts::TransactionNotes;
 pub use self::report::{Contact, Fleet, Loss, Objection};
 pub(crate) use self::roster::Roster;
 pub use self::roster::UNSENT_WRITES_KNOWN_AFTER;

@@ -168,10 +168,10 @@ impl Roster {
 
     /// The last run's links have ended too.
     fn recall_transactions(&mut self, around: &Surroundings) {
-        for (depot, transactions, deletion) in parts::saved(around.replica) {
-            self.note_transactions(&depot, &transactions, around);
+        for (peer, (transactions, deletions)) in parts::saved(around.replica) {
+            self.note_transactions(&peer, &transactions, around);
             self.save(around);
-            around.replica.put_notes(vec![deletion]).ok();
+            around.replica.put_notes(deletions).ok();
         }
     }
 

@@ -58,13 +58,19 @@ function attentionGroup(state, cells, { now_ms: nowMs, merge }) {
   return element("ul", "", ...rows);
 }
 
-function lostDiskNotice({ cell, fate, time, last_heard: heard }, fleet) {
+function nameRanges(ranges) {
+  const more = ranges.length > 2 ? `, and ${count(ranges.length - 2, "more range")}` : "";
+  return `${ranges.slice(0, 2).map(({ start, end }) => `${start} to ${end}`).join(", ")}${more}`;
+}
+
+function lostDiskNotice({ cell, fate, time, last_heard: heard, ranges }, fleet) {
   if (fate === "retired" && fleet.some(({ name, state }) => name === cell && state !== "retired")) {
     const advice = `If it has the same disk, this notice ends once its writes have arrived. MESH ACCEPTLOSS ${cell} ends it too.`;
     return element("p", "quiet", `${cell} was retired on ${moment(time)}, and has been admitted again. ${advice}`);
   }
   const since = heard === null ? "" : ` It was last heard on ${moment(heard)}.`;
-  const advice = `Any writes that it had not sent are gone.${since} MESH ACCEPTLOSS ${cell} gives them up.`;
+  const torn = ranges.length === 0 ? "" : ` Its last transactions may be half applied in ${nameRanges(ranges)}.`;
+  const advice = `Any writes that it had not sent are gone.${torn}${since} MESH ACCEPTLOSS ${cell} gives them up.`;
   return element("p", "notice", element("b", "busy", `The disk of ${cell} was ${fate} on ${moment(time)}.`), ` ${advice}`);
 }
 
@@ -72,11 +78,10 @@ function showLosses({ lost_writes: losses, lost_disks: disks }, fleet) {
   const byDisk = new Map();
   for (const loss of losses) {
     const words = `${loss.cell} lost saved writes with its disk on ${moment(loss.time)}.`;
-    byDisk.set(words, [...(byDisk.get(words) ?? []), `${loss.start} to ${loss.end}`]);
+    byDisk.set(words, [...(byDisk.get(words) ?? []), loss]);
   }
   const notices = [...byDisk].map(([words, ranges]) => {
-    const more = ranges.length > 2 ? `, and ${count(ranges.length - 2, "more range")}` : "";
-    const where = `Transactions may be half applied in ${ranges.slice(0, 2).join(", ")}${more}.`;
+    const where = `Transactions may be half applied in ${nameRanges(ranges)}.`;
     return element("p", "notice", element("b", "bad", words), ` ${where}`);
   });
   byId("losses").replaceChildren(...notices, ...disks.map((disk) => lostDiskNotice(disk, fleet)));
