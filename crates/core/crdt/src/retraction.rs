@@ -31,6 +31,16 @@ impl Dot {
         }
     }
 
+    /// Whether this entry is a retraction.
+    pub fn is_retraction(self) -> bool {
+        self.retracted().is_some()
+    }
+
+    /// Whether it retracts claims to this actor's writes.
+    pub fn retracts(self, actor: Actor) -> bool {
+        self.retracted().is_some_and(|(name, _)| name == lowest(NAME_BITS, actor.0))
+    }
+
     /// The actor's name and the floor, if this is a retraction.
     fn retracted(self) -> Option<(u64, u64)> {
         let name =

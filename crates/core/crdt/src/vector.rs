@@ -19,7 +19,12 @@ impl Actor {
     /// Not an actor: the vector entry that holds the collection round.
     pub const ROUND: Self = Self(0);
 
-    const CELL_MASK: u64 = u64::MAX << 44;
+    const NAME_SHIFT: u32 = 44;
+    /// A *late* actor, made by a release after 0.5.1, has this bit of its cell's name inverted. Its writes have vouchers.
+    const LATE_BIT: u64 = 1 << 63;
+    /// It also has this bit set, which early releases left clear in the entries that they made for no cell.
+    const LATE_MARK: u64 = 1 << 31;
+    const CELL_MASK: u64 = u64::MAX << Self::NAME_SHIFT;
     const TWIN_MASK: u64 = u64::MAX << 36;
 
     /// An actor from random bits.
@@ -27,30 +32,50 @@ impl Actor {
         Self(bits.max(1))
     }
 
-    /// A new actor of a cell: a hash of the cell's name, then 44 random bits. So a conflict can name its writer.
+    /// A new actor of a cell: a hash of the cell's name, then 43 random bits. So a conflict can name its writer.
     pub fn of_cell(cell: &CellId, random_bits: u64) -> Self {
-        Self(xxh3_64(cell.as_str().as_bytes())).successor(random_bits)
+        Self(hash_of(cell) ^ Self::LATE_BIT).successor(random_bits)
+    }
+
+    /// The same as releases up to 0.5.1 made it.
+    pub fn early_of_cell(cell: &CellId, random_bits: u64) -> Self {
+        Self::from_random(hash_of(cell) & Self::CELL_MASK | random_bits & !Self::CELL_MASK)
+    }
+
+    /// The bits that come from its cell's name. A cell's early and late actors differ in them.
+    pub fn name_bits(self) -> u32 {
+        (self.0 >> Self::NAME_SHIFT) as u32
+    }
+
+    /// Those of the same cell's early actors if this is a late one, and the other way round.
+    pub fn other_name_bits(self) -> u32 {
+        Self(self.0 ^ Self::LATE_BIT).name_bits()
+    }
+
+    /// It holds for every late actor, and for half of the early ones.
+    pub fn has_late_mark(self) -> bool {
+        self.0 & Self::LATE_MARK != 0
     }
 
     /// Another actor of the same cell.
     #[must_use]
     pub fn successor(self, random_bits: u64) -> Self {
-        Self::from_random(self.0 & Self::CELL_MASK | random_bits & !Self::CELL_MASK)
+        Self(self.0 & Self::CELL_MASK | random_bits & !Self::CELL_MASK | Self::LATE_MARK)
     }
 
-    /// Whether [`Actor::of_cell`] made it for this cell. It is wrong for one other name in a million.
+    /// Whether any release made it for this cell. It is wrong for one other name in half a million.
     pub fn is_of(self, cell: &CellId) -> bool {
-        (self.0 ^ Self::of_cell(cell, 0).0) & Self::CELL_MASK == 0
+        (self.0 ^ hash_of(cell)) & Self::CELL_MASK & !Self::LATE_BIT == 0
     }
 
     /// A new actor of a *twin*: a cell for whose actors [`Actor::is_of`] holds of another cell too. It has 8 more bits of the name.
     pub fn of_twin(cell: &CellId, random_bits: u64) -> Self {
-        Self::from_random(xxh3_64(cell.as_str().as_bytes()) & Self::TWIN_MASK | random_bits & !Self::TWIN_MASK)
+        Self::of_cell(cell, hash_of(cell) & Self::TWIN_MASK | random_bits & !Self::TWIN_MASK)
     }
 
     /// Whether it has all the bits that [`Actor::of_twin`] takes from this name.
     pub fn is_of_twin(self, cell: &CellId) -> bool {
-        Self::of_twin(cell, self.0) == self
+        (self.0 ^ hash_of(cell)) & Self::TWIN_MASK & !Self::LATE_BIT == 0
     }
 
     /// Its cell among these, unless it does not tell which.
@@ -58,6 +83,10 @@ impl Actor {
         let alike = cells.filter(|cell| self.is_of(cell)).exactly_one();
         alike.or_else(|twins| twins.filter(|cell| self.is_of_twin(cell)).exactly_one()).ok()
     }
+}
+
+fn hash_of(cell: &CellId) -> u64 {
+    xxh3_64(cell.as_str().as_bytes())
 }
 
 impl fmt::Debug for Actor {

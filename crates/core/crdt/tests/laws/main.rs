@@ -1,5 +1,6 @@
 //! The merge laws, and the compact structures against naive ones.
 
+mod actors;
 mod knowledge;
 mod long_vectors;
 mod merge;
