@@ -23,6 +23,7 @@ mod kept_time;
 mod lineage;
 mod local;
 mod lost_maps;
+mod lost_values;
 mod marks;
 mod mesh;
 mod message;

@@ -1,6 +1,6 @@
 //! What the cluster commands report about a key: its type, the values that lost, and its size.
 
-use cellmesh_crdt::{Actor, Closing, Key, Unit, Version};
+use cellmesh_crdt::{Actor, Blob, Closing, Key, Unit, Version};
 use cellmesh_resp::format_double;
 
 use crate::edge::{self, Edge};
@@ -12,12 +12,12 @@ use crate::{expiry, json, once};
 
 /// The type that the key shows, unless it does not exist.
 pub fn kind_of(key: &mut dyn Key) -> Option<Kind> {
-    Entry::with(key, Entry::kind)
+    Entry::despite_loss(key, Entry::kind)
 }
 
 /// Whether the key shows anything, or has conflicts that `DEL` clears.
 pub fn needs_deleting(key: &mut dyn Key) -> bool {
-    Entry::with(key, |entry| entry.exists() || entry.has_lost_edits())
+    Entry::despite_loss(key, |entry| entry.exists() || entry.has_lost_edits())
 }
 
 /// A value that was saved but does not show, an increment that is in doubt, or a write that ran twice.
@@ -86,6 +86,11 @@ fn lost_values<'a>(kind: Kind, unit: &'a Unit, is_shown: bool, closings: &'a [Cl
     }
     lost.extend(increments.into_iter().map(|(version, worth)| (version, worth.to_string())));
     lost
+}
+
+/// The field, the member or `from -> to` that the unit with this name holds. It is empty for any other unit.
+pub fn path_of(unit_name: &Blob) -> String {
+    Kind::named(unit_name).map(|kind| path(kind, &Unit::named(unit_name.clone()))).unwrap_or_default()
 }
 
 fn path(kind: Kind, unit: &Unit) -> String {

@@ -320,7 +320,8 @@ impl Driver {
     async fn run(mut self, mut queue: mpsc::UnboundedReceiver<Input>) {
         let (mut synced, mut published) = (self.storage.watch_synced(), self.storage.watch_published());
         synced.mark_changed();
-        let (mut health, mut is_healthy) = (self.storage.watch_synced(), true);
+        let state_of = |replica: &cellmesh_replica::Replica| (replica.health().is_ok(), replica.lost_changes());
+        let (mut health, mut state) = (self.storage.watch_synced(), (true, Default::default()));
         loop {
             let latest = self.clock.uptime() + cellmesh_mesh::TIME_SAVE_PERIOD;
             let wake_at = self.clock.instant_at(self.mesh.wake_at().map_or(latest, |uptime| uptime.min(latest)));
@@ -331,12 +332,12 @@ impl Driver {
             let mut inputs = Vec::new();
             tokio::select! {
                 () = self.syncer.flow_changed() => {}
-                _ = health.wait_for(|_| self.storage.replica().health().is_ok() != is_healthy) => {}
+                _ = health.wait_for(|_| state_of(self.storage.replica()) != state) => {}
                 _ = queue.recv_many(&mut inputs, usize::MAX) => {}
                 () = sleep_until(wake_at.into()) => {}
                 () = replica_moved, if self.mesh.watches_replica() => {}
             }
-            is_healthy = self.storage.replica().health().is_ok();
+            state = state_of(self.storage.replica());
             // A step waits for merges under way when it changes what the replica accepts.
             let step = tokio::task::spawn_blocking(move || {
                 let began = Instant::now();

@@ -11,7 +11,7 @@ use cellmesh_map::Range;
 use cellmesh_replica::{Access, Refusal, Snapshot, StoredUnit};
 use cellmesh_types::{
     ERASURE_UNIT, EXPIRY_UNIT, LONG_BEFORE, collect, deadline_ms, delete_expired, delete_some_expired, key_rests_on,
-    passed_deadlines, rests_on, sweep_some,
+    passed_deadlines, refuse_lost_records, rests_on, sweep_some,
 };
 
 use super::absent::Absent;
@@ -223,6 +223,7 @@ impl Pass {
                 let from = next_member.as_ref().map_or(&[][..], |(_, member)| member);
                 let written = local.replica.execute(&[&stored.key], Access::Upkeep, local.now, |keys, _| {
                     let (key, mut next) = (&mut *keys[0], None);
+                    refuse_lost_records(key);
                     let is_reported = |dot| reported.iter().all(|known| known.at(&border_before(stored)).has(dot));
                     let has_passed_everywhere = key
                         .unit(EXPIRY_UNIT)
@@ -331,7 +332,11 @@ fn content_bytes(key: &mut dyn Key) -> usize {
 }
 
 fn write<T>(key: &[u8], change: impl FnOnce(&mut dyn Key) -> T, local: &Local) -> Result<T, Refusal> {
-    Ok(local.replica.execute(&[key], Access::Upkeep, local.now, |keys, _| change(keys[0]))?.value)
+    let written = local.replica.execute(&[key], Access::Upkeep, local.now, |keys, _| {
+        refuse_lost_records(keys[0]);
+        change(keys[0])
+    });
+    Ok(written?.value)
 }
 
 fn border_before(stored: &StoredUnit) -> Border {
