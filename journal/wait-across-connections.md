@@ -50,3 +50,15 @@ write, when the disk had been replaced meanwhile, was told of the other writes' 
 
 Only the last was built. It goes only to clients that name themselves redis-py 8 or later, since a client that knows no pushes would take one for
 the reply. `redis.asyncio` times the whole reply, so nothing that a server sends can help it.
+
+## `WAIT … OWN`
+
+Plain `WAIT` covers every answered write, so one that died unsent with a depot holds it at 0 for all clients until that depot is back. That followed 4 of 5 deaths under load. `OWN` asks only about its connection's writes.
+
+| what a connection keeps | fault |
+| --- | --- |
+| each actor's last write, and a bitmap of the ring | 50 B an actor. But a range's knowledge rises only with that range's writes, so the last write would have to be looked for in every marked range, where another client's lost write holds it up again. |
+| each actor's last write in each map range | **Chosen.** About 70 B for each range that it has written in, and one lookup in a hash table for each write. Past 1,024 entries, those of runs that a later one stands in for are dropped. |
+
+It needs nothing on disk, since a connection ends with its cell's run. So it also works at a cell whose earlier disk is listed as lost, where plain `WAIT` gives 0 ([wait-1](bugs/wait-1-a-new-disk-confirms-lost-writes.md)).
+A token's repeat counts as a write of the connection that got the saved reply. A write that changed nothing rests on the home's last writes there, as for plain `WAIT`, so another client's lost write can still lower the count for it.

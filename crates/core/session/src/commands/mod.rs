@@ -72,7 +72,7 @@ const BUILTINS: &[Builtin] = &[
     Builtin::new("discard", 1, TRANSACTION, Timing::Control, transaction::discard),
     Builtin::new("unwatch", 1, TRANSACTION, Timing::Anytime, |_, _, _| Ok(Reply::OK.into())),
     Builtin::new("mesh", -2, ADMIN, Timing::Control, mesh::mesh),
-    Builtin::new("wait", 3, CONNECTION, Timing::Alone, wait::wait),
+    Builtin::new("wait", -3, CONNECTION, Timing::Alone, wait::wait),
     Builtin::new("auth", -2, CONNECTION, Timing::Alone, client::auth),
     Builtin::new("hello", -1, CONNECTION, Timing::Alone, client::hello),
     Builtin::new("client", -2, CONNECTION, Timing::Anytime, client::client),

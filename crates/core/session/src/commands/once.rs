@@ -180,6 +180,8 @@ async fn earlier_replies(port: &Port, writes: &[(Attempt, Job)]) -> (Vec<Option<
         };
         match answers.next().map(Outcome::into_value) {
             Some(Ok(Recalled::Reply(reply))) => {
+                // Its dot has come with the answer.
+                port.note_repeat(None, &[]);
                 answered.extend(binding.disk.map(|_| (Attempt { ticket, ..attempt.clone() }, binding.cell)));
                 return Ok(Some(reply));
             }
@@ -205,6 +207,7 @@ fn look_up(port: &Port, attempt: &Attempt, job: &Job, lsn: &mut Lsn) -> Result<P
     let Executed { value, lsn: read_at, dot } = recalled.map_err(|_| Failure::Uncertain)?;
     if let Recalled::Reply(reply) = value {
         let noted = dot.map(|dot| executor.answered.note(&executor.cell, dot, &job.positions, &executor.table.load()));
+        port.note_repeat(dot, &job.positions);
         *lsn = read_at.max(noted.unwrap_or_default()).max(*lsn);
         return Ok(Past::Settled(Some(reply)));
     }

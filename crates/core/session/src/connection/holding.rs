@@ -7,7 +7,7 @@ use cellmesh_crdt::{Border, CellId, Dot, Now, Position};
 use cellmesh_replica::Lsn;
 
 use super::Session;
-use crate::forward::{Job, Outcome};
+use crate::forward::{Job, Outcome, Table};
 use crate::leaders::Uncopied;
 use crate::work::Stop;
 
@@ -62,16 +62,22 @@ impl Session {
         if self.is_on_cluster_port() && dot.actor == executor.replica.actor() {
             self.holding.note_keys(positions);
         }
+        let mut note = |writer: &CellId, table: &Table| {
+            for position in positions {
+                self.own_writes.note(writer, dot, table.stretch(table.index_of(*position)), &executor.answered);
+            }
+            executor.answered.note(writer, dot, positions, table)
+        };
         match writer.filter(|_| dot.actor != executor.replica.actor()) {
             // The session's table is from before the answer, and may lack the borders of a range that has come here since.
-            Some(writer) => executor.answered.note(writer, dot, positions, &executor.table.load()),
-            None => executor.answered.note(&executor.cell, dot, positions, &self.table),
+            Some(writer) => note(writer, &executor.table.load()),
+            None => note(&executor.cell, &self.table),
         }
     }
 
     /// Runs a job on this cell's replica, and notes it if it is a write that changed nothing.
     #[inline]
-    pub fn run_here(&self, job: &Job, now: Now) -> Result<Outcome, Stop> {
+    pub fn run_here(&mut self, job: &Job, now: Now) -> Result<Outcome, Stop> {
         let mut outcome = self.service.executor.run_own(job, self.protocol, now)?;
         if let (true, Outcome::Done { lsn, written: None, .. }) = (job.is_write, &mut outcome) {
             *lsn = self.note_unchanged(&job.positions).max(*lsn);
@@ -82,17 +88,22 @@ impl Session {
     /// Notes a write that changed nothing here. It may be the second try of one that lost its answer, and `WAIT` must then
     /// follow that. The first ran elsewhere, or here for another cell.
     #[inline]
-    pub(super) fn note_unchanged(&self, positions: &[Position]) -> Lsn {
+    pub(super) fn note_unchanged(&mut self, positions: &[Position]) -> Lsn {
         let (executor, mut lsn) = (&self.service.executor, Lsn::default());
+        self.own_writes.note_unchanged();
         for &position in positions {
-            let stretch = || self.table.stretch(self.table.index_of(position));
+            let mut note = |writer: &CellId, dot: Dot| {
+                let stretch = self.table.stretch(self.table.index_of(position));
+                self.own_writes.note(writer, dot, stretch, &executor.answered);
+                lsn = lsn.max(executor.answered.note_held(writer, dot, stretch));
+            };
             if let Some(dot) = executor.answered.served_at(position) {
-                lsn = lsn.max(executor.answered.note_held(&executor.cell, dot, stretch()));
+                note(&executor.cell, dot);
             }
             for writer in self.service.forwarder.suspects_at(position) {
                 let span = Border::around(position..=position);
                 for dot in executor.replica.latest(&span).0.most(&span).dots().filter(|dot| dot.actor.is_of(&writer)) {
-                    lsn = lsn.max(executor.answered.note_held(&writer, dot, stretch()));
+                    note(&writer, dot);
                 }
             }
         }

@@ -19,6 +19,7 @@ use super::bulk::Bulk;
 use super::deadline::Deadline;
 use super::holding::Holding;
 use super::keepalive;
+use super::own_writes::OwnWrites;
 use super::passing::Passable;
 use super::replies::Replies;
 use super::split::Join;
@@ -78,6 +79,7 @@ pub(crate) struct Session {
     /// Whether it has given up writes that the router has yet to fence. Until then their keys must not become local.
     pub(super) awaits_fences: bool,
     pub written_here: Sectors,
+    pub own_writes: OwnWrites,
     pub(super) streak: Streak,
     pub(super) bulk: Bulk,
     pub(super) deadline: Deadline,
@@ -126,6 +128,7 @@ impl Session {
             is_diverted: false,
             awaits_fences: false,
             written_here: Sectors::default(),
+            own_writes: OwnWrites::default(),
             streak: Streak::default(),
             bulk: Bulk::default(),
             deadline: Deadline::new(service.config.forward.wait_max),
@@ -331,6 +334,13 @@ impl Session {
         let Some(task) = &mut self.task else { return };
         let progress = task.poll(deadline, waker, now);
         let is_renewed = task.take_renewal();
+        let (executor, table) = (&self.service.executor, &self.table);
+        for (dot, positions) in task.take_repeats() {
+            self.own_writes.note_unchanged();
+            for (dot, position) in dot.into_iter().flat_map(|dot| positions.iter().map(move |at| (dot, *at))) {
+                self.own_writes.note(&executor.cell, dot, table.stretch(table.index_of(position)), &executor.answered);
+            }
+        }
         if is_renewed {
             self.deadline.renew(now.uptime);
             self.waited_since = now.uptime;
@@ -442,7 +452,7 @@ impl Session {
         if matches!((&job.work, &job.goal), (Work::Script(_), Goal::Run | Goal::RunAt(_))) {
             self.count_forwarded(job.work.keys().iter().map(|key| (&**key, Position::of(key))), now);
         }
-        if let Some(join) = self.service.joins.for_job(&job, executor, now) {
+        if let Some(join) = self.service.joins.for_job(&job, &self.service.executor, now) {
             self.outbox.push((Ticket::Nobody, join, true));
         }
         self.outbox.push((ticket, job, self.may_wait(now)));
@@ -458,6 +468,7 @@ impl Session {
             Outcome::Done { lsn, written, .. } => {
                 needed = *lsn;
                 if let Some(Written { dots, positions }) = written {
+                    self.own_writes.note_unchanged();
                     let noted = dots.iter().map(|(writer, dot)| self.note_write(Some(writer), *dot, positions));
                     needed = noted.fold(needed, Lsn::max);
                 }

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Now};
+use cellmesh_crdt::{Blob, Dot, Now, Position};
 use cellmesh_replica::Lsn;
 use cellmesh_resp::{Protocol, Reply};
 use parking_lot::Mutex;
@@ -52,6 +52,9 @@ pub(crate) struct Port {
     exchange: Arc<Mutex<Exchange>>,
 }
 
+/// A write that got its saved reply: its dot if it ran at this cell and changed anything, and where its keys lie.
+type Repeat = (Option<Dot>, Vec<Position>);
+
 #[derive(Default)]
 struct Exchange {
     now: Now,
@@ -64,6 +67,7 @@ struct Exchange {
     outcomes: Vec<Option<Outcome>>,
     /// Whether each job of the present step is a write.
     writes: Vec<bool>,
+    repeats: Vec<Repeat>,
 }
 
 pub(crate) struct Task {
@@ -113,6 +117,10 @@ impl Task {
         std::mem::take(&mut self.exchange.lock().is_renewed)
     }
 
+    pub(super) fn take_repeats(&self) -> Vec<Repeat> {
+        std::mem::take(&mut self.exchange.lock().repeats)
+    }
+
     /// Whether it waits for the outcome of a job.
     pub(super) fn awaits_jobs(&self) -> bool {
         self.exchange.lock().outcomes.iter().any(Option::is_none)
@@ -153,6 +161,11 @@ impl Port {
     /// Lets the task wait for as long as it likes, while its client is there.
     pub fn lift_deadline(&self) {
         self.exchange.lock().is_lifted = true;
+    }
+
+    /// Counts a write that got its saved reply among the connection's own.
+    pub fn note_repeat(&self, dot: Option<Dot>, positions: &[Position]) {
+        self.exchange.lock().repeats.push((dot, positions.to_vec()));
     }
 
     /// Whether the cell is stopping. It waits for no task without a deadline, so one that can should answer now.

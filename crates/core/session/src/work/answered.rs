@@ -4,7 +4,7 @@
 //! So the disk only says that the entry is *open*, from before its first reply until it has been idle for a minute or
 //! two. After a restart, the writer is asked how far an open entry went.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
@@ -123,6 +123,11 @@ impl Answered {
         let state = self.gather();
         let entries = state.entries.iter().filter(|(_, entry)| entry.writer != *cell);
         entries.map(|(&(stretch, actor), entry)| (entry.writer.clone(), stretch, entry.last(actor))).collect()
+    }
+
+    /// The runs that it has an entry of.
+    pub fn runs(&self) -> BTreeSet<Actor> {
+        self.state.lock().entries.keys().map(|(_, actor)| *actor).collect()
     }
 
     /// Notes a write. Its reply may leave once the returned place in the log is synced.

@@ -195,3 +195,68 @@ fn wait_follows_a_write_whose_second_try_comes_after_minutes_and_a_restart() {
     world.isolate(first);
     assert_eq!(world.run_at(FIELD, "SREM k a; WAIT 2 200"), "0; 1");
 }
+
+#[test]
+fn another_clients_write_that_died_with_a_home_lowers_wait_but_not_wait_own() {
+    let mut world = World::new();
+    let ([first, second], [own_home, _]) = (world.homes("k"), world.homes("{own}k"));
+    let (unlucky, other) = (world.connect(FIELD), world.connect(FIELD));
+    assert_eq!(world.run(other, "SET k early"), "OK");
+    world.replicate(first, second);
+    assert_eq!(world.run(unlucky, "SET k late"), "OK");
+    assert_eq!(world.run(other, "SET {own}k 1; WAIT 1 200 OWN"), "OK; 0");
+    world.replicate(FIELD, own_home);
+    assert_eq!(world.run(other, "WAIT 1 200 OWN; WAIT 1 200"), "1; 0");
+    assert_eq!(world.run(unlucky, "WAIT 1 200 own"), "0");
+    world.isolate(first);
+    assert_eq!(world.run(unlucky, "WAIT 1 200 OWN"), "0");
+    assert_eq!(world.run(other, "WAIT 1 200 OWN; WAIT 1 200"), "1; 0");
+}
+
+#[test]
+fn wait_own_is_an_error_on_a_connection_that_has_made_no_write() {
+    let mut world = World::new();
+    assert_eq!(world.run_at(FIELD, "SET {own}k text"), "OK");
+    assert_eq!(world.run_at(FIELD, "GET {own}k; INCR {own}k; WAIT 0 10 OWN"), "text; -ERR; -ERR");
+    assert_eq!(world.run_at(FIELD, "SET {own}k 1; RESET; WAIT 0 10 OWN"), "OK; RESET; -ERR");
+    assert_eq!(world.run_at(FIELD, "SET {own}k 1; WAIT 0 10 ALL; WAIT 0 10 OWN OWN"), "OK; -ERR; -ERR");
+    for write in ["DEL {own}none", "DEL none", "MESH ONCE t DEL none", "MESH ONCE t DEL none"] {
+        assert!(!world.run_at(FIELD, &format!("{write}; WAIT 0 10 OWN")).contains('-'), "{write}");
+    }
+}
+
+#[test]
+fn wait_own_follows_every_kind_of_write_and_a_repeat_on_a_new_connection() {
+    let writes = ["FLUSHALL", "DEL k {own}k", "MULTI; DEL k; EXEC", "MESH ONCE t DEL {own}k", "MESH ONCE t DEL k"];
+    for write in writes {
+        let mut world = World::new();
+        let copy_all = |world: &mut World| {
+            let ([first, second], [own, _]) = (world.homes("k"), world.homes("{own}k"));
+            world.replicate(first, second);
+            world.replicate(FIELD, own);
+        };
+        if write.contains("ONCE") {
+            assert_eq!(world.run_at(FIELD, &format!("SET k 1; SET {{own}}k 1; {write}")), "OK; OK; 1");
+        }
+        let client = world.connect(FIELD);
+        if !write.contains("ONCE") {
+            assert_eq!(world.run(client, "SET k 1; SET {own}k 1"), "OK; OK");
+            copy_all(&mut world);
+            assert_eq!(world.run(client, "WAIT 1 200 OWN"), "1");
+        }
+        world.run(client, write);
+        assert_eq!(world.run(client, "WAIT 1 200 OWN"), "0", "{write}");
+        copy_all(&mut world);
+        assert_eq!(world.run(client, "WAIT 1 200 OWN"), "1", "{write}");
+    }
+}
+
+#[test]
+fn wait_own_confirms_new_writes_on_a_new_disk_whose_loss_no_operator_has_accepted() {
+    let mut world = World::meshed(3);
+    world.reboot_on(FIELD, MemoryDisk::default());
+    world.pass(STEP * 3000);
+    let client = world.connect(FIELD);
+    assert_eq!(world.run(client, "SET {own}k 1; WAIT 1 1000"), "OK; 0");
+    assert_ne!(world.run(client, "WAIT 1 1000 OWN"), "0");
+}

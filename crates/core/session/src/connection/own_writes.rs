@@ -1,0 +1,83 @@
+//! The writes that one connection was answered, for `WAIT … OWN`: each actor's last in each map range.
+
+use cellmesh_crdt::{Actor, CellId, Dot};
+use cellmesh_map::{Map, Stretch};
+use foldhash::HashMap;
+use itertools::Itertools;
+
+use crate::work::{Answered, Disks, Writes};
+
+/// From this many entries on, those of ended runs are looked for each time that their number has doubled.
+const TIDIED_FROM: usize = 1_024;
+
+#[derive(Default)]
+pub(crate) struct OwnWrites {
+    /// A write that changed nothing may leave no entry.
+    has_written: bool,
+    entries: HashMap<(Stretch, Actor), Entry>,
+    /// What the entries' copies were counted on.
+    disks: Disks,
+    tidied_count: usize,
+}
+
+struct Entry {
+    writer: CellId,
+    sequence: u64,
+    copies: usize,
+}
+
+impl OwnWrites {
+    pub fn note_unchanged(&mut self) {
+        self.has_written = true;
+    }
+
+    #[inline]
+    pub fn note(&mut self, writer: &CellId, dot: Dot, stretch: Stretch, answered: &Answered) {
+        self.has_written = true;
+        if self.entries.len() >= TIDIED_FROM.max(2 * self.tidied_count) {
+            self.drop_succeeded(answered);
+        }
+        let new = || Entry { writer: writer.clone(), sequence: 0, copies: 0 };
+        let entry = self.entries.entry((stretch, dot.actor)).or_insert_with(new);
+        if dot.sequence > entry.sequence {
+            (entry.sequence, entry.copies) = (dot.sequence, 0);
+        }
+    }
+
+    /// Drops the runs that the cell has found a later one to stand in for, where this connection wrote through that too.
+    #[cold]
+    fn drop_succeeded(&mut self, answered: &Answered) {
+        let followed = answered.runs();
+        let current = self.entries.iter().filter(|((_, actor), _)| followed.contains(actor));
+        let current = current.map(|((stretch, _), entry)| (entry.writer.clone(), *stretch)).into_group_map();
+        self.entries.retain(|(stretch, actor), entry| {
+            let holds_it = |later: &Stretch| later.contains(stretch.start) && later.contains(stretch.end);
+            followed.contains(actor) || !current.get(&entry.writer).is_some_and(|later| later.iter().any(holds_it))
+        });
+        self.tidied_count = self.entries.len();
+    }
+
+    /// All of them, each with one list of replicas. There are none on a connection that has made no write.
+    pub fn list(&self, map: &Map, disks: &Disks) -> Option<Vec<Writes>> {
+        let writes = self.entries.iter().flat_map(|(&(whole, actor), entry)| {
+            map.ranges_in(whole).map(move |range| Writes {
+                writer: entry.writer.clone(),
+                stretch: Stretch { start: range.stretch.start.max(whole.start), end: range.stretch.end.min(whole.end) },
+                last: Dot { actor, sequence: entry.sequence },
+                copies: if self.disks == *disks { entry.copies } else { 0 },
+            })
+        });
+        // The map's order differs from run to run, and a simulated one must replay.
+        self.has_written.then(|| writes.sorted_by_key(|it| (it.stretch, it.last)).collect())
+    }
+
+    /// Takes the [list](Self::list) back, with what a `WAIT` has found on these disks.
+    pub fn confirm(&mut self, found: Vec<Writes>, disks: Disks) {
+        let entry = |Writes { writer, stretch, last, copies }| {
+            ((stretch, last.actor), Entry { writer, sequence: last.sequence, copies })
+        };
+        // Of two that a split has given one place, the later stays.
+        self.entries = found.into_iter().sorted_by_key(|it| it.last.sequence).map(entry).collect();
+        self.disks = disks;
+    }
+}
