@@ -37,9 +37,10 @@ impl World {
             let chunk = chunk.ok()?;
             reader.add_closings(&chunk.closings(&chunk.span)).ok()?;
             reader.settle().ok()?;
-            for frame in frames(&reader.snapshot(&chunk.span).ok()?, &chunk, &chunk.span, LIMITS).collect_vec() {
+            let (snapshot, staged) = (reader.snapshot(&chunk.span).ok()?, reader.latest_with_staged(&chunk.span));
+            for frame in frames((&snapshot, &staged), &chunk, &chunk.span, LIMITS).collect_vec() {
                 let verdict = reader.accept(&frame.ok()?, source, self.cells[to].now(self.now)).ok()?;
-                matches!(verdict, Verdict::Accepted(_)).then_some(())?;
+                (!matches!(verdict, Verdict::Rejected { .. })).then_some(())?;
                 probe!("sim: a courier brought news");
             }
         }

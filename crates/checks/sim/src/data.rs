@@ -1,7 +1,7 @@
 //! Writes straight to a replica, where each one's true past is known, and checks replicas against the oracle.
 
-use cellmesh_crdt::{Border, Dot, Knowledge};
-use cellmesh_replica::{Access, Executed, Refusal};
+use cellmesh_crdt::{Border, Dot, Frame, Knowledge, RING};
+use cellmesh_replica::{Access, Executed, Refusal, Source};
 use cellmesh_resp::Reply;
 use cellmesh_types::{Command, testing};
 use itertools::Itertools;
@@ -102,6 +102,29 @@ impl World {
                 self.trace(format_args!("{} {position} {record:?}", cell.spec.name));
             }
         }
+    }
+
+    /// Panics if a merge has left a part of a key where commands can see it.
+    pub(crate) fn check_keys_are_whole(&self, cell: usize) {
+        let replica = &self.cells[cell].replica;
+        // One that has stopped tells only what it had published.
+        if self.has_uneven_keys || matches!(replica.health(), Err(Refusal::Stopped(_))) {
+            return;
+        }
+        for key in replica.latest(&RING).0.cut_keys() {
+            assert!(replica.is_shut(&key), "{} shows a part of {:?}", self.cells[cell].spec.name, key.start);
+        }
+    }
+
+    /// Merges a frame that has only the start of a key, as a release before 0.6 did.
+    pub fn merge_in_part(&mut self, cell: usize, frame: &Frame) {
+        self.has_uneven_keys = true;
+        let (replica, now, source) = (&self.cells[cell].replica, self.clock(cell), Source(0));
+        let part = Knowledge::from(vec![(frame.span.clone(), frame.upto.clone())]);
+        replica.accept(frame, source, now).expect("the frame is taken");
+        replica.accept_uneven(&part, source, now).and_then(|()| replica.finish_shut_keys(now)).expect("it is merged");
+        assert!(replica.latest(&frame.span).0.covers_all(&part), "it has only been staged");
+        self.follow_replica(cell);
     }
 
     /// Panics unless the cell, if it serves the key, shows exactly the merge of the operations that it has seen.

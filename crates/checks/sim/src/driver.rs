@@ -16,6 +16,8 @@ use crate::network::SimLane;
 use crate::world::{Event, World};
 
 const WRITE_BACK_DELAY: Duration = Duration::from_secs(2);
+/// Long enough for commands, frames and crashes to meet a key that is shut.
+const MERGE_STEP_TIME: Duration = Duration::from_millis(3);
 const FULL_DISK_RETRY: Duration = Duration::from_millis(500);
 
 /// Something that a cell has to do. A peer is named by its index.
@@ -29,6 +31,7 @@ pub enum Task {
     WriteBack,
     PrepareLog,
     TrimLog,
+    MergeStaged,
     Mesh,
     Send(usize),
     Receive(usize),
@@ -90,6 +93,10 @@ impl World {
             Task::WriteBack => outcome = replica.write_back().map(drop),
             Task::PrepareLog => outcome = replica.prepare_log(),
             Task::TrimLog => outcome = replica.trim_log(),
+            Task::MergeStaged => match replica.merge_staged(self.clock(cell)) {
+                Ok(true) | Err(Refusal::Busy) => self.run_at(cell, task, self.now + MERGE_STEP_TIME),
+                merged => outcome = merged.map(drop),
+            },
             Task::Mesh => self.poll_mesh(cell),
             Task::Send(peer) => self.poll_link(cell, peer, Half::Send),
             Task::Receive(peer) => self.poll_link(cell, peer, Half::Receive),
@@ -100,6 +107,9 @@ impl World {
             Task::OwnHome => self.poll_own_home(cell),
             Task::Notify => self.poll_notifier(cell),
             Task::Session(session) => self.poll_session(cell, session),
+        }
+        if matches!(task, Task::Receive(_) | Task::MergeStaged | Task::Ahead | Task::PrepareLog) {
+            self.check_keys_are_whole(cell);
         }
         if outcome == Err(Refusal::DiskFull) {
             self.run_at(cell, task, self.now + FULL_DISK_RETRY);
@@ -132,9 +142,10 @@ impl World {
                 ReplicaEvent::WriteBackDue => self.run_within(cell, Task::WriteBack, disk_time),
                 ReplicaEvent::SpareNeeded => self.run_within(cell, Task::PrepareLog, disk_time),
                 ReplicaEvent::TrimDue => self.run_within(cell, Task::TrimLog, disk_time),
+                ReplicaEvent::MergeDue => self.run_at(cell, Task::MergeStaged, self.now + MERGE_STEP_TIME),
                 ReplicaEvent::Relieved | ReplicaEvent::MemoryTaken => {}
                 ReplicaEvent::HealthChanged => {
-                    for task in [Task::WriteLog, Task::PrepareLog, Task::WriteBack, Task::Mesh] {
+                    for task in [Task::WriteLog, Task::PrepareLog, Task::WriteBack, Task::MergeStaged, Task::Mesh] {
                         self.run_soon(cell, task);
                     }
                 }

@@ -53,6 +53,8 @@ pub struct World {
     pub is_formed: bool,
     /// Whether a field cell may be disconnected for withholding its word. A test that makes one do so sets it.
     pub may_withhold: bool,
+    /// Whether a key may show a write in part, as after damage. A test that makes such a key sets it.
+    pub has_uneven_keys: bool,
     /// The writes, and what they must add up to.
     pub oracle: Oracle,
     pub(crate) timing: Timing,
@@ -86,6 +88,7 @@ impl World {
             map: Map::first(ClusterId(1), copies, specs, &first_voters(specs)),
             is_formed: true,
             may_withhold: false,
+            has_uneven_keys: false,
             oracle: Oracle::default(),
             timing,
             random: Random::seed_from_u64(0),

@@ -3,7 +3,7 @@
 use itertools::{EitherOrBoth, Itertools};
 
 use crate::item::seek;
-use crate::{KeyDelta, Part, Removals, Span, Unit, Vector, Version, Versions, overlap};
+use crate::{Border, KeyDelta, Knowledge, Part, Removals, Span, Unit, Vector, Version, Versions, overlap};
 
 /// All that changed in a span between two states of knowledge.
 ///
@@ -33,6 +33,18 @@ pub enum Reach {
     Swept,
     /// All their versions that `upto` covers were removed, because the whole key is touched.
     Whole,
+}
+
+impl Knowledge {
+    /// Whether a frame from `base` to `upto` can be merged all over the span.
+    pub fn admits(&self, span: &Span, base: &Vector, upto: &Vector) -> bool {
+        self.pieces(span).iter().all(|(_, known)| known.believed_by(upto).covers(base))
+    }
+
+    /// The span of each key inside which it changes, in order.
+    pub fn cut_keys(&self) -> impl Iterator<Item = Span> {
+        self.iter().flat_map(|(stretch, _)| [&stretch.start, &stretch.end]).filter_map(Border::cut_key).dedup()
+    }
 }
 
 impl Frame {

@@ -159,6 +159,20 @@ impl Border {
         }
     }
 
+    /// The span of the key that this border cuts, if it cuts one.
+    pub fn cut_key(&self) -> Option<Span> {
+        match self {
+            Self::At { position, key, unit } if !unit.is_empty() => Some(Self::around_key(*position, key)),
+            _ => None,
+        }
+    }
+
+    /// The span, with all of the keys that its ends cut.
+    pub fn around_cut_keys(span: &Span) -> Span {
+        let start = span.start.start_of_cut_key().unwrap_or_else(|| span.start.clone());
+        start..span.end.cut_key().map_or_else(|| span.end.clone(), |key| key.end)
+    }
+
     /// Whether the unit lies at or after this border.
     pub fn precedes(&self, position: Position, key: &[u8], unit: &[u8]) -> bool {
         match self {

@@ -101,6 +101,7 @@ impl Replica {
             shard.ledger.count_use(position, now);
         }
         self.admit(access)?;
+        self.check_not_shut(position, key)?;
         let (entry, ledger) =
             shard.open(&self.cache, position, key, None).map_err(|error| self.health.read_failed(error))?;
         let mut open = [OpenKey::new((self, allowance), entry, served, ledger.epoch, now)];
@@ -126,6 +127,7 @@ impl Replica {
             keys.iter().zip(&positions).map(|(key, &at)| shards.shard(at).ledger.layout.served(at, key, access));
         let served: Vec<_> = served.collect::<Option<_>>().ok_or(Refusal::NotServed)?;
         self.admit(access)?;
+        keys.iter().zip(&positions).try_for_each(|(key, &at)| self.check_not_shut(at, key))?;
         if access.is_load() {
             positions.iter().for_each(|&position| shards.shard(position).ledger.count_use(position, now));
         }

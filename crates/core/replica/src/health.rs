@@ -23,7 +23,9 @@ pub enum Event {
     SpareNeeded,
     /// [`Replica::trim_log`](crate::Replica::trim_log) should run.
     TrimDue,
-    /// Writes are no longer refused as [`Refusal::Busy`].
+    /// [`Replica::merge_staged`](crate::Replica::merge_staged) has work, and commands may be waiting for it.
+    MergeDue,
+    /// Writes, or the commands on one key, are no longer refused as [`Refusal::Busy`].
     Relieved,
     /// A large command or a client's buffers have taken much memory, and the cache has freed some of its own.
     MemoryTaken,

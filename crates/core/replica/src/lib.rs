@@ -10,7 +10,9 @@
 //! | [`Replica::write_back`] | writes the changed keys to the store, as of one place in the log |
 //! | [`Replica::trim_log`] | flushes the store, and frees the log below that place |
 //!
-//! Locks are taken in this order: remnants, span, forgeries, closings, key shards, knowledge, notes, removals, log tail, inlets, receipts.
+//! A key that has come in pieces is merged by one more step, [`Replica::merge_staged`].
+//!
+//! Locks are taken in this order: remnants, span, stage, forgeries, closings, key shards, knowledge, notes, removals, log tail, inlets, receipts.
 
 mod accept;
 mod browse;
@@ -47,6 +49,7 @@ mod salvage;
 mod scope;
 mod snapshot;
 mod span_lock;
+mod stage;
 mod store;
 mod undo;
 mod write_back;

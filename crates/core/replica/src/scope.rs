@@ -217,12 +217,13 @@ impl Replica {
     }
 
     /// Deletes all data and knowledge in a range that is not served, and saves the notes in the same entry.
-    pub fn drop_range(&self, positions: Positions, notes: Vec<Note>) -> Result<Lsn, Refusal> {
+    pub fn drop_range(&self, positions: Positions, mut notes: Vec<Note>) -> Result<Lsn, Refusal> {
         // A drop is let through on a full disk, since it is a way to make room.
         self.health.check_not_stopped()?;
         probe!("a range is dropped");
         let span = Border::around(positions.clone());
         let _merges_paused = self.span_lock.lock(&span);
+        notes.extend(self.unstage(&span));
         let mut shards = self.cache.lock_all();
         assert!(shards[0].ledger.layout.rounds_over(&span).next().is_none(), "a served range is dropped");
         self.forget(&mut shards, &positions);

@@ -147,11 +147,14 @@ impl FarEnd {
         self.flights.get_mut(index)?.frames.get_mut(id.index)
     }
 
-    pub fn handle_ack(&mut self, batches: u64, credit_bytes: usize) -> Result<(), Malformed> {
+    /// The peer cannot show what the batches had of the `staged` keys, so that is not confirmed.
+    pub fn handle_ack(&mut self, batches: u64, credit_bytes: usize, staged: &Spans) -> Result<(), Malformed> {
         while self.batches_confirmed < batches {
             let flight = self.flights.pop_front().ok_or(Malformed("a batch was confirmed but never sent"))?;
             let batch = self.batches_confirmed;
-            flight.frames.iter().for_each(|frame| self.raise(&frame.span, &frame.upto, |stop| batch < stop.mine));
+            for frame in &flight.frames {
+                staged.gaps(&frame.span).for_each(|span| self.raise(&span, &frame.upto, |stop| batch < stop.mine));
+            }
             self.credit_used_bytes -= flight.credit_bytes();
             self.batches_confirmed += 1;
             self.confirmed_weight += flight.weight as u64;

@@ -276,12 +276,12 @@ impl LinkSync {
     fn handle_answer(&self, message: ToSender) -> Result<Option<send::Event>, Malformed> {
         let mut peer = self.peer.lock();
         Ok(Some(match message {
-            ToSender::Want { spans, knowledge } => {
+            ToSender::Want { spans, knowledge, staged } => {
                 let spans = span_set(spans);
                 peer.confirmed.join(&knowledge);
                 peer.has_risen = true;
                 peer.wanted.extend(spans.clone());
-                send::Event::Wanted(spans, knowledge)
+                send::Event::Wanted(spans, knowledge, staged)
             }
             ToSender::Stop { spans, batches_sent } => {
                 let spans = span_set(spans);
@@ -303,7 +303,15 @@ impl LinkSync {
             ToSender::HoldWriters(time, rate) if self.config.is_in_core => send::Event::HoldWriters(time, rate),
             ToSender::HoldWriters(..) => return Err(Malformed("only a core cell may hold another's writers")),
             ToSender::Answer(batch, answer) => send::Event::Answer(batch, answer),
-            ToSender::Ack { batches, credit_bytes } => return peer.handle_ack(batches, credit_bytes).map(|()| None),
+            ToSender::Ack { batches, credit_bytes, staged } => {
+                peer.handle_ack(batches, credit_bytes, &span_set(staged.clone()))?;
+                return Ok((!staged.is_empty()).then_some(send::Event::Staged(staged)));
+            }
+            ToSender::Shown(knowledge) => {
+                peer.confirmed.join(&knowledge);
+                peer.has_risen = true;
+                return Ok(None);
+            }
         }))
     }
 

@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use cellmesh_crdt::{Frame, KeyDelta, Part, Span, Unit, Vector};
+use cellmesh_crdt::{Frame, KeyDelta, Knowledge, Part, Span, Unit, Vector};
 use cellmesh_replica::Snapshot;
 use itertools::Itertools;
 
@@ -11,15 +11,20 @@ use crate::{Chunk, Error, Limits};
 
 /// The frames that bring the snapshot's cell up to the chunk within `span`, which must lie in the chunk's.
 ///
-/// They hold for any later state of that cell too, since their `base` is the snapshot's knowledge.
+/// They hold for any later state of that cell too, since their `base` is the snapshot's knowledge. A chunk with a base
+/// names all its removals, so it may also build on what the cell has `staged`.
 pub fn frames<'a>(
-    snapshot: &'a Snapshot,
+    (snapshot, staged): (&'a Snapshot, &Knowledge),
     chunk: &'a Chunk,
     span: &Span,
     limits: Limits,
 ) -> impl Iterator<Item = Result<Frame, Error>> + use<'a> {
     let behind = snapshot.knowledge().pieces(span).into_iter().filter(|(_, known)| !known.covers(&chunk.known));
-    behind.flat_map(move |(mut rest, known)| {
+    let with_base = |(span, known): (Span, Vector)| {
+        let known = if staged.covers(&span, &chunk.base) { known.join(&chunk.base) } else { known };
+        (span, known)
+    };
+    Vec::from_iter(behind.map(with_base)).into_iter().flat_map(move |(mut rest, known)| {
         std::iter::from_fn(move || (!rest.is_empty()).then(|| next_frame(snapshot, chunk, &mut rest, &known, limits)))
     })
 }

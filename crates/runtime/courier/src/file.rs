@@ -74,6 +74,8 @@ pub enum Record<C = Chunk> {
     Floor(Knowledge),
     /// The writes of its own that a field cell's file is about to bring.
     Own(Knowledge),
+    /// The writes that the writer has for only a part of one key, so that the chunks before this bring no more of them.
+    Uneven(Knowledge),
 }
 
 impl Record {
@@ -88,7 +90,7 @@ impl Record {
             Self::End | Self::Own(_) => Spans::new(),
             Self::Chunk(chunk) => Spans::from_iter([chunk.span.clone()]),
             Self::Receipts(receipts) => receipts.iter().map(|it| Border::around(it.position..=it.position)).collect(),
-            Self::Floor(floor) => floor.spans(),
+            Self::Floor(known) | Self::Uneven(known) => known.spans(),
         }
     }
 }
@@ -147,6 +149,11 @@ impl<W: Write> Writer<W> {
     /// Says which writes of its own the writer has, so that a reader of only a part can tell what it lacks.
     pub fn write_own(&mut self, writes: Knowledge) -> Result<(), Error> {
         self.write_sealed(&Record::Own(writes))
+    }
+
+    /// Writes what [`Replica::uneven`](cellmesh_replica::Replica::uneven) says of a key, unless that is nothing.
+    pub fn write_uneven(&mut self, uneven: Knowledge) -> Result<(), Error> {
+        if uneven.is_empty() { Ok(()) } else { self.write_sealed(&Record::Uneven(uneven)) }
     }
 
     /// Writes the end mark, and gives the output back.

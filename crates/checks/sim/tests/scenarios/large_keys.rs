@@ -94,7 +94,9 @@ impl Cell {
     fn tell(&mut self, other: &Self) {
         for record in self.replica.history(self.sent, usize::MAX).expect("history reaches back") {
             let frame = record.frame(record.span.clone());
-            assert!(matches!(other.replica.accept(&frame, Source(1), Now::default()), Ok(Verdict::Accepted(_))));
+            let verdict = other.replica.accept(&frame, Source(1), Now::default());
+            assert!(matches!(verdict, Ok(Verdict::Accepted(_) | Verdict::Staged { .. })));
+            other.replica.finish_shut_keys(Now::default()).expect("the disk works");
         }
         other.replica.settle().expect("the disk works");
         self.sent = self.replica.published().history.end;

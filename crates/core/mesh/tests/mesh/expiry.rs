@@ -42,14 +42,19 @@ fn first_unit(world: &mut World, cell: &str, key: &[u8], name: &[u8]) -> Option<
     Some(Frame { keys: vec![delta], ..Frame::rise(span, Vector::default(), upto) })
 }
 
+fn merge_in_part(world: &mut World, cell: &str, frame: &Frame) {
+    let index = world.index_of(&cell.into());
+    world.merge_in_part(index, frame);
+}
+
 #[test]
 fn calls_die_down_for_a_key_that_waits_for_lost_writes_and_hold_up_no_other() {
     let mut world = World::new(1, 1, &[field("ship", &["{east}"])]);
     world.dark.insert("ship".into());
     world.tick();
     set_for_a_second(&mut world, "ship", KEY);
-    let (frame, now) = (deadlines(&mut world, "ship", KEY).unwrap(), world.clock("c0"));
-    world.cell("c0").replica.accept(&frame, Source(0), now).unwrap();
+    let frame = deadlines(&mut world, "ship", KEY).unwrap();
+    merge_in_part(&mut world, "c0", &frame);
     world.start_on("ship", MemoryDisk::default());
     world.dark.clear();
     let [before, after] = [10, 10].map(|minutes| {
@@ -73,8 +78,8 @@ fn a_deadline_that_was_set_on_a_part_of_a_key_starts_no_rounds() {
     world.dark.insert("ship".into());
     world.tick();
     run(&mut world, "ship", [b"SET", KEY, b"text"]);
-    let (frame, now) = (first_unit(&mut world, "ship", KEY, VALUE_UNIT).unwrap(), world.clock("c0"));
-    world.cell("c0").replica.accept(&frame, Source(0), now).unwrap();
+    let frame = first_unit(&mut world, "ship", KEY, VALUE_UNIT).unwrap();
+    merge_in_part(&mut world, "c0", &frame);
     run(&mut world, "c0", [b"EXPIRE", KEY, b"1000000"]);
     let value = first_unit(&mut world, "c0", KEY, VALUE_UNIT).unwrap();
     assert_eq!(value.keys[0].units[0].parts.len(), 2, "the value is not tied to the deadline");
@@ -161,8 +166,8 @@ fn a_disk_that_is_lost_in_the_middle_of_a_key_stops_no_round_and_no_deletion() {
     world.tick();
     run(&mut world, "c0", [b"INCRBY", COUNTER, b"1"]);
     set_for_a_second(&mut world, "ship", KEY);
-    let (frame, now) = (deadlines(&mut world, "ship", KEY).unwrap(), world.clock("c0"));
-    world.cell("c0").replica.accept(&frame, Source(0), now).unwrap();
+    let frame = deadlines(&mut world, "ship", KEY).unwrap();
+    merge_in_part(&mut world, "c0", &frame);
     world.propose("c0", Change::Retire("ship".into())).unwrap();
     world.run_for(Duration::from_mins(4));
     assert!(!world.cell("c0").replica.closings_of(Position::of(COUNTER), COUNTER).is_empty(), "no round has closed");
@@ -302,7 +307,7 @@ fn known_bug_a_large_part_of_an_arriving_key_takes_no_deadline() {
     let span = Border::around_key(position, KEY).start..Border::at(position, KEY, &delta.units.pop().unwrap().name);
     let upto = replica.published().knowledge.least(&span);
     let frame = Frame { keys: vec![delta], ..Frame::rise(span, Vector::default(), upto) };
-    world.cell("ship").replica.accept(&frame, Source(0), now).unwrap();
+    merge_in_part(&mut world, "ship", &frame);
     run(&mut world, "ship", [b"EXPIRE", KEY, b"5"]);
 }
 

@@ -102,8 +102,9 @@ impl Cell {
 
     pub fn merge_all(&self, frames: &[Frame]) {
         for frame in frames {
-            assert!(matches!(self.merge(frame), Verdict::Accepted(_)), "{frame:?} is rejected");
+            assert!(!matches!(self.merge(frame), Verdict::Rejected { .. }), "{frame:?} is rejected");
         }
+        while self.merge_staged(NOW).expect("the stage is merged") {}
     }
 }
 

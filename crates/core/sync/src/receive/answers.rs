@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use cellmesh_crdt::{Span, Vector};
 use cellmesh_replica::{Lsn, Replica};
 
 use crate::wire::ToSender;
@@ -37,15 +38,27 @@ impl Answers {
             let saved = replica.published().knowledge;
             for (lsn, answer) in std::mem::take(&mut self.queue) {
                 match answer {
-                    ToSender::Want { spans, knowledge } => {
-                        ready.push(ToSender::Want { spans, knowledge: knowledge.meet(&saved) })
+                    ToSender::Want { spans, knowledge, .. } => {
+                        ready.push(ToSender::Want { spans, knowledge: knowledge.meet(&saved), staged: Vec::new() })
                     }
-                    ToSender::Stop { .. } => ready.push(answer),
+                    ToSender::Stop { ref spans, .. } => {
+                        self.forget_shown(spans);
+                        ready.push(answer);
+                    }
                     _ => self.push(lsn, answer),
                 }
             }
         }
         ready
+    }
+
+    /// What was shown of spans before their stop must not be told after it.
+    fn forget_shown(&mut self, stopped: &[Span]) {
+        for (_, answer) in &mut self.queue {
+            if let ToSender::Shown(known) = answer {
+                stopped.iter().for_each(|span| known.set(span.clone(), Vector::default()));
+            }
+        }
     }
 
     /// The place in the log that the next one waits for.

@@ -55,6 +55,10 @@ impl Sweep {
         self.unswept.is_empty()
     }
 
+    pub fn is_unswept(&self, span: &Span) -> bool {
+        self.unswept.overlaps(span)
+    }
+
     pub fn add(&mut self, span: Span) {
         self.sampled.remove(span.clone());
         self.unswept.insert(span);

@@ -59,6 +59,12 @@ impl Tail {
         self.queue.discard(span);
     }
 
+    /// The same for all that is followed of the span and of the keys that it cuts. Returns that.
+    pub fn abandon_with_cut_keys(&mut self, span: &Span) -> Vec<Span> {
+        let followed = entries_within(&self.cursors, &Border::around_cut_keys(span));
+        followed.into_iter().map(|(span, _)| span).inspect(|span| self.abandon(span)).collect()
+    }
+
     pub fn close_window(&mut self) {
         self.close_window_over(&RING);
     }

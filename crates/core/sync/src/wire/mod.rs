@@ -155,12 +155,14 @@ impl Unpacker {
 /// What a receiving half says.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum ToSender {
-    /// Send me these spans. I durably know this much of them.
+    /// Send me these spans. I durably know this much of them, and you may go on from any staged part that you cover.
     Want {
         #[serde(deserialize_with = "short_list")]
         spans: Vec<Span>,
         #[serde(with = "Packed")]
         knowledge: Knowledge,
+        #[serde(deserialize_with = "short_list")]
+        staged: Vec<Progress>,
     },
     /// Send me these spans no more. I may drop them, so forget what my first `batches_sent` batches showed of them.
     Stop {
@@ -170,8 +172,14 @@ pub(crate) enum ToSender {
     },
     /// I did not merge all of this frame.
     Reject(FrameId),
-    /// All else in the first `batches` batches is on my disk, and this much more may be under way.
-    Ack { batches: u64, credit_bytes: usize },
+    /// All else in the first `batches` batches is on my disk, and this much more may be under way. What they have added
+    /// to the `staged` keys since my last confirmation does not show yet.
+    Ack {
+        batches: u64,
+        credit_bytes: usize,
+        #[serde(deserialize_with = "short_list")]
+        staged: Vec<Span>,
+    },
     /// What keeps me busy has changed. Only core cells tell each other.
     Load(Load),
     /// A home that I pass your writes on to is behind, so hold your writers for this long, unless they write little of
@@ -185,7 +193,13 @@ pub(crate) enum ToSender {
     Answer(u64, Answer),
     /// My next batches may have parts of transactions, which are whole where all this is known.
     Transactions(#[serde(with = "Packed")] Knowledge),
+    /// Pieces of some keys have left my stage, and I durably know this much of those now.
+    Shown(#[serde(with = "Packed")] Knowledge),
 }
+
+/// How far one sender has got with a key that the receiver has staged.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Progress(#[serde(with = "Packed")] pub Knowledge);
 
 /// What a sending half says, besides batches.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -201,6 +215,8 @@ pub(crate) enum ToReceiver {
     /// This frame is too large for a batch.
     Offer(Offer),
     Question(Question),
+    /// I have these writes for only a part of a key that you have staged, so do not wait for more of them.
+    Uneven(#[serde(with = "Packed")] Knowledge),
 }
 
 /// A message's bytes.

@@ -93,7 +93,7 @@ proptest! {
         let spans = BTreeSet::into_iter(borders).map(|position| Border::before(Position(position))).tuple_windows();
         let pieces = spans.zip(vectors).map(|((start, end), dots)| (start..end, Vector::from(dots)));
         let knowledge = Knowledge::from(pieces.collect_vec());
-        let want = Message::ToSender(ToSender::Want { spans: Vec::new(), knowledge });
+        let want = Message::ToSender(ToSender::Want { spans: Vec::new(), knowledge, staged: Vec::new() });
         prop_assert_eq!(decode::<Message>(&encode(&want))?, want);
     }
 

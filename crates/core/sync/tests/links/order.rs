@@ -17,14 +17,13 @@ fn follow_a_backlog(members: u32) {
         net.write(0, "manifest", Change::Put(member, 0, noise(member.into(), 40)[..].into()));
     }
     net.connect(0, 1);
-    let has = |net: &Net, member: u32| {
-        net.cells[1].replica.unit(b"manifest", &member.to_be_bytes()).expect("it is read").is_some()
-    };
-    while !has(&net, 0) {
-        assert!(net.now < Duration::from_secs(600), "the last write never came");
-        net.tick();
+    let mut shown = 0;
+    while shown == 0 {
+        assert!(net.now < Duration::from_secs(600), "the key never came");
+        net.run(Duration::from_millis(50));
+        shown = net.payloads(1, "manifest").len();
     }
-    assert!((0..members).all(|member| has(&net, member)), "the last write shows without earlier ones");
+    assert_eq!(shown, members as usize, "a write shows without earlier ones");
 }
 
 #[test]
@@ -32,10 +31,8 @@ fn a_small_key_shows_no_write_without_the_earlier_ones() {
     follow_a_backlog(32);
 }
 
-/// See `journal/bugs/vcore-6-a-large-key-shows-writes-out-of-order.md`.
 #[test]
-#[should_panic(expected = "the last write shows without earlier ones")]
-fn known_bug_a_large_key_shows_no_write_without_the_earlier_ones() {
+fn a_large_key_shows_no_write_without_the_earlier_ones() {
     follow_a_backlog(2_000);
 }
 

@@ -60,8 +60,12 @@ impl Net {
             }
             seen
         };
-        let done =
-            self.cells[cell].ahead.execute_plain(&[&key], Access::Write, self.clock(cell), |keys| command(keys[0]));
+        let try_once = || {
+            self.wait_for_shut_keys(cell);
+            self.cells[cell].ahead.execute_plain(&[&key], Access::Write, self.clock(cell), |keys| command(keys[0]))
+        };
+        // A write merges its key if that was fetched, and then waits for all of it.
+        let done = try_once().or_else(|_| try_once());
         let done = done.expect("the write is taken");
         self.cells[cell].replica.settle().expect("the write is saved");
         let Some(dot) = done.dot else { return };
@@ -78,6 +82,11 @@ impl Net {
                 Effect::Put(part, Some(payload)),
             );
         }
+    }
+
+    /// As a client's command does.
+    fn wait_for_shut_keys(&self, cell: usize) {
+        self.cells[cell].replica.finish_shut_keys(self.clock(cell)).expect("the disk works");
     }
 
     /// Every replica holds just the versions that stand, given what it claims to know.
@@ -118,6 +127,7 @@ impl Net {
     fn read_versions(&self, cell: usize, key: &str) -> BTreeMap<Name, Blob> {
         let (replica, ahead, now) = (&self.cells[cell].replica, &self.cells[cell].ahead, self.clock(cell));
         let (span, key, mut held) = (span_of(key), key.as_bytes(), BTreeMap::new());
+        self.wait_for_shut_keys(cell);
         let read = ahead.execute(&[key], Access::Read, now, |keys, _| {
             let mut units = Vec::new();
             keys[0].scan(&[], &mut |unit| {

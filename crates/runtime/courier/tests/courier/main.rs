@@ -72,10 +72,11 @@ impl Cell {
                 snapshot = self.0.snapshot(&RING)?;
             }
             self.0.add_closings(&chunk.closings(&chunk.span))?;
-            for frame in frames(&snapshot, &chunk, &chunk.span, SMALL) {
+            for frame in frames((&snapshot, &self.0.latest_with_staged(&chunk.span)), &chunk, &chunk.span, SMALL) {
                 let frame = frame?;
                 meanwhile();
-                assert!(matches!(self.0.accept(&frame, Source(1), NOW)?, Verdict::Accepted(_)));
+                assert!(!matches!(self.0.accept(&frame, Source(1), NOW)?, Verdict::Rejected { .. }));
+                self.0.finish_shut_keys(NOW)?;
                 merged.push(frame);
             }
         }
@@ -296,7 +297,7 @@ fn no_frame_of_a_file_ends_inside_a_small_key() {
             });
             let mut ends = Vec::new();
             for chunk in chunks(&writer.0, &mine, (&whole_ring(), theirs.knowledge()), limits).map(Result::unwrap) {
-                for frame in frames(&theirs, &chunk, &chunk.span, limits).map(Result::unwrap) {
+                for frame in frames((&theirs, &Knowledge::default()), &chunk, &chunk.span, limits).map(Result::unwrap) {
                     assert!(matches!(reader.0.accept(&frame, Source(1), NOW), Ok(Verdict::Accepted(_))));
                     ends.push(frame.span.end);
                 }

@@ -7,14 +7,14 @@ mod pace;
 mod steps;
 
 use std::path::Path;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::thread::JoinHandle;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
 use cellmesh_crdt::{Actor, CellId};
 use cellmesh_disk::{Disk, StoreConfig};
-use cellmesh_replica::{Config, Lsn, Refusal, Replica, StorageError};
+use cellmesh_replica::{Config, Event, Lsn, Refusal, Replica, StorageError};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 
@@ -23,12 +23,15 @@ use self::chore::Chore;
 pub(crate) use self::memory::link_bytes;
 use self::pace::Pace;
 use self::steps::{Bells, Rare};
+use crate::Clock;
 
 type SyncListener = Box<dyn Fn() + Send + Sync>;
 
 struct Shared {
     replica: Arc<Replica>,
     disk: Disk,
+    /// It starts only once the log is replayed.
+    clock: OnceLock<Clock>,
     memory_bytes: usize,
     bells: Bells,
     pace: Pace,
@@ -71,6 +74,7 @@ impl Storage {
             synced: watch::Sender::new(replica.synced()),
             replica,
             disk,
+            clock: OnceLock::new(),
             memory_bytes,
             bells: Bells::default(),
             pace: Pace::new(threads),
@@ -86,6 +90,12 @@ impl Storage {
         let _ = shared.replica.prepare_log();
         shared.start_threads()?;
         Ok(Self(shared))
+    }
+
+    /// Starts the one step that needs a clock: merging the keys that have arrived in pieces.
+    pub(crate) fn set_clock(&self, clock: Clock) {
+        self.0.clock.get_or_init(|| clock);
+        self.0.handle(Event::MergeDue);
     }
 
     /// The cell's data.

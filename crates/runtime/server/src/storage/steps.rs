@@ -28,6 +28,8 @@ const QUIET_TIME: Duration = Duration::from_secs(5);
 const FLUSH_DELAY: Duration = Duration::from_secs(10);
 /// How long after a write the cell raises its own entry over all that it serves.
 const RAISE_DELAY: Duration = Duration::from_secs(60);
+/// How often a merge looks whether the disk has caught up.
+const BUSY_DISK_RETRY: Duration = Duration::from_millis(5);
 /// How often a full disk is tried again.
 const FULL_DISK_RETRY: Duration = Duration::from_millis(500);
 
@@ -54,10 +56,12 @@ pub(super) enum Rare {
     StoreSpares,
     Reclaim,
     Backfill,
+    MergeStaged,
 }
 
 impl Rare {
-    pub const ALL: [Self; 6] = [Self::Spare, Self::Trim, Self::Flush, Self::StoreSpares, Self::Reclaim, Self::Backfill];
+    pub const ALL: [Self; 7] =
+        [Self::Spare, Self::Trim, Self::Flush, Self::StoreSpares, Self::Reclaim, Self::Backfill, Self::MergeStaged];
 }
 
 impl Shared {
@@ -96,6 +100,7 @@ impl Shared {
             Event::WriteBackDue => self.bells.write_back_due.ring(),
             Event::SpareNeeded => self.request(Rare::Spare),
             Event::TrimDue => self.request(Rare::Trim),
+            Event::MergeDue => self.request(Rare::MergeStaged),
             Event::Relieved => {
                 self.tell_listeners();
                 self.writable.send_replace(());
@@ -105,6 +110,7 @@ impl Shared {
                     Ok(()) => {
                         tracing::info!("the disk has room again");
                         self.request(Rare::Backfill);
+                        self.request(Rare::MergeStaged);
                     }
                     Err(refusal) => tracing::error!("{refusal}"),
                 }
@@ -209,6 +215,14 @@ impl Shared {
                     self.request(Rare::StoreSpares);
                 }
             }
+            Rare::MergeStaged => match self.clock.get().map(|clock| self.replica.merge_staged(clock.now())) {
+                Some(Ok(true)) => self.request(Rare::MergeStaged),
+                Some(Err(Refusal::Busy)) => {
+                    std::thread::sleep(BUSY_DISK_RETRY);
+                    self.request(Rare::MergeStaged);
+                }
+                _ => {}
+            },
             Rare::Backfill => {
                 let began = Instant::now();
                 if self.replica.backfill() == Ok(true) {

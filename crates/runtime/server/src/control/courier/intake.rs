@@ -57,6 +57,8 @@ impl Intake {
         let ((map, granted), replica) = (self.grant(&share.field_cell)?, self.storage.replica());
         let kept = &(&share.spans & &granted) & &replica.accepted();
         let mut merged = Merged { units: 0, left_out: share.spans.iter().flat_map(|span| kept.gaps(span)).collect() };
+        // The link to the writer then knows not to send these changes back.
+        let source = cellmesh_sync::source_of(&share.writer);
         match record {
             Record::End | Record::Own(_) => {}
             Record::Receipts(receipts) => {
@@ -64,12 +66,11 @@ impl Intake {
                 replica.add_receipts(&Vec::from_iter(receipts.cloned()))?;
             }
             Record::Floor(floor) => replica.raise_floor(&floor.over(kept.iter()))?,
+            Record::Uneven(uneven) => replica.accept_uneven(&uneven.over(kept.iter()), source, self.clock.now())?,
             Record::Chunk(chunk) => {
                 let mut known = Knowledge::default();
                 kept.iter().for_each(|span| known.raise(span, chunk.known()));
                 note_courier_file(replica, &known)?;
-                // The link to the writer then knows not to send these changes back.
-                let source = cellmesh_sync::source_of(&share.writer);
                 for range in map.ranges_over(&kept) {
                     for span in kept.intersection(&Spans::from_iter([range.span()])) {
                         self.merge_chunk(chunk, span, source, &mut merged)?;
@@ -77,6 +78,8 @@ impl Intake {
                 }
             }
         }
+        // The next record may build on a key that this one has completed, and the last must leave all of them readable.
+        replica.finish_shut_keys(self.clock.now())?;
         self.runtime.block_on(self.storage.synced(replica.appended()))?;
         Ok(merged)
     }
@@ -92,7 +95,8 @@ impl Intake {
         replica.add_closings(&closings)?;
         // It may build on the chunk before it.
         replica.publish();
-        for frame in frames(&replica.snapshot(&span)?, chunk, &span, Limits::default()) {
+        let (snapshot, staged) = (replica.snapshot(&span)?, replica.latest_with_staged(&span));
+        for frame in frames((&snapshot, &staged), chunk, &span, Limits::default()) {
             let frame = frame?;
             if !self.accept(&frame, source)? {
                 merged.left_out.insert(span);
@@ -107,7 +111,7 @@ impl Intake {
     fn accept(&self, frame: &Frame, source: Source) -> Result<bool> {
         loop {
             match self.storage.replica().accept(frame, source, self.clock.now()) {
-                Ok(Verdict::Accepted(_)) => return Ok(true),
+                Ok(Verdict::Accepted(_) | Verdict::Staged { .. }) => return Ok(true),
                 Ok(Verdict::Rejected { .. }) | Err(Refusal::NotAccepted) => return Ok(false),
                 Err(Refusal::Busy) => self.runtime.block_on(self.storage.relieved()),
                 Err(refusal) => return Err(refusal.into()),

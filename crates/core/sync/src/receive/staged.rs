@@ -1,0 +1,91 @@
+//! Keeps the sender informed of the keys whose pieces wait on the replica's stage.
+//!
+//! A staged piece frees its credit, but is not confirmed, since this cell cannot show it. So each confirmation names the
+//! keys that it leaves out, and the sender hears later what has come of them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use cellmesh_crdt::{Border, Frame, Span, Spans, Vector, overlap};
+use cellmesh_replica::{Lsn, Replica};
+
+use crate::Config;
+use crate::wire::Progress;
+
+#[derive(Default)]
+pub(super) struct Staged {
+    /// The pieces of batches that are not confirmed yet.
+    pieces: Vec<Piece>,
+    /// The keys that the sender has heard of, by their ends, each with its edition then.
+    watched: BTreeMap<Border, (Span, u64)>,
+    /// Where the sender is next to go on from the replica's knowledge alone.
+    unoffered: Spans,
+}
+
+struct Piece {
+    batch: u64,
+    key: Span,
+    span: Span,
+    upto: Vector,
+}
+
+impl Staged {
+    pub fn note_frame(&mut self, batch: u64, frame: &Frame, keys: Vec<Span>) {
+        let piece = |key: Span| Some(Piece { batch, span: overlap(&key, &frame.span)?, key, upto: frame.upto.clone() });
+        self.pieces.extend(keys.into_iter().filter_map(piece));
+    }
+
+    /// The keys of which a piece in the first so many batches does not show yet, and the place in the log as of which
+    /// the other pieces do.
+    pub fn take_unshown(&mut self, batches: u64, replica: &Replica) -> (Vec<Span>, Lsn) {
+        let (mut keys, mut shown_at) = (Vec::new(), Lsn::default());
+        for Piece { key, span, upto, .. } in Vec::from_iter(self.pieces.extract_if(.., |piece| piece.batch < batches)) {
+            let edition = replica.stage_edition(&key);
+            let (known, lsn) = replica.latest(&span);
+            if known.covers(&span, &upto) {
+                shown_at = lsn;
+            } else if !keys.contains(&key) {
+                self.watch(&key, edition);
+                keys.push(key);
+            }
+        }
+        (keys, shown_at)
+    }
+
+    fn watch(&mut self, key: &Span, edition: Option<u64>) {
+        self.watched.entry(key.end.clone()).or_insert_with(|| (key.clone(), edition.unwrap_or_default()));
+    }
+
+    /// Has the next offer leave the span out.
+    pub fn withhold(&mut self, span: &Span) {
+        self.unoffered.insert(span.clone());
+    }
+
+    /// What the sender may build on in the span. Call it before the knowledge that goes with it is read.
+    pub fn offer(&mut self, span: &Span, replica: &Replica) -> Vec<Progress> {
+        for key in replica.staged_keys(span) {
+            self.watch(&key, replica.stage_edition(&key));
+        }
+        let offered = Vec::from_iter(self.unoffered.gaps(span));
+        self.unoffered.remove(span.clone());
+        let progress = replica.staged_progress(span).into_iter().map(|progress| progress.over(&offered));
+        progress.filter(|progress| !progress.is_empty()).map(Progress).collect()
+    }
+
+    /// The watched keys of which pieces have left the stage since the last call.
+    pub fn take_changed(&mut self, replica: &Replica) -> Vec<Span> {
+        let mut changed = Vec::new();
+        self.watched.retain(|_, (key, told)| {
+            let edition = replica.stage_edition(key);
+            changed.extend((edition != Some(*told)).then(|| key.clone()));
+            edition.map(|edition| *told = edition).is_some()
+        });
+        changed
+    }
+
+    /// How soon to look at the watched keys again. Another link or the replica's driver may finish them.
+    pub fn patience(&self, replica: &Replica, config: &Config) -> Option<Duration> {
+        let is_near = |(key, told): &(Span, u64)| replica.is_shut(key) || replica.stage_edition(key) != Some(*told);
+        self.watched.values().map(|watched| if is_near(watched) { config.retry } else { config.report_every }).min()
+    }
+}
