@@ -19,7 +19,22 @@ voters are founded again.
 A range that then moved to a home that was not restored did not wait there. It does since the map's note of a restore [counts as a loss](utools-3-a-restore-loses-a-longer-life.md):
 `made_apart::a_range_that_leaves_a_restored_home_keeps_its_expired_keys`.
 
-**Still open.** If the forgotten ship stays dark for longer than the horizon, a round closes without it too. A number that it has set is then off by the amount that
-`MESH CONFLICTS` lists, as after a backup that is older than the horizon. A restored core cannot know whether it has forgotten a cell, so it could wait for one only
-by never collecting again. To wait until every field cell in the restored map has been heard would not do: a ship that was added after the backup is not in that map, and
-the core's disks are then the same as if it had never existed. `made_apart::known_bug_a_forgotten_ship_that_stays_dark_beyond_the_horizon_merges_like_an_old_backup` shows it.
+## Darkness beyond the horizon
+
+**How it showed.** If the forgotten ship stayed dark for longer than the horizon, the key went all the same, and a round closed without the ship.
+
+**Fix.** When a voter is restored, or the voters are founded again, the map notes every field cell as awaited (`map/src/awaited.rs`). While one is, the map closes no round, and the waits above do not end.
+A field cell says that it has been heard once its map has every decision of the lost ones that it had, so its holds are back by then. Neighbours pass that on (`mesh/src/awaited.rs`).
+
+| option | why not |
+| --- | --- |
+| Each keeper waits until the fleet shows the ship as linked | The ship's lost map may not have been recalled yet, so it needs a timer. A range that moves would need the list too. |
+| Waiting after a restore of any core cell | The map is lost only with its voters. The other 35 depots of 40 would stop collection for nothing. |
+| Waiting only after most voters were restored | Their restores reach the map one by one, and a snapshot's may never. |
+| A flag in each cell's entry | The recall of decisions goes by when an entry last changed. |
+
+**Tests.** `made_apart::a_forgotten_ship_that_stays_dark_beyond_the_horizon_merges_exactly` and `collection_goes_on_once_such_a_ship_is_retired_and_waits_for_no_cell_behind_a_neighbour`.
+
+**Cost.** After such a restore, one field cell that stays dark holds back the rounds of every range, not only of its own. So does one that only couriers reach.
+
+**Limit.** A ship that was added after the backup is not in the restored map, and the core's disks are then the same as if it had never existed. It merges exactly within the horizon, or once any cell with a later map has linked.

@@ -61,9 +61,9 @@ impl Map {
             Change::Recover(slot) => self.recover(*slot)?,
             Change::Priority(stretch, 0) => self.policy_mut().priorities.remove(stretch.span()),
             Change::Priority(stretch, priority) => self.policy_mut().priorities.insert(stretch.span(), *priority),
-            Change::Balance(on) => self.policy_mut().switches.balancing = *on,
+            Change::Balance(on) => self.policy_mut().balancing = *on,
             Change::Flush(is_on) => {
-                self.policy_mut().switches.flush = Some(FlushSwitch { is_on: *is_on, version: self.version });
+                self.policy_mut().flush = Some(FlushSwitch { is_on: *is_on, version: self.version });
             }
             Change::Outlive(seen) => self.outlive(*seen),
             Change::Each(changes) => {
@@ -80,6 +80,8 @@ impl Map {
             Change::Remove(cell, claims) => self.remove(cell, claims),
             Change::Collect(home, steps) => self.step_rounds(home, steps),
             Change::Restored(cell, claims) => self.note_restored(cell, claims),
+            Change::AwaitFieldCells => self.await_field_cells(),
+            Change::Heard(cells) => self.note_heard(cells),
             Change::Relist(cell, claims) => self.relist(cell, claims)?,
         }
         Ok(())

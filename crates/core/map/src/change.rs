@@ -3,7 +3,7 @@
 use cellmesh_crdt::{CellId, Position, Tier};
 use serde::{Deserialize, Serialize};
 
-use crate::{CellSpec, DiskId, RoundStep, SlotId, Step, Stretch, Version};
+use crate::{Awaited, CellSpec, DiskId, RoundStep, SlotId, Step, Stretch, Version};
 
 /// Some map ranges, and the version of them that a cell's request rests on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -116,6 +116,10 @@ pub enum Change {
     },
     /// Allows or forbids the commands that delete every key.
     Flush(bool),
+    /// A voter runs on an old copy of its disk, so the map may have forgotten a hold.
+    AwaitFieldCells,
+    /// The map has all the decisions that these awaited cells knew of.
+    Heard(Awaited),
 }
 
 /// Why the map stays as it was.

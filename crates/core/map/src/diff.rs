@@ -10,7 +10,8 @@ use cellmesh_crdt::Position;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::map::{BRANCH_SHIFT, Policy};
+use crate::map::BRANCH_SHIFT;
+use crate::policy::Policy;
 use crate::{Cell, ClusterId, Map, Range, Slot, Stretch, Version};
 
 /// All that changed in a map after one version. The diff since version 0 is the whole map.

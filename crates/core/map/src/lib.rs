@@ -4,6 +4,7 @@
 //! This crate knows nothing of data, links or time.
 
 mod apply;
+mod awaited;
 mod balance;
 mod cell;
 mod change;
@@ -12,14 +13,15 @@ mod lost_homes;
 mod map;
 mod membership;
 mod placement;
+mod policy;
 mod range;
 mod recall;
 mod rounds;
 mod slots;
 mod stretch;
-mod switches;
 mod tokens;
 
+pub use awaited::Awaited;
 pub use balance::{BalanceConfig, LARGE_TAG_HOLDERS_MAX, MERGE_COST, Observations, Reason, Report, Step};
 pub use cell::{Cell, CellSpec, DiskId, Standing};
 pub use change::{Change, Claim, Refusal};
@@ -27,7 +29,7 @@ pub use diff::{Diff, DiffError};
 pub use lost_homes::LostHome;
 pub use map::{ClusterId, Map, Slot, SlotId, VOTERS_MAX, Version, generation_at, generation_of};
 pub use placement::first_voters;
+pub use policy::FlushSwitch;
 pub use range::{Member, Range, Status};
 pub use rounds::{RoundStep, Rounds};
 pub use stretch::{Stretch, StretchError};
-pub use switches::FlushSwitch;

@@ -3,13 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use cellmesh_crdt::{Border, CellId, Position, Span, Spans, overlap};
+use cellmesh_crdt::{CellId, Position, Span, Spans, overlap};
 use itertools::Itertools;
-use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
 
-use crate::switches::Switches;
-use crate::{Cell, Member, Range, Reason, Status, Stretch};
+use crate::policy::Policy;
+use crate::{Cell, FlushSwitch, Member, Range, Status, Stretch};
 
 /// Counts the changes to a map. The first map has version 1.
 pub type Version = u64;
@@ -56,17 +55,6 @@ pub struct Slot {
     /// The version in which an operator last moved it.
     pub(crate) moved_by_hand: Version,
     pub(crate) changed: Version,
-}
-
-/// The settings that all cells share.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Policy {
-    pub copies: usize,
-    pub voters: Vec<CellId>,
-    pub switches: Switches,
-    pub last_step: Option<(Version, Reason)>,
-    pub priorities: RangeMap<Border, i64>,
-    pub changed: Version,
 }
 
 /// One version of the map. Clones share nearly all their memory.
@@ -121,6 +109,7 @@ impl Map {
         let branch = unix_seconds.saturating_sub(begins_at).min(2 * SECONDS_PER_GENERATION);
         self.version = (generation << GENERATION_SHIFT) + (branch << BRANCH_SHIFT);
         self.policy_mut().voters = voters;
+        self.await_field_cells();
     }
 
     /// Jumps to a new branch past this version, if the map had not reached it. A later generation is left to win.
@@ -140,6 +129,16 @@ impl Map {
     /// The core cells that vote on changes.
     pub fn voters(&self) -> &[CellId] {
         &self.policy.voters
+    }
+
+    /// Whether the balancer may split and move slots.
+    pub fn is_balancing(&self) -> bool {
+        self.policy.balancing
+    }
+
+    /// What operators have said of flushing, if anything.
+    pub fn flush_switch(&self) -> Option<FlushSwitch> {
+        self.policy.flush
     }
 
     /// The order in which backlogs cross links, highest first. All that is not listed has priority 0.

@@ -7,8 +7,7 @@ use cellmesh_crdt::{CellId, HASH_SLOTS, Position, Tier};
 use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::map::Policy;
-use crate::switches::Switches;
+use crate::policy::Policy;
 use crate::{Cell, CellSpec, ClusterId, Map, Range, Slot, SlotId, Stretch, VOTERS_MAX};
 
 /// Enough that a lost cell's load spreads over many others, and few enough that knowledge stays in few pieces.
@@ -37,7 +36,9 @@ impl Map {
         let policy = Policy {
             copies,
             voters: voters.to_vec(),
-            switches: Switches { balancing: true, flush: None },
+            balancing: true,
+            flush: None,
+            awaited: None,
             last_step: None,
             priorities: Default::default(),
             changed: version,

@@ -45,7 +45,7 @@ impl Map {
 
     /// The cells that hold collection back in any range.
     pub fn late_cells(&self) -> BTreeSet<&CellId> {
-        self.ranges().flat_map(|range| &range.rounds.late).collect()
+        self.ranges().flat_map(|range| &range.rounds.late).chain(self.awaited_in_service()).collect()
     }
 
     pub(crate) fn step_rounds(&mut self, home: &CellId, steps: &[(Claim, RoundStep)]) {
@@ -61,6 +61,7 @@ impl Map {
                 RoundStep::Late(_) => (*latest, is_open, range.rounds.roll_call),
                 RoundStep::Open(round) if round > *latest => (round, true, None),
                 RoundStep::Call(roll_call) => (*latest, is_open, roll_call),
+                RoundStep::Close(_) if self.awaits_field_cells() => continue,
                 RoundStep::Close(round) if is_open && round == *latest && claim.version == range.list_version => {
                     (round, false, None)
                 }

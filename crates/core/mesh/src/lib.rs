@@ -8,6 +8,7 @@
 
 mod answers;
 mod attach;
+mod awaited;
 mod balancing;
 mod catch_up;
 mod clock;

@@ -51,6 +51,10 @@ impl LostMaps {
         write(replica, NOTE, &Vec::from_iter(self.0.iter().map(|(map, seal)| (map.diff_since(0), seal)))).ok();
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// The next change that recalls some.
     pub fn change(&self, present: &Map) -> Option<Change> {
         self.0.iter().find_map(|(lost, _)| present.recall(lost))

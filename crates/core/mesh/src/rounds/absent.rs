@@ -2,7 +2,7 @@
 //!
 //! A retired cell may be admitted, and a replaced or restored disk come back, within the horizon. No roll call waits for either. So
 //! each home keeps the expired keys that the range had at the loss, for that much running time. A restored home, and voters that
-//! are founded again, may have forgotten a replica, and do the same.
+//! are founded again, may have forgotten a replica, and do the same. No wait ends while the map awaits field cells.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -79,6 +79,7 @@ impl Losses {
         let is_restored = roster.has_noted_restore;
         self.disks = roster.lost_disks.clone();
         let (horizon, uptime) = (local.config.rounds.horizon, local.now.uptime);
+        let waited_max = if map.awaits_field_cells() { horizon - horizon / SAVES_PER_WAIT } else { Duration::MAX };
         let ranges = local.listed.iter().map(|stretch| map.range_at(stretch.start));
         let (is_newly_restored, mut changed) = (is_restored && !self.has_noted_restore, Vec::new());
         for range in ranges {
@@ -88,7 +89,7 @@ impl Losses {
                     changed.push(Loss { stretch, known: None, unheard: Vec::new(), ..*loss })
                 }
                 Some((loss, at)) if loss.waited < horizon && uptime >= *at + horizon / SAVES_PER_WAIT => {
-                    changed.push(Loss { stretch, waited: loss.waited + (uptime - *at), ..loss.clone() })
+                    changed.push(Loss { stretch, waited: waited_max.min(loss.waited + (uptime - *at)), ..loss.clone() })
                 }
                 Some((loss, _)) if loss.stretch != stretch => changed.push(Loss { stretch, ..loss.clone() }),
                 Some(_) => {}

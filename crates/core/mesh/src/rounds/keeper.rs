@@ -194,6 +194,7 @@ impl Keeper {
                 local.wake_by(local.now.uptime);
                 Step::Resting
             }
+            (Purpose::Close, Some(_)) if awaits_field_cells(local) => Step::Resting,
             (Purpose::Close, Some(progress)) => {
                 call.has_asked_to_close = true;
                 return Ok(Some(RoundStep::Close(progress.round)));
@@ -210,7 +211,9 @@ impl Keeper {
                 return call_roll(range, Purpose::Anchor, local);
             }
             Some(Progress { waited: None, .. }) => return call_roll(range, Purpose::Wait, local),
-            Some(Progress { waited: Some(waited), round, .. }) if *waited >= local.config.rounds.horizon => {
+            Some(Progress { waited: Some(waited), round, .. })
+                if *waited >= local.config.rounds.horizon && !awaits_field_cells(local) =>
+            {
                 return match self.reviewed_round == Some(*round) {
                     true => call_roll(range, Purpose::Close, local),
                     false => Ok(begin_round_pass(range, Work::Review { round: *round }, local)),
@@ -301,6 +304,11 @@ impl RollCall {
         let before_ms = answers().map(|answer| answer.clock_ms).min().filter(|_| self.is_partly_settled)?;
         Some(Settlement { before_ms, exposed: Some(exposed), reported: reported(answers()) })
     }
+}
+
+/// The map closes no round then.
+fn awaits_field_cells(local: &Local) -> bool {
+    local.map().is_some_and(|map| map.awaits_field_cells())
 }
 
 fn reported<'a>(reports: impl Iterator<Item = &'a Report>) -> Vec<Knowledge> {

@@ -86,7 +86,11 @@ impl Stock {
             self.prover.prove(&map, catch_up, local);
             let ended = self.prover.terms_to_end(&map, local.name());
             if !ended.is_empty() && !proposals.has_open(&Origin::Duty) {
-                proposals.propose_with_backoff(Change::Restored(local.name().clone(), ended), local);
+                let mut change = Change::Restored(local.name().clone(), ended);
+                if map.voters().contains(local.name()) {
+                    change = Change::Each(vec![change, Change::AwaitFieldCells]);
+                }
+                proposals.propose_with_backoff(change, local);
             }
         }
         if let Some(map) = local.map().cloned() {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cellmesh_crdt::Key;
-use cellmesh_map::Change;
+use cellmesh_map::{CellSpec, Change};
 use cellmesh_mesh::RoundsConfig;
 use cellmesh_replica::Access;
 use cellmesh_types::testing::show;
@@ -146,25 +146,66 @@ fn a_range_that_leaves_a_restored_home_keeps_its_expired_keys() {
     assert!(with_key(&mut world, new, KEY, |key| key.unit(EXPIRY_UNIT).is_some()), "the key was deleted");
 }
 
-/// See `journal/bugs/ttools-5-a-restored-core-deletes-a-persisted-key.md`.
-#[test]
-#[should_panic(expected = "the longer life is lost")]
-fn known_bug_a_forgotten_ship_that_stays_dark_beyond_the_horizon_merges_like_an_old_backup() {
-    const KEY: &str = "{east}permit";
-    let mut world = World::new(1, 1, &[field("ship", &[])]);
+const FORGOTTEN_KEYS: [&str; 2] = ["{east}permit", "{east}count"];
+
+/// A lone depot is put back to a backup from before it gave the dark ship a hold, and runs for several horizons.
+fn forget_a_hold(is_founded_again: bool) -> World {
+    let [permit, count] = FORGOTTEN_KEYS;
+    let truck = CellSpec { neighbors: vec!["barge".into()], ..field("truck", &["{west}"]) };
+    let mut world = World::new(1, 1, &[field("ship", &[]), truck, field("barge", &["{west}"])]);
     world.limits.mesh.as_mut().unwrap().rounds = RoundsConfig::for_horizon(Duration::from_mins(2));
-    run(&mut world, "c0", ["SADD", KEY, "old"]);
-    run(&mut world, "c0", ["EXPIRE", KEY, "60"]);
+    run(&mut world, "c0", ["SADD", permit, "old"]);
+    run(&mut world, "c0", ["EXPIRE", permit, "60"]);
+    // Each run leaves a share, so there is work for a round.
+    for _ in 0..4 {
+        run(&mut world, "c0", ["INCRBY", count, "1"]);
+        world.restart("c0");
+        world.settle();
+    }
     let (backup, map) = (world.backup("c0"), world.map.clone());
+    // These never hear of the hold.
+    world.dark.extend(["truck".into(), "barge".into()]);
     world.propose("c0", Change::Hold("ship".into(), "{east}".parse().unwrap())).unwrap();
     world.settle();
-    world.dark.insert("ship".into());
-    assert_eq!(run(&mut world, "ship", ["EXPIRE", KEY, "1000000"]), "1");
+    world.dark = ["ship".into()].into();
+    assert_eq!(run(&mut world, "ship", ["EXPIRE", permit, "1000000"]), "1");
+    run(&mut world, "ship", ["SET", count, "100"]);
+    world.cut.insert(("c0".into(), "truck".into()));
     world.map = map;
-    world.map.refound(vec!["c0".into()]);
+    match is_founded_again {
+        true => world.map.refound(vec!["c0".into()]),
+        false => world.cell("c0").place += 1,
+    }
     world.start_on("c0", backup);
+    world.run_for(Duration::from_mins(1));
+    world.restart("c0");
     world.run_for(Duration::from_mins(8));
-    world.dark.clear();
-    world.run_for(Duration::from_mins(2));
-    assert!(run(&mut world, "c0", ["SISMEMBER", KEY, "old"]) == "1", "the longer life is lost");
+    world
+}
+
+fn open_rounds(world: &World) -> usize {
+    world.map.ranges().filter(|range| range.rounds.is_open).count()
+}
+
+#[test]
+fn a_forgotten_ship_that_stays_dark_beyond_the_horizon_merges_exactly() {
+    let [permit, count] = FORGOTTEN_KEYS;
+    for is_founded_again in [false, true] {
+        let mut world = forget_a_hold(is_founded_again);
+        let (late, open) = (world.map.late_cells().into_iter().cloned().collect::<Vec<_>>(), open_rounds(&world));
+        world.dark.clear();
+        world.run_for(Duration::from_mins(6));
+        assert_eq!(run(&mut world, "c0", ["SISMEMBER", permit, "old"]), "1", "the longer life is lost");
+        assert_eq!(run(&mut world, "c0", ["INCRBY", count, "0"]), "100");
+        assert_eq!((late, open, open_rounds(&world)), (vec!["ship".into()], 1, 0));
+    }
+}
+
+#[test]
+fn collection_goes_on_once_such_a_ship_is_retired_and_waits_for_no_cell_behind_a_neighbour() {
+    let mut world = forget_a_hold(true);
+    world.propose("c0", Change::RetireByForce("ship".into())).unwrap();
+    world.run_for(Duration::from_mins(6));
+    assert_eq!((world.map.late_cells().len(), open_rounds(&world)), (0, 0));
+    assert!(with_key(&mut world, "c0", FORGOTTEN_KEYS[0], |key| key.unit(EXPIRY_UNIT).is_none()), "the key stays");
 }

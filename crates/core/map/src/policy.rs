@@ -1,0 +1,64 @@
+//! What the map says of the whole cluster, and how that is stored.
+
+use cellmesh_crdt::{Border, CellId};
+use rangemap::RangeMap;
+use serde::{Deserialize, Serialize};
+
+use crate::{Awaited, Reason, Version};
+
+/// An operator's latest `MESH FLUSH`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FlushSwitch {
+    /// Whether commands may delete every key.
+    pub is_on: bool,
+    /// The version that set it.
+    pub version: Version,
+}
+
+/// The settings that all cells share.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredPolicy", into = "StoredPolicy")]
+pub(crate) struct Policy {
+    pub copies: usize,
+    pub voters: Vec<CellId>,
+    pub balancing: bool,
+    pub flush: Option<FlushSwitch>,
+    pub awaited: Option<Awaited>,
+    pub last_step: Option<(Version, Reason)>,
+    pub priorities: RangeMap<Border, i64>,
+    pub changed: Version,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredPolicy(usize, Vec<CellId>, Extras, Option<(Version, Reason)>, RangeMap<Border, i64>, Version);
+
+/// The first two are stored like `false` and `true`, as releases up to 0.5 stored the balancer's switch. So their maps
+/// keep their bytes, which digests and seals cover.
+#[derive(Serialize, Deserialize)]
+enum Extras {
+    Still,
+    Balancing,
+    More(bool, Option<FlushSwitch>, Option<Awaited>),
+}
+
+impl From<Policy> for StoredPolicy {
+    fn from(policy: Policy) -> Self {
+        let extras = match (policy.balancing, policy.flush, policy.awaited) {
+            (false, None, None) => Extras::Still,
+            (true, None, None) => Extras::Balancing,
+            (balancing, flush, awaited) => Extras::More(balancing, flush, awaited),
+        };
+        Self(policy.copies, policy.voters, extras, policy.last_step, policy.priorities, policy.changed)
+    }
+}
+
+impl From<StoredPolicy> for Policy {
+    fn from(StoredPolicy(copies, voters, extras, last_step, priorities, changed): StoredPolicy) -> Self {
+        let (balancing, flush, awaited) = match extras {
+            Extras::Still => (false, None, None),
+            Extras::Balancing => (true, None, None),
+            Extras::More(balancing, flush, awaited) => (balancing, flush, awaited),
+        };
+        Self { copies, voters, balancing, flush, awaited, last_step, priorities, changed }
+    }
+}
