@@ -653,3 +653,25 @@ async fn exports_of_what_changed_keep_a_copy_of_stock_equal_whatever_its_size() 
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_with_one_more_column_imports_unless_that_may_be_a_misspelt_one() -> Result<()> {
+    let (cluster, folder) = (start(1, 0).await?, tempfile::tempdir()?);
+    let header = "key,type,member,to,score,value,expires_at_ms,encoding";
+    let left_out = "imported 1 rows; the column \"note\" was left out";
+    let files = [
+        ("a.csv", format!("note,{header}\nchecked,rice,counter,,,,\"1,250.5\",,\n"), left_out),
+        ("b.jsonl", r#"{"key":"oil","type":"counter","value":"1250,5","note":"checked"}"#.to_owned(), left_out),
+        ("c.csv", "key,type,vlaue\nrice,string,1\n".to_owned(), r#"column "vlaue", and no column "value""#),
+        ("d.csv", "key,type,value,TTL\nrice,string,1,60\n".to_owned(), r#"no column "expires_at_ms""#),
+        ("e.csv", format!("{header}\nrice,string,m,,,1,,\n"), r#"no use for a value in the column "member""#),
+    ];
+    for (name, text, expected) in files {
+        fs::write(folder.path().join(name), text)?;
+        let said =
+            transfer(&cluster, "import", &folder.path().join(name), &[]).await.unwrap_or_else(|it| it.to_string());
+        assert!(said.contains(expected), "{name}: {said}");
+    }
+    assert_eq!(cluster.run(CELL, "MGET rice oil").await?, "[1250.5, 1250.5]");
+    Ok(())
+}

@@ -14,7 +14,7 @@ pub fn spec_of(cell: &CellEntry) -> Result<CellSpec> {
         peer: cell.peer.as_ref().map(ToString::to_string),
         holds: holds.collect::<Result<_>>()?,
         neighbors: cell.neighbors.clone(),
-        sync_limit: cell.sync_limit.map(|limit| limit.as_u64()),
+        sync_limit: cell.sync_limit.map(|limit| limit.0),
         // Only the cell itself knows whether it has got the port.
         cluster_address: None,
     })

@@ -6,12 +6,11 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::time::Duration;
 
-use bytesize::ByteSize;
 use cellmesh_crdt::{CellId, Tier};
 use serde::de::Error;
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, SettingsError, User, UserEntry, files, validate};
+use crate::{Address, Rate, SettingsError, User, UserEntry, files, validate};
 
 const COPIES_DEFAULT: usize = 3;
 /// A weekly backup, then 72 hours in the dark.
@@ -125,7 +124,7 @@ pub struct CellEntry {
     // It gains room on a line that others share or that is billed. It is off because it slows a merge, and links find
     // their own rate; turn it on for such a line. The gain was not measured. See journal/link-pacing.md.
     /// The bytes a second that syncing may use each way on each link of this cell.
-    pub sync_limit: Option<ByteSize>,
+    pub sync_limit: Option<Rate>,
     /// Addresses at which this cell dials certain others, in place of their `peer`.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub via: BTreeMap<CellId, Address>,

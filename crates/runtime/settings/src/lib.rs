@@ -12,6 +12,7 @@ mod folder;
 mod identity;
 mod place;
 mod provision;
+mod rate;
 mod user;
 mod validate;
 
@@ -21,4 +22,5 @@ pub use error::SettingsError;
 pub use folder::{CellFolder, CellSettings, Credentials, FolderLock};
 pub use identity::{Identity, SERVER_NAME};
 pub use provision::{Provisioned, provision, renew, update};
+pub use rate::Rate;
 pub use user::{PasswordHash, User, UserEntry};

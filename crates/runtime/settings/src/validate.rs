@@ -2,13 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytesize::ByteSize;
 use cellmesh_crdt::Tier;
 use cellmesh_map::Stretch;
 
-use crate::{Address, CellEntry, CellSettings, ClusterFile, UserEntry};
+use crate::{Address, CellEntry, CellSettings, ClusterFile, Rate, UserEntry};
 
-const SYNC_LIMIT_MIN: ByteSize = ByteSize::kb(1);
+const SYNC_LIMIT_MIN: Rate = Rate(1000);
 const NAME_LENGTH_MAX: usize = 63;
 
 /// Returns the first broken rule, in words for the operator.
@@ -98,7 +97,7 @@ fn entry(cluster: &ClusterFile, cell: &CellEntry, has_password: bool) -> Result<
         return Err("`cluster_client` is for core cells; a field cell serves cluster clients at `client`".into());
     }
     if cell.sync_limit.is_some_and(|limit| limit < SYNC_LIMIT_MIN) {
-        return Err("`sync_limit` is in bytes a second, such as \"50kB\", and at least 1kB".into());
+        return Err("`sync_limit` is a rate such as \"400kbit\" or \"50kB\", and at least 1kB a second".into());
     }
     for hold in &cell.holds {
         Stretch::parse(hold.as_bytes()).map_err(|error| format!("in `holds`, {error}"))?;

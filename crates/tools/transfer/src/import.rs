@@ -1,5 +1,6 @@
 //! `cellmesh import`: checks the whole file, and only then writes it.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -12,9 +13,10 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 use crate::batch::Batch;
 use crate::connection::Connection;
-use crate::records::Cell;
+use crate::numbers::Numbers;
+use crate::records::{Cell, Record};
 use crate::repeats::Repeats;
-use crate::table::{Numbers, TableOptions};
+use crate::table::TableOptions;
 use crate::write::{Life, Write};
 use crate::{Format, records, row};
 
@@ -55,6 +57,8 @@ pub struct Imported {
     replaced: u64,
     /// The rows whose deadline had passed.
     expired: u64,
+    /// The columns that were added to an export.
+    other_columns: BTreeSet<String>,
 }
 
 impl fmt::Display for Imported {
@@ -64,16 +68,17 @@ impl fmt::Display for Imported {
         left_out
             .into_iter()
             .filter(|(count, _)| *count > 0)
-            .try_for_each(|(count, why)| write!(out, "; {count} more {why}"))
+            .try_for_each(|(count, why)| write!(out, "; {count} more {why}"))?;
+        self.other_columns.iter().try_for_each(|name| write!(out, "; the column {name:?} was left out"))
     }
 }
 
 /// Writes a file's rows.
 pub fn import(options: &ImportOptions, connection: &mut dyn Connection) -> Result<Imported> {
     let name = options.file.display();
-    let repeats = options.check().with_context(|| format!("nothing of {name} was imported"))?;
+    let (repeats, other_columns) = options.check().with_context(|| format!("nothing of {name} was imported"))?;
     let (mut batch, replaced) = (Batch::default(), repeats.count);
-    let written = options.read("importing", |line, write| {
+    let written = options.read("importing", |&Record { line, .. }, write| {
         if !repeats.is_own_replaced(line, &write.request) {
             batch.add(line, write);
         }
@@ -82,24 +87,25 @@ pub fn import(options: &ImportOptions, connection: &mut dyn Connection) -> Resul
     let written = written.and_then(|row_count| {
         batch.send(connection)?;
         let expired = batch.expired_count;
-        Ok(Imported { rows: row_count.saturating_sub(replaced + expired), replaced, expired })
+        Ok(Imported { rows: row_count.saturating_sub(replaced + expired), replaced, expired, other_columns })
     });
     written.with_context(|| format!("only a part of {name} was imported, and it is safe to import it again"))
 }
 
 impl ImportOptions {
-    fn check(&self) -> Result<Repeats> {
+    fn check(&self) -> Result<(Repeats, BTreeSet<String>)> {
         self.table.check()?;
         let add = if self.table.key_column.is_some() { Repeats::add_own } else { Repeats::add_exported };
-        let mut repeats = Repeats::new(self.keep_last);
-        self.read("checking", |line, write| {
+        let (mut repeats, mut other_columns) = (Repeats::new(self.keep_last), BTreeSet::new());
+        self.read("checking", |record @ &Record { line, .. }, write| {
+            other_columns.extend(row::other_columns(record).filter(|_| self.table.key_column.is_none()).cloned());
             write.check().and_then(|()| add(&mut repeats, line, &write.request)).with_context(|| format!("line {line}"))
         })?;
-        Ok(repeats)
+        Ok((repeats, other_columns))
     }
 
-    /// Gives `take` each row's line and write, and returns the number of rows.
-    fn read(&self, step: &'static str, mut take: impl FnMut(u64, Write) -> Result<()>) -> Result<u64> {
+    /// Gives `take` each row and its write, and returns the number of rows.
+    fn read(&self, step: &'static str, mut take: impl FnMut(&Record, Write) -> Result<()>) -> Result<u64> {
         let format = Format::choose(self.format, &self.file)?;
         let file = File::open(&self.file)?;
         let metadata = file.metadata()?;
@@ -132,11 +138,11 @@ impl ImportOptions {
                 bail!("line {}: the text is not {}", record.line, encoding.name());
             }
             let write = match key_column {
-                Some(column) => (self.table.request(&record, column, &self.prefix, self.numbers))
+                Some(column) => (self.table.request(&record, column, &self.prefix, &self.numbers))
                     .map(|request| Write { request, life: Life::Settled }),
-                None => row::write_of(&record, &self.prefix, self.numbers),
+                None => row::write_of(&record, &self.prefix, &self.numbers),
             };
-            take(record.line, write.with_context(|| format!("line {}", record.line))?)
+            take(&record, write.with_context(|| format!("line {}", record.line))?)
         })?;
         if let Some(line) = short_line.filter(|_| ends_within_a_line && key_column.is_none()) {
             bail!("line {line}: the file ends in the middle of this row; if it was not cut short, end the line");

@@ -7,6 +7,7 @@ mod connection;
 mod darkness;
 mod export;
 mod import;
+mod numbers;
 mod reading;
 mod records;
 mod repeats;

@@ -1,6 +1,7 @@
 //! Reading a file as records with named cells, in the ways that spreadsheets and other programs save it.
 
 use std::io::{BufRead, BufReader, Read};
+use std::rc::Rc;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use indexmap::IndexMap;
@@ -42,6 +43,8 @@ impl Cell {
 pub(crate) struct Record {
     pub(crate) line: u64,
     pub(crate) cells: IndexMap<String, Cell>,
+    /// The names in the header, also of cells that are empty. A line of JSON has none.
+    pub(crate) columns: Rc<[String]>,
     /// Semicolons and tabs are how spreadsheets save where a point may group thousands.
     pub(crate) is_point_ambiguous: bool,
     /// Whether it ends before the header's last column.
@@ -54,6 +57,11 @@ impl Record {
         let cell =
             self.cells.get(column).or_else(|| Some(self.cells.iter().find(|(name, _)| is_named(name, column))?.1));
         cell.filter(|cell| !matches!(cell, Cell::Json(json) if json.get() == "null"))
+    }
+
+    /// Whether it has this column, empty or not.
+    pub(crate) fn has_column(&self, column: &str) -> bool {
+        self.columns.iter().chain(self.cells.keys()).any(|name| is_named(name, column))
     }
 
     /// That cell as text, without the apostrophe that guards it in a spreadsheet.
@@ -93,7 +101,7 @@ fn read_json_lines(text: impl Read, mut take: impl FnMut(Record) -> Result<()>) 
             format!("line {line}: each line must hold one whole JSON object, and this one does not")
         })?;
         let cells = cells.into_iter().map(|(name, json)| (name, Cell::Json(json))).collect();
-        take(Record { line, cells, is_point_ambiguous: false, is_short: false })?;
+        take(Record { line, cells, columns: Rc::default(), is_point_ambiguous: false, is_short: false })?;
     }
     Ok(())
 }
@@ -107,7 +115,7 @@ fn read_csv(mut text: impl Read, columns: &[&str], mut take: impl FnMut(Record) 
     let ending = format!("\n{END_MARK}");
     let mut rows = rows(preamble.chain(text).chain(ending.as_bytes()), delimiter).skip(header_index);
     let (_, header) = rows.next().context("the file has no header")??;
-    let header = header.iter().map(|name| name.trim().to_owned()).collect_vec();
+    let header: Rc<[String]> = header.iter().map(|name| name.trim().to_owned()).collect();
     if let Some(name) = header.iter().filter(|name| !name.is_empty()).duplicates().next() {
         bail!("the header has two columns named {name:?}");
     }
@@ -119,7 +127,7 @@ fn read_csv(mut text: impl Read, columns: &[&str], mut take: impl FnMut(Record) 
         ensure!(!row.as_slice().ends_with(END_MARK), "line {line}: a quote is opened and never closed");
         let names =
             row.iter().map(|cell| cell.strip_prefix(BYTE_ORDER_MARK).map_or(cell, |it| it.trim_matches('"')).trim());
-        if names.clone().all(str::is_empty) || names.eq(&header) {
+        if names.clone().all(str::is_empty) || names.eq(&*header) {
             continue;
         }
         ensure!(row.len() > 1 || header.len() == 1, "line {line}: {:?} is not a row of the table", row.as_slice());
@@ -130,7 +138,13 @@ fn read_csv(mut text: impl Read, columns: &[&str], mut take: impl FnMut(Record) 
                 name.with_context(|| format!("line {line}: {cell:?} is in column {}, which has no name", index + 1))?;
             cells.insert(name.clone(), Cell::Text(cell.to_owned()));
         }
-        take(Record { line, cells, is_point_ambiguous: delimiter != b',', is_short: row.len() < header.len() })?;
+        take(Record {
+            line,
+            cells,
+            columns: header.clone(),
+            is_point_ambiguous: delimiter != b',',
+            is_short: row.len() < header.len(),
+        })?;
     }
     bail!("a quote in the header is opened and never closed")
 }

@@ -8,9 +8,9 @@ use serde::Serialize;
 use serde_json::value::RawValue;
 
 use crate::connection::request;
+use crate::numbers::Numbers;
 use crate::records::{Cell, Record, is_named};
 use crate::spreadsheet;
-use crate::table::Numbers;
 use crate::write::{Life, Write};
 
 pub(crate) const COLUMNS: [&str; 8] = ["key", "type", "member", "to", "score", "value", "expires_at_ms", "encoding"];
@@ -137,19 +137,38 @@ impl<'a> Row<'a> {
     }
 }
 
+/// The columns in which a row has a value, and that no export has.
+pub(crate) fn other_columns(record: &Record) -> impl Iterator<Item = &String> {
+    record
+        .cells
+        .keys()
+        .filter(|name| record.get(name).is_some() && !COLUMNS.iter().any(|column| is_named(name, column)))
+}
+
+/// Refuses a value that would be lost by mistake. A column that someone has added, as for notes, is left out.
+fn check_columns(record: &Record, kind: Kind) -> Result<()> {
+    let is_unused = |column: &&str| !kind.columns().contains(column) && record.get(column).is_some();
+    if let Some(name) = Kind::Graph.columns().iter().copied().find(is_unused) {
+        bail!("a row of type {} has no use for a value in the column {name:?}", kind.name());
+    }
+    for name in other_columns(record) {
+        let is_of_time = ["expir", "ttl", "deadline"].iter().any(|word| name.to_lowercase().contains(word));
+        let mut wanted = kind.columns().iter().copied().chain(is_of_time.then_some("expires_at_ms"));
+        if let Some(missing) = wanted.find(|column| !record.has_column(column)) {
+            bail!("it has the unknown column {name:?}, and no column {missing:?}; rename that one, or take it out");
+        }
+    }
+    Ok(())
+}
+
 /// What a row on its way in writes.
-pub(crate) fn write_of(record: &Record, key_prefix: &str, numbers: Numbers) -> Result<Write> {
+pub(crate) fn write_of(record: &Record, key_prefix: &str, numbers: &Numbers) -> Result<Write> {
     let type_name = record.text("type")?.context("it has no type (for a table of your own, give --key-column)")?;
     let is_counter = is_named(&type_name, "counter");
     let kind = Kind::parse(&type_name).or(is_counter.then_some(Kind::String)).with_context(|| {
         format!("the type {type_name:?} is none of string, counter, json, hash, set, zset, graph and stock")
     })?;
-    let used = || kind.columns().iter().chain(&["key", "type", "expires_at_ms", "encoding"]);
-    if let Some(name) =
-        record.cells.keys().find(|name| record.get(name).is_some() && !used().any(|used| is_named(name, used)))
-    {
-        bail!("a row of type {} has no use for a value in the column {name:?}", kind.name());
-    }
+    check_columns(record, kind)?;
     let is_encoded = match record.text("encoding")?.as_deref() {
         None => false,
         Some("base64") => true,

@@ -192,3 +192,24 @@ fn a_password_with_a_zero_byte_after_it_is_wrong_and_locks_nobody_out() {
     let hash = cellmesh_settings::PasswordHash::new(b"sesame");
     assert_eq!([&b"sesame\0"[..], b"sesame", b"sesame\0"].map(|guess| hash.verify(guess)), [false, true, false]);
 }
+
+#[test]
+fn a_rate_says_whether_it_is_in_bits_and_reaches_its_cell_exactly() {
+    let with_limit = |limit: &str| load(format!("{FILE}sync_limit = {limit}\n"));
+    let forms =
+        ["50kB", "50 KB/s", "50kBps", "50 kbytes", "50000", "400kbit", "400 Kbit/s", "400kbps", "400Kb/s", "0.4Mbit"];
+    for limit in forms.map(|form| format!("{form:?}")).into_iter().chain(["50_000".into()]) {
+        let out = tempfile::tempdir().unwrap();
+        provision(&with_limit(&limit).unwrap(), out.path()).unwrap();
+        let settings = CellFolder::new(out.path().join("ship-7")).settings().unwrap();
+        assert_eq!(settings.cluster.cells[1].sync_limit.map(|rate| rate.0), Some(50_000), "{limit}");
+    }
+    // Earlier releases wrote this form into a cell's folder.
+    assert_eq!(with_limit("\"48.8 KiB\"").unwrap().cells[1].sync_limit.map(|rate| rate.0), Some(49_971));
+    for limit in ["400Kb", "400kb", "2M", "2Mib"] {
+        assert!(with_limit(&format!("{limit:?}")).unwrap_err().contains("may mean bits or bytes"), "{limit}");
+    }
+    for limit in ["\"1,5MB\"", "\"fast\"", "\"50kB/min\"", "\"2MBPS\"", "-1", "400", "0.4", "\"99999EB\""] {
+        assert!(with_limit(limit).unwrap_err().contains("sync_limit"), "{limit}");
+    }
+}
