@@ -6,9 +6,20 @@
 
 **Cause.** The new key got the old one's `TTL`, which is the first time at which any of it ends.
 
-**Fix.** It gets the last, as an import's does.
+Up to 0.5.1 it then got the last, and so kept what was to end sooner. It was made by one write, and deadlines tell writes apart only by their dots.
 
-**Still open.** So the new key also keeps what was to end sooner. It is made by one write, and deadlines tell writes apart only by their dots: see [values-7](values-7-past-expire-in-a-transaction-is-final.md).
+**Fix.** A write can now have [several dots](values-7-past-expire-in-a-transaction-is-final.md). The members that end together get one, and a closed claim gives that dot its end. No life is set, since a life draws to itself every
+end that falls within it. A key whose members all end together is written as before.
+
+**Refused: one value that ends in parts.** A counter of 105 that is 100 after a deadline, or a document with an edit that outlives its text, is no assignment.
+
+| option | why not |
+| --- | --- |
+| Write the part that ends sooner as an increment | Two cells that copy to one key apart would both count it, where of two assignments one wins. It does nothing for documents. |
+| Store the later value as a version that has lost | It would show in `MESH CONFLICTS`, and a write replaces all of an item's versions. |
+| Refuse the key by name, and say how to give it one deadline (chosen) | |
+
+A value that had lost is not copied, though it would show in the source once the winner has ended. Where the two are equal, the copy lives as long as either.
 
 **Tried, and undone.** A member that was to end sooner got a tie to an old dot of the copying cell, and a closed claim gave that dot its end. The expected failure then passed. After 1,000 random histories of each kind,
 the copy was compared with its source at five later times:
@@ -22,6 +33,7 @@ the copy was compared with its source at five later times:
 
 One value can end in parts, as a counter does, or give way to one that had lost. A tie for the member cannot say that. By the code, 0.5.0 would also ignore such a tie, so replicas would differ.
 
-**Test.** `last_ends::a_renamed_or_copied_key_lives_until_the_last_of_its_writes_ends`, and `known_bug_a_copy_keeps_all_of_a_key_until_its_last_end` for the rest.
+**Tests.** In the types' `last_ends`, `a_copy_is_refused_or_shows_what_its_source_does_at_all_times_and_after_the_same_writes` compares 6,000 random histories of six kinds with their copies at six times, with
+further writes to both. Two more tests name the plain cases. All three fail without the fix.
 
 **Cost.** These commands copy each member of a key that has a deadline once more.

@@ -247,6 +247,24 @@ impl<'a> Entry<'a> {
         self.expiry = None;
     }
 
+    /// Makes additions that end at this time, or never, whatever the key's deadline is. They take a dot of their own.
+    pub(crate) fn write_until(&mut self, end_ms: Option<u64>, add: impl FnOnce(&mut Self)) {
+        assert!(!self.has_added, "earlier additions would lose their deadline");
+        self.begin_write();
+        self.number_pending();
+        let under_no_life = Rc::new(expiry::read(&mut self.key.under));
+        self.expiry = Some(under_no_life.clone());
+        add(self);
+        expiry::claim(&mut self.key.under, &under_no_life);
+        let write = self.number_pending();
+        if let Some(end_ms) = end_ms {
+            expiry::claim_until(&mut self.key.under, write, end_ms);
+            self.tags.add(EXPIRY_UNIT);
+        }
+        self.survivors.iter_mut().for_each(|survivors| survivors.note_change(EXPIRY_UNIT));
+        (self.expiry, self.is_writing, self.has_added) = (None, false, false);
+    }
+
     /// Settles the key's expiry before its first change, so that a refused or idle command writes nothing.
     pub(crate) fn begin_write(&mut self) {
         if std::mem::replace(&mut self.is_writing, true) {

@@ -42,7 +42,8 @@ impl Command {
             }
             "setnx" | "setex" | "psetex" | "append" | "setrange" | "mset" | "msetnx" | "del" | "unlink" | "expire"
             | "pexpire" | "expireat" | "pexpireat" | "persist" | "hset" | "hmset" | "hsetnx" | "hdel" | "sadd"
-            | "srem" | "zrem" | "zremrangebyrank" | "zremrangebyscore" | "zremrangebylex" | "edge.add" | "edge.del" => {
+            | "srem" | "zrem" | "zremrangebyrank" | "zremrangebyscore" | "zremrangebylex" | "edge.add" | "edge.del"
+            | "key.add" => {
                 return BLIND_WRITE;
             }
             "sunionstore" | "sinterstore" | "sdiffstore" | "zunionstore" | "zinterstore" | "zdiffstore"

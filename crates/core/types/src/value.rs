@@ -46,6 +46,16 @@ pub(crate) fn assign(key: &mut dyn Key, unit_name: &[u8], payload: Blob) {
     number::reset(key, unit_name, &[WHOLE_UNIT]);
 }
 
+/// The payload of an assignment that would show what this unit does.
+pub(crate) fn plain(unit: &Unit, closings: &[Closing]) -> Option<Blob> {
+    match Kind::of(unit)? {
+        Kind::String | Kind::Hash => text(unit, closings),
+        Kind::Document => crate::json::text_of(unit, closings),
+        Kind::Ranked => score(unit, closings).map(encode_score),
+        Kind::Set | Kind::Graph | Kind::Stock => assigned(unit).cloned(),
+    }
+}
+
 /// A string or a hash field.
 pub(crate) enum Text {
     /// As it was assigned.

@@ -67,7 +67,7 @@ impl<'a> State<'a> {
     /// Gives nothing if the key does not exist.
     pub fn of(key: &'a [u8], reply: &'a Reply) -> Result<Option<Self>> {
         let Some(fields) = reply.as_list() else { return Ok(None) };
-        let [kind, deadline, contents, ends] = fields else {
+        let [kind, deadline, contents, ends, ..] = fields else {
             bail!("the cell is of an earlier release than this tool")
         };
         let name = String::from_utf8_lossy(kind.as_bytes().unwrap_or_default());

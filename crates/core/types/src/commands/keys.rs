@@ -1,16 +1,19 @@
 //! Commands for a key of any type.
 
-use cellmesh_crdt::{Blob, Closing, Key, Unit};
+use cellmesh_crdt::Blob;
 use cellmesh_resp::Reply;
 use itertools::Itertools;
 
+use super::contents::Contents;
 use crate::arguments::{Args, integer, keyword, value_of};
 use crate::command::{Command, KeyLayout, Keys};
 use crate::entry::Entry;
 use crate::failure::{Failure, Outcome};
 use crate::kind::Kind;
-use crate::value::{self, ASSIGNMENT};
 use crate::{edge, expiry};
+
+/// How much of a key's name an error repeats.
+const NAME_BYTES_SHOWN: usize = 128;
 
 pub(super) const COMMANDS: &[Command] = &[
     Command::read("type", 2, |entry, _| Ok(Reply::status(entry.kind().map_or("none", Kind::name)))),
@@ -40,21 +43,25 @@ fn read_any(keys: &mut Keys, args: Args) -> Outcome {
         Kind::Set => run("sscan", args),
         Kind::Graph => run("edge.scan", args),
     }?;
-    let ends = has_ends.then(|| keys.with(args[0], |entry| ends_of(entry, kind, &contents)));
+    let ends = if has_ends { keys.with(args[0], |entry| ends_of(entry, kind, &contents)) } else { Vec::new() };
     Ok(Reply::Array([Reply::status(kind.name()), deadline, contents].into_iter().chain(ends).collect()))
 }
 
-/// The last end of the value, or of each member on the page.
-fn ends_of(entry: &mut Entry, kind: Kind, contents: &Reply) -> Reply {
+/// The last end of the value, or of each member on the page. Then, if any, the indexes of those that end in parts.
+fn ends_of(entry: &mut Entry, kind: Kind, contents: &Reply) -> Vec<Reply> {
     let page = contents.as_list().and_then(|page| page.get(1)?.as_list()).unwrap_or_default();
     let words = page.iter().map(|word| word.as_bytes().unwrap_or_default());
-    let ends_ms = match kind {
-        Kind::String | Kind::Document | Kind::Stock => expiry::last_ends_ms(entry, [[kind.tag()]].into_iter()),
-        Kind::Set => expiry::last_ends_ms(entry, words.map(|member| kind.unit_name(member))),
-        Kind::Hash | Kind::Ranked => expiry::last_ends_ms(entry, words.step_by(2).map(|member| kind.unit_name(member))),
-        Kind::Graph => expiry::last_ends_ms(entry, words.tuples().map(|(from, to, _, _)| edge::unit_name(from, to))),
+    let ends = match kind {
+        Kind::String | Kind::Document | Kind::Stock => expiry::ends_of_values(entry, [[kind.tag()]].into_iter()),
+        Kind::Set => expiry::ends_of_values(entry, words.map(|member| kind.unit_name(member))),
+        Kind::Hash | Kind::Ranked => {
+            expiry::ends_of_values(entry, words.step_by(2).map(|member| kind.unit_name(member)))
+        }
+        Kind::Graph => expiry::ends_of_values(entry, words.tuples().map(|(from, to, _, _)| edge::unit_name(from, to))),
     };
-    Reply::Array(ends_ms.into_iter().map(|end_ms| Reply::Integer(end_ms.map_or(-1, |end_ms| end_ms as i64))).collect())
+    let last_ms = ends.iter().map(|end| Reply::Integer(end.last_ms.map_or(-1, u64::cast_signed))).collect();
+    let in_parts = ends.iter().positions(|end| end.is_in_parts).map(Reply::count).collect_vec();
+    [last_ms].into_iter().chain((!in_parts.is_empty()).then_some(in_parts)).map(Reply::Array).collect()
 }
 
 fn count_existing(keys: &mut Keys, names: Args) -> Outcome {
@@ -79,73 +86,33 @@ fn copy(keys: &mut Keys, args: Args) -> Outcome {
         return Err(Failure::new("ERR source and destination objects are the same"));
     }
     let contents = keys.with(args[0], Contents::read);
-    Ok(contents.is_some_and(|contents| keys.with(args[1], |entry| contents.write(entry, replaces))).into())
+    contents.map_or(Ok(false), |contents| copy_to(keys, args, contents, replaces)).map(Reply::from)
 }
 
 fn rename(keys: &mut Keys, args: Args, replaces: bool) -> Outcome<bool> {
     let contents = keys.with(args[0], Contents::read).ok_or(Failure::new("ERR no such key"))?;
-    let has_moved = args[0] != args[1] && keys.with(args[1], |entry| contents.write(entry, replaces));
+    let has_moved = args[0] != args[1] && copy_to(keys, args, contents, replaces)?;
     Ok(has_moved && keys.with(args[0], Entry::delete))
 }
 
-/// What a key shows, as assignments with no history.
-pub(super) struct Contents {
-    pub kind: Kind,
-    /// Each member with its payload.
-    pub members: Vec<(Blob, Blob)>,
-    pub deadline_ms: Option<u64>,
-}
-
-impl Contents {
-    pub fn read(entry: &mut Entry) -> Option<Self> {
-        let kind = entry.kind()?;
-        let payload = |unit: &Unit, closings: &[Closing]| match kind {
-            Kind::String | Kind::Hash => value::text(unit, closings),
-            Kind::Document => crate::json::text_of(unit, closings),
-            Kind::Ranked => value::score(unit, closings).map(value::encode_score),
-            Kind::Set | Kind::Graph | Kind::Stock => value::assigned(unit).cloned(),
-        };
-        let members = entry.members(kind, payload);
-        // One write gives all its members one end, and the key's first would cut short those that outlive it.
-        let ends_ms = expiry::last_ends_ms(entry, members.iter().map(|(member, _)| kind.unit_name(member)));
-        let last_ms = ends_ms.into_iter().max_by_key(|end_ms| end_ms.unwrap_or(u64::MAX));
-        Some(Self { kind, members, deadline_ms: last_ms.unwrap_or_else(|| entry.deadline_ms()) })
-    }
-
-    /// Makes the key hold just this, unless it exists and may not be replaced.
-    pub fn write(self, entry: &mut Entry, replaces: bool) -> bool {
-        if !replaces && entry.exists() {
-            return false;
+/// Writes the contents of the first key to the second, unless that exists and may not be replaced.
+fn copy_to(keys: &mut Keys, names: Args, contents: Contents, replaces: bool) -> Outcome<bool> {
+    keys.with(names[1], |entry| {
+        if contents.has_value_in_parts() && (replaces || !entry.exists()) {
+            let name = names[0][..names[0].len().min(NAME_BYTES_SHOWN)].escape_ascii();
+            return Err(format!(
+                "ERR a part of a value in '{name}' expires before the rest, and a copy would keep it; \
+                 give the key one deadline with EXPIRE or PERSIST first, or wait until its TTL has passed"
+            )
+            .into());
         }
-        entry.delete();
-        let deadline_ms = self.deadline_ms;
-        self.put_members(entry);
-        if deadline_ms.is_some() {
-            entry.set_deadline(deadline_ms);
-        }
-        true
-    }
-
-    /// Adds the members that the collection lacks, under the deadline that it has.
-    pub fn add_absent(mut self, entry: &mut Entry) {
-        self.members.retain(|(member, _)| !entry.has_unit(&self.kind.unit_name(member)));
-        self.put_members(entry);
-    }
-
-    fn put_members(self, entry: &mut Entry) {
-        let time_ms = if self.kind == Kind::Set { 0 } else { entry.hybrid_time_ms() };
-        for (member, payload) in self.members {
-            match self.kind {
-                Kind::Document => crate::json::replace(entry, &payload),
-                _ => entry.put(&self.kind.unit_name(&member), ASSIGNMENT, time_ms, payload),
-            }
-        }
-    }
+        Ok(contents.write(entry, replaces))
+    })
 }
 
 /// Stores the result of a command such as `SUNIONSTORE`, and replies with its size.
 pub(super) fn store(keys: &mut Keys, destination: &[u8], kind: Kind, members: Vec<(Blob, Blob)>) -> Reply {
     let size = Reply::count(members.len());
-    keys.with(destination, |entry| Contents { kind, members, deadline_ms: None }.write(entry, true));
+    keys.with(destination, |entry| Contents::endless(kind, members).write(entry, true));
     size
 }

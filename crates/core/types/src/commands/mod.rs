@@ -1,6 +1,7 @@
 //! The commands, by family. Each checks its arguments in the order that Redis does, and writes only afterwards.
 
 mod bounded;
+mod contents;
 mod counters;
 mod graphs;
 mod hashes;

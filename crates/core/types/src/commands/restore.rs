@@ -1,17 +1,22 @@
-//! `KEY.RESTORE`: writing back what `KEY.READ` once gave, so that it loses to every concurrent write.
+//! Writing back what `KEY.READ` once gave: `KEY.RESTORE` loses to every concurrent write, and `KEY.ADD` gives each member its own end.
+
+use std::collections::BTreeMap;
 
 use cellmesh_crdt::Key;
 use cellmesh_resp::Reply;
 
-use super::keys::Contents;
+use super::contents::{Contents, by_end};
 use crate::arguments::{Args, integer, keyword};
 use crate::command::Command;
 use crate::entry::Entry;
+use crate::expiry;
 use crate::failure::{Failure, Outcome};
 use crate::kind::Kind;
 use crate::memory_key::MemoryKey;
+use crate::value::{self, ASSIGNMENT};
 
-pub(super) const COMMANDS: &[Command] = &[Command::write("key.restore", -6, restore)];
+pub(super) const COMMANDS: &[Command] =
+    &[Command::write("key.restore", -6, restore), Command::write("key.add", -5, add)];
 
 /// Earlier than the time of any other assignment.
 const TIME_MS: u64 = 0;
@@ -23,12 +28,7 @@ fn restore(entry: &mut Entry, args: Args) -> Outcome {
         b"xx" => false,
         _ => return Err(Failure::SYNTAX),
     };
-    let deadline_ms = match integer(args[2])? {
-        -1 => None,
-        time_ms => Some(
-            u64::try_from(time_ms).or(Err(Failure::new("ERR the deadline is a Unix time in milliseconds, or -1")))?,
-        ),
-    };
+    let deadline_ms = deadline(args[2])?;
     let contents = Contents { deadline_ms, ..parse(args[1], &args[3..])? };
     if !is_new && !contents.kind.is_collection() {
         return Err(Failure::new("ERR XX is for the further members of a collection"));
@@ -44,12 +44,63 @@ fn restore(entry: &mut Entry, args: Args) -> Outcome {
     Ok(fits.into())
 }
 
-/// Has the type's own command check the items and give them their stored form.
-fn parse(name: &[u8], items: Args) -> Outcome<Contents> {
+/// `type deadline item [deadline item …]`. A member that is there already keeps the later of its two ends.
+fn add(entry: &mut Entry, args: Args) -> Outcome {
+    let kind = kind_named(args[0])?;
+    let item_words = match kind {
+        Kind::Set => 1,
+        Kind::Hash | Kind::Ranked => 2,
+        Kind::Graph => 4,
+        _ => return Err(Failure::new("ERR only the members of a collection can have their own ends")),
+    };
+    let (rows, mut members) = (args[1..].chunks_exact(1 + item_words), BTreeMap::new());
+    if !rows.remainder().is_empty() {
+        return Err(Failure::wrong_arity("key.add"));
+    }
+    for row in rows {
+        let (end_ms, item) = (deadline(row[0])?, parse(args[0], &row[1..])?.members.into_iter());
+        if end_ms.is_none_or(|end_ms| end_ms > entry.clock_ms()) {
+            members.extend(item.map(|(member, payload)| (kind.unit_name(&member), (end_ms, payload))));
+        }
+    }
+    entry.expect(kind)?;
+    let (count, ends, deadline_ms) =
+        (members.len(), expiry::ends_of_values(entry, members.keys()), entry.deadline_ms());
+    let members = members.into_iter().enumerate().map(|(index, (name, (end_ms, payload)))| {
+        let own_ms = ends.get(index).map_or(deadline_ms, |end| end.last_ms);
+        let later_ms = || Some(end_ms?.max(own_ms?));
+        (if entry.has_unit(&name) { later_ms() } else { end_ms }, (name, payload))
+    });
+    for (end_ms, members) in by_end(members) {
+        entry.write_until(end_ms, |entry| {
+            for (name, payload) in members {
+                match kind {
+                    Kind::Set => entry.put(&name, ASSIGNMENT, 0, payload),
+                    _ => value::assign(entry, &name, payload),
+                }
+            }
+        });
+    }
+    Ok(Reply::count(count))
+}
+
+fn deadline(word: &[u8]) -> Outcome<Option<u64>> {
+    match integer(word)? {
+        -1 => Ok(None),
+        time_ms @ 0.. => Ok(Some(time_ms.unsigned_abs())),
+        _ => Err(Failure::new("ERR the deadline is a Unix time in milliseconds, or -1")),
+    }
+}
+
+fn kind_named(name: &[u8]) -> Outcome<Kind> {
     let is_named = |kind: &Kind| name.eq_ignore_ascii_case(kind.name().as_bytes());
     let kinds = [Kind::String, Kind::Document, Kind::Hash, Kind::Set, Kind::Ranked, Kind::Graph];
-    let kind = kinds.into_iter().find(is_named).ok_or(Failure::new("ERR no key of that type can be restored"))?;
-    let mut key = MemoryKey::blank();
+    kinds.into_iter().find(is_named).ok_or(Failure::new("ERR no key of that type can be restored"))
+}
+
+/// Has the type's own command check the items and give them their stored form.
+fn parse(name: &[u8], items: Args) -> Outcome<Contents> {
+    let (kind, mut key) = (kind_named(name)?, MemoryKey::blank());
     let mut run =
         |words: &[&[u8]]| match Command::find(words[0]).expect("it is in the table").run(words, &mut [&mut key]) {
             Reply::Error(text) => Err(Failure::from(text.to_string())),

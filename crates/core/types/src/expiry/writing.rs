@@ -108,6 +108,11 @@ pub(crate) fn claim(key: &mut dyn Key, expiry: &Expiry) {
     }
 }
 
+/// Gives one write an end of its own, under no life.
+pub(crate) fn claim_until(key: &mut dyn Key, write: Dot, end_ms: u64) {
+    Terms { end_ms, is_dated: true, ..Terms::default() }.put_closed(key, (write.sequence, write));
+}
+
 /// A write is under each running life that ends by then. If none ends just then, it shares the claims that do.
 fn terms_under(expiry: &Expiry, end_ms: u64, clock_ms: u64) -> Terms {
     let is_under = |life: &&Record| life.end_ms == end_ms || expiry.end_ms(life.dot) <= end_ms;

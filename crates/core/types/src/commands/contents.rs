@@ -1,0 +1,82 @@
+//! What a key shows, as assignments with no history, to be written elsewhere.
+
+use std::collections::BTreeMap;
+
+use cellmesh_crdt::{Blob, Key};
+
+use crate::entry::Entry;
+use crate::expiry::{self, End};
+use crate::kind::Kind;
+use crate::value::{self, ASSIGNMENT};
+
+pub(super) struct Contents {
+    pub kind: Kind,
+    /// Each member with its payload.
+    pub members: Vec<(Blob, Blob)>,
+    pub deadline_ms: Option<u64>,
+    /// One for each member, unless they all end whole at the deadline.
+    pub ends: Vec<End>,
+}
+
+impl Contents {
+    pub fn endless(kind: Kind, members: Vec<(Blob, Blob)>) -> Self {
+        Self { kind, members, deadline_ms: None, ends: Vec::new() }
+    }
+
+    pub fn read(entry: &mut Entry) -> Option<Self> {
+        let kind = entry.kind()?;
+        let members = entry.members(kind, value::plain);
+        let mut ends = expiry::ends_of_values(entry, members.iter().map(|(member, _)| kind.unit_name(member)));
+        let deadline_ms = ends.first().map_or_else(|| entry.deadline_ms(), |end| end.last_ms);
+        if ends.iter().all(|end| !end.is_in_parts && end.last_ms == deadline_ms) {
+            ends.clear();
+        }
+        Some(Self { kind, members, deadline_ms, ends })
+    }
+
+    /// Whether some value will change at a deadline. No assignment does that.
+    pub fn has_value_in_parts(&self) -> bool {
+        self.ends.iter().any(|end| end.is_in_parts)
+    }
+
+    /// Makes the key hold just this, unless it exists and may not be replaced.
+    pub fn write(self, entry: &mut Entry, replaces: bool) -> bool {
+        if !replaces && entry.exists() {
+            return false;
+        }
+        entry.delete();
+        let Self { kind, members, deadline_ms, ends } = self;
+        if ends.is_empty() {
+            put(entry, kind, members);
+            deadline_ms.inspect(|_| entry.set_deadline(deadline_ms));
+        } else {
+            for (end_ms, members) in by_end(ends.iter().map(|end| end.last_ms).zip(members)) {
+                entry.write_until(end_ms, |entry| put(entry, kind, members));
+            }
+        }
+        true
+    }
+
+    /// Adds the members that the collection lacks, under the deadline that it has.
+    pub fn add_absent(mut self, entry: &mut Entry) {
+        self.members.retain(|(member, _)| !entry.has_unit(&self.kind.unit_name(member)));
+        put(entry, self.kind, self.members);
+    }
+}
+
+/// Gathers the things that have one end, or none.
+pub(super) fn by_end<T>(things: impl Iterator<Item = (Option<u64>, T)>) -> BTreeMap<Option<u64>, Vec<T>> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    things.for_each(|(end_ms, thing)| groups.entry(end_ms).or_default().push(thing));
+    groups
+}
+
+fn put(entry: &mut Entry, kind: Kind, members: Vec<(Blob, Blob)>) {
+    let time_ms = if kind == Kind::Set { 0 } else { entry.hybrid_time_ms() };
+    for (member, payload) in members {
+        match kind {
+            Kind::Document => crate::json::replace(entry, &payload),
+            _ => entry.put(&kind.unit_name(&member), ASSIGNMENT, time_ms, payload),
+        }
+    }
+}
