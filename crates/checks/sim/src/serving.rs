@@ -201,6 +201,8 @@ impl World {
     /// Says whether bytes from the peer now come without its word, as they do from a full buffer or a cell with no CPU.
     pub fn note_late_bytes(&mut self, cell: usize, peer: usize, are_late: bool) {
         let now = self.now;
+        // A real network asks this of its cell for the bytes that it sends.
+        self.cells[peer].process.as_ref().filter(|_| are_late).map(|it| it.ahead.due_since(self.clock(peer)));
         let Some(process) = &mut self.cells[cell].process else { return };
         let (end, mut has_changed) = (process.ends.get_mut(&peer).filter(|_| are_late), false);
         if let Some(end) = end {

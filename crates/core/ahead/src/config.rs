@@ -42,12 +42,18 @@ impl Config {
         2 * self.strict + self.margin()
     }
 
-    /// A link may be this slow to speak before its silence counts for `MERGED` reads. It is less than the gap.
+    /// A word does for `MERGED` reads until it is this old. A write that it does not name is due no sooner, even if a gap
+    /// came before the word's link.
+    pub(crate) fn word_life(&self) -> Duration {
+        self.due().saturating_sub(self.gap())
+    }
+
+    /// The longest gap that is promised to keep the age of writes.
     pub(crate) fn patience(&self) -> Duration {
         2 * self.strict
     }
 
-    /// A field cell that has withheld its word for this long is disconnected, and is then kept out for `merged`.
+    /// A field cell whose own last word is this old is disconnected, and is then kept out for `merged`.
     pub(crate) fn withholding_max(&self) -> Duration {
         self.merged + 2 * self.patience()
     }
@@ -65,6 +71,10 @@ impl Config {
     /// How often goals are worked out.
     pub(crate) fn tick(&self) -> Duration {
         self.strict / 10
+    }
+
+    pub(crate) fn start_of_tick(&self, time: Duration) -> Duration {
+        self.tick() * time.div_duration_f64(self.tick()) as u32
     }
 
     /// How often lists are brought up to date.

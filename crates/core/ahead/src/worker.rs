@@ -15,9 +15,10 @@ use crate::fetches::{Ask, Claim, Fetcher, Note, Progress, Said};
 use crate::goals::{
     Announcement, Announcer, Darkness, Holdings, Inventory, Overdue, Own, Reach, Source, Standing, Tenure, Tenures,
 };
-use crate::lists::{Lister, MARK_BYTES, Page, Rounds};
+use crate::lists::{List, Lister, MARK_BYTES, Page, Rounds};
+use crate::reads::Offer;
 use crate::share::bytes_per_second;
-use crate::{AheadLane, LaneMessage, Neighbor, ReadAhead, Step, name_of};
+use crate::{AheadLane, Config, LaneMessage, Neighbor, ReadAhead, Step, name_of};
 
 /// A fetch that comes later waits behind what is queued, so that is what the link carries in a tenth of a second, within this.
 const QUEUED_BYTES: std::ops::RangeInclusive<usize> = 16 << 10..=1 << 20;
@@ -97,6 +98,7 @@ impl Channel {
 
 #[derive(Default)]
 pub(crate) struct Worker {
+    reach: Reach,
     channels: BTreeMap<u64, Channel>,
     tenures: Tenures,
     darkness: Darkness,
@@ -117,16 +119,16 @@ pub(crate) struct Worker {
 }
 
 impl Worker {
-    pub fn start(reach: &mut Reach, replica: &Replica) -> Self {
-        let (darkness, tenures) = Darkness::recall(replica, &reach.config);
+    pub fn start(config: Config, replica: &Replica) -> Self {
+        let ((darkness, tenures), mut reach) = (Darkness::recall(replica, &config), Reach::new(config));
         reach.timeline.undated = (*replica.published().knowledge).clone();
-        let overdue;
-        (overdue, reach.recalled) = Overdue::recall(replica, &reach.config);
-        Self { darkness, overdue, tenures, ..Self::default() }
+        let overdue = Overdue::recall(replica, &mut reach);
+        Self { reach, darkness, overdue, tenures, ..Self::default() }
     }
 
     pub fn poll(&mut self, ahead: &ReadAhead, messages: Vec<LaneMessage>, neighbors: &[Neighbor], now: Now) -> Step {
         let (config, mut step, uptime) = (&ahead.config, Step::default(), now.uptime);
+        ahead.turns.begin().inspect(|due_at| self.own.note_turn(*due_at, config, uptime));
         if !neighbors.is_empty() {
             self.darkness.hand_on_ages(&mut self.tenures, &ahead.overlay.replica, config, now);
         }
@@ -145,7 +147,7 @@ impl Worker {
         for from in neighbors {
             step.failures.extend(self.read_fetches(ahead, from, keys_each, now).err().map(|error| (from.id, error)));
         }
-        let is_at_deadline = ahead.reach.read().next_deadline().is_some_and(|at| uptime >= at);
+        let is_at_deadline = self.reach.next_deadline().is_some_and(|at| uptime >= at);
         let ticks = uptime >= self.tick_at;
         let is_late = {
             let watch = ahead.watch.read();
@@ -156,12 +158,12 @@ impl Worker {
         // Goals cost in proportion to the links, so a cell with many gathers news for longer.
         let has_rested = uptime >= self.announced_at + config.look() * (1 + neighbors.len() as u32 / 4);
         self.has_news |= neighbors.iter().any(|to| self.channels[&to.id].announcer.is_outdated(to));
+        let has_heard = self.has_heard;
         let is_due = ticks || (has_rested && (self.has_heard || self.has_news) && !self.own.is_cut_up());
         if is_due || have_links_changed || is_late || is_at_deadline {
             self.forget_dropped_spans(ahead);
-            self.has_news |= ahead.update_reach(neighbors, uptime) || have_links_changed;
-            let overdue = ahead.reach.read().overdue(&self.known);
-            self.overdue.follow(overdue, &ahead.overlay.replica, config, uptime);
+            self.has_news |= ahead.update_reach(&mut self.reach, neighbors, uptime) || have_links_changed;
+            self.overdue.follow(&self.reach, &self.known, &ahead.overlay.replica, uptime);
             self.tell_holdings(ahead, neighbors, uptime);
             self.shun_withholders(ahead, neighbors, &mut step, uptime);
         }
@@ -170,6 +172,11 @@ impl Worker {
             if self.has_news || ticks {
                 self.announce(ahead, neighbors, uptime);
             }
+        }
+        if is_due || has_heard || have_links_changed {
+            let offer = |source: &Source| Offer { writes: source.offer.clone(), trails_until: source.trails_until() };
+            let offers = self.reach.sources.iter().map(|(link, source)| (*link, offer(source))).collect();
+            *ahead.offers.lock() = offers;
         }
         if ticks {
             self.tick(ahead, neighbors, now);
@@ -184,15 +191,16 @@ impl Worker {
             let announcer = &self.channels[&to.id].announcer;
             !announcer.told.is_empty() || announcer.is_outdated(to)
         };
-        let is_clear = ahead.reach.read().is_clear() && !self.has_heard && !neighbors.iter().any(owes);
+        let is_clear = self.reach.is_clear() && !self.has_heard && !neighbors.iter().any(owes);
         let is_cut_off = neighbors.iter().all(|to| self.own.is_unanswered(to, config, uptime));
-        let standing = Standing { is_clear, is_placed: ahead.reach.read().is_placed(), has_lost_link, is_cut_off };
+        let standing = Standing { is_clear, is_placed: self.reach.is_placed(), has_lost_link, is_cut_off };
         let dark_at =
             self.darkness.follow((neighbors, standing), &mut self.tenures, &ahead.overlay.replica, config, now);
         step.again = step.again.into_iter().chain(dark_at).min();
         if cut_short > 0 || self.channels.values().any(Channel::has_unread) || ahead.wants.lock().has_news() {
             step.again = Some(uptime);
         }
+        ahead.turns.plan(step.again, step.on_history.then(|| self.own.published()));
         step.unread_bytes = self.channels.values().flat_map(|channel| &channel.unread).map(Bytes::len).sum();
         step
     }
@@ -231,22 +239,22 @@ impl Worker {
         for to in &new {
             let tenure = self.tenures.note(to, true, &ahead.config, now);
             let source = Source::new(to, tenure, ahead.config, now);
-            ahead.reach.write().sources.insert(to.id, source);
+            self.reach.sources.insert(to.id, source);
             self.channels.entry(to.id).or_default().send(&Message::Greeting(tenure), Vec::new(), ahead);
         }
         (!new.is_empty(), old.len() < count)
     }
 
     fn tell_holdings(&mut self, ahead: &ReadAhead, neighbors: &[Neighbor], now: Duration) {
-        let holdings = ahead.reach.read().holdings.clone();
+        let holdings = self.reach.holdings.clone();
         for to in neighbors.iter().filter(|to| !to.link.is_to_holder()) {
-            let channel = self.channel(to);
+            let channel = self.channels.get_mut(&to.id).expect("every link has a channel");
             if channel.holdings.as_ref() != Some(&holdings) {
                 channel.send(&Message::Holdings(holdings.clone()), Vec::new(), ahead);
                 channel.holdings = Some(holdings.clone());
             }
             if !to.link.is_in_core() && !channel.has_told_inventory {
-                let inventory = Inventory::take(to.id, &ahead.overlay.replica, &ahead.reach.read(), now);
+                let inventory = Inventory::take(to.id, &ahead.overlay.replica, &self.reach, now);
                 if let Some(inventory) = inventory {
                     channel.send(&Message::Inventory(inventory), Vec::new(), ahead);
                     channel.has_told_inventory = true;
@@ -258,9 +266,8 @@ impl Worker {
     /// Reads wait at every replica while one is late with its word, so a field cell must not go on like that.
     fn shun_withholders(&mut self, ahead: &ReadAhead, neighbors: &[Neighbor], step: &mut Step, now: Duration) {
         self.shunned.retain(|_, until| now < *until);
-        let reach = ahead.reach.read();
         for from in neighbors.iter().filter(|from| !from.link.is_uplink() && !from.link.is_in_core()) {
-            if reach.sources[&from.id].withholds(now) {
+            if self.reach.sources[&from.id].withholds(now) {
                 self.shunned.insert(from.link.source(), now + ahead.config.merged);
             }
             step.failures.extend(self.shunned.contains_key(&from.link.source()).then_some((from.id, Error::Withheld)));
@@ -273,7 +280,7 @@ impl Worker {
         let dropped = known.lacks(&self.known);
         self.known = known;
         if !dropped.is_empty() {
-            ahead.reach.write().sources.values_mut().for_each(|source| source.list.forget(&dropped));
+            ahead.lists.write().values_mut().for_each(|list| list.forget(&dropped));
             ahead.evidence.lock().forget_spans(&dropped);
         }
     }
@@ -293,8 +300,7 @@ impl Worker {
             channel.unread_keys.extend(notes.into_iter().zip(keys));
             return Ok(());
         }
-        let Reach { sources, timeline, .. } = &mut *ahead.reach.write();
-        let mark_count: usize = sources.values().map(|source| source.list.mark_count()).sum();
+        let Reach { sources, timeline, .. } = &mut self.reach;
         let source = sources.get_mut(&from.id).expect("every link is a source");
         self.has_heard |= lane == AheadLane::Goals;
         match message {
@@ -306,8 +312,11 @@ impl Worker {
                 self.has_news |= source.handle_announcement(said, from, &known, timeline, now.uptime)
             }
             Message::Page(page) => {
-                let page = page.checked(&source.list, &source.ever_synced, &ahead.overlay.replica);
-                source.list.add(page, self.rounds.number, mark_count * MARK_BYTES <= ahead.config.memory_bytes / 2);
+                let mut lists = ahead.lists.write();
+                let mark_count: usize = lists.values().map(List::mark_count).sum();
+                let list = lists.entry(from.id).or_default();
+                let page = page.checked(list, &source.ever_synced, &ahead.overlay.replica);
+                list.add(page, self.rounds.number, mark_count * MARK_BYTES <= ahead.config.memory_bytes / 2);
             }
             Message::Keys(_) => (),
         }
@@ -316,23 +325,19 @@ impl Worker {
 
     fn announce(&mut self, ahead: &ReadAhead, neighbors: &[Neighbor], now: Duration) {
         let (config, replica) = (&ahead.config, &ahead.overlay.replica);
-        let in_reach = ahead.reach.read().in_reach.clone();
-        self.own.sample(replica, &in_reach, config, now);
-        // What is written in the dark is in reach of nobody.
-        if !neighbors.is_empty() {
-            self.own.date(&mut ahead.reach.write(), now);
-        }
+        self.own.sample(replica, &self.reach.in_reach, config, now);
+        self.own.date(&mut self.reach, neighbors, now);
         let (is_steady, has_news) = (self.own.is_steady(config, now), std::mem::take(&mut self.has_news));
         for to in neighbors {
             let channel = self.channels.get_mut(&to.id).expect("every link has a channel");
-            let announcement = channel.announcer.update(to, &self.own, &ahead.reach.read(), has_news, now);
+            let announcement = channel.announcer.update(to, &self.own, &self.reach, has_news, now);
             if let Some(announcement) = announcement {
                 let bytes = channel.send(&Message::Announcement(announcement), Vec::new(), ahead);
                 channel.announcer.share.pay(bytes, to.path, now);
             }
             let is_quiet = channel.announcer.told.is_empty() && !channel.announcer.is_outdated(to);
             let trails = is_steady && is_quiet && to.link.shared() == to.link.spans() && to.silence < config.silence;
-            ahead.reach.write().sources.entry(to.id).and_modify(|source| source.trailing_at = trails.then_some(now));
+            self.reach.sources.entry(to.id).and_modify(|source| source.trailing_at = trails.then_some(now));
             if is_quiet && !ahead.is_active() {
                 channel.streams.iter_mut().for_each(Stream::rest);
             }
@@ -347,7 +352,7 @@ impl Worker {
         for to in neighbors {
             let Channel { lister, announcer, fetcher, .. } =
                 self.channels.get_mut(&to.id).expect("every link has a channel");
-            is_new_round.then(|| lister.begin_round(to, &announcer.told, &ahead.reach.read(), uptime));
+            is_new_round.then(|| lister.begin_round(to, &announcer.told, (&self.reach, &ahead.lists.read()), uptime));
             fetcher.tick(to, !announcer.told.is_empty());
             let channel = self.channel(to);
             let room_bytes = channel.room_bytes(to);
@@ -356,10 +361,11 @@ impl Worker {
         }
         let published = replica.published().knowledge;
         let (links, known) =
-            (Vec::from_iter(ahead.reach.read().sources.keys().copied()), self.rounds.known().unwrap_or(&published));
+            (Vec::from_iter(ahead.lists.read().keys().copied()), self.rounds.known().unwrap_or(&published));
         for link in links {
-            ahead.reach.write().sources.get_mut(&link).into_iter().for_each(|source| source.list.tidy(known));
+            ahead.lists.write().get_mut(&link).into_iter().for_each(|list| list.tidy(known));
         }
+        ahead.lists.write().retain(|_, list| !list.is_empty());
         let is_behind = !ahead.watch.read().behind.is_empty();
         ahead.evidence.lock().tidy(is_behind, config, uptime);
         (0..TIDY_STEPS).take_while(|_| ahead.tidy_overlay(now)).for_each(drop);
@@ -368,8 +374,8 @@ impl Worker {
 
     /// Returns false if the links or the overlay have no room for it now.
     fn fetch_in_background(&mut self, ahead: &ReadAhead, key: &Blob, reads: u16, now: Duration) -> bool {
-        let (name, reach) = (name_of(key), ahead.reach.read());
-        let (span, shown) = (Border::around_key(name.0, key), ahead.shown(&name, &reach));
+        let (name, reach) = (name_of(key), &self.reach);
+        let (span, shown) = (Border::around_key(name.0, key), ahead.shown(&name));
         let lacking = shown.lacks(&reach.in_reach.most(&span));
         // A key is renewed well before what it lacks is due, and at once for a cell that has only just come back.
         let is_fresh = now < shown.checked.at + ahead.config.due() / 3;
@@ -380,7 +386,8 @@ impl Worker {
         let offers = reach.behind(None).filter(|(_, source)| source.can_be_asked(&span.start));
         let offers = offers.filter(|(_, source)| !shown.lacks(&lacking.meet(&source.offer.most(&span))).is_empty());
         let ask = || Ask { need: lacking.clone(), claim: Claim::Background(reads), as_frames: false };
-        offers.filter(|(link, _)| !self.ask(ahead, *link, key, ask())).count() == 0
+        let links = Vec::from_iter(offers.map(|(link, _)| link));
+        links.into_iter().filter(|link| !self.ask(ahead, *link, key, ask())).count() == 0
     }
 
     fn ask(&mut self, ahead: &ReadAhead, link: u64, key: &Blob, ask: Ask) -> bool {
@@ -395,9 +402,8 @@ impl Worker {
         let names = ahead.wants.lock().next_keys(KEYS_PER_TURN, with_others);
         for name in names {
             let Progress { asks, ready, wakers, strict_until, is_given_up } = {
-                let reach = ahead.reach.read();
-                let shown = ahead.shown(&name, &reach);
-                ahead.wants.lock().review(&name, &reach, &shown, now.uptime)
+                let (shown, watch) = (ahead.shown(&name), ahead.watch.read());
+                ahead.wants.lock().review(&name, (&self.reach, &watch), &shown, now.uptime)
             };
             if strict_until.is_some() {
                 ahead.evidence.lock().add(&name, &Vector::default(), strict_until, now.uptime);
@@ -428,7 +434,8 @@ impl Worker {
             channel.send_synced_keys(ahead);
         }
         if channel.room_bytes(to) > 0
-            && let Some(page) = channel.lister.next_page(to, &self.rounds, &ahead.reach, now.uptime)
+            && let Some(page) =
+                channel.lister.next_page(to, &self.rounds, (&self.reach, &ahead.lists.read()), now.uptime)
         {
             let bytes = channel.send(&Message::Page(page), Vec::new(), ahead);
             channel.lister.share.pay(bytes, to.path, now.uptime);
@@ -439,7 +446,7 @@ impl Worker {
     }
 
     fn plan_next(&self, ahead: &ReadAhead, neighbors: &[Neighbor], step: &mut Step, now: Duration) {
-        let (config, reach, known) = (&ahead.config, ahead.reach.read(), ahead.overlay.replica.published().knowledge);
+        let (config, reach, known) = (&ahead.config, &self.reach, ahead.overlay.replica.published().knowledge);
         let is_busy = |to: &Neighbor| {
             let Channel { fetcher, lister, .. } = &self.channels[&to.id];
             fetcher.is_busy() || lister.has_work(to, &self.rounds)

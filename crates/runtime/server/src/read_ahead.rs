@@ -30,7 +30,7 @@ struct Driver {
     clock: Clock,
     /// Messages with their links' ids, and the bytes of all that have not been handled yet.
     inbox: Mutex<(Vec<Message>, usize)>,
-    /// Since when a turn has been due or under way.
+    /// Since when a turn has been under way, or waiting for a thread.
     turn_since: Mutex<Option<Instant>>,
     waker: Waker,
 }
@@ -75,7 +75,8 @@ impl Handler for Driver {
     }
 
     fn spoken_until(&self) -> Option<Instant> {
-        *self.turn_since.lock()
+        let due_since = self.ahead.due_since(self.clock.now()).map(|uptime| self.clock.instant_at(uptime));
+        due_since.into_iter().chain(*self.turn_since.lock()).min()
     }
 
     fn message(&self, link: &Link, lane: Lane, message: Bytes) {
@@ -86,6 +87,9 @@ impl Handler for Driver {
         *bytes += message.len();
         let lane =
             if lane == Lane::Goals { cellmesh_ahead::AheadLane::Goals } else { cellmesh_ahead::AheadLane::Fetch };
+        if lane == cellmesh_ahead::AheadLane::Goals {
+            self.ahead.note_word(self.clock.now());
+        }
         messages.push((link.id().0, lane, message));
         self.waker.wake_by_ref();
     }

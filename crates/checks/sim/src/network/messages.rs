@@ -95,6 +95,7 @@ impl World {
             }
             SimLane::Goals | SimLane::Fetch => {
                 let lane = if lane == SimLane::Goals {
+                    process.ahead.note_word(now);
                     cellmesh_ahead::AheadLane::Goals
                 } else {
                     cellmesh_ahead::AheadLane::Fetch

@@ -9,7 +9,7 @@ use cellmesh_crdt::{Border, Vector};
 
 use super::responder::Request;
 use super::{Ask, Claim};
-use crate::goals::Reach;
+use crate::goals::{Reach, Watch};
 use crate::reads::Shown;
 use crate::{Mode, Name};
 
@@ -175,15 +175,15 @@ impl Wants {
     }
 
     /// Looks at all who wait for a key.
-    pub fn review(&mut self, name: &Name, reach: &Reach, shown: &Shown, now: Duration) -> Progress {
+    pub fn review(&mut self, name: &Name, (reach, watch): (&Reach, &Watch), shown: &Shown, now: Duration) -> Progress {
         let (config, lacks) = (&reach.config, |writes: &Vector| shown.lacks(writes));
         let (span, mut progress) = (Border::around_key(name.0, &name.1), Progress::default());
         for mut want in self.keys.remove(name).into_iter().flatten() {
             // The reads of a pipeline are polled only once before their turn, so their fetches must start from here.
             if let Need::Word(mode) = want.need
-                && !reach.is_unheard(mode, &span)
+                && let Some(goal) = watch.goal(mode, &span, false, now)
             {
-                want.need = Need::Goal(mode, reach.goal(mode, &span, now));
+                want.need = Need::Goal(mode, goal);
             }
             let (from, is_gone) = match &want.waiter {
                 Waiter::Peer(link, _) => (Some(*link), reach.sources.get(link).is_none_or(|source| source.has_ended)),

@@ -1,15 +1,17 @@
 //! The goal that a cell tells one peer.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use cellmesh_crdt::{Knowledge, RING, Spans, without};
 use cellmesh_replica::Replica;
 
+use super::doubts::Doubts;
+use super::losses::Loss;
 use super::source::Source;
-use super::{Announcement, Doubt, Goal, Reach, doubted, echoes};
-use crate::knowledge::{Outline, Packed};
+use super::{Announcement, Goal, Reach};
+use crate::knowledge::{Outline, Packed, outline};
 use crate::share::Share;
 use crate::{Config, Neighbor};
 
@@ -29,6 +31,8 @@ pub(crate) struct Own {
     /// Since when it has grown without a pause, as far as its looks have shown, and when the last was.
     growing_since: Duration,
     looked_at: Duration,
+    /// When the next look was due, if it comes late.
+    held_up_since: Option<Duration>,
 }
 
 impl Own {
@@ -37,8 +41,21 @@ impl Own {
         self.published.stretch_count() > STRETCHES_MAX
     }
 
+    /// What the replica had published at the last look.
+    pub fn published(&self) -> Arc<Knowledge> {
+        self.published.clone()
+    }
+
+    /// Notes that a turn was due at this time. If it has come late, what is new may be that old.
+    pub fn note_turn(&mut self, due_at: Duration, config: &Config, now: Duration) {
+        if now >= due_at + 2 * config.tick() {
+            self.held_up_since.get_or_insert(due_at);
+        }
+    }
+
     /// Takes a look.
     pub fn sample(&mut self, replica: &Replica, in_reach: &Knowledge, config: &Config, now: Duration) {
+        let since = self.held_up_since.unwrap_or(now);
         (self.published, self.accepted) = (replica.published().knowledge, replica.accepted());
         // The end of the log has all that this cell has confirmed to anybody. But a disk that has failed will never send it.
         let mut known = if replica.health().is_ok() { replica.latest(&RING).0 } else { (*self.published).clone() };
@@ -50,7 +67,7 @@ impl Own {
             if !self.is_growing(config, self.looked_at) {
                 self.growing_since = now;
             }
-            self.samples.push_back((now, known.into()));
+            self.samples.push_back((since.max(self.looked_at), known.into()));
         }
         self.looked_at = now;
         while self.samples.get(1).is_some_and(|(at, _)| *at + config.lag() <= now) {
@@ -62,14 +79,14 @@ impl Own {
         self.samples.back().map(|(_, known)| known.clone()).unwrap_or_default()
     }
 
-    /// Adds it to the timeline, every other tick.
-    pub fn date(&mut self, reach: &mut Reach, now: Duration) {
+    /// Adds it to the timeline, every other tick. What is written in the dark is in reach of nobody.
+    pub fn date(&mut self, reach: &mut Reach, neighbors: &[Neighbor], now: Duration) {
         let (config, (at, dated)) = (reach.config, self.dated.clone().unwrap_or_default());
-        if self.dated.is_none() || now >= at + 2 * config.tick() {
-            // If writes were going on and this look comes late, they may be that much older.
-            let late = if self.growing_since <= at { (now - at).min(config.patience()) } else { Duration::ZERO };
-            let due_at = now + config.due() - late.saturating_sub(3 * config.tick());
-            reach.timeline.add(due_at, &self.latest().lacked_by(&dated), &config);
+        let due_at = self.held_up_since.take().unwrap_or(now) + config.due();
+        if !neighbors.is_empty() && (self.dated.is_none() || now >= at + 2 * config.tick()) {
+            let new = self.latest().lacked_by(&dated);
+            reach.timeline.dated.add(due_at, &new, &config);
+            reach.date_late_arrivals(&new, neighbors, now);
             self.dated = Some((now, self.latest()));
         }
     }
@@ -111,7 +128,9 @@ pub(crate) struct Announcer {
     /// All the writes of the last goal, its outline, and its doubts.
     pub told: Knowledge,
     outline: Vec<Outline>,
-    doubts: Goal,
+    doubts: Doubts,
+    /// How many of the cell's losses the peer has been told of, and over which spans.
+    losses: (u64, Spans),
     told_at: Duration,
     /// Whether it said that another would follow.
     goes_on: bool,
@@ -141,38 +160,62 @@ impl Announcer {
         writes
     }
 
-    fn goal(
-        &self,
-        to: &Neighbor,
-        [spans, cleared]: [&Spans; 2],
-        own: &Own,
-        confirmed: &Knowledge,
-        reach: &Reach,
-    ) -> Goal {
+    /// The spans in which the peer hears of writes: those that the link syncs, and a field cell's that no other has taken over.
+    fn named(&self, to: &Neighbor, spans: &Spans, own: &Own, reach: &Reach) -> Spans {
         let mut named = spans.clone();
         if to.link.is_uplink() {
             let homes = reach.sources.iter().filter(|(id, source)| **id != to.id && source.is_working());
             let taken_over = homes.flat_map(|(_, source)| &source.spoken & &source.synced).collect();
             named.extend(without(&(&self.told.spans() & &own.accepted), &taken_over));
         }
+        named
+    }
+
+    fn goal(
+        &self,
+        to: &Neighbor,
+        [named, cleared]: [&Spans; 2],
+        own: &Own,
+        confirmed: &Knowledge,
+        reach: &Reach,
+    ) -> Goal {
         let others = || reach.behind(Some(to.id)).map(|(_, source)| source);
-        let heard = others().flat_map(Source::goals).map(|goal| (goal, &named, usize::MAX));
-        // A core cell may have dropped a span and been given it again since its goal was parked.
-        let own_source = reach.sources.get(&to.id).filter(|_| to.link.is_in_core());
-        let parked =
-            own_source.into_iter().flat_map(|source| &source.parked).map(|(_, goal)| (goal, spans, usize::MAX));
+        let heard = others().filter_map(Source::goal).map(|goal| (goal, named, usize::MAX));
         // Every core cell is linked to the voters, so a stray needs no more than two links between them.
         let strays = others().filter(|source| to.link.is_in_core() && !source.stray.is_empty());
         let strays = strays.map(|source| (&source.goal, &source.stray, if source.is_holder { usize::MAX } else { 2 }));
+        Goal::gather(self.own_writes([named, cleared], own, confirmed), heard.chain(strays), confirmed)
+    }
+
+    /// The parked goals, but for the writes in `covered`, to which they are added.
+    fn parked(to: &Neighbor, named: &Spans, covered: &mut Knowledge, reach: &Reach) -> Vec<(Duration, Packed)> {
+        let others = || reach.behind(Some(to.id)).map(|(_, source)| source);
+        let heard = others().flat_map(Source::all_parked).map(|parked| (parked, named));
+        // A core cell may have dropped a span and been given it again since its goal was parked.
+        let own_source = reach.sources.get(&to.id).filter(|_| to.link.is_in_core());
+        let its_own = own_source.into_iter().flat_map(|source| &source.parked).map(|parked| (parked, named));
         // The home that a field cell has turned to may restart, or be new, before it has any of those writes.
-        let held = own_source.map(|source| source.expected.held.clone()).unwrap_or_default();
         let left = others().filter(|source| source.is_holder).flat_map(|source| &source.parked);
-        let left = left.map(|(_, goal)| (goal, &held, usize::MAX));
-        Goal::gather(
-            self.own_writes([&named, cleared], own, confirmed),
-            heard.chain(parked).chain(strays).chain(left),
-            confirmed,
-        )
+        let left = left.filter_map(|parked| Some((parked, &own_source?.expected.held)));
+        let mut by_end = BTreeMap::<Duration, Knowledge>::new();
+        for ((until, writes), spans) in heard.chain(its_own).chain(left) {
+            by_end.entry(*until).or_default().join(&writes.over(spans.iter()));
+        }
+        let news = by_end.into_iter().rev().filter_map(|(until, writes)| {
+            let writes = writes.lacked_by(covered);
+            covered.join(&writes);
+            (!writes.is_empty()).then_some((until, Packed(writes)))
+        });
+        news.collect()
+    }
+
+    /// The losses that the peer cannot tell from its goals.
+    fn losses(&self, to: &Neighbor, spans: &Spans, confirmed: &Knowledge, reach: &Reach) -> Vec<Loss> {
+        let losses = reach.losses.news((self.losses.0, &self.losses.1), spans);
+        let losses = losses.filter(|loss| !loss.is_from_core || !to.link.is_uplink());
+        let untold =
+            |loss: Loss| Loss { writes: Packed(loss.writes.0.lacked_by(&self.told).lacked_by(confirmed)), ..loss };
+        losses.map(untold).filter(|loss| !loss.is_empty()).collect()
     }
 
     /// The next announcement, if one is due.
@@ -190,50 +233,56 @@ impl Announcer {
         }
         let (shared, confirmed, others) = (to.link.shared(), to.link.confirmed(), || reach.working(Some(to.id)));
         // A cell cannot speak for a span that it has yet to hear of on another link.
-        let awaited = others().filter(|it| !it.is_overdue(now)).flat_map(|it| it.awaited.clone()).collect();
+        let awaited = others().flat_map(|it| without(&it.awaited, &it.overdue(now))).collect();
         let spans = without(&shared, &without(&awaited, &self.spans));
-        let lateness = reach.own_doubts(to.id, now).over(spans.iter());
-        let is_to_neighbor = !to.link.is_uplink() && !to.link.is_in_core() && !to.link.is_to_holder();
-        let heard = others().map(|it| if is_to_neighbor { echoes::for_neighbor(it, reach) } else { it.doubts.clone() });
-        let heard = Vec::from_iter(heard);
-        let doubts = Goal::gather(lateness, heard.iter().map(|it| (it, &spans, usize::MAX)), &Knowledge::default());
-        let [was_doubted, is_doubted] = [&self.doubts, &doubts].map(|it| doubted(&it.all(), Doubt::Strict));
-        let goal = self.goal(to, [&spans, &without(&was_doubted, &is_doubted)], own, &confirmed, reach);
-        let told = goal.all();
+        let (doubts, named) = (reach.doubts_for(to, &spans, now), self.named(to, &spans, own, reach));
+        let cleared = without(&self.doubts.words().spans(), &doubts.words().spans());
+        let goal = self.goal(to, [&named, &cleared], own, &confirmed, reach);
+        let mut told = goal.all();
+        let parked = Self::parked(to, &named, &mut Knowledge::joined([&told, &confirmed]), reach);
+        parked.iter().for_each(|(_, Packed(writes))| told.join(writes));
+        let losses = self.losses(to, &spans, &confirmed, reach);
 
         // A peer must hear at once of a cell that has come or gone, but not of each write.
-        let is_news =
-            (&shared, &spans) != (&self.shared, &self.spans) || goal.outline() != self.outline || doubts != self.doubts;
+        let outline = Vec::from_iter(goal.outline().into_iter().chain(parked.iter().map(|(_, it)| outline(&it.0))));
+        let is_news = (&shared, &spans, &outline) != (&self.shared, &self.spans, &self.outline)
+            || doubts.outline() != self.doubts.outline()
+            || !losses.is_empty();
         // While writes go on, so do announcements. A peer can then tell a cell that has no backlog from one that is held up.
         // They also go on while this cell depends on the peer's: its network confirms them, so a link that works is never silent.
         let depends = |source: &Source| !source.goal.all().is_empty() || !source.unspoken.is_empty();
         let goes_on = !told.is_empty()
-            || !doubts.0.is_empty()
+            || !doubts.is_empty()
             || spans != shared
             || own.has_changed(&spans)
             || reach.sources.get(&to.id).is_some_and(depends);
         if !is_news && !((goes_on || self.goes_on) && is_time) {
+            self.losses.0 = reach.losses.count;
             return None;
         }
         let (dated, timeline) = (Knowledge::joined([&self.told, &confirmed]), &reach.timeline);
-        let mut dates = timeline.dates(&told, dated, config, now);
+        let all = Knowledge::joined(losses.iter().map(|loss| &loss.writes.0).chain([&told]));
+        let mut dates = timeline.dated.dates(&all, dated, config, now);
         // A new home passes on what it has been filled with, and a peer may have forgotten an age that this cell has not.
         let new_spans = if to.link.is_in_core() { without(&spans, &self.spans) } else { Spans::new() };
-        let mut due = timeline.due.over(new_spans.iter());
-        let undated = Knowledge::joined([&told.meet(&timeline.undated), &timeline.undated.over(new_spans.iter())]);
-        let undated = Packed(undated.lacked_by(&timeline.due));
+        let (mut due, unknown) = (timeline.dated.due.over(new_spans.iter()), timeline.of_unknown_age());
+        let undated = Knowledge::joined([&all.meet(&unknown), &unknown.over(new_spans.iter())]);
+        let undated = Packed(undated.lacked_by(&timeline.dated.due));
         if now >= self.retold_at + config.round() {
-            due.join(&told.meet(&timeline.due));
+            due.join(&told.meet(&timeline.dated.due));
             self.retold_at = now;
         }
         dates.extend((!due.is_empty()).then_some((Duration::ZERO, Packed(due))));
+        self.losses = (reach.losses.count, spans.clone());
         (self.shared, self.spans, self.told, self.doubts) = (shared, spans, told, doubts.clone());
-        (self.outline, self.goes_on, self.told_at) = (goal.outline(), goes_on, now);
+        (self.outline, self.goes_on, self.told_at) = (outline, goes_on, now);
         Some(Announcement {
             at: now,
             spans: self.spans.iter().cloned().collect(),
             goal,
+            parked,
             doubts,
+            losses,
             dates,
             undated,
             goes_on,

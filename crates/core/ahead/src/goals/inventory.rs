@@ -29,7 +29,8 @@ impl Inventory {
             return None;
         }
         let all = Knowledge::joined([&replica.latest(&RING).0, &reach.in_reach]);
-        let old = all.meet(&reach.timeline.may_be_due_by(now + reach.config.gap()));
+        let old =
+            all.meet(&Knowledge::joined([&reach.timeline.due_by(now + reach.config.gap()), &reach.timeline.undated]));
         (all.stretch_count() <= STRETCHES_MAX).then(|| Self { recent: Packed(all.lacked_by(&old)), old: Packed(old) })
     }
 }

@@ -4,33 +4,40 @@
 //! Only writes that have waited for a while are named, so a link that keeps up carries no goals at all. Reach belongs to
 //! links, and age to writes. So a backlog that changes links keeps its age, and any link may bring it.
 //!
-//! A read needs a recent word from each linked replica that nothing else joins to this cell. On a link that has nothing to
+//! A read needs a *word* from each linked replica that nothing else joins to this cell. On a link that has nothing to
 //! announce, that word is the peer's clock, which comes with all its bytes and stands still while it has more to say.
 //!
-//! Slowness must never pass for darkness, so three rules keep a goal while its links work:
+//! Slowness must never pass for darkness. One rule sees to that: **a cell knows what is in reach only as of its oldest word.**
 //!
-//! - A link that has not spoken for a span, or whose word is late, puts the span in *doubt*. Doubts are passed on like
-//!   goals, and reads wait for them to end.
+//! - A word that is late puts its spans in *doubt*, with the time at which it expires (`doubts`, `words`). A doubt is passed
+//!   on with that time, so lateness adds up along a way. `STRICT` reads wait for any doubt, and `MERGED` ones for an expired one.
+//! - What has gone out of reach counts as back while a doubt leaves that open (`losses`).
+//!
+//! Two things keep a goal while its span changes links, which no word need be late for:
+//!
 //! - A field cell whose span has left a link goes on naming its writes there, until another link has spoken for the span.
 //!   Such a *stray* goal is passed to all core cells, since its first hearer may no longer be a home.
-//! - A goal that leaves a link is *parked* for longer than any link may be slow to speak, and for as long as one is.
+//! - A goal that leaves a link is *parked* for the length of a gap. It is passed on with its end, so no later move renews it.
 
 mod announce;
 mod blanks;
 mod darkness;
-mod echoes;
+mod doubts;
 mod expected;
 mod inventory;
+mod losses;
 mod overdue;
 mod reach;
 mod severed;
 mod source;
 mod tenure;
 mod timeline;
+mod watch;
+mod words;
 
 use std::time::Duration;
 
-use cellmesh_crdt::{Actor, Dot, Knowledge, Span, Spans, Vector};
+use cellmesh_crdt::{Knowledge, Span, Spans};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::announce::{Announcer, Own};
@@ -38,9 +45,10 @@ pub(crate) use self::darkness::{Darkness, Standing};
 pub(crate) use self::expected::Holdings;
 pub(crate) use self::inventory::Inventory;
 pub(crate) use self::overdue::Overdue;
-pub(crate) use self::reach::{Reach, Watch};
+pub(crate) use self::reach::Reach;
 pub(crate) use self::source::Source;
 pub(crate) use self::tenure::{Ages, Tenure, Tenures};
+pub(crate) use self::watch::Watch;
 use crate::knowledge::{Outline, Packed, outline};
 
 /// Links form a tree, but may hold a cycle. A goal whose writes have gone out of reach dies after this many links.
@@ -93,47 +101,22 @@ impl Goal {
     }
 }
 
-/// Which reads a doubt holds up. Each includes those before it.
-#[derive(Clone, Copy)]
-enum Doubt {
-    Strict = 1,
-    /// Its sender has yet to hear of the span, so its word there counts as none. `MERGED` reads wait where they need one.
-    Unheard,
-    Merged,
-}
-
-/// A doubt travels as a write that nobody has.
-fn doubt(level: Doubt) -> Vector {
-    Vector::from_iter([Dot { actor: Actor::ROUND, sequence: level as u64 }])
-}
-
-/// Where these doubts are of at least this level.
-fn doubted(doubts: &Knowledge, level: Doubt) -> Spans {
-    marked(doubts, &doubt(level))
-}
-
-fn marked(doubts: &Knowledge, mark: &Vector) -> Spans {
-    doubts.iter().filter(|(_, said)| said.covers(mark)).map(|(span, _)| span.clone()).collect()
-}
-
-/// This travels among the doubts, but holds up no read by itself. It says that a link on the way may be about to end, so
-/// that a replica beyond it must speak over any other link that it has.
-fn unsettled() -> Vector {
-    Vector::from_iter([Dot { actor: Actor(u64::MAX), sequence: 1 }])
-}
-
 /// A goal on the wire. It replaces the last.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Announcement {
-    /// The sender's uptime.
+    /// The sender's uptime. Its other times count from the same start, but for those of `dates`.
     at: Duration,
     /// The spans that it speaks for. What the goal names elsewhere is stray.
     spans: Vec<Span>,
     goal: Goal,
-    doubts: Goal,
+    /// Goals that are parked, each with its end.
+    parked: Vec<(Duration, Packed)>,
+    doubts: doubts::Doubts,
+    /// Those that the last ones did not tell of.
+    losses: Vec<losses::Loss>,
     /// Some of its writes, with the time until they are due: at least those that the last one did not name.
     dates: Vec<timeline::Dated>,
-    /// Those that the sender had at its start, so that they may be older than their dates.
+    /// Those that may be older than their dates, since a cell on their way has restarted.
     undated: Packed,
     /// Whether another follows within two ticks.
     goes_on: bool,

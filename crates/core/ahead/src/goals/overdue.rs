@@ -1,41 +1,71 @@
-//! Notes on disk where an overdue backlog is in reach.
+//! Notes on disk which writes in reach the replica lacks, and when they are due.
 //!
-//! A link that has ended still counts until it has been silent for long enough, and a restart must not cut that short.
+//! After a restart no peer may be left that knows their age. And a link that has ended still counts until it has been silent
+//! for long enough, which a restart must not cut short. The note only ever makes a write due sooner, so an old one does no harm.
 
 use std::time::Duration;
 
-use cellmesh_crdt::{Span, Spans, without};
+use cellmesh_crdt::{Knowledge, Span, Spans, without};
 use cellmesh_replica::{Note, Replica};
 
-use crate::Config;
+use super::Reach;
+use super::announce::STRETCHES_MAX;
+use super::timeline::Dated;
+use crate::knowledge::Packed;
 
+/// The spans that are overdue, and then the dates. Releases up to 0.5.1 wrote only the spans.
 const NOTE: &[u8] = b"overdue";
 
 #[derive(Default)]
 pub(crate) struct Overdue {
     noted: Spans,
-    /// A backlog's spans shrink all the time, so the note follows that only now and then.
+    has_note: bool,
+    /// A backlog shrinks all the time, so the note follows it only now and then.
     renew_at: Duration,
 }
 
 impl Overdue {
-    /// Also returns the spans that were noted before the start.
-    pub fn recall(replica: &Replica, config: &Config) -> (Self, Spans) {
+    pub fn recall(replica: &Replica, reach: &mut Reach) -> Self {
         // A failed read is in the replica's health.
-        let spans = replica.note(NOTE).ok().flatten().and_then(|note| postcard::from_bytes::<Vec<Span>>(&note).ok());
-        let noted = Spans::from_iter(spans.into_iter().flatten().filter(|span| !span.is_empty()));
-        (Self { noted: noted.clone(), renew_at: config.silence }, noted)
+        let note = replica.note(NOTE).ok().flatten();
+        let parts = note.as_ref().and_then(|note| postcard::take_from_bytes::<Vec<Span>>(note).ok());
+        let (spans, rest) = parts.unwrap_or_default();
+        let noted = Spans::from_iter(spans.into_iter().filter(|span| !span.is_empty()));
+        // The note may be a round old, and the cell may have been away for as long as a gap that keeps ages.
+        let passed = reach.config.round() + reach.config.patience();
+        let dates = postcard::from_bytes::<Vec<Dated>>(rest).unwrap_or_default().into_iter();
+        reach
+            .recall(noted.clone(), dates.map(|(time_left, Packed(writes))| (time_left.saturating_sub(passed), writes)));
+        Self { noted, has_note: note.is_some(), renew_at: reach.config.silence }
     }
 
     /// What the disk refuses is tried again at the next call.
-    pub fn follow(&mut self, spans: Spans, replica: &Replica, config: &Config, now: Duration) {
+    pub fn follow(&mut self, reach: &Reach, known: &Knowledge, replica: &Replica, now: Duration) {
+        let (config, spans) = (&reach.config, reach.overdue(known, now));
+        let lacked = reach.lacked().lacked_by(known);
         let has_grown = !without(&spans, &self.noted).is_empty();
-        let has_ended = spans.is_empty() && now >= config.silence;
-        if spans != self.noted && (has_grown || has_ended || now >= self.renew_at) {
-            let encode = || postcard::to_stdvec(&Vec::from_iter(spans.iter())).expect("spans always encode").into();
-            if replica.put_notes(vec![Note { name: NOTE.into(), value: (!spans.is_empty()).then(encode) }]).is_ok() {
-                (self.noted, self.renew_at) = (spans, now + config.round());
+        let has_ended = spans.is_empty() && !self.noted.is_empty() && now >= config.silence;
+        let is_time = now >= self.renew_at && (self.has_note || !lacked.is_empty());
+        if has_grown || has_ended || is_time || (self.has_note && lacked.is_empty() && now >= config.silence) {
+            let dates = if lacked.stretch_count() <= STRETCHES_MAX { dates(&lacked, reach, now) } else { Vec::new() };
+            let has_note = !spans.is_empty() || !dates.is_empty();
+            let encode = || postcard::to_stdvec(&(Vec::from_iter(spans.iter()), dates)).expect("dates always encode");
+            let note = Note { name: NOTE.into(), value: has_note.then(|| encode().into()) };
+            if (!has_note && !self.has_note) || replica.put_notes(vec![note]).is_ok() {
+                (self.noted, self.has_note, self.renew_at) = (spans, has_note, now + config.round());
             }
         }
     }
+}
+
+/// In steps of a round, each taken at its start. Writes that have come in reach within the last are left out.
+fn dates(lacked: &Knowledge, reach: &Reach, now: Duration) -> Vec<Dated> {
+    let (config, mut dated) = (&reach.config, Knowledge::default());
+    let steps = (0..).map(|step| config.round() * step).take_while(|step| *step + config.round() < config.due());
+    let of_step = |time_left: Duration| {
+        let writes = lacked.meet(&reach.timeline.due_by(now + time_left + config.round())).lacked_by(&dated);
+        dated.join(&writes);
+        (!writes.is_empty()).then_some((time_left, Packed(writes)))
+    };
+    steps.filter_map(of_step).collect()
 }

@@ -7,12 +7,16 @@ use cellmesh_crdt::{Knowledge, Span, Spans, Vector, without};
 use cellmesh_replica::Replica;
 
 use super::blanks::Blanks;
+use super::doubts::{Doubts, Kind};
+use super::losses::{Loss, Losses, Outlook};
 use super::severed::Severed;
 use super::source::Source;
 use super::timeline::Timeline;
-use super::{Doubt, Holdings, doubt, doubted, marked, unsettled};
+use super::words::Expiries;
+use super::{Holdings, Watch};
 use crate::knowledge::outline;
-use crate::{Config, Mode, Neighbor};
+use crate::lists::Lists;
+use crate::{Config, Neighbor};
 
 #[derive(Default)]
 pub(crate) struct Reach {
@@ -20,20 +24,21 @@ pub(crate) struct Reach {
     /// By link. One outlasts its link, since its list stays true.
     pub sources: BTreeMap<u64, Source>,
     pub timeline: Timeline,
-    /// What the replica lacked of the writes in reach.
+    /// What the replica lacked of the writes that are in reach, or may be.
     pub in_reach: Knowledge,
     pub holdings: Holdings,
+    pub(super) losses: Losses,
     /// Where a backlog was overdue before the start. Its link counts as long as one that has ended.
-    pub recalled: Spans,
+    recalled: Spans,
     blanks: Blanks,
-    /// Where `MERGED` reads were in doubt because of a link that has since gone, and until when that counts.
-    left_in_doubt: (Spans, Duration),
     /// The spans of this cell's failing links, and until when they count. Other links take them up only once those have ended.
     failing: (Spans, Duration),
     severed: Severed,
     /// The doubts that those raise.
-    severed_doubts: Knowledge,
-    /// Where a read of each mode cannot tell what it must show, until a peer has spoken.
+    severed_doubts: Doubts,
+    /// Every word that is missing.
+    words: Expiries,
+    /// Where a read of each mode cannot tell what it must show until a peer has spoken, however recent its other words are.
     unheard_merged: Spans,
     unheard_strict: Spans,
     /// The spans of the replica for which some peer has spoken, or none needs to.
@@ -43,22 +48,20 @@ pub(crate) struct Reach {
     listening_since: Duration,
 }
 
-/// Where a read must look further. Elsewhere the replica has all that is in reach.
-#[derive(Default)]
-pub(crate) struct Watch {
-    pub behind: Spans,
-    /// The spans that peers have spoken for, and others that a link has begun to sync since this was worked out.
-    pub heard: Spans,
-    pub unexamined: Spans,
-    /// The links that have come up since then.
-    pub new_links: Vec<u64>,
-    /// When an announcement or a ping is late. From then on this may be out of date for a `STRICT` read.
-    pub strict_until: Option<Duration>,
-}
-
 impl Reach {
     pub fn new(config: Config) -> Self {
         Self { config, ..Self::default() }
+    }
+
+    /// Takes in where a backlog was overdue before the start, and when the writes that the replica lacked are due.
+    pub(super) fn recall(&mut self, overdue: Spans, dates: impl Iterator<Item = (Duration, Knowledge)>) {
+        let mut loss = Loss { until: self.config.gap(), is_from_core: true, ..Loss::default() };
+        for (due_at, writes) in dates {
+            self.timeline.guessed.add(due_at, &writes, &self.config);
+            loss.writes.0.join(&writes);
+        }
+        self.losses.add(loss, &self.config);
+        self.recalled = overdue;
     }
 
     /// Works out what follows from all that was heard.
@@ -66,46 +69,79 @@ impl Reach {
         let (config, known, accepted) = (self.config, &*replica.published().knowledge, &replica.accepted());
         // Neither a long pause of this cell's own nor its disk's trouble is held against its peers.
         if now >= self.updated_at + config.patience() || replica.health().is_err() {
-            self.sources.values_mut().for_each(|source| source.withholds_since = None);
-        }
-        // Nor is the time that a link of its own takes to fail, in which it expects the word of every linked replica.
-        if !self.failing.0.is_empty() {
-            let starts = self.sources.values_mut().filter_map(|source| source.withholds_since.as_mut());
-            starts.for_each(|since| *since += now.saturating_sub(self.updated_at));
+            self.sources.values_mut().for_each(|source| source.excused_until = now);
         }
         if now > std::mem::replace(&mut self.updated_at, now) + 2 * config.tick() {
             self.listening_since = now;
         }
         let links = BTreeMap::from_iter(neighbors.iter().map(|neighbor| (neighbor.id, neighbor)));
-        if now >= self.left_in_doubt.1 {
-            self.left_in_doubt.0.clear();
-        }
-        let blanks = self.blanks.follow(accepted, &doubted(&self.doubts(), Doubt::Strict), &config, now);
+        let late = self.words.iter().chain(self.losses.whole().words.iter()).collect();
+        let blank = self.blanks.follow(accepted, late, &config, now);
         for (id, source) in &mut self.sources {
-            source.date_the_forgotten(&blanks, &mut self.timeline);
-            let (was_working, had_ended) = (source.is_working(), source.has_ended);
+            source.date_the_forgotten(&blank, &mut self.timeline);
+            let had_ended = source.has_ended;
             source.follow(links.get(id).copied(), accepted, self.listening_since, now);
             if source.is_failing(now) || (source.has_ended && !had_ended) {
                 self.severed.note(source, &config, now);
             }
-            if was_working && !source.is_working() {
-                let left = doubted(&Knowledge::joined(source.all_doubts()), Doubt::Merged);
-                if !left.is_empty() {
-                    self.left_in_doubt = (&self.left_in_doubt.0 | &left, now + config.gap());
-                }
-            }
+            source.note_losses(&mut self.losses, known, now);
         }
+        let named = Knowledge::joined(self.sources.values().map(|source| &source.writes)).lacked_by(known);
+        self.losses.settle(&named, known);
+        for source in self.sources.values().filter(|source| source.is_working() && !source.has_forgotten) {
+            self.losses.hear_again(source.peer, &source.spoken);
+        }
+        self.timeline.advance(now);
+
+        self.judge_lateness(accepted, known, now);
+        self.find_unheard(accepted, now);
+        if self.losses.expire(&self.words, &config, now) {
+            self.timeline.retain(&Knowledge::joined([known, &named, &self.losses.whole().writes]));
+        }
+        self.await_recalled(accepted, &named, now);
+        let mut outlook = Outlook { writes: named, words: self.words.clone() };
+        self.losses.add_doubted(&mut outlook, &self.words, &config);
+        self.in_reach = outlook.writes.clone();
+
+        let announced_at = self.working(None).filter_map(|source| source.announced_at);
+        let announced_by = announced_at.map(|at| at + config.strict - config.lag());
+        let pinged_by = self.sources.values().filter(|it| it.is_core && !it.has_ended).map(|source| source.pinged_by);
+        Watch {
+            behind: &(&self.in_reach.spans() | &self.unheard_strict) | &self.unheard_merged,
+            heard: self.heard.clone(),
+            unexamined: Spans::new(),
+            new_links: Vec::new(),
+            strict_until: announced_by.chain(pinged_by).filter(|at| *at > now).min(),
+            unheard: self.unheard_merged.clone(),
+            late: self.unheard_strict.clone(),
+            outlook: Outlook { words: outlook.words.over(accepted), ..outlook },
+            lost: self.losses.whole(),
+            schedules: [self.timeline.dated.clone(), self.timeline.guessed.clone()],
+        }
+    }
+
+    /// Drops the sources that are of no more use, with their lists.
+    pub fn forget_spent(&mut self, lists: &mut Lists, now: Duration) {
+        self.sources.retain(|id, source| !source.is_spent(lists.contains_key(id), now));
+        lists.retain(|id, _| self.sources.contains_key(id));
+    }
+
+    /// Finds the words that are missing on each link, and tells from that what is placed.
+    fn judge_lateness(&mut self, accepted: &Spans, known: &Knowledge, now: Duration) {
+        let config = self.config;
         let failing = self.sources.values().filter(|source| source.is_failing(now));
         let failing = Spans::from_iter(failing.flat_map(|source| source.synced.clone()));
         let ended = self.sources.values().filter(|source| source.has_ended).flat_map(|source| source.synced.clone());
         let lingering = if now < self.failing.1 { &self.failing.0 & &ended.collect() } else { Spans::new() };
         self.failing = (&failing | &lingering, if failing.is_empty() { self.failing.1 } else { now + config.lag() });
-        let unsettled = &(&self.failing.0 | &marked(&self.doubts(), &unsettled())) & accepted;
+        let told = self.working(None).flat_map(|source| source.doubts.of_kind(Kind::Unsettled));
+        let unsettled = &(&self.failing.0 | &told.collect()) & accepted;
         let placed = without(&self.sources.values().flat_map(|source| source.placed(now)).collect(), &unsettled);
         let is_unsettled = !unsettled.is_empty();
-        let leaving = self.sources.values().filter(|source| !source.is_working()).map(|source| &source.writes);
-        let leaving = Knowledge::joined(leaving).meet(&self.timeline.due).lacked_by(known).spans();
-        let lost = &(&self.timeline.lost_due_spans(known) | &leaving) | &self.left_in_doubt.0;
+        let Outlook { writes: mut lost, words } = self.losses.whole();
+        self.sources.values().filter(|source| !source.is_working()).for_each(|source| lost.join(&source.writes));
+        let lost =
+            &lost.meet(&self.timeline.due_by(now)).lacked_by(known).spans() | &words.before(now + config.patience());
         self.settle_inventories(known);
         for source in self.sources.values_mut() {
             source.expect(accepted, &placed, is_unsettled, now);
@@ -117,45 +153,17 @@ impl Reach {
         let timely = self.sources.values().filter(|source| !source.is_late_home(now));
         let timely = &Spans::from_iter(timely.flat_map(|source| source.placed(now))) & &placed;
         self.holdings = Holdings::new(accepted, &timely, is_unsettled || timely != placed, hears);
-        self.judge_severed(accepted, &lost, now);
-        let mut kept = self.find_unheard(accepted, now);
-        let is_stuck = |it: &&Source| !it.is_holder && it.word_at().is_some_and(|at| now >= at + config.patience());
-        kept.extend(self.working(None).filter(is_stuck).flat_map(|source| source.spoken.clone()));
-        let awaits = |source: &&Source| !source.is_holder || source.is_slow(now);
-        kept.extend(self.working(None).filter(awaits).flat_map(|source| source.unspoken.clone()));
-        kept.extend(self.working(None).flat_map(Source::unsure));
-        self.sources.values_mut().for_each(|source| source.unpark(&kept, now));
-        self.sources.retain(|_, source| !source.is_spent(now));
-
-        let in_reach = Knowledge::joined(self.sources.values().map(|source| &source.writes)).lacked_by(known);
-        self.timeline.advance(&self.in_reach, &in_reach, known, config.gap(), now);
-        self.in_reach = in_reach;
-        self.await_recalled(accepted, now);
-        let announced_at = self.working(None).filter_map(|source| source.announced_at);
-        let announced_by = announced_at.map(|at| at + config.strict - config.lag());
-        let pinged_by = self.sources.values().filter(|it| it.is_core && !it.has_ended).map(|source| source.pinged_by);
-        Watch {
-            behind: &(&self.in_reach.spans() | &self.unheard_strict) | &self.unheard_merged,
-            heard: self.heard.clone(),
-            unexamined: Spans::new(),
-            new_links: Vec::new(),
-            strict_until: announced_by.chain(pinged_by).filter(|at| *at > now).min(),
-        }
-    }
-
-    /// `MERGED` reads wait only where writes that were or may have been due are `lost`.
-    fn judge_severed(&mut self, accepted: &Spans, lost: &Spans, now: Duration) {
-        let spans = &self.severed.follow(&self.sources, &self.config, now) & accepted;
-        self.severed_doubts = Knowledge::default();
-        for (spans, level) in [(&spans & lost, Doubt::Merged), (spans, Doubt::Strict)] {
-            spans.iter().for_each(|span| self.severed_doubts.raise(span, &doubt(level)));
-        }
+        let severed = &self.severed.follow(&self.sources, &config, now) & accepted;
+        self.severed_doubts = Doubts::default();
+        self.severed_doubts.raise(Kind::Late, &severed, now + config.word_life());
+        self.words = self.severed_doubts.words();
+        self.words.extend(self.sources.values().flat_map(|source| source.words.iter()));
     }
 
     /// That backlog's link may be back at another cell, whose word of it has yet to come.
-    fn await_recalled(&mut self, accepted: &Spans, now: Duration) {
+    fn await_recalled(&mut self, accepted: &Spans, named: &Knowledge, now: Duration) {
         let is_open = now < self.config.silence;
-        self.recalled = if is_open { without(&self.recalled, &self.in_reach.spans()) } else { Spans::new() };
+        self.recalled = if is_open { without(&self.recalled, &named.spans()) } else { Spans::new() };
         if self.working(None).next().is_some() {
             let spans = &self.recalled & accepted;
             self.unheard_merged.extend(spans.clone());
@@ -164,8 +172,26 @@ impl Reach {
     }
 
     /// Where the replica lacks writes that are due.
-    pub fn overdue(&self, known: &Knowledge) -> Spans {
-        self.in_reach.meet(&self.timeline.due).lacked_by(known).spans()
+    pub(super) fn overdue(&self, known: &Knowledge, now: Duration) -> Spans {
+        self.in_reach.meet(&self.timeline.due_by(now)).lacked_by(known).spans()
+    }
+
+    /// The writes in reach, and those that still have their age if they come back.
+    pub(super) fn lacked(&self) -> Knowledge {
+        Knowledge::joined([&self.in_reach, &self.losses.whole().writes])
+    }
+
+    /// Dates writes that have just arrived from a peer whose word is late. They may be as old as that is.
+    pub(super) fn date_late_arrivals(&mut self, writes: &Knowledge, neighbors: &[Neighbor], now: Duration) {
+        let config = &self.config;
+        // The margin covers a word that is less late.
+        let late_before = (now + config.word_life()).saturating_sub(config.margin());
+        for (from, source) in neighbors.iter().filter_map(|from| Some((from, self.sources.get(&from.id)?))) {
+            for (span, expiry) in source.words.iter().filter(|(_, expiry)| *expiry < late_before) {
+                let due_at = (expiry + config.gap()).max(source.grace_until);
+                self.timeline.dated.add(due_at, &writes.within(&span).meet(&from.link.confirmed()), config);
+            }
+        }
     }
 
     fn settle_inventories(&mut self, known: &Knowledge) {
@@ -182,49 +208,40 @@ impl Reach {
         self.behind(link).map(|(_, source)| source).filter(|source| source.is_working())
     }
 
-    /// The doubts that a link's peer is to hear of as this cell's own.
-    pub(super) fn own_doubts(&self, link: u64, now: Duration) -> Knowledge {
-        let mut doubts = Knowledge::joined(self.working(Some(link)).map(|source| &source.lateness));
-        doubts.join(&self.severed_doubts);
+    /// The doubts that a link's peer is to hear of.
+    pub(super) fn doubts_for(&self, to: &Neighbor, spans: &Spans, now: Duration) -> Doubts {
+        let mut own = self.severed_doubts.clone();
         // A link may carry bytes one way only.
-        let own = self.sources.get(&link).filter(|source| source.is_faltering(now)).map(|source| &source.synced);
-        own.into_iter()
-            .chain([&self.failing.0])
-            .flat_map(Spans::iter)
-            .for_each(|span| doubts.raise(span, &unsettled()));
-        doubts
+        let faltering = self.sources.get(&to.id).filter(|source| source.is_faltering(now));
+        let unsettled = faltering.map_or_else(|| self.failing.0.clone(), |source| &source.synced | &self.failing.0);
+        own.raise(Kind::Unsettled, &unsettled, Duration::ZERO);
+        let spans_of = |way: &[u64], doubted: Spans| {
+            if way.contains(&to.link.source().0) {
+                return Spans::new();
+            }
+            // A cell further back on the way may speak to this one itself. Its word is then passed on, and not the echo of that.
+            let further_back = &way[..way.len().saturating_sub(1)];
+            let direct =
+                self.working(Some(to.id)).filter(|it| further_back.contains(&it.peer) && !it.is_faltering(now));
+            direct.fold(&doubted & spans, |rest, source| without(&rest, &source.spoken))
+        };
+        Doubts::worst(self.working(Some(to.id)).flat_map(Source::all_doubts).chain([&own]), spans_of)
     }
 
-    fn doubts(&self) -> Knowledge {
-        Knowledge::joined(self.working(None).flat_map(Source::all_doubts).chain([&self.severed_doubts]))
-    }
-
-    /// Returns all the spans that are in doubt for `MERGED` reads, also those that this cell only passes on.
-    fn find_unheard(&mut self, accepted: &Spans, now: Duration) -> Spans {
+    /// Finds where the cell has yet to hear of a span at all.
+    fn find_unheard(&mut self, accepted: &Spans, now: Duration) {
         let towards_core = || self.working(None).filter(|source| !source.is_holder);
         let by_homes = Spans::from_iter(towards_core().flat_map(|source| source.spoken.clone()));
         // The first to speak may be as new here as this cell is.
         let unspoken = Spans::from_iter(towards_core().flat_map(|source| &source.unspoken | &source.unsure()));
-        // What was heard before a blackout or a long silence no longer counts, on whichever link the span is next.
-        let outdated = towards_core().filter(|source| now < source.grace_until || source.is_slow(now));
-        let heard = without(&self.heard, &outdated.flat_map(|source| source.unspoken.clone()).collect());
-        self.heard = &(&heard | &without(&by_homes, &unspoken)) & accepted;
+        self.heard = &(&self.heard | &without(&by_homes, &unspoken)) & accepted;
         for source in self.sources.values_mut() {
             // A span that is new to this cell may have a backlog that is due elsewhere.
             let is_awaited = (!source.is_holder || source.follows_start) && now >= source.grace_until;
             source.awaited = if is_awaited { without(&source.unspoken, &self.heard) } else { Spans::new() };
         }
-        let forgotten = self.await_first_words(accepted, now);
-        let (doubts, has_lost_writes) =
-            (self.doubts(), self.timeline.has_lost_writes() || !self.left_in_doubt.0.is_empty());
-        // Nothing beyond a young link is due here, however late it is there.
-        let counts = |source: &&Source| now >= source.young_until || has_lost_writes;
-        let told = self.working(None).filter(counts).flat_map(|source| source.doubts.by_hops());
-        let own = self.working(None).map(|source| &source.lateness).chain([&self.severed_doubts]);
-        let due = Knowledge::joined(told.chain(own));
-        let (mut merged, mut strict) = (doubted(&due, Doubt::Merged), doubted(&doubts, Doubt::Strict));
-        merged.extend(forgotten);
-        for source @ Source { expected, awaited, unspoken, follows_start, grace_until, .. } in self.working(None) {
+        let mut merged = self.await_first_words(accepted, now);
+        for source @ Source { expected, awaited, follows_start, grace_until, .. } in self.working(None) {
             merged.extend(awaited.clone());
             if now >= source.young_until.max(*grace_until) {
                 merged.extend(without(&source.unsure(), &self.heard));
@@ -232,10 +249,8 @@ impl Reach {
             if *follows_start && now >= *grace_until {
                 merged.extend(without(&expected.spans, &self.heard));
             }
-            strict.extend(unspoken | &expected.spans);
         }
-        (self.unheard_merged, self.unheard_strict) = (&merged & accepted, &strict & accepted);
-        &merged | &doubted(&doubts, Doubt::Merged)
+        (self.unheard_merged, self.unheard_strict) = (&merged & accepted, &self.words.spans() & accepted);
     }
 
     /// Homes that have all just started cannot tell anybody of a field cell's old backlog. Returns the spans that wait for
@@ -245,13 +260,13 @@ impl Reach {
         let forgotten = without(accepted, &remembering.flat_map(|source| source.spoken.clone()).collect());
         let (has_uplink, mut all) = (self.working(None).any(|source| source.is_uplink), Spans::new());
         for source in self.sources.values_mut().filter(|source| source.is_working() && source.follows_start) {
-            if !(source.grace_until..source.linked_at + self.config.patience()).contains(&now) {
+            if now < source.grace_until || !source.is_new {
                 continue;
             }
             // Neighbours may form a cycle, in which doubts go round. So one raises none unless it is known to have old writes.
             if source.is_holder || (!source.is_core && has_uplink && source.owed.is_known()) {
                 let spans = &(&(&source.unspoken | &source.expected.spans) & &forgotten) & &source.owed.old_spans();
-                spans.iter().for_each(|span| source.lateness.raise(span, &doubt(Doubt::Unheard)));
+                source.lateness.raise_each(Kind::Unheard, &source.words.over(&spans));
                 all.extend(spans);
             }
             if source.is_core || source.is_holder {
@@ -264,7 +279,17 @@ impl Reach {
     /// What peers must hear of at once when it changes.
     pub fn outline(&self) -> impl PartialEq + use<> {
         let strays = Spans::from_iter(self.sources.values().flat_map(|source| source.stray.clone()));
-        (outline(&self.in_reach), strays, self.doubts(), self.unheard_merged.clone(), self.failing.0.clone())
+        let doubts = self.working(None).flat_map(Source::all_doubts).chain([&self.severed_doubts]);
+        let doubts = Doubts::worst(doubts, |_, spans| spans);
+        let doubted = [Kind::Late, Kind::Unheard, Kind::Unsettled].map(|kind| doubts.of_kind(kind));
+        (
+            outline(&self.in_reach),
+            strays,
+            doubted,
+            self.losses.count,
+            self.unheard_merged.clone(),
+            self.failing.0.clone(),
+        )
     }
 
     /// When a link that offers something will have been silent for too long, or reads have waited for long enough.
@@ -278,16 +303,6 @@ impl Reach {
     pub fn next_missed_ping(&self, now: Duration) -> Option<Duration> {
         let sound = self.sources.values().filter(|source| source.is_sound_in_core(now));
         sound.map(|source| source.pinged_by).min().filter(|at| *at < now + self.config.gap())
-    }
-
-    /// The writes in the span that a read of this mode must show now.
-    pub fn goal(&self, mode: Mode, span: &Span, now: Duration) -> Vector {
-        let in_reach = self.in_reach.most(span);
-        if mode == Mode::Strict { in_reach } else { in_reach.meet(&self.timeline.due_at(span, now)) }
-    }
-
-    pub fn is_unheard(&self, mode: Mode, span: &Span) -> bool {
-        if mode == Mode::Strict { &self.unheard_strict } else { &self.unheard_merged }.overlaps(span)
     }
 
     /// The sources that a link's peer hears of through this cell. Homes hear of each other without a field cell between them,
@@ -305,7 +320,8 @@ impl Reach {
 
     /// What is in reach in the span, for this cell or through it for a link's peer.
     pub fn within(&self, span: &Span, link: Option<u64>) -> Vector {
-        self.behind(link).fold(Vector::default(), |all, (_, source)| all.join(&source.writes.most(span)))
+        let own = if link.is_none() { self.in_reach.most(span) } else { Vector::default() };
+        self.behind(link).fold(own, |all, (_, source)| all.join(&source.writes.most(span)))
     }
 
     /// Whether the cell is in the field, and has its homes' word for all that it holds.
@@ -316,12 +332,12 @@ impl Reach {
     /// Whether it has a peer's word, waits for no other, and has heard of no backlog.
     pub fn is_clear(&self) -> bool {
         let has_heard = self.working(None).next().is_some() && self.unheard_strict.is_empty();
-        has_heard && self.in_reach.is_empty() && !self.timeline.has_lost_writes()
+        has_heard && self.in_reach.is_empty() && self.losses.is_empty()
     }
 
     /// Whether time alone changes nothing.
     pub fn is_idle(&self) -> bool {
         let has_heard_all = self.unheard_strict.is_empty() && self.failing.0.is_empty() && self.severed.is_empty();
-        has_heard_all && !self.timeline.has_lost_writes() && self.sources.values().all(Source::is_idle)
+        has_heard_all && self.losses.is_empty() && self.sources.values().all(Source::is_idle)
     }
 }

@@ -17,6 +17,9 @@ use self::mark::PackedMarks;
 pub(crate) use self::pages::{Lister, Rounds};
 use crate::knowledge::Packed;
 
+/// What each link's peer has listed.
+pub(crate) type Lists = std::collections::BTreeMap<u64, List>;
+
 /// A part of a list on the wire.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Page {

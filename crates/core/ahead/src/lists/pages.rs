@@ -6,12 +6,11 @@ use std::time::Duration;
 
 use cellmesh_crdt::{Border, Knowledge, Position, RING, Span, Spans, overlap, without};
 use cellmesh_replica::{ChangedKeys, Snapshot};
-use parking_lot::RwLock;
 use rangemap::RangeMap;
 
-use super::Page;
 use super::heard::MARKS_PER_STEP;
 use super::mark::{Mark, PackedMarks};
+use super::{List, Lists, Page};
 use crate::goals::Reach;
 use crate::knowledge::Packed;
 use crate::share::Share;
@@ -35,7 +34,7 @@ pub(crate) struct Rounds {
 impl Rounds {
     /// Returns whether one has begun.
     pub fn advance(&mut self, is_needed: bool, ahead: &ReadAhead, now: Duration) -> bool {
-        let (replica, reach, config) = (&ahead.overlay.replica, &ahead.reach, &ahead.config);
+        let (replica, config) = (&ahead.overlay.replica, &ahead.config);
         if let Some(known) = self.next.take_if(|_| now >= self.began_at + config.lag()) {
             // By now the store mostly has it, and nothing needs to be written.
             let has_all = |snapshot: &Snapshot| snapshot.knowledge().covers_all(&known);
@@ -50,7 +49,7 @@ impl Rounds {
             return false;
         }
         // A peer's list leaves out what this cell had confirmed, so the snapshot must be the later of the two.
-        reach.write().sources.values_mut().for_each(|source| source.list.begin_round());
+        ahead.lists.write().values_mut().for_each(List::begin_round);
         (self.number, self.began_at) = (self.number + 1, now);
         self.next = Some(replica.published().knowledge);
         self.ready.take_if(|(number, _)| *number + 1 < self.number);
@@ -86,7 +85,7 @@ impl Lister {
         self.is_listing || self.told.stretch_count() > 0
     }
 
-    pub fn begin_round(&mut self, to: &Neighbor, told: &Knowledge, reach: &Reach, now: Duration) {
+    pub fn begin_round(&mut self, to: &Neighbor, told: &Knowledge, (reach, lists): (&Reach, &Lists), now: Duration) {
         let config = &reach.config;
         if self.behind.is_empty() {
             (self.behind_since, self.is_listing) = (now.saturating_sub(config.round()), false);
@@ -97,7 +96,7 @@ impl Lister {
         self.forgotten = &self.forgotten & &self.behind;
         // A backlog that ends before it is due needs no list.
         let is_long = now + to.link.backlog_time() + 2 * config.round() >= self.behind_since + config.due();
-        let passes_on = || reach.behind(Some(to.id)).any(|(_, source)| !source.list.is_empty());
+        let passes_on = || passed_on(to, reach, lists).any(|list| !list.is_empty());
         self.is_listing = !self.behind.is_empty() && (self.is_listing || is_long || passes_on());
     }
 
@@ -117,7 +116,13 @@ impl Lister {
         self.is_listing && rounds.ready.as_ref().is_some_and(|(round, _)| self.next_span(to, *round).is_some())
     }
 
-    pub fn next_page(&mut self, to: &Neighbor, rounds: &Rounds, reach: &RwLock<Reach>, now: Duration) -> Option<Page> {
+    pub fn next_page(
+        &mut self,
+        to: &Neighbor,
+        rounds: &Rounds,
+        (reach, lists): (&Reach, &Lists),
+        now: Duration,
+    ) -> Option<Page> {
         let (round, snapshot) = rounds.ready.as_ref().filter(|_| self.is_listing && self.share.has_room(now))?;
         let (mut span, last_round) = self.next_span(to, *round)?;
         let confirmed = to.link.confirmed().within(&span);
@@ -130,9 +135,9 @@ impl Lister {
             return None;
         }
         let mut marks = BTreeSet::new();
-        for (_, source) in reach.read().behind(Some(to.id)) {
+        for list in passed_on(to, reach, lists) {
             let mut count = 0;
-            for (index, (mark, is_new)) in source.list.marks(&span.clone(), last_round..*round).enumerate() {
+            for (index, (mark, is_new)) in list.marks(&span.clone(), last_round..*round).enumerate() {
                 if (count >= PAGE_MARKS || index >= MARKS_PER_STEP) && span.start < mark.span().start {
                     span.end = mark.span().start;
                     break;
@@ -157,8 +162,8 @@ impl Lister {
         marks.retain(|mark| complete.iter().any(|span| overlap(span, &mark.span()).is_some()));
         let mut listed = snapshot.knowledge().over(&complete);
         self.listed.join(&listed);
-        for (_, source) in reach.read().behind(Some(to.id)) {
-            listed.join(&source.list.listed_before((rounds.number - round) as usize, &span).over(&complete));
+        for list in passed_on(to, reach, lists) {
+            listed.join(&list.listed_before((rounds.number - round) as usize, &span).over(&complete));
         }
         self.rounds.extend(complete.into_iter().map(|span| (span, *round)));
         let listed = listed.lacked_by(&confirmed);
@@ -166,6 +171,11 @@ impl Lister {
         self.all_listed.join(&listed);
         Some(Page { span, marks: PackedMarks::of(&marks), base: Packed(base), listed: Packed(listed) })
     }
+}
+
+/// The lists that are passed on to this peer.
+fn passed_on<'a>(to: &Neighbor, reach: &'a Reach, lists: &'a Lists) -> impl Iterator<Item = &'a List> {
+    reach.behind(Some(to.id)).filter_map(|(link, _)| lists.get(&link))
 }
 
 fn whole_positions(Span { start, end }: &Span) -> Span {

@@ -131,10 +131,18 @@ fn a_home_that_restarts_gets_no_new_minute_from_one_that_only_a_ship_had_joined_
     assert_eq!(net.payloads(FAR, &key), [Blob::from("new")]);
 }
 
-/// A known bug: see `journal/bugs/zsync-1-a-restart-forgets-what-was-due.md`.
 #[test]
-#[should_panic(expected = "Merged at 2 after")]
 fn nor_from_a_ship_that_has_lately_returned_and_is_left_as_the_only_source() {
+    restart_beside_a_lately_returned_ship(65);
+}
+
+#[test]
+fn nor_for_writes_that_were_not_due_yet() {
+    [30, 50].into_iter().for_each(restart_beside_a_lately_returned_ship);
+}
+
+/// The far home restarts when its backlog is this old, and the ship has been back for 15 s.
+fn restart_beside_a_lately_returned_ship(age: u64) {
     let [key] = late();
     let mut net = calm(&key);
     net.cut(SHIP, HOME);
@@ -143,7 +151,7 @@ fn nor_from_a_ship_that_has_lately_returned_and_is_left_as_the_only_source() {
     net.hold_back(HOME, FAR, &[SimLane::SyncBulk], until);
     fill(&mut net, HOME, "bulk", 1000, 5000);
     net.set(HOME, &key, b"new");
-    net.run(seconds(50));
+    net.run(seconds(age - 15));
     net.connect(SHIP, HOME);
     net.run(seconds(15));
     assert_eq!(net.payloads(SHIP, &key), [Blob::from("new")]);
@@ -151,7 +159,7 @@ fn nor_from_a_ship_that_has_lately_returned_and_is_left_as_the_only_source() {
     net.bytes_per_second = 20_000;
     net.restart(FAR, net.cells[FAR].disk.clone());
     net.connect(SHIP, FAR);
-    net.run(seconds(5));
+    net.run(seconds(60_u64.saturating_sub(age).max(5)));
     assert_never_old(&mut net, Mode::Merged, &[FAR], &key, seconds(5));
 }
 

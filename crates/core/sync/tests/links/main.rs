@@ -10,6 +10,7 @@ mod forgotten;
 mod freshness;
 mod handovers;
 mod keeping_up;
+mod lateness;
 mod moves;
 mod net;
 mod order;

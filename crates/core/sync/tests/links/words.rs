@@ -469,9 +469,7 @@ fn a_slow_link_between_restarted_homes_holds_up_no_read_in_a_ships_first_minute(
     assert!(answers_at_once(&net, SHIP, &key, Mode::Merged), "a bystander waits though nothing can be due");
 }
 
-/// A known bug: see `journal/bugs/faults-1-young-writes-pass-for-due.md`.
 #[test]
-#[should_panic(expected = "waits for a write that is 10 s old")]
 fn nor_does_a_young_write_that_only_one_of_them_has() {
     let [key] = late();
     let mut net = calm(&key);

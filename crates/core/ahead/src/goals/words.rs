@@ -1,0 +1,77 @@
+//! How long the words that a cell has heard will do for `MERGED` reads.
+
+use std::time::Duration;
+
+use cellmesh_crdt::{Border, Span, Spans, overlap};
+use rangemap::RangeMap;
+use serde::{Deserialize, Serialize};
+
+/// For each span whose word is late, when that word *expires*: from then on, a write that it does not name may be due.
+/// Of two times, the earlier counts.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<(Span, Duration)>", into = "Vec<(Span, Duration)>")]
+pub(crate) struct Expiries(RangeMap<Border, Duration>);
+
+impl Expiries {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Span, Duration)> {
+        self.0.iter().map(|(span, time)| (span.clone(), *time))
+    }
+
+    pub fn spans(&self) -> Spans {
+        self.iter().map(|(span, _)| span).collect()
+    }
+
+    /// Where the word expires before this time.
+    pub fn before(&self, time: Duration) -> Spans {
+        self.iter().filter(|(_, expiry)| *expiry < time).map(|(span, _)| span).collect()
+    }
+
+    pub fn earliest(&self, span: &Span) -> Option<Duration> {
+        self.0.overlapping(span).map(|(_, time)| *time).min()
+    }
+
+    pub fn over(&self, spans: &Spans) -> Self {
+        let pieces = self.iter().flat_map(|(span, time)| {
+            spans.overlapping(span.clone()).filter_map(move |other| Some((overlap(&span, other)?, time)))
+        });
+        pieces.collect()
+    }
+
+    pub fn add(&mut self, spans: &Spans, time: Duration) {
+        self.extend(spans.iter().map(|span| (span.clone(), time)));
+    }
+}
+
+impl Extend<(Span, Duration)> for Expiries {
+    fn extend<I: IntoIterator<Item = (Span, Duration)>>(&mut self, pieces: I) {
+        for (span, time) in pieces.into_iter().filter(|(span, _)| !span.is_empty()) {
+            let earlier = self.0.overlapping(&span).filter(|(_, other)| **other <= time);
+            let earlier = Spans::from_iter(earlier.map(|(span, _)| span.clone()));
+            self.0.extend(earlier.gaps(&span).map(|gap| (gap, time)));
+        }
+    }
+}
+
+impl FromIterator<(Span, Duration)> for Expiries {
+    fn from_iter<I: IntoIterator<Item = (Span, Duration)>>(pieces: I) -> Self {
+        let mut all = Self::default();
+        all.extend(pieces);
+        all
+    }
+}
+
+impl From<Vec<(Span, Duration)>> for Expiries {
+    fn from(pieces: Vec<(Span, Duration)>) -> Self {
+        pieces.into_iter().collect()
+    }
+}
+
+impl From<Expiries> for Vec<(Span, Duration)> {
+    fn from(expiries: Expiries) -> Self {
+        expiries.iter().collect()
+    }
+}
