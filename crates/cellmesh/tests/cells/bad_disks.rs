@@ -204,13 +204,14 @@ async fn damaged_members_cost_a_dark_cell_no_other_write_to_their_key() -> Resul
     };
     cluster.wait_for("the refill", is_refilled).await?;
     for cell in cluster.names() {
-        cluster.wait_for_reply(&cell, "HLEN cargo", "51").await?;
+        cluster.wait_for_reply(&cell, "HLEN cargo", "52").await?;
         cluster.wait_for_reply(&cell, "HGET cargo crate-49", "3").await?;
         cluster.wait_for_reply(&cell, "HGET cargo photo", &photo).await?;
     }
     let repeat = render(&cluster.connect("field-1").await?.call(add_note()).await?);
     ensure!(repeat.contains("UNCERTAIN"), "a lost write got the reply {repeat}");
-    Ok(())
+    cluster.wait_for("the report", || cluster.run("core-1", "MESH ACCEPTLOSS field-1")).await?;
+    cluster.wait_for_reply_everywhere("HLEN cargo", "51").await
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -383,8 +384,9 @@ async fn repair_after_a_backup(is_folder_taken: bool) -> Result<()> {
     let complaint = crate::complaint_of(&["backup", "--dir", &dir, "--to", &first]).await?;
     assert!(complaint.contains("is not whole"), "{complaint}");
     let is_repaired = async || {
-        ensure!(cluster.log("core-1")?.contains("damage took data here"), "it has not started again");
-        ensure!(cluster.run("core-1", "MESH STATUS").await?.contains("damaged_spans\":0"), "it is still damaged");
+        ensure!(cluster.log("core-1")?.contains("damage took values"), "it has not started again");
+        let status = cluster.run("core-1", "MESH STATUS").await?;
+        ensure!(status.contains("damaged_spans\":0") && status.contains("lost_key_count\":0"), "it is still damaged");
         Ok(())
     };
     cluster.wait_for("the repair", is_repaired).await?;

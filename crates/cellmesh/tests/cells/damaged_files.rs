@@ -4,8 +4,8 @@ use std::fs;
 use std::ops::Range;
 use std::path::Path;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use cellmesh_harness::{Cluster, Cut, ReplyExt, Tier, command, may_fail};
+use anyhow::{Context, Result, anyhow, ensure};
+use cellmesh_harness::{Cluster, Cut, ReplyExt, Tier, command};
 use itertools::Itertools;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -156,7 +156,7 @@ async fn wait_confirms_nothing_after_damage_took_a_write_until_that_is_accepted(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_transaction_that_damage_tears_is_listed_with_its_range() -> Result<()> {
+async fn a_transaction_that_has_lost_a_value_is_refused_and_listed_until_the_loss_is_accepted() -> Result<()> {
     for (damaged, cores, fields) in [("field-1", 1, 1), ("core-2", 2, 0)] {
         let cluster = start(cores, fields).await?;
         cluster.relay.isolate(damaged, Cut::Reset);
@@ -165,18 +165,33 @@ async fn a_transaction_that_damage_tears_is_listed_with_its_range() -> Result<()
         harm(&cluster.folder(damaged).join("data"), ".blob", Harm::Remove, &mut StdRng::seed_from_u64(0))?;
         cluster.serve(damaged).await?;
         cluster.relay.heal();
-        cluster.wait_for_reply(DEPOT, "MGET {t}photo {t}photos", "[nil, 1]").await?;
-        let place: Value = cluster.connect(DEPOT).await?.run("MESH LOCATE {t}photo").await?.json()?;
-        let is_listed = || async {
-            let status: Value = cluster.connect(DEPOT).await?.run("MESH STATUS").await?.json()?;
-            let [loss] = &status["lost_writes"].as_array().context("there is no list")?[..] else { bail!("{status}") };
-            let stretch = loss["start"].as_str()..=loss["end"].as_str();
-            ensure!(loss["cell"] == damaged && stretch.contains(&place["position"].as_str()), "{loss}");
-            Ok(())
-        };
-        cluster.wait_for("the range in lost_writes", is_listed).await?;
+        cluster.wait_for_reply(DEPOT, "GET {t}photos", "1").await?;
+        check_lost(&cluster, "MGET {t}photo {t}photos", &[("{t}photo", "")]).await?;
+        accept_loss(&cluster, damaged).await?;
+        cluster.wait_for_reply_everywhere("MGET {t}photo {t}photos", "[nil, 1]").await?;
     }
     Ok(())
+}
+
+/// Every cell refuses the read, and lists just these keys and paths.
+async fn check_lost(cluster: &Cluster, read: &str, lost: &[(&str, &str)]) -> Result<()> {
+    for cell in cluster.names() {
+        let is_listed = async || {
+            let status: Value = cluster.connect(&cell).await?.run("MESH STATUS").await?.json()?;
+            let listed = status["lost_values"].as_array().context("there is no list")?.iter();
+            let listed = listed.filter_map(|value| value["key"].as_str().zip(value["path"].as_str()));
+            ensure!(listed.sorted().eq(lost.iter().copied()), "{status}");
+            let reply = cluster.connect(&cell).await?.show(read).await?;
+            ensure!(reply.starts_with("NOTREADY damage to a disk took a value of the key"), "{reply}");
+            Ok(())
+        };
+        cluster.wait_for("the lost values", is_listed).await?;
+    }
+    Ok(())
+}
+
+async fn accept_loss(cluster: &Cluster, cell: &str) -> Result<()> {
+    cluster.wait_for("the report", || cluster.run(DEPOT, command!["MESH", "ACCEPTLOSS", cell])).await.map(drop)
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -295,7 +310,7 @@ async fn damage_to_values_that_another_cell_has_costs_no_unsent_write_and_leaves
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn damage_to_unsent_values_costs_only_those_and_gives_no_old_value_their_deadline() -> Result<()> {
+async fn damage_to_unsent_values_costs_only_those_and_brings_back_no_older_ones() -> Result<()> {
     const SHIP: &str = "field-1";
     let (cluster, [photo, text]) = (start(1, 1).await?, [0, 1].map(|seed| noise(seed, 5000)));
     for write in ["HSET hash photo none old 1", "SET string old"] {
@@ -308,11 +323,13 @@ async fn damage_to_unsent_values_costs_only_those_and_gives_no_old_value_their_d
     cluster.run(SHIP, command!["SET", "string", &text, "EX", "9000"]).await?;
     damage_and_return(&cluster, SHIP, "hash", &[&photo, &text]).await?;
     cluster.wait_until_caught_up().await?;
-    for cell in cluster.names() {
-        cluster.wait_for_reply(&cell, "HMGET hash photo name old", "[none, rice, nil]").await?;
-        cluster.wait_for_reply(&cell, "GET string", "old").await?;
-        assert_eq!(cluster.run(&cell, "TTL string").await?, "-1");
+    for read in ["GET string", "HGET hash photo", "HGETALL hash"] {
+        check_lost(&cluster, read, &[("hash", "photo"), ("string", "")]).await?;
     }
+    cluster.wait_for_reply_everywhere("HMGET hash name old", "[rice, nil]").await?;
+    accept_loss(&cluster, SHIP).await?;
+    cluster.wait_for_reply_everywhere("HGETALL hash", "[name, rice]").await?;
+    cluster.wait_for_reply_everywhere("TTL string", "-2").await?;
     cluster.run(DEPOT, "DEL hash").await?;
     cluster.wait_for_reply(SHIP, "EXISTS hash", "0").await
 }
@@ -337,9 +354,8 @@ async fn a_token_whose_write_waits_for_a_damaged_value_does_not_run_again() -> R
     cluster.stop(SHIP).await?;
     damage_and_repair(&cluster, SHIP, "k", &[&text]).await?;
     cluster.spawn_through(SHIP, accepting_data_loss())?;
-    cluster.wait_for_reply(SHIP, "EXISTS k", "0").await?;
-    let repeat = cluster.connect(SHIP).await?.show(APPEND).await?;
-    assert!(repeat.starts_with("UNCERTAIN"), "{repeat}");
+    cluster.wait_for_reply(SHIP, "EXISTS k", "1").await?;
+    assert_eq!(cluster.run(SHIP, APPEND).await?, "[1]");
     cluster.relay.heal();
     for cell in cluster.names() {
         cluster.wait_for_reply(&cell, "JSON.GET k $.tags", "[[7]]").await?;
@@ -371,7 +387,6 @@ async fn damage_to_a_small_key_costs_none_of_the_members_that_the_log_has_added(
     Ok(())
 }
 
-/// A known bug: see `journal/bugs/xdisks-2-damage-to-the-last-member-undoes-removals.md`.
 #[tokio::test(flavor = "multi_thread")]
 async fn damage_to_the_only_member_undoes_no_removal_of_others() -> Result<()> {
     const SHIP: &str = "field-1";
@@ -383,10 +398,9 @@ async fn damage_to_the_only_member_undoes_no_removal_of_others() -> Result<()> {
     cluster.run(SHIP, "HDEL k old").await?;
     damage_and_return(&cluster, SHIP, "k", &[&photo]).await?;
     cluster.wait_until_caught_up().await?;
-    may_fail("an unsent write is lost", check_arrived(&cluster, "HEXISTS k old", "0").await)
+    check_arrived(&cluster, "HEXISTS k old", "0").await
 }
 
-/// A known bug: see `journal/bugs/xdisks-4-a-released-range-leaves-its-remnants-behind.md`.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_released_range_hands_over_the_edits_of_a_damaged_value() -> Result<()> {
     const SHIP: &str = "field-1";
@@ -401,7 +415,30 @@ async fn a_released_range_hands_over_the_edits_of_a_damaged_value() -> Result<()
         Ok(())
     };
     cluster.wait_for("the range to be dropped", is_dropped).await?;
-    may_fail("an unsent write is lost", check_arrived(&cluster, "JSON.GET k $.tags", "[[7]]").await)
+    check_arrived(&cluster, "JSON.GET k $.tags", "[[7]]").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dark_ship_serves_all_but_the_damaged_value_and_loses_no_write_to_a_key_of_any_name_or_size() -> Result<()> {
+    const SHIP: &str = "field-1";
+    let (cluster, key, photo) = (start(1, 1).await?, "k".repeat(2000), noise(0, 5000));
+    cluster.run(SHIP, command!["HSET", &key, "photo", &photo]).await?;
+    cluster.wait_for_reply(SHIP, "WAIT 1 1000", "1").await?;
+    cluster.relay.isolate(SHIP, Cut::Reset);
+    cluster.run(SHIP, format!("HSET {key} {}", (0..2000).map(|index| format!("f{index} 1")).join(" "))).await?;
+    cluster.stop(SHIP).await?;
+    flip_within(&cluster.folder(SHIP).join("data/store"), &photo)?;
+    cluster.serve(SHIP).await?;
+    let is_refused = async || {
+        let reply = cluster.connect(SHIP).await?.show(command!["HGET", &key, "photo"]).await?;
+        ensure!(reply.starts_with("NOTREADY damage to a disk"), "{reply}");
+        Ok(())
+    };
+    cluster.wait_for("the salvage", is_refused).await?;
+    assert_eq!(cluster.run(SHIP, command!["HINCRBY", &key, "f0", "1"]).await?, "2");
+    cluster.relay.heal();
+    cluster.wait_for_reply_everywhere(format!("HLEN {key}"), "2001").await?;
+    cluster.wait_for_reply_everywhere(format!("HGET {key} photo"), &photo).await
 }
 
 async fn check_arrived(cluster: &Cluster, read: &str, expected: &str) -> Result<()> {

@@ -1,6 +1,6 @@
 //! The replica's limits.
 
-use cellmesh_crdt::{Derive, Unit};
+use cellmesh_crdt::Derive;
 
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
@@ -42,8 +42,6 @@ pub struct Config {
     pub units_cached_by_scan_max: u64,
     /// How keys with very many units are kept.
     pub large_keys: LargeKeys,
-    /// Whether a unit is one member of a collection, so that damage can take it and leave the others.
-    pub is_member: fn(&Unit) -> bool,
     /// The size of the journals of changes.
     pub journal: JournalLimits,
     /// A payload of this size or more is stored apart from its dot.
@@ -105,7 +103,6 @@ impl Config {
             shared_row_bytes_max: 6 * KIB,
             units_cached_by_scan_max: 4096,
             large_keys: LargeKeys { units_min: 32_768, page_bytes_max: 2 * KIB, derive: None },
-            is_member: |unit| !unit.name.is_empty(),
             journal: JournalLimits { bytes_min: 512 * KIB, leaf_bytes_max: 256 * KIB, pages_max: 16 },
             payload_apart_bytes_min: KIB,
             raised_stretches_max: 64,

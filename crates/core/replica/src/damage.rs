@@ -1,15 +1,17 @@
 //! Getting past damage: keep what is sound, forget what is not, and remember where, until it has been refilled.
 //!
-//! Forgetting a range is a drop, so other replicas refill it like any range that this cell has never had.
+//! Forgetting a range is a drop, so other replicas refill it like any range that this cell has never had. A
+//! [lost payload](crate::lost) needs none of that.
 
-use std::mem::take;
+use std::mem::{replace, take};
 use std::ops::ControlFlow;
 
-use cellmesh_crdt::{Actor, KeyDelta, Knowledge, Packed, RING, Span, Spans, Vector, probe, without};
+use cellmesh_crdt::{Actor, KeyDelta, Knowledge, Packed, RING, Span, Spans, Vector, Version, probe, without};
 use serde::{Deserialize, Serialize};
 
 use crate::store::{Batch, Store, Table};
-use crate::{Lsn, Note, Refusal, Replica, StorageError, notes, salvage};
+use crate::upgrade::has_old_stand_in;
+use crate::{LostValue, Lsn, Note, Refusal, Replica, StorageError, notes, salvage};
 
 /// The note with the spans that may lack saved writes.
 const DAMAGED: &[u8] = b"replica/damaged";
@@ -107,7 +109,9 @@ impl Replica {
 
     /// Whether damage may have taken writes that no refill has brought back, and that were not given up.
     pub fn may_lack_saved_writes(&self) -> Result<bool, Refusal> {
-        let is_back = |loss: &Loss| !loss.is_unbounded && self.published().knowledge.covers_all(&loss.forgotten);
+        let is_back = |loss: &Loss| {
+            !loss.is_unbounded && self.lost_key_count() == 0 && self.published().knowledge.covers_all(&loss.forgotten)
+        };
         Ok(self.loss()?.is_some_and(|loss| !is_back(&loss)))
     }
 
@@ -120,12 +124,7 @@ impl Replica {
     pub(crate) fn recall_damage(&self) -> Result<(), Refusal> {
         let mut damaged: Spans = self.decoded_note(DAMAGED)?.unwrap_or_default();
         let harm = salvage::noted_harm(|name| self.note(name))?;
-        let mut dropped = harm.as_ref().map(|harm| harm.holes.clone()).unwrap_or_default();
-        if let Some(harm) = harm.as_ref().filter(|harm| !harm.marked.is_empty()) {
-            let (holes, remnants) = self.find_remnants(&harm.marked, &harm.holes)?;
-            self.log_notes(Vec::from_iter((!holes.is_empty()).then_some(remnants)));
-            dropped = &dropped | &holes;
-        }
+        let dropped = harm.as_ref().map(|harm| harm.holes.clone()).unwrap_or_default();
         let is_unbounded = self.note(GAP)?.is_some();
         let found = if is_unbounded { Spans::from_iter([RING.clone()]) } else { dropped.clone() };
         if !found.is_empty() {
@@ -140,14 +139,46 @@ impl Replica {
             ]);
         }
         self.recall_lost()?;
-        if harm.is_some() {
+        if let Some(harm) = harm {
             probe!("a salvaged store is opened");
             self.drop_holes(&dropped)?;
+            self.list_stand_ins(&harm.marked)?;
             self.put_notes(salvage::NOTES.map(|name| Note { name: name.into(), value: None }).into())?;
             self.write_back()?;
         }
         *self.damaged.lock() = damaged;
-        self.load_remnants()
+        Ok(())
+    }
+
+    /// Lists the stand-ins that the replay has left of a salvage's, with this run as their finder.
+    fn list_stand_ins(&self, marked: &Spans) -> Result<(), Refusal> {
+        let is_stand_in = |version: &Version| version.is_lost() || has_old_stand_in(version);
+        let (snapshot, mut is_noted) = (self.stored_snapshot(&RING)?, false);
+        for span in marked.iter() {
+            let mut found = Vec::new();
+            snapshot.scan(span, |stored| {
+                found.extend(LostValue::all_in(&stored.key, &stored.unit, is_stand_in));
+                ControlFlow::Continue(())
+            })?;
+            for value in found {
+                if !replace(&mut is_noted, true) {
+                    self.note_lost_payloads()?;
+                }
+                self.replace_payload(&value, is_stand_in, Version::stand_in(value.dot, self.actor()))?;
+                if self.log.is_busy() {
+                    self.write_back()?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Notes that this run has found payloads to be lost. That shuts no range, and forgets no knowledge.
+    pub(crate) fn note_lost_payloads(&self) -> Result<(), Refusal> {
+        let new = Loss { run: self.actor(), is_unbounded: false, forgotten: Knowledge::default() };
+        let (loss, awaited) = (new.clone().after(self.loss()?), new.after(self.awaited()?));
+        self.log_notes(vec![Note::encoding(LOSS, &loss), Note::encoding(AWAITED, &awaited)]);
+        Ok(())
     }
 
     /// Deletes the knowledge in the holes, and what the replay has put there. Nothing else may be running.

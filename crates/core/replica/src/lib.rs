@@ -12,7 +12,7 @@
 //!
 //! A key that has come in pieces is merged by one more step, [`Replica::merge_staged`].
 //!
-//! Locks are taken in this order: remnants, span, stage, forgeries, closings, key shards, knowledge, notes, removals, log tail, inlets, receipts.
+//! Locks are taken in this order: span, stage, forgeries, closings, key shards, knowledge, notes, removals, log tail, inlets, receipts.
 
 mod accept;
 mod browse;
@@ -41,7 +41,6 @@ mod open_key;
 mod publish;
 mod receipts;
 mod recover;
-mod remnants;
 mod replica;
 mod room;
 mod round_limit;
@@ -52,6 +51,7 @@ mod span_lock;
 mod stage;
 mod store;
 mod undo;
+mod upgrade;
 mod write_back;
 
 use std::ops::RangeInclusive;

@@ -139,6 +139,12 @@ impl Replica {
         self.lost_key_count() > 0 && self.lost.positions.read().range(positions).next().is_some()
     }
 
+    /// Whether a payload of this write is listed as lost at this position. Keys may be locked meanwhile.
+    pub fn has_lost_payload_of(&self, position: Position, dot: Dot) -> bool {
+        let listed = || self.read_lost(&LostCursor::before(position).0, &LostCursor::default(), usize::MAX);
+        self.lost.has(position) && !listed().is_ok_and(|values| values.iter().all(|value| value.dot != dot))
+    }
+
     /// Tells when other cells should be asked again, or may ask again.
     pub fn lost_changes(&self) -> LostChanges {
         let [listed, restored] = [&self.lost.listed, &self.lost.restored].map(|count| count.load(Ordering::Acquire));

@@ -142,6 +142,15 @@ impl MemoryDisk {
         }
     }
 
+    /// Another disk, as a salvage leaves this one after damage to the chosen payloads that are stored apart.
+    pub fn without_payloads(&self, is_damaged: impl Fn(&[u8]) -> bool) -> Result<Self, StorageError> {
+        let (damaged, salvaged) = (self.copy(), self.copy());
+        Arc::make_mut(&mut damaged.state.lock().tables.0[Table::Payloads as usize]).retain(|_, it| !is_damaged(it));
+        salvaged.state.lock().tables = Tables::default();
+        crate::salvage(&damaged, &salvaged, false, &mut |_, _| Ok(()))?;
+        Ok(salvaged)
+    }
+
     fn with_room(&self) -> Result<MutexGuard<'_, State>, StorageError> {
         Some(self.state.lock()).filter(|state| state.fault != Fault::Full).ok_or(StorageError::Full)
     }

@@ -1,16 +1,15 @@
 //! Copying what can be read of a damaged store, and finding the *holes*, which are the spans that cannot.
 //!
 //! A small key is one row, and goes whole with that. A large key has a row for each unit, so a hole may begin or end
-//! inside it. A sound row with a damaged payload is copied and *marked*, and the next start finds its
-//! [remnant](crate::remnants).
+//! inside it. A sound row with a damaged payload makes no hole. It is copied with a [stand-in](Version::stand_in), and
+//! *marked* for the next start to [list](crate::lost).
 
 use std::collections::BTreeSet;
 use std::mem::take;
 use std::ops::{ControlFlow, Range};
 
-use cellmesh_crdt::{Blob, Border, Position, RING, Span, Spans};
+use cellmesh_crdt::{Actor, Blob, Border, Position, RING, Span, Spans, Version};
 
-use crate::remnants::STAND_IN;
 use crate::store::meta::Meta;
 use crate::store::row::{Apart, Content, Decoded, Head, RowCodec};
 use crate::store::row_key::Parsed;
@@ -157,7 +156,9 @@ impl Salvage<'_> {
         if payloads.contains(&None) {
             names.for_each(|name| self.batch.set(Table::Payloads, &name, None));
             for (Apart { unit, part, version, .. }, payload) in apart.into_iter().zip(payloads) {
-                units[unit].parts[part].versions[version].payload = payload.unwrap_or_else(|| STAND_IN.into());
+                let version = &mut units[unit].parts[part].versions[version];
+                // The next start puts in its own run as the finder.
+                version.payload = payload.unwrap_or_else(|| Version::stand_in(version.dot, Actor(0)));
             }
             let content = if parsed.unit.is_some() { Content::Unit(&units[0]) } else { Content::Whole(&units) };
             let mut value = Vec::new();
@@ -280,11 +281,7 @@ impl Salvage<'_> {
 
 /// The span of a unit's own row, if a hole may have such borders.
 fn span_of_row(Parsed { position, key, unit }: &Parsed) -> Option<Span> {
-    span_of_unit(*position, key, (*unit)?)
-}
-
-/// The same for any unit.
-pub(crate) fn span_of_unit(position: Position, key: &Blob, unit: &[u8]) -> Option<Span> {
+    let (position, unit) = (*position, (*unit)?);
     let before = |unit| Border::At { position, key: key.clone(), unit };
     let is_fit = !unit.is_empty() && key.len() + unit.len() <= BORDER_BYTES_MAX;
     is_fit.then(|| before(unit.into())..before(Blob::fused(unit, &[0])))

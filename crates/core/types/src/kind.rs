@@ -84,7 +84,7 @@ impl Kind {
 }
 
 /// Whether a unit is one member of a collection.
-pub fn is_member(unit: &Unit) -> bool {
+pub(crate) fn is_member(unit: &Unit) -> bool {
     Kind::of(unit).is_some_and(Kind::is_collection)
 }
 

@@ -29,7 +29,6 @@ impl Archive {
         shadow(&data.canonicalize()?, scratch)?;
         let mut config = Config::default();
         config.large_keys.derive = Some(cellmesh_types::derive);
-        config.is_member = cellmesh_types::is_member;
         let disk = Disk::open(scratch, &config, &StoreConfig::default(), Actor::from_random(rand::random()))?;
         anyhow::ensure!(disk.replica().damaged().is_empty(), "some of its data is damaged");
         let unix_ms = cellmesh_mesh::corrected_time_ms(disk.replica(), unix_ms)?;

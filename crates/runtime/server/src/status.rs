@@ -33,7 +33,17 @@ pub(crate) struct CellHost {
 }
 
 impl CellHost {
-    fn describe_disk(&self) -> [(&str, Value); 11] {
+    /// The first of the values that damage took, and that no cell has sent since.
+    fn lost_values(&self) -> Vec<Value> {
+        const SHOWN_MAX: usize = 100;
+        let replica = self.storage.replica();
+        let count = if replica.lost_key_count() == 0 { 0 } else { SHOWN_MAX };
+        let values = replica.lost_values(&Default::default(), count).unwrap_or_default().into_iter();
+        let describe = |value: cellmesh_replica::LostValue| json!({"key": String::from_utf8_lossy(&value.key), "path": cellmesh_types::path_of(&value.unit)});
+        values.map(describe).collect()
+    }
+
+    fn describe_disk(&self) -> [(&str, Value); 13] {
         let replica = self.storage.replica();
         let health = replica.health();
         let free_bytes = rustix::fs::statvfs(&self.data_path).ok().map(|space| space.f_bavail * space.f_frsize);
@@ -42,6 +52,8 @@ impl CellHost {
             ("disk", json!(health.map_or_else(|refusal| refusal.to_string(), |()| "ok".into()))),
             ("disk_free_bytes", json!(free_bytes)),
             ("damaged_spans", json!(replica.damaged().len())),
+            ("lost_key_count", json!(replica.lost_key_count())),
+            ("lost_values", json!(self.lost_values())),
             ("known_actors", json!(replica.actor_count())),
             ("knowledge_bytes", json!(replica.knowledge_bytes())),
             ("stored_bytes", json!(replica.bytes_in(Position(0)..=Position(u64::MAX)))),

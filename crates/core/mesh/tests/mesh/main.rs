@@ -6,6 +6,7 @@ mod clocks;
 mod comebacks;
 mod disks;
 mod expiry;
+mod lost_values;
 mod made_apart;
 mod moves;
 mod old_disks;

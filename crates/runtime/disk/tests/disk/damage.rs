@@ -4,6 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use cellmesh_crdt::{Border, Frame, Key, Now, Position, RING, Spans, Vector};
+use cellmesh_disk::Disk;
 use cellmesh_replica::{Access, Notes, Refusal, Replica, Source, StorageError};
 use tempfile::TempDir;
 
@@ -42,7 +43,8 @@ fn lost_keys(folder: &Path) -> usize {
         |replica: &Replica, index| !replica.damaged().contains(&Border::before(Position::of(key(index).as_bytes())));
     let refusal = (0..KEYS)
         .filter(|index| is_whole(disk.replica(), *index))
-        .find_map(|index| read(disk.replica(), index).inspect(|found| assert_eq!(*found, Some(value(index)))).err());
+        .filter_map(|index| read(disk.replica(), index).inspect(|found| assert_eq!(*found, Some(value(index)))).err())
+        .find(|refusal| !matches!(refusal, Refusal::PayloadLost(_)));
     if let Some(refusal) = refusal {
         let Refusal::Stopped(StorageError::Damaged(cause)) = refusal else { panic!("{refusal}") };
         assert!(disk.replica().snapshot(&RING).is_err(), "damage could spread");
@@ -53,7 +55,13 @@ fn lost_keys(folder: &Path) -> usize {
     let known = disk.replica().latest(&RING).0;
     let is_lost = |&index: &u32| {
         let is_known = !known.at(&Border::before(Position::of(key(index).as_bytes()))).is_empty();
-        let found = read(disk.replica(), index).expect("a salvaged store reads");
+        let found = match read(disk.replica(), index) {
+            Err(Refusal::PayloadLost(_)) => {
+                assert!(is_known && is_whole(disk.replica(), index), "a lost payload must cost no knowledge");
+                return true;
+            }
+            found => found.expect("a salvaged store reads"),
+        };
         assert_eq!(found, is_known.then(|| value(index)), "knowledge must be forgotten with the data");
         assert!(is_known || !is_whole(disk.replica(), index), "a lost key would be served");
         !is_known
@@ -125,15 +133,11 @@ fn a_damaged_payload_costs_no_other_member_of_its_key() {
     assert!(read.expect("a salvaged store reads").value, "the sound member is gone");
 }
 
-/// A known bug: see `journal/bugs/vtools-6-damage-costs-a-whole-key.md`.
 #[test]
-#[should_panic(expected = "the key is still arriving")]
-fn and_that_key_is_whole_once_the_loss_is_given_up() {
+fn and_that_key_stays_whole() {
     let folder = folder_with_a_damaged_member();
     let disk = open(folder.path(), 2);
     let replica = disk.replica();
-    replica.mark_refilled(&RING).and_then(|_| replica.accept_loss()).expect("the notes are taken");
-    replica.merge_remnants(Now::default()).and_then(|()| replica.settle()).expect("the log syncs");
     let has_arrived = |keys: &mut [&mut dyn Key], _: &mut Notes| {
         let dot = keys[0].unit(b"small").expect("the sound member is there").parts[0].versions[0].dot;
         keys[0].seen().has(dot)
@@ -160,7 +164,7 @@ fn a_dropped_key_that_has_come_back_is_whole_after_an_accepted_loss_or_earlier_d
             let (disk, _) = damage(2, "MANIFEST");
             disk.replica().mark_refilled(&RING).and_then(|_| disk.replica().settle()).expect("the note is taken");
         }
-        let (disk, known) = damage(4, ".blob");
+        let (disk, known) = damage(4, ".sst");
         let (replica, spans) = (disk.replica(), disk.replica().damaged());
         if !has_earlier_damage {
             replica.accept_loss().expect("the note is taken");
@@ -177,18 +181,27 @@ fn a_dropped_key_that_has_come_back_is_whole_after_an_accepted_loss_or_earlier_d
 }
 
 #[test]
-fn so_it_is_though_a_write_to_another_key_was_never_sent() {
-    is_whole_again_with_an_unsent_write(1, ".blob");
+fn a_lost_payload_shuts_nothing_though_a_write_to_another_key_was_never_sent() {
+    let (_folder, disk, _) = damaged_with_an_unsent_write(1, ".blob");
+    assert!(disk.replica().damaged().is_empty() && disk.replica().lost_key_count() == 1);
 }
 
 /// A known bug: see `journal/bugs/vtools-9-an-unsent-write-keeps-a-lone-home-shut.md`.
 #[test]
 #[should_panic(expected = "it stays shut")]
-fn and_though_it_is_a_block_that_is_damaged() {
-    is_whole_again_with_an_unsent_write(STORED + 1, ".sst");
+fn a_damaged_block_that_has_come_back_is_whole_though_a_write_to_another_key_was_never_sent() {
+    let (_folder, disk, sent) = damaged_with_an_unsent_write(STORED + 1, ".sst");
+    assert!(!disk.replica().damaged().is_empty());
+    for span in disk.replica().damaged() {
+        let frame = Frame::rise(span, Vector::default(), sent.clone());
+        disk.replica().accept(&frame, Source(1), Now::default()).expect("the frame merges");
+    }
+    disk.replica().settle().and_then(|()| disk.replica().mark_regained()).expect("the log takes notes");
+    assert!(disk.replica().damaged().is_empty(), "it stays shut");
 }
 
-fn is_whole_again_with_an_unsent_write(sent_count: u32, file: &str) {
+/// Also returns the writes that were sent.
+fn damaged_with_an_unsent_write(sent_count: u32, file: &str) -> (TempDir, Disk, Vector) {
     let folder = tempfile::tempdir().expect("a folder");
     let disk = open(folder.path(), 1);
     write(disk.replica(), 0..sent_count);
@@ -199,14 +212,7 @@ fn is_whole_again_with_an_unsent_write(sent_count: u32, file: &str) {
     drop(disk);
     flip(folder.path(), file, 50);
     let disk = open(folder.path(), 2);
-    assert!(!disk.replica().damaged().is_empty());
-    for span in disk.replica().damaged() {
-        let frame = Frame::rise(span, Vector::default(), sent.clone());
-        disk.replica().accept(&frame, Source(1), Now::default()).expect("the frame merges");
-    }
-    disk.replica().merge_remnants(Now::default()).expect("the log takes merges");
-    disk.replica().settle().and_then(|()| disk.replica().mark_regained()).expect("the log takes notes");
-    assert!(disk.replica().damaged().is_empty(), "it stays shut");
+    (folder, disk, sent)
 }
 
 #[test]

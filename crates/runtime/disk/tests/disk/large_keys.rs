@@ -4,7 +4,7 @@ use std::fs;
 use std::ops::ControlFlow;
 use std::path::Path;
 
-use cellmesh_crdt::{Blob, Border, Key, Now, Position, RING};
+use cellmesh_crdt::{Blob, Border, Key, Now, Position, RING, Version};
 use cellmesh_replica::{Access, Replica};
 
 use crate::support::{copy, files, open, value};
@@ -68,8 +68,13 @@ fn lost_in(replica: &Replica) -> Vec<u32> {
     let is_lost = |&member: &u32| {
         let border = Border::at(Position::of(KEY), KEY, &name(member));
         let is_known = !known.at(&border).is_empty();
-        let read = |key: &mut dyn Key| key.unit(&name(member)).map(|unit| unit.parts[0].versions[0].payload.clone());
-        let found: Option<Blob> = with_key(replica, Access::Read, read);
+        let read = |key: &mut dyn Key| key.unit(&name(member)).map(|unit| unit.parts[0].versions[0].clone());
+        let found = with_key(replica, Access::Read, read);
+        if found.as_ref().is_some_and(Version::is_lost) {
+            assert!(is_known && damaged.is_empty(), "a lost payload must cost no knowledge");
+            return true;
+        }
+        let found: Option<Blob> = found.map(|version| version.payload);
         assert_eq!(found, is_known.then(|| value(member)), "knowledge must be forgotten with the data");
         assert!(is_known || damaged.contains(&border), "a lost member would be served");
         !is_known
@@ -80,7 +85,7 @@ fn lost_in(replica: &Replica) -> Vec<u32> {
         ControlFlow::Continue(())
     };
     snapshot.scan(&RING, count).expect("a salvaged store reads");
-    assert_eq!(swept + lost.len(), MEMBERS as usize);
+    assert_eq!(swept + lost.len() - replica.lost_key_count(), MEMBERS as usize);
     lost
 }
 

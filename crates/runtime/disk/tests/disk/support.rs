@@ -40,6 +40,7 @@ pub fn write(replica: &Replica, indexes: std::ops::Range<u32>) {
 
 pub fn read(replica: &Replica, index: u32) -> Result<Option<Blob>, Refusal> {
     let read = replica.execute(&[key(index).as_bytes()], Access::Read, Now::default(), |keys, _| {
+        keys[0].refuse_lost(&|_, _| true);
         keys[0].unit(b"").map(|unit| unit.parts[0].versions[0].payload.clone())
     });
     read.map(|executed| executed.value)

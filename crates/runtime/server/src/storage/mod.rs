@@ -56,7 +56,6 @@ impl Storage {
         let scalable_bytes = memory::scalable_bytes(memory_bytes);
         let mut config = Config::for_memory(scalable_bytes / 2);
         config.large_keys.derive = Some(cellmesh_types::derive);
-        config.is_member = cellmesh_types::is_member;
         let store_config = StoreConfig {
             memory_bytes: scalable_bytes / 6,
             background_jobs: (threads / 2).clamp(2, 8),
@@ -65,6 +64,9 @@ impl Storage {
         let disk = Disk::open(folder, &config, &store_config, Actor::of_cell(cell, rand::random()))
             .with_context(|| format!("cannot open the data in {}", folder.display()))?;
         let replica = disk.replica().clone();
+        if let keys @ 1.. = replica.lost_key_count() {
+            tracing::warn!(keys, "damage took values of some keys; other cells are asked for them");
+        }
         if !replica.damaged().is_empty() {
             tracing::warn!(spans = ?replica.damaged(), "damage took data here; it is served again once it is refilled");
         }
