@@ -56,13 +56,13 @@ pub fn export(ExportArguments { options, backup, target }: &ExportArguments) -> 
             );
         }
         eprint!("{}", exported.warnings());
-        return Ok(());
+        return exported.check_complete();
     }
     let exported = cellmesh_transfer::export(options, &mut target.connect()?)?;
     println!("exported {} rows", exported.rows);
     exported.cursor.iter().for_each(|cursor| println!("next time, give --since {cursor}"));
     eprint!("{}", exported.warnings());
-    Ok(())
+    exported.check_complete()
 }
 
 #[derive(clap::Args)]

@@ -527,18 +527,23 @@ async fn cluster_with_keys_that_end_in_parts(deadline_ms: u128) -> Result<Cluste
 async fn an_export_gives_no_deadline_to_a_write_that_outlives_it() -> Result<()> {
     let (cluster, folder) = (cluster_with_keys_that_end_in_parts(4_000_000_000_000).await?, tempfile::tempdir()?);
     let file = folder.path().join("all.jsonl");
-    let warnings = String::from_utf8(run(&cluster, CELL, "export", &file, &[]).await?.stderr)?;
+    let warnings = String::from_utf8(run(&cluster, CELL, "export", &file, &["--keep-expiring-parts"]).await?.stderr)?;
     let rows = [
         r#"{"key":"k:count","type":"string","value":"105"}"#,
         r#"{"key":"k:set","type":"set","member":"new"}"#,
         r#"{"key":"k:set","type":"set","member":"old","expires_at_ms":4000000000000}"#,
     ];
     assert_eq!(fs::read_to_string(&file)?.lines().sorted().collect_vec(), rows);
-    assert!(warnings.contains(r#"2 keys, such as "k:count", end in parts"#), "{warnings}");
+    assert!(warnings.contains(r#"1 keys, such as "k:count", have a value that ends in parts"#), "{warnings}");
     for (prefix, order) in [("forwards:", [0, 1, 2]), ("backwards:", [2, 1, 0]), ("", [0, 1, 2])] {
         fs::write(&file, order.map(|index| rows[index]).join("\n"))?;
         transfer(&cluster, "import", &file, &["--prefix", prefix]).await?;
-        for (read, reply) in [("TTL #count", "-1"), ("TTL #set", "-1"), ("GET #count", "105"), ("SCARD #set", "2")] {
+        for (read, reply) in [
+            ("TTL #count", "-1"),
+            ("KEY.READ #set 0 WITHENDS", "[set, 4000000000000, [0, [new, old]], [-1, 4000000000000]]"),
+            ("GET #count", "105"),
+            ("SCARD #set", "2"),
+        ] {
             let read = read.replace('#', &format!("{prefix}k:"));
             assert_eq!(cluster.run(CELL, read.as_str()).await?, reply, "{read}");
         }
@@ -547,15 +552,39 @@ async fn an_export_gives_no_deadline_to_a_write_that_outlives_it() -> Result<()>
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the copy's old member never ends")]
-async fn known_bug_an_import_keeps_all_of_a_key_until_its_last_end() {
-    let cluster = cluster_with_keys_that_end_in_parts(4_000_000_000_000).await.unwrap();
-    let folder = tempfile::tempdir().unwrap();
+async fn an_export_names_the_values_that_end_in_parts_and_saves_all_else_to_be_imported_exactly() -> Result<()> {
+    let (cluster, folder) = (cluster_with_keys_that_end_in_parts(4_000_000_000_000).await?, tempfile::tempdir()?);
     let file = folder.path().join("all.jsonl");
-    transfer(&cluster, "export", &file, &[]).await.unwrap();
-    transfer(&cluster, "import", &file, &["--prefix", "copy:"]).await.unwrap();
-    let deadline = cluster.run(CELL, "PEXPIRETIME copy:k:set").await.unwrap();
-    assert_eq!(deadline, "4000000000000", "the copy's old member never ends");
+    let refusal = transfer(&cluster, "export", &file, &[]).await.expect_err("a value is missing").to_string();
+    assert!(refusal.contains(r#"in these keys: "k:count". Give each key one deadline"#), "{refusal}");
+    assert_eq!(transfer(&cluster, "import", &file, &["--prefix", "copy:"]).await?, "imported 2 rows\n");
+    let read = async |key: &str| cluster.run(CELL, command!["KEY.READ", key, "0", "WITHENDS"]).await;
+    assert_eq!([read("copy:k:set").await?, read("copy:k:count").await?], [read("k:set").await?, "nil".into()]);
+    cluster.run(CELL, "PERSIST k:count").await?;
+    assert_eq!(transfer(&cluster, "export", &file, &["--match", "k:*"]).await?, "exported 3 rows\n");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn imported_members_end_each_at_its_own_time_at_every_cell_however_often_they_are_imported() -> Result<()> {
+    const COUNT: usize = 1500;
+    let (cluster, folder) = (start(1, 1).await?, tempfile::tempdir()?);
+    let soon = (std::time::UNIX_EPOCH.elapsed()?.as_millis() + 8000).to_string();
+    let kinds = ["set,#,,,", "hash,#,,,v", "zset,#,,2,", "graph,#,x,2,"];
+    let rows = (0..COUNT).cartesian_product(kinds).map(|(index, cells)| {
+        let (key, end) = (&cells[..3], ["", &soon, "4000000000000"][index % 3]);
+        format!("{key},{},{end}\n", cells.replace('#', &format!("m{index}")))
+    });
+    let file = folder.path().join("all.csv");
+    fs::write(&file, format!("key,type,member,to,score,value,expires_at_ms\n{}", rows.format("")))?;
+    for _ in 0..2 {
+        transfer(&cluster, "import", &file, &[]).await?;
+    }
+    for (count, key) in [("SCARD", "set"), ("HLEN", "has"), ("ZCARD", "zse"), ("EDGE.COUNT", "gra")] {
+        cluster.wait_for_reply_everywhere(command![count, key], &(COUNT / 3 * 2).to_string()).await?;
+        cluster.wait_for_reply_everywhere(command!["PEXPIRETIME", key], "4000000000000").await?;
+    }
+    cluster.wait_for_reply_everywhere("ZMSCORE zse m0 m1 m2", "[2, nil, 2]").await
 }
 
 #[tokio::test(flavor = "multi_thread")]

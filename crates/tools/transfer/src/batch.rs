@@ -7,6 +7,7 @@ use cellmesh_resp::Reply;
 use itertools::Itertools;
 
 use crate::connection::{self, Connection, Request, request};
+use crate::own_ends;
 use crate::row::Kind;
 use crate::write::{Life, Write};
 
@@ -40,6 +41,7 @@ impl Batch {
         let has_deadlines = rows.iter().any(|(_, write)| write.has_expired(i64::MAX));
         let now_ms = if has_deadlines { time_of(connection)? } else { 0 };
         self.expired_count += rows.extract_if(.., |(_, write)| write.has_expired(now_ms)).count() as u64;
+        let rows = own_ends::gather(rows);
         check_types(&rows, connection)?;
         let mut ends = ends_of_collections(&rows, connection)?;
         let (mut requests, mut last, mut at_risk) = (Vec::new(), None, HashMap::new());
@@ -72,6 +74,7 @@ impl Batch {
                     [atomic([write.request, until(deadline_ms, &[b"NX"])]), vec![until(deadline_ms, &[b"GT"])]].concat()
                 }
                 (Life::Settled, ..) => vec![write.request],
+                (Life::Own(_), ..) => unreachable!("such rows were gathered"),
                 (Life::Endless | Life::AtLeast(_), ..) if is_like_the_last => vec![write.request],
                 // In the other order, a deadline that passed between the two would take the row.
                 (Life::Endless, ..) => vec![request(&[b"PERSIST", &key]), write.request],

@@ -14,6 +14,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use crate::batch::Batch;
 use crate::connection::Connection;
 use crate::numbers::Numbers;
+use crate::own_ends::OwnEnds;
 use crate::records::{Cell, Record};
 use crate::repeats::Repeats;
 use crate::table::TableOptions;
@@ -76,11 +77,12 @@ impl fmt::Display for Imported {
 /// Writes a file's rows.
 pub fn import(options: &ImportOptions, connection: &mut dyn Connection) -> Result<Imported> {
     let name = options.file.display();
-    let (repeats, other_columns) = options.check().with_context(|| format!("nothing of {name} was imported"))?;
+    let (repeats, own_ends, other_columns) =
+        options.check().with_context(|| format!("nothing of {name} was imported"))?;
     let (mut batch, replaced) = (Batch::default(), repeats.count);
     let written = options.read("importing", |&Record { line, .. }, write| {
         if !repeats.is_own_replaced(line, &write.request) {
-            batch.add(line, write);
+            batch.add(line, own_ends.mark(write));
         }
         if batch.is_full() { batch.send(connection) } else { Ok(()) }
     });
@@ -93,15 +95,17 @@ pub fn import(options: &ImportOptions, connection: &mut dyn Connection) -> Resul
 }
 
 impl ImportOptions {
-    fn check(&self) -> Result<(Repeats, BTreeSet<String>)> {
+    fn check(&self) -> Result<(Repeats, OwnEnds, BTreeSet<String>)> {
         self.table.check()?;
         let add = if self.table.key_column.is_some() { Repeats::add_own } else { Repeats::add_exported };
-        let (mut repeats, mut other_columns) = (Repeats::new(self.keep_last), BTreeSet::new());
+        let (mut repeats, mut own_ends, mut other_columns) =
+            (Repeats::new(self.keep_last), OwnEnds::default(), BTreeSet::new());
         self.read("checking", |record @ &Record { line, .. }, write| {
             other_columns.extend(row::other_columns(record).filter(|_| self.table.key_column.is_none()).cloned());
+            own_ends.note(&write);
             write.check().and_then(|()| add(&mut repeats, line, &write.request)).with_context(|| format!("line {line}"))
         })?;
-        Ok((repeats, other_columns))
+        Ok((repeats, own_ends, other_columns))
     }
 
     /// Gives `take` each row and its write, and returns the number of rows.

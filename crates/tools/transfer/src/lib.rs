@@ -8,6 +8,7 @@ mod darkness;
 mod export;
 mod import;
 mod numbers;
+mod own_ends;
 mod reading;
 mod records;
 mod repeats;

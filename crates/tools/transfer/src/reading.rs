@@ -61,18 +61,21 @@ pub(crate) struct State<'a> {
     pub contents: &'a Reply,
     /// One for each row, unless they all end at the deadline.
     pub ends: &'a [Reply],
+    /// The indexes of the rows whose value changes before its end.
+    pub in_parts: &'a [Reply],
 }
 
 impl<'a> State<'a> {
     /// Gives nothing if the key does not exist.
     pub fn of(key: &'a [u8], reply: &'a Reply) -> Result<Option<Self>> {
         let Some(fields) = reply.as_list() else { return Ok(None) };
-        let [kind, deadline, contents, ends, ..] = fields else {
+        let [kind, deadline, contents, ends, rest @ ..] = fields else {
             bail!("the cell is of an earlier release than this tool")
         };
         let name = String::from_utf8_lossy(kind.as_bytes().unwrap_or_default());
         let kind = Kind::parse(&name).with_context(|| format!("a key has the unknown type {name}"))?;
-        Ok(Some(Self { blank: Row::blank(key, kind), deadline, contents, ends: ends.as_list().unwrap_or_default() }))
+        let [ends, in_parts] = [Some(ends), rest.first()].map(|list| list.and_then(Reply::as_list).unwrap_or_default());
+        Ok(Some(Self { blank: Row::blank(key, kind), deadline, contents, ends, in_parts }))
     }
 }
 

@@ -72,7 +72,7 @@ impl Repeats {
     }
 }
 
-fn digest(value: &impl Hash) -> u128 {
+pub(crate) fn digest(value: &impl Hash) -> u128 {
     let mut hasher = Xxh3Default::new();
     value.hash(&mut hasher);
     hasher.digest128()

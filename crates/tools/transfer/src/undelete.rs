@@ -129,7 +129,7 @@ struct Page {
 impl Page {
     /// Gives nothing if the key does not exist.
     fn of(key: &[u8], reply: &Reply) -> Result<Option<Self>> {
-        let Some(State { blank, deadline, contents, ends }) = State::of(key, reply)? else { return Ok(None) };
+        let Some(State { blank, deadline, contents, ends, .. }) = State::of(key, reply)? else { return Ok(None) };
         let (next, words) = match blank.kind {
             Kind::Hash | Kind::Set | Kind::Zset | Kind::Graph => page(contents)?,
             _ => (None, std::slice::from_ref(contents)),

@@ -24,6 +24,8 @@ pub(crate) enum Life {
     Until(i64),
     /// The row is one member. The collection may have others, whose life must not get shorter.
     AtLeast(i64),
+    /// The row is one member, which ends then or never, whatever the others do.
+    Own(Option<i64>),
 }
 
 impl Write {
@@ -45,7 +47,7 @@ impl Write {
 
     /// Its deadline would delete whatever the key holds now.
     pub fn has_expired(&self, now_ms: i64) -> bool {
-        matches!(self.life, Life::Until(deadline_ms) | Life::AtLeast(deadline_ms) if deadline_ms <= now_ms)
+        matches!(self.life, Life::Until(deadline_ms) | Life::AtLeast(deadline_ms) | Life::Own(Some(deadline_ms)) if deadline_ms <= now_ms)
     }
 
     /// Tries it by a cell's own rules.
