@@ -161,6 +161,8 @@ pub enum Failure {
     Interrupted,
     #[error("NOTREADY no cell in reach is ready to answer for this key yet")]
     Loading,
+    #[error("OVERLOAD the cell could not have answered in time")]
+    Overload,
     #[error("UNCERTAIN the write was forwarded and the answer was lost")]
     Uncertain,
     #[error("CROSSSLOT no one cell holds all these keys; give them a common hash tag")]

@@ -3,6 +3,7 @@
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
+use crate::waiters::Waiters;
 use crate::{Lsn, Refusal, StorageError};
 
 /// Something that a driver may want to act on. It is reported on the thread that caused it, perhaps under locks,
@@ -41,6 +42,7 @@ pub(crate) struct Health {
     /// Whether the cache may hold half a change, so that reads must stop too.
     unreadable: AtomicBool,
     pub write_holds: AtomicUsize,
+    pub waiters: Waiters,
     pub observer: OnceLock<Box<dyn Fn(Event) + Send + Sync>>,
     pub frame_observer: OnceLock<FrameObserver>,
     pub fetched_merger: OnceLock<crate::fetched::FetchedMerger>,
@@ -53,6 +55,7 @@ impl Health {
         if let Some(observer) = self.observer.get() {
             observer(event);
         }
+        self.waiters.handle(event);
     }
 
     pub fn check_room(&self) -> Result<(), Refusal> {

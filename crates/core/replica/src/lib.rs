@@ -52,6 +52,7 @@ mod stage;
 mod store;
 mod undo;
 mod upgrade;
+mod waiters;
 mod write_back;
 
 use std::ops::RangeInclusive;
