@@ -1,6 +1,7 @@
 //! Behind a backlog, every kind of read keeps the promise of its mode or is refused.
 
 mod overdue;
+mod starved;
 
 use anyhow::{Result, ensure};
 use cellmesh_harness::{Client, Cluster, Command, Cut, Shape, command, render};

@@ -176,8 +176,8 @@ impl Connector {
     /// Runs the link to its end. Returns the new connection, if that is what ended it.
     async fn serve(&mut self, Agreed { secured, role, stamp }: Agreed) -> Option<Replacement> {
         let started = Instant::now();
-        let link =
-            Link::new(self.network.next_link_id(), secured.peer, secured.round_trip, self.network.buffers.clone());
+        let (buffers, pulse) = (self.network.buffers.clone(), self.network.pulse.clone());
+        let link = Link::new(self.network.next_link_id(), secured.peer, secured.round_trip, buffers, pulse);
         link.state().is_in_core = (self.network.tier, link.peer_tier()) == (Tier::Core, Tier::Core);
         link.state().carried_by = secured.route.first().cloned();
         let handlers = self.network.link_up(&link);

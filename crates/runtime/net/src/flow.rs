@@ -33,6 +33,8 @@ const STALL_AFTER: Duration = Duration::from_millis(750);
 const HOST_LOOK_GAP: Duration = Duration::from_millis(75);
 /// Enough for TCP to repair two losses of the same packet.
 const SILENCE_ROUND_TRIPS: u32 = 4;
+/// How often a slow peer's silence is looked at again.
+const BEARING_STEP: Duration = Duration::from_millis(500);
 /// How long a link that neither side wants may carry nothing.
 const UNUSED_AFTER: Duration = Duration::from_secs(20);
 
@@ -63,6 +65,8 @@ pub(crate) struct Flow {
     host_look: Option<(Instant, bool)>,
     /// The start of the last silence that was long enough to dial a spare.
     doubtful_silence: Option<Instant>,
+    /// Until then silence neither gets a spare dialed nor ends the link.
+    borne_until: Instant,
 
     received_bytes: u64,
     received_at: Instant,
@@ -89,6 +93,7 @@ impl Flow {
             stalled_silence: None,
             host_look: None,
             doubtful_silence: None,
+            borne_until: now,
             received_bytes: 0,
             received_at: now,
             reported_bytes: 0,
@@ -170,6 +175,14 @@ impl Flow {
         self.forgiven_silence.replace(self.heard_at) != Some(self.heard_at)
     }
 
+    /// Puts off the verdict on a peer that has asked for `grace`, for as long as its machine answers. Returns whether it has.
+    pub(crate) fn bear_with_peer(&mut self, now: Instant, grace: Duration, info: &TcpInfo) -> bool {
+        let is_host_gone = info.has_unacknowledged && info.since_last_packet >= SILENCE_MAX;
+        let is_borne = !grace.is_zero() && !is_host_gone && now < self.heard_at + SILENCE_MAX + grace;
+        self.borne_until = if is_borne { now + BEARING_STEP } else { self.borne_until };
+        is_borne
+    }
+
     /// If the link's other connection has heard the peer since, the wait starts again from then.
     pub(crate) fn handle_stall(&mut self, link_heard_at: Instant) {
         if link_heard_at > self.heard_at.max(self.urgent_since) {
@@ -220,6 +233,10 @@ impl Flow {
             )
         } else {
             (self.heard_at + UNUSED_AFTER, Due::Unused)
+        };
+        let liveness = match liveness {
+            (at, due @ (Due::Doubtful | Due::Silent)) => (at.max(self.borne_until), due),
+            other => other,
         };
         match self.ack_due_at {
             Some(at) if writable && at <= liveness.0 => (at, Due::Ack),
@@ -292,6 +309,25 @@ mod tests {
             flow.is_host_gone(at, &TcpInfo { has_unacknowledged, since_last_packet, ..TcpInfo::default() })
         });
         assert_eq!(looks, [false, false, false, true]);
+    }
+
+    #[test]
+    fn a_slow_peer_is_borne_with_for_its_grace_and_only_while_its_machine_answers() {
+        let start = Instant::now();
+        let seconds_to_end = |grace_seconds, has_unacknowledged| {
+            let mut flow = Flow::new(start, true, Duration::ZERO);
+            flow.handle_sent(start, 100, false);
+            loop {
+                let (at, due) = flow.next_due(true, true);
+                let info = TcpInfo { has_unacknowledged, since_last_packet: at - start, ..TcpInfo::default() };
+                match due {
+                    _ if flow.bear_with_peer(at, Duration::from_secs(grace_seconds), &info) => (),
+                    Due::Doubtful => flow.handle_doubt(),
+                    _ => return (at - start).as_secs(),
+                }
+            }
+        };
+        assert_eq!([seconds_to_end(0, false), seconds_to_end(9, false), seconds_to_end(9, true)], [4, 13, 4]);
     }
 
     #[test]

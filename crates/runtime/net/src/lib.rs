@@ -25,6 +25,7 @@ mod network;
 mod order;
 mod outbox;
 mod pacer;
+mod pulse;
 mod repair;
 mod second;
 mod socket;
@@ -34,7 +35,7 @@ mod wire;
 
 pub use dial::HANDSHAKE_TIME_MAX;
 pub use error::NetError;
-pub use link::{Handler, Lane, Link, LinkId};
+pub use link::{Handler, Hearing, Lane, Link, LinkId};
 pub use lobby::Lobby;
 pub use network::{Network, PAUSE_AFTER_ACCEPT_ERROR, PeerStatus, PendingListener, Want};
 pub use tcp_info::{quiet_time_before_close, time_since_last_data};

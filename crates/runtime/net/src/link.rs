@@ -14,6 +14,10 @@ use crate::buffers::{Account, Buffers};
 use crate::flow::{PING_INTERVAL, PING_SLACK};
 use crate::order::Order;
 use crate::outbox::Outbox;
+use crate::pulse::Pulse;
+
+/// A silence counts as this long while there is an excuse for the rest. That is less than any that makes a link count as down.
+const EXCUSED_SILENCE: Duration = Duration::from_secs(3);
 
 /// An ordered stream of messages within a link. An earlier lane overtakes a later one, also in mid-message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,6 +71,16 @@ pub(crate) enum Carrier {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LinkId(pub u64);
 
+/// How recently a peer was heard. Time in which either cell was only held up counts as delay, and not as silence.
+#[derive(Clone, Copy, Debug)]
+pub struct Hearing {
+    /// The time in which the peer should have been heard, and was not.
+    pub silence: Duration,
+    /// How late its last bytes were: the time that they spent in queues, and that by which it had fallen behind with
+    /// [its word](Handler::spoken_until).
+    pub delay: Duration,
+}
+
 /// Receives the events of links. For one peer the calls never overlap, and come in the order `link_up`, messages,
 /// `link_down`, then perhaps the next link's `link_up`. They run on the link's task, so they must not block.
 pub trait Handler: Send + Sync {
@@ -83,7 +97,7 @@ pub trait Handler: Send + Sync {
     /// [`Link::is_stalled`] changed.
     fn stall_changed(&self, _link: &Link) {}
 
-    /// The whole seconds of [`Link::delay`] changed.
+    /// The whole seconds of [`Hearing::delay`] changed.
     fn delay_changed(&self, _link: &Link) {}
 
     /// For the handler of `Goals`: since when it may have had something to say that it has not yet sent.
@@ -107,6 +121,7 @@ struct Shared {
     peer: Identity,
     state: Mutex<LinkState>,
     account: Arc<Account>,
+    pulse: Arc<Pulse>,
     /// For each [`Carrier`].
     wake: [Notify; 2],
     second_wanted: Notify,
@@ -126,6 +141,8 @@ pub(crate) struct LinkState {
     pub(crate) is_replaced: bool,
     pub(crate) heard_at: Instant,
     pub(crate) delay: Duration,
+    /// The further silence that the peer has asked this cell to bear with.
+    pub(crate) grace: Duration,
     pub(crate) is_lossy: bool,
     /// When a client last waited for a fetch, and all the bytes that the second connection has sent.
     pub(crate) fetch_awaited_at: Option<Instant>,
@@ -145,7 +162,13 @@ impl Link {
     /// Requests are bounded by the clients' buffers, and replies wait for room.
     const QUEUED_FORWARD_BYTES_MAX: usize = 1 << 30;
 
-    pub(crate) fn new(id: LinkId, peer: Identity, round_trip: Duration, buffers: Arc<Buffers>) -> Self {
+    pub(crate) fn new(
+        id: LinkId,
+        peer: Identity,
+        round_trip: Duration,
+        buffers: Arc<Buffers>,
+        pulse: Arc<Pulse>,
+    ) -> Self {
         let state = LinkState {
             outbox: Outbox::default(),
             close_reason: None,
@@ -156,6 +179,7 @@ impl Link {
             is_replaced: false,
             heard_at: Instant::now(),
             delay: Duration::ZERO,
+            grace: Duration::ZERO,
             is_lossy: false,
             fetch_awaited_at: None,
             second_sent_bytes: 0,
@@ -164,7 +188,7 @@ impl Link {
             rate_bytes_per_second: 0,
         };
         let (account, (wake, second_wanted)) = (Account::new(buffers, peer.tier), Default::default());
-        Self(Arc::new(Shared { id, peer, state: Mutex::new(state), account, wake, second_wanted }))
+        Self(Arc::new(Shared { id, peer, state: Mutex::new(state), account, pulse, wake, second_wanted }))
     }
 
     /// This connection's id.
@@ -248,10 +272,16 @@ impl Link {
         PING_INTERVAL + PING_SLACK + self.state().round_trip
     }
 
-    /// How late the last bytes from the peer were: the time that they spent in queues, and that by which it had fallen
-    /// behind with [its word](Handler::spoken_until).
-    pub fn delay(&self) -> Duration {
-        self.state().delay
+    /// What reads go by, to tell a peer that is slow from one that is dark.
+    pub fn hearing(&self) -> Hearing {
+        let (pause_max, unread_time) = (self.pause_max(), self.0.pulse.unread_time(Instant::now()));
+        let state = self.state();
+        let (silence, excuse) = (state.heard_at.elapsed(), state.grace + unread_time);
+        let is_held_up = !excuse.is_zero() && silence > pause_max;
+        Hearing {
+            silence: silence.saturating_sub(excuse).max(silence.min(EXCUSED_SILENCE)),
+            delay: if is_held_up { state.delay + silence } else { state.delay },
+        }
     }
 
     /// Gets the [urgent lanes](Lane::URGENT) a connection of their own. A link that loses packets does this by itself.
@@ -304,6 +334,10 @@ impl Link {
 
     pub(crate) fn note_second(&self) {
         self.state().outbox.has_second = true;
+    }
+
+    pub(crate) fn pulse(&self) -> &Pulse {
+        &self.0.pulse
     }
 
     pub(crate) fn account(&self) -> Arc<Account> {

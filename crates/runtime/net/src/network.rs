@@ -20,6 +20,7 @@ use crate::connector::{Connector, Incoming};
 use crate::detour::{CARRIED_PER_PEER_MAX, Route, carry};
 use crate::dial::HANDSHAKE_TIME_MAX;
 use crate::handshake::{Hello, Secured, Stamp};
+use crate::pulse::Pulse;
 use crate::socket::{Socket, Traffic};
 use crate::tls::Tls;
 use crate::{Handler, Lane, Link, LinkId, Lobby, NetError};
@@ -99,6 +100,7 @@ pub(crate) struct Shared {
     pub(crate) tier: Tier,
     pub(crate) traffic: Arc<Traffic>,
     pub(crate) beat: Arc<Beat>,
+    pub(crate) pulse: Arc<Pulse>,
     pub(crate) buffers: Arc<Buffers>,
     runtime: Handle,
     process: u64,
@@ -128,6 +130,7 @@ impl Network {
             tier: tls.identity.tier,
             traffic: Arc::default(),
             beat: Beat::new(Instant::now()),
+            pulse: Pulse::new(Instant::now()),
             buffers: Arc::default(),
             runtime: Handle::current(),
             process: rand::random(),
@@ -166,6 +169,7 @@ impl Network {
 
     /// Starts to dial the wanted cells, and to accept links once there is a listener.
     pub fn start(&self, listener: Option<PendingListener>) {
+        self.0.runtime.spawn(Pulse::run(Arc::downgrade(&self.0.pulse)));
         self.0.started.send_replace(true);
         if let Some(listener) = listener {
             self.0.runtime.spawn(self.0.clone().accept_all(listener));

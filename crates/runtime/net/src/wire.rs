@@ -23,6 +23,7 @@ const ACK: u8 = 0x81;
 const RELEASE: u8 = 0x82;
 const LOSSY: u8 = 0x83;
 const CLOCK: u8 = 0x84;
+const GRACE: u8 = 0x85;
 const ACK_BYTES: u16 = 20;
 /// Milliseconds, for 34 years.
 const CLOCK_BYTES: u16 = 5;
@@ -56,6 +57,8 @@ pub(crate) enum Piece {
     Lossy,
     /// The sender had said all that it knew this long after the link came up. Like an `Ack`, it is not acknowledged.
     Clock(Duration),
+    /// The sender keeps being held up, and may be silent for this much longer than usual. It is not acknowledged either.
+    Grace(Duration),
 }
 
 pub(crate) fn put_data(out: &mut BytesMut, lane: Lane, last: bool, payload: &[u8]) {
@@ -77,6 +80,10 @@ pub(crate) fn put_clock(out: &mut BytesMut, reading: Duration) {
     out.put_u8(CLOCK);
     out.put_u16(CLOCK_BYTES);
     out.put_uint(reading.as_millis() as u64, CLOCK_BYTES.into());
+}
+
+pub(crate) fn put_grace(out: &mut BytesMut, seconds: u8) {
+    out.put_slice(&[GRACE, 0, 1, seconds]);
 }
 
 pub(crate) fn put_number(out: &mut BytesMut, lane: Lane, number: u64) {
@@ -115,6 +122,7 @@ impl Decoder {
             (RELEASE, 0) => Piece::Release,
             (LOSSY, 0) => Piece::Lossy,
             (CLOCK, CLOCK_BYTES) => Piece::Clock(Duration::from_millis(payload.get_uint(CLOCK_BYTES.into()))),
+            (GRACE, 1) => Piece::Grace(Duration::from_secs(payload.get_u8().into())),
             (NUMBER..PING, 8) => {
                 let lane = lane_of(kind & !NUMBER)?;
                 self.numbers[lane as usize] = payload.get_u64();

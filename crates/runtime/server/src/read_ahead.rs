@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use cellmesh_ahead::{Config, Neighbor, ReadAhead, Step};
-use cellmesh_net::{Handler, Lane, Link, Network};
+use cellmesh_net::{Handler, Hearing, Lane, Link, Network};
 use cellmesh_sync::Half;
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -122,13 +122,10 @@ impl Driver {
     fn poll(&self) -> Step {
         let messages = std::mem::take(&mut self.inbox.lock().0);
         let connections = self.syncer.connections();
-        let neighbors = connections.iter().map(|connection| Neighbor {
-            id: connection.socket.id().0,
-            link: &connection.link,
-            path: connection.path(Lane::Fetch),
-            silence: connection.socket.silence(),
-            pause_max: connection.socket.pause_max(),
-            delay: connection.socket.delay(),
+        let neighbors = connections.iter().map(|connection| {
+            let (socket, Hearing { silence, delay }) = (&connection.socket, connection.socket.hearing());
+            let (link, path) = (&connection.link, connection.path(Lane::Fetch));
+            Neighbor { id: socket.id().0, link, path, silence, pause_max: socket.pause_max(), delay }
         });
         let mut step = self.ahead.poll(messages, &neighbors.collect_vec(), &self.waker, self.clock.now());
         {
