@@ -3,7 +3,7 @@
 **Found by** the check of the promises.
 
 **How it showed.** In its last runs, with 4.2 million requests and 561 faults, 7 reads got `BEHIND` while their slot moved, and 9 sessions were closed just as a congested link recovered. An earlier run had one drain that
-took over 150 s, which is [drain-1](drain-1-a-drained-depot-feeds-its-ships.md) or like it. The same runs had 88 reads and consumers that the check judged stale. Those are most likely its own doing: its relay silences a capped line, and its consumers stop early. That is inferred, and the check is unchanged.
+took over 150 s, which is [drain-1](drain-1-a-drained-depot-feeds-its-ships.md) or like it. The same runs had 88 reads and consumers that the check judged stale. The check itself gave such reports, [as shown below](#the-stale-reads-and-consumers).
 
 **Cause of the closings.** Two were repeated with moves and a congested depot, on seeds 9402 and 9403. Both followed a refusal for the session's own `UNCERTAIN` write. That home's link had only stalled, but it counted as out of reach
 a second after the write's lease. Other connections' writes passed the uncertain one from the lease's end on, so it could outlive their removal.
@@ -32,3 +32,14 @@ started, get the whole wait.
 | after | 22,933 | 7 | 1.47 s | 0 |
 
 A machine with no CPU to spare can still make a word late for longer than a read may wait.
+
+## The stale reads and consumers
+
+Those records were not kept, so the 88 cannot be judged again. But the check had two faults then, [since mended](tests-2-wide-excuses.md#false-alarms). Each was put back and provoked on 0.5.1, beside the mended check.
+
+| fault of the check | provoked by | with it | without it |
+| --- | --- | --- | --- |
+| The relay took a large first piece on a line that had just been capped, and silenced the line for up to 8 s. The cells rightly took it for dark, and the judge did not. | The relay stands still for 2.5 s as a cap of 4 kB/s begins, as on a crowded machine. Three rounds each, on seed 9403. | 735 stale `STRICT` reads | 0 |
+| A consumer stopped at the end of a listing that had begun before the last writes. | Pages of 12 keys, and no fault. Each consumer was judged at both endings, in five rounds on seed 12. | 57 stale keys | 0 |
+
+Neither showed with less help: not the first in 14 rounds of congestion, nor the second in 36 rounds. So this shows that the check could give those reports from right answers, and not that each of the 88 came so.

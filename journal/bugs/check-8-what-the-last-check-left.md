@@ -10,5 +10,14 @@ and none was a lost write, a double count or a crash.
 | 7 | After rolling restarts during a long backlog, a depot gave `BEHIND` for over 10 s to requests that it forwarded | Probably [check-8b](check-8b-moves-keep-a-lost-write-in-reach.md), which has a test. Seed 106353, round 12. |
 | 3 | A cluster client's write was missing after its leader died | Probably sessions-13, though it was answered in 0.33 s. |
 | 3 | A drain took over 150 s, and two listings were refused in moves | Known issues. |
-| 12 | Answered writes were missing for a while | Probably the check's own: only a wiped depot and a dark ship seem to have had them. |
+| 12 | Answered writes were missing for a while | The judge's own, [as shown below](#the-missing-writes). |
 | 6 | Refusals around a restart that took 21 s | Perhaps the overload. |
+
+## The missing writes
+
+The records were not kept. Their note says that only a wiped depot and a dark ship seem to have had the writes, so that case was built: a home is cut off from the other depots for 3 s, the ships go dark, and the home is wiped.
+Three such rounds on 0.5.1 had 39 violations with no excuse, over 11 writes. The wiped depot had answered each while it was cut off. Of the nine that add a mark, no depot showed any until the ships were back,
+a dark ship showed eight, and all nine were in the final values. No read that began after the ships' return lacked one.
+
+The interface allows that: another connection's write may be missing while the only cell that has it is out of reach. The judge reckoned with other homes there, and not with field cells. It now counts a field cell
+that was linked to the lost disk between the write and the loss. `selftest.py` has that case, and two just outside it.

@@ -19,10 +19,10 @@ that must get no excuse. It also fails if a promise is neither judged nor tried.
 | X21 | That cell's copy or retirement is older than the horizon, and `MESH CONFLICTS` lists the amount or the number was deleted since. |
 | X26 | The client's own cell was down, or may have lost a home, during the request. |
 | X27, X30 | The token's own cell lost its disk between the tries; or a cluster client's tries went to different cells. |
-| X31 | A cell that may have run the write is out of reach, or lost it with its disk while another home is; and no home in reach surely has it. A home with a lost disk counts again once it has refilled. |
+| X31 | A cell that may have run the write is out of reach, or lost it with its disk while another replica that may have got it is; and no home in reach surely has it. A home with a lost disk counts again once it has refilled. |
 | X32 | The same, and no second home may have confirmed the write in time, or two homes are out of reach. |
 | X37 | The restored cell may have answered, and reached no home. |
-| X38, X41 | The snapshot had been linked for under 2 s since it was made. For X38, another replica was also out of its reach; for X41, it is a replica of the key, and the consumer may have read a lost write. |
+| X38 | The snapshot had been linked for under 2 s since it was made, and another replica was out of its reach. |
 | X38, for `WAIT` | Between the write and `WAIT`, the cell that answered or one that may have run the write started on such a snapshot. |
 | X42 | A snapshot started alone, or lacked only unsent takes. |
 | X45 | A refused listing: a link among its cell and the tag's homes had trouble in the last 16 s, or one of them is refilling. |
@@ -31,9 +31,10 @@ that must get no excuse. It also fails if a promise is neither judged nor tried.
 | X57, X59, X65 | An earlier read of the pipeline waited for over 1 s; the cell had just forwarded the key; data of a split tag is moving. |
 | X60 to X63, X71 | The trouble is among the asked cell and the key's replicas, and at most 12 to 30 s old. A dark cell has no excuse for a refused read. A failed disk excuses `UNCERTAIN` for a held key only in its first 4 s, and never a closed connection. |
 | X71, too | A forwarded request is refused behind a forwarded write of its pipeline, which waited all 2.6 s for a home in trouble. |
+| X79 | X63 or X71 would be granted, and all that trouble was clean stops. |
 | X9, X11, X12 | The machine had no CPU to spare during that request. These still fail the run. |
 
-X1 to X8, X13, X20, X28, X39 and X44 are never granted. A total of stock that differs by writes that were lost with a disk falls under X14.
+X1 to X8, X13, X20, X28, X39, X41 and X44 are never granted. A total of stock that differs by writes that were lost with a disk falls under X14.
 
 A second reading against the traced list left three gaps, which are closed: a refused listing was not judged, X18 followed from any split in the round,
 and P40 neither counted the homes nor compared the depots' maps. It also found a false alarm: X31 was denied if any depot was in reach, though that
@@ -56,7 +57,7 @@ than their exceptions. Refusals of stock commands, and of redis-py's requests, a
 
 | promises | by |
 | --- | --- |
-| P1 to P25, P29, P30, P32, P33, P38 to P40, P51, P58 | the judges, in every round |
+| P1 to P25, P29, P30, P32, P33, P38 to P40, P51, P58, P59 | the judges, in every round |
 | P26, P28, P31 | the trials `hang-up`, `parts` and `shares` |
 | P27 | `replies`: 2,500 replies that were recorded from Valkey, at a home and forwarded. It has no JSON commands. |
 | P34 to P37 | `deadlines`, `documents` and `sums` |
@@ -68,5 +69,7 @@ than their exceptions. Refusals of stock commands, and of redis-py's requests, a
 | P54, P55 | `users` and `stolen`. They try neither HTTP nor a forged map. |
 | P56 | `releases`: the folder of each release. Backups and courier files are left to `releases_in_the_dark::`. |
 | P57 | `clocks`, which shifts the wall clock with a preloaded library |
+| P59 | `whole` and `whole-or-lost` too, which also have deadlines and replaced values. |
+| P60 to P62 | `lost-payloads`, `flushing` and `undelete` |
 
 **Cost.** None to the cells.
