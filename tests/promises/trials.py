@@ -18,7 +18,7 @@ from trial import Trial, eventually, local, served
 from trials_apart import clocks, crowd, damage, horizon, releases, replies, stolen, users
 from trials_damage import lost_payloads
 from trials_merging import deadlines, documents
-from trials_operators import flushing
+from trials_operators import flushing, undelete
 from trials_whole import whole, whole_or_lost
 
 
@@ -263,6 +263,6 @@ TRIALS: dict[str, Callable[[Trial], Awaitable[None]]] = {
     for trial in (
         *(deadlines, documents, whole, whole_or_lost, hang_up, parts, shares, sums, minority),
         *(lasting_map, retiring, darkness, lost_disk, lost_backlog, courier, transfer, metadata),
-        *(replies, horizon, damage, crowd, users, stolen, releases, clocks, flushing, lost_payloads),
+        *(replies, horizon, damage, crowd, users, stolen, releases, clocks, flushing, undelete, lost_payloads),
     )
 }

@@ -2,10 +2,15 @@
 
 import asyncio
 import json
+import subprocess
+from pathlib import Path
 from typing import Any
 
-from resp import Command, Error, ask_all
-from trial import Trial, eventually
+import keys
+from layout import host
+from record import Marks
+from resp import Command, Error, ask, ask_all
+from trial import Trial, eventually, local
 from trials_apart import CORE, FIELD, PASSWORD, level, own_cluster, start_all
 
 SIGN_IN: Command = ("AUTH", PASSWORD)
@@ -64,3 +69,50 @@ async def flushing(trial: Trial) -> None:
         await start_all(trial, cluster, cells[:2], SIGN_IN)
         await level(trial, cells, SIGN_IN)
         await are_refused("after OFF and a restart")
+
+
+async def undelete(trial: Trial) -> None:
+    """After a backup some keys are deleted, some written, and some deleted while a dark ship writes to them."""
+    kinds = sorted(set(keys.KINDS) - {"pair"})
+    gone, written, untouched, dark = ([f"{{east}}:{kind}:{i}:0" for kind in kinds] for i in range(4))
+    names = gone + written + untouched + dark
+    large = [f"member {i}" for i in range(25_000)]
+
+    async def add(cell: str, some: list[str], mark: int) -> None:
+        await ask_all(cell, [command for key in some for command in keys.add(key, mark)])
+
+    async def run(*words: str | Path) -> bool:
+        command = [cluster.program, "undelete", "--backup", backup, *words, "--host", host(CORE)]
+        done = await asyncio.to_thread(subprocess.run, command, capture_output=True, timeout=120)
+        return done.returncode == 0
+
+    async def marks_at(cell: str) -> dict[str, Marks]:
+        return {key: keys.decode(key, await local(cell, *keys.read(key))) for key in names}
+
+    async with own_cluster(trial, cores=2) as (cluster, cells):
+        await start_all(trial, cluster, cells)
+        await add(FIELD, names, 1)
+        await ask_all(CORE, [("SADD", "{east}large", *large), ("EXPIRE", "{east}large", 3600)])
+        await level(trial, cells)
+        trial.holds("P62", await cluster.tool(FIELD, "backup", "--to", backup := cluster.folder / "b"), "no backup")
+        await asyncio.gather(*map(cluster.stop, cells[:2]))
+        await add(FIELD, dark, 2)
+        await cluster.stop(FIELD)
+        await start_all(trial, cluster, cells[:2])
+        await add(CORE, written, 2)
+        await ask(CORE, "DEL", *gone, *dark, "{east}large")
+        before = await marks_at(CORE)
+        trial.holds("P62", not await run("--match", "*"), "a backup of one tag passes for one of all keys")
+        trial.holds("P62", await run("--match", "{east}*", "--dry-run"), "a dry run fails")
+        trial.equal("P62", "after a refusal and a dry run", await marks_at(CORE), before)
+        for _ in range(2):
+            trial.holds("P62", await run("--match", "{east}*"), "undelete fails")
+        await start_all(trial, cluster, [FIELD])
+        await level(trial, cells)
+        due: dict[str, Marks] = dict.fromkeys(gone + untouched, (1,))
+        due |= {key: (2,) if keys.kind_of(key) == "string" else (1, 2) for key in written + dark}
+        for cell in cells:
+            for key, marks in (await marks_at(cell)).items():
+                trial.equal("P62", f"{key} at {cell}", marks, due[key])
+            size, life = await ask_all(cell, [("SCARD", "{east}large"), ("TTL", "{east}large")])
+            trial.holds("P62", size == len(large) and 3000 < life <= 3600, f"{size} members live for {life} s")
