@@ -140,7 +140,9 @@ class Run:
     def report(self, record: Record, verdicts: Verdicts, log_sizes: dict[str, int]) -> None:
         served = Counter(op.verb for op in record.ops if op.outcome == "ok")
         reads = served["read"] + served["list"] + served["stock-get"]
-        self.totals.update(requests=len(record.ops), reads=reads, writes=served.total() - reads - served["wait"])
+        self.totals.update(
+            requests=len(record.ops), reads=reads, writes=served.total() - reads - served["wait"] - served["wait-own"]
+        )
         self.totals.update("map changes" if f.effect == "map" else "faults" for f in record.faults)
         self.checked += verdicts.checked
         self.counts += verdicts.counts()

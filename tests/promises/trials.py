@@ -15,7 +15,7 @@ from faults import between
 from layout import CELLS, CLIENT_PORT, CORES, host
 from resp import Command, Connection, Error, ask, ask_all
 from trial import Trial, eventually, local, served
-from trials_apart import clocks, crowd, damage, horizon, releases, replies, stolen, users
+from trials_apart import clocks, crowd, damage, horizon, own_writes, releases, replies, stolen, users
 from trials_damage import lost_payloads
 from trials_merging import deadlines, documents
 from trials_operators import flushing, undelete
@@ -263,6 +263,19 @@ TRIALS: dict[str, Callable[[Trial], Awaitable[None]]] = {
     for trial in (
         *(deadlines, documents, whole, whole_or_lost, hang_up, parts, shares, sums, minority),
         *(lasting_map, retiring, darkness, lost_disk, lost_backlog, courier, transfer, metadata),
-        *(replies, horizon, damage, crowd, users, stolen, releases, clocks, flushing, undelete, lost_payloads),
+        *(
+            replies,
+            horizon,
+            damage,
+            own_writes,
+            crowd,
+            users,
+            stolen,
+            releases,
+            clocks,
+            flushing,
+            undelete,
+            lost_payloads,
+        ),
     )
 }

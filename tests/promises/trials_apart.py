@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import json
 import os
 import re
@@ -14,7 +15,7 @@ from typing import Any
 
 from cluster import Cluster, mesh
 from layout import CLIENT_PORT, PEER_PORT, host
-from resp import Command, Error, ask, ask_all
+from resp import Command, Connection, Error, ask, ask_all
 from trial import Trial, eventually, local, served
 
 CRATES = Path(__file__).parents[2] / "crates"
@@ -138,6 +139,43 @@ async def damage(trial: Trial) -> None:
             return len(answers) == len(values)
 
         trial.holds("P49", await eventually(are_right), "a damaged cell still refuses after 60 s")
+
+
+async def own_writes(trial: Trial) -> None:
+    """A range has one running home. Whatever way a connection writes there, `WAIT OWN` confirms it only later."""
+    wait: Command = ("WAIT", 1, 200, "OWN")
+    once: Command = ("MESH", "ONCE", "token", "INCR", "{west}once")
+    writes: list[list[Command]] = [
+        [("INCR", "{west}count")],
+        [("MULTI",), ("INCR", "{west}count"), ("EXEC",)],
+        [("MSET", "{east}a", 1, "{west}a", 1)],
+        [("DEL", "{east}a", "{west}a")],
+        [("SET", "{west}a", 1), ("SET", "{east}a", 1)],
+        [("SET", "{west}a", 2, "NX")],
+        [("GETEX", "{west}a", "EX", 1000)],
+        [("RENAME", "{west}a", "{west}b")],
+        [("STOCK.ADD", "{west}stock", 1)],
+        [once],
+        [once],
+    ]
+    async with own_cluster(trial, cores=2) as (cluster, cells):
+        await start_all(trial, cluster, cells)
+        await served(FIELD, "SET", "{west}first", 1)
+        await cluster.stop("core-2")
+        await asyncio.sleep(5)
+        connections = []
+        for cell, commands in itertools.product((CORE, FIELD), writes):
+            connections.append(connection := await Connection.open(cell))
+            trial.holds("P63", isinstance(await connection.call(*wait), Error), "WAIT OWN with no write is no error")
+            got = await connection.pipeline([*commands, wait])
+            trial.equal("P63", f"WAIT OWN at {cell} after {commands} -> {got}", got[-1], 0)
+        for cell in (CORE, FIELD):
+            got = await ask_all(cell, [("SET", "{east}b", 1), ("WAIT", 1, 3000, "OWN"), ("WAIT", 1, 200)])
+            trial.equal("P63", f"WAIT OWN and WAIT at {cell}, beside others' writes", got[1:], [1, 0])
+        await cluster.start("core-2")
+        for connection in connections:
+            trial.equal("P63", "WAIT OWN with the home back", await connection.call("WAIT", 1, 15_000, "OWN"), 1)
+            connection.close()
 
 
 async def crowd(trial: Trial) -> None:
