@@ -139,7 +139,7 @@ class Run:
 
     def report(self, record: Record, verdicts: Verdicts, log_sizes: dict[str, int]) -> None:
         served = Counter(op.verb for op in record.ops if op.outcome == "ok")
-        reads = served["read"] + served["list"] + served["stock-get"]
+        reads = served["read"] + served["list"] + served["stock-get"] + served["toil"]
         self.totals.update(
             requests=len(record.ops), reads=reads, writes=served.total() - reads - served["wait"] - served["wait-own"]
         )

@@ -15,13 +15,13 @@ from keys import Lanes
 from layout import CELLS, CORES, HOLDS, NEIGHBOURS, SHIPS, SMALL_DISKS, SOMETIMES_HELD, TAGS
 from links import Relay, Shape, Shapes
 from record import Fault, Op, Record
-from resp import Error, ask
-from sessions import Session
+from resp import Error, ask, ask_all
+from sessions import Session, Site
 
 REPEATED = "kill term kill-all pause isolate partition cut one-way slow flap retire split move hold drain courier"
 REPEATED += " restart-and-pause congest rolling-restart blink"
 ONCE = "wipe restore snapshot dark-restore dim-restore dead-home backlog long-backlog removal"  # one in a round
-ONCE += " full-disk failed-disk damage two-losses"
+ONCE += " full-disk failed-disk slow-disk damage two-losses flood upgrade"
 NAMES = (*REPEATED.split(), *ONCE.split(), "latency")
 MIXES = (
     "restore,kill-all",
@@ -51,16 +51,28 @@ MIXES = (
     "two-losses",
     "two-losses,slow,kill",
     "rolling-restart,move",
+    "upgrade",
+    "upgrade,move,split",
+    "slow-disk",
+    "slow-disk,move,term",
+    "flood",
+    "flood,move,kill",
     "long-backlog,rolling-restart",
     "courier,isolate,kill,move",
     "courier,restore,retire",
     *["any"] * 5,
 )
 BALLAST_BYTES, BALLAST_KEYS = 10_000, 1500  # hexadecimal, so it halves on a link
+FLOOD_CONNECTIONS, FLOOD_EDGES = 128, 5000
 
 
 def between(some: Iterable[str], others: Iterable[str] = CELLS) -> set[tuple[str, str]]:
     return {pair for a in some for b in others if a != b for pair in ((a, b), (b, a))}
+
+
+async def are_caught_up() -> bool:
+    statuses = await asyncio.gather(*(mesh(cell, "STATUS") for cell in CELLS))
+    return all(status and status["caught_up"] for status in statuses)
 
 
 class Faults:
@@ -197,7 +209,7 @@ class Faults:
                 await asyncio.gather(*map(self.cluster.start, CELLS))
 
     async def rolling_restart(self) -> None:
-        """As in an upgrade: each cell in turn."""
+        """Each cell in turn, with no regard to how the one before it is doing."""
         if any(f.note == "rolling" and f.end > time.monotonic() - 10 for f in self.record.faults):
             return
         for cell in self.rng.sample(CELLS, len(CELLS)):
@@ -207,6 +219,33 @@ class Faults:
                     await self.cluster.start(cell)
             await self.linger(3)
             await asyncio.sleep(1)
+
+    async def upgrade(self) -> None:
+        """The runbook: each cell in turn, once all have caught up."""
+        for cell in self.rng.sample(CELLS, len(CELLS)):
+            await asyncio.sleep(self.rng.uniform(0.5, 2))
+            deadline = time.monotonic() + 30
+            while not (is_ready := await are_caught_up()) and time.monotonic() < deadline:
+                await asyncio.sleep(0.1)
+            async with self.having(cell):
+                with self.noted("restart" if is_ready else "term", "down", cell):
+                    await self.cluster.stop(cell, signal.SIGTERM)
+                    await self.linger(2)
+                    await self.cluster.start(cell)
+
+    async def flood(self) -> None:
+        """Many connections at one cell ask for more than it can do, or than the homes of one key can."""
+        cell, graph = self.some_cell(), self.rng.choice(TAGS) + "toil"
+        self.ballast.append(graph)
+        await ask_all(cell, [("EDGE.ADD", graph, i // 2, i + 1, 1) for i in range(FLOOD_EDGES)])
+        await asyncio.sleep(2)
+        replicas = (await mesh(cell, "LOCATE", graph) or {}).get("replicas", CORES)
+        homes = [
+            c for c in CORES if c != cell and ("move" in self.record.mix or (c in replicas and cell not in replicas))
+        ]
+        site, end = Site(cell, self.lanes, self.rng.getrandbits(32), 1), time.monotonic() + self.seconds
+        with self.noted("flood", "load", cell, *homes):
+            await asyncio.gather(*(site.flooder(graph, end, self.record.ops) for _ in range(FLOOD_CONNECTIONS)))
 
     async def blink(self) -> None:
         """A pause that is long enough for a forwarded write to be given up, and too short for a link to end."""
@@ -391,6 +430,14 @@ class Faults:
                     await self.cluster.stop(cell)
                     self.cluster.failure_flag(cell).unlink()
                     await self.cluster.start(cell)
+
+    async def slow_disk(self) -> None:
+        await self.linger(3)
+        cell, milliseconds = self.some_cell(), self.rng.choice((200, 600, 1500, 1500))
+        with self.noted("slow-disk", "disk", cell, note=f"{milliseconds} ms"):
+            self.cluster.lag_knob(cell).write_bytes(bytes(milliseconds))
+            await asyncio.sleep(self.seconds + 10)
+            self.cluster.lag_knob(cell).unlink()
 
     async def damage(self) -> None:
         """Flips a bit where the next start reads it."""

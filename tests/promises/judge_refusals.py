@@ -1,6 +1,7 @@
 """Judges every refusal. Only trouble among the cell that was asked and the key's replicas can excuse one."""
 
-import math
+import itertools
+from collections.abc import Collection
 
 import keys
 from layout import CORES, SHIPS
@@ -11,17 +12,19 @@ from verdicts import Verdicts
 BEHIND = ("BEHIND", "OVERLOAD")  # whatever excuses the first excuses the second
 REFUSALS = ("NOREPLICA", *BEHIND, "NOTREADY", "UNCERTAIN")
 WRITES = ("add", "remove", "clear", "bulk", "stock-add")
+ONE_HOME = ("kill", "term", "pause", "slow-disk")  # faults that leave all other cells and links sound
 DEADLINE = 3.2  # 2.9 s, and some slack for the checker's own turn on a processor
+LEFT_AFTER = 10  # by when the others have left a home with a slow disk
 AFTERMATH = 16  # for how long reads may wait after a link's trouble, by docs/reading-ahead.md
 
 
-def are_clean_stops(faults: list[Fault]) -> bool:
-    return all(fault.kind == "term" for fault in faults)
-
-
 class RefusalJudge:
-    def __init__(self, time: Timeline, out: Verdicts) -> None:
-        self.time, self.out = time, out
+    def __init__(self, time: Timeline, out: Verdicts, tries: dict[str, list[Op]]) -> None:
+        self.time, self.out, self.tries = time, out, tries
+
+    def trouble(self, cells: Collection[str], op: Op, since: float) -> list[Fault]:
+        """What befell those cells in that many seconds before the request, or during it."""
+        return [f for f in self.time.faults(cells, op.sent - since, op.done, TROUBLE) if not self.time.is_orderly(f)]
 
     def judge(self, op: Op, follows_a_wait: bool, spender: Op | None) -> None:
         """`spender` is a write of the same pipeline that used up the time which that gets as a whole."""
@@ -29,7 +32,9 @@ class RefusalJudge:
             return self.judge_listing(op, follows_a_wait)
         if op.verb not in (*WRITES, "read"):
             return
-        is_held = self.time.has_held(op.cell, op.key, op.done) and not op.is_repeat
+        first = self.tries[op.token][0] if op.is_repeat and op.token else op
+        is_held = self.time.has_held(op.cell, op.key, op.done)
+        is_held &= not op.is_repeat or (first is not op and self.time.keepers(first) == {op.cell})
         promise = "P9" if is_held else "P22"
         self.out.checked[promise] += 1
         if not op.reply.startswith(REFUSALS):
@@ -39,12 +44,12 @@ class RefusalJudge:
                 excuse = "X9" * self.time.was_overloaded(op.sent - GRACE, op.done)
                 self.out.broken("P19", excuse, "NOREPLICA, with a home in reach", op)
             return
-        excuse = self.excuse_for_held(op) if is_held else self.excuse_for_forwarded(op)
+        excuse = self.excuse_for_load(op) or (self.excuse_for_held(op) if is_held else self.excuse_for_forwarded(op))
         if not excuse and follows_a_wait and not op.reply.startswith("NOREPLICA"):
             excuse = "X57"
         if not excuse and spender and not is_held and op.reply.startswith((*BEHIND, "UNCERTAIN")):
             spenders = self.excuse_for_forwarded(spender)
-            excuse = spenders * (spenders in ("X71", "X79") and op.done - op.sent < DEADLINE)
+            excuse = spenders * (spenders in ("X60", "X71") and op.done - op.sent < DEADLINE)
         excuse = excuse or self.excuse_for_transaction(op) or self.excuse_for_crowding(op)
         what = "a cell refuses a key that it holds" if is_held else "a request is refused, with its replicas sound"
         self.out.broken(promise, excuse, what, op)
@@ -55,7 +60,7 @@ class RefusalJudge:
         if not op.reply.startswith(REFUSALS):
             return
         cells = {op.cell, *time.homes_of_tag(op.key[:3]), *(ship for ship in SHIPS if op.mode == "STRICT")}
-        trouble = time.faults(cells, op.sent - AFTERMATH, op.done, TROUBLE) or time.refilling(cells, op.sent, op.done)
+        trouble = self.trouble(cells, op, AFTERMATH) or time.refilling(cells, op.sent, op.done)
         is_behind = op.mode == "STRICT" and time.is_moving(op.sent - GRACE, op.done)
         excuse = "X45" if trouble or is_behind else "X57" * follows_a_wait or self.excuse_for_crowding(op)
         self.out.broken("P25", excuse, "a listing is refused, with every range in reach", op)
@@ -75,27 +80,51 @@ class RefusalJudge:
         cells = time.replicas(op.key, op.done) | {op.cell}
         if time.faults(cells, op.sent - 30, op.done, ("backlog", "slow")):
             return "X61"
-        is_troubled = time.faults(cells, op.sent - AFTERMATH, op.done, TROUBLE)
-        return "X62" * bool(is_troubled or time.refilling(cells, op.sent, op.done))
+        return "X62" * bool(self.trouble(cells, op, AFTERMATH) or time.refilling(cells, op.sent, op.done))
+
+    def excuse_for_load(self, op: Op) -> str:
+        floods = self.time.faults(self.time.homes(op.key, op.done) | {op.cell}, op.sent - 5, op.done, ("load",))
+        return "X79" * bool(floods and op.reply.startswith(BEHIND))
+
+    def may_need(self, op: Op, outage: Fault) -> bool:
+        """Whether the request may have been on its way to that home, or needs what only that home may have."""
+        if outage.kind == "slow-disk":
+            return op.sent < outage.start + LEFT_AFTER
+        start, noticed = outage.start - 1, outage.start + GRACE
+        if op.verb != "read" and op.sent < noticed:
+            return True
+        history = self.time.histories.get(op.key)
+        writes = (*itertools.chain(*history.adds.values(), *history.removals.values()),) if history else ()
+        return any(start < write.done and write.sent < min(noticed, op.done) for write in writes)
 
     def excuse_for_forwarded(self, op: Op) -> str:
         time = self.time
         cells = time.homes(op.key, op.done) | {op.cell}
-        trouble = time.faults(cells, op.sent - 3 * GRACE, op.done, TROUBLE)
-        if op.is_repeat:  # The home that ran it may be out of reach, or its reply lost with a disk.
-            replicas = time.replicas(op.key, op.done) | {op.cell}
-            is_lost = op.reply.startswith("UNCERTAIN") and time.faults(replicas, -math.inf, op.done, ("loss",))
-            if trouble or is_lost:
-                return "X79" if are_clean_stops(trouble) and not is_lost else "X63"
+        trouble = self.trouble(cells, op, 3 * GRACE)
+        if op.is_repeat and self.may_be_in_doubt(op, trouble):
+            return "X63"
         if losses := time.refilling(cells, op.sent, op.done):
             return "X54" if losses[0].kind == "wipe" else "X56"
         if trouble and all(f.kind == "dead-home" and f.start < op.sent - GRACE and op.done < f.end for f in trouble):
             return ""
+        if len(trouble) == 1 and trouble[0].kind in ONE_HOME and op.cell not in trouble[0].cells:
+            if self.may_need(op, trouble[0]) or time.is_moving(op.sent - GRACE, op.done):
+                return "X71"
+            return self.excuse_for_waiting(op) if op.verb in ("read", "clear") and op.mode == "STRICT" else ""
         edges = [at for f in trouble for at in (f.start, f.end)]
         is_steady = all(f.effect in HARD for f in trouble) and not any(op.sent - 8 < at < op.done for at in edges)
         if trouble and not (is_steady and self.has_home_in_reach(op)):
-            return "X60" if all(f.effect == "disk" for f in trouble) else "X79" if are_clean_stops(trouble) else "X71"
+            return "X60" if all(f.effect == "disk" for f in trouble) else "X71"
         return self.excuse_for_waiting(op) if op.verb in ("read", "clear") else ""
+
+    def may_be_in_doubt(self, repeat: Op, trouble: list[Fault]) -> bool:
+        """Whether a home that may alone know of an earlier try is out of reach, or has lost that with its disk."""
+        time = self.time
+        earlier = [op for op in self.tries[repeat.token] if op is not repeat and op.sent <= repeat.sent]
+        ran = [op for op in earlier if op.outcome != "refused"]
+        if repeat.reply.startswith("UNCERTAIN") and any(time.may_be_lost(op, repeat.done) for op in ran):
+            return True
+        return any(op.done > fault.start - GRACE for op in ran for fault in trouble)
 
     def excuse_for_held(self, op: Op) -> str:
         time = self.time
@@ -106,7 +135,7 @@ class RefusalJudge:
                 return "X56"
             return "X55" * (op.sent < loss.end + 8)
         starts = time.faults([op.cell], op.sent - (4 if op.cell in SHIPS else 10), op.done, ("down",))
-        if any(f.kind != "pause" for f in starts):
+        if any(f.kind != "pause" and not time.is_orderly(f) for f in starts):
             return "X55"
         if op.reply.startswith(("NOREPLICA", "NOTREADY")):
             return ""

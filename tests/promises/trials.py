@@ -17,6 +17,7 @@ from resp import Command, Connection, Error, ask, ask_all
 from trial import Trial, eventually, local, served
 from trials_apart import clocks, crowd, damage, horizon, own_writes, releases, replies, stolen, users
 from trials_damage import lost_payloads
+from trials_ends import copied_ends
 from trials_merging import deadlines, documents
 from trials_operators import flushing, undelete
 from trials_whole import whole, whole_or_lost
@@ -261,7 +262,7 @@ async def metadata(trial: Trial) -> None:
 TRIALS: dict[str, Callable[[Trial], Awaitable[None]]] = {
     trial.__name__.replace("_", "-"): trial
     for trial in (
-        *(deadlines, documents, whole, whole_or_lost, hang_up, parts, shares, sums, minority),
+        *(deadlines, copied_ends, documents, whole, whole_or_lost, hang_up, parts, shares, sums, minority),
         *(lasting_map, retiring, darkness, lost_disk, lost_backlog, courier, transfer, metadata),
         *(
             replies,
