@@ -12,8 +12,12 @@ From a depot that was no home of the tag, the export gave 0 rows and exited 0.
 
 The original's time would also do, but a read does not give it. With 0, the value of a dark cell is the same whether or not the key was restored.
 
-**Large keys.** One command for a key of any size would be refused for memory. A key under another name and a `RENAME` would be too, and would join its tag. So a collection goes in pages, and a key that has exactly
-the backup's first pages counts as unfinished. A client that removes exactly the members from a page's border on gets them back at the next run.
+**Large keys.** One command for a key of any size would be refused for memory. A key under another name and a `RENAME` would be too, and would join its tag. So a collection goes in pages.
+At first a key with exactly the backup's first pages counted as unfinished, and was filled. The outside check trimmed a live collection to 10,000 members, and got the rest back. Dots
+cannot tell the two apart, since a deleted number leaves other actors' old runs behind. So such a key is listed and left.
+
+**Absent is not deleted.** A dark ship's backup had 10 + 3, and the core had deleted the 10. It wrote 13 back, and the ship then brought its 3 again: 16. Now the cluster must
+have seen the dots of the backup's key (`KEY.WRITES`, `KEY.SEEN`). Comparing the knowledge of whole ranges would be cheaper, but one write that died with a depot would then shut its range for good.
 
 **What a backup covers** is what its cell had noted as filled and not handed over. The map alone would count a home that was still refilling.
 

@@ -1,14 +1,14 @@
 //! `cellmesh undelete`: writes back the keys that backups have and the cluster lacks.
 //!
 //! The cell itself makes sure that a key is still absent, and dates what is written before every other write. A large
-//! collection goes back a page at a time, so a key that has just its first pages is one that an earlier run left unfinished.
+//! collection goes back a page at a time.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt::{self, Display};
 
 use anyhow::{Context, Result};
 use cellmesh_resp::Reply;
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 
 use crate::batch::time_of;
 use crate::connection::{Connection, Request, request};
@@ -43,6 +43,10 @@ pub enum Verdict {
     Expired,
     /// The cluster has something else there.
     Differs,
+    /// The cluster has just its first pages. A run was cut off there, or a client has removed the rest.
+    Shorter,
+    /// The backup has writes that the cluster has not heard of. They would count twice when they came.
+    Unmerged,
     /// Some of it may have been issued since.
     Stock,
     /// No one write can give its parts their deadlines.
@@ -56,6 +60,8 @@ impl Display for Verdict {
             Self::Same => "unchanged",
             Self::Expired => "expired since the backup",
             Self::Differs => "existing, but different",
+            Self::Shorter => "existing, but cut short",
+            Self::Unmerged => "not merged yet",
             Self::Stock => "stock",
             Self::EndsInParts => "ending in parts",
         })
@@ -110,7 +116,7 @@ pub fn undelete(
             }
             job.take_keys(backup, &keys)
         });
-        done.context("not every key is back; run it again, which also finishes a large key")?;
+        done.context("not every key is back; run it again")?;
     }
     Ok(Undeleted { counts, is_dry_run: options.dry_run, darkness })
 }
@@ -191,12 +197,18 @@ impl Job<'_> {
 
     /// Each key comes with its first page in the backup.
     fn take_batch(&mut self, backup: &mut dyn Connection, batch: &[(&[u8], Page)]) -> Result<()> {
+        // This comes first: a key that is absent after its writes were seen has been deleted.
+        let writes = ask(backup, &batch.iter().map(|(key, _)| request(&[b"KEY.WRITES", key])).collect_vec())?;
+        let questions = batch.iter().zip(&writes);
+        let questions = questions.map(|((key, _), it)| request(&[b"KEY.SEEN", key, it.as_bytes().unwrap_or_default()]));
+        let seen = ask(self.cluster, &questions.collect_vec())?;
         let reads = batch.iter().map(|(key, _)| read(key, FIRST_CURSOR, MEMBERS_PER_PAGE)).collect_vec();
         let (replies, now_ms, mut absent) = (ask(self.cluster, &reads)?, time_of(self.cluster)?, Vec::new());
-        for ((key, saved), reply) in batch.iter().zip(replies) {
+        for ((key, saved), reply, seen) in izip!(batch, replies, seen) {
             let verdict = match Page::of(key, &reply)? {
                 _ if saved.kind == Kind::Stock => Verdict::Stock,
                 Some(live) => self.compare(backup, key, saved, live)?,
+                None if seen.as_integer() != Some(1) => Verdict::Unmerged,
                 None if ends_in_parts(backup, key, saved)? => Verdict::EndsInParts,
                 None if (0..=now_ms).contains(&saved.deadline_ms) => Verdict::Expired,
                 None if self.is_dry_run => Verdict::Restored,
@@ -225,7 +237,7 @@ impl Job<'_> {
         Ok(())
     }
 
-    /// Compares a key from its first pages on, and finishes it if the cluster has just the first of the backup's.
+    /// Compares a key from its first pages on.
     fn compare(&mut self, backup: &mut dyn Connection, key: &[u8], first: &Page, live: Page) -> Result<Verdict> {
         if (first.kind, first.deadline_ms) != (live.kind, live.deadline_ms) {
             return Ok(Verdict::Differs);
@@ -245,8 +257,7 @@ impl Job<'_> {
             match (&later, unmatched.is_empty()) {
                 (None, true) => return Ok(Verdict::Same),
                 (None, false) => return Ok(Verdict::Differs),
-                (Some(_), true) if ends_in_parts(backup, key, first)? => return Ok(Verdict::Differs),
-                (Some(_), true) => return self.finish(backup, key, later),
+                (Some(_), true) => return Ok(Verdict::Shorter),
                 (Some(_), false) => {}
             }
         }
@@ -254,7 +265,7 @@ impl Job<'_> {
 
     /// Writes a collection's pages from this one on. It stops if another client deletes or replaces the key.
     fn finish(&mut self, backup: &mut dyn Connection, key: &[u8], mut next: Option<Page>) -> Result<Verdict> {
-        while let Some(page) = next.filter(|_| !self.is_dry_run) {
+        while let Some(page) = next {
             if ask(self.cluster, &[page.restoring(key, b"XX")])?[0].as_integer() != Some(1) {
                 return Ok(Verdict::Differs);
             }

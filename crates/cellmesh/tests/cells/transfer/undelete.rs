@@ -132,7 +132,7 @@ async fn a_key_stays_gone_if_its_deadline_has_passed_or_no_one_deadline_fits_it(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_large_key_comes_back_whole_and_one_that_was_left_unfinished_is_finished() -> Result<()> {
+async fn a_large_key_comes_back_whole_and_one_that_ends_at_a_page_is_left() -> Result<()> {
     const KEYS: &str = "set hash ranked";
     let (cluster, drive) = (start(1, 0).await?, tempfile::tempdir()?);
     let names = |range: std::ops::Range<usize>| range.map(|number| format!("{number:05}"));
@@ -143,15 +143,13 @@ async fn a_large_key_comes_back_whole_and_one_that_was_left_unfinished_is_finish
     ];
     write(&cluster, CELL, &[&adds[0], &adds[1], &adds[2], "PEXPIREAT hash 4000000000000"]).await?;
     let (before, backup) = (contents(&cluster, KEYS).await?, back_up(&cluster, CELL, drive.path()).await?);
-    let removals = [
-        (format!("DEL {KEYS}"), "restored 3 keys\n"),
-        (format!("HDEL hash {}", names(10_000..25_000).join(" ")), "restored 1 keys; left 2 unchanged\n"),
-    ];
-    for (removal, expected) in removals {
-        cluster.run(CELL, removal).await?;
-        assert_eq!(undelete(&cluster, &["--backup", &backup, "--match", "*"]).await?, expected);
-        assert!(contents(&cluster, KEYS).await? == before);
-    }
+    cluster.run(CELL, format!("DEL {KEYS}")).await?;
+    assert_eq!(undelete(&cluster, &["--backup", &backup, "--match", "*"]).await?, "restored 3 keys\n");
+    assert!(contents(&cluster, KEYS).await? == before);
+    cluster.run(CELL, format!("HDEL hash {}", names(10_000..25_000).join(" "))).await?;
+    let said = undelete(&cluster, &["--backup", &backup, "--match", "hash"]).await?;
+    assert!(said.starts_with("left \"hash\": existing, but cut short"), "{said}");
+    assert_eq!(cluster.run(CELL, "HLEN hash").await?, "10000");
     cluster.run(CELL, "SREM set 29999").await?;
     assert!(undelete(&cluster, &["--backup", &backup, "--match", "set"]).await?.starts_with("left \"set\""));
     assert_eq!(cluster.run(CELL, "SCARD set").await?, "29999");
@@ -213,4 +211,24 @@ async fn the_backups_must_cover_the_pattern_and_each_key_comes_from_the_newest_t
         ["monday", "tuesday"]
     );
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn writes_that_only_the_backup_has_yet_do_not_count_twice() -> Result<()> {
+    let (cluster, drive) = (start(1, 1).await?, tempfile::tempdir()?);
+    write(&cluster, CELL, &["INCRBY rice 10", "INCRBY salt 10"]).await?;
+    cluster.wait_until_caught_up().await?;
+    cluster.relay.isolate("field-1", Cut::Reset);
+    write(&cluster, "field-1", &["INCRBY rice 3", "HINCRBY new field 3"]).await?;
+    let backup = back_up(&cluster, "field-1", drive.path()).await?;
+    cluster.run(CELL, "DEL rice salt").await?;
+    let said = undelete(&cluster, &["--backup", &backup, "--match", "*"]).await?;
+    assert!(said.ends_with("restored 1 keys; left 2 not merged yet\n"), "{said}");
+    cluster.relay.heal();
+    for (read, expected) in [("GET rice", "3"), ("HGET new field", "3"), ("GET salt", "10")] {
+        cluster.wait_for_reply_everywhere(read, expected).await?;
+    }
+    cluster.run(CELL, "DEL rice").await?;
+    undelete(&cluster, &["--backup", &backup, "--match", "*"]).await?;
+    cluster.wait_for_reply_everywhere("GET rice", "13").await
 }

@@ -1,8 +1,11 @@
 //! Writing back what `KEY.READ` once gave: `KEY.RESTORE` loses to every concurrent write, and `KEY.ADD` gives each member its own end.
+//!
+//! A value that is written back is a new write. So `KEY.WRITES` and `KEY.SEEN` tell whether the old ones may still arrive.
 
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 
-use cellmesh_crdt::Key;
+use cellmesh_crdt::{Key, Vector};
 use cellmesh_resp::Reply;
 
 use super::contents::{Contents, by_end};
@@ -15,8 +18,12 @@ use crate::kind::Kind;
 use crate::memory_key::MemoryKey;
 use crate::value::{self, ASSIGNMENT};
 
-pub(super) const COMMANDS: &[Command] =
-    &[Command::write("key.restore", -6, restore), Command::write("key.add", -5, add)];
+pub(super) const COMMANDS: &[Command] = &[
+    Command::write("key.restore", -6, restore),
+    Command::write("key.add", -5, add),
+    Command::read("key.writes", 2, writes),
+    Command::read("key.seen", 3, seen),
+];
 
 /// Earlier than the time of any other assignment.
 const TIME_MS: u64 = 0;
@@ -82,6 +89,20 @@ fn add(entry: &mut Entry, args: Args) -> Outcome {
         });
     }
     Ok(Reply::count(count))
+}
+
+fn writes(entry: &mut Entry, _: Args) -> Outcome {
+    let mut writes = Vector::default();
+    entry.scan(b"", &mut |unit| {
+        unit.parts.iter().flat_map(|part| &part.versions).for_each(|version| writes = writes.with(version.dot));
+        ControlFlow::Continue(())
+    });
+    Ok(Reply::bulk(postcard::to_stdvec(&writes).expect("a vector can be encoded")))
+}
+
+fn seen(entry: &mut Entry, args: Args) -> Outcome {
+    let writes = postcard::from_bytes(args[0]).map_err(|_| Failure::new("ERR that is no reply of KEY.WRITES"))?;
+    Ok(entry.seen().covers(&writes).into())
 }
 
 fn deadline(word: &[u8]) -> Outcome<Option<u64>> {
