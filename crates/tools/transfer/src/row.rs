@@ -158,6 +158,15 @@ fn check_columns(record: &Record, kind: Kind) -> Result<()> {
             bail!("it has the unknown column {name:?}, and no column {missing:?}; rename that one, or take it out");
         }
     }
+    // An export writes an empty text as `""` in JSON, and as an apostrophe in CSV.
+    let is_missing = |column: &&&str| match **column {
+        "value" if kind == Kind::Graph => false,
+        "value" if kind == Kind::Json || !record.columns.is_empty() => !record.has_column(column),
+        _ => record.get(column).is_none(),
+    };
+    if let Some(column) = kind.columns().iter().find(is_missing) {
+        bail!("it has no {column}");
+    }
     Ok(())
 }
 
@@ -227,7 +236,8 @@ pub(crate) fn write_of(record: &Record, key_prefix: &str, numbers: &Numbers) -> 
         (Kind::Deleted | Kind::Replaced | Kind::Stock, _) | (Kind::String, None) => Life::Settled,
         (_, None) => Life::Endless,
         (_, Some(deadline)) => {
-            let deadline_ms = deadline.trim().parse().ok().filter(|deadline_ms| *deadline_ms >= 0);
+            let deadline_ms =
+                numbers.count("expires_at_ms", record)?.parse().ok().filter(|deadline_ms| *deadline_ms >= 0);
             let deadline_ms = deadline_ms.with_context(|| format!("{deadline:?} is not milliseconds since 1970"))?;
             if matches!(kind, Kind::String | Kind::Json) {
                 Life::Until(deadline_ms)
