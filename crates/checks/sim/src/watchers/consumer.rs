@@ -50,7 +50,10 @@ impl Consumer {
                 self.line = Line::open(world, self.cell.unwrap_or_else(|| random.random_range(world.all())));
             }
             let count = [1, 2, 5, 1000][random.random_range(0..4)];
-            self.line.iter_mut().for_each(|line| line.send(&format!("MESH CHANGES {} COUNT {count}", self.cursor)));
+            let block = ["", "", " BLOCK 500", " BLOCK 0"][random.random_range(0..4)];
+            self.line
+                .iter_mut()
+                .for_each(|line| line.send(&format!("MESH CHANGES {} COUNT {count}{block}", self.cursor)));
             self.stage = Stage::AwaitingPage;
         }
         // After a refusal or a broken connection it starts again from its cursor.

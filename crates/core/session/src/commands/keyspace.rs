@@ -97,9 +97,14 @@ pub(super) fn random_key(session: &mut Session, _: &[&[u8]], now: Now) -> Result
     let walk_from = |from| Walk { from, count: 0, ..Walk::everything(Filter::default(), Purpose::List) }.of(session);
     let (walks, mode) = ([random, Position(0)].map(walk_from), session.ahead.mode);
     Ok(session.task(async move |port| {
-        for walk in walks {
-            if let Some(key) = walk.run(&port, mode).await?.keys.pop() {
-                return Ok(Reply::Bulk(key).into());
+        for mut walk in walks {
+            loop {
+                let mut page = walk.run(&port, mode).await?;
+                match (page.keys.pop(), page.next) {
+                    (Some(key), _) => return Ok(Reply::Bulk(key).into()),
+                    (None, Some(next)) => walk.from = next,
+                    (None, None) => break,
+                }
             }
         }
         Ok(Reply::Null.into())

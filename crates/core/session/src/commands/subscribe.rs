@@ -61,7 +61,7 @@ pub(super) fn subscribe(session: &mut Session, names: &[&[u8]], is_pattern: bool
     }
     let (word, mut replies, mut awaited) = (if is_pattern { "psubscribe" } else { "subscribe" }, vec![], vec![]);
     for &name in names {
-        let topic = Topic { is_pattern, name: name.into() };
+        let topic = Topic::new(is_pattern, name.into());
         if !session.subscriptions.topics.contains_key(&topic) {
             let key = (user.index, session.is_on_cluster_port(), topic.clone());
             session.service.notifier().subscribe(session.id, &user, &key);
@@ -89,7 +89,7 @@ pub(super) fn unsubscribe(session: &mut Session, names: &[&[u8]], is_pattern: bo
     let word = if is_pattern { "punsubscribe" } else { "unsubscribe" };
     let topics = match names {
         [] => session.subscriptions.topics.keys().filter(|topic| topic.is_pattern == is_pattern).cloned().collect_vec(),
-        _ => names.iter().map(|&name| Topic { is_pattern, name: name.into() }).collect(),
+        _ => names.iter().map(|&name| Topic::new(is_pattern, name.into())).collect(),
     };
     if topics.is_empty() {
         session.replies.push(&confirmation(session, word, Reply::Null), session.protocol);

@@ -96,7 +96,10 @@ impl Announcer {
                             let gain = record.after.beyond(&record.before).collect();
                             post.tell(&id, Tell::Reached(vec![(record.span.clone(), gain)].into()));
                         }
-                        post.tell(&id, Tell::Event(event.clone()));
+                        match self.feeds[&id].topic.is_bell {
+                            true => self.abandon(&id, post),
+                            false => post.tell(&id, Tell::Event(event.clone())),
+                        }
                     }
                 }
             }
@@ -116,8 +119,8 @@ impl Announcer {
 
     fn feeds_matching(&self, event: &Event) -> impl Iterator<Item = &FeedId> {
         let channels = event.publications().map(|(channel, _)| channel);
-        let exact = channels.clone().map(|name| self.by_topic.get(&Topic { is_pattern: false, name }));
-        let patterns = self.by_topic.range(Topic { is_pattern: true, name: Blob::default() }..);
+        let exact = channels.clone().map(|name| self.by_topic.get(&Topic::new(false, name)));
+        let patterns = self.by_topic.range(Topic::new(true, Blob::default())..);
         let matching = patterns.filter(move |(topic, _)| channels.iter().any(|channel| topic.matches(channel)));
         exact.into_iter().flatten().chain(matching.map(|(_, ids)| ids)).flatten()
     }

@@ -9,6 +9,7 @@
 //! be done, as after a broken link, the topic's subscribers are closed as soon as another replica begins.
 
 mod announcer;
+mod bells;
 mod interest;
 mod subscribers;
 mod topic;
@@ -21,6 +22,7 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use announcer::{Announcer, Feed, FeedId, offered_spans, own_spans};
+pub(crate) use bells::{Bell, BellState};
 use cellmesh_crdt::{CellId, Knowledge, Now, Tier, without};
 use cellmesh_forward::Forwarder;
 use cellmesh_mesh::View;
@@ -104,7 +106,7 @@ impl Post {
 
     /// Whether a field cell would announce the topic to this one.
     fn may_ask_field(&self, topic: &Topic) -> bool {
-        self.tier == Tier::Core || self.anonymous.iter().any(|user| user.may_subscribe(&topic.name, topic.is_pattern))
+        self.tier == Tier::Core || self.anonymous.iter().any(|user| topic.is_open_to(user))
     }
 
     /// Other cells trust a field cell only as far as its users' passwords go. Field cells get stolen, so none is sent one.
@@ -135,6 +137,8 @@ pub struct Notifier {
     /// The cells whose links are silent, each with the forwarder's count of waivers from before that.
     stalled: BTreeMap<CellId, u64>,
     subscribers: Subscribers,
+    /// The interests that are bells which have yet to ring, each with who waits for it.
+    bells: BTreeMap<InterestId, Option<Waker>>,
     post: Post,
     checks: Checks,
     driver: Option<Waker>,
@@ -162,6 +166,7 @@ impl Notifier {
             retry_at,
             stalled: BTreeMap::new(),
             subscribers,
+            bells: BTreeMap::new(),
             post,
             checks: Checks::default(),
             driver,
@@ -174,19 +179,27 @@ impl Notifier {
     }
 
     pub(crate) fn subscribe(&mut self, session: SessionId, user: &Arc<User>, key @ (_, is_led, topic): &InterestKey) {
-        let id = *self.ids.entry(key.clone()).or_insert_with(|| {
-            self.next_id += 1;
-            self.interests.insert(self.next_id, Interest::new(topic.clone(), user.clone(), *is_led));
-            self.unsettled.insert(self.next_id);
-            self.next_id
-        });
+        let known = self.ids.get(key).copied();
+        let id = known.unwrap_or_else(|| self.add_interest(Interest::new(topic.clone(), user.clone(), *is_led)));
+        self.ids.insert(key.clone(), id);
         self.subscribers.add(session, id, topic.clone());
+    }
+
+    fn add_interest(&mut self, interest: Interest) -> InterestId {
+        self.next_id += 1;
+        self.interests.insert(self.next_id, interest);
+        self.unsettled.insert(self.next_id);
         self.wake();
+        self.next_id
     }
 
     pub(crate) fn unsubscribe(&mut self, session: SessionId, key: InterestKey) {
         let Some(id) = self.ids.get(&key).copied().filter(|id| self.subscribers.remove(session, *id)) else { return };
         self.ids.remove(&key);
+        self.end_interest(id);
+    }
+
+    fn end_interest(&mut self, id: InterestId) {
         self.interests.remove(&id).into_iter().for_each(|interest| interest.end(id, &mut self.post));
         self.unsettled.insert(id);
         self.wake();
@@ -235,6 +248,7 @@ impl Notifier {
         self.post.asks.retain(|((listener, _), _)| listener != peer);
         self.checks.forget(peer);
         self.announcer.handle_link_down(peer);
+        self.ring_bells_at(peer);
         self.interests.values_mut().for_each(|interest| interest.handle_ended(peer, None, None));
         self.unsettled.extend(self.interests.keys());
     }
@@ -245,6 +259,7 @@ impl Notifier {
     pub(crate) fn handle_link_stall(&mut self, peer: &CellId, is_stalled: bool) {
         let waivers = self.forwarder.waiver_count();
         if is_stalled {
+            self.ring_bells_at(peer);
             self.stalled.entry(peer.clone()).or_insert(waivers);
         } else if self.stalled.remove(peer).is_some_and(|before| before != waivers) {
             let listening = self.interests.iter().filter(|(_, interest)| interest.listens_to(peer));
@@ -324,7 +339,7 @@ impl Notifier {
                 }
             };
             let is_trusted = self.post.links.get(&id.0).is_none_or(|(tier, _)| *tier == Tier::Core);
-            let user = user.filter(|user| user.may_subscribe(&topic.name, topic.is_pattern));
+            let user = user.filter(|user| topic.is_open_to(user));
             let is_full = self.announcer.bytes() > self.executor.config.notification_bytes_max;
             if id.0 != self.post.cell && (is_full || !is_trusted && user.is_none()) {
                 self.post.tell(&id, Tell::Denied);
@@ -346,12 +361,14 @@ impl Notifier {
         while let Some((source, id, tell)) = self.post.tells.pop_front() {
             let Some(interest) = self.interests.get_mut(&id).filter(|it| it.listens_to(&source)) else { continue };
             match tell {
+                Tell::Ended { .. } | Tell::Denied if self.bells.contains_key(&id) => self.ring(id),
                 // Both channels name the key, so only those who may read it hear of it.
                 Tell::Event(event) if interest.user.check_key(&event.key, true, false).is_err() => {}
                 Tell::Event(event) => self.subscribers.push(id, event, self.executor.config.notification_bytes_max),
                 Tell::Begun { spans, is_gapless } => {
                     interest.handle_begun(&source, &spans);
                     self.subscribers.handle_begun(id, is_gapless);
+                    self.bells.get(&id).into_iter().flatten().for_each(Waker::wake_by_ref);
                 }
                 Tell::Ended { spans, told } => {
                     interest.handle_ended(&source, Some(&spans), told.as_ref());

@@ -6,7 +6,8 @@ use cellmesh_resp::Reply;
 use cellmesh_types::glob_matches;
 use serde::{Deserialize, Serialize};
 
-use crate::commands::stretch_of_pattern;
+use crate::access::User;
+use crate::commands::{Builtin, stretch_of_pattern};
 
 const KEYSPACE_PREFIX: &[u8] = b"__keyspace@0__:";
 const KEYEVENT_PREFIX: &[u8] = b"__keyevent@0__:";
@@ -16,6 +17,8 @@ const KEYEVENT_PREFIX: &[u8] = b"__keyevent@0__:";
 pub(crate) struct Topic {
     pub is_pattern: bool,
     pub name: Blob,
+    /// Whether it is for a [bell](super::bells), which hears only that a change has come.
+    pub(super) is_bell: bool,
 }
 
 /// One change to a key.
@@ -37,6 +40,22 @@ impl Event {
 }
 
 impl Topic {
+    pub fn new(is_pattern: bool, name: Blob) -> Self {
+        Self { is_pattern, name, is_bell: false }
+    }
+
+    /// Any change to the keys that match.
+    pub(super) fn of_bell(keys: &[u8]) -> Self {
+        Self { is_pattern: true, name: Blob::fused(KEYSPACE_PREFIX, keys), is_bell: true }
+    }
+
+    pub(super) fn is_open_to(&self, user: &User) -> bool {
+        match self.is_bell {
+            true => user.check(Builtin::mesh_action(b"changes")).is_ok(),
+            false => user.may_subscribe(&self.name, self.is_pattern),
+        }
+    }
+
     /// Where the keys lie whose changes it can match.
     pub(super) fn spans(&self) -> Spans {
         let is_literal = |byte: &&u8| !self.is_pattern || !b"*?[\\".contains(byte);

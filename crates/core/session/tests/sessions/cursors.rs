@@ -37,3 +37,25 @@ fn scans_give_every_name_once() {
     assert_eq!(world.run_at(FIELD, &format!("SADD {{own}}set {}", names.join(" "))), COUNT.to_string());
     assert_eq!(count_pages(&mut world, "SSCAN {own}set"), COUNT);
 }
+
+#[test]
+fn a_page_passes_a_bounded_number_of_expired_keys_in_one_request() {
+    let mut world = World::new();
+    let home = world.homes("{t}k")[0];
+    for first in (0..5000).step_by(100) {
+        let writes = (first..first + 100).map(|key| format!("SET {{t}}{key} 1 EX 600"));
+        world.run_at(home, &writes.collect::<Vec<_>>().join("; "));
+    }
+    world.run_at(home, "SET {t}kept 1");
+    world.sleep(std::time::Duration::from_secs(700));
+    assert_eq!(world.run_at(FIELD, "RANDOMKEY"), "{t}kept");
+    let (mut cursor, mut pages) = ("0".to_owned(), Vec::new());
+    while cursor != "0" || pages.is_empty() {
+        let before = world.message_count();
+        let page = world.run_at(FIELD, &format!("SCAN {cursor} MATCH {{t}}*"));
+        assert!(world.message_count() - before < 10, "{} messages", world.message_count() - before);
+        cursor = page[1..].split(' ').next().unwrap().to_owned();
+        pages.push(page);
+    }
+    assert!((5..=6).contains(&pages.len()) && pages.concat().matches("{t}").count() == 1, "{pages:?}");
+}

@@ -18,7 +18,7 @@ const RETRY: Duration = Duration::from_millis(20);
 /// The keys that one round may look at beyond its first step, in pages.
 const PAGES_PER_ROUND: usize = 4;
 
-/// A walk from `from` on, until about `count` keys have been seen.
+/// A walk from `from` on, until about `count` keys have been seen. It also ends after as many hidden ones, or a replica's page of them.
 pub(crate) struct Walk {
     pub from: Position,
     pub count: usize,
@@ -54,7 +54,7 @@ impl Walk {
     }
 
     /// The pages joined into one, whose `next` is the cursor.
-    pub async fn run(self, port: &Port, mode: ReadMode) -> Result<Page, Failure> {
+    pub async fn run(&self, port: &Port, mode: ReadMode) -> Result<Page, Failure> {
         let bounds = self.filter.pattern.as_deref().map_or(Stretch::RING, stretch_of_pattern);
         let clip = |part: &Stretch| {
             Stretch::try_from((self.from.max(bounds.start).max(part.start), bounds.end.min(part.end))).ok()
@@ -62,8 +62,10 @@ impl Walk {
         let mut steps =
             VecDeque::from_iter(self.within.iter().filter_map(clip).flat_map(|rest| self.steps_in(rest, port)));
         let (mut all, mut bytes, mut walked_share) = (Page::default(), 0, 0.0);
+        let hidden_max = self.count.max(port.service.config.scan_page_keys_max);
+        let has_room = |all: &Page| all.seen_count <= self.count && all.hidden_count < hidden_max;
         // A range may end where no cursor can point.
-        while (all.seen_count <= self.count || steps.front().is_some_and(|(next, _)| !is_at_cursor(next.start)))
+        while (has_room(&all) || steps.front().is_some_and(|(next, _)| !is_at_cursor(next.start)))
             && let Some((stretch, page)) = steps.pop_front()
         {
             let page = match page {
@@ -71,7 +73,8 @@ impl Walk {
                 Some(page) => page,
                 None => {
                     steps.push_front((stretch, None));
-                    let density = (walked_share > 0.0).then(|| all.seen_count as f64 / walked_share);
+                    let density =
+                        (walked_share > 0.0).then(|| (all.seen_count + all.hidden_count) as f64 / walked_share);
                     // One more than asked for, so that a page that holds all the rest also ends the scan.
                     let count = self.count.saturating_sub(all.seen_count).saturating_add(1);
                     self.take_steps(&mut steps, count, density, mode == ReadMode::Strict, port).await;
@@ -92,9 +95,7 @@ impl Walk {
                 page.next.and_then(|next| stretch.split(next)).map_or((stretch, None), |(a, b)| (a, Some(b)));
             rest.into_iter().flat_map(|rest| self.steps_in(rest, port)).rev().for_each(|step| steps.push_front(step));
             walked_share += walked.share();
-            all.keys.extend(page.keys);
-            (all.wanted_count, all.seen_count) =
-                (all.wanted_count + page.wanted_count, all.seen_count + page.seen_count);
+            all.append(page);
         }
         Ok(Page { next: steps.front().map(|(stretch, _)| stretch.start), ..all })
     }
@@ -125,11 +126,12 @@ impl Walk {
             before < 2.0 * count.min(page_keys) as f64
         };
         let mut chosen = Vec::from_iter(steps.iter_mut().take_while(is_needed).filter(|(_, page)| page.is_none()));
-        let later_count = count.min(PAGES_PER_ROUND * page_keys / chosen.len() + 1);
+        let later_share = PAGES_PER_ROUND * page_keys / chosen.len() + 1;
         let flush_version = port.service.executor.flush_switch().map_or(0, |switch| switch.version);
         let jobs = chosen.iter().enumerate().map(|(index, (stretch, _))| {
-            let (count, filter) = (if index == 0 { count } else { later_count }, self.filter.clone());
-            let scan = Scan { stretch: *stretch, count, filter, purpose: self.purpose, is_strict, flush_version };
+            let (hidden_max, filter) = (if index == 0 { page_keys } else { later_share }, self.filter.clone());
+            let (stretch, count, purpose) = (*stretch, count.min(hidden_max), self.purpose);
+            let scan = Scan { stretch, count, hidden_max, filter, purpose, is_strict, flush_version };
             let work = Work::Scan(Box::new(scan));
             match self.is_led {
                 true => port.service.executor.job_at_leader(work, stretch.start),

@@ -1,0 +1,85 @@
+//! Waiting for the next change to keys that other cells hold, at no cost to the links meanwhile.
+//!
+//! A bell is an interest whose replicas end their part at the first change, and do not name it. It rings when any part ends,
+//! also for a move or a broken link. So whoever has looked since it was set misses no change by waiting for it.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::{Poll, Waker};
+
+use cellmesh_crdt::CellId;
+use itertools::Itertools;
+
+use super::interest::Interest;
+use super::wire::InterestId;
+use super::{Notifier, Topic};
+use crate::Service;
+use crate::access::User;
+
+/// It rings once.
+pub(crate) struct Bell {
+    service: Arc<Service>,
+    id: InterestId,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum BellState {
+    /// Some replica has yet to begin.
+    Asked,
+    Set,
+    Rung,
+}
+
+impl Bell {
+    /// For the keys that match the pattern, at the replicas where this user's kind of client reads.
+    pub fn new(service: Arc<Service>, user: Arc<User>, is_led: bool, pattern: &[u8]) -> Self {
+        let mut notifier = service.notifier();
+        let id = notifier.add_interest(Interest::new(Topic::of_bell(pattern), user, is_led));
+        notifier.bells.insert(id, None);
+        drop(notifier);
+        Self { service, id }
+    }
+
+    pub fn state(&self) -> BellState {
+        self.service.notifier().bell_state(self.id)
+    }
+
+    /// Waits until it is in another state.
+    pub async fn leave(&self, state: BellState) {
+        poll_fn(|context| {
+            let mut notifier = self.service.notifier();
+            notifier.bells.entry(self.id).and_modify(|waker| *waker = Some(context.waker().clone()));
+            if notifier.bell_state(self.id) == state { Poll::Pending } else { Poll::Ready(()) }
+        })
+        .await;
+    }
+}
+
+impl Drop for Bell {
+    fn drop(&mut self) {
+        self.service.notifier().ring(self.id);
+    }
+}
+
+impl Notifier {
+    fn bell_state(&self, id: InterestId) -> BellState {
+        match self.interests.get(&id) {
+            Some(interest) if interest.has_begun(None) => BellState::Set,
+            Some(_) => BellState::Asked,
+            None => BellState::Rung,
+        }
+    }
+
+    pub(super) fn ring(&mut self, id: InterestId) {
+        if let Some(waker) = self.bells.remove(&id) {
+            self.end_interest(id);
+            waker.into_iter().for_each(Waker::wake);
+        }
+    }
+
+    /// Rings those that rely on this cell.
+    pub(super) fn ring_bells_at(&mut self, peer: &CellId) {
+        let ids = self.bells.keys().copied().filter(|id| self.interests[id].listens_to(peer)).collect_vec();
+        ids.into_iter().for_each(|id| self.ring(id));
+    }
+}
