@@ -25,7 +25,7 @@ then wait for a home to vouch, like a join. No new protocol was needed. In the t
 keys costs under 100 keys, or one value if it hits a blob. That value's row is sound, so its unsent changes are kept until another cell has sent it again.
 
 In the log, a bad block with a sound one after it cannot be a torn end, since each block is synced before the next is
-written. The state before it is exactly an old copy of the disk, which the design already handles.
+written. The state before it is exactly an old copy of the disk, which the design already handles. The block after it says [which keys must keep that state](bugs/storage-6-a-bad-log-block.md).
 
 ## The last block
 
@@ -42,12 +42,6 @@ write. Only something written after the sync can say that the sync happened.
 
 The first and the last were built: see [storage-15](bugs/storage-15-a-lost-last-block-goes-unreported.md). The file also took over the check for a store that opens without its last flush, which had been a
 second path outside the replica, where the simulator could not reach it.
-
-## Not done
-
-The entries after a log block whose two copies are both damaged are given up. They could be replayed for all positions that the lost block did not
-touch, if each block listed the positions of the one before. That costs about 9 bytes on an 80-byte entry for every
-write, to help only when a crash and damage meet in the last seconds of log, so it was left out.
 
 ## Bad sectors, and disks with no room for a copy
 

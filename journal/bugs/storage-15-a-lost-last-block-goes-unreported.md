@@ -6,7 +6,7 @@
 
 **Cause.** `progress` was synced only once the log had been quiet for 100 ms. Until then a damaged last block looked like one that a crash had torn.
 
-**Fix.** The block has a [twin](storage-6-a-bad-log-block.md), so damage in one place loses nothing. But the twin lies next to it, and one bad stretch can take both. So `progress` is synced before the replies.
+**Fix.** The block has a [twin](storage-6-a-bad-log-block.md), so damage in one place loses nothing. But two bad stretches, or a lost file, can take both. So `progress` is synced before the replies.
 It cannot share the block's sync: it might then reach the disk first, and each loss of power under load would count as damage.
 
 **Test.** `faults::damage_to_the_last_block_is_not_taken_for_a_torn_write` now loses power at once, and fails without the fix.
@@ -19,3 +19,6 @@ It cannot share the block's sync: it might then reach the disk first, and each l
 | 50 clients | 19,400 | 12,000 | 1.5 ms | 2.9 ms |
 | 50 clients, pipelines of 16 | 158,000 | 125,000 | 4.2 ms | 4.9 ms |
 | 20 clients, values of 20 KB | 4,900 | 4,100 | 2.6 ms | 3.4 ms |
+
+**Why it is still two.** Now that the twin lies far away, `progress` could be saved lazily, or for the block before. The loss of both copies of the very last block, together with the power, would then look like a torn write.
+Replies could instead wait for the next block's sync, empty if need be, which keeps the promise and halves the syncs under load. Neither was built.

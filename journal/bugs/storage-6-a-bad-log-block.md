@@ -15,9 +15,11 @@ In 0.4.0 each block repeated the one before it, if that had at most 32 KiB. That
 **Cost.** Twice the bytes of log, so trims come twice as often, and it may reach 1.6 GiB before writes wait. A busy cell flushes every 10 s. In three rounds of `redis-benchmark` on a busy machine no rate changed by more than its noise, and
 the median wait for a `SET` of 20 KB rose from 1.8 to 2.6 ms.
 
-**Still open: damage to both copies.** The sound entries after them are given up, and the cell is listed as damaged. `faults::damage_to_both_copies_of_a_block_costs_no_later_write` is expected to fail.
+## Both copies
 
-Three ways to keep them were built. Each passes that test, and fails `faults::a_lost_block_that_was_handed_over_removes_nothing_elsewhere_and_brings_nothing_back`, which is history 2 below.
+Up to 0.5.1 the twin lay directly behind its block, so one bad stretch of a few KiB took both. The sound entries after them were then given up, and the whole cell was listed as damaged.
+
+Three ways to keep them in that format were built. Each fails `faults::a_lost_block_that_was_handed_over_removes_nothing_elsewhere_and_brings_nothing_back`, which is history 2 below.
 
 | replay of the later writes | what broke |
 | --- | --- |
@@ -25,7 +27,7 @@ Three ways to keep them were built. Each passes that test, and fails `faults::a_
 | with knowledge of just the units that they touch | The same, when the lost write was to another item of that unit, such as an earlier edit of a document. |
 | under new dots | A value that the peer had removed comes back at both. |
 
-**Why no fix is possible in these formats.** Take a lost write W1, and a sound later write W2 that changes one item.
+**Why that format allowed no fix.** Take a lost write W1, and a sound later write W2 that changes one item.
 
 1. W1 was to another key, and neither write has left the cell.
 2. W1 was to another item of W2's unit. The disk then stopped taking writes, and the cell handed both over, as it must. The peer removed W2's item and went dark, or the writes lie in a courier file.
@@ -34,4 +36,37 @@ The sound bytes on the disk are the same in both, whatever notes or marks the ce
 Under W2's own dot, its knowledge of that unit covers W1 too, since a vector has no gaps and no border lies inside a unit. In the second history it then lacks W1 for good. Under a new dot, the peer's removal has not seen it, and
 the removed value returns. Either turns a reported loss into a wrong answer.
 
-Knowledge with gaps would do, and changes the store, links and courier files. The argument does not cover a write that replaces its whole key, if the lost block is known to have had no merges. Keeping just those was not built.
+## The twin lies far away
+
+Blocks fill the first half of a segment, and twins the second. That is 128 KiB apart in a quiet cell's smallest segment, and up to 16 MiB under load. At least 64 KiB lie between the end of any block and its twin, also where a segment grows.
+
+| place for the twin | outcome |
+| --- | --- |
+| the far half of the segment (chosen) | One more write under the same sync. |
+| another file | Not built. It would outlive a lost file, but needs its own sync, and two files may lie side by side anyway. |
+
+Distance in a file is only likely to be distance on the disk. A flash disk may put what is written together in one place.
+
+## Each block has a recap of the one before
+
+A recap is a block without its items: each entry's head, and the positions of its keys. The two histories above then leave different bytes. A replay that meets a gap takes the lost entries from the next block's recap, and *withholds* their keys:
+
+- A withheld key keeps its earlier items and its earlier knowledge, as on an old copy of the disk. Later entries are replayed for all other keys.
+- A later transaction that has a withheld key is left out whole, and its other keys are withheld from there on. A later merge is left out for just that key.
+- Notes, drops and rises in knowledge are in the recap, so they all hold. Notes can then be ahead of a key's data, as they are after a salvage.
+- The cell knows the dot of each write that it left out. So only those keys' ranges are shut, they open when those writes have come back from any cell, and what does not come back is listed in `lost_writes`.
+
+| choice | why |
+| --- | --- |
+| The recap has heads, and not only positions | A merge logs only its gain. Without the lost merge's gain, a key that it did not touch could know of a removal and not of the write that was removed, and would take that write again. |
+| It has the notes | Otherwise a block with any `MESH ONCE` write would end the replay. A block with over 1 MiB of notes gets no recap. |
+| The withheld keys are saved with each batch that a replay stores | A replay that is cut short starts again after the gap, and would otherwise apply later writes to stale keys. |
+
+**Limits.** Later writes to the lost block's own keys are given up, since they may build on it. Two lost blocks in a row, or the last one, end the replay as before.
+
+**Room for one sync.** A replay finds blocks wherever they lie, takes a block with no entries as proof that the one before it was synced, and takes a recap of any number of entries. So the ways to save a sync that
+[storage-15](storage-15-a-lost-last-block-goes-unreported.md) lists need no new format.
+
+**Tests.** The replica's `lost_blocks`, among them a model of what may build on a lost block over random histories of writes, transactions and merges, and `faults::damage_to_both_copies_of_a_block_costs_no_later_write`.
+
+**Cost.** 9 bytes for each plain write in each copy, and a second copy of each note.

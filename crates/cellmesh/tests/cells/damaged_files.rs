@@ -65,8 +65,9 @@ async fn kill_once_spared(cluster: &Cluster, ship: &str) -> Result<()> {
 /// Harms the file of this kind that holds the most.
 fn harm(data: &Path, kind: &str, harm: Harm, random: &mut StdRng) -> Result<()> {
     let is_of_kind = |path: &str| path.contains(kind) && path.contains("spares/") == (kind == "spares/");
+    let within = |path: &Path| path.strip_prefix(data).unwrap_or(path).display().to_string();
     let files = WalkDir::new(data).into_iter().flatten().filter(|file| file.file_type().is_file());
-    let files = files.map(|file| file.into_path()).filter(|path| is_of_kind(&path.to_string_lossy()));
+    let files = files.map(|file| file.into_path()).filter(|path| is_of_kind(&within(path)));
     let used = |bytes: &[u8]| bytes.iter().positions(|byte| *byte != 0).collect_vec();
     let files = files.filter_map(|path| Some((fs::read(&path).ok()?, path)));
     let (mut bytes, path) = files.max_by_key(|(bytes, _)| used(bytes).len()).context("there is no such file")?;

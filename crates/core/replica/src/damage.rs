@@ -9,6 +9,7 @@ use std::ops::ControlFlow;
 use cellmesh_crdt::{Actor, KeyDelta, Knowledge, Packed, RING, Span, Spans, Vector, Version, probe, without};
 use serde::{Deserialize, Serialize};
 
+use crate::recover::WITHHELD;
 use crate::store::{Batch, Store, Table};
 use crate::upgrade::has_old_stand_in;
 use crate::{LostValue, Lsn, Note, Refusal, Replica, StorageError, notes, salvage};
@@ -27,9 +28,9 @@ const AWAITED: &[u8] = b"replica/awaited";
 pub struct Loss {
     /// The run that found the latest of it.
     pub run: Actor,
-    /// Whether nothing tells how much it was, as with a part of the log.
+    /// Whether nothing tells how much it was, as with the end of the log.
     is_unbounded: bool,
-    /// What the cell knew where a salvage dropped rows.
+    /// What the cell knew where a salvage dropped rows, or would know where a replay withheld writes.
     #[serde(with = "Packed")]
     forgotten: Knowledge,
 }
@@ -126,9 +127,12 @@ impl Replica {
         let harm = salvage::noted_harm(|name| self.note(name))?;
         let dropped = harm.as_ref().map(|harm| harm.holes.clone()).unwrap_or_default();
         let is_unbounded = self.note(GAP)?.is_some();
-        let found = if is_unbounded { Spans::from_iter([RING.clone()]) } else { dropped.clone() };
+        let mut forgotten = self.withheld_writes()?;
+        let withheld = forgotten.spans();
+        let found = if is_unbounded { Spans::from_iter([RING.clone()]) } else { &dropped | &withheld };
         if !found.is_empty() {
-            let new = Loss { run: self.actor(), is_unbounded, forgotten: self.latest(&RING).0.over(dropped.iter()) };
+            forgotten.join(&self.latest(&RING).0.over(dropped.iter()));
+            let new = Loss { run: self.actor(), is_unbounded, forgotten };
             let awaited = new.clone().after(self.awaited()?.filter(|_| !damaged.is_empty()));
             damaged = &damaged | &found;
             self.log_notes(vec![
@@ -145,6 +149,11 @@ impl Replica {
             self.list_stand_ins(&harm.marked)?;
             self.put_notes(salvage::NOTES.map(|name| Note { name: name.into(), value: None }).into())?;
             self.write_back()?;
+        }
+        if !withheld.is_empty() {
+            // Their notes went on without them, and may say that a lost payload has come back.
+            self.list_stand_ins(&withheld)?;
+            self.log_notes(vec![Note { name: WITHHELD.into(), value: None }]);
         }
         *self.damaged.lock() = damaged;
         Ok(())

@@ -7,6 +7,7 @@ use proptest::test_runner::RngSeed;
 use crate::Lsn;
 use crate::log::block::{self, Block};
 use crate::log::entry::{Entry, Head};
+use crate::log::recap::{self, Recap};
 use crate::store::actors::ActorTable;
 use crate::store::meta::Meta;
 use crate::store::row::{Content, RowCodec};
@@ -36,6 +37,7 @@ fn log_block() -> Block {
     Head::Merge { span: RING.clone(), gain: Vector::from_iter([DOT]), removals: Default::default() }
         .encode([&delta], &mut body);
     block.push(0, &body);
+    block.finish(None, 512);
     block
 }
 
@@ -55,10 +57,10 @@ proptest! {
     #![proptest_config(ProptestConfig { cases: 4000, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..ProptestConfig::default() })]
 
     #[test]
-    fn only_an_unchanged_block_in_its_own_place_is_found(bytes in bytes_like(log_block().seal(3, 0, 512).to_vec())) {
+    fn only_an_unchanged_block_in_its_own_place_is_found(bytes in bytes_like(log_block().seal(3, 0).to_vec())) {
         let sound = log_block();
-        prop_assert!(block::find_all(3, &bytes).all(|found| found.is_ok_and(|found| found.content == sound.content())));
-        prop_assert_eq!(block::find_all(4, &bytes).count(), 0);
+        prop_assert!(block::find_all(3, &bytes).unwrap().iter().all(|found| found.content == sound.content()));
+        prop_assert_eq!(block::find_all(4, &bytes).unwrap().len(), 0);
     }
 
     #[test]
@@ -67,6 +69,11 @@ proptest! {
         while let Ok(entry) = Entry::take(&mut content) {
             entry.keys().for_each(drop);
         }
+    }
+
+    #[test]
+    fn recaps(bytes in bytes_like(Recap::of(log_block().content(), Lsn(1), &[]).unwrap().unwrap().bytes)) {
+        let _ = (recap::read(&bytes), Recap::of(&bytes, Lsn(1), &[]));
     }
 
     #[test]

@@ -34,6 +34,8 @@ struct Segment {
     durable: Vec<u8>,
     bytes: usize,
     unsynced: Vec<(usize, Vec<u8>)>,
+    /// Where the writes under its present number went, in their order.
+    written: Vec<Range<usize>>,
 }
 
 fn overwrite(content: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
@@ -48,6 +50,7 @@ struct State {
     segments: BTreeMap<u64, Segment>,
     progress: Option<Lsn>,
     fault: Fault,
+    first_unreadable_segment: Option<u64>,
 }
 
 /// A store and a log device in memory. Clones are handles to the same disk.
@@ -133,12 +136,32 @@ impl MemoryDisk {
         }
     }
 
-    /// Flips one bit of the log. `offset` counts through the written bytes of all segments, and wraps around.
+    /// Flips one bit of the log. `offset` counts through the bytes of all its writes in their order, and wraps around.
     pub fn damage_log(&self, offset: usize) {
+        let writes = self.log_writes();
         let segments = &mut self.state.lock().segments;
-        let mut bytes: Vec<_> = segments.values_mut().flat_map(|segment| &mut segment.durable).collect();
-        if let Some(index) = offset.checked_rem(bytes.len()) {
-            *bytes[index] ^= 1;
+        let places = || writes.iter().flat_map(|(number, part)| part.clone().map(|at| (*number, at)));
+        let place = offset.checked_rem(places().count()).and_then(|index| places().nth(index));
+        if let Some(byte) = place.and_then(|(number, at)| segments.get_mut(&number)?.durable.get_mut(at)) {
+            *byte ^= 1;
+        }
+    }
+
+    /// The segment and the place of each write to the log, in their order.
+    pub fn log_writes(&self) -> Vec<(u64, Range<usize>)> {
+        let segments = &self.state.lock().segments;
+        segments.iter().flat_map(|(number, it)| it.written.iter().map(|part| (*number, part.clone()))).collect()
+    }
+
+    /// Has each read of this segment or a later one fail.
+    pub fn fail_log_reads_from(&self, segment: Option<u64>) {
+        self.state.lock().first_unreadable_segment = segment;
+    }
+
+    /// Makes a part of a segment read as zeros.
+    pub fn wipe_log(&self, segment: u64, part: Range<usize>) {
+        if let Some(Segment { durable, .. }) = self.state.lock().segments.get_mut(&segment) {
+            durable.iter_mut().take(part.end).skip(part.start).for_each(|byte| *byte = 0);
         }
     }
 
@@ -271,7 +294,8 @@ impl LogDevice for MemoryDisk {
 
     fn read(&self, segment: u64) -> Result<Vec<u8>, StorageError> {
         let state = self.state.lock();
-        let found = state.segments.get(&segment).ok_or_else(|| missing(segment))?;
+        let is_readable = state.first_unreadable_segment.is_none_or(|first| segment < first);
+        let found = state.segments.get(&segment).filter(|_| is_readable).ok_or_else(|| missing(segment))?;
         let mut content = found.durable.clone();
         found.unsynced.iter().for_each(|(offset, bytes)| overwrite(&mut content, *offset, bytes));
         Ok(content)
@@ -285,7 +309,7 @@ impl LogDevice for MemoryDisk {
     fn renumber(&self, segment: u64, new_number: u64) -> Result<(), StorageError> {
         let segments = &mut self.state.lock().segments;
         let found = segments.remove(&segment).ok_or_else(|| missing(segment))?;
-        segments.insert(new_number, found);
+        segments.insert(new_number, Segment { written: Vec::new(), ..found });
         Ok(())
     }
 
@@ -310,6 +334,7 @@ impl LogDevice for MemoryDisk {
         }
         found.bytes = found.bytes.max(offset + bytes.len());
         found.unsynced.push((offset, bytes.to_vec()));
+        found.written.push(offset..offset + bytes.len());
         Ok(())
     }
 

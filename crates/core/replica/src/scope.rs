@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use cellmesh_crdt::{Actor, Border, Closings, Dot, Knowledge, Position, RING, Span, Spans, Vector, overlap, probe};
+use cellmesh_crdt::{
+    Actor, Border, Closings, Dot, Knowledge, Position, RING, Span, Spans, Vector, overlap, probe, without,
+};
 use parking_lot::MutexGuard;
 
 use crate::cache::Epoch;
@@ -158,9 +160,10 @@ impl Replica {
     /// It must come before any merge, while the actor's highest dot here is still one that this disk's log had.
     pub(crate) fn finish_last_run(&self) -> Result<(), Refusal> {
         let Some((actor, served)) = self.decoded_note::<(Actor, Spans)>(SERVED)? else { return Ok(()) };
+        let withheld = self.withheld_writes()?.spans();
         let mut knowledge = self.lock_knowledge();
         let sequence = knowledge.iter().map(|(_, vector)| vector.get(actor)).max().unwrap_or(0);
-        for span in served {
+        for span in without(&served, &withheld) {
             self.raise(&mut knowledge, span, Dot { actor, sequence });
         }
         self.log_notes(vec![Note { name: SERVED.into(), value: None }]);

@@ -26,7 +26,7 @@ impl WrittenRange {
 pub(crate) enum Head {
     /// A local write. It has one range for each of its keys, over which it raises its actor's entry.
     Write { actor: Actor, ranges: SmallVec<[WrittenRange; 1]>, notes: Vec<Note> },
-    /// What 0.2.0 and earlier logged in place of `Merge`.
+    /// A `Merge` in a recap, and what 0.2.0 and earlier logged in place of one.
     MergeWithoutRemovals { span: Span, gain: Vector },
     /// A rise in knowledge that touches no item.
     Raise { span: Span, dot: Dot },
@@ -93,6 +93,15 @@ impl<'a> Entry<'a> {
             Some((head, keys)) => Ok(Self { head, sequence, keys }),
             None => Ok(Self { head: take(&mut body)?, sequence, keys: body }),
         }
+    }
+
+    pub fn has_keys(&self) -> bool {
+        !self.keys.is_empty()
+    }
+
+    /// The position of the one key that it has, whose items are not decoded.
+    pub fn only_position(&self) -> Result<Position, StorageError> {
+        take(&mut &*self.keys)
     }
 
     /// The touched keys, with a write's pending dots numbered.

@@ -4,6 +4,8 @@ pub(crate) mod block;
 pub(crate) mod commit;
 pub(crate) mod entry;
 pub(crate) mod inlets;
+mod lanes;
+pub(crate) mod recap;
 pub(crate) mod segments;
 pub(crate) mod tail;
 
@@ -19,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use self::commit::LogWriter;
 use self::entry::Entry;
 use self::inlets::Inlets;
+use self::recap::Recap;
 use self::segments::Segments;
 use self::tail::{Commit, Tail};
 use crate::health::Health;
@@ -62,8 +65,9 @@ impl Log {
         }
     }
 
-    /// Goes on after the entries that were recovered.
-    pub fn resume_after(&self, lsn: Lsn) {
+    /// Goes on after the entries that were recovered, of which the last are in this recap.
+    pub fn resume_after(&self, lsn: Lsn, recap: Option<Recap>) {
+        self.writer.lock().recap = recap;
         // After damage the place has gone back, and the next start must not take that for new damage.
         self.segments.device.save_progress(lsn);
         self.synced.store(lsn.0, Ordering::Release);
@@ -84,8 +88,7 @@ impl Log {
     ) -> Result<(), StorageError> {
         let device = &self.segments.device;
         for (number, _) in device.list()?.into_iter().sorted() {
-            for found in block::find_all(number, &device.read(number)?) {
-                let block::Found { first: mut lsn, mut content } = found?;
+            for block::Found { first: mut lsn, mut content, .. } in block::find_all(number, &device.read(number)?)? {
                 while !content.is_empty() && lsn <= upto {
                     let entry = Entry::take(&mut content)?;
                     if lsn.0 == after.0 + 1 {

@@ -12,13 +12,15 @@ use parking_lot::Mutex;
 
 use super::block::Block;
 use super::commit::LogWriter;
+use super::lanes::{Lanes, Spacing};
+use super::recap::Recap;
 use super::{LogDevice, Lsn};
 use crate::{Config, StorageError};
 
 /// A quiet log keeps segments of up to this many times the least size.
 const SMALL_SEGMENT_FACTOR: usize = 2;
-/// A block of up to this size goes to the device in one write with its twin, which takes a copy in memory.
-const JOINED_BYTES_MAX: usize = 128 << 10;
+/// At least this part of the smallest segment lies between a block and its twin.
+const GAP_SHARE: usize = 4;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Segment {
@@ -31,7 +33,7 @@ pub(crate) struct Segment {
 /// The segment that blocks go to.
 pub(crate) struct Open {
     segment: Segment,
-    offset: usize,
+    lanes: Lanes,
 }
 
 /// What the next spare will be.
@@ -76,18 +78,24 @@ impl Segments {
 
     /// Writes a block twice, and syncs it. Returns whether that closed a segment or needed one.
     ///
-    /// Later entries build on it and could not be replayed without it, so damage must leave its *twin*. A replay skips the
-    /// entries that it has had.
+    /// Damage that takes one copy leaves its *twin*, which [lies far away](super::lanes).
     ///
     /// With no spare at hand the open segment grows instead, so a commit never waits for one to be made.
-    pub fn append(&self, open: &mut Option<Open>, block: &mut Block) -> Result<bool, StorageError> {
+    pub fn append(
+        &self,
+        open: &mut Option<Open>,
+        block: &mut Block,
+        recap: Option<&Recap>,
+    ) -> Result<bool, StorageError> {
         let alignment_bytes = self.device.alignment_bytes();
-        let bytes = block.padded_bytes(alignment_bytes);
-        let overflows = open.as_ref().is_none_or(|open| open.offset + 2 * bytes > open.segment.bytes);
-        let Open { segment, offset } = loop {
+        let spacing =
+            Spacing { alignment_bytes, gap_bytes: self.bytes_min / GAP_SHARE / alignment_bytes * alignment_bytes };
+        let bytes = block.finish(recap, alignment_bytes);
+        let overflows = open.as_ref().is_none_or(|open| !open.lanes.have_room(bytes));
+        let Open { segment, lanes } = loop {
             if overflows
                 && let Some(segment) = self.spares.lock().pop_front()
-                && let Some(filled) = open.replace(Open { segment, offset: 0 })
+                && let Some(filled) = open.replace(Open { segment, lanes: Lanes::new(segment.bytes, spacing) })
             {
                 self.close(filled.segment);
             }
@@ -96,22 +104,15 @@ impl Segments {
                 None => self.prepare()?,
             }
         };
-        let (number, twin_offset) = (segment.number, *offset + bytes);
-        if bytes <= JOINED_BYTES_MAX {
-            let mut both = Vec::with_capacity(2 * bytes);
-            both.extend_from_slice(block.seal(number, *offset, alignment_bytes));
-            both.extend_from_slice(block.seal(number, twin_offset, alignment_bytes));
-            self.device.write(number, *offset, &both)?;
-        } else {
-            self.device.write(number, *offset, block.seal(number, *offset, alignment_bytes))?;
-            self.device.write(number, twin_offset, block.seal(number, twin_offset, alignment_bytes))?;
+        let (offsets @ [_, twin_offset], rest) = lanes.place(bytes);
+        for offset in offsets {
+            self.device.write(segment.number, offset, block.seal(segment.number, offset))?;
         }
         // After a failed sync the kernel may have dropped the pages, so that a second sync would pass without them.
         self.device.sync(segment.number).map_err(|error| StorageError::Failed(format!("the log's sync: {error}")))?;
         // Only what is saved after the sync can tell a damaged last block from one that was never answered for.
         self.device.save_progress(block.last);
-        *offset += 2 * bytes;
-        (segment.bytes, segment.last) = (segment.bytes.max(*offset), block.last);
+        (*lanes, segment.bytes, segment.last) = (rest, segment.bytes.max(twin_offset + bytes), block.last);
         Ok(overflows)
     }
 

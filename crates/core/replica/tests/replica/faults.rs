@@ -102,9 +102,7 @@ fn a_bad_block_costs_nothing_even_if_it_is_large_or_the_last_before_power_fails(
     }
 }
 
-/// A known bug: see `journal/bugs/storage-6-a-bad-log-block.md`.
 #[test]
-#[should_panic(expected = "the sound write is lost")]
 fn damage_to_both_copies_of_a_block_costs_no_later_write() {
     let mut cell = Cell::new(1);
     for key in ["damaged", "sound"] {
@@ -130,8 +128,7 @@ fn whole_state(cell: &Cell) -> Vec<Frame> {
     cell.latest(&RING).0.iter().map(frame).collect()
 }
 
-/// The history that rules out keeping the later write in the test above. Its disk has the same sound bytes whether or not
-/// the writes were handed over, and whichever key the lost one was to.
+/// Here the later write builds on the lost one, so it cannot be replayed.
 #[test]
 fn a_lost_block_that_was_handed_over_removes_nothing_elsewhere_and_brings_nothing_back() {
     let (mut cell, peer) = (Cell::new(1), Cell::new(2));
@@ -168,12 +165,15 @@ fn a_flipped_bit_in_the_log_is_never_taken_for_its_end() {
         damage_both_copies(&cell, offset);
         for actor in [2, 3] {
             cell = Cell::open(cell.disk.clone(), tiny(), actor);
-            let kept =
-                (0..10).take_while(|index| cell.show(&index.to_string()) == [format!("={}", "v".repeat(300))]).count();
-            let known = cell.latest(&RING).0.iter().map(|(_, vector)| vector.get(Actor(1))).max();
-            assert_eq!((cell.damaged().is_empty(), known.unwrap_or(0)), (kept == 10, kept as u64), "offset {offset}");
-            assert!(kept == 10 || kept == offset / 512, "{kept} writes are left of damage at {offset}");
-            reported += usize::from(kept < 10);
+            let is_kept = |index: &usize| cell.show(&index.to_string()) == [format!("={}", "v".repeat(300))];
+            let lost = Vec::from_iter((0..10).filter(|index| !is_kept(index)));
+            assert!(lost.is_empty() || lost == [offset / 512], "{lost:?} are lost to damage at {offset}");
+            for index in 0..10 {
+                let at = Border::before(Position::of(index.to_string().as_bytes()));
+                let is_known = cell.latest(&RING).0.at(&at).get(Actor(1)) > index as u64;
+                assert_eq!([!cell.damaged().contains(&at), is_known], [is_kept(&index); 2], "offset {offset}");
+            }
+            reported += lost.len();
         }
     }
     assert!(reported > 1000, "only {reported} flips hit a block");

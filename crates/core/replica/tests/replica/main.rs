@@ -5,6 +5,7 @@ mod faults;
 mod frames;
 mod journal;
 mod loading;
+mod lost_blocks;
 mod model;
 mod packed;
 mod room;

@@ -225,10 +225,11 @@ fn a_missing_blob_file_costs_the_keys_that_had_a_value_in_it() {
 
 #[test]
 fn a_store_that_cannot_be_opened_is_set_aside_and_nothing_is_served() {
-    for (name, percent) in [("MANIFEST", 10), (".sst", 100)] {
+    // The first start finds the log lacking only its first block, so it still gives the keys that this did not have.
+    for (name, percent, lost) in [("MANIFEST", 10, STORED), (".sst", 100, KEYS)] {
         let folder = killed_folder();
         flip(folder.path(), name, percent);
-        assert_eq!(lost_keys(folder.path()), KEYS as usize);
+        assert_eq!(lost_keys(folder.path()), lost as usize);
         assert_eq!(open(folder.path(), 4).replica().damaged(), Spans::from_iter([RING.clone()]));
         assert!(folder.path().join("store.damaged").is_dir());
     }
@@ -275,9 +276,12 @@ fn a_killed_cell_notices_that_its_last_block_is_gone() {
     copy(folder.path(), killed.path());
     for segment in files(&killed.path().join("log")) {
         let mut bytes = fs::read(&segment).expect("the segment is read");
-        // Each block here takes a page, and its twin the next.
-        let last_used = bytes.iter().rposition(|byte| *byte != 0).unwrap_or(0);
-        bytes[last_used / 8192 * 8192..].fill(0);
+        // Each block here takes a page in the first half, and its twin one in the second.
+        let half_bytes = bytes.len() / 2;
+        for half in bytes.chunks_mut(half_bytes) {
+            let last_used = half.iter().rposition(|byte| *byte != 0).unwrap_or(0);
+            half[last_used / 4096 * 4096..].fill(0);
+        }
         fs::write(segment, bytes).expect("the segment is written");
     }
 
