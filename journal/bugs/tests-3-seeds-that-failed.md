@@ -62,6 +62,6 @@ found a round due. The round saw both, and removed nothing. So one such key kept
 
 **Fix.** A survey loads all of a unit that has a tie (`collect::concerns_all`).
 
-**Test.** The mesh's `expiry::a_deadline_that_was_set_on_a_part_of_a_key_starts_no_rounds`. The seed itself passes on later code, whose timing differs.
+**Test.** The mesh's `expiry::a_tie_that_an_earlier_release_has_stored_starts_no_rounds`. The seed itself passes on later code, whose timing differs.
 
 **Cost.** Surveys read the large values of such units.

@@ -8,22 +8,11 @@
 
 **A first fix** had the life list the dots that had come. It still lost 7,186 members, since a pipeline's writes share their dots, and it had to refuse a long list.
 
-**Fix.** A life leaves out the writes that its cell has for only a part of the key. Each member that has come of those gets a *tie*, which gives it the fate of the life's own write.
+**A second fix** left those writes out of the life, and gave each member that had come a *tie* to it. That changed every such member, so `EXPIRE` got `OOM` beyond what one write can change.
 
-**Tests.** `arriving::a_deadline_takes_no_member_that_had_yet_to_arrive` and `members_that_are_tied_to_a_life_follow_the_lives_after_it`.
+**Fix.** [A key shows only whole](../whole-keys.md), so a cell has none of those members yet, and no tie is written. Stored ties still count.
 
-**Cost.** Such an `EXPIRE` reads the key and changes each member that has come. Each later one read the key again, in 30 to 130 ms for 107,000 members. The key's
-memo now notes that all is tied, until an untied member comes: `searches::only_the_first_deadline_reads_the_part_of_a_key_that_has_arrived`.
+A key can still be in part after damage, or if a release before 0.6 left it so. It takes `PERSIST` and a later deadline, which are right for the members to come as well. Any other deadline gets an error
+until the rest has come, or the key is deleted and written anew. Keeping ties for that alone would have kept their `OOM` too.
 
-**Still open.** It gets `OOM` beyond what one write can change, which the mesh's `expiry::known_bug_a_large_part_of_an_arriving_key_takes_no_deadline` shows.
-Each of these was worked through and not built, since it would trade that refusal for a wrong answer or needs a new format.
-
-| option | fault |
-| --- | --- |
-| Put the command off, and tie in steps. | A tie is a write. If the `EXPIRE` then gets `BEHIND` or its cell dies, the tied members outlive another cell's deadline. |
-| The same, with ties that count only under a life. | The key's next life takes them in, and brings back members that had expired meanwhile. 0.5.0 would count them at once. |
-| One record that says up to which name the key had come. | 0.5.0 would give those members no deadline. |
-| Give ties their room regardless. | The cell passes its `--memory`. |
-
-**The fix had a bug**, which the tester of values found. A renewal in mid-merge replaced the old deadline and left out the members still to come, so they had none. They now get the new one if
-it is later, with no ties, and else keep their own: `arriving::members_that_had_yet_to_arrive_under_a_deadline_get_the_longer_one`.
+**Tests.** `whole_keys::a_deadline_that_is_set_while_pieces_wait_takes_none_of_them` in `sync`, and the types' `arriving`.

@@ -14,6 +14,8 @@ A fallback is told by the slot in its name, so 0.5.0 reads it as the claim that 
 The tester of values showed that beside a keeper of 0.5.0 the members were gone at an upgraded ship for 54 s, and then came back. By the code, that keeper writes the claim again as an ordinary one.
 No new cell can prevent that, and no test in CI runs an old one. The changelog says to upgrade the core first.
 
-**Tests.** `arriving::a_deadline_that_two_cells_have_shortened_stays_short` and `members_that_had_yet_to_arrive_get_the_longer_of_two_new_deadlines`.
+A key now [shows only whole](../whole-keys.md), and a part of one takes no shorter deadline.
+
+**Tests.** `arriving::a_deadline_that_is_shortened_stays_short_beside_a_deletion_of_a_part` and `a_part_of_a_key_takes_no_deadline_that_could_end_the_members_to_come`.
 
 **Cost.** Two bytes in such a claim's name.

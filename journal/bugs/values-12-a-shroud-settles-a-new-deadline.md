@@ -8,6 +8,6 @@
 
 **Fix.** A key that is due only for its shrouds has them lifted, and nothing else.
 
-**Test.** `arriving::a_shroud_that_is_due_settles_no_later_deadline_in_the_past` fails without the fix.
+**Test.** `arriving::a_stored_shroud_that_is_due_settles_no_later_deadline_in_the_past` fails without the fix.
 
 **Cost.** None.

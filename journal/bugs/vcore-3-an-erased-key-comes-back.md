@@ -14,7 +14,9 @@ If the link dropped then, they stayed, and `HINCRBY 1` on a deleted 5 gave 6.
 | Send a key's pieces in order. | The start can be read before the sweep, and the end after it. |
 | Keep the erasure itself until a roll call. | The key would have no stored index, and none of its expired data would go, while a ship is dark. |
 
-**Test.** `erasures::erased_members_stay_hidden_when_the_end_of_their_key_merges_before_the_sweep`. `an_erased_key_leaves_nothing_once_it_is_swept_and_collected` now has one more visit of the keeper.
+A key now [shows only whole](../whole-keys.md), so no echo is written.
+
+**Test.** `arriving::a_stored_echo_hides_erased_members_until_their_sweep_has_come`. `an_erased_key_leaves_nothing_once_it_is_swept_and_collected` now has one more visit of the keeper.
 
 **Cost.** About 24 B for each writer until every replica has reported, and meanwhile a `DEL` of that key is an erasure too. The echo is a new part, which 0.5.0 does not read. A keeper of that release leaves the echo and the key's
 expired data until it is upgraded, and a subscriber there gets one needless event.

@@ -1,12 +1,12 @@
 # wcore-1: a small key that is deleted and refilled shows its expired members
 
-**This is open: a fix was built and undone.** **Found by** the tester of the core. It needs no fault.
+**Found by** the tester of the core. It needs no fault.
 
 **How it showed.** A set of 3 expired while a ship was dark. A depot deleted it and added 20,000 members. All through that merge the ship showed the old three, with `TTL` -1.
 
 **Cause.** The [shroud](ucore-1-expired-members-return-in-mid-merge.md) goes by the key's size at its deletion. Its size when it is sent decides whether it is cut.
 
-By the code, `SET` over a large collection with a deadline leaves none either.
+`SET` over a large collection with a deadline, and then `DEL`, left none either.
 
 **The attempt** gave a shroud to every collection whose deadlines were removed. That mended this and [vcore-1](vcore-1-a-shrunken-key-loses-its-deadline.md), but two testers of values found four faults in it. No release has them.
 
@@ -19,5 +19,6 @@ By the code, `SET` over a large collection with a deadline leaves none either.
 
 The last hides live data, in more ordinary use than this bug needs, so all was undone. A shroud names writes, and [cannot tell the removed from the replaced](yvalues-1-a-shroud-hides-replaced-members.md).
 
-**Tests.** In the types' `arriving`, `known_bug_a_small_key_that_is_refilled_as_a_large_one_leaves_no_shroud` is expected to fail. `members_that_were_written_again_beside_a_deadline_show_while_their_key_merges`
-and `the_members_of_a_small_or_lasting_key_show_while_their_successors_merge` hold what the attempt broke.
+**Fix.** [A key shows only whole](../whole-keys.md), which needs no shroud.
+
+**Tests.** In `sync`, `whole_keys::a_small_key_that_is_refilled_as_a_large_one_never_shows_its_expired_members` and `a_large_key_that_is_overwritten_and_deleted_never_shows_its_expired_members`.

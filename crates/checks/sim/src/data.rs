@@ -30,7 +30,8 @@ impl World {
         executed.ok().filter(|executed| !has_failed || executed.lsn <= replica.published().lsn)
     }
 
-    pub(crate) fn read(&self, cell: usize, line: &str) -> Option<String> {
+    /// The reply to a command, unless the cell refuses it.
+    pub fn read(&self, cell: usize, line: &str) -> Option<String> {
         self.execute(cell, line).map(|executed| testing::show(&executed.value.0))
     }
 

@@ -61,11 +61,6 @@ pub trait Key {
     /// Reads a large key whole to give it an index, if it has none: it was salvaged, or stored before indexes were.
     fn ensure_index(&mut self) {}
 
-    /// Whether it has had many or bulky members here since it was last cleared or had no unit. A peer may still have those.
-    fn has_been_large(&mut self) -> bool {
-        false
-    }
-
     /// Says that these units are about to be used, so that a large key can wait for their memory all at once.
     fn prefetch(&mut self, _names: &mut dyn Iterator<Item = Blob>) {}
 

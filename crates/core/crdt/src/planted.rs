@@ -25,11 +25,13 @@ pub enum Bug {
     UnjournaledWrite,
     /// The journal drops old marks, and still claims to be complete.
     UnraisedFloor,
+    /// The pieces of a key are merged as they come.
+    TornKey,
 }
 
 impl Bug {
     /// Every bug, with the name that `CELLMESH_PLANT` gives it.
-    pub const ALL: [(Self, &'static str); 8] = [
+    pub const ALL: [(Self, &'static str); 9] = [
         (Self::ReplyBeforeSync, "reply-before-sync"),
         (Self::LostDelta, "lost-delta"),
         (Self::DoubledIncrement, "doubled-increment"),
@@ -38,6 +40,7 @@ impl Bug {
         (Self::DropBeforeHandover, "drop-before-handover"),
         (Self::UnjournaledWrite, "unjournaled-write"),
         (Self::UnraisedFloor, "unraised-floor"),
+        (Self::TornKey, "torn-key"),
     ];
 }
 

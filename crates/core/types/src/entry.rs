@@ -227,6 +227,14 @@ impl<'a> Entry<'a> {
             .then(|| expiry::end_of_key_ms(&mut self.key.under, &mut self.survivors))?
     }
 
+    /// Refuses a deadline that could not tell the members which are here from those of the same writes which are not.
+    pub(crate) fn check_deadline(&mut self, deadline_ms: u64) -> Outcome<()> {
+        const IN_PART: Failure = Failure::new(
+            "ERR this cell has only a part of the key, so it takes no deadline until the rest has come or it is written anew",
+        );
+        expiry::can_take_deadline(&mut self.key.under, deadline_ms).then_some(()).ok_or(IN_PART)
+    }
+
     /// Gives the key this life, whatever it had. `None` is `PERSIST`.
     pub(crate) fn set_deadline(&mut self, deadline_ms: Option<u64>) {
         self.set_deadline_after(None, deadline_ms);

@@ -4,8 +4,8 @@
 //! of the writes that were deleted. Every cell [sees](Screened) the key without them, and the keeper *sweeps* them away
 //! in steps. A run may go on elsewhere meanwhile, so its cut is stored beforehand as a *pledge*, which only an erasure makes count.
 //!
-//! The pieces of a large key merge in any order. So the sweep leaves an *echo* of the erasure, which counts only at a cell that
-//! has the sweep for just a part of the key. It comes with a shroud, and goes with that once every replica has all.
+//! Releases before 0.6 merged a large key in place, so their sweep left an *echo* of the erasure. It counts only at a cell
+//! that one of them has left with the sweep for just a part of the key.
 
 use std::borrow::Cow;
 use std::ops::ControlFlow;
@@ -36,13 +36,10 @@ pub(crate) struct Erasure {
 impl Erasure {
     pub(crate) fn read(key: &mut dyn Key) -> Option<Self> {
         let has_echo = !key.unit(ERASURE_UNIT)?.versions(ECHOES).is_empty();
-        let (actor, seen) = (key.actor(), if has_echo { key.seen() } else { Vector::default() });
-        Self::with_echoes(key.unit(ERASURE_UNIT)?, |dot| dot.actor != actor && !seen.has(dot))
-    }
-
-    fn with_echoes(unit: &Unit, is_chosen: impl Fn(Dot) -> bool) -> Option<Self> {
+        let seen = if has_echo { key.seen() } else { Vector::default() };
+        let unit = key.unit(ERASURE_UNIT)?;
         let erasures = unit.versions(ERASURES).iter().map(|it| (payload::decode(it).unwrap_or_default(), vec![it.dot]));
-        let echoes = unit.versions(ECHOES).iter().filter(|echo| is_chosen(echo.dot)).filter_map(payload::decode);
+        let echoes = unit.versions(ECHOES).iter().filter(|echo| !seen.has(echo.dot)).filter_map(payload::decode);
         let (writes, dots): (Vec<Vec<Dot>>, Vec<Vec<Dot>>) = erasures.chain(echoes).unzip();
         let dots = Some(SmallVec::from_vec(dots.concat())).filter(|dots| !dots.is_empty())?;
         Some(Self { writes: writes.into_iter().flatten().collect(), dots })
@@ -131,7 +128,7 @@ pub(crate) fn erase(key: &mut dyn Key) {
         let mut others = Vec::new();
         next = scan_step(key, &from, |unit| match Kind::of(unit) {
             None => {}
-            // Of a key that is still arriving, some members have writes that others lack.
+            // Of a key that is here only in part, some members have writes that others lack.
             Some(kind) if !kind.is_collection() || dots_of(unit).any(|dot| dot.is_pending() || !seen.has(dot)) => {
                 others.push(unit.name.clone());
             }
@@ -179,15 +176,13 @@ pub fn pledge_some(key: &mut dyn Key, from: &[u8]) -> Option<Blob> {
     next
 }
 
-/// Sweeps some members from this name on, and at the end swaps the erasures for an echo. Returns where the next step starts.
+/// Sweeps some members from this name on, and at the end removes the erasures. Returns where the next step starts.
 ///
 /// It waits until the cell has all that they deleted. No read sees a step.
 pub fn sweep_some(key: &mut dyn Key, from: &[u8]) -> Option<Blob> {
     let Some(erasure) = Erasure::read(key) else {
-        // A keeper of release 0.5.0 lifts the shroud, and leaves the echo.
-        if key.unit(ERASURE_UNIT).is_some() && !expiry::has_shroud(key) {
-            expiry::renew_shroud(key);
-        }
+        // Any other replica gets this only with the rest of the key.
+        key.remove(ERASURE_UNIT, ECHOES);
         return None;
     };
     let (seen, closings) = (key.seen(), key.closings());
@@ -205,22 +200,13 @@ pub fn sweep_some(key: &mut dyn Key, from: &[u8]) -> Option<Blob> {
     }
     if next.is_none() {
         probe!("an erased key is swept");
-        let Erasure { writes, dots } = Erasure::with_echoes(key.unit(ERASURE_UNIT)?, |_| true)?;
-        let echo = [writes, dots.into_iter().collect()].map(|dots: Vector| Vec::from_iter(dots.dots()));
-        key.remove(ERASURE_UNIT, ERASURES);
-        key.put(ERASURE_UNIT, ECHOES, 0, payload::encode(&echo));
-        expiry::renew_shroud(key);
+        [ERASURES, ECHOES].into_iter().for_each(|part| key.remove(ERASURE_UNIT, part));
     }
     next
 }
 
 pub(crate) fn is_unswept(key: &mut dyn Key) -> bool {
     key.unit(ERASURE_UNIT).is_some_and(|unit| !unit.versions(ERASURES).is_empty())
-}
-
-/// For when every replica has the whole key.
-pub(crate) fn remove_echoes(key: &mut dyn Key) {
-    key.remove(ERASURE_UNIT, ECHOES);
 }
 
 /// Sweeps one unit, for work that goes by what is stored.

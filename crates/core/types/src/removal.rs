@@ -33,10 +33,7 @@ pub(crate) fn remove_plain_versions(
 
 /// Removes all that this cell sees of a key, in every type, and its expiry.
 pub(crate) fn remove_key(key: &mut dyn Key, tags: Tags) {
-    expiry::shrouding_all(key, |key| match erasure::is_needed(key, tags) {
-        true => erasure::erase(key),
-        false => remove_all_units(key, tags),
-    });
+    if erasure::is_needed(key, tags) { erasure::erase(key) } else { remove_all_units(key, tags) }
 }
 
 fn remove_all_units(key: &mut dyn Key, tags: Tags) {

@@ -261,10 +261,6 @@ impl<K: Under> Key for Screened<K> {
         if self.screen.is_some() { None } else { self.under.key().index() }
     }
 
-    fn has_been_large(&mut self) -> bool {
-        self.under.key().has_been_large()
-    }
-
     fn ensure_index(&mut self) {
         if self.screen.is_none() {
             self.under.key().ensure_index();

@@ -9,7 +9,7 @@ use itertools::Itertools;
 
 use crate::memory_key::{MemoryKey, Surroundings};
 use crate::stock::{Nowhere, Site};
-use crate::{Command, ERASURE_UNIT, EXPIRY_UNIT};
+use crate::{Command, EXPIRY_UNIT};
 
 /// Where every cell's clock starts.
 pub const START_MS: u64 = 1_800_000_000_000;
@@ -93,6 +93,16 @@ impl Cell {
         self.keys.get(name.as_bytes()).map_or_else(Vec::new, |key| key.units().cloned().collect())
     }
 
+    /// Takes on the clocks, the knowledge and one key of a cell that an earlier release has saved.
+    pub fn restore(&mut self, name: &str, saved: &[u8]) {
+        let units: Vec<Unit>;
+        (self.clock_ms, self.hybrid_time_ms, self.known, self.known_ahead, units) =
+            postcard::from_bytes(saved).expect("a saved cell");
+        let mut key = self.take_key(name.as_bytes());
+        units.into_iter().for_each(|unit| key.replace_unit(unit));
+        self.keys.insert(name.into(), key);
+    }
+
     /// Merges all that the other cell has into this one.
     pub fn hear(&mut self, other: &Self) {
         self.hear_deadlines(other);
@@ -109,17 +119,12 @@ impl Cell {
         self.merge_units(other, &known, upto, |name| name == EXPIRY_UNIT);
     }
 
-    /// Merges each key's deadlines and the members before this one, as a link that ends there would. Hear the same cell next.
+    /// Merges each key's deadlines and the members before this one, as a release before 0.6 might have left them. Hear the same cell next.
     pub fn hear_start(&mut self, other: &Self, end: &[u8]) {
         self.hear_deadlines(other);
         self.merge_units(other, &self.known.clone(), other.known.clone(), |name| {
             name != EXPIRY_UNIT && name[1..] < *end
         });
-    }
-
-    /// Merges only what follows each key's members, as a link that goes on inside a key may. Hear the same cell next.
-    pub fn hear_end(&mut self, other: &Self) {
-        self.merge_units(other, &self.known.clone(), other.known.clone(), |name| name == ERASURE_UNIT);
     }
 
     fn merge_units(&mut self, other: &Self, known: &Vector, upto: Vector, is_sent: impl Fn(&[u8]) -> bool) {

@@ -182,10 +182,6 @@ impl Key for View<'_> {
         &mut self.draft.memo
     }
 
-    fn has_been_large(&mut self) -> bool {
-        self.under.has_been_large()
-    }
-
     fn take_room(&mut self, count: usize, bytes: usize) {
         self.under.take_room(count, bytes);
     }

@@ -161,6 +161,7 @@ impl Collection {
         stock: &Stock,
         local: &mut Local,
     ) {
+        local.replica.give_up_staged(local.config.rounds.horizon, local.now);
         let Some(map) = local.own_map() else { return };
         self.exposure.follow(&map, local);
         if local.is_core() {

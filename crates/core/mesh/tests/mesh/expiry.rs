@@ -6,8 +6,8 @@ use cellmesh_crdt::{Border, CellId, Frame, Key, KeyDelta, Position, Vector};
 use cellmesh_map::Change;
 use cellmesh_mesh::RoundsConfig;
 use cellmesh_replica::memory::MemoryDisk;
-use cellmesh_replica::{Access, LargeKeys, Source};
-use cellmesh_types::{Command, EXPIRY_UNIT, delete_expired, delete_some_expired};
+use cellmesh_replica::{Access, Source};
+use cellmesh_types::{Command, EXPIRY_UNIT};
 
 use crate::world::{World, field};
 
@@ -28,15 +28,10 @@ fn set_for_a_second(world: &mut World, cell: &str, key: &[u8]) {
 
 /// The key's deadlines as a frame that ends before its value, if it has any.
 fn deadlines(world: &mut World, cell: &str, key: &[u8]) -> Option<Frame> {
-    first_unit(world, cell, key, EXPIRY_UNIT)
-}
-
-/// A frame that ends inside the key, just after its first unit.
-fn first_unit(world: &mut World, cell: &str, key: &[u8], name: &[u8]) -> Option<Frame> {
     let (now, replica, position) = (world.clock(cell), &world.cell(cell).replica, Position::of(key));
-    let unit = replica.execute(&[key], Access::Relay, now, |keys, _| keys[0].unit(name).cloned());
+    let unit = replica.execute(&[key], Access::Relay, now, |keys, _| keys[0].unit(EXPIRY_UNIT).cloned());
     let units = [unit.unwrap().value?].into();
-    let span = Border::around_key(position, key).start..Border::at(position, key, &[name, &[0]].concat());
+    let span = Border::around_key(position, key).start..Border::at(position, key, &[EXPIRY_UNIT, &[0]].concat());
     let delta = KeyDelta { position, key: key.into(), whole: true, units };
     let upto = replica.published().knowledge.least(&span);
     Some(Frame { keys: vec![delta], ..Frame::rise(span, Vector::default(), upto) })
@@ -69,26 +64,45 @@ fn calls_die_down_for_a_key_that_waits_for_lost_writes_and_hold_up_no_other() {
 }
 
 #[test]
-fn a_deadline_that_was_set_on_a_part_of_a_key_starts_no_rounds() {
+fn a_tie_that_an_earlier_release_has_stored_starts_no_rounds() {
     const VALUE_UNIT: &[u8] = &[1];
-    let mut world = World::new(1, 1, &[field("ship", &["{east}"])]);
+    const TIE: u8 = 11;
+    let mut world = World::new(1, 1, &[]);
     world.limits.mesh.as_mut().unwrap().rounds = RoundsConfig::for_horizon(Duration::from_secs(10));
     world.restart("c0");
     world.settle();
-    world.dark.insert("ship".into());
-    world.tick();
-    run(&mut world, "ship", [b"SET", KEY, b"text"]);
-    let frame = first_unit(&mut world, "ship", KEY, VALUE_UNIT).unwrap();
-    merge_in_part(&mut world, "c0", &frame);
-    run(&mut world, "c0", [b"EXPIRE", KEY, b"1000000"]);
-    let value = first_unit(&mut world, "c0", KEY, VALUE_UNIT).unwrap();
-    assert_eq!(value.keys[0].units[0].parts.len(), 2, "the value is not tied to the deadline");
-    world.dark.clear();
+    run(&mut world, "c0", [b"SET", KEY, b"text"]);
+    let (now, replica) = (world.clock("c0"), &world.cell("c0").replica);
+    let tie = |key: &mut dyn Key| {
+        let dot = key.unit(VALUE_UNIT).unwrap().parts[0].versions[0].dot;
+        let name = [&[u8::MAX][..], &dot.actor.0.to_be_bytes(), &dot.sequence.to_be_bytes(), &[TIE]].concat();
+        key.put(VALUE_UNIT, &name, 0, Default::default());
+    };
+    replica.execute(&[KEY], Access::Write, now, |keys, _| tie(keys[0])).unwrap();
     let [before, after] = [3, 3].map(|minutes| {
         world.run_for(Duration::from_mins(minutes));
         world.map.version()
     });
     assert_eq!(after, before, "rounds go on in an idle cluster");
+}
+
+#[test]
+fn the_pieces_of_a_lost_disk_are_deleted_after_the_horizon() {
+    let mut world = World::new(1, 1, &[field("ship", &["{east}"])]);
+    world.limits.mesh.as_mut().unwrap().rounds = RoundsConfig::for_horizon(Duration::from_mins(10));
+    world.restart("c0");
+    world.settle();
+    world.dark.insert("ship".into());
+    world.tick();
+    set_for_a_second(&mut world, "ship", KEY);
+    let (piece, now) = (deadlines(&mut world, "ship", KEY).unwrap(), world.clock("c0"));
+    world.cell("c0").replica.accept(&piece, Source(7), now).unwrap();
+    world.propose("c0", Change::Retire("ship".into())).unwrap();
+    let is_staged = [9, 2].map(|minutes| {
+        world.run_for(Duration::from_mins(minutes));
+        world.cell("c0").replica.staged_bytes() > 0
+    });
+    assert_eq!(is_staged, [true, false]);
 }
 
 #[test]
@@ -230,85 +244,6 @@ fn the_wait_for_a_restored_replicas_lost_disk_outlasts_its_hold() {
     world.propose("c0", Change::Release("ship".into(), "{east}".parse().unwrap())).unwrap();
     world.run_for(Duration::from_mins(10));
     assert!(deadlines(&mut world, "c0", KEY).is_some());
-}
-
-#[test]
-fn the_write_that_ends_a_deletion_in_steps_has_a_shroud_of_its_own() {
-    let mut world = World::new(1, 1, &[]);
-    world.limits.replica.large_keys =
-        LargeKeys { units_min: 64, page_bytes_max: 2048, derive: Some(cellmesh_types::derive) };
-    world.restart("c0");
-    world.settle();
-    (0..5_000).for_each(|member: u32| run(&mut world, "c0", [b"SADD", KEY, member.to_string().as_bytes()]));
-    run(&mut world, "c0", [b"PEXPIRE", KEY, b"0"]);
-    run(&mut world, "c0", [b"SADD", KEY, b"new"]);
-    let (now, replica) = (world.clock("c0"), &world.cell("c0").replica);
-    let write = |work: &dyn Fn(&mut dyn Key)| {
-        replica.execute(&[KEY], Access::Upkeep, now, |keys, _| work(keys[0])).unwrap().dot
-    };
-    write(&|key| assert!(delete_some_expired(key, u64::MAX, b"").is_some()));
-    let last = write(&|key| assert!(delete_expired(key, u64::MAX))).unwrap();
-    write(&|key| {
-        let parts = &key.unit(EXPIRY_UNIT).unwrap().parts;
-        assert_eq!(Vec::from_iter(parts.iter().flat_map(|part| &part.versions).map(|it| it.dot)), [last]);
-    });
-}
-
-#[test]
-fn a_large_key_that_has_shrunk_stays_expired_while_its_removal_arrives() {
-    for (left, has_expired_part) in [(0, false), (0, true), (3, false)] {
-        let mut world = World::new(1, 1, &[field("ship", &["{east}"])]);
-        let members = || (0..100).map(|member: u32| member.to_string());
-        if has_expired_part {
-            run(&mut world, "c0", [b"SADD", KEY, b"old"]);
-            run(&mut world, "c0", [b"PEXPIRE", KEY, b"0"]);
-        }
-        members().for_each(|member| run(&mut world, "c0", [b"SADD", KEY, member.as_bytes()]));
-        run(&mut world, "c0", [b"EXPIRE", KEY, b"60"]);
-        world.run_for(Duration::from_secs(5));
-        assert_eq!(deadlines(&mut world, "ship", KEY).unwrap().keys, deadlines(&mut world, "c0", KEY).unwrap().keys);
-        world.dark.insert("ship".into());
-        world.tick();
-        members().skip(left).for_each(|member| run(&mut world, "c0", [b"SREM", KEY, member.as_bytes()]));
-        world.restart("c0");
-        world.settle();
-        if left > 0 {
-            run(&mut world, "c0", [b"DEL", KEY, KEY]);
-        }
-        world.run_for(Duration::from_secs(61));
-        let (start, now) = (deadlines(&mut world, "c0", KEY).expect("it left nothing"), world.clock("ship"));
-        let replica = &world.cell("ship").replica;
-        replica.accept(&start, Source(0), now).unwrap();
-        let args = [b"SCARD", KEY];
-        let count =
-            replica.execute(&[KEY], Access::Read, now, |keys, _| Command::find(args[0]).unwrap().run(&args, keys));
-        assert_eq!(count.unwrap().value, 0.into());
-    }
-}
-
-/// See `journal/bugs/ucore-2-a-deadline-takes-members-still-to-come.md`.
-#[test]
-#[should_panic(expected = "NoRoom")]
-fn known_bug_a_large_part_of_an_arriving_key_takes_no_deadline() {
-    let mut world = World::new(1, 1, &[field("ship", &["{east}"])]);
-    world.limits.replica.room_bytes = 1 << 20;
-    world.restart("ship");
-    world.settle();
-    world.dark.insert("ship".into());
-    world.tick();
-    (0..3_000).for_each(|member: u32| run(&mut world, "c0", [b"SADD", KEY, member.to_string().as_bytes()]));
-    let (now, replica, position) = (world.clock("c0"), &world.cell("c0").replica, Position::of(KEY));
-    let mut delta = KeyDelta { position, key: KEY.into(), whole: false, units: Default::default() };
-    let mut copy = |unit: &cellmesh_crdt::Unit| {
-        delta.units.push(unit.clone());
-        std::ops::ControlFlow::Continue(())
-    };
-    replica.execute(&[KEY], Access::Relay, now, |keys, _| keys[0].scan(b"", &mut copy)).unwrap();
-    let span = Border::around_key(position, KEY).start..Border::at(position, KEY, &delta.units.pop().unwrap().name);
-    let upto = replica.published().knowledge.least(&span);
-    let frame = Frame { keys: vec![delta], ..Frame::rise(span, Vector::default(), upto) };
-    merge_in_part(&mut world, "ship", &frame);
-    run(&mut world, "ship", [b"EXPIRE", KEY, b"5"]);
 }
 
 #[test]

@@ -18,6 +18,7 @@ mod strips;
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
+use std::time::Duration;
 
 use cellmesh_crdt::{Blob, Border, Frame, Knowledge, Now, Position, Span, Spans, probe};
 use parking_lot::Mutex;
@@ -41,6 +42,8 @@ struct State {
     keys: BTreeMap<Border, StagedKey>,
     /// The last id of a strip or an [edition](Replica::stage_edition).
     last_number: u64,
+    /// How often pieces were [given up](Replica::give_up_staged).
+    given_up: u64,
 }
 
 struct StagedKey {
@@ -153,13 +156,50 @@ impl Replica {
         self.merge_whole_keys(key, now)
     }
 
+    /// What the staged pieces take in the store, before compression.
+    pub fn staged_bytes(&self) -> u64 {
+        self.stage.state.lock().keys.values().flat_map(|key| key.strips.iter()).map(|(_, strip)| strip.bytes).sum()
+    }
+
+    /// Deletes each sender's pieces of a key if it has added none for so long. Its disk may be lost, and the rest with it.
+    ///
+    /// None was confirmed, so a sender that still has them sends them again.
+    pub fn give_up_staged(&self, patience: Duration, now: Now) {
+        let is_old = |saved_ms: u64| u128::from(now.unix_ms.abs_diff(saved_ms)) > patience.as_millis();
+        let silent = |key: &StagedKey| if key.is_shut() { Vec::new() } else { key.strips.senders_last_heard(is_old) };
+        let state = self.stage.state.lock();
+        let due = Vec::from_iter(state.keys.values().filter(|key| !silent(key).is_empty()).map(StagedKey::span));
+        drop(state);
+        for span in due.into_iter().filter(|_| self.health.check_not_stopped().is_ok()) {
+            let _span = self.span_lock.lock(&span);
+            let mut state = self.stage.state.lock();
+            let edition = state.next_number();
+            let Some(key) = state.keys.get_mut(&span.end).filter(|key| !key.is_shut()) else { continue };
+            probe!("staged pieces are given up");
+            let senders = silent(key);
+            let strips = key.strips.take_if(|_, strip| senders.contains(&strip.source));
+            self.log_notes(strips.iter().flat_map(|(id, strip)| notes::deleting_strip(*id, strip, 0)).collect());
+            self.prune(key);
+            key.edition = edition;
+            if key.strips.is_empty() {
+                state.keys.remove(&span.end);
+            }
+            state.given_up += 1;
+        }
+    }
+
+    /// A number that rises whenever that deletes any. A sender that has counted on staged pieces must then start again.
+    pub fn given_up_count(&self) -> u64 {
+        self.stage.state.lock().given_up
+    }
+
     /// The keys in the span that are shut.
     pub(crate) fn shut_keys(&self, span: &Span) -> Vec<Span> {
         self.stage.state.lock().over(span).filter(|key| key.is_shut()).map(StagedKey::span).collect()
     }
 
     /// Saves a frame that lies in one key. Returns its place in the log.
-    pub(crate) fn stage_piece(&self, piece: &Frame, source: Source) -> Result<Lsn, Refusal> {
+    pub(crate) fn stage_piece(&self, piece: &Frame, source: Source, now: Now) -> Result<Lsn, Refusal> {
         let mut state = self.stage.state.lock();
         let new_id = state.next_number();
         let key = state.key_of(&piece.span);
@@ -178,6 +218,8 @@ impl Replica {
         let (id, mut strip) = continued.unwrap_or_else(|| (new_id, Strip::before(piece, source)));
         let saved = notes::of_piece(id, strip.piece_count, piece);
         (strip.span.end, strip.piece_count) = (piece.span.end.clone(), strip.piece_count + 1);
+        (strip.bytes, strip.saved_ms) =
+            (strip.bytes + saved.value.as_ref().map_or(0, |it| it.len() as u64), now.unix_ms);
         let lsn = self.log_notes(vec![saved, notes::of_strip(id, &strip)]);
         key.strips.set(id, strip);
         Ok(lsn)

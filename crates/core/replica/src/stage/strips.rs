@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use cellmesh_crdt::planted::{self, Bug};
 use cellmesh_crdt::{Dot, Frame, Knowledge, Span, Vector};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::Source;
@@ -17,6 +19,10 @@ pub(super) struct Strip {
     /// The number of its [`Source`].
     pub source: u64,
     pub piece_count: u64,
+    /// The size of their notes.
+    pub bytes: u64,
+    /// When the last of them came, by this cell's clock.
+    pub saved_ms: u64,
     /// Whether it is part of a whole state that is being merged. Once that is logged, the merge outlasts a crash.
     pub is_chosen: bool,
 }
@@ -26,7 +32,17 @@ impl Strip {
     pub fn before(frame: &Frame, source: Source) -> Self {
         let Frame { span, base, upto, swept, .. } = frame;
         let (span, base, upto) = (span.start.clone()..span.start.clone(), base.clone(), upto.clone());
-        Self { span, base, upto, swept: *swept, source: source.0, piece_count: 0, is_chosen: false }
+        Self {
+            span,
+            base,
+            upto,
+            swept: *swept,
+            source: source.0,
+            piece_count: 0,
+            bytes: 0,
+            saved_ms: 0,
+            is_chosen: false,
+        }
     }
 
     fn is_like(&self, frame: &Frame) -> bool {
@@ -92,12 +108,22 @@ impl Strips {
     pub fn prune(&mut self, known: &Knowledge) -> Vec<(u64, Strip)> {
         let news = self.iter().filter(|(_, strip)| !known.covers(&strip.span, &strip.upto));
         let (usable, _) = self.chain(known, news.map(|(id, _)| id).collect());
-        let pruned = Vec::from_iter(self.all.extract_if(.., |id, _| usable.binary_search(id).is_err()));
-        if !pruned.is_empty() {
+        self.take_if(|id, _| usable.binary_search(&id).is_err())
+    }
+
+    /// The senders whose last piece came at a time that is chosen.
+    pub fn senders_last_heard(&self, is_chosen: impl Fn(u64) -> bool) -> Vec<u64> {
+        let last_ms = self.all.values().map(|strip| (strip.source, strip.saved_ms)).into_grouping_map().max();
+        last_ms.into_iter().filter(|(_, last_ms)| is_chosen(*last_ms)).map(|(source, _)| source).collect()
+    }
+
+    pub fn take_if(&mut self, is_taken: impl Fn(u64, &Strip) -> bool) -> Vec<(u64, Strip)> {
+        let taken = Vec::from_iter(self.all.extract_if(.., |id, strip| is_taken(*id, strip)));
+        if !taken.is_empty() {
             self.reach = Knowledge::default();
             self.all.values().for_each(|strip| self.reach.raise(&strip.span, &strip.upto));
         }
-        pruned
+        taken
     }
 
     pub fn set_uneven(&mut self, source: Source, uneven: Knowledge) {
@@ -127,6 +153,9 @@ impl Strips {
 
     /// The writes that this knowledge has all over the key, or as far as some sender has them.
     fn level(&self, key: &Span, known: &Knowledge) -> Vector {
+        if planted::on(Bug::TornKey) {
+            return known.most(key);
+        }
         let complete = self.uneven.values().filter(|uneven| known.covers_all(uneven));
         complete.fold(known.least(key), |level, uneven| level.join(&uneven.most(key)))
     }

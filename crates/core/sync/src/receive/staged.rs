@@ -4,6 +4,7 @@
 //! keys that it leaves out, and the sender hears later what has come of them.
 
 use std::collections::BTreeMap;
+use std::mem::{replace, take};
 use std::time::Duration;
 
 use cellmesh_crdt::{Border, Frame, Span, Spans, Vector, overlap};
@@ -20,6 +21,10 @@ pub(super) struct Staged {
     watched: BTreeMap<Border, (Span, u64)>,
     /// Where the sender is next to go on from the replica's knowledge alone.
     unoffered: Spans,
+    /// The replica's count of pieces that it gave up, as it was last read.
+    given_up: u64,
+    /// The keys that may have lost pieces in that way since the sender heard of them.
+    outdated: Spans,
 }
 
 struct Piece {
@@ -80,12 +85,21 @@ impl Staged {
             changed.extend((edition != Some(*told)).then(|| key.clone()));
             edition.map(|edition| *told = edition).is_some()
         });
+        if replace(&mut self.given_up, replica.given_up_count()) != self.given_up {
+            self.outdated.extend(self.watched.values().map(|(key, _)| key).chain(&changed).cloned());
+        }
         changed
+    }
+
+    /// The keys that the sender must be asked for anew.
+    pub fn take_outdated(&mut self) -> Spans {
+        take(&mut self.outdated)
     }
 
     /// How soon to look at the watched keys again. Another link or the replica's driver may finish them.
     pub fn patience(&self, replica: &Replica, config: &Config) -> Option<Duration> {
         let is_near = |(key, told): &(Span, u64)| replica.is_shut(key) || replica.stage_edition(key) != Some(*told);
-        self.watched.values().map(|watched| if is_near(watched) { config.retry } else { config.report_every }).min()
+        let watched = self.watched.values().map(|it| if is_near(it) { config.retry } else { config.report_every });
+        watched.chain((!self.outdated.is_empty()).then_some(config.retry)).min()
     }
 }

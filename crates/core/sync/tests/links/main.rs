@@ -20,4 +20,5 @@ mod receipts;
 mod recovery;
 mod throttle;
 mod versions;
+mod whole_keys;
 mod words;

@@ -78,6 +78,7 @@ impl<'a> Options<'a> {
         };
         entry.expect(Kind::String)?;
         let life = if self.keeps_any_deadline && entry.deadline_ms().is_some() { Life::Kept } else { life };
+        life.check(entry)?;
         Ok((entry.read(STRING_UNIT, value::text).unwrap_or_else(|| "0".into()), life))
     }
 }

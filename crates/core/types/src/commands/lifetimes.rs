@@ -31,6 +31,11 @@ pub(super) enum Life {
 }
 
 impl Life {
+    /// Whether a key that keeps its value can be given it.
+    pub(super) fn check(self, entry: &mut Entry) -> Outcome<()> {
+        if let Self::Until(deadline_ms) = self { entry.check_deadline(deadline_ms) } else { Ok(()) }
+    }
+
     pub(super) fn give_to(self, entry: &mut Entry) {
         match self {
             Self::Kept => {}
@@ -104,6 +109,7 @@ fn expire(entry: &mut Entry, args: Args, option: &[u8], command: &str) -> Outcom
             Some(old_ms) => !if_none && (!if_later || new_ms > old_ms) && (!if_sooner || new_ms < old_ms),
         };
     if is_allowed {
+        entry.check_deadline(new_ms)?;
         entry.set_deadline(Some(new_ms));
     }
     Ok(is_allowed.into())

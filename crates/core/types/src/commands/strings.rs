@@ -124,6 +124,7 @@ fn get_and_expire(entry: &mut Entry, args: Args) -> Outcome {
     }
     let life = life.map_or(Ok(Life::Kept), |(option, time)| Life::parse(entry, &option, time, "getex"))?;
     let Some(text) = get(entry)? else { return Ok(Reply::Null) };
+    life.check(entry)?;
     life.give_to(entry);
     Ok(text.into())
 }

@@ -53,7 +53,7 @@ pub(super) struct NewLife {
     pub latest_ms: u64,
     pub origin: Option<Stretch>,
     pub past: Past,
-    /// The writes up to `seen` that had come for only a part of the key. It covers those through ties.
+    /// The writes up to `seen` that the cell had for only a part of the key, and that it leaves out.
     pub unseen: Stretches,
     pub cut_at_ms: u64,
 }

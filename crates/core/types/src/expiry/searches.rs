@@ -1,10 +1,10 @@
-//! Whether a deadline would take anything from a key, and whether it must tie anything.
+//! Whether a deadline would take anything from a key.
 //!
 //! Every write under a deadline or to one asks this, and a scan of a large key reads the disk. So what a scan found is kept.
 
 use std::ops::ControlFlow;
 
-use cellmesh_crdt::{Blob, Closing, Dot, Key, Unit};
+use cellmesh_crdt::{Blob, Closing, Key, Unit};
 
 use super::stretches::Stretches;
 use crate::kind::{Kind, scan_prefix};
@@ -31,29 +31,12 @@ pub(crate) struct Searches {
     found: Vec<Blob>,
     /// Writes of which no value wins.
     losers: Option<Box<Stretches>>,
-    /// Writes of which all that has come is tied.
-    tied: Option<Box<Stretches>>,
 }
 
 impl Searches {
     pub(crate) fn after_change(&mut self, unit: &Unit, closings: &[Closing]) {
         self.losers.take_if(|losers| loses_to(unit, closings, Values::Winning, losers));
-        self.tied.take_if(|tied| untied(unit, tied).next().is_some());
     }
-
-    pub(super) fn are_tied(&self, writes: &Stretches) -> bool {
-        self.tied.as_ref().is_some_and(|tied| tied.covers(writes))
-    }
-
-    pub(super) fn note_tied(&mut self, writes: Stretches) {
-        self.tied = Some(Box::new(writes));
-    }
-}
-
-/// The unit's writes that still have the fate of one of these.
-pub(super) fn untied(unit: &Unit, writes: &Stretches) -> impl Iterator<Item = Dot> {
-    let (ties, may_end) = (Ties::read(unit), Kind::of(unit).is_some_and(|kind| kind != Kind::Stock));
-    number::tieable(unit).filter(move |dot| may_end && writes.has(ties.fate(*dot)))
 }
 
 /// Whether the key would lose a value with these writes.

@@ -1,7 +1,5 @@
 //! Setting a life, which replaces every record that the cell has seen.
 
-use std::collections::BTreeSet;
-
 use cellmesh_crdt::{Blob, Dot, Key, Vector, probe};
 
 use super::claim::Terms;
@@ -10,13 +8,12 @@ use super::lapse::{EARLIER_PAST, LAPSES, Lapse, Past};
 use super::life::{DEADLINES, NewLife};
 use super::record::{NEVER, distinct};
 use super::retired::{Retired, holds_notes};
-use super::searches::untied;
+use super::searches::{Values, holds_any};
 use super::shroud::SHROUDS;
 use super::stretches::{Stretches, only};
 use super::traces::{leaving_traces, remove_parts};
 use super::{EXPIRY_UNIT, Expiry, LONG_AGO_MS, Survivors, expire_unit, has_passed, read, shown};
 use crate::index::{self, Writers};
-use crate::kind::scan_step;
 use crate::number;
 use crate::screened::Screened;
 
@@ -58,12 +55,8 @@ pub(crate) fn set_deadline(
     seen.extend(lifted.iter().flat_map(|note| &note.seen));
     seen.retain(|dot| dot.actor != actor);
     let seen = Vector::from(seen);
-    // What is still to come under a deadline gets this one if that is later, and else keeps its own.
-    let timed = || replaced.ends.iter().filter(|(end_ms, _)| *end_ms != NEVER && !has_passed(*end_ms, clock_ms));
-    let unseen = if at_ms.is_some() { partly_seen(key, &seen) } else { Stretches::default() };
-    let unseen = timed().filter(|(end_ms, _)| Some(*end_ms) <= at_ms).fold(unseen, |left, (_, it)| left.without(it));
-    let outlasting = Vec::from_iter(timed().map(|(end_ms, writes)| (*end_ms, writes.common(&unseen))));
-    tie_what_has_come(key, survivors, &replaced, &unseen);
+    let unseen = at_ms.map(|at_ms| left_out(key, &replaced, &seen, at_ms)).unwrap_or_default();
+    let outlasting = Vec::from_iter(timed(&replaced, clock_ms).map(|(end_ms, it)| (*end_ms, it.common(&unseen))));
 
     let held = held.unwrap_or_else(|| Held::since(&replaced, seen.dots().chain([Dot::pending(actor)]), clock_ms));
     let is_dated = origin.map_or(held.is_dated, |origin| origin.is_dated);
@@ -96,29 +89,35 @@ pub(crate) fn set_deadline(
     });
 }
 
-/// The writes up to these that the cell has for only a part of the key, because that is still arriving.
-fn partly_seen(key: &mut dyn Key, highest: &Vector) -> Stretches {
-    let whole = if highest.is_empty() { Vector::default() } else { key.seen() };
-    highest.beyond(&whole).map(|last| (whole.get(last.actor) + 1, last)).collect()
+/// The writes that have yet to end, by their times.
+fn timed(expiry: &Expiry, clock_ms: u64) -> impl Iterator<Item = &(u64, Stretches)> {
+    expiry.ends.iter().filter(move |(end_ms, _)| *end_ms != NEVER && !has_passed(*end_ms, clock_ms))
 }
 
-/// Ties what has come of these writes, and has not ended, to the present one.
-fn tie_what_has_come(key: &mut dyn Key, survivors: &mut Option<Box<Survivors>>, replaced: &Expiry, writes: &Stretches) {
-    let writes = writes.without(&replaced.ended(key.clock_ms()));
-    if writes.is_empty() || index::of(key).searches.are_tied(&writes) {
-        return;
+/// The writes up to these that a deadline must not take, because the cell has them for only a part of the key.
+///
+/// There are none, unless damage or a release before 0.6 has left it so. Those that end sooner anyway get the deadline.
+fn left_out(key: &mut dyn Key, expiry: &Expiry, highest: &Vector, at_ms: u64) -> Stretches {
+    let whole = if highest.is_empty() { Vector::default() } else { key.seen() };
+    let in_part = highest.beyond(&whole).map(|last| (whole.get(last.actor) + 1, last)).collect();
+    let sooner = timed(expiry, key.clock_ms()).filter(|(end_ms, _)| *end_ms <= at_ms);
+    sooner.fold(in_part, |left: Stretches, (_, writes)| left.without(writes))
+}
+
+/// Whether a deadline would cover all that the key shows.
+pub(crate) fn can_take_deadline(key: &mut dyn Key, at_ms: u64) -> bool {
+    let highest = Vector::from(writers(key).0);
+    if highest.is_empty() || key.seen().covers(&highest) {
+        return true;
     }
-    let mut next = Some(Blob::new(EXPIRY_UNIT));
-    while let Some(from) = next {
-        let mut come = BTreeSet::new();
-        next = scan_step(key, &from, |unit| come.extend(untied(unit, &writes).map(|dot| (unit.name.clone(), dot))));
-        for (unit_name, dot) in come {
-            probe!("a member of an arriving key is tied to a life");
-            number::tie(key, &unit_name, dot);
-            survivors.iter_mut().for_each(|left| left.note_change(&unit_name));
-        }
-    }
-    index::of(key).searches.note_tied(writes);
+    let expiry = read(key);
+    let uncovered = left_out(key, &expiry, &highest, at_ms).without(&expiry.ended(key.clock_ms()));
+    !holds_any(key, Values::All, &uncovered)
+}
+
+/// The highest dot of each other actor in the key, and the units with runs that no deadline has marked.
+fn writers(key: &mut dyn Key) -> (Vec<Dot>, Vec<Blob>) {
+    if index::tags(key).has_collection() { index::writers(key).summary() } else { Writers::read(key).summary() }
 }
 
 fn remove_lives_and_claims(key: &mut dyn Key) {
@@ -137,10 +136,7 @@ fn mark_numbers(
     for unit_name in survivors.as_mut().map(|left| left.watched(key)).into_iter().flatten() {
         number::renew_notches(key, unit_name, has_ended);
     }
-    let (seen, unmarked) = match index::tags(key).has_collection() {
-        true => index::writers(key).summary(),
-        false => Writers::read(key).summary(),
-    };
+    let (seen, unmarked) = writers(key);
     for unit_name in unmarked.into_iter().filter(|_| has_time) {
         number::mark(key, &unit_name, has_ended);
         survivors.iter_mut().for_each(|left| left.note_change(&unit_name));

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 
 use cellmesh_crdt::{Blob, Key, Unit};
 
-use super::shroud::{is_due_only_for_shrouds, shrouding};
+use super::shroud::is_due_only_for_shrouds;
 use super::{EXPIRY_UNIT, expire_unit, has_all_ended, may_survive, read_settled};
 use crate::kind::{Kind, scan_prefix};
 use crate::{erasure, index};
@@ -21,7 +21,7 @@ pub fn delete_some_expired(key: &mut dyn Key, settled_ms: u64, from: &[u8]) -> O
     (key.index().is_some() && !erasure::is_unswept(key)).then_some(())?;
     key.unit(EXPIRY_UNIT).filter(|unit| !is_due_only_for_shrouds(unit, settled_ms))?;
     let expiry = read_settled(key, settled_ms);
-    let ended = Some(expiry.ended(settled_ms)).filter(|ended| !ended.is_empty())?;
+    (!expiry.ended(settled_ms).is_empty()).then_some(())?;
     // A key of few numbers is cleared by one record, if nothing of it survives.
     if from.is_empty() && index::numbered_count(key) <= Some(UNITS_PER_STEP) {
         let survives = |unit: &Unit| {
@@ -35,6 +35,6 @@ pub fn delete_some_expired(key: &mut dyn Key, settled_ms: u64, from: &[u8]) -> O
         if names.len() > UNITS_PER_STEP { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     });
     let next = (names.len() > UNITS_PER_STEP).then(|| names.pop()).flatten();
-    shrouding(key, &expiry, &ended, |key| names.iter().for_each(|name| expire_unit(key, name, &expiry, settled_ms)));
+    names.iter().for_each(|name| expire_unit(key, name, &expiry, settled_ms));
     next
 }

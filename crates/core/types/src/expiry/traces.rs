@@ -8,7 +8,7 @@ use super::lapse::LAPSES;
 use super::life::Life;
 use super::record::{NEVER, Record};
 use super::retired::{Retired, holds_notes};
-use super::shroud::{SHROUDS, shrouding};
+use super::shroud::SHROUDS;
 use super::stretches::Stretches;
 use super::{EXPIRY_UNIT, Expiry, has_passed, read};
 
@@ -35,7 +35,7 @@ pub(crate) fn leaving_traces(key: &mut dyn Key, change: impl FnOnce(&mut dyn Key
     claim_what_is_to_come(key, &before, &after);
 }
 
-/// A frame may have been cut inside the key, with some of the writes that were to end still to come.
+/// An earlier release may have left the key half merged, with some of the writes that were to end still to come.
 fn claim_what_is_to_come(key: &mut dyn Key, before: &Expiry, after: &Expiry) {
     let (actor, clock_ms, mut seen) = (key.actor(), key.clock_ms(), None::<Vector>);
     for (end_ms, ending) in before.ends.iter().filter(|(end_ms, _)| *end_ms != NEVER) {
@@ -67,8 +67,7 @@ pub(crate) fn remove_deadlines(key: &mut dyn Key) {
 pub(crate) fn remove_lives(key: &mut dyn Key) {
     let (expiry, clock_ms) = (read(key), key.clock_ms());
     let running = expiry.records().filter(|it| *it.part != *LAPSES && !expiry.has_ended_some(it, clock_ms));
-    let removed = expiry.timed().without(&expiry.ended(clock_ms));
-    shrouding(key, &expiry, &removed, |key| leaving_traces(key, |key| remove_records(key, running)));
+    leaving_traces(key, |key| remove_records(key, running));
 }
 
 /// Claims the writes that records or notes, which have now been removed, had tied to one of the chosen times.

@@ -26,7 +26,7 @@ pub(crate) use parts::{
     Cut, Fold, Item, Role, Run, is_number_name, is_number_part, is_run_name, number_parts, parts_under, places,
 };
 pub(crate) use read::{Number, sum};
-pub(crate) use ties::{Ties, tie, tieable, tied};
+pub(crate) use ties::{Ties, tieable, tied};
 pub(crate) use voids::{Increment, Point, Terms, Void, add_voids, made_sure};
 pub(crate) use write::{
     anchors_at_end, edit, expire, has_unmarked_run, increment, increment_all, mark, reset, strongest_version,

@@ -1,14 +1,11 @@
 //! A *tie* gives one write, in one unit, the fate of the write that made the tie.
 //!
-//! Deadlines name writes by their dots, and one dot can have many members. Of a key that is still arriving a cell has only some
-//! of those. So its deadline leaves such dots out, and ties the members that have come.
+//! Only releases before 0.6 wrote them, for the members that had come of a key that was still arriving when it got a deadline.
 
-use cellmesh_crdt::{Actor, Dot, Key, Unit};
+use cellmesh_crdt::{Actor, Dot, Unit};
 use smallvec::SmallVec;
 
-use super::WHOLE_UNIT;
 use super::parts::{Cut, Item, Role, number_parts};
-use crate::payload::{self, Buffer};
 
 /// A unit's ties: each tied write, with the one whose fate it has.
 #[derive(Default)]
@@ -41,10 +38,4 @@ pub(crate) fn tieable(unit: &Unit) -> impl Iterator<Item = Dot> {
         _ => None,
     };
     plain.map(|version| version.dot).chain(Item::all(numbers).filter_map(of_number))
-}
-
-/// Gives a write in this unit the fate of the present one.
-pub(crate) fn tie(key: &mut dyn Key, unit_name: &[u8], dot: Dot) {
-    let id: Buffer = payload::join(&[&dot.actor.0.to_be_bytes(), &dot.sequence.to_be_bytes()]);
-    key.put(unit_name, &Role::Tie.part_name(WHOLE_UNIT, &id), 0, Default::default());
 }

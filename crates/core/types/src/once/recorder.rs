@@ -136,10 +136,6 @@ impl Key for Recorder<'_> {
         self.key.index()
     }
 
-    fn has_been_large(&mut self) -> bool {
-        self.key.has_been_large()
-    }
-
     fn ensure_index(&mut self) {
         self.key.ensure_index();
     }

@@ -108,8 +108,6 @@ fn an_erased_key_leaves_nothing_once_it_is_swept_and_collected() {
     );
     merge_all(&mut cells);
     assert_eq!(cells[0].with_key("k", |key| sweep_some(key, b"")), None);
-    cells[0].clock_ms += 1_000;
-    assert!(cells[0].with_key("k", |key| delete_expired(key, u64::MAX)));
     (0..2).for_each(|_| run_round(&mut cells));
     assert_eq!(cells.map(|cell| cell.units("k").len()), [0; 3]);
 }
@@ -127,21 +125,4 @@ fn a_fold_that_outlives_an_erasure_from_an_old_disk_is_a_conflict() {
         assert_eq!((keeper.run("HGET k f"), keeper.conflicts("k")), ("11".to_owned(), vec!["f=11".to_owned()]));
         keeper.with_key("k", |key| sweep_some(key, b""));
     }
-}
-
-#[test]
-fn erased_members_stay_hidden_when_the_end_of_their_key_merges_before_the_sweep() {
-    let mut cells = play("a: HINCRBY k f 5; a: HINCRBY k g 5; merge");
-    erase(&mut cells[0]);
-    merge_all(&mut cells);
-    let [a, b, _] = &mut cells;
-    assert_eq!(a.with_key("k", |key| sweep_some(key, b"")), None);
-    b.hear_end(a);
-    assert_eq!(["HLEN k", "HINCRBY k f 1"].map(|line| b.run(line)), ["0", "1"]);
-    b.hear(a);
-    merge_all(&mut cells);
-    assert_eq!(
-        cells.map(|mut cell| (cell.run("HGETALL k"), cell.conflicts("k").len())),
-        [(); 3].map(|()| ("[f, 1]".into(), 0))
-    );
 }

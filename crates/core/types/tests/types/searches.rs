@@ -108,24 +108,6 @@ fn a_losing_value_that_comes_to_win_shows_its_deadline() {
 }
 
 #[test]
-fn only_the_first_deadline_reads_the_part_of_a_key_that_has_arrived() {
-    let members = (1000..2000).join(" ");
-    let [a, mut b, _] = play(&format!("a: SADD k {members}"));
-    b.hear_start(&a, b"1500");
-    b.run("EXPIRE k 5");
-    for index in 0..10 {
-        b.run(&format!("SADD k n{index}"));
-        let count = counts(&mut b, "EXPIRE k 5").scanned;
-        assert!(count < 50, "{count} units scanned");
-    }
-    b.hear_start(&a, b"1800");
-    b.run("EXPIRE k 5");
-    b.hear(&a);
-    b.clock_ms += 6_000;
-    assert_eq!(b.run("SCARD k"), "200");
-}
-
-#[test]
 fn a_much_edited_document_has_the_longer_life() {
     let edits = (0..40).map(|index| format!("a: JSON.SET k $.f{index} 1")).join("; ");
     let start = format!("a: JSON.SET k $ {{}}; a: EXPIRE k 6; {edits}; a: EXPIRE k 6; merge");

@@ -7,7 +7,7 @@ use std::path::Path;
 use cellmesh_crdt::{Blob, Border, Key, Now, Position, RING, Version};
 use cellmesh_replica::{Access, Replica};
 
-use crate::support::{copy, files, open, value};
+use crate::support::{EVERYWHERE, copy, files, open, value};
 
 const KEY: &[u8] = b"cargo";
 const STORED: u32 = 5000;
@@ -46,8 +46,8 @@ fn lost_members(victim: u32) -> Vec<u32> {
     }
     disk.replica().trim_log().expect("the log is trimmed");
     drop(disk);
-    let is_large = with_key(open(killed.path(), 4).replica(), Access::Read, |key| key.has_been_large());
-    assert!(!is_large, "the key's members were miscounted");
+    let left = open(killed.path(), 4).replica().scan_keys(EVERYWHERE, 10).expect("the store reads").keys;
+    assert!(left.is_empty(), "the key's members were miscounted");
     lost
 }
 
