@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use anyhow::Result;
 use cellmesh_harness::command;
 use futures_util::future::join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 
 use crate::cells::Cells;
@@ -13,6 +14,7 @@ use crate::mix::Tag;
 
 /// Keys of a tag whose positions stand for all of it.
 const SAMPLE_KEYS: usize = 65;
+const SPLITS_AT_ONCE: usize = 16;
 
 fn sample(tag: Tag) -> impl Iterator<Item = String> {
     (0..SAMPLE_KEYS).map(move |number| format!("{tag}:{number}"))
@@ -39,25 +41,30 @@ async fn split_at(cells: &Cells, position: &str) -> Result<()> {
     cells.cluster.wait_for("a slot to be split", attempt).await
 }
 
+async fn split_at_all(cells: &Cells, positions: Vec<String>) -> Result<()> {
+    let splits = stream::iter(positions).map(|position| async move { split_at(cells, &position).await });
+    splits.buffer_unordered(SPLITS_AT_ONCE).try_collect().await
+}
+
 /// Gives each tag slots of its own, so that it can move without the keys around it.
 pub async fn set_apart(cells: &Cells, tags: &BTreeSet<Tag>) -> Result<()> {
+    let mut borders = Vec::new();
     for tag in tags {
         let positions = positions_of(cells, *tag).await?;
-        for border in [*positions.start(), positions.end().wrapping_add(1)] {
-            split_at(cells, &format!("{border:016x}")).await?;
-        }
+        borders.extend([*positions.start(), positions.end().wrapping_add(1)].map(|border| format!("{border:016x}")));
     }
-    Ok(())
+    split_at_all(cells, borders).await
 }
 
 /// Splits each tag, so that what a cell holds as one range comes to lie in two slots, and moves both to other homes.
 /// Returns how many copies of each slot moved.
 pub async fn split_and_move(cells: &Cells, tags: &BTreeSet<Tag>) -> Result<Vec<Result<usize>>> {
-    let mut client = cells.connect(0).await?;
+    let (mut client, mut middles) = (cells.connect(0).await?, Vec::new());
     for tag in tags {
         let positions = client.locate_all(sample(*tag)).await?.into_iter().map(|location| location.position);
-        split_at(cells, &positions.sorted().collect_vec()[SAMPLE_KEYS / 2]).await?;
+        middles.extend(positions.sorted().nth(SAMPLE_KEYS / 2));
     }
+    split_at_all(cells, middles).await?;
     let locations = client.locate_all(tags.iter().copied().flat_map(sample).collect_vec()).await?;
     let slots: BTreeSet<_> = locations.iter().map(|location| location.slot).collect();
     Ok(join_all(slots.into_iter().map(|slot| cells.cluster.move_to_other_homes(cells.name(0), slot))).await)

@@ -33,8 +33,12 @@ impl Host {
 
         let mut running = self.start_load(Demand { spares: outage, ..PEAK }).await?;
         self.read_dark_keys_at_the_core(&mut running, outage);
-        let watches = try_join_all(merges.into_iter().map(|merge| tokio::spawn(merge.watch())));
-        let work = async { tokio::try_join!(async { Ok(watches.await?) }, self.fail(outage)) };
+        let watch = async |merge: Merge| {
+            let merged = tokio::spawn(merge.watch()).await??;
+            self.ended_merges.lock().push(merged.to_string());
+            Ok(merged)
+        };
+        let work = async { tokio::try_join!(try_join_all(merges.into_iter().map(watch)), self.fail(outage)) };
         let (periods, (merged, ())) = tokio::select! {
             measured = self.measure("merging", &running, 1, work) => measured?,
             never = self.read_hot_counter(returned, &hot_reads) => match never {},
@@ -47,7 +51,7 @@ impl Host {
         let (mut wrong, mut merges) = (Findings::default(), Vec::new());
         let checked = self.check_hot_reads(&hot_reads.into_inner(), &mut wrong).await?;
         for merged in merged {
-            merges.push(merged?.judge(&mut wrong).await?);
+            merges.push(merged.judge(&mut wrong).await?);
         }
         let keep = |all: Vec<Vec<CellMerge>>| self.report.lock().merges = all.into_iter().flatten().collect();
         self.meeting.share(merges, keep).await?;

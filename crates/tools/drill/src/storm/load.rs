@@ -1,7 +1,9 @@
 //! The foreground load of one host, and how the hosts measure it together, period by period.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use anyhow::Result;
 use cellmesh_harness::Findings;
@@ -82,14 +84,22 @@ impl Host {
         let work = async { work.await.inspect(|_| is_done.store(true, Relaxed)) };
         let measure = async {
             let (mut periods, mut start) = (Vec::new(), Instant::now());
+            let mut used = HashMap::new();
+            self.processor_seconds_since(&mut used);
             for passed in 1.. {
                 sleep_until(start + self.layout.options.period).await;
                 self.cells.cluster.check_alive()?;
                 let seconds = std::mem::replace(&mut start, Instant::now()).elapsed().as_secs_f64();
-                let combine = |all: Vec<([Tally; 3], bool)>| {
-                    let (mut period, busy) =
-                        (Period { seconds, ..Period::default() }, all.iter().filter(|host| !host.1).count());
-                    all.into_iter().for_each(|(tallies, _)| period.absorb(tallies));
+                let processor_seconds = self.processor_seconds_since(&mut used);
+                let own = Period { seconds, tallies: running.take(|cell| self.group_of(cell)), processor_seconds };
+                let combine = |all: Vec<(Period, Vec<String>, bool)>| {
+                    let (mut period, mut merged, mut are_done) =
+                        (Period { seconds, ..Period::default() }, vec![], true);
+                    for (part, ended, is_done) in all {
+                        period.absorb(part);
+                        merged.extend(ended);
+                        are_done &= is_done;
+                    }
                     let figures =
                         LoadFigures::of(&format!("{name} {passed}"), std::slice::from_ref(&period), self.layout.core);
                     self.announce(&figures);
@@ -100,12 +110,16 @@ impl Host {
                             findings.examples.first().map(show);
                         }
                     }
+                    if !merged.is_empty() {
+                        self.announce(&format_args!("  merged: {}", merged.join(", ")));
+                    }
                     self.report.lock().periods.push(figures);
                     self.count(period.tallies.clone());
                     periods.push(period);
-                    busy == 0
+                    are_done
                 };
-                if self.meeting.share((self.take(running), is_done.load(Relaxed)), combine).await? && passed >= count {
+                let ended = std::mem::take(&mut *self.ended_merges.lock());
+                if self.meeting.share((own, ended, is_done.load(Relaxed)), combine).await? && passed >= count {
                     break;
                 }
             }
@@ -130,9 +144,21 @@ impl Host {
         self.meeting.share((last, broken), count).await
     }
 
-    fn take(&self, running: &Running) -> [Tally; 3] {
-        running
-            .take(|cell| usize::from(cell >= self.layout.core) + usize::from(self.layout.dark_cells().contains(&cell)))
+    /// Its place in a [`Period`].
+    fn group_of(&self, cell: u16) -> usize {
+        usize::from(cell >= self.layout.core) + usize::from(self.layout.dark_cells().contains(&cell))
+    }
+
+    /// What each group's cells here have used beyond `used`, which it brings up to date.
+    fn processor_seconds_since(&self, used: &mut HashMap<u16, Duration>) -> [f64; 3] {
+        let mut seconds = [0.0; 3];
+        for cell in self.own_cells() {
+            let now = self.cells.cluster.processor_time(self.cells.name(cell)).unwrap_or_default();
+            // A restart begins the count anew.
+            let before = used.insert(cell, now).filter(|before| *before <= now).unwrap_or_default();
+            seconds[self.group_of(cell)] += (now - before).as_secs_f64();
+        }
+        seconds
     }
 
     fn count(&self, tallies: impl IntoIterator<Item = Tally>) {

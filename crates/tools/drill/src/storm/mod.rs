@@ -63,7 +63,16 @@ pub async fn run(program: PathBuf, options: Options) -> Result<Option<Report>> {
     let core = layout.own_core().map(|cell| Part::core(&cells, &layout, run, cell));
     let parts =
         core.into_iter().chain(layout.own_regions().map(|region| Part::region(&cells, &layout, run, region))).collect();
-    let host = Host { layout, meeting, cells, parts, run, start: Instant::now(), report: Mutex::default() };
+    let host = Host {
+        layout,
+        meeting,
+        cells,
+        parts,
+        run,
+        start: Instant::now(),
+        report: Mutex::default(),
+        ended_merges: Mutex::default(),
+    };
 
     let outcome = host.run(&program).await;
     // A cell that has crashed explains more than the broken connection that it left.
@@ -90,6 +99,8 @@ struct Host {
     start: Instant,
     /// Only the first host's is whole.
     report: Mutex<Report>,
+    /// Those of this host that the first has yet to hear of, in words.
+    ended_merges: Mutex<Vec<String>>,
 }
 
 impl Host {

@@ -1,6 +1,7 @@
 //! A part of the load whose writes one oracle hears of: that of a core cell, or of a region's six cells.
 
 use std::collections::BTreeSet;
+use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -163,6 +164,16 @@ impl Merge {
             time = confirmed.is_complete.then(|| Duration::from_nanos(ended_ns - return_ns));
         }
         Ok(Merged { checker, cell, homecoming, written_ns: dark_ns..sampled_ns, time, carried })
+    }
+}
+
+impl fmt::Display for Merged {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let name = self.checker.cells.name(self.cell);
+        match self.time {
+            Some(time) => write!(formatter, "{name} in {:.1} s", time.as_secs_f64()),
+            None => write!(formatter, "{name} never"),
+        }
     }
 }
 

@@ -10,7 +10,7 @@ use crate::load::Tally;
 use crate::{Latencies, Percentiles};
 
 /// The aim for a merge is this many times its floor, and this many seconds more.
-const MERGE_AIM: (f64, f64) = (1.25, 8.0);
+const MERGE_AIM: (f64, f64) = (1.1, 5.0);
 
 /// The result of one storm.
 #[derive(Debug, Default, Serialize)]
@@ -38,15 +38,18 @@ pub struct Report {
 }
 
 /// The requests of some time: at the core, at the field cells that stay linked, and at those that go dark.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Period {
     pub seconds: f64,
     pub tallies: [Tally; 3],
+    /// What those cells used.
+    pub processor_seconds: [f64; 3],
 }
 
 impl Period {
-    pub fn absorb(&mut self, tallies: [Tally; 3]) {
-        self.tallies.iter_mut().zip(tallies).for_each(|(total, tally)| total.absorb(tally));
+    pub fn absorb(&mut self, other: Self) {
+        self.tallies.iter_mut().zip(other.tallies).for_each(|(total, tally)| total.absorb(tally));
+        self.processor_seconds.iter_mut().zip(other.processor_seconds).for_each(|(total, used)| *total += used);
     }
 }
 
@@ -65,12 +68,14 @@ pub struct LoadFigures {
     refused: u64,
     forbidden_refusals: u64,
     wrong: u64,
+    /// Used by the core, the linked field cells, and those that go dark.
+    processors: [f64; 3],
 }
 
 impl LoadFigures {
     pub fn of(name: &str, periods: &[Period], core_cells: u16) -> Self {
         let mut all = Period { seconds: periods.iter().map(|period| period.seconds).sum(), ..Period::default() };
-        periods.iter().for_each(|period| all.absorb(period.tallies.clone()));
+        periods.iter().for_each(|period| all.absorb(period.clone()));
         let together = |parts: &[&Latencies]| {
             let mut together = Latencies::default();
             parts.iter().for_each(|part| together.absorb(part));
@@ -87,6 +92,7 @@ impl LoadFigures {
             refused: all.tallies.iter().map(|tally| tally.refusals.count).sum(),
             forbidden_refusals: all.tallies.iter().map(|tally| tally.forbidden_refusals.count).sum(),
             wrong: all.tallies.iter().map(|tally| tally.wrong.count).sum(),
+            processors: all.processor_seconds.map(|used| used / all.seconds),
             core,
             linked_field,
             dark_field,
@@ -109,7 +115,8 @@ impl fmt::Display for LoadFigures {
         for (label, latency) in p99.into_iter().filter(|(_, latency)| latency.count > 0) {
             write!(formatter, "{label} {:.1}", latency.p99_ms)?;
         }
-        write!(formatter, " ms; {refused} refused, {forbidden_refusals} forbidden refusals, {wrong} wrong")
+        write!(formatter, " ms; {refused} refused, {forbidden_refusals} forbidden refusals, {wrong} wrong")?;
+        write!(formatter, "; processors {:.1}", self.processors.iter().format(" + "))
     }
 }
 

@@ -142,6 +142,15 @@ impl Cluster {
         self.processes.lock().id(cell)
     }
 
+    /// The processor time that the present process of `cell` has used.
+    pub fn processor_time(&self, cell: &str) -> Option<Duration> {
+        /// What Linux counts it in.
+        const TICK: Duration = Duration::from_millis(10);
+        let stat = fs::read_to_string(format!("/proc/{}/stat", self.process_id(cell)?)).ok()?;
+        let user_and_system = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+        user_and_system.map(|ticks| Some(TICK * ticks.parse::<u32>().ok()?)).sum()
+    }
+
     /// Opens a session at `cell`.
     pub async fn connect(&self, cell: &str) -> Result<Client> {
         Client::connect(self.address(cell)?, self.remote.as_ref().map(|remote| &*remote.password)).await
