@@ -24,7 +24,7 @@ def once(client: redis.Redis, *command: str | int) -> object:
             return client.execute_command("MESH", "ONCE", token, *command)
         except redis.RedisError as error:
             is_lost = isinstance(error, redis.ConnectionError | redis.TimeoutError)
-            may_pass = is_lost or str(error).startswith(("UNCERTAIN", "BEHIND", "NOTREADY", "NOREPLICA"))
+            may_pass = is_lost or str(error).startswith(("UNCERTAIN", "BEHIND", "NOTREADY", "NOREPLICA", "OVERLOAD"))
             if not may_pass or time.monotonic() > deadline:
                 raise
         time.sleep(0.5)

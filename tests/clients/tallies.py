@@ -25,7 +25,7 @@ def once(client: redis.RedisCluster, *command: str | int) -> object:
             if "write has run" in str(error):
                 return None
             is_final = isinstance(error, redis.ResponseError) and not str(error).startswith(
-                ("UNCERTAIN", "BEHIND", "NOTREADY", "NOREPLICA")
+                ("UNCERTAIN", "BEHIND", "NOTREADY", "NOREPLICA", "OVERLOAD")
             )
             if is_final or time.monotonic() > deadline:
                 raise

@@ -27,6 +27,14 @@ pub struct Config {
     pub buffered_bytes_free: usize,
     /// Commands that one connection runs before the others get a turn.
     pub commands_per_poll_max: usize,
+    /// How long they may take. Replies leave only between turns.
+    pub turn_time_max: Duration,
+    /// So many connections are overload, if each has had requests waiting for `queue_time_max`.
+    pub crowd_connections: usize,
+    /// See `crowd_connections`.
+    pub queue_time_max: Duration,
+    /// Under overload, a request starts only if this much of its wait is left for another cell and the disk.
+    pub answer_time: Duration,
     /// Commands of one connection that wait for other cells. The rest of its pipeline waits in its buffer.
     pub awaited_replies_max: usize,
     /// Channels and patterns of one connection.
@@ -75,6 +83,10 @@ impl Default for Config {
             buffered_bytes_max: 512 << 20,
             buffered_bytes_free: 64 << 10,
             commands_per_poll_max: 1024,
+            turn_time_max: Duration::from_millis(1),
+            crowd_connections: 12,
+            queue_time_max: Duration::from_secs(1),
+            answer_time: Duration::from_millis(400),
             awaited_replies_max: 1024,
             subscriptions_max: 10_000,
             notification_bytes_max: 32 << 20,

@@ -15,6 +15,7 @@ mod access;
 mod commands;
 mod config;
 mod connection;
+mod crowd;
 mod directory;
 mod forward;
 mod home;
@@ -22,6 +23,7 @@ mod host;
 mod leaders;
 mod loan;
 mod notify;
+mod refusals;
 mod service;
 mod work;
 

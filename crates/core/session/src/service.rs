@@ -13,9 +13,11 @@ use parking_lot::{Mutex, MutexGuard};
 use serde_json::{Map, Value, json};
 
 use crate::connection::Joins;
+use crate::crowd::Crowd;
 use crate::directory::Directory;
 use crate::leaders::Leases;
 use crate::notify::Notifier;
+use crate::refusals::ErrorCounts;
 use crate::work::{Executor, Work};
 use crate::{Config, Host, LinkFacts, Transmits, Users, WireError};
 
@@ -46,6 +48,11 @@ pub struct Service {
     notifier: Mutex<Notifier>,
     leases: Mutex<Leases>,
     pub(crate) counts: Counts,
+    pub(crate) errors: Arc<ErrorCounts>,
+    /// The connections whose input has been left waiting, read or not.
+    pub(crate) unread_crowd: Crowd,
+    /// Those whose requests are known to have waited long.
+    pub(crate) late_crowd: Crowd,
     pub(crate) is_stopping: AtomicBool,
     pub(crate) directory: Arc<Directory>,
 }
@@ -86,6 +93,9 @@ impl Service {
             joins: Joins::default(),
             leases: Mutex::default(),
             counts: Counts::default(),
+            errors: Arc::default(),
+            unread_crowd: Crowd::default(),
+            late_crowd: Crowd::default(),
             is_stopping: AtomicBool::new(false),
             directory: Arc::default(),
         }))
@@ -203,6 +213,7 @@ impl Service {
             ("fetch_bytes_received", json!(ahead.bytes_received)),
             ("connections", json!(counts.connections.load(Ordering::Relaxed))),
             ("commands", json!(counts.commands.load(Ordering::Relaxed))),
+            ("refusals", json!(self.errors.refusals())),
             ("served_for_peers", json!(counts.served_for_peers.load(Ordering::Relaxed))),
             ("forwarded", json!(counts.forwarded.load(Ordering::Relaxed))),
         ];

@@ -263,8 +263,9 @@ impl Load {
             }
             _ if found_nothing => {}
             Some(code) => {
-                let is_refusal = matches!(code, "BEHIND" | "NOTREADY" | "NOREPLICA" | "UNCERTAIN");
-                let is_allowed = is_refusal && (!self.holds_its_keys || (code == "BEHIND" && may_be_behind));
+                let is_late = matches!(code, "BEHIND" | "OVERLOAD");
+                let is_refusal = is_late || matches!(code, "NOTREADY" | "NOREPLICA" | "UNCERTAIN");
+                let is_allowed = is_refusal && (!self.holds_its_keys || (is_late && may_be_behind));
                 let findings = if is_allowed { &mut tally.refusals } else { &mut tally.forbidden_refusals };
                 findings.add_for(code, format_args!("{:?} at {}: {}", operation.command(), self.name, render(reply)));
             }

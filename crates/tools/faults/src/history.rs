@@ -48,7 +48,7 @@ pub enum Outcome {
     Repeated {
         is_same: bool,
     },
-    /// `NOREPLICA`, `BEHIND`, `NOTREADY` or `CROSSSLOT`: it was not applied.
+    /// `NOREPLICA`, `BEHIND`, `NOTREADY`, `OVERLOAD` or `CROSSSLOT`: it was not applied.
     Refused(Box<str>),
     /// An edit that found no document, and was not applied.
     NoDocument,

@@ -366,7 +366,9 @@ impl Session {
 
 pub fn outcome(key: Key, action: Action, reply: &Reply, is_copied: bool) -> Outcome {
     match (reply.error_code(), action) {
-        (Some("NOREPLICA" | "BEHIND" | "NOTREADY" | "CROSSSLOT"), _) => Outcome::Refused(render(reply).into()),
+        (Some("NOREPLICA" | "BEHIND" | "NOTREADY" | "OVERLOAD" | "CROSSSLOT"), _) => {
+            Outcome::Refused(render(reply).into())
+        }
         (Some("UNCERTAIN"), _) => Outcome::Uncertain,
         (Some("ERR"), _) if key.needs_document(action) => Outcome::NoDocument,
         (Some(_), _) => Outcome::Nonsense(render(reply).into()),

@@ -66,7 +66,7 @@ impl Suite {
                     stock.taken.lock().0 += 1;
                     self.tally("takes of stock");
                 }
-                Ok((_, Some("SHORT" | "NOREPLICA" | "BEHIND" | "NOTREADY"))) => {}
+                Ok((_, Some("SHORT" | "NOREPLICA" | "BEHIND" | "NOTREADY" | "OVERLOAD"))) => {}
                 Ok((_, Some("UNCERTAIN"))) | Err(_) => stock.taken.lock().1 += 1,
                 Ok((reply, _)) => {
                     self.note_breach((Promise::RepliesMakeSense, format!("{}: {}", stock.name, render(reply))))

@@ -121,7 +121,7 @@ async fn session(client: Client, shared: Arc<Shared>, per_second: u32) -> Result
         while let Some((due, index, is_write)) = awaited.recv().await {
             let reply = replies.next().await?;
             shared.latencies.lock().record(due.elapsed());
-            if ["BEHIND", "NOTREADY", "NOREPLICA"].iter().any(|refusal| render(&reply).contains(refusal)) {
+            if ["BEHIND", "NOTREADY", "NOREPLICA", "OVERLOAD"].iter().any(|refusal| render(&reply).contains(refusal)) {
                 shared.sent[index].fetch_sub(is_write.into(), SeqCst);
                 shared.refusals.fetch_add(1, SeqCst);
                 continue;

@@ -54,6 +54,6 @@ pub(crate) fn ask_mesh(connection: &mut dyn Connection, subcommand: &str) -> Res
 }
 
 fn may_pass(reply: &Reply) -> bool {
-    let codes = ["BEHIND", "NOTREADY", "UNCERTAIN"];
+    let codes = ["BEHIND", "NOTREADY", "OVERLOAD", "UNCERTAIN"];
     matches!(reply, Reply::Error(text) if codes.iter().any(|code| text.starts_with(code)))
 }

@@ -64,7 +64,7 @@ pub(crate) struct Ahead {
     /// The connection's waker, kept only while the cell reads ahead.
     pub waker: Option<Waker>,
     /// Whether the last command waits for a fetch.
-    is_waiting: bool,
+    pub(super) is_waiting: bool,
     /// Where the input of this turn starts among all the connection's bytes, and where its next command does.
     input_start: u64,
     command_start: u64,

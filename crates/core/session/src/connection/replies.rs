@@ -1,6 +1,7 @@
 //! A connection's output: replies in the order of their requests, each held until the log that it shows is synced.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use cellmesh_crdt::Blob;
@@ -11,13 +12,16 @@ use smallvec::{SmallVec, smallvec};
 use super::IDLE_BUFFER_BYTES_MAX;
 use super::split::Join;
 use super::unsaved::{Basis, StandIns, Unsaved};
+use crate::Service;
 use crate::forward::Failure;
+use crate::refusals::ErrorCounts;
 
 const FIRST_READ_WINDOW: usize = 4;
 
 pub(super) type Part = Result<Blob, Failure>;
 
 pub(crate) struct Replies {
+    errors: Arc<ErrorCounts>,
     bytes_max: usize,
     bytes: Vec<u8>,
     /// How much `bytes` held when it was last freed. The next batch is likely as large.
@@ -65,10 +69,11 @@ struct Awaited {
 }
 
 impl Replies {
-    pub fn new(bytes_max: usize) -> Self {
+    pub fn new(service: &Service) -> Self {
         let (bytes, gates, unsaved, next_basis, lsn, awaited) = Default::default();
         Self {
-            bytes_max,
+            errors: service.errors.clone(),
+            bytes_max: service.config.output_bytes_max,
             bytes,
             freed_bytes: 0,
             sent: 0,
@@ -102,16 +107,25 @@ impl Replies {
         self.append(|out| reply.write(protocol, out));
     }
 
+    /// Adds replies that are RESP already.
+    pub fn push_encoded(&mut self, replies: &[u8]) {
+        // The first is counted as any other is.
+        self.errors.note_later(replies);
+        self.append(|out| out.extend_from_slice(replies));
+    }
+
     #[inline]
     pub fn append(&mut self, write: impl FnOnce(&mut Vec<u8>)) {
         let basis = std::mem::take(&mut self.next_basis);
         let Some(last) = self.awaited.back_mut() else {
             let before = self.bytes.len();
             write(self.buffer());
+            self.errors.note(&self.bytes[before..]);
             return self.unsaved.note(before..self.bytes.len(), basis);
         };
         let before = last.following.len();
         write(&mut last.following);
+        self.errors.note(&last.following[before..]);
         last.unsaved.note(before..last.following.len(), basis);
         last.held_bytes += last.following.len() - before;
         self.held_bytes += last.following.len() - before;
@@ -173,6 +187,7 @@ impl Replies {
         let before = self.bytes.len();
         let parts = parts.into_iter().map(|part| part.unwrap_or_else(|| Err(unanswered(basis.is_write))));
         join.write(parts, protocol, self.buffer());
+        self.errors.note(&self.bytes[before..]);
         self.unsaved.note(before..self.bytes.len(), basis);
         self.unsaved.append(unsaved, self.bytes.len());
         self.bytes.extend_from_slice(&following);
@@ -189,7 +204,7 @@ impl Replies {
     /// Lets the replies go that are in order. One that waits for the log becomes an error.
     pub(super) fn refuse_unsaved(&mut self, synced: Lsn, errors: StandIns, protocol: Protocol) {
         let made_bytes = self.made_bytes();
-        std::mem::take(&mut self.unsaved).replace_with_errors(&mut self.bytes, synced, errors, protocol);
+        std::mem::take(&mut self.unsaved).replace_with_errors(&mut self.bytes, synced, errors, protocol, &self.errors);
         self.removed_bytes = self.removed_bytes.max(made_bytes.saturating_sub(self.bytes.len() as u64));
         self.released = self.bytes.len();
         self.gates.clear();

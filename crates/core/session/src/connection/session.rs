@@ -14,6 +14,7 @@ use cellmesh_replica::Lsn;
 use cellmesh_resp::{Protocol, Reply, RequestLimits};
 use cellmesh_types::Command;
 
+use super::admission::Admission;
 use super::ahead::Ahead;
 use super::bulk::Bulk;
 use super::deadline::Deadline;
@@ -83,6 +84,7 @@ pub(crate) struct Session {
     pub(super) streak: Streak,
     pub(super) bulk: Bulk,
     pub(super) deadline: Deadline,
+    pub(super) admission: Admission,
     /// Where the command at hand starts in the turn's input.
     pub(super) command_offset: usize,
     /// Since when the client has waited for the replies of this turn.
@@ -122,7 +124,7 @@ impl Session {
             transaction: None,
             subscriptions: Subscriptions::default(),
             once_batch: Batch::default(),
-            replies: Replies::new(service.config.output_bytes_max),
+            replies: Replies::new(&service),
             table: table.clone(),
             latest_table: table,
             is_diverted: false,
@@ -132,6 +134,7 @@ impl Session {
             streak: Streak::default(),
             bulk: Bulk::default(),
             deadline: Deadline::new(service.config.forward.wait_max),
+            admission: Admission::default(),
             command_offset: 0,
             waited_since: Duration::ZERO,
             is_waiting_here: false,
@@ -154,6 +157,7 @@ impl Session {
         std::mem::swap(&mut fresh.replies, &mut self.replies);
         std::mem::swap(&mut fresh.holding, &mut self.holding);
         std::mem::swap(&mut fresh.deadline, &mut self.deadline);
+        std::mem::swap(&mut fresh.admission, &mut self.admission);
         (fresh.presence, fresh.waited_since, fresh.entrance) = (self.presence, self.waited_since, self.entrance);
         *self = fresh;
     }
@@ -330,7 +334,7 @@ impl Session {
         if self.task.is_none() {
             return;
         }
-        let deadline = if self.may_wait(now) { self.deadline.due_at(now.uptime) } else { now.uptime };
+        let deadline = if self.may_wait(now) { self.due_at(now) } else { now.uptime };
         let Some(task) = &mut self.task else { return };
         let progress = task.poll(deadline, waker, now);
         let is_renewed = task.take_renewal();
@@ -380,7 +384,7 @@ impl Session {
                 }
                 // Only the repeat of a write names a place in the log by itself.
                 self.replies.base_on(Basis { lsn: lsn.max(basis.lsn), is_write: basis.is_write || lsn > basis.lsn });
-                self.replies.append(|out| out.extend_from_slice(&reply));
+                self.replies.push_encoded(&reply);
             }
             Ending::Change(change) => {
                 let reply = change(self);
@@ -473,7 +477,12 @@ impl Session {
                     needed = noted.fold(needed, Lsn::max);
                 }
             }
-            Outcome::Failed(_) => self.note_obstacle(),
+            Outcome::Failed(failure) => {
+                self.note_obstacle();
+                if *failure == Failure::Overload && ticket != Ticket::Nobody {
+                    self.admission.shed();
+                }
+            }
             Outcome::Chosen(_) => {}
         }
         match (ticket, &mut self.task) {

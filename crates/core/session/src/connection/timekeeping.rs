@@ -50,6 +50,12 @@ impl Session {
         self.deadline.times_each_reply && !self.resends()
     }
 
+    /// The uptime by which the requests of this turn must be answered.
+    pub fn due_at(&self, now: Now) -> Duration {
+        let due_at = self.deadline.due_at(now.uptime);
+        self.admission.waits_since().map_or(due_at, |since| due_at.min(since + self.service.config.forward.wait_max))
+    }
+
     /// Whether the command at hand may wait for a replica.
     pub(super) fn may_wait(&self, now: Now) -> bool {
         self.presence == Presence::There && self.deadline.may_wait(self.command_offset, now.uptime)

@@ -7,6 +7,8 @@ use std::ops::Range;
 use cellmesh_replica::Lsn;
 use cellmesh_resp::{Protocol, Reply, parse_reply};
 
+use crate::refusals::ErrorCounts;
+
 const UNSAVED_WRITE: &str = "UNCERTAIN the cell's disk has not saved the write in time";
 pub(super) const SLOW_DISK: &str = "BEHIND the cell's disk has not answered in time";
 
@@ -66,13 +68,22 @@ impl Unsaved {
     }
 
     /// Puts an error in the place of each reply that needs more of the log than is synced.
-    pub fn replace_with_errors(self, buffer: &mut Vec<u8>, synced: Lsn, errors: StandIns, protocol: Protocol) {
+    pub fn replace_with_errors(
+        self,
+        buffer: &mut Vec<u8>,
+        synced: Lsn,
+        errors: StandIns,
+        protocol: Protocol,
+        counts: &ErrorCounts,
+    ) {
         let (old, mut copied) = (std::mem::take(buffer), 0);
         for (replies, basis) in self.0.into_iter().filter(|(_, basis)| basis.lsn > synced) {
             buffer.extend_from_slice(&old[copied..replies.start]);
             copied = replies.start;
             while copied < replies.end {
+                let before = buffer.len();
                 Reply::error(if basis.is_write { errors.write } else { errors.other }).write(protocol, buffer);
+                counts.note(&buffer[before..]);
                 let reply = parse_reply(&old[copied..replies.end]).ok().flatten();
                 copied = reply.map_or(replies.end, |(_, length)| copied + length);
             }

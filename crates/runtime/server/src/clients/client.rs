@@ -17,6 +17,8 @@ use crate::workers::{Duty, Wait};
 const CLOSING_TIME: Duration = Duration::from_secs(2);
 /// A shorter wait in the socket is not worth asking the kernel about.
 const NOTABLE_WAIT: Duration = Duration::from_millis(20);
+/// The most reads of one turn, while the cell reads ahead. They must bring more than a turn can run.
+const READS_AHEAD_MAX: usize = 32;
 
 pub(super) struct Client {
     socket: Socket,
@@ -46,25 +48,26 @@ impl Duty for Client {
         self.is_writable |= event.is_writable() || event.is_error();
     }
 
-    /// Reads once, and runs what has come.
+    /// Reads, and runs what has come.
     fn take_turn(&mut self, buffer: &mut [u8], waker: &Waker, now: Now) -> io::Result<()> {
         let mut count = 0;
         if std::mem::take(&mut self.has_just_hung_up) {
             // The kernel has the times, also if the cell was paused and only now finds both the request and the end.
             self.connection.handle_hang_up(cellmesh_net::quiet_time_before_close(&self.socket.stream)?);
         }
-        if self.is_readable && self.connection.wants_input() {
-            let bytes_max = buffer.len().min(self.connection.read_bytes_max());
-            match unless_blocked(self.socket.read(&mut buffer[..bytes_max]))? {
-                None => self.is_readable = false,
-                Some(0) => self.connection.handle_end(),
-                Some(read) => {
-                    self.is_readable = read == bytes_max || self.has_hung_up || !self.socket.short_read_drains();
-                    count = read;
-                    self.date_input(now)?;
-                }
+        for _ in 0..READS_AHEAD_MAX {
+            if !self.is_readable || !self.connection.wants_input() {
+                break;
+            }
+            if count > 0 {
+                self.connection.keep(&buffer[..count], now);
+            }
+            count = self.read(buffer, now)?;
+            if !self.connection.reads_ahead() {
+                break;
             }
         }
+        self.connection.note_socket(self.is_readable, now);
         // The deadline moves later with each request, and an early turn costs less than moving the timer each time.
         let pending = self.wake_at.filter(|at| *at > now.uptime);
         self.wake_at = self.connection.poll(&buffer[..count], waker, now).into_iter().chain(pending).min();
@@ -109,6 +112,20 @@ impl Client {
             closes_at,
             answered_at,
         }
+    }
+
+    fn read(&mut self, buffer: &mut [u8], now: Now) -> io::Result<usize> {
+        let bytes_max = buffer.len().min(self.connection.read_bytes_max());
+        let count = unless_blocked(self.socket.read(&mut buffer[..bytes_max]))?;
+        match count {
+            None => self.is_readable = false,
+            Some(0) => self.connection.handle_end(),
+            Some(count) => {
+                self.is_readable = count == bytes_max || self.has_hung_up || !self.socket.short_read_drains();
+                self.date_input(now)?;
+            }
+        }
+        Ok(count.unwrap_or(0))
     }
 
     /// A cell that is paused or has no processor to spare reads a request long after its client began to wait.

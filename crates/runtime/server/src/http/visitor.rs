@@ -28,7 +28,7 @@ impl<E: std::error::Error> From<E> for Failure {
 impl Failure {
     /// Whether no cell that has the keys answered in time.
     pub(super) fn is_out_of_reach(&self) -> bool {
-        matches!(self.0.split(' ').next(), Some("NOREPLICA" | "NOTREADY" | "BEHIND"))
+        matches!(self.0.split(' ').next(), Some("NOREPLICA" | "NOTREADY" | "BEHIND" | "OVERLOAD"))
     }
 }
 

@@ -42,14 +42,14 @@ impl Ballast {
         Ok(Self { keys: saved, stamp })
     }
 
-    /// For a time when default reads owe all of it. Each must show its value or be `BEHIND`.
+    /// For a time when default reads owe all of it. Each must show its value or be refused.
     pub async fn read_until(&self, suite: &Suite, cell: usize, end: Time) -> Result<()> {
         let mut client = suite.connect(cell).await?;
         while suite.now() < end {
             let keys = self.keys.sample(&mut rand::rng(), PIPELINE_DEPTH / 10).collect_vec();
             let replies = client.pipeline(&keys.iter().map(|key| command!["GET", key]).collect_vec()).await?;
             for (key, reply) in keys.into_iter().zip(replies) {
-                if reply.error_code() != Some("BEHIND") {
+                if !matches!(reply.error_code(), Some("BEHIND" | "OVERLOAD")) {
                     self.judge(suite, cell, key, &reply, Promise::ReadsAreFresh);
                 }
             }

@@ -12,7 +12,7 @@ impl Cluster {
         let reply: Reply = self
             .wait_for(&format!("the map to take {change:?}"), || async {
                 let reply = self.connect(cell).await?.call(change).await?;
-                ensure!(!matches!(reply.error_code(), Some("BEHIND" | "NOTREADY")), "{reply:?}");
+                ensure!(!matches!(reply.error_code(), Some("BEHIND" | "NOTREADY" | "OVERLOAD")), "{reply:?}");
                 Ok(reply)
             })
             .await?;
