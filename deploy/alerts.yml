@@ -13,8 +13,20 @@ groups:
         labels: { severity: page }
         annotations: { summary: "The disk of {{ $labels.cell }} is full or has failed." }
 
+      - alert: RetiredCellStillRuns
+        expr: cellmesh_retired == 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.cell }} is retired, so the writes that it takes reach no other cell." }
+
+      - alert: HomesApart
+        expr: cellmesh_homes_apart{cell=~"depot-.*"} > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.cell }} exchanges no writes with some homes of its slots. `cellmesh status` names them." }
+
       - alert: DataDamaged
-        expr: cellmesh_damaged_spans > 0
+        expr: cellmesh_damaged_spans > 0 or cellmesh_lost_keys > 0
         labels: { severity: page }
         annotations: { summary: "{{ $labels.cell }} found damaged data and is refilling it. Check its disk." }
 

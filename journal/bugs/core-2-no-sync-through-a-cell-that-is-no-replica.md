@@ -49,11 +49,16 @@ A snapshot that only a home can recognise answered for the second that its carri
 
 **Cost.** A cell whose homes are down serves about 1 s later after a start. One whose every dial is refused serves 0.3 s later.
 
-## Still open
+## A field cell joins no depots
 
 A carrier dials the next cell, and a core cell cannot dial a field cell. So a field cell that is no replica joins neither two depots, nor two other field cells that reach no home. That would need connections
 carried inside existing links, with flow control of their own. Or the field cell could dial both and join them, which needs a new handshake message, a rule for which of 240 does so,
-and a bound on what two depots then send over its line. Either changes the link protocol, and neither was built. `relays::two_homes_sync_through_a_field_cell_that_does_not_hold_their_range` is expected to fail.
+and a bound on what two depots then send over its line. Neither was built, since it would do harm: two depots' writes do not fit a ship's line. After 60 s they would be due,
+so reads of changed keys would get `BEHIND` on both sides, and the ship's own backlog would starve.
+
+**Decision.** *In reach* means by links that may carry the range, which narrows the promise. So that nobody takes such a split for health, `MESH STATUS` names the `homes_apart`, and a sample alert watches them.
+`relays::homes_that_only_a_field_cell_joins_name_each_other_as_apart` holds both.
+
 Until a carried link is up, some seconds after the last direct one has ended, a field cell and its home still take each other for dark. Two homes [do not](ucore-4-a-congested-home-falls-silent.md).
 
 ### A failed attempt: refusing such reads

@@ -20,5 +20,19 @@ Waiting until the adviser serves locks two old homes. `STRICT` reads allow 5 s f
 **Cost.** A joiner waits for the slowest linked home. A restored or emptied home waits for the whole backlog of each linked holder, since a ship does not
 keep on disk which of its writes had once left it. It forwards meanwhile. `Tell` has a new layout.
 
-**Left.** The open inquiry is in memory. If all the homes were restored and have restarted again, a holder that links after that counts as any returning
-cell, and its data shows within the 60 s.
+## After another restart
+
+**How it showed.** The open inquiry was in memory. If all the homes were restored and had restarted again, a holder that linked after that counted as any returning
+cell. So the homes gave older values than they had once answered, until its backlog had merged.
+
+**Fix.** A home keeps on disk whom each open inquiry has yet to hear. After the usual check at start it takes that up again, before it serves.
+
+That alone would never end, since a holder links to only one of the homes. So an answer between homes names the holders that its sender has heard, and the asker takes that word once it covers the answer.
+A home that was heard out is asked again over each new link, but its answers count only from when it has passed its own check, or each restart would shut the others.
+
+A copy that no cell has shown to be old asks no holder, or moving a folder would shut its ranges behind every backlog. It goes by their marks, which its own later progress would hide.
+So it also keeps how far the disk had come as a copy and in each run since, and compares a holder's mark with the figure for that mark's run.
+
+**Tests.** `old_disks::homes_that_were_all_restored_wait_for_a_late_field_cell_however_often_they_restart` and `a_field_cell_that_one_restored_home_has_heard_stops_none_after_a_restart`.
+
+**Cost.** Until the last holder has been heard or retired, such a home serves after a restart only once it has all that the other homes have, and gives field cells up to 4 s to dial in.

@@ -22,24 +22,13 @@ claim lost writes, and so remove them at a dark neighbour that has them.
 
 That fix left out a small key, which is one row. It also lost the unsent edits of a document whose text was damaged, though another cell had that text.
 
-**Fix.** A value of 1 KiB or more is stored apart from its row, so the row is sound and names every dot. The salvage copies it with a stand-in for the payload. After the replay, the start looks for stand-ins:
+**The first fix** dropped the damaged member or key, and saved what it had held as a frame, its *remnant*, to merge once a refill had brought the payload. It had a bug,
+[xdisks-3](xdisks-3-a-token-runs-again-beside-its-remnant.md), and three gaps: [xdisks-1](xdisks-1-damage-costs-a-key-that-the-log-has-grown.md),
+[xdisks-2](xdisks-2-damage-to-the-last-member-undoes-removals.md) and [xdisks-4](xdisks-4-a-released-range-leaves-its-remnants-behind.md). A key whose payload never came stayed one that was arriving, for good.
 
-| it finds | the hole |
-| --- | --- |
-| none, since the log has replaced them | none |
-| members, beside sound ones | those members |
-| any other value | the key, or a lost `SET … EX` would leave its deadline on the older value that comes back |
+**Fix.** A value of 1 KiB or more is stored apart from its row, so the row is sound and names every dot. It [stays, as a version without its payload](../damage.md#a-lost-payload-is-a-version).
 
-What the hole held is saved as a frame, its *remnant*, before it is dropped. The merge never takes a version whose dot the cell knows. So once a refill has brought the dots of the stand-ins, the remnant is merged like
-any late frame. That brings back the unsent writes and removals in the hole, and its knowledge, so the key does not stay one that is arriving.
+**Tests.** `damage::a_damaged_payload_costs_no_other_member_of_its_key` and `and_that_key_stays_whole` in `disk`, `damaged_files::damage_to_values_that_another_cell_has_costs_no_unsent_write_and_leaves_no_home_shut` and
+`damage_to_unsent_values_costs_only_those_and_brings_back_no_older_ones`.
 
-**Tests.** `damage::a_damaged_payload_costs_no_other_member_of_its_key` in `disk`, `damaged_files::damage_to_values_that_another_cell_has_costs_no_unsent_write_and_leaves_no_home_shut` and
-`damage_to_unsent_values_costs_only_those_and_gives_no_old_value_their_deadline` fail without the fix.
-
-**Cost.** Two more notes, which 0.5.0 ignores. A small key that loses an unsent member for good now stays one that is arriving, and merges in pieces, as a large one does. One salvage keeps at most 16,384 remnants and 16 MiB.
-
-**That fix had a bug**, [xdisks-3](xdisks-3-a-token-runs-again-beside-its-remnant.md), and three gaps: [xdisks-1](xdisks-1-damage-costs-a-key-that-the-log-has-grown.md),
-[xdisks-2](xdisks-2-damage-to-the-last-member-undoes-removals.md) and [xdisks-4](xdisks-4-a-released-range-leaves-its-remnants-behind.md). The last two are open.
-
-**What is left.** If the damaged value itself was never sent, the later edits of that value go with it. A damaged block of a table has no rows left to read, so the keys in it go whole.
-A collection whose lost member does not come back stays one that is arriving, for the reason under the first cost: `damage::and_that_key_is_whole_once_the_loss_is_given_up` in `disk` is expected to fail.
+**What is left.** A damaged block of a table has no rows left to read, so it still makes a hole, with the first cost above.

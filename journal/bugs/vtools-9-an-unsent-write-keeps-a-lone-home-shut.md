@@ -8,9 +8,9 @@
 
 **Cause.** A write raises the knowledge of its whole range. So the dropped place was known up to the unsent write, and no other cell can bring it back that far.
 
-**Fix.** The row of a damaged value is sound, and says exactly which writes it needs. Once those have come back, its [remnant](vtools-6-damage-costs-a-whole-key.md#small-keys-and-documents) restores the rest, and the knowledge with it.
+**Fix.** The row of a damaged value is sound, and says exactly which writes it needs. It [stays without its payload](../damage.md#a-lost-payload-is-a-version), so nothing is dropped and no range is shut.
 
-**Tests.** `damage::so_it_is_though_a_write_to_another_key_was_never_sent` in `disk`, and `damaged_files::damage_to_values_that_another_cell_has_costs_no_unsent_write_and_leaves_no_home_shut`, fail without the fix.
+**Tests.** `damage::a_lost_payload_shuts_nothing_though_a_write_to_another_key_was_never_sent` in `disk`, and `damaged_files::damage_to_values_that_another_cell_has_costs_no_unsent_write_and_leaves_no_home_shut`, fail without the fix.
 
 **Cost.** None beyond that of vtools-6.
 
@@ -28,4 +28,4 @@ and a depot that opened by itself would answer with the older `b`. So it must st
 
 Only a record of every place that each write touched could tell them apart. The journal of written items is none: it drops marks to keep its budget, and lies in the same tables.
 
-`damage::and_though_it_is_a_block_that_is_damaged` in `disk` is expected to fail.
+`damage::a_damaged_block_that_has_come_back_is_whole_though_a_write_to_another_key_was_never_sent` in `disk` is expected to fail.

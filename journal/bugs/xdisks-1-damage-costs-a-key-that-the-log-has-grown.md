@@ -12,4 +12,6 @@
 
 **Cost.** The start after a salvage reads all rows of a marked key.
 
-**What is left.** A key that must go whole still has no remnant if it has over 1,024 units.
+A key that had to go whole still had no remnant if it had over 1,024 units. That ended with remnants: a damaged value now
+[stays as a version without its payload](../damage.md#a-lost-payload-is-a-version), in a key of any size.
+`damaged_files::a_dark_ship_serves_all_but_the_damaged_value_and_loses_no_write_to_a_key_of_any_name_or_size` shows it.

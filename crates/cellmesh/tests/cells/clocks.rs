@@ -3,8 +3,9 @@
 use std::process::Command;
 use std::time::SystemTime;
 
-use anyhow::Result;
-use cellmesh_harness::{Cluster, Cut};
+use anyhow::{Context, Result};
+use cellmesh_harness::{Cluster, Cut, ReplyExt};
+use serde_json::Value;
 
 use crate::{PROGRAM, plan};
 
@@ -26,6 +27,10 @@ async fn check_with_shift(shift_seconds: i64) -> Result<()> {
         cluster.wait_for_reply_everywhere("GET last", cell).await?;
     }
     cluster.wait_for_reply_everywhere("GET permit", "valid").await?;
+    let status: Value = cluster.connect("field-1").await?.run("MESH STATUS").await?.json()?;
+    assert_eq!((&status["time_source"], &status["given_up_keys"]), (&"agreed".into(), &0.into()));
+    let lag_ms = status["time_guess_lag_ms"].as_i64().context("no lag is shown")?;
+    assert!((lag_ms / 1000 + shift_seconds).abs() < 60, "{lag_ms}");
     for cell in cluster.names() {
         let seconds_left: i64 = cluster.run(&cell, "TTL permit").await?.parse()?;
         assert!((3000..=3660).contains(&seconds_left), "{seconds_left} s are left at {cell}");

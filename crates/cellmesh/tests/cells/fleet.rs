@@ -133,3 +133,33 @@ async fn a_truck_behind_a_neighbour_is_linked_for_as_long_as_that_is() -> Result
     cluster.relay.separate("field-1", "core-1", Cut::Reset);
     wait_for_fleet(&cluster, &[("field-1", "dark"), ("truck", "dark")]).await.map(drop)
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retired_cell_says_so_in_the_dark_and_after_a_restart_until_it_is_admitted() -> Result<()> {
+    let cluster = start(1, 1).await?;
+    let status = async || cluster.connect("field-1").await?.run("MESH STATUS").await?.json::<Value>();
+    let is_retired = async |expected: bool| {
+        let status = status().await?;
+        ensure!(status["retired"] == expected && !(expected && status["caught_up"] == true), "{status}");
+        Ok(())
+    };
+    cluster.change_map("core-1", "MESH RETIRE field-1 FORCE").await?;
+    cluster.wait_for("the refusal", || is_retired(true)).await?;
+    cluster.relay.isolate("field-1", Cut::Reset);
+    // Its reply follows the note in the log.
+    cluster.run("field-1", "SET stranded 1").await?;
+    cluster.kill("field-1").await?;
+    cluster.serve("field-1").await?;
+    is_retired(true).await?;
+    assert_eq!(status().await?["homes_apart"], json!(["core-1"]));
+
+    cluster.change_map("core-1", "MESH ADMIT field-1").await?;
+    cluster.relay.heal();
+    cluster.wait_for_reply("core-1", "GET stranded", "1").await?;
+    is_retired(false).await?;
+    cluster.run("field-1", "SET stranded 2").await?;
+    cluster.relay.isolate("field-1", Cut::Reset);
+    cluster.kill("field-1").await?;
+    cluster.serve("field-1").await?;
+    is_retired(false).await
+}

@@ -25,12 +25,12 @@ pub(crate) fn answer_questions(catch_up: &CatchUp, marks: &Marks, local: &mut Lo
         let (mut goals, mut confirmed) = (Bundle::default(), Knowledge::default());
         questions.retain(|_, (question, told)| {
             let Some(footing) = footing(question, &cell, &map, saved_version, catch_up, local) else { return true };
-            if told.replace(footing) != Some(footing) {
+            if told.replace(footing.clone()).as_ref() != Some(&footing) {
                 let span = question.claim.stretch.span();
-                goals.add((*question, footing), &known.within(&span));
+                goals.add((*question, footing.clone()), &known.within(&span));
                 confirmed.join(&marks.confirmed_by(&cell, &span, local));
             }
-            footing != Footing { depth: Footing::SOUND, vouches: question.needs_vouch }
+            (footing.depth, footing.vouches) != (Footing::SOUND, question.needs_vouch)
         });
         local.peer_mut(&cell).questions = questions;
         if !goals.items.is_empty() {
@@ -61,11 +61,9 @@ fn footing(
         // A field cell catches up with the homes, and a blocked disk with nobody. So more would not come.
         let has_no_more = (is_for_home && !local.is_core()) || local.replica.health().is_err();
         let depth = catch_up.depth(range).max(if has_no_more { Footing::SETTLED } else { 0 });
-        Some(Footing { depth, vouches: vouches && question.needs_vouch })
+        let heard = if is_for_home { catch_up.heard(range) } else { Default::default() };
+        Some(Footing { depth, vouches: vouches && question.needs_vouch, heard })
     };
-    let best = Footing { depth: Footing::SOUND, vouches: true };
-    map.ranges_in(question.claim.stretch)
-        .map(of_range)
-        .try_fold(best, |all, next| Some(all.meet(next?)))
-        .filter(|_| version >= question.claim.version)
+    let footings: Vec<_> = map.ranges_in(question.claim.stretch).map(of_range).collect::<Option<_>>()?;
+    footings.into_iter().reduce(|all, next| all.meet(&next)).filter(|_| version >= question.claim.version)
 }

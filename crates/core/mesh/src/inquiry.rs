@@ -5,8 +5,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cellmesh_crdt::{CellId, Knowledge, Tier};
+use cellmesh_crdt::{Border, CellId, Knowledge, Tier};
 use cellmesh_map::{Cell, Map, Member, Range, Status};
+use rangemap::RangeMap;
+use serde::{Deserialize, Serialize};
 
 use crate::attach::Tree;
 use crate::detours::may_find_home;
@@ -16,7 +18,7 @@ use crate::peers::Peer;
 use crate::reach::Reach;
 
 /// What a disk may lack, from least to most.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Doubt {
     /// Only what came while the cell was down. It waits a short time at most.
     #[default]
@@ -25,6 +27,55 @@ pub(crate) enum Doubt {
     Unproven,
     /// What this cell once had, which may survive on a field cell alone.
     Lost,
+}
+
+/// How far an inquiry has come.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Findings {
+    pub doubt: Doubt,
+    /// The replicas that may still bring what the disk has lost. It is known once the range was served under this doubt.
+    pub unheard: Option<BTreeSet<CellId>>,
+}
+
+impl Findings {
+    pub fn awaits(&self, cell: &CellId) -> bool {
+        self.unheard.as_ref().is_none_or(|unheard| unheard.contains(cell))
+    }
+
+    /// Whether a home has served the range in spite of its doubt.
+    pub fn are_open(&self, own: &Member) -> bool {
+        own.home && self.doubt > Doubt::Stopped && self.unheard.is_some()
+    }
+}
+
+/// What a home keeps on disk of its inquiries, since it can take days to hear every holder.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SavedInquiries {
+    pub open: RangeMap<Border, Findings>,
+    /// How far the disk had come when it fell into doubt.
+    progress: u64,
+    /// How far it came in each run since. That progress hides nothing of a future that it has lost.
+    runs: BTreeMap<u32, u64>,
+}
+
+impl SavedInquiries {
+    /// The cell starts again, after a run that came this far.
+    pub fn note_start(&mut self, last_run: Option<u32>, progress: u64) {
+        match self.open.is_empty() {
+            true => self.count_from(progress),
+            false => self.runs.extend(last_run.map(|run| (run, progress))),
+        }
+    }
+
+    /// Takes all progress up to here as accounted for.
+    pub fn count_from(&mut self, progress: u64) {
+        (self.progress, self.runs) = (progress, BTreeMap::new());
+    }
+
+    /// Whether an earlier run that came this far left more than the disk has.
+    pub fn lack(&self, run: u32, progress: u64) -> bool {
+        progress > self.runs.get(&run).copied().unwrap_or(self.progress)
+    }
 }
 
 /// The questions about one range.
@@ -46,6 +97,8 @@ struct Advice {
     goal: Option<(Knowledge, Footing)>,
     /// The footing of the last one that it covered, as far as that still stands.
     covered: Option<Footing>,
+    /// Whether it is a home that was heard out over an earlier link, and may be at its check at start now.
+    is_returning: bool,
 }
 
 impl Advice {
@@ -55,13 +108,19 @@ impl Advice {
 
     /// How many links deep the disk has what lies behind this adviser.
     fn depth(&self) -> u8 {
-        self.covered.map_or(0, |footing| footing.depth.saturating_add(1).min(Footing::SETTLED))
+        self.covered.as_ref().map_or(0, |footing| footing.depth.saturating_add(1).min(Footing::SETTLED))
     }
 }
 
 impl Inquiry {
     pub fn new(question: Question, doubt: Doubt, began_at: Duration) -> Self {
         Self { question, doubt, began_at, depth: 0, is_loading: false, advisers: BTreeMap::new() }
+    }
+
+    /// Goes on from the check at start to the doubt that an earlier run had. Holders are asked again as needed.
+    pub fn take_up(&mut self, doubt: Doubt, range: &Range) {
+        self.doubt = doubt;
+        self.advisers.retain(|cell, _| range.member(cell).is_some_and(|member| member.home));
     }
 
     pub fn asks(&self, cell: &CellId) -> bool {
@@ -80,18 +139,29 @@ impl Inquiry {
         self.advisers.remove(cell);
     }
 
-    /// Keeps exactly these advisers, and returns the new ones.
-    pub fn consult(&mut self, mut cells: Vec<CellId>, asked_at: Duration) -> Vec<CellId> {
+    /// Keeps exactly these advisers, and returns the new ones. One that was heard out stays so until it has more to say.
+    pub fn consult(
+        &mut self,
+        mut cells: Vec<CellId>,
+        was_heard_out: impl Fn(&CellId) -> bool,
+        asked_at: Duration,
+    ) -> Vec<CellId> {
         self.advisers.retain(|cell, _| cells.contains(cell));
         cells.retain(|cell| !self.asks(cell));
-        self.advisers.extend(cells.iter().map(|cell| (cell.clone(), Advice { asked_at, goal: None, covered: None })));
+        for cell in &cells {
+            let covered = was_heard_out(cell).then(|| Footing { depth: Footing::SETTLED, ..Footing::default() });
+            self.advisers
+                .insert(cell.clone(), Advice { asked_at, goal: None, is_returning: covered.is_some(), covered });
+        }
         cells
     }
 
     pub fn hear(&mut self, from: &CellId, goal: Knowledge, footing: Footing) {
-        if let Some(advice) = self.advisers.get_mut(from) {
+        let Some(advice) = self.advisers.get_mut(from) else { return };
+        advice.is_returning &= footing.depth < Footing::SETTLED;
+        if !advice.is_returning {
+            advice.covered = advice.covered.take().map(|covered| covered.meet(&footing));
             advice.goal = Some((goal, footing));
-            advice.covered = advice.covered.map(|covered| covered.meet(footing));
         }
     }
 
@@ -110,7 +180,7 @@ impl Inquiry {
 
     /// Whether it has all that a home had whose own disk is in no doubt.
     pub fn has_sound_home(&self, range: &Range) -> bool {
-        let mut covered = range.active_homes().filter_map(|home| self.advisers.get(home)?.covered);
+        let mut covered = range.active_homes().filter_map(|home| self.advisers.get(home)?.covered.as_ref());
         covered.any(|footing| footing.depth == Footing::SOUND)
     }
 
@@ -160,7 +230,7 @@ impl Inquiry {
     /// An active home vouches for a joiner. With none, any replica does that was once filled, if every home has said
     /// what it has. A field cell's word counts only with that of all the others, since no home's data is left.
     fn is_vouched_for(&self, map: &Map, range: &Range, own: &Member, local: &Local) -> bool {
-        let footing = |cell: &CellId| self.advisers.get(cell)?.covered;
+        let footing = |cell: &CellId| self.advisers.get(cell)?.covered.as_ref();
         let vouches = |cell: &CellId| footing(cell).is_some_and(|footing| footing.vouches);
         if range.active_homes().next().is_some() || !own.home {
             return range.active_homes().any(vouches);
@@ -225,7 +295,7 @@ impl Inquiry {
     }
 
     /// The other homes may be as old as this one.
-    fn asks_holders(&self, local: &Local) -> bool {
+    pub fn asks_holders(&self, local: &Local) -> bool {
         self.doubt == Doubt::Lost || (local.is_copy() && !self.question.needs_vouch)
     }
 
@@ -272,13 +342,19 @@ impl Inquiry {
         linked().filter(is_asked).map(|member| member.cell.clone()).collect()
     }
 
-    /// The replicas that may still bring what the disk has lost.
-    pub fn unheard(&self, range: &Range, own: &Member) -> BTreeSet<CellId> {
-        let may_have_more = |member: &&Member| {
-            member.status == Status::Active && *member != own && (member.home || self.doubt == Doubt::Lost)
+    /// Those of the awaited replicas that may still bring what the disk has lost.
+    ///
+    /// A holder links to one home, so the others take that home's word. One that is not asked need only show its mark.
+    pub fn unheard(&self, earlier: &Findings, map: &Map, range: &Range, local: &Local) -> BTreeSet<CellId> {
+        let homes = range.active_homes().filter(|home| self.has_heard_out(home));
+        let words = Vec::from_iter(homes.filter_map(|home| self.advisers[home].covered.as_ref()));
+        let is_heard = |member: &Member| {
+            self.has_heard_out(&member.cell)
+                || words.iter().any(|word| word.heard.get(&member.cell) >= Some(&self.doubt))
+                || (!member.home && !self.asks_holders(local) && local.is_trusted(map, &member.cell))
         };
-        let others = range.members().iter().filter(may_have_more).map(|member| &member.cell);
-        others.filter(|cell| !self.has_heard_out(cell)).cloned().collect()
+        let others = range.members().iter().filter(|it| it.status == Status::Active && it.cell != *local.name());
+        others.filter(|it| earlier.awaits(&it.cell) && !is_heard(it)).map(|it| it.cell.clone()).collect()
     }
 }
 

@@ -51,6 +51,7 @@ pub use kept_time::{Boot, TIME_SAVE_PERIOD, corrected_time_ms};
 pub use mesh::{Effect, Identity, Mesh};
 pub use notebook::{NotebookError, whole_spans};
 pub use proposals::Ticket;
+pub use retired::refusal_as_retired;
 pub use rounds::{RoundStatus, RoundsConfig, note_courier_file};
 pub use seal::Proof;
 pub use stock::{Proofs, Shortage};

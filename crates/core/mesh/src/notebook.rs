@@ -12,6 +12,7 @@ use rangemap::RangeMap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::inquiry::SavedInquiries;
 use crate::kept_time::Correction;
 use crate::lineage::Stamp;
 use crate::marks::Mark;
@@ -23,6 +24,7 @@ const BASE_MAP: &str = "mesh/map";
 const MAP_DIFF: &str = "mesh/map-diff";
 const PLACE: &str = "mesh/place";
 const WHOLE: &str = "mesh/whole";
+const INQUIRIES: &str = "mesh/inquiries";
 const SEAL: &str = "mesh/map-seal";
 const FORMAT: u8 = 1;
 
@@ -56,6 +58,9 @@ pub(crate) struct State {
     /// Where it was filled under any listing, and has not handed over since. It has a note of its own too.
     #[serde(skip)]
     pub whole: Spans,
+    /// Where every home was in doubt, and some replica has not been heard since. They have a note while there are any.
+    #[serde(skip)]
+    pub inquiries: SavedInquiries,
 }
 
 /// Why the mesh's notes cannot be read.
@@ -101,9 +106,11 @@ impl Notebook {
     /// Reads the notes. A disk that has none takes the given name.
     pub fn open(replica: &Replica, new_disk: DiskId, place: u64) -> Result<Self, NotebookError> {
         let (saved_place, whole) = (read(replica, PLACE)?, read(replica, WHOLE)?);
+        let inquiries = read(replica, INQUIRIES)?.unwrap_or_default();
         let logged_state = read(replica, STATE)?.map(|state: State| State {
             place: saved_place.unwrap_or(place),
             whole: whole.unwrap_or_else(|| state.filled.iter().map(|(span, _)| span.clone()).collect()),
+            inquiries,
             ..state
         });
         let base = read::<Diff>(replica, BASE_MAP)?.map(|whole| whole.apply_to(None)).transpose()?;
@@ -125,6 +132,7 @@ impl Notebook {
             marks: BTreeMap::new(),
             place,
             whole: Spans::new(),
+            inquiries: SavedInquiries::default(),
         });
         let logged_version = map.as_ref().map_or(0, Map::version);
         let (stamp, map) = (map.as_ref().map(Stamp::of), map.map(Arc::new));
@@ -205,6 +213,10 @@ impl Notebook {
     fn log_with(&mut self, append: impl FnOnce(Vec<Note>) -> Result<Lsn, Refusal>) -> Result<(), Refusal> {
         let mut notes = vec![note(STATE, Some(encode(&self.state))), note(PLACE, Some(encode(&self.state.place)))];
         notes.push(note(WHOLE, Some(encode(&self.state.whole))));
+        let inquiries = &self.state.inquiries;
+        if self.logged_state.as_ref().is_none_or(|logged| logged.inquiries != *inquiries) {
+            notes.push(note(INQUIRIES, (!inquiries.open.is_empty()).then(|| encode(inquiries))));
+        }
         let mut base = (self.base_version, self.base_bytes);
         if let Some(map) = self.map.as_ref().filter(|map| map.version() != self.logged_version) {
             let diff = encode(&map.diff_since(self.base_version));

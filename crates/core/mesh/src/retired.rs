@@ -2,24 +2,73 @@
 //!
 //! A cell with an old map may know the only core cell that is left as retired. So one that reaches no voter hears
 //! the retired core cells out: it links to each just long enough to take a later map, if there is one.
+//!
+//! A retired cell is shut out before it can hear of that map. So it goes by the refusal, and keeps that on disk.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cellmesh_crdt::{CellId, probe};
+use cellmesh_crdt::{CellId, Tier, probe};
+use cellmesh_map::Cell;
+use cellmesh_replica::Replica;
 
 use crate::attach::Tree;
 use crate::local::Local;
+use crate::notebook::{self, NotebookError};
+use crate::peers::Peer;
 
-#[derive(Default)]
+const NOTE: &str = "mesh/refused-as-retired";
+
+/// The reason with which a retired cell's links are refused.
+pub fn refusal_as_retired(cell: &CellId) -> String {
+    format!("{cell} is retired")
+}
+
 pub(crate) struct Retired {
     /// When each retired core cell may have its next link.
     again_at: BTreeMap<CellId, Duration>,
+    /// Whether a core cell has refused this one as retired, and none has taken its link since.
+    is_refused: bool,
+    /// What the log says of that.
+    is_logged_as_refused: bool,
 }
 
 impl Retired {
+    pub fn open(replica: &Replica) -> Result<Self, NotebookError> {
+        let is_refused = notebook::read(replica, NOTE)?.unwrap_or(false);
+        Ok(Self { again_at: BTreeMap::new(), is_refused, is_logged_as_refused: is_refused })
+    }
+
+    /// Whether this cell is retired, for all that it has heard.
+    pub fn is_own_fate(&self, local: &Local) -> bool {
+        self.is_refused || local.map().and_then(|map| map.cell(local.name())).is_some_and(Cell::is_retired)
+    }
+
+    /// A neighbour's map may be out of date for days, so only a core cell in service is believed.
+    pub fn handle_refusal(&mut self, by: &CellId, local: &Local) {
+        self.is_refused |= match local.map().and_then(|map| map.cell(by)) {
+            Some(cell) => cell.is_core() && !cell.is_retired(),
+            None => local.identity.seeds.contains(by),
+        };
+    }
+
+    fn keep_refusal(&mut self, local: &mut Local) {
+        let has_welcomed = |(cell, peer): (&CellId, &Peer)| {
+            let is_heard = peer.disk.is_some() && local.notebook.version() >= peer.first_version;
+            peer.tier == Tier::Core && is_heard && !local.hearing.contains(cell)
+        };
+        self.is_refused &= !local.peers.iter().any(has_welcomed);
+        // What cannot be logged now is tried again at the next poll.
+        if self.is_refused != self.is_logged_as_refused
+            && notebook::write(&local.replica, NOTE, &self.is_refused).is_ok()
+        {
+            self.is_logged_as_refused = self.is_refused;
+        }
+    }
+
     /// Ends the links to retired cells that have had their say, and chooses those that may have it next.
     pub fn poll(&mut self, tree: &Tree, local: &mut Local) {
+        self.keep_refusal(local);
         let Some(map) = local.map().cloned() else { return };
         // The only voter has no other to wait for, and may be a restored copy of one that has since been retired.
         let is_only_voter = map.voters() == [local.name().clone()];

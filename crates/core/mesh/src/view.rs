@@ -27,6 +27,10 @@ pub struct View {
     pub linked: BTreeSet<CellId>,
     /// Whether it serves all that it holds, the map knows so, and all of it is linked to another home.
     pub attached: bool,
+    /// Whether its map or the last core cell that it met has it as retired, so that its writes reach no other cell.
+    pub is_retired: bool,
+    /// The homes of its ranges that it exchanges no writes with, neither by a link nor by way of another home.
+    pub homes_apart: BTreeSet<CellId>,
     /// The time at uptime zero by the core cells' clocks, if this cell's own is far off.
     pub clock_origin_ms: Option<i64>,
     /// What the time that it goes by rests on.
@@ -58,6 +62,8 @@ impl View {
             loading,
             linked,
             attached: false,
+            is_retired: false,
+            homes_apart: BTreeSet::new(),
             clock_origin_ms: None,
             time_source: TimeSource::Guessed,
             time_guess_lag_ms: None,

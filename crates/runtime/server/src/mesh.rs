@@ -13,9 +13,9 @@ use cellmesh_crdt::{CellId, HASH_SLOTS, Knowledge, Position, Tier, Vector};
 use cellmesh_map::{CellSpec, Change, Map, Version};
 use cellmesh_mesh::{
     Config, Effect, Fleet, Identity, LinkBacklog, Loss, LostDisk, LostDisks, Mesh, Proof, ProposalError, RoundsConfig,
-    Shortage, Ticket, UNSENT_WRITES_KNOWN_AFTER, View,
+    Shortage, Ticket, UNSENT_WRITES_KNOWN_AFTER, View, refusal_as_retired,
 };
-use cellmesh_net::{Handler, Lane, Link, Network, Want};
+use cellmesh_net::{Handler, Lane, Link, NetError, Network, Want};
 use cellmesh_settings::{CellFolder, CellSettings};
 use cellmesh_sync::Status;
 use itertools::Itertools;
@@ -354,6 +354,7 @@ impl Driver {
 
     fn step(&mut self, inputs: Vec<Input>) {
         let now = self.clock.uncorrected();
+        let mut failed = BTreeSet::new();
         for input in inputs {
             match input {
                 Input::LinkUp(link) => {
@@ -368,6 +369,7 @@ impl Driver {
                     self.mesh.handle_silence(link.peer(), link.silence(), now);
                     self.mesh.handle_link_down(link.peer());
                     self.links.remove(link.peer());
+                    failed.insert(link.peer().clone());
                 }
                 Input::Message(link, message, _room) if self.is_current(&link) => {
                     self.mesh.handle_message(link.peer(), &message, now);
@@ -376,7 +378,10 @@ impl Driver {
                     self.mesh.handle_link_stall(link.peer(), link.is_stalled())
                 }
                 Input::LinkDown(_) | Input::Message(..) | Input::StallChanged(_) => {}
-                Input::DialFailed(cell) => self.mesh.handle_dial_failed(&cell),
+                Input::DialFailed(cell) => {
+                    self.mesh.handle_dial_failed(&cell);
+                    failed.insert(cell);
+                }
                 Input::Committed(map) => self.mesh.handle_committed(map),
                 Input::Propose(change, caller) => drop(self.callers.insert(self.mesh.propose(change, now), caller)),
                 Input::Transaction(position) => self.mesh.handle_transaction(position),
@@ -389,6 +394,7 @@ impl Driver {
                 Input::Verdict(ticket, verdict) => self.mesh.handle_verdict(ticket, verdict),
             }
         }
+        self.note_refusals(&failed);
         self.mesh.handle_backlog(self.syncer.backlog_time() > NOTABLE_BACKLOG);
         self.syncing.iter().for_each(|(cell, connection)| self.mesh.handle_flow(cell, connection.link.flow(), now));
         if self.network.bytes_received() > 0 {
@@ -414,6 +420,16 @@ impl Driver {
         self.publish_fleet();
         // Raft must have the map before it hears that no cell has a later one.
         self.canvassed.send_replace(self.mesh.canvassed());
+    }
+
+    /// Tells the mesh which of these cells, whose links or dials have just failed, gave this cell's retirement as the reason.
+    fn note_refusals(&mut self, failed: &BTreeSet<CellId>) {
+        if !failed.is_empty() {
+            let refusal = NetError::Refused(refusal_as_retired(&self.mesh.view().cell)).to_string();
+            let peers = self.network.peers().into_iter().filter(|peer| failed.contains(&peer.name));
+            let refusing = peers.filter(|peer| peer.failure.as_ref() == Some(&refusal));
+            refusing.for_each(|peer| self.mesh.handle_refusal_as_retired(&peer.name));
+        }
     }
 
     fn read_links(&mut self) {
@@ -512,6 +528,9 @@ impl Driver {
         if view.clock_origin_ms.is_some() && earlier.clock_origin_ms.is_none() {
             tracing::warn!("this machine's clock is far off; the cell goes by the core cells' time instead");
         }
+        if view.is_retired && !earlier.is_retired {
+            tracing::warn!("this cell is retired: its writes reach no other cell unless MESH ADMIT lets it back in");
+        }
         if view.served != earlier.served || view.attached != earlier.attached {
             let (served, loading) = (view.served.len(), view.loading.len());
             tracing::info!(served, loading, attached = view.attached, "the spans that this cell serves changed");
@@ -537,9 +556,7 @@ impl Driver {
         let Some(map) = self.mesh.map().cloned() else { return };
         let hearing = self.mesh.hearing().clone();
         self.network.set_admission(move |peer| match map.cell(&peer.name) {
-            Some(cell) if cell.is_retired() && !hearing.contains(&peer.name) => {
-                Err(format!("{} is retired", peer.name))
-            }
+            Some(cell) if cell.is_retired() && !hearing.contains(&peer.name) => Err(refusal_as_retired(&peer.name)),
             Some(cell) if cell.spec.tier != peer.tier => Err(format!("{} is a {} cell", peer.name, cell.spec.tier)),
             _ => Ok(()),
         });

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cellmesh_ahead::ReadAhead;
-use cellmesh_crdt::{CellId, Knowledge, Now, Position, Tier, Vector};
+use cellmesh_crdt::{CellId, Knowledge, Now, Position, Vector};
 use cellmesh_map::{Change, Stretch};
 use cellmesh_mesh::{Finding, Fleet, Loss, LostDisk, ProposalError, Shortage};
 use cellmesh_net::{Network, PeerStatus};
@@ -114,12 +114,13 @@ impl Host for CellHost {
             let Some(sync) = syncs.get_mut(connection.socket.peer()) else { continue };
             sync.caught_up = self.ahead.is_caught_up(connection.socket.id().0, sync.caught_up, self.clock.now());
         }
-        let caught_up = self.mesh.is_attached() && syncs.values().all(|sync| sync.caught_up);
+        let view = self.mesh.view().borrow().clone();
+        let caught_up = self.mesh.is_attached() && !view.is_retired && syncs.values().all(|sync| sync.caught_up);
         // The writes may have stopped just now, and whoever asks may look for them elsewhere next.
         (caught_up && !is_level).then(|| self.syncer.hurry());
         let of_links = syncs.values().map(|sync| sync.outgoing.bytes + sync.incoming.bytes);
         let backlog_bytes = of_links.sum::<u64>() + self.unsent.bytes();
-        let map = self.mesh.view().borrow().map.clone();
+        let map = &view.map;
         let is_retired =
             |name: &CellId| map.as_ref().and_then(|map| map.cell(name)).is_some_and(|cell| cell.is_retired());
         let (peers, fleet) = (self.network.peers(), self.mesh.fleet());
@@ -128,17 +129,14 @@ impl Host for CellHost {
             .iter()
             .filter(|peer| peer.link.is_some() || peer.wanted || peer.failure.is_some())
             .filter(|peer| !is_retired(&peer.name));
-        // The others shut a retired cell out before it can hear of the map, so only their refusals may tell it.
-        let own = self.mesh.view().borrow().cell.clone();
-        let refusals = [format!("{own} is retired"), "it is retired".into()];
-        let says_so = |failure: &String| refusals.iter().any(|refusal| failure.ends_with(refusal));
-        let is_refused = peers.clone().any(|peer| peer.failure.as_ref().is_some_and(says_so));
-        let has_core_link =
-            peers.clone().filter_map(|peer| peer.link.as_ref()).any(|link| link.peer_tier() == Tier::Core);
         let fields = [
-            ("retired", json!(is_retired(&own) || (is_refused && !has_core_link))),
+            ("retired", json!(view.is_retired)),
             ("caught_up", json!(caught_up)),
             ("level", json!(caught_up && is_level)),
+            ("homes_apart", json!(view.homes_apart)),
+            ("time_source", json!(view.time_source)),
+            ("time_guess_lag_ms", json!(view.time_guess_lag_ms)),
+            ("given_up_keys", json!(view.given_up_keys)),
             ("backlog_bytes", json!(backlog_bytes)),
             ("link_bytes_sent", json!(self.network.bytes_sent())),
             ("link_bytes_received", json!(self.network.bytes_received())),
@@ -149,7 +147,7 @@ impl Host for CellHost {
             ("open_rounds", json!(map.as_ref().map(|map| map.ranges().filter(|range| range.rounds.is_open).count()))),
             ("rounds_held_back_by", json!(map.as_ref().map(|map| map.late_cells()))),
             ("lost_writes", fleet.losses.iter().map(describe_loss).collect()),
-            ("lost_disks", self.mesh.view().borrow().lost_disks.unaccepted().map(describe_lost_disk).collect()),
+            ("lost_disks", view.lost_disks.unaccepted().map(describe_lost_disk).collect()),
             ("links", peers.map(|peer| describe_link(peer, syncs.get(&peer.name))).collect()),
         ];
         fields

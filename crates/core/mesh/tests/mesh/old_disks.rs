@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cellmesh_crdt::Tier;
+use cellmesh_crdt::{CellId, Tier};
 use cellmesh_map::CellSpec;
 use cellmesh_replica::memory::MemoryDisk;
 use cellmesh_sim::TaskKind;
@@ -145,6 +145,64 @@ fn homes_that_are_all_old_catch_up_with_a_field_cell_that_only_one_of_them_reach
             }
             serve_only_with_the_write(&mut world, homes);
         }
+    }
+}
+
+/// Restarts these homes one by one, with writes between, so that their disks come further than any ship has seen.
+fn restart_in_turn(world: &mut World, homes: &[&str]) {
+    for home in homes.iter().cycle().take(2 * homes.len()) {
+        for _ in 0..10 {
+            assert!(world.write(home, "other"));
+            world.run_for(Duration::from_secs(3));
+        }
+        world.restart(home);
+        world.run_until(|world| {
+            assert!(homes.iter().all(|other| other == home || world.serves(other, KEY)), "a restart stops the others");
+            world.serves(home, KEY) && world.serves(home, "other")
+        });
+    }
+}
+
+#[test]
+fn homes_that_were_all_restored_wait_for_a_late_field_cell_however_often_they_restart() {
+    for homes in [&["c0"][..], &["c0", "c1", "c2"]] {
+        // The truck shows them to be old at once, or nothing does until the ship links.
+        for dark in [&["ship"][..], &["ship", "truck"]] {
+            let mut world = cluster(homes.len());
+            world.cut.extend(homes[..homes.len() - 1].iter().map(|home| ((*home).into(), "ship".into())));
+            restore(&mut world, homes);
+            world.dark.extend(dark.iter().map(|cell| (*cell).into()));
+            let clogged = std::mem::take(&mut world.clogged);
+            world.run_for(A_WHILE);
+            restart_in_turn(&mut world, homes);
+            world.run_for(A_WHILE);
+            world.clogged = clogged;
+            world.dark.remove(&CellId::from("ship"));
+            world.run_until(|world| homes.iter().all(|home| !world.serves(home, KEY)));
+            serve_only_with_the_write(&mut world, homes);
+        }
+    }
+}
+
+#[test]
+fn a_field_cell_that_one_restored_home_has_heard_stops_none_after_a_restart() {
+    let (mut world, homes) = (cluster(3), ["c0", "c1", "c2"]);
+    let cut_from = |homes: [&str; 2]| homes.map(|home| (home.into(), "ship".into())).into();
+    world.cut = cut_from(["c0", "c1"]);
+    restore(&mut world, &homes);
+    world.dark.insert("ship".into());
+    world.clogged.clear();
+    world.run_for(A_WHILE);
+    world.dark.clear();
+    world.run_for(A_WHILE);
+    world.dark.insert("ship".into());
+    world.write("ship", KEY);
+    restart_in_turn(&mut world, &homes[..1]);
+    world.clogged.extend(homes.map(Into::into));
+    (world.dark, world.cut) = (Default::default(), cut_from(["c1", "c2"]));
+    for _ in 0..400 {
+        world.tick();
+        assert!(homes.iter().all(|home| world.serves(home, KEY)));
     }
 }
 

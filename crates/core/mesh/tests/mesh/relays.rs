@@ -356,15 +356,18 @@ fn the_search_for_a_home_that_is_down_ends_when_nobody_needs_it() {
     assert_eq!(world.links().count(), links);
 }
 
-/// A known bug: a link is carried only towards the core, since a field cell cannot be dialed from there.
 #[test]
-#[should_panic(expected = "no write crosses a field cell that is no replica")]
-fn two_homes_sync_through_a_field_cell_that_does_not_hold_their_range() {
+fn homes_that_only_a_field_cell_joins_name_each_other_as_apart() {
     let mut world = World::new(2, 2, &[field("ship", &["{west}"])]);
+    let apart = |world: &World| ["c0", "c1", "ship"].map(|cell| world.view(cell).homes_apart.iter().join(" "));
+    world.run_until(|world| apart(world) == ["", "", ""]);
     cut(&mut world, &[("c0", "c1")]);
     assert!(world.write("c0", KEY));
     world.run_for(Duration::from_secs(60));
-    assert_eq!(world.known_writes("c1", KEY), 1, "no write crosses a field cell that is no replica");
+    assert_eq!(world.known_writes("c1", KEY), 0, "a ship's line carries the depots' writes");
+    assert_eq!(apart(&world), ["c1", "c0", ""]);
+    world.cut.clear();
+    world.run_until(|world| world.known_writes("c1", KEY) == 1 && apart(world) == ["", "", ""]);
 }
 
 #[test]

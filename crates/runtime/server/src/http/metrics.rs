@@ -18,14 +18,35 @@ use super::visitor::{Failure, Visitor};
 /// A metric's name, the field that it is read from, its type and its help.
 type Metric = (&'static str, &'static str, MetricType, &'static str);
 
-const OF_CELL: [Metric; 22] = [
+const OF_CELL: &[Metric] = &[
     ("map_version", "map_version", Gauge, "The newest map that the cell has heard."),
     ("attached", "attached", Gauge, "1 if the cell is linked for all that it holds."),
     ("caught_up", "caught_up", Gauge, "1 if it also knows of no backlog."),
+    ("retired", "retired", Gauge, "1 while the cell is retired, so that its writes reach no other."),
+    ("homes_apart", "homes_apart", Gauge, "Homes of its ranges that the cell exchanges no writes with."),
+    (
+        "time_is_guessed",
+        "time_is_guessed",
+        Gauge,
+        "1 until core cells have agreed on the time since the machine started.",
+    ),
+    (
+        "time_guess_lag_seconds",
+        "time_guess_lag_ms",
+        Gauge,
+        "How far behind the core's time its last guess proved to be.",
+    ),
+    (
+        "given_up_keys",
+        "given_up_keys",
+        Counter,
+        "Expired keys that were deleted though a dark cell may have prolonged them.",
+    ),
     ("backlog_bytes", "backlog_bytes", Gauge, "What has still to cross its links, both ways, or waits for a link."),
     ("moving_slots", "moving_slots", Gauge, "Slots whose new home is filling, or whose old one is handing over."),
     ("writable", "writable", Gauge, "0 while the disk is full or has failed."),
     ("damaged_spans", "damaged_spans", Gauge, "Spans that wait to be refilled after damage."),
+    ("lost_keys", "lost_key_count", Gauge, "Keys with a damaged value that no other cell has sent again yet."),
     ("stored_bytes", "stored_bytes", Gauge, "About how much the store holds."),
     ("journal_bytes", "journal_bytes", Gauge, "What the journals of changes take beside that."),
     ("journal_faults", "journal_faults", Counter, "Checks that found a write missing from a journal: a bug."),
@@ -70,7 +91,8 @@ const OF_FLEET: [Metric; 7] = [
 
 /// The right to `MESH STATUS` is enough for all of them.
 pub(super) async fn scrape(State(site): State<Arc<Site>>, mut visitor: Visitor) -> Result<impl IntoResponse, Failure> {
-    let status = visitor.ask(&["MESH", "STATUS"]).await?;
+    let mut status = visitor.ask(&["MESH", "STATUS"]).await?;
+    status["time_is_guessed"] = (status["time_source"] == "guessed").into();
     let times =
         Vec::from_iter(status["lost_writes"].as_array().into_iter().flatten().map(|loss| loss["time"].as_u64()));
     let disks = status["lost_disks"].as_array().map_or(0, Vec::len);
@@ -114,7 +136,7 @@ impl Collector for Sources {
         let fleet =
             self.fleet.iter().map(|row| (vec![cell, label("peer", &row["name"]), label("tier", &row["tier"])], row));
         let groups: [(&[Metric], Vec<_>); 4] = [
-            (&OF_CELL, vec![(vec![cell], &self.status)]),
+            (OF_CELL, vec![(vec![cell], &self.status)]),
             (&OF_LOSSES, vec![(vec![cell], &self.losses)]),
             (&OF_LINK, links),
             (&OF_FLEET, fleet.collect()),
@@ -136,8 +158,12 @@ impl Collector for Sources {
     }
 }
 
-/// Prometheus wants times in seconds.
+/// A list counts as its length. Prometheus wants times in seconds.
 fn number(source: &Value, field: &str) -> Option<f64> {
-    let value = source[field].as_f64().or_else(|| source[field].as_bool().map(f64::from))?;
+    let value = match &source[field] {
+        Value::Bool(flag) => f64::from(*flag),
+        Value::Array(items) => items.len() as f64,
+        other => other.as_f64()?,
+    };
     Some(if field.ends_with("_ms") { value / 1000.0 } else { value })
 }
