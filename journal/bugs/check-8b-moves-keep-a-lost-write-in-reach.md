@@ -1,6 +1,6 @@
 # check-8b: moves keep a write in reach that no cell has, and reads wait for it
 
-**This is open.** It costs refusals, and no data or wrong answer. Found by [the check of the promises](check-8-what-the-last-check-left.md).
+It cost refusals, and no data or wrong answer. Found by [the check of the promises](check-8-what-the-last-check-left.md).
 
 **How it showed.** After rolling restarts and moves during a long backlog, forwarded reads got `BEHIND` for 25 s. The record shows that forwarding had no part in it: default reads of one range were refused at its homes too, while writes and `LOCAL` reads were served.
 
@@ -14,7 +14,8 @@ In the test the write goes with a disk. Where the traced one came from is not kn
 
 **A wrong guess.** A large announcement could silence its link for many seconds, since each pays for its bytes. None that was logged had over 4.9 kB.
 
-**Why it is open.** No fix was built. A goal does not say whether a cell that has the write still stands behind it, and adding that changes the link's messages.
-Counting each move as several links would end it in time. But it would also end a real backlog's goal early in a run of moves, and reads would then be stale, which is worse.
+**Fix.** A parked goal is passed on apart from the others, with its end, so no later move renews it.
 
-**Test.** `moving::a_write_that_went_with_its_disk_holds_up_no_read_while_its_slot_keeps_moving` in `sessions`, which is expected to fail.
+Counting each move as several links would also have ended it in time. But it would end a real backlog's goal early in a run of moves, and reads would then be stale.
+
+**Test.** `moving::a_write_that_went_with_its_disk_holds_up_no_read_while_its_slot_keeps_moving` in `sessions`.

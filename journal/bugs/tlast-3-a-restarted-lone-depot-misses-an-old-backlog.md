@@ -21,14 +21,14 @@ The reproduction went from stale reads for 2 s in 11 of 14 rounds to one such re
 For 4 s after a start, as long as an ended link still counts, reads there wait until that backlog is named again. A cell with no link answers at once. `words::so_they_do_from_the_moment_that_its_link_is_up` shows it.
 The reproduction then had stale reads in none of 14 rounds, with one home or two.
 
-**Still open.** That moment remains if the link comes back over 4 s after the start, and within 10 s of its end. A relay also raises no doubt before the inventory has come.
+**A limit.** That moment remains if the link comes back over 4 s after the start, and within 10 s of its end. A relay also raises no doubt before the inventory has come.
 
 **Why it cannot be closed.** Take two runs that are the same up to a moment 5 s after the backlog's link was last heard. In one that link then comes back at another cell, and in the other it stays dark. A third replica has
 received the same bytes in both until word of the link has crossed to it, so it must treat a read the same in both. In the dark run it must answer, since [a link is down after 4 s](../../docs/reading-ahead.md#what-a-read-shows).
 In the other it must not, since a gap of under 10 s keeps the backlog's age. So for one link's delay, one of those two promises fails, with or without a restart. A fix could only choose the other: refuse default reads for 10 s
 after every loss of a link, and after every restart with one dark ship.
 
-`words::also_if_that_link_was_down_for_five_seconds` is expected to fail.
+So the promise says that a link which was down counts again once word of it can have come. `words::a_link_that_was_down_for_five_seconds_counts_again_as_soon_as_word_of_it_has_crossed` holds it to that.
 
 **Cost.** Within 10 s of a home's start, `STRICT` reads at the other replicas wait for about a round trip when a field cell links to it before any other home has spoken.
 If a cell restarts under an overdue backlog whose source then stays dark, reads of that range wait until 4 s after the start. The note is a new row, which 0.5.0 ignores.

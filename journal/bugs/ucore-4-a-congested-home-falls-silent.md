@@ -28,4 +28,12 @@ which fits a link that was silent from then on and so counted as down. These tri
 | the check with `congest,split,move`, and three more `STRICT` readers at each cell that pick keys written 10 to 17 s before | 17 rounds on 0.4.0; 10 on 0.5.0 |
 | the links' harness, with the third home speaking early, late or never, and links of 10 and 500 ms | 96 variants |
 
-So the cause is not known. There is no test, since no run has been found that fails.
+**Dismissed.** The reads began 4.1 s after the last bytes, and a link that brings none for 4 s is down. That leaves three histories, and none gives a wrong answer now:
+
+| why no bytes were seen | now |
+| --- | --- |
+| All the home's links were silent, as when TCP has backed off after congestion. | The home was dark, so its answers were right. |
+| One link was silent, and another core cell still heard that peer. | The fix above makes reads wait. |
+| The bytes had come, and the cell had not had the processor to read them. | Such time is no silence ([storm-1](storm-1-old-values-among-overloaded-cells.md)). |
+
+Which of them it was cannot be told from the record.

@@ -1,10 +1,15 @@
 # zsync-1: a depot that restarts as its backlog's source dies gives old values
 
-**This is open, and no fix was attempted.** **Found by** a tester of sync, in 9 of 9 runs. 0.5.0 has it too.
+**Found by** a tester of sync, in 9 of 9 runs on 0.5.1.
 
 **How it showed.** A depot's backlog had been crossing to another for 65 s. A ship that had returned 17 s before had all of it. The first depot was killed and the second restarted. Default reads there gave old values for 25 s.
 With no restart, or no kill, they did not.
 
-**Cause, by the code.** The restarted depot has forgotten the writes that it had only heard of, and the ship's short time since its return gives their link grace.
+**Cause.** The restarted depot had forgotten the writes that it had only heard of, and the ship's short time since its return gave their link grace.
 
-**Test.** The links' `doubts::nor_from_a_ship_that_has_lately_returned_and_is_left_as_the_only_source` is expected to fail.
+**Fix.** A cell notes on disk *which* writes in reach it lacks, and when they are due, in steps of 5 s (`goals/overdue.rs`). After a start they are due 15 s sooner than the note says, since the note may be 5 s old and a gap of 10 s keeps ages.
+The note only ever makes a write due sooner. So a snapshot's note gives no old value, which is what undid the first attempt at [faults-1](faults-1-young-writes-pass-for-due.md). These dates count at that cell alone.
+
+**Limit.** A failed disk takes no note, and knowledge of over 1,024 stretches is not noted. The cell then goes by its peers' dates, as before.
+
+**Tests.** In the links' `doubts`: `nor_from_a_ship_that_has_lately_returned_and_is_left_as_the_only_source`, which was the expected failure, and `nor_for_writes_that_were_not_due_yet`.

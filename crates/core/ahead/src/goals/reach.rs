@@ -152,7 +152,10 @@ impl Reach {
         // A full buffer goes on bringing the bytes of a home that is gone, so the other homes must not count on that one.
         let timely = self.sources.values().filter(|source| !source.is_late_home(now));
         let timely = &Spans::from_iter(timely.flat_map(|source| source.placed(now))) & &placed;
-        self.holdings = Holdings::new(accepted, &timely, is_unsettled || timely != placed, hears);
+        // A field cell turns to its neighbours only when it has given up every link to a home, also one that syncs nothing yet.
+        let may_turn = self.sources.values().any(|it| it.is_uplink && it.is_failing(now))
+            && !without(accepted, &placed).is_empty();
+        self.holdings = Holdings::new(accepted, &timely, is_unsettled || may_turn || timely != placed, hears);
         let severed = &self.severed.follow(&self.sources, &config, now) & accepted;
         self.severed_doubts = Doubts::default();
         self.severed_doubts.raise(Kind::Late, &severed, now + config.word_life());

@@ -203,6 +203,38 @@ fn a_home_that_had_ceased_to_expect_a_ships_word_expects_it_again_when_that_ship
     assert_eq!(read_in(Mode::Strict, &mut net, FAR, &key).0, [Blob::from("new")]);
 }
 
+/// The ship's link to its second home has not come far enough to sync anything, and takes longer to end than the first.
+#[test]
+fn a_neighbour_expects_a_ships_word_until_all_of_that_ships_stalled_links_to_homes_have_ended() {
+    let [key] = late();
+    let mut net = calm(&key);
+    let neighbour = net.add_cell();
+    (net.ships, net.config.is_in_core) = (Vec::new(), false);
+    net.connect(SHIP, neighbour);
+    net.ships = vec![SHIP, neighbour];
+    [SHIP, neighbour].into_iter().for_each(|ship| net.connect(ship, FAR));
+    [neighbour, FAR].into_iter().for_each(|peer| sync(&mut net, (SHIP, peer), Spans::new()));
+    let sound = [(SHIP, neighbour), (neighbour, FAR)];
+    run_with_pings(&mut net, &[(SHIP, neighbour), (neighbour, FAR), (SHIP, HOME), (SHIP, FAR)], seconds(20));
+    let until = net.now + seconds(100);
+    for (from, to) in [(HOME, SHIP), (SHIP, HOME), (FAR, SHIP), (SHIP, FAR)] {
+        net.hold_back(from, to, &LANES, until);
+    }
+    net.set(SHIP, &key, b"new");
+    for step in 0..120 {
+        match step {
+            45 => net.cut(SHIP, HOME),
+            110 => net.cut(SHIP, FAR),
+            _ => (),
+        }
+        run_with_pings(&mut net, &sound, 20 * TICK);
+        let is_stale = step >= 50 && answers_at_once(&net, neighbour, &key, Mode::Strict);
+        assert!(!is_stale, "a read goes without the ship's write of {} ms before", 100 * step);
+    }
+    sync(&mut net, (SHIP, neighbour), everything());
+    assert_eq!(read_in(Mode::Strict, &mut net, neighbour, &key).0, [Blob::from("new")]);
+}
+
 /// The home and its ship have been apart from the far home for over a minute, and have a backlog for it.
 fn long_split(key: &str) -> Net {
     let mut net = calm(key);
