@@ -22,10 +22,27 @@ None of the first three was built.
 The cell stops answering and starts again in place. The salvage finds the ends of each unreadable stretch by doubling and
 halving a seek. Those spans are dropped, knowledge and all, and may [begin or end inside a large key](bugs/vtools-6-damage-costs-a-whole-key.md). Their map ranges
 then wait for a home to vouch, like a join. No new protocol was needed. In the tests one flipped bit in a store of 5,500
-keys costs under 100 keys, or one value if it hits a blob. That value's row is sound, so its unsent changes are kept until another cell has sent it again.
+keys costs under 100 keys, or one value if it hits a blob. That value's row is sound, so [it stays](#a-lost-payload-is-a-version).
 
 In the log, a bad block with a sound one after it cannot be a torn end, since each block is synced before the next is
 written. The state before it is exactly an old copy of the disk, which the design already handles. The block after it says [which keys must keep that state](bugs/storage-6-a-bad-log-block.md).
+
+## A lost payload is a version
+
+To get one payload back, a salvage used to drop its member or key with the knowledge there, which is the only record of its removals. A saved frame, the *remnant*, then
+tried to put that back. Unsent removals were undone ([xdisks-2](bugs/xdisks-2-damage-to-the-last-member-undoes-removals.md)), a released range left its edits behind
+([xdisks-4](bugs/xdisks-4-a-released-range-leaves-its-remnants-behind.md)), and a key could stay half arrived for good ([vtools-6](bugs/vtools-6-damage-costs-a-whole-key.md)).
+
+| option | why not |
+| --- | --- |
+| Narrow every hole to the member | A key whose payload never comes is arriving for good. |
+| Refill a leaving range before its handover | Every move of a damaged cell gains a wait, with no end if nobody has the payload. |
+| **Keep the row and the knowledge, with a stand-in for the payload** | Chosen. |
+
+Such a version syncs, is handed over and is overwritten like any other. Sync never brings the payload, since its dot is known, so a cell asks for it by dot on each link (`mesh/src/lost_values`).
+A leaver drops a range only after its heirs have asked. `MESH ACCEPTLOSS` removes the version by an ordinary write, once every replica has said that it lacks the payload.
+
+The cost is that a read which got an older value now gets `NOTREADY`. Of remnants only `replica/src/upgrade.rs` is left, which turns those that 0.5.1 saved into such versions.
 
 ## The last block
 

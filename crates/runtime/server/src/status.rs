@@ -43,7 +43,7 @@ impl CellHost {
         values.map(describe).collect()
     }
 
-    fn describe_disk(&self) -> [(&str, Value); 13] {
+    fn describe_disk(&self) -> [(&str, Value); 14] {
         let replica = self.storage.replica();
         let health = replica.health();
         let free_bytes = rustix::fs::statvfs(&self.data_path).ok().map(|space| space.f_bavail * space.f_frsize);
@@ -57,6 +57,7 @@ impl CellHost {
             ("known_actors", json!(replica.actor_count())),
             ("knowledge_bytes", json!(replica.knowledge_bytes())),
             ("stored_bytes", json!(replica.bytes_in(Position(0)..=Position(u64::MAX)))),
+            ("staged_bytes", json!(replica.staged_bytes())),
             ("journal_bytes", json!(replica.journal_bytes())),
             ("journal_faults", json!(replica.journal_faults())),
             ("swept_units", json!(replica.swept_units())),

@@ -48,6 +48,7 @@ const OF_CELL: &[Metric] = &[
     ("damaged_spans", "damaged_spans", Gauge, "Spans that wait to be refilled after damage."),
     ("lost_keys", "lost_key_count", Gauge, "Keys with a damaged value that no other cell has sent again yet."),
     ("stored_bytes", "stored_bytes", Gauge, "About how much the store holds."),
+    ("staged_bytes", "staged_bytes", Gauge, "What the pieces of large keys take that wait for their rest."),
     ("journal_bytes", "journal_bytes", Gauge, "What the journals of changes take beside that."),
     ("journal_faults", "journal_faults", Counter, "Checks that found a write missing from a journal: a bug."),
     ("swept_units", "swept_units", Counter, "Strings, members and documents read to find what other cells lack."),
