@@ -8,6 +8,7 @@ mod manifest;
 mod options;
 mod progress;
 mod readers;
+mod reclaim;
 mod rocks;
 mod salvage;
 mod segment_files;

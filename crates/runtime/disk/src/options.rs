@@ -1,11 +1,15 @@
 //! How RocksDB is tuned for each table.
 
+use std::path::Path;
+
 use cellmesh_replica::Table;
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, ColumnFamilyDescriptor, DBCompressionType, DataBlockIndexType,
     LogLevel, Options, WriteBufferManager,
 };
 use rustix::process::{Resource, getrlimit};
+
+use crate::segment_files::reserve_bytes;
 
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
@@ -41,14 +45,17 @@ impl StoreConfig {
     }
 
     /// The options of the database and of its tables.
-    pub(crate) fn options(&self) -> (Options, Vec<ColumnFamilyDescriptor>) {
+    pub(crate) fn options(&self, folder: &Path) -> (Options, Vec<ColumnFamilyDescriptor>) {
+        // A full disk must have room to copy one. The store's own folder may not be there yet.
+        let blob_file_bytes = (reserve_bytes(folder.parent().unwrap_or(folder)) / 8).max(256 * KIB as u64);
         // Memtables take their room from the block cache, which has it all while little is written.
         let cache = Cache::new_lru_cache(self.memory_bytes);
         let memtables =
             WriteBufferManager::new_write_buffer_manager_with_cache(self.memory_bytes / 2, false, cache.clone());
         let mut database = database(self);
         database.set_write_buffer_manager(&memtables);
-        let describe = |table| ColumnFamilyDescriptor::new(table_name(table), table_options(self, &cache, table));
+        let describe =
+            |table| ColumnFamilyDescriptor::new(table_name(table), table_options(self, &cache, table, blob_file_bytes));
         (database, Table::ALL.map(describe).into())
     }
 }
@@ -91,7 +98,7 @@ fn database(config: &StoreConfig) -> Options {
     options
 }
 
-fn table_options(config: &StoreConfig, cache: &Cache, table: Table) -> Options {
+fn table_options(config: &StoreConfig, cache: &Cache, table: Table, blob_file_bytes: u64) -> Options {
     let mut blocks = BlockBasedOptions::default();
     blocks.set_block_cache(cache);
     blocks.set_bloom_filter(10.0, false);
@@ -127,9 +134,8 @@ fn table_options(config: &StoreConfig, cache: &Cache, table: Table) -> Options {
         }
         Table::Payloads => {
             options.set_enable_blob_files(true);
-            options.set_blob_file_size(64 * MIB as u64);
+            options.set_blob_file_size(blob_file_bytes);
             options.set_blob_compression_type(DBCompressionType::Lz4);
-            options.set_blob_gc_force_threshold(0.3);
             // The sorted files hold only keys here. Small ones make each compaction move few blobs.
             options.set_target_file_size_base(MIB as u64);
             options.set_max_bytes_for_level_base(small_level_bytes / 4);

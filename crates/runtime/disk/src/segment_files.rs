@@ -68,12 +68,15 @@ pub(crate) fn free_bytes(folder: &Path) -> io::Result<u64> {
     Ok(rustix::fs::statvfs(folder).map(|disk| disk.f_bavail * disk.f_frsize)?)
 }
 
+/// The free space below which the disk counts as full.
+pub(crate) fn reserve_bytes(folder: &Path) -> u64 {
+    rustix::fs::statvfs(folder).map_or(RESERVE_BYTES, |disk| RESERVE_BYTES.min(disk.f_blocks * disk.f_frsize / 20))
+}
+
 /// Whether so many more bytes would leave the reserve free.
 pub(crate) fn has_room_for(folder: &Path, bytes: u64) -> bool {
     // Where the free space cannot be told, the writes themselves will tell.
-    rustix::fs::statvfs(folder).map_or(true, |disk| {
-        disk.f_bavail * disk.f_frsize >= bytes + RESERVE_BYTES.min(disk.f_blocks * disk.f_frsize / 20)
-    })
+    free_bytes(folder).map_or(true, |free_bytes| free_bytes >= bytes + reserve_bytes(folder))
 }
 
 /// Reads a file, with zeros for each page that the disk cannot give. Checksums then tell whether those mattered.

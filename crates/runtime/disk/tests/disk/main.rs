@@ -5,4 +5,5 @@ mod formats;
 mod large_keys;
 mod mending;
 mod reopen;
+mod space;
 mod support;

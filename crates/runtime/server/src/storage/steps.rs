@@ -212,7 +212,7 @@ impl Shared {
             }
             Rare::Reclaim => {
                 if self.disk.reclaim() {
-                    self.request(Rare::StoreSpares);
+                    self.follow_flush();
                 }
             }
             Rare::MergeStaged => match self.clock.get().map(|clock| self.replica.merge_staged(clock.now())) {
