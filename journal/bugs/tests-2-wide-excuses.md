@@ -31,8 +31,14 @@ that must get no excuse. It also fails if a promise is neither judged nor tried.
 | X57, X59, X65 | An earlier read of the pipeline waited for over 1 s; the cell had just forwarded the key; data of a split tag is moving. |
 | X60 to X63, X71 | The trouble is among the asked cell and the key's replicas, and at most 12 to 30 s old. A dark cell has no excuse for a refused read. A failed disk excuses `UNCERTAIN` for a held key only in its first 4 s, and never a closed connection. |
 | X71, too | A forwarded request is refused behind a forwarded write of its pipeline, which waited all 2.6 s for a home in trouble. |
-| X79 | X63 or X71 would be granted, and all that trouble was clean stops. |
+| X71, if one home is down | A write was sent within 4 s of that, or the key was written just then, so that the home may alone have it. No other read is excused. |
+| X71, if one home's disk is slow | It has been so for under 10 s. |
+| X63, too | An earlier try that was not refused met that trouble, or may be lost with a disk. |
+| X66 | The asked cell's own disk is slow. |
+| X79 | The reply is `OVERLOAD` or `BEHIND`, and the asked cell or a home was flooded in the last 5 s. |
 | X9, X11, X12 | The machine had no CPU to spare during that request. These still fail the run. |
+
+A restart by the runbook excuses nothing: all cells had caught up, and no other trouble came within 4 s of it.
 
 X1 to X8, X13, X20, X28, X39, X41 and X44 are never granted. A total of stock that differs by writes that were lost with a disk falls under X14.
 
@@ -57,10 +63,10 @@ than their exceptions. Refusals of stock commands, and of redis-py's requests, a
 
 | promises | by |
 | --- | --- |
-| P1 to P25, P29, P30, P32, P33, P38 to P40, P51, P58, P59 | the judges, in every round |
+| P1 to P25, P29, P30, P32, P33, P38 to P40, P51, P58, P59, P64 | the judges, in every round |
 | P26, P28, P31 | the trials `hang-up`, `parts` and `shares` |
 | P27 | `replies`: 2,500 replies that were recorded from Valkey, at a home and forwarded. It has no JSON commands. |
-| P34 to P37 | `deadlines`, `documents` and `sums` |
+| P34 to P37 | `deadlines`, `copied-ends`, `documents` and `sums` |
 | P41 to P44, P52 | `minority`, `lasting-map`, `retiring`, `lost-disk`, `lost-backlog` and `darkness` |
 | P45, P50 | `horizon` and `metadata`, and the rounds with a horizon of 3 s |
 | P46 to P48 | `lost-disk`, `courier` and `transfer` |
@@ -70,6 +76,6 @@ than their exceptions. Refusals of stock commands, and of redis-py's requests, a
 | P56 | `releases`: the folder of each release. Backups and courier files are left to `releases_in_the_dark::`. |
 | P57 | `clocks`, which shifts the wall clock with a preloaded library |
 | P59 | `whole` and `whole-or-lost` too, which also have deadlines and replaced values. |
-| P60 to P62 | `lost-payloads`, `flushing` and `undelete` |
+| P60 to P64 | `lost-payloads`, `flushing`, `undelete`, `own-writes` and `overload` |
 
 **Cost.** None to the cells.

@@ -20,6 +20,7 @@ from trials_damage import lost_payloads
 from trials_ends import copied_ends
 from trials_merging import deadlines, documents
 from trials_operators import flushing, undelete
+from trials_overload import overload
 from trials_whole import whole, whole_or_lost
 
 
@@ -277,6 +278,7 @@ TRIALS: dict[str, Callable[[Trial], Awaitable[None]]] = {
             flushing,
             undelete,
             lost_payloads,
+            overload,
         ),
     )
 }
