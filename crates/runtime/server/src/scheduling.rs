@@ -1,4 +1,4 @@
-//! Tells the kernel which threads somebody waits for.
+//! Tells the kernel which threads somebody waits for, and asks it what a thread is doing.
 //!
 //! A thread that wakes normally waits out the running one's time slice, some milliseconds, whatever their niceness. From
 //! Linux 6.12 it takes over at once if its own slice is shorter. That gives it no larger share, and needs no right.
@@ -48,5 +48,36 @@ impl Work {
         };
         // SAFETY: the kernel only reads `size` bytes at the pointer, and only during the call.
         unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
+    }
+}
+
+/// One of the process's threads, as others can look at it.
+#[derive(Clone, Copy)]
+pub(crate) struct Watched {
+    id: i32,
+    clock: libc::clockid_t,
+}
+
+#[expect(unsafe_code, reason = "rustix has no clock of another thread")]
+impl Watched {
+    pub fn this_thread() -> Self {
+        let mut clock = 0;
+        // SAFETY: the calling thread is alive, and the pointer is to a local.
+        unsafe { libc::pthread_getcpuclockid(libc::pthread_self(), &raw mut clock) };
+        Self { id: rustix::thread::gettid().as_raw_pid(), clock }
+    }
+
+    /// Its processor time.
+    pub fn used(self) -> Duration {
+        let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+        // SAFETY: the pointer is to a local, and the kernel checks the clock.
+        unsafe { libc::clock_gettime(self.clock, &raw mut time) };
+        Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    }
+
+    /// Whether it waits for something other than a processor. With no `/proc`, it is taken to.
+    pub fn is_blocked(self) -> bool {
+        let status = std::fs::read_to_string(format!("/proc/self/task/{}/stat", self.id)).unwrap_or_default();
+        status.rsplit_once(") ").is_none_or(|(_, fields)| !fields.starts_with('R'))
     }
 }

@@ -1,16 +1,16 @@
 //! One client: its socket, and the connection that the bytes belong to.
 
 use std::io::{self, ErrorKind};
+use std::os::fd::{AsRawFd, RawFd};
 use std::task::Waker;
 use std::time::Duration;
 
 use cellmesh_crdt::Now;
 use cellmesh_session::Connection;
 use mio::event::Event;
-use mio::net::TcpStream;
 
 use super::socket::Socket;
-use crate::workers::{Duty, Wait};
+use crate::workers::{Duty, Rank, Wait};
 
 /// Closing a socket with unread bytes resets it, and the client may lose the error that says why. So after the last
 /// reply its input is thrown away for this long, unless it closes first.
@@ -37,8 +37,12 @@ pub(super) struct Client {
 }
 
 impl Duty for Client {
-    fn socket(&mut self) -> Option<&mut TcpStream> {
-        Some(&mut self.socket.stream)
+    fn rank(&self) -> Rank {
+        Rank::Client
+    }
+
+    fn socket(&self) -> Option<RawFd> {
+        Some(self.socket.stream.as_raw_fd())
     }
 
     fn handle_event(&mut self, event: &Event) {

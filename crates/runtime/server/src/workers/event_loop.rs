@@ -2,164 +2,86 @@
 //!
 //! A request costs one read and one write, and a whole pipeline no more. A sync of the log wakes the thread once,
 //! however many of its clients wait for it, and not at all while the thread is busy.
+//!
+//! A round gives each client that has something to do one turn. [Peers](Rank::Peer) get theirs before and after it, and
+//! between slices of a long one. So neither kind gets less than half of a full loop.
 
+use std::cell::Cell;
 use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, fence};
-use std::task::{Wake, Waker};
 use std::time::Duration;
 
 use cellmesh_crdt::Now;
-use cellmesh_replica::{Lsn, Refusal, Replica};
+use cellmesh_replica::{Lsn, Replica};
 use mio::event::Event;
+use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
-use parking_lot::Mutex;
 use slab::Slab;
 
 use super::relief::{Bench, Relieved, start_thread};
-use super::{Duty, Wait};
-use crate::{Clock, Storage};
+use super::spread::{Meter, Move};
+use super::worker::{ALL, Hired, Mail, NO_LSN, Turned, Worker, has_stopped};
+use super::{Crew, Rank, Wait};
 
 const READ_BYTES: usize = 128 << 10;
 const EVENTS_MAX: usize = 1024;
 /// How many of a loop's duties may be in long turns on threads of their own. With more, the loop waits for a turn.
 const AWAY_MAX: usize = 8;
-const BELL: Token = Token(usize::MAX);
-/// Stands for the keys of all duties.
-const ALL: usize = usize::MAX;
-const NO_LSN: Lsn = Lsn(u64::MAX);
+/// Clients' turns go on for this long before peers get theirs again, or for as long as those last took.
+const CLIENTS_SLICE: Duration = Duration::from_millis(1);
 
-/// What other threads see of a worker.
-pub(super) struct Worker {
-    bell: mio::Waker,
-    is_asleep: AtomicBool,
-    /// The earliest place in the log that one of its duties waits for.
-    awaited_lsn: AtomicU64,
-    has_told_of_failure: AtomicBool,
-    /// How many duties it has without a socket, and with one.
-    duty_counts: [AtomicUsize; 2],
-    arrivals: Mutex<Vec<Box<dyn Duty>>>,
-    woken: Mutex<Vec<usize>>,
-    /// The duties whose long turns have ended.
-    returns: Mutex<Vec<Turned>>,
-    bench: Arc<Bench<EventLoop>>,
-}
-
-/// A duty after a turn, with its key and how the turn went.
-type Turned = (usize, (Box<dyn Duty>, Waker), io::Result<()>);
-
-impl Worker {
-    pub fn start(storage: &Storage, clock: Clock, bench: Arc<Bench<EventLoop>>) -> io::Result<Arc<Self>> {
-        let poll = Poll::new()?;
-        let worker = Arc::new(Self {
-            bell: mio::Waker::new(poll.registry(), BELL)?,
-            is_asleep: AtomicBool::new(false),
-            awaited_lsn: AtomicU64::new(NO_LSN.0),
-            has_told_of_failure: AtomicBool::new(false),
-            duty_counts: Default::default(),
-            arrivals: Mutex::default(),
-            woken: Mutex::default(),
-            returns: Mutex::default(),
-            bench,
-        });
-        let (listener, replica) = (worker.clone(), storage.replica().clone());
-        storage.listen(move || {
-            fence(SeqCst);
-            if has_news(&replica, Lsn(listener.awaited_lsn.load(SeqCst))) {
-                listener.ring();
-            }
-        });
-        let (slots, away_count, round, due, unsynced, timers) = Default::default();
-        let (replica, storage, own) = (storage.replica().clone(), storage.clone(), worker.clone());
-        let event_loop =
-            EventLoop { worker: own, poll, storage, replica, clock, slots, away_count, round, due, unsynced, timers };
-        start_thread(|| {
-            event_loop.storage.pace().note_busy();
-            Box::new(event_loop).run();
-        })?;
-        Ok(worker)
-    }
-
-    pub fn duty_count(&self, has_socket: bool) -> usize {
-        self.duty_counts[usize::from(has_socket)].load(SeqCst)
-    }
-
-    pub fn has_told_of_failure(&self) -> bool {
-        self.has_told_of_failure.load(SeqCst)
-    }
-
-    pub fn adopt(&self, mut duty: Box<dyn Duty>) {
-        self.duty_counts[usize::from(duty.socket().is_some())].fetch_add(1, SeqCst);
-        self.arrivals.lock().push(duty);
-        self.ring();
-    }
-
-    pub fn wake_all(&self) {
-        self.woken.lock().push(ALL);
-        self.ring();
-    }
-
-    fn ring(&self) {
-        if self.is_asleep.load(SeqCst) && self.is_asleep.swap(false, SeqCst) {
-            self.bell.wake().expect("an event counter takes a write");
-        }
-    }
-}
-
-/// Whether a duty that waits for this place in the log need wait no longer, for better or worse.
-fn has_news(replica: &Replica, awaited: Lsn) -> bool {
-    awaited != NO_LSN && (replica.synced() >= awaited || has_stopped(replica))
-}
-
-fn has_stopped(replica: &Replica) -> bool {
-    matches!(replica.health(), Err(Refusal::Stopped(_)))
-}
-
-struct DutyWaker {
-    worker: Arc<Worker>,
-    key: usize,
-}
-
-impl Wake for DutyWaker {
-    fn wake(self: Arc<Self>) {
-        self.wake_by_ref();
-    }
-
-    fn wake_by_ref(self: &Arc<Self>) {
-        self.worker.woken.lock().push(self.key);
-        self.worker.ring();
-    }
+thread_local! {
+    pub(super) static CURRENT_LOOP: Cell<Option<usize>> = const { Cell::new(None) };
 }
 
 struct Slot {
-    /// The duty and its waker, unless it is taking a turn.
-    present: Option<(Box<dyn Duty>, Waker)>,
+    /// The duty, unless it is taking a turn.
+    present: Option<Hired>,
     /// The events that came during its turn.
     missed: Vec<Event>,
-    has_socket: bool,
+    rank: Rank,
     is_due: bool,
     is_unsynced: bool,
     turn_at: Option<Duration>,
+    /// The meter's window of its last turn, and what its turns took in that.
+    spent: (u64, Duration),
+}
+
+/// The part of a round whose turns are being taken.
+#[derive(Clone, Copy)]
+enum Stage {
+    /// Peers have had theirs since this uptime.
+    Peers {
+        since: Duration,
+    },
+    Clients {
+        until: Duration,
+    },
+    /// Peers send on what the clients' turns have made.
+    Last,
 }
 
 pub(super) struct EventLoop {
+    index: usize,
+    crew: Arc<Crew>,
     worker: Arc<Worker>,
+    bench: Arc<Bench<Self>>,
     poll: Poll,
-    storage: Storage,
     replica: Arc<Replica>,
-    clock: Clock,
     slots: Slab<Slot>,
     /// How many duties are taking a turn.
     away_count: usize,
-    /// The duties that have yet to get their turn in this round.
-    round: VecDeque<usize>,
-    /// The duties that get a turn in the next round.
-    due: Vec<usize>,
+    stage: Stage,
+    /// By rank, the duties that have yet to get their turn in this stage or round, and those for the next.
+    round: [VecDeque<usize>; 2],
+    due: [Vec<usize>; 2],
     /// The duties whose output waits for the log, each with the first place that it waited for.
     unsynced: Vec<(usize, Lsn)>,
     timers: BTreeSet<(Duration, usize)>,
+    mail: Mail,
+    meter: Meter,
 }
 
 impl Relieved for EventLoop {
@@ -169,122 +91,249 @@ impl Relieved for EventLoop {
 
     fn run(mut self: Box<Self>) {
         let (mut events, mut buffer) = (Events::with_capacity(EVENTS_MAX), vec![0; READ_BYTES]);
-        let worker = self.worker.clone();
+        let (worker, bench, clock) = (self.worker.clone(), self.bench.clone(), self.crew.clock);
+        let (mut now, mut synced) = (clock.now(), Lsn::default());
+        CURRENT_LOOP.set(Some(self.index));
+        bench.take_seat();
+        self.meter.begin(now.uptime);
         loop {
-            let mut synced = self.release_synced();
-            while let Some(key) = self.round.pop_front() {
-                let Some((mut duty, waker)) = self.begin_turn(key) else { continue };
-                let now = self.clock.now();
-                let (outcome, kept) = worker.bench.during(self, || duty.take_turn(&mut buffer, &waker, now));
-                let turned = (key, (duty, waker), outcome);
-                let Some(kept) = kept else {
-                    worker.returns.lock().push(turned);
-                    return worker.ring();
-                };
-                self = kept;
-                self.end_turn(turned, now);
-                // Clients that are answered now send their next writes in time for the next sync.
-                if self.replica.synced() > synced {
-                    synced = self.release_synced();
-                }
+            let Some(key) = self.next_turn(&mut events, now) else {
+                self.spread(now.uptime);
+                now = self.wait(&mut events, now);
+                self.gather(Some(&events), now);
+                synced = self.release_synced(now);
+                self.begin_round(now);
+                continue;
+            };
+            let Some(mut hired) = self.begin_turn(key) else { continue };
+            let (outcome, kept) = bench.during(self, || hired.duty.take_turn(&mut buffer, &hired.waker, now));
+            let Some(kept) = kept else { return worker.post(|mail| mail.returns.push((key, hired, outcome))) };
+            self = kept;
+            self.end_turn((key, hired, outcome), now);
+            let began = std::mem::replace(&mut now, clock.now());
+            self.charge(key, now.uptime.saturating_sub(began.uptime));
+            // Clients that are answered now send their next writes in time for the next sync.
+            if !self.unsynced.is_empty() && self.replica.synced() > synced {
+                synced = self.release_synced(now);
             }
-            self.wait(&mut events);
-            self.gather(&events);
-            self.round.extend(self.due.drain(..));
         }
     }
 }
 
 impl EventLoop {
-    fn begin_turn(&mut self, key: usize) -> Option<(Box<dyn Duty>, Waker)> {
+    /// Starts the loop with this index on a thread of its own.
+    pub fn start(crew: Arc<Crew>, index: usize) -> io::Result<Arc<Worker>> {
+        let poll = Poll::new()?;
+        let (worker, replica) = (Arc::new(Worker::new(poll.registry())?), crew.storage.replica().clone());
+        let (slots, away_count, round, due, unsynced, timers, mail, meter) = Default::default();
+        let event_loop = Self {
+            index,
+            bench: crew.relief.add_bench(),
+            crew: crew.clone(),
+            worker: worker.clone(),
+            poll,
+            replica: replica.clone(),
+            slots,
+            away_count,
+            stage: Stage::Last,
+            round,
+            due,
+            unsynced,
+            timers,
+            mail,
+            meter,
+        };
+        start_thread(|| {
+            event_loop.crew.storage.pace().note_busy();
+            Box::new(event_loop).run();
+        })?;
+        let listener = worker.clone();
+        crew.storage.listen(move || listener.follow_log(&replica));
+        Ok(worker)
+    }
+
+    fn begin_round(&mut self, now: Now) {
+        self.line_up(Rank::Client);
+        self.line_up(Rank::Peer);
+        self.stage = Stage::Peers { since: now.uptime };
+    }
+
+    fn line_up(&mut self, rank: Rank) {
+        self.round[rank as usize].extend(self.due[rank as usize].drain(..));
+    }
+
+    /// The duty whose turn it is, unless the round is over.
+    fn next_turn(&mut self, events: &mut Events, now: Now) -> Option<usize> {
+        loop {
+            let has_clients = !self.round[Rank::Client as usize].is_empty();
+            self.stage = match self.stage {
+                Stage::Peers { .. } | Stage::Last if let Some(key) = self.round[Rank::Peer as usize].pop_front() => {
+                    return Some(key);
+                }
+                Stage::Peers { since } => {
+                    // The clients that peers have just answered need not wait for the next round.
+                    if !has_clients {
+                        self.gather(None, now);
+                        self.line_up(Rank::Client);
+                    }
+                    Stage::Clients { until: now.uptime + CLIENTS_SLICE.max(now.uptime.saturating_sub(since)) }
+                }
+                Stage::Clients { until } if has_clients && now.uptime < until => {
+                    return self.round[Rank::Client as usize].pop_front();
+                }
+                Stage::Clients { .. } => {
+                    let events = has_clients.then(|| self.look(events, Some(Duration::ZERO))).map(|_| &*events);
+                    self.gather(events, now);
+                    self.line_up(Rank::Peer);
+                    if has_clients { Stage::Peers { since: now.uptime } } else { Stage::Last }
+                }
+                Stage::Last => return None,
+            };
+        }
+    }
+
+    fn begin_turn(&mut self, key: usize) -> Option<Hired> {
         let slot = self.slots.get_mut(key)?;
         slot.is_due = false;
         slot.present.take().inspect(|_| self.away_count += 1)
     }
 
-    fn end_turn(&mut self, (key, (mut duty, waker), outcome): Turned, now: Now) {
+    fn end_turn(&mut self, (key, mut hired, outcome): Turned, now: Now) {
         let slot = &mut self.slots[key];
-        slot.missed.drain(..).for_each(|event| duty.handle_event(&event));
-        slot.present = Some((duty, waker));
+        slot.missed.drain(..).for_each(|event| hired.duty.handle_event(&event));
+        slot.present = Some(hired);
         self.away_count -= 1;
         self.attend(key, now, outcome);
     }
 
-    fn wait(&mut self, events: &mut Events) {
-        let worker = &self.worker;
-        let awaited = self.unsynced.iter().map(|(_, lsn)| *lsn).min().unwrap_or(NO_LSN);
-        worker.awaited_lsn.store(awaited.0, SeqCst);
-        worker.is_asleep.store(self.due.is_empty(), SeqCst);
-        // Whoever makes work after this look sees the flag, and rings.
-        fence(SeqCst);
-        let has_work = !(self.due.is_empty()
-            && worker.woken.lock().is_empty()
-            && worker.arrivals.lock().is_empty()
-            && worker.returns.lock().is_empty());
-        let timeout = match has_work || has_news(&self.replica, awaited) {
-            true => Some(Duration::ZERO),
-            false => self.timers.first().map(|(at, _)| at.saturating_sub(self.clock.now().uptime)),
-        };
-        let mut poll = |timeout| {
-            if let Err(error) = self.poll.poll(events, timeout) {
-                assert_eq!(error.kind(), ErrorKind::Interrupted, "waiting for clients failed: {error}");
-            }
-            !events.is_empty()
-        };
-        // A sleep ends the pause between commits, so it is noted only if a look has found nothing.
-        if timeout == Some(Duration::ZERO) {
-            poll(timeout);
-        } else if awaited == NO_LSN || !poll(Some(Duration::ZERO)) {
-            self.storage.pace().note_idle();
-            poll(timeout);
-            self.storage.pace().note_busy();
+    fn charge(&mut self, key: usize, time: Duration) {
+        if let Some(Slot { spent: (window, spent), .. }) = self.slots.get_mut(key) {
+            *spent = time + if *window == self.meter.window { *spent } else { Duration::ZERO };
+            *window = self.meter.window;
         }
-        worker.is_asleep.store(false, SeqCst);
+    }
+
+    /// Gives duties to another loop, if this one is full or need not run.
+    fn spread(&mut self, now: Duration) {
+        let Some(load) = self.meter.read(now) else { return };
+        self.worker.set_load(load, now);
+        let loads = self.crew.loads(now);
+        let (to, keys) = match self.meter.choose(self.index, &loads, now).filter(|_| !has_stopped(&self.replica)) {
+            None => (self.index, Vec::new()),
+            Some(Move::Join { to }) => (to, self.movable().map(|(key, _)| key).collect()),
+            Some(Move::Share { part, to }) => (to, self.pick(part)),
+        };
+        if !keys.is_empty()
+            && let Ok(worker) = self.crew.worker(to).cloned()
+        {
+            // No other loop takes it for empty before it has measured itself.
+            worker.set_load(loads[to].max(f64::midpoint(load, loads[to])), now);
+            let leaving = Vec::from_iter(keys.into_iter().filter_map(|key| self.remove(key)));
+            worker.post(|mail| mail.arrivals.extend(leaving));
+        }
+        self.meter.begin(now);
+    }
+
+    /// The duties that can leave, each with what it has taken in this window.
+    fn movable(&self) -> impl Iterator<Item = (usize, Duration)> {
+        let slots = self.slots.iter().filter(|(_, slot)| slot.present.as_ref().is_some_and(|it| !it.is_pinned));
+        slots.map(|(key, slot)| (key, self.spent_by(slot)))
+    }
+
+    fn spent_by(&self, slot: &Slot) -> Duration {
+        if slot.spent.0 == self.meter.window { slot.spent.1 } else { Duration::ZERO }
+    }
+
+    /// Duties that make up about this part of the loop's work. Of those that took no turn, as large a part goes.
+    fn pick(&self, part: f64) -> Vec<usize> {
+        let all: Duration = self.slots.iter().map(|(_, slot)| self.spent_by(slot)).sum();
+        let (mut left, mut owed) = (all.mul_f64(part), 0.0);
+        let goes = |&(key, spent): &(usize, Duration)| {
+            if spent.is_zero() {
+                owed += if self.slots[key].is_due { part } else { 0.0 };
+                return (owed >= 1.0).then(|| owed -= 1.0).is_some();
+            }
+            // One that is nearly all the work would only fill the other loop.
+            (spent < left.mul_f64(1.5)).then(|| left = left.saturating_sub(spent)).is_some()
+        };
+        self.movable().filter(goes).map(|(key, _)| key).collect()
+    }
+
+    /// Waits for events unless there is work, and returns the time afterwards.
+    fn wait(&mut self, events: &mut Events, now: Now) -> Now {
+        let awaited = self.unsynced.iter().map(|(_, lsn)| *lsn).min().unwrap_or(NO_LSN);
+        let may_sleep = self.due.iter().all(Vec::is_empty) && self.worker.fall_asleep(&self.replica, awaited);
+        let timeout = self.timers.first().map(|(at, _)| at.saturating_sub(now.uptime));
+        // A sleep ends the pause between commits, so it is noted only if a look has found nothing.
+        let sleeps = match may_sleep && timeout != Some(Duration::ZERO) {
+            true => awaited == NO_LSN || !self.look(events, Some(Duration::ZERO)),
+            false => {
+                self.look(events, Some(Duration::ZERO));
+                false
+            }
+        };
+        if sleeps {
+            self.crew.storage.pace().note_idle();
+            self.look(events, timeout);
+            self.crew.storage.pace().note_busy();
+        }
+        self.worker.wake_up();
+        let later = self.crew.clock.now();
+        sleeps.then(|| self.meter.note_sleep(later.uptime.saturating_sub(now.uptime)));
+        later
+    }
+
+    /// Returns whether there are any events.
+    fn look(&mut self, events: &mut Events, timeout: Option<Duration>) -> bool {
+        if let Err(error) = self.poll.poll(events, timeout) {
+            assert_eq!(error.kind(), ErrorKind::Interrupted, "waiting for clients failed: {error}");
+        }
+        !events.is_empty()
     }
 
     /// Finds the duties that have something to do.
-    fn gather(&mut self, events: &Events) {
-        for event in events {
+    fn gather(&mut self, events: Option<&Events>, now: Now) {
+        for event in events.into_iter().flatten() {
             if let Some(slot) = self.slots.get_mut(event.token().0) {
                 match &mut slot.present {
-                    Some((duty, _)) => duty.handle_event(event),
+                    Some(hired) => hired.duty.handle_event(event),
                     None => slot.missed.push(event.clone()),
                 }
                 self.make_due(event.token().0);
             }
         }
-        let returns = std::mem::take(&mut *self.worker.returns.lock());
-        for turned in returns {
+        let mut mail = std::mem::take(&mut self.mail);
+        self.worker.take_mail(&mut mail);
+        for turned in mail.returns.drain(..) {
             let key = turned.0;
-            self.end_turn(turned, self.clock.now());
+            self.end_turn(turned, now);
             // It may have been due meanwhile.
             self.make_due(key);
         }
-        let arrivals = std::mem::take(&mut *self.worker.arrivals.lock());
-        arrivals.into_iter().for_each(|duty| self.admit(duty));
-        let mut woken = std::mem::take(&mut *self.worker.woken.lock());
-        if woken.contains(&ALL) {
-            woken = self.slots.iter().map(|(key, _)| key).collect();
+        mail.arrivals.drain(..).for_each(|hired| self.admit(hired));
+        if mail.woken.contains(&ALL) {
+            mail.woken = self.slots.iter().map(|(key, _)| key).collect();
         }
-        woken.into_iter().for_each(|key| self.make_due(key));
-        while let Some(&(_, key)) = self.timers.first().filter(|(at, _)| *at <= self.clock.now().uptime) {
+        mail.woken.drain(..).for_each(|key| self.make_due(key));
+        self.mail = mail;
+        while let Some(&(_, key)) = self.timers.first().filter(|(at, _)| *at <= now.uptime) {
             self.timers.pop_first();
             self.slots[key].turn_at = None;
             self.make_due(key);
         }
     }
 
-    fn admit(&mut self, mut duty: Box<dyn Duty>) {
-        let key = self.slots.vacant_key();
-        let waker = Arc::new(DutyWaker { worker: self.worker.clone(), key }).into();
+    fn admit(&mut self, hired: Hired) {
+        let (key, rank) = (self.slots.vacant_key(), hired.duty.rank());
+        *hired.address.0.lock() = Some((self.worker.clone(), key));
         let interest = Interest::READABLE | Interest::WRITABLE;
-        let watched = duty.socket().map(|socket| self.poll.registry().register(socket, Token(key), interest));
-        let (missed, is_due, is_unsynced, turn_at) = Default::default();
-        let (present, has_socket) = (Some((duty, waker)), watched.is_some());
-        self.slots.insert(Slot { present, missed, has_socket, is_due, is_unsynced, turn_at });
+        let watched =
+            hired.duty.socket().map(|it| self.poll.registry().register(&mut SourceFd(&it), Token(key), interest));
+        let (missed, is_due, is_unsynced, turn_at, spent) = Default::default();
+        self.slots.insert(Slot { present: Some(hired), missed, rank, is_due, is_unsynced, turn_at, spent });
         self.make_due(key);
         if let Some(Err(error)) = watched {
-            tracing::warn!(%error, "cannot watch a client's socket");
+            tracing::warn!(%error, "cannot watch a socket");
             self.remove(key);
         }
     }
@@ -292,21 +341,19 @@ impl EventLoop {
     fn make_due(&mut self, key: usize) {
         if let Some(slot) = self.slots.get_mut(key).filter(|slot| !slot.is_due) {
             slot.is_due = true;
-            self.due.push(key);
+            self.due[slot.rank as usize].push(key);
         }
     }
 
     /// Sends the replies that no longer wait for the log, and returns how far that was synced.
-    fn release_synced(&mut self) -> Lsn {
+    fn release_synced(&mut self, now: Now) -> Lsn {
         // In this order, nothing that was synced before the disk failed is held back.
         let (has_stopped, synced) = (has_stopped(&self.replica), self.replica.synced());
         let released: Vec<_> = self.unsynced.extract_if(.., |(_, lsn)| *lsn <= synced || has_stopped).collect();
-        let mut now = None;
         for (key, lsn) in released {
             self.slots[key].is_unsynced = false;
-            let now = *now.get_or_insert_with(|| self.clock.now());
             let failed = self.slots[key].present.as_mut().filter(|_| lsn > synced);
-            let outcome = failed.map_or(Ok(()), |(duty, _)| duty.handle_failed_log());
+            let outcome = failed.map_or(Ok(()), |hired| hired.duty.handle_failed_log());
             self.attend(key, now, outcome);
         }
         if has_stopped && self.away_count == 0 && self.unsynced.is_empty() {
@@ -318,9 +365,9 @@ impl EventLoop {
     /// Sends what a duty has unless it has failed, and files it under what it waits for. One that is away is left for later.
     fn attend(&mut self, key: usize, now: Now, outcome: io::Result<()>) {
         let Some(slot @ Slot { present: Some(_), .. }) = self.slots.get_mut(key) else { return };
-        let wait = slot.present.as_mut().filter(|_| outcome.is_ok()).and_then(|(duty, _)| duty.send(now));
+        let wait = slot.present.as_mut().filter(|_| outcome.is_ok()).and_then(|hired| hired.duty.send(now));
         let Some(Wait { turn_at, synced }) = wait else {
-            return self.remove(key);
+            return drop(self.remove(key));
         };
         if let Some(lsn) = synced.filter(|_| !slot.is_unsynced) {
             slot.is_unsynced = true;
@@ -334,12 +381,16 @@ impl EventLoop {
         }
     }
 
-    fn remove(&mut self, key: usize) {
+    /// Takes a duty off this loop. Its key may stay in a queue, and then gives a later duty a needless turn.
+    fn remove(&mut self, key: usize) -> Option<Hired> {
         let slot = self.slots.remove(key);
         slot.turn_at.inspect(|at| _ = self.timers.remove(&(*at, key)));
         if slot.is_unsynced {
             self.unsynced.retain(|(waiting, _)| *waiting != key);
         }
-        self.worker.duty_counts[usize::from(slot.has_socket)].fetch_sub(1, SeqCst);
+        slot.present.inspect(|hired| {
+            *hired.address.0.lock() = None;
+            hired.duty.socket().map(|socket| self.poll.registry().deregister(&mut SourceFd(&socket)));
+        })
     }
 }

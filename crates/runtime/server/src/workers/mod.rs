@@ -5,26 +5,43 @@
 
 mod event_loop;
 mod relief;
+mod spread;
+mod worker;
 
 use std::io;
-use std::sync::Arc;
+use std::os::fd::RawFd;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, OnceLock};
 use std::task::Waker;
 use std::time::Duration;
 
 use cellmesh_crdt::Now;
 use cellmesh_replica::Lsn;
-use event_loop::{EventLoop, Worker};
+use event_loop::{CURRENT_LOOP, EventLoop};
 use mio::event::Event;
-use mio::net::TcpStream;
 use parking_lot::Mutex;
 use relief::Relief;
+use worker::{ALL, Hired, Worker};
 
 use crate::{Clock, Storage};
 
-/// Something that one thread looks after until it ends.
+/// Whom a [`Duty`] works for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Rank {
+    /// One client.
+    Client,
+    /// Many, whose requests some cell has admitted already.
+    Peer,
+}
+
+/// Something that a loop looks after until it ends. It may go to another loop between two turns, and keeps its waker.
 pub(crate) trait Duty: Send {
-    /// The socket whose events give it a turn.
-    fn socket(&mut self) -> Option<&mut TcpStream> {
+    fn rank(&self) -> Rank {
+        Rank::Peer
+    }
+
+    /// The socket whose events give it a turn. It must stay open until the duty is dropped.
+    fn socket(&self) -> Option<RawFd> {
         None
     }
 
@@ -50,43 +67,76 @@ pub(crate) struct Wait {
     pub synced: Option<Lsn>,
 }
 
-/// At most so many threads, beside those that are held up in a long turn. Each starts only when all others have a duty.
-pub(crate) struct Workers {
+/// The index of the loop whose turn this thread is taking.
+#[expect(dead_code, reason = "for duties that are pinned")]
+pub(crate) fn current_loop() -> Option<usize> {
+    CURRENT_LOOP.get()
+}
+
+/// At most so many threads, beside those that are held up in a long turn. Each starts with its first duty.
+pub(crate) struct Workers(Arc<Crew>);
+
+/// What the loops share.
+struct Crew {
     storage: Storage,
     clock: Clock,
-    threads_max: usize,
     relief: Arc<Relief<EventLoop>>,
-    started: Mutex<Vec<Arc<Worker>>>,
+    workers: Box<[OnceLock<Arc<Worker>>]>,
+    starting: Mutex<()>,
+}
+
+impl Crew {
+    fn worker(self: &Arc<Self>, index: usize) -> io::Result<&Arc<Worker>> {
+        let _starting = self.starting.lock();
+        match self.workers[index].get() {
+            Some(worker) => Ok(worker),
+            None => EventLoop::start(self.clone(), index).map(|worker| self.workers[index].get_or_init(|| worker)),
+        }
+    }
+
+    fn started(&self) -> impl Iterator<Item = &Arc<Worker>> {
+        self.workers.iter().filter_map(OnceLock::get)
+    }
+
+    fn loads(&self, now: Duration) -> Vec<f64> {
+        self.workers.iter().map(|worker| worker.get().map_or(0.0, |worker| worker.load(now))).collect()
+    }
 }
 
 impl Workers {
     pub fn new(storage: Storage, clock: Clock, threads_max: usize) -> io::Result<Self> {
-        Ok(Self { storage, clock, threads_max, relief: Relief::start()?, started: Mutex::default() })
+        let workers = (0..threads_max).map(|_| OnceLock::new()).collect();
+        Ok(Self(Arc::new(Crew { storage, clock, relief: Relief::start()?, workers, starting: Mutex::default() })))
+    }
+
+    #[expect(dead_code, reason = "for duties that are pinned")]
+    pub fn loop_count(&self) -> usize {
+        self.0.workers.len()
     }
 
     /// Gives every duty a turn.
     pub fn wake_all(&self) {
-        self.started.lock().iter().for_each(|worker| worker.wake_all());
+        self.0.started().for_each(|worker| worker.post(|mail| mail.woken.push(ALL)));
     }
 
     /// Whether the log has failed, and every duty that was waiting for it has been told. Wake them all before asking.
     pub fn have_told_of_failure(&self) -> bool {
-        self.started.lock().iter().all(|worker| worker.has_told_of_failure())
+        self.0.started().all(|worker| worker.has_told_of_failure.load(SeqCst))
     }
 
-    /// Gives the duty to the thread that has fewest of its kind.
-    pub fn adopt(&self, mut duty: Box<dyn Duty>) -> io::Result<()> {
-        let mut started = self.started.lock();
-        let has_socket = duty.socket().is_some();
-        if started.len() < self.threads_max && started.iter().all(|worker| worker.duty_count(has_socket) > 0) {
-            match Worker::start(&self.storage, self.clock, self.relief.add_bench()) {
-                Ok(worker) => started.push(worker),
-                Err(error) if started.is_empty() => return Err(error),
-                Err(error) => tracing::warn!(%error, "cannot start another thread for commands"),
-            }
-        }
-        let worker = started.iter().min_by_key(|worker| worker.duty_count(has_socket));
-        worker.expect("a cell has at least one thread").adopt(duty);
-        Ok(())
+    /// Gives the duty to the first loop that has room. It moves as the load changes.
+    pub fn adopt(&self, duty: Box<dyn Duty>) -> io::Result<()> {
+        let index = spread::place(&self.0.loads(self.0.clock.uptime()));
+        let worker = self.0.worker(index).or_else(|error| {
+            tracing::warn!(%error, "cannot start another thread for commands");
+            self.0.worker(0)
+        });
+        worker.map(|worker| worker.post(|mail| mail.arrivals.push(Hired::new(duty, false))))
+    }
+
+    /// Gives the duty to this loop for good.
+    #[expect(dead_code, reason = "for duties that are pinned")]
+    pub fn adopt_on(&self, index: usize, duty: Box<dyn Duty>) -> io::Result<()> {
+        self.0.worker(index).map(|worker| worker.post(|mail| mail.arrivals.push(Hired::new(duty, true))))
     }
 }
