@@ -12,6 +12,9 @@ pub struct Config {
     /// The least time between two questions to a peer: what it knows of a range, or whether it is still there. It is
     /// also what writes under way between two homes get to arrive, before they count as out of reach.
     pub ask_interval: Duration,
+    /// How long a depot may answer nothing, beyond two round trips, before the sessions that wait for it keep their next
+    /// writes back. Those can go to another home if it has died.
+    pub answer_gap: Duration,
     /// How long a cell that is being dialed counts as in reach, beyond the round trips of a handshake.
     pub dial_wait: Duration,
     /// How long after its start a field cell waits for its own disk to be cleared for use. If it forwarded meanwhile, it
@@ -29,6 +32,7 @@ impl Default for Config {
             wait_max: Duration::from_millis(2600),
             write_lease: Duration::from_secs(1),
             ask_interval: Duration::from_millis(100),
+            answer_gap: Duration::from_millis(40),
             dial_wait: Duration::from_secs(1),
             start_wait: Duration::from_secs(5),
             disk_wait: Duration::from_secs(10),

@@ -28,6 +28,6 @@ pub use asking::{
 pub use config::Config;
 pub use job::{Failure, Goal, Job, Login, Outcome, Ticket, Work, Written, decode_value};
 pub use lists::{decode_metered, metered_list};
-pub use serving::{Asked, Batch, Inbox, Outbox};
+pub use serving::{Asked, Batch, Batches, Inbox, Outbox};
 pub use table::Table;
 pub use wire::{Answer, Ask, Direction, Run, STREAMS, Sight, WireError, greeting, limit_requests};

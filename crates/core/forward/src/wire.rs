@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::SessionId;
 
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 const HEADER_BYTES: usize = 3;
 const REPLIES_START: usize = HEADER_BYTES + size_of::<u32>();
 const ORDERS_START: usize = HEADER_BYTES + size_of::<u64>();
@@ -116,6 +116,8 @@ pub struct Run<W> {
     pub may_wait: bool,
     /// For a write, how many milliseconds longer than its message's lease it may take to start.
     pub(crate) grace_ms: Option<u16>,
+    /// For how many milliseconds after it has arrived its answer is still of use.
+    pub(crate) patience_ms: u16,
     /// Whether it is a write that waits for the need only if it also reads, or a listing whose session has no part in its
     /// cell's backlog.
     pub is_spared: bool,
@@ -137,6 +139,18 @@ pub(crate) enum Item {
     /// The replica has no memory for a larger request.
     RequestBytesMax(usize),
     Clock(Reading),
+    /// The sender's state has changed.
+    Condition(Condition),
+    /// The sender has no request under way at the receiver, which is stopping, and will send it none.
+    Parted,
+}
+
+/// What a cell tells its links of itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Condition {
+    /// About how long its disk or processor keeps holding up requests. It is zero unless that is long.
+    pub lag: Duration,
+    pub is_stopping: bool,
 }
 
 /// What a replica's clocks showed before its message left.
@@ -168,6 +182,8 @@ pub enum Answer {
     NotServed,
     /// It did not run, and may be sent again.
     SentBack,
+    /// The same, since it queued behind other work until its answer would have been late.
+    Overloaded,
     /// The answer to a probe.
     Probed(Sight),
 }
@@ -205,18 +221,21 @@ pub(crate) fn start_answers(capacity: usize) -> Vec<u8> {
     message
 }
 
+/// A message of answers with only this item.
+pub(crate) fn notice(item: &Item) -> Vec<u8> {
+    let mut message = start_answers(0);
+    push(&mut message, item);
+    message
+}
+
 /// The first message on a link. The peer sends no write until it has that.
 pub fn greeting(now: Now) -> Vec<u8> {
-    let mut message = start_answers(0);
-    push(&mut message, &Item::from(now));
-    message
+    notice(&now.into())
 }
 
 /// The message that tells a field cell to refuse larger requests itself. One that came here would end the link.
 pub fn limit_requests(bytes_max: usize) -> Vec<u8> {
-    let mut message = start_answers(0);
-    push(&mut message, &Item::RequestBytesMax(bytes_max));
-    message
+    notice(&Item::RequestBytesMax(bytes_max))
 }
 
 /// Ends the replies. Items follow.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::task::Waker;
+use std::time::Duration;
 
 use cellmesh_ahead::ReadAhead;
 use cellmesh_crdt::{CellId, Now, Tier};
@@ -20,6 +21,9 @@ use crate::notify::Notifier;
 use crate::refusals::ErrorCounts;
 use crate::work::{Executor, Work};
 use crate::{Config, Host, LinkFacts, Transmits, Users, WireError};
+
+/// Other cells avoid a home at less than this, if it is worse than the rest.
+const SLOW_LAG: Duration = Duration::from_millis(350);
 
 /// What a [`Service`] is made from.
 pub struct Setup {
@@ -54,6 +58,7 @@ pub struct Service {
     /// Those whose requests are known to have waited long.
     pub(crate) late_crowd: Crowd,
     pub(crate) is_stopping: AtomicBool,
+    is_slow: AtomicBool,
     pub(crate) directory: Arc<Directory>,
 }
 
@@ -97,6 +102,7 @@ impl Service {
             unread_crowd: Crowd::default(),
             late_crowd: Crowd::default(),
             is_stopping: AtomicBool::new(false),
+            is_slow: AtomicBool::new(false),
             directory: Arc::default(),
         }))
     }
@@ -164,12 +170,35 @@ impl Service {
         transmits
     }
 
-    /// Has each connection, from its next turn on, answer the pipeline that it has begun and start no other.
+    /// Has each connection, from its next turn on, answer the pipeline that it has begun and start no other. Linked cells are
+    /// told to turn to other homes.
     pub fn begin_stop(&self) {
         self.is_stopping.store(true, Ordering::Release);
+        self.forwarder.announce_stop();
     }
 
-    /// Whether they have all done that.
+    /// Whether a stop has begun.
+    pub fn is_stopping(&self) -> bool {
+        self.is_stopping.load(Ordering::Acquire)
+    }
+
+    /// Whether the linked cells have all turned away, and wait for no answer.
+    pub fn have_peers_parted(&self) -> bool {
+        self.forwarder.have_peers_parted()
+    }
+
+    /// Tells linked cells for about how long this one's disk or processor keeps holding up requests, or zero if they do not.
+    pub fn announce_lag(&self, lag: Duration) {
+        self.is_slow.store(lag >= SLOW_LAG, Ordering::Relaxed);
+        self.forwarder.announce_lag(lag);
+    }
+
+    /// Whether that is so long that operators and load balancers should know.
+    pub fn is_slow(&self) -> bool {
+        self.is_slow.load(Ordering::Relaxed)
+    }
+
+    /// Whether the connections have all done as a stop asks.
     pub fn may_stop(&self) -> bool {
         self.counts.parted.load(Ordering::Acquire) >= self.counts.connections.load(Ordering::Acquire)
     }

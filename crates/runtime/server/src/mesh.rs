@@ -55,6 +55,7 @@ enum Input {
     Verdict(Ticket, Outcome),
     Transaction(Position),
     Hold(String),
+    Slow(bool),
     AcceptedLoss(CellId),
     Transactions(CellId, Knowledge),
     Shortage(Shortage, oneshot::Sender<Option<Vector>>),
@@ -171,6 +172,11 @@ impl MeshHandle {
     /// Says that an operator gave a hold in these words.
     pub fn note_hold(&self, what: &str) {
         self.inputs.send(Input::Hold(what.into())).ok();
+    }
+
+    /// Says whether this cell keeps holding up requests, so that `MESH FLEET` can show it.
+    pub(crate) fn note_slow(&self, is_slow: bool) {
+        self.inputs.send(Input::Slow(is_slow)).ok();
     }
 
     /// Says that parts of these writes of a field cell may have come, by no link.
@@ -388,6 +394,7 @@ impl Driver {
                 Input::Shortage(shortage, caller) => {
                     self.shortages.insert(self.mesh.handle_shortage(shortage), caller);
                 }
+                Input::Slow(is_slow) => self.mesh.handle_slow(is_slow),
                 Input::Hold(what) => self.mesh.handle_tag(&what),
                 Input::AcceptedLoss(cell) => self.mesh.handle_accepted_loss(&cell),
                 Input::Transactions(cell, writes) => self.mesh.handle_transactions(&cell, &writes),

@@ -16,7 +16,8 @@ use super::fences::{self, DoubtId, Fence, Fences};
 use super::lease::Leases;
 use super::peers::PeerIndex;
 use super::session::Request;
-use crate::wire::{self, FlightId, Order};
+use super::standing::Health;
+use crate::wire::{self, FlightId, Item, Order};
 use crate::{Ask, Config, Failure, Login, Run, STREAMS, Work};
 
 /// The id of the link to this cell's own replica.
@@ -49,8 +50,7 @@ pub(super) struct LinkForwarder<W> {
     pub exposure: Exposure,
     /// What the peer has said that it has memory for.
     pub request_bytes_max: Option<usize>,
-    /// Whether its last word was that its disk takes no writes.
-    pub is_unwritable: bool,
+    pub health: Health,
     pub leases: Leases,
     streams: [Stream; STREAMS],
     /// The messages that have ended, and those that also have their lease.
@@ -62,6 +62,8 @@ pub(super) struct LinkForwarder<W> {
     abandoned_count: usize,
     /// When the peer last answered or was nudged, unless it owes nothing.
     quiet_since: Option<Duration>,
+    /// The same without the nudges.
+    owes_since: Option<Duration>,
 }
 
 /// A message with no lease yet, and the numbers of its requests.
@@ -101,7 +103,7 @@ impl<W: Work> LinkForwarder<W> {
             facts,
             shown,
             request_bytes_max,
-            is_unwritable: false,
+            health: Health::default(),
             leases,
             streams,
             sealed,
@@ -110,6 +112,7 @@ impl<W: Work> LinkForwarder<W> {
             sent,
             abandoned_count: 0,
             quiet_since: None,
+            owes_since: None,
         }
     }
 
@@ -157,6 +160,7 @@ impl<W: Work> LinkForwarder<W> {
         (stream, flight): (usize, u32),
         is_spared: bool,
         user: Option<&dyn Login>,
+        now: Duration,
     ) {
         // Field cells get stolen, so passwords go to the core alone.
         let user = user.filter(|_| self.facts.tier == Tier::Core);
@@ -165,12 +169,18 @@ impl<W: Work> LinkForwarder<W> {
         {
             self.push(stream, &Order::Ask(Ask::Login(user.index(), user.credentials())));
         }
+        let patience = request.due_at.saturating_sub(now + self.facts.round_trip);
         let run = Run {
             number: self.sent.vacant_key() as u64,
             session: request.session,
             flight,
             may_wait: request.may_wait,
             grace_ms: request.job.is_write.then_some(request.grace.as_millis() as u16),
+            // This cell's own replica is not given up for lateness, since a pause of the whole cell may be all that was wrong.
+            patience_ms: u16::try_from(patience.as_millis())
+                .ok()
+                .filter(|_| self.facts.id != OWN_LINK)
+                .unwrap_or(u16::MAX),
             is_spared,
             login: user.map(Login::index),
             resp3: request.protocol == Protocol::Resp3,
@@ -228,9 +238,10 @@ impl<W: Work> LinkForwarder<W> {
     /// request and answering it would otherwise hold its clients until the idle link's next ping had failed.
     pub fn nudge(&mut self, interval: Duration, now: Duration) -> Option<Duration> {
         if self.sent.len() == self.abandoned_count || self.facts.id == OWN_LINK {
-            self.quiet_since = None;
+            (self.quiet_since, self.owes_since) = (None, None);
             return None;
         }
+        self.owes_since.get_or_insert(now);
         let (since, wait) = (self.quiet_since.get_or_insert(now), interval + self.facts.round_trip * 2);
         if now >= *since + wait {
             *since = now;
@@ -241,6 +252,18 @@ impl<W: Work> LinkForwarder<W> {
 
     pub fn note_answers(&mut self, now: Duration) {
         self.quiet_since = (self.sent.len() > self.abandoned_count).then_some(now);
+        self.owes_since = self.quiet_since;
+    }
+
+    /// Whether the peer has answered nothing for so long that it may have stopped.
+    #[inline]
+    pub fn is_overdue(&self, config: &Config, now: Duration) -> bool {
+        self.owes_since.is_some_and(|since| now >= since + config.answer_gap + self.facts.round_trip * 2)
+    }
+
+    /// Queues an item for the peer's own router.
+    pub fn notify(&mut self, item: &Item) {
+        self.sealed.push(wire::notice(item));
     }
 
     /// Ends the messages that are being filled, and gives them their lease.

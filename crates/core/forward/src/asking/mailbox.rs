@@ -40,6 +40,8 @@ pub struct Submission<W> {
     pub written_here: Sectors,
     /// The uptime at which they were made.
     pub made_at: Duration,
+    /// The uptime at which their wait ends, unless a reply starts it again.
+    pub due_at: Duration,
 }
 
 /// What the router has for one session.

@@ -16,6 +16,7 @@ mod router;
 mod routes;
 mod session;
 mod sessions;
+mod standing;
 mod targets;
 
 use std::collections::BTreeSet;
@@ -38,6 +39,7 @@ pub use session::Sectors;
 use targets::Suspects;
 pub use targets::Targets;
 
+use crate::wire::Condition;
 use crate::{Config, Direction, Table, WireError, Work, wire};
 
 /// Names a session among those of one run of a cell. A later session has a higher one.
@@ -195,6 +197,26 @@ impl<W: Work> Forwarder<W> {
     /// The peer has fallen silent with a request outstanding, or is heard again.
     pub fn handle_link_stall(&self, peer: &CellId, is_stalled: bool, now: Now) {
         self.with_router(now, |router| router.handle_link_stall(peer, is_stalled, now));
+    }
+
+    /// Tells the links for about how long this cell's disk or processor keeps holding up requests. Zero says that they do not.
+    pub fn announce_lag(&self, lag: Duration) {
+        self.announce(|condition| condition.lag = lag);
+    }
+
+    /// Tells the links that this cell is about to stop.
+    pub fn announce_stop(&self) {
+        self.announce(|condition| condition.is_stopping = true);
+    }
+
+    fn announce(&self, change: impl FnOnce(&mut Condition)) {
+        let driver = self.router.lock().announce(change);
+        driver.into_iter().for_each(Waker::wake);
+    }
+
+    /// Whether every linked cell that is not silent has since said that it sends this one no more requests.
+    pub fn have_peers_parted(&self) -> bool {
+        self.router.lock().have_peers_parted()
     }
 
     /// Takes a message of answers, from a peer or this cell's own replica. After an error the link must be closed.

@@ -17,6 +17,7 @@ use super::ledger::{Reports, Stamp};
 use super::link::{LinkForwarder, OWN_LINK, Sent};
 use super::session::Request;
 use super::targets::Targets;
+use crate::wire::Condition;
 use crate::{Config, LinkFacts, SessionId, Transmits, Work};
 
 /// TCP, TLS and the cells' greeting, with one to spare.
@@ -53,6 +54,8 @@ pub(super) struct Want {
 pub(super) struct Destinations<W> {
     pub config: Config,
     pub is_field: bool,
+    /// What this cell says of itself.
+    pub condition: Condition,
     /// The stamp of the last report.
     pub stamp: Stamp,
     pub fences: Fences,
@@ -78,20 +81,12 @@ impl<W> IndexMut<PeerIndex> for Destinations<W> {
     }
 }
 
-impl<W> Destinations<W> {
-    /// Whether it is another cell, and its last word was that its disk takes no writes.
-    #[inline]
-    pub fn is_unwritable(&self, peer: PeerIndex) -> bool {
-        peer != HERE && self[peer].link.as_ref().is_some_and(|link| link.is_unwritable)
-    }
-}
-
 impl<W: Work> Destinations<W> {
     pub fn new(cell: CellId, tier: Tier, config: Config, targets: Targets, census: Arc<Census>) -> Self {
         let (list, indexes, is_field) = (Vec::new(), BTreeMap::new(), tier == Tier::Field);
-        let (stamp, fences, wants_changed, counter) = Default::default();
+        let (condition, stamp, fences, wants_changed, counter) = Default::default();
         let mut peers =
-            Self { config, is_field, stamp, fences, targets, list, indexes, census, wants_changed, counter };
+            Self { config, is_field, condition, stamp, fences, targets, list, indexes, census, wants_changed, counter };
         peers.index_of(&cell);
         peers[HERE].link =
             Some(LinkForwarder::new(LinkFacts { id: OWN_LINK, peer: cell, tier, round_trip: Duration::ZERO }));
@@ -149,9 +144,10 @@ impl<W: Work> Destinations<W> {
         link.as_mut().or(silent_link.as_mut())
     }
 
-    /// Expects no answer to these asks on a link in use, and returns their requests in order.
+    /// Expects no answer to these asks, and returns their requests in order.
     pub fn abandon(&mut self, peer: PeerIndex, is_chosen: impl Fn(&Sent<W>) -> bool, now: Duration) -> Vec<Request<W>> {
-        let link = self.list[peer].link.as_mut();
+        let Remote { link, silent_link, .. } = &mut self.list[peer];
+        let link = link.as_mut().or(silent_link.as_mut());
         let requests =
             link.map(|link| link.abandon(is_chosen, (peer, &mut self.fences, &self.config), now)).unwrap_or_default();
         self[peer].has_unanswered_writes |= requests.iter().any(|request| request.job.is_write);
@@ -183,7 +179,8 @@ impl<W: Work> Destinations<W> {
     ) {
         self.targets.forget(|cell, stretch, is_busy| {
             let Some(&peer) = self.indexes.get(cell).filter(|_| is_chosen(stretch, is_busy)) else { return false };
-            let requests = self.list[peer].link.iter_mut().flat_map(LinkForwarder::requests);
+            let Remote { link, silent_link, .. } = &mut self.list[peer];
+            let requests = link.iter_mut().chain(silent_link).flat_map(LinkForwarder::requests);
             let is_under_way =
                 requests.filter(|it| it.job.is_write).any(|it| it.job.positions.iter().any(|at| stretch.contains(*at)));
             !is_under_way && !is_unheard(peer, stretch) && !self.fences.concern(stretch)
@@ -227,7 +224,10 @@ impl<W: Work> Destinations<W> {
         for peer in &mut self.list {
             if let Some(link) = &mut peer.link {
                 let id = link.facts.id;
-                (id != OWN_LINK).then(|| link.exposure.renew(&link.shown, now));
+                if id != OWN_LINK {
+                    link.exposure.renew(&link.shown, now);
+                    link.health.tell(self.condition).inspect(|item| link.notify(item));
+                }
                 link.nudge(self.config.ask_interval, now).into_iter().for_each(&mut wake_by);
                 transmits.messages.extend(link.take_messages(&self.config, now).map(|message| (id, message)));
             }

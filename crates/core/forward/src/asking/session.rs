@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 
 use super::lease::Lease;
 use super::ledger::Stamp;
-use super::link::Sent;
+use super::link::{LinkForwarder, Sent};
 use super::peers::{Destinations, HERE, PeerIndex};
 use super::routes::{Routes, Way};
 use crate::wire::{QUESTION_STREAM, QUICK_STREAMS, WALK_STREAM};
@@ -34,6 +34,7 @@ pub(super) struct Request<W> {
     /// Its place among all requests, which it keeps if it must be sent again.
     pub order: u64,
     pub made_at: Duration,
+    pub due_at: Duration,
     pub may_wait: bool,
     /// Whether it has had its wait, so that it is refused if it is sent back.
     pub is_overdue: bool,
@@ -50,6 +51,12 @@ impl<W: Work> Request<W> {
     #[inline]
     pub fn is_question(&self) -> bool {
         matches!(self.job.goal, Goal::Ask(_))
+    }
+
+    /// Whether it could show what this other one does.
+    pub fn could_show(&self, write: &Self) -> bool {
+        let (job, other) = (&self.job, &write.job);
+        job.work.is_walk() || other.work.is_walk() || job.positions.iter().any(|at| other.positions.contains(at))
     }
 
     /// The stream that it must take, if any. A question about a token must not overtake that token's write, whichever
@@ -85,6 +92,10 @@ pub(super) struct Session<W> {
     /// Where it may have seen more than any cell in reach has.
     pub lost: Vec<Stretch>,
     has_given_up: bool,
+    /// When a replica last ran one of its requests, which starts the wait of the others again.
+    answered_at: Duration,
+    /// The requests up to this place stood behind one that was refused for overload.
+    last_shed: u64,
     /// Whether it has asked a named cell about some keys, and so may have seen more of them than their server has.
     pub has_asked_by_name: bool,
     pub written_here: Sectors,
@@ -137,6 +148,8 @@ impl<W: Work> Session<W> {
             outcomes,
             lost,
             has_given_up,
+            answered_at: Duration::ZERO,
+            last_shed: 0,
             has_asked_by_name,
             written_here: Sectors::default(),
             flight,
@@ -173,6 +186,10 @@ impl<W: Work> Session<W> {
         let is_lost = |stretch: &Stretch| request.job.positions.iter().any(|position| stretch.contains(*position));
         if self.has_given_up || self.lost.iter().any(is_lost) {
             self.fail(&request, if self.has_given_up { Failure::Behind } else { Failure::OutOfReach });
+            return None;
+        }
+        if self.is_shed(&request) {
+            self.fail(&request, Failure::Overload);
             return None;
         }
         let indexes = routes.of(&request.job.positions);
@@ -255,9 +272,13 @@ impl<W: Work> Session<W> {
             if flight.is_closed || !keeps_order || stream.is_some_and(|stream| stream != flight.stream) {
                 return Some(request);
             }
-            // A long pipeline leaves as its answers come, so that no lease has to be long.
-            if request.job.is_write && peers[peer].link.as_ref().is_some_and(|link| link.is_crowded(&peers.config, now))
-            {
+            // A long pipeline leaves as its answers come, so that no lease has to be long. And a write that stays here is
+            // not uncertain, should the home that its session waits for have died.
+            let may_stay = request.may_wait && !peers.is_field && flight.peers.contains(&peer);
+            let must_stay = |link: &LinkForwarder<W>| {
+                link.is_crowded(&peers.config, now) || (may_stay && link.is_overdue(&peers.config, now))
+            };
+            if request.job.is_write && peers[peer].link.as_ref().is_some_and(must_stay) {
                 return Some(request);
             }
         }
@@ -271,6 +292,9 @@ impl<W: Work> Session<W> {
         }
         flight.unanswered_count += 1;
         request.is_usual = is_usual;
+        if self.answered_at > request.made_at {
+            request.due_at = request.due_at.max(self.answered_at + peers.config.wait_max);
+        }
         let is_spared = peer == HERE
             && request.job.is_write
             && !self.has_asked_by_name
@@ -289,7 +313,7 @@ impl<W: Work> Session<W> {
         let passed_ms = peers.fences.passed_ms;
         let link = peers[peer].link.as_mut().expect("a way has a link");
         link.tell_time_to_pass(flight.stream, passed_ms);
-        link.send(request, (flight.stream, flight.id), is_spared, user);
+        link.send(request, (flight.stream, flight.id), is_spared, user, now);
         None
     }
 
@@ -301,7 +325,7 @@ impl<W: Work> Session<W> {
         let (flight, is_dialing) = (self.next_flight_id(), peers.is_dialing(peer, now));
         let user = peers.is_field.then_some(&*self.user);
         match &mut peers[peer].link {
-            Some(link) if !self.has_given_up => link.send(request, (stream, flight), false, user),
+            Some(link) if !self.has_given_up => link.send(request, (stream, flight), false, user, now),
             None if is_dialing && !self.has_given_up => return Some(request),
             _ => self.fail(&request, Failure::NoReplica),
         }
@@ -367,13 +391,34 @@ impl<W: Work> Session<W> {
         self.queue.insert(self.queue.partition_point(|queued| queued.order < request.order), request);
     }
 
+    /// Takes a request that its replica had no time for. One that was only late in a pipeline that moves is sent again.
+    /// Otherwise it is refused, with all behind it that has not started.
+    pub fn handle_overload(&mut self, request: Request<W>, peers: &mut Destinations<W>) {
+        let is_renewed = self.answered_at + peers.config.wait_max > request.due_at + peers.config.ask_interval;
+        if is_renewed && request.may_wait && !request.is_question() {
+            return self.put_back(request);
+        }
+        probe!("session: a home has no time for a request");
+        self.fail(&request, Failure::Overload);
+        if !request.is_question() {
+            self.last_shed = peers.next_number();
+            self.withdraw(peers);
+        }
+    }
+
+    /// Whether a request that did not run stood behind one that was refused for overload.
+    pub fn is_shed(&self, request: &Request<W>) -> bool {
+        request.order <= self.last_shed
+    }
+
     pub fn fail(&mut self, request: &Request<W>, failure: Failure) {
         self.outcomes.push((request.ticket, Outcome::Failed(failure)));
     }
 
     /// Notes a peer's answer that showed no more than the reports up to this one.
     #[inline]
-    pub fn note_answer(&mut self, positions: &[Position], peer: PeerIndex, stamp: Stamp) {
+    pub fn note_answer(&mut self, positions: &[Position], peer: PeerIndex, stamp: Stamp, now: Duration) {
+        self.answered_at = now;
         for position in positions {
             let stamps = &mut self.stamps[sector(*position)];
             *stamps = Stamps { last: stamp, peer, other: if stamps.peer == peer { stamps.other } else { stamps.last } };

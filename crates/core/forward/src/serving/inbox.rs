@@ -21,6 +21,10 @@ const QUEUE_MAX: usize = 1 << 15;
 /// A cell stops using a flight within a round trip of the first request that is sent back.
 const REFUSED_FLIGHTS_MAX: usize = 4096;
 
+/// A request that has queued for this long, and has less than the margin left, is not started.
+const QUEUE_TIME_FREE: Duration = Duration::from_millis(100);
+const ANSWER_MARGIN: Duration = Duration::from_millis(200);
+
 /// An ask, and how it came.
 #[derive(Debug)]
 pub struct Asked<W> {
@@ -32,6 +36,8 @@ pub struct Asked<W> {
     pub arrived_at: Duration,
     /// For a write, the uptime from which on it must not start. Its cell may then let later writes to its keys run.
     pub starts_by: Option<Duration>,
+    /// Whether it has had to wait for anything but other work: for knowledge, for the disk or for a crowded link.
+    was_held: bool,
 }
 
 /// The order of sessions on a crowded link.
@@ -93,13 +99,14 @@ impl<W: Work> Inbox<W> {
         }
     }
 
-    /// Takes a message whose [`Direction`](crate::Direction) is `Asks`. After an error the link must be closed.
-    pub fn handle_asks(&mut self, message: &[u8], now: Now) -> Result<(), WireError> {
+    /// Takes a message whose [`Direction`](crate::Direction) is `Asks`, and the uptime at which the link brought it. After an
+    /// error the link must be closed.
+    pub fn handle_asks(&mut self, message: &[u8], arrived_at: Duration) -> Result<(), WireError> {
         wire::read_asks(message, |stream, lease_end, order| match order {
             Order::Ask(ask) => {
                 let grace_ms = if let Ask::Run(run) = &ask { run.grace_ms } else { None };
                 let starts_by = grace_ms.map(|grace_ms| lease_end + Duration::from_millis(grace_ms.into()));
-                self.queue.push_back(Asked { ask, stream, arrived_at: now.uptime, starts_by });
+                self.queue.push_back(Asked { ask, stream, arrived_at, starts_by, was_held: false });
             }
             Order::After(time_ms) => self.after_ms = self.after_ms.max(Some(time_ms)),
             Order::Need { stretch, floor, rest } => {
@@ -138,6 +145,7 @@ impl<W: Work> Inbox<W> {
         for asked in &mut self.queue {
             let Ask::Run(run) = &asked.ask else { continue };
             let is_served = run.flight() == served;
+            asked.was_held = true;
             if is_served {
                 asked.arrived_at = now.uptime;
             }
@@ -198,6 +206,13 @@ impl<W: Work> Inbox<W> {
         Some(&self.needs[stream]).filter(|need| need.stretch_count() > 0)
     }
 
+    /// Whether other work has kept a request from its turn until its answer would be late. This bounds the queue by its delay.
+    #[inline]
+    pub fn is_overloaded(&self, asked: &Asked<W>, run: &Run<W>, now: Now) -> bool {
+        let time_max = Duration::from_millis(run.patience_ms.into()).saturating_sub(ANSWER_MARGIN).max(QUEUE_TIME_FREE);
+        now.uptime >= asked.arrived_at + time_max && !asked.was_held && !self.refused_flights.contains(&run.flight())
+    }
+
     /// Whether a request is too old to start, or follows one that was sent back. Then it is to be sent back too.
     #[inline]
     pub fn is_spoiled(&mut self, asked: &Asked<W>, run: &Run<W>, now: Now) -> bool {
@@ -240,7 +255,7 @@ impl<W: Work> Inbox<W> {
             self.held_keys.extend(positions.iter().map(|position| (run.flight(), *position)));
             self.holds_token |= run.work.has_token() && !positions.is_empty();
         }
-        self.held.push(asked);
+        self.held.push(Asked { was_held: true, ..asked });
     }
 
     /// The uptime at which the first of the held requests is spoiled.

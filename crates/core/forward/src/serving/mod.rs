@@ -4,4 +4,4 @@ mod inbox;
 mod outbox;
 
 pub use inbox::{Asked, Inbox};
-pub use outbox::{Batch, Outbox};
+pub use outbox::{Batch, Batches, Outbox};

@@ -1,6 +1,8 @@
 //! The answers to a peer. Each message says what the replica knew when it answered, and leaves once that is on disk.
+//!
+//! Answers that show only what is on disk already go in messages of their own, which pass those that wait for the log.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
 use cellmesh_crdt::{Border, Dot, Knowledge, Now, Position, Span, Spans, overlap};
@@ -8,7 +10,7 @@ use cellmesh_replica::{Lsn, Replica};
 use itertools::Itertools;
 
 use crate::wire::{self, Item};
-use crate::{Answer, Table};
+use crate::{Answer, SessionId, Table};
 
 /// A range with more stretches of knowledge is not reported whole.
 const STRETCHES_MAX: usize = 64;
@@ -16,6 +18,31 @@ const STRETCHES_MAX: usize = 64;
 const ANSWERS_MAX: usize = 128;
 const MESSAGE_BYTES_MAX: usize = 256 << 10;
 const UNSENT_BYTES_MAX: usize = 1 << 20;
+
+const WAITING_SESSIONS_FEW: usize = 1024;
+
+/// The answers of one turn.
+pub struct Batches {
+    /// Those that can leave at once.
+    pub prompt: Batch,
+    /// Those that may have to wait for the log.
+    pub saved: Batch,
+    /// The place in the log up to which the replica's knowledge was published when the turn began.
+    published: Lsn,
+}
+
+impl Batches {
+    /// Whether the turn is over.
+    #[inline]
+    pub fn is_full(&self) -> bool {
+        self.prompt.is_full() || self.saved.is_full()
+    }
+
+    /// The numbers of the asks that have been answered.
+    pub fn numbers(&self) -> impl Iterator<Item = u64> {
+        self.prompt.answers.iter().chain(&self.saved.answers).map(|(number, _)| *number)
+    }
+}
 
 /// The answers that will share one message.
 #[derive(Default)]
@@ -32,23 +59,31 @@ pub struct Batch {
     pub shows_more: bool,
     /// Whether some answer shows more keys than those at `positions`.
     pub has_walked: bool,
-    /// The start of the message, with the replies so far.
+    /// The start of the message, with the replies so far, once there are any.
     message: Vec<u8>,
+    expected_bytes: usize,
     bytes_max: usize,
 }
 
 impl Batch {
-    /// Writes a reply into the message, and returns its answer.
+    /// Answers the ask with this number with a reply.
     #[inline]
-    pub fn reply(&mut self, dot: Option<Dot>, write: impl FnOnce(&mut Vec<u8>)) -> Answer {
-        let start = self.message.len();
+    pub fn reply(&mut self, number: u64, dot: Option<Dot>, write: impl FnOnce(&mut Vec<u8>)) {
+        let start = self.message().len();
         write(&mut self.message);
-        Answer::Done { reply_bytes: self.message.len() - start, dot }
+        self.answers.push((number, Answer::Done { reply_bytes: self.message.len() - start, dot }));
     }
 
-    /// Whether it takes no more answers.
     #[inline]
-    pub fn is_full(&self) -> bool {
+    fn message(&mut self) -> &mut Vec<u8> {
+        if self.message.is_empty() {
+            self.message = wire::start_answers(self.expected_bytes);
+        }
+        &mut self.message
+    }
+
+    #[inline]
+    fn is_full(&self) -> bool {
         self.message.len() >= self.bytes_max || self.answers.len() >= ANSWERS_MAX
     }
 }
@@ -56,13 +91,23 @@ impl Batch {
 /// The unsent messages of one link, or of some of its streams.
 pub struct Outbox {
     disk_wait: Duration,
-    /// The join of all its reports.
-    reported: Knowledge,
-    unsent: VecDeque<Unsent>,
+    prompt: Line,
+    saved: Line,
+    /// The sessions with answers in saved messages, each with how many of those must have left for all of its own to have.
+    waiting: HashMap<SessionId, u64, foldhash::fast::FixedState>,
+    sent_count: u64,
     unsent_bytes: usize,
     /// The mean size of the last message's answers. The next are likely as large.
     answer_bytes: usize,
     message_bytes_max: usize,
+}
+
+/// Messages that leave in order.
+#[derive(Default)]
+struct Line {
+    /// The join of all their reports.
+    reported: Knowledge,
+    unsent: VecDeque<Unsent>,
 }
 
 struct Unsent {
@@ -75,8 +120,17 @@ struct Unsent {
 impl Outbox {
     /// An outbox whose messages are overdue once they have waited this long for the log.
     pub fn new(disk_wait: Duration) -> Self {
-        let (reported, unsent, unsent_bytes, answer_bytes) = Default::default();
-        Self { disk_wait, reported, unsent, unsent_bytes, answer_bytes, message_bytes_max: MESSAGE_BYTES_MAX }
+        let (prompt, saved, waiting, sent_count, unsent_bytes, answer_bytes) = Default::default();
+        Self {
+            disk_wait,
+            prompt,
+            saved,
+            waiting,
+            sent_count,
+            unsent_bytes,
+            answer_bytes,
+            message_bytes_max: MESSAGE_BYTES_MAX,
+        }
     }
 
     /// Ends the next batches at this size, if that is below the usual.
@@ -89,54 +143,81 @@ impl Outbox {
         self.unsent_bytes < UNSENT_BYTES_MAX
     }
 
-    /// Starts a batch for up to this many answers.
-    pub fn start(&self, ask_count: usize) -> Batch {
+    /// Starts a turn with up to this many answers.
+    pub fn start(&self, ask_count: usize, replica: &Replica) -> Batches {
         let bytes_max = self.message_bytes_max;
-        let expected_bytes = (ask_count.min(ANSWERS_MAX) * self.answer_bytes).min(bytes_max);
-        Batch { message: wire::start_answers(expected_bytes * 9 / 8), bytes_max, ..Batch::default() }
+        let expected_bytes = (ask_count.min(ANSWERS_MAX) * self.answer_bytes).min(bytes_max) * 9 / 8;
+        let batch = || Batch { expected_bytes, bytes_max, ..Batch::default() };
+        Batches { prompt: batch(), saved: batch(), published: replica.published().lsn }
     }
 
-    /// Makes the batch a message.
-    pub fn seal(&mut self, mut batch: Batch, replica: &Replica, table: &Table, reads_ahead: bool, now: Now) {
-        let (mut message, count) = (std::mem::take(&mut batch.message), batch.answers.len());
-        if count == 0 {
-            return;
+    /// The batch for a session's reply. One that shows only its keys, as of some place in the log, gives that place.
+    ///
+    /// A session's answers keep their order. Should the link end, a read that is sent again could otherwise show a
+    /// later state than the read behind it.
+    #[inline]
+    pub fn batch_for<'a>(&mut self, batches: &'a mut Batches, session: SessionId, as_of: Option<Lsn>) -> &'a mut Batch {
+        let is_waiting = || self.waiting.get(&session).is_some_and(|count| *count > self.sent_count);
+        if as_of.is_some_and(|lsn| lsn <= batches.published) && !is_waiting() {
+            return &mut batches.prompt;
         }
-        wire::end_replies(&mut message);
-        wire::push(&mut message, &Item::from(now));
-        let spans = self.spans_to_report(&batch, replica, table, reads_ahead);
-        if let Some((report, lsn)) = self.report(&batch, spans, replica) {
-            batch.lsn = batch.lsn.max(lsn);
-            wire::push(&mut message, &Item::Report(report));
-        }
-        for (number, answer) in batch.answers {
-            wire::push(&mut message, &Item::Answer(number, answer));
-        }
-        self.answer_bytes = message.len() / count;
-        if message.capacity() / 4 > message.len() {
-            message.shrink_to_fit();
-        }
-        self.unsent_bytes += message.len();
-        self.unsent.push_back(Unsent { message, lsn: batch.lsn, overdue_at: now.uptime + self.disk_wait });
+        self.waiting.insert(session, self.sent_count + self.saved.unsent.len() as u64 + 1);
+        &mut batches.saved
     }
 
-    /// The next message, if the log is synced far enough.
+    /// Makes messages of a turn's answers.
+    pub fn seal(&mut self, batches: Batches, replica: &Replica, table: &Table, reads_ahead: bool, now: Now) {
+        for (mut batch, line) in [(batches.prompt, &mut self.prompt), (batches.saved, &mut self.saved)] {
+            let count = batch.answers.len();
+            if count == 0 {
+                continue;
+            }
+            let mut message = std::mem::take(batch.message());
+            wire::end_replies(&mut message);
+            wire::push(&mut message, &Item::from(now));
+            let spans = line.spans_to_report(&batch, replica, table, reads_ahead);
+            if let Some((report, lsn)) = line.report(&batch, spans, replica) {
+                batch.lsn = batch.lsn.max(lsn);
+                wire::push(&mut message, &Item::Report(report));
+            }
+            for (number, answer) in batch.answers {
+                wire::push(&mut message, &Item::Answer(number, answer));
+            }
+            self.answer_bytes = message.len() / count;
+            if message.capacity() / 4 > message.len() {
+                message.shrink_to_fit();
+            }
+            self.unsent_bytes += message.len();
+            line.unsent.push_back(Unsent { message, lsn: batch.lsn, overdue_at: now.uptime + self.disk_wait });
+        }
+    }
+
+    /// The next message that the log is synced far enough for.
     pub fn pop(&mut self, synced: Lsn) -> Option<Vec<u8>> {
-        let Unsent { message, .. } = self.unsent.pop_front_if(|next| next.lsn <= synced)?;
+        let Unsent { message, .. } = self.prompt.unsent.pop_front_if(|next| next.lsn <= synced).or_else(|| {
+            let next = self.saved.unsent.pop_front_if(|next| next.lsn <= synced)?;
+            self.sent_count += 1;
+            if self.saved.unsent.is_empty() || self.waiting.len() > WAITING_SESSIONS_FEW {
+                self.waiting.retain(|_, count| *count > self.sent_count);
+            }
+            Some(next)
+        })?;
         self.unsent_bytes -= message.len();
         Some(message)
     }
 
     /// The place in the log that the next message waits for.
     pub fn awaited_lsn(&self) -> Option<Lsn> {
-        self.unsent.front().map(|next| next.lsn)
+        self.prompt.unsent.front().or(self.saved.unsent.front()).map(|next| next.lsn)
     }
 
     /// The uptime at which a message will have waited too long for the log.
     pub fn overdue_at(&self, synced: Lsn) -> Option<Duration> {
-        self.unsent.iter().find(|unsent| unsent.lsn > synced).map(|unsent| unsent.overdue_at)
+        self.saved.unsent.iter().find(|unsent| unsent.lsn > synced).map(|unsent| unsent.overdue_at)
     }
+}
 
+impl Line {
     /// The ranges of the answers. Reading ahead can cut one into thousands of stretches, and then only theirs are told.
     fn spans_to_report(&self, batch: &Batch, replica: &Replica, table: &Table, reads_ahead: bool) -> Vec<Span> {
         let mut spans = Vec::new();

@@ -124,6 +124,7 @@ impl Board {
                     has_unsent_writes,
                     has_sole_writes,
                     is_unwritable: self.sightings.links_of(name).any(|(_, link)| link.is_unwritable),
+                    is_slow: self.sightings.links_of(name).any(|(_, link)| link.is_slow),
                     lacks_a_home: !is_core(name) && homeless.contains(name),
                     ..*contact
                 },

@@ -38,7 +38,7 @@ impl Line {
     pub fn link(&self) -> LinkState {
         let is_merging = self.readings < 2 || self.announced.is_none() || self.is_overdue || self.backlog.seconds > 0;
         let incoming_bytes = if self.is_incoming_known { self.backlog.incoming_bytes } else { 0 };
-        LinkState { is_merging, backlog: LinkBacklog { incoming_bytes, ..self.backlog }, is_unwritable: false }
+        LinkState { is_merging, backlog: LinkBacklog { incoming_bytes, ..self.backlog }, ..LinkState::default() }
     }
 
     pub fn needs_reading(&self) -> bool {

@@ -28,13 +28,15 @@ pub(crate) struct LinkState {
     pub backlog: LinkBacklog,
     /// Whether the disk of the cell that tells is full or has failed.
     pub is_unwritable: bool,
+    /// Whether that cell's disk or processor keeps holding up requests.
+    pub is_slow: bool,
 }
 
 impl LinkState {
     /// A merge moves on all the time, and is told in steps of a fiftieth.
     fn says_the_same(self, other: Self) -> bool {
         let is_near = |one: u64, other: u64| one.abs_diff(other) <= one / 50;
-        (self.is_merging, self.is_unwritable) == (other.is_merging, other.is_unwritable)
+        (self.is_merging, self.is_unwritable, self.is_slow) == (other.is_merging, other.is_unwritable, other.is_slow)
             && is_near(self.backlog.incoming_bytes, other.backlog.incoming_bytes)
             && is_near(self.backlog.outgoing_bytes, other.backlog.outgoing_bytes)
             && is_near(self.backlog.seconds / 5, other.backlog.seconds / 5)

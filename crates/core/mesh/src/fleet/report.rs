@@ -38,6 +38,8 @@ pub struct Contact {
     pub lacks_a_home: bool,
     /// Whether it is a linked core cell whose disk is full or has failed.
     pub is_unwritable: bool,
+    /// Whether it is a linked core cell whose disk or processor keeps holding up requests.
+    pub is_slow: bool,
 }
 
 /// A stretch that lacks writes which a cell had saved, on a disk that is gone. Transactions there may be torn.

@@ -57,6 +57,7 @@ pub(crate) struct Roster {
     reviewed: Arc<Knowledge>,
     is_changed: bool,
     is_unwritable: bool,
+    is_slow: bool,
     /// The map at the last poll.
     map: Option<Arc<Map>>,
     /// Whether this run began on an old disk or a copy.
@@ -106,6 +107,10 @@ impl Roster {
             self.board.tags.learn(tag.into(), (), None);
             self.is_changed = true;
         }
+    }
+
+    pub fn note_slow(&mut self, is_slow: bool) {
+        self.is_changed |= std::mem::replace(&mut self.is_slow, is_slow) != is_slow;
     }
 
     /// This cell runs on a copy of its disk.
@@ -402,8 +407,8 @@ impl Roster {
     fn tell_links(&mut self, around: &Surroundings) {
         let in_service =
             self.lines.iter().filter(|(cell, _)| around.map.cell(cell).is_some_and(|cell| !cell.is_retired()));
-        let direct = in_service
-            .map(|(cell, line)| (cell.clone(), LinkState { is_unwritable: self.is_unwritable, ..line.link() }));
+        let (is_unwritable, is_slow) = (self.is_unwritable, self.is_slow);
+        let direct = in_service.map(|(cell, line)| (cell.clone(), LinkState { is_unwritable, is_slow, ..line.link() }));
         let relayed =
             self.lines.values().flat_map(|line| &line.relayed).map(|cell| (cell.clone(), LinkState::default()));
         self.board.sightings.tell(around.own.name(), &relayed.chain(direct).collect());

@@ -29,6 +29,7 @@ pub struct Row<'a> {
 enum State {
     Linked,
     Merging,
+    Slow,
     Dark,
     Draining,
     Retired,
@@ -91,6 +92,7 @@ fn state(cell: &Cell, contact: &Contact) -> State {
         Standing::Retired => State::Retired,
         _ if !contact.is_linked => State::Dark,
         Standing::Drained => State::Draining,
+        Standing::Admitted if contact.is_slow => State::Slow,
         Standing::Admitted if contact.is_merging => State::Merging,
         Standing::Admitted => State::Linked,
     }

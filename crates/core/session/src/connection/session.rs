@@ -262,8 +262,8 @@ impl Session {
             self.service.counts.forwarded.fetch_add(self.outbox.len() as u64, Ordering::Relaxed);
             let jobs = std::mem::take(&mut self.outbox);
             let (session, user, protocol, mailbox) = (self.id, user.clone(), self.protocol, mailbox.clone());
-            let (written_here, made_at) = (self.written_here, now.uptime);
-            let submission = Submission { session, user, protocol, mailbox, jobs, written_here, made_at };
+            let (written_here, made_at, due_at) = (self.written_here, now.uptime, self.due_at(now));
+            let submission = Submission { session, user, protocol, mailbox, jobs, written_here, made_at, due_at };
             self.service.forwarder.post(Letter::Jobs(submission));
         }
         self.replies.end_batch(self.waited_since);

@@ -12,7 +12,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use cellmesh_crdt::{Blob, CellId, Now, Position, Spans, Tier};
-use cellmesh_forward::{Answer, Ask, Asked, Batch, Failure, Inbox, Outbox, Run, Sight, WireError};
+use cellmesh_forward::{Answer, Ask, Asked, Batch, Batches, Failure, Inbox, Outbox, Run, Sight, WireError};
 use cellmesh_map::{Change, Stretch};
 use cellmesh_replica::Lsn;
 use cellmesh_resp::{Protocol, Reply};
@@ -32,6 +32,16 @@ use crate::{Pending, Service};
 /// Changes to the map, and questions that are passed on, that one link may have waiting.
 const CHANGES_MAX: usize = 64;
 
+/// What held requests wait for. A later one calls for more looks.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Awaited {
+    Nothing,
+    /// An event of the replica, which wakes the home. It still looks now and then, since the cell may give their range up.
+    Event,
+    /// Something that is over in a moment, and wakes nobody.
+    Moment,
+}
+
 /// Answers the requests that one peer forwards over one link. A new link needs a new one.
 pub struct Home {
     service: Arc<Service>,
@@ -49,8 +59,8 @@ pub struct Home {
     anonymous: Option<Arc<User>>,
     /// Each with the number of its ask.
     changes: Vec<(u64, Pending<Reply>)>,
-    /// Whether some held request waits for something that wakes nobody.
-    must_look_again: bool,
+    /// What the held requests wait for, beyond what wakes them by itself.
+    awaited: Awaited,
     /// The answers in the present batch that are for no client.
     lease_answer_count: usize,
     /// Where a walk has been turned away since the disk last took writes.
@@ -73,15 +83,16 @@ impl Home {
             logins: Logins::default(),
             stock: Fetches::default(),
             changes: Vec::new(),
-            must_look_again: false,
+            awaited: Awaited::Nothing,
             lease_answer_count: 0,
             turned_away: Spans::new(),
         }
     }
 
-    /// Takes a message whose [`Direction`](crate::Direction) is `Asks`. After an error the link must be closed.
+    /// Takes a message whose [`Direction`](crate::Direction) is `Asks`, with the time at which the link brought it. After an
+    /// error the link must be closed.
     pub fn handle_asks(&mut self, message: &[u8], now: Now) -> Result<(), WireError> {
-        self.inbox.handle_asks(message, now)?;
+        self.inbox.handle_asks(message, now.uptime)?;
         self.inbox.take_time_to_pass().inspect(|time_ms| self.service.executor.replica.pass_time(*time_ms, now));
         Ok(())
     }
@@ -109,42 +120,43 @@ impl Home {
     pub fn poll(&mut self, waker: &Waker, now: Now) -> Option<Duration> {
         let service = self.service.clone();
         let (executor, rewound) = (&service.executor, self.inbox.rewind(now.uptime));
-        let mut batch = self.outbox.start(self.inbox.upcoming().len());
-        batch.answers.extend(self.inbox.take_withdrawn().into_iter().map(|number| (number, Answer::SentBack)));
+        let mut batches = self.outbox.start(self.inbox.upcoming().len(), &executor.replica);
+        batches.prompt.answers.extend(self.inbox.take_withdrawn().into_iter().map(|number| (number, Answer::SentBack)));
         self.preload.note_put_back(rewound.unwrap_or(0));
         let is_disk_bound = self.inbox.upcoming().len() > 0 && executor.replica.is_disk_bound();
-        let was_looking = self.must_look_again;
-        self.must_look_again &= rewound.is_err();
+        if rewound.is_ok() {
+            self.awaited = Awaited::Nothing;
+        }
         while self.outbox.has_room()
-            && !batch.is_full()
+            && !batches.is_full()
             && !(is_disk_bound && self.preload.must_wait(self.inbox.upcoming(), executor, waker))
             && self.logins.is_ready_for(self.inbox.upcoming().next(), &executor.users, &self.peer, waker)
             && let Some(asked) = self.inbox.pop()
         {
             self.preload.note_taken();
-            self.take(asked, &mut batch, waker, now);
+            self.take(asked, &mut batches, waker, now);
         }
-        if self.must_look_again && !was_looking {
-            executor.host.hurry();
-        }
-        let has_more = batch.is_full() && self.inbox.upcoming().len() > 0;
+        let has_more = batches.is_full() && self.inbox.upcoming().len() > 0;
         self.changes.retain_mut(|(number, change)| match change.as_mut().poll(&mut Context::from_waker(waker)) {
             Poll::Ready(reply) => {
-                let answer = batch.reply(None, |message| reply.write(Protocol::Resp2, message));
-                batch.answers.push((*number, answer));
+                batches.saved.reply(*number, None, |message| reply.write(Protocol::Resp2, message));
                 false
             }
             Poll::Pending => true,
         });
         // An answered request's number is used again.
-        self.stock.forget(batch.answers.iter().map(|(number, _)| *number));
-        let served_count = batch.answers.len() - std::mem::take(&mut self.lease_answer_count);
+        self.stock.forget(batches.numbers());
+        let served_count = batches.numbers().count() - std::mem::take(&mut self.lease_answer_count);
         if !self.is_own {
             service.counts.served_for_peers.fetch_add(served_count as u64, Ordering::Relaxed);
         }
-        self.outbox.seal(batch, &executor.replica, &executor.table.load(), executor.ahead.is_active(), now);
+        self.outbox.seal(batches, &executor.replica, &executor.table.load(), executor.ahead.is_active(), now);
         let overdue_at = self.outbox.overdue_at(executor.replica.synced()).filter(|at| *at > now.uptime);
-        let look_at = self.must_look_again.then_some(now.uptime + service.config.tick);
+        let look_at = match self.awaited {
+            Awaited::Nothing => None,
+            Awaited::Event => Some(now.uptime + service.config.forward.ask_interval),
+            Awaited::Moment => Some(now.uptime + service.config.tick),
+        };
         let held_at = rewound.map_or_else(Some, |_| look_at.into_iter().chain(self.inbox.spoils_at()).min());
         [has_more.then_some(now.uptime), held_at, overdue_at].into_iter().flatten().min()
     }
@@ -167,39 +179,44 @@ impl Home {
 
     /// Answers an ask, or holds it.
     #[inline]
-    fn take(&mut self, asked: Asked<Work>, batch: &mut Batch, waker: &Waker, now: Now) {
+    fn take(&mut self, asked: Asked<Work>, batches: &mut Batches, waker: &Waker, now: Now) {
         let run = match &asked.ask {
             Ask::Run(run) => run,
-            Ask::Probe(number, stretch) => return self.probe(*number, *stretch, batch),
+            Ask::Probe(number, stretch) => return self.probe(*number, *stretch, &mut batches.saved),
             Ask::Login(..) => return,
         };
+        if self.inbox.is_overloaded(&asked, run, now) {
+            self.inbox.refuse(run);
+            return batches.prompt.answers.push((run.number, Answer::Overloaded));
+        }
         if self.inbox.is_spoiled(&asked, run, now) {
-            return batch.answers.push((run.number, Answer::SentBack));
+            return batches.prompt.answers.push((run.number, Answer::SentBack));
         }
         // Fetches are shared out among the connections of all cells.
         let reader = self.peer_hash ^ run.session;
-        let result = match readiness::check(
-            (&asked, run),
-            (&self.peer, reader),
-            &self.inbox,
-            &self.service.executor,
-            waker,
-            now,
-        ) {
+        let executor = &self.service.executor;
+        let check = || readiness::check((&asked, run), (&self.peer, reader), &self.inbox, executor, waker, now);
+        let mut readiness = check();
+        if matches!(readiness, Readiness::Lacks) && self.awaited == Awaited::Nothing {
+            executor.replica.wake_when_published(waker);
+            readiness = check();
+        }
+        let result = match readiness {
             Readiness::Ready(_) if self.turns_away(&run.work) => Err(Stop::NotServed),
-            Readiness::Ready(keys) => self.run((run, asked.starts_by), &keys, batch, (reader, waker), now),
+            Readiness::Ready(keys) => self.run((run, asked.starts_by), &keys, batches, (reader, waker), now),
             Readiness::Never(stop) => Err(stop),
             Readiness::Waits | Readiness::Lacks if !run.may_wait => Err(Failure::Behind.to_string().into()),
-            Readiness::Waits => return self.hold(asked),
-            Readiness::Lacks => Err(Stop::Busy),
+            Readiness::Waits => return self.hold(asked, Awaited::Nothing),
+            Readiness::Lacks => return self.hold(asked, Awaited::Event),
         };
         let answer = match result {
-            Ok(None) => return,
-            Ok(Some(answer)) => answer,
+            Ok(()) => return,
             // A write to a held key does not pay for an earlier command's wait for a link.
             Err(Stop::Busy) if run.may_wait || (self.is_own && self.peer_tier == Tier::Field) => {
-                self.must_look_again = true;
-                return self.hold(asked);
+                let replica = &self.service.executor.replica;
+                let is_woken = replica.wake_when_relieved(waker);
+                replica.wake_when_published(waker);
+                return self.hold(asked, if is_woken { Awaited::Event } else { Awaited::Moment });
             }
             Err(Stop::Busy) => Answer::Failed(Failure::Busy.to_string()),
             Err(Stop::Failed(reason)) => Answer::Failed(reason),
@@ -208,7 +225,7 @@ impl Home {
                 if matches!(stop, Stop::Late) { Answer::SentBack } else { Answer::NotServed }
             }
         };
-        batch.answers.push((run.number, answer));
+        batches.prompt.answers.push((run.number, answer));
     }
 
     /// A disk that takes no writes merges nothing, so a walk here would lack what the other homes take. The first in each range
@@ -233,7 +250,8 @@ impl Home {
         is_due
     }
 
-    fn hold(&mut self, asked: Asked<Work>) {
+    fn hold(&mut self, asked: Asked<Work>, awaited: Awaited) {
+        self.awaited = self.awaited.max(awaited);
         let positions = if let Ask::Run(run) = &asked.ask { readiness::positions(&run.work) } else { Vec::new() };
         self.inbox.hold(asked, &positions);
     }
@@ -241,7 +259,7 @@ impl Home {
     fn probe(&self, number: u64, stretch: Stretch, batch: &mut Batch) {
         let (executor, span) = (&self.service.executor, stretch.span());
         // Requests may be waiting until another replica has what this one does.
-        executor.host.hurry();
+        executor.hurry_range(stretch, &self.peer);
         let (mut known, lsn) = executor.replica.latest(&span);
         if self.is_own {
             // Any other cell has been told of the fetched keys that its clients were shown.
@@ -260,22 +278,22 @@ impl Home {
         ));
     }
 
-    /// The answer, unless it comes later. It may show these keys from ahead of a backlog.
+    /// Answers a request, now or later. It may show these keys from ahead of a backlog.
     #[inline]
     fn run(
         &mut self,
         (run, starts_by): (&Run<Work>, Option<Duration>),
         keys: &[Blob],
-        batch: &mut Batch,
+        batches: &mut Batches,
         (reader, waker): (u64, &Waker),
         now: Now,
-    ) -> Result<Option<Answer>, Stop> {
+    ) -> Result<(), Stop> {
         let (executor, is_trusted) = (&self.service.executor, self.peer_tier == Tier::Core || self.is_own);
         let signed_in = run.login.and_then(|login| self.logins.user(login));
         let user = signed_in.or(self.anonymous.as_deref());
         let caller = Caller { cell: &self.peer, is_trusted, user, starts_by, awaits_stock: false };
         let protocol = if run.resp3 { Protocol::Resp3 } else { Protocol::Resp2 };
-        let answer = match &run.work {
+        let batch = match &run.work {
             Work::Command(request) | Work::Read(request, _) => {
                 let ran = executor.run_request(request, caller, now)?;
                 if is_short(&ran.reply) {
@@ -287,7 +305,9 @@ impl Home {
                     Some(Supply::Arrived) if is_short(&ran.reply) => return Err(Stop::Busy),
                     _ => {}
                 }
-                add(executor, batch, ran, |reply, message| reply.write(protocol, message))
+                let as_of = (ran.dot.is_none() && keys.is_empty()).then_some(ran.lsn);
+                let batch = self.outbox.batch_for(batches, run.session, as_of);
+                add(executor, (batch, run.number), ran, |reply, message| reply.write(protocol, message))
             }
             Work::Change(args) if is_trusted && relay::is_asked(args) => {
                 let service = self.service.clone();
@@ -315,7 +335,7 @@ impl Home {
             Work::Leads(claims) if is_trusted => {
                 self.lease_answer_count += 1;
                 let ran = handover::answer(claims, &self.peer, &self.service, now);
-                add(executor, batch, ran, |reply, message| message.extend_from_slice(reply))
+                add(executor, (&mut batches.saved, run.number), ran, |reply, message| message.extend_from_slice(reply))
             }
             work => {
                 let supply =
@@ -327,19 +347,19 @@ impl Home {
                     Some(Supply::Enough | Supply::Arrived) => Caller { awaits_stock: true, ..caller },
                     Some(Supply::Short) | None => caller,
                 };
+                let ran = executor.run(work, caller, protocol, now)?;
+                let batch = self.outbox.batch_for(batches, run.session, None);
                 batch.shows_more = true;
                 batch.has_walked |= matches!(work, Work::Scan(_));
-                add(executor, batch, executor.run(work, caller, protocol, now)?, |reply, message| {
-                    message.extend_from_slice(reply)
-                })
+                add(executor, (batch, run.number), ran, |reply, message| message.extend_from_slice(reply))
             }
         };
         batch.shows_more |= !keys.is_empty();
         keys.iter().for_each(|key| batch.fetched.join(&executor.ahead.knowledge_of(key)));
-        Ok(Some(answer))
+        Ok(())
     }
 
-    fn propose(&mut self, number: u64, change: Change) -> Result<Option<Answer>, Stop> {
+    fn propose(&mut self, number: u64, change: Change) -> Result<(), Stop> {
         let host = self.service.executor.host.clone();
         self.answer_later(number, || Ok(Box::pin(propose(host, change))))
     }
@@ -348,22 +368,28 @@ impl Home {
         &mut self,
         number: u64,
         start: impl FnOnce() -> Result<Pending<Reply>, Failure>,
-    ) -> Result<Option<Answer>, Stop> {
+    ) -> Result<(), Stop> {
         if self.changes.len() >= CHANGES_MAX {
             return Err("BEHIND too many changes to the map are waiting".to_owned().into());
         }
         self.changes.push((number, start().map_err(|failure| failure.to_string())?));
-        Ok(None)
+        Ok(())
     }
 }
 
 #[inline]
-fn add<R>(executor: &Executor, batch: &mut Batch, ran: Ran<R>, write: impl FnOnce(&R, &mut Vec<u8>)) -> Answer {
+fn add<'a, R>(
+    executor: &Executor,
+    (batch, number): (&'a mut Batch, u64),
+    ran: Ran<R>,
+    write: impl FnOnce(&R, &mut Vec<u8>),
+) -> &'a mut Batch {
     if let Some(dot) = ran.dot {
         executor.note_uncopied(dot, &ran.positions);
         executor.answered.note_served(dot, &ran.positions);
     }
     batch.lsn = batch.lsn.max(ran.lsn);
     batch.positions.extend_from_slice(&ran.positions);
-    batch.reply(ran.dot, |message| write(&ran.reply, message))
+    batch.reply(number, ran.dot, |message| write(&ran.reply, message));
+    batch
 }

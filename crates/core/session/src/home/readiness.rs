@@ -13,7 +13,7 @@ pub(super) enum Readiness {
     Ready(Vec<Blob>),
     /// It waits for a fetch or for another request, and will be woken.
     Waits,
-    /// It waits for sync to bring what its session has seen, which wakes nobody.
+    /// It waits for sync to bring what its session has seen.
     Lacks,
     Never(Stop),
 }

@@ -171,6 +171,7 @@ impl Leases {
             jobs,
             written_here: Default::default(),
             made_at: now.uptime,
+            due_at: now.uptime + service.config.forward.wait_max,
         }));
         let questions = questions.into_iter().collect();
         self.rounds.insert(

@@ -93,6 +93,7 @@ pub(crate) fn pass_on(args: &[Blob], service: &Arc<Service>, now: Duration) -> R
         jobs,
         written_here: Default::default(),
         made_at: now,
+        due_at: now + service.config.forward.wait_max,
     }));
     let mut parts = vec![None; works.len()];
     Ok(Box::pin(poll_fn(move |context| {

@@ -2,11 +2,21 @@
 
 use std::task::Waker;
 
-use cellmesh_crdt::{Border, Knowledge, Now, Position, Vector};
+use cellmesh_crdt::{Border, CellId, Knowledge, Now, Position, Vector};
+use cellmesh_map::{Range, Stretch};
+use itertools::Itertools;
 
 use super::Executor;
 
 impl Executor {
+    /// Has saved writes sent at once to the homes of a stretch, and to a cell that asks about it.
+    pub fn hurry_range(&self, stretch: Stretch, asker: &CellId) {
+        let view = self.view.load();
+        let members = view.map.iter().flat_map(|map| map.ranges_in(stretch)).flat_map(Range::members);
+        let cells = members.filter(|member| member.home || member.cell == *asker).map(|member| &member.cell);
+        cells.filter(|cell| **cell != self.cell).unique().for_each(|cell| self.host.hurry_to(cell));
+    }
+
     /// Whether the replica and what it has read ahead cover the need at this key. If not, it is fetched if it can be.
     pub fn poll_cover(&self, key: &[u8], need: &Knowledge, reader: u64, waker: &Waker, now: Now) -> bool {
         let span = Border::around_key(Position::of(key), key);

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use crate::world::{FIELD, World};
+use cellmesh_sim::TaskKind;
+
+use crate::world::{CORES, FIELD, STEP, World};
 
 fn stall(world: &mut World, home: &str, is_stalled: bool) {
     world[FIELD].service.handle_link_stall(&home.into(), is_stalled, world.clock(FIELD));
@@ -23,12 +25,12 @@ fn a_read_goes_round_a_paused_home_although_every_step_is_slow() {
     assert_eq!(world.receive(client, 1), "nil", "the second home was sound");
 }
 
-/// A known bug: see `journal/bugs/overload-2-uncertain-with-no-link-lost.md`.
 #[test]
-#[should_panic(expected = "its answer would have come in time")]
-fn a_forwarded_write_outwaits_a_short_silence_of_its_home() {
+fn a_forwarded_write_outwaits_a_short_silence_of_a_home_that_keeps_being_held_up() {
     let mut world = World::new();
     let ([first, _], client) = (world.homes("k"), world.connect(FIELD));
+    CORES.into_iter().for_each(|home| world[home].service.announce_lag(Duration::from_millis(200)));
+    world.pass(STEP * 4);
     world.hold_answers(first, FIELD, Duration::from_millis(1500));
     world.send(client, "INCR k");
     world.pass(Duration::from_secs(1));
@@ -36,4 +38,46 @@ fn a_forwarded_write_outwaits_a_short_silence_of_its_home() {
     world.pass(Duration::from_millis(400));
     stall(&mut world, first, false);
     assert_eq!(world.receive(client, 1), "1", "its answer would have come in time");
+}
+
+#[test]
+fn a_write_that_was_waited_for_is_uncertain_as_soon_as_its_link_ends() {
+    let mut world = World::new();
+    let ([first, _], client) = (world.homes("k"), world.connect(FIELD));
+    CORES.into_iter().for_each(|home| world[home].service.announce_lag(Duration::from_millis(200)));
+    world.pass(STEP * 4);
+    world.muted.insert(first);
+    world.send(client, "INCR k");
+    world.pass(Duration::from_secs(1));
+    stall(&mut world, first, true);
+    world.pass(STEP * 4);
+    assert_eq!(world.take(client), "");
+    world.isolate(first);
+    world.pass(STEP * 4);
+    assert_eq!(world.take(client), "-UNCERTAIN");
+}
+
+#[test]
+fn a_home_refuses_what_has_queued_until_it_is_late_and_all_behind_it() {
+    let mut world = World::new();
+    let ([first, _], client) = (world.homes("k"), world.connect(FIELD));
+    assert_eq!(world.run(client, "INCR k"), "1");
+    world.hold(first, TaskKind::Home, true);
+    world.send(client, "INCR k; GET k; INCR k");
+    world.pass(Duration::from_millis(2500));
+    world.hold(first, TaskKind::Home, false);
+    assert_eq!(world.receive(client, 3), "-OVERLOAD; -OVERLOAD; -OVERLOAD");
+    assert_eq!(world.run(client, "INCR k"), "2");
+}
+
+#[test]
+fn a_home_runs_a_request_that_has_queued_but_is_still_in_time() {
+    let mut world = World::new();
+    let ([first, _], client) = (world.homes("k"), world.connect(FIELD));
+    assert_eq!(world.run(client, "INCR k"), "1");
+    world.hold(first, TaskKind::Home, true);
+    world.send(client, "GET k; INCR k");
+    world.pass(Duration::from_secs(2));
+    world.hold(first, TaskKind::Home, false);
+    assert_eq!(world.receive(client, 2), "1; 2");
 }

@@ -1,6 +1,8 @@
 //! Drives forwarding: one task sends this cell's requests, and the workers serve the streams of each link.
 
+mod lag;
 mod pace;
+mod parting;
 mod stream;
 
 use std::collections::BTreeMap;
@@ -16,13 +18,14 @@ use cellmesh_mesh::{Fleet, View};
 use cellmesh_net::{Handler, Lane, Link, Network, Want};
 use cellmesh_session::{Direction, LinkFacts, OwnHome, Service, greeting, limit_requests};
 use parking_lot::RwLock;
+pub(crate) use parting::part;
 use stream::{OwnStream, Streams};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, sleep_until};
 
 use crate::workers::Workers;
-use crate::{Clock, MeshHandle};
+use crate::{Clock, MeshHandle, Storage};
 
 /// Nothing waits for this upkeep, and an idle cell should seldom wake.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(60);
@@ -42,7 +45,7 @@ pub(crate) fn start(
     network: &Network,
     link_runtime: &Handle,
     workers: Arc<Workers>,
-    mesh: &MeshHandle,
+    (mesh, storage): (&MeshHandle, &Storage),
     clock: Clock,
 ) {
     for home in OwnHome::pair(service) {
@@ -58,6 +61,10 @@ pub(crate) fn start(
     network.add_handler(&[Lane::Forward], forwarding.clone());
     // There, handing a message to its link wakes no other thread.
     link_runtime.spawn(forwarding.send_requests(network.clone()));
+    if network.identity().tier == Tier::Core {
+        let mesh = mesh.clone();
+        link_runtime.spawn(lag::watch(service.clone(), storage.clone(), clock, move |is_slow| mesh.note_slow(is_slow)));
+    }
     tokio::spawn(maintain(service.clone(), clock));
 
     tokio::spawn(follow_fleet(service.clone(), mesh.watch_fleet(), clock));
@@ -147,7 +154,9 @@ impl Forwarding {
             return Ok(self.service.handle_answers(link.peer(), &message, self.clock.now())?);
         };
         let links = self.links.read();
-        links.get(&link.id().0).map_or(Ok(()), |streams| streams.take(stream, message, &self.service, &self.workers))
+        links.get(&link.id().0).map_or(Ok(()), |streams| {
+            streams.take(stream, (message, self.clock.uptime()), &self.service, &self.workers)
+        })
     }
 }
 

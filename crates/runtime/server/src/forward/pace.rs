@@ -22,6 +22,8 @@ pub(super) struct Pace {
     free_at: Duration,
     /// If that message found the lane crowded: about the most that a request and such a reply spend on the way.
     pub transit: Option<Duration>,
+    /// When a message last found it so. Requests that waited before then have waited for the link, and not for this cell.
+    pub crowded_at: Duration,
 }
 
 fn bytes_in(time: Duration, link: &Link) -> usize {
@@ -42,6 +44,7 @@ impl Pace {
         let in_lane = time_for(link.queued_bytes(Lane::Forward));
         self.free_at = now + in_lane.min(WAIT_MAX);
         self.transit = is_crowded(link).then(|| in_lane + link.round_trip() * 2 + LINE_QUEUE.max(time_for(LINE_BYTES)));
+        self.crowded_at = self.transit.map_or(self.crowded_at, |_| self.free_at);
     }
 
     /// When to look again, if the stream must run nothing now.

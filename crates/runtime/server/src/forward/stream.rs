@@ -33,7 +33,8 @@ pub(super) struct Streams {
 
 #[derive(Default)]
 struct Inbox {
-    messages: Mutex<VecDeque<(Bytes, OwnedSemaphorePermit)>>,
+    /// Each with the uptime at which it came.
+    messages: Mutex<VecDeque<(Bytes, Duration, OwnedSemaphorePermit)>>,
     /// Set at the start of the stream's first turn, which needs no waking.
     waker: OnceLock<Waker>,
 }
@@ -50,12 +51,18 @@ impl Streams {
     }
 
     /// Queues a message of asks. After an error the link must be closed.
-    pub fn take(&self, stream: usize, message: Bytes, service: &Arc<Service>, workers: &Workers) -> Result<()> {
+    pub fn take(
+        &self,
+        stream: usize,
+        (message, now): (Bytes, Duration),
+        service: &Arc<Service>,
+        workers: &Workers,
+    ) -> Result<()> {
         let permit = self.room.clone().try_acquire_many_owned(message.len().min(QUEUED_BYTES_MAX) as u32);
         let permit = permit.context("too many forwarded requests are waiting")?;
         let is_new = self.inboxes[stream].get().is_none();
         let inbox = self.inboxes[stream].get_or_init(Arc::default);
-        inbox.messages.lock().push_back((message, permit));
+        inbox.messages.lock().push_back((message, now, permit));
         inbox.wake();
         if is_new {
             let home = Home::new(service.clone(), self.link.peer().clone(), self.link.peer_tier());
@@ -89,16 +96,17 @@ impl Stream {
         if self.home.wants_input() {
             let next = || self.inbox.messages.lock().pop_front();
             while (self.home.wants_input() || self.home.takes_early_input())
-                && let Some((message, _)) = next()
+                && let Some((message, arrived_at, _)) = next()
             {
-                self.home.handle_asks(&message, now)?;
+                let uptime = arrived_at.max(self.pace.crowded_at.min(now.uptime));
+                self.home.handle_asks(&message, Now { uptime, ..now })?;
             }
             return Ok(());
         }
-        let next = || self.inbox.messages.lock().pop_front_if(|(message, _)| message.len() <= EARLY_BYTES_MAX);
+        let next = || self.inbox.messages.lock().pop_front_if(|(message, ..)| message.len() <= EARLY_BYTES_MAX);
         while self.home.takes_early_input()
             && self.pace.transit.is_some()
-            && let Some((message, _)) = next()
+            && let Some((message, ..)) = next()
         {
             self.home.handle_asks(&message, now)?;
         }

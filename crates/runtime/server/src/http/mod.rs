@@ -101,6 +101,8 @@ async fn health(State(site): State<Arc<Site>>) -> (StatusCode, String) {
         Ok(()) if !replica.damaged().is_empty() => "damaged data is being refilled from other cells".into(),
         Ok(()) if view.map.is_none() => "this cell has not heard the map yet".into(),
         Ok(()) if !view.loading.is_empty() => "this cell is checking its data against other cells".into(),
+        Ok(()) if site.service.is_stopping() => "this cell is stopping".into(),
+        Ok(()) if site.service.is_slow() => "this cell is slow: its disk or processor keeps holding up requests".into(),
         Ok(()) => return (StatusCode::OK, "ok\n".into()),
     };
     (StatusCode::SERVICE_UNAVAILABLE, problem + "\n")

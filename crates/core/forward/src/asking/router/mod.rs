@@ -1,5 +1,7 @@
 //! Gives each request an outcome: it passes events on to the routes and the sessions, and their requests to the links.
 
+mod links;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::task::Waker;
@@ -12,14 +14,14 @@ use cellmesh_replica::Lsn;
 
 use super::Census;
 use super::ledger::{Loss, Writes};
-use super::link::{LinkForwarder, Sent};
-use super::peers::{Destinations, HERE, PeerIndex};
+use super::link::Sent;
+use super::peers::{Destinations, PeerIndex};
 use super::routes::{Routes, around};
 use super::session::Request;
 use super::sessions::{Delivery, Sessions};
 use super::targets::Targets;
 use crate::wire::Item;
-use crate::{Answer, Failure, Letter, LinkFacts, Outcome, STREAMS, Setup, Table, Transmits, WireError, Work, Written};
+use crate::{Answer, Failure, Letter, Outcome, STREAMS, Setup, Table, Transmits, WireError, Work, Written};
 
 /// A debt of more stretches is paid by surveys alone, since each report would have to walk it.
 const STRETCHES_MAX: usize = 64;
@@ -36,6 +38,10 @@ pub(super) struct Router<W> {
     /// Whether routes and waiting requests are to be looked at, and the uptime at which they are in any case.
     has_news: bool,
     next_look: Duration,
+    /// Whether a cell's lag, or the set of links, has changed.
+    has_new_lags: bool,
+    /// The cells that stop, and have yet to be left.
+    stopping: BTreeSet<PeerIndex>,
     driver: Option<Waker>,
     needs_driver: bool,
 }
@@ -48,7 +54,20 @@ impl<W: Work> Router<W> {
         peers.census.suspects.store(Arc::new(peers.targets.suspects.clone()));
         let routes = Routes::new(setup, &mut peers);
         let (writes, has_news, next_look, driver, needs_driver) = Default::default();
-        Self { peers, routes, writes, sessions: Sessions::new(), bounds, has_news, next_look, driver, needs_driver }
+        let (sessions, has_new_lags, stopping) = (Sessions::new(), false, BTreeSet::new());
+        Self {
+            peers,
+            routes,
+            writes,
+            sessions,
+            bounds,
+            has_news,
+            next_look,
+            has_new_lags,
+            stopping,
+            driver,
+            needs_driver,
+        }
     }
 
     pub fn handle_view(&mut self, view: &View, now: Now) {
@@ -93,103 +112,6 @@ impl<W: Work> Router<W> {
         all.collect()
     }
 
-    pub fn handle_link_up(&mut self, mut facts: LinkFacts, now: Now) {
-        // It is that of the handshake, which an outage may have held up.
-        facts.round_trip = facts.round_trip.min(self.peers.config.dial_wait);
-        self.handle_link_down(&facts.peer, now);
-        let peer = self.peers.index_of(&facts.peer);
-        self.start_using(peer, LinkForwarder::new(facts), now.uptime);
-    }
-
-    pub fn handle_link_down(&mut self, cell: &CellId, now: Now) {
-        let peer = self.peers.index_of(cell);
-        self.give_up(peer, now.uptime);
-        self.peers[peer].silent_link = None;
-    }
-
-    pub fn handle_link_replaced(&mut self, cell: &CellId, now: Now) {
-        let (peer, until) = (self.peers.index_of(cell), now.uptime + self.peers.dial_time());
-        self.handle_link_down(cell, now);
-        self.peers[peer].want.iter_mut().for_each(|want| want.dialing_until = until);
-    }
-
-    pub fn handle_link_stall(&mut self, cell: &CellId, is_stalled: bool, now: Now) {
-        let peer = self.peers.index_of(cell);
-        if is_stalled {
-            if self.peers.is_linked(peer) {
-                self.peers[peer].stalled_at = now.uptime;
-            }
-            self.give_up(peer, now.uptime);
-        } else if let Some(link) = self.peers[peer].silent_link.take() {
-            // It will not report again what was taken for lost meanwhile.
-            self.peers.record(peer, link.shown.clone());
-            self.start_using(peer, link, now.uptime);
-        }
-    }
-
-    fn start_using(&mut self, peer: PeerIndex, link: LinkForwarder<W>, now: Duration) {
-        self.peers[peer].link = Some(link);
-        for index in 0..self.routes.list.len() {
-            let route = &mut self.routes.list[index];
-            if let Some(writes) = route.debt.wake(peer) {
-                probe!("session: a home is back with writes that were out of reach");
-                route.owe_old(&writes, &mut self.peers, now);
-                self.routes.is_table_stale = true;
-            }
-            if !route.holders.iter().any(|holder| holder.peer == peer) {
-                continue;
-            }
-            if route.server.is_some() {
-                self.routes.choose(index, &mut self.peers, now);
-            } else if !route.debt.sources.is_empty() && !self.peers.is_field {
-                // A field cell asks only for a request, since it would dial every home that it has ever used.
-                self.routes.check(index, &self.peers, now);
-            }
-        }
-        self.has_news = true;
-    }
-
-    /// Sends the peer nothing more, and expects no answer to what it was sent.
-    fn give_up(&mut self, peer: PeerIndex, now: Duration) {
-        if !self.peers.is_linked(peer) {
-            return;
-        }
-        let unanswered = self.peers.abandon(peer, |_| true, now);
-        self.peers.fences.ask_again(peer);
-        let was_in_use = self.peers[peer].want.as_mut().map(|want| want.dialing_until = now).is_some();
-        for index in 0..self.routes.list.len() {
-            let route = &mut self.routes.list[index];
-            route.words.remove(&peer);
-            route.unheard.iter_mut().filter(|it| it.peer == peer).for_each(|it| it.is_asked = false);
-            route.check.round.iter_mut().for_each(|round| drop(round.sights.remove(&peer)));
-            if route.server == Some(peer) {
-                route.set_server(None, &mut self.peers, now);
-                // Sessions that are idle now must not find out later that they have to end.
-                if was_in_use {
-                    self.routes.check(index, &self.peers, now);
-                }
-            }
-        }
-        let remote = &mut self.peers[peer];
-        remote.silent_link = remote.link.take();
-        let mut later_writers = BTreeSet::new();
-        for request in unanswered.into_iter().rev() {
-            // Run again, a read could show a write that its session sent after it.
-            let is_final = later_writers.contains(&request.session) || request.is_question();
-            later_writers.extend(request.job.is_write.then_some(request.session));
-            let Some(session) = self.sessions.land(&request) else { continue };
-            if request.job.is_write {
-                probe!("session: a forwarded write is uncertain");
-                session.fail(&request, Failure::Uncertain);
-            } else if is_final {
-                session.fail(&request, Failure::Interrupted);
-            } else {
-                session.put_back(request);
-            }
-        }
-        self.has_news = true;
-    }
-
     pub fn handle_answers(
         &mut self,
         cell: &CellId,
@@ -210,6 +132,14 @@ impl<W: Work> Router<W> {
                     link.leases.hear(reading, now.uptime);
                     Ok(())
                 }
+                Item::Condition(condition) => {
+                    self.handle_condition(peer, condition, now.uptime);
+                    Ok(())
+                }
+                Item::Parted => {
+                    link.health.has_parted = true;
+                    Ok(())
+                }
                 Item::Report(report) => {
                     self.handle_report(peer, report);
                     Ok(())
@@ -221,7 +151,7 @@ impl<W: Work> Router<W> {
                         self.handle_reply(peer, request, (answer, reply), now.uptime).map(|ran| answered.extend(ran))
                     }
                     (Some(Sent::Probe(start, round)), Answer::Probed(sight)) => {
-                        link.is_unwritable = sight.is_unwritable;
+                        link.health.is_unwritable = sight.is_unwritable;
                         let index = self.routes.at(start);
                         let route = &self.routes.list[index];
                         if let Some(bounds) = self.bounds.get_mut(cell)
@@ -406,7 +336,7 @@ impl<W: Work> Router<W> {
         let Some(session) = self.sessions.land(&request) else { return Ok(None) };
         match answer {
             Answer::Done { .. } if request.job.work.fits(&reply) => {
-                session.note_answer(&request.job.positions, peer, stamp);
+                session.note_answer(&request.job.positions, peer, stamp, now);
                 session.outcomes.push((request.ticket, Outcome::Done { reply, lsn: Lsn::default(), written }));
                 return Ok(Some(request));
             }
@@ -416,27 +346,13 @@ impl<W: Work> Router<W> {
                 return Err(WireError::BadReply);
             }
             Answer::Failed(reason) => session.fail(&request, Failure::Refused(reason)),
+            Answer::Overloaded => session.handle_overload(request, &mut self.peers),
+            _ if session.is_shed(&request) => session.fail(&request, Failure::Overload),
             _ if request.is_question() => session.fail(&request, Failure::Loading),
             _ if request.is_overdue => session.fail(&request, Failure::Behind),
             Answer::NotServed | Answer::SentBack => session.put_back(request),
         }
         Ok(None)
-    }
-
-    /// Finds other servers in place of one whose disk takes no writes, where there are any.
-    fn leave_unwritable(&mut self, peer: PeerIndex, now: Duration) {
-        if peer == HERE || self.peers.is_unwritable(peer) {
-            return;
-        }
-        self.peers.any_link(peer).into_iter().for_each(|link| link.is_unwritable = true);
-        for index in 0..self.routes.list.len() {
-            if self.routes.list[index].server == Some(peer) {
-                self.routes.list[index].leave_unwritable(&mut self.peers, now);
-                self.routes.is_table_stale = true;
-                self.routes.check(index, &self.peers, now);
-            }
-        }
-        self.has_news = true;
     }
 
     /// What a write that changed nothing rests on. It may be the second try of one whose answer was lost.
@@ -510,15 +426,19 @@ impl<W: Work> Router<W> {
                 self.routes.checked.remove(&index);
             }
         }
-        if has_moved {
+        if self.part(now) || has_moved {
             self.sessions.recall_strays(&self.routes, &mut self.peers);
+            self.take_reads_from_slow_homes(now);
         }
         self.sessions.look(&mut self.peers, now);
         (self.has_news, self.next_look, self.needs_driver) = (false, now + self.peers.config.ask_interval / 4, true);
     }
 
     fn is_waiting(&self) -> bool {
-        !self.routes.checked.is_empty() || self.sessions.has_waiting() || !self.peers.fences.is_empty()
+        !self.routes.checked.is_empty()
+            || self.sessions.has_waiting()
+            || !self.peers.fences.is_empty()
+            || !self.stopping.is_empty()
     }
 
     /// Takes the letters, runs the timers, and hands over what is to be sent. `waker` is woken when there is more.
@@ -542,6 +462,9 @@ impl<W: Work> Router<W> {
 
     /// Acts on what has happened.
     fn settle(&mut self, now: Duration) {
+        if std::mem::take(&mut self.has_new_lags) {
+            self.follow_lags(now);
+        }
         if self.has_news {
             self.look(now);
         }

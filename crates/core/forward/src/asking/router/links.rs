@@ -1,0 +1,230 @@
+//! What the router does when a link comes or goes, and when its peer falls silent, slows down or stops.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::task::Waker;
+use std::time::Duration;
+
+use cellmesh_crdt::{CellId, Now, probe};
+
+use super::Router;
+use crate::asking::link::{LinkForwarder, Sent};
+use crate::asking::peers::{HERE, PeerIndex};
+use crate::asking::session::Request;
+use crate::asking::standing::{Parting, Standing};
+use crate::wire::{Condition, Item};
+use crate::{Failure, LinkFacts, SessionId, Work};
+
+impl<W: Work> Router<W> {
+    pub fn handle_link_up(&mut self, mut facts: LinkFacts, now: Now) {
+        // It is that of the handshake, which an outage may have held up.
+        facts.round_trip = facts.round_trip.min(self.peers.config.dial_wait);
+        self.handle_link_down(&facts.peer, now);
+        let peer = self.peers.index_of(&facts.peer);
+        self.start_using(peer, LinkForwarder::new(facts), now.uptime);
+    }
+
+    pub fn handle_link_down(&mut self, cell: &CellId, now: Now) {
+        let peer = self.peers.index_of(cell);
+        self.give_up(peer, &BTreeSet::new(), now.uptime);
+        let spared = self.peers.abandon(peer, |_| true, now.uptime);
+        self.retry_or_fail(spared);
+        self.peers[peer].silent_link = None;
+        self.stopping.remove(&peer);
+    }
+
+    pub fn handle_link_replaced(&mut self, cell: &CellId, now: Now) {
+        let (peer, until) = (self.peers.index_of(cell), now.uptime + self.peers.dial_time());
+        self.handle_link_down(cell, now);
+        self.peers[peer].want.iter_mut().for_each(|want| want.dialing_until = until);
+    }
+
+    pub fn handle_link_stall(&mut self, cell: &CellId, is_stalled: bool, now: Now) {
+        let peer = self.peers.index_of(cell);
+        if is_stalled {
+            if self.peers.is_linked(peer) {
+                self.peers[peer].stalled_at = now.uptime;
+            }
+            // One that has said that it keeps being held up will likely answer yet, and its writes can go nowhere else.
+            let is_held_up = self.peers.any_link(peer).is_some_and(|link| !link.health.lag.is_zero());
+            let spared = if is_held_up { self.writers_at(peer) } else { BTreeSet::new() };
+            self.give_up(peer, &spared, now.uptime);
+        } else if let Some(link) = self.peers[peer].silent_link.take() {
+            // It will not report again what was taken for lost meanwhile.
+            self.peers.record(peer, link.shown.clone());
+            self.start_using(peer, link, now.uptime);
+        }
+    }
+
+    fn start_using(&mut self, peer: PeerIndex, link: LinkForwarder<W>, now: Duration) {
+        self.peers[peer].link = Some(link);
+        self.has_new_lags = true;
+        for index in 0..self.routes.list.len() {
+            let route = &mut self.routes.list[index];
+            if let Some(writes) = route.debt.wake(peer) {
+                probe!("session: a home is back with writes that were out of reach");
+                route.owe_old(&writes, &mut self.peers, now);
+                self.routes.is_table_stale = true;
+            }
+            if !route.holders.iter().any(|holder| holder.peer == peer) {
+                continue;
+            }
+            if route.server.is_some() {
+                self.routes.choose(index, &mut self.peers, now);
+            } else if !route.debt.sources.is_empty() && !self.peers.is_field {
+                // A field cell asks only for a request, since it would dial every home that it has ever used.
+                self.routes.check(index, &self.peers, now);
+            }
+        }
+        self.has_news = true;
+    }
+
+    /// Sends the peer nothing more, and expects no answer to what it was sent, but for the requests of these sessions.
+    fn give_up(&mut self, peer: PeerIndex, spared: &BTreeSet<SessionId>, now: Duration) {
+        if !self.peers.is_linked(peer) {
+            return;
+        }
+        let is_spared = |sent: &Sent<W>| matches!(sent, Sent::Request(it) if spared.contains(&it.session));
+        let unanswered = self.peers.abandon(peer, |sent| !is_spared(sent), now);
+        self.peers.fences.ask_again(peer);
+        let was_in_use = self.peers[peer].want.as_mut().map(|want| want.dialing_until = now).is_some();
+        for index in 0..self.routes.list.len() {
+            let route = &mut self.routes.list[index];
+            route.words.remove(&peer);
+            route.unheard.iter_mut().filter(|it| it.peer == peer).for_each(|it| it.is_asked = false);
+            route.check.round.iter_mut().for_each(|round| drop(round.sights.remove(&peer)));
+            if route.server == Some(peer) {
+                route.set_server(None, &mut self.peers, now);
+                // Sessions that are idle now must not find out later that they have to end.
+                if was_in_use {
+                    self.routes.check(index, &self.peers, now);
+                }
+            }
+        }
+        let remote = &mut self.peers[peer];
+        remote.silent_link = remote.link.take();
+        self.retry_or_fail(unanswered);
+        self.has_new_lags = true;
+    }
+
+    /// Finds other servers in place of one whose disk takes no writes, where there are any.
+    pub(super) fn leave_unwritable(&mut self, peer: PeerIndex, now: Duration) {
+        if peer == HERE || self.peers.standing(peer) >= Standing::Unwritable {
+            return;
+        }
+        self.peers.any_link(peer).into_iter().for_each(|link| link.health.is_unwritable = true);
+        for index in self.routes.served_by(peer) {
+            self.routes.list[index].leave_unwritable(&mut self.peers, now);
+            self.routes.is_table_stale = true;
+            self.routes.check(index, &self.peers, now);
+        }
+        self.has_news = true;
+    }
+
+    /// Changes what this cell says of itself, and returns who is to be woken.
+    pub fn announce(&mut self, change: impl FnOnce(&mut Condition)) -> Option<Waker> {
+        change(&mut self.peers.condition);
+        self.has_new_lags = true;
+        self.driver.take()
+    }
+
+    pub fn have_peers_parted(&mut self) -> bool {
+        self.peers.have_parted()
+    }
+
+    pub(super) fn handle_condition(&mut self, peer: PeerIndex, condition: Condition, now: Duration) {
+        // Routes that have been idle can look for a server when they are next used.
+        let is_in_use = self.peers[peer].want.is_some();
+        let time = (self.peers.dial_time() + self.peers.config.wait_max / 2) * u32::from(is_in_use);
+        let Some(link) = self.peers.any_link(peer) else { return };
+        link.health.lag = condition.lag;
+        if condition.is_stopping && link.health.parting.is_none() {
+            link.health.parting = Some(Parting::Looking(now + time));
+            self.stopping.insert(peer);
+            for index in self.routes.served_by(peer).into_iter().filter(|_| is_in_use) {
+                self.routes.check(index, &self.peers, now);
+            }
+        }
+        (self.has_news, self.has_new_lags) = (true, true);
+    }
+
+    /// Has the routes of a home that has come to be slow look for another. Idle ones do so with their next request.
+    pub(super) fn follow_lags(&mut self, now: Duration) {
+        for peer in self.peers.judge_lags() {
+            probe!("session: a home is slow");
+            for index in self.routes.served_by(peer).into_iter().filter(|_| self.peers[peer].want.is_some()) {
+                self.routes.check(index, &self.peers, now);
+                self.has_news = true;
+            }
+        }
+    }
+
+    /// Takes the leaving of each cell that stops as far as it can go now. Returns whether a route has moved.
+    pub(super) fn part(&mut self, now: Duration) -> bool {
+        let mut has_moved = false;
+        for peer in self.stopping.clone() {
+            let Some(link) = &self.peers[peer].link else { continue };
+            let (mut parting, routes) = (link.health.parting, self.routes.served_by(peer));
+            let may_turn = |index: &usize| self.routes.list[*index].expects_lasting_home(&self.peers, now);
+            if matches!(parting, Some(Parting::Looking(until)) if now >= until || !routes.iter().any(may_turn)) {
+                parting = Some(Parting::Draining);
+            }
+            let link = self.peers[peer].link.as_mut().expect("it was just found");
+            if parting == Some(Parting::Draining) && link.requests().next().is_none() {
+                link.notify(&Item::Parted);
+                parting = Some(Parting::Done);
+                self.stopping.remove(&peer);
+            }
+            link.health.parting = parting;
+            for index in routes.into_iter().filter(|_| !matches!(parting, Some(Parting::Looking(_)))) {
+                self.routes.choose(index, &mut self.peers, now);
+                has_moved = true;
+            }
+        }
+        has_moved
+    }
+
+    /// Sends the reads that wait at a slow home to the routes' new servers, unless their session has a write there too.
+    pub(super) fn take_reads_from_slow_homes(&mut self, now: Duration) {
+        let linked = Vec::from_iter(self.peers.links().map(|(peer, _)| peer));
+        for peer in Vec::from_iter(linked.into_iter().filter(|peer| self.peers.standing(*peer) == Standing::Slow)) {
+            let (writers, routes) = (self.writers_at(peer), &self.routes);
+            let has_moved = |request: &Request<W>| {
+                let is_elsewhere = |at: &_| routes.list[routes.at(*at)].server.is_some_and(|server| server != peer);
+                request.is_usual && !request.is_question() && request.job.positions.iter().any(is_elsewhere)
+            };
+            let link = self.peers[peer].link.iter_mut();
+            let moved = link.flat_map(LinkForwarder::requests).filter(|it| has_moved(it)).map(|it| it.session);
+            // All of a session's go, so that those on one key keep their order.
+            let readers = &BTreeSet::from_iter(moved) - &writers;
+            let is_chosen = |sent: &Sent<W>| matches!(sent, Sent::Request(it) if !it.is_question() && readers.contains(&it.session));
+            let reads = self.peers.abandon(peer, is_chosen, now);
+            self.retry_or_fail(reads);
+        }
+    }
+
+    /// The sessions that have a write under way at the peer.
+    fn writers_at(&mut self, peer: PeerIndex) -> BTreeSet<SessionId> {
+        let requests = self.peers.any_link(peer).into_iter().flat_map(LinkForwarder::requests);
+        requests.filter(|request| request.job.is_write).map(|request| request.session).collect()
+    }
+
+    /// Ends the writes among these requests, whose answers are no longer expected, and has the reads sent again.
+    fn retry_or_fail(&mut self, unanswered: Vec<Request<W>>) {
+        let mut later_writes = BTreeMap::<SessionId, Vec<Request<W>>>::new();
+        for request in unanswered.into_iter().rev() {
+            let Some(session) = self.sessions.land(&request) else { continue };
+            let later = later_writes.entry(request.session).or_default();
+            if request.job.is_write {
+                probe!("session: a forwarded write is uncertain");
+                session.fail(&request, Failure::Uncertain);
+                later.push(request);
+            } else if request.is_question() || later.iter().any(|write| request.could_show(write)) {
+                // Run again, it could show a write that its session sent after it.
+                session.fail(&request, Failure::Interrupted);
+            } else {
+                session.put_back(request);
+            }
+        }
+        self.has_news = true;
+    }
+}

@@ -1,0 +1,162 @@
+//! Routes turn away from a home that stops or is slow, and fail no request over it.
+
+use std::time::Duration;
+
+use crate::world::{Client, FIELD, STEP, World};
+
+/// Has a client increment and read `k` without pause, while the first home's writes reach the second.
+fn count_while(world: &mut World, client: Client, mut goes_on: impl FnMut(&World) -> bool) -> usize {
+    let ([first, second], mut count) = (world.homes("k"), 0);
+    let start: usize = world.run(client, "INCR k").parse().unwrap();
+    while goes_on(world) {
+        world.send(client, "INCR k; GET k");
+        world.step();
+        world.replicate(first, second);
+        count += 1;
+        assert!(count < 1000, "the routes did not turn");
+    }
+    world.pass(STEP * 10);
+    world.replicate(first, second);
+    let expected = Vec::from_iter((start + 1..=start + count).map(|sum| format!("{sum}; {sum}")));
+    assert_eq!(world.receive(client, count * 2), expected.join("; "));
+    start + count
+}
+
+fn served_count(world: &World, home: &str) -> u64 {
+    world[home].service.status()["served_for_peers"].as_u64().unwrap()
+}
+
+#[test]
+fn a_home_that_stops_is_left_before_it_goes_and_no_request_fails() {
+    let mut world = World::new();
+    let ([first, _], client) = (world.homes("k"), world.connect(FIELD));
+    assert_eq!(world.run(client, "INCR k"), "1");
+    world[first].service.begin_stop();
+    let sum = count_while(&mut world, client, |world| !world[first].service.have_peers_parted());
+    world.send(client, "INCR k");
+    world.crash(first);
+    assert_eq!(world.receive(client, 1), (sum + 1).to_string());
+    assert!(!world.is_closed(client));
+}
+
+#[test]
+fn a_home_that_stops_serves_until_another_has_caught_up() {
+    let mut world = World::new();
+    let ([first, _], client) = (world.homes("k"), world.connect(FIELD));
+    assert_eq!(world.run(client, "INCR k"), "1");
+    world[first].service.begin_stop();
+    world.pass(Duration::from_secs(1));
+    assert!(!world[first].service.have_peers_parted());
+    assert_eq!(world.run(client, "INCR k"), "2");
+}
+
+#[test]
+fn the_last_home_that_stops_answers_what_it_was_sent_and_gets_no_more() {
+    let mut world = World::new();
+    let ([first, second], client) = (world.homes("k"), world.connect(FIELD));
+    world.crash(second);
+    assert_eq!(world.run(client, "INCR k"), "1");
+    world.pass(Duration::from_secs(2));
+    world.stick_disk(first, true);
+    world.send(client, "INCR k");
+    world[first].service.begin_stop();
+    world.pass(Duration::from_millis(1500));
+    assert!(!world[first].service.have_peers_parted());
+    world.stick_disk(first, false);
+    world.pass(STEP * 20);
+    assert!(world[first].service.have_peers_parted());
+    assert_eq!(world.take(client), "2");
+    assert_eq!(world.run(client, "INCR k"), "-NOREPLICA");
+}
+
+#[test]
+fn a_slow_home_is_left_and_is_used_again_once_it_is_sound() {
+    let mut world = World::new();
+    let ([first, second], client) = (world.homes("k"), world.connect(FIELD));
+    assert_eq!(world.run(client, "INCR k"), "1");
+    world[first].service.announce_lag(Duration::from_secs(1));
+    let until = world.clock(FIELD).uptime + Duration::from_millis(500);
+    let sum = count_while(&mut world, client, |world| world.clock(FIELD).uptime < until);
+    world.stick_disk(first, true);
+    assert_eq!(world.run(client, "INCR k"), (sum + 1).to_string());
+
+    world.stick_disk(first, false);
+    world.replicate(second, first);
+    world[first].service.announce_lag(Duration::ZERO);
+    world[second].service.announce_lag(Duration::from_secs(1));
+    for _ in 0..50 {
+        assert_eq!(world.run(client, "GET k"), (sum + 1).to_string());
+    }
+    let before = served_count(&world, second);
+    world.run(client, "GET k");
+    assert_eq!(served_count(&world, second), before);
+}
+
+#[test]
+fn homes_that_all_lag_keep_their_routes() {
+    let mut world = World::new();
+    let ([_, second], client) = (world.homes("k"), world.connect(FIELD));
+    assert_eq!(world.run(client, "GET k"), "nil");
+    crate::world::CORES.into_iter().for_each(|home| world[home].service.announce_lag(Duration::from_secs(1)));
+    world.pass(Duration::from_secs(3));
+    let (served, before) = (served_count(&world, second), world.message_count());
+    (0..50).for_each(|_| assert_eq!(world.run(client, "GET k"), "nil"));
+    assert_eq!((served_count(&world, second), world.message_count() - before), (served, 100));
+}
+
+#[test]
+fn a_read_that_waits_for_a_slow_homes_disk_is_answered_by_another() {
+    let mut world = World::new();
+    let ([first, second], client) = (world.homes("k"), world.connect(FIELD));
+    assert_eq!(world.run(client, "SET k old"), "OK");
+    world.replicate(first, second);
+    world.stick_disk(first, true);
+    let writer = world.connect(first);
+    world.send(writer, "SET k unsaved");
+    world.send(client, "GET k");
+    world.pass(Duration::from_secs(1));
+    world[first].service.announce_lag(Duration::from_secs(1));
+    assert_eq!(world.receive(client, 1), "old");
+}
+
+#[test]
+fn a_home_that_dies_fails_no_read_for_a_write_to_another_key() {
+    let mut world = World::new();
+    let ([first, _], client) = (world.homes("k"), world.connect(FIELD));
+    let other = world.key_where(|key| world.slot_of(key) == world.slot_of("k"));
+    assert_eq!(world.run(client, "GET k"), "nil");
+    world.muted.insert(first);
+    world.send(client, &format!("GET k; GET {other}; INCR {other}"));
+    world.pass(STEP * 4);
+    world.isolate(first);
+    assert_eq!(world.receive(client, 3), "nil; -BEHIND; -UNCERTAIN");
+}
+
+#[test]
+fn a_depot_keeps_back_the_writes_of_a_session_whose_home_has_stopped_answering() {
+    let mut world = World::new();
+    let homes = world.homes("k");
+    let client = world.connect(crate::world::core_besides(homes));
+    assert_eq!(world.run(client, "DEL k"), "0");
+    let server = homes.into_iter().find(|home| served_count(&world, home) > 0).unwrap();
+    world.muted.insert(server);
+    world.send(client, "GET k");
+    world.pass(Duration::from_millis(100));
+    world.send(client, "INCR k");
+    world.pass(Duration::from_millis(500));
+    world.isolate(server);
+    assert_eq!(world.receive(client, 2), "nil; 1");
+}
+
+#[test]
+fn a_forwarded_read_passes_another_clients_forwarded_write_that_waits_for_the_disk() {
+    let mut world = World::new();
+    let ([home, _], [writer, reader]) = (world.homes("k"), [(); 2].map(|()| world.connect(FIELD)));
+    let other = world.key_where(|key| world.slot_of(key) == world.slot_of("k"));
+    assert_eq!(world.run(writer, "SET k 1"), "OK");
+    world.stick_disk(home, true);
+    world.send(writer, &format!("SET {other} 2; GET k"));
+    assert_eq!([world.run(reader, "GET k"), world.run(reader, "GET k")], ["1", "1"]);
+    world.stick_disk(home, false);
+    assert_eq!(world.receive(writer, 2), "OK; 1");
+}
