@@ -1,15 +1,20 @@
-//! Whoever has a field cell's folder can edit its settings, and must gain nothing by that.
+//! Whoever has a field cell's folder can edit its settings and write its courier files, and must gain nothing by that.
 
 use std::fs;
+use std::path::Path;
 use std::process::Stdio;
 
 use anyhow::{Context, Result, ensure};
-use cellmesh_harness::{PATIENCE, wait_for};
+use cellmesh_courier::{Label, Limits, Reader, Record, Writer, chunks};
+use cellmesh_crdt::{Actor, Frame, Knowledge, Now, RING, Vector};
+use cellmesh_harness::{CellPlan, Cluster, Cut, PATIENCE, wait_for};
+use cellmesh_replica::Source;
+use cellmesh_replica::memory::MemoryDisk;
 use cellmesh_settings::{CellFolder, ClusterFile};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::cellmesh;
 use crate::up::{Up, free_ports};
+use crate::{cellmesh, output_of, plan, start};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_field_cell_with_edited_settings_gets_only_its_ranges_and_cannot_change_the_map() -> Result<()> {
@@ -53,4 +58,88 @@ async fn a_field_cell_with_edited_settings_gets_only_its_ranges_and_cannot_chang
     assert_eq!(core.show("GET {west}stock").await?, "2");
     assert_eq!(core.locate("{west}stock").await?.replicas, ["core-1"]);
     up.stop().await
+}
+
+async fn courier(cluster: &Cluster, cell: &str, verb: &str, file: &Path) -> Result<String> {
+    output_of(&["courier", verb, &file.to_string_lossy(), "--dir", &cluster.folder(cell).to_string_lossy()]).await
+}
+
+/// The writes of its own that a field cell's file brings.
+fn own_writes(cluster: &Cluster, cell: &str, file: &Path) -> Result<Knowledge> {
+    let mut file = fs::File::open(file)?;
+    let (label, key) = (Label::read(&mut file)?, CellFolder::new(cluster.folder(cell)).courier_key(&cell.into())?);
+    let mut reader = Reader::new(file, &key, &label);
+    loop {
+        match reader.read()? {
+            Record::Own(writes) => return Ok(writes),
+            record => ensure!(!matches!(record, Record::End), "the file does not say"),
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_courier_file_that_claims_another_cells_writes_is_refused() -> Result<()> {
+    let (thief, ship) = ("field-1", "field-2");
+    let cluster = start(1, 2).await?;
+    let file = cluster.folder("file");
+    cluster.relay.isolate(ship, Cut::Reset);
+    cluster.run(ship, "SET saved aboard").await?;
+    courier(&cluster, ship, "pack", &file).await?;
+    let claimed = own_writes(&cluster, ship, &file)?.most(&RING);
+
+    let forger = MemoryDisk::default().open(Default::default(), Actor(1))?;
+    forger.set_accepted([RING.clone()].into());
+    forger.accept(&Frame::rise(RING.clone(), Vector::default(), claimed), Source(0), Now::default())?;
+    forger.settle()?;
+    let key = CellFolder::new(cluster.folder(thief)).courier_key(&thief.into())?;
+    for named_writer in [thief, ship, "core-1"] {
+        let label = Label::new(thief.into(), named_writer.into(), rand::random());
+        let (mut writer, snapshot) = (Writer::new(fs::File::create(&file)?, &key, &label)?, forger.snapshot(&RING)?);
+        for chunk in chunks(&forger, &snapshot, (&[RING.clone()].into(), &Knowledge::default()), Limits::default()) {
+            writer.write(&chunk?)?;
+        }
+        writer.finish()?;
+        let complaint = courier(&cluster, "core-1", "unpack", &file).await.err().context("the file was merged")?;
+        assert!(format!("{complaint:#}").contains("no voucher"), "{complaint:#}");
+    }
+    cluster.relay.heal();
+    cluster.wait_for_reply("core-1", "GET saved", "aboard").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn others_writes_reach_a_restored_home_by_neighbour_and_courier_after_every_key_is_renewed() -> Result<()> {
+    let (ship, truck) = ("field-1", "truck");
+    let neighbor = CellPlan { neighbors: vec![ship.into()], ..CellPlan::field(truck, ["*"]) };
+    let cluster = Cluster::start(plan(1, 1).with(neighbor)).await?;
+    let (file, old_disk) = (cluster.folder("file"), cluster.back_up("core-1").await?);
+    cluster.wait_until_caught_up().await?;
+    [ship, truck].iter().for_each(|cell| cluster.relay.separate(cell, "core-1", Cut::Reset));
+    cluster.run("core-1", "SADD crew depot").await?;
+    let (path, depot) = (file.to_string_lossy(), cluster.folder("core-1"));
+    output_of(&["courier", "pack", &path, "--for", ship, "--dir", &depot.to_string_lossy()]).await?;
+    courier(&cluster, ship, "unpack", &file).await?;
+    cluster.run(ship, "SADD crew ship").await?;
+    cluster.wait_for_reply(truck, "SMEMBERS crew", "[depot, ship]").await?;
+    // The truck must have them in its store, and not only have read them ahead.
+    cluster.run(truck, "SADD crew truck").await?;
+    cluster.wait_for_reply(ship, "SMEMBERS crew", "[depot, ship, truck]").await?;
+
+    for cell in [ship, truck, "core-1"] {
+        cluster.kill(cell).await?;
+        output_of(&["renew", cell, "--out", &cluster.folder("").to_string_lossy()]).await?;
+    }
+    cluster.serve(truck).await?;
+    cluster.serve("core-1").await?;
+    fs::remove_file(&file)?;
+    cluster.wait_for("the truck to pack a file", || courier(&cluster, truck, "pack", &file)).await?;
+    for is_by_courier in [true, false] {
+        cluster.restore("core-1", &old_disk).await?;
+        if is_by_courier {
+            cluster.wait_for("the depot to take the file", || courier(&cluster, "core-1", "unpack", &file)).await?;
+        } else {
+            cluster.relay.heal();
+        }
+        cluster.wait_for_reply("core-1", "SMEMBERS crew", "[depot, ship, truck]").await?;
+    }
+    Ok(())
 }

@@ -20,6 +20,7 @@ use crate::clients::Session;
 use crate::driver::{Task, TaskKind};
 use crate::network::End;
 use crate::serving::Surroundings;
+use crate::signing::SimKeys;
 use crate::world::World;
 
 /// One cell. While it runs, it also stands for its [`Process`].
@@ -224,6 +225,8 @@ impl World {
         let replica =
             cell.disk.open(self.limits.replica.clone(), Actor::of_cell(&cell.spec.name, self.random.random()));
         let replica = Arc::new(replica.unwrap_or_else(|error| panic!("{} does not start: {error}", cell.spec.name)));
+        let (name, tier) = (cell.spec.name.clone(), cell.spec.tier);
+        replica.set_keys(name.clone(), tier, Arc::new(SimKeys(name, tier))).expect("the vouchers can be read");
         let (announce, replica_events) = mpsc::channel();
         replica.observe(move |event| _ = announce.send(event));
         let (proof, entropy) = (cell.proof.clone(), self.random.random::<u64>());

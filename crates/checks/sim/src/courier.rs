@@ -3,9 +3,10 @@
 use cellmesh_courier::{Limits, chunks, frames};
 use cellmesh_crdt::{Knowledge, RING, Spans, probe};
 use cellmesh_mesh::note_courier_file;
-use cellmesh_replica::Verdict;
+use cellmesh_replica::{Claim, Verdict};
 use itertools::Itertools;
 
+use crate::signing::vouch_for;
 use crate::world::World;
 
 /// Small, so that a key can lie in several chunks.
@@ -25,11 +26,10 @@ impl World {
         let spans: Spans = &writer.view().served & &reader.view().served;
         let (writer, reader, source) =
             (&writer.replica, &reader.replica, cellmesh_sync::source_of(&self.cells[from].spec.name));
-        writer.stamp_earlier_writes();
         writer.settle().ok()?;
         let snapshot = writer.snapshot(&RING).ok()?;
         let known = snapshot.knowledge().over(spans.iter());
-        writer.note_sent(known.iter());
+        vouch_for(&Vec::from_iter(Claim::all_of(&known)), &self.cells[from], &self.cells[to]).then_some(())?;
         note_courier_file(writer, &known).and_then(|()| note_courier_file(reader, &known)).ok()?;
         writer.settle().ok()?;
         reader.raise_floor(&writer.floor_between(&Knowledge::default(), &known)).ok()?;

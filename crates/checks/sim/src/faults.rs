@@ -5,11 +5,12 @@ use std::time::Duration;
 use cellmesh_crdt::{Position, probe};
 use cellmesh_map::{Map, Status};
 use cellmesh_replica::memory::Fault;
-use cellmesh_replica::{Origin, Source, Verdict};
+use cellmesh_replica::{Claim, Origin, Source, Verdict};
 
 use crate::Action;
 use crate::cell::{Backup, Cell};
 use crate::driver::Task;
+use crate::signing::vouch_for;
 use crate::world::World;
 
 const YEAR_MS: i64 = 365 * 86_400_000;
@@ -79,7 +80,10 @@ impl World {
             return;
         }
         let (base, upto) = (record.before.clone(), record.after.clone());
-        sender.replica.note_sent([(&record.span, &upto)]);
+        let claim = Claim { span: &record.span, base: &base, upto: &upto };
+        if !vouch_for(&[claim], &self.cells[from], &self.cells[to]) {
+            return;
+        }
         let closings = sender.replica.closings_between(&record.span, &base, &upto);
         let known = vec![(record.span.clone(), upto.clone())].into();
         let receipts = sender.replica.receipts_in(&known).try_for_each(|page| receiver.replica.add_receipts(&page?));

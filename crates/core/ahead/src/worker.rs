@@ -73,14 +73,17 @@ impl Channel {
         bytes.len()
     }
 
-    fn send_synced_keys(&mut self, ahead: &ReadAhead) {
+    fn send_synced_keys(&mut self, to: &Neighbor, ahead: &ReadAhead) {
         if let Some((_, keys)) = self.unsynced.take_if(|(lsn, _)| *lsn <= ahead.overlay.replica.synced()) {
-            self.send_keys(keys, ahead);
+            self.send_keys(keys, to, ahead);
         }
     }
 
-    fn send_keys(&mut self, keys: Vec<Said>, ahead: &ReadAhead) {
+    fn send_keys(&mut self, keys: Vec<Said>, to: &Neighbor, ahead: &ReadAhead) {
         if !keys.is_empty() {
+            let states = keys.iter().filter(|said| matches!(said.note, Note::State(..) | Note::Gift(_)));
+            let stream = &mut self.streams[AheadLane::Fetch as usize];
+            stream.vouch_for(states.map(|said| &said.frame), to.link, &ahead.overlay.replica);
             let (notes, frames) = keys.into_iter().map(|Said { note, frame }| (note, frame)).unzip();
             self.send(&Message::Keys(notes), frames, ahead);
         }
@@ -357,7 +360,7 @@ impl Worker {
             let channel = self.channel(to);
             let room_bytes = channel.room_bytes(to);
             let gifts = channel.fetcher.gifts.give(room_bytes, to, ahead);
-            channel.send_keys(gifts, ahead);
+            channel.send_keys(gifts, to, ahead);
         }
         let published = replica.published().knowledge;
         let (links, known) =
@@ -424,14 +427,14 @@ impl Worker {
     fn send(&mut self, ahead: &ReadAhead, to: &Neighbor, keys_max: usize, step: &mut Step, now: Now) -> bool {
         let mut keys_left = keys_max;
         let channel = self.channels.get_mut(&to.id).expect("every link has a channel");
-        channel.send_synced_keys(ahead);
+        channel.send_synced_keys(to, ahead);
         if channel.unsynced.is_none() {
             step.awaited.extend(channel.fetcher.is_awaited().then_some(to.id));
             let (keys, is_hurried) = channel.fetcher.take((channel.room_bytes(to), &mut keys_left), to, ahead, now);
             step.hurried.extend(is_hurried.then_some(to.id));
             // The knowledge that came with a key may be ahead of the key's own last change.
             channel.unsynced = (!keys.is_empty()).then(|| (ahead.overlay.replica.appended(), keys));
-            channel.send_synced_keys(ahead);
+            channel.send_synced_keys(to, ahead);
         }
         if channel.room_bytes(to) > 0
             && let Some(page) =

@@ -1,8 +1,8 @@
-//! Taking back a forged claim to an actor's writes, although knowledge only grows.
+//! Reads the entries with which releases 0.5.0 and 0.5.1 took back a forged claim to an actor's writes. None is made now.
 //!
 //! A *retraction* is one more entry of a vector. It says that a vector without it is not to be believed about one actor
 //! beyond a floor. A cell gains it only with the writes above that floor, so where two vectors meet, the one that lacks it
-//! is lowered first. Its own id is random, since a forger would claim any entry that can be guessed.
+//! is lowered first. Its own id is random.
 
 use std::collections::HashMap;
 
@@ -22,15 +22,6 @@ fn lowest(bits: u32, of: u64) -> u64 {
 }
 
 impl Dot {
-    /// The entry that retracts every claim to this actor's writes after this one.
-    pub fn retraction(self, random_bits: u64) -> Self {
-        let (name, floor) = (lowest(NAME_BITS, self.actor.0), self.sequence.min(lowest(FLOOR_BITS, u64::MAX)));
-        Self {
-            actor: Actor::from_random(random_bits << LOW_NAME_BITS | lowest(LOW_NAME_BITS, name)),
-            sequence: TAG << TAG_SHIFT | (name >> LOW_NAME_BITS) << FLOOR_BITS | floor,
-        }
-    }
-
     /// Whether this entry is a retraction.
     pub fn is_retraction(self) -> bool {
         self.retracted().is_some()

@@ -15,7 +15,6 @@ mod clock;
 mod config;
 mod detours;
 mod fleet;
-mod forgeries;
 mod gossip;
 mod handover;
 mod homecoming;

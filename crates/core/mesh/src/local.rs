@@ -150,6 +150,7 @@ impl Local {
         self.diffs.clear();
         let Some(map) = self.map().cloned() else { return };
         self.replica.set_map_version(map.version());
+        self.replica.set_cells(map.cells().map(Cell::name));
         let name = self.name().clone();
         self.listed = map.ranges_of(&name).map(|(range, _)| range.stretch).collect();
         self.notebook.needed_version = map.ranges_of(&name).map(|(range, _)| range.list_version).max().unwrap_or(0);

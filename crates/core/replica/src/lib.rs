@@ -12,7 +12,7 @@
 //!
 //! A key that has come in pieces is merged by one more step, [`Replica::merge_staged`].
 //!
-//! Locks are taken in this order: span, stage, forgeries, closings, key shards, knowledge, notes, removals, log tail, inlets, receipts.
+//! Locks are taken in this order: span, stage, closings, key shards, knowledge, vouchers, notes, removals, log tail, inlets, receipts.
 
 mod accept;
 mod browse;
@@ -23,7 +23,6 @@ mod damage;
 mod error;
 mod execute;
 mod fetched;
-mod forgeries;
 #[cfg(test)]
 mod fuzz;
 mod health;
@@ -52,6 +51,7 @@ mod stage;
 mod store;
 mod undo;
 mod upgrade;
+mod vouchers;
 mod waiters;
 mod write_back;
 
@@ -67,7 +67,6 @@ pub use damage::{Loss, mark_all_damaged};
 pub use error::{Refusal, StorageError};
 pub use execute::{Access, Executed};
 pub use fetched::FetchedWrites;
-pub use forgeries::Stamps;
 pub use health::Event;
 pub use history::{Origin, Published, Record, Source};
 pub use hold::WriteHold;
@@ -81,6 +80,7 @@ pub use replica::Replica;
 pub use salvage::salvage;
 pub use snapshot::{Snapshot, StoredUnit};
 pub use store::{Batch, Change, Hop, HopVisitor, RowVisitor, Rows, Store, Table};
+pub use vouchers::{Claim, Keys, Signature, Voucher, VoucherChecker, VoucherGiver};
 
 /// A stretch of whole ring positions, such as a map range.
 pub type Positions = RangeInclusive<Position>;

@@ -138,6 +138,10 @@ impl Config {
         }
     }
 
+    pub(crate) fn peer_tier(&self) -> Tier {
+        if self.is_from_field { Tier::Field } else { Tier::Core }
+    }
+
     pub(crate) fn check_rounds(
         &self,
         span: &Span,

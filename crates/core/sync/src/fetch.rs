@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use cellmesh_crdt::{Blob, Border, Closing, Frame, Now, Position, RING, Span, Unit, Vector, overlap};
-use cellmesh_replica::Replica;
+use cellmesh_replica::{Claim, Replica, Voucher, VoucherGiver};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -23,6 +23,8 @@ pub struct Carried {
     pub units: Vec<Unit>,
     /// The closings of collection rounds that it adds.
     pub closings: Vec<(Span, Closing)>,
+    /// For this key and later ones.
+    pub vouchers: Vec<Voucher>,
 }
 
 impl Carried {
@@ -30,6 +32,19 @@ impl Carried {
     pub fn check_rounds(&self, link: &LinkSync, replica: &Replica) -> Result<(), Malformed> {
         let span = Border::around_key(Position::of(&self.key), &self.key);
         link.config.check_rounds(&span, &self.upto, &self.closings, replica)
+    }
+
+    /// Hands its vouchers to the link. Call it for every key, in order.
+    pub fn take_vouchers(&mut self, link: &LinkSync, replica: &Replica) {
+        if !self.vouchers.is_empty() {
+            link.vouchers.lock().take(std::mem::take(&mut self.vouchers), replica);
+        }
+    }
+
+    /// Whether the link's vouchers allow for merging its state.
+    pub fn is_vouched(&self, link: &LinkSync, replica: &Replica) -> bool {
+        let span = &Border::around_key(Position::of(&self.key), &self.key);
+        link.vouchers.lock().allows(Claim { span, base: &self.base, upto: &self.upto }, replica)
     }
 }
 
@@ -40,9 +55,18 @@ pub struct Stream {
     compressor: Compressor,
     decoder: FrameCodec,
     decompressor: Decompressor,
+    giver: Option<VoucherGiver>,
+    /// Those for the next message.
+    vouchers: Vec<Voucher>,
 }
 
 impl Stream {
+    /// Gives the next message vouchers for these of its frames, which the peer may merge.
+    pub fn vouch_for<'a>(&mut self, frames: impl Iterator<Item = &'a Frame>, link: &LinkSync, replica: &Replica) {
+        let giver = self.giver.get_or_insert_with(|| VoucherGiver::new(link.config.peer_tier()));
+        self.vouchers.extend(giver.give(frames.map(Claim::from), |span, writes| link.confirms(span, writes), replica));
+    }
+
     /// The next message.
     pub fn pack(&mut self, head: &impl Serialize, frames: Vec<Frame>, replica: &Replica) -> Bytes {
         // The key says where a frame lies. One span for all keeps the codec's memory of spans small.
@@ -50,7 +74,10 @@ impl Stream {
             let closings = replica.closings_between(&frame.span, &frame.base, &frame.upto);
             Parcel { closings, ..Frame { span: RING.clone(), ..frame }.into() }
         };
-        let parcels = Vec::from_iter(frames.into_iter().map(widen));
+        let mut parcels = Vec::from_iter(frames.into_iter().map(widen));
+        if let Some(first) = parcels.first_mut() {
+            first.vouchers = std::mem::take(&mut self.vouchers);
+        }
         let mut columns = if parcels.is_empty() { Vec::new() } else { self.encoder.encode(&parcels) };
         columns.insert(0, Default::default());
         columns[0].put(head);
@@ -64,11 +91,11 @@ impl Stream {
         let unpacked = self.decompressor.unpack(packing, &bytes)?;
         let (head, rest) = postcard::take_from_bytes(&unpacked).map_err(|_| Malformed("a fetch is cut short"))?;
         let parcels = if rest.is_empty() { Vec::new() } else { self.decoder.decode(rest)? };
-        let one_key = |Parcel { frame: Frame { base, upto, keys, .. }, closings, .. }| {
+        let one_key = |Parcel { frame: Frame { base, upto, keys, .. }, closings, vouchers, .. }| {
             let [delta] = <[_; 1]>::try_from(keys).map_err(|_| Malformed("a fetch has not just one key"))?;
             let around = Border::around_key(delta.position, &delta.key);
             let is_inside = closings.iter().all(|(span, _)| overlap(span, &around).as_ref() == Some(span));
-            let carried = Carried { key: delta.key, base, upto, units: delta.units.into_vec(), closings };
+            let carried = Carried { key: delta.key, base, upto, units: delta.units.into_vec(), closings, vouchers };
             is_inside.then_some(carried).ok_or(Malformed("a closing lies outside its key"))
         };
         Ok((head, parcels.into_iter().map(one_key).collect::<Result<_, _>>()?))

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellmesh_crdt::{CellId, Knowledge, Now, Span, Spans, Vector};
-use cellmesh_replica::{Lsn, ReceiptFloor, Replica, Source, Taker};
+use cellmesh_replica::{Lsn, ReceiptFloor, Replica, Source, Taker, VoucherChecker};
 use parking_lot::Mutex;
 
 use crate::budget::{Outrun, Share};
@@ -86,6 +86,8 @@ pub struct LinkSync {
     pub(crate) config: Arc<Config>,
     budget: Arc<Budget>,
     peer: Arc<Mutex<FarEnd>>,
+    /// For frames and for fetched keys.
+    pub(crate) vouchers: Arc<Mutex<VoucherChecker>>,
     inbox: Mutex<Inbox>,
     sender: Mutex<Sender>,
     receipts: Mutex<ReceiptSender>,
@@ -152,10 +154,17 @@ impl LinkSync {
     /// A link to this peer that syncs nothing yet.
     pub fn new(peer: &CellId, config: Config, budget: &Arc<Budget>) -> Self {
         let (source, receipts) = (source_of(peer), Mutex::new(ReceiptSender::new(peer, &config)));
+        let vouchers = Arc::new(Mutex::new(VoucherChecker::new(peer.clone(), config.peer_tier())));
         let (config, peer) = (Arc::new(config), Arc::<Mutex<FarEnd>>::default());
         Self {
             sender: Mutex::new(Sender::new(config.clone(), source, peer.clone(), Share::new(budget.clone()))),
-            receiver: Mutex::new(Receiver::new(config.clone(), source, peer.clone(), Share::new(budget.clone()))),
+            receiver: Mutex::new(Receiver::new(
+                config.clone(),
+                source,
+                peer.clone(),
+                vouchers.clone(),
+                Share::new(budget.clone()),
+            )),
             receipts,
             refill: Mutex::default(),
             budget: budget.clone(),
@@ -164,6 +173,7 @@ impl LinkSync {
             source,
             config,
             peer,
+            vouchers,
         }
     }
 

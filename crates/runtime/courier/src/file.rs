@@ -6,7 +6,7 @@
 use std::io::{Read, Write};
 
 use cellmesh_crdt::{Border, CellId, Knowledge, Spans};
-use cellmesh_replica::Receipt;
+use cellmesh_replica::{Receipt, Voucher};
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce};
 use ring::hkdf::{HKDF_SHA256, Salt};
 use serde::{Deserialize, Serialize};
@@ -76,6 +76,8 @@ pub enum Record<C = Chunk> {
     Own(Knowledge),
     /// The writes that the writer has for only a part of one key, so that the chunks before this bring no more of them.
     Uneven(Knowledge),
+    /// Those for the writes in the chunks that follow.
+    Vouchers(Vec<Voucher>),
 }
 
 impl Record {
@@ -87,7 +89,7 @@ impl Record {
     /// The places that it speaks of.
     pub fn spans(&self) -> Spans {
         match self {
-            Self::End | Self::Own(_) => Spans::new(),
+            Self::End | Self::Own(_) | Self::Vouchers(_) => Spans::new(),
             Self::Chunk(chunk) => Spans::from_iter([chunk.span.clone()]),
             Self::Receipts(receipts) => receipts.iter().map(|it| Border::around(it.position..=it.position)).collect(),
             Self::Floor(known) | Self::Uneven(known) => known.spans(),
@@ -144,6 +146,11 @@ impl<W: Write> Writer<W> {
     /// Adds a floor of receipts, unless it is empty. It too must come before the chunks.
     pub fn write_floor(&mut self, floor: Knowledge) -> Result<(), Error> {
         if floor.is_empty() { Ok(()) } else { self.write_sealed(&Record::Floor(floor)) }
+    }
+
+    /// Adds vouchers, unless there are none. They too must come before the chunks.
+    pub fn write_vouchers(&mut self, vouchers: Vec<Voucher>) -> Result<(), Error> {
+        if vouchers.is_empty() { Ok(()) } else { self.write_sealed(&Record::Vouchers(vouchers)) }
     }
 
     /// Says which writes of its own the writer has, so that a reader of only a part can tell what it lacks.

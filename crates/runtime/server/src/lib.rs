@@ -11,6 +11,7 @@ mod control;
 mod forward;
 mod http;
 mod huge_pages;
+mod keys;
 mod link_policy;
 mod listen;
 mod mesh;

@@ -284,7 +284,7 @@ impl Stage {
     }
 
     pub fn end(&self, cell: usize, peer: usize, spans: &Spans) -> End {
-        End::new(&self.cells[cell].replica, &self.name(peer), spans)
+        End::new(&self.cells[cell].replica, &self.cells[peer].spec, spans)
     }
 
     pub fn wire(&mut self, from: usize, to: usize, spans: &Spans) -> Wire {

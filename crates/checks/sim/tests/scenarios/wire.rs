@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cellmesh_crdt::{CellId, Now, Spans};
+use cellmesh_crdt::{Now, Spans, Tier};
+use cellmesh_map::CellSpec;
 use cellmesh_replica::Replica;
 use cellmesh_sync::{Budget, Config, LinkSync, Path};
 
@@ -17,8 +18,9 @@ pub struct End {
 }
 
 impl End {
-    pub fn new(replica: &Arc<Replica>, peer: &CellId, spans: &Spans) -> Self {
-        let link = Arc::new(LinkSync::new(peer, Config::default(), &Budget::new(64 << 20)));
+    pub fn new(replica: &Arc<Replica>, peer: &CellSpec, spans: &Spans) -> Self {
+        let config = Config { is_from_field: peer.tier == Tier::Field, ..Config::default() };
+        let link = Arc::new(LinkSync::new(&peer.name, config, &Budget::new(64 << 20)));
         link.set_spans(spans.clone());
         Self { link, replica: replica.clone() }
     }

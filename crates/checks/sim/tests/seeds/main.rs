@@ -15,13 +15,14 @@ const TIMINGS: u64 = 16;
 const TIMINGS_MAX: u64 = 160;
 
 /// Rare paths that the slice must reach, or it has stopped testing them.
-const PROBES: [&str; 13] = [
+const PROBES: [&str; 14] = [
     "an expired key started anew",
     "a longer life kept what had lapsed",
     "sim: a read was current though its replica was not",
     "a frame is merged in pieces",
     "a swept frame scans",
     "a drop is replayed",
+    "a voucher is passed on",
     "a journal spares a scan",
     "a journal drops its oldest marks",
     "a journal's leaf is split",
@@ -39,7 +40,7 @@ fn the_first_seeds_pass_and_reach_the_rare_paths() {
     };
     let reached: BTreeSet<_> = (0..SEEDS).into_par_iter().flat_map_iter(probes_of).collect();
     assert_eq!(Vec::from_iter(PROBES.iter().filter(|probe| !reached.contains(*probe))), [&""; 0]);
-    assert!(!reached.contains("a claim is retracted"), "no cell is stolen, so no claim is forged");
+    assert!(!reached.contains("a cell lacks a voucher for what it knows"), "no cell is stolen, so every claim has one");
 }
 
 #[test]

@@ -149,11 +149,12 @@ impl Fetcher {
 
     pub fn receive(
         &mut self,
-        (note, carried): (Note, Carried),
+        (note, mut carried): (Note, Carried),
         from: &Neighbor,
         ahead: &ReadAhead,
         now: Now,
     ) -> Result<(), Error> {
+        carried.take_vouchers(from.link, &ahead.overlay.replica);
         if matches!(note, Note::State(..) | Note::Gift(_)) {
             carried.check_rounds(from.link, &ahead.overlay.replica)?;
         }
@@ -172,7 +173,8 @@ impl Fetcher {
         ahead: &ReadAhead,
         now: Now,
     ) -> Result<(), Error> {
-        let Carried { key, base, upto, units, closings } = carried;
+        let is_vouched = matches!(note, Note::State(..)) && carried.is_vouched(from.link, &ahead.overlay.replica);
+        let Carried { key, base, upto, units, closings, .. } = carried;
         let (name, replica) = (name_of(&key), &ahead.overlay.replica);
         let (span, news): (_, Vector) = (Border::around_key(name.0, &key), upto.beyond(&base).collect());
         let (is_same, live) = (matches!(note, Note::Same), BTreeSet::from_iter(versions(&units).map(|it| it.dot)));
@@ -194,6 +196,10 @@ impl Fetcher {
             Note::Gift(_) | Note::Taken => return Ok(()),
             // A peer speaks only for the spans that the link syncs.
             _ if !from.link.syncs(&span) => Vector::default(),
+            Note::State(..) if !is_vouched => {
+                probe!("ahead: a fetched key lacked a voucher");
+                Vector::default()
+            }
             Note::Same => news,
             Note::State(_, receipts) if receipts.iter().any(|receipt| receipt.position != name.0) => {
                 return Err(Malformed::new("a receipt lies outside its key").into());

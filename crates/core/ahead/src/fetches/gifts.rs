@@ -43,7 +43,6 @@ impl Gifts {
                 Receipts::default()
             });
             probe!("ahead: a fetched key was given away");
-            replica.note_sent([(&frame.span, &frame.upto)]);
             let gift = Said { note: Note::Gift(receipts), frame };
             room_bytes = room_bytes.saturating_sub(gift.wire_bytes());
             gifts.push(gift);
@@ -55,18 +54,21 @@ impl Gifts {
     /// Merges a gift if it can, and says what this cell then knows of the key.
     pub(super) fn take(
         &mut self,
-        (Carried { key, base, upto, units, closings }, receipts): (Carried, Receipts),
+        (carried, receipts): (Carried, Receipts),
         from: &Neighbor,
         ahead: &ReadAhead,
         now: Now,
     ) -> Result<(), Malformed> {
-        let (position, replica) = (Position::of(&key), &ahead.overlay.replica);
+        let (position, replica) = (Position::of(&carried.key), &ahead.overlay.replica);
+        let is_vouched = carried.is_vouched(from.link, replica);
+        let Carried { key, base, upto, units, closings, .. } = carried;
         if receipts.iter().any(|it| it.position != position) || self.answers.len() >= KEYS_MAX {
             return Err(Malformed::new("a gift has another key's receipt, or comes out of turn"));
         }
         let span = Border::around_key(position, &key);
         let is_welcome = from.link.syncs(&span) && (from.link.is_in_core() || key.len() <= KEY_BYTES_MAX);
         if is_welcome
+            && is_vouched
             && replica.latest(&span).0.covers(&span, &base)
             && replica.add_closings(&closings).is_ok()
             && fetch::save_receipts(receipts, from.link, replica, now)

@@ -100,7 +100,6 @@ impl Responder {
             let receipts = fetch::receipts(&frame, to.link, bytes_max, replica);
             let answer = receipts.map(|receipts| Said { note: Note::State(more(&frame.upto), receipts), frame });
             if let Some(answer) = answer.filter(|answer| answer.wire_bytes() <= bytes_max) {
-                replica.note_sent([(&span, &answer.frame.upto)]);
                 return Some(answer);
             }
         }

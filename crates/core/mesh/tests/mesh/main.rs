@@ -16,4 +16,5 @@ mod routes;
 mod spread;
 mod stock;
 mod trust;
+mod vouchers;
 mod world;

@@ -15,7 +15,7 @@ use itertools::Itertools;
 
 use crate::world::{World, field};
 
-const A_WHILE: Duration = Duration::from_secs(30);
+pub const A_WHILE: Duration = Duration::from_secs(30);
 
 #[test]
 fn a_neighbour_takes_no_map_that_the_core_did_not_seal() {
@@ -101,15 +101,15 @@ fn a_field_cell_that_joins_later_gets_only_holds_that_it_has_a_permit_for() {
     assert_eq!(["ship", "truck", "camp"].map(|cell| held(&world, cell)), [true, false, false]);
 }
 
-const KEY: &str = "{east}stock";
+pub const KEY: &str = "{east}stock";
 
 /// Has the thief's cell know of the victim's future writes, and so tell whomever it syncs with.
-fn claim_future_writes(world: &mut World, victim: &str) {
+pub fn claim_future_writes(world: &mut World, victim: &str) {
     let actor = world.cell(victim).replica.actor();
     claim(world, Vector::from_iter([Dot { actor, sequence: 1 << 40 }]));
 }
 
-fn claim(world: &mut World, upto: Vector) {
+pub fn claim(world: &mut World, upto: Vector) {
     let (span, (base, keys, removals)) = ("{east}".parse::<Stretch>().unwrap().span(), Default::default());
     let frame = Frame { span, base, upto, keys, removals, swept: false };
     let now = world.clock("thief");
@@ -125,7 +125,7 @@ fn has_key(world: &mut World, cell: &str) -> bool {
 }
 
 #[test]
-fn a_cell_that_sees_its_future_writes_claimed_writes_under_a_new_name() {
+fn a_homes_writes_reach_the_other_homes_though_a_thief_has_claimed_them() {
     let mut world = World::new(3, 3, &[field("thief", &["{east}"])]);
     claim_future_writes(&mut world, "c0");
     assert!(world.write("c0", KEY));
@@ -134,7 +134,7 @@ fn a_cell_that_sees_its_future_writes_claimed_writes_under_a_new_name() {
 }
 
 #[test]
-fn a_cell_that_has_heard_of_a_thiefs_retirement_writes_under_a_new_name() {
+fn a_cell_that_takes_no_frames_still_hands_over_what_a_thief_has_claimed() {
     let mut world = World::new(3, 3, &[field("thief", &["{east}"]), field("ship", &["{east}"])]);
     world.clogged.insert("ship".into());
     claim_future_writes(&mut world, "ship");
@@ -158,18 +158,18 @@ fn a_dark_cell_whose_future_writes_a_thief_has_claimed_still_hands_them_over() {
     assert!(has_key(&mut world, "c0"), "the dark ship's write never arrived");
 }
 
-fn change(world: &mut World, cell: &str, key: &str, change: impl Fn(&mut dyn Key)) {
+pub fn change(world: &mut World, cell: &str, key: &str, change: impl Fn(&mut dyn Key)) {
     let replica = world.cell(cell).replica.clone();
     replica.execute(&[key.as_bytes()], Access::Write, Now::default(), |keys, _| change(keys[0])).unwrap();
     replica.settle().unwrap();
 }
 
-fn put(world: &mut World, cell: &str, key: &str, member: &str) {
+pub fn put(world: &mut World, cell: &str, key: &str, member: &str) {
     change(world, cell, key, |key| key.put(member.as_bytes(), &[0], 0, cell.into()));
 }
 
 /// Each member, with the cell that wrote each of its versions.
-fn content(world: &mut World, cell: &str, key: &str) -> Vec<String> {
+pub fn content(world: &mut World, cell: &str, key: &str) -> Vec<String> {
     let (replica, mut content) = (world.cell(cell).replica.clone(), Vec::new());
     let mut visit = |unit: &Unit| {
         let by = unit.parts[0].versions.iter().map(|it| String::from_utf8_lossy(&it.payload)).sorted().join(", ");
@@ -219,9 +219,7 @@ fn a_forged_claim_changes_nothing_in_how_a_dark_cells_writes_merge() {
     }
 }
 
-/// A known bug: see `journal/bugs/guards-1-forged-knowledge.md`.
 #[test]
-#[should_panic(expected = "the earlier run's write never arrived")]
 fn a_dark_cell_that_has_restarted_since_its_writes_were_claimed_still_hands_them_over() {
     let mut world = World::new(3, 3, &[field("thief", &["{east}"]), field("ship", &["{east}"])]);
     world.dark.insert("ship".into());
@@ -353,29 +351,6 @@ fn a_clones_write_that_crossed_by_a_neighbour_stays_removed_after_a_retirement()
 }
 
 #[test]
-fn a_thief_cannot_pass_its_claim_off_as_a_clones() {
-    let mut world = convoy();
-    let span = "{east}".parse::<Stretch>().unwrap().span();
-    let known = |world: &mut World| world.cell("ship").replica.published().knowledge.most(&span);
-    let before = known(&mut world);
-    world.restart("ship");
-    world.run_for(A_WHILE);
-    let stamp = known(&mut world).beyond(&before).filter(|dot| !dot.actor.is_of(&"ship".into())).exactly_one().ok();
-    let stamp = stamp.expect("the ship has stamped its earlier run's write");
-    world.cut.insert(("ship".into(), "truck".into()));
-    world.run_for(A_WHILE);
-    put(&mut world, "ship", KEY, "claimed");
-    let last = world.cell("ship").replica.last_dot();
-    claim(&mut world, Vector::from_iter([last, stamp, Dot { actor: Actor(stamp.actor.0 + 1), ..stamp }]));
-    world.propose("c0", Change::RetireByForce("thief".into())).unwrap();
-    world.dark.clear();
-    world.run_for(A_WHILE);
-    assert_eq!(content(&mut world, "c0", KEY), ["claimed by ship", "new by ship"]);
-}
-
-/// A known bug: see `journal/bugs/guards-1-forged-knowledge.md`.
-#[test]
-#[should_panic(expected = "the claimed write never arrived")]
 fn a_claimed_write_that_only_a_neighbour_has_had_is_still_handed_over() {
     let mut world = convoy();
     let last = world.cell("ship").replica.last_dot();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cellmesh_crdt::{Frame, Knowledge};
-use cellmesh_replica::Replica;
+use cellmesh_replica::{Replica, Voucher};
 
 use super::Compared;
 use super::level::{Level, Means};
@@ -92,8 +92,11 @@ impl Load {
         }
     }
 
-    pub fn note_sent(&self, replica: &Replica) {
-        replica.note_sent(self.sent.iter().map(|frame| (&frame.span, &frame.upto)));
+    /// Gives the first frame the vouchers of them all.
+    pub fn add_vouchers(&mut self, give: impl FnOnce(&[Parcel]) -> Vec<Voucher>) {
+        if !self.parcels.is_empty() {
+            self.parcels[0].vouchers = give(&self.parcels);
+        }
     }
 
     /// Raises the knowledge by all that the batch tells. From here on it counts as sent.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use cellmesh_crdt::{Border, Closing, Frame, KeyDelta, Knowledge, Span, Vector, overlap};
+use cellmesh_replica::{Claim, Voucher};
 
 use super::Malformed;
 use super::column::{Column, Cursor};
@@ -10,10 +11,12 @@ use super::items::{self, COLUMNS, Memory};
 use super::meter::Meter;
 use super::removals;
 use super::vectors::{Actors, get_span, get_vector, put_span, put_vector};
+use super::vouchers::VoucherCodec;
 use crate::sketch::Summary;
 
 const SWEPT: u8 = 1;
 const HAS_REMOVALS: u8 = 2;
+const HAS_VOUCHERS: u8 = 4;
 
 /// A frame on the wire. A chunk that cannot name its removals comes with a summary of what it leaves out, from which
 /// the receiver finds them before it merges.
@@ -23,11 +26,19 @@ pub(crate) struct Parcel {
     pub summary: Option<Summary>,
     /// The closings of collection rounds that the frame adds to the knowledge: nearly always none.
     pub closings: Vec<(Span, Closing)>,
+    /// For this frame and later ones. A batch has all of its own with its first frame.
+    pub vouchers: Vec<Voucher>,
+}
+
+impl Parcel {
+    pub fn claim(&self) -> Claim<'_> {
+        Claim::from(&self.frame)
+    }
 }
 
 impl From<Frame> for Parcel {
     fn from(frame: Frame) -> Self {
-        Self { frame, summary: None, closings: Vec::new() }
+        Self { frame, summary: None, closings: Vec::new(), vouchers: Vec::new() }
     }
 }
 
@@ -56,12 +67,13 @@ pub(crate) struct FrameCodec {
     base: Vector,
     upto: Vector,
     items: Memory,
+    vouchers: VoucherCodec,
 }
 
 impl Default for FrameCodec {
     fn default() -> Self {
-        let (actors, uptos, first_known, base, upto, items) = Default::default();
-        Self { actors, uptos, first_known, span: Border::End..Border::End, base, upto, items }
+        let (actors, uptos, first_known, base, upto, items, vouchers) = Default::default();
+        Self { actors, uptos, first_known, span: Border::End..Border::End, base, upto, items, vouchers }
     }
 }
 
@@ -70,14 +82,16 @@ impl FrameCodec {
     pub fn encode(&mut self, parcels: &[Parcel]) -> Vec<Column> {
         let (mut headers, mut of_removals): (Column, [Column; removals::COLUMNS]) = Default::default();
         headers.count(parcels.len());
-        for Parcel { frame, summary, closings } in parcels {
+        for Parcel { frame, summary, closings, vouchers } in parcels {
             put_span(&frame.span, &self.span, &mut headers);
             let (last_here, first_here) = (self.uptos.at(&frame.span.start), self.first_known.0.at(&frame.span.start));
             // Where this end has heard nothing, word may be on its way. Of two equal references the later is not chosen.
             let first_here = if first_here.is_empty() { &last_here } else { &first_here };
             put_vector(&frame.base, &[&last_here, &self.base, first_here], &mut self.actors, &mut headers);
             put_vector(&frame.upto, &[&frame.base, &self.upto], &mut self.actors, &mut headers);
-            let flags = u8::from(frame.swept) * SWEPT + u8::from(!frame.removals.is_empty()) * HAS_REMOVALS;
+            let flags = u8::from(frame.swept) * SWEPT
+                + u8::from(!frame.removals.is_empty()) * HAS_REMOVALS
+                + u8::from(!vouchers.is_empty()) * HAS_VOUCHERS;
             headers.put(&(flags, summary, closings.len()));
             if flags & HAS_REMOVALS != 0 {
                 removals::encode(frame, &mut of_removals);
@@ -87,6 +101,9 @@ impl FrameCodec {
                 put_vector(known, &[&frame.upto], &mut self.actors, &mut headers);
             }
             self.remember(frame);
+        }
+        for Parcel { vouchers, .. } in parcels.iter().filter(|parcel| !parcel.vouchers.is_empty()) {
+            self.vouchers.encode(vouchers, (parcels, &self.uptos), &mut self.actors, &mut headers);
         }
         let keys = Vec::from_iter(parcels.iter().map(|parcel| &parcel.frame.keys[..]));
         let columns = items::encode(&keys, &mut self.actors, &mut self.items);
@@ -108,7 +125,7 @@ impl FrameCodec {
     pub fn decode_weighing(&mut self, bytes: &[u8], weight: usize) -> Result<Vec<Parcel>, Malformed> {
         let (mut input, mut meter) = (Cursor(bytes), Meter::new(weight));
         let lengths: Vec<usize> = (0..COLUMNS).map(|_| input.count()).collect::<Result<_, _>>()?;
-        let (mut parcels, mut have_removals) = (Vec::new(), Vec::new());
+        let (mut parcels, mut have_removals, mut with_vouchers) = (Vec::new(), Vec::new(), Vec::new());
         for _ in 0..input.count()? {
             meter.charge(size_of::<Parcel>())?;
             let span = get_span(&self.span, &mut input)?;
@@ -117,6 +134,7 @@ impl FrameCodec {
             let upto = get_vector(&[&base, &self.upto], &mut self.actors, &mut input, &mut meter)?;
             let ((flags, summary), mut closings): ((u8, _), _) = (input.get()?, Vec::new());
             have_removals.push(flags & HAS_REMOVALS != 0);
+            with_vouchers.extend((flags & HAS_VOUCHERS != 0).then_some(parcels.len()));
             for _ in 0..input.count()? {
                 let (span, round, dot) = input.get()?;
                 let known = get_vector(&[&upto], &mut self.actors, &mut input, &mut meter)?;
@@ -125,7 +143,11 @@ impl FrameCodec {
             }
             let frame = Frame { swept: flags & SWEPT != 0, ..Frame::rise(span, base, upto) };
             self.remember(&frame);
-            parcels.push(Parcel { frame, summary, closings });
+            parcels.push(Parcel { frame, summary, closings, vouchers: Vec::new() });
+        }
+        for index in with_vouchers {
+            parcels[index].vouchers =
+                self.vouchers.decode((&parcels, &self.uptos), &mut self.actors, &mut input, &mut meter)?;
         }
         let mut of_removals = [Cursor::default(); removals::COLUMNS];
         for column in of_removals.iter_mut().filter(|_| have_removals.contains(&true)) {

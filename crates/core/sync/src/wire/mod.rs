@@ -16,6 +16,7 @@ mod removals;
 #[cfg(test)]
 mod tests;
 mod vectors;
+mod vouchers;
 
 use bytes::Bytes;
 use cellmesh_crdt::{Blob, Knowledge, Packed, Span, Spans};

@@ -61,7 +61,7 @@ fn parcel() -> impl Strategy<Value = Parcel> {
         };
         let named = listed.flat_map(|removal| [removal.clone(), unlisted(removal)]).collect();
         let removals = Removals::new(named, upto.dots().filter(|_| swept).collect());
-        Parcel { frame: Frame { span, base: base.into(), upto, swept, keys, removals }, summary, closings: Vec::new() }
+        Parcel { summary, ..Frame { span, base: base.into(), upto, swept, keys, removals }.into() }
     })
 }
 

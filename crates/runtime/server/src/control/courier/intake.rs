@@ -60,7 +60,7 @@ impl Intake {
         // The link to the writer then knows not to send these changes back.
         let source = cellmesh_sync::source_of(&share.writer);
         match record {
-            Record::End | Record::Own(_) => {}
+            Record::End | Record::Own(_) | Record::Vouchers(_) => {}
             Record::Receipts(receipts) => {
                 let receipts = receipts.iter().filter(|receipt| kept.contains(&Border::before(receipt.position)));
                 replica.add_receipts(&Vec::from_iter(receipts.cloned()))?;
@@ -91,7 +91,6 @@ impl Intake {
             replica.believes_rounds(&span, chunk.known(), &closings),
             "the file names a collection round that is later than any that the core can have opened"
         );
-        replica.review_claim(&span, chunk.known());
         replica.add_closings(&closings)?;
         // It may build on the chunk before it.
         replica.publish();
