@@ -5,10 +5,12 @@ use std::io::Write;
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use cellmesh_harness::{Cluster, ClusterPlan, Cut, Reply, command, render};
+use cellmesh_harness::{Cluster, ClusterPlan, Cut, Reply, ReplyExt, command, render};
 use itertools::Itertools;
+use serde_json::Value;
 use tokio::io::AsyncReadExt;
 use tokio::process::{Child, Command};
 
@@ -393,4 +395,68 @@ async fn repair_after_a_backup(is_folder_taken: bool) -> Result<()> {
     let output = crate::cellmesh().args(["backup", "--dir", &dir, "--to", &second]).output().await?;
     ensure!(output.status.success(), "{output:?}");
     Ok(())
+}
+
+/// Gives each cell a small disk, and writes photos at the first until it refuses them. Returns how many it took.
+async fn fill_with_photos(cluster: &Cluster) -> Result<(Vec<Child>, usize)> {
+    let mut holders = Vec::new();
+    for cell in cluster.names() {
+        let (holder, filler) = give_disk(cluster, &cell, 128).await?;
+        fs::write(filler, vec![0; 90 << 20])?;
+        holders.push(holder);
+    }
+    cluster.serve_all().await?;
+    let (mut client, mut count) = (cluster.connect("core-1").await?, 0);
+    let mut full_since = None::<Instant>;
+    // The first refusal may end once the log is freed.
+    while full_since.is_none_or(|since| since.elapsed() < Duration::from_secs(3)) {
+        let set = command!["SET", format!("photo:{count}"), noise(count, 20_000)];
+        let reply = render(&client.call(set).await?);
+        if reply == "OK" {
+            (count, full_since) = (count + 1, None);
+        } else {
+            ensure!(reply.contains("disk is full"), "{reply}");
+            full_since.get_or_insert_with(Instant::now);
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    }
+    Ok((holders, count))
+}
+
+/// Waits until every cell's disk takes writes and has most of its room back.
+async fn wait_for_room(cluster: &Cluster) -> Result<()> {
+    for cell in &cluster.names() {
+        let has_room = || async {
+            let status: Value = cluster.connect(cell).await?.run("MESH STATUS").await?.json()?;
+            ensure!(status["writable"] == true && status["disk_free_bytes"].as_u64() > Some(16 << 20), "{status}");
+            Ok(())
+        };
+        cluster.wait_for("room", has_room).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deleting_at_one_of_three_full_homes_gives_all_of_them_room() -> Result<()> {
+    let cluster = Cluster::provision(plan(3, 0)).await?;
+    let (_holders, count) = fill_with_photos(&cluster).await?;
+    let mut client = cluster.connect("core-1").await?;
+    // Every file of the store keeps some.
+    for index in (0..count).filter(|index| index % 5 > 0) {
+        assert_eq!(client.run(command!["DEL", format!("photo:{index}")]).await?, Reply::Integer(1));
+    }
+    wait_for_room(&cluster).await?;
+    cluster.wait_for_reply_everywhere("DBSIZE", &count.div_ceil(5).to_string()).await?;
+    cluster.wait_for_reply_everywhere("GET photo:5", &noise(5, 20_000)).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keys_expire_at_a_full_cell_and_give_it_room() -> Result<()> {
+    let cluster = Cluster::provision(ClusterPlan { horizon: Some("10s".into()), ..plan(1, 0) }).await?;
+    let (_holders, count) = fill_with_photos(&cluster).await?;
+    let mut client = cluster.connect("core-1").await?;
+    for index in 0..count {
+        client.run(command!["PEXPIRE", format!("photo:{index}"), 2000]).await?;
+    }
+    wait_for_room(&cluster).await
 }

@@ -13,6 +13,7 @@ use crate::log::entry::Head;
 use crate::log::tail::Appended;
 use crate::numbering::EarlyNumbers;
 use crate::open_key::{OpenKey, Residence};
+use crate::reserve::Use;
 use crate::room::Allowance;
 use crate::scope::Served;
 use crate::{Lsn, Note, Notes, Refusal, Replica};
@@ -24,6 +25,8 @@ pub enum Access {
     Read,
     /// It may change its keys.
     Write,
+    /// It may only take away from its keys, or set their deadlines. A full disk still takes that.
+    Delete,
     /// It changes nothing, and passes over many keys, so it does not count as load on them.
     Browse,
     /// It may change its keys, but is the cell's own work, so it does not count as load on them.
@@ -34,8 +37,13 @@ pub enum Access {
 }
 
 impl Access {
+    /// Whether it is a client's command that may change its keys.
+    pub fn is_write(self) -> bool {
+        matches!(self, Self::Write | Self::Delete)
+    }
+
     fn is_load(self) -> bool {
-        matches!(self, Self::Read | Self::Write)
+        self == Self::Read || self.is_write()
     }
 }
 
@@ -169,7 +177,8 @@ impl Replica {
         match access {
             Access::Read | Access::Browse | Access::Relay => self.health.check_readable(),
             Access::Write => self.check_open_to_clients(),
-            Access::Upkeep => self.check_writable(),
+            Access::Delete => self.check_open_to_deletions(),
+            Access::Upkeep => self.check_open_for(Use::Freeing),
         }
     }
 

@@ -37,6 +37,8 @@ pub enum Event {
 #[derive(Default)]
 pub(crate) struct Health {
     disk_full: AtomicBool,
+    /// Whether a write has met its very end, so that it has no [reserve](crate::reserve).
+    is_exhausted: AtomicBool,
     /// Why writes have stopped.
     stopped: OnceLock<StorageError>,
     /// Whether the cache may hold half a change, so that reads must stop too.
@@ -63,6 +65,17 @@ impl Health {
         if self.disk_full.load(Ordering::Relaxed) { Err(Refusal::DiskFull) } else { Ok(()) }
     }
 
+    pub fn check_not_exhausted(&self) -> Result<(), Refusal> {
+        self.check_not_stopped()?;
+        if self.is_exhausted.load(Ordering::Relaxed) { Err(Refusal::DiskFull) } else { Ok(()) }
+    }
+
+    /// The log and the store have been written. What waited for the reserve may try again.
+    pub fn note_saving(&self) {
+        self.is_exhausted.store(false, Ordering::Relaxed);
+        self.announce(Event::Relieved);
+    }
+
     pub fn check_not_stopped(&self) -> Result<(), Refusal> {
         self.stopped.get().map_or(Ok(()), |error| Err(Refusal::Stopped(error.clone())))
     }
@@ -80,6 +93,7 @@ impl Health {
     /// Refuses writes from now on, or on a full disk until there is room. Reads go on.
     pub fn write_failed(&self, error: StorageError) -> Refusal {
         if error == StorageError::Full {
+            self.is_exhausted.store(true, Ordering::Relaxed);
             self.set_disk_full(true);
         } else if self.stopped.set(error.clone()).is_ok() {
             self.announce(Event::HealthChanged);

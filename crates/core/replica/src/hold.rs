@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use crate::health::Health;
+use crate::reserve::Use;
 use crate::{Event, Refusal, Replica};
 
 /// While any is alive, clients' writes are refused as [`Refusal::Busy`].
@@ -21,6 +22,17 @@ impl Replica {
     #[inline]
     pub fn check_open_to_clients(&self) -> Result<(), Refusal> {
         self.health()?;
+        self.check_not_held()
+    }
+
+    /// The same for a write that only takes away.
+    pub(crate) fn check_open_to_deletions(&self) -> Result<(), Refusal> {
+        self.check_reserve(Use::Freeing)?;
+        self.check_not_held()
+    }
+
+    #[inline]
+    fn check_not_held(&self) -> Result<(), Refusal> {
         if self.log.is_outrun() || self.holds_writes() { Err(Refusal::Busy) } else { Ok(()) }
     }
 

@@ -173,11 +173,11 @@ impl Replica {
 
     /// Saves or deletes notes, all or none. It is never refused as busy.
     pub fn put_notes(&self, notes: Vec<Note>) -> Result<Lsn, Refusal> {
-        self.health()?;
+        self.check_reserve_for_notes()?;
         Ok(self.log_notes(notes))
     }
 
-    /// The same, also on a disk that counts as full. The caller must bound what it takes of the reserve.
+    /// The same, also where the disk has hardly any reserve left. The caller must bound what it takes of the reserve.
     pub fn put_notes_in_reserve(&self, notes: Vec<Note>) -> Result<Lsn, Refusal> {
         self.health.check_not_stopped()?;
         Ok(self.log_notes(notes))

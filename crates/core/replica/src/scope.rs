@@ -174,7 +174,7 @@ impl Replica {
     ///
     /// Call it now and then. It logs nothing if there was no write since the last call.
     pub fn raise_own_entry(&self) -> Result<(), Refusal> {
-        self.health()?;
+        self.check_reserve_for_notes()?;
         // Any one shard keeps the layout from changing.
         self.raise_own_entry_over(&self.cache.lock(Position(0)).ledger.layout);
         Ok(())
@@ -190,7 +190,7 @@ impl Replica {
 
     /// Adds a collection round to the knowledge over a span.
     pub fn open_round(&self, span: &Span, round: u64) -> Result<Lsn, Refusal> {
-        self.health()?;
+        self.check_reserve_for_notes()?;
         let _merges_paused = self.span_lock.lock(span);
         self.hear_of_round(span, round);
         self.raise(&mut self.lock_knowledge(), span.clone(), Dot { actor: Actor::ROUND, sequence: round });

@@ -229,7 +229,9 @@ impl Replica {
             self.shrink_log()?;
         }
         if !self.log.segments.has_room_for_spare() {
-            return Err(self.health.write_failed(StorageError::Full));
+            self.health.set_disk_full(true);
+            self.free_reserve()?;
+            return Err(Refusal::DiskFull);
         }
         let was_full = self.health().is_err();
         if was_full {
@@ -238,6 +240,7 @@ impl Replica {
         }
         self.log.segments.prepare().map_err(|error| self.health.write_failed(error))?;
         if was_full {
+            self.health.note_saving();
             self.health.set_disk_full(false);
         }
         Ok(())

@@ -22,6 +22,34 @@ use crate::{commands, index};
 /// The largest reply that any cell sends.
 const GATHERED_BYTES_MAX: usize = 256 << 20;
 
+/// The writes that only take away or set a deadline, which a full disk still takes.
+const REMOVALS: &[&str] = &[
+    "del",
+    "unlink",
+    "getdel",
+    "delifeq",
+    "expire",
+    "pexpire",
+    "expireat",
+    "pexpireat",
+    "hdel",
+    "srem",
+    "spop",
+    "zrem",
+    "zpopmin",
+    "zpopmax",
+    "zmpop",
+    "zremrangebyrank",
+    "zremrangebyscore",
+    "zremrangebylex",
+    "edge.del",
+    "json.del",
+    "json.forget",
+    "json.clear",
+    "json.arrpop",
+    "json.arrtrim",
+];
+
 /// The distinct keys of one command, in order of first mention.
 pub type KeyNames<'a> = SmallVec<[&'a [u8]; 4]>;
 
@@ -34,6 +62,8 @@ pub struct Command {
     pub arity: i32,
     /// Whether it may change a key.
     pub is_write: bool,
+    /// Whether it only takes away, or sets a deadline.
+    pub only_removes: bool,
     /// Filled in from the table of families.
     group: &'static str,
     handler: Handler,
@@ -70,26 +100,30 @@ pub(crate) enum KeyLayout {
 
 impl Command {
     pub(crate) const fn read(name: &'static str, arity: i32, handler: OneKeyHandler) -> Self {
-        Self { name, arity, is_write: false, group: "", handler: Handler::One(handler) }
+        Self { name, arity, is_write: false, only_removes: false, group: "", handler: Handler::One(handler) }
     }
 
     pub(crate) const fn write(name: &'static str, arity: i32, handler: OneKeyHandler) -> Self {
-        Self { name, arity, is_write: true, group: "", handler: Handler::One(handler) }
+        Self { name, arity, is_write: true, only_removes: false, group: "", handler: Handler::One(handler) }
     }
 
     pub(crate) const fn read_many(name: &'static str, arity: i32, keys: KeyLayout, handler: ManyKeysHandler) -> Self {
-        Self { name, arity, is_write: false, group: "", handler: Handler::Many(keys, handler) }
+        Self { name, arity, is_write: false, only_removes: false, group: "", handler: Handler::Many(keys, handler) }
     }
 
     pub(crate) const fn write_many(name: &'static str, arity: i32, keys: KeyLayout, handler: ManyKeysHandler) -> Self {
-        Self { name, arity, is_write: true, group: "", handler: Handler::Many(keys, handler) }
+        Self { name, arity, is_write: true, only_removes: false, group: "", handler: Handler::Many(keys, handler) }
     }
 
     /// Every data command.
     pub fn all() -> impl Iterator<Item = &'static Self> {
         static ALL: LazyLock<Vec<Command>> = LazyLock::new(|| {
             let grouped = |&(group, family): &(_, &'static [Command])| {
-                family.iter().map(move |command| Command { group, ..*command })
+                family.iter().map(move |command| Command {
+                    group,
+                    only_removes: REMOVALS.contains(&command.name),
+                    ..*command
+                })
             };
             commands::FAMILIES.iter().flat_map(grouped).collect()
         });

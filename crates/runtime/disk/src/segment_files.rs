@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use cellmesh_durable::{sync, sync_name};
-use cellmesh_replica::{LogDevice, Lsn, StorageError};
+use cellmesh_replica::{LogDevice, Lsn, Space, StorageError};
 use parking_lot::Mutex;
 
 use crate::aside::make_way;
@@ -22,7 +22,7 @@ const FILL_BYTES: usize = 256 << 10;
 /// The most bytes in one write.
 const PIECE_BYTES: usize = 2 << 20;
 /// Writes are refused below this much free space, or a twentieth of the disk if that is less. It leaves room for
-/// the writes that are under way, and for the store to flush them.
+/// the writes that are under way, for the store to flush them, and for deleting.
 const RESERVE_BYTES: u64 = 256 << 20;
 
 /// A replica's log device.
@@ -189,6 +189,10 @@ impl LogDevice for SegmentFiles {
         if let Err(error) = self.progress.save(synced) {
             tracing::debug!(%error, "cannot save how far the log has come");
         }
+    }
+
+    fn space(&self) -> Option<Space> {
+        Some(Space { free_bytes: free_bytes(&self.folder).ok()?, reserve_bytes: reserve_bytes(&self.folder) })
     }
 
     fn has_room(&self, bytes: usize) -> bool {

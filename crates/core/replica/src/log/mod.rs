@@ -151,4 +151,9 @@ pub trait LogDevice: Send + Sync {
 
     /// Whether the disk has room for so many more bytes, and then to finish the writes that are under way.
     fn has_room(&self, bytes: usize) -> bool;
+
+    /// How much room it has, if that can be told.
+    fn space(&self) -> Option<crate::Space> {
+        None
+    }
 }

@@ -231,7 +231,7 @@ impl Port {
     pub async fn synced(&self, lsn: Lsn) -> Result<(), Failure> {
         let replica = &self.service.executor.replica;
         while replica.synced() < lsn {
-            replica.health()?;
+            replica.check_saving()?;
             if self.exchange.lock().has_given_up {
                 return Err(Failure::Refused(SLOW_DISK.into()));
             }

@@ -5,7 +5,7 @@ import { byId, bytes, count, duration, element, moment, refusal, table } from ".
 // Of each kind, so that sixty dark ships do not push a drain or the merge's plot off the screen.
 const ROWS_BEFORE_FOLD = 4;
 const HOLDS_SHOWN_MAX = 3;
-const TONES = { dark: "bad", draining: "busy", merging: "busy", linked: "good", retired: "quiet" };
+const TONES = { dark: "bad", slow: "bad", draining: "busy", merging: "busy", linked: "good", retired: "quiet" };
 
 const unfolded = new Set();
 let latest;

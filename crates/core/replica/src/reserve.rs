@@ -1,0 +1,108 @@
+//! What a full disk still takes.
+//!
+//! A disk counts as full while it still has a *reserve* free. Merges may use the first part of that, since the homes of a
+//! range fill together and a deletion reaches them only behind the last writes. Work that frees room may use more. The rest
+//! is for the store, which needs room to give room back. The log is freed as the reserve is used, so that it never keeps it.
+
+use cellmesh_crdt::Frame;
+
+use crate::{Event, Refusal, Replica};
+
+/// How many times its size in memory a change takes on disk before the log is trimmed: twice in the log, once in the store.
+const COPIES: u64 = 3;
+
+/// How much room a disk has.
+#[derive(Clone, Copy, Debug)]
+pub struct Space {
+    /// All that is free.
+    pub free_bytes: u64,
+    /// With less than this free, it counts as full.
+    pub reserve_bytes: u64,
+}
+
+/// What the reserve is wanted for.
+#[derive(Clone, Copy)]
+pub(crate) enum Use {
+    Merging,
+    /// Deletions, and the cell's own notes and upkeep, without which nothing expires.
+    Freeing,
+}
+
+impl Use {
+    pub fn of(frame: &Frame) -> Self {
+        let mut parts = frame.keys.iter().flat_map(|key| &key.units).flat_map(|unit| &unit.parts);
+        if parts.all(|part| part.versions.is_empty()) { Self::Freeing } else { Self::Merging }
+    }
+
+    /// How many hundredths of the reserve it must leave.
+    fn percent_left(self) -> u64 {
+        match self {
+            Self::Merging => 60,
+            Self::Freeing => 25,
+        }
+    }
+}
+
+impl Replica {
+    /// How much room the disk has, if that can be told.
+    pub fn space(&self) -> Option<Space> {
+        self.log.segments.device.space()
+    }
+
+    /// Why what is in the log may not be synced for more than a moment, if so.
+    pub fn check_saving(&self) -> Result<(), Refusal> {
+        self.health.check_not_exhausted()
+    }
+
+    /// Like [`Self::health`], but a full disk passes while enough of its reserve is left.
+    #[inline]
+    pub(crate) fn check_reserve(&self, purpose: Use) -> Result<(), Refusal> {
+        self.health().or_else(|_| self.check_full_disk(purpose))
+    }
+
+    /// The same for the cell's own small records, which never wait.
+    pub(crate) fn check_reserve_for_notes(&self) -> Result<(), Refusal> {
+        self.check_reserve(Use::Freeing).or_else(|_| self.health())
+    }
+
+    /// The same for work that waits while the store is behind.
+    pub(crate) fn check_open_for(&self, purpose: Use) -> Result<(), Refusal> {
+        self.check_reserve(purpose)?;
+        if self.log.is_busy() { Err(Refusal::Busy) } else { Ok(()) }
+    }
+
+    #[cold]
+    fn check_full_disk(&self, purpose: Use) -> Result<(), Refusal> {
+        self.check_saving()?;
+        let tail = self.log.tail.lock();
+        let (unstored_bytes, has_logged) = (tail.dirty_bytes + tail.cut_bytes, tail.lsn() > *self.freed_log.lock());
+        drop(tail);
+        if self.leaves_reserve(purpose, COPIES * unstored_bytes as u64) {
+            Ok(())
+        } else if has_logged && self.space().is_some() {
+            self.health.announce(Event::WriteBackDue);
+            Err(Refusal::Busy)
+        } else {
+            Err(Refusal::DiskFull)
+        }
+    }
+
+    fn leaves_reserve(&self, purpose: Use, bytes: u64) -> bool {
+        self.space().is_some_and(|space| space.free_bytes >= bytes + space.reserve_bytes / 100 * purpose.percent_left())
+    }
+
+    /// Gives the reserve back what the log has taken of it. That also shows whether the disk takes any writes at all.
+    pub(crate) fn free_reserve(&self) -> Result<(), Refusal> {
+        let appended = self.appended();
+        let is_due = match self.check_saving() {
+            Ok(()) => appended > *self.freed_log.lock(),
+            Err(_) => self.leaves_reserve(Use::Freeing, 0),
+        };
+        if is_due {
+            self.shrink_log()?;
+            *self.freed_log.lock() = appended;
+            self.health.note_saving();
+        }
+        Ok(())
+    }
+}
