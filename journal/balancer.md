@@ -25,6 +25,13 @@ won, because it has the latest writes first. Core cells take turns among the hom
 hash, since 37 hashed choices among three homes are off by a quarter. The price is up to 300 ms for a request that
 arrives as its range's homes change.
 
+## Disks of different sizes
+
+It evened out bytes and knew only whether a disk was full already. So it filled a small disk to the brim, and then left it there. Each report now has the store's size and the free space.
+Their sum is the cell's room, which other files on the disk lessen. No move takes a cell beyond 70% of it, and one beyond 85% gives slots away. The gap keeps slots from going back and forth.
+
+Sharing bytes in proportion to room was not built: load follows bytes, so a large disk would make a hot cell, and the two duties would undo each other.
+
 ## Tags and MULTI
 
 Never splitting a tag needs no record of `MULTI`, and was the first plan. It leaves one busy tag on three cells, at seven

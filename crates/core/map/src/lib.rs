@@ -22,7 +22,7 @@ mod stretch;
 mod tokens;
 
 pub use awaited::Awaited;
-pub use balance::{BalanceConfig, LARGE_TAG_HOLDERS_MAX, MERGE_COST, Observations, Reason, Report, Step};
+pub use balance::{BalanceConfig, LARGE_TAG_HOLDERS_MAX, MERGE_COST, Observations, Reason, Report, Room, Step};
 pub use cell::{Cell, CellSpec, DiskId, Standing};
 pub use change::{Change, Claim, Refusal};
 pub use diff::{Diff, DiffError};

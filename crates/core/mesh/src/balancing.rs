@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Position, Tier, probe};
-use cellmesh_map::{Change, Map, Observations, Report, Stretch, Version};
+use cellmesh_map::{Change, Map, Observations, Report, Room, Stretch, Version};
 use cellmesh_replica::Replica;
 
 use crate::fleet::Fleet;
@@ -118,10 +118,10 @@ impl Balancing {
 
 /// Whether the balancer would learn nothing from the later report.
 fn says_the_same(earlier: &Report, later: &Report) -> bool {
-    let is_alike = |(left, right): (&(Stretch, u64), &(Stretch, u64))| {
-        left.0 == right.0 && left.1.abs_diff(right.1) <= left.1 / 20
-    };
+    let is_near = |left: u64, right: u64| left.abs_diff(right) <= left / 20;
+    let is_alike = |(left, right): (&(Stretch, u64), &(Stretch, u64))| left.0 == right.0 && is_near(left.1, right.1);
     (earlier.heat.is_empty() && later.heat.is_empty() && earlier.is_full == later.is_full)
+        && earlier.room.zip(later.room).is_none_or(|(left, right)| is_near(left.free_bytes, right.free_bytes))
         && earlier.sizes.len() == later.sizes.len()
         && earlier.sizes.iter().zip(&later.sizes).all(is_alike)
 }
@@ -155,5 +155,9 @@ fn measure(map: &Map, period: Duration, local: &Local) -> Report {
         median: largest.and_then(|(stretch, bytes)| rough_median(&local.replica, *stretch, *bytes)),
         sizes,
         is_full: local.replica.health().is_err(),
+        room: local.replica.space().map(|space| Room {
+            stored_bytes: local.replica.bytes_in(Position(0)..=Position(u64::MAX)),
+            free_bytes: space.free_bytes.saturating_sub(space.reserve_bytes),
+        }),
     }
 }

@@ -34,6 +34,10 @@ pub struct BalanceConfig {
     pub bytes_ratio_max: f64,
     /// A smaller excess over the mean is not worth moving.
     pub excess_bytes_min: u64,
+    /// No move takes a cell's slots beyond this part of the room that its disk has for them.
+    pub fill_goal: f64,
+    /// Slots are moved away from a cell that is beyond this part.
+    pub fill_max: f64,
     /// A larger slot is split.
     pub slot_bytes_max: u64,
     /// The balancer never joins slots, so load alone splits none beyond this many for each core cell.
@@ -52,6 +56,8 @@ impl Default for BalanceConfig {
             heat_min: 300.0,
             bytes_ratio_max: 1.3,
             excess_bytes_min: 1 << 30,
+            fill_goal: 0.7,
+            fill_max: 0.85,
             slot_bytes_max: 16 << 30,
             slots_per_cell_max: 64,
             incoming_max: 2,
@@ -73,6 +79,17 @@ pub struct Report {
     pub median: Option<Position>,
     /// Whether its disk refuses writes.
     pub is_full: bool,
+    /// Its disk's room, if that can be told.
+    pub room: Option<Room>,
+}
+
+/// What a cell's store takes of its disk, and how much more it may.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Room {
+    /// With the ranges that it is still handing over.
+    pub stored_bytes: u64,
+    /// What is free before the disk counts as full.
+    pub free_bytes: u64,
 }
 
 /// All that the balancer knows besides the map.
@@ -111,6 +128,8 @@ pub enum Reason {
     Crowd(SlotId),
     /// This cell would have this percentage of the mean merging, were the dark cells to return.
     Return(CellId, u32),
+    /// This cell's slots take this percentage of its disk's room.
+    Disk(CellId, u32),
 }
 
 impl fmt::Display for Reason {
@@ -124,6 +143,7 @@ impl fmt::Display for Reason {
                 formatter,
                 "sparing {cell}, which would have {percent}% of the mean merging when the dark cells return"
             ),
+            Self::Disk(cell, percent) => write!(formatter, "emptying {cell}, whose disk was {percent}% full"),
             Self::Large(slot) => write!(formatter, "splitting slot {slot}, which is large"),
             Self::Zone(slot) => write!(formatter, "spreading the copies of slot {slot} over more zones"),
             Self::Crowd(slot) => write!(formatter, "fitting the homes of slot {slot} to the field cells that hold it"),
@@ -143,7 +163,7 @@ pub struct Step {
 }
 
 impl Map {
-    /// The balancer's next step, if it has one. Copies come first, then a new cell, then widely held tags, load, merging and bytes.
+    /// The balancer's next step, if it has one. Copies come first, then a disk that fills, a new cell, then widely held tags, load, merging and bytes.
     pub fn plan(&self, observations: &Observations, config: &BalanceConfig) -> Option<Step> {
         let mut planner = Planner::new(self, observations, config);
         // A cell that hears only a minority may be the one that is cut off.
@@ -153,6 +173,7 @@ impl Map {
         }
         let duties = [
             repair::replace_lost,
+            size::spare_disks,
             size::fill_new,
             crowds::share_out,
             heat::cool,

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use cellmesh_crdt::{CellId, Position};
 use itertools::Itertools;
 
-use super::{BalanceConfig, Observations};
+use super::{BalanceConfig, Observations, Room};
 use crate::{Change, Map, Slot, Stretch};
 
 /// The bytes that the empty ring counts as, so that a cluster with no data is still shared out evenly.
@@ -19,6 +19,7 @@ pub(super) struct Burden {
     pub bytes: f64,
     /// How many slots it is being filled with.
     pub incoming: usize,
+    pub incoming_bytes: f64,
 }
 
 pub(super) struct Planner<'a> {
@@ -72,7 +73,10 @@ impl<'a> Planner<'a> {
                 if let Some(burden) = burdens.get_mut(home) {
                     burden.heat += heat;
                     burden.bytes += bytes;
-                    burden.incoming += usize::from(!self.map.is_current(slot, home));
+                    if !self.map.is_current(slot, home) {
+                        burden.incoming += 1;
+                        burden.incoming_bytes += bytes;
+                    }
                 }
             }
         }
@@ -148,10 +152,25 @@ impl<'a> Planner<'a> {
         self.map.zone_clashes(&self.map.cells[cell], slot.homes.iter().filter(|home| *home != from))
     }
 
+    /// The part of its disk's room that the cell's slots would take with so many more bytes.
+    pub fn fill(&self, cell: &CellId, bytes: f64) -> f64 {
+        let room = self.observations.reports[cell].room;
+        room.map_or(0.0, |room| {
+            (self.burdens[cell].bytes + bytes) / (room.stored_bytes + room.free_bytes).max(1) as f64
+        })
+    }
+
+    /// Whether the cell's disk takes a copy of the slot, both now and once its other moves have ended.
+    pub fn has_disk_for(&self, slot: &Slot, cell: &CellId) -> bool {
+        let (report, bytes, goal) = (&self.observations.reports[cell], self.bytes(slot), self.config.fill_goal);
+        let fits_now = |room: Room| self.burdens[cell].incoming_bytes + bytes <= room.free_bytes as f64 * goal;
+        !report.is_full && report.room.is_none_or(fits_now) && self.fill(cell, bytes) <= goal
+    }
+
     /// Whether the cell has the disk and the time for a copy of the slot.
     pub fn has_room(&self, slot: &Slot, cell: &CellId) -> bool {
         !slot.homes.contains(cell)
-            && !self.observations.reports[cell].is_full
+            && self.has_disk_for(slot, cell)
             && self.burdens[cell].incoming < self.config.incoming_max
     }
 

@@ -1,6 +1,7 @@
 //! Evens out bytes: fills a new cell, empties a full one, and splits large slots.
 
 use cellmesh_crdt::CellId;
+use itertools::Itertools;
 
 use super::Reason;
 use super::planner::Planner;
@@ -9,6 +10,36 @@ use crate::{Change, Slot};
 /// A new cell is filled to between these parts of the mean.
 const FILLED_MIN: f64 = 0.9;
 const FILLED_MAX: f64 = 1.1;
+/// A slot with less than this part of a full cell's bytes is not worth moving.
+const RELIEF_MIN: f64 = 0.001;
+
+/// Moves slots from the disks that are nearly full to those with the most room, down to the goal.
+pub(super) fn spare_disks(planner: &mut Planner) -> Option<Reason> {
+    let by_fill = |planner: &Planner| {
+        let cells = planner.burdens.keys().map(|cell| (cell.clone(), planner.fill(cell, 0.0)));
+        cells.sorted_by(|left, right| left.1.total_cmp(&right.1)).collect_vec()
+    };
+    let (ranked, config) = (by_fill(planner), planner.config);
+    let has_taker = ranked.first().is_some_and(|(_, fill)| *fill < config.fill_goal);
+    let (from, fill) =
+        ranked.iter().rev().take_while(|(_, fill)| *fill > config.fill_max && has_taker).find(|(from, _)| {
+            while planner.fill(from, 0.0) > config.fill_goal {
+                let (slots, takers) = (planner.movable(from, Planner::bytes), by_fill(planner));
+                let is_worth_it = |slot: &&Slot| {
+                    planner.is_measured(slot) && planner.bytes(slot) >= planner.burdens[from].bytes * RELIEF_MIN
+                };
+                let mut moves = slots.iter().filter(is_worth_it).cartesian_product(&takers);
+                let Some((slot, (to, _))) = moves.find(|(slot, (to, _))| planner.may_replace(slot, from, to)) else {
+                    break;
+                };
+                planner.move_slot(slot, from, to);
+            }
+            let is_calm = planner.burdens.values().all(|burden| burden.incoming == 0);
+            let can_spread = planner.burdens.len() > planner.map.copies();
+            !planner.changes.is_empty() || (is_calm && can_spread && halve_largest(planner, from))
+        })?;
+    Some(Reason::Disk(from.clone(), (fill * 100.0).min(100.0) as u32))
+}
 
 pub(super) fn fill_new(planner: &mut Planner) -> Option<Reason> {
     let cells = planner.burdens.keys().filter(|cell| planner.map.cells[*cell].is_new);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Position, Tier};
-use cellmesh_map::{BalanceConfig, CellSpec, Change, Map, Observations, Reason, Report, Slot, Step, Stretch};
+use cellmesh_map::{BalanceConfig, CellSpec, Change, Map, Observations, Reason, Report, Room, Slot, Step, Stretch};
 
 use crate::{announce, core, finish_moves, formed, slot_count};
 
@@ -34,6 +34,7 @@ impl Load {
                     .max_by_key(|at| at.end.0 - at.start.0)
                     .map(|at| at.middle()),
                 is_full: false,
+                room: None,
             }
         };
         let reports = map.cells().map(|cell| (cell.name().clone(), report(cell.name()))).collect();
@@ -265,4 +266,53 @@ fn a_small_tag_has_homes_for_as_long_as_its_holders_need_them() {
         load.balance(&mut map);
         assert_eq!(wide_slots(&map), expected);
     }
+}
+
+/// The same load on disks of these sizes in GiB. It asserts that none is overfull.
+fn on_disks(load: &Load, map: &Map, disk_gib: impl Fn(&CellId) -> f64) -> Observations {
+    let mut observations = load.observations(map);
+    for (cell, report) in &mut observations.reports {
+        let stored_bytes = report.sizes.iter().map(|(_, bytes)| bytes).sum();
+        let free_bytes = ((disk_gib(cell) * GIB) as u64).checked_sub(stored_bytes);
+        report.room =
+            Some(Room { stored_bytes, free_bytes: free_bytes.unwrap_or_else(|| panic!("{cell} is overfull")) });
+    }
+    observations
+}
+
+fn stored_gib(load: &Load, map: &Map, cell: &CellId) -> f64 {
+    map.slots().filter(|slot| slot.homes.contains(cell)).map(|slot| slot.stretch.share() * load.bytes / GIB).sum()
+}
+
+#[test]
+fn a_new_cell_with_a_small_disk_is_not_filled_by_its_share_or_by_load() {
+    let load = Load { heat: keys("key", 30_000, 10), bytes: 100.0 * GIB };
+    let (mut map, small) = (formed(3, (0..5).map(core)), core(5).name);
+    announce(&mut map, &core(5), 1);
+    balance(&mut map, |map| on_disks(&load, map, |cell| if *cell == small { 20.0 } else { 200.0 }));
+    assert!((5.0..=14.0).contains(&stored_gib(&load, &map, &small)), "{}", stored_gib(&load, &map, &small));
+}
+
+#[test]
+fn a_disk_that_is_nearly_full_gives_slots_to_those_with_room_and_gets_none_back() {
+    let load = Load { heat: Vec::new(), bytes: 100.0 * GIB };
+    let (mut map, small) = (formed(3, (0..6).map(core)), core(0).name);
+    let size = stored_gib(&load, &map, &small) / 0.95;
+    let steps = balance(&mut map, |map| on_disks(&load, map, |cell| if *cell == small { size } else { 200.0 }));
+    assert!(matches!(&steps[0].reason, Reason::Disk(cell, 94..=95) if *cell == small), "{steps:?}");
+    assert!((0.4..=0.85).contains(&(stored_gib(&load, &map, &small) / size)));
+}
+
+#[test]
+fn disks_that_are_all_nearly_full_trade_nothing_and_take_no_lost_copies() {
+    let load = Load { heat: Vec::new(), bytes: 30.0 * GIB };
+    let mut map = formed(3, (0..6).map(core));
+    let sizes =
+        BTreeMap::from_iter(map.cells().map(|it| (it.name().clone(), stored_gib(&load, &map, it.name()) / 0.9)));
+    let observe = |map: &Map| {
+        let mut observations = on_disks(&load, map, |cell| sizes[cell]);
+        observations.reports.remove(&core(5).name);
+        Observations { lost: [core(5).name].into(), ..observations }
+    };
+    assert_eq!(move_count(&balance(&mut map, observe)), 0);
 }
