@@ -1,5 +1,6 @@
 //! The ring: where a key lies, and the stretches of it that cells hold and sync.
 
+use std::cmp::Ordering;
 use std::fmt;
 use std::ops::{Range, RangeInclusive};
 use std::str::FromStr;
@@ -97,7 +98,7 @@ impl FromStr for Position {
 }
 
 /// A point in the order of (position, key, unit) where a frame may be cut. It lies just before that unit.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Border {
     /// Just before this unit. An empty key or unit sorts before all others.
     At {
@@ -110,6 +111,31 @@ pub enum Border {
     },
     /// After everything.
     End,
+}
+
+impl Ord for Border {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        // Most borders have only a position, and share it with a neighbouring span.
+        let names = |mine: &Blob, theirs: &Blob| match mine.is_empty() || theirs.is_empty() {
+            true => mine.len().cmp(&theirs.len()),
+            false => mine.cmp(theirs),
+        };
+        match (self, other) {
+            (
+                Self::At { position, key, unit },
+                Self::At { position: their_position, key: their_key, unit: their_unit },
+            ) => position.cmp(their_position).then_with(|| names(key, their_key)).then_with(|| names(unit, their_unit)),
+            _ => matches!(self, Self::End).cmp(&matches!(other, Self::End)),
+        }
+    }
+}
+
+impl PartialOrd for Border {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 impl Border {

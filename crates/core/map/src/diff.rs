@@ -76,7 +76,7 @@ impl Diff {
             let mut range = range.clone();
             if let Some(old) = map.ranges.get(&range.stretch.start).filter(|_| range.rebuilt <= self.since) {
                 let range = Arc::make_mut(&mut range);
-                for member in std::mem::replace(&mut range.members, old.members.clone()) {
+                for member in Vec::from(std::mem::replace(&mut range.members, old.members.clone())) {
                     range.put(member);
                 }
             }
@@ -99,9 +99,9 @@ impl Diff {
         require(tiles_ring(map.slots().map(|slot| slot.stretch)), "its slots do not tile the ring")?;
         require(tiles_ring(map.ranges().map(|range| range.stretch)), "its ranges do not tile the ring")?;
         require(map.slots.keys().all(|start| map.ranges.contains_key(start)), "a range crosses a slot's border")?;
-        let is_sorted = |range: &Arc<Range>| range.members.iter().tuple_windows().all(|(a, b)| a.cell < b.cell);
+        let is_sorted = |range: &Arc<Range>| range.members().iter().tuple_windows().all(|(a, b)| a.cell < b.cell);
         require(self.ranges.iter().all(is_sorted), "a replica list is out of order")?;
-        let members = self.ranges.iter().flat_map(|range| &range.members).map(|member| &member.cell);
+        let members = self.ranges.iter().flat_map(|range| range.members()).map(|member| &member.cell);
         let mut names = self.slots.iter().flat_map(|slot| &slot.homes).chain(members).chain(map.voters());
         require(names.all(|name| map.cells.contains_key(name)), "it names a cell that it does not describe")
     }
@@ -127,7 +127,7 @@ impl Map {
                 return range.clone();
             }
             let mut range = Range::clone(range);
-            range.members.retain(|member| member.changed > since);
+            range.members.edit(|all| all.retain(|member| member.changed > since));
             Arc::new(range)
         };
         Diff {

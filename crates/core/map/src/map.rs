@@ -155,7 +155,7 @@ impl Map {
         const RANKS_PER_PRIORITY: i64 = 32;
         let mut order = Vec::new();
         for range in self.ranges() {
-            let holders = range.members().iter().filter(|member| !member.home).count();
+            let holders = range.members().len() - range.homes().len();
             let (span, reach) = (range.span(), i64::from(holders.max(1).ilog2()));
             order.extend((reach > 0).then(|| (span.clone(), reach)));
             let set = self.policy.priorities.overlapping(&span);
@@ -247,8 +247,7 @@ impl Map {
     pub fn homes<'a>(&self, range: &'a Range) -> Vec<&'a Member> {
         let wanted = &self.slot_at(range.stretch.start).homes;
         let place = |member: &Member| wanted.iter().position(|home| *home == member.cell).unwrap_or(usize::MAX);
-        let homes = range.members().iter().filter(|member| member.home);
-        homes.sorted_by_key(|member| (member.status, place(member))).collect()
+        range.homes().sorted_by_key(|member| (member.status, place(member))).collect()
     }
 
     /// Whether one of the slot's homes is not current yet.

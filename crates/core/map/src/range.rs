@@ -1,6 +1,7 @@
 //! A map range: the positions between two neighbouring slot or hold borders, and their replica list.
 
 use cellmesh_crdt::{CellId, Span};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::lost_homes::History;
@@ -45,6 +46,33 @@ impl Member {
     }
 }
 
+/// A replica list, in order of name. Hundreds of cells may hold a range, so it knows where its few homes are.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<Member>", into = "Vec<Member>")]
+pub(crate) struct Members {
+    all: Vec<Member>,
+    home_places: Vec<usize>,
+}
+
+impl Members {
+    pub fn edit(&mut self, edit: impl FnOnce(&mut Vec<Member>)) {
+        edit(&mut self.all);
+        *self = std::mem::take(&mut self.all).into();
+    }
+}
+
+impl From<Vec<Member>> for Members {
+    fn from(all: Vec<Member>) -> Self {
+        Self { home_places: all.iter().positions(|member| member.home).collect(), all }
+    }
+}
+
+impl From<Members> for Vec<Member> {
+    fn from(members: Members) -> Self {
+        members.all
+    }
+}
+
 /// A map range. Borders are never taken away, so a range only ever splits.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Range {
@@ -61,8 +89,7 @@ pub struct Range {
     pub(crate) changed: Version,
     /// The version that last changed its borders or removed a member: older cells need the whole list.
     pub(crate) rebuilt: Version,
-    /// In order of name.
-    pub(crate) members: Vec<Member>,
+    pub(crate) members: Members,
 }
 
 impl Range {
@@ -87,34 +114,44 @@ impl Range {
 
     /// Its replicas, in order of name.
     pub fn members(&self) -> &[Member] {
-        &self.members
+        &self.members.all
+    }
+
+    /// Its core copies, whatever their status, in order of name.
+    pub fn homes(&self) -> impl ExactSizeIterator<Item = &Member> + Clone {
+        self.members.home_places.iter().map(|place| &self.members.all[*place])
+    }
+
+    /// The homes that a leaver must hand over to, in order of name.
+    pub fn staying_homes(&self) -> impl Iterator<Item = &CellId> {
+        self.homes().filter(|member| member.is_staying_home()).map(|member| &member.cell)
     }
 
     /// The cell's entry, if it is listed.
     pub fn member(&self, cell: &CellId) -> Option<&Member> {
-        self.find(cell).ok().map(|index| &self.members[index])
+        self.find(cell).ok().map(|index| &self.members()[index])
     }
 
     /// The homes that serve it, in order of name.
     pub fn active_homes(&self) -> impl Iterator<Item = &CellId> {
-        self.members.iter().filter(|member| member.is_active_home()).map(|member| &member.cell)
+        self.homes().filter(|member| member.is_active_home()).map(|member| &member.cell)
     }
 
     /// The version of the recovery that made one of its present homes serve, if any did. A first home is founded as it is listed.
     pub fn recovered_at(&self) -> Option<Version> {
         let recovery = |home: &Member| home.founded.filter(|founded| *founded > home.since || *founded == self.wiped);
-        self.members.iter().filter_map(recovery).max()
+        self.members().iter().filter_map(recovery).max()
     }
 
     fn find(&self, cell: &CellId) -> Result<usize, usize> {
-        self.members.binary_search_by(|member| member.cell.cmp(cell))
+        self.members().binary_search_by(|member| member.cell.cmp(cell))
     }
 
     /// Adds the entry, or replaces the one for the same cell.
     pub(crate) fn put(&mut self, member: Member) {
         match self.find(&member.cell) {
-            Ok(index) => self.members[index] = member,
-            Err(index) => self.members.insert(index, member),
+            Ok(index) => self.members.edit(|all| all[index] = member),
+            Err(index) => self.members.edit(|all| all.insert(index, member)),
         }
     }
 
@@ -126,8 +163,10 @@ impl Range {
 
     pub(crate) fn edit_member(&mut self, cell: &CellId, version: Version, edit: impl FnOnce(&mut Member)) {
         if let Ok(index) = self.find(cell) {
-            edit(&mut self.members[index]);
-            self.members[index].changed = version;
+            self.members.edit(|all| {
+                edit(&mut all[index]);
+                all[index].changed = version;
+            });
             self.list_version = version;
         }
     }
@@ -148,7 +187,7 @@ impl Range {
         if self.member(cell).is_some_and(|member| !member.home) {
             self.begin_term(cell, version);
         }
-        self.members.retain(|member| member.cell != *cell);
+        self.members.edit(|all| all.retain(|member| member.cell != *cell));
         (self.list_version, self.rebuilt) = (version, version);
     }
 }

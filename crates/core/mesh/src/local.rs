@@ -31,6 +31,8 @@ pub(crate) struct Local {
     pub declined_map: Option<Arc<Map>>,
     /// The map ranges that list this cell.
     pub listed: Vec<Stretch>,
+    /// The cells that the map has retired.
+    pub retired: Vec<CellId>,
     /// Encoded diffs to the present map, by the version that they start from and whether they are for a field cell.
     diffs: BTreeMap<(Version, bool), Vec<u8>>,
     pub peers: BTreeMap<CellId, Peer>,
@@ -60,6 +62,7 @@ impl Local {
             notebook,
             declined_map: None,
             listed: Vec::new(),
+            retired: Vec::new(),
             diffs: BTreeMap::new(),
             peers: BTreeMap::new(),
             ended: Vec::new(),
@@ -153,6 +156,7 @@ impl Local {
         self.replica.set_cells(map.cells().map(Cell::name));
         let name = self.name().clone();
         self.listed = map.ranges_of(&name).map(|(range, _)| range.stretch).collect();
+        self.retired = map.cells().filter(|cell| cell.is_retired()).map(Cell::name).cloned().collect();
         self.notebook.needed_version = map.ranges_of(&name).map(|(range, _)| range.list_version).max().unwrap_or(0);
         let has_disk = self.own_map().is_some();
         let state = &mut self.notebook.state;

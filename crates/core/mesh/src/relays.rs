@@ -93,7 +93,7 @@ impl Relays {
         let has_stalled = self.unsynced.is_some_and(|(_, since)| local.has_passed(since + SYNC_TIME_MAX));
         self.own = Standing { is_blocked: has_stalled || local.replica.health().is_err(), ..Standing::default() };
         self.own.unlisted = strays(map, local).iter().map(|claim| claim.stretch.span()).collect();
-        let homes = local.listed.iter().flat_map(|stretch| staying_homes(map.range_at(stretch.start)));
+        let homes = local.listed.iter().flat_map(|stretch| map.range_at(stretch.start).staying_homes());
         for home in BTreeSet::from_iter(homes.filter(|home| *home != local.name())) {
             let flow = own_flow(map, home, local);
             self.own.flows.extend((flow != Flow::Sound).then(|| (home.clone(), flow)));
@@ -134,7 +134,7 @@ impl Relays {
 
     /// The active homes that this one's writes do not reach, even through others.
     pub fn homes_apart<'a>(&self, range: &'a Range, local: &Local) -> Vec<&'a CellId> {
-        let mut apart = staying_homes(range).filter(|home| *home != local.name()).collect_vec();
+        let mut apart = range.staying_homes().filter(|home| *home != local.name()).collect_vec();
         let mut reached = vec![local.name().clone()];
         while let Some(from) = reached.pop() {
             if self.standing(&from, local).is_none_or(|standing| !standing.is_blocked) {
@@ -170,10 +170,6 @@ impl Relays {
             }
         }
     }
-}
-
-fn staying_homes(range: &Range) -> impl Iterator<Item = &CellId> {
-    range.members().iter().filter(|member| member.is_staying_home()).map(|member| &member.cell)
 }
 
 /// How this cell's writes get to the home. One whose hello is still on its way is taken on trust.

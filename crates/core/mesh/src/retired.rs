@@ -76,7 +76,7 @@ impl Retired {
         let period = local.config.hearing_period;
         let heard = std::mem::take(&mut local.hearing);
         self.again_at.retain(|cell, _| map.cell(cell).is_some_and(|cell| cell.is_retired()));
-        for cell in map.cells().filter(|cell| cell.is_retired()) {
+        for cell in local.retired.clone().iter().filter_map(|cell| map.cell(cell)) {
             let name = cell.name();
             if let Some(peer) = local.peers.get(name) {
                 // An earlier map may be of a lost history, which its cell finds out only by taking this one.

@@ -120,7 +120,7 @@ impl SoleWrites {
     /// The other homes that have all of this in the range, unless it is nothing. The map refuses to retire an only home.
     fn homes_with(&self, range: &Range, known: &Knowledge, around: &Surroundings) -> Option<Homes> {
         let is_other_home = |member: &&Member| member.is_staying_home() && member.cell != *around.own.name();
-        let (mut homes, known) = (range.members().iter().filter(is_other_home).peekable(), known.within(&range.span()));
+        let (mut homes, known) = (range.homes().filter(is_other_home).peekable(), known.within(&range.span()));
         homes.peek().filter(|_| !known.is_empty())?;
         let with_all = |home: &Member| {
             let (life, theirs) = self.confirmed.get(&home.cell)?;

@@ -245,8 +245,7 @@ impl Prover {
                 let is_current = awaited.is_empty() && catch_up.serves(range.stretch);
                 if is_current && (!is_unproven || self.has_new_purse(range, own)) {
                     probe!("stock: a cell made sure of its purses");
-                    let homes =
-                        range.members().iter().filter(|member| member.home).map(|home| holder(range, home)).collect();
+                    let homes = range.homes().map(|home| holder(range, home)).collect();
                     inherited = is_heir.then_some(Homes { stretch: range.stretch, version, homes });
                 } else {
                     self.inquiries.insert(start, inquiry);

@@ -89,10 +89,9 @@ impl Layout {
             let homes = map.range_at(slot.stretch.start).active_homes().map(|home| map.cell(home).and_then(node));
             share_out(slot, &homes.collect_vec(), &spares)
         });
-        let joined = shares.coalesce(|first, next| match first.1 == next.1 {
-            true => Ok((*first.0.start()..=*next.0.end(), first.1)),
-            false => Err((first, next)),
-        });
+        let shares = shares.collect_vec();
+        let runs = shares.chunk_by(|first, next| first.1 == next.1);
+        let joined = runs.map(|run| (*run[0].0.start()..=*run[run.len() - 1].0.end(), run[0].1.clone()));
         let lead = |(hash_slots, leader)| {
             let (former, named_at, bound_until, debt, confirmed_until) = Default::default();
             Lead { hash_slots, leader, former, named_at, bound_until, debt, confirmed_until }
