@@ -45,6 +45,27 @@ Not built:
 - **Closings that share a table.** A closing must keep an entry as it was even when an old disk raises it later, so it cannot
   refer to the knowledge. Packing all closings into one note would rewrite them all for each.
 
+## A tag that every cell writes
+
+Chunks shared the memory, but not the work. A cell's ended actors sort beside its live one, so each live writer dirtied a chunk of its own, and each change hashed and
+looked up that chunk and the list of all chunks. Among 280 cells that was 6% of a home of the shared tag, and a year of weekly restarts made it 13 times as dear.
+
+| option | why not |
+| --- | --- |
+| Sort ended actors apart | No cell knows that an actor has ended, and the order is in stored formats. |
+| A shared base, and a flat list of changes | Each change would copy 4.5 kB, which history keeps for every record. Bases that were read at different times would never be the same memory. |
+| **Two layers of chunks: an entry moves out of the shared one when it first changes** | Chosen. All vectors of a range see the same actors change, so their shared layers become one again by themselves. |
+
+µs for one operation, in a release build on one core of a busy machine. In the join, each side has half of the writers ahead.
+
+| cells, runs of each | one change: before | after | join: before | with two layers | and chunk by chunk |
+| --- | --- | --- | --- | --- | --- |
+| 280, 1 | 2.1 | 0.4 | 12 | 8.3 | 0.7 |
+| 280, 52 | 19 | 0.4 | 153 | 8.0 | 0.8 |
+| 1,000, 52 | 59 | 0.8 | 619 | 32 | 3.0 |
+
+Sending a vector whole, as a link does once, still costs by all its actors.
+
 ## Metadata of the relief mix
 
 It stood at 2.3% after 105 MB and 2.8% after 47 MB, against a target of 2%.

@@ -1,195 +1,197 @@
-//! How a long vector lies in memory: in chunks, of which the process keeps each distinct one once.
-//!
-//! An actor never leaves a vector, and each stretch of the ring has a vector at each end of each link. Nearly all their
-//! entries are those of ended actors, and the same. Sharing them changes no meaning: the form follows from the entries.
+//! Dots in order of actor, cut into chunks that lists with the same entries can share.
 
-use std::mem::take;
-use std::sync::Arc;
-
-use internment::ArcIntern;
+use std::ops::Deref;
 
 use crate::{Actor, Dot};
 
-/// Up to this many entries are cheaper to copy than to look up.
-const FLAT_DOTS_MAX: usize = 32;
 /// One actor in this many ends a chunk.
 const CHUNK_DOTS_MEAN: u64 = 32;
 
-type Chunk = ArcIntern<[Dot]>;
+/// A shared pointer to some dots. None is empty, has an actor twice, or has a sequence number of 0.
+pub(crate) trait Chunk: Clone + Deref<Target = [Dot]> + for<'a> From<&'a [Dot]> {}
 
-/// Dots in order of actor, with no actor twice and no sequence number of 0.
-#[derive(Clone, PartialEq, Eq)]
-pub(crate) enum Dots {
-    Flat(Arc<[Dot]>),
-    Chunked(ArcIntern<Vec<Chunk>>),
-}
+impl<C: Clone + Deref<Target = [Dot]> + for<'a> From<&'a [Dot]>> Chunk for C {}
 
-impl Default for Dots {
-    fn default() -> Self {
-        Self::Flat(Arc::default())
-    }
-}
-
-/// The actor alone decides this, so two vectors are cut alike wherever they are alike.
+/// The actor alone decides this, so two lists are cut alike wherever they are alike.
 fn ends_chunk(dot: &Dot) -> bool {
     const MIXER: u64 = 0x9e37_79b9_7f4a_7c15;
     dot.actor.0.wrapping_mul(MIXER) < u64::MAX / CHUNK_DOTS_MEAN
 }
 
-fn cut(dots: &[Dot]) -> impl Iterator<Item = Chunk> {
-    dots.split_inclusive(ends_chunk).map(Chunk::from)
+pub(crate) fn cut<C: Chunk>(dots: &[Dot]) -> impl Iterator<Item = C> {
+    dots.split_inclusive(ends_chunk).map(C::from)
 }
 
-fn count(chunks: &[Chunk]) -> usize {
-    chunks.iter().map(|chunk| chunk.len()).sum()
-}
-
-fn last_actor(chunk: &Chunk) -> Actor {
+fn last_actor(chunk: &[Dot]) -> Actor {
     chunk[chunk.len() - 1].actor
 }
 
+fn is_shared<C: Chunk>(one: &C, other: &C) -> bool {
+    std::ptr::eq::<[Dot]>(&**one, &**other)
+}
+
 /// Appends the dots with these changes made. A change to 0 removes an entry.
-fn merge(mut dots: &[Dot], changes: &[Dot], merged: &mut Vec<Dot>) {
+pub(crate) fn merge(mut dots: &[Dot], changes: &[Dot], merged: &mut Vec<Dot>) {
+    merged.reserve(dots.len() + changes.len());
     for change in changes {
-        let (before, rest) = dots.split_at(dots.iter().take_while(|dot| dot.actor < change.actor).count());
-        merged.extend_from_slice(before);
+        while let [first, rest @ ..] = dots
+            && first.actor <= change.actor
+        {
+            merged.extend((first.actor < change.actor).then_some(first));
+            dots = rest;
+        }
         merged.extend(Some(change).filter(|change| change.sequence > 0));
-        dots = &rest[usize::from(rest.first().is_some_and(|dot| dot.actor == change.actor))..];
     }
     merged.extend_from_slice(dots);
 }
 
-impl Dots {
-    pub fn new(dots: &[Dot]) -> Self {
-        if dots.len() <= FLAT_DOTS_MAX { Self::Flat(dots.into()) } else { Self::of_chunks(cut(dots).collect()) }
-    }
-
-    fn of_chunks(chunks: Vec<Chunk>) -> Self {
-        if count(&chunks) <= FLAT_DOTS_MAX {
-            return Self::Flat(chunks.iter().flat_map(|chunk| chunk.iter()).copied().collect());
+/// The chunks with some entries replaced. The changes are in order of actor.
+pub(crate) fn changed<C: Chunk>(chunks: &[C], mut changes: &[Dot]) -> Vec<C> {
+    let (mut changed, mut open) = (Vec::with_capacity(chunks.len()), Vec::new());
+    for (index, chunk) in chunks.iter().enumerate() {
+        let is_here = |change: &&Dot| index + 1 == chunks.len() || change.actor <= last_actor(chunk);
+        let here;
+        (here, changes) = changes.split_at(changes.iter().take_while(is_here).count());
+        if here.is_empty() && open.is_empty() {
+            changed.push(chunk.clone());
+            continue;
         }
-        Self::Chunked(ArcIntern::new(chunks))
-    }
-
-    pub fn reader(&self) -> Reader<'_> {
-        match self {
-            Self::Flat(dots) => Reader { dots, chunks: &[] },
-            Self::Chunked(chunks) => Reader { dots: &[], chunks },
-        }
-    }
-
-    pub fn len(&self) -> usize {
-        let Reader { dots, chunks } = self.reader();
-        dots.len() + count(chunks)
-    }
-
-    /// Whether it is faster to look each of these up among the others than to walk both.
-    pub fn is_far_shorter_than(&self, other: &Self) -> bool {
-        matches!(self, Self::Flat(dots) if dots.len() <= 1 || matches!(other, Self::Chunked(_)))
-    }
-
-    /// Whether both are the same memory.
-    pub fn is(&self, other: &Self) -> bool {
-        match (self, other) {
-            (Self::Flat(mine), Self::Flat(theirs)) => Arc::ptr_eq(mine, theirs),
-            _ => self == other,
+        merge(chunk, here, &mut open);
+        // A chunk that lost the actor which ended it runs on into the next.
+        if open.last().is_some_and(ends_chunk) {
+            changed.extend(cut(&open));
+            open.clear();
         }
     }
+    merge(&[], changes, &mut open);
+    changed.extend(cut(&open));
+    changed
+}
 
-    /// The dots among which the actor's would be, with the chunks before them.
-    fn around(&self, actor: Actor) -> (&[Chunk], &[Dot]) {
-        match self {
-            Self::Flat(dots) => (&[], dots),
-            Self::Chunked(chunks) => {
-                let (before, rest) = chunks.split_at(chunks.partition_point(|chunk| last_actor(chunk) < actor));
-                (before, rest.first().map_or(&[], |chunk| chunk))
-            }
+/// Picks each actor's entry from the two, if they have the same actors. It shares each chunk that either has already.
+pub(crate) fn combined<C: Chunk>(mine: &[C], theirs: &[C], pick: impl Fn(u64, u64) -> u64) -> Option<Vec<C>> {
+    let mut picked = Vec::new();
+    let combine = |(mine, theirs): (&C, &C)| {
+        if is_shared(mine, theirs) {
+            return Some(mine.clone());
         }
-    }
-
-    pub fn get(&self, actor: Actor) -> u64 {
-        let (_, dots) = self.around(actor);
-        dots.binary_search_by_key(&actor, |dot| dot.actor).map_or(0, |index| dots[index].sequence)
-    }
-
-    pub fn rank(&self, actor: Actor) -> usize {
-        let (before, dots) = self.around(actor);
-        count(before) + dots.partition_point(|dot| dot.actor < actor)
-    }
-
-    /// These dots with some entries replaced. The changes are in order of actor.
-    pub fn changed(&self, mut changes: &[Dot]) -> Self {
-        let (Reader { dots, chunks }, mut open) = (self.reader(), Vec::new());
-        if chunks.is_empty() {
-            open.reserve(dots.len() + changes.len());
-            merge(dots, changes, &mut open);
-            return Self::new(&open);
-        }
-        let mut changed = Vec::with_capacity(chunks.len());
-        for (index, chunk) in chunks.iter().enumerate() {
-            let is_here = |change: &&Dot| index + 1 == chunks.len() || change.actor <= last_actor(chunk);
-            let here;
-            (here, changes) = changes.split_at(changes.iter().take_while(is_here).count());
-            if here.is_empty() && open.is_empty() {
-                changed.push(chunk.clone());
-                continue;
-            }
-            merge(chunk, here, &mut open);
-            // A chunk that lost the actor which ended it runs on into the next.
-            if open.last().is_some_and(ends_chunk) {
-                changed.extend(cut(&open));
-                open.clear();
-            }
-        }
-        changed.extend(cut(&open));
-        Self::of_chunks(changed)
-    }
-
-    /// The memory that these dots do not share with the others.
-    pub fn bytes_beside(&self, other: &Self) -> usize {
-        let (mine, mut theirs) = (self.reader(), other.reader().chunks.iter().peekable());
-        let is_own = |chunk: &&Chunk| {
-            while theirs.next_if(|other| other != chunk && last_actor(other) < last_actor(chunk)).is_some() {}
-            theirs.next_if_eq(chunk).is_none()
-        };
-        let own_bytes: usize = mine.chunks.iter().filter(is_own).map(|chunk| size_of_val(&**chunk)).sum();
-        size_of_val(mine.dots) + size_of_val(mine.chunks) + own_bytes
-    }
+        let pairs = || mine.iter().zip(theirs.iter());
+        (mine.len() == theirs.len() && pairs().all(|(mine, theirs)| mine.actor == theirs.actor)).then_some(())?;
+        picked.clear();
+        picked.extend(pairs().map(|(mine, theirs)| Dot { sequence: pick(mine.sequence, theirs.sequence), ..*mine }));
+        Some([theirs, mine].into_iter().find(|chunk| ***chunk == *picked).cloned().unwrap_or_else(|| C::from(&picked)))
+    };
+    (mine.len() == theirs.len()).then(|| mine.iter().zip(theirs).map(combine).collect())?
 }
 
 /// The dots that are still to be read: some of one chunk, and the chunks after it.
 #[derive(Clone)]
-pub(crate) struct Reader<'a> {
-    dots: &'a [Dot],
-    chunks: &'a [Chunk],
+pub(crate) struct Reader<'a, C> {
+    pub dots: &'a [Dot],
+    pub chunks: &'a [C],
 }
 
-impl Reader<'_> {
-    fn peek(&mut self) -> Option<Dot> {
+impl<'a, C: Chunk> Reader<'a, C> {
+    pub fn of(chunks: &'a [C]) -> Self {
+        Self { dots: &[], chunks }
+    }
+
+    pub fn len(&self) -> usize {
+        self.dots.len() + self.chunks.iter().map(|chunk| chunk.len()).sum::<usize>()
+    }
+
+    /// The dots among which the actor's would be, with the chunks before them. Nothing must have been read.
+    fn around(&self, actor: Actor) -> (&'a [C], &'a [Dot]) {
+        let (before, rest) = self.chunks.split_at(self.chunks.partition_point(|chunk| last_actor(chunk) < actor));
+        (before, rest.first().map_or(self.dots, |chunk| chunk))
+    }
+
+    pub fn get(&self, actor: Actor) -> Option<u64> {
+        let (_, dots) = self.around(actor);
+        dots.binary_search_by_key(&actor, |dot| dot.actor).ok().map(|index| dots[index].sequence)
+    }
+
+    pub fn rank(&self, actor: Actor) -> usize {
+        let (before, dots) = self.around(actor);
+        Self::of(before).len() + dots.partition_point(|dot| dot.actor < actor)
+    }
+
+    /// The memory that these dots do not share with the others.
+    pub fn bytes_beside(&self, other: &Self) -> usize {
+        let mut theirs = other.chunks.iter().peekable();
+        let is_own = |chunk: &&C| {
+            while theirs.next_if(|other| last_actor(other) < last_actor(chunk)).is_some() {}
+            theirs.next_if(|other| is_shared(*other, chunk)).is_none()
+        };
+        let own_bytes: usize = self.chunks.iter().filter(is_own).map(|chunk| size_of_val::<[Dot]>(chunk)).sum();
+        size_of_val(self.dots) + size_of_val(self.chunks) + own_bytes
+    }
+
+    #[inline]
+    pub fn peek(&mut self) -> Option<Dot> {
         if self.dots.is_empty() {
             self.dots = self.chunks.split_off_first()?;
         }
         self.dots.first().copied()
     }
 
+    /// Passes up to `most` dots that come before this actor, if one is given. Returns how many that was.
+    pub fn pass(&mut self, most: usize, end: Option<Actor>) -> usize {
+        let mut left = most;
+        while left > 0 && self.peek().is_some() {
+            let count = match end {
+                Some(end) if end <= last_actor(self.dots) => self.dots.partition_point(|dot| dot.actor < end),
+                _ => self.dots.len(),
+            };
+            self.dots = &self.dots[count.min(left)..];
+            left -= count.min(left);
+            if !self.dots.is_empty() {
+                break;
+            }
+        }
+        most - left
+    }
+
     /// Reads both up to the next actor whose entries differ, and returns it with this one's entry and the other's.
+    #[inline]
     pub fn next_difference(&mut self, other: &mut Self) -> Option<(Actor, u64, u64)> {
         loop {
+            while let ([mine, my_rest @ ..], [theirs, their_rest @ ..]) = (self.dots, other.dots)
+                && mine.actor == theirs.actor
+            {
+                (self.dots, other.dots) = (my_rest, their_rest);
+                if mine.sequence != theirs.sequence {
+                    return Some((mine.actor, mine.sequence, theirs.sequence));
+                }
+            }
             if self.dots.is_empty() && other.dots.is_empty() {
-                let shared = self.chunks.iter().zip(other.chunks).take_while(|(mine, theirs)| mine == theirs).count();
+                let shared = match std::ptr::eq(self.chunks, other.chunks) {
+                    true => self.chunks.len(),
+                    false => self.chunks.iter().zip(other.chunks).take_while(|(a, b)| is_shared(*a, b)).count(),
+                };
                 (self.chunks, other.chunks) = (&self.chunks[shared..], &other.chunks[shared..]);
             }
             let actor = match (self.peek(), other.peek()) {
-                (Some(mine), Some(theirs)) if mine == theirs => {
-                    let equal = self.dots.iter().zip(other.dots).take_while(|(mine, theirs)| mine == theirs).count();
-                    (self.dots, other.dots) = (&self.dots[equal..], &other.dots[equal..]);
-                    continue;
-                }
+                (Some(mine), Some(theirs)) if mine.actor == theirs.actor => continue,
                 (Some(mine), Some(theirs)) => mine.actor.min(theirs.actor),
                 (mine, theirs) => mine.or(theirs)?.actor,
             };
             return Some((actor, self.take_entry(actor), other.take_entry(actor)));
         }
+    }
+
+    /// Whether no entry of the others is higher than here.
+    pub fn covers(mut self, mut other: Self) -> bool {
+        while let Some((_, mine, theirs)) = self.next_difference(&mut other) {
+            if mine < theirs {
+                return false;
+            }
+            let is_covered =
+                |(mine, theirs): &(&Dot, &Dot)| mine.actor == theirs.actor && mine.sequence >= theirs.sequence;
+            let covered = self.dots.iter().zip(other.dots).take_while(is_covered).count();
+            (self.dots, other.dots) = (&self.dots[covered..], &other.dots[covered..]);
+        }
+        true
     }
 
     fn take_entry(&mut self, actor: Actor) -> u64 {
@@ -200,23 +202,5 @@ impl Reader<'_> {
             }
             _ => 0,
         }
-    }
-}
-
-impl Iterator for Reader<'_> {
-    type Item = Dot;
-
-    fn next(&mut self) -> Option<Dot> {
-        self.peek()?;
-        self.dots.split_off_first().copied()
-    }
-
-    fn nth(&mut self, mut skipped: usize) -> Option<Dot> {
-        while skipped >= self.dots.len() {
-            skipped -= take(&mut self.dots).len();
-            self.peek()?;
-        }
-        self.dots = &self.dots[skipped..];
-        self.next()
     }
 }

@@ -1,5 +1,7 @@
 //! Actors, dots and version vectors.
 
+mod layers;
+
 use std::fmt;
 
 use itertools::{Either, Itertools};
@@ -8,8 +10,8 @@ use serde::{Deserialize, Serialize, Serializer};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
+use self::layers::Dots;
 use crate::CellId;
-use crate::chunks::Dots;
 
 /// One run of one cell's process. Its id is random, so a restored or cloned disk never reuses a dot.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -161,7 +163,7 @@ impl Vector {
 
     /// Whether this vector has every dot of the other.
     pub fn covers(&self, other: &Self) -> bool {
-        self.0.is(&other.0) || other.beyond(self).next().is_none()
+        self.0.is(&other.0) || self.0.covers(&other.0).unwrap_or_else(|| other.beyond(self).next().is_none())
     }
 
     /// The entries that the other does not cover, in order of actor.
@@ -176,14 +178,21 @@ impl Vector {
     /// The dots that either has.
     #[must_use]
     pub fn join(&self, other: &Self) -> Self {
-        if other.covers(self) { other.clone() } else { self.changed(other.beyond(self)) }
+        if let Some((higher, _)) = [(other, self), (self, other)].into_iter().find(|(one, other)| one.covers(other)) {
+            return higher.clone();
+        }
+        self.0.combined(&other.0, u64::max).map_or_else(|| self.changed(other.beyond(self)), Self)
     }
 
     /// The dots that both have.
     #[must_use]
     pub fn meet(&self, other: &Self) -> Self {
+        if let Some((lower, _)) = [(self, other), (other, self)].into_iter().find(|(one, other)| other.covers(one)) {
+            return lower.clone();
+        }
         let lower = self.differences(other).filter(|(_, mine, theirs)| mine > theirs);
-        self.changed(lower.map(|(actor, _, sequence)| Dot { actor, sequence }))
+        let lowered = || self.changed(lower.map(|(actor, _, sequence)| Dot { actor, sequence }));
+        self.0.combined(&other.0, u64::min).map_or_else(lowered, Self)
     }
 
     /// This vector, raised to cover one more dot.
@@ -202,9 +211,9 @@ impl Vector {
     }
 
     /// Every actor whose entries differ, in order, with its entry here and in the other.
+    #[inline]
     pub fn differences<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = (Actor, u64, u64)> + 'a {
-        let (mut mine, mut theirs) = (self.0.reader(), other.0.reader());
-        std::iter::from_fn(move || mine.next_difference(&mut theirs))
+        self.0.differences(&other.0)
     }
 
     /// The first of these vectors that differs from this one in the fewest entries, with its place among them.

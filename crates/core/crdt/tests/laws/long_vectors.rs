@@ -67,6 +67,36 @@ proptest! {
     }
 
     #[test]
+    fn their_history_changes_no_entry(lines in [vec(naive(), 1..6), vec(naive(), 1..6)], place in 0..ACTORS) {
+        let [(mine, left), (theirs, right)] = lines.map(|line| {
+            let step = |earlier: Vector, later: &Naive| {
+                let later = vector(later);
+                earlier.changed(later.differences(&earlier).map(|(actor, sequence, _)| Dot { actor, sequence }))
+            };
+            (line.iter().fold(Vector::default(), step), line[line.len() - 1].clone())
+        });
+        let (plain, actor) = (dots(&left), Actor(place));
+        prop_assert_eq!(&Vec::from_iter(mine.dots()), &plain);
+        prop_assert_eq!((mine.get(actor), mine.rank(actor)), (left[&actor], vector(&left).rank(actor)));
+        prop_assert!(mine.dots().step_by(place as usize + 1).eq(plain.into_iter().step_by(place as usize + 1)));
+        prop_assert!(mine.differences(&theirs).eq(vector(&left).differences(&vector(&right))));
+        prop_assert_eq!((mine == vector(&left), mine == theirs), (true, left == right));
+    }
+
+    #[test]
+    fn those_with_the_same_live_actors_act_entry_by_entry(entries in vec([1..4_u64, 1..4], 1..100), is_ahead: bool) {
+        let still = Naive::from_iter((0..ACTORS).map(|actor| (Actor(actor), 9)));
+        let [(mine, left), (theirs, right)] = [0, 1].map(|side| {
+            let entry = |pair: &[u64; 2]| if is_ahead && side == 0 { pair[0].max(pair[1]) } else { pair[side] };
+            let live = Naive::from_iter((0..).step_by(3).map(Actor).zip(entries.iter().map(entry)));
+            (vector(&still).changed(dots(&live)), Naive::from_iter(still.clone().into_iter().chain(live)))
+        });
+        prop_assert_eq!(Vec::from_iter(mine.join(&theirs).dots()), dots(&each(&left, &right, u64::max)));
+        prop_assert_eq!(Vec::from_iter(mine.meet(&theirs).dots()), dots(&each(&left, &right, u64::min)));
+        prop_assert_eq!(mine.covers(&theirs), each(&left, &right, u64::max) == left);
+    }
+
+    #[test]
     fn packed_knowledge_comes_back(stretches in vec((any::<[u8; 2]>(), any::<bool>(), naive()), 0..40)) {
         let border = |at: u8, key: &[u8]| Border::at(Position(u64::from(at) << 56), key, &[]);
         let stretch = |([start, length], is_inside, naive): ([u8; 2], bool, Naive)| {
@@ -86,4 +116,16 @@ fn a_vector_that_was_read_apart_shares_the_entries_of_ended_actors() {
     let [one, other] = [1, 2].map(|sequence| Vector::from_iter(ended().chain([live(sequence)])));
     assert!(one.memory_bytes() > 160_000);
     assert!(other.memory_bytes_beside(&one) < 8_000, "{} bytes", other.memory_bytes_beside(&one));
+}
+
+#[test]
+fn a_change_to_a_live_entry_copies_nothing_of_the_ended_ones() {
+    let dot = |number: u64, sequence| Dot { actor: Actor::from_random(number * 7_919), sequence };
+    let mut vector = Vector::from_iter((1..=50_000).map(|number| dot(number, 5)));
+    for restart in 50_001..55_000 {
+        vector = vector.with(dot(restart, 1)).with(dot(restart, 2));
+    }
+    let earlier = vector.with(dot(7, 6)).with(dot(40_000, 6));
+    let later = earlier.with(dot(7, 7)).with(dot(40_000, 7));
+    assert!(later.memory_bytes_beside(&earlier) < 1_000, "{} bytes", later.memory_bytes_beside(&earlier));
 }
