@@ -11,8 +11,8 @@ use std::sync::Once;
 use std::time::{Duration, Instant};
 
 use socket2::SockRef;
-use tokio::net::TcpStream;
 
+use crate::tcp::Tcp;
 use crate::tcp_info::TcpInfo;
 
 /// On a shorter link, such as that to a relay, BBR's pauses cost little and it soon takes what it can get.
@@ -82,7 +82,7 @@ impl Room {
 
 impl Bbr {
     /// Loss-based congestion control takes a satellite link's random loss for congestion, and crawls.
-    pub(crate) fn start(stream: &TcpStream) -> Option<Self> {
+    pub(crate) fn start(stream: &Tcp) -> Option<Self> {
         if let Err(error) = SockRef::from(stream).set_tcp_congestion(b"bbr") {
             static WARNED: Once = Once::new();
             WARNED.call_once(|| tracing::warn!(%error, "this kernel does not offer BBR, so lossy links will be slow"));
@@ -103,7 +103,7 @@ impl Bbr {
     }
 
     /// The socket has no room for a write, so the link is what holds the cell back.
-    pub(crate) fn handle_full(&mut self, stream: &TcpStream) -> io::Result<()> {
+    pub(crate) fn handle_full(&mut self, stream: &Tcp) -> io::Result<()> {
         let Some(order) = self.decide(Instant::now(), &TcpInfo::of(stream)?) else { return Ok(()) };
         nix::sys::socket::setsockopt(stream, option::PacingRateMax, &order.cap_bytes_per_second.unwrap_or(u32::MAX))?;
         if order.restart {

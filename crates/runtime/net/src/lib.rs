@@ -6,7 +6,7 @@
 //!
 //! Each peer has one task (`peer`), which owns the dialing (`dial`, `detour`, `handshake`) and the current connection
 //! (`connection`), and on a lossy link another (`second`). The byte format (`wire`), the queues (`outbox`) and the timing rules (`flow`, `pacer`)
-//! do no IO.
+//! do no IO. A connection that is busy with requests is lent to the thread that runs them (`loan`).
 
 mod beat;
 mod buffers;
@@ -20,6 +20,7 @@ mod error;
 mod flow;
 mod handshake;
 mod link;
+mod loan;
 mod lobby;
 mod network;
 mod order;
@@ -29,6 +30,7 @@ mod pulse;
 mod repair;
 mod second;
 mod socket;
+mod tcp;
 mod tcp_info;
 mod tls;
 mod wire;
@@ -36,6 +38,7 @@ mod wire;
 pub use dial::HANDSHAKE_TIME_MAX;
 pub use error::NetError;
 pub use link::{Handler, Hearing, Lane, Link, LinkId};
+pub use loan::Loan;
 pub use lobby::Lobby;
 pub use network::{Network, PAUSE_AFTER_ACCEPT_ERROR, PeerStatus, PendingListener, Want};
 pub use tcp_info::{quiet_time_before_close, time_since_last_data};

@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::task::Waker;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -12,6 +13,7 @@ use tokio::sync::Notify;
 
 use crate::buffers::{Account, Buffers};
 use crate::flow::{PING_INTERVAL, PING_SLACK};
+use crate::loan::Loan;
 use crate::order::Order;
 use crate::outbox::Outbox;
 use crate::pulse::Pulse;
@@ -82,7 +84,8 @@ pub struct Hearing {
 }
 
 /// Receives the events of links. For one peer the calls never overlap, and come in the order `link_up`, messages,
-/// `link_down`, then perhaps the next link's `link_up`. They run on the link's task, so they must not block.
+/// `link_down`, then perhaps the next link's `link_up`. They run on the link's task or the thread that has
+/// [borrowed](Self::borrow) it, so they must not block.
 pub trait Handler: Send + Sync {
     /// A link is ready. Every handler hears this before any hears a message.
     fn link_up(&self, _link: &Link) {}
@@ -93,6 +96,9 @@ pub trait Handler: Send + Sync {
     /// The lane's queue fell to [`Link::READY_BYTES`] or below, having been above. A sender that stops above that
     /// mark resumes here.
     fn lane_ready(&self, _link: &Link, _lane: Lane) {}
+
+    /// For the handler of `Forward`: the link is busy with requests, and may be driven by the thread that runs them.
+    fn borrow(&self, _loan: Loan) {}
 
     /// [`Link::is_stalled`] changed.
     fn stall_changed(&self, _link: &Link) {}
@@ -125,6 +131,16 @@ struct Shared {
     /// For each [`Carrier`].
     wake: [Notify; 2],
     second_wanted: Notify,
+    borrower: Mutex<Borrower>,
+    /// Held while handlers are called, since the first connection may be lent when the second begins.
+    calling: Mutex<()>,
+}
+
+/// Who has borrowed the first connection, and whether it has been woken since its last turn.
+#[derive(Default)]
+struct Borrower {
+    waker: Option<Waker>,
+    is_woken: bool,
 }
 
 /// What the handle and the connection's task share.
@@ -187,8 +203,19 @@ impl Link {
             round_trip,
             rate_bytes_per_second: 0,
         };
-        let (account, (wake, second_wanted)) = (Account::new(buffers, peer.tier), Default::default());
-        Self(Arc::new(Shared { id, peer, state: Mutex::new(state), account, pulse, wake, second_wanted }))
+        let (account, (wake, second_wanted, borrower, calling)) =
+            (Account::new(buffers, peer.tier), Default::default());
+        Self(Arc::new(Shared {
+            id,
+            peer,
+            state: Mutex::new(state),
+            account,
+            pulse,
+            wake,
+            second_wanted,
+            borrower,
+            calling,
+        }))
     }
 
     /// This connection's id.
@@ -325,7 +352,30 @@ impl Link {
     }
 
     fn wake(&self, carrier: Carrier) {
+        if carrier == Carrier::First
+            && let Borrower { waker: Some(waker), is_woken } = &mut *self.0.borrower.lock()
+        {
+            (!std::mem::replace(is_woken, true)).then(|| waker.wake_by_ref());
+            return;
+        }
         self.0.wake[carrier as usize].notify_one();
+    }
+
+    /// Has the next change wake the borrower of the first connection.
+    pub(crate) fn wake_next_by(&self, waker: &Waker) {
+        let mut borrower = self.0.borrower.lock();
+        borrower.is_woken = false;
+        borrower.waker.get_or_insert_with(|| waker.clone()).clone_from(waker);
+    }
+
+    /// Ends that, and lets the borrower find out.
+    pub(crate) fn wake_next_by_task(&self) {
+        let borrower = std::mem::take(&mut *self.0.borrower.lock());
+        borrower.waker.into_iter().for_each(Waker::wake);
+    }
+
+    pub(crate) fn lock_handlers(&self) -> MutexGuard<'_, ()> {
+        self.0.calling.lock()
     }
 
     pub(crate) async fn second_is_wanted(&self) {

@@ -8,13 +8,13 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use socket2::SockRef;
-use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 use crate::congestion::Bbr;
 use crate::pacer::Pacer;
+use crate::tcp::Tcp;
 use crate::tcp_info::TcpInfo;
 
 /// Enough to keep a fast link busy between two writes.
@@ -36,7 +36,7 @@ pub(crate) struct Traffic {
 }
 
 pub(crate) struct Socket {
-    stream: TcpStream,
+    pub(crate) stream: Tcp,
     bbr: Option<Bbr>,
     is_end_to_end: OnceLock<bool>,
     /// The segments that had come when [`Self::is_repairing`] last looked.
@@ -53,6 +53,7 @@ impl Socket {
     pub(crate) fn new(stream: TcpStream, traffic: Arc<Traffic>) -> io::Result<Self> {
         stream.set_nodelay(true)?;
         SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES_MAX as u32)?;
+        let stream = Tcp::Watched(stream);
         let bbr = Bbr::start(&stream);
         Ok(Self {
             stream,
@@ -117,10 +118,9 @@ impl Socket {
         let Some(mut flood) = self.flood.take() else { return Ok(false) };
         if flood.is_empty() {
             flood.reserve(FLOOD_READ_BYTES);
-            match self.stream.try_read_buf(&mut flood) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),
-                read => read?,
-            };
+            if self.stream.try_read(&mut flood)?.is_pending() {
+                return Ok(false);
+            }
         }
         let count = flood.len().min(buffer.remaining());
         buffer.put_slice(&flood[..count]);
@@ -131,27 +131,11 @@ impl Socket {
 
     fn poll_send(&mut self, context: &mut Context<'_>, slices: &[IoSlice<'_>]) -> Poll<io::Result<usize>> {
         if self.unsent_bytes_max < UNSENT_BYTES_MAX {
-            ready!(self.poll_room(context))?;
+            ready!(self.stream.poll_room(context))?;
         }
-        let written = ready!(Pin::new(&mut self.stream).poll_write_vectored(context, slices))?;
+        let written = ready!(self.stream.poll_write(context, slices))?;
         self.traffic.sent_bytes.fetch_add(written as u64, Ordering::Relaxed);
         Poll::Ready(Ok(written))
-    }
-
-    /// The kernel applies its limit only when it starts a new buffer, and small writes can add 64 KB to the last one.
-    /// Asking whether the socket is writable applies it at once.
-    fn poll_room(&self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let has_room = || match poll(&mut [PollFd::new(&self.stream, PollFlags::OUT)], Some(&Timespec::default()))? {
-            0 => Err(io::ErrorKind::WouldBlock.into()),
-            _ => Ok(()),
-        };
-        loop {
-            ready!(self.stream.poll_write_ready(context))?;
-            match self.stream.try_io(Interest::WRITABLE, has_room) {
-                Err(error) if matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::Interrupted) => {}
-                result => return Poll::Ready(result),
-            }
-        }
     }
 }
 
@@ -163,7 +147,7 @@ impl AsyncRead for Socket {
     ) -> Poll<io::Result<()>> {
         let before = buffer.filled().len();
         if !self.read_flood(buffer)? {
-            ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+            ready!(self.stream.poll_read(context, buffer))?;
             self.flood = (buffer.remaining() == 0).then(BytesMut::new);
         }
         self.traffic.received_bytes.fetch_add((buffer.filled().len() - before) as u64, Ordering::Relaxed);
@@ -193,11 +177,11 @@ impl AsyncWrite for Socket {
         true
     }
 
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(context)
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
     }
 
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(context)
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(SockRef::from(&self.stream).shutdown(std::net::Shutdown::Write))
     }
 }

@@ -1,6 +1,7 @@
 //! Links between real sockets on loopback.
 #![allow(clippy::unwrap_used)]
 
+mod loans;
 mod rig;
 
 use std::time::Duration;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellmesh_crdt::{CellId, Tier};
-use cellmesh_net::{Handler, Lane, Link, LinkId, Network};
+use cellmesh_net::{Handler, Lane, Link, LinkId, Loan, Network};
 use cellmesh_settings::{CellEntry, CellFolder, ClusterFile, Credentials, provision};
 use tempfile::TempDir;
 use tokio::net::TcpListener;
@@ -24,7 +24,7 @@ pub enum Event {
     Down(LinkId),
 }
 
-struct Recorder(mpsc::UnboundedSender<Event>);
+struct Recorder(mpsc::UnboundedSender<Event>, mpsc::UnboundedSender<Loan>);
 
 impl Handler for Recorder {
     fn link_up(&self, link: &Link) {
@@ -33,6 +33,10 @@ impl Handler for Recorder {
 
     fn message(&self, _: &Link, lane: Lane, message: Bytes) {
         _ = self.0.send(Event::Message(lane, message));
+    }
+
+    fn borrow(&self, loan: Loan) {
+        _ = self.1.send(loan);
     }
 
     fn lane_ready(&self, _: &Link, lane: Lane) {
@@ -73,11 +77,12 @@ impl Cluster {
     pub async fn start(&self, name: &str) -> Node {
         let network = Network::new(&self.credentials(name), Default::default()).unwrap();
         let (sender, events) = mpsc::unbounded_channel();
-        network.add_handler(&Lane::ALL, Arc::new(Recorder(sender)));
+        let (lender, loans) = mpsc::unbounded_channel();
+        network.add_handler(&Lane::ALL, Arc::new(Recorder(sender, lender)));
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         network.start(Some(Box::pin(async { listener })));
-        Node { name: name.into(), network, address, events }
+        Node { name: name.into(), network, address, events, loans }
     }
 }
 
@@ -86,6 +91,8 @@ pub struct Node {
     pub network: Network,
     pub address: SocketAddr,
     events: mpsc::UnboundedReceiver<Event>,
+    /// They get no turn unless a test gives them one.
+    pub loans: mpsc::UnboundedReceiver<Loan>,
 }
 
 impl Node {

@@ -1,5 +1,6 @@
-//! Drives forwarding: one task sends this cell's requests, and the workers serve the streams of each link.
+//! Drives forwarding: the workers send this cell's requests, serve the streams of each link, and move the bytes of busy ones.
 
+mod duties;
 mod lag;
 mod pace;
 mod parting;
@@ -7,16 +8,16 @@ mod stream;
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
-use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellmesh_crdt::{CellId, Tier};
+use cellmesh_crdt::Tier;
 use cellmesh_mesh::{Fleet, View};
-use cellmesh_net::{Handler, Lane, Link, Network, Want};
+use cellmesh_net::{Handler, Lane, Link, Loan, Network};
 use cellmesh_session::{Direction, LinkFacts, OwnHome, Service, greeting, limit_requests};
+use duties::{Dispatch, Pump};
 use parking_lot::RwLock;
 pub(crate) use parting::part;
 use stream::{OwnStream, Streams};
@@ -59,8 +60,8 @@ pub(crate) fn start(
         links: RwLock::default(),
     });
     network.add_handler(&[Lane::Forward], forwarding.clone());
-    // There, handing a message to its link wakes no other thread.
-    link_runtime.spawn(forwarding.send_requests(network.clone()));
+    let dispatch = Box::new(Dispatch::new(forwarding.clone(), network.clone()));
+    forwarding.workers.adopt(dispatch).expect("a cell that starts can start one thread");
     if network.identity().tier == Tier::Core {
         let mesh = mesh.clone();
         link_runtime.spawn(lag::watch(service.clone(), storage.clone(), clock, move |is_slow| mesh.note_slow(is_slow)));
@@ -122,33 +123,6 @@ pub(crate) async fn alarm(clock: Clock, wake_at: Option<Duration>) {
 }
 
 impl Forwarding {
-    async fn send_requests(self: Arc<Self>, network: Network) {
-        let ((woken, waker), mut wants) = (notifying_waker(), BTreeMap::<CellId, Want>::new());
-        let mut timer = pin!(sleep(Duration::ZERO));
-        loop {
-            let transmits = self.service.poll(&waker, self.clock.now());
-            for (id, message) in transmits.messages {
-                self.links.read().get(&id).map(|streams| streams.link.send(Lane::Forward, message));
-            }
-            if let Some(wanted) = transmits.wanted {
-                wants.retain(|cell, _| wanted.contains(cell));
-                for cell in wanted {
-                    wants.entry(cell).or_insert_with_key(|cell| network.want(cell));
-                }
-            }
-            // The time mostly moves later, and an early wake costs less than moving the timer for each request.
-            let due_at = transmits.wake_at.map(|uptime| self.clock.instant_at(uptime).into());
-            if let Some(due_at) = due_at.filter(|due_at| timer.is_elapsed() || *due_at < timer.deadline()) {
-                timer.as_mut().reset(due_at);
-            }
-            tokio::select! {
-                biased;
-                () = woken.notified() => {}
-                () = &mut timer, if due_at.is_some() => {}
-            }
-        }
-    }
-
     fn take(&self, link: &Link, message: Bytes) -> anyhow::Result<()> {
         let Direction::Asks(stream) = Direction::of(&message)? else {
             return Ok(self.service.handle_answers(link.peer(), &message, self.clock.now())?);
@@ -176,6 +150,11 @@ impl Handler for Forwarding {
         if let Err(error) = self.take(link, message) {
             link.close(error);
         }
+    }
+
+    fn borrow(&self, loan: Loan) {
+        // Otherwise the link's task goes on with it.
+        drop(self.workers.adopt(Box::new(Pump::new(loan))));
     }
 
     fn lane_ready(&self, link: &Link, _: Lane) {

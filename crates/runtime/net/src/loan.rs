@@ -1,0 +1,144 @@
+//! Lends a busy link's connection to a thread that runs commands.
+//!
+//! Waking a thread costs more than most requests do. So while a link between core cells carries many, the thread that makes
+//! and runs them also reads and writes its socket. The link's task takes the connection back once it has few, or as soon as
+//! that thread gives it no turns. So no load on commands can make a link fall silent.
+
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, watch};
+
+use crate::connection::Connection;
+use crate::{Lane, Link, NetError};
+
+/// A connection is lent once it has brought this many messages of forwarding in one period, and stays so with a quarter.
+const BUSY_MESSAGES: u32 = 16;
+const PERIOD: Duration = Duration::from_millis(200);
+
+/// Counts the messages of forwarding that a connection brings.
+pub(crate) struct Bustle {
+    since: Instant,
+    count: u32,
+}
+
+impl Bustle {
+    pub(crate) fn new(now: Instant) -> Self {
+        Self { since: now, count: 0 }
+    }
+
+    pub(crate) fn note_message(&mut self) {
+        self.count = self.count.saturating_add(1);
+    }
+
+    /// Whether the connection is worth lending.
+    pub(crate) fn is_busy(&mut self, now: Instant) -> bool {
+        if now >= self.since + PERIOD {
+            *self = Self::new(now);
+        }
+        self.count >= BUSY_MESSAGES
+    }
+
+    /// Ends a period of a loan, and returns whether that is to go on.
+    fn stays_busy(&mut self, now: Instant) -> bool {
+        std::mem::replace(self, Self::new(now)).count >= BUSY_MESSAGES / 4
+    }
+}
+
+/// The right to move a link's bytes, and the duty to. It ends by itself, and may be dropped at any time.
+pub struct Loan {
+    seat: Arc<Seat>,
+    link: Link,
+    socket: OwnedFd,
+    runtime: Handle,
+}
+
+struct Seat {
+    /// It is empty once the loan has ended.
+    connection: Mutex<Option<Connection>>,
+    failure: Mutex<Option<NetError>>,
+    has_failed: Notify,
+}
+
+impl AsFd for Loan {
+    /// The socket, whose every edge calls for a [turn](Self::take_turn).
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}
+
+impl Loan {
+    /// Reads if the socket may have bytes, calls the handlers, and writes what is queued. Returns when to call again at the
+    /// latest, or none if the loan has ended. `waker` is woken for more to write.
+    pub fn take_turn(&self, is_readable: bool, waker: &Waker) -> Option<Instant> {
+        let (mut seat, _entered) = (self.seat.connection.lock(), self.runtime.enter());
+        let connection = seat.as_mut()?;
+        self.link.wake_next_by(waker);
+        connection.take_lent_turn(is_readable).map_err(|error| self.fail(error)).ok()
+    }
+
+    fn fail(&self, error: NetError) {
+        self.seat.failure.lock().get_or_insert(error);
+        self.seat.has_failed.notify_one();
+    }
+}
+
+/// Ends the loan however the link's task goes on, so that no handler is called after the link is down.
+struct Lender(Arc<Seat>, Link);
+
+impl Lender {
+    fn recall(&self) -> Option<Connection> {
+        let connection = self.0.connection.lock().take();
+        self.1.wake_next_by_task();
+        connection
+    }
+}
+
+impl Drop for Lender {
+    fn drop(&mut self) {
+        self.recall();
+    }
+}
+
+/// Offers the connection to the handler of forwarding, and returns it when the loan has ended.
+pub(crate) async fn lend(
+    mut connection: Connection,
+    wants: &mut watch::Receiver<usize>,
+) -> Result<Connection, NetError> {
+    let (link, handlers) = (connection.link.clone(), connection.handlers.clone());
+    // A cell that is out of files does without.
+    let Ok(socket) = detach(&mut connection) else { return Ok(connection) };
+    let seat = Seat { connection: Mutex::new(Some(connection)), failure: Mutex::default(), has_failed: Notify::new() };
+    let lender = Lender(Arc::new(seat), link.clone());
+    let loan = Loan { seat: lender.0.clone(), link: link.clone(), socket, runtime: Handle::current() };
+    handlers.of(Lane::Forward).inspect(|handler| handler.borrow(loan));
+    while Arc::strong_count(&lender.0) > 1
+        && tokio::time::timeout(PERIOD, lender.0.has_failed.notified()).await.is_err()
+    {
+        // A turn that is under way shows that it gets some.
+        if let Some(Some(connection)) = lender.0.connection.try_lock().as_deref_mut() {
+            connection.is_wanted = *wants.borrow_and_update() > 0;
+            if !connection.bustle.stays_busy(Instant::now()) || !connection.may_be_lent() {
+                break;
+            }
+        }
+    }
+    let mut connection = lender.recall().expect("only the lender takes it");
+    if let Some(error) = lender.0.failure.lock().take() {
+        return Err(error);
+    }
+    connection.tcp().set_lent(false)?;
+    Ok(connection)
+}
+
+fn detach(connection: &mut Connection) -> io::Result<OwnedFd> {
+    connection.bustle = Bustle::new(Instant::now());
+    let socket = connection.tcp().as_fd().try_clone_to_owned()?;
+    connection.tcp().set_lent(true)?;
+    Ok(socket)
+}

@@ -1,0 +1,105 @@
+//! The parts of forwarding that take turns with the clients, so that a request need not change threads on its way out.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, RawFd};
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::{Duration, Instant};
+
+use cellmesh_crdt::{CellId, Now};
+use cellmesh_net::{Lane, Loan, Network, Want};
+use mio::event::Event;
+
+use super::Forwarding;
+use crate::workers::{Duty, Wait};
+
+/// The time of a duty's next turn. It mostly moves later, and an early turn costs less than moving a timer each time.
+#[derive(Default)]
+struct Timer(Option<Duration>);
+
+impl Timer {
+    fn set(&mut self, due_at: Option<Duration>, now: Duration) {
+        self.0 = self.0.filter(|at| *at > now).into_iter().chain(due_at).min();
+    }
+
+    fn wait(&self) -> Wait {
+        Wait { turn_at: self.0, synced: None }
+    }
+}
+
+/// Routes this cell's requests, and hands them to the links.
+pub(super) struct Dispatch {
+    forwarding: Arc<Forwarding>,
+    network: Network,
+    wants: BTreeMap<CellId, Want>,
+    timer: Timer,
+}
+
+impl Dispatch {
+    pub fn new(forwarding: Arc<Forwarding>, network: Network) -> Self {
+        Self { forwarding, network, wants: BTreeMap::new(), timer: Timer::default() }
+    }
+}
+
+impl Duty for Dispatch {
+    fn take_turn(&mut self, _: &mut [u8], waker: &Waker, now: Now) -> io::Result<()> {
+        let transmits = self.forwarding.service.poll(waker, now);
+        let links = self.forwarding.links.read();
+        for (id, message) in transmits.messages {
+            links.get(&id).map(|streams| streams.link.send(Lane::Forward, message));
+        }
+        drop(links);
+        if let Some(wanted) = transmits.wanted {
+            self.wants.retain(|cell, _| wanted.contains(cell));
+            for cell in wanted {
+                self.wants.entry(cell).or_insert_with_key(|cell| self.network.want(cell));
+            }
+        }
+        self.timer.set(transmits.wake_at, now.uptime);
+        Ok(())
+    }
+
+    fn send(&mut self, _: Now) -> Option<Wait> {
+        Some(self.timer.wait())
+    }
+}
+
+/// Moves the bytes of a link that has been lent.
+pub(super) struct Pump {
+    loan: Loan,
+    is_readable: bool,
+    /// After the peer has closed its side, no further event says that there is something to read.
+    is_read_closed: bool,
+    has_ended: bool,
+    timer: Timer,
+}
+
+impl Pump {
+    pub fn new(loan: Loan) -> Self {
+        Self { loan, is_readable: true, is_read_closed: false, has_ended: false, timer: Timer::default() }
+    }
+}
+
+impl Duty for Pump {
+    fn socket(&self) -> Option<RawFd> {
+        Some(self.loan.as_fd().as_raw_fd())
+    }
+
+    fn handle_event(&mut self, event: &Event) {
+        self.is_readable |= event.is_readable() || event.is_error();
+        self.is_read_closed |= event.is_read_closed();
+    }
+
+    fn take_turn(&mut self, _: &mut [u8], waker: &Waker, now: Now) -> io::Result<()> {
+        let due_at = self.loan.take_turn(std::mem::take(&mut self.is_readable) || self.is_read_closed, waker);
+        self.has_ended = due_at.is_none();
+        let wait = due_at.map(|at| at.saturating_duration_since(Instant::now()) * u32::from(!self.is_read_closed));
+        self.timer.set(wait.map(|wait| now.uptime + wait), now.uptime);
+        Ok(())
+    }
+
+    fn send(&mut self, _: Now) -> Option<Wait> {
+        (!self.has_ended).then(|| self.timer.wait())
+    }
+}
