@@ -4,7 +4,7 @@ import itertools
 from collections.abc import Collection
 
 import keys
-from layout import CORES, SHIPS
+from layout import CELLS, CORES, SHIPS
 from record import Fault, Op
 from timeline import GRACE, HARD, TROUBLE, Timeline
 from verdicts import Verdicts
@@ -134,6 +134,9 @@ class RefusalJudge:
             if not time.is_dark(op.cell, loss.end, op.done):
                 return "X56"
             return "X55" * (op.sent < loss.end + 8)
+        is_rejoining = any(f.end < op.sent < f.end + GRACE for f in time.had("retired", cells=[op.cell]))
+        if is_rejoining and op.reply.startswith("UNCERTAIN") and self.trouble(CELLS, op, 0):
+            return "X54"
         starts = time.faults([op.cell], op.sent - (4 if op.cell in SHIPS else 10), op.done, ("down",))
         if any(f.kind != "pause" and not time.is_orderly(f) for f in starts):
             return "X55"

@@ -23,7 +23,7 @@ COMMANDS = {  # add, remove, count, read
     "set": ("SADD", "SREM", "SCARD", "SMEMBERS"),
     "hash": ("HSET", "HDEL", "HLEN", "HKEYS"),
     "zset": ("ZADD", "ZREM", "ZCARD", "ZRANGE"),
-    "object": ("JSON.MERGE", "JSON.MERGE", "JSON.OBJLEN", "JSON.OBJKEYS"),
+    "object": ("JSON.MERGE", "JSON.DEL", "JSON.OBJLEN", "JSON.OBJKEYS"),
 }
 
 
@@ -34,8 +34,10 @@ def kind_of(key: str) -> str:
 def write(key: str, writer: int, batch: int, is_removal: bool) -> Command:
     kind, members = kind_of(key), [f"{i}.{writer}.{batch}" for i in range(WIDTH)]
     verb = COMMANDS[kind][is_removal]
+    if kind == "object" and is_removal:  # A merge of nulls would store them, if the key had just been deleted.
+        return (verb, key, f"${json.dumps(members)}")
     if kind == "object":
-        return (verb, key, "$", json.dumps(dict.fromkeys(members, None if is_removal else batch)))
+        return (verb, key, "$", json.dumps(dict.fromkeys(members, batch)))
     if is_removal or kind == "set":
         return (verb, key, *members)
     pairs = ((member, str(batch)) if kind == "hash" else (str(batch), member) for member in members)

@@ -21,6 +21,7 @@ from trials_ends import copied_ends
 from trials_merging import deadlines, documents
 from trials_operators import flushing, undelete
 from trials_overload import overload
+from trials_relays import relays
 from trials_whole import whole, whole_or_lost
 
 
@@ -279,6 +280,7 @@ TRIALS: dict[str, Callable[[Trial], Awaitable[None]]] = {
             undelete,
             lost_payloads,
             overload,
+            relays,
         ),
     )
 }

@@ -28,13 +28,15 @@ DAY = 86_400
 async def own_cluster(
     trial: Trial, cores: int = 1, fields: int = 1, head: str = "", tail: str = ""
 ) -> AsyncIterator[tuple[Cluster, list[str]]]:
-    """Gives it with its cells' names, none of them started. The field cells hold `{east}`."""
+    """Gives it with its cells' names, none of them started. The field cells hold `{east}`.
+
+    `tail` goes on from the last cell's settings. A field cell that it names as a neighbour listens."""
     names = [f"core-{i + 1}" for i in range(cores)] + [f"field-{i + 1}" for i in range(fields)]
     lines = [head]
     for name in names:
         lines += ["[[cell]]", f'name = "{name}"', f'client = "{host(name)}:{CLIENT_PORT}"']
-        core, field = ['tier = "core"', f'peer = "{host(name)}:{PEER_PORT}"'], ['tier = "field"', 'holds = ["{east}"]']
-        lines += core if name.startswith("core") else field
+        lines += ['tier = "core"'] if name.startswith("core") else ['tier = "field"', 'holds = ["{east}"]']
+        lines += [f'peer = "{host(name)}:{PEER_PORT}"'] * (name.startswith("core") or f'["{name}"]' in tail)
     (folder := trial.cluster.folder / "apart").mkdir()
     cluster = Cluster(folder, "\n".join([*lines, tail]))
     try:
