@@ -1,51 +1,53 @@
-//! Tells overload from a few bulk pipelines, by how many connections have lately been kept waiting.
+//! Tells overload from a few bulk pipelines, by how many connections have been kept waiting at one time.
+//!
+//! A connection is counted only in its turn, and turns may be seconds apart. So each says since when it has waited.
 
+use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 
-/// Connections are counted anew this often, and a crowd lasts through the next period. A refusal empties a connection's
-/// queue, and the crowd must outlast the time in which that fills again.
-const PERIOD: Duration = Duration::from_secs(2);
+/// A refusal empties a connection's queue, and the crowd must outlast the time in which that fills again.
+const LIFE: Duration = Duration::from_secs(3);
+/// A connection is counted at most this often, and is taken to wait on for twice as long.
+const COUNT_GAP: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct Crowd {
-    /// The present period, and how many connections were counted in it.
-    count: Mutex<(u64, usize)>,
-    /// The first period in which there is no crowd.
-    ends_in: AtomicU64,
+    /// The connections that were counted last, each with the uptimes in which it was kept waiting.
+    latest: Mutex<VecDeque<(u64, Range<Duration>)>>,
+    ends_at_ms: AtomicU64,
 }
 
-/// The last period in which a connection was counted.
+/// When a connection may be counted again.
 #[derive(Debug, Default)]
-pub(crate) struct Counted(Option<u64>);
-
-#[inline]
-fn period_of(now: Duration) -> u64 {
-    now.as_secs() / PERIOD.as_secs()
-}
+pub(crate) struct Counted(Duration);
 
 impl Crowd {
-    /// Counts a connection that is kept waiting. `many` of them make a crowd.
-    pub fn count(&self, counted: &mut Counted, many: usize, now: Duration) {
-        let period = period_of(now);
-        if counted.0.replace(period) == Some(period) {
+    /// Counts a connection that has been kept waiting for too long until now. `many` of them at once make a crowd.
+    pub fn count(&self, (id, counted): (u64, &mut Counted), many: usize, too_long: Range<Duration>) {
+        let now = too_long.end;
+        if now < counted.0 {
             return;
         }
-        let (counted_in, count) = &mut *self.count.lock();
-        if period > *counted_in {
-            (*counted_in, *count) = (period, 0);
+        counted.0 = now + COUNT_GAP;
+        let mut latest = self.latest.lock();
+        latest.retain(|(other, _)| *other != id);
+        latest.push_back((id, too_long.start..now + COUNT_GAP * 2));
+        if latest.len() > many {
+            latest.pop_front();
         }
-        *count += 1;
-        if *count >= many {
-            self.ends_in.store(*counted_in + 2, Relaxed);
+        let spells = || latest.iter().map(|(_, spell)| spell);
+        if latest.len() == many && spells().map(|spell| spell.start).max() < spells().map(|spell| spell.end).min() {
+            self.ends_at_ms.fetch_max((now + LIFE).as_millis() as u64, Relaxed);
         }
     }
 
     #[inline]
     pub fn is_there(&self, now: Duration) -> bool {
-        period_of(now) < self.ends_in.load(Relaxed)
+        now < Duration::from_millis(self.ends_at_ms.load(Relaxed))
     }
 }

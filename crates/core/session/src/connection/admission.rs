@@ -120,19 +120,21 @@ impl Admission {
 
     /// Later requests are younger, so only the first of a turn is judged.
     #[inline]
-    pub(super) fn begin_turn(&mut self, obstacle: Obstacle, service: &Service, now: Duration) {
+    pub(super) fn begin_turn(&mut self, (id, obstacle): (u64, Obstacle), service: &Service, now: Duration) {
         let Service { config, unread_crowd, late_crowd, .. } = service;
-        let is_long = |since: Option<Duration>| since.is_some_and(|since| now >= since + config.queue_time_max);
-        let is_own_fault = matches!(obstacle, Obstacle::None | Obstacle::Work);
+        let too_long = |since: Option<Duration>| {
+            let spell = since.map(|since| since + config.queue_time_max..now);
+            spell.filter(|spell| spell.start <= now && matches!(obstacle, Obstacle::None | Obstacle::Work))
+        };
         if obstacle == Obstacle::Client {
             self.excuse(now);
         }
-        let is_late = is_own_fault && is_long(self.next_arrived_at());
-        if is_late {
-            late_crowd.count(&mut self.as_late, config.crowd_connections, now);
+        let late = too_long(self.next_arrived_at());
+        if let Some(spell) = late.clone().or_else(|| too_long(self.unread_since)) {
+            unread_crowd.count((id, &mut self.as_unread), config.crowd_connections, spell);
         }
-        if is_late || (is_own_fault && is_long(self.unread_since)) {
-            unread_crowd.count(&mut self.as_unread, config.crowd_connections, now);
+        if let Some(spell) = late {
+            late_crowd.count((id, &mut self.as_late), config.crowd_connections, spell);
         }
         if !std::mem::replace(&mut self.reads_ahead, unread_crowd.is_there(now)) && self.reads_ahead {
             self.unread_since = self.unread_since.map(|_| now);

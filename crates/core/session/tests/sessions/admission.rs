@@ -87,3 +87,17 @@ fn requests_behind_a_wait_that_the_client_asked_for_are_no_overload() {
     clients.iter().for_each(|client| world.send(*client, "SET {own} 1; WAIT 3 5000; GET {own}"));
     clients.iter().for_each(|client| assert_eq!(world.receive(*client, 3), "OK; 0; 1"));
 }
+
+#[test]
+fn connections_whose_turns_are_far_apart_make_a_crowd_too() {
+    let mut world = World::new();
+    let mut connections = (0..40).map(|_| world.connection(FIELD)).collect_vec();
+    let sent_at = world.clock(FIELD).uptime;
+    let first_replies = connections.iter_mut().map(|connection| {
+        world.sleep(Duration::from_millis(700));
+        connection.note_arrival(sent_at);
+        connection.poll(b"PING\n", std::task::Waker::noop(), world.clock(FIELD));
+        connection.output().starts_with(b"+PONG")
+    });
+    assert_eq!(first_replies.filter(|has_run| *has_run).count(), 12);
+}
