@@ -178,7 +178,8 @@ impl Replica {
             Access::Read | Access::Browse | Access::Relay => self.health.check_readable(),
             Access::Write => self.check_open_to_clients(),
             Access::Delete => self.check_open_to_deletions(),
-            Access::Upkeep => self.check_open_for(Use::Freeing),
+            Access::Upkeep if self.log.is_busy() => self.check_reserve(Use::Freeing).and(Err(Refusal::Busy)),
+            Access::Upkeep => self.check_reserve(Use::Freeing),
         }
     }
 
@@ -215,10 +216,8 @@ impl Replica {
         if let Some(dot) = dot {
             changed(open).for_each(|key| key.stamp(dot, appended.lsn));
         }
-        if allowance.is_large_deletion() {
-            self.log.renew_reserve();
-        } else if allowance.is_large_write() {
-            self.log.renew_reserve_once();
+        if allowance.is_large_write() {
+            self.log.note_large_write();
         }
         Ok((Executed { value, lsn: appended.lsn, dot }, Some(appended)))
     }

@@ -36,31 +36,19 @@ impl Replica {
         if self.log.is_outrun() || self.holds_writes() { Err(Refusal::Busy) } else { Ok(()) }
     }
 
-    /// Lets small writes go on for a while, although clients have outrun the disk. It works once, until the disk has caught up.
-    pub fn renew_reserve(&self) {
-        self.log.renew_reserve_once();
-    }
-
-    /// Whether clients' writes come out of their reserve.
+    /// Asks whether this writer may make a write of this size now. While the disk is behind, bulk writers wait for it and
+    /// leave room for the others.
     #[inline]
-    pub fn is_store_behind(&self) -> bool {
-        self.log.is_busy()
+    pub fn take_share(&self, writer: u64, request_bytes: impl FnOnce() -> usize) -> Result<(), Refusal> {
+        // A write that is refused anyway takes nothing.
+        let is_in_question = self.log.is_busy() && self.check_open_to_clients().is_ok();
+        if is_in_question && !self.log.take_share(writer, request_bytes()) { Err(Refusal::Busy) } else { Ok(()) }
     }
 
-    /// How much of that reserve one client may take before it counts as a bulk writer.
-    pub fn share_of_reserve(&self) -> usize {
-        self.log.reserve_bytes() / 8
-    }
-
-    /// Lets writes go on after the renewed reserve too. It works once, and is for clients that have not had their share.
-    pub fn open_last_reserve(&self) {
-        self.log.open_last_reserve();
-    }
-
-    /// Whether that was done, and the disk has not caught up since.
+    /// Whether any client's writes wait until [`Event::Relieved`].
     #[inline]
-    pub fn is_on_last_reserve(&self) -> bool {
-        self.log.is_on_last_reserve()
+    pub fn makes_writes_wait(&self) -> bool {
+        self.check_open_to_clients() == Err(Refusal::Busy) || self.log.has_turned_away()
     }
 
     /// Whether any [`WriteHold`] is alive.

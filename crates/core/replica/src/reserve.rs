@@ -65,10 +65,10 @@ impl Replica {
         self.check_reserve(Use::Freeing).or_else(|_| self.health())
     }
 
-    /// The same for work that waits while the store is behind.
+    /// The same for a merge, which waits for the store once merges have had their share.
     pub(crate) fn check_open_for(&self, purpose: Use) -> Result<(), Refusal> {
         self.check_reserve(purpose)?;
-        if self.log.is_busy() { Err(Refusal::Busy) } else { Ok(()) }
+        if self.log.stops_merges() { Err(Refusal::Busy) } else { Ok(()) }
     }
 
     #[cold]

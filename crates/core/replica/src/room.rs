@@ -123,21 +123,21 @@ impl<'a> Allowance<'a> {
     /// Whether a client's command has changed more than the disk takes in its stride.
     #[inline]
     pub fn is_large_write(&self) -> bool {
-        (self.change_bytes.get() > self.replica.log.reserve_bytes() && self.room_bytes != usize::MAX)
+        (self.change_bytes.get() > self.replica.log.large_write_bytes() && self.room_bytes != usize::MAX)
             || self.is_large_deletion()
     }
 
     /// The same for what it has deleted.
     #[inline]
-    pub fn is_large_deletion(&self) -> bool {
+    fn is_large_deletion(&self) -> bool {
         let bytes = self.deletion_bytes.get();
-        bytes > self.room_bytes / STEPS && bytes > self.replica.log.reserve_bytes()
+        bytes > self.room_bytes / STEPS && bytes > self.replica.log.large_write_bytes()
     }
 
     /// Other writes go on after a large one, but two of those would take twice the memory.
     #[inline]
     fn wait_for_large_write(&self) {
-        if self.is_large_write() && self.replica.log.has_renewed_reserve() {
+        if self.is_large_write() && self.replica.log.has_large_write() {
             abandon(Refusal::Busy);
         }
     }

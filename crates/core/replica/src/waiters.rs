@@ -7,7 +7,7 @@ use std::task::Waker;
 
 use parking_lot::Mutex;
 
-use crate::{Event, Lsn, Refusal, Replica};
+use crate::{Event, Lsn, Replica};
 
 #[derive(Default)]
 pub(crate) struct Waiters {
@@ -47,13 +47,13 @@ impl Waiters {
 }
 
 impl Replica {
-    /// After [`Refusal::Busy`], wakes this when the disk has caught up or a shut key opens.
+    /// After [`Refusal::Busy`](crate::Refusal::Busy), wakes this when the disk has caught up or a shut key opens.
     ///
     /// Returns whether that is sure to come. If not, the cause was another or has passed, and the caller sets a timer too.
     #[must_use]
     pub fn wake_when_relieved(&self, waker: &Waker) -> bool {
         self.health.waiters.room.join(waker);
-        self.check_open_to_clients() == Err(Refusal::Busy)
+        self.makes_writes_wait()
     }
 
     /// Wakes this when more knowledge is published. Call it before the look that finds the knowledge short.

@@ -3,6 +3,7 @@
 pub(crate) mod block;
 pub(crate) mod commit;
 pub(crate) mod entry;
+mod headroom;
 pub(crate) mod inlets;
 mod lanes;
 pub(crate) mod recap;
@@ -10,7 +11,7 @@ pub(crate) mod segments;
 pub(crate) mod tail;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use cellmesh_crdt::Actor;
 use crossbeam_utils::CachePadded;
@@ -20,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use self::commit::LogWriter;
 use self::entry::Entry;
+use self::headroom::Headroom;
 use self::inlets::Inlets;
 use self::recap::Recap;
 use self::segments::Segments;
@@ -38,31 +40,15 @@ pub(crate) struct Log {
     pub segments: Segments,
     synced: AtomicU64,
     synced_commits: Mutex<Vec<Commit>>,
-    busy: AtomicBool,
-    is_reserve_used_up: AtomicBool,
-    has_renewed_reserve: AtomicBool,
-    is_on_last_reserve: AtomicBool,
+    headroom: Headroom,
 }
 
 impl Log {
     /// A log that this actor goes on with after the store's place.
     pub fn new(config: Config, health: Arc<Health>, segments: Segments, actor: Actor, stored: Lsn) -> Self {
-        let (inlets, writer, synced_commits, busy, is_reserve_used_up, has_renewed_reserve) = Default::default();
+        let (inlets, writer, synced_commits, headroom) = Default::default();
         let (tail, synced) = (Mutex::new(Tail::new(actor, stored)).into(), stored.0.into());
-        Self {
-            config,
-            health,
-            inlets,
-            tail,
-            writer,
-            segments,
-            synced,
-            synced_commits,
-            busy,
-            is_reserve_used_up,
-            has_renewed_reserve,
-            is_on_last_reserve: false.into(),
-        }
+        Self { config, health, inlets, tail, writer, segments, synced, synced_commits, headroom }
     }
 
     /// Goes on after the entries that were recovered, of which the last are in this recap.

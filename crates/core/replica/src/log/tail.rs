@@ -2,7 +2,6 @@
 
 use std::mem::{replace, take};
 use std::ops::{Deref, DerefMut};
-use std::sync::atomic::Ordering;
 
 use cellmesh_crdt::{Actor, Border, Dot, KeyDelta, Span};
 use parking_lot::MutexGuard;
@@ -76,8 +75,8 @@ pub(crate) struct Tail {
     pub cut_bytes: usize,
     pub unpublished_bytes: usize,
     written: Written,
-    /// Whether clients get their reserve anew once the log has caught up.
-    is_renewal_due: bool,
+    /// How much they have added since the disk fell behind.
+    spell_bytes: usize,
     buffers: Vec<Vec<u8>>,
     taken: Taken,
 }
@@ -102,7 +101,7 @@ impl Tail {
             cut_bytes: 0,
             unpublished_bytes: 0,
             written: Written::default(),
-            is_renewal_due: false,
+            spell_bytes: 0,
             buffers: Vec::new(),
             taken: Taken::default(),
         }
@@ -135,7 +134,16 @@ impl Tail {
             self.written = Written { cut: self.cut, bytes: 0, earlier_bytes: self.written.bytes };
         }
         self.written.bytes += bytes;
+        self.spell_bytes = self.spell_bytes.saturating_add(bytes);
         self.written.bytes + if self.cut_bytes > 0 { self.written.earlier_bytes } else { 0 }
+    }
+
+    pub fn begin_spell(&mut self) {
+        self.spell_bytes = 0;
+    }
+
+    pub fn written_in_spell(&self) -> usize {
+        self.spell_bytes
     }
 
     pub fn keep_merged(&mut self, merged: Merged) {
@@ -191,7 +199,7 @@ impl Drop for LockedTail<'_> {
 pub(crate) struct Appended<'a> {
     pub lsn: Lsn,
     health: &'a Health,
-    due: [Option<Event>; 3],
+    due: [Option<Event>; 4],
 }
 
 impl Drop for Appended<'_> {
@@ -237,17 +245,16 @@ impl Log {
     }
 
     /// Takes note of new entries, and returns the events of the write-back that they cause.
-    fn count_growth(&self, tail: &mut Tail, was_cut: bool, dirtied_bytes: usize) -> [Option<Event>; 2] {
+    fn count_growth(&self, tail: &mut Tail, was_cut: bool, dirtied_bytes: usize) -> [Option<Event>; 3] {
         let due_bytes = self.config.unwritten_bytes_max / 2;
         let was_due = tail.dirty_bytes > due_bytes;
         tail.dirty_bytes += dirtied_bytes;
-        if self.is_behind(tail) {
-            self.busy.store(true, Ordering::Relaxed);
-            // Merges have stopped, but they overshoot by a frame each. Clients have a reserve, so as not to wait for that.
-            let is_used_up = tail.count_written(0) > self.reserve_bytes() || self.is_log_too_long();
-            self.is_reserve_used_up.store(is_used_up, Ordering::Relaxed);
-        }
-        [was_cut.then_some(Event::Changed), (!was_due && tail.dirty_bytes > due_bytes).then_some(Event::WriteBackDue)]
+        let is_relieved = self.follow(tail);
+        [
+            was_cut.then_some(Event::Changed),
+            (!was_due && tail.dirty_bytes > due_bytes).then_some(Event::WriteBackDue),
+            is_relieved.then_some(Event::Relieved),
+        ]
     }
 
     /// Puts a write to one served range in the log, by way of an inlet. Returns its sequence number too.
@@ -262,7 +269,7 @@ impl Log {
         if entered.inlet_bytes > self.config.unwritten_bytes_max.min(self.config.unpublished_bytes_max) / 8 {
             drop(self.gather());
         }
-        let due = [entered.is_first.then_some(Event::LogPending), None, None];
+        let due = [entered.is_first.then_some(Event::LogPending), None, None, None];
         (Appended { lsn: entered.place.lsn, health: &self.health, due }, entered.place.sequence)
     }
 
@@ -271,8 +278,8 @@ impl Log {
         let (was_empty, was_cut, sequence) = (tail.commit.block.is_empty(), tail.is_cut(), tail.last_dot.sequence);
         let lsn = tail.commit.block.push(sequence, body);
         tail.unpublished_bytes += PREFIX_BYTES + body.len();
-        let [changed, due] = self.count_growth(&mut tail, was_cut, dirtied_bytes);
-        Appended { lsn, health: &self.health, due: [was_empty.then_some(Event::LogPending), changed, due] }
+        let [changed, due, relieved] = self.count_growth(&mut tail, was_cut, dirtied_bytes);
+        Appended { lsn, health: &self.health, due: [was_empty.then_some(Event::LogPending), changed, due, relieved] }
     }
 
     /// Puts an entry with no keys in the log.
@@ -288,101 +295,5 @@ impl Log {
         Head::Write { actor: tail.last_dot.actor, ranges: [].into_iter().collect(), notes: Vec::new() }
             .encode([], &mut body);
         self.append(tail, &body, dirtied_bytes);
-    }
-
-    /// Whether the disk is behind.
-    #[inline]
-    pub fn is_busy(&self) -> bool {
-        self.busy.load(Ordering::Relaxed)
-    }
-
-    /// Whether this cell's own writes have also had their share of that.
-    #[inline]
-    pub fn is_outrun(&self) -> bool {
-        self.is_busy() && self.is_reserve_used_up.load(Ordering::Relaxed)
-    }
-
-    fn is_behind(&self, tail: &Tail) -> bool {
-        tail.dirty_bytes + tail.cut_bytes > self.config.unwritten_bytes_max
-            || tail.unpublished_bytes > self.config.unpublished_bytes_max
-            || self.is_log_too_long()
-    }
-
-    fn is_log_too_long(&self) -> bool {
-        self.segments.closed_bytes() / 8 > self.config.log_trim_bytes
-    }
-
-    pub fn is_crowded(&self) -> bool {
-        let tail = self.tail.lock();
-        tail.dirty_bytes + tail.cut_bytes > self.config.unwritten_bytes_max / 4 * 3
-            || tail.unpublished_bytes > self.config.unpublished_bytes_max / 16
-            || self.segments.closed_bytes() / 6 > self.config.log_trim_bytes
-    }
-
-    /// Gives clients their reserve anew, if the disk is behind. It is then only for writes that fit it.
-    pub fn renew_reserve(&self) {
-        self.renew(&mut self.lock_tail());
-    }
-
-    /// The same, but only once until the disk has caught up, and not while the log itself is behind.
-    pub fn renew_reserve_once(&self) {
-        let mut tail = self.lock_tail();
-        tail.is_renewal_due = true;
-        self.renew_if_due(&mut tail);
-    }
-
-    fn renew_if_due(&self, tail: &mut Tail) {
-        let is_due = tail.unpublished_bytes <= self.config.unpublished_bytes_max && take(&mut tail.is_renewal_due);
-        if is_due && !self.has_renewed_reserve() {
-            self.renew(tail);
-        }
-    }
-
-    fn renew(&self, tail: &mut Tail) {
-        if self.is_busy() {
-            tail.written = Written { cut: tail.cut, ..Written::default() };
-            self.is_reserve_used_up.store(self.is_log_too_long(), Ordering::Relaxed);
-            self.has_renewed_reserve.store(true, Ordering::Relaxed);
-        }
-    }
-
-    /// Whether the disk is still behind since that was done.
-    pub fn has_renewed_reserve(&self) -> bool {
-        self.has_renewed_reserve.load(Ordering::Relaxed)
-    }
-
-    /// Renews the reserve once more if the renewed one is used up too, unless the log itself is behind.
-    pub fn open_last_reserve(&self) {
-        let is_due = || self.is_outrun() && self.has_renewed_reserve() && !self.is_on_last_reserve();
-        if is_due() {
-            let mut tail = self.lock_tail();
-            if is_due() && tail.unpublished_bytes <= self.config.unpublished_bytes_max && !self.is_log_too_long() {
-                self.is_on_last_reserve.store(true, Ordering::Relaxed);
-                self.renew(&mut tail);
-            }
-        }
-    }
-
-    /// Whether the disk is still behind since that was done.
-    #[inline]
-    pub fn is_on_last_reserve(&self) -> bool {
-        self.is_on_last_reserve.load(Ordering::Relaxed)
-    }
-
-    /// What clients may write while the disk is behind.
-    pub fn reserve_bytes(&self) -> usize {
-        (self.config.unwritten_bytes_max / 4).min(self.config.unpublished_bytes_max)
-    }
-
-    /// Lets writes in again, if a step has caught up far enough.
-    pub fn relieve(&self, mut tail: MutexGuard<Tail>) {
-        let relieved = !self.is_behind(&tail) && self.busy.swap(false, Ordering::Relaxed);
-        self.has_renewed_reserve.fetch_and(!relieved, Ordering::Relaxed);
-        self.is_on_last_reserve.fetch_and(!relieved, Ordering::Relaxed);
-        self.renew_if_due(&mut tail);
-        drop(tail);
-        if relieved {
-            self.health.announce(Event::Relieved);
-        }
     }
 }

@@ -2,7 +2,7 @@
 
 use cellmesh_crdt::{Blob, Derived, Key, Unit};
 use cellmesh_replica::memory::MemoryDisk;
-use cellmesh_replica::{Access, Config, LargeKeys, Refusal};
+use cellmesh_replica::{Access, Config, LargeKeys, Refusal, Source};
 use proptest::prelude::*;
 
 use crate::support::{Cell, NOW, tiny};
@@ -224,4 +224,19 @@ fn the_smallest_cell_goes_on_merging_while_its_store_takes_a_large_batch() {
         cell.settle().unwrap();
         assert_eq!(cell.check_writable(), Ok(()), "merges wait after {key} writes");
     }
+}
+
+#[test]
+fn merges_keep_a_bounded_share_of_a_store_that_clients_have_put_behind() {
+    let config =
+        Config { unwritten_bytes_max: 1 << 20, unpublished_bytes_max: 1 << 30, log_trim_bytes: 1 << 30, ..tiny() };
+    let (ship, cell, value) = (Cell::new(2), Cell::open(MemoryDisk::default(), config, 1), "v".repeat(10_000));
+    let write = |index: &usize| cell.try_write(&index.to_string(), |key| key.put(b"", b"", 0, value.as_str().into()));
+    assert!((0..1000).any(|index| write(&index).is_err()));
+    let merged = (0..1000).take_while(|index| {
+        ship.put(&format!("merged {index}"), "", &value);
+        cell.accept(ship.frames().last().unwrap(), Source(1), NOW).is_ok()
+    });
+    let count = merged.count();
+    assert!((15..30).contains(&count), "{count} were merged");
 }

@@ -78,7 +78,7 @@ impl Session {
     /// Runs a job on this cell's replica, and notes it if it is a write that changed nothing.
     #[inline]
     pub fn run_here(&mut self, job: &Job, now: Now) -> Result<Outcome, Stop> {
-        let mut outcome = self.service.executor.run_own(job, self.protocol, now)?;
+        let mut outcome = self.service.executor.run_own(job, (self.id, self.protocol), now)?;
         if let (true, Outcome::Done { lsn, written: None, .. }) = (job.is_write, &mut outcome) {
             *lsn = self.note_unchanged(&job.positions).max(*lsn);
         }

@@ -16,7 +16,6 @@ use cellmesh_types::Command;
 
 use super::admission::Admission;
 use super::ahead::Ahead;
-use super::bulk::Bulk;
 use super::deadline::Deadline;
 use super::holding::Holding;
 use super::keepalive;
@@ -34,6 +33,9 @@ use crate::commands::{self, Batch, Entrance, Pass, Subscriptions, Transaction, w
 use crate::directory::Listing;
 use crate::forward::{Failure, Goal, Job, Letter, Mailbox, Outcome, SessionId, Submission, Table, Ticket, Written};
 use crate::work::Work;
+
+/// The longest time for which a command is left that nothing will wake.
+const RETRY_GAP_MAX: Duration = Duration::from_millis(100);
 
 /// What became of a command.
 pub(crate) enum Next {
@@ -82,7 +84,6 @@ pub(crate) struct Session {
     pub written_here: Sectors,
     pub own_writes: OwnWrites,
     pub(super) streak: Streak,
-    pub(super) bulk: Bulk,
     pub(super) deadline: Deadline,
     pub(super) admission: Admission,
     /// Where the command at hand starts in the turn's input.
@@ -91,6 +92,8 @@ pub(crate) struct Session {
     pub(super) waited_since: Duration,
     /// Whether the last turn left a command waiting for this cell's replica.
     pub(super) is_waiting_here: bool,
+    /// Whether this turn leaves a write that the replica is too busy for.
+    pub(super) awaits_disk: bool,
     pub(super) presence: Presence,
     pub(super) wake_at: Option<Duration>,
     pub(super) task: Option<Task>,
@@ -132,12 +135,12 @@ impl Session {
             written_here: Sectors::default(),
             own_writes: OwnWrites::default(),
             streak: Streak::default(),
-            bulk: Bulk::default(),
             deadline: Deadline::new(service.config.forward.wait_max),
             admission: Admission::default(),
             command_offset: 0,
             waited_since: Duration::ZERO,
             is_waiting_here: false,
+            awaits_disk: false,
             presence: Presence::There,
             wake_at: None,
             task: None,
@@ -210,7 +213,10 @@ impl Session {
 
     /// Leaves a command for later, when nothing will wake the connection for it.
     pub fn try_again_soon(&mut self, now: Now) -> Next {
-        self.wake_at = Some(now.uptime + self.service.config.tick);
+        // The longer it has waited, the less a little more matters.
+        let is_last_moment = self.deadline.has_given_up(now.uptime);
+        let waited = if is_last_moment { Duration::ZERO } else { now.uptime.saturating_sub(self.waited_since) };
+        self.wake_at = Some(now.uptime + self.service.config.tick.max(waited / 4).min(RETRY_GAP_MAX));
         Next::Later
     }
 
@@ -248,6 +254,12 @@ impl Session {
     pub(super) fn end_turn(&mut self, waker: &Waker, now: Now) -> Option<Duration> {
         if !self.once_batch.is_empty() {
             self.start_once_batch(waker, now);
+        }
+        // No alarm rings in a field cell's last moment.
+        if std::mem::take(&mut self.awaits_disk)
+            && (!self.service.executor.replica.wake_when_relieved(waker) || self.deadline.has_given_up(now.uptime))
+        {
+            self.try_again_soon(now);
         }
         if self.is_on_cluster_port() {
             self.return_pass(!self.is_settled() || self.task.as_ref().is_some_and(Task::has_deadline));

@@ -230,13 +230,15 @@ impl Port {
     /// Waits until the log is on disk up to this place.
     pub async fn synced(&self, lsn: Lsn) -> Result<(), Failure> {
         let replica = &self.service.executor.replica;
-        while replica.synced() < lsn {
-            replica.check_saving()?;
-            if self.exchange.lock().has_given_up {
-                return Err(Failure::Refused(SLOW_DISK.into()));
+        poll_fn(|context| {
+            if replica.synced() >= lsn {
+                return Poll::Ready(Ok(()));
             }
-            self.sleep(self.service.config.tick / 4).await;
-        }
-        Ok(())
+            replica.wake_when_synced(lsn, context.waker());
+            replica.check_saving()?;
+            let has_given_up = self.exchange.lock().has_given_up;
+            if has_given_up { Poll::Ready(Err(Failure::Refused(SLOW_DISK.into()))) } else { Poll::Pending }
+        })
+        .await
     }
 }

@@ -17,9 +17,6 @@ const LIBRARIES_THAT_TIME_EACH_REPLY: [&str; 3] = ["redis-py", "ioredis", "node-
 const LIBRARIES_THAT_RESEND: [(&str, Duration); 2] =
     [("redis-py", Duration::from_secs(4)), ("go-redis", Duration::from_millis(2900))];
 
-/// A write that would be refused this soon has the clients' reserve renewed.
-const RENEWAL_LEAD: Duration = Duration::from_millis(500);
-
 /// What a client's socket says of the client.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Presence {
@@ -71,9 +68,6 @@ impl Session {
     /// The same for a write that the replica is too busy for. At a field cell only the disk can be the cause, so the write
     /// does not pay for an earlier command's wait for a link.
     pub(super) fn must_stop_waiting_for_disk(&mut self, now: Now) -> bool {
-        if !self.may_wait(now) || now.uptime + RENEWAL_LEAD >= self.deadline.due_at(now.uptime) {
-            self.service.executor.replica.renew_reserve();
-        }
         let has_time = self.presence == Presence::There && self.has_time_for_disk(now);
         self.is_waiting_here = !self.must_stop_waiting(now) || (self.service.executor.is_field() && has_time);
         !self.is_waiting_here

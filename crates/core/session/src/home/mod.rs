@@ -291,7 +291,7 @@ impl Home {
         let (executor, is_trusted) = (&self.service.executor, self.peer_tier == Tier::Core || self.is_own);
         let signed_in = run.login.and_then(|login| self.logins.user(login));
         let user = signed_in.or(self.anonymous.as_deref());
-        let caller = Caller { cell: &self.peer, is_trusted, user, starts_by, awaits_stock: false };
+        let caller = Caller { cell: &self.peer, is_trusted, user, writer: reader, starts_by, awaits_stock: false };
         let protocol = if run.resp3 { Protocol::Resp3 } else { Protocol::Resp2 };
         let batch = match &run.work {
             Work::Command(request) | Work::Read(request, _) => {
