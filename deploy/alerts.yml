@@ -36,6 +36,12 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "The disk of {{ $labels.cell }} will be full within three days." }
 
+      - alert: BackupOverdue
+        expr: time() - cellmesh_last_backup_timestamp_seconds{cell=~"depot-.*"} > 36 * 3600
+        for: 1h
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.cell }} has had no whole backup for 36 hours. See `journalctl -u 'cellmesh-backup@*'` there." }
+
       - alert: SavedWritesLost
         expr: time() - max(cellmesh_last_lost_writes_timestamp_seconds) < 24 * 3600
         labels: { severity: page }

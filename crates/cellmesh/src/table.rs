@@ -60,10 +60,10 @@ fn text(name: &str, value: &Value) -> String {
         (_, Some(seconds)) if has_word("seconds") => {
             humantime::format_duration(Duration::from_secs(seconds as u64)).to_string()
         }
+        (Value::Number(milliseconds), _) if name.ends_with("_ms") => format!("{milliseconds} ms"),
         (_, Some(unix_ms)) if has_word("time") || has_word("heard") => {
             humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(unix_ms as u64)).to_string()
         }
-        (Value::Number(milliseconds), _) if name.ends_with("_ms") => format!("{milliseconds} ms"),
         (Value::Null, _) => "-".into(),
         (Value::Bool(yes), _) => if *yes { "yes" } else { "no" }.into(),
         // Keys can show up in a report, and must not be able to steer the terminal.

@@ -9,7 +9,7 @@ use cellmesh_server::Archive;
 use cellmesh_transfer::{Connection, ExportOptions, ImportOptions, Request, UndeleteOptions, Verdict};
 use itertools::Itertools;
 
-use crate::backup::{self, Opened};
+use crate::backup::{self, Choice, Opened};
 use crate::client::Target;
 
 #[derive(clap::Args)]
@@ -33,12 +33,14 @@ pub struct ExportArguments {
     #[arg(long)]
     backup: Option<PathBuf>,
     #[command(flatten)]
+    choice: Choice,
+    #[command(flatten)]
     target: Target,
 }
 
-pub fn export(ExportArguments { options, backup, target }: &ExportArguments) -> Result<()> {
+pub fn export(ExportArguments { options, backup, choice, target }: &ExportArguments) -> Result<()> {
     if let Some(backup) = backup {
-        let (backup, pattern) = (backup::open(backup)?, &options.pattern);
+        let (backup, pattern) = (backup::open(backup, choice)?, &options.pattern);
         let wanted = Archive::spans_of(pattern.as_bytes());
         let lacked = backup.archive.lacks(&wanted);
         ensure!(
@@ -58,6 +60,7 @@ pub fn export(ExportArguments { options, backup, target }: &ExportArguments) -> 
         eprint!("{}", exported.warnings());
         return exported.check_complete();
     }
+    ensure!(choice.before.is_none(), "--before chooses among backups, so it needs --backup");
     let exported = cellmesh_transfer::export(options, &mut target.connect()?)?;
     println!("exported {} rows", exported.rows);
     exported.cursor.iter().for_each(|cursor| println!("next time, give --since {cursor}"));
@@ -71,14 +74,16 @@ pub struct UndeleteArguments {
     #[arg(long = "backup", value_name = "DIR", required = true, num_args = 1..)]
     backups: Vec<PathBuf>,
     #[command(flatten)]
+    choice: Choice,
+    #[command(flatten)]
     options: UndeleteOptions,
     #[command(flatten)]
     target: Target,
 }
 
-pub fn undelete(UndeleteArguments { backups, options, target }: &UndeleteArguments) -> Result<()> {
+pub fn undelete(UndeleteArguments { backups, choice, options, target }: &UndeleteArguments) -> Result<()> {
     let mut cluster = target.connect()?;
-    let mut backups: Vec<Opened> = backups.iter().map(|path| backup::open(path)).try_collect()?;
+    let mut backups: Vec<Opened> = backups.iter().map(|path| backup::open(path, choice)).try_collect()?;
     ensure!(
         backups.iter().map(|it| &it.cluster).all_equal(),
         "nothing was written: the backups are of different clusters"

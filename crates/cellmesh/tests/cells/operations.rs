@@ -30,7 +30,7 @@ async fn a_backup_taken_under_load_has_every_earlier_write_and_merges_after_a_re
     };
     let arguments = ["backup", "--dir", &dir, "--to", &backup];
     tokio::select! { output = output_of(&arguments) => output, failed = load => failed }?;
-    assert!(complaint_of(&arguments).await?.contains("is not empty"));
+    assert!(complaint_of(&["backup", "--dir", &dir, "--to", &text(drive.path())]).await?.contains("is not empty"));
 
     let restore = ["restore", "--dir", &dir, "--from", &backup];
     assert!(complaint_of(&restore).await?.contains("stop the cell first"));

@@ -228,3 +228,32 @@ async fn a_restore_that_the_power_cuts_off_is_whole_or_marked() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_nightly_backup_that_the_power_cuts_off_leaves_a_whole_one_and_the_next_goes_on() -> Result<()> {
+    let (cluster, drive) = (start(1, 0).await?, tempfile::tempdir()?);
+    let (machine, out) = (Machine::new(drive.path())?, cluster.folder("day.csv"));
+    let [cell, shelf, file] =
+        [cluster.folder("core-1"), drive.path().join("shelf"), out.clone()].map(|path| path.display().to_string());
+    let backup = ["backup", "--dir", &cell, "--to", &shelf, "--keep", "1"];
+    let mut saved_day = None;
+    for day in 0.. {
+        cluster.run("core-1", format!("SET day day-{day}-")).await?;
+        // The first is cut off too, and the second is not.
+        let fuse = if day == 1 { NO_FUSE } else { ("/shelf", day + 3) };
+        let is_done = machine.program(fuse).args(backup).output().await?.status.success();
+        machine.cut(0.5, day as u64)?;
+        saved_day = if is_done { Some(day) } else { saved_day };
+        if let Some(saved_day) = saved_day {
+            _ = fs::remove_file(&out);
+            crate::output_of(&["export", &file, "--backup", &shelf]).await?;
+            let rows = fs::read_to_string(&out)?;
+            ensure!((saved_day..=day).any(|day| rows.contains(&format!("day-{day}-"))), "day {day}: {rows}");
+        }
+        if is_done && day > 1 {
+            ensure!(day > 5, "hardly any was cut off");
+            break;
+        }
+    }
+    Ok(())
+}

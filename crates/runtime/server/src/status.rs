@@ -139,6 +139,7 @@ impl Host for CellHost {
             ("time_guess_lag_ms", json!(view.time_guess_lag_ms)),
             ("given_up_keys", json!(view.given_up_keys)),
             ("backlog_bytes", json!(backlog_bytes)),
+            ("last_backup_time", json!(crate::control::last_backup_ms(self.storage.replica()))),
             ("link_bytes_sent", json!(self.network.bytes_sent())),
             ("link_bytes_received", json!(self.network.bytes_received())),
             ("uptime_seconds", json!(self.clock.now().uptime.as_millis() as f64 / 1000.0)),

@@ -13,8 +13,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
+use cellmesh_crdt::Blob;
 use cellmesh_map::Map;
 use cellmesh_net::Network;
+use cellmesh_replica::{Note, Replica};
 use cellmesh_settings::CellFolder;
 use parking_lot::Mutex;
 pub use protocol::{Channel, Report, Request};
@@ -25,6 +27,13 @@ use crate::{Clock, MeshHandle, Storage};
 
 /// Within `data/`, so that it is on the same file system and shares the files of the store by hard links.
 const CHECKPOINT_FOLDER: &str = "checkpoint";
+
+const LAST_BACKUP_NOTE: &[u8] = b"server/last-backup";
+
+/// When the last whole backup of the running cell was taken, in Unix milliseconds.
+pub(crate) fn last_backup_ms(replica: &Replica) -> Option<u64> {
+    Some(u64::from_le_bytes(replica.note(LAST_BACKUP_NOTE).ok()??[..].try_into().ok()?))
+}
 
 pub(crate) struct Control {
     folder: CellFolder,
@@ -94,6 +103,10 @@ impl Control {
             Request::Pack { field_cell, changes_only } => self.pack(field_cell, changes_only, &file?, channel),
             Request::Unpack => self.unpack(&file?, channel),
             Request::ReadAll => Ok(self.storage.replica().read_all()?),
+            Request::NoteBackup { unix_ms } => {
+                let note = Note { name: LAST_BACKUP_NOTE.into(), value: Some(Blob::new(&unix_ms.to_le_bytes())) };
+                Ok(self.storage.replica().put_notes(vec![note]).map(drop)?)
+            }
         }
     }
 

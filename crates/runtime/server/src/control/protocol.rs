@@ -38,6 +38,11 @@ pub enum Request {
     Unpack,
     /// Read all of the store, and so repair any damage in it. The channel closes at the end.
     ReadAll,
+    /// Remember that a whole backup has been made, for monitoring.
+    NoteBackup {
+        /// When it was taken.
+        unix_ms: u64,
+    },
 }
 
 /// What the cell says while it works on a request.

@@ -49,6 +49,7 @@ const OF_CELL: &[Metric] = &[
     ("lost_keys", "lost_key_count", Gauge, "Keys with a damaged value that no other cell has sent again yet."),
     ("stored_bytes", "stored_bytes", Gauge, "About how much the store holds."),
     ("staged_bytes", "staged_bytes", Gauge, "What the pieces of large keys take that wait for their rest."),
+    ("last_backup_timestamp_seconds", "last_backup_ms", Gauge, "When its last whole backup was taken, or 0."),
     ("journal_bytes", "journal_bytes", Gauge, "What the journals of changes take beside that."),
     ("journal_faults", "journal_faults", Counter, "Checks that found a write missing from a journal: a bug."),
     ("swept_units", "swept_units", Counter, "Strings, members and documents read to find what other cells lack."),
@@ -93,6 +94,7 @@ const OF_FLEET: [Metric; 7] = [
 /// The right to `MESH STATUS` is enough for all of them.
 pub(super) async fn scrape(State(site): State<Arc<Site>>, mut visitor: Visitor) -> Result<impl IntoResponse, Failure> {
     let mut status = visitor.ask(&["MESH", "STATUS"]).await?;
+    status["last_backup_ms"] = status["last_backup_time"].as_u64().unwrap_or(0).into();
     status["time_is_guessed"] = (status["time_source"] == "guessed").into();
     let times =
         Vec::from_iter(status["lost_writes"].as_array().into_iter().flatten().map(|loss| loss["time"].as_u64()));

@@ -1,0 +1,217 @@
+//! A folder with the backups of one cell.
+//!
+//! A backup is `data/` and a manifest. The manifest is written last and deleted first, so a backup that has one is whole. The
+//! first lies in the folder itself, and each later one in a folder of its own within it. They share files by hard links, so
+//! any of them can be deleted or copied away by itself.
+
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use anyhow::{Context, Result, bail, ensure};
+use cellmesh_crdt::CellId;
+use cellmesh_durable::{sync, sync_name};
+use humantime::format_rfc3339_seconds;
+use serde::{Deserialize, Serialize};
+
+use super::files::{FileEntry, is_empty};
+
+pub const FORMAT: u32 = 1;
+const MANIFEST_FILE: &str = "backup.json";
+const UNFINISHED_MANIFEST_FILE: &str = "backup.json.new";
+const DATA_FOLDER: &str = "data";
+/// Starts the name of each later backup's folder. Its number follows.
+const LATER_PREFIX: &str = "backup-";
+/// It is locked while a backup is made, and says that an unfinished one beside it may be deleted.
+const LOCK_FILE: &str = "backup.lock";
+
+#[derive(Serialize, Deserialize)]
+pub struct Manifest {
+    pub format: u32,
+    /// Its place among its folder's backups, which no clock can upset.
+    #[serde(default)]
+    pub number: u32,
+    pub cell: CellId,
+    pub cluster: String,
+    #[serde(with = "humantime_serde")]
+    pub taken: SystemTime,
+    pub files: Vec<FileEntry>,
+    /// Whether the running cell had yet to catch up on some of its ranges.
+    #[serde(default)]
+    pub is_unfilled: bool,
+    /// Whether the store that it copies was damaged.
+    #[serde(default)]
+    pub is_damaged: bool,
+}
+
+impl Manifest {
+    pub fn warn_if_unfilled(&self) {
+        if self.is_unfilled {
+            eprintln!("{} had yet to catch up, so this backup lacks keys that other cells had", self.cell);
+        }
+    }
+}
+
+/// A finished backup.
+pub struct Backup {
+    place: PathBuf,
+    pub manifest: Manifest,
+}
+
+impl Backup {
+    /// The newest of the folder's backups from before that time. One of a damaged store is taken only if there is no other.
+    pub fn choose(folder: &Path, before: Option<SystemTime>) -> Result<Self> {
+        let mut backups = list(folder)?;
+        let Some(oldest) = backups.first().map(|backup| format_rfc3339_seconds(backup.manifest.taken)) else {
+            bail!("{} is not a finished backup: it has no {MANIFEST_FILE}", folder.display());
+        };
+        backups.retain(|backup| before.is_none_or(|before| backup.manifest.taken < before));
+        ensure!(!backups.is_empty(), "{} has no backup from before then; its oldest is of {oldest}", folder.display());
+        let chosen = backups.iter().rposition(|backup| !backup.manifest.is_damaged).unwrap_or(backups.len() - 1);
+        for Self { place, .. } in &backups[chosen + 1..] {
+            eprintln!("passing over {}, which is a later backup of a damaged store", place.display());
+        }
+        Ok(backups.swap_remove(chosen))
+    }
+
+    /// Makes the files in this place a backup.
+    pub fn finish(place: PathBuf, manifest: Manifest) -> Result<Self> {
+        let (unfinished, path) = (place.join(UNFINISHED_MANIFEST_FILE), place.join(MANIFEST_FILE));
+        let mut file = File::create(&unfinished)?;
+        file.write_all(&serde_json::to_vec_pretty(&manifest)?)?;
+        file.sync_all()?;
+        sync(&place)?;
+        fs::rename(unfinished, &path)?;
+        sync_name(&path)?;
+        Ok(Self { place, manifest })
+    }
+
+    pub fn data_in(place: &Path) -> PathBuf {
+        place.join(DATA_FOLDER)
+    }
+
+    pub fn data(&self) -> PathBuf {
+        Self::data_in(&self.place)
+    }
+
+    /// Its files, and the folder that they are in.
+    pub fn files(&self) -> (PathBuf, &[FileEntry]) {
+        (self.data(), &self.manifest.files)
+    }
+
+    fn read(place: PathBuf) -> Result<Self> {
+        let path = place.join(MANIFEST_FILE);
+        let read = || anyhow::Ok(serde_json::from_slice::<Manifest>(&fs::read(&path)?)?);
+        let manifest =
+            read().with_context(|| format!("cannot read {}; delete it to give that backup up", path.display()))?;
+        ensure!(
+            manifest.format == FORMAT,
+            "the backup has format {}, and this cellmesh reads {FORMAT}",
+            manifest.format
+        );
+        Ok(Self { place, manifest })
+    }
+}
+
+/// A folder that is locked for one more backup.
+pub struct Shelf {
+    folder: PathBuf,
+    /// The oldest first.
+    backups: Vec<Backup>,
+    _lock: File,
+}
+
+impl Shelf {
+    /// Makes the folder if need be, and deletes what a backup or a pruning that was cut off has left there.
+    pub fn take(folder: &Path, cell: &CellId, cluster: &str) -> Result<Self> {
+        let (name, lock_path) = (folder.display(), folder.join(LOCK_FILE));
+        let is_ours = is_empty(folder) || lock_path.exists() || folder.join(MANIFEST_FILE).exists();
+        ensure!(is_ours, "{name} is not empty and has no backup; a cell's backups need a folder of their own");
+        DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(folder)
+            .with_context(|| format!("cannot create {name}"))?;
+        let lock = File::create(&lock_path).with_context(|| format!("cannot write to {name}"))?;
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => bail!("another backup to {name} is under way"),
+            locked => locked?,
+        }
+        sync_name(&lock_path)?;
+        let backups = list(folder)?;
+        for Backup { manifest, .. } in &backups {
+            ensure!(manifest.cell == *cell, "{name} has a backup of {}, not of {cell}", manifest.cell);
+            ensure!(manifest.cluster == cluster, "{name} has a backup from another cluster");
+        }
+        let shelf = Self { folder: folder.to_owned(), backups, _lock: lock };
+        let is_unfinished = |place: &PathBuf| shelf.backups.iter().all(|backup| backup.place != *place);
+        places(folder)?.into_iter().filter(is_unfinished).try_for_each(|place| shelf.clear(&place))?;
+        Ok(shelf)
+    }
+
+    pub fn newest(&self) -> Option<&Backup> {
+        self.backups.last()
+    }
+
+    /// The number of the new backup, and where it goes.
+    pub fn next_place(&self) -> (u32, PathBuf) {
+        match self.newest().map(|backup| backup.manifest.number + 1) {
+            None => (1, self.folder.clone()),
+            Some(number) => (number, self.folder.join(format!("{LATER_PREFIX}{number:06}"))),
+        }
+    }
+
+    /// Deletes the earlier backups but for so many of the newest whole ones, and returns when they were taken.
+    pub fn prune(&self, count: usize) -> Result<Vec<SystemTime>> {
+        let (mut kept, mut pruned) = (0, Vec::new());
+        for Backup { place, manifest } in self.backups.iter().rev() {
+            if kept < count {
+                kept += usize::from(!manifest.is_damaged && !manifest.is_unfilled);
+                continue;
+            }
+            fs::remove_file(place.join(MANIFEST_FILE))?;
+            sync(place)?;
+            self.clear(place)?;
+            pruned.push(manifest.taken);
+        }
+        Ok(pruned)
+    }
+
+    /// Deletes the files of a backup that has no manifest.
+    fn clear(&self, place: &Path) -> Result<()> {
+        let path = if place == self.folder { Backup::data_in(place) } else { place.to_owned() };
+        match fs::remove_dir_all(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            removed => {
+                removed.and_then(|()| sync(&self.folder)).with_context(|| format!("cannot delete {}", path.display()))
+            }
+        }
+    }
+}
+
+/// Where the folder may have backups.
+fn places(folder: &Path) -> Result<Vec<PathBuf>> {
+    let mut places = vec![folder.to_owned()];
+    for entry in fs::read_dir(folder).with_context(|| format!("{} is not a finished backup", folder.display()))? {
+        let entry = entry?;
+        let is_number = |text: &str| text.len() >= 6 && text.bytes().all(|byte| byte.is_ascii_digit());
+        let is_later =
+            entry.file_name().to_str().and_then(|name| name.strip_prefix(LATER_PREFIX)).is_some_and(is_number);
+        places.extend((is_later && entry.file_type()?.is_dir()).then(|| entry.path()));
+    }
+    Ok(places)
+}
+
+/// The finished backups, the oldest first.
+fn list(folder: &Path) -> Result<Vec<Backup>> {
+    let mut backups = Vec::new();
+    for place in places(folder)? {
+        if place.join(MANIFEST_FILE).try_exists()? {
+            backups.push(Backup::read(place)?);
+        }
+    }
+    backups.sort_by_key(|backup| backup.manifest.number);
+    Ok(backups)
+}

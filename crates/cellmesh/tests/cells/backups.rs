@@ -1,0 +1,112 @@
+//! Many backups in one folder: what they share, which one is read, and which are pruned.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use anyhow::{Context, Result};
+use cellmesh_harness::{Cluster, Cut, ReplyExt};
+use serde_json::Value;
+use walkdir::WalkDir;
+
+use crate::data::Crates;
+use crate::{complaint_of, output_of, start};
+
+const CELL: &str = "core-1";
+const CRATES: Crates = Crates { count: 1000, size_bytes: 10_000 };
+
+fn text(path: impl AsRef<Path>) -> String {
+    path.as_ref().display().to_string()
+}
+
+async fn back_up(cluster: &Cluster, to: &Path, options: &[&str]) -> Result<String> {
+    let (dir, to) = (text(cluster.folder(CELL)), text(to));
+    output_of(&[&["backup", "--dir", &dir, "--to", &to], options].concat()).await
+}
+
+/// Starts the cell from a backup, and returns the day that it has.
+async fn restored_day(cluster: &Cluster, from: &Path, options: &[&str]) -> Result<String> {
+    cluster.stop(CELL).await?;
+    cluster.wipe(CELL)?;
+    let (dir, from) = (text(cluster.folder(CELL)), text(from));
+    output_of(&[&["restore", "--dir", &dir, "--from", &from], options].concat()).await?;
+    cluster.serve(CELL).await?;
+    CRATES.wait_for_all(cluster, CELL).await?;
+    cluster.run(CELL, "GET day").await
+}
+
+/// Each file once, however many names it has.
+fn files(folder: &Path) -> BTreeMap<u64, (u64, PathBuf)> {
+    let entries = WalkDir::new(folder).into_iter().flatten().filter(|entry| entry.file_type().is_file());
+    entries.filter_map(|it| it.metadata().ok().map(|data| (data.ino(), (data.len(), it.into_path())))).collect()
+}
+
+fn bytes_in(folder: &Path) -> u64 {
+    files(folder).values().map(|(bytes, _)| bytes).sum()
+}
+
+fn backup_count(folder: &Path) -> usize {
+    files(folder).values().filter(|(_, path)| path.ends_with("backup.json")).count()
+}
+
+async fn last_backup_ms(cluster: &Cluster) -> Result<Option<u64>> {
+    Ok(cluster.connect(CELL).await?.run("MESH STATUS").await?.json::<Value>()?["last_backup_time"].as_u64())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn later_backups_copy_little_and_each_that_is_kept_restores_whole() -> Result<()> {
+    let (cluster, drive) = (start(1, 0).await?, tempfile::tempdir()?);
+    CRATES.write(&cluster, CELL).await?;
+    assert_eq!(last_backup_ms(&cluster).await?, None);
+    let (mut evenings, mut sizes, mut noted_ms) = (Vec::new(), Vec::new(), Vec::new());
+    for day in 1..=4 {
+        cluster.run(CELL, format!("SET day {day}")).await?;
+        back_up(&cluster, drive.path(), &["--keep", "3"]).await?;
+        evenings.push(humantime::format_rfc3339_micros(SystemTime::now()).to_string());
+        sizes.push(bytes_in(drive.path()));
+        noted_ms.push(last_backup_ms(&cluster).await?.context("no backup is noted")?);
+    }
+    assert!(sizes[0] > CRATES.total_bytes() / 2 && sizes[3] < sizes[0] + sizes[0] / 5, "{sizes:?}");
+    assert!(noted_ms.is_sorted_by(|earlier, later| earlier < later), "{noted_ms:?}");
+    assert_eq!(backup_count(drive.path()), 3);
+
+    let (file, folder) = (text(cluster.folder("day.jsonl")), text(drive.path()));
+    let complaint = complaint_of(&["export", &file, "--backup", &folder, "--before", &evenings[0]]).await?;
+    assert!(complaint.contains("has no backup from before then"), "{complaint}");
+    assert_eq!(restored_day(&cluster, drive.path(), &["--before", &evenings[1]]).await?, "2");
+    assert_eq!(restored_day(&cluster, drive.path(), &["--before", &evenings[2]]).await?, "3");
+    assert_eq!(restored_day(&cluster, drive.path(), &[]).await?, "4");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_has_rotted_in_an_earlier_backup_is_copied_anew() -> Result<()> {
+    let (cluster, drive) = (start(1, 0).await?, tempfile::tempdir()?);
+    CRATES.write(&cluster, CELL).await?;
+    cluster.run(CELL, "SET day 1").await?;
+    back_up(&cluster, drive.path(), &[]).await?;
+    let (bytes, largest) = files(drive.path()).into_values().max().context("it is empty")?;
+    fs::File::options().write(true).open(largest)?.write_all_at(b"rot", bytes / 2)?;
+    back_up(&cluster, drive.path(), &["--keep", "1"]).await?;
+    assert_eq!((backup_count(drive.path()), restored_day(&cluster, drive.path(), &[]).await?), (1, "1".into()));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_backup_of_an_emptied_cell_prunes_nothing_and_another_cells_is_refused() -> Result<()> {
+    let (cluster, drive) = (start(2, 0).await?, tempfile::tempdir()?);
+    back_up(&cluster, drive.path(), &[]).await?;
+    let other = ["backup", "--dir", &text(cluster.folder("core-2")), "--to", &text(drive.path())];
+    assert!(complaint_of(&other).await?.contains("has a backup of core-1, not of core-2"));
+    cluster.stop(CELL).await?;
+    cluster.wipe(CELL)?;
+    cluster.relay.isolate(CELL, Cut::Reset);
+    cluster.serve(CELL).await?;
+    // Its ports are open before it has started.
+    cluster.run(CELL, "PING").await?;
+    back_up(&cluster, drive.path(), &["--keep", "1"]).await?;
+    assert_eq!((backup_count(drive.path()), last_backup_ms(&cluster).await?), (2, None));
+    Ok(())
+}
