@@ -14,8 +14,8 @@ A position is 14 bits of Redis' hash slot, 26 bits of a second hash of the hash 
 | round, closing | One pass of collection over a map range, and its record of what every replica had seen. |
 | receipt | A record that a `MESH ONCE` token has run, and of what it added. It travels ahead of its write. |
 
-A cell runs commands on `--threads` event loops, for its own clients and for other cells alike. Links and the routing of
-forwarded requests have one more thread for each eight of those, so a slow command does not silence a link. Other threads
+A cell runs commands on `--threads` event loops, for its own clients and for other cells alike. They also route forwarded requests, and
+[move the bytes of busy links](forwarding-on-the-loops.md). Other links have one more thread for each eight loops, which takes a link back from a loop that is held up. Other threads
 sync the log, write the store and load cold keys, and pack backlogs at a lower priority.
 
 ## Storage

@@ -1,6 +1,6 @@
 # overload-2: forwarded writes get `UNCERTAIN` although no link has ended
 
-**Open. Found by** the check of the promises, once, during a move on an overloaded machine.
+**Fixed for a home that keeps being held up. One that falls silent without warning is given up by design. Found by** the check of the promises, once, during a move on an overloaded machine.
 
 **How it showed.** Forwarded writes got `UNCERTAIN` after 0.4 to 2.4 s, though no link had ended. A move had just finished, and had no part in it.
 
@@ -13,4 +13,7 @@ A write whose home was silent for 1.2 s then got its reply. But a connection wit
 
 A cell cannot tell a process that will answer in a second from one that never will, so one of the two must pay. Waiting only where the kernel still acknowledges would spare a loss of power, but not a hung process or a proxied link. That was not built.
 
-**Test.** `overload::a_forwarded_write_outwaits_a_short_silence_of_its_home` in `sessions` is expected to fail.
+**Fix.** A home can tell, though: one that is overloaded is late again and again. It [announces that lag](../leaving-a-home-in-time.md). When such a home falls silent, its routes and reads go elsewhere as before,
+but the sessions with a write there wait for the answer, until their own time runs out or the link ends. A first pause of over 0.75 s still gives `UNCERTAIN`, as a death does.
+
+**Tests.** In `sessions`, `overload::a_forwarded_write_outwaits_a_short_silence_of_a_home_that_keeps_being_held_up`, and for the other case `overload::a_write_to_a_home_that_falls_silent_without_warning_…`.

@@ -96,6 +96,15 @@ async fn a_dead_home_a_restore_in_the_dark_and_longer_lives_lose_and_double_noth
     Ok(())
 }
 
+#[tokio::test]
+async fn clean_restarts_and_a_slow_home_fail_no_request_at_other_cells() -> Result<()> {
+    for fault in ["rolling-restart", "slow-home"] {
+        let report = report(&format!("{FAULTS} --round 8s --duration 1ms --only {fault}"), "").await?;
+        assert!(report["passed"] == true && report["faults"][fault].as_u64() > Some(0), "{report:#}");
+    }
+    Ok(())
+}
+
 /// The suite stops at the first round that shows the bug, long before the duration is up.
 async fn the_fault_suite_catches(bug: &str, faults: &str, promises: &[&str]) -> Result<()> {
     let report = report(&format!("{FAULTS} --round 5s --duration 5m --patience 10s --only {faults}"), bug).await?;

@@ -171,3 +171,39 @@ async fn a_cell_whose_disk_hangs_says_so_and_keeps_no_client_waiting() -> Result
     assert_eq!(client.show("GET rice").await?, "40");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_depot_whose_disk_hangs_is_left_and_shows_as_slow_until_it_recovers() -> Result<()> {
+    let mut plan = plan(4, 0);
+    plan.cells[1].has_page = true;
+    let (cluster, scratch) = (Cluster::provision(plan).await?, tempfile::tempdir()?);
+    let (stall, mut command) = (scratch.path().join("stall"), std::process::Command::new(crate::PROGRAM));
+    command.env("LD_PRELOAD", crate::shims::compile(STALLING_DISK, scratch.path())?).env("STALL", &stall);
+    cluster.spawn_through("core-2", command)?;
+    let others = ["core-1", "core-3", "core-4"];
+    try_join_all(others.map(|cell| cluster.serve(cell))).await?;
+    cluster.wait_until_caught_up().await?;
+    let count_all = async |cell: &str| {
+        let increments = Vec::from_iter((0..200).map(|index| command!["INCR", format!("{cell}:{index}")]));
+        let replies = cluster.connect(cell).await?.pipeline(&increments).await?;
+        ensure!(replies.iter().all(|reply| reply.as_integer().is_some()), "{cell} failed an increment");
+        Ok(())
+    };
+    let shows = async |status: &str, state: &str| {
+        let mut page = tokio::net::TcpStream::connect(cluster.page_address("core-2")?).await?;
+        let (request, mut response) = (b"GET /health HTTP/1.0\r\n\r\n", String::new());
+        tokio::io::AsyncWriteExt::write_all(&mut page, request).await?;
+        tokio::io::AsyncReadExt::read_to_string(&mut page, &mut response).await?;
+        let fleet: serde_json::Value = serde_json::from_str(&cluster.run("core-1", "MESH FLEET").await?)?;
+        ensure!(response.contains(status) && fleet[1]["state"] == state, "{response}, {}", fleet[1]);
+        Ok(())
+    };
+    try_join_all(others.map(count_all)).await?;
+
+    std::fs::write(&stall, "")?;
+    cluster.wait_for("the other depots to leave it", || try_join_all(others.map(count_all))).await?;
+    cluster.wait_for("it to show as slow", || shows(" 503 ", "slow")).await?;
+    try_join_all(others.map(count_all)).await?;
+    std::fs::remove_file(&stall)?;
+    cluster.wait_for("it to show as sound", || shows(" 200 ", "linked")).await
+}

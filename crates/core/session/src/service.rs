@@ -22,9 +22,6 @@ use crate::refusals::ErrorCounts;
 use crate::work::{Executor, Work};
 use crate::{Config, Host, LinkFacts, Transmits, Users, WireError};
 
-/// Other cells avoid a home at less than this, if it is worse than the rest.
-const SLOW_LAG: Duration = Duration::from_millis(350);
-
 /// What a [`Service`] is made from.
 pub struct Setup {
     /// This cell's name.
@@ -58,7 +55,6 @@ pub struct Service {
     /// Those whose requests are known to have waited long.
     pub(crate) late_crowd: Crowd,
     pub(crate) is_stopping: AtomicBool,
-    is_slow: AtomicBool,
     pub(crate) directory: Arc<Directory>,
 }
 
@@ -102,7 +98,6 @@ impl Service {
             unread_crowd: Crowd::default(),
             late_crowd: Crowd::default(),
             is_stopping: AtomicBool::new(false),
-            is_slow: AtomicBool::new(false),
             directory: Arc::default(),
         }))
     }
@@ -189,13 +184,12 @@ impl Service {
 
     /// Tells linked cells for about how long this one's disk or processor keeps holding up requests, or zero if they do not.
     pub fn announce_lag(&self, lag: Duration) {
-        self.is_slow.store(lag >= SLOW_LAG, Ordering::Relaxed);
         self.forwarder.announce_lag(lag);
     }
 
     /// Whether that is so long that operators and load balancers should know.
     pub fn is_slow(&self) -> bool {
-        self.is_slow.load(Ordering::Relaxed)
+        self.forwarder.is_slow()
     }
 
     /// Whether the connections have all done as a stop asks.

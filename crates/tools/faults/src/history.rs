@@ -170,6 +170,8 @@ pub struct Conditions {
     pub stops: Vec<(usize, Range<Time>)>,
     /// A core cell was dead, and no other fault was on.
     pub dead_homes: Vec<(usize, Range<Time>)>,
+    /// A core cell was restarted cleanly or was slow, and no other fault was on.
+    pub avoided_homes: Vec<(usize, Range<Time>)>,
     /// Every cell was running and linked, at full speed.
     pub calm: Vec<Range<Time>>,
     pub backlogs: Vec<Backlog>,

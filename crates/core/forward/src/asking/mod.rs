@@ -204,6 +204,11 @@ impl<W: Work> Forwarder<W> {
         self.announce(|condition| condition.lag = lag);
     }
 
+    /// Whether that lag is far longer than other cells', or long by any measure.
+    pub fn is_slow(&self) -> bool {
+        self.router.lock().is_slow()
+    }
+
     /// Tells the links that this cell is about to stop.
     pub fn announce_stop(&self) {
         self.announce(|condition| condition.is_stopping = true);

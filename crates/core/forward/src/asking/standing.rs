@@ -19,6 +19,8 @@ use crate::wire::{Condition, Item};
 
 /// A home is slow if it lags this many times as much as most cells in sight. If all lag, nothing is gained by moving.
 const SLOW_FACTOR: u32 = 4;
+/// With this lag a cell shows as slow, whatever the others have.
+const SLOW_ANYWHERE: Duration = Duration::from_millis(350);
 
 /// The fitter, the lower.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -92,15 +94,25 @@ impl<W> Destinations<W> {
 }
 
 impl<W: Work> Destinations<W> {
-    /// Compares the lags anew. Returns the peers that have come to be slow.
-    pub fn judge_lags(&mut self) -> Vec<PeerIndex> {
+    /// The least lag that makes a cell slow among those in sight.
+    fn slow_lag(&mut self) -> Duration {
         let own = self.condition.lag;
         let cores = self.links().filter(|(peer, link)| *peer != HERE && link.facts.tier == Tier::Core);
         let mut lags = Vec::from_iter(cores.map(|(_, link)| link.health.lag).chain([own]));
         lags.sort_unstable();
-        let usual = lags[(lags.len() - 1) / 2];
+        lags[(lags.len() - 1) / 2].saturating_mul(SLOW_FACTOR).max(Duration::from_millis(1))
+    }
+
+    /// Whether other cells avoid this one, or it lags so much that they would if they could.
+    pub fn is_slow_here(&mut self) -> bool {
+        self.slow_lag().min(SLOW_ANYWHERE) <= self.condition.lag
+    }
+
+    /// Compares the lags anew. Returns the peers that have come to be slow.
+    pub fn judge_lags(&mut self) -> Vec<PeerIndex> {
+        let slow_lag = self.slow_lag();
         let newly_slow = self.links().filter_map(|(peer, link)| {
-            let is_slow = !link.health.lag.is_zero() && link.health.lag >= usual.saturating_mul(SLOW_FACTOR);
+            let is_slow = link.health.lag >= slow_lag;
             (!std::mem::replace(&mut link.health.is_slow, is_slow) && is_slow).then_some(peer)
         });
         newly_slow.collect()

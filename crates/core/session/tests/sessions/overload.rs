@@ -25,6 +25,24 @@ fn a_read_goes_round_a_paused_home_although_every_step_is_slow() {
     assert_eq!(world.receive(client, 1), "nil", "the second home was sound");
 }
 
+/// It cannot be told from a dead one. See `journal/bugs/overload-2-uncertain-with-no-link-lost.md`.
+#[test]
+fn a_write_to_a_home_that_falls_silent_without_warning_is_uncertain_at_once_and_counts_once() {
+    let mut world = World::new();
+    let ([first, second], client) = (world.homes("k"), world.connect(FIELD));
+    world.hold_answers(first, FIELD, Duration::from_millis(1500));
+    world.send(client, "INCR k");
+    world.pass(Duration::from_secs(1));
+    stall(&mut world, first, true);
+    world.pass(STEP * 2);
+    assert_eq!(world.take(client), "-UNCERTAIN");
+    world.pass(Duration::from_millis(400));
+    stall(&mut world, first, false);
+    world.pass(Duration::from_secs(1));
+    world.replicate(first, second);
+    assert_eq!([world.run(client, "GET k"), world.run_at(second, "GET k")], ["1", "1"]);
+}
+
 #[test]
 fn a_forwarded_write_outwaits_a_short_silence_of_a_home_that_keeps_being_held_up() {
     let mut world = World::new();

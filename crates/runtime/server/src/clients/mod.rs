@@ -110,8 +110,9 @@ struct Reception {
 }
 
 impl Reception {
+    /// A cell that stops closes its ports. A client could not tell whether what it sent on a new connection had run.
     async fn accept(self, listener: TcpListener, tls: Option<Arc<ClientTls>>) {
-        loop {
+        while !self.service.is_stopping() {
             let accepted = listener.accept().await.context("accepting");
             if let Err(error) =
                 accepted.and_then(|(stream, address)| self.adopt(stream, address.to_string(), tls.as_deref()))

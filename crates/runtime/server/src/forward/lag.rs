@@ -56,16 +56,19 @@ impl Gauge {
 
 /// Run it where the links run.
 pub(super) async fn watch(service: Arc<Service>, storage: Storage, clock: Clock, tell_fleet: impl Fn(bool)) {
-    let mut gauge = Gauge::default();
-    let tell = |lag: Duration| {
-        let was_slow = service.is_slow();
-        service.announce_lag(lag);
-        match (was_slow, service.is_slow()) {
-            (false, true) => tracing::warn!(?lag, "this cell is slow, so other cells send their requests elsewhere"),
+    let (mut gauge, mut was_slow) = (Gauge::default(), false);
+    let mut tell = |new_lag: Option<Duration>, gauge: &Gauge| {
+        new_lag.inspect(|lag| service.announce_lag(*lag));
+        // It also depends on the other cells' lags.
+        let is_slow = !gauge.told.is_zero() && service.is_slow();
+        match (std::mem::replace(&mut was_slow, is_slow), is_slow) {
+            (false, true) => {
+                tracing::warn!(lag = ?gauge.told, "this cell is slow: its disk or processor holds up requests")
+            }
             (true, false) => tracing::info!("this cell is no longer slow"),
             _ => return,
         }
-        tell_fleet(!was_slow);
+        tell_fleet(is_slow);
     };
     loop {
         let gap = Duration::from_millis(rand::random_range(GAP_MS));
@@ -74,10 +77,10 @@ pub(super) async fn watch(service: Arc<Service>, storage: Storage, clock: Clock,
         let (lsn, mut looks) = (storage.replica().appended(), 0);
         while timeout(LOOK_GAP, storage.synced(lsn)).await.is_err() {
             looks += 1;
-            (looks >= STUCK_LOOKS).then(|| gauge.note(LOOK_GAP * looks, clock.uptime()).map(tell));
+            (looks >= STUCK_LOOKS).then(|| tell(gauge.note(LOOK_GAP * looks, clock.uptime()), &gauge));
         }
         let now = clock.uptime();
-        gauge.add(now.saturating_sub(due_at), now).map(tell);
+        tell(gauge.add(now.saturating_sub(due_at), now), &gauge);
     }
 }
 

@@ -47,6 +47,7 @@ pub enum Promise {
     StockIsIssuedOnce,
     RepliesComeInTime,
     PoolsOutliveAHome,
+    StoppingAndSlowHomesFailNothing,
     MovesRefuseNothing,
 }
 

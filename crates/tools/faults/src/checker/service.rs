@@ -28,12 +28,19 @@ impl Checker<'_> {
             // Only the dead home may know what became of a token.
             is_failed && !event.is_repeat && *dead != cell && failed_over <= event.sent && event.answered < period.end
         };
+        let notices = |(avoided, period): &(usize, std::ops::Range<_>)| {
+            let is_failed = is_refused || event.outcome == Outcome::Uncertain;
+            let is_inside = period.contains(&event.sent) && period.contains(&event.answered);
+            is_failed && is_inside && !event.is_repeat && *avoided != cell
+        };
         if self.conditions.are_unknown || self.conditions.was_stopped(cell, event.sent..event.answered) {
             None
         } else if event.waited > REPLY_BOUND + slack {
             Some(Promise::RepliesComeInTime)
         } else if self.conditions.dead_homes.iter().any(outlives) {
             Some(Promise::PoolsOutliveAHome)
+        } else if self.conditions.avoided_homes.iter().any(notices) {
+            Some(Promise::StoppingAndSlowHomesFailNothing)
         } else {
             (is_refused && self.reaches_all(event)).then_some(Promise::MovesRefuseNothing)
         }

@@ -178,6 +178,19 @@ fn a_read_shows_what_has_been_in_reach_for_as_long_as_its_mode_allows() {
 }
 
 #[test]
+fn a_home_that_stops_or_is_slow_excuses_only_its_own_clients() {
+    let at = Duration::from_secs;
+    let check = |avoided, sent, outcome| {
+        let conditions = Conditions { avoided_homes: vec![(avoided, at(10)..at(20))], ..Conditions::default() };
+        let event = Event::new(CORE, Add(0), at(sent)..at(sent), outcome);
+        with_checker(&conditions, Model::Set, &[], |checker| checker.check_service(&event, at(0)))
+    };
+    let refused = || Outcome::Refused("BEHIND".into());
+    assert_eq!([check(2, 10, refused()), check(2, 19, Outcome::Uncertain)], [Some(StoppingAndSlowHomesFailNothing); 2]);
+    assert_eq!([check(0, 10, refused()), check(2, 20, refused()), check(2, 10, shows(0))], [None; 3]);
+}
+
+#[test]
 fn a_running_cell_answers_in_time_and_outlives_a_home() {
     let at = Duration::from_secs;
     let conditions = Conditions {

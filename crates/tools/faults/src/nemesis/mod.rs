@@ -5,6 +5,7 @@ mod ballast;
 mod lives;
 mod losses;
 mod operator;
+mod turns;
 mod weather;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -89,6 +90,10 @@ pub enum Fault {
     LongerLives,
     /// For a round of its own: a core cell with 15 MB to send at 2 Mbit/s is drained, retired and wiped
     Removal,
+    /// For a round of its own: core cells are restarted cleanly, one at a time
+    RollingRestart,
+    /// For a round of its own: a core cell keeps standing still
+    SlowHome,
 }
 
 const PROCESS_FAULTS: [Fault; 6] =
@@ -150,6 +155,8 @@ impl<'a> Nemesis<'a> {
                 Weather::Only(Fault::DarkRestore) => return self.restore_in_the_dark(start).await,
                 Weather::Only(Fault::LongerLives) => return self.lengthen_lives().await,
                 Weather::Only(Fault::Removal) => return self.remove_core_cell().await,
+                Weather::Only(Fault::RollingRestart) => return self.restart_in_turn(end).await,
+                Weather::Only(Fault::SlowHome) => return self.slow_home(end).await,
                 Weather::Only(fault) => return self.cause_backlog(fault).await,
                 _ => {}
             }
@@ -222,7 +229,7 @@ impl<'a> Nemesis<'a> {
         let stopped = self.suite.now();
         let end = async |cell: &usize| {
             self.note_stop(*cell);
-            if fault != Fault::Restart {
+            if !matches!(fault, Fault::Restart | Fault::RollingRestart) {
                 return self.cluster.kill(self.name(*cell)).await;
             }
             let status = self.cluster.stop(self.name(*cell)).await?;

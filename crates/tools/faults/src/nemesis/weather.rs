@@ -19,8 +19,15 @@ const FIRST_WEATHERS: [Weather; 6] = {
     [Stormy, DiskLoss(Fault::OldDisk), DiskLoss(Fault::Wipe), Stormy, Calm, Only(Fault::Backlog)]
 };
 /// Those of these that can be caused get a round each after the first ones.
-const LATER_FAULTS: [Fault; 5] =
-    [Fault::DeadHome, Fault::DarkRestore, Fault::LongerLives, Fault::LongBacklog, Fault::Removal];
+const LATER_FAULTS: [Fault; 7] = [
+    Fault::DeadHome,
+    Fault::DarkRestore,
+    Fault::LongerLives,
+    Fault::LongBacklog,
+    Fault::Removal,
+    Fault::RollingRestart,
+    Fault::SlowHome,
+];
 
 impl Weather {
     pub fn has_backlog(self) -> bool {
@@ -31,9 +38,9 @@ impl Weather {
         matches!(self, Self::DiskLoss(_) | Self::Only(Fault::DarkRestore | Fault::Removal))
     }
 
-    /// A drain must be left to finish, and a move could leave a slot with one home that is ready, which then dies.
+    /// A drain must be left to finish, and a move could leave a slot with one home that is ready, which then dies or stops.
     pub(super) fn changes_map(self) -> bool {
-        !matches!(self, Self::Only(Fault::Removal | Fault::DeadHome))
+        !matches!(self, Self::Only(Fault::Removal | Fault::DeadHome | Fault::RollingRestart))
     }
 }
 
@@ -63,6 +70,7 @@ impl Nemesis<'_> {
                 // The copy must come back within the horizon.
                 Fault::DarkRestore => options.horizon >= 2 * options.round.max(super::START_GRACE),
                 Fault::Removal => options.core > options.copies,
+                Fault::RollingRestart | Fault::SlowHome => options.core.min(options.copies) > 1,
                 _ => true,
             }
     }

@@ -127,6 +127,10 @@ impl<W: Work> Router<W> {
         self.driver.take()
     }
 
+    pub fn is_slow(&mut self) -> bool {
+        self.peers.is_slow_here()
+    }
+
     pub fn have_peers_parted(&mut self) -> bool {
         self.peers.have_parted()
     }

@@ -1,0 +1,50 @@
+# A home says when it stops or lags, and routes leave it in time
+
+## Problem
+
+A route left its home only once that was silent or unwritable. Six depots and two ships took 3,000 requests a second, on one shared machine:
+
+| fault | at the other cells, before | after |
+| --- | --- | --- |
+| six clean restarts, one at a time | 58 of 94,468 requests failed | 0 of 81,004 |
+| one depot's syncs take 100 ms | p99 360 ms | p99 6 ms, after 392 ms over the first 10 s |
+| they take 1.5 s | a sixth failed | none failed, p99 13 ms |
+
+Each figure is one run. Those of a slow disk before the change are of release 0.5.1.
+
+## Who finds out
+
+| option | verdict |
+| --- | --- |
+| Each asker times its answers | It cannot tell a slow disk from a slow command or a thin link, and learns nothing more once it has left. On paper. |
+| The home's log times its commits | It misses a process that keeps being paused. On paper. |
+| **The home samples what a write would wait for, and announces the median (chosen)** | One gauge covers disk and processor, needs no requests, and says when the home is sound again. |
+
+The figure is rounded to a power of two and falls only after 10 s, so routes do not flap. An asker avoids a home only if that lags four times as much as the
+median of the cells that it sees. In a storm all lag, and moving routes would only add work.
+
+## How a route leaves
+
+Turning at once would make requests wait at the new home for all that the old one had shown. A slow home is often one that merges a large backlog, and so is far
+ahead. So the route turns by the check that already takes it to a better home: once that has what was shown a round ago. Such a round does not wait for the slow
+home's own word, which could take seconds.
+
+A stop adds two steps. When no route has the home any more, or none can expect another, the asker sends it nothing further, and says so after the last answer.
+The cell then hurries its links to other homes until they have confirmed what it knew. Without that, sessions that saw its last writes would be closed.
+
+## When a home dies
+
+A read was refused if its session had sent any write after it, since run again it could show that write. Now only a write to the same key counts.
+And a depot's session that has waited 40 ms and two round trips for a silent link keeps its next writes back, so they can go to another home.
+
+Holding every write back until the reads of its key before it are answered would end the rest. But a pipeline of `GET k`, `SET k` would then take a round trip for each pair.
+
+## Deadlines
+
+A request carries the time that is left of its wait, and the home dates it when the link brings it. One that has queued behind other work until 0.2 s are left is not run.
+Its session gets `OVERLOAD` for it and for all behind it, unless it has had a reply since: a long pipeline that moves is only sent again.
+A fixed limit on the queue's delay was weighed, and would refuse requests that could still be answered.
+
+## Not built
+
+Routes of only a server, an epoch and a floor, in place of debts, exposure, ledgers and fences. They would close more connections when a home fails, and hold a whole range's writes for a lease.
