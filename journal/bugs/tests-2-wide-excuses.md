@@ -33,12 +33,12 @@ that must get no excuse. It also fails if a promise is neither judged nor tried.
 | X71, too | A forwarded request is refused behind a forwarded write of its pipeline, which waited all 2.6 s for a home in trouble. |
 | X71, if one home is down | A write was sent within 4 s of that, or the key was written just then, so that the home may alone have it. No other read is excused. |
 | X71, if one home's disk is slow | It has been so for under 10 s. |
-| X63, too | An earlier try that was not refused met that trouble, or may be lost with a disk. |
+| X63, too | An earlier try that was not refused met that trouble, or may be lost with a disk; or the reply is `UNCERTAIN`, and a home that may have run it is stopped. |
 | X66 | The asked cell's own disk is slow. |
 | X79 | The reply is `OVERLOAD` or `BEHIND`, and the asked cell or a home was flooded in the last 5 s. |
 | X9, X11, X12 | The machine had no CPU to spare during that request. These still fail the run. |
 
-A restart by the runbook excuses nothing: all cells had caught up, and no other trouble came within 4 s of it.
+A restart by the runbook excuses nothing but X63: all cells had caught up, and no other trouble came within 4 s of it.
 
 X1 to X8, X13, X20, X28, X39, X41 and X44 are never granted. A total of stock that differs by writes that were lost with a disk falls under X14.
 
@@ -76,6 +76,6 @@ than their exceptions. Refusals of stock commands, and of redis-py's requests, a
 | P56 | `releases`: the folder of each release. Backups and courier files are left to `releases_in_the_dark::`. |
 | P57 | `clocks`, which shifts the wall clock with a preloaded library |
 | P59 | `whole` and `whole-or-lost` too, which also have deadlines and replaced values. |
-| P60 to P64 | `lost-payloads`, `flushing`, `undelete`, `own-writes` and `overload` |
+| P60 to P65 | `lost-payloads`, `flushing`, `undelete`, `own-writes`, `overload` and `relays` |
 
 **Cost.** None to the cells.

@@ -192,9 +192,11 @@ class Faults:
 
     async def kill(self, how: signal.Signals = signal.SIGKILL, cell: str = "") -> None:
         async with self.having(cell := cell or self.some_cell()):
-            with self.noted("kill" if how == signal.SIGKILL else "term", "down", cell):
+            with self.noted("kill" if how == signal.SIGKILL else "term", "down", cell) as fault:
                 await self.cluster.stop(cell, how)
+                since = time.monotonic()
                 await self.linger(4)
+                fault.firm = (since, time.monotonic())
                 await self.cluster.start(cell)
 
     async def term(self) -> None:

@@ -124,7 +124,16 @@ class RefusalJudge:
         ran = [op for op in earlier if op.outcome != "refused"]
         if repeat.reply.startswith("UNCERTAIN") and any(time.may_be_lost(op, repeat.done) for op in ran):
             return True
-        return any(op.done > fault.start - GRACE for op in ran for fault in trouble)
+        if repeat.reply.startswith("UNCERTAIN"):  # Only the home that ran it has its reply, even after a clean stop.
+            homes = time.homes(repeat.key, repeat.done) - {repeat.cell}
+            stops = time.faults(homes, repeat.sent - 1, repeat.done, ("down",))
+            if any(op.sent < stop.end and {*stop.cells} & time.keepers(op) for op in ran for stop in stops):
+                return True
+        return any(
+            op.done > fault.start - GRACE and (fault.pairs or {*fault.cells} & {op.cell, *time.keepers(op)})
+            for op in ran
+            for fault in trouble
+        )
 
     def excuse_for_held(self, op: Op) -> str:
         time = self.time
