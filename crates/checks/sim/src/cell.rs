@@ -97,8 +97,10 @@ pub struct Process {
     pub(crate) listens_to: BTreeSet<CellId>,
     pub(crate) run: u64,
     /// What has arrived for reading ahead, by connection, and whether that waits for the log.
-    pub(crate) fetch_messages: Vec<(u64, cellmesh_ahead::AheadLane, Bytes)>,
-    pub(crate) ahead_awaits_log: bool,
+    pub(crate) words: Vec<(u64, Bytes)>,
+    pub(crate) fetch_messages: Vec<(u64, Bytes)>,
+    pub(crate) words_await_history: bool,
+    pub(crate) keys_await_log: bool,
     pub(crate) notifier_awaits_log: bool,
     pub(crate) own_home: OwnHome,
     /// What its sessions see of the rest of it.
@@ -244,7 +246,9 @@ impl World {
             service,
             ahead,
             fetch_messages: Vec::new(),
-            ahead_awaits_log: false,
+            words: Vec::new(),
+            words_await_history: false,
+            keys_await_log: false,
             notifier_awaits_log: false,
             entropy,
             told_view: Arc::new(View::empty(cell.spec.name.clone())),
@@ -274,9 +278,16 @@ impl World {
             self.cells[index].spec.name,
             self.awake(index).map(|process| process.replica.actor())
         ));
-        for task in
-            [Task::Mesh, Task::Route, Task::OwnHome, Task::Ahead, Task::PrepareLog, Task::WriteLog, Task::WriteBack]
-        {
+        for task in [
+            Task::Mesh,
+            Task::Route,
+            Task::OwnHome,
+            Task::WORDS,
+            Task::KEYS,
+            Task::PrepareLog,
+            Task::WriteLog,
+            Task::WriteBack,
+        ] {
             self.run_soon(index, task);
         }
         self.wake_voter(index);

@@ -37,14 +37,24 @@ pub enum Task {
     Receive(usize),
     Dial(usize),
     Route,
-    Ahead,
+    Ahead(AheadHalf),
     Home(usize),
     OwnHome,
     Session(usize),
     Notify,
 }
 
+/// A half of reading ahead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum AheadHalf {
+    Words,
+    Keys,
+}
+
 impl Task {
+    pub(crate) const WORDS: Self = Self::Ahead(AheadHalf::Words);
+    pub(crate) const KEYS: Self = Self::Ahead(AheadHalf::Keys);
+
     pub(crate) fn of(half: Half, peer: usize) -> Self {
         if half == Half::Send { Self::Send(peer) } else { Self::Receive(peer) }
     }
@@ -101,14 +111,15 @@ impl World {
             Task::Send(peer) => self.poll_link(cell, peer, Half::Send),
             Task::Receive(peer) => self.poll_link(cell, peer, Half::Receive),
             Task::Dial(peer) => self.dial(cell, peer),
-            Task::Ahead => self.poll_ahead(cell),
+            Task::Ahead(AheadHalf::Words) => self.poll_words(cell),
+            Task::Ahead(AheadHalf::Keys) => self.poll_keys(cell),
             Task::Route => self.poll_router(cell),
             Task::Home(peer) => self.poll_home(cell, peer),
             Task::OwnHome => self.poll_own_home(cell),
             Task::Notify => self.poll_notifier(cell),
             Task::Session(session) => self.poll_session(cell, session),
         }
-        if matches!(task, Task::Receive(_) | Task::MergeStaged | Task::Ahead | Task::PrepareLog) {
+        if matches!(task, Task::Receive(_) | Task::MergeStaged | Task::KEYS | Task::PrepareLog) {
             self.check_keys_are_whole(cell);
         }
         if outcome == Err(Refusal::DiskFull) {
@@ -163,7 +174,8 @@ impl World {
         let synced = process.replica.synced();
         let mut tasks = Vec::from_iter(process.mesh.as_ref().is_some_and(Mesh::watches_replica).then_some(Task::Mesh));
         let sessions = process.sessions.iter().filter(|(_, session)| session.awaits_sync());
-        tasks.extend(process.ahead_awaits_log.then_some(Task::Ahead));
+        tasks.extend(process.words_await_history.then_some(Task::WORDS));
+        tasks.extend(process.keys_await_log.then_some(Task::KEYS));
         tasks.extend(process.notifier_awaits_log.then_some(Task::Notify));
         tasks.extend(process.own_home.awaited_lsn().map(|_| Task::OwnHome));
         tasks.extend(sessions.map(|(&index, _)| Task::Session(index)));
@@ -281,7 +293,7 @@ impl World {
             mesh.handle_flow(&name, flow, now);
             self.run_soon(cell, Task::Mesh);
         }
-        pending_changed.then(|| self.run_soon(cell, Task::Ahead));
+        pending_changed.then(|| self.run_soon(cell, Task::WORDS));
         self.run_again(cell, Task::of(half, peer), again);
         for (lane, bytes) in messages {
             self.send(

@@ -160,42 +160,52 @@ impl World {
         self.run_again(cell, Task::Notify, output.wake_at);
     }
 
-    /// Sends and answers fetches.
-    pub(crate) fn poll_ahead(&mut self, cell: usize) {
-        let (now, time) = (self.clock(cell), self.now);
+    fn neighbors(&self, cell: usize) -> Vec<Neighbor<'_>> {
+        let (process, time) = (&*self.cells[cell], self.now);
         // No pings are simulated, so only a link that is broken or held back misses one.
-        let is_pinged = |peer| {
-            self.has_working_link(cell, peer)
-                && self.cells[cell].ends[&peer].incoming[SimLane::Goals as usize].1 <= time
-        };
-        let pauses = self.all().map(|peer| if is_pinged(peer) { FOR_EVER } else { self.limits.ahead.silence });
-        let (pauses, may_withhold) = (Vec::from_iter(pauses), self.may_withhold);
-        let process = &mut *self.cells[cell];
-        let neighbors = Vec::from_iter(process.ends.iter().map(|(peer, end)| Neighbor {
+        let is_pinged =
+            |peer| self.has_working_link(cell, peer) && process.ends[&peer].incoming[SimLane::Goals as usize].1 <= time;
+        Vec::from_iter(process.ends.iter().map(|(peer, end)| Neighbor {
             id: end.connection,
             link: &end.link,
             path: self.limits.path(end.fetches_free_at.saturating_sub(time)),
             silence: time - end.heard_at,
-            pause_max: pauses[*peer],
+            pause_max: if is_pinged(*peer) { FOR_EVER } else { self.limits.ahead.silence },
             delay: process.unheard_since.get(peer).map_or(Duration::ZERO, |since| end.heard_at.saturating_sub(*since)),
-        }));
-        let (messages, waker) = (std::mem::take(&mut process.fetch_messages), process.surroundings.waker(Task::Ahead));
-        let step = process.ahead.poll(messages, &neighbors, &waker, now);
-        let is_withheld = |(_, error): &(u64, Error)| may_withhold && matches!(error, Error::Withheld);
-        assert!(step.failures.iter().all(is_withheld), "cell {cell} refused fetches: {:?}", step.failures);
-        let shunned = process.ends.iter().filter(|(_, end)| step.failures.iter().any(|(id, _)| *id == end.connection));
-        let shunned = Vec::from_iter(shunned.map(|(&peer, _)| peer));
-        process.ahead_awaits_log = step.on_synced.is_some() || step.on_history;
-        let hurried = process.ends.iter().filter(|(_, end)| step.hurried.contains(&end.connection));
-        Vec::from_iter(hurried.map(|(&peer, _)| peer))
-            .into_iter()
-            .for_each(|peer| self.run_soon(cell, Task::of(Half::Send, peer)));
-        for (connection, lane, message) in step.messages {
-            let lane = if lane == cellmesh_ahead::AheadLane::Goals { SimLane::Goals } else { SimLane::Fetch };
-            self.send_over(cell, connection, lane, message);
-        }
-        self.run_again(cell, Task::Ahead, step.again);
+        }))
+    }
+
+    /// The peers at the other ends of these connections.
+    fn peers_of(&self, cell: usize, connections: impl Iterator<Item = u64> + Clone) -> Vec<usize> {
+        let ends = self.cells[cell].ends.iter().filter(|(_, end)| connections.clone().any(|id| id == end.connection));
+        ends.map(|(&peer, _)| peer).collect()
+    }
+
+    /// Hears and tells what is in reach.
+    pub(crate) fn poll_words(&mut self, cell: usize) {
+        let words = std::mem::take(&mut self.process(cell).words);
+        let step = self.cells[cell].ahead.poll_words(words, &self.neighbors(cell), self.clock(cell));
+        let is_withheld = |(_, error): &(u64, Error)| self.may_withhold && matches!(error, Error::Withheld);
+        assert!(step.failures.iter().all(is_withheld), "cell {cell} refused words: {:?}", step.failures);
+        self.process(cell).words_await_history = step.on_history;
+        step.messages.into_iter().for_each(|(link, word)| self.send_over(cell, link, SimLane::Goals, word));
+        step.has_work_for_keys.then(|| self.run_soon(cell, Task::KEYS));
+        self.run_again(cell, Task::WORDS, step.again);
+        let shunned = self.peers_of(cell, step.failures.iter().map(|(link, _)| *link));
         shunned.into_iter().for_each(|peer| self.close_end(cell, peer));
+    }
+
+    /// Sends and answers fetches.
+    pub(crate) fn poll_keys(&mut self, cell: usize) {
+        let process = self.process(cell);
+        let (messages, waker) = (std::mem::take(&mut process.fetch_messages), process.surroundings.waker(Task::KEYS));
+        let step = self.cells[cell].ahead.poll_keys(messages, &self.neighbors(cell), &waker, self.clock(cell));
+        assert!(step.failures.is_empty(), "cell {cell} refused fetches: {:?}", step.failures);
+        self.process(cell).keys_await_log = step.on_synced.is_some();
+        let hurried = self.peers_of(cell, step.hurried.iter().copied());
+        hurried.into_iter().for_each(|peer| self.run_soon(cell, Task::of(Half::Send, peer)));
+        step.messages.into_iter().for_each(|(link, message)| self.send_over(cell, link, SimLane::Fetch, message));
+        self.run_again(cell, Task::KEYS, step.again);
     }
 
     /// Says whether bytes from the peer now come without its word, as they do from a full buffer or a cell with no CPU.
@@ -212,7 +222,10 @@ impl World {
         } else {
             has_changed |= process.unheard_since.remove(&peer).is_some();
         }
-        has_changed.then(|| self.run_soon(cell, Task::Ahead));
+        if has_changed {
+            self.cells[cell].ahead.note_word(self.clock(cell));
+            self.run_soon(cell, Task::WORDS);
+        }
     }
 
     fn send_over(&mut self, cell: usize, connection: u64, lane: SimLane, message: bytes::Bytes) {

@@ -73,6 +73,11 @@ impl Config {
         self.strict / 10
     }
 
+    /// How long news is gathered between ticks. Goals cost in proportion to the links, so a cell with many gathers for longer.
+    pub(crate) fn rest(&self, link_count: usize) -> Duration {
+        (self.look() * (1 + link_count as u32 / 4)).min(self.tick() / 2)
+    }
+
     pub(crate) fn start_of_tick(&self, time: Duration) -> Duration {
         self.tick() * time.div_duration_f64(self.tick()) as u32
     }

@@ -1,19 +1,20 @@
 //! Knowledge in messages, and its rough shape.
 
-use std::collections::BTreeSet;
-
-use cellmesh_crdt::{Actor, Border, Knowledge, Span, Spans};
+use cellmesh_crdt::{Border, Knowledge, Span, Spans, Vector};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 /// Knowledge in a message.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Packed(#[serde(with = "cellmesh_crdt::Packed")] pub Knowledge);
 
-/// Where a goal names writes, and whose.
-pub(crate) type Outline = (Spans, BTreeSet<Actor>);
-
-pub(crate) fn outline(goal: &Knowledge) -> Outline {
-    (goal.spans(), goal.iter().flat_map(|(_, vector)| vector.dots()).map(|dot| dot.actor).collect())
+/// Whether two goals name writes in the same places, and of the same actors.
+pub(crate) fn have_same_outline(one: &Knowledge, other: &Knowledge) -> bool {
+    let actors = |goal: &Knowledge| {
+        let actors = goal.iter().map(|(_, vector)| vector).dedup().flat_map(Vector::dots).map(|dot| dot.actor);
+        Vec::from_iter(actors.sorted_unstable().dedup())
+    };
+    one == other || (one.spans() == other.spans() && actors(one) == actors(other))
 }
 
 /// Where many keys were merged by themselves: from the first to the last of each run.

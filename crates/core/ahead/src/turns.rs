@@ -1,4 +1,4 @@
-//! When the worker's next turn is due. Others can tell from that how late it is, though it gets no time to say so itself.
+//! When the speaker's next turn is due. Others can tell from that how late it is, though it gets no time to say so itself.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};

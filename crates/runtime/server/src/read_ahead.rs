@@ -1,38 +1,66 @@
-//! Drives reading ahead: one task for the cell, which carries its messages on two lanes of each link.
+//! Drives reading ahead. Each of its halves has a lane of every link, and a thread, so that no other work holds it up.
 
 use std::sync::Arc;
 use std::task::Waker;
 use std::time::Instant;
 
 use bytes::Bytes;
-use cellmesh_ahead::{Config, Neighbor, ReadAhead, Step};
+use cellmesh_ahead::{Config, KeysStep, LinkMessage, Neighbor, ReadAhead, WordsStep};
 use cellmesh_net::{Handler, Hearing, Lane, Link, Network};
-use cellmesh_sync::Half;
+use cellmesh_sync::{Error, Half};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::sleep_until;
 
-use crate::forward::notifying_waker;
+use crate::forward::{alarm, notifying_waker};
+use crate::scheduling::Work;
+use crate::sync::Connection;
 use crate::{Clock, Options, Storage, Syncer};
 
 /// The part of a cell's memory that fetched keys may take.
 const MEMORY_DIVISOR: u64 = 16;
 
-/// The messages that may wait. Each answers a fetch or asks one, so only a broken peer sends this much.
-const QUEUED_BYTES_MAX: usize = 256 << 20;
+/// The messages that may wait on each lane. Most answer a fetch or ask one, so only a broken peer sends this much.
+const QUEUED_BYTES_MAX: usize = 128 << 20;
 
-type Message = (u64, cellmesh_ahead::AheadLane, Bytes);
+/// One lane's messages with their links' ids, and the bytes of all that have not been handled yet.
+#[derive(Default)]
+struct Inbox(Mutex<(Vec<LinkMessage>, usize)>);
+
+impl Inbox {
+    fn push(&self, link: &Link, message: Bytes) {
+        let (messages, bytes) = &mut *self.0.lock();
+        if *bytes > QUEUED_BYTES_MAX {
+            return link.close("too many fetches are waiting");
+        }
+        *bytes += message.len();
+        messages.push((link.id().0, message));
+    }
+
+    fn take(&self) -> Vec<LinkMessage> {
+        std::mem::take(&mut self.0.lock().0)
+    }
+
+    /// All that was taken has been handled, but for these bytes.
+    fn note_handled(&self, unread_bytes: usize) {
+        let (later, bytes) = &mut *self.0.lock();
+        *bytes = unread_bytes + later.iter().map(|(_, message)| message.len()).sum::<usize>();
+    }
+}
 
 struct Driver {
     ahead: Arc<ReadAhead>,
     syncer: Syncer,
+    storage: Storage,
     clock: Clock,
-    /// Messages with their links' ids, and the bytes of all that have not been handled yet.
-    inbox: Mutex<(Vec<Message>, usize)>,
-    /// Since when a turn has been under way, or waiting for a thread.
+    words: Inbox,
+    keys: Inbox,
+    /// Since when a turn of words has been under way.
     turn_since: Mutex<Option<Instant>>,
-    waker: Waker,
+    /// For what reads wait on, and for what can wait until the words have rested.
+    links_changed: Arc<Notify>,
+    word_came: Notify,
+    keys_waker: Waker,
 }
 
 /// Starts reading ahead of the backlogs of the syncer's links. The network must not have started yet.
@@ -42,28 +70,50 @@ pub(crate) fn start(
     syncer: &Syncer,
     clock: Clock,
     options: &Options,
-) -> Arc<ReadAhead> {
+) -> std::io::Result<Arc<ReadAhead>> {
     let memory_bytes = (options.memory_bytes / MEMORY_DIVISOR) as usize;
     let config = Config { memory_bytes, ..Config::default() };
-    let (ahead, (woken, waker)) = (ReadAhead::new(config, storage.replica().clone()), notifying_waker());
+    let (ahead, (keys_woken, keys_waker)) = (ReadAhead::new(config, storage.replica().clone()), notifying_waker());
     let driver = Arc::new(Driver {
         ahead: ahead.clone(),
         syncer: syncer.clone(),
+        storage: storage.clone(),
         clock,
-        inbox: Mutex::default(),
+        words: Inbox::default(),
+        keys: Inbox::default(),
         turn_since: Mutex::default(),
-        waker,
+        links_changed: syncer.pending_changed(),
+        word_came: Notify::new(),
+        keys_waker,
     });
     syncer.report_spans_to(ahead.clone());
     network.add_handler(&[Lane::Goals, Lane::Fetch], driver.clone());
-    tokio::spawn(driver.run(woken, storage.clone()));
-    ahead
+    run_on_thread("words", driver.clone().run_words())?;
+    run_on_thread("fetches", driver.run_keys(keys_woken))?;
+    Ok(ahead)
+}
+
+/// The thread ends with the calling runtime. It has timers of its own, since a busy runtime's are late.
+fn run_on_thread(name: &str, task: impl Future<Output = ()> + Send + 'static) -> std::io::Result<()> {
+    let (runtime, caller) = (
+        tokio::runtime::Builder::new_current_thread().enable_time().build()?,
+        tokio::spawn(std::future::pending::<()>()),
+    );
+    let run = move || {
+        runtime.block_on(async {
+            tokio::select! {
+                () = task => (),
+                _ = caller => (),
+            }
+        })
+    };
+    std::thread::Builder::new().name(name.into()).spawn(run).map(drop)
 }
 
 impl Handler for Driver {
     fn link_up(&self, link: &Link) {
         self.ahead.note_link(link.id().0, true);
-        self.waker.wake_by_ref();
+        self.links_changed.notify_one();
     }
 
     fn link_down(&self, link: &Link) {
@@ -71,7 +121,7 @@ impl Handler for Driver {
     }
 
     fn delay_changed(&self, _: &Link) {
-        self.waker.wake_by_ref();
+        self.note_word();
     }
 
     fn spoken_until(&self) -> Option<Instant> {
@@ -80,71 +130,100 @@ impl Handler for Driver {
     }
 
     fn message(&self, link: &Link, lane: Lane, message: Bytes) {
-        let (messages, bytes) = &mut *self.inbox.lock();
-        if *bytes > QUEUED_BYTES_MAX {
-            return link.close("too many fetches are waiting");
+        if lane == Lane::Goals {
+            self.words.push(link, message);
+            self.note_word();
+        } else {
+            self.keys.push(link, message);
+            self.keys_waker.wake_by_ref();
         }
-        *bytes += message.len();
-        let lane =
-            if lane == Lane::Goals { cellmesh_ahead::AheadLane::Goals } else { cellmesh_ahead::AheadLane::Fetch };
-        if lane == cellmesh_ahead::AheadLane::Goals {
-            self.ahead.note_word(self.clock.now());
-        }
-        messages.push((link.id().0, lane, message));
-        self.waker.wake_by_ref();
     }
 }
 
 impl Driver {
-    async fn run(self: Arc<Self>, woken: Arc<Notify>, storage: Storage) {
-        let pending_changed = self.syncer.pending_changed();
-        let mut published = storage.watch_published();
+    fn note_word(&self) {
+        self.ahead.note_word(self.clock.now());
+        self.word_came.notify_one();
+    }
+
+    async fn run_words(self: Arc<Self>) {
+        Work::Urgent.take_up();
+        let mut published = self.storage.watch_published();
         loop {
             published.mark_unchanged();
             *self.turn_since.lock() = Some(Instant::now());
-            let driver = self.clone();
-            let Ok(Step { again, on_history, on_synced, .. }) =
-                tokio::task::spawn_blocking(move || driver.poll()).await
-            else {
-                return;
-            };
+            let WordsStep { again, on_history, rest_until, .. } = self.poll_words();
             *self.turn_since.lock() = None;
+            let word_came = async {
+                self.word_came.notified().await;
+                alarm(self.clock, Some(rest_until)).await;
+            };
             tokio::select! {
-                () = woken.notified() => (),
-                () = pending_changed.notified() => (),
+                () = self.links_changed.notified() => (),
+                () = word_came => (),
                 Ok(()) = published.changed(), if on_history => (),
-                () = sleep_until(self.clock.instant_at(again.unwrap_or_default()).into()), if again.is_some() => (),
-                Ok(()) = storage.synced(on_synced.unwrap_or_default()), if on_synced.is_some() => (),
+                () = alarm(self.clock, again) => (),
             }
         }
     }
 
-    fn poll(&self) -> Step {
-        let messages = std::mem::take(&mut self.inbox.lock().0);
-        let connections = self.syncer.connections();
-        let neighbors = connections.iter().map(|connection| {
+    async fn run_keys(self: Arc<Self>, woken: Arc<Notify>) {
+        loop {
+            let KeysStep { again, on_synced, .. } = self.poll_keys();
+            on_synced.inspect(|lsn| self.storage.replica().wake_when_synced(*lsn, &self.keys_waker));
+            tokio::select! {
+                () = woken.notified() => (),
+                () = alarm(self.clock, again) => (),
+            }
+        }
+    }
+
+    fn poll_words(&self) -> WordsStep {
+        let (messages, links) = (self.words.take(), Links::of(&self.syncer));
+        let mut step = self.ahead.poll_words(messages, &links.neighbors(), self.clock.now());
+        self.words.note_handled(0);
+        links.send(Lane::Goals, step.messages.drain(..), &step.failures);
+        step.has_work_for_keys.then(|| self.keys_waker.wake_by_ref());
+        step
+    }
+
+    fn poll_keys(&self) -> KeysStep {
+        let (messages, links) = (self.keys.take(), Links::of(&self.syncer));
+        let mut step = self.ahead.poll_keys(messages, &links.neighbors(), &self.keys_waker, self.clock.now());
+        self.keys.note_handled(step.unread_bytes);
+        links.send(Lane::Fetch, step.messages.drain(..), &step.failures);
+        step.hurried.iter().filter_map(|id| links.get(*id)).for_each(|connection| connection.wake(Half::Send));
+        step.awaited.iter().filter_map(|id| links.get(*id)).for_each(|it| it.socket.make_room_for_fetches());
+        step
+    }
+}
+
+/// The links of one turn, in order of id.
+struct Links(Vec<Arc<Connection>>);
+
+impl Links {
+    fn of(syncer: &Syncer) -> Self {
+        Self(syncer.connections().into_iter().sorted_by_key(|connection| connection.socket.id()).collect())
+    }
+
+    fn get(&self, id: u64) -> Option<&Connection> {
+        self.0.binary_search_by_key(&id, |connection| connection.socket.id().0).ok().map(|place| &*self.0[place])
+    }
+
+    fn neighbors(&self) -> Vec<Neighbor<'_>> {
+        Vec::from_iter(self.0.iter().map(|connection| {
             let (socket, Hearing { silence, delay }) = (&connection.socket, connection.socket.hearing());
             let (link, path) = (&connection.link, connection.path(Lane::Fetch));
             Neighbor { id: socket.id().0, link, path, silence, pause_max: socket.pause_max(), delay }
-        });
-        let mut step = self.ahead.poll(messages, &neighbors.collect_vec(), &self.waker, self.clock.now());
-        {
-            let (later, bytes) = &mut *self.inbox.lock();
-            *bytes = step.unread_bytes + later.iter().map(|(.., message)| message.len()).sum::<usize>();
+        }))
+    }
+
+    fn send(&self, lane: Lane, messages: impl Iterator<Item = LinkMessage>, failures: &[(u64, Error)]) {
+        for (id, message) in messages {
+            self.get(id).map(|connection| connection.socket.send(lane, message));
         }
-        let with_id = |id: u64| connections.iter().find(|connection| connection.socket.id().0 == id);
-        for (id, lane, message) in step.messages.drain(..) {
-            let lane = if lane == cellmesh_ahead::AheadLane::Goals { Lane::Goals } else { Lane::Fetch };
-            with_id(id).map(|connection| connection.socket.send(lane, message));
+        for (id, error) in failures {
+            self.get(*id).inspect(|connection| connection.fail(error));
         }
-        step.hurried.iter().filter_map(|id| with_id(*id)).for_each(|connection| connection.wake(Half::Send));
-        step.awaited
-            .iter()
-            .filter_map(|id| with_id(*id))
-            .for_each(|connection| connection.socket.make_room_for_fetches());
-        for (id, error) in &step.failures {
-            with_id(*id).inspect(|connection| connection.fail(error));
-        }
-        step
     }
 }

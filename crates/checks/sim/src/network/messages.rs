@@ -93,16 +93,16 @@ impl World {
                 self.receive_forwarded(cell, peer, &bytes);
                 Task::Home(peer)
             }
-            SimLane::Goals | SimLane::Fetch => {
-                let lane = if lane == SimLane::Goals {
-                    process.ahead.note_word(now);
-                    cellmesh_ahead::AheadLane::Goals
-                } else {
-                    cellmesh_ahead::AheadLane::Fetch
-                };
+            SimLane::Goals => {
                 self.network.fetch_bytes += bytes.len();
-                process.fetch_messages.push((end.connection, lane, bytes));
-                Task::Ahead
+                process.ahead.note_word(now);
+                process.words.push((end.connection, bytes));
+                Task::WORDS
+            }
+            SimLane::Fetch => {
+                self.network.fetch_bytes += bytes.len();
+                process.fetch_messages.push((end.connection, bytes));
+                Task::KEYS
             }
             SimLane::SyncControl | SimLane::SyncBulk => {
                 *self.network.carried.entry((peer, cell)).or_default() += bytes.len();

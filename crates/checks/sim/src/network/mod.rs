@@ -279,7 +279,7 @@ impl World {
             mesh.handle_link_up(&name, tier, now);
         }
         self.run_soon(cell, Task::Mesh);
-        self.run_soon(cell, Task::Ahead);
+        self.run_soon(cell, Task::WORDS);
     }
 
     /// Ends a link at one cell. The peer finds out in its own time.
@@ -300,7 +300,7 @@ impl World {
             process.surroundings.links.lock().remove(&peer);
             self.trace(format_args!("{} loses its link to {name}", self.cells[cell].spec.name));
             self.run_soon(cell, Task::Mesh);
-            self.run_soon(cell, Task::Ahead);
+            self.run_soon(cell, Task::WORDS);
             self.redial(cell, peer);
             self.doubt(peer, cell);
         }
@@ -357,7 +357,7 @@ impl World {
         if std::mem::replace(&mut end.is_stalled, is_stalled) != is_stalled {
             process.service.handle_link_stall(&name, is_stalled, now);
             self.run_soon(cell, Task::Route);
-            self.run_soon(cell, Task::Ahead);
+            self.run_soon(cell, Task::WORDS);
         }
     }
 }

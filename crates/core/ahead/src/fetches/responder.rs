@@ -73,7 +73,7 @@ impl Responder {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.deliveries.is_empty()
+        self.deliveries.is_empty() && !self.has_news
     }
 
     /// The answer, unless the key goes as frames first. One that cannot be given says nothing new, and the peer asks again.
@@ -85,7 +85,7 @@ impl Responder {
             return refusal();
         }
         // A key only gains, so this is read before it.
-        let shown = ahead.shown(&name_of(key)).beyond;
+        let shown = ahead.shown(&name_of(key)).beyond();
         // Only frames take back a forged claim.
         let agrees = |mine: &Fetched| !mine.frame.upto.retracts_from(base) && !base.retracts_from(&mine.frame.upto);
         if let Some(mine) = digest.and_then(|_| ahead.overlay.look(key, now)).filter(agrees) {

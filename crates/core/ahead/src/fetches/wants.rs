@@ -9,9 +9,9 @@ use cellmesh_crdt::{Border, Vector};
 
 use super::responder::Request;
 use super::{Ask, Claim};
-use crate::goals::{Reach, Watch};
+use crate::goals::{Offers, Watch};
 use crate::reads::Shown;
-use crate::{Mode, Name};
+use crate::{Config, Mode, Name};
 
 /// The most keys that one connection has fetched at once.
 const KEYS_PER_READER_MAX: usize = 4096;
@@ -153,6 +153,14 @@ impl Wants {
         }
     }
 
+    /// Drops the fetches of a peer whose link has ended.
+    pub fn forget_peer(&mut self, link: u64) {
+        self.keys.retain(|_, wants| {
+            wants.retain(|want| !matches!(want.waiter, Waiter::Peer(other, _) if other == link));
+            !wants.is_empty()
+        });
+    }
+
     pub(super) fn note_answer(&mut self, name: &Name, link: u64) {
         let Some(wants) = self.keys.get_mut(name) else { return };
         let of_peers = wants.iter_mut().filter(|want| matches!(want.waiter, Waiter::Peer(..)));
@@ -175,18 +183,24 @@ impl Wants {
     }
 
     /// Looks at all who wait for a key.
-    pub fn review(&mut self, name: &Name, (reach, watch): (&Reach, &Watch), shown: &Shown, now: Duration) -> Progress {
-        let (config, lacks) = (&reach.config, |writes: &Vector| shown.lacks(writes));
+    pub fn review(
+        &mut self,
+        (name, shown): (&Name, &Shown),
+        (offers, watch): (&Offers, &Watch),
+        config: &Config,
+        now: Duration,
+    ) -> Progress {
+        let lacks = |writes: &Vector| shown.lacks(writes);
         let (span, mut progress) = (Border::around_key(name.0, &name.1), Progress::default());
         for mut want in self.keys.remove(name).into_iter().flatten() {
             // The reads of a pipeline are polled only once before their turn, so their fetches must start from here.
             if let Need::Word(mode) = want.need
-                && let Some(goal) = watch.goal(mode, &span, false, now)
+                && let Some(demand) = watch.demand(mode, &span, false, now)
             {
-                want.need = Need::Goal(mode, goal);
+                want.need = Need::Goal(mode, demand.dots().collect());
             }
             let (from, is_gone) = match &want.waiter {
-                Waiter::Peer(link, _) => (Some(*link), reach.sources.get(link).is_none_or(|source| source.has_ended)),
+                Waiter::Peer(link, _) => (Some(*link), false),
                 Waiter::Reader { id, polled_at, .. } => {
                     // A read far down a pipeline lives for as long as those before it are served.
                     let (came_at, served_at) = self.readers[id].served;
@@ -201,18 +215,17 @@ impl Wants {
             };
             let mut is_passed_on = false;
             if matches!(want.need, Need::Goal(..)) && !lacking.is_empty() {
-                let in_reach = reach.within(&span, from);
+                let in_reach = from.map_or_else(|| watch.in_reach().most(&span), |link| offers.within(&span, link));
                 // A peer's session may have seen writes at a home beyond this one, which has not announced them yet.
                 is_passed_on = from.is_some() && now < want.since + config.tick() && !in_reach.covers(&lacking);
                 lacking = if is_passed_on { lacking } else { lacks(&lacking.meet(&in_reach)) };
             }
             // What a session has seen mostly arrives in a moment. If not, it may be a key that another home has fetched.
             let is_astray = is_passed_on || (matches!(want.need, Need::Seen(_)) && now >= want.since + config.tick());
-            let links = reach.behind(from).filter(|(link, source)| {
-                !lacking.is_empty()
-                    && source.can_be_asked(&span.start)
+            let links = offers.behind(from).take_while(|_| !lacking.is_empty()).filter(|(link, offer)| {
+                offer.spoken.contains(&span.start)
                     && !want.answered.contains(link)
-                    && ((is_astray && !source.is_holder) || !lacks(&lacking.meet(&source.offer.most(&span))).is_empty())
+                    && ((is_astray && !offer.is_holder) || shown.lacks_any_of(&lacking, &offer.writes.most(&span)))
             });
             let as_frames = matches!(&want.waiter, Waiter::Peer(_, request) if request.digest.is_none());
             let ask = || Ask { need: lacking.clone(), claim: want.claim, as_frames };

@@ -23,7 +23,7 @@ pub(super) enum Kind {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct Doubt {
+pub(super) struct Doubt {
     kind: Kind,
     expiry: Duration,
     /// The cells that it has come through, from the one that raised it.
@@ -34,6 +34,10 @@ struct Doubt {
 impl Doubt {
     fn spans(&self) -> Spans {
         self.spans.iter().filter(|span| !span.is_empty()).cloned().collect()
+    }
+
+    fn overlaps(&self, spans: &Spans) -> bool {
+        self.spans.iter().any(|span| !span.is_empty() && spans.overlaps(span))
     }
 }
 
@@ -57,19 +61,27 @@ impl Doubts {
         self.0.extend(words.iter().map(|(span, expiry)| Doubt { kind, expiry, way: Vec::new(), spans: vec![span] }));
     }
 
-    /// Of all these, the one of each kind that expires first in each place, and of those the nearest. `spans_of` is given
-    /// each one's way and spans, and returns where it counts.
-    pub fn worst<'a>(all: impl IntoIterator<Item = &'a Self>, spans_of: impl Fn(&[u64], Spans) -> Spans) -> Self {
-        let mut all = Vec::from_iter(all.into_iter().flat_map(|doubts| &doubts.0));
+    pub fn iter(&self) -> impl Iterator<Item = &Doubt> {
+        self.0.iter()
+    }
+
+    /// Of all these, the one of each kind that expires first in each place of `within`, and of those the nearest. `spans_of` is
+    /// given each one's way and spans, and returns where it counts.
+    pub fn worst<'a>(
+        all: impl IntoIterator<Item = &'a Doubt>,
+        within: &Spans,
+        spans_of: impl Fn(&[u64], Spans) -> Spans,
+    ) -> Self {
+        let mut all = Vec::from_iter(all.into_iter().filter(|doubt| doubt.overlaps(within)));
         all.sort_by_key(|doubt| (doubt.kind, doubt.expiry, doubt.way.len()));
         let mut worst = Vec::new();
         for of_kind in all.chunk_by(|one, other| one.kind == other.kind) {
-            let mut taken = Spans::new();
+            let mut open = within.clone();
             for doubt in of_kind {
-                let spans = without(&spans_of(&doubt.way, doubt.spans()), &taken);
-                if !spans.is_empty() {
-                    worst.push(Doubt { spans: spans.iter().cloned().collect(), way: doubt.way.clone(), ..**doubt });
-                    taken.extend(spans);
+                let spans = doubt.overlaps(&open).then(|| spans_of(&doubt.way, &doubt.spans() & &open));
+                if let Some(spans) = spans.filter(|spans| !spans.is_empty()) {
+                    open = without(&open, &spans);
+                    worst.push(Doubt { spans: spans.into_iter().collect(), way: doubt.way.clone(), ..**doubt });
                 }
             }
         }
@@ -84,7 +96,7 @@ impl Doubts {
             doubt.way.push(peer);
             doubt.expiry = own_time(doubt.expiry);
         }
-        Self::worst([&self], |_, spans| &spans & spoken)
+        Self::worst(self.iter(), spoken, |_, spans| spans)
     }
 
     pub fn of_kind(&self, kind: Kind) -> Spans {

@@ -89,24 +89,24 @@ impl Expected {
         self.placing.iter().map(|(_, until)| *until).min()
     }
 
-    /// Takes in what this cell holds and has placed, what the peer speaks for, and where it has writes that this cell has not
+    /// Takes in what this cell holds and has not placed, what the peer speaks for, and where it has writes that this cell has not
     /// heard of. Cells that are held up agree on nothing.
     pub fn follow(
         &mut self,
-        [held, placed, spoken, owed]: [&Spans; 4],
+        [held, own_unplaced, spoken, owed]: [&Spans; 4],
         is_held_up: bool,
         config: &Config,
         now: Duration,
     ) {
         self.placing.retain(|(_, until)| now < *until);
-        let mut unplaced = &self.unplaced | &without(&self.held, placed);
+        let mut unplaced = &self.unplaced | &(own_unplaced & &self.held);
         unplaced.extend(self.placing.iter().flat_map(|(spans, _)| spans.clone()));
         // A returning field cell's word may be behind the first burst of its backlog. One that takes longer raises a doubt
         // at its home.
         if now < self.placed_at + config.lag() {
             unplaced.extend(owed & &self.held);
         }
-        let open = without(&(&unplaced & held), spoken);
+        let open = &without(&unplaced, spoken) & held;
         // What they agreed on no longer holds once the peer's own way there is failing.
         let is_moving = self.is_unsettled && self.unplaced.iter().any(|span| open.overlaps(span));
         let is_news = is_moving

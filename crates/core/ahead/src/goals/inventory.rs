@@ -9,7 +9,7 @@ use cellmesh_crdt::{Knowledge, RING, Spans};
 use cellmesh_replica::Replica;
 use serde::{Deserialize, Serialize};
 
-use super::announce::STRETCHES_MAX;
+use super::own::STRETCHES_MAX;
 use super::{Reach, Source};
 use crate::knowledge::Packed;
 

@@ -26,10 +26,14 @@ mod doubts;
 mod expected;
 mod inventory;
 mod losses;
+mod news;
+mod offers;
 mod overdue;
+mod own;
 mod reach;
 mod severed;
 mod source;
+mod speaker;
 mod tenure;
 mod timeline;
 mod watch;
@@ -40,16 +44,14 @@ use std::time::Duration;
 use cellmesh_crdt::{Knowledge, Span, Spans};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::announce::{Announcer, Own};
-pub(crate) use self::darkness::{Darkness, Standing};
-pub(crate) use self::expected::Holdings;
-pub(crate) use self::inventory::Inventory;
-pub(crate) use self::overdue::Overdue;
-pub(crate) use self::reach::Reach;
-pub(crate) use self::source::Source;
-pub(crate) use self::tenure::{Ages, Tenure, Tenures};
+use self::expected::Holdings;
+pub(crate) use self::offers::Offers;
+use self::reach::Reach;
+use self::source::Source;
+pub(crate) use self::speaker::Speaker;
+use self::tenure::{Ages, Tenure, Tenures};
 pub(crate) use self::watch::Watch;
-use crate::knowledge::{Outline, Packed, outline};
+use crate::knowledge::{Packed, have_same_outline};
 
 /// Links form a tree, but may hold a cycle. A goal whose writes have gone out of reach dies after this many links.
 const HOPS_MAX: usize = 10;
@@ -76,7 +78,7 @@ impl Goal {
         }
         let mut nearer = Knowledge::default();
         for Packed(writes) in by_hops.iter_mut().filter(|writes| !writes.0.is_empty()) {
-            *writes = writes.lacked_by(&nearer).lacked_by(confirmed);
+            *writes = writes.lacked_by(confirmed).lacked_by(&nearer);
             nearer.join(writes);
         }
         while by_hops.pop_if(|writes| writes.0.is_empty()).is_some() {}
@@ -91,9 +93,21 @@ impl Goal {
         Self(self.by_hops().map(|writes| Packed(writes.over(spans.iter()))).collect())
     }
 
-    /// What peers must hear of at once when it changes. A goal that only goes round a cycle is further away each time.
-    fn outline(&self) -> Vec<Outline> {
-        self.by_hops().map(outline).collect()
+    fn is_empty(&self) -> bool {
+        self.by_hops().all(Knowledge::is_empty)
+    }
+
+    /// Both goals, each write at each of its distances.
+    fn with(&self, other: &Self) -> Self {
+        let mut both = self.clone();
+        both.0.resize_with(self.0.len().max(other.0.len()), Packed::default);
+        both.0.iter_mut().zip(other.by_hops()).for_each(|(all, writes)| all.0.join(writes));
+        both
+    }
+
+    /// If not, peers must hear of it at once. A goal that only goes round a cycle is further away each time.
+    fn has_outline_of(&self, other: &Self) -> bool {
+        self.0.len() == other.0.len() && self.by_hops().zip(other.by_hops()).all(|(a, b)| have_same_outline(a, b))
     }
 
     fn all(&self) -> Knowledge {

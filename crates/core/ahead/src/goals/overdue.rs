@@ -9,7 +9,7 @@ use cellmesh_crdt::{Knowledge, Span, Spans, without};
 use cellmesh_replica::{Note, Replica};
 
 use super::Reach;
-use super::announce::STRETCHES_MAX;
+use super::own::STRETCHES_MAX;
 use super::timeline::Dated;
 use crate::knowledge::Packed;
 

@@ -1,22 +1,39 @@
 //! All that a cell has heard: the writes in reach, those that are due, and where it has still to hear.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::{Knowledge, Span, Spans, Vector, without};
+use cellmesh_crdt::{Knowledge, Spans, without};
 use cellmesh_replica::Replica;
 
 use super::blanks::Blanks;
 use super::doubts::{Doubts, Kind};
 use super::losses::{Loss, Losses, Outlook};
+use super::offers::Bearing;
 use super::severed::Severed;
 use super::source::Source;
-use super::timeline::Timeline;
+use super::timeline::{Schedule, Timeline};
 use super::words::Expiries;
 use super::{Holdings, Watch};
-use crate::knowledge::outline;
+use crate::knowledge::have_same_outline;
 use crate::lists::Lists;
 use crate::{Config, Neighbor};
+
+/// What peers must hear of at once when it changes.
+#[derive(Default)]
+pub(super) struct Outline {
+    in_reach: Knowledge,
+    spans: [Spans; 6],
+    loss_count: u64,
+}
+
+impl Outline {
+    pub fn is_like(&self, other: &Self) -> bool {
+        (&self.spans, self.loss_count) == (&other.spans, other.loss_count)
+            && have_same_outline(&self.in_reach, &other.in_reach)
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Reach {
@@ -26,16 +43,17 @@ pub(crate) struct Reach {
     pub timeline: Timeline,
     /// What the replica lacked of the writes that are in reach, or may be.
     pub in_reach: Knowledge,
-    pub holdings: Holdings,
+    /// It is replaced only when it changes.
+    pub holdings: Arc<Holdings>,
     pub(super) losses: Losses,
     /// Where a backlog was overdue before the start. Its link counts as long as one that has ended.
     recalled: Spans,
     blanks: Blanks,
     /// The spans of this cell's failing links, and until when they count. Other links take them up only once those have ended.
-    failing: (Spans, Duration),
+    pub(super) failing: (Spans, Duration),
     severed: Severed,
     /// The doubts that those raise.
-    severed_doubts: Doubts,
+    pub(super) severed_doubts: Doubts,
     /// Every word that is missing.
     words: Expiries,
     /// Where a read of each mode cannot tell what it must show until a peer has spoken, however recent its other words are.
@@ -103,6 +121,10 @@ impl Reach {
         self.losses.add_doubted(&mut outlook, &self.words, &config);
         self.in_reach = outlook.writes.clone();
 
+        let (lost, mut schedules) = (self.losses.whole(), <[Schedule; 2]>::default());
+        if !self.in_reach.is_empty() || !lost.writes.is_empty() {
+            schedules = [self.timeline.dated.clone(), self.timeline.guessed.clone()];
+        }
         let announced_at = self.working(None).filter_map(|source| source.announced_at);
         let announced_by = announced_at.map(|at| at + config.strict - config.lag());
         let pinged_by = self.sources.values().filter(|it| it.is_core && !it.has_ended).map(|source| source.pinged_by);
@@ -115,15 +137,14 @@ impl Reach {
             unheard: self.unheard_merged.clone(),
             late: self.unheard_strict.clone(),
             outlook: Outlook { words: outlook.words.over(accepted), ..outlook },
-            lost: self.losses.whole(),
-            schedules: [self.timeline.dated.clone(), self.timeline.guessed.clone()],
+            lost,
+            schedules,
         }
     }
 
-    /// Drops the sources that are of no more use, with their lists.
-    pub fn forget_spent(&mut self, lists: &mut Lists, now: Duration) {
+    /// Drops the sources that are of no more use.
+    pub fn forget_spent(&mut self, lists: &Lists, now: Duration) {
         self.sources.retain(|id, source| !source.is_spent(lists.contains_key(id), now));
-        lists.retain(|id, _| self.sources.contains_key(id));
     }
 
     /// Finds the words that are missing on each link, and tells from that what is placed.
@@ -140,11 +161,11 @@ impl Reach {
         let is_unsettled = !unsettled.is_empty();
         let Outlook { writes: mut lost, words } = self.losses.whole();
         self.sources.values().filter(|source| !source.is_working()).for_each(|source| lost.join(&source.writes));
-        let lost =
-            &lost.meet(&self.timeline.due_by(now)).lacked_by(known).spans() | &words.before(now + config.patience());
+        let lost = &self.timeline.overdue(&lost, known, now) | &words.before(now + config.patience());
+        let unplaced = without(accepted, &placed);
         self.settle_inventories(known);
         for source in self.sources.values_mut() {
-            source.expect(accepted, &placed, is_unsettled, now);
+            source.expect(accepted, &unplaced, is_unsettled, now);
             source.judge_lateness([&lost, &unsettled], now);
         }
         let hears = self.sources.values().filter(|source| source.is_sound_in_core(now));
@@ -153,9 +174,9 @@ impl Reach {
         let timely = self.sources.values().filter(|source| !source.is_late_home(now));
         let timely = &Spans::from_iter(timely.flat_map(|source| source.placed(now))) & &placed;
         // A field cell turns to its neighbours only when it has given up every link to a home, also one that syncs nothing yet.
-        let may_turn = self.sources.values().any(|it| it.is_uplink && it.is_failing(now))
-            && !without(accepted, &placed).is_empty();
-        self.holdings = Holdings::new(accepted, &timely, is_unsettled || may_turn || timely != placed, hears);
+        let may_turn = !unplaced.is_empty() && self.sources.values().any(|it| it.is_uplink && it.is_failing(now));
+        let holdings = Holdings::new(accepted, &timely, is_unsettled || may_turn || timely != placed, hears);
+        (holdings != *self.holdings).then(|| self.holdings = holdings.into());
         let severed = &self.severed.follow(&self.sources, &config, now) & accepted;
         self.severed_doubts = Doubts::default();
         self.severed_doubts.raise(Kind::Late, &severed, now + config.word_life());
@@ -176,7 +197,7 @@ impl Reach {
 
     /// Where the replica lacks writes that are due.
     pub(super) fn overdue(&self, known: &Knowledge, now: Duration) -> Spans {
-        self.in_reach.meet(&self.timeline.due_by(now)).lacked_by(known).spans()
+        self.timeline.overdue(&self.in_reach, known, now)
     }
 
     /// The writes in reach, and those that still have their age if they come back.
@@ -211,26 +232,6 @@ impl Reach {
         self.behind(link).map(|(_, source)| source).filter(|source| source.is_working())
     }
 
-    /// The doubts that a link's peer is to hear of.
-    pub(super) fn doubts_for(&self, to: &Neighbor, spans: &Spans, now: Duration) -> Doubts {
-        let mut own = self.severed_doubts.clone();
-        // A link may carry bytes one way only.
-        let faltering = self.sources.get(&to.id).filter(|source| source.is_faltering(now));
-        let unsettled = faltering.map_or_else(|| self.failing.0.clone(), |source| &source.synced | &self.failing.0);
-        own.raise(Kind::Unsettled, &unsettled, Duration::ZERO);
-        let spans_of = |way: &[u64], doubted: Spans| {
-            if way.contains(&to.link.source().0) {
-                return Spans::new();
-            }
-            // A cell further back on the way may speak to this one itself. Its word is then passed on, and not the echo of that.
-            let further_back = &way[..way.len().saturating_sub(1)];
-            let direct =
-                self.working(Some(to.id)).filter(|it| further_back.contains(&it.peer) && !it.is_faltering(now));
-            direct.fold(&doubted & spans, |rest, source| without(&rest, &source.spoken))
-        };
-        Doubts::worst(self.working(Some(to.id)).flat_map(Source::all_doubts).chain([&own]), spans_of)
-    }
-
     /// Finds where the cell has yet to hear of a span at all.
     fn find_unheard(&mut self, accepted: &Spans, now: Duration) {
         let towards_core = || self.working(None).filter(|source| !source.is_holder);
@@ -259,6 +260,9 @@ impl Reach {
     /// Homes that have all just started cannot tell anybody of a field cell's old backlog. Returns the spans that wait for
     /// that cell's own first word, here or at another replica, and raises a doubt of the former.
     fn await_first_words(&mut self, accepted: &Spans, now: Duration) -> Spans {
+        if !self.working(None).any(|source| source.follows_start && source.is_new) {
+            return Spans::new();
+        }
         let remembering = self.working(None).filter(|source| source.is_core && !source.has_forgotten);
         let forgotten = without(accepted, &remembering.flat_map(|source| source.spoken.clone()).collect());
         let (has_uplink, mut all) = (self.working(None).any(|source| source.is_uplink), Spans::new());
@@ -280,19 +284,13 @@ impl Reach {
     }
 
     /// What peers must hear of at once when it changes.
-    pub fn outline(&self) -> impl PartialEq + use<> {
-        let strays = Spans::from_iter(self.sources.values().flat_map(|source| source.stray.clone()));
-        let doubts = self.working(None).flat_map(Source::all_doubts).chain([&self.severed_doubts]);
-        let doubts = Doubts::worst(doubts, |_, spans| spans);
-        let doubted = [Kind::Late, Kind::Unheard, Kind::Unsettled].map(|kind| doubts.of_kind(kind));
-        (
-            outline(&self.in_reach),
-            strays,
-            doubted,
-            self.losses.count,
-            self.unheard_merged.clone(),
-            self.failing.0.clone(),
-        )
+    pub(super) fn outline(&self) -> Outline {
+        let doubts = || self.working(None).flat_map(Source::all_doubts).chain([&self.severed_doubts]);
+        let doubted = |kind| doubts().flat_map(|doubts| doubts.of_kind(kind)).collect();
+        let strays = self.sources.values().flat_map(|source| source.stray.clone()).collect();
+        let (unheard, failing) = (self.unheard_merged.clone(), self.failing.0.clone());
+        let spans = [strays, doubted(Kind::Late), doubted(Kind::Unheard), doubted(Kind::Unsettled), unheard, failing];
+        Outline { in_reach: self.in_reach.clone(), spans, loss_count: self.losses.count }
     }
 
     /// When a link that offers something will have been silent for too long, or reads have waited for long enough.
@@ -308,23 +306,11 @@ impl Reach {
         sound.map(|source| source.pinged_by).min().filter(|at| *at < now + self.config.gap())
     }
 
-    /// The sources that a link's peer hears of through this cell. Homes hear of each other without a field cell between them,
-    /// unless they are so far apart that it syncs a span with both.
-    pub fn behind(&self, link: Option<u64>) -> impl Iterator<Item = (u64, &Source)> {
-        let uplink = link.and_then(|link| self.sources.get(&link)).filter(|source| source.is_uplink);
-        let is_passed_on = move |source: &Source| {
-            let is_bridged =
-                |to: &Source| !source.has_ended && source.synced.iter().any(|span| to.synced.overlaps(span));
-            !source.is_uplink || uplink.is_none_or(is_bridged)
-        };
+    /// The sources that a link's peer hears of through this cell.
+    fn behind(&self, link: Option<u64>) -> impl Iterator<Item = (u64, &Source)> {
+        let to = link.and_then(|link| self.sources.get(&link)).map_or(Bearing::Other, Source::bearing);
         let sources = self.sources.iter().map(|(id, source)| (*id, source));
-        sources.filter(move |(id, source)| Some(*id) != link && is_passed_on(source))
-    }
-
-    /// What is in reach in the span, for this cell or through it for a link's peer.
-    pub fn within(&self, span: &Span, link: Option<u64>) -> Vector {
-        let own = if link.is_none() { self.in_reach.most(span) } else { Vector::default() };
-        self.behind(link).fold(own, |all, (_, source)| all.join(&source.writes.most(span)))
+        sources.filter(move |(id, source)| Some(*id) != link && (to == Bearing::Other || source.bearing().feeds(&to)))
     }
 
     /// Whether the cell is in the field, and has its homes' word for all that it holds.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cellmesh_crdt::{Knowledge, Span, Spans, Vector};
+use cellmesh_crdt::{Dot, Knowledge, Span, Spans, Vector};
 
 use super::losses::Outlook;
 use super::timeline::Schedule;
@@ -35,14 +35,19 @@ impl Watch {
         &self.outlook.writes
     }
 
+    /// Whether reads wait until it is worked out again.
+    pub fn holds_up_reads(&self, now: Duration) -> bool {
+        !self.unexamined.is_empty() || !self.new_links.is_empty() || self.strict_until.is_some_and(|at| now >= at)
+    }
+
     pub fn is_late(&self, span: &Span) -> bool {
         self.late.overlaps(span)
     }
 
     /// The writes that a read of this mode must show now, unless a peer has still to say which those are.
-    pub fn goal(&self, mode: Mode, span: &Span, is_outdated: bool, now: Duration) -> Option<Vector> {
+    pub fn demand(&self, mode: Mode, span: &Span, is_outdated: bool, now: Duration) -> Option<Demand> {
         if mode == Mode::Strict {
-            return (!self.is_late(span)).then(|| self.outlook.writes.most(span));
+            return (!self.is_late(span)).then(|| Demand { writes: self.outlook.writes.most(span), due: None });
         }
         let mut writes = Vector::default();
         for outlook in [&self.outlook].into_iter().chain(is_outdated.then_some(&self.lost)) {
@@ -51,7 +56,28 @@ impl Watch {
             }
             writes = writes.join(&outlook.writes.most(span));
         }
-        let due = self.schedules.iter().map(|schedule| writes.meet(&schedule.due_at(span, now)));
-        Some(due.fold(Vector::default(), |all, due| all.join(&due)))
+        Some(self.due_of(writes, span, now))
+    }
+
+    /// Those of the span's writes that are due at this time.
+    pub fn due_of(&self, writes: Vector, span: &Span, time: Duration) -> Demand {
+        let due = self.schedules.iter().filter(|_| !writes.is_empty()).flat_map(|it| it.due_at(span, time));
+        Demand { due: Some(due.collect()), writes }
+    }
+}
+
+/// Some writes, as far as they are due. Most reads only walk them, so no vector is built.
+pub(crate) struct Demand {
+    writes: Vector,
+    /// None if all are.
+    due: Option<Vec<Vector>>,
+}
+
+impl Demand {
+    pub fn dots(&self) -> impl Iterator<Item = Dot> {
+        self.writes.dots().map(|dot| {
+            let due = self.due.as_ref().map(|parts| parts.iter().map(|due| due.get(dot.actor)).max().unwrap_or(0));
+            Dot { sequence: due.map_or(dot.sequence, |due| due.min(dot.sequence)), ..dot }
+        })
     }
 }

@@ -11,10 +11,10 @@ use rangemap::RangeMap;
 use super::heard::MARKS_PER_STEP;
 use super::mark::{Mark, PackedMarks};
 use super::{List, Lists, Page};
-use crate::goals::Reach;
+use crate::goals::Offers;
 use crate::knowledge::Packed;
 use crate::share::Share;
-use crate::{Neighbor, ReadAhead};
+use crate::{Config, Neighbor, ReadAhead};
 
 /// Fetches wait behind a page, so it has about this many marks, at 3 bytes each.
 const PAGE_MARKS: usize = 1024;
@@ -56,6 +56,11 @@ impl Rounds {
         true
     }
 
+    /// Whether it keeps a snapshot.
+    pub fn is_in_use(&self) -> bool {
+        self.ready.is_some()
+    }
+
     /// What the oldest round in use has. A mark that it covers need not be passed on.
     pub fn known(&self) -> Option<&Knowledge> {
         self.ready.as_ref().map(|(_, snapshot)| snapshot.knowledge()).or(self.next.as_ref()).map(|known| &**known)
@@ -85,8 +90,8 @@ impl Lister {
         self.is_listing || self.told.stretch_count() > 0
     }
 
-    pub fn begin_round(&mut self, to: &Neighbor, told: &Knowledge, (reach, lists): (&Reach, &Lists), now: Duration) {
-        let config = &reach.config;
+    pub fn begin_round(&mut self, to: &Neighbor, (offers, lists): (&Offers, &Lists), config: &Config, now: Duration) {
+        let told = &offers.told(to.id);
         if self.behind.is_empty() {
             (self.behind_since, self.is_listing) = (now.saturating_sub(config.round()), false);
         }
@@ -96,7 +101,7 @@ impl Lister {
         self.forgotten = &self.forgotten & &self.behind;
         // A backlog that ends before it is due needs no list.
         let is_long = now + to.link.backlog_time() + 2 * config.round() >= self.behind_since + config.due();
-        let passes_on = || passed_on(to, reach, lists).any(|list| !list.is_empty());
+        let passes_on = || passed_on(to, offers, lists).any(|list| !list.is_empty());
         self.is_listing = !self.behind.is_empty() && (self.is_listing || is_long || passes_on());
     }
 
@@ -120,7 +125,7 @@ impl Lister {
         &mut self,
         to: &Neighbor,
         rounds: &Rounds,
-        (reach, lists): (&Reach, &Lists),
+        (offers, lists): (&Offers, &Lists),
         now: Duration,
     ) -> Option<Page> {
         let (round, snapshot) = rounds.ready.as_ref().filter(|_| self.is_listing && self.share.has_room(now))?;
@@ -135,7 +140,7 @@ impl Lister {
             return None;
         }
         let mut marks = BTreeSet::new();
-        for list in passed_on(to, reach, lists) {
+        for list in passed_on(to, offers, lists) {
             let mut count = 0;
             for (index, (mark, is_new)) in list.marks(&span.clone(), last_round..*round).enumerate() {
                 if (count >= PAGE_MARKS || index >= MARKS_PER_STEP) && span.start < mark.span().start {
@@ -162,7 +167,7 @@ impl Lister {
         marks.retain(|mark| complete.iter().any(|span| overlap(span, &mark.span()).is_some()));
         let mut listed = snapshot.knowledge().over(&complete);
         self.listed.join(&listed);
-        for list in passed_on(to, reach, lists) {
+        for list in passed_on(to, offers, lists) {
             listed.join(&list.listed_before((rounds.number - round) as usize, &span).over(&complete));
         }
         self.rounds.extend(complete.into_iter().map(|span| (span, *round)));
@@ -174,8 +179,8 @@ impl Lister {
 }
 
 /// The lists that are passed on to this peer.
-fn passed_on<'a>(to: &Neighbor, reach: &'a Reach, lists: &'a Lists) -> impl Iterator<Item = &'a List> {
-    reach.behind(Some(to.id)).filter_map(|(link, _)| lists.get(&link))
+fn passed_on<'a>(to: &Neighbor, offers: &'a Offers, lists: &'a Lists) -> impl Iterator<Item = &'a List> {
+    offers.behind(Some(to.id)).filter_map(|(link, _)| lists.get(&link))
 }
 
 fn whole_positions(Span { start, end }: &Span) -> Span {

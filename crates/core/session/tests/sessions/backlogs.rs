@@ -1,6 +1,5 @@
 //! Forwarded reads at a home that waits for news of a backlog.
 
-use std::task::Waker;
 use std::time::Duration;
 
 use cellmesh_ahead::Neighbor;
@@ -17,7 +16,7 @@ fn await_backlog(world: &World, cell: &str) {
     for uptime in [world.clock(cell).uptime, world.clock(cell).uptime + Duration::from_secs(60)] {
         let [silence, pause_max, delay] = [0, 4, 0].map(Duration::from_secs);
         let neighbor = Neighbor { id: 1, link: &link, path: Path::default(), silence, pause_max, delay };
-        world[cell].ahead.poll(Vec::new(), &[neighbor], Waker::noop(), Now { uptime, ..world.clock(cell) });
+        world[cell].ahead.poll_words(Vec::new(), &[neighbor], Now { uptime, ..world.clock(cell) });
     }
 }
 
@@ -45,7 +44,7 @@ fn a_home_holds_a_read_for_a_backlog_only_while_it_serves_the_range() {
 
 fn end_backlog(world: &World, cell: &str) {
     let later = Now { uptime: world.clock(cell).uptime + Duration::from_secs(120), ..world.clock(cell) };
-    world[cell].ahead.poll(Vec::new(), &[], Waker::noop(), later);
+    world[cell].ahead.poll_words(Vec::new(), &[], later);
 }
 
 /// Lets time pass while such links keep coming, so that the cell's reads wait for as long as any may.

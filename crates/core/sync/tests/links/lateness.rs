@@ -190,3 +190,33 @@ fn nor_for_a_word_that_goes_on_coming_however_long_it_is_late() {
     }
     assert!(!answers_at_once(&net, HOME, &key, Mode::Strict), "its word is not late");
 }
+
+#[test]
+fn links_that_keep_up_with_steady_writes_carry_no_words() {
+    let [key] = late();
+    let mut net = calm(&key);
+    let sent = |net: &Net| net.all().map(|cell| net.cells[cell].ahead.totals().bytes_sent).sum::<u64>();
+    let before = sent(&net);
+    for _ in 0..100 {
+        net.all().for_each(|cell| net.set(cell, "steady", b"1"));
+        net.run(40 * TICK);
+        assert!(net.all().all(|cell| answers_at_once(&net, cell, &key, Mode::Strict)));
+    }
+    assert_eq!(sent(&net), before);
+}
+
+#[test]
+fn a_cell_that_stalls_under_steady_writes_is_missed_though_its_link_carried_no_words() {
+    let [key] = late();
+    let mut net = calm(&key);
+    for _ in 0..25 {
+        net.set(SHIP, "steady", b"1");
+        net.run(40 * TICK);
+    }
+    net.starve(SHIP, seconds(70));
+    hold_backlog(&mut net, SHIP, HOME, 200);
+    net.set(SHIP, &key, b"new");
+    net.run(seconds(5));
+    assert_never_old(&mut net, Mode::Strict, &[HOME, FAR], &key, seconds(55));
+    assert_never_old(&mut net, Mode::Merged, &[HOME, FAR], &key, seconds(15));
+}
