@@ -32,6 +32,9 @@ use parking_lot::Mutex;
 use crate::forward::Job;
 use crate::work::{Executor, Work};
 
+/// Slow cells give up their leads only while they are no more than one in this many.
+const CORES_PER_SLOW_MIN: usize = 3;
+
 /// A core cell that has started has by then linked to those that are running.
 const LINKING_TIME: Duration = Duration::from_secs(2);
 
@@ -57,8 +60,8 @@ struct Facts {
     reported: BTreeSet<CellId>,
     /// The core cells that are either, and this one.
     up: BTreeSet<CellId>,
-    /// The cells whose disks take no writes. They lead only if no other can.
-    unwritable: BTreeSet<CellId>,
+    /// The cells whose disks take no writes, or that are slow. They lead only if no other can.
+    unfit: BTreeSet<CellId>,
     /// The cells that were heard soon after this one's start.
     greeted: BTreeSet<CellId>,
     earlier: Vec<Weak<Layout>>,
@@ -122,8 +125,11 @@ impl Leaders {
     pub fn handle_fleet(&self, fleet: &Fleet, now: Duration) {
         let facts = &mut *self.facts.lock();
         facts.reported = fleet.cells.iter().filter(|(_, it)| it.is_linked).map(|(cell, _)| cell.clone()).collect();
-        let unwritable = fleet.cells.iter().filter(|(_, it)| it.is_unwritable).map(|(cell, _)| cell.clone()).collect();
-        let is_changed = std::mem::replace(&mut facts.unwritable, unwritable) != facts.unwritable;
+        // Where many are slow the cause is the load, and changing leaders would only add to it.
+        let are_few_slow = fleet.cells.values().filter(|it| it.is_slow).count() * CORES_PER_SLOW_MIN <= facts.up.len();
+        let unfit = fleet.cells.iter().filter(|(_, it)| it.is_unwritable || (it.is_slow && are_few_slow));
+        let unfit = unfit.map(|(cell, _)| cell.clone()).collect();
+        let is_changed = std::mem::replace(&mut facts.unfit, unfit) != facts.unfit;
         self.renew(facts, None, is_changed, now);
     }
 
@@ -201,8 +207,8 @@ impl Leaders {
         if !may_have_other_leaders && returned.is_empty() && up == facts.up {
             return;
         }
-        let writable = Some(Layout::new(map, &(&up - &facts.unwritable))).filter(|layout| !layout.leads.is_empty());
-        let (mut layout, old) = (writable.unwrap_or_else(|| Layout::new(map, &up)), self.layout.load_full());
+        let fit = Some(Layout::new(map, &(&up - &facts.unfit))).filter(|layout| !layout.leads.is_empty());
+        let (mut layout, old) = (fit.unwrap_or_else(|| Layout::new(map, &up)), self.layout.load_full());
         let may_keep = |lead: &Lead| {
             map.ranges_in(lead.stretch()).all(|range| returned.iter().all(|it| range.member(it).is_none()))
         };

@@ -429,6 +429,20 @@ fn a_leader_whose_disk_is_full_gives_way_to_a_home_that_takes_writes() {
 }
 
 #[test]
+fn a_slow_leader_gives_way_unless_many_are_slow() {
+    let mut world = World::meshed(3);
+    let old = leader_among(&mut world, &CORES, "k");
+    assert_eq!(run_at_cluster_port(&mut world, old, "INCR k"), "1");
+    for (slow, is_kept, count) in [(old, false, "2"), (others(old)[0], true, "3")] {
+        world.report_slow(slow);
+        world.pass(SECOND);
+        world.tell_fleets();
+        let leader = leader_among(&mut world, &CORES, "k");
+        assert_eq!((leader == old, run_at_cluster_port(&mut world, leader, "INCR k")), (is_kept, count.into()));
+    }
+}
+
+#[test]
 fn a_core_cell_that_has_just_started_names_the_others_or_waits_a_moment_for_them() {
     for is_dark in [false, true] {
         let mut world = World::meshed(3);

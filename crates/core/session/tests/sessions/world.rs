@@ -196,6 +196,13 @@ impl World {
         assert!(self[name].replica.trim_log().is_err() && self[name].replica.health().is_err());
     }
 
+    /// Has a cell of a meshed world tell the fleet that it is slow.
+    pub fn report_slow(&mut self, name: &str) {
+        let cell = self.number(name);
+        self.sim.cells[cell].process.as_mut().unwrap().mesh().handle_slow(true);
+        self.sim.tick(&[Task::Mesh]);
+    }
+
     /// Tells the sessions of a meshed world's core cells what their meshes know of the fleet.
     pub fn tell_fleets(&mut self) {
         for name in CORES {
