@@ -43,3 +43,9 @@ hash slot, 16,384 at most, so it may spare a tag that only shares a hash slot wi
 The simulator showed moves that went on for minutes after the last request. Collection passes and the checker's reads
 counted as load. Passes and `SCAN` no longer count, and merges never did, since a reconnect storm would otherwise start
 moves at the worst time.
+
+## Joining cold slots
+
+Each hot tag left its pieces behind: 20 of them in turn cut ten cells' 40 slots into over 120, and at 64 for each cell the balancer could no longer cool anything. Now a cold
+piece takes its larger neighbour's homes and joins it, in one step. Moving one copy at a time, as other moves do, never ended: a piece followed a neighbour that was itself following
+another. The map's ranges keep their borders, since rounds and claims name them.

@@ -30,6 +30,7 @@ impl Map {
             }
             Change::Widen(slot, to) => drop(self.change_homes(*slot, None, Some(to))?),
             Change::Narrow(slot, from) => drop(self.change_homes(*slot, Some(from), None)?),
+            Change::Unite(slot) => self.unite(*slot)?,
             Change::Rebalance(step) => self.rebalance(step)?,
             Change::Filled(cell) => {
                 self.known_cell(cell)?;

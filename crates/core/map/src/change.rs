@@ -120,6 +120,8 @@ pub enum Change {
     AwaitFieldCells,
     /// The map has all the decisions that these awaited cells knew of.
     Heard(Awaited),
+    /// Stretches a slot over the next, if that has the same homes.
+    Unite(SlotId),
 }
 
 /// Why the map stays as it was.

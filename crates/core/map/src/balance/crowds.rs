@@ -11,8 +11,8 @@ use super::Reason;
 use super::planner::Planner;
 use crate::{Change, Map, Range, Slot, Stretch};
 
-fn holder_count(range: &Range) -> usize {
-    range.members().iter().filter(|member| !member.home).count()
+pub(super) fn holder_count(range: &Range) -> usize {
+    range.members().len() - range.homes().len()
 }
 
 /// The tag that the stretch lies in, if it lies in one.

@@ -3,6 +3,7 @@
 //! It judges each cell by the slots that it is *meant* to keep, and shares a slot's load evenly among its homes. So a
 //! move counts as made once it is planned, and neither a slow move nor a client that favours one cell causes another.
 
+mod cold;
 mod crowds;
 mod heat;
 mod planner;
@@ -40,8 +41,10 @@ pub struct BalanceConfig {
     pub fill_max: f64,
     /// A larger slot is split.
     pub slot_bytes_max: u64,
-    /// The balancer never joins slots, so load alone splits none beyond this many for each core cell.
+    /// Load alone splits no slot beyond this many for each core cell.
     pub slots_per_cell_max: usize,
+    /// Cold slots are joined down to this many for each core cell.
+    pub slots_per_cell_goal: usize,
     /// How many slots one cell is filled with at once.
     pub incoming_max: usize,
     /// A tag under `excess_bytes_min` gets one home for each this many field cells that hold it.
@@ -60,6 +63,7 @@ impl Default for BalanceConfig {
             fill_max: 0.85,
             slot_bytes_max: 16 << 30,
             slots_per_cell_max: 64,
+            slots_per_cell_goal: 8,
             incoming_max: 2,
             holders_per_home_max: 24,
         }
@@ -130,6 +134,8 @@ pub enum Reason {
     Return(CellId, u32),
     /// This cell's slots take this percentage of its disk's room.
     Disk(CellId, u32),
+    /// This slot and the next are small, and one of them is cold.
+    Cold(SlotId),
 }
 
 impl fmt::Display for Reason {
@@ -143,6 +149,7 @@ impl fmt::Display for Reason {
                 formatter,
                 "sparing {cell}, which would have {percent}% of the mean merging when the dark cells return"
             ),
+            Self::Cold(slot) => write!(formatter, "joining cold slots, such as {slot} and the next"),
             Self::Disk(cell, percent) => write!(formatter, "emptying {cell}, whose disk was {percent}% full"),
             Self::Large(slot) => write!(formatter, "splitting slot {slot}, which is large"),
             Self::Zone(slot) => write!(formatter, "spreading the copies of slot {slot} over more zones"),
@@ -181,6 +188,7 @@ impl Map {
             returns::even_out,
             size::split_large,
             size::level,
+            cold::unite,
         ];
         let reason = duties.into_iter().find_map(|duty| duty(&mut planner).filter(|_| !planner.changes.is_empty()))?;
         Some(Step { reason, version: self.version, changes: planner.changes })

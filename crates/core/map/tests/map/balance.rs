@@ -316,3 +316,19 @@ fn disks_that_are_all_nearly_full_trade_nothing_and_take_no_lost_copies() {
     };
     assert_eq!(move_count(&balance(&mut map, observe)), 0);
 }
+
+#[test]
+fn slots_that_hot_tags_cut_out_are_joined_again_once_cold_and_rested() {
+    let (mut map, even) = (formed(3, (0..10).map(core)), keys("key", 10_000, 10));
+    for week in 0..20 {
+        Load { heat: [even.clone(), keys(&format!("{{hot{week}}}"), 3000, 50)].concat(), bytes: GIB }.balance(&mut map);
+    }
+    let load = Load { heat: [even, keys("{hot19}", 3000, 50)].concat(), bytes: GIB };
+    let cut_count = map.slots().len();
+    assert!(cut_count > 120 && load.balance(&mut map).is_empty(), "{cut_count}");
+    let steps = balance(&mut map, |map| Observations { rested: map.version(), ..load.observations(map) });
+    assert!(steps.iter().all(|step| matches!(step.reason, Reason::Cold(_))), "{steps:?}");
+    // The pieces of the tag that is still hot stay.
+    assert!((80..=90).contains(&map.slots().len()), "{}", map.slots().len());
+    assert!(load.skew(&map) <= 1.2 && map.slots().all(|slot| slot.homes.len() == 3 && !map.is_filling(slot)));
+}
