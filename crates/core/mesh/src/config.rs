@@ -24,6 +24,8 @@ pub struct Config {
     pub field_catch_up: Duration,
     /// The least time between two marks of a disk's progress.
     pub mark_period: Duration,
+    /// While only data flows, how often the mesh looks at all its duties.
+    pub review_period: Duration,
     /// The least time between two map diffs to the field cells, for each cell of the cluster.
     pub push_gap_per_cell: Duration,
     /// The most that `push_gap_per_cell` adds up to.
@@ -64,6 +66,7 @@ impl Default for Config {
             core_catch_up: Duration::from_secs(10),
             field_catch_up: Duration::from_secs(2),
             mark_period: Duration::from_secs(1),
+            review_period: Duration::from_secs(1),
             push_gap_per_cell: Duration::from_millis(2),
             push_gap_max: Duration::from_secs(2),
             proposal_timeout: Duration::from_secs(15),

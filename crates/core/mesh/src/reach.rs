@@ -49,8 +49,9 @@ impl Reach {
         }
     }
 
-    pub fn handle_bytes_heard(&mut self) {
-        self.has_heard_bytes = true;
+    /// Returns whether they are the first.
+    pub fn handle_bytes_heard(&mut self) -> bool {
+        !std::mem::replace(&mut self.has_heard_bytes, true)
     }
 
     /// Whether no core cell has linked yet, though one may still answer its first dial. Its map may name other homes.

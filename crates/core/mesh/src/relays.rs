@@ -65,10 +65,13 @@ pub(crate) struct Relay {
 }
 
 impl Relay {
-    pub fn handle_flow(&mut self, flow: Flow, now: Duration) {
-        if flow < std::mem::replace(&mut self.flow, flow) {
+    /// Returns whether that is news.
+    pub fn handle_flow(&mut self, flow: Flow, now: Duration) -> bool {
+        let earlier = std::mem::replace(&mut self.flow, flow);
+        if flow < earlier {
             self.eased_at = Some(now);
         }
+        flow != earlier
     }
 }
 
@@ -85,13 +88,20 @@ impl Relays {
         self.own.is_blocked && self.unsynced.is_some()
     }
 
-    /// Works out a core cell's own standing.
-    pub fn review(&mut self, map: &Map, local: &mut Local) {
+    /// Looks at a core cell's disk, and returns whether the cell's standing has changed with it.
+    pub fn look_at_disk(&mut self, local: &mut Local) -> bool {
         let (now, synced, appended) = (local.now.uptime, local.replica.synced(), local.replica.appended());
         self.unsynced =
             self.unsynced.filter(|(lsn, _)| synced < *lsn).or((synced < appended).then_some((appended, now)));
         let has_stalled = self.unsynced.is_some_and(|(_, since)| local.has_passed(since + SYNC_TIME_MAX));
-        self.own = Standing { is_blocked: has_stalled || local.replica.health().is_err(), ..Standing::default() };
+        let is_blocked = has_stalled || local.replica.health().is_err();
+        std::mem::replace(&mut self.own.is_blocked, is_blocked) != is_blocked
+    }
+
+    /// Works out the rest of a core cell's own standing.
+    pub fn review(&mut self, map: &Map, local: &mut Local) {
+        let now = local.now.uptime;
+        self.own = Standing { is_blocked: self.own.is_blocked, ..Standing::default() };
         self.own.unlisted = strays(map, local).iter().map(|claim| claim.stretch.span()).collect();
         let homes = local.listed.iter().flat_map(|stretch| map.range_at(stretch.start).staying_homes());
         for home in BTreeSet::from_iter(homes.filter(|home| *home != local.name())) {
