@@ -56,6 +56,17 @@ None but the chosen one was built.
 
 ## Cost
 
+By `scripts/measure_field_link.py`, with 300 actors in the tag, 20 writes a second at each writer and a round trip of 0.8 s. One run of each, without and with vouchers.
+
+| who writes | bytes a second to the ship | from the ship | processor ms a second at the depot | at the ship |
+| --- | --- | --- | --- | --- |
+| the ship | 388, 391 | 804, 803 | 9.7, 10.2 | 32.8, 33.7 |
+| the depot | 741, 1,027 | 381, 374 | 28.8, 29.6 | 8.5, 11.4 |
+| both | 957, 1,241 | 1,017, 1,020 | 17.8, 20.1 | 35.1, 36.9 |
+| the depot, and a truck behind the ship | 900, 1,188 | 886, 894 | 31.3, 27.6 | 17.6, 22.0 |
+| nobody | 11, 11 | 7, 7 | 1.0, 1.0 | 0.4, 0.4 |
+
+So a link that brings news pays about 290 bytes a second, whatever the load, which is 0.6% of a line of 400 kbit/s.
 A field cell does not check the vouchers that its link to a core cell brings, since they are that cell's own.
 
 An actor now tells 19 bits of its cell's name where it told 20, and has 43 random bits where it had 44. So the chance that 280 cells have a pair of [twins](bugs/core-4-names-with-one-hash.md) rises from 4% to 7%.

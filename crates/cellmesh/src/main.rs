@@ -71,6 +71,8 @@ enum Command {
     Courier(courier::Arguments),
     /// Give cells a new key and certificate
     Renew(provision::RenewArguments),
+    /// Give an administrator a new password, with the authority's key
+    ResetPassword(provision::ResetArguments),
     /// Print a completion script for a shell
     Completions {
         /// The shell
@@ -103,6 +105,7 @@ fn main() -> ExitCode {
         Command::Restore(arguments) => backup::restore(&arguments),
         Command::Courier(arguments) => courier::run(&arguments),
         Command::Renew(arguments) => provision::renew(&arguments),
+        Command::ResetPassword(arguments) => provision::reset_password(&arguments),
         Command::Completions { shell } => {
             clap_complete::generate(shell, &mut Command::command(), "cellmesh", &mut std::io::stdout());
             Ok(())

@@ -1,10 +1,10 @@
-//! `cellmesh provision` and `renew`: from a cluster file to one folder for each cell.
+//! `cellmesh provision`, `renew` and `reset-password`: from a cluster file to one folder for each cell.
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use cellmesh_crdt::CellId;
-use cellmesh_settings::{ClusterFile, User, provision, update};
+use cellmesh_settings::{ClusterFile, PasswordReset, provision, update};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -15,7 +15,7 @@ pub struct Arguments {
     out: PathBuf,
     // It gains new settings for cells that exist. It is off because it overwrites edits to their cell.toml; turn it
     // on after changing the cluster file. The gain was not measured. It has no journal entry.
-    /// Also rewrite the settings of cells that have a folder, as after a change of password. Keys and data stay
+    /// Also rewrite the settings of cells that have a folder. Keys, data and a running cluster's users stay
     #[arg(long)]
     update: bool,
 }
@@ -30,11 +30,22 @@ pub struct RenewArguments {
     out: PathBuf,
 }
 
+#[derive(clap::Args)]
+pub struct ResetArguments {
+    /// The user who gets a new password and all rights
+    #[arg(default_value = "default")]
+    user: String,
+    /// The folder that `provision` wrote
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+}
+
 pub fn run(arguments: &Arguments) -> Result<()> {
     let cluster = ClusterFile::load(&arguments.file)?;
     // Found here, a slip in the rules costs a moment; on a ship it would keep the cell from starting.
-    let users: Vec<User> = cluster.users.iter().map(User::from).collect();
-    cellmesh_server::users(&users).with_context(|| arguments.file.display().to_string())?;
+    for user in &cluster.users {
+        cellmesh_server::check_rules(&user.name, &user.rules).with_context(|| arguments.file.display().to_string())?;
+    }
     let provisioned = provision(&cluster, &arguments.out)?;
     for name in &provisioned.added {
         println!("wrote {}", arguments.out.join(name.as_str()).display());
@@ -44,6 +55,12 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     }
     let others = if arguments.update { "updated" } else { "left alone" };
     println!("cells added: {}; {others}: {}", provisioned.added.len(), provisioned.kept.len());
+    if provisioned.has_other_users {
+        println!(
+            "The file's users have changed. A cluster that has run with users keeps its own: \
+             change them with ACL SETUSER and ACL DELUSER."
+        );
+    }
     Ok(())
 }
 
@@ -53,5 +70,18 @@ pub fn renew(arguments: &RenewArguments) -> Result<()> {
         println!("wrote {}", path.display());
     }
     println!("Copy each file into its cell's folder, and send the cell SIGHUP. Its links stay up.");
+    Ok(())
+}
+
+pub fn reset_password(arguments: &ResetArguments) -> Result<()> {
+    let is_name = !arguments.user.is_empty() && !arguments.user.contains(char::is_whitespace);
+    ensure!(is_name, "a user's name is one word");
+    let (path, password) = PasswordReset::write(&arguments.user, &arguments.out)?;
+    println!("wrote {}", path.display());
+    println!(
+        "Copy it into one core cell's folder, and send that cell SIGHUP. The password of {} is then:",
+        arguments.user
+    );
+    println!("{}", password.expose());
     Ok(())
 }

@@ -138,16 +138,19 @@ fn wait_until_ready(cluster: &ClusterFile) {
     let started = Instant::now();
     let status_of = |cell: &CellEntry| {
         let mut client = Client::connect(&cell.client)?;
+        if let Some(password) = &cluster.password
+            && !client.is_allowed(&["AUTH", password.expose()])?
+        {
+            eprintln!("{} does not take the file's password; users are changed with ACL SETUSER", cell.name);
+        }
         // Without the right to ask, the refusal at least shows that the cell is up.
-        let asked =
-            cluster.password.iter().try_for_each(|password| client.call(&["AUTH", password.expose()]).map(drop));
-        anyhow::Ok(asked.and_then(|()| client.json(&["MESH", "STATUS"])).ok())
+        client.is_allowed(&["MESH", "STATUS"])?.then(|| client.json(&["MESH", "STATUS"])).transpose()
     };
     for cell in &cluster.cells {
         loop {
             match status_of(cell) {
                 Ok(Some(status)) if status["caught_up"] == true => break,
-                Ok(None) if cluster.password.is_none() && !cluster.users.is_empty() => break,
+                Ok(None) => break,
                 Ok(Some(_)) if started.elapsed() > CATCH_UP_TIME_MAX => {
                     eprintln!("{} is still catching up", cell.name);
                     break;

@@ -16,7 +16,7 @@ use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
-use crate::{complaint_of, plan, start};
+use crate::{complaint_of, output_of, plan, start};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_tls_client_is_served_and_a_plain_one_on_that_port_is_not() -> Result<()> {
@@ -61,6 +61,39 @@ async fn a_tls_client_is_served_and_a_plain_one_on_that_port_is_not() -> Result<
     assert!(received == format!("+OK\r\n{value}+OK\r\n"));
 
     assert!(Client::connect(address, None).await?.run("GET k").await.is_err());
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_tools_speak_tls_and_so_does_the_cluster_port_if_it_is_told_to() -> Result<()> {
+    let cluster = Cluster::provision(plan(1, 0)).await?;
+    let (folder, host) = (cluster.folder("core-1"), cluster.address("core-1")?.ip());
+    let listeners = [TcpListener::bind((host, 0))?, TcpListener::bind((host, 0))?];
+    let [secure, for_clusters] = listeners.map(|it| it.local_addr().unwrap());
+    let mut settings = CellFolder::new(&folder).settings()?;
+    settings.cluster.cluster_tls = true;
+    let cell = &mut settings.cluster.cells[0];
+    (cell.client_tls, cell.cluster_client) = (Some(secure.into()), Some(for_clusters.into()));
+    fs::write(folder.join("cell.toml"), toml::to_string(&settings)?)?;
+    let [issued, other] = [(); 2].map(|()| rcgen::generate_simple_self_signed([host.to_string()]).unwrap());
+    fs::write(folder.join("client-tls.pem"), issued.cert.pem() + &issued.signing_key.serialize_pem())?;
+    let [trusted, wrong] = ["trusted.pem", "wrong.pem"].map(|name| folder.join(name).to_string_lossy().into_owned());
+    fs::write(&trusted, issued.cert.pem()).and_then(|()| fs::write(&wrong, other.cert.pem()))?;
+    cluster.serve_all().await?;
+    cluster.run("core-1", "SET key sealed").await?;
+
+    let (host, ports) = (host.to_string(), [secure, for_clusters].map(|address| address.port().to_string()));
+    for port in &ports {
+        let status = ["status", "--host", &host, "--port", port];
+        assert!(output_of(&[&status[..], &["--cacert", &trusted]].concat()).await?.contains("core-1"));
+        assert!(complaint_of(&[&status[..], &["--cacert", &wrong]].concat()).await?.contains("certificate"));
+        assert!(complaint_of(&status).await?.contains("--tls"));
+    }
+    let file = folder.join("export.jsonl").to_string_lossy().into_owned();
+    output_of(&["export", &file, "--host", &host, "--port", &ports[0], "--cacert", &trusted]).await?;
+    assert!(fs::read_to_string(file)?.contains("sealed"));
+    // A client without TLS is not referred to a port with it.
+    assert!(!cluster.run("core-1", "CLUSTER SLOTS").await?.contains(&ports[1]));
     Ok(())
 }
 

@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::Path;
 use std::process::Stdio;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cellmesh_courier::{Label, Limits, Reader, Record, Writer, chunks};
@@ -40,13 +41,25 @@ async fn a_field_cell_with_edited_settings_gets_only_its_ranges_and_cannot_chang
     settings.users.clear();
     settings.cluster.cells[1].holds = vec!["*".into()];
     fs::write(folder.path().join("cell.toml"), toml::to_string(&settings)?)?;
+    // Once it has linked, it has the cluster's users again. A connection from before that stays.
+    let depot = Pid::from_raw(up.cells[0][2].parse()?).context("no pid")?;
+    kill_process(depot, Signal::STOP)?;
     let _cell = cellmesh().args(["serve", "--dir"]).arg(folder.path()).stderr(Stdio::null()).spawn()?;
-    let mut field = wait_for("its own range", PATIENCE, || async {
+    let early = wait_for("the cell to listen", PATIENCE, || async {
         let mut field = up.connect(1, None).await?;
-        ensure!(field.status().await?.caught_up && field.show("GET {east}stock").await? == "1");
-        Ok(field)
-    })
-    .await?;
+        field.run("PING").await.map(|_| field)
+    });
+    let early = early.await;
+    kill_process(depot, Signal::CONT)?;
+    let mut field = early?;
+    let has_its_range = async {
+        while !(field.status().await?.caught_up && field.show("GET {east}stock").await? == "1") {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        anyhow::Ok(())
+    };
+    tokio::time::timeout(PATIENCE, has_its_range).await??;
+    assert!(up.connect(1, None).await?.show("GET {east}stock").await?.starts_with("NOAUTH"));
 
     for command in ["GET {west}stock", "SET {west}stock 0", "KEYS *", "FLUSHALL", "MESH HOLD field-1 *", "MESH SPLIT 0"]
     {

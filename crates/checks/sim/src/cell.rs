@@ -214,7 +214,7 @@ impl World {
 
     /// Starts the cell, if it is down.
     pub fn start(&mut self, index: usize) {
-        self.start_with(index, Users::open());
+        self.start_with(index, crate::plain_users(&[], b"").expect("no user has bad rules"));
     }
 
     /// The same for a cell whose clients must sign in.

@@ -39,6 +39,11 @@ pub trait Login: Send + Sync {
     /// Tells it from the cell's other users.
     fn index(&self) -> u16;
 
+    /// It changes with the credentials, which are then shown again.
+    fn edition(&self) -> u64 {
+        0
+    }
+
     /// What proves it.
     fn credentials(&self) -> Blob;
 }

@@ -82,6 +82,8 @@ impl Map {
             Change::Collect(home, steps) => self.step_rounds(home, steps),
             Change::Restored(cell, claims) => self.note_restored(cell, claims),
             Change::AwaitFieldCells => self.await_field_cells(),
+            Change::EditSettings { seen, edits } => self.edit_settings(seen, edits)?,
+            Change::RecallSettings(settings) => self.join_settings(settings),
             Change::Heard(cells) => self.note_heard(cells),
             Change::Relist(cell, claims) => self.relist(cell, claims)?,
         }

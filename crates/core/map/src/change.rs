@@ -3,7 +3,7 @@
 use cellmesh_crdt::{CellId, Position, Tier};
 use serde::{Deserialize, Serialize};
 
-use crate::{Awaited, CellSpec, DiskId, RoundStep, SlotId, Step, Stretch, Version};
+use crate::{Awaited, CellSpec, DiskId, RoundStep, Settings, SlotId, Step, Stretch, Version};
 
 /// Some map ranges, and the version of them that a cell's request rests on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -122,6 +122,15 @@ pub enum Change {
     Heard(Awaited),
     /// Stretches a slot over the next, if that has the same homes.
     Unite(SlotId),
+    /// Changes the cluster's settings, unless they have anything that the proposer had not seen.
+    EditSettings {
+        /// The table that the edits were worked out on.
+        seen: Settings,
+        /// The new entries.
+        edits: Settings,
+    },
+    /// Joins in settings that the voters once had.
+    RecallSettings(Settings),
 }
 
 /// Why the map stays as it was.
@@ -154,4 +163,8 @@ pub enum Refusal {
     NotLost(SlotId),
     #[error("a field cell cannot change the map; send this command to a core cell")]
     NotAllowed,
+    #[error("the settings have changed meanwhile")]
+    Overtaken(Settings),
+    #[error("the cluster's users and other settings may take {0} bytes at most")]
+    SettingsTooLarge(usize),
 }

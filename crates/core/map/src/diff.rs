@@ -68,7 +68,7 @@ impl Diff {
             _ => return Err(DiffError::Gap(self.since)),
         };
         if let Some(policy) = &self.policy {
-            map.policy = policy.clone();
+            map.policy = policy.on_top_of(&map.policy);
         }
         map.cells.extend(self.cells.iter().map(|cell| (cell.name().clone(), cell.clone())));
         self.slots.iter().for_each(|slot| map.put_slot(slot.clone()));
@@ -134,7 +134,7 @@ impl Map {
             cluster: self.cluster,
             since,
             version: self.version,
-            policy: (self.policy.changed > since).then(|| self.policy.clone()),
+            policy: (self.policy.changed > since).then(|| self.policy.news_since(since)),
             cells: self.cells.values().filter(|cell| cell.changed > since).cloned().collect(),
             slots: self.slots.values().filter(|slot| slot.changed > since).cloned().collect(),
             ranges: self.ranges.values().filter(|range| range.changed > since).map(changed_part).collect(),

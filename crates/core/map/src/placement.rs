@@ -41,6 +41,7 @@ impl Map {
             awaited: None,
             last_step: None,
             priorities: Default::default(),
+            settings: Default::default(),
             changed: version,
         };
         let mut map = Self::blank(cluster, version, Arc::new(policy));

@@ -1,9 +1,12 @@
 //! What the map says of the whole cluster, and how that is stored.
 
+use std::sync::Arc;
+
 use cellmesh_crdt::{Border, CellId};
 use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
 
+use crate::settings::DatedSettings;
 use crate::{Awaited, Reason, Version};
 
 /// An operator's latest `MESH FLUSH`.
@@ -26,7 +29,26 @@ pub(crate) struct Policy {
     pub awaited: Option<Awaited>,
     pub last_step: Option<(Version, Reason)>,
     pub priorities: RangeMap<Border, i64>,
+    pub settings: DatedSettings,
     pub changed: Version,
+}
+
+impl Policy {
+    /// With only the settings that changed after that version. The balancer changes the rest all the time.
+    pub fn news_since(&self, since: Version) -> Arc<Self> {
+        let mut news = self.clone();
+        Arc::make_mut(&mut news.settings).retain(|_, (version, _)| *version > since);
+        Arc::new(news)
+    }
+
+    /// Such news, with the older settings put back.
+    pub fn on_top_of(&self, old: &Self) -> Arc<Self> {
+        let mut whole = Self { settings: old.settings.clone(), ..self.clone() };
+        for (name, setting) in self.settings.iter() {
+            Arc::make_mut(&mut whole.settings).insert(name.clone(), setting.clone());
+        }
+        Arc::new(whole)
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -39,11 +61,15 @@ enum Extras {
     Still,
     Balancing,
     More(bool, Option<FlushSwitch>, Option<Awaited>),
+    WithSettings(bool, Option<FlushSwitch>, Option<Awaited>, DatedSettings),
 }
 
 impl From<Policy> for StoredPolicy {
     fn from(policy: Policy) -> Self {
         let extras = match (policy.balancing, policy.flush, policy.awaited) {
+            (balancing, flush, awaited) if !policy.settings.is_empty() => {
+                Extras::WithSettings(balancing, flush, awaited, policy.settings)
+            }
             (false, None, None) => Extras::Still,
             (true, None, None) => Extras::Balancing,
             (balancing, flush, awaited) => Extras::More(balancing, flush, awaited),
@@ -54,11 +80,12 @@ impl From<Policy> for StoredPolicy {
 
 impl From<StoredPolicy> for Policy {
     fn from(StoredPolicy(copies, voters, extras, last_step, priorities, changed): StoredPolicy) -> Self {
-        let (balancing, flush, awaited) = match extras {
-            Extras::Still => (false, None, None),
-            Extras::Balancing => (true, None, None),
-            Extras::More(balancing, flush, awaited) => (balancing, flush, awaited),
+        let (balancing, flush, awaited, settings) = match extras {
+            Extras::Still => (false, None, None, Arc::default()),
+            Extras::Balancing => (true, None, None, Arc::default()),
+            Extras::More(balancing, flush, awaited) => (balancing, flush, awaited, Arc::default()),
+            Extras::WithSettings(balancing, flush, awaited, settings) => (balancing, flush, awaited, settings),
         };
-        Self { copies, voters, balancing, flush, awaited, last_step, priorities, changed }
+        Self { copies, voters, balancing, flush, awaited, last_step, priorities, settings, changed }
     }
 }

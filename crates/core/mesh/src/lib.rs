@@ -36,6 +36,7 @@ mod relays;
 mod retired;
 mod rounds;
 mod seal;
+mod settings;
 mod spread;
 mod stock;
 mod view;
@@ -44,7 +45,7 @@ pub use clock::TimeSource;
 pub use config::Config;
 pub use fleet::{
     Contact, Fate, Finding, Fleet, LinkBacklog, Loss, LostDisk, LostDisks, Objection, Row, TransactionNotes,
-    UNSENT_WRITES_KNOWN_AFTER,
+    UNSENT_WRITES_KNOWN_AFTER, Versions,
 };
 pub use kept_time::{Boot, TIME_SAVE_PERIOD, corrected_time_ms};
 pub use mesh::{Effect, Identity, Mesh};

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cellmesh_crdt::{Border, CellId, Position, Spans};
-use cellmesh_map::{Map, Range, Refusal};
+use cellmesh_map::{Map, Range, Refusal, Settings};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -18,6 +18,8 @@ pub struct View {
     pub cell: CellId,
     /// The latest map that it has heard. A cell with an empty disk has none until it reaches another.
     pub map: Option<Arc<Map>>,
+    /// The cluster's settings. They may be later than the map.
+    pub settings: Settings,
     /// What it answers from its own disk. Always whole map ranges.
     pub served: Spans,
     /// What it has data for, and will serve once the check at start has passed. That takes seconds at most, unless
@@ -58,6 +60,7 @@ impl View {
         Self {
             cell,
             map: None,
+            settings: Settings::default(),
             served,
             loading,
             linked,

@@ -71,6 +71,11 @@ impl cellmesh_forward::Login for User {
         self.index
     }
 
+    #[inline]
+    fn edition(&self) -> u64 {
+        self.edition()
+    }
+
     fn credentials(&self) -> Blob {
         postcard::to_stdvec(&self.credentials()).expect("credentials are plain data").into()
     }

@@ -25,9 +25,10 @@ mod loan;
 mod notify;
 mod refusals;
 mod service;
+mod settings;
 mod work;
 
-pub use access::{Account, Passwords, RulesError, Users};
+pub use access::{FirstUser, Passwords, RulesError, Secret, Users, UsersSetup, check_rules};
 pub use cellmesh_forward::{Direction, LinkFacts, STREAMS, Transmits, WireError, greeting, limit_requests};
 pub use commands::{Entrance, FlushEvent, stretch_of_pattern};
 pub use config::Config;

@@ -78,6 +78,8 @@ pub enum Record<C = Chunk> {
     Uneven(Knowledge),
     /// Those for the writes in the chunks that follow.
     Vouchers(Vec<Voucher>),
+    /// The cluster's users and other settings, as a core cell has signed them.
+    Settings(Vec<u8>),
 }
 
 impl Record {
@@ -89,7 +91,7 @@ impl Record {
     /// The places that it speaks of.
     pub fn spans(&self) -> Spans {
         match self {
-            Self::End | Self::Own(_) | Self::Vouchers(_) => Spans::new(),
+            Self::End | Self::Own(_) | Self::Vouchers(_) | Self::Settings(_) => Spans::new(),
             Self::Chunk(chunk) => Spans::from_iter([chunk.span.clone()]),
             Self::Receipts(receipts) => receipts.iter().map(|it| Border::around(it.position..=it.position)).collect(),
             Self::Floor(known) | Self::Uneven(known) => known.spans(),
@@ -146,6 +148,11 @@ impl<W: Write> Writer<W> {
     /// Adds a floor of receipts, unless it is empty. It too must come before the chunks.
     pub fn write_floor(&mut self, floor: Knowledge) -> Result<(), Error> {
         if floor.is_empty() { Ok(()) } else { self.write_sealed(&Record::Floor(floor)) }
+    }
+
+    /// Adds a signed table of settings.
+    pub fn write_settings(&mut self, signed: Vec<u8>) -> Result<(), Error> {
+        self.write_sealed(&Record::Settings(signed))
     }
 
     /// Adds vouchers, unless there are none. They too must come before the chunks.

@@ -184,7 +184,7 @@ impl Network {
     /// Uses a renewed key and certificate for new connections.
     pub fn set_credentials(&self, credentials: &Credentials) -> Result<(), NetError> {
         let tls = Tls::new(credentials)?;
-        if tls.identity != self.identity() {
+        if (&tls.identity.name, tls.identity.tier) != (&self.0.name, self.0.tier) {
             return Err(NetError::Credentials(format!("the certificate is for {}", tls.identity.name)));
         }
         *self.0.tls.write() = tls;

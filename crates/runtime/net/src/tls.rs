@@ -11,8 +11,8 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use crate::NetError;
 use crate::socket::Socket;
+use crate::{Link, NetError};
 
 pub(crate) type Stream = TlsStream<Socket>;
 
@@ -35,7 +35,7 @@ impl Tls {
         let cell_pem = credentials.cell_pem.expose().as_bytes();
         let certificate = CertificateDer::from_pem_slice(cell_pem)?;
         let key = PrivateKeyDer::from_pem_slice(cell_pem)?;
-        let identity = identity_in(&certificate).ok_or("the certificate names no cell")?;
+        let identity = Identity::in_certificate(&certificate).ok_or("the certificate names no cell")?;
 
         let provider = crypto_provider();
         let mut client = ClientConfig::builder_with_provider(provider.clone())
@@ -81,10 +81,13 @@ pub(crate) fn leave(stream: Stream) -> Socket {
 }
 
 fn with_identity(stream: Stream) -> Result<(Stream, Identity), NetError> {
-    let identity = stream.get_ref().1.peer_certificates().and_then(|chain| identity_in(chain.first()?));
+    let identity = stream.get_ref().1.peer_certificates().and_then(|chain| Identity::in_certificate(chain.first()?));
     Ok((stream, identity.ok_or(NetError::Protocol("its certificate names no cell"))?))
 }
 
-fn identity_in(certificate: &CertificateDer<'_>) -> Option<Identity> {
-    webpki::EndEntityCert::try_from(certificate).ok()?.valid_uri_names().find_map(Identity::from_uri)
+impl Link {
+    /// The [time of issue](Identity::issued) of the peer's certificate.
+    pub fn key_issued(&self) -> u64 {
+        self.identity().issued
+    }
 }

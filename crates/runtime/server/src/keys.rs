@@ -27,6 +27,7 @@ pub(crate) struct CellKeys {
     certificate: Blob,
     signer: Box<dyn Signer>,
     authority: TrustAnchor<'static>,
+    authority_certificate: CertificateDer<'static>,
     algorithms: Vec<&'static dyn SignatureVerificationAlgorithm>,
     /// The certificates that were found genuine. Only the authority can add to their number.
     known: RwLock<HashMap<Blob, Identity>>,
@@ -43,9 +44,19 @@ impl CellKeys {
             certificate: CertificateDer::from_pem_slice(cell_pem)?.as_ref().into(),
             signer: key.choose_scheme(&SCHEMES).context("the cell's key is not of a kind that provision makes")?,
             authority: webpki::anchor_from_trusted_cert(&authority)?.to_owned(),
+            authority_certificate: authority,
             algorithms: of_schemes.flat_map(|(_, algorithms)| algorithms.iter().copied()).collect(),
             known: RwLock::default(),
         })
+    }
+
+    /// Whether the cluster's authority has signed these bytes.
+    pub fn is_of_authority(&self, bytes: &[u8], signature: &[u8]) -> bool {
+        EndEntityCert::try_from(&self.authority_certificate).is_ok_and(|it| self.has_signed(&it, bytes, signature))
+    }
+
+    fn has_signed(&self, certificate: &EndEntityCert, bytes: &[u8], signature: &[u8]) -> bool {
+        self.algorithms.iter().any(|algorithm| certificate.verify_signature(*algorithm, bytes, signature).is_ok())
     }
 
     fn identity_in(&self, bytes: &Blob, certificate: &EndEntityCert) -> Option<Identity> {
@@ -54,7 +65,7 @@ impl CellKeys {
         }
         let (authority, usage) = (std::slice::from_ref(&self.authority), KeyUsage::client_auth());
         certificate.verify_for_usage(&self.algorithms, authority, &[], ANY_TIME, usage, None, None).ok()?;
-        let identity = certificate.valid_uri_names().find_map(Identity::from_uri)?;
+        let identity = Identity::in_certificate(&CertificateDer::from(&bytes[..]))?;
         self.known.write().insert(bytes.clone(), identity.clone());
         Some(identity)
     }
@@ -69,9 +80,13 @@ impl Keys for CellKeys {
     fn signer(&self, bytes: &[u8], signature: &Signature) -> Option<(CellId, Tier)> {
         let encoded = CertificateDer::from(&signature.certificate[..]);
         let certificate = EndEntityCert::try_from(&encoded).ok()?;
-        let Identity { name, tier } = self.identity_in(&signature.certificate, &certificate)?;
-        let mut checks = self.algorithms.iter().map(|it| certificate.verify_signature(*it, bytes, &signature.bytes));
-        checks.any(|check| check.is_ok()).then_some((name, tier))
+        let Identity { name, tier, .. } = self.identity_in(&signature.certificate, &certificate)?;
+        self.has_signed(&certificate, bytes, &signature.bytes).then_some((name, tier))
+    }
+
+    fn issued(&self, signature: &Signature) -> u64 {
+        Identity::in_certificate(&CertificateDer::from(&signature.certificate[..]))
+            .map_or(0, |identity| identity.issued)
     }
 }
 

@@ -24,11 +24,12 @@ mod status;
 mod storage;
 mod sync;
 mod unsent;
+mod users;
 mod workers;
 
 pub use archive::Archive;
 pub use cell::{Cell, Options};
-pub use clients::users;
+pub use cellmesh_session::check_rules;
 pub use clock::Clock;
 pub use control::{Channel, Report, Request};
 pub use huge_pages::allow_huge_pages;

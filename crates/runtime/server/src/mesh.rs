@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use cellmesh_consensus::{Consensus, ProposeError};
 use cellmesh_crdt::{CellId, HASH_SLOTS, Knowledge, Position, Tier, Vector};
-use cellmesh_map::{CellSpec, Change, Map, Version};
+use cellmesh_map::{CellSpec, Change, Map, Settings, Version};
 use cellmesh_mesh::{
     Config, Effect, Fleet, Identity, LinkBacklog, Loss, LostDisk, LostDisks, Mesh, Proof, ProposalError, RoundsConfig,
     Shortage, Ticket, UNSENT_WRITES_KNOWN_AFTER, View, refusal_as_retired,
@@ -55,6 +55,8 @@ enum Input {
     Verdict(Ticket, Outcome),
     Transaction(Position),
     Hold(String),
+    CarriedSettings(Vec<u8>, oneshot::Sender<Option<Settings>>),
+    SettingsToCarry(oneshot::Sender<Vec<Vec<u8>>>),
     Slow(bool),
     AcceptedLoss(CellId),
     Transactions(CellId, Knowledge),
@@ -182,6 +184,21 @@ impl MeshHandle {
     /// Says that parts of these writes of a field cell may have come, by no link.
     pub fn note_transactions(&self, cell: &CellId, writes: Knowledge) {
         self.inputs.send(Input::Transactions(cell.clone(), writes)).ok();
+    }
+
+    /// Takes settings that a courier has brought, and ends once the cell goes by them, unless their signature does not count.
+    pub async fn take_carried_settings(&self, signed: Vec<u8>) -> Option<()> {
+        let (caller, taken) = oneshot::channel();
+        self.inputs.send(Input::CarriedSettings(signed, caller)).ok();
+        let settings = taken.await.ok()??;
+        self.view().wait_for(|view| view.settings.covers(&settings)).await.ok().map(drop)
+    }
+
+    /// The cluster's settings, signed, for a courier to carry.
+    pub async fn settings_to_carry(&self) -> Vec<Vec<u8>> {
+        let (caller, signed) = oneshot::channel();
+        self.inputs.send(Input::SettingsToCarry(caller)).ok();
+        signed.await.unwrap_or_default()
     }
 
     /// Gives up the writes that went with this cell's lost disks.
@@ -367,6 +384,7 @@ impl Driver {
                     self.note_confirmed(link.peer());
                     self.mesh.handle_link_up(link.peer(), link.peer_tier(), now);
                     self.mesh.handle_round_trip(link.peer(), link.round_trip());
+                    self.mesh.handle_key(link.peer(), link.key_issued());
                     link.carried_by().inspect(|carrier| self.mesh.handle_carrier(link.peer(), carrier));
                     self.links.insert(link.peer().clone(), link);
                 }
@@ -395,6 +413,8 @@ impl Driver {
                     self.shortages.insert(self.mesh.handle_shortage(shortage), caller);
                 }
                 Input::Slow(is_slow) => self.mesh.handle_slow(is_slow),
+                Input::CarriedSettings(signed, caller) => drop(caller.send(self.mesh.handle_carried_settings(&signed))),
+                Input::SettingsToCarry(caller) => drop(caller.send(self.mesh.settings_to_carry())),
                 Input::Hold(what) => self.mesh.handle_tag(&what),
                 Input::AcceptedLoss(cell) => self.mesh.handle_accepted_loss(&cell),
                 Input::Transactions(cell, writes) => self.mesh.handle_transactions(&cell, &writes),
@@ -546,6 +566,9 @@ impl Driver {
         {
             self.adopt(map);
         }
+        if view.settings != earlier.settings {
+            self.set_admission();
+        }
     }
 
     fn adopt(&self, map: &Arc<Map>) {
@@ -561,8 +584,11 @@ impl Driver {
 
     fn set_admission(&self) {
         let Some(map) = self.mesh.map().cloned() else { return };
-        let hearing = self.mesh.hearing().clone();
+        let (hearing, settings) = (self.mesh.hearing().clone(), self.mesh.view().settings.clone());
         self.network.set_admission(move |peer| match map.cell(&peer.name) {
+            _ if peer.issued < settings.oldest_key(&peer.name) => {
+                Err(format!("this certificate of {} is revoked; cellmesh renew makes a new one", peer.name))
+            }
             Some(cell) if cell.is_retired() && !hearing.contains(&peer.name) => Err(refusal_as_retired(&peer.name)),
             Some(cell) if cell.spec.tier != peer.tier => Err(format!("{} is a {} cell", peer.name, cell.spec.tier)),
             _ => Ok(()),

@@ -6,7 +6,7 @@ use cellmesh_crdt::{CellId, Tier};
 use cellmesh_map::CellSpec;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
-    SanType, date_time_ymd,
+    SanType, SigningKey, date_time_ymd,
 };
 use ring::hmac;
 use serde::{Deserialize, Serialize};
@@ -65,11 +65,17 @@ impl Authority {
         derive_key(self.key.expose().as_bytes(), "courier")
     }
 
+    pub(crate) fn sign(&self, bytes: &[u8]) -> Result<Vec<u8>, SettingsError> {
+        Ok(KeyPair::from_pem(self.key.expose())?.sign(bytes)?)
+    }
+
     /// Makes a new key for a cell, and signs it.
     pub(crate) fn issue(&self, identity: &Identity) -> Result<Credentials, SettingsError> {
         let mut params = timeless_params(identity.name.as_str());
-        params.subject_alt_names =
-            vec![SanType::DnsName(SERVER_NAME.try_into()?), SanType::URI(identity.to_uri().try_into()?)];
+        params.subject_alt_names = vec![SanType::DnsName(SERVER_NAME.try_into()?)];
+        for uri in identity.to_uris() {
+            params.subject_alt_names.push(SanType::URI(uri.try_into()?));
+        }
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         let issuer = Issuer::new(authority_params(), KeyPair::from_pem(self.key.expose())?);

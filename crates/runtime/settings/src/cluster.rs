@@ -27,6 +27,12 @@ pub struct ClusterFile {
     pub horizon: Duration,
     /// The password of the user `default`, who has all rights.
     pub password: Option<Secret>,
+    // It gains cluster clients whose passwords and data cannot be read on the way. It is off because every core cell then
+    // needs a certificate; turn it on wherever they cross a network that is not trusted. The gain was not measured. See
+    // journal/users.md.
+    /// Whether the core cells' cluster ports use TLS, with the certificate of `client_tls`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub cluster_tls: bool,
     /// Further users.
     #[serde(rename = "user", skip_serializing_if = "Vec::is_empty")]
     pub users: Vec<UserEntry>,
@@ -37,7 +43,8 @@ pub struct ClusterFile {
 
 impl Default for ClusterFile {
     fn default() -> Self {
-        Self { copies: COPIES_DEFAULT, horizon: HORIZON_DEFAULT, password: None, users: Vec::new(), cells: Vec::new() }
+        let (password, cluster_tls, users, cells) = Default::default();
+        Self { copies: COPIES_DEFAULT, horizon: HORIZON_DEFAULT, password, cluster_tls, users, cells }
     }
 }
 
@@ -55,22 +62,23 @@ impl ClusterFile {
     }
 
     /// Separates the passwords, which no cell may store, from the rest.
-    pub(crate) fn split_off_users(mut self) -> (Self, Vec<User>) {
+    pub(crate) fn split_off_users(mut self, earlier: &[User]) -> (Self, Vec<User>) {
         let default = self.password.take().map(UserEntry::with_all_rights);
-        let users = default.into_iter().chain(self.users.drain(..)).map(|entry| User::from(&entry)).collect();
+        let users = default.into_iter().chain(self.users.drain(..)).map(|entry| User::new(&entry, earlier)).collect();
         (self, users)
     }
 
     /// Where a core cell listens for cluster clients, and the address that they are told.
     ///
-    /// By default it is above the `client` port, by as many thousands as it takes to miss every port in the file.
+    /// By default it is above the `client` port, or that of `client_tls` if it uses TLS, by as many thousands as it takes to miss every port in the file.
     pub fn cluster_port_of(&self, cell: &CellEntry) -> Option<(Address, Address)> {
         let peer = cell.peer.as_ref().filter(|_| cell.tier == Tier::Core)?;
         let is_free = |port: &u16| self.cells.iter().flat_map(CellEntry::addresses).all(|(_, it)| it.port() != *port);
+        let below = cell.client_tls.as_ref().filter(|_| self.cluster_tls).unwrap_or(&cell.client);
         let usual = || {
             // The other cells' clients could not reach it.
-            (peer.is_loopback() || !cell.client.is_loopback()).then_some(())?;
-            (cell.client.port()..=u16::MAX).step_by(1000).find(is_free).map(|port| cell.client.with_port(port))
+            (peer.is_loopback() || !below.is_loopback()).then_some(())?;
+            (below.port()..=u16::MAX).step_by(1000).find(is_free).map(|port| below.with_port(port))
         };
         let bound = cell.cluster_client.clone().or_else(usual)?;
         Some((bound.clone(), if bound.is_wildcard() { peer.with_port(bound.port()) } else { bound }))
@@ -167,6 +175,12 @@ impl CellEntry {
     /// Whether cells on other hosts can link to it, directly or through a proxy at its `peer` address.
     pub fn has_remote_peers(&self) -> bool {
         self.peer.iter().chain(&self.listen).any(|address| !address.is_loopback())
+    }
+
+    /// An address at which clients on other hosts can reach it, if it has one.
+    pub fn remote_client_address(&self) -> Option<&Address> {
+        let mut for_clients = self.addresses().filter(|(setting, _)| !["peer", "listen"].contains(setting));
+        for_clients.find(|(_, address)| !address.is_loopback()).map(|(_, address)| address)
     }
 
     /// The address to bind for other cells, unless this cell only dials out.

@@ -2,7 +2,11 @@
 
 use cellmesh_crdt::{CellId, Tier};
 
+use rustls::pki_types::CertificateDer;
+
 use crate::CellEntry;
+
+const ISSUED_PREFIX: &str = "cellmesh-issued:";
 
 /// The host name in every cell's certificate. TLS checks this name; the cell is then told by its [`Identity`], so
 /// a cell can change its address without a new certificate.
@@ -15,24 +19,30 @@ pub struct Identity {
     pub name: CellId,
     /// The cell's tier.
     pub tier: Tier,
+    /// Orders the cell's certificates. It is 0 for the first, and the time in Unix seconds for one from `renew`.
+    pub issued: u64,
 }
 
 impl From<&CellEntry> for Identity {
     fn from(entry: &CellEntry) -> Self {
-        Self { name: entry.name.clone(), tier: entry.tier }
+        Self { name: entry.name.clone(), tier: entry.tier, issued: 0 }
     }
 }
 
 impl Identity {
-    /// The form that the certificate carries as a subject alternative name, such as `cellmesh://core/depot-1`.
-    pub fn to_uri(&self) -> String {
-        format!("cellmesh://{}/{}", self.tier, self.name)
+    /// The subject alternative names that the certificate carries, such as `cellmesh://core/depot-1`.
+    pub(crate) fn to_uris(&self) -> impl Iterator<Item = String> {
+        let issued = (self.issued > 0).then(|| format!("{ISSUED_PREFIX}{}", self.issued));
+        [format!("cellmesh://{}/{}", self.tier, self.name)].into_iter().chain(issued)
     }
 
-    /// The inverse of [`Identity::to_uri`].
-    pub fn from_uri(uri: &str) -> Option<Self> {
-        let (tier, name) = uri.strip_prefix("cellmesh://")?.split_once('/')?;
+    /// What a certificate says. It does not check who signed that.
+    pub fn in_certificate(certificate: &CertificateDer<'_>) -> Option<Self> {
+        let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
+        let after = |prefix| certificate.valid_uri_names().find_map(|uri| uri.strip_prefix(prefix));
+        let (tier, name) = after("cellmesh://")?.split_once('/')?;
         let tier = [Tier::Core, Tier::Field].into_iter().find(|known| known.to_string() == tier)?;
-        Some(Self { name: CellId::from(name), tier })
+        let issued = after(ISSUED_PREFIX).map_or(Some(0), |digits| digits.parse().ok())?;
+        Some(Self { name: CellId::from(name), tier, issued })
     }
 }

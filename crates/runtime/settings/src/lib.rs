@@ -13,6 +13,7 @@ mod identity;
 mod place;
 mod provision;
 mod rate;
+mod reset;
 mod user;
 mod validate;
 
@@ -23,4 +24,5 @@ pub use folder::{CellFolder, CellSettings, Credentials, FolderLock};
 pub use identity::{Identity, SERVER_NAME};
 pub use provision::{Provisioned, provision, renew, update};
 pub use rate::Rate;
+pub use reset::PasswordReset;
 pub use user::{PasswordHash, User, UserEntry};

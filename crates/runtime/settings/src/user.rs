@@ -45,15 +45,18 @@ pub struct User {
     pub password: PasswordHash,
 }
 
-impl From<&UserEntry> for User {
-    fn from(entry: &UserEntry) -> Self {
-        let password = PasswordHash::new(entry.password.expose().as_bytes());
+impl User {
+    /// It keeps the hash that an earlier one has of the same password, so that all cells' files stay alike.
+    pub(crate) fn new(entry: &UserEntry, earlier: &[Self]) -> Self {
+        let password = entry.password.expose().as_bytes();
+        let kept = earlier.iter().find(|user| user.name == entry.name && user.password.verify(password));
+        let password = kept.map_or_else(|| PasswordHash::new(password), |user| user.password.clone());
         Self { name: entry.name.clone(), rules: entry.rules.clone(), password }
     }
 }
 
 /// A salted PBKDF2-HMAC-SHA256 hash.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct PasswordHash {
     iterations: NonZeroU32,
@@ -61,9 +64,18 @@ pub struct PasswordHash {
     salt: [u8; 16],
     #[serde(with = "hex")]
     hash: [u8; digest::SHA256_OUTPUT_LEN],
+    /// Whether it is of the password's [digest](Self::digest_of), which is all that `ACL SETUSER` may be given.
+    #[serde(skip)]
+    is_of_digest: bool,
     /// A fast hash of the password, kept in memory once a client has given it. Pools authenticate all the time.
     #[serde(skip)]
     known: OnceLock<Vec<u8>>,
+}
+
+impl PartialEq for PasswordHash {
+    fn eq(&self, other: &Self) -> bool {
+        self.to_bytes() == other.to_bytes()
+    }
 }
 
 impl PasswordHash {
@@ -72,16 +84,54 @@ impl PasswordHash {
         let salt: [u8; 16] = generate(&SystemRandom::new()).expect("the system has a random source").expose();
         let mut hash = [0; digest::SHA256_OUTPUT_LEN];
         pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, ITERATIONS, &salt, password, &mut hash);
-        Self { iterations: ITERATIONS, salt, hash, known: OnceLock::new() }
+        Self { iterations: ITERATIONS, salt, hash, is_of_digest: false, known: OnceLock::new() }
+    }
+
+    /// Hashes the password that has this digest.
+    pub fn from_digest(digits: &[u8]) -> Self {
+        Self { is_of_digest: true, ..Self::new(digits) }
+    }
+
+    /// The hex digits of a password's SHA-256, as Redis writes them.
+    pub fn digest_of(password: &[u8]) -> String {
+        hex::encode(digest::digest(&digest::SHA256, password))
+    }
+
+    /// Names it, and tells nothing of the password.
+    pub fn id(&self) -> String {
+        Self::digest_of(&self.salt)
+    }
+
+    /// As the cluster's settings keep it.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        [&[self.is_of_digest.into()][..], &self.iterations.get().to_le_bytes(), &self.salt, &self.hash].concat()
+    }
+
+    /// The inverse of [`Self::to_bytes`].
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let (kind, rest) = bytes.split_first().filter(|(kind, _)| **kind <= 1)?;
+        let (iterations, rest) = rest.split_first_chunk()?;
+        let (salt, hash) = rest.split_first_chunk()?;
+        let (iterations, hash) = (NonZeroU32::new(u32::from_le_bytes(*iterations))?, hash.try_into().ok()?);
+        Some(Self { iterations, salt: *salt, hash, is_of_digest: *kind == 1, known: OnceLock::new() })
+    }
+
+    /// Whether it is known to be of the password with this digest. It takes about 20 ms.
+    pub fn verify_digest(&self, digits: &[u8]) -> bool {
+        self.is_of_digest && self.is_of(digits)
+    }
+
+    fn is_of(&self, bytes: &[u8]) -> bool {
+        // HMAC pads its key with zeros, so the password with any of those after it has the same hash.
+        !bytes.ends_with(&[0])
+            && pbkdf2::verify(pbkdf2::PBKDF2_HMAC_SHA256, self.iterations, &self.salt, bytes, &self.hash).is_ok()
     }
 
     /// Whether this is the password. It takes about 20 ms until the right one has been seen.
     pub fn verify(&self, password: &[u8]) -> bool {
         self.verify_quickly(password).unwrap_or_else(|| {
-            // HMAC pads its key with zeros, so the password with any of those after it has the same hash.
-            let is_right = !password.ends_with(&[0])
-                && pbkdf2::verify(pbkdf2::PBKDF2_HMAC_SHA256, self.iterations, &self.salt, password, &self.hash)
-                    .is_ok();
+            let is_right =
+                if self.is_of_digest { self.is_of(Self::digest_of(password).as_bytes()) } else { self.is_of(password) };
             if is_right {
                 self.known.get_or_init(|| hmac::sign(&self.key(), password).as_ref().to_vec());
             }

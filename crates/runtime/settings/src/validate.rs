@@ -31,7 +31,7 @@ pub(crate) fn cell_settings(settings: &CellSettings) -> Result<(), String> {
         return Err(format!("no [[cluster.cell]] is named `{}`", settings.name));
     }
     if settings.cluster.password.is_some() || !settings.cluster.users.is_empty() {
-        return Err("passwords belong in the cluster file; change them there and run `provision --update`".into());
+        return Err("a cell's file holds no passwords; a running cluster's are changed with ACL SETUSER".into());
     }
     common(&settings.cluster, !settings.users.is_empty())
 }
@@ -71,6 +71,9 @@ fn entry(cluster: &ClusterFile, cell: &CellEntry, has_password: bool) -> Result<
         if cell.peer.is_none() {
             return Err("a core cell needs a `peer` address, where other cells reach it".into());
         }
+        if cluster.cluster_tls && cell.client_tls.is_none() {
+            return Err("with `cluster_tls`, a core cell needs a `client_tls` address".into());
+        }
         if !cell.holds.is_empty() || !cell.neighbors.is_empty() {
             return Err("`holds` and `neighbors` are for field cells; the map gives a core cell its slots".into());
         }
@@ -84,11 +87,7 @@ fn entry(cluster: &ClusterFile, cell: &CellEntry, has_password: bool) -> Result<
         None if cell.listen.is_some() => return Err("`listen` needs a `peer` address for others to dial".into()),
         _ => {}
     }
-    let open = [Some(&cell.client), cell.client_tls.as_ref(), cell.cluster_client.as_ref(), cell.http.as_ref()]
-        .into_iter()
-        .flatten()
-        .find(|address| !address.is_loopback());
-    if let Some(address) = open
+    if let Some(address) = cell.remote_client_address()
         && !has_password
     {
         return Err(format!("{address} is not a loopback address, so the file needs a `password` above its cells"));

@@ -1,6 +1,6 @@
 //! One link as the router sees it: what is outstanding on it, what it has been told, and what it has shown.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::mem::take;
 use std::time::Duration;
 
@@ -76,7 +76,7 @@ struct Draft {
 #[derive(Default)]
 struct Stream {
     outgoing: Draft,
-    logins: BTreeSet<u16>,
+    logins: BTreeMap<u16, u64>,
     /// The time that it has been told its writes are to be later than.
     after_ms: u64,
     /// Where its requests have a need, and which edition of it.
@@ -165,7 +165,8 @@ impl<W: Work> LinkForwarder<W> {
         // Field cells get stolen, so passwords go to the core alone.
         let user = user.filter(|_| self.facts.tier == Tier::Core);
         if let Some(user) = user
-            && self.streams[stream].logins.insert(user.index())
+            && let edition = user.edition()
+            && self.streams[stream].logins.insert(user.index(), edition) != Some(edition)
         {
             self.push(stream, &Order::Ask(Ask::Login(user.index(), user.credentials())));
         }

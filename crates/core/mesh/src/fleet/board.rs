@@ -7,12 +7,12 @@ use cellmesh_map::{Cell, Map, Range, Status, Stretch};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::LostDisks;
 use super::links::{LinkState, Parting, Sighting, Sightings};
 use super::report::{Contact, Loss};
 use super::sole::{Testimonies, Testimony};
 use super::table::{Fact, Table};
 use super::unsent::{Awaited, Run, Unsent};
+use super::{LostDisks, Versions};
 
 /// A time further ahead comes from a wrong clock, and would hide all later ones.
 const CLOCK_LEAD_MAX_MS: u64 = 60_000;
@@ -24,6 +24,7 @@ pub(super) struct Board {
     pub unsent: Unsent,
     pub tags: Table<String, ()>,
     pub testimonies: Testimonies,
+    pub versions: Table<CellId, Versions>,
 }
 
 /// Some rows of a board.
@@ -34,6 +35,7 @@ pub(crate) struct Facts {
     pub unsent: Vec<(Run, Awaited)>,
     pub tags: Vec<(String, ())>,
     pub testimonies: Vec<((CellId, CellId), Testimony)>,
+    pub versions: Vec<(CellId, Versions)>,
 }
 
 impl Fact for () {
@@ -47,6 +49,7 @@ impl Board {
         facts.unsent.into_iter().for_each(|(key, fact)| self.unsent.learn(key, fact, source));
         facts.tags.into_iter().for_each(|(key, fact)| self.tags.learn(key, fact, source));
         facts.testimonies.into_iter().for_each(|(key, fact)| self.testimonies.learn(key, fact, source));
+        facts.versions.into_iter().for_each(|(key, fact)| self.versions.learn(key, fact, source));
     }
 
     /// All that stays true when every link ends.
@@ -54,7 +57,14 @@ impl Board {
         let mut unsent = self.unsent.to_vec();
         unsent.retain(|(_, awaited)| !awaited.has_arrived());
         let (tags, testimonies) = (self.tags.to_vec(), self.testimonies.to_vec());
-        Facts { sightings: Vec::new(), partings: self.partings.to_vec(), unsent, tags, testimonies }
+        Facts {
+            sightings: Vec::new(),
+            partings: self.partings.to_vec(),
+            unsent,
+            tags,
+            testimonies,
+            versions: self.versions.to_vec(),
+        }
     }
 
     pub fn all(&self) -> Facts {
@@ -68,11 +78,16 @@ impl Board {
             unsent: self.unsent.news_for(cell),
             tags: self.tags.news_for(cell),
             testimonies: self.testimonies.news_for(cell),
+            versions: self.versions.news_for(cell),
         }
     }
 
     pub fn has_lasting_news(&self) -> bool {
-        self.partings.has_news() || self.unsent.has_news() || self.tags.has_news() || self.testimonies.has_news()
+        self.partings.has_news()
+            || self.unsent.has_news()
+            || self.tags.has_news()
+            || self.testimonies.has_news()
+            || self.versions.has_news()
     }
 
     pub fn clear_news(&mut self) {
@@ -81,6 +96,7 @@ impl Board {
         self.unsent.clear_news();
         self.tags.clear_news();
         self.testimonies.clear_news();
+        self.versions.clear_news();
     }
 
     pub fn forget_wrong_times(&mut self, now_ms: u64) {
@@ -138,6 +154,7 @@ impl Board {
                     ..Contact::default()
                 },
             };
+            contact.versions = self.versions.of(name);
         }
         contacts
     }

@@ -1,9 +1,9 @@
 //! What the roster keeps for one link: its backlog, and the peer's writes that this home is waiting for.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cellmesh_crdt::{CellId, Knowledge};
-use cellmesh_map::Version;
+use cellmesh_map::{Revision, Version};
 
 use super::Surroundings;
 use super::links::{LinkBacklog, LinkState};
@@ -19,6 +19,8 @@ pub(super) struct Line {
     pub heard_ms: Option<u64>,
     /// The field cells that reach this one by way of the peer.
     pub relayed: BTreeSet<CellId>,
+    /// The revisions of the settings that the peer has told of.
+    pub revisions: BTreeMap<CellId, Revision>,
     pub told: Told,
     readings: u32,
     /// The peer's own writes that it has told of since the last reading, and those that were missing then.

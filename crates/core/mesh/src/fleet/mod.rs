@@ -17,12 +17,13 @@ mod sole;
 mod table;
 mod telling;
 mod unsent;
+mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cellmesh_crdt::{Actor, CellId, Knowledge, Now, Packed};
-use cellmesh_map::{Cell, Map, Member, Range, Version};
+use cellmesh_map::{Cell, Map, Member, Range, Revision, Version};
 use cellmesh_replica::Replica;
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +36,7 @@ pub(crate) use self::roster::Roster;
 pub use self::roster::UNSENT_WRITES_KNOWN_AFTER;
 pub use self::rows::Row;
 use self::unsent::Hearsay;
+pub use self::versions::Versions;
 use crate::peers::{Dials, Peer};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,6 +65,8 @@ pub(crate) enum Message {
     LostDisks(LostDisks),
     /// In place of those, from a field cell to a core cell: the disks that their own cells found to be a copy or damaged.
     Found(Vec<LostDisk>),
+    /// From a field cell: the revision of its settings, and of those of the cells that reach the core by way of it.
+    Revisions(BTreeMap<CellId, Revision>),
 }
 
 /// The rest of the cell, as the roster needs it.

@@ -6,6 +6,8 @@ use cellmesh_crdt::CellId;
 use cellmesh_map::{Cell, Map, Slot, Standing, Stretch};
 use serde::{Deserialize, Serialize};
 
+use super::Versions;
+
 /// What is known of every cell. Linked core cells agree on it. A field cell knows only the cells that it dials.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Fleet {
@@ -36,6 +38,8 @@ pub struct Contact {
     pub has_sole_writes: bool,
     /// Whether it is a linked field cell with a range in which it reaches no home, so that nobody hears of its writes there.
     pub lacks_a_home: bool,
+    /// As last heard.
+    pub versions: Versions,
     /// Whether it is a linked core cell whose disk is full or has failed.
     pub is_unwritable: bool,
     /// Whether it is a linked core cell whose disk or processor keeps holding up requests.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cellmesh_crdt::{Actor, CellId, Knowledge, Now, Tier};
-use cellmesh_map::{Cell, Map, Stretch};
+use cellmesh_map::{Cell, Map, Revision, Stretch};
 use cellmesh_replica::Replica;
 use itertools::Itertools;
 
@@ -16,12 +16,15 @@ use super::lost_disks::dropped_between;
 use super::retired_disks::RetiredDisks;
 use super::sole::SoleWrites;
 use super::unsent::{Run, backlog_elsewhere, own_writes_lacked};
-use super::{Fate, Finding, Fleet, LinkBacklog, Loss, LostDisk, LostDisks, Message, Surroundings, parts, telling};
+use super::{
+    Fate, Finding, Fleet, LinkBacklog, Loss, LostDisk, LostDisks, Message, Surroundings, Versions, parts, telling,
+};
 use crate::NotebookError;
 use crate::notebook::{read, write};
 
 const NOTE: &str = "mesh/fleet";
 const TESTIMONIES_NOTE: &str = "mesh/testimonies";
+const VERSIONS_NOTE: &str = "mesh/versions";
 const LOST_DISKS_NOTE: &str = "mesh/lost-disks";
 
 /// How often backlogs are read. Writes count as unsent once a home has waited this long for them.
@@ -56,6 +59,8 @@ pub(crate) struct Roster {
     /// What the disk had at the last reading.
     reviewed: Arc<Knowledge>,
     is_changed: bool,
+    /// Of the settings that this cell goes by.
+    revision: Revision,
     is_unwritable: bool,
     is_slow: bool,
     /// The map at the last poll.
@@ -82,7 +87,8 @@ impl Roster {
         let mut roster = Self::default();
         let (sightings, partings, unsent, tags) = read(replica, NOTE)?.unwrap_or_default();
         let testimonies = read(replica, TESTIMONIES_NOTE)?.unwrap_or_default();
-        roster.board.learn(Facts { sightings, partings, unsent, tags, testimonies }, None);
+        let versions = read(replica, VERSIONS_NOTE)?.unwrap_or_default();
+        roster.board.learn(Facts { sightings, partings, unsent, tags, testimonies, versions }, None);
         roster.board.clear_news();
         roster.found_disks = read(replica, LOST_DISKS_NOTE)?.unwrap_or_default();
         roster.retired_disks = RetiredDisks::open(replica)?;
@@ -100,6 +106,14 @@ impl Roster {
         self.ended.extend(self.lines.remove_entry(cell));
         self.outbox.retain(|(to, _)| to != cell);
         self.is_changed = true;
+    }
+
+    pub fn note_settings(&mut self, revision: Revision) {
+        self.is_changed |= std::mem::replace(&mut self.revision, revision) != revision;
+    }
+
+    pub fn note_key(&mut self, cell: &CellId, key: u64) {
+        self.board.versions.raise(cell, Versions { key, ..Versions::default() });
     }
 
     pub fn name_tag(&mut self, tag: &str) {
@@ -247,6 +261,11 @@ impl Roster {
                 let relayed = &map.neighborhood(from) & &cells;
                 self.lines.get_mut(from).into_iter().for_each(|line| line.relayed.clone_from(&relayed));
             }
+            Message::Revisions(mut revisions) => {
+                let near = map.neighborhood(from);
+                revisions.retain(|cell, _| near.contains(cell));
+                self.lines.get_mut(from).into_iter().for_each(|line| line.revisions.clone_from(&revisions));
+            }
             Message::Tags(tags) => {
                 // Many names have one position, and only the first is kept.
                 let mut named = self.board.named_tags();
@@ -360,6 +379,11 @@ impl Roster {
         }
         self.board.unsent.review(around);
         self.tell_links(around);
+        // A revision that this cell has not reached may be made up, and would hide all true ones.
+        let told = self.lines.values().flat_map(|line| &line.revisions).filter(|(_, it)| **it <= self.revision);
+        for (cell, &settings) in told.chain([(name, &self.revision)]) {
+            self.board.versions.raise(cell, Versions { settings, ..Versions::default() });
+        }
         let linked = self.board.sightings.reached_from(name);
         if linked != self.linked {
             // The cell that lost the link has usually said so. One that died with it has not.
@@ -436,10 +460,13 @@ impl Roster {
             facts.partings.push((cell.clone(), self.parting_now(cell, around.now.unix_ms)));
         }
         // A full disk is tried again in the next period, and the other core cells have the facts meanwhile.
-        let Facts { sightings, partings, unsent, tags, testimonies } = facts;
+        let Facts { sightings, partings, unsent, tags, testimonies, versions } = facts;
         write(around.replica, NOTE, &(sightings, partings, unsent, tags)).ok();
         if !testimonies.is_empty() {
             write(around.replica, TESTIMONIES_NOTE, &testimonies).ok();
+        }
+        if !versions.is_empty() {
+            write(around.replica, VERSIONS_NOTE, &versions).ok();
         }
         self.save_at = around.now.uptime + SAVE_PERIOD;
     }

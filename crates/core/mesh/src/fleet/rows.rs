@@ -22,6 +22,7 @@ pub struct Row<'a> {
     unsent_writes: bool,
     drain: Option<Drain>,
     zone: Option<&'a str>,
+    users_version: u64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -70,6 +71,7 @@ impl Fleet {
                 unsent_writes: contact.has_unsent_writes,
                 drain: (cell.standing == Standing::Drained).then(|| held.map_or(Drain::Done, |_| Drain::UnderWay)),
                 zone: cell.spec.zone.as_deref(),
+                users_version: contact.versions.settings,
             })
         };
         map.cells().filter_map(row).collect()

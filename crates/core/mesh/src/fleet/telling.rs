@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cellmesh_crdt::{Actor, CellId, Tier};
+use cellmesh_map::Revision;
 use itertools::Itertools;
 
 use super::board::{Board, Facts};
@@ -21,6 +22,7 @@ pub(super) struct Told {
     hearsay: Hearsay,
     expected: BTreeSet<Actor>,
     relayed: BTreeSet<CellId>,
+    revisions: BTreeMap<CellId, Revision>,
     losses: Vec<Loss>,
     lost_disks: Arc<LostDisks>,
 }
@@ -43,7 +45,7 @@ pub(super) fn messages(
         };
         messages
             .into_iter()
-            .chain([told.hearsay(peer, board, around)])
+            .chain([told.hearsay(peer, board, around), told.revisions(peer, &relayed, board, around)])
             .flatten()
             .map(|message| (peer.clone(), message))
             .collect_vec()
@@ -102,6 +104,21 @@ impl Told {
     fn relayed(&mut self, peer: &CellId, relayed: &BTreeSet<CellId>, around: &Surroundings) -> Option<Message> {
         let relayed = if is_nearer_to_core(peer, around) { relayed.clone() } else { BTreeSet::new() };
         (std::mem::replace(&mut self.relayed, relayed.clone()) != relayed).then_some(Message::Relayed(relayed))
+    }
+
+    fn revisions(
+        &mut self,
+        peer: &CellId,
+        relayed: &BTreeSet<CellId>,
+        board: &Board,
+        around: &Surroundings,
+    ) -> Option<Message> {
+        (!around.own.is_core() && is_nearer_to_core(peer, around)).then_some(())?;
+        let all =
+            relayed.iter().chain([around.own.name()]).map(|cell| (cell.clone(), board.versions.of(cell).settings));
+        let revisions = BTreeMap::from_iter(all.filter(|(_, revision)| *revision > 0));
+        (std::mem::replace(&mut self.revisions, revisions.clone()) != revisions)
+            .then_some(Message::Revisions(revisions))
     }
 
     fn tags(&mut self, fleet: &Fleet) -> Option<Message> {

@@ -13,6 +13,7 @@ mod old_disks;
 mod random;
 mod relays;
 mod routes;
+mod settings;
 mod spread;
 mod stock;
 mod trust;

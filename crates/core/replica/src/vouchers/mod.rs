@@ -26,6 +26,10 @@ pub trait Keys: Send + Sync {
     fn sign(&self, bytes: &[u8]) -> Signature;
     /// The cell that signed these bytes, if one of this cluster did.
     fn signer(&self, bytes: &[u8], signature: &Signature) -> Option<(CellId, Tier)>;
+    /// Orders the certificates of one cell: that of a genuine signature is later the higher this is.
+    fn issued(&self, _signature: &Signature) -> u64 {
+        0
+    }
 }
 
 /// It can be checked by a cell that has never met the signer, and after the signer has got a new key.
@@ -130,6 +134,11 @@ impl Replica {
         *self.vouchers.kept.lock() = Kept::read(self)?;
         assert!(self.vouchers.signer.set(Signer { name, tier, keys }).is_ok(), "a replica is given its keys once");
         Ok(())
+    }
+
+    /// Those that it was given.
+    pub fn keys(&self) -> Option<&dyn Keys> {
+        self.vouchers.signer.get().map(|signer| &*signer.keys)
     }
 
     /// Names the cells on the map, by which the actors of early releases are known.

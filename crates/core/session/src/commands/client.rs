@@ -52,11 +52,13 @@ pub(super) fn auth(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Next
 /// Waits for the password to be checked, and goes on with `then` if it is right.
 fn sign_in(session: &Session, given: [&[u8]; 2], then: impl FnOnce(&mut Session) -> Reply + Send + 'static) -> Next {
     let [name, password] = given.map(Blob::from);
-    let user = session.service.executor.users.authenticate(&session.address, Credentials { name, password });
+    let user =
+        session.service.executor.users.authenticate(&session.address, Credentials { name, password, revision: 0 });
     session.task(async |_| {
         let user = user.await.ok_or("WRONGPASS invalid username-password pair or user is disabled.".to_owned())?;
         Ok(Ending::Change(Box::new(|session| {
-            session.user = Some(user);
+            // It may have been removed meanwhile.
+            (session.user, session.users_edition) = (Some(user), 0);
             let reply = then(session);
             update_listing(session);
             reply
@@ -164,7 +166,7 @@ pub(super) fn client(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Ne
 pub(super) fn update_listing(session: &Session) {
     session.listing.update(|line| {
         line.name = as_text(session.name.as_ref());
-        session.user.iter().for_each(|user| line.user.clone_from(&user.account.name));
+        session.user.iter().for_each(|user| line.user.clone_from(&user.name));
         line.is_resp3 = session.protocol == Protocol::Resp3;
         line.is_subscriber = !session.subscriptions.is_empty();
     });
@@ -172,22 +174,4 @@ pub(super) fn update_listing(session: &Session) {
 
 fn as_text(name: Option<&Blob>) -> String {
     name.map(|name| String::from_utf8_lossy(name).into_owned()).unwrap_or_default()
-}
-
-fn user_name(session: &Session) -> &str {
-    session.user.as_ref().map_or("", |user| &user.account.name)
-}
-
-pub(super) fn acl(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Next, Reply> {
-    let accounts = session.service.executor.users.all().map(|user| &user.account);
-    let reply = match (&*keyword(args[0]), &args[1..]) {
-        ("whoami", []) => Reply::bulk(user_name(session)),
-        ("users", []) => Reply::Array(accounts.map(|account| Reply::bulk(&account.name)).collect()),
-        ("list", []) => Reply::Array(
-            accounts.map(|account| Reply::bulk(format!("user {} {}", account.name, account.rules))).collect(),
-        ),
-        ("setuser" | "deluser", _) => return Err(error("ERR users are set in the cluster file")),
-        _ => return Err(unknown_subcommand("ACL", args[0])),
-    };
-    Ok(reply.into())
 }

@@ -64,7 +64,7 @@ fn leads(session: &Session) -> Result<Leads, Reply> {
         Some(Entrance::Client(_) | Entrance::Cluster(_)) if !layout.leads.is_empty() => {
             Ok(layout.leads.iter().map(|lead| (lead.hash_slots.clone(), lead.leader.clone())).collect())
         }
-        Some(Entrance::Client(address) | Entrance::Secure(address)) if !is_early => {
+        Some(Entrance::Client(address) | Entrance::Apart(address)) if !is_early => {
             let (host, port) = (address.ip().to_canonical().to_string(), address.port());
             Ok(vec![(0..=HASH_SLOTS - 1, Node { cell: executor.cell.clone(), host, port })])
         }

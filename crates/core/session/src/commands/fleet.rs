@@ -46,7 +46,11 @@ pub(super) async fn all_cells(port: Port, map: Arc<Map>) -> Result<Ending, Failu
     Ok(Reply::bulk(cells(&map, &fleet, port.now()).to_string()).into())
 }
 
-pub(super) fn linked_core_cell(port: &Port, map: &Map) -> Option<CellId> {
+pub(super) fn core_cell_in_reach(port: &Port, map: &Map) -> Result<CellId, Failure> {
+    Ok(linked_core_cell(port, map).ok_or("NOREPLICA this cell reaches no core cell".to_owned())?)
+}
+
+fn linked_core_cell(port: &Port, map: &Map) -> Option<CellId> {
     let view = port.service.executor.view.load();
     view.linked.iter().find(|name| map.cell(name).is_some_and(|cell| cell.is_core())).cloned()
 }

@@ -34,7 +34,7 @@ pub(super) fn flush(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Nex
     session.written_here = Sectors::ALL;
     let (walk, address) = (Walk::everything(Filter::default(), Purpose::Delete).of(session), session.address.clone());
     Ok(session.task(async move |port| {
-        let note = |event: FlushEvent| port.service.executor.host.note_flush(&user.account.name, &address, event);
+        let note = |event: FlushEvent| port.service.executor.host.note_flush(&user.name, &address, event);
         note(FlushEvent::Began);
         let outcome = delete_all(walk, &port).await;
         match &outcome {
@@ -64,6 +64,6 @@ async fn delete_all(walk: Walk, port: &Port) -> Result<(), Failure> {
 pub(super) fn note_refusal(session: &Session, args: &[&[u8]], reason: &str) {
     let is_flush = without_token(args).first().is_some_and(|name| ["flushall", "flushdb"].contains(&&*keyword(name)));
     if let Some(user) = session.user.as_ref().filter(|_| is_flush) {
-        session.service.executor.host.note_flush(&user.account.name, &session.address, FlushEvent::Refused(reason));
+        session.service.executor.host.note_flush(&user.name, &session.address, FlushEvent::Refused(reason));
     }
 }

@@ -12,13 +12,14 @@ use itertools::Itertools;
 use serde_json::{Value, json};
 
 use super::keyspace::{Walk, scan_page};
-use super::{changes, error, fleet, keyword, once, quoted, transaction};
+use super::{acl, changes, error, fleet, keyword, once, quoted, transaction};
 use crate::Host;
 use crate::connection::{Ending, Next, Port, ReadMode, Session};
 use crate::forward::{Failure, Job};
+use crate::settings::Edit;
 use crate::work::Work;
 
-const STOPPING: Reply = error("UNCERTAIN the cell is stopping, and the map may or may not change");
+pub(super) const STOPPING: Reply = error("UNCERTAIN the cell is stopping, and the map may or may not change");
 
 /// Few keys have conflicts, so a page looks at many.
 const CONFLICT_PAGE_KEYS: usize = 10_000;
@@ -33,7 +34,7 @@ READS MERGED|LOCAL|STRICT
 ONCE <token> <command> [<arg> ...]
 SPLIT <slot> [<position>] | MOVE <slot> <from> <to> | RECOVER <slot> | BALANCE ON|OFF
 HOLD <cell> <what> | RELEASE <cell> <what> | PRIORITY <what> <n> | FLUSH ON|OFF
-DRAIN <cell> | RETIRE <cell> [FORCE] | ADMIT <cell> | ACCEPTLOSS <cell> | RESTOREVOTERS";
+DRAIN <cell> | RETIRE <cell> [FORCE] | ADMIT <cell> | REVOKE <cell> | ACCEPTLOSS <cell> | RESTOREVOTERS";
 
 pub(super) fn mesh(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Next, Reply> {
     let subcommand = keyword(args[0]);
@@ -56,6 +57,10 @@ pub(super) fn mesh(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Ne
             return Ok(session.task(|port| fleet::all_cells(port, map)));
         }
         ("acceptloss", [cell]) => return fleet::accept_loss(session, CellId::from(&*quoted(cell))),
+        ("revoke", [cell]) => {
+            let args = args.iter().map(|&arg| arg.into()).collect();
+            return acl::change(session, Edit::Revoke(CellId::from(&*quoted(cell))), args, now);
+        }
         ("hotkeys", []) => as_json(hot_keys(session, now)),
         ("locate", [key]) => as_json(locate(&*current_map(session)?, key)),
         ("keyinfo", [key]) => measure(session, key, now)?,
@@ -106,7 +111,7 @@ fn as_json(value: impl Into<Value>) -> Reply {
     Reply::bulk(value.into().to_string())
 }
 
-fn current_map(session: &Session) -> Result<Arc<Map>, Reply> {
+pub(super) fn current_map(session: &Session) -> Result<Arc<Map>, Reply> {
     session.service.executor.view.load().map.clone().ok_or(error("NOTREADY this cell has not heard the map yet"))
 }
 
@@ -222,7 +227,7 @@ async fn change_map(port: &Port, map: Arc<Map>, command: MapCommand, mut args: V
         return Ok(propose(executor.host.clone(), change).await.into());
     }
     // The core checks the client's password itself, so a field cell's certificate alone changes nothing.
-    let core = fleet::linked_core_cell(port, &map).ok_or("NOREPLICA this cell reaches no core cell".to_owned())?;
+    let core = fleet::core_cell_in_reach(port, &map)?;
     let reply = port.run(Job { is_write: true, ..Job::ask(Work::Change(args), core) }).await.into_reply()?;
     Ok(Ending::Encoded(reply, Lsn::default()))
 }
@@ -243,9 +248,10 @@ async fn median(port: &Port, map: &Map, slot: SlotId, stretch: Stretch) -> Optio
 }
 
 pub(crate) async fn propose(host: Arc<dyn Host>, change: Change) -> Reply {
-    match host.propose(change).await {
-        Ok(()) => Reply::OK,
-        Err(error @ ProposalError::NoMajority) => Reply::error(format!("UNCERTAIN {error}")),
-        Err(error) => Reply::error(format!("ERR {error}")),
-    }
+    host.propose(change).await.map_or_else(|error| Reply::error(refusal_of(&error)), |()| Reply::OK)
+}
+
+/// The text of the error reply.
+pub(crate) fn refusal_of(error: &ProposalError) -> String {
+    format!("{} {error}", if *error == ProposalError::NoMajority { "UNCERTAIN" } else { "ERR" })
 }

@@ -1,5 +1,6 @@
 //! The commands that belong to the connection or the cluster, not to a key's type.
 
+pub(crate) mod acl;
 mod changes;
 mod client;
 mod cluster;
@@ -22,7 +23,7 @@ use cellmesh_types::Command;
 pub use flush::FlushEvent;
 use itertools::Itertools;
 pub use keyspace::stretch_of_pattern;
-pub(crate) use mesh::{MapCommand, propose};
+pub(crate) use mesh::{MapCommand, propose, refusal_of};
 pub(crate) use once::Batch;
 pub use redirect::Entrance;
 pub(crate) use redirect::Pass;
@@ -84,7 +85,7 @@ const BUILTINS: &[Builtin] = &[
     Builtin::new("readwrite", 1, CONNECTION, Timing::Anytime, |_, _, _| Ok(Reply::OK.into())),
     Builtin::new("quit", -1, CONNECTION, Timing::Control, client::quit),
     Builtin::new("reset", 1, CONNECTION, Timing::Control, client::reset),
-    Builtin::new("acl", -2, ADMIN, Timing::Anytime, client::acl),
+    Builtin::new("acl", -2, ADMIN, Timing::Anytime, acl::acl),
     Builtin::new("command", -1, CONNECTION, Timing::Anytime, server::command),
     Builtin::new("config", -2, ADMIN, Timing::Anytime, server::config),
     Builtin::new("info", -1, ["dangerous"; 2], Timing::Anytime, server::info),
@@ -144,6 +145,10 @@ impl Builtin {
         Self::find(b"mesh").expect("MESH is in the table").action(subcommand)
     }
 
+    pub fn acl_action(subcommand: &[u8]) -> Action<'_> {
+        Self::find(b"acl").expect("ACL is in the table").action(subcommand)
+    }
+
     fn admit(&self, session: &Session, args: &[&[u8]]) -> Result<(), Reply> {
         let wanted = self.arity.unsigned_abs() as usize;
         if args.len() < wanted || (self.arity > 0 && args.len() > wanted) {
@@ -189,7 +194,8 @@ fn dispatch(session: &mut Session, data: Option<&'static Command>, args: &[&[u8]
         }
         next
     };
-    match (builtin.timing, session.transaction.is_some()) {
+    let timing = if acl::is_change(args) { Timing::Alone } else { builtin.timing };
+    match (timing, session.transaction.is_some()) {
         (Timing::Alone, true) => transaction::forbid(session, builtin.name).into(),
         (Timing::Alone, false) if !session.is_settled() => Next::Later,
         (Timing::Anytime, true) => match run(session) {

@@ -39,7 +39,7 @@ fn admit_token(session: &Session, text: &[u8]) -> Result<Token, Reply> {
         return Err(Reply::error(format!("ERR a token is longer than the limit of {bytes_max} bytes")));
     }
     let user = session.user.as_ref().ok_or(NOT_AUTHENTICATED)?;
-    Ok(Token { user: user.account.name.as_bytes().into(), text: text.into(), is_shared: session.is_on_cluster_port() })
+    Ok(Token { user: user.name.as_bytes().into(), text: text.into(), is_shared: session.is_on_cluster_port() })
 }
 
 fn prepare(session: &Session, token: &[u8], command: &Command, call: &[&[u8]]) -> Result<(Attempt, Job), Reply> {

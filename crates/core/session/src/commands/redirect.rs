@@ -24,8 +24,8 @@ const LISTINGS: [&str; 6] = ["scan", "keys", "dbsize", "randomkey", "flushall", 
 pub enum Entrance {
     /// The one that has every key.
     Client(SocketAddr),
-    /// The same with TLS. Its clients are not referred to ports that have none.
-    Secure(SocketAddr),
+    /// The same, with TLS where cluster ports have none or the other way round. Its clients are not referred to those.
+    Apart(SocketAddr),
     /// The one that has only the keys which this cell leads.
     Cluster(SocketAddr),
 }

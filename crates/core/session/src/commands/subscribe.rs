@@ -39,6 +39,10 @@ impl Subscriptions {
         self.topics.is_empty()
     }
 
+    pub fn are_open_to(&self, user: &crate::access::User) -> bool {
+        self.topics.keys().all(|topic| topic.is_open_to(user))
+    }
+
     pub fn bytes(&self) -> usize {
         self.name_bytes + self.topics.len() * 2 * size_of::<Topic>()
     }

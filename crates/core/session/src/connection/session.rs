@@ -64,6 +64,10 @@ pub(crate) struct Session {
     pub holding: Holding,
     pub listing: Listing,
     pub user: Option<Arc<User>>,
+    /// That of the cell's users when it last looked whether it may go on.
+    pub users_edition: u64,
+    /// Whether its task changes the settings, and so gets its reply even if that removes its user.
+    pub is_changing_settings: bool,
     pub protocol: Protocol,
     pub name: Option<Blob>,
     pub ahead: Ahead,
@@ -121,6 +125,8 @@ impl Session {
             pass: Pass::default(),
             holding: Holding::default(),
             user: service.executor.users.anonymous(),
+            users_edition: 0,
+            is_changing_settings: false,
             protocol: Protocol::default(),
             name: None,
             ahead: Ahead::default(),
@@ -173,6 +179,14 @@ impl Session {
     pub(super) fn close(&mut self) {
         (self.is_closing, self.transaction) = (true, None);
         self.drop_subscriptions();
+    }
+
+    /// Whether its user has been removed, or may no longer hear what it has subscribed to. It is true once.
+    #[inline]
+    pub(super) fn has_lost_its_rights(&mut self) -> bool {
+        let edition = self.service.executor.users.edition();
+        std::mem::replace(&mut self.users_edition, edition) != edition
+            && self.user.as_ref().is_some_and(|user| user.is_removed() || !self.subscriptions.are_open_to(user))
     }
 
     pub fn close_with(&mut self, reply: &Reply) {

@@ -24,7 +24,7 @@ use stock::{Fetches, Supply};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::access::User;
-use crate::commands::{Builtin, MapCommand, propose};
+use crate::commands::{Builtin, MapCommand, acl, propose};
 use crate::leaders::{handover, relay};
 use crate::work::{Caller, Executor, Ran, Stop, Work, is_short};
 use crate::{Pending, Service};
@@ -73,7 +73,7 @@ impl Home {
         Self {
             inbox: Inbox::new(service.config.forward.wait_max),
             outbox: Outbox::new(service.config.forward.disk_wait),
-            anonymous: service.executor.users.anonymous(),
+            anonymous: None,
             peer_hash: xxh3_64(peer.as_str().as_bytes()),
             service,
             peer,
@@ -119,6 +119,9 @@ impl Home {
     /// Runs requests until a message is full. It may read the disk. Returns the uptime at which to call it again.
     pub fn poll(&mut self, waker: &Waker, now: Now) -> Option<Duration> {
         let service = self.service.clone();
+        if self.peer_tier == Tier::Field && !self.is_own {
+            self.anonymous = service.executor.users.anonymous();
+        }
         let (executor, rewound) = (&service.executor, self.inbox.rewind(now.uptime));
         let mut batches = self.outbox.start(self.inbox.upcoming().len(), &executor.replica);
         batches.prompt.answers.extend(self.inbox.take_withdrawn().into_iter().map(|number| (number, Answer::SentBack)));
@@ -315,14 +318,20 @@ impl Home {
             }
             Work::Change(args) if !executor.is_field() => {
                 let args: Vec<&[u8]> = args.iter().map(Blob::as_ref).collect();
-                let command = MapCommand::parse(&args)?;
-                executor.permit(caller, None, |user| user.check(Builtin::mesh_action(args[0])))?;
-                let may_be_remote = self.service.config.has_remote_peers || signed_in.is_none();
-                if !caller.is_trusted && self.anonymous.is_some() && may_be_remote {
+                let is_anonymous = user.zip(self.anonymous.as_deref()).is_some_and(|(it, open)| std::ptr::eq(it, open));
+                if is_anonymous && (self.service.config.has_remote_peers || signed_in.is_none()) {
                     return Err("NOPERM with no password, the map can be changed only at a core cell"
                         .to_owned()
                         .into());
                 }
+                if let Some((edit, action)) = acl::passed_edit(&args) {
+                    executor.permit(caller, None, |user| user.check(action))?;
+                    let making = edit.make(executor.clone(), now);
+                    return self
+                        .answer_later(run.number, || Ok(Box::pin(async { acl::answer_for_field_cell(making.await) })));
+                }
+                let command = MapCommand::parse(&args)?;
+                executor.permit(caller, None, |user| user.check(Builtin::mesh_action(args[0])))?;
                 let MapCommand::Change(change) = command else {
                     return Err("ERR MESH SPLIT needs a position".to_owned().into());
                 };

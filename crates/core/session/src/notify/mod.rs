@@ -288,6 +288,7 @@ impl Notifier {
     /// Call it again after each new view and each other call.
     pub fn poll(&mut self, view: &Arc<View>, waker: &Waker, now: Now) -> NotifierOutput {
         (self.driver, self.polled_at) = (Some(waker.clone()), now);
+        self.post.anonymous = self.executor.users.anonymous();
         let was_needed = !self.announcer.is_idle() || !self.post.asks.is_empty();
         let replica = self.executor.replica.clone();
         if self.announcer.is_idle() && !self.post.asks.is_empty() {

@@ -49,7 +49,7 @@ impl Topic {
         Self { is_pattern: true, name: Blob::fused(KEYSPACE_PREFIX, keys), is_bell: true }
     }
 
-    pub(super) fn is_open_to(&self, user: &User) -> bool {
+    pub fn is_open_to(&self, user: &User) -> bool {
         match self.is_bell {
             true => user.check(Builtin::mesh_action(b"changes")).is_ok(),
             false => user.may_subscribe(&self.name, self.is_pattern),

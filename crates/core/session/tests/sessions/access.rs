@@ -3,7 +3,7 @@
 use std::task::Waker;
 use std::time::Duration;
 
-use cellmesh_session::{Config, Users};
+use cellmesh_session::Config;
 
 use crate::world::{FIELD, UserPlan, World, planned_users};
 
@@ -159,7 +159,7 @@ fn with_no_password_a_field_cell_on_another_host_cannot_change_the_map() {
 #[test]
 fn with_no_password_a_field_cell_behind_a_tunnel_cannot_change_the_map() {
     let mut world = World::with(Config::default(), &[]);
-    world.start_with(FIELD, world[FIELD].disk.clone(), Users::open_on_host(b"another host"));
+    world.start_with(FIELD, world[FIELD].disk.clone(), cellmesh_sim::plain_users(&[], b"another host").unwrap());
     assert_eq!(
         world.run_at(FIELD, "MESH BALANCE OFF; SET k v; AUTH default guess; MESH BALANCE OFF"),
         "-NOPERM; OK; OK; -NOPERM"

@@ -13,7 +13,7 @@ use cellmesh_mesh::View;
 use cellmesh_replica::Source;
 use cellmesh_replica::memory::{Fault, MemoryDisk};
 use cellmesh_resp::{Reply, parse_reply};
-use cellmesh_session::{Account, Config, Connection, Entrance, Home, Passwords, Pending, RulesError, Users};
+use cellmesh_session::{Config, Connection, Entrance, Home, RulesError, Users};
 use cellmesh_sim::{Cell, Limits, SimLane, Task, TaskKind, Timing};
 use itertools::Itertools;
 
@@ -29,22 +29,8 @@ const HELD: [TaskKind; 6] =
 /// A user's name, password and rules.
 pub type UserPlan = (&'static str, &'static str, &'static str);
 
-struct PlainPasswords(Vec<UserPlan>);
-
-impl Passwords for PlainPasswords {
-    fn check(&self, _: &str, user: Option<&str>, given: &[u8]) -> Pending<bool> {
-        let is_right = self.0.iter().any(|(name, password, _)| user == Some(name) && given == password.as_bytes());
-        Box::pin(async move { is_right })
-    }
-}
-
 pub fn planned_users(plans: &[UserPlan]) -> Result<Users, RulesError> {
-    let accounts = plans.iter().map(|&(name, _, rules)| Account { name: name.into(), rules: rules.into() });
-    if plans.is_empty() {
-        Ok(Users::open())
-    } else {
-        Users::new(accounts.collect(), Arc::new(PlainPasswords(plans.into())))
-    }
+    cellmesh_sim::plain_users(plans, b"")
 }
 
 /// The core cell that is neither of these.

@@ -2,7 +2,6 @@
 
 mod client;
 mod cluster_port;
-mod passwords;
 mod socket;
 
 use std::net::SocketAddr;
@@ -11,11 +10,10 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use arc_swap::ArcSwap;
-use cellmesh_session::{Account, Connection, Entrance, Service, Users};
-use cellmesh_settings::{CellFolder, CellSettings, User};
+use cellmesh_session::{Connection, Entrance, Service};
+use cellmesh_settings::{CellFolder, CellSettings};
 use client::Client;
 use cluster_port::ClusterPort;
-use passwords::PasswordChecker;
 use rustls::ServerConfig;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -27,15 +25,6 @@ use crate::workers::Workers;
 
 /// The certificate chain and key for `client_tls`, in the cell's folder.
 const CERTIFICATE_FILE: &str = "client-tls.pem";
-
-/// Fails if a user's rules have a word that means nothing.
-pub fn users(users: &[User]) -> Result<Users> {
-    if users.is_empty() {
-        return Ok(Users::open_on_host(crate::clock::boot_id().as_bytes()));
-    }
-    let accounts = users.iter().map(|user| Account { name: user.name.clone(), rules: user.rules.clone() });
-    Ok(Users::new(accounts.collect(), Arc::new(PasswordChecker::start(users)?))?)
-}
 
 /// What the cell shows to clients that use TLS.
 pub(crate) struct ClientTls {
@@ -70,6 +59,7 @@ pub(crate) struct ClientPorts {
     plain: TcpListener,
     secure: Option<(TcpListener, Arc<ClientTls>)>,
     cluster: Option<ClusterPort>,
+    has_cluster_tls: bool,
 }
 
 impl ClientPorts {
@@ -82,7 +72,12 @@ impl ClientPorts {
             None => None,
         };
         let plain = listen(&settings.cell().client, "clients").await?;
-        Ok(Self { plain, secure, cluster: ClusterPort::bind(settings).await? })
+        Ok(Self {
+            plain,
+            secure,
+            cluster: ClusterPort::bind(settings).await?,
+            has_cluster_tls: settings.cluster.cluster_tls,
+        })
     }
 
     pub fn cluster_address(&self) -> Option<(String, u16)> {
@@ -95,10 +90,12 @@ impl ClientPorts {
             workers: workers.clone(),
             entrance,
         };
-        tokio::spawn(reception(Entrance::Client).accept(self.plain, None));
-        self.cluster.map(|port| tokio::spawn(reception(Entrance::Cluster).accept(port.listener, None)));
+        let entrance = |has_tls| if has_tls == self.has_cluster_tls { Entrance::Client } else { Entrance::Apart };
+        let cluster_tls = self.secure.as_ref().filter(|_| self.has_cluster_tls).map(|(_, tls)| tls.clone());
+        tokio::spawn(reception(entrance(false)).accept(self.plain, None));
+        self.cluster.map(|port| tokio::spawn(reception(Entrance::Cluster).accept(port.listener, cluster_tls)));
         let (listener, tls) = self.secure?;
-        tokio::spawn(reception(Entrance::Secure).accept(listener, Some(tls.clone())));
+        tokio::spawn(reception(entrance(true)).accept(listener, Some(tls.clone())));
         Some(tls)
     }
 }

@@ -57,7 +57,6 @@ pub(crate) struct Site {
     pub view: watch::Receiver<Arc<View>>,
     pub fleet: watch::Receiver<Arc<Fleet>>,
     pub clock: Clock,
-    pub has_users: bool,
 }
 
 impl Site {

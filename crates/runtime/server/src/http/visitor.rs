@@ -55,7 +55,7 @@ impl FromRequestParts<Arc<Site>> for Visitor {
         let address = request.extensions.get().map(SocketAddr::to_string).unwrap_or_default();
         let connection = Connection::new(site.service.clone(), address);
         let mut visitor = Self { site: site.clone(), connection };
-        if site.has_users {
+        if !site.service.needs_no_password() {
             let Authorization(given) =
                 request.headers.typed_get::<Authorization<Basic>>().ok_or(Failure("NOAUTH sign in first".into()))?;
             let user = Some(given.username()).filter(|name| !name.is_empty()).unwrap_or("default");

@@ -111,9 +111,11 @@ fn a_second_run_adds_cells_and_leaves_the_others_alone() {
     let before = contents(&out.path().join("ship-7"));
 
     let provisioned = provision(&load(format!("{FILE}{TRUCK}")).unwrap(), out.path()).unwrap();
-    assert_eq!(provisioned, Provisioned { added: names(&["truck-3"]), kept: names(&["depot-1", "ship-7"]) });
+    let (added, kept) = (names(&["truck-3"]), names(&["depot-1", "ship-7"]));
+    assert_eq!(provisioned, Provisioned { added, kept, has_other_users: false });
     assert_eq!(contents(&out.path().join("ship-7")), before);
     let [ship, truck] = ["ship-7", "truck-3"].map(|name| CellFolder::new(out.path().join(name)));
+    assert_eq!(truck.settings().unwrap().users, ship.settings().unwrap().users);
     assert_eq!(truck.settings().unwrap().founders, names(&["depot-1", "ship-7"]));
     assert_eq!(truck.credentials().unwrap().authority_pem, ship.credentials().unwrap().authority_pem);
 }

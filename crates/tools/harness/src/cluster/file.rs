@@ -19,6 +19,7 @@ pub fn unused_loopback() -> IpAddr {
 pub(super) struct ClusterFile {
     pub(super) copies: Option<usize>,
     pub(super) horizon: Option<String>,
+    pub(super) password: Option<String>,
     #[serde(rename = "cell")]
     pub(super) cells: Vec<Entry>,
 }

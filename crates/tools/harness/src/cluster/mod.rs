@@ -67,7 +67,12 @@ impl Cluster {
         };
         let cluster = Self {
             relay: Relay::default(),
-            file: Mutex::new(ClusterFile { copies: plan.copies, horizon: plan.horizon.clone(), cells: Vec::new() }),
+            file: Mutex::new(ClusterFile {
+                copies: plan.copies,
+                horizon: plan.horizon.clone(),
+                password: plan.password.clone(),
+                cells: Vec::new(),
+            }),
             processes: Mutex::new(Processes::new()?),
             remote: None,
             plan,
@@ -153,7 +158,11 @@ impl Cluster {
 
     /// Opens a session at `cell`.
     pub async fn connect(&self, cell: &str) -> Result<Client> {
-        Client::connect(self.address(cell)?, self.remote.as_ref().map(|remote| &*remote.password)).await
+        Client::connect(
+            self.address(cell)?,
+            self.remote.as_ref().map(|remote| &*remote.password).or(self.plan.password.as_deref()),
+        )
+        .await
     }
 
     /// Opens a session that reads what `cell` stores, and never waits on a link for it.

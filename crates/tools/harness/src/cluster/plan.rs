@@ -59,6 +59,8 @@ pub struct ClusterPlan {
     pub copies: Option<usize>,
     /// The setting `horizon`, if not the default.
     pub horizon: Option<String>,
+    /// The setting `password`, which sessions then sign in with.
+    pub password: Option<String>,
     /// More arguments for `cellmesh serve`.
     pub serve_arguments: Vec<String>,
     /// More environment variables for each cell.
@@ -77,6 +79,7 @@ impl ClusterPlan {
             cells: core.chain(field).collect(),
             copies: None,
             horizon: None,
+            password: None,
             serve_arguments: vec!["--threads".to_owned(), "2".to_owned()],
             environment: Vec::new(),
             directory: None,

@@ -75,7 +75,7 @@ impl Cluster {
         let cells = remote.entries(&plan)?.into_iter().map(reach).collect::<Result<_>>()?;
         Ok(Self {
             relay: Relay::default(),
-            file: Mutex::new(ClusterFile { copies: plan.copies, horizon: None, cells }),
+            file: Mutex::new(ClusterFile { copies: plan.copies, horizon: None, password: None, cells }),
             processes: Mutex::new(Processes::new()?),
             remote: Some(remote.clone()),
             directory: plan.directory.clone().unwrap_or_default(),

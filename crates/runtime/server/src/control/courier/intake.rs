@@ -60,7 +60,7 @@ impl Intake {
         // The link to the writer then knows not to send these changes back.
         let source = cellmesh_sync::source_of(&share.writer);
         match record {
-            Record::End | Record::Own(_) | Record::Vouchers(_) => {}
+            Record::End | Record::Own(_) | Record::Vouchers(_) | Record::Settings(_) => {}
             Record::Receipts(receipts) => {
                 let receipts = receipts.iter().filter(|receipt| kept.contains(&Border::before(receipt.position)));
                 replica.add_receipts(&Vec::from_iter(receipts.cloned()))?;

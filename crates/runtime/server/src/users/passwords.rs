@@ -10,9 +10,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fmt, io, thread};
 
-use cellmesh_session::{Passwords, Pending};
-use cellmesh_settings::{PasswordHash, User};
+use cellmesh_crdt::Blob;
+use cellmesh_session::{Passwords, Pending, Secret};
+use cellmesh_settings::PasswordHash;
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 /// Allows 500 guesses a second. A longer pause would hold up the honest clients that share a guesser's host and user.
@@ -26,7 +28,9 @@ const LOG_PERIOD: Duration = Duration::from_secs(10);
 pub(super) struct PasswordChecker(Arc<Shared>);
 
 struct Shared {
-    hashes: BTreeMap<String, PasswordHash>,
+    /// Each remembers its password once it has seen it.
+    hashes: Mutex<BTreeMap<Blob, Arc<PasswordHash>>>,
+    runtime: Handle,
     lines: Mutex<Lines>,
     has_changed: Condvar,
 }
@@ -41,9 +45,10 @@ struct Applicant {
 
 struct Attempt {
     password: Vec<u8>,
+    hashes: Vec<(Blob, Arc<PasswordHash>)>,
     /// Whether it was seen to be wrong. Its pause is then due even if its client has left.
     is_known_wrong: bool,
-    verdict: oneshot::Sender<bool>,
+    verdict: oneshot::Sender<Option<Blob>>,
 }
 
 #[derive(Default)]
@@ -56,9 +61,9 @@ struct Lines {
 }
 
 impl PasswordChecker {
-    pub fn start(users: &[User]) -> io::Result<Self> {
-        let hashes = users.iter().map(|user| (user.name.clone(), user.password.clone())).collect();
-        let shared = Arc::new(Shared { hashes, lines: Mutex::default(), has_changed: Condvar::new() });
+    pub fn start() -> io::Result<Self> {
+        let (hashes, lines, has_changed) = Default::default();
+        let shared = Arc::new(Shared { hashes, runtime: Handle::current(), lines, has_changed });
         let checker = Self(shared.clone());
         thread::Builder::new().name("passwords".into()).spawn(move || shared.serve())?;
         Ok(checker)
@@ -73,28 +78,57 @@ impl Drop for PasswordChecker {
 }
 
 impl Passwords for PasswordChecker {
-    fn check(&self, source: &str, user: Option<&str>, password: &[u8]) -> Pending<bool> {
+    fn check(&self, source: &str, user: Option<&str>, hashes: Vec<Blob>, password: &[u8]) -> Pending<Option<Blob>> {
         let host = source.parse().map_or_else(|_| source.to_owned(), |address: SocketAddr| address.ip().to_string());
         let applicant = Applicant { host, user: user.map(str::to_owned) };
+        let hashes = Vec::from_iter(hashes.into_iter().filter_map(|bytes| Some((bytes.clone(), self.0.hash(bytes)?))));
         let mut lines = self.0.lines.lock();
         let is_first = !lines.waiting.contains_key(&applicant);
-        let hash = self.0.hash_of(&applicant).filter(|_| is_first && lines.waiting.len() < LINES_MAX);
-        let at_once = hash.and_then(|hash| hash.verify_quickly(password));
-        if at_once == Some(true) {
-            return Box::pin(async { true });
+        let judged = hashes.iter().filter(|_| is_first && lines.waiting.len() < LINES_MAX);
+        let at_once = Vec::from_iter(judged.filter_map(|(bytes, hash)| Some((bytes, hash.verify_quickly(password)?))));
+        if let Some((bytes, _)) = at_once.iter().find(|(_, is_right)| *is_right) {
+            return Box::pin(std::future::ready(Some((*bytes).clone())));
         }
+        let is_known_wrong = !at_once.is_empty();
         lines.turns.extend(is_first.then(|| applicant.clone()));
         let (verdict, awaited) = oneshot::channel();
-        let attempt = Attempt { password: password.into(), is_known_wrong: at_once.is_some(), verdict };
+        let attempt = Attempt { password: password.into(), hashes, is_known_wrong, verdict };
         lines.waiting.entry(applicant).or_default().push_back(attempt);
         self.0.has_changed.notify_one();
-        Box::pin(async { awaited.await.unwrap_or(false) })
+        Box::pin(async { awaited.await.ok()? })
+    }
+
+    fn hash(&self, secret: &Secret) -> Pending<Blob> {
+        let digits = match secret {
+            Secret::Password(password) => PasswordHash::digest_of(password).as_bytes().into(),
+            Secret::Digest(digits) => digits.clone(),
+        };
+        self.0.aside(move || PasswordHash::from_digest(&digits).to_bytes().into())
+    }
+
+    fn fits(&self, hash: &Blob, secret: &Secret) -> Pending<bool> {
+        let (hash, secret) = (self.0.hash(hash.clone()), secret.clone());
+        self.0.aside(move || match &secret {
+            Secret::Password(password) => hash.is_some_and(|hash| hash.verify(password)),
+            Secret::Digest(digits) => hash.is_some_and(|hash| hash.verify_digest(digits)),
+        })
+    }
+
+    fn id(&self, hash: &Blob) -> String {
+        PasswordHash::from_bytes(hash).map(|hash| hash.id()).unwrap_or_default()
     }
 }
 
 impl Shared {
-    fn hash_of(&self, applicant: &Applicant) -> Option<&PasswordHash> {
-        self.hashes.get(applicant.user.as_ref()?)
+    fn hash(&self, bytes: Blob) -> Option<Arc<PasswordHash>> {
+        let read = PasswordHash::from_bytes(&bytes)?;
+        Some(self.hashes.lock().entry(bytes).or_insert_with(|| Arc::new(read)).clone())
+    }
+
+    /// An administrator's work does not stand in line behind guessers. It never ends if the cell stops first.
+    fn aside<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> Pending<T> {
+        let working = self.runtime.spawn_blocking(work);
+        Box::pin(async { if let Ok(done) = working.await { done } else { std::future::pending().await } })
     }
 
     fn serve(&self) {
@@ -108,22 +142,25 @@ impl Shared {
                 MutexGuard::unlocked(&mut lines, || log.sum_up_if_due());
                 continue;
             };
-            let is_right = MutexGuard::unlocked(&mut lines, || self.judge(&applicant, &attempt, &mut log));
+            let fitting = MutexGuard::unlocked(&mut lines, || self.judge(&applicant, &attempt, &mut log));
             lines.end_turn(applicant);
-            _ = attempt.verdict.send(is_right);
+            _ = attempt.verdict.send(fitting);
         }
     }
 
-    fn judge(&self, applicant: &Applicant, attempt: &Attempt, log: &mut WrongPasswords) -> bool {
+    fn judge(&self, applicant: &Applicant, attempt: &Attempt, log: &mut WrongPasswords) -> Option<Blob> {
         if attempt.verdict.is_closed() && !attempt.is_known_wrong {
-            return false;
+            return None;
         }
-        let is_right = self.hash_of(applicant).is_some_and(|hash| hash.verify(&attempt.password));
-        if !is_right {
+        // A pool that signs in with one password does not pay each time for another that nobody has used yet.
+        let find = |fits: &dyn Fn(&PasswordHash) -> bool| attempt.hashes.iter().find(|(_, hash)| fits(hash));
+        let fitting = find(&|hash| hash.verify_quickly(&attempt.password) == Some(true))
+            .or_else(|| find(&|hash| hash.verify(&attempt.password)));
+        if fitting.is_none() {
             log.note(applicant);
             thread::sleep(PAUSE);
         }
-        is_right
+        fitting.map(|(bytes, _)| bytes.clone())
     }
 }
 

@@ -1,0 +1,134 @@
+//! The settings that belong to the whole cluster, such as its users: a table of named values that only their owners read.
+//!
+//! The voters order its changes. But they can lose a part of their history, and a removed user must not come back then. So
+//! each entry has a revision that means the same in every history, and any two tables join. See `journal/users.md`.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cellmesh_crdt::{Blob, CellId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Map, Refusal, Version};
+
+/// Orders the changes to settings: their time in Unix milliseconds, or one more than the last if that is higher.
+pub type Revision = u64;
+
+/// Every cell keeps the table, and each change sends it over every field cell's link.
+const BYTES_MAX: usize = 512 << 10;
+/// What an entry takes besides its name and value.
+const ENTRY_BYTES: usize = 16;
+
+const OLDEST_KEY_PREFIX: &str = "oldest-key/";
+
+/// One entry. Of two, the greater wins.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Setting {
+    /// That of its last change.
+    pub revision: Revision,
+    /// There is none once it is removed.
+    pub value: Option<Blob>,
+}
+
+/// The table, or some of its entries. Clones share their memory.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings(Arc<BTreeMap<String, Setting>>);
+
+impl Settings {
+    /// For values that come from a cell's files. Any operator's change wins over them, whenever they are offered.
+    pub const FIRST_REVISION: Revision = 1;
+
+    /// Whether it has no entry, not even a removed one.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// That of the latest change, or 0.
+    pub fn revision(&self) -> Revision {
+        self.0.values().map(|setting| setting.revision).max().unwrap_or(0)
+    }
+
+    /// The revision for a change that is made at this time.
+    pub fn next_revision(&self, unix_ms: u64) -> Revision {
+        self.revision().max(Self::FIRST_REVISION).saturating_add(1).max(unix_ms)
+    }
+
+    /// The value with this name, unless it is removed.
+    pub fn value(&self, name: &str) -> Option<&Blob> {
+        self.0.get(name)?.value.as_ref()
+    }
+
+    /// The entries whose names begin like this, removed ones too, each with the rest of its name.
+    pub fn under<'a>(&'a self, prefix: &'a str) -> impl Iterator<Item = (&'a str, &'a Setting)> {
+        let from = self.0.range(prefix.to_owned()..);
+        from.map_while(move |(name, setting)| Some((name.strip_prefix(prefix)?, setting)))
+    }
+
+    /// Adds an entry, unless a greater one has that name.
+    pub fn put(&mut self, name: String, setting: Setting) {
+        if !self.has(&name, &setting) {
+            Arc::make_mut(&mut self.0).insert(name, setting);
+        }
+    }
+
+    /// Takes the greater of each two entries.
+    pub fn join(&mut self, other: &Self) {
+        other.0.iter().for_each(|(name, setting)| self.put(name.clone(), setting.clone()));
+    }
+
+    /// Whether joining the other would change nothing.
+    pub fn covers(&self, other: &Self) -> bool {
+        other.0.iter().all(|(name, setting)| self.has(name, setting))
+    }
+
+    /// The cell's certificates that were issued before this are revoked.
+    pub fn oldest_key(&self, cell: &CellId) -> u64 {
+        let value = self.value(&format!("{OLDEST_KEY_PREFIX}{cell}"));
+        value.and_then(|value| value.first_chunk()).map_or(0, |issued| u64::from_be_bytes(*issued))
+    }
+
+    /// Revokes those.
+    pub fn set_oldest_key(&mut self, cell: &CellId, issued: u64, revision: Revision) {
+        self.put(format!("{OLDEST_KEY_PREFIX}{cell}"), Setting { revision, value: Some(issued.to_be_bytes().into()) });
+    }
+
+    fn has(&self, name: &str, setting: &Setting) -> bool {
+        self.0.get(name).is_some_and(|own| own >= setting)
+    }
+
+    fn bytes(&self) -> usize {
+        let value_bytes = |setting: &Setting| setting.value.as_ref().map_or(0, |value| value.len());
+        self.0.iter().map(|(name, setting)| ENTRY_BYTES + name.len() + value_bytes(setting)).sum()
+    }
+}
+
+/// The table as the map keeps it: each entry with the version that last changed it, so that a diff has only its news.
+pub(crate) type DatedSettings = Arc<BTreeMap<String, (Version, Setting)>>;
+
+impl Map {
+    /// The table as the voters have it.
+    pub fn settings(&self) -> Settings {
+        let entries = self.policy.settings.iter().map(|(name, (_, setting))| (name.clone(), setting.clone()));
+        Settings(Arc::new(entries.collect()))
+    }
+
+    pub(crate) fn edit_settings(&mut self, seen: &Settings, edits: &Settings) -> Result<(), Refusal> {
+        let (present, mut edited) = (self.settings(), seen.clone());
+        if !seen.covers(&present) {
+            return Err(Refusal::Overtaken(present));
+        }
+        edited.join(edits);
+        if edited.bytes() > BYTES_MAX.max(seen.bytes()) {
+            return Err(Refusal::SettingsTooLarge(BYTES_MAX));
+        }
+        self.join_settings(&edited);
+        Ok(())
+    }
+
+    pub(crate) fn join_settings(&mut self, other: &Settings) {
+        let (present, version) = (self.settings(), self.version);
+        for (name, setting) in other.0.iter().filter(|(name, setting)| !present.has(name, setting)) {
+            Arc::make_mut(&mut self.policy_mut().settings).insert(name.clone(), (version, setting.clone()));
+        }
+    }
+}

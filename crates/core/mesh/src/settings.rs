@@ -1,0 +1,256 @@
+//! Brings the cluster's [`Settings`] to every cell, and lets none go back to older ones.
+//!
+//! A cell goes by the join of all the tables that it has had. A core cell has them from the map. A field cell can be stolen,
+//! so it has them, and passes them on, under a core cell's signature. If the voters have lost a table, they are given it again.
+
+use std::collections::BTreeMap;
+
+use cellmesh_crdt::{CellId, Tier, probe};
+use cellmesh_map::{Change, Map, Revision, Settings, Version};
+use cellmesh_replica::{Keys, Lsn, Note, Replica, Signature};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::local::Local;
+use crate::notebook::{encode, read};
+use crate::{NotebookError, message};
+
+const NOTE: &str = "mesh/settings";
+
+/// Keeps these signatures apart from all else that a cell's key signs.
+const PURPOSE: &str = "cellmesh settings 1";
+
+/// A whole table, with the signature of a core cell that had it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Signed {
+    settings: Settings,
+    signature: Signature,
+}
+
+impl Signed {
+    pub fn settings(&self) -> &Settings {
+        &self.settings
+    }
+
+    fn new(settings: &Settings, keys: &dyn Keys) -> Self {
+        Self { signature: keys.sign(&encode(&(PURPOSE, settings))), settings: settings.clone() }
+    }
+
+    /// The signer, if it is a core cell.
+    fn signer(&self, keys: &dyn Keys) -> Option<CellId> {
+        let (name, tier) = keys.signer(&encode(&(PURPOSE, &self.settings)), &self.signature)?;
+        (tier == Tier::Core).then_some(name)
+    }
+}
+
+/// Tells tables apart.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Summary {
+    revision: Revision,
+    digest: u64,
+}
+
+impl Summary {
+    fn of(settings: &Settings) -> Self {
+        let digest = if settings.is_empty() { 0 } else { xxh3_64(&encode(settings)) };
+        Self { revision: settings.revision(), digest }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Message {
+    /// The sender can show this table. Until it says so, it has none.
+    Have(Summary),
+    Show(Signed),
+}
+
+/// What has been said on one link.
+#[derive(Default)]
+struct Exchange {
+    heard: Summary,
+    told: Summary,
+    /// What each end had when the peer was last shown the table.
+    shown_at: Option<(Summary, Summary)>,
+    /// What it has shown to a core cell with no map, which could not tell whether the signer is retired.
+    unjudged: Option<Signed>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Saving {
+    #[default]
+    Done,
+    Due,
+    /// The log has it at this place.
+    Logged(Lsn),
+    /// The disk does not take it, and is asked again at each poll.
+    Refused,
+}
+
+#[derive(Default)]
+pub(crate) struct KnownSettings {
+    joined: Settings,
+    /// The same once it is on disk, so that no crash undoes what clients have seen.
+    pub in_force: Settings,
+    pub revision: Revision,
+    saving: Saving,
+    /// At a field cell: the tables that it can pass on, with their signers. They are several only until a lost history is recalled.
+    signed: Vec<(CellId, Signed)>,
+    /// Of all that it can show.
+    summary: Summary,
+    /// At a core cell: its table under its own signature, once a peer has needed that.
+    own: Option<Signed>,
+    /// Whether this core cell knows more than its map.
+    is_beyond_map: bool,
+    /// The version of the map at the last look, unless there is news since.
+    reviewed: Option<Version>,
+    exchanges: BTreeMap<CellId, Exchange>,
+}
+
+impl KnownSettings {
+    pub fn open(replica: &Replica) -> Result<Self, NotebookError> {
+        let (joined, signed): (Settings, _) = read(replica, NOTE)?.unwrap_or_default();
+        Ok(Self { in_force: joined.clone(), revision: joined.revision(), joined, signed, ..Self::default() })
+    }
+
+    /// It must come before the hello, after which the peer acts on it.
+    pub fn link_up(&mut self, cell: &CellId, local: &mut Local) {
+        self.review(local);
+        self.exchanges.insert(cell.clone(), Exchange { told: self.summary, ..Exchange::default() });
+        if self.summary != Summary::default() {
+            local.send(cell, &message::Message::Settings(Message::Have(self.summary)));
+        }
+    }
+
+    pub fn forget(&mut self, cell: &CellId) {
+        self.exchanges.remove(cell);
+    }
+
+    pub fn on_message(&mut self, from: &CellId, message: Message, local: &Local) {
+        let Some(exchange) = self.exchanges.get_mut(from) else { return };
+        match message {
+            Message::Have(summary) => exchange.heard = summary,
+            Message::Show(signed) if local.is_core() && local.map().is_none() => exchange.unjudged = Some(signed),
+            Message::Show(signed) => drop(self.take(signed, local)),
+        }
+    }
+
+    /// Joins a table in, unless its signature does not count. Returns whether this cell now has all of it.
+    pub fn take(&mut self, signed: Signed, local: &Local) -> bool {
+        let is_needless = match local.is_core() {
+            true => self.joined.covers(&signed.settings),
+            false => self.signed.iter().any(|(_, kept)| kept.settings.covers(&signed.settings)),
+        };
+        if is_needless {
+            return true;
+        }
+        let keys = local.replica.keys();
+        let Some(signer) = keys.and_then(|keys| signed.signer(keys)).filter(|it| self.counts(it, &signed, local))
+        else {
+            probe!("mesh: refused a table of settings");
+            return false;
+        };
+        self.joined.join(&signed.settings);
+        if !local.is_core() {
+            self.signed.retain(|(_, kept)| !signed.settings.covers(&kept.settings));
+            self.signed.push((signer, signed));
+        }
+        (self.saving, self.reviewed) = (Saving::Due, None);
+        true
+    }
+
+    /// A cell that the map lacks may have joined while this one was dark.
+    fn counts(&self, signer: &CellId, signed: &Signed, local: &Local) -> bool {
+        let issued = local.replica.keys().map_or(0, |keys| keys.issued(&signed.signature));
+        local.map().and_then(|map| map.cell(signer)).is_none_or(|cell| !cell.is_retired())
+            && issued >= self.joined.oldest_key(signer)
+    }
+
+    /// What a peer or a courier must be shown.
+    pub fn signed_tables(&mut self, local: &Local) -> Vec<Signed> {
+        self.review(local);
+        match local.replica.keys().filter(|_| local.is_core() && !self.joined.is_empty()) {
+            Some(keys) => vec![self.own.get_or_insert_with(|| Signed::new(&self.joined, keys)).clone()],
+            None => self.signed.iter().map(|(_, signed)| signed.clone()).collect(),
+        }
+    }
+
+    fn review(&mut self, local: &Local) {
+        let version = local.notebook.version();
+        if self.reviewed.replace(version) == Some(version) {
+            return;
+        }
+        let shown = if local.is_core() {
+            let of_map = local.map().map(|map| map.settings()).unwrap_or_default();
+            if !self.joined.covers(&of_map) {
+                self.joined.join(&of_map);
+                self.saving = Saving::Due;
+            }
+            self.is_beyond_map = !of_map.covers(&self.joined);
+            self.own.take_if(|own| own.settings != self.joined);
+            self.joined.clone()
+        } else {
+            // No peer would take those. Without them this cell seems to lack the table, and is given it anew.
+            let mut signed = std::mem::take(&mut self.signed);
+            signed.retain(|(signer, signed)| self.counts(signer, signed, local));
+            self.signed = signed;
+            let mut shown = Settings::default();
+            self.signed.iter().for_each(|(_, signed)| shown.join(&signed.settings));
+            shown
+        };
+        self.summary = Summary::of(&shown);
+    }
+
+    pub fn poll(&mut self, local: &mut Local) {
+        if local.is_core() && local.map().is_some() {
+            let unjudged = Vec::from_iter(self.exchanges.values_mut().filter_map(|exchange| exchange.unjudged.take()));
+            unjudged.into_iter().for_each(|signed| _ = self.take(signed, local));
+        }
+        self.review(local);
+        self.save(&local.replica);
+        let (own, mut to_show) = (self.summary, Vec::new());
+        for (cell, exchange) in &mut self.exchanges {
+            if std::mem::replace(&mut exchange.told, own) != own {
+                local.send(cell, &message::Message::Settings(Message::Have(own)));
+            }
+            // A peer with a later table shows that first.
+            let is_behind = exchange.heard != own && exchange.heard.revision <= own.revision;
+            let Some(peer) = is_behind.then(|| local.peers.get(cell)).flatten() else { continue };
+            // Otherwise it gets the table with the map, or from the core cell whose maps it follows.
+            let needs_it = !local.is_core() || self.is_beyond_map || (peer.tier == Tier::Field && peer.follows);
+            if needs_it && peer.disk.is_some() && !local.hearing.contains(cell) {
+                let now_at = Some((own, exchange.heard));
+                to_show.extend((std::mem::replace(&mut exchange.shown_at, now_at) != now_at).then(|| cell.clone()));
+            }
+        }
+        for cell in to_show {
+            for signed in self.signed_tables(local) {
+                local.send(&cell, &message::Message::Settings(Message::Show(signed)));
+            }
+        }
+    }
+
+    /// A removed user must be shut out even if the disk is full or has failed.
+    fn save(&mut self, replica: &Replica) {
+        if matches!(self.saving, Saving::Due | Saving::Refused) && replica.health().is_ok() {
+            let note = Note { name: NOTE.into(), value: Some(encode(&(&self.joined, &self.signed)).into()) };
+            self.saving = replica.put_notes(vec![note]).map_or(Saving::Refused, Saving::Logged);
+        }
+        self.saving = match self.saving {
+            Saving::Done => return,
+            Saving::Logged(lsn) if replica.synced() >= lsn => Saving::Done,
+            Saving::Logged(_) if replica.health().is_ok() => return,
+            Saving::Logged(_) | Saving::Due | Saving::Refused => Saving::Refused,
+        };
+        (self.in_force, self.revision) = (self.joined.clone(), self.joined.revision());
+    }
+
+    pub fn watches_replica(&self) -> bool {
+        matches!(self.saving, Saving::Logged(_))
+    }
+
+    /// The change that gives the voters what they have lost.
+    pub fn change(&self, map: &Map) -> Option<Change> {
+        (self.is_beyond_map && !map.settings().covers(&self.joined))
+            .then(|| Change::RecallSettings(self.joined.clone()))
+    }
+}

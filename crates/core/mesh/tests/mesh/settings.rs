@@ -1,0 +1,120 @@
+//! The cluster's settings reach every cell, and none goes back to older ones or takes a thief's.
+
+use std::time::Duration;
+
+use cellmesh_crdt::Tier;
+use cellmesh_map::{CellSpec, Change, Refusal, Setting, Settings};
+use cellmesh_mesh::ProposalError;
+use cellmesh_replica::Keys;
+use cellmesh_replica::memory::{Fault, MemoryDisk};
+use cellmesh_sim::SimKeys;
+
+use crate::trust::A_WHILE;
+use crate::world::{World, field};
+
+fn table(name: &str, revision: u64, value: Option<&str>) -> Settings {
+    let mut settings = Settings::default();
+    settings.put(name.into(), Setting { revision, value: value.map(Into::into) });
+    settings
+}
+
+fn set(world: &mut World, edits: Settings) {
+    let seen = world.view("c0").settings.clone();
+    world.propose("c0", Change::EditSettings { seen, edits }).unwrap();
+    world.run_for(Duration::from_secs(2));
+}
+
+fn has(world: &World, cell: &str, name: &str) -> bool {
+    world.view(cell).settings.value(name).is_some()
+}
+
+fn convoy(cores: usize) -> World {
+    let truck = CellSpec { neighbors: vec!["ship".into()], ..field("truck", &["{east}"]) };
+    let mut world = World::new(cores, cores, &[field("ship", &["{east}"]), truck]);
+    set(&mut world, table("clerk", 10, Some("may")));
+    assert!(has(&world, "ship", "clerk") && has(&world, "truck", "clerk"));
+    world
+}
+
+#[test]
+fn a_change_that_was_worked_out_on_an_older_table_is_refused() {
+    let mut world = convoy(1);
+    let change = Change::EditSettings { seen: Settings::default(), edits: table("other", 20, Some("may")) };
+    let refusal = Refusal::Overtaken(table("clerk", 10, Some("may")));
+    assert_eq!(world.propose("c0", change), Err(ProposalError::Refused(refusal)));
+}
+
+#[test]
+fn a_diff_of_the_map_has_only_the_settings_that_have_changed() {
+    let mut world = convoy(1);
+    set(&mut world, table("large", 20, Some(&"x".repeat(10_000))));
+    let before = world.map.clone();
+    set(&mut world, table("clerk", 30, None));
+    let diff = world.map.diff_since(before.version());
+    assert!(postcard::to_stdvec(&diff).unwrap().len() < 1000);
+    assert_eq!(diff.apply_to(Some(&before)).unwrap(), world.map);
+}
+
+#[test]
+fn restored_voters_get_a_removal_back_from_a_ship_and_keep_what_they_have_set_since() {
+    let mut world = convoy(1);
+    let (disk, map) = (world.backup("c0"), world.map.clone());
+    set(&mut world, table("clerk", 20, None));
+    world.dark = ["ship".into(), "truck".into()].into();
+    world.tick();
+    world.map = map;
+    world.start_on("c0", disk);
+    world.run_for(A_WHILE);
+    assert!(has(&world, "c0", "clerk"));
+    set(&mut world, table("auditor", 30, Some("may")));
+    world.dark.clear();
+    world.run_for(A_WHILE);
+    for cell in ["c0", "ship", "truck"] {
+        assert!(!has(&world, cell, "clerk") && has(&world, cell, "auditor"), "at {cell}");
+    }
+    assert_eq!(world.map.settings(), world.view("ship").settings);
+}
+
+#[test]
+fn a_wiped_only_voter_gets_the_settings_back_from_a_ship() {
+    let mut world = convoy(1);
+    world.map = world.first_map.clone();
+    world.is_formed = false;
+    world.start_on("c0", MemoryDisk::default());
+    world.run_for(A_WHILE);
+    assert!(has(&world, "c0", "clerk") && world.map.settings().value("clerk").is_some());
+}
+
+#[test]
+fn a_ship_with_a_full_disk_goes_by_a_removal_and_saves_it_once_it_has_room() {
+    let mut world = convoy(1);
+    world.cell("ship").set_fault(Fault::Full);
+    set(&mut world, table("clerk", 20, None));
+    assert!(!has(&world, "ship", "clerk"));
+    world.dark.insert("ship".into());
+    world.cell("ship").set_fault(Fault::None);
+    world.run_for(A_WHILE);
+    world.restart("ship");
+    world.run_for(A_WHILE);
+    assert_eq!(world.view("ship").settings, table("clerk", 20, None));
+}
+
+/// A table as a courier carries it.
+fn signed_by(cell: &str, tier: Tier, settings: &Settings) -> Vec<u8> {
+    let text = postcard::to_extend(&("cellmesh settings 1", settings), vec![1]).unwrap();
+    postcard::to_extend(&(settings, SimKeys(cell.into(), tier).sign(&text)), vec![1]).unwrap()
+}
+
+#[test]
+fn only_a_table_that_a_core_cell_in_service_has_signed_is_taken_and_passed_on() {
+    let mut world = convoy(3);
+    world.propose("c0", Change::RetireByForce("c2".into())).unwrap();
+    world.run_for(A_WHILE);
+    for (signer, tier, counts) in [("ship", Tier::Field, false), ("c2", Tier::Core, false), ("c1", Tier::Core, true)] {
+        let signed = signed_by(signer, tier, &table(signer, 99, Some("may")));
+        assert_eq!(world.cell("truck").mesh().handle_carried_settings(&signed).is_some(), counts, "{signer}");
+    }
+    world.cut.insert(("ship".into(), "truck".into()));
+    world.run_for(A_WHILE);
+    assert!(!has(&world, "c0", "ship") && !has(&world, "c0", "c2") && has(&world, "c0", "c1"));
+}

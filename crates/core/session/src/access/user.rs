@@ -1,0 +1,162 @@
+//! A user at a running cell. It follows its account, so all that acts for the user has the present rights.
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use arc_swap::ArcSwap;
+use cellmesh_crdt::Blob;
+use cellmesh_map::Revision;
+use cellmesh_types::{Command, KeyUse};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::account::Account;
+use super::rules::{Action, Rules};
+
+/// What a client gave to `AUTH`.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Credentials {
+    pub name: Blob,
+    pub password: Blob,
+    /// That of the account by which the cell that passes them on has found them right.
+    pub revision: Revision,
+}
+
+impl fmt::Debug for Credentials {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "credentials of {}", self.name.escape_ascii())
+    }
+}
+
+/// What a field cell shows to the core when it acts for the user.
+#[derive(Default)]
+struct Proof {
+    revision: Revision,
+    /// The account's hashes, each with its password once a client has given that.
+    passwords: Vec<(Blob, Option<Blob>)>,
+    /// They stay as they were once no known password is right, since links that took them still do.
+    credentials: Credentials,
+}
+
+pub(crate) struct User {
+    /// Tells it from the cell's other users.
+    pub index: u16,
+    pub name: String,
+    pub(super) made: Revision,
+    rules: ArcSwap<Rules>,
+    is_unlimited: AtomicBool,
+    is_removed: AtomicBool,
+    proof: Mutex<Proof>,
+    /// A digest of the credentials.
+    edition: AtomicU64,
+}
+
+impl fmt::Debug for User {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "user {}", self.name)
+    }
+}
+
+impl User {
+    /// It may do nothing until it follows an account.
+    pub(super) fn new(index: u16, name: String, made: Revision) -> Self {
+        let (rules, is_unlimited, is_removed, proof, edition) = Default::default();
+        Self { index, name, made, rules, is_unlimited, is_removed, proof, edition }
+    }
+
+    /// `stand_in` is shown in place of a password, if the account needs none.
+    pub(super) fn follow(&self, revision: Revision, account: &Account, stand_in: &Blob) {
+        self.set_rules(account.rules());
+        let mut proof = self.proof.lock();
+        let given = |hash: &Blob| proof.passwords.iter().find(|(known, _)| known == hash)?.1.clone();
+        let mut passwords = Vec::from_iter(account.passwords.iter().map(|hash| (hash.clone(), given(hash))));
+        passwords.extend(self.rules.load().needs_no_password.then(|| (Blob::default(), Some(stand_in.clone()))));
+        (proof.revision, proof.passwords) = (revision, passwords);
+        self.renew_credentials(&mut proof);
+    }
+
+    pub(super) fn remove(&self) {
+        self.is_removed.store(true, Ordering::Release);
+        self.set_rules(Rules::default());
+    }
+
+    fn set_rules(&self, rules: Rules) {
+        self.is_unlimited.store(rules.are_unlimited(), Ordering::Release);
+        self.rules.store(Arc::new(rules));
+    }
+
+    pub fn is_removed(&self) -> bool {
+        self.is_removed.load(Ordering::Acquire)
+    }
+
+    pub(super) fn rules(&self) -> Arc<Rules> {
+        self.rules.load_full()
+    }
+
+    pub(super) fn hashes(&self) -> Vec<Blob> {
+        self.proof.lock().passwords.iter().map(|(hash, _)| hash.clone()).collect()
+    }
+
+    /// Keeps a password in memory, so that a field cell can act for the user at the core. Returns whether it is still one.
+    pub(super) fn note_password(&self, hash: &Blob, password: Blob) -> bool {
+        let mut proof = self.proof.lock();
+        let Some((_, known)) = proof.passwords.iter_mut().find(|(known, _)| known == hash) else { return false };
+        if known.replace(password).is_none() {
+            self.renew_credentials(&mut proof);
+        }
+        true
+    }
+
+    fn renew_credentials(&self, proof: &mut Proof) {
+        let latest = proof.passwords.iter().rev().find_map(|(_, password)| password.clone());
+        if let Some(password) = latest.filter(|_| self.rules.load().is_enabled) {
+            proof.credentials = Credentials { name: self.name.as_bytes().into(), password, revision: proof.revision };
+            let encoded = postcard::to_stdvec(&proof.credentials).expect("credentials are plain data");
+            self.edition.store(xxh3_64(&encoded), Ordering::Release);
+        }
+    }
+
+    pub fn credentials(&self) -> Credentials {
+        self.proof.lock().credentials.clone()
+    }
+
+    /// It changes with the credentials.
+    #[inline]
+    pub fn edition(&self) -> u64 {
+        self.edition.load(Ordering::Acquire)
+    }
+
+    /// Checks a data command and its keys. The error is the reply's text.
+    #[inline]
+    pub fn check_command(&self, command: &Command, args: &[&[u8]]) -> Result<(), String> {
+        if self.is_unlimited.load(Ordering::Acquire) {
+            return Ok(());
+        }
+        self.check(Action::of(command))?;
+        command.key_uses(args).try_for_each(|(key, KeyUse { reads, writes })| self.check_key(key, reads, writes))
+    }
+
+    pub fn check(&self, action: Action) -> Result<(), String> {
+        let refusal = || format!("NOPERM User {} has no permissions to run the '{}' command", self.name, action.name);
+        self.rules.load().allow(action).then_some(()).ok_or_else(refusal)
+    }
+
+    pub fn check_key(&self, key: &[u8], reads: bool, writes: bool) -> Result<(), String> {
+        let is_allowed = self.rules.load().allow_key(key, reads, writes);
+        if is_allowed { Ok(()) } else { Err("NOPERM No permissions to access a key".into()) }
+    }
+
+    pub fn may_read(&self, key: &[u8]) -> bool {
+        self.check_key(key, true, false).is_ok()
+    }
+
+    pub fn may_subscribe(&self, name: &[u8], is_pattern: bool) -> bool {
+        self.rules.load().allow_channel(name, is_pattern)
+    }
+
+    pub fn may_use_all_keys(&self, writes: bool) -> bool {
+        self.rules.load().allow_all_keys(writes)
+    }
+}

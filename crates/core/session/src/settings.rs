@@ -1,0 +1,162 @@
+//! Changes the cluster's settings, at a core cell.
+//!
+//! A change is worked out on the table that this cell has. The voters take it only if theirs has nothing else, so two at
+//! once cannot undo each other, nor together leave no administrator.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+
+use cellmesh_crdt::{Blob, CellId, Now};
+use cellmesh_map::{Change, Refusal, Revision, Setting, Settings};
+use cellmesh_mesh::ProposalError;
+use cellmesh_resp::Reply;
+
+use crate::access::{Account, Accounts, DEFAULT_USER, put_account};
+use crate::commands::refusal_of;
+use crate::work::Executor;
+use crate::{Pending, Service};
+
+/// Each try that is overtaken lets another change through.
+const TRIES_MAX: usize = 64;
+
+const RESET_PREFIX: &str = "reset/";
+
+/// An operator's change.
+pub(crate) enum Edit {
+    /// The user, and the words of `ACL SETUSER`.
+    SetUser(String, Vec<Blob>),
+    DeleteUsers(Vec<String>),
+    /// Makes the users of this cell's file the cluster's, if that has none.
+    ShareUsers,
+    /// Gives a user all rights and the password with this hash, unless that was ever done.
+    ResetPassword(String, Blob),
+    Revoke(CellId),
+}
+
+/// One try at an edit.
+struct Draft<'a> {
+    executor: &'a Executor,
+    seen: &'a Settings,
+    revision: Revision,
+    edits: Settings,
+}
+
+impl Edit {
+    /// Ends once this cell goes by the change. Returns its revision and the reply. The error is a reply's text.
+    pub async fn make(self, executor: Arc<Executor>, now: Now) -> Result<(Revision, Reply), String> {
+        let mut seen = executor.users.settings();
+        for _ in 0..TRIES_MAX {
+            let revision = seen.next_revision(now.unix_ms);
+            let mut draft = Draft { executor: &executor, seen: &seen, revision, edits: Settings::default() };
+            let reply = draft.apply(&self).await?;
+            let edits = draft.edits;
+            // Even a change of nothing is proposed, since this cell's table may be an old one.
+            match executor.host.propose(Change::EditSettings { seen: seen.clone(), edits: edits.clone() }).await {
+                Ok(()) => seen.join(&edits),
+                Err(ProposalError::Refused(Refusal::Overtaken(theirs))) => {
+                    seen.join(&theirs);
+                    continue;
+                }
+                Err(error) => return Err(refusal_of(&error)),
+            }
+            poll_fn(|context| executor.users.poll_settings(|own| own.covers(&seen), context.waker())).await;
+            return Ok((seen.revision(), reply));
+        }
+        Err("ERR other changes to the settings kept overtaking this one; send it again".into())
+    }
+}
+
+impl Draft<'_> {
+    async fn apply(&mut self, edit: &Edit) -> Result<Reply, String> {
+        let users = &self.executor.users;
+        let mut accounts = users.accounts_in(self.seen);
+        let account_of = |name: &String, accounts: &Accounts| {
+            accounts.get(name).map_or_else(|| Account::new(self.revision), |(_, account)| account.clone())
+        };
+        let (changed, reply) = match edit {
+            Edit::Revoke(cell) => return self.revoke(cell),
+            Edit::ShareUsers => (Vec::new(), Reply::OK),
+            Edit::SetUser(name, words) => {
+                let before = account_of(name, &accounts);
+                let was_open = before.rules().needs_no_password;
+                let account = before.edited(words, &*users.passwords).await?;
+                let opens = name == DEFAULT_USER && account.rules().needs_no_password && !was_open;
+                if opens && !self.executor.host.is_on_loopback() {
+                    return Err(
+                        "ERR the user 'default' needs a password, since the cluster is not all on loopback".into()
+                    );
+                }
+                (vec![(name, Some(account))], Reply::OK)
+            }
+            Edit::DeleteUsers(names) => {
+                let removed = Vec::from_iter(names.iter().filter(|name| accounts.remove(*name).is_some()));
+                let reply = Reply::count(removed.len());
+                (removed.into_iter().map(|name| (name, None)).collect(), reply)
+            }
+            Edit::ResetPassword(name, hash) => {
+                let mark = format!("{RESET_PREFIX}{}", users.passwords.id(hash));
+                if self.seen.value(&mark).is_some() {
+                    return Ok(Reply::count(0));
+                }
+                self.put(mark, Blob::default());
+                let made = accounts.get(name).map_or(self.revision, |(_, account)| account.made);
+                (vec![(name, Some(Account::new(made).with_all_rights(hash.clone())))], Reply::count(1))
+            }
+        };
+        self.edits.join(&users.first_settings(self.seen));
+        for (name, account) in &changed {
+            put_account(name, self.revision, account.as_ref(), &mut self.edits);
+            accounts.extend(account.clone().map(|account| ((*name).clone(), (self.revision, account))));
+        }
+        if !changed.is_empty() && !accounts.values().any(|(_, account)| account.is_administrator()) {
+            return Err("ERR this would leave no user who can sign in and run ACL SETUSER".into());
+        }
+        Ok(reply)
+    }
+
+    fn revoke(&mut self, cell: &CellId) -> Result<Reply, String> {
+        let fleet = self.executor.host.fleet();
+        let contact = fleet.cells.get(cell).ok_or_else(|| format!("ERR {}", Refusal::NoSuchCell(cell.clone())))?;
+        if contact.versions.key <= self.seen.oldest_key(cell) {
+            return Err(format!(
+                "ERR no certificate of {cell} is older than the newest that has linked; \
+                 give it a new one with cellmesh renew, and restart it"
+            ));
+        }
+        self.edits.set_oldest_key(cell, contact.versions.key, self.revision);
+        Ok(Reply::OK)
+    }
+
+    fn put(&mut self, name: String, value: Blob) {
+        self.edits.put(name, Setting { revision: self.revision, value: Some(value) });
+    }
+}
+
+impl Service {
+    /// Follows the cluster's settings. Poll every connection afterwards, so that those of a removed user end.
+    pub fn handle_settings(&self, settings: &Settings) {
+        self.executor.users.follow(settings);
+    }
+
+    /// Whether a client may do anything without `AUTH`.
+    pub fn needs_no_password(&self) -> bool {
+        self.executor.users.anonymous().is_some()
+    }
+
+    /// The users that this cell's file has otherwise than the cluster took them, and that nobody has set since.
+    pub fn differing_users(&self) -> Vec<String> {
+        self.executor.users.differing()
+    }
+
+    /// Makes the users in this core cell's file the cluster's, unless that has some or the file has none.
+    pub fn share_users(&self, now: Now) -> Option<Pending<Result<(), String>>> {
+        let sharing = self.executor.users.are_unshared().then(|| Edit::ShareUsers.make(self.executor.clone(), now))?;
+        Some(Box::pin(async { sharing.await.map(drop) }))
+    }
+
+    /// At a core cell, gives the user all rights and only the password with this hash. Returns false if that was done before.
+    pub fn reset_password(&self, user: String, hash: Blob, now: Now) -> Pending<Result<bool, String>> {
+        let reset = Edit::ResetPassword(user, hash).make(self.executor.clone(), now);
+        Box::pin(async { Ok(reset.await?.1 == Reply::count(1)) })
+    }
+}

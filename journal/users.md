@@ -1,0 +1,44 @@
+# Users that belong to the cluster
+
+## Problem
+
+Users were in each cell's file. A clerk who was removed at every depot still signed in at a ship that had linked again, and the clerk's `DEL` merged into the core. While a new
+password rolled over five depots, 20 to 100% of a ship's forwarded writes were refused. A key that `renew` had replaced still synced.
+
+## Design
+
+One table of named, opaque values: `map/src/settings.rs`. Users are `user/<name>`, and revoked keys `oldest-key/<cell>`. Index definitions can use it as it is.
+
+**Order.** The table is in the map, and a change names the whole table that it was worked out on. The voters refuse it if they have anything else, and return theirs for the next try.
+So a rule over all entries, such as that an administrator is left, holds though the voters read no value.
+
+**No way back.** The map can lose history, when its voters are restored, and a cell takes any map with a higher version. So a cell goes by the join of all tables that it has had.
+Each entry has a revision, the greater wins, and a removed one stays as a mark. A core cell that knows more than its map proposes the rest. Values from files have revision 1, so a
+wiped depot that offers its file again undoes nothing.
+
+**Carrying.** A field cell takes a table only under the signature of a core cell's own key, from a link, a neighbour or a courier file. A signer that is retired or revoked does not
+count, so a stolen depot cannot add a user. Links compare digests, and a cluster with no settings sends nothing.
+
+**At a running cell** a user is one object that follows its account. So sessions, logins that ships have forwarded and subscriptions all have the present rights, and a request pays one atomic load for that.
+
+**Forwarding.** A field cell still [passes the password on](field-cells-forward-passwords.md), with the account's revision. A home that is behind waits for the table, which that same link brings.
+
+## Options
+
+None but the chosen one was built.
+
+| option | why not |
+| --- | --- |
+| The map's version as the revision | After a restore, a removal at version 51 would lose to a change that the lost history made at 80. |
+| Only the map carries it | A courier would have to bring a map, which changes what a dark cell holds. And restored voters would bring a user back at every cell until the recall. |
+| The voters only number the changes | An answered change would be on one disk. |
+| A signature for each entry | A thief could pass on a new right and keep back a removal. It would save bytes only for very many users. |
+| The map's seal as the signature | Every core cell has that key, retired ones too. |
+| An upgrade takes all depots' users together | One depot with a stale file would bring a dismissed user to every cell, whenever it is upgraded. |
+| Closing the connections of a removed password | Redis keeps them, and pools expect that. |
+| Resetting a password over the client port | Strangers could make the cell check signatures. |
+| A cluster port that takes both TLS and plain text | It could not be made to refuse plain text without a setting anyway, and the other ports must know which to name. |
+
+## Cost
+
+Each change sends the whole table to each field cell: about 120 bytes for a user with one password and short rules, and 550 for the signature. A removed user leaves its name and 8 bytes for good.
