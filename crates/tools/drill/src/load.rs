@@ -1,12 +1,13 @@
 //! Sends operations to one cell, tells the oracle of each write, and checks and times the replies.
 
 use std::collections::BTreeSet;
-use std::hash::{BuildHasher, RandomState};
+use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cellmesh_harness::{Client, Command, Findings, PATIENCE, Replies, Reply, ReplyExt, Requests, render};
+use foldhash::quality::RandomState;
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -180,7 +181,7 @@ impl Load {
         per_second: Option<f64>,
     ) -> Result<Vec<Requests>> {
         let in_flight = Arc::new(Semaphore::new(per_second.map_or(CLOSED_LOOP_DEPTH, |_| OPEN_LOOP_DEPTH)));
-        let (start, hasher) = (Instant::now(), RandomState::new());
+        let (start, hasher) = (Instant::now(), RandomState::default());
         let mut sent_ns = 0;
         for (index, (operation, command)) in requests.enumerate() {
             let now = Instant::now();

@@ -3,11 +3,14 @@
 mod order;
 mod outcomes;
 
-use std::collections::{BTreeMap, HashMap};
-use std::hash::{BuildHasher, RandomState};
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::ops::Range;
 
 use anyhow::{Result, bail};
+use foldhash::HashMap;
+use foldhash::quality::RandomState;
+use itertools::Itertools;
 use parking_lot::{Mutex, RwLock};
 use tokio::time::Instant;
 
@@ -49,7 +52,13 @@ pub struct Oracle {
 impl Default for Oracle {
     fn default() -> Self {
         let shards = (0..SHARDS).map(|_| Mutex::default()).collect();
-        Self { start: Instant::now(), own_tags: None, timeline: RwLock::default(), hasher: RandomState::new(), shards }
+        Self {
+            start: Instant::now(),
+            own_tags: None,
+            timeline: RwLock::default(),
+            hasher: RandomState::default(),
+            shards,
+        }
     }
 }
 
@@ -146,16 +155,21 @@ impl Oracle {
             Reader::Merged { before_ns } if write.moment.answered_ns < before_ns => Seen::Yes,
             Reader::Merged { .. } => Seen::Maybe,
         };
-        let mut by_item: BTreeMap<Item, Vec<(Write, Seen)>> = BTreeMap::new();
-        let writes = self.writes(key);
-        for item in writes.iter().flat_map(Write::items).filter(|item| only.is_none_or(|only| only == *item)) {
-            by_item.entry(item).or_default();
-        }
-        for entry in writes.iter().map(|write| (*write, seen(write))).filter(|(_, seen)| *seen != Seen::No) {
-            let items = entry.0.item.map_or(0..=Item::MAX, |item| item..=item);
-            by_item.range_mut(items).for_each(|(item, writes)| writes.push((entry.0.on(*item), entry.1)));
-        }
-        Expected { key, items: by_item.iter().map(|(item, writes)| (*item, Outcomes::of(writes, &timeline))).collect() }
+        let concerns = |write: &Write, item: Option<Item>| item.zip(write.item).is_none_or(|(item, own)| item == own);
+        let writes =
+            self.with_writes(key, |writes| writes.iter().filter(|it| concerns(it, only)).copied().collect_vec());
+        let mut items =
+            writes.iter().flat_map(Write::items).filter(|item| only.is_none_or(|only| only == *item)).collect_vec();
+        items.sort_unstable();
+        let writes =
+            writes.iter().map(|write| (write, seen(write))).filter(|(_, seen)| *seen != Seen::No).collect_vec();
+        let mut own = Vec::with_capacity(writes.len());
+        let outcomes = |item| {
+            own.clear();
+            own.extend(writes.iter().filter(|(it, _)| concerns(it, Some(item))).map(|(it, seen)| (it.on(item), *seen)));
+            (item, Outcomes::of(&own, &timeline))
+        };
+        Expected { key, items: items.into_iter().dedup().map(outcomes).collect() }
     }
 
     /// Whether the links have come back, and `contents` lack a write that was saved before then.

@@ -63,6 +63,12 @@ impl Timeline {
         self.clock_leads_ns.get(usize::from(cell)).copied().unwrap_or(0)
     }
 
+    /// Whether [`Self::saw`] can be [`Seen::Yes`]. It is quicker to ask.
+    #[inline]
+    pub fn may_be_sure(&self, request: Moment, write: Moment) -> bool {
+        request.cell == write.cell || write.answered_ns <= self.settled_ns
+    }
+
     /// Whether the cell that ran `request` had seen `write` by then.
     pub fn saw(&self, request: Moment, write: Moment) -> Seen {
         let is_same_session = request.cell == write.cell;

@@ -4,9 +4,10 @@
 //! wins, and every increment that no assignment or removal had seen is added to it. Where it is not known who had seen
 //! what, each possibility is allowed.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
+use foldhash::HashSet;
 use itertools::Itertools;
 
 use super::Write;
@@ -33,7 +34,10 @@ impl Outcomes {
     pub fn of(writes: &[(Write, Seen)], timeline: &Timeline) -> Self {
         let resets = last_resets(writes);
         let replaced = |write: &Write| {
-            resets.iter().map(|(reset, seen)| timeline.saw(reset.moment, write.moment).min(*seen)).max()
+            let saw = |(reset, seen): &(Write, Seen)| timeline.saw(reset.moment, write.moment).min(*seen);
+            let mut witnesses = resets.iter().filter(|(reset, _)| timeline.may_be_sure(reset.moment, write.moment));
+            let sure = witnesses.find(|reset| saw(reset) == Seen::Yes);
+            sure.or_else(|| resets.iter().find(|reset| saw(reset) == Seen::Maybe)).map_or(Seen::No, saw)
         };
         let may_be_taken = |write: &Write, by: fn(&Write) -> bool| {
             resets.iter().any(|(reset, _)| by(reset) && timeline.saw(reset.moment, write.moment) != Seen::No)
@@ -66,10 +70,11 @@ impl Outcomes {
 
         let mut bases = BTreeSet::new();
         let mut increments = Increments::default();
-        for (write, seen) in writes {
-            match (write.effect, replaced(write).unwrap_or(Seen::No)) {
+        for (write, seen) in
+            writes.iter().filter(|(write, _)| !matches!(write.effect, Effect::Assign(_)) || !has_lost(write))
+        {
+            match (write.effect, replaced(write)) {
                 (Effect::Remove, _) | (_, Seen::Yes) => {}
-                (Effect::Assign(_), _) if has_lost(write) => {}
                 (Effect::Assign(value), _) => _ = bases.insert(value),
                 (Effect::Add(amount), Seen::No) if *seen == Seen::Yes => increments.certain.push(amount),
                 (Effect::Add(amount), _) if *seen == Seen::Yes => {
@@ -118,7 +123,7 @@ impl fmt::Display for Outcomes {
 
 /// The assignments and removals that matter for what was replaced: a cell's later one has seen all that its earlier had.
 fn last_resets(writes: &[(Write, Seen)]) -> Vec<(Write, Seen)> {
-    let mut taken = HashSet::new();
+    let mut taken = HashSet::default();
     let resets = writes.iter().rev().filter(|(write, _)| !matches!(write.effect, Effect::Add(_)));
     resets
         .filter(|(write, seen)| {
