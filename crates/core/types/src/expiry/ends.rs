@@ -25,6 +25,14 @@ pub(super) type Ends = SmallVec<[(u64, Stretches); 1]>;
 pub(super) fn work_out(lives: &[Life], claims: &[Claim], lapses: &[Lapse]) -> Ends {
     let timed_claims = || claims.iter().filter(|claim| !claim.is_spared());
     let claims = || timed_claims().map(|claim| &claim.record);
+    // Nearly every key has one life, under which all its claims were made.
+    if let ([life], []) = (lives, lapses)
+        && life.past.writes.is_empty()
+        && claims().all(|claim| claim.end_ms == life.record.end_ms)
+    {
+        let writes = claims().fold(life.record.writes.clone(), |writes, claim| writes.with(&claim.writes));
+        return if writes.is_empty() { Ends::new() } else { Ends::from_buf([(life.record.end_ms, writes)]) };
+    }
     let mut kept = Ends::new();
     let mut has_all_but: Option<&Stretches> = None;
     for life in lives.iter().sorted_by_key(|life| std::cmp::Reverse(life.record.end_ms)) {

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 pub(super) type Stretch = (u64, Dot);
 
 /// The stretches are in order of dot, and no two touch.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Stretches(SmallVec<[Stretch; 2]>);
 
 /// One write.
@@ -22,16 +22,26 @@ pub(super) fn up_to(last: Dot) -> Stretch {
     (1, last)
 }
 
+impl Clone for Stretches {
+    /// One copy, where the derived one would go stretch by stretch.
+    fn clone(&self) -> Self {
+        Self(SmallVec::from_slice(&self.0))
+    }
+}
+
 impl FromIterator<Stretch> for Stretches {
     fn from_iter<T: IntoIterator<Item = Stretch>>(stretches: T) -> Self {
-        let mut all = SmallVec::<[Stretch; 8]>::from_iter(stretches);
-        all.retain(|(first, last)| *first <= last.sequence);
-        all.sort_unstable_by_key(|(first, last)| (last.actor, *first));
-        let joined = all.into_iter().coalesce(|left, right| {
-            let touch = left.1.actor == right.1.actor && right.0 <= left.1.sequence.saturating_add(1);
-            if touch { Ok((left.0, left.1.max(right.1))) } else { Err((left, right)) }
-        });
-        Self(joined.collect())
+        let mut all = SmallVec::<[Stretch; 2]>::new();
+        stretches.into_iter().filter(|(first, last)| *first <= last.sequence).for_each(|stretch| all.push(stretch));
+        if all.len() > 1 {
+            all.sort_unstable_by_key(|(first, last)| (last.actor, *first));
+            all.dedup_by(|right, left| {
+                let touch = left.1.actor == right.1.actor && right.0 <= left.1.sequence.saturating_add(1);
+                left.1 = if touch { left.1.max(right.1) } else { left.1 };
+                touch
+            });
+        }
+        Self(all)
     }
 }
 
@@ -69,6 +79,9 @@ impl Stretches {
     }
 
     pub(super) fn without(&self, other: &Self) -> Self {
+        if other.is_empty() {
+            return self.clone();
+        }
         let mut left = SmallVec::new();
         for (first, last) in self.iter() {
             let mut next = Some(first);
