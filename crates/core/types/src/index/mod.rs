@@ -65,6 +65,7 @@ pub(crate) struct Indexes {
     pub(crate) counter: Option<Box<(Blob, Amount)>>,
     /// The lengths of a document's much edited arrays, and the like.
     pub(crate) document: Option<Box<json::Counts>>,
+    pub(crate) finished: json::Finished,
     /// How many random members have been drawn, so that draws within one millisecond differ.
     pub(crate) draws: u64,
 }
@@ -231,7 +232,10 @@ impl Memo for Indexes {
         self.survivors.take_if(|survivors| survivors.is_far_behind());
         self.screening.take_if(|_| *unit.name == *ERASURE_UNIT);
         self.screening.iter_mut().for_each(|screening| screening.before_change(unit, &self.closings));
-        self.document.take_if(|_| Kind::of(unit) == Some(Kind::Document));
+        if Kind::of(unit) == Some(Kind::Document) {
+            self.document = None;
+            self.finished.forget();
+        }
         self.counter.take_if(|counter| counter.0 == unit.name);
         self.count_with(unit).into_iter().for_each(|count| *count -= 1);
         self.by_score.iter_mut().for_each(|order| order.before_change(unit, &self.closings));
@@ -264,6 +268,7 @@ impl Memo for Indexes {
             + self.occupied.as_ref().map_or(0, |occupied| occupied.len() * 2 * size_of::<Blob>())
             + self.cursors.as_ref().map_or(0, |cursors| cursors.len() * 2 * size_of::<Blob>())
             + self.document.as_ref().map_or(0, |counts| counts.len() * 4 * size_of::<Blob>())
+            + self.finished.memory_bytes()
             + self.screening.as_ref().map_or(0, |screening| screening.memory_bytes())
             + self.survivors.as_ref().map_or(0, |survivors| survivors.memory_bytes())
     }

@@ -1,6 +1,6 @@
 //! JSON documents: one version for the whole text, plus one part for each place that was edited since.
 //!
-//! Nothing is kept decoded. A command walks the stored text only along its path, and lays the edits over what it
+//! Nothing is kept decoded, though a [finished] text may be. A command walks the stored text only along its path, and lays the edits over what it
 //! finds there. Edits are never written back into the text, because that would be a new write that beats concurrent
 //! ones. [`stored::Role`] lists the parts, and `docs/documents.md` has the rules.
 
@@ -9,6 +9,7 @@ mod canonical;
 mod conflicts;
 mod counts;
 mod edit;
+mod finished;
 mod live_texts;
 mod meter;
 mod node;
@@ -29,6 +30,7 @@ use cellmesh_crdt::{Blob, Closing, Part, Unit};
 
 pub(crate) use self::conflicts::conflicts;
 pub(crate) use self::counts::Counts;
+pub(crate) use self::finished::Finished;
 pub(crate) use self::live_texts::{LiveTexts, hiding};
 use self::stored::Document;
 use crate::Kind;

@@ -2,10 +2,13 @@
 
 use std::cell::OnceCell;
 
+use cellmesh_crdt::Blob;
 use cellmesh_resp::Reply;
 use itertools::Itertools;
+use smallvec::SmallVec;
 
 use super::canonical::spell;
+use super::finished::whole_text;
 use super::meter::TOO_BROAD;
 use super::node::Node;
 use super::path::Path;
@@ -20,7 +23,7 @@ use crate::failure::{Failure, Outcome};
 
 /// `JSON.GET key [INDENT text] [NEWLINE text] [SPACE text] [path ...]`
 pub fn get(entry: &mut Entry, args: Args) -> Outcome {
-    let (mut layout, mut paths) = (Layout::default(), Vec::new());
+    let (mut layout, mut paths) = (Layout::default(), SmallVec::<[_; 2]>::new());
     let mut args = args.iter();
     while let Some(argument) = args.next() {
         let option = match argument {
@@ -40,6 +43,11 @@ pub fn get(entry: &mut Entry, args: Args) -> Outcome {
         };
         *option = value_of(&mut args)?;
     }
+    if layout == Layout::default()
+        && let Some(reply) = read_whole(entry, &paths)
+    {
+        return reply;
+    }
     let paths = Path::parse_all(&paths).map_err(refusal)?;
     with_root(entry, |root, _| {
         let Some(root) = root else { return Ok(Reply::Null) };
@@ -51,15 +59,34 @@ pub fn get(entry: &mut Entry, args: Args) -> Outcome {
     })
 }
 
+/// The reply, if these paths name just the root.
+fn read_whole(entry: &mut Entry, paths: &[&[u8]]) -> Option<Outcome> {
+    match paths {
+        [] | [b"."] => Some(whole_text(entry).map(Reply::from)),
+        [b"$"] => Some(whole_text(entry).map(|text| text.map(|text| in_brackets(&text)).into())),
+        _ => None,
+    }
+}
+
+fn in_brackets(text: &[u8]) -> Blob {
+    let mut list = Blob::builder(text.len() + 2);
+    (list[0], list[text.len() + 1]) = (b'[', b']');
+    list[1..=text.len()].copy_from_slice(text);
+    list.freeze()
+}
+
 /// `JSON.MGET key [key ...] path`
 pub fn get_many(keys: &mut Keys, args: Args) -> Outcome {
     let (names, path) = args.split_at(args.len() - 1);
     let paths = [parse_path(path[0])?];
-    let read = |entry: &mut Entry| with_root(entry, |root, _| gather(&root.ok_or_else(no_document)?, &paths));
+    let read = |entry: &mut Entry| {
+        let read = |root: Option<Node<'_>>| gather(&root.ok_or_else(no_document)?, &paths).map(Reply::bulk);
+        read_whole(entry, path).unwrap_or_else(|| with_root(entry, |root, _| read(root)))
+    };
     // Nil says that there is no such value, so a read that was given up must not pass for that.
     let given_up = OnceCell::new();
     let reply = keys.gather(names, |entry| match read(entry) {
-        Ok(text) => Reply::bulk(text),
+        Ok(reply) => reply,
         Err(failure) => {
             if failure == TOO_BROAD || failure == too_large() {
                 given_up.get_or_init(|| failure);

@@ -303,3 +303,24 @@ fn a_repeated_key_is_dropped_whatever_the_other_members_are_called() {
     let text = crate::json::canonical::Canonical::parse(input.as_bytes()).unwrap().text;
     assert_eq!(str::from_utf8(&text).unwrap(), r#"{"a":{"d":5},"x":{"$serde_json::private::RawValue":"[1]","b":3}}"#);
 }
+
+#[test]
+fn a_document_that_is_read_often_shows_each_change_at_once() {
+    let [mut here, mut there] = crate::testing::cells();
+    let read = |cell: &mut crate::testing::Cell, expected: &str| {
+        (0..3).for_each(|_| assert_eq!(cell.run("JSON.GET k"), expected));
+        assert_eq!(cell.run("JSON.GET k $"), format!("[{expected}]"));
+    };
+    here.run(r#"JSON.SET k $ {"a":1,"b":[]}"#);
+    read(&mut here, r#"{"a":1,"b":[]}"#);
+    here.run("JSON.NUMINCRBY k $.a 1");
+    read(&mut here, r#"{"a":2,"b":[]}"#);
+    there.hear(&here);
+    there.run("JSON.ARRAPPEND k $.b 7");
+    here.hear(&there);
+    read(&mut here, r#"{"a":2,"b":[7]}"#);
+    here.run("DEL k");
+    assert_eq!(here.run("EXISTS k"), "0");
+    here.run("JSON.SET k $ 5");
+    read(&mut here, "5");
+}
