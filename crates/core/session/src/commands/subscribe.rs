@@ -125,7 +125,7 @@ impl Session {
         let bytes_max = if self.replies.is_full() { 0 } else { MESSAGE_BYTES_PER_TURN };
         let messages = self.service.notifier().collect(self.id, self.protocol, bytes_max, waker);
         match messages {
-            Some(messages) => self.replies.append(|out| out.extend_from_slice(&messages)),
+            Some(messages) => self.replies.append(messages.len(), |out| out.extend_from_slice(&messages)),
             // The error would take the place of that command's reply.
             None if self.has_task() && !self.may_wait_for_ever() => {}
             None => self.close_with(&error("ERR this subscriber has missed notifications")),

@@ -69,6 +69,8 @@ pub(super) enum Obstacle {
     None,
     /// The work of this cell or of those that it asks.
     Work,
+    /// The same, but the connection's clock has run since the request arrived, and will end its wait in time.
+    Timed,
     /// A key that a link has yet to bring, which says nothing of the cell's load.
     Fetch,
     /// The client itself, which leaves its replies unread or has asked to wait.
@@ -112,6 +114,11 @@ impl Admission {
         self.oldest_of_turn
     }
 
+    /// Whether the next request arrived no earlier than this.
+    pub(super) fn is_next_from(&self, uptime: Duration) -> bool {
+        self.next_arrived_at().is_some_and(|at| uptime <= at + GRAIN)
+    }
+
     /// When the next request arrived, if any has.
     #[inline]
     fn next_arrived_at(&self) -> Option<Duration> {
@@ -124,7 +131,9 @@ impl Admission {
         let Service { config, unread_crowd, late_crowd, .. } = service;
         let too_long = |since: Option<Duration>| {
             let spell = since.map(|since| since + config.queue_time_max..now);
-            spell.filter(|spell| spell.start <= now && matches!(obstacle, Obstacle::None | Obstacle::Work))
+            spell.filter(|spell| {
+                spell.start <= now && matches!(obstacle, Obstacle::None | Obstacle::Work | Obstacle::Timed)
+            })
         };
         if obstacle == Obstacle::Client {
             self.excuse(now);
@@ -140,7 +149,7 @@ impl Admission {
             self.unread_since = self.unread_since.map(|_| now);
         }
         self.oldest_of_turn = self.next_arrived_at().filter(|_| late_crowd.is_there(now));
-        if self.oldest_of_turn.is_some_and(|at| now >= start_by(at, config)) {
+        if obstacle != Obstacle::Timed && self.oldest_of_turn.is_some_and(|at| now >= start_by(at, config)) {
             probe!("session: a queue is shed");
             self.shed();
             self.oldest_of_turn = None;
@@ -191,7 +200,7 @@ impl Admission {
             return None;
         }
         while self.arrivals.pop_front_if(|(end, _)| *end <= self.used_bytes).is_some() {}
-        let arrived_at = self.next_arrived_at().filter(|_| obstacle == Obstacle::Work)?;
+        let arrived_at = self.next_arrived_at().filter(|_| matches!(obstacle, Obstacle::Work | Obstacle::Timed))?;
         [arrived_at + config.queue_time_max, start_by(arrived_at, config)].into_iter().find(|at| *at > now)
     }
 }

@@ -9,7 +9,7 @@ use cellmesh_replica::Lsn;
 use cellmesh_resp::{Protocol, Reply};
 use smallvec::{SmallVec, smallvec};
 
-use super::IDLE_BUFFER_BYTES_MAX;
+use super::spare;
 use super::split::Join;
 use super::unsaved::{Basis, StandIns, Unsaved};
 use crate::Service;
@@ -17,6 +17,8 @@ use crate::forward::Failure;
 use crate::refusals::ErrorCounts;
 
 const FIRST_READ_WINDOW: usize = 4;
+/// What a reply's first line may take beyond the estimate of its size.
+const HEADER_BYTES: usize = 16;
 
 pub(super) type Part = Result<Blob, Failure>;
 
@@ -24,8 +26,6 @@ pub(crate) struct Replies {
     errors: Arc<ErrorCounts>,
     bytes_max: usize,
     bytes: Vec<u8>,
-    /// How much `bytes` held when it was last freed. The next batch is likely as large.
-    freed_bytes: usize,
     /// `bytes[..sent]` has gone, and `bytes[..released]` may go.
     sent: usize,
     released: usize,
@@ -75,7 +75,6 @@ impl Replies {
             errors: service.errors.clone(),
             bytes_max: service.config.output_bytes_max,
             bytes,
-            freed_bytes: 0,
             sent: 0,
             released: 0,
             gates,
@@ -104,39 +103,33 @@ impl Replies {
 
     #[inline]
     pub fn push(&mut self, reply: &Reply, protocol: Protocol) {
-        self.append(|out| reply.write(protocol, out));
+        self.append(reply.wire_bytes() + HEADER_BYTES, |out| reply.write(protocol, out));
     }
 
     /// Adds replies that are RESP already.
     pub fn push_encoded(&mut self, replies: &[u8]) {
         // The first is counted as any other is.
         self.errors.note_later(replies);
-        self.append(|out| out.extend_from_slice(replies));
+        self.append(replies.len(), |out| out.extend_from_slice(replies));
     }
 
     #[inline]
-    pub fn append(&mut self, write: impl FnOnce(&mut Vec<u8>)) {
+    pub fn append(&mut self, likely_bytes: usize, write: impl FnOnce(&mut Vec<u8>)) {
         let basis = std::mem::take(&mut self.next_basis);
         let Some(last) = self.awaited.back_mut() else {
             let before = self.bytes.len();
-            write(self.buffer());
+            spare::reserve(&mut self.bytes, likely_bytes);
+            write(&mut self.bytes);
             self.errors.note(&self.bytes[before..]);
             return self.unsaved.note(before..self.bytes.len(), basis);
         };
         let before = last.following.len();
+        last.following.reserve(likely_bytes);
         write(&mut last.following);
         self.errors.note(&last.following[before..]);
         last.unsaved.note(before..last.following.len(), basis);
         last.held_bytes += last.following.len() - before;
         self.held_bytes += last.following.len() - before;
-    }
-
-    #[inline]
-    fn buffer(&mut self) -> &mut Vec<u8> {
-        if self.bytes.capacity() == 0 {
-            self.bytes.reserve(self.freed_bytes.min(self.bytes_max));
-        }
-        &mut self.bytes
     }
 
     /// Keeps a place for a reply that is made of `part_count` parts, whose requests take `request_bytes`.
@@ -185,8 +178,10 @@ impl Replies {
         self.first_awaited += 1;
         self.held_bytes -= held_bytes;
         let before = self.bytes.len();
+        let part_bytes: usize = parts.iter().flatten().flatten().map(|part| part.len()).sum();
+        spare::reserve(&mut self.bytes, part_bytes + following.len());
         let parts = parts.into_iter().map(|part| part.unwrap_or_else(|| Err(unanswered(basis.is_write))));
-        join.write(parts, protocol, self.buffer());
+        join.write(parts, protocol, &mut self.bytes);
         self.errors.note(&self.bytes[before..]);
         self.unsaved.note(before..self.bytes.len(), basis);
         self.unsaved.append(unsaved, self.bytes.len());
@@ -244,14 +239,13 @@ impl Replies {
         if self.sent < self.bytes.len() / 2 {
             return;
         }
-        self.freed_bytes = self.bytes.len();
         self.bytes.drain(..self.sent);
         self.removed_bytes += self.sent as u64;
         self.gates.iter_mut().for_each(|gate| gate.end -= self.sent);
         self.unsaved.move_back(self.sent);
         (self.released, self.sent) = (self.released - self.sent, 0);
-        if self.bytes.is_empty() && self.bytes.capacity() > IDLE_BUFFER_BYTES_MAX {
-            self.bytes = Vec::new();
+        if self.bytes.is_empty() {
+            spare::give_back(&mut self.bytes);
         }
     }
 

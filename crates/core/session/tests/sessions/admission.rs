@@ -101,3 +101,13 @@ fn connections_whose_turns_are_far_apart_make_a_crowd_too() {
     });
     assert_eq!(first_replies.filter(|has_run| *has_run).count(), 12);
 }
+
+#[test]
+fn lone_requests_that_wait_for_the_disk_get_all_their_time_however_many_they_are() {
+    let (mut world, clients) = slow_world(20);
+    let hold = world[FIELD].replica.hold_writes();
+    clients.iter().for_each(|client| world.send(*client, "SET {own} 1"));
+    world.pass(Duration::from_millis(2500));
+    drop(hold);
+    clients.iter().for_each(|client| assert_eq!(world.receive(*client, 1), "OK"));
+}
