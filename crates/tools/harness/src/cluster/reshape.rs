@@ -1,6 +1,7 @@
 //! Changes to the map, waited for until they are complete.
 
 use anyhow::{Context, Result, ensure};
+use futures_util::future::try_join_all;
 
 use super::{Cluster, Tier};
 use crate::{Client, Command, Reply, ReplyExt, Slot, command};
@@ -47,8 +48,9 @@ impl Cluster {
         // Each slot starts at another cell, so that they do not all go to the same few.
         let first = usize::try_from(slot)?.checked_rem(others.len()).unwrap_or(0);
         others.rotate_left(first);
-        for (from, to) in homes.iter().zip(&others) {
-            self.move_slot(cell, slot, from, to).await?;
+        // A third of its homes at a time, so that a slot with many takes no longer than one with three.
+        for moves in homes.iter().zip(&others).collect::<Vec<_>>().chunks(homes.len().div_ceil(3)) {
+            try_join_all(moves.iter().map(|(from, to)| self.move_slot(cell, slot, from, to))).await?;
         }
         Ok(homes.len().min(others.len()))
     }
