@@ -26,7 +26,7 @@ DAY = 86_400
 
 @contextlib.asynccontextmanager
 async def own_cluster(
-    trial: Trial, cores: int = 1, fields: int = 1, head: str = "", tail: str = ""
+    trial: Trial, cores: int = 1, fields: int = 1, head: str = "", tail: str = "", small_disks: tuple[str, ...] = ()
 ) -> AsyncIterator[tuple[Cluster, list[str]]]:
     """Gives it with its cells' names, none of them started. The field cells hold `{east}`.
 
@@ -38,7 +38,7 @@ async def own_cluster(
         lines += ['tier = "core"'] if name.startswith("core") else ['tier = "field"', 'holds = ["{east}"]']
         lines += [f'peer = "{host(name)}:{PEER_PORT}"'] * (name.startswith("core") or f'["{name}"]' in tail)
     (folder := trial.cluster.folder / "apart").mkdir()
-    cluster = Cluster(folder, "\n".join([*lines, tail]))
+    cluster = Cluster(folder, "\n".join([*lines, tail]), small_disks)
     try:
         yield cluster, names
         cluster.notice_exits()
