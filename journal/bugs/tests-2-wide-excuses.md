@@ -69,13 +69,13 @@ than their exceptions. Refusals of stock commands, and of redis-py's requests, a
 | P34 to P37 | `deadlines`, `copied-ends`, `documents` and `sums` |
 | P41 to P44, P52 | `minority`, `lasting-map`, `retiring`, `lost-disk`, `lost-backlog` and `darkness` |
 | P45, P50 | `horizon` and `metadata`, and the rounds with a horizon of 3 s |
-| P46 to P48 | `lost-disk`, `courier` and `transfer` |
+| P46 to P48 | `lost-disk`, `nightly`, `courier` and `transfer` |
 | P49 | `damage`, and the rounds with full, failed and damaged disks. Loss of power is left to `power_loss::` among the tests on real cells. |
 | P53 | `crowd`: sixty cells return at once with one hot counter. Peak load and 280 cells need [`cellmesh storm`](../../docs/storm.md). |
 | P54, P55 | `users` and `stolen`. They try neither HTTP nor a forged map. |
 | P56 | `releases`: the folder of each release. Backups and courier files are left to `releases_in_the_dark::`. |
 | P57 | `clocks`, which shifts the wall clock with a preloaded library |
 | P59 | `whole` and `whole-or-lost` too, which also have deadlines and replaced values. |
-| P60 to P65 | `lost-payloads`, `flushing`, `undelete`, `own-writes`, `overload` and `relays` |
+| P60 to P68 | `lost-payloads`, `flushing`, `undelete`, `own-writes`, `overload`, `relays`, `emptying`, `roster` and `revoking` |
 
 **Cost.** None to the cells.

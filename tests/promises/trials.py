@@ -23,6 +23,7 @@ from trials_merging import deadlines, documents
 from trials_operators import flushing, undelete
 from trials_overload import overload
 from trials_relays import relays
+from trials_users import revoking, roster
 from trials_whole import whole, whole_or_lost
 
 
@@ -284,6 +285,8 @@ TRIALS: dict[str, Callable[[Trial], Awaitable[None]]] = {
             relays,
             nightly,
             emptying,
+            roster,
+            revoking,
         ),
     )
 }

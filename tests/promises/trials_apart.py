@@ -238,15 +238,24 @@ async def stolen(trial: Trial) -> None:
         settings = cluster.data(FIELD).with_name("cell.toml")
         text = re.sub(r"(?m)^\[+users?\b.*\n(?:(?!\[).*\n)*", "", settings.read_text())
         settings.write_text(text.replace('"{east}"', '"*"'))
-        await start_all(trial, cluster, [FIELD])
-        trial.equal("P55", "its own range", await served(FIELD, "GET", "{east}stock"), "1")
+        await cluster.stop(CORE)
+        await cluster.start(FIELD)
+        thief = await Connection.open(FIELD)  # before the cell hears of the cluster's users
+        await thief.call("MESH", "READS", "LOCAL")
+        await cluster.start(CORE)
+
+        async def has_its_range() -> bool:
+            return bool(await thief.call("GET", "{east}stock") == "1")
+
+        trial.holds("P55", await eventually(has_its_range), "it does not get its own range")
         for command in (("GET", "{west}stock"), ("DEL", "{west}stock"), ("KEYS", "*"), ("MESH", "HOLD", FIELD, "*")):
-            reply = await ask(FIELD, *command)
+            reply = await thief.call(*command)
             trial.holds("P55", str(reply).startswith(("NOPERM", "NOREPLICA")), f"{command} gets {reply}")
         await ask_all(CORE, [as_default, ("MESH", "RETIRE", FIELD, "FORCE"), ("SET", "{east}later", 1)])
-        await ask(FIELD, "SET", "{east}stock", 0)
+        await thief.call("SET", "{east}stock", 0)
         await asyncio.sleep(3)
-        trial.holds("P55", await local(FIELD, "GET", "{east}later") != "1", "a retired cell gets a later write")
+        trial.holds("P55", await thief.call("GET", "{east}later") != "1", "a retired cell gets a later write")
+        thief.close()
         got = await ask_all(CORE, [as_default, ("MGET", "{east}stock", "{west}stock")])
         trial.equal("P55", "what the core has", got[1], ["1", "2"])
 
