@@ -20,5 +20,4 @@ It cannot share the block's sync: it might then reach the disk first, and each l
 | 50 clients, pipelines of 16 | 158,000 | 125,000 | 4.2 ms | 4.9 ms |
 | 20 clients, values of 20 KB | 4,900 | 4,100 | 2.6 ms | 3.4 ms |
 
-**Why it is still two.** Now that the twin lies far away, `progress` could be saved lazily, or for the block before. The loss of both copies of the very last block, together with the power, would then look like a torn write.
-Replies could instead wait for the next block's sync, empty if need be, which keeps the promise and halves the syncs under load. Neither was built.
+**Since then** [marks in the sectors](../one-sync-a-commit.md) tell the two cases apart, and a commit is one sync again.

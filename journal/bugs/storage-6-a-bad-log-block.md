@@ -64,9 +64,6 @@ A recap is a block without its items: each entry's head, and the positions of it
 
 **Limits.** Later writes to the lost block's own keys are given up, since they may build on it. Two lost blocks in a row, or the last one, end the replay as before.
 
-**Room for one sync.** A replay finds blocks wherever they lie, takes a block with no entries as proof that the one before it was synced, and takes a recap of any number of entries. So the ways to save a sync that
-[storage-15](storage-15-a-lost-last-block-goes-unreported.md) lists need no new format.
-
 **Tests.** The replica's `lost_blocks`, among them a model of what may build on a lost block over random histories of writes, transactions and merges, and `faults::damage_to_both_copies_of_a_block_costs_no_later_write`.
 
 **Cost.** 9 bytes for each plain write in each copy, and a second copy of each note.

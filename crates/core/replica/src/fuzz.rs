@@ -25,6 +25,12 @@ fn codec() -> RowCodec {
     RowCodec { actors: ActorTable::new(vec![DOT.actor]), payload_apart_bytes_min: 10 }
 }
 
+fn log_sectors() -> Vec<u8> {
+    let mut sectors = Vec::new();
+    crate::log::sectors::fill(&mut sectors, log_block().seal(3, 0, None), 3);
+    sectors
+}
+
 fn head_row() -> Vec<u8> {
     let mut row = Vec::new();
     codec().encode(&Content::Whole(&[unit()]), &mut row, &mut Vec::new());
@@ -57,9 +63,9 @@ proptest! {
     #![proptest_config(ProptestConfig { cases: 4000, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..ProptestConfig::default() })]
 
     #[test]
-    fn only_an_unchanged_block_in_its_own_place_is_found(bytes in bytes_like(log_block().seal(3, 0).to_vec())) {
+    fn only_an_unchanged_block_in_its_own_place_is_found(bytes in bytes_like(log_sectors())) {
         let sound = log_block();
-        prop_assert!(block::find_all(3, &bytes).unwrap().iter().all(|found| found.content == sound.content()));
+        prop_assert!(block::find_all(3, &bytes).unwrap().iter().all(|found| found.content() == sound.content()));
         prop_assert_eq!(block::find_all(4, &bytes).unwrap().len(), 0);
     }
 

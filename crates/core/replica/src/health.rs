@@ -46,6 +46,7 @@ pub(crate) struct Health {
     pub write_holds: AtomicUsize,
     pub waiters: Waiters,
     pub observer: OnceLock<Box<dyn Fn(Event) + Send + Sync>>,
+    pub rider_observer: OnceLock<Box<dyn Fn() + Send + Sync>>,
     pub frame_observer: OnceLock<FrameObserver>,
     pub fetched_merger: OnceLock<crate::fetched::FetchedMerger>,
 }

@@ -4,10 +4,11 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use cellmesh_crdt::{Frame, KeyDelta, Knowledge, Removals, Span, Unit, Vector};
+use cellmesh_crdt::{Frame, KeyDelta, Knowledge, Removals, Span, Spans, Unit, Vector};
 
 use crate::cache::entry::weight;
-use crate::{Lsn, Replica};
+use crate::feed::Feeds;
+use crate::{Feed, Lsn, Replica};
 
 /// The link that a frame came over, by a number of the caller's choice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -76,6 +77,9 @@ impl Record {
     }
 }
 
+/// A record with its position in history.
+type Placed = (u64, Arc<Record>);
+
 /// The synced state that links work from.
 #[derive(Clone, Debug, Default)]
 pub struct Published {
@@ -98,19 +102,24 @@ pub(crate) struct History {
     bytes: usize,
     /// Whether no record is pushed out, since the store cannot take them.
     pub is_kept_whole: bool,
+    feeds: Feeds,
 }
 
 impl History {
-    pub fn kept_whole(published: Published, records: Vec<(Arc<Record>, usize)>) -> Self {
-        let mut history = Self { published, is_kept_whole: true, ..Self::default() };
-        history.extend(records, 0);
-        history
+    /// Replaces all records by those that were read back from the log.
+    pub fn keep_whole(&mut self, published: Published, records: Vec<(Arc<Record>, usize)>) {
+        self.feeds.restart(published.history.start);
+        *self = Self { published, is_kept_whole: true, feeds: std::mem::take(&mut self.feeds), ..Self::default() };
+        self.extend(records, 0);
     }
 
     /// Takes records with their sizes, and returns those that they push out, to be freed outside the lock.
     pub fn extend(&mut self, records: Vec<(Arc<Record>, usize)>, bytes_max: usize) -> Vec<Arc<Record>> {
         self.bytes += records.iter().map(|(_, bytes)| bytes).sum::<usize>();
-        self.published.history.end += records.len() as u64;
+        for (record, _) in &records {
+            self.feeds.add(record, self.published.history.end, self.published.history.start);
+            self.published.history.end += 1;
+        }
         self.records.extend(records);
         let mut expelled = Vec::new();
         while self.bytes > bytes_max
@@ -134,6 +143,22 @@ impl Replica {
     /// The published knowledge, and how far history reaches.
     pub fn published(&self) -> Published {
         self.history.read().published.clone()
+    }
+
+    /// From now on the feed lists the records that touch these spans. Read it to its end first, or that must read all records.
+    pub fn feed(&self, feed: &Feed, spans: &Spans) {
+        let history = &mut *self.history.write();
+        history.feeds.set(feed, spans, history.published.history.end);
+    }
+
+    /// Up to `count_max` records from this position on, among them all that touch the feed's spans, each with its position.
+    /// The position to go on from comes with them. There are none if history no longer has one of them.
+    pub fn read_feed(&self, feed: &Feed, from: u64, count_max: usize) -> Option<(Vec<Placed>, u64)> {
+        let history = self.history.read();
+        let Range { start, end } = history.published.history;
+        let (positions, next) = feed.positions(from, count_max, end);
+        let record = |position: u64| Some((position, history.records[position.checked_sub(start)? as usize].0.clone()));
+        Some((positions.into_iter().map(record).collect::<Option<_>>()?, next))
     }
 
     /// Up to `count_max` records from this position on, or none if history no longer reaches back to it.

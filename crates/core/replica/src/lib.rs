@@ -22,6 +22,7 @@ mod config;
 mod damage;
 mod error;
 mod execute;
+mod feed;
 mod fetched;
 #[cfg(test)]
 mod fuzz;
@@ -67,6 +68,7 @@ pub use config::{Config, JournalLimits, LargeKeys};
 pub use damage::{Loss, mark_all_damaged};
 pub use error::{Refusal, StorageError};
 pub use execute::{Access, Executed};
+pub use feed::Feed;
 pub use fetched::FetchedWrites;
 pub use health::Event;
 pub use history::{Origin, Published, Record, Source};

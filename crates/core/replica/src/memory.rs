@@ -49,6 +49,8 @@ struct State {
     flushed: Tables,
     segments: BTreeMap<u64, Segment>,
     progress: Option<Lsn>,
+    /// A later one, which a loss of power takes.
+    noted_progress: Option<Lsn>,
     fault: Fault,
     first_unreadable_segment: Option<u64>,
 }
@@ -101,6 +103,11 @@ impl MemoryDisk {
         self.rows_read.load(Ordering::Relaxed)
     }
 
+    /// The last place that was saved with a sync of its own.
+    pub fn saved_progress(&self) -> Option<Lsn> {
+        self.state.lock().progress
+    }
+
     /// Starts or ends a fault.
     pub fn set_fault(&self, fault: Fault) {
         self.state.lock().fault = fault;
@@ -125,7 +132,7 @@ impl MemoryDisk {
         if one_in(4) {
             state.flushed = state.tables.clone();
         }
-        state.tables = state.flushed.clone();
+        (state.tables, state.noted_progress) = (state.flushed.clone(), None);
         for segment in state.segments.values_mut() {
             for (offset, bytes) in std::mem::take(&mut segment.unsynced) {
                 let whole = one_in(3);
@@ -349,11 +356,17 @@ impl LogDevice for MemoryDisk {
     }
 
     fn progress(&self) -> Option<Lsn> {
-        self.state.lock().progress
+        let state = self.state.lock();
+        state.noted_progress.or(state.progress)
     }
 
     fn save_progress(&self, synced: Lsn) {
-        self.state.lock().progress = Some(synced);
+        let state = &mut *self.state.lock();
+        (state.progress, state.noted_progress) = (Some(synced), None);
+    }
+
+    fn note_progress(&self, synced: Lsn) {
+        self.state.lock().noted_progress = Some(synced);
     }
 
     fn has_room(&self, _: usize) -> bool {

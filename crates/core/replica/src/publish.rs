@@ -363,11 +363,17 @@ impl Replica {
         let records = take(&mut anew.records).into_iter().map(History::sized).collect_vec();
         (anew.position, anew.sealed) = (start + records.len() as u64, 0);
         let published = Published { knowledge: Arc::new(anew.knowledge.clone()), history: start..start, ..published };
-        *self.history.write() = History::kept_whole(published, records);
+        self.history.write().keep_whole(published, records);
         stored.set_history_position(start);
         *publisher = anew;
         self.health.announce(Event::Published);
         Ok(())
+    }
+
+    /// Whether what is synced should be published without waiting for more: it is much, or keyspace notifications follow it.
+    pub fn is_publication_due(&self) -> bool {
+        self.log.tail.lock().unpublished_bytes > self.config.unpublished_bytes_max / 32
+            || self.publisher.try_lock().is_some_and(|publisher| publisher.is_followed)
     }
 
     /// Says whether any link may tail history. A cell with no peers saves the work of keeping it.

@@ -161,6 +161,8 @@ impl Config {
 pub struct Pace {
     /// The least time. A quarter of the round trip is added.
     pub least: Duration,
+    /// The same once windows have followed each other for a while.
+    pub steady: Duration,
     /// Windows grow, up to `most`, to keep the link's bytes under this rate.
     pub frugal_bytes_per_second: u64,
     /// The most time, on a link with no backlog.
@@ -175,9 +177,13 @@ pub struct Pace {
 }
 
 impl Pace {
+    /// Windows that have followed each other for this long are steady.
+    pub const STEADY_AFTER: Duration = Duration::from_secs(2);
+
     /// Between core cells, where bytes are cheap and every hop delays all the cells behind it.
     pub const CORE: Self = Self {
         least: Duration::from_millis(4),
+        steady: Duration::from_millis(25),
         frugal_bytes_per_second: 200_000,
         most: Duration::from_millis(25),
         with_backlog: Duration::from_millis(200),
@@ -187,6 +193,7 @@ impl Pace {
     /// To or from a field cell, where bytes are scarce and may be billed.
     pub const FIELD: Self = Self {
         least: Duration::from_millis(100),
+        steady: Duration::from_millis(400),
         frugal_bytes_per_second: 5_000,
         most: Duration::from_millis(700),
         with_backlog: Duration::from_secs(3),
@@ -198,13 +205,23 @@ impl Pace {
     pub fn among_core_cells(count: usize) -> Self {
         const LEAST_PER_CELL: Duration = Duration::from_micros(1250);
         const CELLS_COUNTED_MAX: usize = 40;
+        const STEADY_MAX: Duration = Duration::from_millis(75);
         let least = Self::CORE.least.max(LEAST_PER_CELL * count.min(CELLS_COUNTED_MAX) as u32);
-        Self { least, most: Self::CORE.most.max(least), ..Self::CORE }
+        let steady = (3 * least).clamp(Self::CORE.steady, STEADY_MAX);
+        Self { least, steady, most: steady, ..Self::CORE }
+    }
+
+    /// For a driver that polls only this often, at first and when steady, and so closes each window half of that late on average.
+    #[must_use]
+    pub fn on_beat(self, least_gap: Duration, steady_gap: Duration) -> Self {
+        let least = self.least.saturating_sub(least_gap / 2);
+        let [steady, most] = [self.steady, self.most].map(|time| time.saturating_sub(steady_gap / 2));
+        Self { least, steady, most, ..self }
     }
 
     /// The time from a window that took `last_bytes` on the wire to the next, with no backlog.
-    pub(crate) fn after(&self, last_bytes: usize, round_trip: Duration) -> Duration {
+    pub(crate) fn after(&self, last_bytes: usize, round_trip: Duration, is_steady: bool) -> Duration {
         let frugal = Duration::from_secs_f64(last_bytes as f64 / self.frugal_bytes_per_second.max(1) as f64);
-        frugal.max(self.least + round_trip / 4).min(self.most)
+        frugal.max(if is_steady { self.steady } else { self.least } + round_trip / 4).min(self.most)
     }
 }

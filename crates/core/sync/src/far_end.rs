@@ -69,6 +69,11 @@ pub(crate) struct FarEnd {
     pub transactions: Knowledge,
     /// Whether it has told of more since the driver last asked.
     pub has_new_transactions: bool,
+    /// How many of its batches it waits for, and how many it has been told are on this end's disk.
+    pub awaited_batches: u64,
+    pub answered_batches: u64,
+    /// Whether this end has taken records for it that have not left yet.
+    pub has_open_window: bool,
     /// The spans that the peer wants.
     pub wanted: Spans,
     /// The field cells that it may pass data on to.
@@ -107,6 +112,11 @@ impl FarEnd {
             .iter()
             .skip(batch.saturating_sub(self.batches_confirmed) as usize)
             .flat_map(|flight| &flight.frames)
+    }
+
+    /// Whether it waits for an answer to its batches, or has said that more are to come.
+    pub fn is_waiting(&self) -> bool {
+        self.awaited_batches > self.answered_batches || self.incoming.bytes > 0
     }
 
     pub fn credit_used_bytes(&self) -> usize {

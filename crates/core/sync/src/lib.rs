@@ -31,7 +31,7 @@ pub use budget::Budget;
 pub use config::{Config, Pace};
 pub use estimate::backlog_bytes;
 pub use flow::Flow;
-pub use link::{Half, LinkSync, Path, Step, SyncLane, source_of};
+pub use link::{Half, LinkSync, Path, Step, SyncLane, Urgency, source_of};
 pub use spool::{Scratch, Scratches, Spool};
 pub use status::{Backlog, Counters, Status};
 pub use wire::Malformed;

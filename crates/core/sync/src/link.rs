@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellmesh_crdt::{CellId, Knowledge, Now, Span, Spans, Vector};
-use cellmesh_replica::{Lsn, ReceiptFloor, Replica, Source, Taker, VoucherChecker};
+use cellmesh_replica::{Feed, Lsn, ReceiptFloor, Replica, Source, Taker, VoucherChecker};
 use parking_lot::Mutex;
 
 use crate::budget::{Outrun, Share};
@@ -29,12 +29,28 @@ pub enum SyncLane {
 }
 
 /// A half of a link, and so one of its two poll methods.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Half {
     /// [`LinkSync::poll_send`].
     Send,
     /// [`LinkSync::poll_receive`].
     Receive,
+}
+
+impl Half {
+    /// The two halves.
+    pub const BOTH: [Self; 2] = [Self::Send, Self::Receive];
+}
+
+/// How soon a half must be polled after a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    /// Not at all.
+    None,
+    /// Within about the least time between two windows.
+    Low,
+    /// At once.
+    High,
 }
 
 /// What the network knows of a link now.
@@ -55,10 +71,14 @@ pub struct Step {
     pub messages: Vec<(SyncLane, Bytes)>,
     /// At this uptime, which may be now.
     pub again: Option<Duration>,
-    /// When the replica next publishes.
+    /// When the link's [feed](LinkSync::feed) next has a record.
     pub on_history: bool,
+    /// That poll may be put off until this uptime, for as long as history keeps the record.
+    pub history_from: Duration,
     /// When the replica's log is synced to here.
     pub on_synced: Option<Lsn>,
+    /// Whether somebody waits for the next poll. If not, it and the sync of the log may wait for the time of a window.
+    pub is_awaited: bool,
     /// Whether the half is working off a backlog, so that its next poll can yield to other work.
     pub backlog: bool,
     /// Whether the spans that both ends want may have changed.
@@ -94,6 +114,7 @@ pub struct LinkSync {
     refill: Mutex<Refill>,
     receiver: Mutex<Receiver>,
     gauge: Mutex<Gauge>,
+    feed: Feed,
 }
 
 /// What history calls the frames from a cell. It outlasts a connection, so the next one echoes nothing of the last.
@@ -120,6 +141,7 @@ struct Inbox {
     /// What goes before any priority.
     urgent: Spans,
     for_sender: Vec<send::Event>,
+    is_hurried: bool,
     for_receiver: Vec<receive::Event>,
     receipts: VecDeque<Page>,
     /// What the peer's earlier links were sent the receipts of, and whether this end has said the same.
@@ -156,8 +178,16 @@ impl LinkSync {
         let (source, receipts) = (source_of(peer), Mutex::new(ReceiptSender::new(peer, &config)));
         let vouchers = Arc::new(Mutex::new(VoucherChecker::new(peer.clone(), config.peer_tier())));
         let (config, peer) = (Arc::new(config), Arc::<Mutex<FarEnd>>::default());
+        let feed = Feed::default();
         Self {
-            sender: Mutex::new(Sender::new(config.clone(), source, peer.clone(), Share::new(budget.clone()))),
+            sender: Mutex::new(Sender::new(
+                config.clone(),
+                source,
+                peer.clone(),
+                Share::new(budget.clone()),
+                feed.clone(),
+            )),
+            feed,
             receiver: Mutex::new(Receiver::new(
                 config.clone(),
                 source,
@@ -230,9 +260,37 @@ impl LinkSync {
 
     /// Sends all that is synced so far without waiting for its window to close, since somebody waits on it.
     pub fn hurry(&self) {
-        let mut inbox = self.inbox.lock();
-        if !matches!(inbox.for_sender.last(), Some(send::Event::Hurry)) {
-            inbox.for_sender.push(send::Event::Hurry);
+        self.inbox.lock().is_hurried = true;
+    }
+
+    /// Whether the peer has confirmed all that is published for it, so that there is nothing to hurry.
+    pub fn is_settled(&self) -> bool {
+        let is_read = self.feed.count() == 0;
+        let peer = self.peer.lock();
+        is_read && !peer.has_open_window && peer.batches_confirmed() == peer.batches_sent()
+    }
+
+    /// The records of history that the sending half has yet to read.
+    pub fn feed(&self) -> &Feed {
+        &self.feed
+    }
+
+    /// How soon a half must be polled for the messages so far.
+    pub fn urgency(&self, half: Half, replica: &Replica) -> Urgency {
+        let inbox = self.inbox.lock();
+        let has_word = match half {
+            Half::Send => !inbox.for_sender.is_empty() || inbox.receipts_wanted.is_some(),
+            Half::Receive => inbox.for_receiver.iter().any(|event| !matches!(event, receive::Event::Batch(_))),
+        };
+        drop(inbox);
+        match half {
+            _ if has_word => Urgency::High,
+            Half::Receive if self.peer.lock().is_waiting() => Urgency::High,
+            // Only the gauge and the count of receipts' copies follow confirmations.
+            Half::Send if !self.config.is_in_core && (self.config.is_to_holder || !replica.has_receipts()) => {
+                Urgency::None
+            }
+            _ => Urgency::Low,
         }
     }
 
@@ -262,6 +320,10 @@ impl LinkSync {
             Message::ReceiptsWanted(floor) => {
                 self.inbox.lock().receipts_wanted = self.config.is_in_core.then_some(floor);
                 return Ok(Half::Send);
+            }
+            Message::Awaited(batches) => {
+                self.peer.lock().awaited_batches = batches;
+                return Ok(Half::Receive);
             }
             Message::Receipts(page) => {
                 self.count_packed(bytes.len())?;
@@ -334,6 +396,7 @@ impl LinkSync {
             sender.let_writers_go();
             return Ok(self.judge_flow(receipts.resume(replica, path, now.uptime)?, path, now));
         }
+        self.pass_on_hurry(&mut sender, replica);
         let events = {
             let mut inbox = self.inbox.lock();
             inbox.answer_bytes = 0;
@@ -347,6 +410,12 @@ impl LinkSync {
             receipts.precede(sender.poll(events, replica, path, now.uptime)?, replica, &self.peer, path, now.uptime)?;
         self.refill_receipts(replica, path, now, &mut step)?;
         Ok(self.judge_flow(Step { pending_changed: pending_changed || step.pending_changed, ..step }, path, now))
+    }
+
+    fn pass_on_hurry(&self, sender: &mut Sender, replica: &Replica) {
+        if std::mem::take(&mut self.inbox.lock().is_hurried) {
+            sender.hurry(replica);
+        }
     }
 
     fn refill_receipts(&self, replica: &Replica, path: Path, now: Now, step: &mut Step) -> Result<(), Error> {
@@ -391,6 +460,7 @@ impl LinkSync {
             Half::Send if self.refill.lock().is_answering() => Ok(None),
             Half::Send => {
                 let (mut sender, mut receipts) = (self.sender.lock(), self.receipts.lock());
+                self.pass_on_hurry(&mut sender, replica);
                 let step = if receipts.is_holding() { None } else { sender.poll_lightly(replica, path, now.uptime)? };
                 let step = step.map(|step| receipts.precede(step, replica, &self.peer, path, now.uptime));
                 let mut step = step.transpose()?;

@@ -19,6 +19,8 @@ const EXTENSION: &str = "segment";
 const PAGE_BYTES: usize = 4096;
 /// Zeros are written in pieces of this size, so that no commit waits behind much of them.
 const FILL_BYTES: usize = 256 << 10;
+/// A write of up to this size goes through the page cache, so that the sync gives the disk a block and its twin at once.
+const CACHED_BYTES_MAX: usize = 16 << 10;
 /// The most bytes in one write.
 const PIECE_BYTES: usize = 2 << 20;
 /// Writes are refused below this much free space, or a twentieth of the disk if that is less. It leaves room for
@@ -38,6 +40,7 @@ pub(crate) struct SegmentFiles {
 /// The log is read only after a restart, so caching it would cost a copy and push out pages of the store.
 struct Writer {
     file: File,
+    cached: File,
     /// Direct writes must come from memory that starts at a page.
     buffer: Vec<u8>,
 }
@@ -49,10 +52,13 @@ impl Writer {
         if rustix::param::page_size() == PAGE_BYTES {
             let _ = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT);
         }
-        Ok(Self { file, buffer: Vec::new() })
+        Ok(Self { file, cached: OpenOptions::new().write(true).open(path)?, buffer: Vec::new() })
     }
 
     fn write(&mut self, offset: usize, bytes: &[u8]) -> io::Result<()> {
+        if bytes.len() <= CACHED_BYTES_MAX {
+            return self.cached.write_all_at(bytes, offset as u64);
+        }
         for (index, piece) in bytes.chunks(PIECE_BYTES).enumerate() {
             self.buffer.resize(self.buffer.len().max(piece.len() + PAGE_BYTES), 0);
             let start = self.buffer.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
@@ -81,6 +87,10 @@ pub(crate) fn has_room_for(folder: &Path, bytes: u64) -> bool {
 
 /// Reads a file, with zeros for each page that the disk cannot give. Checksums then tell whether those mattered.
 pub(crate) fn read_past_bad_sectors(file: &File) -> io::Result<Vec<u8>> {
+    read_filling_bad_sectors(file, 0)
+}
+
+fn read_filling_bad_sectors(file: &File, filler: u8) -> io::Result<Vec<u8>> {
     let mut bytes = vec![0; file.metadata()?.len() as usize];
     let is_read = |part: &mut [u8], offset: usize| match file.read_exact_at(part, offset as u64) {
         Err(error) if error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error()) => Ok(false),
@@ -89,7 +99,7 @@ pub(crate) fn read_past_bad_sectors(file: &File) -> io::Result<Vec<u8>> {
     if !is_read(&mut bytes, 0)? {
         for (index, page) in bytes.chunks_mut(PAGE_BYTES).enumerate() {
             if !is_read(page, index * PAGE_BYTES)? {
-                page.fill(0);
+                page.fill(filler);
             }
         }
     }
@@ -141,7 +151,8 @@ impl LogDevice for SegmentFiles {
     }
 
     fn read(&self, segment: u64) -> Result<Vec<u8>, StorageError> {
-        Ok(read_past_bad_sectors(&File::open(self.path(segment))?)?)
+        // Zeros would pass for sectors that were never written.
+        Ok(read_filling_bad_sectors(&File::open(self.path(segment))?, u8::MAX)?)
     }
 
     fn create(&self, segment: u64, bytes: usize) -> Result<(), StorageError> {
@@ -193,6 +204,12 @@ impl LogDevice for SegmentFiles {
 
     fn space(&self) -> Option<Space> {
         Some(Space { free_bytes: free_bytes(&self.folder).ok()?, reserve_bytes: reserve_bytes(&self.folder) })
+    }
+
+    fn note_progress(&self, synced: Lsn) {
+        if let Err(error) = self.progress.note(synced) {
+            tracing::debug!(%error, "cannot note how far the log has come");
+        }
     }
 
     fn has_room(&self, bytes: usize) -> bool {

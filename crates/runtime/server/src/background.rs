@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 use cellmesh_sync::{Background, MIND_EVERY};
 use parking_lot::Mutex;
 use rayon_core::{ThreadPool, ThreadPoolBuilder};
-use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
 
+use crate::clock::processor_time;
 use crate::scheduling::Work;
 
 /// The threads end after this long without work, so that an idle cell keeps none.
@@ -59,7 +59,6 @@ impl NiceThreads {
     }
 
     fn time(&self, asked_at: Instant, job: &mut dyn FnMut()) {
-        let processor_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
         let before = processor_time();
         job();
         let (ran, took, mut recent) = (processor_time() - before, asked_at.elapsed(), self.recent.lock());

@@ -68,6 +68,11 @@ pub(crate) fn boot_id() -> String {
 }
 
 /// Unlike an [`Instant`], this goes on while the machine sleeps, as other cells' clocks do. Leases rest on that.
+/// How long the calling thread has run.
+pub(crate) fn processor_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
+}
+
 fn since_boot() -> Duration {
     clock_gettime(ClockId::Boottime).try_into().expect("the time since the machine started is not negative")
 }

@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cellmesh_crdt::{CellId, Span};
+use cellmesh_crdt::{CellId, Span, Tier};
 use cellmesh_map::Map;
 use cellmesh_sync::{LinkSync, Pace};
+
+use crate::storage::Gaps;
 
 #[derive(Default, PartialEq)]
 pub(crate) struct LinkPolicy {
@@ -34,14 +36,21 @@ impl LinkPolicy {
         Pace::among_core_cells(self.core_cells)
     }
 
+    /// The time between a cell's beats, which is no more than that between two windows on its quickest links.
+    pub fn gaps(&self, tier: Tier) -> Gaps {
+        match tier {
+            Tier::Core => Gaps { least: self.core_pace().least, steady: self.core_pace().steady },
+            Tier::Field => Gaps { least: Pace::FIELD.least, steady: Pace::FIELD.steady / 2 },
+        }
+    }
+
     /// Sets up a link. New priorities make it plan its backlog again, so it gets them only if it had others.
-    pub fn apply(&self, link: &LinkSync, peer: &CellId, earlier: Option<&Self>) {
+    pub fn apply(&self, link: &LinkSync, peer: &CellId, own: Tier, earlier: Option<&Self>) {
         if earlier.is_none_or(|earlier| earlier.priorities != self.priorities) {
             link.set_priorities(&self.priorities);
         }
-        if link.is_in_core() {
-            link.set_pace(self.core_pace());
-        }
+        let Gaps { least, steady } = self.gaps(own);
+        link.set_pace(if link.is_in_core() { self.core_pace() } else { Pace::FIELD }.on_beat(least, steady));
         link.set_rate_limit(self.rate_limits.get(peer).copied());
         link.set_neighborhood(self.neighborhoods.get(peer).into_iter().flatten());
     }

@@ -1,24 +1,33 @@
-//! Drives the data protocol: two tasks for each link, which hand all but light work to blocking threads.
+//! Drives the data protocol over all of a cell's links.
+
+mod agenda;
+mod turns;
 
 use std::collections::BTreeMap;
-use std::pin::pin;
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Weak};
+use std::task::Wake;
+use std::time::Duration;
 
 use bytes::Bytes;
 use cellmesh_crdt::{CellId, Knowledge, Span, Spans, Tier, Vector};
 use cellmesh_map::Map;
 use cellmesh_mesh::TransactionNotes;
 use cellmesh_net::{Handler, Lane, Network};
-use cellmesh_sync::{Budget, Config, Error, Half, LinkSync, MIND_EVERY, Path, Status, Step};
+use cellmesh_replica::Lsn;
+use cellmesh_sync::{Budget, Config, Error, Half, LinkSync, Path, Status, Urgency};
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, Semaphore, SemaphorePermit, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 
+use self::agenda::Agenda;
 use crate::background::NiceThreads;
 use crate::link_policy::LinkPolicy;
-use crate::storage::link_bytes;
+use crate::storage::{Turn, link_bytes};
 use crate::{Clock, Options, Storage, spool};
+
+/// A link's backlog counts for the mesh once it takes longer than this.
+pub(crate) const NOTABLE_BACKLOG: Duration = Duration::from_secs(1);
 
 /// Moves data between this cell and its peers.
 #[derive(Clone)]
@@ -33,15 +42,19 @@ struct Shared {
     budget: Arc<Budget>,
     background: Arc<NiceThreads>,
     /// Halves with a backlog queue for these in turn, so that a storm leaves cores for clients and for calm links.
-    /// Receiving has its own, since a receiver often holds its turn while it waits for the disk.
-    receiving_turns: Semaphore,
-    /// By the peer's tier. A link to another home carries what many field cells bring, and others wait for it there.
+    /// Receiving has its own, since a receiver often holds its turn while it waits for the disk. Each tier of peers has its
+    /// own too: a link to another home carries what many field cells bring, and others wait for it there.
+    receiving_turns: [Semaphore; 2],
     sending_turns: [Semaphore; 2],
+    agenda: Mutex<Agenda>,
+    /// The number of the cell's last write at the last beat, and whether that was new.
+    last_write: AtomicU64,
+    has_writers: AtomicBool,
     state: RwLock<State>,
     changed: watch::Sender<()>,
     /// Tells reading ahead that a link, or what it syncs, has changed.
     pending_changed: Arc<Notify>,
-    /// Tells the mesh that writes cross a link better or worse than before.
+    /// Tells the mesh that writes cross a link better or worse than before, or that a notable backlog has begun or ended.
     flow_changed: Notify,
     ahead: std::sync::OnceLock<Arc<cellmesh_ahead::ReadAhead>>,
 }
@@ -54,19 +67,32 @@ struct State {
     connections: BTreeMap<CellId, Arc<Connection>>,
 }
 
-#[derive(Clone, Copy)]
-enum Effort {
-    Light,
-    Any,
-}
-
 /// The data protocol over one of the network's links.
 pub(crate) struct Connection {
     pub socket: cellmesh_net::Link,
     pub link: LinkSync,
     transactions: Mutex<TransactionNotes>,
+    shared: Weak<Shared>,
+    has_notable_backlog: AtomicBool,
+    /// These wake the task of a half with a backlog: for any cause, and for a record in the link's feed.
     send_due: Notify,
     receive_due: Notify,
+    fed: Notify,
+}
+
+/// Hears of the records in a link's feed.
+struct FeedWaker {
+    shared: Weak<Shared>,
+    link: u64,
+}
+
+impl Wake for FeedWaker {
+    fn wake(self: Arc<Self>) {
+        if let Some(shared) = self.shared.upgrade() {
+            let due = shared.agenda.lock().note_record((self.link, Half::Send));
+            shared.ask(due);
+        }
+    }
 }
 
 impl Syncer {
@@ -84,14 +110,21 @@ impl Syncer {
             tier,
             budget: Budget::with(link_bytes(options.memory_bytes as usize), background.clone(), spool::open(options)),
             background,
-            receiving_turns: Semaphore::new(turns),
+            receiving_turns: [(); 2].map(|()| Semaphore::new(turns)),
             sending_turns: [(); 2].map(|()| Semaphore::new(turns)),
+            agenda: Mutex::default(),
+            last_write: AtomicU64::new(0),
+            has_writers: AtomicBool::new(false),
             state: RwLock::default(),
             changed: watch::Sender::default(),
             pending_changed: Arc::default(),
             flow_changed: Notify::new(),
             ahead: Default::default(),
         });
+        let (following, listening) = (Arc::downgrade(&shared), Arc::downgrade(&shared));
+        shared.storage.beat().set_gaps(LinkPolicy::default().gaps(tier));
+        shared.storage.follow_turns(move |turn| following.upgrade().iter().for_each(|shared| shared.take_turn(turn)));
+        shared.storage.listen(move || listening.upgrade().iter().for_each(|shared| shared.follow_log()));
         network.add_handler(&[Lane::SyncControl, Lane::SyncBulk], Arc::new(Self(shared.clone())));
         Self(shared)
     }
@@ -120,16 +153,19 @@ impl Syncer {
         let (policy, mut state) = (LinkPolicy::of(map, &self.0.cell), self.0.state.write());
         if state.policy != policy {
             for connection in state.connections.values() {
-                policy.apply(&connection.link, connection.socket.peer(), Some(&state.policy));
+                policy.apply(&connection.link, connection.socket.peer(), self.0.tier, Some(&state.policy));
                 connection.wake(Half::Send);
             }
+            self.0.storage.beat().set_gaps(policy.gaps(self.0.tier));
             state.policy = policy;
         }
     }
 
     /// Sends all that is synced so far without waiting for windows to close, since somebody waits on it.
     pub fn hurry(&self) {
-        self.0.state.read().connections.values().for_each(|connection| connection.hurry());
+        self.0.storage.replica().expect_sync(Lsn::MAX);
+        self.0.agenda.lock().is_hurried = true;
+        self.0.storage.beat().ask(Turn::Urgent);
     }
 
     /// The same for the link to one peer.
@@ -202,7 +238,15 @@ impl Handler for Syncer {
     fn message(&self, socket: &cellmesh_net::Link, _: Lane, message: Bytes) {
         let Some(connection) = self.0.connection(socket) else { return };
         match connection.link.handle_message(&message) {
-            Ok(half) => connection.wake(half),
+            Ok(half) => {
+                let turn = match connection.link.urgency(half, self.0.storage.replica()) {
+                    Urgency::None => None,
+                    Urgency::Low => Some(Turn::Beat),
+                    Urgency::High => Some(Turn::Urgent),
+                };
+                let due = self.0.agenda.lock().stir((connection.id(), half), turn);
+                self.0.ask(due);
+            }
             Err(error) => connection.fail(&error),
         }
         if let Some(transactions) = connection.link.take_new_transactions() {
@@ -218,12 +262,12 @@ impl Handler for Syncer {
 
     fn link_down(&self, socket: &cellmesh_net::Link) {
         let mut state = self.0.state.write();
-        if let Some(connection) = state.connections.remove(socket.peer()) {
+        let is_current = state.connections.get(socket.peer()).is_some_and(|known| known.socket.id() == socket.id());
+        if let Some(connection) = is_current.then(|| state.connections.remove(socket.peer())).flatten() {
             if socket.peer_tier() == Tier::Core {
                 state.once_confirmed.join(&connection.link.confirmed());
             }
-            connection.wake(Half::Send);
-            connection.wake(Half::Receive);
+            self.0.agenda.lock().remove(&connection);
         }
         self.0.pending_changed.notify_one();
         self.0.changed.send_replace(());
@@ -242,13 +286,25 @@ impl Shared {
         }
         let link =
             LinkSync::new(peer, Config::between(self.tier, socket.peer_tier(), state.policy.core_pace()), &self.budget);
-        state.policy.apply(&link, peer, None);
-        let (transactions, send_due, receive_due) = Default::default();
-        let connection = Arc::new(Connection { socket: socket.clone(), link, transactions, send_due, receive_due });
-        for half in [Half::Send, Half::Receive] {
-            self.runtime.spawn(self.clone().run(connection.clone(), half));
-        }
-        state.connections.insert(peer.clone(), connection.clone());
+        state.policy.apply(&link, peer, self.tier, None);
+        let (shared, (transactions, has_notable_backlog, send_due, receive_due, fed)) =
+            (Arc::downgrade(self), Default::default());
+        link.feed().set_waker(Arc::new(FeedWaker { shared: shared.clone(), link: socket.id().0 }).into());
+        let connection = Arc::new(Connection {
+            socket: socket.clone(),
+            link,
+            transactions,
+            shared,
+            has_notable_backlog,
+            send_due,
+            receive_due,
+            fed,
+        });
+        let mut agenda = self.agenda.lock();
+        state.connections.insert(peer.clone(), connection.clone()).inspect(|replaced| agenda.remove(replaced));
+        agenda.add(&connection);
+        drop(agenda);
+        Half::BOTH.into_iter().for_each(|half| connection.wake(half));
         Some(connection)
     }
 
@@ -256,81 +312,25 @@ impl Shared {
         self.state.read().connections.get(socket.peer()).cloned()
     }
 
-    /// Polls one half whenever it has work, until the link ends.
-    async fn run(self: Arc<Self>, connection: Arc<Connection>, half: Half) {
-        let (mut published, mut step) = (self.storage.watch_published(), Step::default());
-        while connection.socket.is_open() {
-            let turn = if step.backlog { self.wait_for_turn(&connection, half).await } else { None };
-            published.mark_unchanged();
-            // Most polls of a calm link do less than it takes to wake another thread.
-            let polled = match self.poll(&connection, half, Effort::Light).transpose() {
-                Some(polled) => Ok(polled),
-                None => {
-                    let (shared, polled) = (self.clone(), connection.clone());
-                    let poll = move || shared.poll(&polled, half, Effort::Any).map(Option::unwrap_or_default);
-                    tokio::task::spawn_blocking(poll).await
-                }
-            };
-            step = match polled {
-                Ok(Ok(step)) => step,
-                Ok(Err(error)) => return connection.fail(&error),
-                Err(ended) => return connection.socket.close(ended),
-            };
-            drop(turn);
-            let again = self.clock.instant_at(step.again.unwrap_or_default());
-            if step.again.is_some() && again <= Instant::now() {
-                tokio::task::consume_budget().await;
-                continue;
-            }
-            tokio::select! {
-                () = connection.due(half).notified() => (),
-                () = tokio::time::sleep_until(again.into()), if step.again.is_some() => (),
-                _ = published.changed(), if step.on_history => (),
-                synced = self.storage.synced(step.on_synced.unwrap_or_default()), if step.on_synced.is_some() => {
-                    synced.unwrap_or_else(|refusal| connection.fail(&refusal.into()));
-                }
-            }
+    /// Follows each sync of the log, and each change of the disk's health.
+    fn follow_log(&self) {
+        let agenda = self.agenda.lock();
+        if agenda.is_awaited(self.storage.replica().synced()) {
+            self.storage.beat().ask(Turn::Urgent);
         }
-    }
-
-    async fn wait_for_turn(&self, connection: &Arc<Connection>, half: Half) -> Option<SemaphorePermit<'_>> {
-        if half == Half::Receive {
-            return self.receiving_turns.acquire().await.ok();
+        if let Some(refusal) = self.storage.failure() {
+            let (waiting, error) = (Vec::from_iter(agenda.unsynced().cloned()), refusal.into());
+            // This may be called under the replica's locks.
+            self.runtime.spawn(async move { waiting.iter().for_each(|connection| connection.fail(&error)) });
         }
-        let turns = &self.sending_turns[connection.socket.peer_tier() as usize];
-        let (asked_at, mut turn) = (Instant::now(), pin!(turns.acquire()));
-        loop {
-            if let Ok(turn) = tokio::time::timeout(MIND_EVERY, &mut turn).await {
-                self.background.note_waiting(asked_at.elapsed());
-                return turn.ok();
-            }
-            let (storage, connection) = (self.storage.clone(), connection.clone());
-            tokio::task::spawn_blocking(move || connection.link.mind_history(storage.replica())).await.ok()?;
-        }
-    }
-
-    fn poll(&self, connection: &Connection, half: Half, effort: Effort) -> Result<Option<Step>, Error> {
-        let Connection { socket, link, .. } = connection;
-        let (replica, now) = (self.storage.replica(), self.clock.now());
-        let step = match (half, effort) {
-            // Frames still in hand from a link that has ended may be from a disk that was replaced.
-            _ if !socket.is_open() => Some(Step::default()),
-            (_, Effort::Light) => link.poll_lightly(half, replica, connection.path(Lane::SyncBulk), now)?,
-            (Half::Send, _) => Some(link.poll_send(replica, connection.path(Lane::SyncBulk), now)?),
-            (Half::Receive, _) => Some(link.poll_receive(replica, now).inspect(|_| self.changed.send_replace(()))?),
-        };
-        let Some(mut step) = step else { return Ok(None) };
-        for (lane, message) in step.messages.drain(..) {
-            socket
-                .send(if lane == cellmesh_sync::SyncLane::Bulk { Lane::SyncBulk } else { Lane::SyncControl }, message);
-        }
-        step.pending_changed.then(|| self.pending_changed.notify_one());
-        step.flow_changed.then(|| self.flow_changed.notify_one());
-        Ok(Some(step))
     }
 }
 
 impl Connection {
+    fn id(&self) -> u64 {
+        self.socket.id().0
+    }
+
     fn hurry(&self) {
         self.link.hurry();
         self.wake(Half::Send);
@@ -352,7 +352,10 @@ impl Connection {
     }
 
     pub fn wake(&self, half: Half) {
-        self.due(half).notify_one();
+        if let Some(shared) = self.shared.upgrade() {
+            let due = shared.agenda.lock().stir((self.id(), half), Some(Turn::Urgent));
+            shared.ask(due);
+        }
     }
 
     pub fn fail(&self, error: &Error) {

@@ -28,7 +28,7 @@ pub struct Batches {
     /// Those that may have to wait for the log.
     pub saved: Batch,
     /// The place in the log up to which the replica's knowledge was published when the turn began.
-    published: Lsn,
+    synced: Lsn,
 }
 
 impl Batches {
@@ -148,7 +148,7 @@ impl Outbox {
         let bytes_max = self.message_bytes_max;
         let expected_bytes = (ask_count.min(ANSWERS_MAX) * self.answer_bytes).min(bytes_max) * 9 / 8;
         let batch = || Batch { expected_bytes, bytes_max, ..Batch::default() };
-        Batches { prompt: batch(), saved: batch(), published: replica.published().lsn }
+        Batches { prompt: batch(), saved: batch(), synced: replica.synced() }
     }
 
     /// The batch for a session's reply. One that shows only its keys, as of some place in the log, gives that place.
@@ -158,7 +158,7 @@ impl Outbox {
     #[inline]
     pub fn batch_for<'a>(&mut self, batches: &'a mut Batches, session: SessionId, as_of: Option<Lsn>) -> &'a mut Batch {
         let is_waiting = || self.waiting.get(&session).is_some_and(|count| *count > self.sent_count);
-        if as_of.is_some_and(|lsn| lsn <= batches.published) && !is_waiting() {
+        if as_of.is_some_and(|lsn| lsn <= batches.synced) && !is_waiting() {
             return &mut batches.prompt;
         }
         self.waiting.insert(session, self.sent_count + self.saved.unsent.len() as u64 + 1);
@@ -240,22 +240,18 @@ impl Line {
 
     /// What the replica has learnt in these spans since it last told the peer, if anything.
     ///
-    /// Reads of keys that did not change just now need only the published knowledge. That is synced already, so they
-    /// wait for no other client's write, and is older, so another replica has it sooner.
+    /// Reads of keys whose changes are synced need only knowledge that is, so they wait for no other client's write.
     fn report(&mut self, batch: &Batch, spans: Vec<Span>, replica: &Replica) -> Option<(Knowledge, Lsn)> {
-        let published = Some(replica.published()).filter(|at| batch.lsn <= at.lsn && !batch.shows_more);
+        let since = if batch.shows_more { Lsn::MAX } else { batch.lsn };
         let (mut report, mut report_lsn) = (Knowledge::default(), None);
         for span in spans {
-            let (mut known, lsn) = match &published {
-                Some(published) => (published.knowledge.within(&span), published.lsn),
-                None => replica.latest(&span),
-            };
+            let (mut known, lsn) = replica.known_since(&span, since);
             known.join(&batch.fetched.within(&span));
             for (span, vector) in known.iter() {
                 for (piece, told) in self.reported.pieces(span).into_iter().filter(|(_, told)| !told.covers(vector)) {
                     report.set(piece.clone(), vector.beyond(&told).collect());
                     self.reported.set(piece, vector.join(&told));
-                    report_lsn = Some(lsn);
+                    report_lsn = report_lsn.max(Some(lsn));
                 }
             }
         }

@@ -2,6 +2,8 @@
 //!
 //! So one bad stretch of the disk takes only one copy. A replay finds blocks wherever they lie.
 
+use super::block::Places;
+
 /// What all places in a segment must keep to.
 #[derive(Clone, Copy)]
 pub(crate) struct Spacing {
@@ -32,7 +34,7 @@ impl Lanes {
     }
 
     /// The offsets of a block of this size and of its twin, and what is free after them. With no room the segment grows.
-    pub fn place(mut self, bytes: usize) -> ([usize; 2], Self) {
+    pub fn place(mut self, bytes: usize) -> (Places, Self) {
         if !self.have_room(bytes) {
             let start = if self.block == 0 { 0 } else { self.twin };
             let half_bytes = bytes.max(self.spacing.gap_bytes) + self.spacing.gap_bytes;
@@ -41,6 +43,13 @@ impl Lanes {
         }
         let twin = self.twin_of(bytes);
         ([self.block, twin], Self { block: self.block + bytes, twin: twin + bytes, ..self })
+    }
+
+    /// Where the next block and its twin will most likely go, if a segment of this size has room for them.
+    pub fn next(&self, segment_bytes: usize) -> Option<Places> {
+        let bytes = self.spacing.alignment_bytes;
+        let places = [self.block, self.twin_of(bytes)];
+        (self.have_room(bytes) && places[1] + bytes <= segment_bytes).then_some(places)
     }
 
     fn twin_of(&self, bytes: usize) -> usize {

@@ -7,6 +7,7 @@ mod headroom;
 pub(crate) mod inlets;
 mod lanes;
 pub(crate) mod recap;
+pub(crate) mod sectors;
 pub(crate) mod segments;
 pub(crate) mod tail;
 
@@ -27,6 +28,7 @@ use self::recap::Recap;
 use self::segments::Segments;
 use self::tail::{Commit, Tail};
 use crate::health::Health;
+use crate::latest::Saved;
 use crate::{Config, StorageError};
 
 /// An entry's way: through an inlet to the tail, and from there with its commit to a segment.
@@ -39,6 +41,10 @@ pub(crate) struct Log {
     writer: Mutex<LogWriter>,
     pub segments: Segments,
     synced: AtomicU64,
+    /// The place of the first pending entry, if all are merges and no commit has been asked for. Otherwise the last there is.
+    riders_from: AtomicU64,
+    /// The knowledge at the end of some synced commit, which is nearly always the last.
+    pub saved: Mutex<Option<Arc<Saved>>>,
     synced_commits: Mutex<Vec<Commit>>,
     headroom: Headroom,
 }
@@ -48,7 +54,8 @@ impl Log {
     pub fn new(config: Config, health: Arc<Health>, segments: Segments, actor: Actor, stored: Lsn) -> Self {
         let (inlets, writer, synced_commits, headroom) = Default::default();
         let (tail, synced) = (Mutex::new(Tail::new(actor, stored)).into(), stored.0.into());
-        Self { config, health, inlets, tail, writer, segments, synced, synced_commits, headroom }
+        let (riders_from, saved) = (u64::MAX.into(), Mutex::default());
+        Self { config, health, inlets, tail, writer, segments, synced, riders_from, saved, synced_commits, headroom }
     }
 
     /// Goes on after the entries that were recovered, of which the last are in this recap.
@@ -74,7 +81,8 @@ impl Log {
     ) -> Result<(), StorageError> {
         let device = &self.segments.device;
         for (number, _) in device.list()?.into_iter().sorted() {
-            for block::Found { first: mut lsn, mut content, .. } in block::find_all(number, &device.read(number)?)? {
+            for block in block::find_all(number, &device.read(number)?)? {
+                let (mut lsn, mut content) = (block.first, block.content());
                 while !content.is_empty() && lsn <= upto {
                     let entry = Entry::take(&mut content)?;
                     if lsn.0 == after.0 + 1 {
@@ -97,6 +105,11 @@ impl Log {
 /// A place in the log: the number of entries up to and including one. The default is synced from the start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Lsn(pub u64);
+
+impl Lsn {
+    /// After all entries.
+    pub const MAX: Self = Self(u64::MAX);
+}
 
 /// Numbered files for the log. Only [`LogDevice::write`] is not durable when it returns.
 pub trait LogDevice: Send + Sync {
@@ -134,6 +147,9 @@ pub trait LogDevice: Send + Sync {
     ///
     /// Any earlier place is true as well, so a failure is no error.
     fn save_progress(&self, synced: Lsn);
+
+    /// The same with no sync, so that a loss of power may take it back.
+    fn note_progress(&self, synced: Lsn);
 
     /// Whether the disk has room for so many more bytes, and then to finish the writes that are under way.
     fn has_room(&self, bytes: usize) -> bool;

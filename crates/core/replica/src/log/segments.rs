@@ -10,17 +10,18 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use cellmesh_crdt::probe;
 use parking_lot::Mutex;
 
-use super::block::Block;
+use super::block::{Block, Places};
 use super::commit::LogWriter;
 use super::lanes::{Lanes, Spacing};
-use super::recap::Recap;
-use super::{LogDevice, Lsn};
+use super::{LogDevice, Lsn, sectors};
 use crate::{Config, StorageError};
 
 /// A quiet log keeps segments of up to this many times the least size.
 const SMALL_SEGMENT_FACTOR: usize = 2;
 /// At least this part of the smallest segment lies between a block and its twin.
 const GAP_SHARE: usize = 4;
+/// A block goes to the device in pieces of this size, since each is copied first.
+const PIECE_BYTES: usize = 512 << 10;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Segment {
@@ -28,12 +29,16 @@ pub(crate) struct Segment {
     pub bytes: usize,
     /// The place of its last entry.
     pub last: Lsn,
+    /// Whether it may be written again: none of its [sectors] is damaged, or from an earlier release.
+    pub is_sound: bool,
 }
 
 /// The segment that blocks go to.
 pub(crate) struct Open {
     segment: Segment,
     lanes: Lanes,
+    /// Where its last block says that the next goes.
+    next: Option<Places>,
 }
 
 /// What the next spare will be.
@@ -78,24 +83,22 @@ impl Segments {
 
     /// Writes a block twice, and syncs it. Returns whether that closed a segment or needed one.
     ///
-    /// Damage that takes one copy leaves its *twin*, which [lies far away](super::lanes).
+    /// Damage that takes one copy leaves its *twin*, which [lies far away](super::lanes). `cut` is the latest place that the
+    /// store may have.
     ///
     /// With no spare at hand the open segment grows instead, so a commit never waits for one to be made.
-    pub fn append(
-        &self,
-        open: &mut Option<Open>,
-        block: &mut Block,
-        recap: Option<&Recap>,
-    ) -> Result<bool, StorageError> {
+    pub fn append(&self, writer: &mut LogWriter, block: &mut Block, cut: Lsn) -> Result<bool, StorageError> {
+        let LogWriter { open, recap, progress, piece, .. } = writer;
         let alignment_bytes = self.device.alignment_bytes();
         let spacing =
             Spacing { alignment_bytes, gap_bytes: self.bytes_min / GAP_SHARE / alignment_bytes * alignment_bytes };
-        let bytes = block.finish(recap, alignment_bytes);
+        let bytes = block.finish(recap.as_ref(), alignment_bytes);
         let overflows = open.as_ref().is_none_or(|open| !open.lanes.have_room(bytes));
-        let Open { segment, lanes } = loop {
+        let Open { segment, lanes, next } = loop {
             if overflows
                 && let Some(segment) = self.spares.lock().pop_front()
-                && let Some(filled) = open.replace(Open { segment, lanes: Lanes::new(segment.bytes, spacing) })
+                && let Some(filled) =
+                    open.replace(Open { segment, lanes: Lanes::new(segment.bytes, spacing), next: None })
             {
                 self.close(filled.segment);
             }
@@ -104,15 +107,26 @@ impl Segments {
                 None => self.prepare()?,
             }
         };
-        let (offsets @ [_, twin_offset], rest) = lanes.place(bytes);
-        for offset in offsets {
-            self.device.write(segment.number, offset, block.seal(segment.number, offset))?;
+        let (places @ [_, twin_offset], rest) = lanes.place(bytes);
+        let segment_bytes = segment.bytes.max(twin_offset + bytes);
+        for offset in places {
+            let payloads = block.seal(segment.number, offset, rest.next(segment_bytes));
+            for (index, payloads) in payloads.chunks(sectors::payload_bytes(PIECE_BYTES)).enumerate() {
+                sectors::fill(piece, payloads, segment.number);
+                self.device.write(segment.number, offset + index * PIECE_BYTES, piece)?;
+            }
         }
         // After a failed sync the kernel may have dropped the pages, so that a second sync would pass without them.
         self.device.sync(segment.number).map_err(|error| StorageError::Failed(format!("the log's sync: {error}")))?;
-        // Only what is saved after the sync can tell a damaged last block from one that was never answered for.
-        self.device.save_progress(block.last);
-        (*lanes, segment.bytes, segment.last) = (rest, segment.bytes.max(twin_offset + bytes), block.last);
+        // A replay looks for damage only where the block before says, and so not at all once the segment is gone.
+        let is_announced = *next == Some(places) && segment_bytes == segment.bytes;
+        if is_announced && *progress > cut {
+            self.device.note_progress(block.last);
+        } else {
+            self.device.save_progress(block.last);
+            *progress = block.last;
+        }
+        (*lanes, *next, segment.bytes, segment.last) = (rest, rest.next(segment_bytes), segment_bytes, block.last);
         Ok(overflows)
     }
 
@@ -139,7 +153,8 @@ impl Segments {
 
     fn make_spare(&self, next: &mut Next) -> Result<(), StorageError> {
         self.device.create(next.number, next.bytes)?;
-        self.spares.lock().push_back(Segment { number: next.number, bytes: next.bytes, last: Lsn::default() });
+        let spare = Segment { number: next.number, bytes: next.bytes, last: Lsn::default(), is_sound: true };
+        self.spares.lock().push_back(spare);
         *next = Next { number: next.number + 1, bytes: (next.bytes * 2).min(self.bytes_max) };
         Ok(())
     }
@@ -162,7 +177,7 @@ impl Segments {
     pub fn reuse(&self, segment: Segment, spare_bytes_max: usize) -> Result<(), StorageError> {
         let mut next = self.next.lock();
         let spare_bytes: usize = self.spares.lock().iter().map(|spare| spare.bytes).sum();
-        if spare_bytes + segment.bytes > spare_bytes_max || segment.bytes < self.bytes_min {
+        if spare_bytes + segment.bytes > spare_bytes_max || segment.bytes < self.bytes_min || !segment.is_sound {
             return self.device.remove(segment.number);
         }
         probe!("a log segment is reused");

@@ -2,6 +2,7 @@
 
 use std::mem::{replace, take};
 use std::ops::{Deref, DerefMut};
+use std::sync::atomic::Ordering;
 
 use cellmesh_crdt::{Actor, Border, Dot, KeyDelta, Span};
 use parking_lot::MutexGuard;
@@ -16,6 +17,8 @@ use crate::{Event, Origin, Positions};
 /// A buffer above this size is freed after use instead of being filled again.
 const REUSED_BUFFER_BYTES_MAX: usize = 2 << 20;
 const REUSED_BUFFERS_MAX: usize = 8;
+/// Merges of more than this do not wait for a commit to ride on.
+const RIDING_BYTES_MAX: usize = 256 << 10;
 
 /// What history needs of a merge entry, kept beside the block so that it is not decoded again.
 pub(crate) struct Merged {
@@ -27,6 +30,8 @@ pub(crate) struct Merged {
 pub(crate) struct Commit {
     pub block: Block,
     pub merged: Vec<Merged>,
+    /// The place of the last cut when it was taken.
+    pub cut: Lsn,
 }
 
 /// The own entry's rises that the latest knowledge does not show yet. A write only notes its rise here, so
@@ -92,7 +97,7 @@ struct Written {
 impl Tail {
     pub fn new(actor: Actor, stored: Lsn) -> Self {
         Self {
-            commit: Commit { block: Block::new(stored, Vec::new()), merged: Vec::new() },
+            commit: Commit { block: Block::new(stored, Vec::new()), merged: Vec::new(), cut: stored },
             last_dot: Dot { actor, sequence: 0 },
             ended: Vec::new(),
             rises: Rises::default(),
@@ -163,7 +168,7 @@ impl Tail {
     pub fn take_commit(&mut self) -> Option<Commit> {
         (!self.commit.block.is_empty()).then(|| {
             let block = Block::new(self.lsn(), self.buffers.pop().unwrap_or_default());
-            replace(&mut self.commit, Commit { block, merged: Vec::new() })
+            Commit { cut: self.cut, ..replace(&mut self.commit, Commit { block, merged: Vec::new(), cut: self.cut }) }
         })
     }
 }
@@ -279,7 +284,21 @@ impl Log {
         let lsn = tail.commit.block.push(sequence, body);
         tail.unpublished_bytes += PREFIX_BYTES + body.len();
         let [changed, due, relieved] = self.count_growth(&mut tail, was_cut, dirtied_bytes);
-        Appended { lsn, health: &self.health, due: [was_empty.then_some(Event::LogPending), changed, due, relieved] }
+        let pending = self.needs_commit(&tail.commit, was_empty).then_some(Event::LogPending);
+        Appended { lsn, health: &self.health, due: [pending, changed, due, relieved] }
+    }
+
+    /// Whether a new entry makes a commit due.
+    fn needs_commit(&self, Commit { block, merged, .. }: &Commit, was_empty: bool) -> bool {
+        let may_ride = merged.len() as u64 == block.last.0 - block.after.0 && block.content().len() <= RIDING_BYTES_MAX;
+        let Some(observer) = self.health.rider_observer.get().filter(|_| may_ride) else {
+            return self.end_riding() || was_empty;
+        };
+        if was_empty {
+            self.riders_from.store(block.last.0, Ordering::Relaxed);
+            observer();
+        }
+        false
     }
 
     /// Puts an entry with no keys in the log.

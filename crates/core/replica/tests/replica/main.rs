@@ -1,7 +1,9 @@
 //! The replica through its public interface, on a disk in memory.
 
 mod commands;
+mod commits;
 mod faults;
+mod feeds;
 mod frames;
 mod journal;
 mod loading;

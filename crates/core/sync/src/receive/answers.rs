@@ -66,6 +66,11 @@ impl Answers {
         self.queue.front().map(|(lsn, _)| *lsn)
     }
 
+    /// Whether one is more than a confirmation.
+    pub fn has_word(&self) -> bool {
+        self.queue.iter().any(|(_, answer)| !matches!(answer, ToSender::Ack { .. }))
+    }
+
     /// When a request will have waited for long enough.
     pub fn ask_at(&self) -> Option<Duration> {
         self.asking_since.map(|since| since + ASK_AFTER)

@@ -1,12 +1,12 @@
 //! Follows the replica's history, and turns it into frames.
 //!
-//! Records are taken at once, whatever the link can carry, because history is shared and a busy cell turns it
-//! over in a moment.
+//! Records are taken when the window closes, or once they grow old, whatever the link can carry. History is shared, and a busy
+//! cell turns it over in a moment.
 
 use std::sync::Arc;
 
 use cellmesh_crdt::{Border, RING, Span, probe};
-use cellmesh_replica::{Origin, Record, Replica, Source};
+use cellmesh_replica::{Feed, Origin, Record, Replica, Source};
 use parking_lot::Mutex;
 use rangemap::RangeMap;
 
@@ -20,6 +20,7 @@ use crate::{Config, weight};
 pub(super) struct Tail {
     source: Source,
     peer: Arc<Mutex<FarEnd>>,
+    pub feed: Feed,
     /// For each span that is followed, the position of the next record to take.
     cursors: RangeMap<Border, u64>,
     pub window: Window,
@@ -33,9 +34,9 @@ pub(super) struct Tail {
 }
 
 impl Tail {
-    pub fn new(source: Source, peer: Arc<Mutex<FarEnd>>) -> Self {
+    pub fn new(source: Source, peer: Arc<Mutex<FarEnd>>, feed: Feed) -> Self {
         let (cursors, window, cutting, queue, priorities, taken) = Default::default();
-        Self { source, peer, cursors, window, cutting, is_in_transaction: false, queue, priorities, taken }
+        Self { source, peer, feed, cursors, window, cutting, is_in_transaction: false, queue, priorities, taken }
     }
 
     pub fn weight(&self) -> usize {
@@ -91,27 +92,28 @@ impl Tail {
 
     /// Takes new records, until it holds `weight_max`. Returns the spans that it can follow no longer.
     pub fn read(&mut self, replica: &Replica, config: &Config, weight_max: usize) -> Vec<Span> {
+        self.feed.arm();
         let (mut lost, head) = (Vec::new(), replica.published().history.end);
         while let Some(from) = self.cursor().filter(|from| *from < head) {
-            let Some(records) = replica.history(from, config.records_per_read) else {
+            let Some((records, mut reached)) = replica.read_feed(&self.feed, from, config.records_per_read) else {
                 probe!("sync: history ran out under a tail");
                 let behind = self.spans_before(from + 1);
                 behind.iter().for_each(|span| self.abandon(span));
                 lost.extend(behind);
                 continue;
             };
-            let mut reached = from;
-            for record in &records {
+            for &(position, ref record) in &records {
                 if self.weight() >= weight_max && !self.is_in_transaction {
+                    reached = position;
                     break;
                 }
                 for (span, cursor) in entries_within(&self.cursors, &record.span) {
-                    if cursor <= reached && config.keeps_transactions_whole {
+                    if cursor <= position && config.keeps_transactions_whole {
                         self.keep_transactions_whole(record, config);
                         self.is_in_transaction = record.has_transaction;
                     }
                     let weight_before = self.weight();
-                    let is_followed = cursor > reached || self.take(record, &span, weight_max);
+                    let is_followed = cursor > position || self.take(record, &span, weight_max);
                     self.taken.count(&record.origin, self.weight().saturating_sub(weight_before), is_followed);
                     if !is_followed {
                         self.abandon(&span);
@@ -119,14 +121,14 @@ impl Tail {
                     }
                 }
                 self.is_in_transaction &= record.is_continued;
-                reached += 1;
-                self.taken.record_count += 1;
             }
+            self.taken.record_count += reached - from;
             if reached == from {
                 break;
             }
             self.spans_before(reached).into_iter().for_each(|span| self.cursors.insert(span, reached));
         }
+        self.feed.note_read(self.cursor().unwrap_or(head));
         lost
     }
 
@@ -135,7 +137,7 @@ impl Tail {
     }
 
     /// Takes the part of a record that lies in the span. Returns whether the span can still be followed.
-    fn take(&mut self, record: &Record, span: &Span, weight_max: usize) -> bool {
+    fn take(&mut self, record: &Arc<Record>, span: &Span, weight_max: usize) -> bool {
         let their_upto = match &record.origin {
             Origin::Frame { source, upto, .. } if *source == self.source => Some(upto),
             _ => None,
@@ -147,10 +149,7 @@ impl Tail {
         }
         match &record.origin {
             Origin::Drop | Origin::Retraction => return false,
-            Origin::Local | Origin::Frame { swept: false, .. } => match echo {
-                Some(upto) => self.window.add_echo(record, span, upto),
-                None => self.window.add(record, span),
-            },
+            Origin::Local | Origin::Frame { swept: false, .. } => self.window.add(record, span, echo, weight_max / 4),
             // A swept record is a window by itself, and the peer's own is an empty one.
             Origin::Frame { .. } if echo.is_some() => self.close_window_over(span),
             Origin::Frame { .. } if self.weight() >= weight_max / 2 => {

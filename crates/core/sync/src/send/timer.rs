@@ -5,10 +5,7 @@ use std::time::Duration;
 use cellmesh_replica::Lsn;
 
 use super::tail::Tail;
-use crate::{Config, Path, Step};
-
-/// History that keeps growing is read this often, and not for each record.
-const READ_EVERY: Duration = Duration::from_millis(50);
+use crate::{Config, Pace, Path, Step};
 
 /// What TLS, TCP and the confirmation add to each window.
 const WINDOW_OVERHEAD_BYTES: usize = 200;
@@ -16,6 +13,8 @@ const WINDOW_OVERHEAD_BYTES: usize = 200;
 #[derive(Default)]
 pub(super) struct WindowTimer {
     closed_at: Option<Duration>,
+    /// Since when there has been no pause between windows.
+    unbroken_since: Duration,
     /// The bytes sent from history since then.
     sent_bytes: usize,
     /// Somebody waits for the log up to here, so no window stays open until that has gone.
@@ -27,6 +26,10 @@ impl WindowTimer {
         self.hurried_to = Some(lsn);
     }
 
+    pub fn is_hurried(&self) -> bool {
+        self.hurried_to.is_some()
+    }
+
     pub fn note_published(&mut self, lsn: Lsn, window_is_empty: bool) {
         self.hurried_to.take_if(|hurried_to| *hurried_to <= lsn && window_is_empty);
     }
@@ -36,9 +39,10 @@ impl WindowTimer {
     }
 
     fn due(&self, tail: &Tail, is_long: bool, config: &Config, path: Path) -> Duration {
+        let is_steady = self.closed_at.is_some_and(|at| at >= self.unbroken_since + Pace::STEADY_AFTER);
         let spacing = match is_long || tail.queue.weight() > 0 {
             true => config.pace.with_backlog,
-            false => config.pace.after(self.sent_bytes + WINDOW_OVERHEAD_BYTES, path.round_trip),
+            false => config.pace.after(self.sent_bytes + WINDOW_OVERHEAD_BYTES, path.round_trip, is_steady),
         };
         self.closed_at.filter(|_| self.hurried_to.is_none()).map_or(Duration::ZERO, |closed_at| closed_at + spacing)
     }
@@ -56,31 +60,21 @@ impl WindowTimer {
         let full = tail.window.weight() >= share_bytes / 2;
         let closes = !tail.window.is_empty() && (full || now >= self.due(tail, is_long, config, path));
         if closes {
+            if self.closed_at.is_none_or(|closed_at| now > closed_at + 3 * config.pace.most) {
+                self.unbroken_since = now;
+            }
             (self.closed_at, self.sent_bytes) = (Some(now), 0);
         }
         closes
     }
 
     /// Says what to wait for.
-    #[expect(clippy::too_many_arguments, reason = "the timer keeps none of the sender's state")]
-    pub fn wait(
-        &self,
-        tail: &Tail,
-        is_long: bool,
-        busy_history: bool,
-        config: &Config,
-        path: Path,
-        now: Duration,
-        step: &mut Step,
-    ) {
+    pub fn wait(&self, tail: &Tail, is_long: bool, config: &Config, path: Path, step: &mut Step) {
         let due = self.due(tail, is_long, config, path);
         if !tail.window.is_empty() {
             step.again_at(due);
         }
-        if busy_history && self.hurried_to.is_none() {
-            step.again_at(due.max(now + config.pace.least).min(now + READ_EVERY));
-        } else {
-            step.on_history = true;
-        }
+        (step.on_history, step.history_from) = (true, due);
+        step.is_awaited |= self.is_hurried();
     }
 }

@@ -1,6 +1,9 @@
 //! The open window: history records coalesced, so that an item touched many times is sent once.
+//!
+//! Records wait in [runs](super::run) while they can. The rest are listed item by item.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use cellmesh_crdt::planted::{self, Bug};
 use cellmesh_crdt::{
@@ -10,6 +13,7 @@ use cellmesh_replica::Record;
 use itertools::Itertools;
 use rangemap::RangeMap;
 
+use super::run::Run;
 use crate::spans::{entries_within, is_inside_key, push_unit};
 use crate::weight;
 
@@ -22,6 +26,11 @@ struct Ends {
 
 #[derive(Default)]
 pub(super) struct Window {
+    /// By their start. None overlaps another, or `ends`.
+    runs: BTreeMap<Border, Run>,
+    /// The sums of their two weights.
+    run_weight: usize,
+    kept_weight: usize,
     ends: RangeMap<Border, Ends>,
     /// The last state of each item to send.
     units: BTreeMap<Border, Unit>,
@@ -34,15 +43,66 @@ pub(super) struct Window {
 
 impl Window {
     pub fn is_empty(&self) -> bool {
-        self.ends.is_empty()
+        self.ends.is_empty() && self.runs.is_empty()
     }
 
     pub fn weight(&self) -> usize {
-        self.weight
+        self.weight + self.run_weight
     }
 
-    /// Adds the part of a record that lies in the span.
-    pub fn add(&mut self, record: &Record, span: &Span) {
+    /// Adds the part of a record that lies in the span. `echo` is what its frame reached, if that came from the peer itself.
+    ///
+    /// A run counts an item each time that it is touched, so runs keep no more than `kept_weight_max` in all.
+    pub fn add(&mut self, record: &Arc<Record>, span: &Span, echo: Option<&Vector>, kept_weight_max: usize) {
+        let has_run = self.runs.get(&span.start).is_some_and(|run| run.span == *span);
+        if echo.is_some() && !has_run && self.runs_over(span).is_empty() {
+            return self.list_record(record, span, echo);
+        }
+        let weight = record.keys.iter().map(weight::of_key).sum::<usize>() + record.removals.memory_bytes();
+        let may_run = || {
+            let cuts_a_key = is_inside_key(&span.start) || is_inside_key(&span.end);
+            !cuts_a_key
+                && !self.ends.overlaps(span)
+                && self.runs_over(span).is_empty()
+                && !planted::on(Bug::RevivedRemoval)
+        };
+        let kept_weight = weight + size_of::<Record>();
+        if record.span != *span || self.kept_weight + kept_weight > kept_weight_max || !(has_run || may_run()) {
+            self.runs_over(span).iter().for_each(|start| self.list_run(start));
+            return self.list_record(record, span, echo);
+        }
+        let new = || Run { span: span.clone(), records: Vec::new(), weight: 0, kept_weight: 0 };
+        let (run, weight) = (self.runs.entry(span.start.clone()).or_insert_with(new), echo.map_or(weight, |_| 0));
+        run.records.push((record.clone(), echo.cloned()));
+        (run.weight, run.kept_weight) = (run.weight + weight, run.kept_weight + kept_weight);
+        (self.run_weight, self.kept_weight) = (self.run_weight + weight, self.kept_weight + kept_weight);
+    }
+
+    /// The starts of the runs that overlap the span, from the last to the first.
+    fn runs_over(&self, span: &Span) -> Vec<Border> {
+        let reaching = self.runs.range(..&span.end).rev().take_while(|(_, run)| run.span.end > span.start);
+        reaching.map(|(start, _)| start.clone()).collect()
+    }
+
+    fn take_run(&mut self, start: &Border) -> Run {
+        let run = self.runs.remove(start).expect("it was just found");
+        (self.run_weight, self.kept_weight) = (self.run_weight - run.weight, self.kept_weight - run.kept_weight);
+        run
+    }
+
+    fn list_run(&mut self, start: &Border) {
+        let Run { span, records, .. } = self.take_run(start);
+        records.iter().for_each(|(record, echo)| self.list_record(record, &span, echo.as_ref()));
+    }
+
+    fn list_record(&mut self, record: &Record, span: &Span, echo: Option<&Vector>) {
+        match echo {
+            Some(their_upto) => self.list_echo(record, span, their_upto),
+            None => self.list_news(record, span),
+        }
+    }
+
+    fn list_news(&mut self, record: &Record, span: &Span) {
         let opened = self.ends.gaps(span).map(|gap| (gap, record.before.clone())).collect_vec();
         let extended = entries_within(&self.ends, span).into_iter().map(|(piece, ends)| (piece, ends.base));
         for (piece, base) in extended.chain(opened) {
@@ -67,10 +127,8 @@ impl Window {
         }
     }
 
-    /// Adds the part of a record that came from the peer itself, in a frame that reached `their_upto`.
-    ///
-    /// Its items are not sent back. But an item that is sent anyway must go in its last state, whoever caused that.
-    pub fn add_echo(&mut self, record: &Record, span: &Span, their_upto: &Vector) {
+    /// An echo's items are not sent back. But an item that is sent anyway must go in its last state, whoever caused that.
+    fn list_echo(&mut self, record: &Record, span: &Span, their_upto: &Vector) {
         let open = entries_within(&self.ends, span);
         if open.is_empty() {
             return;
@@ -147,6 +205,13 @@ impl Window {
     /// Closes the window over the span, and returns its frames.
     pub fn take(&mut self, span: &Span) -> Vec<Frame> {
         let mut frames = Vec::new();
+        for start in self.runs_over(span) {
+            if span.start <= start && self.runs[&start].span.end <= span.end {
+                frames.push(self.take_run(&start).into_frame());
+            } else {
+                self.list_run(&start);
+            }
+        }
         for (piece, Ends { base, upto }) in entries_within(&self.ends, span) {
             // A frame says "whole" of all of a key that lies in it, so it must end where the mark does.
             let marks = self.wholes.overlapping(&piece).flat_map(|(whole, _)| [&whole.start, &whole.end]);
@@ -158,10 +223,11 @@ impl Window {
                 frames.push(Frame { keys, removals, ..Frame::rise(start..end, base.clone(), upto.clone()) });
             }
         }
-        if self.is_empty() {
+        if self.ends.is_empty() {
             self.removals.clear();
             self.weight = 0;
         }
+        frames.sort_by(|left, right| left.span.start.cmp(&right.span.start));
         join_rises(frames)
     }
 

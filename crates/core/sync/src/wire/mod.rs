@@ -61,6 +61,8 @@ pub(crate) enum Message {
     ReceiptsHad(#[serde(with = "Packed")] Knowledge),
     /// I may lack these receipts. Send those that you can vouch for.
     ReceiptsWanted(cellmesh_replica::ReceiptFloor),
+    /// Somebody waits for you to confirm my first so many batches.
+    Awaited(u64),
 }
 
 /// Frames, packed. Batches are numbered by their order on the bulk lane.

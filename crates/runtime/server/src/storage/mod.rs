@@ -1,5 +1,6 @@
 //! Drives the replica: opens it, runs its steps, and tells the other drivers what they wait for.
 
+mod beat;
 mod bell;
 mod chore;
 mod memory;
@@ -7,6 +8,7 @@ mod pace;
 mod steps;
 
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::thread::JoinHandle;
 use std::time::Instant;
@@ -18,6 +20,7 @@ use cellmesh_replica::{Config, Event, Lsn, Refusal, Replica, StorageError};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 
+pub(crate) use self::beat::{Beat, Gaps, Turn};
 pub(crate) use self::bell::Bell;
 use self::chore::Chore;
 pub(crate) use self::memory::link_bytes;
@@ -34,6 +37,11 @@ struct Shared {
     clock: OnceLock<Clock>,
     memory_bytes: usize,
     bells: Bells,
+    beat: Beat,
+    /// What the replication thread does after each publication.
+    follower: OnceLock<Box<dyn Fn(Turn) + Send + Sync>>,
+    /// The first place in the log that a task waits for, and may then want published.
+    awaited: AtomicU64,
     pace: Pace,
     chores: [Chore; Rare::ALL.len()],
     synced: watch::Sender<Lsn>,
@@ -79,6 +87,9 @@ impl Storage {
             clock: OnceLock::new(),
             memory_bytes,
             bells: Bells::default(),
+            beat: Beat::default(),
+            follower: OnceLock::new(),
+            awaited: u64::MAX.into(),
             pace: Pace::new(threads),
             chores: Default::default(),
             published: watch::Sender::default(),
@@ -88,6 +99,10 @@ impl Storage {
         });
         let observer = Arc::downgrade(&shared);
         shared.replica.observe(move |event| Weak::upgrade(&observer).iter().for_each(|shared| shared.handle(event)));
+        let observer = Arc::downgrade(&shared);
+        shared
+            .replica
+            .let_merges_ride(move || observer.upgrade().iter().for_each(|shared| shared.beat.ask(Turn::Beat)));
         // A full disk is known before the first write comes.
         let _ = shared.replica.prepare_log();
         shared.start_threads()?;
@@ -108,11 +123,28 @@ impl Storage {
     /// Waits until the log is on disk up to this place. After an error it is unknown whether it is.
     pub async fn synced(&self, lsn: Lsn) -> Result<(), Refusal> {
         let replica = self.replica();
-        let stopped = || replica.health().err().filter(|refusal| matches!(refusal, Refusal::Stopped(_)));
+        let stopped = || self.failure();
         if replica.synced() < lsn {
+            self.0.awaited.fetch_min(lsn.0, Ordering::Relaxed);
+            replica.expect_sync(lsn);
             drop(self.0.synced.subscribe().wait_for(|synced| *synced >= lsn || stopped().is_some()).await);
         }
         stopped().filter(|_| replica.synced() < lsn).map_or(Ok(()), Err)
+    }
+
+    /// Why the log will never be synced any further, if it will not.
+    pub(crate) fn failure(&self) -> Option<Refusal> {
+        self.replica().health().err().filter(|refusal| matches!(refusal, Refusal::Stopped(_)))
+    }
+
+    /// When the replication thread takes its turns.
+    pub(crate) fn beat(&self) -> &Beat {
+        &self.0.beat
+    }
+
+    /// Sets what that thread does in each, once it has published all that is synced.
+    pub(crate) fn follow_turns(&self, follower: impl Fn(Turn) + Send + Sync + 'static) {
+        assert!(self.0.follower.set(Box::new(follower)).is_ok(), "a cell has one syncer");
     }
 
     /// Waits until a write would no longer be refused as [`Refusal::Busy`].

@@ -3,23 +3,22 @@
 //! The steps' errors are dropped here: the replica keeps them as its health, and reports each change of that.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::Builder;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
-use cellmesh_replica::{Event, Refusal};
+use cellmesh_replica::{Event, Lsn, Refusal};
 
 use super::Shared;
+use super::beat::Turn;
 use super::bell::Bell;
 use super::memory::Governor;
+use crate::clock::processor_time;
 use crate::scheduling::Work;
 
 /// The least time from the start of one commit to the next, while every thread for commands is busy.
 const BUSY_COMMIT_GAP: Duration = Duration::from_millis(1);
-/// The time between two publications, within which writes share their records. It grows with what a publication
-/// costs, which is mostly a record for each stretch of knowledge that a write has raised.
-const PUBLISH_GAP_MIN: Duration = Duration::from_millis(2);
-const PUBLISH_GAP_MAX: Duration = Duration::from_millis(20);
 /// How long a change may stay out of the store. A key that changes again meanwhile is written once.
 const WRITE_BACK_DELAY: Duration = Duration::from_secs(2);
 /// How long after the last write-back the log is trimmed and its spare space given back.
@@ -36,7 +35,6 @@ const FULL_DISK_RETRY: Duration = Duration::from_millis(500);
 #[derive(Default)]
 pub(super) struct Bells {
     log: Bell,
-    publish: Bell,
     changed: Bell,
     write_back_due: Bell,
 }
@@ -44,8 +42,11 @@ pub(super) struct Bells {
 /// A thread's name and its loop, which ends when its bell is closed.
 type Thread = (&'static str, fn(&Arc<Shared>) -> Option<()>);
 
-const THREADS: [Thread; 3] =
-    [("log", |shared| shared.write_log()), ("publish", |shared| shared.publish()), ("write-back", Shared::write_back)];
+const THREADS: [Thread; 3] = [
+    ("log", |shared| shared.write_log()),
+    ("replication", |shared| shared.replicate()),
+    ("write-back", Shared::write_back),
+];
 
 /// The steps that are chores.
 #[derive(Clone, Copy, Debug)]
@@ -78,8 +79,9 @@ impl Shared {
     }
 
     pub(super) fn end_threads(&self) -> Result<()> {
-        let Bells { log, publish, changed, write_back_due } = &self.bells;
-        [log, publish, changed, write_back_due].into_iter().for_each(Bell::close);
+        let Bells { log, changed, write_back_due } = &self.bells;
+        self.beat.close();
+        [log, changed, write_back_due].into_iter().for_each(Bell::close);
         let chores = self.chores.each_ref().map(|chore| chore.close());
         let mut threads = std::mem::take(&mut *self.threads.lock()).into_iter().chain(chores.into_iter().flatten());
         threads.try_for_each(|thread| thread.join().map_err(|_| anyhow!("a storage thread panicked")))
@@ -91,11 +93,13 @@ impl Shared {
             Event::Synced(lsn) => {
                 self.tell_listeners();
                 self.synced.send_replace(lsn);
-                self.bells.publish.ring();
+                let is_awaited = self.awaited.fetch_update(Relaxed, Relaxed, |at| (at <= lsn.0).then_some(u64::MAX));
+                let is_urgent = is_awaited.is_ok() || self.replica.is_publication_due();
+                self.beat.ask(if is_urgent { Turn::Urgent } else { Turn::Beat });
             }
             Event::Published => self.published.send_replace(()),
             // That thread also keeps the process within its memory.
-            Event::MemoryTaken => self.bells.publish.ring(),
+            Event::MemoryTaken => self.beat.ask(Turn::Urgent),
             Event::Changed => self.bells.changed.ring(),
             Event::WriteBackDue => self.bells.write_back_due.ring(),
             Event::SpareNeeded => self.request(Rare::Spare),
@@ -136,18 +140,20 @@ impl Shared {
         }
     }
 
-    fn publish(&self) -> Option<()> {
+    fn replicate(&self) -> Option<()> {
         let mut governor = Governor::new(self.memory_bytes);
         loop {
-            let has_work = self.bells.publish.wait(Some(governor.patience()))?;
-            let started = Instant::now();
-            if has_work {
+            if let Some(turn) = self.beat.wait(Instant::now() + governor.patience())? {
+                let (began_at, spent) = (Instant::now(), processor_time());
+                if turn == Turn::Beat {
+                    // No commit has come for these merges to ride on.
+                    self.replica.expect_sync(Lsn::MAX);
+                }
                 self.replica.publish();
+                self.follower.get().inspect(|follow| follow(turn));
+                self.beat.end(turn, began_at, processor_time() - spent);
             }
-            let gap = (started.elapsed() * 4).clamp(PUBLISH_GAP_MIN, PUBLISH_GAP_MAX);
-            let next_at = Instant::now() + gap;
             governor.look(&self.replica);
-            std::thread::sleep(next_at.saturating_duration_since(Instant::now()));
         }
     }
 

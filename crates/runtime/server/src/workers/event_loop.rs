@@ -372,6 +372,7 @@ impl EventLoop {
         if let Some(lsn) = synced.filter(|_| !slot.is_unsynced) {
             slot.is_unsynced = true;
             self.unsynced.push((key, lsn));
+            self.replica.expect_sync(lsn);
         }
         if turn_at.is_some_and(|at| at <= now.uptime) {
             self.make_due(key);

@@ -1,0 +1,172 @@
+//! When the replication thread takes its next turn.
+//!
+//! A turn costs much the same however little it has to do, and so does all that it wakes. So what nobody waits for is done on a
+//! *beat*, of which there is at most one in each gap. After a quiet spell that is at once.
+
+use std::time::{Duration, Instant};
+
+use cellmesh_sync::Pace;
+use parking_lot::{Condvar, Mutex};
+
+/// The gaps until a syncer tells of others.
+const FIRST_GAPS: Gaps = Gaps { least: Pace::CORE.least, steady: Pace::CORE.steady };
+/// The time between any two turns is this many times what the first took, within limits.
+const REST_PER_TURN: u32 = 4;
+const REST_MIN: Duration = Duration::from_micros(500);
+const REST_MAX: Duration = Duration::from_millis(20);
+
+/// How soon something is to be done.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Turn {
+    /// With all else, on a beat.
+    Beat,
+    /// Between beats, since somebody waits for it.
+    Urgent,
+}
+
+/// The least time from one beat to the next.
+#[derive(Clone, Copy)]
+pub(crate) struct Gaps {
+    pub least: Duration,
+    /// It holds once beats have followed each other for [`Pace::STEADY_AFTER`].
+    pub steady: Duration,
+}
+
+pub(crate) struct Beat {
+    state: Mutex<State>,
+    changed: Condvar,
+}
+
+struct State {
+    gaps: Gaps,
+    /// Since when there has been no pause between beats.
+    unbroken_since: Instant,
+    /// The earliest that the next beat can be, and the next turn of either kind.
+    beat_from: Instant,
+    turn_from: Instant,
+    /// The earliest time for which a beat has been asked.
+    beat_asked_at: Option<Instant>,
+    is_urgent: bool,
+    /// When the thread wakes by itself, if it is asleep.
+    sleeps_until: Option<Instant>,
+    is_closed: bool,
+}
+
+impl State {
+    fn beat_at(&self) -> Option<Instant> {
+        self.beat_asked_at.map(|at| at.max(self.beat_from).max(self.turn_from))
+    }
+
+    fn next_at(&self) -> Option<Instant> {
+        if self.is_urgent { Some(self.turn_from) } else { self.beat_at() }
+    }
+}
+
+impl Default for Beat {
+    fn default() -> Self {
+        let now = Instant::now();
+        let state = State {
+            gaps: FIRST_GAPS,
+            unbroken_since: now,
+            beat_from: now,
+            turn_from: now,
+            beat_asked_at: None,
+            is_urgent: false,
+            sleeps_until: None,
+            is_closed: false,
+        };
+        Self { state: state.into(), changed: Condvar::new() }
+    }
+}
+
+impl Beat {
+    pub fn set_gaps(&self, gaps: Gaps) {
+        self.state.lock().gaps = gaps;
+    }
+
+    pub fn ask(&self, turn: Turn) {
+        match turn {
+            Turn::Beat => self.ask_at(Instant::now()),
+            Turn::Urgent => self.change(|state| state.is_urgent = true),
+        }
+    }
+
+    /// Asks for a beat at this time. An earlier one takes its place, so ask again in each.
+    pub fn ask_at(&self, at: Instant) {
+        self.change(|state| state.beat_asked_at = Some(state.beat_asked_at.map_or(at, |asked| asked.min(at))));
+    }
+
+    pub(super) fn close(&self) {
+        self.state.lock().is_closed = true;
+        self.changed.notify_one();
+    }
+
+    fn change(&self, change: impl FnOnce(&mut State)) {
+        let mut state = self.state.lock();
+        change(&mut state);
+        let next_at = state.next_at();
+        if state.sleeps_until.take_if(|until| next_at.is_some_and(|at| at < *until)).is_some() {
+            drop(state);
+            self.changed.notify_one();
+        }
+    }
+
+    /// Waits for the next turn, but not beyond a deadline. Returns none once it is closed.
+    pub(super) fn wait(&self, deadline: Instant) -> Option<Option<Turn>> {
+        let mut state = self.state.lock();
+        loop {
+            let (now, next_at) = (Instant::now(), state.next_at());
+            if state.is_closed || next_at.is_none_or(|at| now < at) && now >= deadline {
+                return (!state.is_closed).then_some(None);
+            }
+            if next_at.is_some_and(|at| now >= at) {
+                let is_beat = state.beat_at().is_some_and(|at| now >= at);
+                state.beat_asked_at.take_if(|_| is_beat);
+                state.is_urgent = false;
+                return Some(Some(if is_beat { Turn::Beat } else { Turn::Urgent }));
+            }
+            // While beats follow each other, waking for the next one by itself spares the thread being woken to hear of it.
+            let next_at = next_at.or(Some(state.beat_from).filter(|from| now < *from));
+            let until = *state.sleeps_until.insert(next_at.map_or(deadline, |at| at.min(deadline)));
+            self.changed.wait_until(&mut state, until);
+            state.sleeps_until = None;
+        }
+    }
+
+    /// Ends a turn that began then, and took this much processor time.
+    pub(super) fn end(&self, turn: Turn, began_at: Instant, took: Duration) {
+        let mut state = self.state.lock();
+        state.turn_from = began_at + (took * REST_PER_TURN).clamp(REST_MIN, REST_MAX);
+        if turn == Turn::Beat {
+            let Gaps { least, steady } = state.gaps;
+            if began_at > state.beat_from + steady {
+                state.unbroken_since = began_at;
+            }
+            state.beat_from =
+                began_at + if began_at < state.unbroken_since + Pace::STEADY_AFTER { least } else { steady };
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_urgent_turn_comes_before_the_gap_has_passed() {
+        let (beat, hour) = (Beat::default(), Duration::from_secs(3600));
+        let soon = || Instant::now() + Duration::from_millis(20);
+        beat.set_gaps(Gaps { least: hour, steady: hour });
+        beat.ask(Turn::Beat);
+        assert_eq!(beat.wait(Instant::now() + hour), Some(Some(Turn::Beat)));
+        beat.end(Turn::Beat, Instant::now(), Duration::ZERO);
+        beat.ask(Turn::Beat);
+        assert_eq!(beat.wait(soon()), Some(None));
+        std::thread::scope(|scope| {
+            scope.spawn(|| beat.ask(Turn::Urgent));
+            assert_eq!(beat.wait(Instant::now() + hour), Some(Some(Turn::Urgent)));
+        });
+        beat.close();
+        assert_eq!(beat.wait(soon()), None);
+    }
+}
