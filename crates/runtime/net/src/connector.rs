@@ -9,7 +9,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, timeout};
 
 use crate::connection::{Connection, Role};
-use crate::dial::{Attempts, Backoff, PAUSE_AFTER_REFUSAL, dial};
+use crate::dial::{Attempts, Backoff, dial};
 use crate::handshake::{Answer, Hello, Secured, Stamp};
 use crate::link::Carrier;
 use crate::network::Shared;
@@ -107,7 +107,7 @@ impl Connector {
                 Err(NetError::Crossed) => self.backoff.failed(),
                 Err(error @ NetError::Refused(_)) => {
                     self.network.note_failure(&self.name, &error);
-                    self.backoff.wait(PAUSE_AFTER_REFUSAL);
+                    self.backoff.wait_until(self.network.refused_dials.lock().take_turn(&self.name, Instant::now()));
                 }
                 Err(error) => {
                     self.network.note_failure(&self.name, &error);
@@ -210,6 +210,7 @@ impl Connector {
         self.expects_welcome = started.elapsed() >= HEALTHY_AFTER && !matches!(cause, NetError::Refused(_));
         if self.expects_welcome {
             self.backoff = Backoff::new();
+            self.network.refused_dials.lock().forget(&self.name);
         }
         self.backoff.failed();
         if replacement.is_none() {

@@ -28,8 +28,6 @@ pub const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(15);
 /// The pause between dials doubles from the first to the second, which bounds how late a returning line is found.
 const PAUSE_MIN: Duration = Duration::from_millis(40);
 const PAUSE_MAX: Duration = Duration::from_millis(1500);
-/// A cell that is shut out may be let in again by a later map, but need not ask often.
-pub(crate) const PAUSE_AFTER_REFUSAL: Duration = Duration::from_secs(4);
 
 /// When the next attempt may start. It outlives one [`dial`], so that a link that keeps breaking backs off too.
 pub(crate) struct Backoff {
@@ -47,6 +45,10 @@ impl Backoff {
     pub(crate) fn wait(&mut self, pause: Duration) {
         self.paused_at = Instant::now();
         self.next_at = self.paused_at + pause.mul_f64(rand::random_range(0.5..1.0));
+    }
+
+    pub(crate) fn wait_until(&mut self, next_at: Instant) {
+        (self.paused_at, self.next_at) = (Instant::now(), next_at);
     }
 
     pub(crate) fn failed(&mut self) {

@@ -27,6 +27,7 @@ mod order;
 mod outbox;
 mod pacer;
 mod pulse;
+mod refused;
 mod repair;
 mod second;
 mod socket;

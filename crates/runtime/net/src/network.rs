@@ -118,6 +118,7 @@ pub(crate) struct Shared {
     /// When the cell last came back from being cut off, or learned of another way to some cell.
     pub(crate) returned_at: watch::Sender<Option<tokio::time::Instant>>,
     last_link_down_at: Mutex<Option<Instant>>,
+    pub(crate) refused_dials: Mutex<crate::refused::RefusedDials>,
 }
 
 impl Network {
@@ -146,6 +147,7 @@ impl Network {
             started: watch::Sender::new(false),
             returned_at: watch::Sender::new(None),
             last_link_down_at: Mutex::default(),
+            refused_dials: Mutex::default(),
         })))
     }
 
