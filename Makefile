@@ -3,7 +3,10 @@ PACKAGES := g++ libclang-dev make
 GO_PACKAGES := golang-go golang-gopkg-redis.v5-dev
 SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 VERSION := $(shell sed -n 's/^version = "\(.*\)"/\1/p' Cargo.toml)
-ARCHIVE := cellmesh-$(VERSION)-$(shell uname -m)-linux
+# `make dist ARCH=aarch64` builds for another kind of machine.
+ARCH ?= $(shell uname -m)
+ARCHIVE := cellmesh-$(VERSION)-$(ARCH)-linux
+TARGET := $(ARCH)-unknown-linux-gnu
 VENV := target/python
 # ioredis needs it. Debian 12 has only 18.
 NODE_MIN := 20
@@ -13,7 +16,7 @@ need = @command -v $(1) >/dev/null || $(call install,$(2))
 FAULTS_DURATION ?= 15m
 PROMISES ?= --seconds 600
 
-.PHONY: clients example build drill faults promises test lint dist packages
+.PHONY: clients example build cross-build drill faults promises test lint dist packages
 
 build: packages
 	cargo build --release --locked
@@ -59,9 +62,22 @@ $(VENV)/ready: tests/clients/requirements.txt
 	@python3 -c 'import ensurepip' 2>/dev/null || $(call install,python3-venv)
 	python3 -m venv $(VENV) && $(VENV)/bin/pip install --quiet -r $< && touch $@
 
+ifeq ($(ARCH),$(shell uname -m))
+PROGRAM := target/release/cellmesh
 dist: build
+else
+PROGRAM := target/$(TARGET)/release/cellmesh
+dist: cross-build
+endif
+
+cross-build: packages
+	$(call need,$(ARCH)-linux-gnu-g++,g++-$(subst _,-,$(ARCH))-linux-gnu)
+	rustup target add $(TARGET)
+	cargo build --release --locked --package cellmesh --target $(TARGET) --config 'target.$(TARGET).linker="$(ARCH)-linux-gnu-g++"'
+
+dist:
 	mkdir -p dist/$(ARCHIVE)
-	cp -r target/release/cellmesh LICENSE README.md CHANGELOG.md deploy docs dist/$(ARCHIVE)
+	cp -r $(PROGRAM) LICENSE README.md CHANGELOG.md deploy docs dist/$(ARCHIVE)
 	tar -C dist -czf dist/$(ARCHIVE).tar.gz $(ARCHIVE)
 
 packages:
