@@ -25,6 +25,18 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.cell }} exchanges no writes with some homes of its slots. `cellmesh status` names them." }
 
+      - alert: CellRefusesRequests
+        expr: sum by (cell) (rate(cellmesh_errors_total{word=~"BEHIND|NOTREADY|OVERLOAD|UNCERTAIN"}[5m])) > 0.01 * sum by (cell) (rate(cellmesh_commands_total[5m]))
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.cell }} refuses over 1% of its requests." }
+
+      - alert: DepotIsSlow
+        expr: histogram_quantile(0.99, sum by (cell, le) (rate(cellmesh_command_seconds_bucket{cell=~"depot-.*", kind!="other"}[5m]))) > 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "One request in a hundred takes over a second at {{ $labels.cell }}. SLOWLOG GET WITHWAITS there says why." }
+
       - alert: DataDamaged
         expr: cellmesh_damaged_spans > 0 or cellmesh_lost_keys > 0
         labels: { severity: page }

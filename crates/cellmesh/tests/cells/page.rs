@@ -80,6 +80,9 @@ async fn a_search_shows_every_conflict_with_its_value_also_at_a_dark_ship() -> R
         }
         assert_eq!(tab.text("#conflicts").await?.matches("by-ship").count(), 113);
         assert_eq!(tab.text("#conflict-summary").await?.contains("the keys that this cell holds"), cell == "ship");
+        tab.evaluate("document.querySelector('#conflict-filter').value = '}11'").await?;
+        tab.click("#search").await?;
+        tab.wait_for_text("#conflict-summary", "4 keys with conflicts.").await?;
     }
     Ok(())
 }
@@ -204,4 +207,24 @@ async fn the_page_makes_up_no_date_no_link_and_no_refusal() -> Result<()> {
     cluster.kill("core-1").await?;
     tab.click("#search").await?;
     tab.wait_for_text("#conflict-summary", "The cell does not answer.").await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_phone_shows_times_refusals_and_slot_numbers_and_keeps_selected_text() -> Result<()> {
+    let cluster = Cluster::start(with_pages(plan(1, 0).with(CellPlan::field("ship", ["{east}"])))).await?;
+    let tab = open(&cluster, "ship", PHONE).await?;
+    tab.wait_for_text("#refusals", "None in the last").await?;
+    tab.click("summary").await?;
+    tab.wait_for_text("#slots", "0 0000000000000000 core-1").await?;
+    tab.evaluate("getSelection().selectAllChildren(document.querySelector('#slots code'))").await?;
+
+    cluster.relay.isolate("ship", Cut::Reset);
+    let mut client = cluster.connect("ship").await?;
+    client.run("SET {east}k 1").await?;
+    client.call("GET elsewhere").await?;
+    tab.wait_for_text("#refusals", "up to 1 a second").await?;
+    tab.wait_for_text("#latency", "Half took under").await?;
+    assert_eq!(tab.evaluate("getSelection().toString()").await?, "0000000000000000");
+    assert_eq!(tab.evaluate("document.documentElement.scrollWidth <= 375").await?, true);
+    Ok(())
 }

@@ -52,6 +52,11 @@ pub trait Host: Send + Sync {
     /// The memory that the cell's process uses.
     fn memory_bytes(&self) -> u64;
 
+    /// The processor time that it has taken in its own code, and in the system's.
+    fn processor_time(&self) -> [Duration; 2] {
+        Default::default()
+    }
+
     /// The linked cells that have confirmed all this as being on their disks.
     fn cells_covering(&self, knowledge: &Knowledge) -> Vec<CellId>;
 

@@ -26,6 +26,7 @@ mod notify;
 mod refusals;
 mod service;
 mod settings;
+mod stats;
 mod work;
 
 pub use access::{FirstUser, Passwords, RulesError, Secret, Users, UsersSetup, check_rules};
@@ -37,3 +38,4 @@ pub use home::{Home, OwnHome};
 pub use host::{Host, Pending};
 pub use notify::{Notifier, NotifierOutput};
 pub use service::{Service, Setup};
+pub use stats::Latencies;

@@ -43,6 +43,15 @@ impl ErrorCounts {
         }
     }
 
+    /// Every refusal, and each other error that has been given.
+    pub fn all(&self) -> BTreeMap<String, u64> {
+        REFUSALS.into_iter().map(|word| (word.into(), 0)).chain(self.0.lock().clone()).collect()
+    }
+
+    pub fn reset(&self) {
+        self.0.lock().clear();
+    }
+
     /// How often each kind of refusal was given.
     pub fn refusals(&self) -> BTreeMap<&'static str, u64> {
         let counts = self.0.lock();

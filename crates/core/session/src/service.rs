@@ -19,6 +19,7 @@ use crate::directory::Directory;
 use crate::leaders::Leases;
 use crate::notify::Notifier;
 use crate::refusals::ErrorCounts;
+use crate::stats::{Latencies, Stats};
 use crate::work::{Executor, Work};
 use crate::{Config, Host, LinkFacts, Transmits, Users, WireError};
 
@@ -50,6 +51,7 @@ pub struct Service {
     leases: Mutex<Leases>,
     pub(crate) counts: Counts,
     pub(crate) errors: Arc<ErrorCounts>,
+    pub(crate) stats: Stats,
     /// The connections whose input has been left waiting, read or not.
     pub(crate) unread_crowd: Crowd,
     /// Those whose requests are known to have waited long.
@@ -95,6 +97,7 @@ impl Service {
             leases: Mutex::default(),
             counts: Counts::default(),
             errors: Arc::default(),
+            stats: Stats::default(),
             unread_crowd: Crowd::default(),
             late_crowd: Crowd::default(),
             is_stopping: AtomicBool::new(false),
@@ -218,6 +221,26 @@ impl Service {
     fn bound_answered(&self) {
         let (bounds, view) = (self.forwarder.take_bounds(), self.executor.view.load());
         view.map.as_ref().inspect(|map| self.executor.answered.bound(&bounds, map, &view.lost_disks));
+    }
+
+    /// Goes on counting keys for `INFO`, and returns whether that needs another call. It reads the disk.
+    pub fn count_keys(&self, waker: &Waker, now: Now) -> bool {
+        self.stats.keys.go_on(&self.executor, waker, now)
+    }
+
+    /// How long its clients' reads, writes and other commands have taken.
+    pub fn latencies(&self) -> [(&'static str, Latencies); 3] {
+        let mut kinds = ["read", "write", "other"].map(|kind| (kind, Latencies::default()));
+        for (name, tally) in self.stats.tallies() {
+            let kind = cellmesh_types::Command::find(name.as_bytes()).map_or(2, |command| command.is_write.into());
+            kinds[kind].1.add(&tally.latencies);
+        }
+        kinds
+    }
+
+    /// How often its clients have got each kind of error, by its first word.
+    pub fn errors(&self) -> std::collections::BTreeMap<String, u64> {
+        self.errors.all()
     }
 
     /// The reply to `MESH STATUS`.

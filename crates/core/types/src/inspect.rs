@@ -141,3 +141,14 @@ pub fn key_info(key: &mut dyn Key, stored_bytes: impl Fn(&Unit) -> usize) -> Key
     });
     info
 }
+
+/// The bytes of all names and payloads of a key, and of the dots and times that go with them.
+pub(crate) fn size_of_key(key: &mut dyn Key) -> usize {
+    const VERSION_BYTES: usize = 24;
+    let mut bytes = 0;
+    for_each_unit(key, b"", |unit| {
+        bytes +=
+            unit.content_bytes() + unit.parts.iter().map(|part| part.versions.len() * VERSION_BYTES).sum::<usize>();
+    });
+    bytes
+}

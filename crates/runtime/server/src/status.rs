@@ -164,6 +164,10 @@ impl Host for CellHost {
         process_memory_bytes().unwrap_or_default()
     }
 
+    fn processor_time(&self) -> [Duration; 2] {
+        processor_time()
+    }
+
     fn cells_covering(&self, knowledge: &Knowledge) -> Vec<CellId> {
         let covering = knowledge.iter().map(|(span, vector)| self.syncer.peers_covering(span, vector));
         covering.reduce(|all, some| all.into_iter().filter(|cell| some.contains(cell)).collect()).unwrap_or_default()
@@ -198,15 +202,18 @@ fn process_memory_bytes() -> Option<u64> {
     Some(anonymous.parse::<u64>().ok()? << 10)
 }
 
-fn describe_process() -> [(&'static str, Value); 2] {
-    const TICKS_PER_SECOND: f64 = 100.0;
+fn processor_time() -> [Duration; 2] {
+    const TICK: Duration = Duration::from_millis(10);
     let stat = read_to_string("/proc/self/stat").unwrap_or_default();
     // User and system time are the 12th and 13th fields after the program's name, which may hold spaces.
-    let times = stat.rsplit_once(')').into_iter().flat_map(|(_, fields)| fields.split_whitespace().skip(11).take(2));
-    [
-        ("memory_bytes", json!(process_memory_bytes())),
-        ("cpu_seconds", json!(times.flat_map(str::parse::<f64>).sum::<f64>() / TICKS_PER_SECOND)),
-    ]
+    let fields = stat.rsplit_once(')').map_or("", |(_, fields)| fields);
+    let ticks = |index| fields.split_whitespace().nth(index).and_then(|ticks| ticks.parse::<f64>().ok());
+    [11, 12].map(|index| TICK.mul_f64(ticks(index).unwrap_or(0.0)))
+}
+
+fn describe_process() -> [(&'static str, Value); 2] {
+    let seconds = processor_time().iter().sum::<Duration>().as_secs_f64();
+    [("memory_bytes", json!(process_memory_bytes())), ("cpu_seconds", json!((seconds * 100.0).round() / 100.0))]
 }
 
 fn describe_loss(Loss { cell, time_ms, stretch }: &Loss) -> Value {

@@ -142,15 +142,11 @@ pub(super) fn client(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Ne
         }
         // Libraries send these when they connect. They change nothing here.
         ("no-evict" | "no-touch", [_]) | ("capa", [_, ..]) => Reply::OK,
+        ("kill", filters @ [_, ..]) => return super::kill::kill(session, filters),
         ("info", []) => Reply::Text(directory.line(session.id).iter().join("")),
         ("list", []) => Reply::Text(directory.lines().iter().join("")),
         ("list", [word, kind]) if keyword(word) == "type" => {
-            let is_subscriber = match &*keyword(kind) {
-                "normal" => Some(false),
-                "pubsub" => Some(true),
-                "master" | "primary" | "replica" | "slave" => None,
-                _ => return Err(Reply::error(format!("ERR Unknown client type '{}'", quoted(kind)))),
-            };
+            let is_subscriber = is_subscriber_type(kind)?;
             Reply::Text(directory.lines().iter().filter(|line| Some(line.is_subscriber) == is_subscriber).join(""))
         }
         ("list", [word, ids @ ..]) if keyword(word) == "id" && !ids.is_empty() => {
@@ -160,6 +156,16 @@ pub(super) fn client(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Ne
         _ => return Err(unknown_subcommand("CLIENT", args[0])),
     };
     Ok(reply.into())
+}
+
+/// Whether clients of this type are subscribers, if a cell has any.
+pub(super) fn is_subscriber_type(kind: &[u8]) -> Result<Option<bool>, Reply> {
+    match &*keyword(kind) {
+        "normal" => Ok(Some(false)),
+        "pubsub" => Ok(Some(true)),
+        "master" | "primary" | "replica" | "slave" => Ok(None),
+        _ => Err(Reply::error(format!("ERR Unknown client type '{}'", quoted(kind)))),
+    }
 }
 
 /// Brings what `CLIENT LIST` tells of a session up to date.

@@ -6,11 +6,14 @@ mod client;
 mod cluster;
 mod fleet;
 mod flush;
+mod info;
 mod keyspace;
+mod kill;
 mod mesh;
 mod once;
 mod redirect;
 mod server;
+mod slow_log;
 mod subscribe;
 mod transaction;
 mod wait;
@@ -88,7 +91,10 @@ const BUILTINS: &[Builtin] = &[
     Builtin::new("acl", -2, ADMIN, Timing::Anytime, acl::acl),
     Builtin::new("command", -1, CONNECTION, Timing::Anytime, server::command),
     Builtin::new("config", -2, ADMIN, Timing::Anytime, server::config),
-    Builtin::new("info", -1, ["dangerous"; 2], Timing::Anytime, server::info),
+    Builtin::new("info", -1, ["dangerous"; 2], Timing::Anytime, info::info),
+    Builtin::new("slowlog", -2, ADMIN, Timing::Anytime, slow_log::slow_log),
+    Builtin::new("latency", -2, ADMIN, Timing::Anytime, info::latency),
+    Builtin::new("memory", -2, READ_KEYS, Timing::Control, server::memory),
     Builtin::new("time", 1, CONNECTION, Timing::Anytime, server::time),
     Builtin::new("subscribe", -2, PUBSUB, Timing::Alone, |session, args, _| subscribe::subscribe(session, args, false)),
     Builtin::new("psubscribe", -2, PUBSUB, Timing::Alone, |session, args, _| subscribe::subscribe(session, args, true)),
@@ -124,7 +130,7 @@ impl Builtin {
         BUILTINS.iter()
     }
 
-    fn find(name: &[u8]) -> Option<&'static Self> {
+    pub fn find(name: &[u8]) -> Option<&'static Self> {
         Self::all().find(|builtin| builtin.name.as_bytes().eq_ignore_ascii_case(name))
     }
 
@@ -135,7 +141,7 @@ impl Builtin {
                 "status" | "fleet" | "hotkeys" | "slots" | "locate" | "conflicts" | "keyinfo" | "scan" | "changes",
             ) => ["read"; 2],
             ("mesh", "help" | "reads" | "once") | ("acl", "whoami") => CONNECTION,
-            ("client", "list") => ADMIN,
+            ("client", "list" | "kill") => ADMIN,
             _ => self.categories,
         };
         Action { name: self.name, subcommand, categories }

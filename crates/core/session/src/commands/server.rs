@@ -1,6 +1,5 @@
 //! What stock clients and tools ask a Redis server about itself.
 
-use std::fmt::Write;
 use std::sync::atomic::Ordering;
 
 use cellmesh_crdt::Now;
@@ -8,7 +7,7 @@ use cellmesh_resp::Reply;
 use cellmesh_types::{Command, glob_matches};
 use itertools::Itertools;
 
-use super::{Builtin, error, fields, keyword, unknown_subcommand};
+use super::{Builtin, SYNTAX, error, fields, integer, keyword, transaction, unknown_subcommand};
 use crate::access::Action;
 use crate::connection::{Next, Session};
 
@@ -24,43 +23,27 @@ pub(super) fn time(_: &mut Session, _: &[&[u8]], now: Now) -> Result<Next, Reply
     Ok(Reply::Array(parts.map(|part| Reply::bulk(part.to_string())).into()).into())
 }
 
-pub(super) fn info(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Next, Reply> {
-    let (executor, counts) = (&session.service.executor, &session.service.counts);
-    let server = format!(
-        "redis_version:{REDIS_VERSION} server_name:cellmesh cellmesh_version:{} redis_mode:{} cell:{} uptime_in_seconds:{}",
-        env!("CARGO_PKG_VERSION"),
-        mode(session),
-        executor.cell,
-        now.uptime.as_secs()
-    );
-    let stats = format!(
-        "total_connections_received:{} total_commands_processed:{}",
-        session.service.forwarder.session_count(),
-        counts.commands.load(Ordering::Relaxed)
-    );
-    let sections = [
-        ("Server", server),
-        ("Clients", format!("connected_clients:{}", counts.connections.load(Ordering::Relaxed))),
-        ("Memory", format!("used_memory:{}", executor.host.memory_bytes())),
-        ("Persistence", "loading:0 aof_enabled:1".into()),
-        ("Stats", stats),
-        ("Replication", "role:master".into()),
-        ("Cluster", format!("cluster_enabled:{}", u8::from(session.is_on_cluster_port()))),
-    ];
-    let wanted = args.iter().map(|arg| keyword(arg)).collect_vec();
-    let is_wanted = |title: &str| {
-        wanted.is_empty()
-            || wanted.iter().any(|word| ["all", "default", "everything", &title.to_lowercase()].contains(&&**word))
+/// `MEMORY USAGE` is `KEY.SIZE`, so that it works for a key that another cell has.
+pub(super) fn memory(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Next, Reply> {
+    let key = match (&*keyword(args[0]), &args[1..]) {
+        ("usage", [key]) => Ok(key),
+        ("usage", [key, word, count]) if keyword(word) == "samples" => integer(count).map(|_| key),
+        ("usage", _) => Err(SYNTAX),
+        _ => Err(unknown_subcommand("MEMORY", args[0])),
     };
-    let mut text = String::new();
-    for (title, fields) in sections.iter().filter(|(title, _)| is_wanted(title)) {
-        let _ = write!(text, "# {title}\r\n{}\r\n\r\n", fields.replace(' ', "\r\n"));
-    }
-    Ok(Reply::Text(text).into())
+    let args = [b"key.size", *key.map_err(|reply| transaction::refuse(session, reply))?];
+    let size = Command::find(args[0]).expect("KEY.SIZE is a data command");
+    Ok(match session.transaction {
+        Some(_) => transaction::queue_command(session, size, &args).into(),
+        None => session.run_data(size, &args, now),
+    })
 }
 
+/// Each entry may take some kilobytes.
+const SLOW_LOG_LENGTH_MAX: i64 = 10_000;
+
 pub(super) fn config(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Next, Reply> {
-    let config = &session.service.config;
+    let (config, slow_log) = (&session.service.config, &session.service.stats.slow_log);
     let settings = [
         ("appendfsync", "always".into()),
         ("appendonly", "yes".into()),
@@ -70,6 +53,8 @@ pub(super) fn config(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Ne
         ("notify-keyspace-events", "AKE".into()),
         ("proto-max-bulk-len", config.request.arg_bytes_max.to_string()),
         ("save", String::new()),
+        ("slowlog-log-slower-than", slow_log.threshold_micros.load(Ordering::Relaxed).to_string()),
+        ("slowlog-max-len", slow_log.length_max().to_string()),
         ("timeout", "0".into()),
     ];
     match (&*keyword(args[0]), &args[1..]) {
@@ -81,6 +66,21 @@ pub(super) fn config(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Ne
         }
         // They are always on, and cost nothing until someone subscribes.
         ("set", [name, _]) if keyword(name) == "notify-keyspace-events" => Ok(Reply::OK.into()),
+        ("set", [name, micros]) if keyword(name) == "slowlog-log-slower-than" => {
+            slow_log.threshold_micros.store(integer(micros)?.max(-1), Ordering::Relaxed);
+            Ok(Reply::OK.into())
+        }
+        ("set", [name, length]) if keyword(name) == "slowlog-max-len" => {
+            let length = Some(integer(length)?).filter(|length| (0..=SLOW_LOG_LENGTH_MAX).contains(length));
+            let complaint = || Reply::error(format!("ERR slowlog-max-len must be from 0 to {SLOW_LOG_LENGTH_MAX}"));
+            slow_log.set_length_max(length.ok_or_else(complaint)? as usize);
+            Ok(Reply::OK.into())
+        }
+        ("resetstat", []) => {
+            session.service.stats.reset();
+            session.service.errors.reset();
+            Ok(Reply::OK.into())
+        }
         ("set", [_, _, ..]) => Err(error("ERR settings cannot be changed over a connection")),
         _ => Err(unknown_subcommand("CONFIG", args[0])),
     }

@@ -56,6 +56,7 @@ impl Session {
     /// Takes a command that waits for the disk, if the deadline has run out. One that needs its keys is refused.
     pub(super) fn run_without_disk(&mut self, args: &[&[u8]], waker: &Waker, now: Now) -> bool {
         if self.has_time_for_disk(now) {
+            self.note_cold_keys();
             self.deadline.has_given_up(now.uptime).then(|| self.try_again_soon(now));
             return false;
         }

@@ -267,6 +267,16 @@ impl Replies {
         self.removed_bytes + self.bytes.len() as u64
     }
 
+    /// The numbers of the replies that are awaited.
+    pub fn awaited_numbers(&self) -> std::ops::Range<u64> {
+        self.first_awaited..self.first_awaited + self.awaited.len() as u64
+    }
+
+    /// The furthest place in the log that any reply so far depends on.
+    pub fn furthest_lsn(&self) -> Lsn {
+        self.lsn
+    }
+
     pub fn awaited_count(&self) -> usize {
         self.awaited.len()
     }

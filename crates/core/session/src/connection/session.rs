@@ -23,6 +23,7 @@ use super::own_writes::OwnWrites;
 use super::passing::Passable;
 use super::replies::Replies;
 use super::split::Join;
+use super::stopwatch::{self, Stopwatch};
 use super::streak::Streak;
 use super::task::{Ending, Port, Progress, Task};
 use super::timekeeping::Presence;
@@ -88,6 +89,7 @@ pub(crate) struct Session {
     pub written_here: Sectors,
     pub own_writes: OwnWrites,
     pub(super) streak: Streak,
+    pub(super) stopwatch: Stopwatch,
     pub(super) deadline: Deadline,
     pub(super) admission: Admission,
     /// Where the command at hand starts in the turn's input.
@@ -141,6 +143,7 @@ impl Session {
             written_here: Sectors::default(),
             own_writes: OwnWrites::default(),
             streak: Streak::default(),
+            stopwatch: Stopwatch::default(),
             deadline: Deadline::new(service.config.forward.wait_max),
             admission: Admission::default(),
             command_offset: 0,
@@ -164,6 +167,7 @@ impl Session {
     pub fn reset(&mut self) {
         let mut fresh = Self::new(self.service.clone(), self.address.clone());
         std::mem::swap(&mut fresh.replies, &mut self.replies);
+        std::mem::swap(&mut fresh.stopwatch, &mut self.stopwatch);
         std::mem::swap(&mut fresh.holding, &mut self.holding);
         std::mem::swap(&mut fresh.deadline, &mut self.deadline);
         std::mem::swap(&mut fresh.admission, &mut self.admission);
@@ -283,6 +287,7 @@ impl Session {
         if self.has_missed_table() {
             self.service.forwarder.handle_late_answers(&self.table, now);
         }
+        self.end_timing(!self.outbox.is_empty(), now);
         if let (false, Some(user)) = (self.outbox.is_empty(), &self.user) {
             let mailbox = self.mailbox.get_or_insert_with(|| Arc::new(Mailbox::new(waker)));
             self.service.counts.forwarded.fetch_add(self.outbox.len() as u64, Ordering::Relaxed);
@@ -300,23 +305,29 @@ impl Session {
     #[inline]
     pub(super) fn run(&mut self, args: &[&[u8]], waker: &Waker, now: Now) -> bool {
         let Some(name) = args.first() else { return true };
+        let command = Command::find(name);
+        let (name, awaited_end) = (stopwatch::name_of(command, args), self.replies.awaited_numbers().end);
+        self.start_timing(name, now);
         let detour = self.is_on_cluster_port().then(|| self.detour(args, waker, now)).flatten();
         if !self.once_batch.is_empty() {
             let is_added = detour.is_none() && self.extend_once_batch(args);
-            if !is_added {
+            if is_added {
+                self.time_batched(name, args, now);
+            } else {
                 self.start_once_batch(waker, now);
                 // The batch may have ended at once, and nothing else would bring this command back.
                 waker.wake_by_ref();
             }
             return is_added;
         }
-        let next = match (detour, Command::find(name)) {
+        let next = match (detour, command) {
             (Some(detour), _) => self.take_detour(detour, now),
             (None, Some(command)) if self.transaction.is_none() && !self.is_listening_only() => {
                 self.run_data(command, args, now)
             }
             (None, command) => commands::run(self, command, args, now),
         };
+        self.time(name, args, &next, awaited_end, now);
         match next {
             Next::Reply(reply) => {
                 // As in Redis, an `EXEC` that is refused discards its transaction.
@@ -399,6 +410,11 @@ impl Session {
         let (basis, passed) = (task.basis, task.passable.take().filter(Passable::is_passed));
         self.task = None;
         self.task_step += 1;
+        let has_failed = match &ending {
+            Ending::Reply(reply) => reply.is_error(),
+            Ending::Encoded(reply, _) => reply.starts_with(b"-"),
+            Ending::Change(_) | Ending::Jobs(..) | Ending::Nothing => false,
+        };
         match ending {
             Ending::Reply(reply) => {
                 self.replies.base_on(basis);
@@ -406,7 +422,8 @@ impl Session {
             }
             Ending::Encoded(reply, lsn) => {
                 if let Some(passed) = passed {
-                    return passed.fill(reply, lsn.max(basis.lsn), &mut self.replies);
+                    passed.fill(reply, lsn.max(basis.lsn), &mut self.replies);
+                    return self.note_task_ended(has_failed, now);
                 }
                 // Only the repeat of a write names a place in the log by itself.
                 self.replies.base_on(Basis { lsn: lsn.max(basis.lsn), is_write: basis.is_write || lsn > basis.lsn });
@@ -419,6 +436,7 @@ impl Session {
             Ending::Jobs(jobs, join) => self.queue(jobs, join, now),
             Ending::Nothing => {}
         }
+        self.note_task_ended(has_failed, now);
     }
 
     /// Starts the jobs that make up one reply.
@@ -511,6 +529,11 @@ impl Session {
             }
             Outcome::Chosen(_) => {}
         }
+        if let Ticket::Reply(number, _) = ticket
+            && !matches!(&outcome, Outcome::Done { reply, .. } if !reply.starts_with(b"-"))
+        {
+            self.note_failed_reply(number);
+        }
         match (ticket, &mut self.task) {
             (Ticket::Reply(number, index), _) => self.replies.fill(number, index, outcome.into_reply(), needed),
             (Ticket::Task(step, index), Some(task)) if step == self.task_step => task.deliver(index, outcome, needed),
@@ -521,6 +544,7 @@ impl Session {
 
 impl Drop for Session {
     fn drop(&mut self) {
+        self.count_unanswered();
         self.drop_subscriptions();
         if self.mailbox.is_some() {
             self.service.forwarder.post(Letter::Close(self.id));

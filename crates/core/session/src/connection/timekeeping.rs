@@ -121,7 +121,7 @@ impl Session {
         }
     }
 
-    fn abandon(&mut self) {
+    pub(super) fn abandon(&mut self) {
         (self.presence, self.is_closing) = (Presence::HasGivenUp, true);
         self.service.forwarder.post(Letter::Withdraw(self.id));
     }

@@ -9,6 +9,7 @@ use crate::arguments::{Args, integer, keyword, value_of};
 use crate::command::{Command, KeyLayout, Keys};
 use crate::entry::Entry;
 use crate::failure::{Failure, Outcome};
+use crate::inspect::size_of_key;
 use crate::kind::Kind;
 use crate::{edge, expiry};
 
@@ -18,6 +19,7 @@ const NAME_BYTES_SHOWN: usize = 128;
 pub(super) const COMMANDS: &[Command] = &[
     Command::read("type", 2, |entry, _| Ok(Reply::status(entry.kind().map_or("none", Kind::name)))),
     Command::read_many("key.read", -3, KeyLayout::First, read_any),
+    Command::read("key.size", 2, |entry, _| Ok(entry.kind().map(|_| Reply::count(size_of_key(entry.shown()))).into())),
     Command::read_many("exists", -2, KeyLayout::AllBut(0), count_existing),
     Command::read_many("touch", -2, KeyLayout::AllBut(0), count_existing),
     Command::write_many("del", -2, KeyLayout::AllBut(0), delete),

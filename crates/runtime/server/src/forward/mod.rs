@@ -67,6 +67,7 @@ pub(crate) fn start(
         link_runtime.spawn(lag::watch(service.clone(), storage.clone(), clock, move |is_slow| mesh.note_slow(is_slow)));
     }
     tokio::spawn(maintain(service.clone(), clock));
+    tokio::spawn(count_keys(service.clone(), clock));
 
     tokio::spawn(follow_fleet(service.clone(), mesh.watch_fleet(), clock));
 
@@ -98,6 +99,18 @@ async fn maintain(service: Arc<Service>, clock: Clock) {
         let service = service.clone();
         // The replica reports a failing disk itself.
         drop(tokio::task::spawn_blocking(move || service.maintain(clock.now())).await);
+    }
+}
+
+/// Finishes the counts that `INFO` begins, with about a quarter of one processor.
+async fn count_keys(service: Arc<Service>, clock: Clock) {
+    let (begun, waker) = notifying_waker();
+    loop {
+        let (service, waker, started) = (service.clone(), waker.clone(), std::time::Instant::now());
+        match tokio::task::spawn_blocking(move || service.count_keys(&waker, clock.now())).await {
+            Ok(true) => sleep(started.elapsed() * 3).await,
+            _ => begun.notified().await,
+        }
     }
 }
 

@@ -17,14 +17,17 @@ pub(super) struct Search {
     /// Whether it keeps to the keys that this cell holds. It does so from the first range that is out of reach.
     #[serde(default)]
     held: bool,
+    /// As for `SCAN`.
+    pattern: Option<String>,
 }
 
 /// The next keys that have conflicts, each with the values that lost.
 pub(super) async fn search(Query(search): Query<Search>, mut visitor: Visitor) -> Result<Json<Value>, Failure> {
     let cursor = search.cursor.to_string();
-    let list = ["MESH", "CONFLICTS", "CURSOR", &cursor, "HELD"];
-    let (found, held) = match visitor.ask(&list[..if search.held { 5 } else { 4 }]).await {
-        Err(failure) if !search.held && failure.is_out_of_reach() => (visitor.ask(&list).await?, true),
+    let filter = ["MATCH", search.pattern.as_deref().unwrap_or("*")];
+    let list = |held| [&["MESH", "CONFLICTS", "CURSOR", &cursor, "HELD"][..if held { 5 } else { 4 }], &filter].concat();
+    let (found, held) = match visitor.ask(&list(search.held)).await {
+        Err(failure) if !search.held && failure.is_out_of_reach() => (visitor.ask(&list(true)).await?, true),
         found => (found?, search.held),
     };
     let names: Vec<&str> = found["keys"].as_array().into_iter().flatten().filter_map(Value::as_str).collect();

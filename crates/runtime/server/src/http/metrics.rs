@@ -1,11 +1,13 @@
 //! Prometheus metrics. They are the fields of `MESH STATUS` and `MESH FLEET`, so they cannot disagree with those.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
+use cellmesh_session::Latencies;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, text};
 use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
@@ -14,6 +16,8 @@ use serde_json::{Value, json};
 
 use super::Site;
 use super::visitor::{Failure, Visitor};
+
+type NoLabels = [(&'static str, &'static str); 0];
 
 /// A metric's name, the field that it is read from, its type and its help.
 type Metric = (&'static str, &'static str, MetricType, &'static str);
@@ -106,7 +110,8 @@ pub(super) async fn scrape(State(site): State<Arc<Site>>, mut visitor: Visitor) 
     let rows = map.as_ref().map(|map| site.fleet.borrow().rows(map, site.clock.now().unix_ms)).unwrap_or_default();
     let fleet = rows.iter().map(|row| json!(row)).filter(|row| row["state"] != "retired").map(with_flags).collect();
     let mut registry = Registry::with_prefix("cellmesh");
-    registry.register_collector(Box::new(Sources { status, losses, fleet }));
+    let (errors, latencies) = (site.service.errors(), site.service.latencies());
+    registry.register_collector(Box::new(Sources { status, losses, fleet, errors, latencies }));
     let mut body = String::new();
     text::encode(&mut body, &registry)?;
     Ok(([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], body))
@@ -125,6 +130,8 @@ struct Sources {
     status: Value,
     losses: Value,
     fleet: Vec<Value>,
+    errors: BTreeMap<String, u64>,
+    latencies: [(&'static str, Latencies); 3],
 }
 
 fn label<'a>(name: &'a str, value: &'a Value) -> (&'a str, &'a str) {
@@ -151,11 +158,21 @@ impl Collector for Sources {
                     let Some(value) = number(source, field) else { continue };
                     let mut sample = metric.encode_family(labels)?;
                     match kind {
-                        Counter => sample.encode_counter::<[(&str, &str); 0], _, f64>(&value, None)?,
+                        Counter => sample.encode_counter::<NoLabels, _, f64>(&value, None)?,
                         _ => sample.encode_gauge(&value)?,
                     }
                 }
             }
+        }
+        let mut errors = encoder.encode_descriptor("errors", "Error replies, by their first word.", None, Counter)?;
+        for (word, count) in self.errors.iter().filter(|(word, _)| word.bytes().all(|it| it.is_ascii_alphanumeric())) {
+            errors.encode_family(&[cell, ("word", word)])?.encode_counter::<NoLabels, _, f64>(count, None)?;
+        }
+        let help = "The time from a client's request to its reply.";
+        let mut times = encoder.encode_descriptor("command_seconds", help, None, MetricType::Histogram)?;
+        for (kind, latencies) in &self.latencies {
+            let (sum, calls, buckets) = (latencies.sum_seconds(), latencies.calls(), latencies.by_doublings());
+            times.encode_family(&[cell, ("kind", *kind)])?.encode_histogram::<NoLabels>(sum, calls, &buckets, None)?;
         }
         Ok(())
     }

@@ -42,12 +42,13 @@ const SAFETY_HEADERS: [(HeaderName, &str); 3] = [
     (header::CACHE_CONTROL, "no-store"),
 ];
 
-const SCRIPTS: [(&str, &str); 6] = [
+const SCRIPTS: [(&str, &str); 7] = [
     ("/conflicts.js", include_str!("page/conflicts.js")),
     ("/fleet.js", include_str!("page/fleet.js")),
     ("/main.js", include_str!("page/main.js")),
     ("/merge.js", include_str!("page/merge.js")),
     ("/parts.js", include_str!("page/parts.js")),
+    ("/requests.js", include_str!("page/requests.js")),
     ("/ring.js", include_str!("page/ring.js")),
 ];
 
@@ -123,7 +124,11 @@ async fn status(
     let slots = visitor.ask_or_explain(&["MESH", "SLOTS"]).await;
     let hot_keys = visitor.ask_or_explain(&["MESH", "HOTKEYS"]).await;
     let (merge, now_ms) = (fleet.is_array().then(|| merge.lock().clone()), site.clock.now().unix_ms);
-    Ok(Json(
-        json!({"status": status, "fleet": fleet, "merge": merge, "slots": slots, "hot_keys": hot_keys, "now_ms": now_ms}),
-    ))
+    let [reads, writes, _] = site.service.latencies().map(|(_, latencies)| latencies.by_doublings());
+    let latencies =
+        Vec::from_iter(reads.into_iter().zip(writes).map(|((end, reads), (_, writes))| (end, reads + writes)));
+    Ok(Json(json!({
+        "status": status, "fleet": fleet, "merge": merge, "slots": slots, "hot_keys": hot_keys, "latencies": latencies,
+        "now_ms": now_ms,
+    })))
 }

@@ -15,13 +15,17 @@ function rowsOf({ key, losers }) {
 
 export async function searchConflicts() {
   const button = Object.assign(byId("search"), { disabled: true });
-  if (!search || search.isDone) search = { cursor: "0", held: false, keys: [], isDone: false };
+  // Words without a wildcard may stand anywhere in a key.
+  const wanted = byId("conflict-filter").value;
+  const pattern = /[*?[]/.test(wanted) ? wanted : `*${wanted}*`;
+  if (!search || search.isDone || search.pattern !== pattern) search = { cursor: "0", held: false, keys: [] };
   let summary;
   try {
     const [enough, stopAt] = [search.keys.length + KEYS_PER_CLICK, Date.now() + SEARCH_MS_MAX];
     do {
-      const page = await ask(`conflicts.json?cursor=${search.cursor}&held=${search.held}`);
-      search = { ...page, keys: [...search.keys, ...page.keys], isDone: page.cursor === "0" };
+      const query = new URLSearchParams({ cursor: search.cursor, held: search.held, pattern });
+      const page = await ask(`conflicts.json?${query}`);
+      search = { ...page, pattern, keys: [...search.keys, ...page.keys], isDone: page.cursor === "0" };
     } while (!search.isDone && search.keys.length < enough && Date.now() < stopAt);
     const found = search.keys.length > 0 ? `${count(search.keys.length, "key")} with conflicts` : "None found";
     const scope = search.held

@@ -1,6 +1,6 @@
 // The cells: first those that need attention, and then all of them.
 
-import { byId, bytes, count, duration, element, moment, refusal, table } from "./parts.js";
+import { byId, bytes, count, duration, element, fill, moment, refusal, table } from "./parts.js";
 
 // Of each kind, so that sixty dark ships do not push a drain or the merge's plot off the screen.
 const ROWS_BEFORE_FOLD = 4;
@@ -60,7 +60,10 @@ function attentionGroup(state, cells, { now_ms: nowMs, merge }) {
 
 function nameRanges(ranges) {
   const more = ranges.length > 2 ? `, and ${count(ranges.length - 2, "more range")}` : "";
-  return `${ranges.slice(0, 2).map(({ start, end }) => `${start} to ${end}`).join(", ")}${more}`;
+  return `${ranges
+    .slice(0, 2)
+    .map(({ start, end }) => `${start} to ${end}`)
+    .join(", ")}${more}`;
 }
 
 function lostDiskNotice({ cell, fate, time, last_heard: heard, ranges }, fleet) {
@@ -71,7 +74,12 @@ function lostDiskNotice({ cell, fate, time, last_heard: heard, ranges }, fleet) 
   const since = heard === null ? "" : ` It was last heard on ${moment(heard)}.`;
   const torn = ranges.length === 0 ? "" : ` Its last transactions may be half applied in ${nameRanges(ranges)}.`;
   const advice = `Any writes that it had not sent are gone.${torn}${since} MESH ACCEPTLOSS ${cell} gives them up.`;
-  return element("p", "notice", element("b", "busy", `The disk of ${cell} was ${fate} on ${moment(time)}.`), ` ${advice}`);
+  return element(
+    "p",
+    "notice",
+    element("b", "busy", `The disk of ${cell} was ${fate} on ${moment(time)}.`),
+    ` ${advice}`,
+  );
 }
 
 function showLosses({ lost_writes: losses, lost_disks: disks }, fleet) {
@@ -84,7 +92,7 @@ function showLosses({ lost_writes: losses, lost_disks: disks }, fleet) {
     const where = `Transactions may be half applied in ${nameRanges(ranges)}.`;
     return element("p", "notice", element("b", "bad", words), ` ${where}`);
   });
-  byId("losses").replaceChildren(...notices, ...disks.map((disk) => lostDiskNotice(disk, fleet)));
+  fill("losses", ...notices, ...disks.map((disk) => lostDiskNotice(disk, fleet)));
 }
 
 function showAllCells({ fleet, now_ms: nowMs }) {
@@ -99,7 +107,7 @@ function showAllCells({ fleet, now_ms: nowMs }) {
       const role = [cell.tier, cell.zone].filter(Boolean).join(", ");
       return [cell.name, stateOf(cell), role, holdings(cell), describe(cell, nowMs)];
     });
-  byId("cells").replaceChildren(table(["Cell", "State", "Role", "Holds", ""], rows, "No cell matches."));
+  fill("cells", table(["Cell", "State", "Role", "Holds", ""], rows, "No cell matches."));
 }
 
 export function showFleet(answer) {
@@ -108,8 +116,8 @@ export function showFleet(answer) {
   showLosses(status, fleet.error ? [] : fleet);
   if (status.retired || fleet.error) {
     const words = status.retired ? "This cell is retired, so it hears nothing of the others." : refusal(fleet);
-    for (const id of ["attention", "cells"]) byId(id).replaceChildren(element("p", "quiet", words));
-    byId("counts").replaceChildren();
+    for (const id of ["attention", "cells"]) fill(id, element("p", "quiet", words));
+    fill("counts");
     return;
   }
   const inState = (state) => fleet.filter((cell) => cell.state === state);
@@ -117,12 +125,12 @@ export function showFleet(answer) {
   const counts = states.map((state) => element("span", `badge ${TONES[state]}`, `${inState(state).length} ${state}`));
   const scope =
     status.tier === "core" ? [] : [element("span", "quiet", "A field cell knows only the cells that it dials.")];
-  byId("counts").replaceChildren(...counts, ...scope);
+  fill("counts", ...counts, ...scope);
   const urgent = states.filter((state) => !["linked", "retired"].includes(state));
   const groups = urgent.map((state) => attentionGroup(state, inState(state).sort(byUrgency), answer));
   const hasLosses = status.lost_writes.length + status.lost_disks.length > 0;
   const calm = hasLosses ? [] : [element("p", "good", "Nothing. Every cell is linked.")];
-  byId("attention").replaceChildren(...(groups.length > 0 ? groups : calm));
+  fill("attention", ...(groups.length > 0 ? groups : calm));
   showAllCells(answer);
 }
 

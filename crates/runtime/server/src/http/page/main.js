@@ -3,7 +3,8 @@
 import { searchConflicts } from "./conflicts.js";
 import { showFleet } from "./fleet.js";
 import { showMerge } from "./merge.js";
-import { ask, byId, bytes, data, duration, element, refusal, table } from "./parts.js";
+import { ask, byId, bytes, data, duration, element, fill, refusal, table } from "./parts.js";
+import { showRequests } from "./requests.js";
 import { showRing } from "./ring.js";
 
 const REFRESH_MS = 2000;
@@ -21,9 +22,8 @@ function showSilence(reason) {
 
 function showSummary(status, earlier) {
   document.title = `${status.name} · cellmesh`;
-  byId("name").textContent = status.name;
-  byId("subtitle").textContent =
-    `${status.tier} cell · map ${status.map_version} · up ${duration(status.uptime_seconds)}`;
+  fill("name", status.name);
+  fill("subtitle", `${status.tier} cell · map ${status.map_version} · up ${duration(status.uptime_seconds)}`);
   if (status.retired) showState("bad", "retired: its writes reach no other cell");
   else if (!status.writable) showState("bad", status.disk);
   else if (status.caught_up) showState("good", "caught up");
@@ -41,13 +41,13 @@ function showSummary(status, earlier) {
     "Disk free": bytes(status.disk_free_bytes),
   };
   const card = ([name, value]) => element("div", "", element("dt", "", name), element("dd", "", value));
-  byId("figures").replaceChildren(...Object.entries(figures).map(card));
+  fill("figures", ...Object.entries(figures).map(card));
 }
 
 function showHotKeys(hotKeys) {
   const rows = hotKeys.error ? [] : hotKeys.map((hot) => [data(hot.key), hot.uses_per_second.toLocaleString()]);
   const whenEmpty = hotKeys.error ? refusal(hotKeys) : "No key stands out.";
-  byId("hot-keys").replaceChildren(table(["Key", "Uses a second"], rows, whenEmpty));
+  fill("hot-keys", table(["Key", "Uses a second"], rows, whenEmpty));
 }
 
 async function refresh(earlier) {
@@ -59,6 +59,7 @@ async function refresh(earlier) {
     showSummary(status, earlier ?? status);
     showFleet(answer);
     showMerge(answer);
+    showRequests(answer);
     showRing(answer);
     showHotKeys(answer.hot_keys);
     document.body.className = "";

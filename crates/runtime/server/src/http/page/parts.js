@@ -5,6 +5,20 @@ const REQUEST_MS_MAX = 30000;
 
 export const byId = (id) => document.getElementById(id);
 
+// Redraws a part of the page, unless someone has selected text in it.
+export function fill(id, ...children) {
+  const [part, selection] = [byId(id), getSelection()];
+  if (selection.isCollapsed || !selection.containsNode(part, true)) part.replaceChildren(...children);
+}
+
+// Draws values of up to `peak` as a line with its area. Each is an instant and a value.
+export function plot(id, points, peak) {
+  const [[start], [end]] = [points[0], points.at(-1)];
+  const place = ([at, value]) => `${((at - start) / (end - start || 1)) * 100},${100 - (value / (peak || 1)) * 98}`;
+  const line = points.map(place).join(" ");
+  byId(id).replaceChildren(shape("polygon", { points: `0,100 ${line} 100,100` }), shape("polyline", { points: line }));
+}
+
 export function element(tag, className, ...children) {
   const node = Object.assign(document.createElement(tag), { className });
   node.append(...children);

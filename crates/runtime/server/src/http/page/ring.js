@@ -1,6 +1,6 @@
 // The ring of slots, and the moves that are under way.
 
-import { byId, count, element, refusal, shape, table } from "./parts.js";
+import { byId, count, data, element, fill, refusal, shape, table } from "./parts.js";
 
 function arcOf(slot, band, colour) {
   const share = (position) => Number(BigInt(`0x${position}`)) / 2 ** 64;
@@ -18,11 +18,11 @@ function arcOf(slot, band, colour) {
 }
 
 export function showRing({ slots, status }) {
-  byId("balancer").textContent = `Balancer: ${status.balancer ?? "unknown"}`;
+  fill("balancer", `Balancer: ${status.balancer ?? "unknown"}`);
   byId("ring").classList.toggle("absent", Boolean(slots.error));
   if (slots.error) {
-    for (const id of ["ring", "legend"]) byId(id).replaceChildren();
-    for (const id of ["ring-note", "moves"]) byId(id).replaceChildren(element("span", "quiet", refusal(slots)));
+    for (const id of ["ring", "legend", "slots"]) fill(id);
+    for (const id of ["ring-note", "moves"]) fill(id, element("span", "quiet", refusal(slots)));
     return;
   }
   const homes = [...new Set(slots.flatMap((slot) => slot.homes))].sort((a, b) =>
@@ -35,16 +35,18 @@ export function showRing({ slots, status }) {
     shape("text", { y: -2 }, count(slots.length, "slot")),
     shape("text", { y: 12 }, `${moving} moving`),
   ];
-  byId("ring").replaceChildren(...slots.map((slot) => arcOf(slot, band, colour)), ...captions);
-  byId("ring-note").textContent = "Each band is one copy of the data, coloured by its home.";
+  fill("ring", ...slots.map((slot) => arcOf(slot, band, colour)), ...captions);
+  fill("ring-note", "Each band is one copy of the data, coloured by its home.");
 
   const legend = homes.map((name) => {
     const swatch = element("span", "", "● ");
     swatch.style.color = colour(name);
     return element("li", "", swatch, name);
   });
-  byId("legend").replaceChildren(...legend);
+  fill("legend", ...legend);
+  const listed = slots.map((slot) => [slot.id, data(slot.start), slot.homes.join(", ")]);
+  fill("slots", table(["Slot", "From", "Homes"], listed, ""));
   const unsettled = slots.filter((slot) => slot.joining.length + slot.leaving.length > 0);
   const rows = unsettled.map((slot) => [slot.id, slot.joining.join(", ") || "filled", slot.leaving.join(", ")]);
-  byId("moves").replaceChildren(table(["Slot", "New home", "Old home"], rows, "No slot is moving."));
+  fill("moves", table(["Slot", "New home", "Old home"], rows, "No slot is moving."));
 }
