@@ -82,6 +82,11 @@ impl Config {
         self.tick() * time.div_duration_f64(self.tick()) as u32
     }
 
+    /// How long before a write is due its key is fetched unasked. A key that keeps changing is renewed as often.
+    pub(crate) fn foresight(&self) -> Duration {
+        self.due() / 2
+    }
+
     /// How often lists are brought up to date.
     pub(crate) fn round(&self) -> Duration {
         self.strict

@@ -10,11 +10,13 @@ use cellmesh_sync::fetch::{Carried, Stream};
 use cellmesh_sync::{Error, Malformed};
 use serde::{Deserialize, Serialize};
 
-use crate::fetches::{Ask, Claim, Fetcher, Note, Progress, Said};
+use crate::fetches::{Ask, Claim, Fetcher, Foresight, Note, Progress, Said};
 use crate::goals::Offers;
-use crate::lists::{List, Lister, MARK_BYTES, Page, Rounds};
+use crate::lists::{List, Lister, Page, Rounds};
+use crate::overlay::Room;
+use crate::reads::Shown;
 use crate::share::bytes_per_second;
-use crate::{KeysStep, LinkMessage, Neighbor, ReadAhead, name_of};
+use crate::{KeysStep, LinkMessage, Name, Neighbor, ReadAhead, name_of};
 
 /// A fetch that comes later waits behind what is queued, so that is what the link carries in a tenth of a second, within this.
 const QUEUED_BYTES: std::ops::RangeInclusive<usize> = 16 << 10..=1 << 20;
@@ -88,6 +90,7 @@ impl Channel {
 pub(crate) struct Worker {
     channels: BTreeMap<u64, Channel>,
     rounds: Rounds,
+    foresight: Foresight,
     tick_at: Duration,
     looked_at: Duration,
 }
@@ -173,10 +176,10 @@ impl Worker {
                     if from.link.is_in_core() { Spans::from_iter([RING.clone()]) } else { from.link.spans() };
                 given.extend(offers.get(from.id).into_iter().flat_map(|offer| offer.ever_synced.clone()));
                 let mut lists = ahead.lists.write();
-                let mark_count: usize = lists.values().map(List::mark_count).sum();
+                let used_bytes = lists.values().map(List::memory_bytes).sum();
                 let list = lists.entry(from.id).or_default();
                 let page = page.checked(list, &given, &ahead.overlay.replica);
-                list.add(page, self.rounds.number, mark_count * MARK_BYTES <= ahead.config.memory_bytes / 2);
+                list.add(page, self.rounds.number, [used_bytes, ahead.config.memory_bytes / 2]);
             }
         }
         Ok(())
@@ -206,32 +209,65 @@ impl Worker {
         let is_behind = !ahead.watch.read().behind.is_empty();
         ahead.evidence.lock().tidy(is_behind, config, uptime);
         (0..TIDY_STEPS).take_while(|_| ahead.tidy_overlay(now)).for_each(drop);
-        ahead.wishes.pursue(|key, reads| self.fetch_in_background((ahead, offers), key, reads, uptime));
+        ahead.wishes.pursue(|key, reads| self.renew((ahead, offers), key, reads, uptime));
+        let mut foresight = std::mem::take(&mut self.foresight);
+        foresight.follow(&ahead.lists.read(), config, uptime);
+        foresight.pursue(|key| self.foresee((ahead, offers), key, uptime));
+        self.foresight = foresight;
     }
 
-    /// Returns false if the links or the overlay have no room for it now.
-    fn fetch_in_background(&mut self, (ahead, offers): Context, key: &Blob, reads: u16, now: Duration) -> bool {
+    /// Fetches a key that was read. Returns false if the links or the overlay have no room for it now.
+    fn renew(&mut self, (ahead, offers): Context, key: &Blob, reads: u16, now: Duration) -> bool {
         let name = name_of(key);
-        let (span, shown) = (Border::around_key(name.0, key), ahead.shown(&name));
-        let in_reach = ahead.watch.read().in_reach().most(&span);
-        let lacking = shown.lacks(&in_reach);
+        let shown = ahead.shown(&name);
+        let lacking = {
+            let watch = ahead.watch.read();
+            self.foresight.note_read(&name, watch.in_reach(), now);
+            shown.lacks(&watch.in_reach().most(&Border::around_key(name.0, key)))
+        };
         // A key is renewed well before what it lacks is due, and at once for a cell that has only just come back.
         let is_fresh = now < shown.checked.at + ahead.config.due() / 3;
         if lacking.dots().all(|dot| is_fresh && shown.checked.writes.get(dot.actor) > 0) {
             return true;
         }
         let reads = reads.saturating_add(self.channels.values().any(|channel| channel.fetcher.has_asked(key)).into());
+        self.fetch_in_background((ahead, offers), (&name, &shown), &lacking, reads)
+    }
+
+    /// The same for a key that nobody has read, if it lacks a write that will soon be due.
+    fn foresee(&mut self, (ahead, offers): Context, key: &Blob, now: Duration) -> bool {
+        let name = name_of(key);
+        let (span, shown) = (Border::around_key(name.0, key), ahead.shown(&name));
+        let watch = ahead.watch.read();
+        let in_reach = watch.in_reach().most(&span);
+        let soon = watch.due_of(in_reach.clone(), &span, now + ahead.config.foresight());
+        drop(watch);
+        if soon.dots().all(|dot| shown.has(dot)) {
+            return true;
+        }
+        // One that finds no room is passed over, since those that have some must be renewed.
+        !ahead.overlay.has_room_for(key, Room::Half)
+            || self.fetch_in_background((ahead, offers), (&name, &shown), &shown.lacks(&in_reach), 0)
+    }
+
+    fn fetch_in_background(
+        &mut self,
+        (ahead, offers): Context,
+        ((position, key), shown): (&Name, &Shown),
+        lacking: &Vector,
+        reads: u16,
+    ) -> bool {
+        let span = Border::around_key(*position, key);
         let offers = offers.behind(None).filter(|(_, offer)| {
-            offer.spoken.contains(&span.start) && shown.lacks_any_of(&lacking, &offer.writes.most(&span))
+            offer.spoken.contains(&span.start) && shown.lacks_any_of(lacking, &offer.writes.most(&span))
         });
         let ask = || Ask { need: lacking.clone(), claim: Claim::Background(reads), as_frames: false };
-        let links = Vec::from_iter(offers.map(|(link, _)| link));
-        links.into_iter().filter(|link| !self.ask(ahead, *link, key, ask())).count() == 0
+        offers.filter(|(link, _)| !self.ask(ahead, *link, key, ask())).count() == 0
     }
 
     fn ask(&mut self, ahead: &ReadAhead, link: u64, key: &Blob, ask: Ask) -> bool {
-        let has_room =
-            ahead.overlay.has_room(matches!(ask.claim, Claim::Alone(_))) || !ahead.overlay.upto(key).is_empty();
+        let room = if matches!(ask.claim, Claim::Alone(_)) { Room::All } else { Room::Most };
+        let has_room = ahead.overlay.has_room_for(key, room);
         has_room && self.channels.get_mut(&link).is_some_and(|channel| channel.fetcher.ask(key, ask))
     }
 
@@ -240,10 +276,11 @@ impl Worker {
         self.looked_at = if with_others { now.uptime } else { self.looked_at };
         let names = ahead.wants.lock().next_keys(KEYS_PER_TURN, with_others);
         for name in names {
-            let Progress { asks, ready, wakers, strict_until, is_given_up } = {
+            let Progress { asks, ready, wakers, strict_until, is_read, is_given_up } = {
                 let (shown, watch) = (ahead.shown(&name), ahead.watch.read());
                 ahead.wants.lock().review((&name, &shown), (offers, &watch), &ahead.config, now.uptime)
             };
+            is_read.then(|| self.foresight.note_read(&name, ahead.watch.read().in_reach(), now.uptime));
             if strict_until.is_some() {
                 ahead.evidence.lock().add(&name, &Vector::default(), strict_until, now.uptime);
             }

@@ -7,6 +7,7 @@ mod counters;
 mod gauges;
 mod homecoming;
 mod hot_counter;
+mod long_merge;
 mod size;
 
 use std::path::PathBuf;
@@ -77,6 +78,8 @@ enum Case {
         #[arg(long, default_value_t = 100_000)]
         edits: usize,
     },
+    /// A ship returns with minutes of bulk: how long other cells' reads of its small keys wait. It has a cluster of its own
+    LongMerge(long_merge::LongMerge),
     /// What restarts, splits and moves do to frames and idle links. The field cells hold everything
     Churn {
         /// How many restarts, and how many splits and moves together
@@ -109,13 +112,20 @@ async fn main() -> Result<()> {
     if let Case::Bystanders { .. } = options.case {
         plan = ClusterPlan { serve_arguments: vec!["--threads=1".into()], ..ClusterPlan::new(&options.program, 1, 2) };
     }
+    if let Case::LongMerge(_) = options.case {
+        plan = long_merge::LongMerge::plan(&options.program);
+    }
     (plan.directory, plan.horizon) = (options.dir, options.horizon);
     let cluster = match options.password.filter(|_| !options.hosts.is_empty()) {
         Some(password) => {
             ensure!(
                 !matches!(
                     options.case,
-                    Case::Join { .. } | Case::Churn { .. } | Case::Homecoming(_) | Case::Bystanders { .. }
+                    Case::Join { .. }
+                        | Case::Churn { .. }
+                        | Case::Homecoming(_)
+                        | Case::Bystanders { .. }
+                        | Case::LongMerge(_)
                 ),
                 "this case starts cells, so it cannot use --hosts"
             );
@@ -133,6 +143,7 @@ async fn main() -> Result<()> {
         Case::Churn { count } => churn::measure(&cluster, count).await,
         Case::Homecoming(case) => case.measure(&cluster).await,
         Case::Bystanders { edits } => bystanders::measure(&cluster, edits).await,
+        Case::LongMerge(case) => case.measure(&cluster).await,
         Case::Cost => size::cost(&cluster, options.rate).await,
     }
 }

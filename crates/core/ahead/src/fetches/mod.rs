@@ -3,6 +3,7 @@
 mod channel;
 mod evidence;
 mod fair;
+mod foresight;
 mod gifts;
 mod responder;
 mod wants;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::channel::{Ask, Fetcher};
 pub(crate) use self::evidence::{Checked, Evidence};
+pub(crate) use self::foresight::Foresight;
 pub(crate) use self::responder::Said;
 pub(crate) use self::wants::{Need, Progress, Wants};
 pub(crate) use self::wishes::Wishes;

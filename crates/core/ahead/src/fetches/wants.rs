@@ -56,6 +56,8 @@ pub(crate) struct Progress {
     /// The reads to wake, and when the last `STRICT` one among them came.
     pub wakers: Vec<Waker>,
     pub strict_until: Option<Duration>,
+    /// Whether a default read of this cell's has had to wait for the key.
+    pub is_read: bool,
     /// Whether the last who waited for the key has given up.
     pub is_given_up: bool,
 }
@@ -208,6 +210,7 @@ impl Wants {
                     (None, now >= seen_at + config.read_life())
                 }
             };
+            progress.is_read |= from.is_none() && matches!(want.need, Need::Goal(Mode::Merged, _));
             progress.is_given_up |= std::mem::take(&mut want.is_withdrawn) || (is_gone && from.is_none());
             let mut lacking = match &want.need {
                 Need::Word(_) => Vector::default(),

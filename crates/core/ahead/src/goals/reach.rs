@@ -267,7 +267,8 @@ impl Reach {
         let forgotten = without(accepted, &remembering.flat_map(|source| source.spoken.clone()).collect());
         let (has_uplink, mut all) = (self.working(None).any(|source| source.is_uplink), Spans::new());
         for source in self.sources.values_mut().filter(|source| source.is_working() && source.follows_start) {
-            if now < source.grace_until || !source.is_new {
+            // A link counts once its word can have come. A backlog that the disk recalls is waited for before that.
+            if now < source.grace_until || !source.is_new || (source.is_holder && now < source.first_word_at) {
                 continue;
             }
             // Neighbours may form a cycle, in which doubts go round. So one raises none unless it is known to have old writes.

@@ -120,7 +120,9 @@ impl Tenures {
         let unbroken = Tenure { has_forgotten, ..Tenure::default() }.unbroken();
         if !link.is_uplink() && !link.is_in_core() {
             let is_joined = link.is_to_holder() || has_forgotten;
-            return if is_joined { unbroken } else { Tenure { with_core: Duration::ZERO, ..unbroken } };
+            // A cell that was new or dark at its start has been joined to no neighbour for longer than it has run.
+            let across_gaps = if self.forgets_until.is_zero() { now + self.head_start } else { Duration::MAX };
+            return if is_joined { unbroken } else { Tenure { with_core: Duration::ZERO, across_gaps, ..unbroken } };
         }
         if is_new && self.heard_at.map_or(now >= config.patience(), |at| now >= at + config.gap()) {
             self.head_start = Duration::ZERO;

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cellmesh_crdt::{Border, Dot, Knowledge, Position, Span, Spans, Vector, without};
+use cellmesh_crdt::{Blob, Border, Dot, Knowledge, Position, Span, Spans, Vector, without};
 
-use super::Page;
 use super::mark::Mark;
+use super::{NAME_BYTES_MAX, NAMES_MAX, Page};
 
-/// The memory of a mark in a list.
-pub(crate) const MARK_BYTES: usize = 48;
+/// The memory of a mark in a list, and of a name.
+const MARK_BYTES: usize = 48;
+const NAME_BYTES: usize = 128;
 
 /// The marks that are looked at in one go, since reads wait for the list meanwhile.
 pub(super) const MARKS_PER_STEP: usize = 1 << 14;
@@ -27,6 +28,7 @@ struct Marked(Arc<Step>, Arc<Step>);
 #[derive(Default)]
 pub(crate) struct List {
     marks: BTreeMap<Mark, Marked>,
+    names: BTreeMap<Mark, Blob>,
     pub(super) listed: Knowledge,
     /// What was listed when the last round began, and the one before.
     by_round: [Knowledge; 2],
@@ -41,15 +43,32 @@ impl List {
         self.listed.is_empty() && self.marks.is_empty()
     }
 
-    pub fn mark_count(&self) -> usize {
-        self.marks.len()
+    pub fn memory_bytes(&self) -> usize {
+        self.marks.len() * MARK_BYTES + self.names.len() * NAME_BYTES
+    }
+
+    /// The small keys that it names in the span.
+    pub fn names(&self, span: &Span) -> impl Iterator<Item = &Blob> {
+        let first = Mark::any_at(*span.start.position().unwrap_or(Position(u64::MAX)).tag_range().start());
+        let names = self.names.range(first..).take_while(|(mark, _)| Border::before(mark.position()) < span.end);
+        names.map(|(_, name)| name)
+    }
+
+    pub(super) fn name_of(&self, mark: Mark) -> Option<&Blob> {
+        self.names.get(&mark)
     }
 
     pub fn forget(&mut self, spans: &Spans) {
         self.void.extend(spans & &self.listed.spans());
     }
 
-    pub fn add(&mut self, Page { span, marks, listed, .. }: Page, round: u64, has_room: bool) {
+    /// All lists take `used_bytes` of `bytes_max`. Names get only the first half, since a list that lacks a mark is void.
+    pub fn add(
+        &mut self,
+        Page { span, marks, names, listed, .. }: Page,
+        round: u64,
+        [used_bytes, bytes_max]: [usize; 2],
+    ) {
         if span.is_empty() {
             return;
         }
@@ -59,7 +78,7 @@ impl List {
             Border::around(*span.start.position().unwrap_or(last).tag_range().start()..=*last.tag_range().end());
         let before = self.listed.within(&around);
         self.listed.join(&listed.0);
-        if !has_room {
+        if used_bytes > bytes_max {
             return self.void.insert(span);
         }
         let step = Arc::new(Step { round, before, after: self.listed.within(&around) });
@@ -67,6 +86,11 @@ impl List {
             let first = || Marked(step.clone(), step.clone());
             self.marks.entry(mark).or_insert_with(first).1 = step.clone();
         }
+        let room = (NAMES_MAX - self.names.len()).min((bytes_max / 2).saturating_sub(used_bytes) / NAME_BYTES);
+        let names = names.iter().filter(|name| name.len() <= NAME_BYTES_MAX).take(room);
+        // A copy, so that no name keeps its message in memory.
+        let names = names.map(|name| (Mark::of(Position::of(name), name), Blob::from(&name[..])));
+        self.names.extend(names.filter(|(mark, _)| self.marks.contains_key(mark)));
     }
 
     /// The writes of which a key lacks none, given that it `shows` some.
@@ -114,6 +138,6 @@ impl List {
         let arrived =
             Vec::from_iter(marks.by_ref().take(MARKS_PER_STEP / 8).filter(has_arrived).map(|(mark, _)| *mark));
         self.cursor = marks.next().map(|(mark, _)| *mark);
-        arrived.iter().for_each(|mark| _ = self.marks.remove(mark));
+        arrived.iter().for_each(|mark| _ = (self.marks.remove(mark), self.names.remove(mark)));
     }
 }

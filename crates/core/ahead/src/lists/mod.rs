@@ -3,19 +3,25 @@
 //! A cell whose peer stays behind names the keys that the peer lacks a write to, a page at a time. Each page says up to
 //! which writes the list is now complete there. Later rounds add what was written since, and what other peers have listed.
 //! A list never becomes wrong: it only falls behind the goal.
+//!
+//! Keys are listed by short marks. The first small ones also come by name, so that they can be fetched before they are read.
 
 mod heard;
 mod mark;
 mod pages;
 
-use cellmesh_crdt::{Knowledge, Span, Spans, without};
+use cellmesh_crdt::{Blob, Knowledge, Span, Spans, without};
 use cellmesh_replica::Replica;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::heard::{List, MARK_BYTES};
+pub(crate) use self::heard::List;
 use self::mark::PackedMarks;
 pub(crate) use self::pages::{Lister, Rounds};
 use crate::knowledge::Packed;
+
+/// The most keys that one list names, and the longest name.
+const NAMES_MAX: usize = 1 << 14;
+const NAME_BYTES_MAX: usize = 96;
 
 /// What each link's peer has listed.
 pub(crate) type Lists = std::collections::BTreeMap<u64, List>;
@@ -25,6 +31,8 @@ pub(crate) type Lists = std::collections::BTreeMap<u64, List>;
 pub(crate) struct Page {
     span: Span,
     marks: PackedMarks,
+    /// Small keys among those that are marked. A link names each once.
+    names: Vec<Blob>,
     /// The writes from `base` up to `listed` touch only the marked keys.
     base: Packed,
     listed: Packed,

@@ -1,16 +1,18 @@
 //! Makes the list for one peer.
 
 use std::collections::BTreeSet;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
 use cellmesh_crdt::{Border, Knowledge, Position, RING, Span, Spans, overlap, without};
 use cellmesh_replica::{ChangedKeys, Snapshot};
+use itertools::Itertools;
 use rangemap::RangeMap;
 
 use super::heard::MARKS_PER_STEP;
 use super::mark::{Mark, PackedMarks};
-use super::{List, Lists, Page};
+use super::{List, Lists, NAME_BYTES_MAX, NAMES_MAX, Page};
 use crate::goals::Offers;
 use crate::knowledge::Packed;
 use crate::share::Share;
@@ -18,6 +20,9 @@ use crate::{Config, Neighbor, ReadAhead};
 
 /// Fetches wait behind a page, so it has about this many marks, at 3 bytes each.
 const PAGE_MARKS: usize = 1024;
+
+/// A key is small if its content takes no more.
+const SMALL_BYTES_MAX: usize = 512;
 
 /// The states of this cell that lists are made from. One serves all links, since it may cost a write to the store.
 #[derive(Default)]
@@ -80,6 +85,8 @@ pub(crate) struct Lister {
     listed: Knowledge,
     /// The same with those that were passed on.
     all_listed: Knowledge,
+    /// The keys that the peer has been told by name.
+    named: BTreeSet<Mark>,
     /// The round in which each span was last listed.
     rounds: RangeMap<Border, u64>,
     pub share: Share<4>,
@@ -94,6 +101,7 @@ impl Lister {
         let told = &offers.told(to.id);
         if self.behind.is_empty() {
             (self.behind_since, self.is_listing) = (now.saturating_sub(config.round()), false);
+            self.named.clear();
         }
         let earlier = std::mem::replace(&mut self.told, told.clone());
         let behind = told.meet(&earlier).lacked_by(&to.link.confirmed()).spans();
@@ -139,7 +147,7 @@ impl Lister {
             self.behind.remove(span);
             return None;
         }
-        let mut marks = BTreeSet::new();
+        let (mut marks, mut small) = (BTreeSet::new(), Vec::new());
         for list in passed_on(to, offers, lists) {
             let mut count = 0;
             for (index, (mark, is_new)) in list.marks(&span.clone(), last_round..*round).enumerate() {
@@ -148,6 +156,7 @@ impl Lister {
                     break;
                 }
                 count += usize::from(is_new && marks.insert(mark));
+                small.extend(list.name_of(mark).filter(|_| is_new).map(|name| (mark, name.clone())));
             }
         }
         let theirs = Knowledge::joined([&confirmed, &self.listed.within(&span)]);
@@ -155,7 +164,12 @@ impl Lister {
             self.behind.clear();
             return None;
         };
-        marks.extend(keys.iter().map(|(position, key)| Mark::of(*position, key)));
+        for (position, key) in keys {
+            let mark = Mark::of(position, &key);
+            marks.insert(mark);
+            let may_be_named = self.named.len() < NAMES_MAX && !self.named.contains(&mark);
+            small.extend((may_be_named && is_small(position, &key, snapshot)).then_some((mark, key)));
+        }
         self.forgotten.extend(forgotten.iter().map(whole_positions));
         span.end = end.position().map_or(Border::End, Border::before).max(span.start.clone());
         if span.is_empty() {
@@ -174,8 +188,21 @@ impl Lister {
         let listed = listed.lacked_by(&confirmed);
         let base = listed.meet(&Knowledge::joined([&confirmed, &self.all_listed.within(&span)]));
         self.all_listed.join(&listed);
-        Some(Page { span, marks: PackedMarks::of(&marks), base: Packed(base), listed: Packed(listed) })
+        small.retain(|(mark, _)| marks.contains(mark) && self.named.len() < NAMES_MAX && self.named.insert(*mark));
+        // Names that are alike then lie together, and compress well.
+        let names = small.into_iter().map(|(_, name)| name).sorted_unstable().collect();
+        Some(Page { span, marks: PackedMarks::of(&marks), names, base: Packed(base), listed: Packed(listed) })
     }
+}
+
+/// One that has been removed is. A failed read is in the replica's health.
+fn is_small(position: Position, key: &[u8], snapshot: &Snapshot) -> bool {
+    let mut bytes = 0;
+    let read = snapshot.scan(&Border::around_key(position, key), |stored| {
+        bytes += stored.content_bytes();
+        if bytes <= SMALL_BYTES_MAX { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    });
+    read.is_ok() && bytes <= SMALL_BYTES_MAX && key.len() <= NAME_BYTES_MAX
 }
 
 /// The lists that are passed on to this peer.

@@ -103,6 +103,46 @@ fn a_key_that_is_read_often_never_waits_though_the_ship_keeps_writing_it() {
     assert!(!net.is_caught_up());
 }
 
+/// The ship has changed 500 small keys, and clients of the far home have read the first 40.
+fn widely_read_backlog() -> (Net, [String; 500]) {
+    let keys = late();
+    let mut net = returning_ship(|net| {
+        fill(net, SHIP, "more", 2000, 5000);
+        keys.iter().for_each(|key| net.set(SHIP, key, b"new"));
+    });
+    keys[..40].iter().for_each(|key| _ = merged(&mut net, FAR, key));
+    net.run(seconds(51));
+    (net, keys)
+}
+
+#[test]
+fn where_many_keys_are_read_no_first_read_of_a_small_one_waits() {
+    let (mut net, keys) = widely_read_backlog();
+    keys[40..250].iter().for_each(|key| assert_eq!(merged(&mut net, FAR, key), at_once("new"), "{key}"));
+    keys[250..].iter().for_each(|key| net.set(SHIP, key, b"newer"));
+    net.run(seconds(60));
+    keys[250..].iter().for_each(|key| assert_eq!(merged(&mut net, FAR, key), at_once("newer"), "{key}"));
+    assert!(!net.is_caught_up());
+}
+
+#[test]
+fn fetched_keys_that_nobody_has_seen_cut_no_knowledge_when_their_ship_goes_dark() {
+    let (mut net, keys) = widely_read_backlog();
+    let stretches = |net: &Net| net.cells[HOME].replica.published().knowledge.stretch_count();
+    let before = stretches(&net);
+    assert_eq!(merged(&mut net, FAR, &keys[40]), at_once("new"));
+    net.cut(SHIP, HOME);
+    net.run(seconds(60));
+    assert!(stretches(&net) <= before + 2 * 41, "there are {} stretches", stretches(&net));
+    for cell in [HOME, FAR] {
+        assert_eq!(net.payloads(cell, &keys[40]), [Blob::from("new")]);
+        assert!(net.payloads(cell, &keys[41]).is_empty() && !net.cells[cell].ahead.is_active());
+    }
+    net.connect(SHIP, HOME);
+    net.run(seconds(2));
+    assert_eq!(read(&mut net, FAR, &keys[41]), [Blob::from("new")]);
+}
+
 #[test]
 fn an_answer_holds_until_its_key_is_written_again() {
     let (mut net, [key, other]) = overdue();

@@ -259,6 +259,28 @@ fn the_backlog_of_a_home_that_returns_from_a_long_split_has_its_minute() {
     assert_has_its_minute(&mut net, &key);
 }
 
+#[test]
+fn a_long_splits_backlog_has_its_minute_beyond_a_home_that_has_just_restarted() {
+    let [key] = late();
+    let mut net = long_split(&key);
+    let third = net.add_cell();
+    net.connect(third, FAR);
+    net.run(seconds(70));
+    net.restart(FAR, net.cells[FAR].disk.clone());
+    [third, HOME].into_iter().for_each(|cell| net.connect(cell, FAR));
+    net.run(seconds(10));
+    assert!(answers_at_once(&net, third, &key, Mode::Merged), "a cell that has forgotten nothing waits too");
+}
+
+#[test]
+fn a_ships_backlog_from_across_a_long_split_is_due_a_minute_after_its_link() {
+    let [key] = late();
+    let mut net = long_split(&key);
+    net.connect(SHIP, FAR);
+    net.run(seconds(60));
+    assert_never_old(&mut net, Mode::Merged, &[FAR], &key, seconds(5));
+}
+
 /// A known bug: see `journal/bugs/xsync-1-no-minute-beside-a-restart.md`.
 #[test]
 #[should_panic(expected = "a read waits for a write that came in reach 10 s ago")]
@@ -274,10 +296,8 @@ fn so_it_has_at_a_home_that_has_just_restarted() {
     assert_has_its_minute(&mut net, &key);
 }
 
-/// A known bug: see `journal/bugs/xsync-2-no-minute-after-a-split.md`.
 #[test]
-#[should_panic(expected = "a read waits for a write that came in reach 10 s ago")]
-fn so_it_has_if_its_ship_reaches_the_other_side_too() {
+fn a_long_splits_backlog_has_grace_though_its_ship_reaches_the_other_side_too() {
     let [key] = late();
     let mut net = long_split(&key);
     [HOME, SHIP].into_iter().for_each(|cell| net.connect(cell, FAR));

@@ -638,6 +638,36 @@ fn homes_hear_of_each_others_backlog_through_a_ship_that_syncs_with_both() {
     assert!(!net.is_caught_up());
 }
 
+#[test]
+fn a_new_field_cell_waits_for_nothing_when_its_neighbour_restarts() {
+    let ([key], mut net) = (late(), Net::new(2, SHORT_HISTORY));
+    net.connect(0, 1);
+    net.run(seconds(3));
+    net.bytes_per_second = 20_000;
+    fill(&mut net, 0, "bulk", 1000, 5000);
+    net.set(0, &key, b"new");
+    net.run(seconds(3));
+    restart(&mut net, &[0], seconds(1));
+    net.run(seconds(1));
+    assert!(answers_at_once(&net, 1, &key, Mode::Merged), "it waits though it has run for only 8 s");
+}
+
+#[test]
+fn homes_that_restart_together_wait_for_no_ship_whose_first_word_is_on_its_way() {
+    let [key] = late();
+    let mut net = calm(&key);
+    net.cut(SHIP, HOME);
+    net.run(seconds(20));
+    restart(&mut net, &[HOME, FAR], seconds(1));
+    net.run(seconds(1));
+    net.delay = 60 * TICK;
+    net.connect(SHIP, HOME);
+    for _ in 0..400 {
+        net.tick();
+        assert!([HOME, FAR].iter().all(|cell| answers_at_once(&net, *cell, &key, Mode::Merged)), "at {:?}", net.now);
+    }
+}
+
 fn restart_neighbours_in_a_cycle(gap: Duration) {
     let ([key], mut net) = (late(), Net::new(4, SHORT_HISTORY));
     net.set(0, &key, b"old");
