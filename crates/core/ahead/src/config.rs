@@ -73,9 +73,9 @@ impl Config {
         self.strict / 10
     }
 
-    /// How long news is gathered between ticks. Goals cost in proportion to the links, so a cell with many gathers for longer.
-    pub(crate) fn rest(&self, link_count: usize) -> Duration {
-        (self.look() * (1 + link_count as u32 / 4)).min(self.tick() / 2)
+    /// How long news is gathered between ticks. A turn costs in proportion to the links and their goals' stretches, whose sum is `size`.
+    pub(crate) fn rest(&self, size: usize) -> Duration {
+        (self.look() * (1 + size as u32 / 4)).min(self.tick() / 2)
     }
 
     pub(crate) fn start_of_tick(&self, time: Duration) -> Duration {

@@ -17,6 +17,30 @@ pub(crate) fn have_same_outline(one: &Knowledge, other: &Knowledge) -> bool {
     one == other || (one.spans() == other.spans() && actors(one) == actors(other))
 }
 
+/// The knowledge without what single keys have ahead of the stretch before them, where `in_reach` has all of that.
+///
+/// A key that is merged ahead of its backlog cuts a stretch in three. Each goal and date would otherwise carry those cuts.
+pub(crate) fn smoothed(known: Knowledge, in_reach: &Knowledge) -> Knowledge {
+    let is_in_key = |border: &Border| matches!(border, Border::At { key, .. } if !key.is_empty());
+    if in_reach.is_empty() || !known.iter().any(|(span, _)| is_in_key(&span.start)) {
+        return known;
+    }
+    let (mut smooth, mut last) = (Knowledge::default(), None::<(&Border, &Vector)>);
+    for (span, vector) in known.iter() {
+        let is_spared = |(end, before): &(&Border, &Vector)| {
+            let is_one_key = **end == span.start && span.start.position() == span.end.position();
+            is_one_key && vector.covers(before) && {
+                let offered = in_reach.least(span);
+                vector.beyond(before).all(|dot| offered.has(dot))
+            }
+        };
+        let vector = last.filter(is_spared).map_or(vector, |(_, before)| before);
+        smooth.set(span.clone(), vector.clone());
+        last = Some((&span.end, vector));
+    }
+    smooth
+}
+
 /// Where many keys were merged by themselves: from the first to the last of each run.
 pub(crate) fn cut_up_spans(knowledge: &Knowledge) -> Spans {
     const RUN_STRETCHES_MIN: usize = 2048;

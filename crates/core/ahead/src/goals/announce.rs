@@ -151,7 +151,8 @@ impl Announcer {
             return None;
         }
         let all = Knowledge::joined(losses.iter().map(|loss| &loss.writes.0).chain([&told]));
-        let (dated, timeline) = (Knowledge::joined([&confirmed.over(all.spans().iter()), &self.told]), &reach.timeline);
+        let had = Vec::from_iter(all.iter().map(|(span, _)| (span.clone(), confirmed.least(span))));
+        let (dated, timeline) = (Knowledge::joined([&had.into(), &self.told]), &reach.timeline);
         let mut dates = timeline.dated.dates(&all, dated, config, now);
         // A new home passes on what it has been filled with, and a peer may have forgotten an age that this cell has not.
         let new_spans = if to.link.is_in_core() { without(&spans, &self.spans) } else { Spans::new() };

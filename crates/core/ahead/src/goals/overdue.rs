@@ -3,6 +3,7 @@
 //! After a restart no peer may be left that knows their age. And a link that has ended still counts until it has been silent
 //! for long enough, which a restart must not cut short. The note only ever makes a write due sooner, so an old one does no harm.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cellmesh_crdt::{Knowledge, Span, Spans, without};
@@ -42,11 +43,12 @@ impl Overdue {
     /// What the disk refuses is tried again at the next call.
     pub fn follow(&mut self, reach: &Reach, known: &Knowledge, replica: &Replica, now: Duration) {
         let (config, spans) = (&reach.config, reach.overdue(known, now));
-        let lacked = reach.lacked().lacked_by(known);
+        let lacks_any = reach.lacks_any();
         let has_grown = !without(&spans, &self.noted).is_empty();
         let has_ended = spans.is_empty() && !self.noted.is_empty() && now >= config.silence;
-        let is_time = now >= self.renew_at && (self.has_note || !lacked.is_empty());
-        if has_grown || has_ended || is_time || (self.has_note && lacked.is_empty() && now >= config.silence) {
+        let is_time = now >= self.renew_at && (self.has_note || lacks_any);
+        if has_grown || has_ended || is_time || (self.has_note && !lacks_any && now >= config.silence) {
+            let lacked = reach.lacked().lacked_by(known);
             let dates = if lacked.stretch_count() <= STRETCHES_MAX { dates(&lacked, reach, now) } else { Vec::new() };
             let has_note = !spans.is_empty() || !dates.is_empty();
             let encode = || postcard::to_stdvec(&(Vec::from_iter(spans.iter()), dates)).expect("dates always encode");
@@ -60,12 +62,12 @@ impl Overdue {
 
 /// In steps of a round, each taken at its start. Writes that have come in reach within the last are left out.
 fn dates(lacked: &Knowledge, reach: &Reach, now: Duration) -> Vec<Dated> {
-    let (config, mut dated) = (&reach.config, Knowledge::default());
-    let steps = (0..).map(|step| config.round() * step).take_while(|step| *step + config.round() < config.due());
-    let of_step = |time_left: Duration| {
-        let writes = lacked.meet(&reach.timeline.due_by(now + time_left + config.round())).lacked_by(&dated);
-        dated.join(&writes);
-        (!writes.is_empty()).then_some((time_left, Packed(writes)))
-    };
-    steps.filter_map(of_step).collect()
+    let (config, mut steps) = (&reach.config, BTreeMap::<Duration, Knowledge>::new());
+    for schedule in [&reach.timeline.dated, &reach.timeline.guessed] {
+        for (time_left, Packed(writes)) in schedule.dates(lacked, Knowledge::default(), config, now) {
+            let step = config.round() * time_left.div_duration_f64(config.round()) as u32;
+            (step + config.round() < config.due()).then(|| steps.entry(step).or_default().join(&writes));
+        }
+    }
+    steps.into_iter().map(|(time_left, writes)| (time_left, Packed(writes))).collect()
 }

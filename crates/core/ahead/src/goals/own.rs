@@ -8,6 +8,7 @@ use cellmesh_crdt::{Knowledge, RING, Spans};
 use cellmesh_replica::Replica;
 
 use super::Reach;
+use crate::knowledge::smoothed;
 use crate::{Config, Neighbor};
 
 /// Beyond this, knowledge is cut up by keys that were merged ahead of a backlog.
@@ -54,10 +55,8 @@ impl Own {
         (self.published, self.accepted) = (replica.published().knowledge, replica.accepted());
         // The end of the log has all that this cell has confirmed to anybody. But a disk that has failed will never send it.
         let mut known = if replica.health().is_ok() { replica.latest(&RING).0 } else { (*self.published).clone() };
-        if self.is_cut_up() {
-            // Those keys' writes are in a peer's goal, which is passed on.
-            known = known.beyond(in_reach);
-        }
+        // The writes of keys that were merged ahead of a backlog are in a peer's goal, which is passed on.
+        known = if self.is_cut_up() { known.beyond(in_reach) } else { smoothed(known, in_reach) };
         if self.samples.back().is_none_or(|(_, last)| **last != known) {
             if !self.is_growing(config, self.looked_at) {
                 self.growing_since = now;

@@ -205,6 +205,10 @@ impl Reach {
         Knowledge::joined([&self.in_reach, &self.losses.whole().writes])
     }
 
+    pub(super) fn lacks_any(&self) -> bool {
+        !self.in_reach.is_empty() || self.losses.iter().any(|(_, loss)| !loss.writes.0.is_empty())
+    }
+
     /// Dates writes that have just arrived from a peer whose word is late. They may be as old as that is.
     pub(super) fn date_late_arrivals(&mut self, writes: &Knowledge, neighbors: &[Neighbor], now: Duration) {
         let config = &self.config;

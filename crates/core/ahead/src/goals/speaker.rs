@@ -109,7 +109,9 @@ impl Speaker {
             self.shun_withholders(neighbors, &mut step, uptime);
         }
         if is_due {
-            (self.has_heard, self.rested_at) = (false, uptime + config.rest(neighbors.len()));
+            let stretch_count: usize = self.channels.values().map(|it| it.announcer.told.stretch_count()).sum();
+            let size = neighbors.len() + self.reach.in_reach.stretch_count() + stretch_count;
+            (self.has_heard, self.rested_at) = (false, uptime + config.rest(size));
             self.tick_at = if ticks { uptime + config.tick() } else { self.tick_at };
             (self.has_news || ticks).then(|| self.announce(replica, neighbors, uptime));
         }
