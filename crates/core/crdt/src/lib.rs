@@ -17,6 +17,7 @@ pub mod planted;
 mod removal;
 mod retraction;
 mod ring;
+mod squeezed;
 mod stand_in;
 mod stretches;
 mod tier;

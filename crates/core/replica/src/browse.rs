@@ -67,7 +67,7 @@ impl Replica {
     pub fn stored_bytes(&self, unit: &Unit) -> usize {
         let (mut row, mut apart) = (Vec::new(), Vec::new());
         self.cache.backing.codec.encode(&Content::Unit(unit), &mut row, &mut apart);
-        unit.name.len() + row.len() + apart.iter().map(|(_, payload)| payload.len()).sum::<usize>()
+        unit.name.len() + row.len() + apart.iter().map(|(fingerprint, _)| fingerprint.bytes).sum::<usize>()
     }
 
     /// The size of the stored knowledge, with its table of actors. The closings of rounds are not counted.

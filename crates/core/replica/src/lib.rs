@@ -82,7 +82,7 @@ pub use receipts::{Effect, Receipt, ReceiptFloor, Settle, Taker, TokenId, TokenW
 pub use replica::Replica;
 pub use reserve::Space;
 pub use salvage::salvage;
-pub use snapshot::{Snapshot, StoredUnit};
+pub use snapshot::{Listing, Snapshot, StoredUnit};
 pub use store::{Batch, Change, Hop, HopVisitor, RowVisitor, Rows, Store, Table};
 pub use vouchers::{Claim, Keys, Signature, Voucher, VoucherChecker, VoucherGiver};
 

@@ -11,7 +11,7 @@ use std::ops::{ControlFlow, Range};
 use cellmesh_crdt::{Actor, Blob, Border, Position, RING, Span, Spans, Version};
 
 use crate::store::meta::Meta;
-use crate::store::row::{Apart, Content, Decoded, Head, RowCodec};
+use crate::store::row::{Content, Decoded, Head, RowCodec, fill};
 use crate::store::row_key::Parsed;
 use crate::store::{Batch, Rows, Store, Table, row_key};
 use crate::{Note, Positions, StorageError, notes};
@@ -151,15 +151,19 @@ impl Salvage<'_> {
     fn copy_row(&mut self, (row, parsed): (&[u8], &Parsed), value: &[u8]) -> Result<(), StorageError> {
         let Decoded { mut units, apart } = self.codec.decode(parsed.unit, value)?;
         let names = (0..apart.len()).map(|ordinal| row_key::payload(row, ordinal));
-        let payloads = apart.iter().map(|apart| unless_damaged(apart.read(self.damaged, row)));
-        let payloads = payloads.collect::<Result<Vec<_>, _>>()?;
+        let mut payloads = Vec::new();
+        for (apart, name) in apart.iter().zip(names.clone()) {
+            let version = &mut units[apart.unit].parts[apart.part].versions[apart.version];
+            let stored = unless_damaged(self.damaged.get(Table::Payloads, &name))?.flatten();
+            let is_sound = fill(version, apart.bytes, stored.clone()).is_ok();
+            payloads.push(stored.filter(|_| is_sound));
+            if !is_sound {
+                // The next start puts in its own run as the finder.
+                version.payload = Version::stand_in(version.dot, Actor(0));
+            }
+        }
         if payloads.contains(&None) {
             names.for_each(|name| self.batch.set(Table::Payloads, &name, None));
-            for (Apart { unit, part, version, .. }, payload) in apart.into_iter().zip(payloads) {
-                let version = &mut units[unit].parts[part].versions[version];
-                // The next start puts in its own run as the finder.
-                version.payload = payload.unwrap_or_else(|| Version::stand_in(version.dot, Actor(0)));
-            }
             let content = if parsed.unit.is_some() { Content::Unit(&units[0]) } else { Content::Whole(&units) };
             let mut value = Vec::new();
             self.codec.encode(&content, &mut value, &mut Vec::new());

@@ -4,11 +4,13 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use cellmesh_crdt::{Blob, Border, Knowledge, Part, Position, Span, Unit, Vector};
+use cellmesh_crdt::{Blob, Border, KeyDelta, Knowledge, Part, Position, Span, Unit, Vector, Version};
+use itertools::Itertools;
+use smallvec::SmallVec;
 
 use crate::health::Health;
 use crate::journal::{Journals, OpenLeaves};
-use crate::store::row::{Apart, Decoded, RowCodec};
+use crate::store::row::{Apart, Decoded, RowCodec, fill};
 use crate::store::{Rows, Table, row_key};
 use crate::{Lsn, Refusal, Replica, StorageError};
 
@@ -51,6 +53,13 @@ impl StoredUnit {
         Border::At { position: self.position, key: self.key.clone(), unit: self.unit.name.clone() }
     }
 
+    fn row(&self) -> Vec<u8> {
+        match self.has_own_row {
+            true => row_key::unit(self.position, &self.key, &self.unit.name),
+            false => row_key::head(self.position, &self.key),
+        }
+    }
+
     /// Whether it has a version that the vector lacks.
     pub fn is_beyond(&self, known: &Vector) -> bool {
         self.unit.parts.iter().flat_map(|part| &part.versions).any(|version| !known.has(version.dot))
@@ -58,10 +67,14 @@ impl StoredUnit {
 
     /// The bytes of the unit's name, and of the names and payloads of some of its parts.
     pub fn bytes_of(&self, wanted: impl Fn(&Part) -> bool) -> usize {
-        let of_part = |part: &Part| part.name.len() + part.versions.iter().map(|it| it.payload.len()).sum::<usize>();
-        let apart = self.apart.iter().filter(|apart| wanted(&self.unit.parts[apart.part])).map(|apart| apart.bytes);
-        self.unit.name.len()
-            + self.unit.parts.iter().filter(|part| wanted(part)).map(of_part).chain(apart).sum::<usize>()
+        self.bytes_at(&SmallVec::<[usize; 8]>::from_iter(self.unit.parts.iter().positions(wanted)))
+    }
+
+    /// The same for the parts with these indexes, which are in order.
+    pub fn bytes_at(&self, parts: &[usize]) -> usize {
+        let of_part = |part: &Part| part.name.len() + part.versions.iter().map(Version::full_bytes).sum::<usize>();
+        let apart = self.apart.iter().filter(|apart| parts.binary_search(&apart.part).is_ok()).map(|apart| apart.bytes);
+        self.unit.name.len() + parts.iter().map(|part| of_part(&self.unit.parts[*part])).chain(apart).sum::<usize>()
     }
 
     /// Whether its key is large, and so is stored as one row for each unit.
@@ -103,21 +116,67 @@ impl Snapshot {
 
     /// The wanted parts of a unit, with all their payloads.
     pub fn load(&self, stored: &StoredUnit, wanted: impl Fn(&Part) -> bool) -> Result<Unit, Refusal> {
-        let StoredUnit { position, key, unit, .. } = stored;
-        let row = || match stored.has_own_row {
-            true => row_key::unit(*position, key, &unit.name),
-            false => row_key::head(*position, key),
-        };
+        let unit = &stored.unit;
         let mut loaded = Unit::named(unit.name.clone());
         for (index, part) in unit.parts.iter().enumerate().filter(|(_, part)| wanted(part)) {
             let mut part = part.clone();
             for apart in stored.apart.iter().filter(|apart| apart.part == index) {
-                let payload = apart.read(&*self.stored.rows, &row());
-                part.versions[apart.version].payload = payload.map_err(|error| self.health.read_failed(error))?;
+                let read = apart.read(&*self.stored.rows, &stored.row(), &mut part.versions[apart.version]);
+                read.map_err(|error| self.health.read_failed(error))?;
             }
             loaded.parts.push(part);
         }
+        loaded.expand();
         Ok(loaded)
+    }
+
+    /// An empty list for a frame's items.
+    pub fn listing(&self) -> Listing<'_> {
+        Listing { snapshot: self, keys: Vec::new(), rows: Vec::new(), unread: Vec::new() }
+    }
+}
+
+/// Stored items for a frame. Their large payloads are read together at the end, and stay squeezed.
+pub struct Listing<'a> {
+    snapshot: &'a Snapshot,
+    keys: Vec<KeyDelta>,
+    /// The row key of each large payload, and where it belongs, by the index of its key.
+    rows: Vec<Vec<u8>>,
+    unread: Vec<(usize, Apart)>,
+}
+
+impl Listing<'_> {
+    /// Adds the parts with these indexes, of a unit that comes after all others so far.
+    pub fn push(&mut self, stored: StoredUnit, parts: &[usize]) {
+        if self.keys.last().is_none_or(|last| last.order() != (stored.position, &stored.key)) {
+            self.keys.push(KeyDelta { position: stored.position, key: stored.key.clone(), ..KeyDelta::default() });
+        }
+        let index = self.keys.len() - 1;
+        let units = &mut self.keys[index].units;
+        for apart in &stored.apart {
+            if let Ok(part) = parts.binary_search(&apart.part) {
+                self.rows.push(row_key::payload(&stored.row(), apart.ordinal));
+                self.unread.push((index, Apart { unit: units.len(), part, ..*apart }));
+            }
+        }
+        let mut unit = stored.unit;
+        if parts.len() < unit.parts.len() {
+            unit.parts = parts.iter().map(|part| std::mem::take(&mut unit.parts[*part])).collect();
+        }
+        units.push(unit);
+    }
+
+    /// All that was added.
+    pub fn finish(self) -> Result<Vec<KeyDelta>, Refusal> {
+        let Self { snapshot, mut keys, rows, unread } = self;
+        let filled = snapshot.stored.rows.get_many(Table::Payloads, rows).and_then(|payloads| {
+            unread.into_iter().zip(payloads).try_for_each(
+                |((key, Apart { unit, part, version, bytes, .. }), stored)| {
+                    fill(&mut keys[key].units[unit].parts[part].versions[version], bytes, stored)
+                },
+            )
+        });
+        filled.map(|()| keys).map_err(|error| snapshot.health.read_failed(error))
     }
 }
 

@@ -1,12 +1,14 @@
 //! About how much memory decoded items take. Batches and the budget are counted in it.
+//!
+//! A squeezed payload counts in full, since a slow link expands it.
 
-use cellmesh_crdt::{Frame, KeyDelta, Part, Unit, Vector};
+use cellmesh_crdt::{Frame, KeyDelta, Part, Unit, Vector, Version};
 
 /// What a key or a part takes besides its bytes.
 pub(crate) const OVERHEAD_BYTES: usize = 96;
 
 pub(crate) fn of_part(part: &Part) -> usize {
-    OVERHEAD_BYTES + part.name.len() + part.versions.iter().map(|version| version.payload.len()).sum::<usize>()
+    OVERHEAD_BYTES + part.name.len() + part.versions.iter().map(Version::full_bytes).sum::<usize>()
 }
 
 pub(crate) fn of_unit(unit: &Unit) -> usize {

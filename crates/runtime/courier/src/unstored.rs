@@ -23,10 +23,9 @@ pub fn unstored(replica: &Replica, snapshot: &Snapshot, spans: &Spans, saved: &K
             }
             known.raise(&span, &frame.upto);
             let entries = frame.keys.into_iter().flat_map(|delta| {
-                delta.units.into_iter().map(move |unit| Entry {
-                    position: delta.position,
-                    key: delta.key.clone(),
-                    unit,
+                delta.units.into_iter().map(move |mut unit| {
+                    unit.expand();
+                    Entry { position: delta.position, key: delta.key.clone(), unit }
                 })
             });
             let (entries, closings) = (entries.collect(), replica.closings_between(&span, &frame.base, &frame.upto));

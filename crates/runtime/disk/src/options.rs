@@ -135,7 +135,8 @@ fn table_options(config: &StoreConfig, cache: &Cache, table: Table, blob_file_by
         Table::Payloads => {
             options.set_enable_blob_files(true);
             options.set_blob_file_size(blob_file_bytes);
-            options.set_blob_compression_type(DBCompressionType::Lz4);
+            // They come squeezed.
+            options.set_blob_compression_type(DBCompressionType::None);
             // The sorted files hold only keys here. Small ones make each compaction move few blobs.
             options.set_target_file_size_base(MIB as u64);
             options.set_max_bytes_for_level_base(small_level_bytes / 4);

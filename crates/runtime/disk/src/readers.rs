@@ -1,12 +1,13 @@
 //! The threads that wait for the store's disk. They exist only while reads go there.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, mpsc};
 use std::thread::Builder;
 use std::time::Duration;
 
-use cellmesh_replica::{Readers, Rows};
+use cellmesh_crdt::Blob;
+use cellmesh_replica::{Readers, Rows, StorageError};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::waits::Waits;
@@ -18,13 +19,12 @@ type Read = Box<dyn FnOnce() + Send>;
 
 pub(crate) struct ReaderPool {
     in_memory: Box<dyn Rows>,
-    threads_max: usize,
     queue: Arc<Queue>,
     waits: Arc<Waits>,
 }
 
-#[derive(Default)]
 struct Queue {
+    threads_max: usize,
     state: Mutex<QueueState>,
     filled: Condvar,
 }
@@ -36,6 +36,24 @@ struct QueueState {
 }
 
 impl Queue {
+    fn new(threads_max: usize) -> Arc<Self> {
+        Arc::new(Self { threads_max, state: Mutex::default(), filled: Condvar::new() })
+    }
+
+    fn spawn(self: &Arc<Self>, read: Read) {
+        let mut state = self.state.lock();
+        state.reads.push_back(read);
+        if self.filled.notify_one() || state.threads >= self.threads_max {
+            return;
+        }
+        state.threads += 1;
+        drop(state);
+        let queue = self.clone();
+        if reader_thread().spawn(move || queue.work_off(THREAD_IDLE_TIME)).is_err() {
+            self.work_off(Duration::ZERO);
+        }
+    }
+
     fn work_off(&self, idle_time: Duration) {
         let mut state = self.state.lock();
         loop {
@@ -53,7 +71,7 @@ fn reader_thread() -> Builder {
 
 impl ReaderPool {
     pub fn new(in_memory: Box<dyn Rows>, waits: Arc<Waits>, threads_max: usize) -> Self {
-        Self { in_memory, threads_max, queue: Arc::default(), waits }
+        Self { in_memory, queue: Queue::new(threads_max), waits }
     }
 }
 
@@ -67,17 +85,7 @@ impl Readers for ReaderPool {
     }
 
     fn spawn(&self, read: Read) {
-        let mut state = self.queue.state.lock();
-        state.reads.push_back(read);
-        if self.queue.filled.notify_one() || state.threads >= self.threads_max {
-            return;
-        }
-        state.threads += 1;
-        drop(state);
-        let queue = self.queue.clone();
-        if reader_thread().spawn(move || queue.work_off(THREAD_IDLE_TIME)).is_err() {
-            self.queue.work_off(Duration::ZERO);
-        }
+        self.queue.spawn(read);
     }
 
     fn for_each(&self, count: usize, read: &(dyn Fn(usize) + Sync)) {
@@ -89,9 +97,66 @@ impl Readers for ReaderPool {
         };
         std::thread::scope(|scope| {
             // If the system has no more threads to give, those that there are do it all.
-            let _ = (1..count.min(self.threads_max))
+            let _ = (1..count.min(self.queue.threads_max))
                 .try_for_each(|_| reader_thread().spawn_scoped(scope, work_off).map(drop));
             work_off();
         });
+    }
+}
+
+type Values = Result<Vec<Option<Blob>>, StorageError>;
+
+/// Reads many rows for a sweep or a merge. It has its own threads, so that no command's read waits behind those.
+pub(crate) struct BulkReader {
+    queue: Arc<Queue>,
+    waits: Arc<Waits>,
+}
+
+impl BulkReader {
+    pub fn new(threads_max: usize) -> Self {
+        Self { queue: Queue::new(threads_max), waits: Arc::new(Waits::new()) }
+    }
+
+    /// Has `read` get all the rows on this thread, or on many if such reads have lately waited for the disk.
+    pub fn read(&self, keys: Vec<Vec<u8>>, read: impl Fn(&[Vec<u8>]) -> Values + Send + Sync + 'static) -> Values {
+        /// Fewer reads are not worth waking a thread for.
+        const SHARE_KEYS_MIN: usize = 4;
+        let (count, waits) = (keys.len(), self.waits.clone());
+        let read = move |keys: &[Vec<u8>]| waits.time_many(keys.len(), || read(keys));
+        if count == 0 {
+            return Ok(Vec::new());
+        } else if count <= SHARE_KEYS_MIN || !self.waits.is_disk_bound() {
+            return read(&keys);
+        }
+        let (shared, share_keys) = (Arc::new((keys, read)), count.div_ceil(self.queue.threads_max).max(SHARE_KEYS_MIN));
+        let start_share = |first: usize| {
+            let (shared, (tell, told)) = (shared.clone(), mpsc::sync_channel(1));
+            let share = first..count.min(first + share_keys);
+            self.queue.spawn(Box::new(move || _ = tell.send(shared.1(&shared.0[share]))));
+            told
+        };
+        let mut values = Vec::with_capacity(count);
+        for told in Vec::from_iter((0..count).step_by(share_keys).map(start_share)) {
+            values.extend(told.recv().expect("a reader does not panic")?);
+        }
+        Ok(values)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rows_that_are_read_on_many_threads_keep_their_order_and_their_failure() {
+        let reader = BulkReader::new(4);
+        reader.waits.pretend_disk_bound();
+        let keys = || Vec::from_iter((0..=255).map(|byte| vec![byte]));
+        let copy = |keys: &[Vec<u8>]| Ok(keys.iter().map(|key| Some(Blob::new(key))).collect());
+        assert_eq!(reader.read(keys(), copy), copy(&keys()));
+        assert!(reader.queue.state.lock().threads > 0);
+        let fail_last =
+            move |keys: &[Vec<u8>]| if keys.contains(&vec![255]) { Err(StorageError::Full) } else { copy(keys) };
+        assert_eq!(reader.read(keys(), fail_last), Err(StorageError::Full));
     }
 }

@@ -39,6 +39,20 @@ impl Waits {
         result
     }
 
+    /// The same for so many reads in one call. A good disk answers each in less than a command would notice.
+    pub fn time_many<R>(&self, count: usize, read: impl FnOnce() -> R) -> R {
+        const CACHED_READ_US_MAX: u64 = 30;
+        let (started, result) = (Instant::now(), read());
+        let took_us = started.elapsed().as_micros() as u64;
+        self.count(took_us.saturating_sub(CACHED_READ_US_MAX * count as u64));
+        result
+    }
+
+    #[cfg(test)]
+    pub fn pretend_disk_bound(&self) {
+        self.bound_until_us.store(u64::MAX, Relaxed);
+    }
+
     /// The harm grows with the square: a longer wait holds up more requests, and each for longer.
     fn count(&self, took_us: u64) {
         if took_us >= SLOW_READ_US {

@@ -2,74 +2,81 @@
 
 use std::ops::ControlFlow;
 
-use cellmesh_crdt::KeyDelta;
+use cellmesh_crdt::{Blob, KeyDelta};
+use itertools::Itertools;
 
 use super::Merge;
 use crate::StorageError;
-use crate::cache::Epoch;
+use crate::cache::shard::StoredHead;
+use crate::store::row::RowCodec;
 use crate::store::{Table, row_key};
 
 /// A piece with fewer keys looks each one up, instead of walking the store beside them.
 const WALK_KEYS_MIN: usize = 8;
 /// A walk gives up once it has passed this many rows for each key, since lookups are then cheaper.
-const WALK_ROWS_PER_KEY: usize = 4;
-/// Fewer reads than this are not worth starting a thread for.
+const WALK_ROWS_PER_KEY: usize = 6;
+/// Fewer large keys than this are not worth starting a thread for.
 const KEYS_PER_READER: usize = 8;
 
 impl Merge<'_> {
-    /// Brings a piece's keys into the cache one at a time, so that few reads remain for when all are locked.
-    ///
-    /// For each key that the store lacks, it returns instead the stored epoch as of which that is so.
-    pub(super) fn read_ahead(&self, deltas: &[KeyDelta]) -> Result<Vec<Option<Epoch>>, StorageError> {
+    /// The head row of each of a piece's keys that is not cached, so that few reads remain for when all are locked.
+    pub(super) fn read_ahead<'a>(&self, deltas: &'a [KeyDelta]) -> Result<Vec<Option<StoredHead>>, StorageError> {
         let cache = &self.replica.cache;
-        let stored = cache.stored_epoch();
-        let mut absent_in: Vec<_> = self.walk(deltas)?.into_iter().map(|absent| absent.then_some(stored)).collect();
-        absent_in.resize(deltas.len(), None);
-        let wanted = deltas.iter().zip(&absent_in).filter(|(_, absent_in)| absent_in.is_none()).map(|(delta, _)| delta);
-        if self.replica.is_disk_bound() {
-            self.load_together(wanted.clone());
+        let (stored_in, mut large) = (cache.stored_epoch(), Vec::new());
+        let is_cold = |delta: &'a KeyDelta| {
+            let is_split = cache.lock(delta.position).find(delta.position, &delta.key).map(|entry| entry.is_split());
+            large.extend((is_split == Some(true)).then_some(delta));
+            is_split.is_none()
+        };
+        let cold = Vec::from_iter(deltas.iter().positions(is_cold));
+        let names = Vec::from_iter(cold.iter().map(|at| row_key::head(deltas[*at].position, &deltas[*at].key)));
+        let mut heads = vec![None; deltas.len()];
+        for (at, row) in cold.into_iter().zip(self.read_heads(names)?) {
+            let (delta, is_split) = (&deltas[at], row.as_deref().is_some_and(RowCodec::is_split));
+            heads[at] = Some(StoredHead { stored_in, row });
+            if is_split {
+                let mut shard = cache.lock(delta.position);
+                let (entry, ledger) = shard.open_raw(cache, delta.position, &delta.key, heads[at].take())?;
+                ledger.account(entry);
+                large.push(delta);
+            }
         }
-        for delta in wanted {
-            let mut shard = cache.lock(delta.position);
-            let (entry, ledger) = shard.open(cache, delta.position, &delta.key, None)?;
-            ledger.account(entry);
+        if !large.is_empty() && self.replica.is_disk_bound() {
+            self.load_units_together(large);
         }
-        Ok(absent_in)
+        Ok(heads)
     }
 
-    /// One read after the other would hold a link to a few thousand keys a second.
-    fn load_together<'a>(&self, deltas: impl Iterator<Item = &'a KeyDelta>) {
+    /// One read after the other would hold a link to a few thousand members a second.
+    fn load_units_together<'a>(&self, mut large: Vec<&'a KeyDelta>) {
         let cache = &self.replica.cache;
         let names = |delta: &'a KeyDelta| delta.units.iter().map(|unit| &unit.name);
-        let cold: Vec<_> =
-            deltas.filter(|delta| !cache.is_in_memory(delta.position, &delta.key, names(delta))).collect();
-        let shares: Vec<_> = cold.chunks(KEYS_PER_READER).collect();
+        large.retain(|delta| !cache.is_in_memory(delta.position, &delta.key, names(delta)));
+        let shares = Vec::from_iter(large.chunks(KEYS_PER_READER));
         cache.backing.readers.for_each(shares.len(), &|index| {
-            shares[index].iter().for_each(|delta| cache.preload(delta.position, &delta.key, names(delta)));
+            shares[index].iter().for_each(|delta| cache.preload_units(delta.position, &delta.key, names(delta)));
         });
     }
 
-    /// Walks the store beside the sorted keys. Returns whether it lacks each, for as many as it was worth walking.
-    fn walk(&self, deltas: &[KeyDelta]) -> Result<Vec<bool>, StorageError> {
-        if deltas.len() < WALK_KEYS_MIN {
-            return Ok(Vec::new());
+    /// Walks the store beside the sorted row keys for as long as that pays, and looks up the others.
+    fn read_heads(&self, mut names: Vec<Vec<u8>>) -> Result<Vec<Option<Blob>>, StorageError> {
+        let (store, mut rows) = (&self.replica.cache.backing.store, Vec::with_capacity(names.len()));
+        if let [first, .., last] = &names[..]
+            && names.len() >= WALK_KEYS_MIN
+        {
+            let (mut passed, mut gave_up) = (0, false);
+            store.scan(Table::Items, &first[..]..&[last, &[0][..]].concat()[..], &mut |row, value| {
+                let reached = names[rows.len()..].iter().take_while(|name| name[..] <= *row);
+                rows.extend(reached.map(|name| (name == row).then(|| Blob::new(value))));
+                passed += 1;
+                gave_up = passed > (rows.len() + 2) * WALK_ROWS_PER_KEY;
+                Ok(if gave_up { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+            })?;
+            if !gave_up {
+                rows.resize(names.len(), None);
+            }
         }
-        let head = |index: usize| row_key::head(deltas[index].position, &deltas[index].key);
-        let last = &deltas[deltas.len() - 1];
-        let rows = head(0)..row_key::unit(last.position, &last.key, &[]);
-        let mut absent = Vec::with_capacity(deltas.len());
-        let (mut passed, mut gave_up) = (0, false);
-        self.replica.cache.backing.store.scan(Table::Items, row_key::borrow(&rows), &mut |row, _| {
-            let row = row_key::parse(row)?;
-            let reached = deltas[absent.len()..].iter().take_while(|delta| delta.order() <= (row.position, &row.key));
-            absent.extend(reached.map(|delta| delta.order() != (row.position, &row.key)));
-            passed += 1;
-            gave_up = passed > (absent.len() + 2) * WALK_ROWS_PER_KEY;
-            Ok(if gave_up { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
-        })?;
-        if !gave_up {
-            absent.resize(deltas.len(), true);
-        }
-        Ok(absent)
+        rows.extend(store.get_many(Table::Items, names.split_off(rows.len()))?);
+        Ok(rows)
     }
 }

@@ -3,7 +3,8 @@
 use std::mem::{replace, size_of, take};
 use std::ops::{ControlFlow, Range};
 
-use cellmesh_crdt::{Blob, Border, Dot, KeyDelta, Memo, Part, Position, Span, Unit, probe};
+use cellmesh_crdt::{Blob, Border, Dot, KeyDelta, Memo, Part, Position, Span, Unit, Version, probe};
+use itertools::Itertools;
 
 use super::index::{CutOrder, Order, StoredIndex};
 use super::overlay::Overlay;
@@ -11,7 +12,7 @@ use super::owner::Owner;
 use super::pressure::Pressure;
 use super::shard::Usage;
 use super::{Backing, Epoch};
-use crate::store::row::{Content, Fingerprints, Head, Units};
+use crate::store::row::{Content, Fingerprint, Fingerprints, Head, Units, fill};
 use crate::store::{Batch, Table, row_key};
 use crate::{Lsn, StorageError};
 
@@ -96,6 +97,8 @@ pub(crate) struct Entry {
     /// The units of a large key that were all removed since its last batch. Their rows and memory are yet to go.
     cleared: Option<Box<Overlay>>,
     payloads: Fingerprints,
+    /// Whether payloads of its one row may be unread or squeezed. Only merges work on it then, since they go by dots.
+    is_raw: bool,
     /// The memory of the units that are here.
     unit_bytes: usize,
     /// How much more the next batch holds because of the changes since this was last reset.
@@ -116,6 +119,7 @@ impl Entry {
             unwritten: false,
             cleared: None,
             payloads: Fingerprints::default(),
+            is_raw: false,
             unit_bytes: 0,
             dirtied_bytes: 0,
             usage: Usage::default(),
@@ -124,13 +128,23 @@ impl Entry {
 
     /// Reads what the store has of a key that was taken for absent.
     pub fn load(&mut self, backing: &Backing) -> Result<(), StorageError> {
-        let row = row_key::head(self.position, &self.key);
-        let Some(value) = backing.store.get(Table::Items, &row)? else { return Ok(()) };
-        match backing.codec.decode_head(&value)? {
+        self.load_raw(backing).and_then(|()| self.complete(backing))
+    }
+
+    /// The same, for a merge.
+    pub fn load_raw(&mut self, backing: &Backing) -> Result<(), StorageError> {
+        let head = backing.store.get(Table::Items, &row_key::head(self.position, &self.key))?;
+        head.map_or(Ok(()), |head| self.take_head(backing, &head))
+    }
+
+    /// The same, given the store's head row.
+    pub fn take_head(&mut self, backing: &Backing, head: &[u8]) -> Result<(), StorageError> {
+        match backing.codec.decode_head(head)? {
             Head::Whole(decoded) => {
-                let (units, payloads) = decoded.complete(&*backing.store, &row)?;
-                self.unit_bytes = units.iter().map(weight).sum();
-                (self.body, self.payloads) = (Body::Whole(units), payloads);
+                self.unit_bytes = decoded.units.iter().map(weight).sum();
+                let is_squeezed = |unit: &Unit| unit.all_versions().any(Version::is_squeezed);
+                self.is_raw = !decoded.apart.is_empty() || decoded.units.iter().any(is_squeezed);
+                (self.payloads, self.body) = (decoded.fingerprints(), Body::Whole(decoded.units));
             }
             Head::Split { units } => {
                 let owner = Owner { backing, position: self.position, key: &self.key };
@@ -138,6 +152,61 @@ impl Entry {
             }
         }
         Ok(())
+    }
+
+    /// Makes it fit for commands.
+    #[inline]
+    pub fn complete(&mut self, backing: &Backing) -> Result<(), StorageError> {
+        let (true, Body::Whole(units)) = (self.is_raw, &mut self.body) else { return Ok(()) };
+        read_unread(backing, (self.position, &self.key), &self.payloads, units)?;
+        units.iter_mut().for_each(Unit::expand);
+        (self.unit_bytes, self.is_raw) = (units.iter().map(weight).sum(), false);
+        Ok(())
+    }
+
+    /// The row keys of the payloads that [`Self::complete`] would read.
+    pub fn unread_rows(&self) -> Vec<Vec<u8>> {
+        let (true, Body::Whole(units)) = (self.is_raw, &self.body) else { return Vec::new() };
+        let is_unread = |stored: &Fingerprint| {
+            let mut parts = units.iter().flat_map(|unit| unit.parts.iter().map(move |part| (unit, part)));
+            parts.any(|(unit, part)| part.versions.iter().any(|it| stored.is_unread(&unit.name, &part.name, it)))
+        };
+        let head = row_key::head(self.position, &self.key);
+        self.payloads.iter().positions(is_unread).map(|ordinal| row_key::payload(&head, ordinal)).collect()
+    }
+
+    /// Reads the payloads that copies of its units lack, so that they can be logged.
+    pub fn read_into(&self, backing: &Backing, copies: &mut [Unit]) -> Result<(), StorageError> {
+        read_unread(backing, (self.position, &self.key), &self.payloads, copies)
+    }
+
+    /// Must follow a merge. A payload that has moved within the row is written again, and so must be read.
+    pub fn end_merge(&mut self, backing: &Backing) -> Result<(), StorageError> {
+        match &self.body {
+            Body::Whole(units) if self.is_raw && !backing.codec.are_in_place(units, &self.payloads) => {
+                probe!("a merge moved a payload that it had not read");
+                self.complete(backing)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Changes a unit by a listing whose payloads may be squeezed. They stay so unless something here reads them.
+    pub fn merge_unit<R>(
+        &mut self,
+        backing: &Backing,
+        epoch: Epoch,
+        (listed, changing): (&Unit, Changing),
+        change: impl FnOnce(&mut Unit) -> R,
+    ) -> Result<R, StorageError> {
+        let is_squeezed = listed.all_versions().any(Version::is_squeezed);
+        let expands = is_squeezed && (self.memo.is_some() || self.is_split());
+        self.is_raw |= is_squeezed && !expands;
+        self.change_parts(backing, epoch, (&listed.name, changing), |unit| {
+            let result = change(unit);
+            expands.then(|| unit.expand());
+            result
+        })
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -318,6 +387,10 @@ impl Entry {
         let is_bulky = units.len() > FEW_UNITS && self.unit_bytes > backing.shared_row_bytes_max;
         if units.len() > backing.units_per_row_max || is_bulky {
             probe!("a key is split into rows");
+            if take(&mut self.is_raw) {
+                read_unread(backing, (self.position, &self.key), &self.payloads, units)?;
+                units.iter_mut().for_each(Unit::expand);
+            }
             self.body = Body::Split(Box::new(Overlay::of_new_units(backing, take(units), epoch)?));
             self.unit_bytes = 0;
         }
@@ -367,7 +440,7 @@ impl Entry {
 
     /// Takes on the state of the listed parts.
     pub fn set_parts(&mut self, backing: &Backing, epoch: Epoch, listed: &Unit) -> Result<(), StorageError> {
-        self.change_parts(backing, epoch, (&listed.name, Changing::Listed(&listed.parts)), |unit| {
+        self.merge_unit(backing, epoch, (listed, Changing::Listed(&listed.parts)), |unit| {
             unit.set_all(listed.parts.iter().cloned());
         })
     }
@@ -450,6 +523,26 @@ impl Entry {
         let owner = Owner { backing, position: self.position, key: &self.key };
         overlay.index.as_mut().map_or(Ok(R::default()), |index| index.with_order(&owner, |order| work(order, &owner)))
     }
+}
+
+/// Reads the unread payloads among some units of a key that is stored as one row.
+fn read_unread(
+    backing: &Backing,
+    (position, key): (Position, &[u8]),
+    stored: &[Fingerprint],
+    units: &mut [Unit],
+) -> Result<(), StorageError> {
+    for Unit { name: unit, parts } in units.iter_mut().filter(|_| !stored.is_empty()) {
+        for Part { name: part, versions } in parts {
+            for version in versions {
+                if let Some(ordinal) = stored.iter().position(|it| it.is_unread(unit, part, version)) {
+                    let row = row_key::payload(&row_key::head(position, key), ordinal);
+                    fill(version, stored[ordinal].bytes, backing.store.get(Table::Payloads, &row)?)?;
+                }
+            }
+        }
+    }
+    Ok(())
 }
 
 fn find(units: &[Unit], name: &[u8]) -> Result<usize, usize> {

@@ -301,6 +301,7 @@ impl Cache {
             batch.append(rows);
             orders.into_iter().for_each(|order| batch.append(order.rows(&self.backing)));
         }
+        batch.squeeze_payloads(&*self.backing.readers);
         batch
     }
 

@@ -4,6 +4,7 @@ use cellmesh_crdt::{Blob, Position};
 
 use super::Cache;
 use super::entry::Entry;
+use super::shard::StoredHead;
 use crate::StorageError;
 use crate::store::row::Head;
 use crate::store::{Rows, Table, row_key};
@@ -14,8 +15,10 @@ impl Cache {
         let (backing, mut shard) = (&self.backing, self.lock(position));
         let rows = backing.readers.in_memory();
         if let Some(entry) = shard.find(position, key) {
+            let is_read = |row: &Vec<u8>| rows.get(Table::Payloads, row).is_ok();
             let mut stored = units.filter(|name| entry.needs_store(backing, name));
-            return stored.all(|name| self.read_unit(rows, position, key, name).is_ok());
+            return entry.unread_rows().iter().all(is_read)
+                && stored.all(|name| self.read_unit(rows, position, key, name).is_ok());
         }
         let (stored, row) = (self.stored_epoch(), row_key::head(position, key));
         match rows
@@ -24,18 +27,27 @@ impl Cache {
         {
             Ok(Some(Head::Whole(decoded))) => decoded.complete(rows, &row).is_ok(),
             // Finding that out is most of what a new key costs, so it is kept.
-            Ok(None) => {
-                shard.open(self, position, key, Some(stored)).map(|(entry, ledger)| ledger.account(entry)).is_ok()
-            }
+            Ok(None) => shard
+                .open(self, position, key, Some(StoredHead { stored_in: stored, row: None }))
+                .map(|(entry, ledger)| ledger.account(entry))
+                .is_ok(),
             _ => false,
         }
     }
 
     /// Reads a key into the cache, and these units into the store's. A failure is left for whoever opens the key to find.
     pub fn preload<'a>(&self, position: Position, key: &[u8], units: impl Iterator<Item = &'a Blob>) {
-        if self.lock(position).find(position, key).is_none() {
-            self.preload_head(position, key);
+        let unread = self.lock(position).find(position, key).map(Entry::unread_rows);
+        match unread {
+            // The system keeps their pages for the command's own read.
+            Some(rows) => rows.iter().for_each(|row| drop(self.backing.store.get(Table::Payloads, row))),
+            None => self.preload_head(position, key),
         }
+        self.preload_units(position, key, units);
+    }
+
+    /// Reads these units of a cached key into the store's cache.
+    pub fn preload_units<'a>(&self, position: Position, key: &[u8], units: impl Iterator<Item = &'a Blob>) {
         for name in units {
             if self.lock(position).find(position, key).is_some_and(|entry| entry.needs_store(&self.backing, name)) {
                 let _ = self.read_unit(&*self.backing.store, position, key, name);

@@ -111,6 +111,13 @@ impl Ledger {
     }
 }
 
+/// A key's head row, which was read with no lock held. It holds for a key that is not cached until another epoch is stored.
+#[derive(Clone)]
+pub(crate) struct StoredHead {
+    pub stored_in: Epoch,
+    pub row: Option<Blob>,
+}
+
 pub(crate) struct Shard {
     entries: HashTable<Box<Entry>>,
     pub ledger: Ledger,
@@ -172,15 +179,26 @@ impl Shard {
         to.ledger.cut.extend(self.ledger.cut.contains(&position).then_some(position));
     }
 
-    /// A key, ready to be changed, and the ledger to account for it in.
-    ///
-    /// `absent_in` is a stored epoch in which the store is known to have lacked the key.
+    /// A key, ready to be read and changed, and the ledger to account for it in.
     pub fn open(
         &mut self,
         cache: &Cache,
         position: Position,
         key: &[u8],
-        absent_in: Option<Epoch>,
+        head: Option<StoredHead>,
+    ) -> Result<(&mut Entry, &mut Ledger), StorageError> {
+        let (entry, ledger) = self.open_raw(cache, position, key, head)?;
+        entry.complete(&cache.backing).map(|()| (entry, ledger))
+    }
+
+    /// The same for a merge, which needs no payloads.
+    #[inline]
+    pub fn open_raw(
+        &mut self,
+        cache: &Cache,
+        position: Position,
+        key: &[u8],
+        head: Option<StoredHead>,
     ) -> Result<(&mut Entry, &mut Ledger), StorageError> {
         let is_it = |entry: &Entry| entry.position == position && *entry.key == *key;
         let entry = match self.entries.entry(hash(position), |entry| is_it(entry), |entry| hash(entry.position)) {
@@ -192,8 +210,10 @@ impl Shard {
             hash_table::Entry::Vacant(vacant) => {
                 let stored = cache.stored_epoch();
                 let mut entry = Box::new(Entry::absent(position, key));
-                if absent_in != Some(stored) && !self.ledger.layout.hides(position, stored) {
-                    entry.load(&cache.backing)?;
+                match head.filter(|head| head.stored_in == stored) {
+                    _ if self.ledger.layout.hides(position, stored) => {}
+                    Some(head) => head.row.iter().try_for_each(|row| entry.take_head(&cache.backing, row))?,
+                    None => entry.load_raw(&cache.backing)?,
                 }
                 vacant.insert(entry).into_mut()
             }

@@ -4,9 +4,11 @@ use std::any::Any;
 use std::ops::Range;
 use std::sync::Arc;
 
-use cellmesh_crdt::Blob;
+use cellmesh_crdt::Version;
+use parking_lot::Mutex;
 
 use super::{Table, row_key, sorting};
+use crate::Readers;
 
 /// One row to write or delete.
 #[derive(Clone, Copy, Debug)]
@@ -25,17 +27,14 @@ pub(crate) struct Changes {
     bytes: Vec<u8>,
     /// Each row's table, and where its key and its value end. A row with no value is deleted.
     rows: Vec<(Table, usize, usize)>,
-    /// Large payloads with their keys, shared with the cache instead of being copied.
-    payloads: Vec<(Vec<u8>, Blob)>,
 }
 
 impl Changes {
     pub fn iter(&self) -> impl Iterator<Item = Change<'_>> {
-        let rows = self.rows.iter().scan(0, |start, &(table, key_end, end)| {
+        self.rows.iter().scan(0, |start, &(table, key_end, end)| {
             let key = &self.bytes[std::mem::replace(start, end)..key_end];
             Some(Change { table, key, value: self.bytes[key_end..end].strip_prefix(&[HAS_VALUE]) })
-        });
-        rows.chain(self.payloads.iter().map(|(key, value)| Change { table: Table::Payloads, key, value: Some(value) }))
+        })
     }
 
     pub fn is_empty(&self) -> bool {
@@ -73,6 +72,8 @@ pub struct Batch {
     pub cleared: Vec<(Table, Range<Vec<u8>>)>,
     own: Changes,
     appended: Vec<Arc<Changes>>,
+    /// Large payloads with their keys, shared with the cache instead of being copied.
+    payloads: Vec<(Vec<u8>, Version)>,
     /// Memory that would take long to free with a key locked.
     garbage: Vec<Box<dyn Any + Send>>,
 }
@@ -80,7 +81,12 @@ pub struct Batch {
 impl Batch {
     /// The rows to write or delete, in no order. Of two with one key, the later counts.
     pub fn changes(&self) -> impl Iterator<Item = Change<'_>> {
-        self.appended.iter().map(|changes| &**changes).chain([&self.own]).flat_map(Changes::iter)
+        let rows = self.appended.iter().map(|changes| &**changes).chain([&self.own]).flat_map(Changes::iter);
+        rows.chain(self.payloads.iter().map(|(key, it)| Change {
+            table: Table::Payloads,
+            key,
+            value: Some(&it.payload),
+        }))
     }
 
     /// Visits those that count, in the order of their tables and keys.
@@ -111,8 +117,19 @@ impl Batch {
         self.appended.push_mut(Arc::new(changes)).clone()
     }
 
-    pub(crate) fn put_payload(&mut self, key: Vec<u8>, payload: Blob) {
-        self.own.payloads.push((key, payload));
+    pub(crate) fn put_payload(&mut self, key: Vec<u8>, version: Version) {
+        self.payloads.push((key, version));
+    }
+
+    /// Squeezes the payloads that are not so yet, on several threads if there are many.
+    pub(crate) fn squeeze_payloads(&mut self, threads: &dyn Readers) {
+        const THREADS_MAX: usize = 4;
+        const BYTES_PER_THREAD: usize = 1 << 20;
+        let mut full = Vec::from_iter(self.payloads.iter_mut().map(|(_, it)| it).filter(|it| !it.is_squeezed()));
+        let bytes: usize = full.iter().map(|it| it.payload.len()).sum();
+        let share_count = full.len().div_ceil(bytes.div_ceil(BYTES_PER_THREAD).clamp(1, THREADS_MAX)).max(1);
+        let shares = Vec::from_iter(full.chunks_mut(share_count).map(Mutex::new));
+        threads.for_each(shares.len(), &|index| shares[index].lock().iter_mut().for_each(|it| it.squeeze_for_store()));
     }
 
     /// Empties a range of rows, with the payloads that are stored apart from them and their keys' indexes.
@@ -134,6 +151,7 @@ impl Batch {
     pub(crate) fn append(&mut self, other: Self) {
         self.garbage.extend(other.garbage);
         self.cleared.extend(other.cleared);
+        self.payloads.extend(other.payloads);
         self.appended.extend(other.appended);
         self.appended.extend((!other.own.is_empty()).then(|| Arc::new(other.own)));
     }

@@ -53,6 +53,11 @@ pub trait Rows: Send + Sync {
     /// The value of one row.
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Blob>, StorageError>;
 
+    /// The values of rows whose keys are in order. A disk is asked for many at once.
+    fn get_many(&self, table: Table, keys: Vec<Vec<u8>>) -> Result<Vec<Option<Blob>>, StorageError> {
+        keys.iter().map(|key| self.get(table, key)).collect()
+    }
+
     /// Visits a range of rows in order, as they were when the call began.
     fn scan(&self, table: Table, keys: Range<&[u8]>, visit: &mut RowVisitor) -> Result<(), StorageError>;
 

@@ -18,8 +18,28 @@ const NAMED_BY_ACTOR: usize = 0;
 
 pub(crate) type Units = SmallVec<[Unit; 1]>;
 
-/// Which payloads the store holds apart from one row, so that those that stay are not written again.
-pub(crate) type Fingerprints = Box<[u64]>;
+/// Which payloads the store holds apart from one row, by their ordinals. Those that stay are not written again.
+pub(crate) type Fingerprints = Box<[Fingerprint]>;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Fingerprint {
+    hash: u64,
+    /// The payload's full length.
+    pub bytes: usize,
+}
+
+impl Fingerprint {
+    /// An item and a dot name one payload for ever.
+    fn of(unit: &[u8], part: &[u8], dot: Dot, bytes: usize) -> Self {
+        let names = xxh3_64_with_seed(part, xxh3_64_with_seed(unit, dot.actor.0));
+        Self { hash: xxh3_64_with_seed(&dot.sequence.to_le_bytes(), names), bytes }
+    }
+
+    /// Whether this version is the one, with its payload *unread*. That is empty, as none that is stored apart is.
+    pub fn is_unread(&self, unit: &[u8], part: &[u8], version: &Version) -> bool {
+        version.payload.is_empty() && *self == Self::of(unit, part, version.dot, self.bytes)
+    }
+}
 
 /// Where a payload that is stored apart belongs in its row's units.
 #[derive(Clone, Copy, Debug)]
@@ -28,17 +48,27 @@ pub(crate) struct Apart {
     pub unit: usize,
     pub part: usize,
     pub version: usize,
+    /// Its full length.
     pub bytes: usize,
 }
 
+/// Gives a version what the table of payloads has for it. It is left squeezed, if a frame may carry it so.
+pub(crate) fn fill(version: &mut Version, full_bytes: usize, stored: Option<Blob>) -> Result<(), StorageError> {
+    version.payload = stored.unwrap_or_default();
+    if version.full_bytes() != full_bytes && version.stored_from() == Some(full_bytes) {
+        version.expand_from_store();
+    }
+    (version.full_bytes() == full_bytes).then_some(()).ok_or_else(|| damaged("a large payload is missing"))
+}
+
 impl Apart {
-    pub fn read(&self, rows: &dyn Rows, row: &[u8]) -> Result<Blob, StorageError> {
-        let payload = rows.get(Table::Payloads, &row_key::payload(row, self.ordinal))?;
-        payload.filter(|payload| payload.len() == self.bytes).ok_or_else(|| damaged("a large payload is missing"))
+    /// Reads it into its version, perhaps squeezed.
+    pub fn read(&self, rows: &dyn Rows, row: &[u8], version: &mut Version) -> Result<(), StorageError> {
+        fill(version, self.bytes, rows.get(Table::Payloads, &row_key::payload(row, self.ordinal))?)
     }
 }
 
-/// A row's units. The payloads that are stored apart are empty until [`Decoded::complete`].
+/// A row's units. The payloads that are stored apart are unread, and others may be squeezed, until [`Decoded::complete`].
 #[derive(Default)]
 pub(crate) struct Decoded {
     pub units: Units,
@@ -46,27 +76,30 @@ pub(crate) struct Decoded {
 }
 
 impl Decoded {
+    pub fn fingerprints(&self) -> Fingerprints {
+        let of = |apart: &Apart| {
+            let Unit { name, parts } = &self.units[apart.unit];
+            Fingerprint::of(name, &parts[apart.part].name, parts[apart.part].versions[apart.version].dot, apart.bytes)
+        };
+        self.apart.iter().map(of).collect()
+    }
+
     pub fn complete(mut self, rows: &dyn Rows, row: &[u8]) -> Result<(Units, Fingerprints), StorageError> {
-        let mut fingerprints = Vec::with_capacity(self.apart.len());
         for apart in &self.apart {
-            let Unit { name, parts } = &mut self.units[apart.unit];
-            let part = &mut parts[apart.part];
-            part.versions[apart.version].payload = apart.read(rows, row)?;
-            fingerprints.push(fingerprint(name, &part.name, part.versions[apart.version].dot));
+            apart.read(rows, row, &mut self.units[apart.unit].parts[apart.part].versions[apart.version])?;
         }
-        Ok((self.units, fingerprints.into()))
+        self.units.iter_mut().for_each(Unit::expand);
+        let fingerprints = self.fingerprints();
+        Ok((self.units, fingerprints))
     }
 }
+
+/// A payload that belongs apart from a row that is being encoded. It is none if the store has it there already.
+pub(crate) type Outlying = (Fingerprint, Option<Version>);
 
 pub(crate) enum Head {
     Whole(Decoded),
     Split { units: u64 },
-}
-
-/// An item and a dot name one payload for ever.
-fn fingerprint(unit: &[u8], part: &[u8], dot: Dot) -> u64 {
-    let names = xxh3_64_with_seed(part, xxh3_64_with_seed(unit, dot.actor.0));
-    xxh3_64_with_seed(&dot.sequence.to_le_bytes(), names)
 }
 
 /// Where a part's name has the actor of its one version, if that has no time.
@@ -94,21 +127,24 @@ impl RowCodec {
         let mut apart = Vec::new();
         match content {
             Content::Nothing => batch.set(Table::Items, row, None),
-            _ => batch.put(Table::Items, row, |value| self.encode(content, value, &mut apart)),
+            _ => batch.put(Table::Items, row, |value| self.encode_over(content, stored, value, &mut apart)),
         }
         for ordinal in apart.len()..stored.len() {
             batch.set(Table::Payloads, &row_key::payload(row, ordinal), None);
         }
-        let stored_before = std::mem::replace(stored, apart.iter().map(|(fingerprint, _)| *fingerprint).collect());
-        for (ordinal, (fingerprint, payload)) in apart.into_iter().enumerate() {
-            if stored_before.get(ordinal) != Some(&fingerprint) {
-                batch.put_payload(row_key::payload(row, ordinal), payload);
-            }
+        *stored = apart.iter().map(|(fingerprint, _)| *fingerprint).collect();
+        for (ordinal, (_, version)) in apart.into_iter().enumerate() {
+            version.into_iter().for_each(|version| batch.put_payload(row_key::payload(row, ordinal), version));
         }
     }
 
-    /// Appends a row's value. Each payload that belongs apart is added to `apart` with its fingerprint.
-    pub fn encode(&self, content: &Content, value: &mut Vec<u8>, apart: &mut Vec<(u64, Blob)>) {
+    /// Appends a row's value. Each payload that belongs apart is added to `apart`.
+    pub fn encode(&self, content: &Content, value: &mut Vec<u8>, apart: &mut Vec<Outlying>) {
+        self.encode_over(content, &[], value, apart);
+    }
+
+    /// The same for a row that has these payloads in the store. Any that are unread must [be in place](Self::are_in_place).
+    fn encode_over(&self, content: &Content, stored: &[Fingerprint], value: &mut Vec<u8>, apart: &mut Vec<Outlying>) {
         match *content {
             Content::Nothing => {}
             Content::Split { units } => put(value, &(SPLIT, units)),
@@ -116,14 +152,33 @@ impl RowCodec {
                 value.push(WHOLE);
                 for unit in units {
                     put(value, &unit.name);
-                    self.encode_parts(unit, value, apart);
+                    self.encode_parts(unit, stored, value, apart);
                 }
             }
-            Content::Unit(unit) => self.encode_parts(unit, value, apart),
+            Content::Unit(unit) => self.encode_parts(unit, stored, value, apart),
         }
     }
 
-    fn encode_parts(&self, unit: &Unit, value: &mut Vec<u8>, apart: &mut Vec<(u64, Blob)>) {
+    /// A stand-in stays in its row, where a scan sees it, and has no fingerprint that its payload would have.
+    fn belongs_apart(&self, version: &Version) -> bool {
+        version.full_bytes() >= self.payload_apart_bytes_min && !version.is_lost()
+    }
+
+    /// Whether each unread payload would keep its ordinal, so that the row can be written without reading it.
+    pub fn are_in_place(&self, units: &[Unit], stored: &[Fingerprint]) -> bool {
+        let mut ordinal = 0;
+        for (unit, part) in units.iter().flat_map(|unit| unit.parts.iter().map(move |part| (unit, part))) {
+            for version in &part.versions {
+                match stored.iter().position(|it| it.is_unread(&unit.name, &part.name, version)) {
+                    Some(own) if own != ordinal => return false,
+                    own => ordinal += usize::from(own.is_some() || self.belongs_apart(version)),
+                }
+            }
+        }
+        true
+    }
+
+    fn encode_parts(&self, unit: &Unit, stored: &[Fingerprint], value: &mut Vec<u8>, apart: &mut Vec<Outlying>) {
         put(value, &unit.parts.len());
         for part in &unit.parts {
             let actor_at = actor_in_name(part);
@@ -136,20 +191,30 @@ impl RowCodec {
                 None => put(value, &(&part.name, part.versions.len())),
             }
             for version @ Version { dot, time_ms, payload } in &part.versions {
-                // A stand-in stays in its row, where a scan sees it, and has no fingerprint that its payload would have.
-                let is_apart = payload.len() >= self.payload_apart_bytes_min && !version.is_lost();
-                let size = payload.len() << 1 | usize::from(is_apart);
+                let here = stored.get(apart.len());
+                let fingerprint = match here.filter(|here| here.is_unread(&unit.name, &part.name, version)) {
+                    None if !self.belongs_apart(version) => None,
+                    None => Some(Fingerprint::of(&unit.name, &part.name, *dot, version.full_bytes())),
+                    unread => unread.copied(),
+                };
+                let size = fingerprint.map_or(payload.len() << 1, |it| it.bytes << 1 | 1);
                 match (self.actors.index(dot.actor), actor_at) {
                     (actor, Some(_)) => put(value, &(actor, dot.sequence, size)),
                     (actor, None) => put(value, &(actor, dot.sequence, time_ms, size)),
                 }
-                if is_apart {
-                    apart.push((fingerprint(&unit.name, &part.name, *dot), payload.clone()));
-                } else {
-                    value.extend_from_slice(payload);
+                match fingerprint {
+                    Some(fingerprint) => {
+                        apart.push((fingerprint, (here != Some(&fingerprint)).then(|| version.clone())))
+                    }
+                    None => value.extend_from_slice(payload),
                 }
             }
         }
+    }
+
+    /// Whether a head row is that of a large key.
+    pub fn is_split(head: &[u8]) -> bool {
+        head.first() == Some(&SPLIT)
     }
 
     pub fn decode_head(&self, mut value: &[u8]) -> Result<Head, StorageError> {

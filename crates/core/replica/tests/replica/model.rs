@@ -163,12 +163,20 @@ impl Checked {
     }
 }
 
-fn run(cells: &mut [Checked], at: usize, step: Step, serial: u64) {
+/// The frame as a fast link leaves it, for most cells.
+fn as_carried(mut frame: Frame, to: usize) -> Frame {
+    frame.keys.iter_mut().filter(|_| to > 0).for_each(KeyDelta::squeeze);
+    frame
+}
+
+/// A large payload has its text so many times.
+fn run(cells: &mut [Checked], at: usize, step: Step, (serial, repeats): (u64, usize)) {
     let this = &mut cells[at];
     match step {
         Step::Put { key, units, part, large } => {
             let (key, part) = (KEYS[key], PARTS[part].as_bytes());
-            let payload = Blob::from(format!("{serial}{}", if large { " is stored apart from its dot" } else { "" }));
+            let text = " is stored apart from its dot".repeat(if large { repeats } else { 0 });
+            let payload = Blob::from(format!("{serial}{text}"));
             let units: Vec<_> = units.into_iter().map(|unit| UNITS[unit].as_bytes()).collect();
             let dot =
                 this.cell.write(key, |key| units.iter().for_each(|unit| key.put(unit, part, 0, payload.clone()))).dot;
@@ -192,7 +200,9 @@ fn run(cells: &mut [Checked], at: usize, step: Step, serial: u64) {
             if cells[at].knowledge().covers_all(&cells[from].opened_with) {
                 cells[from].cell.settle().expect("the log syncs");
                 let records = cells[from].cell.history(1, usize::MAX).expect("history is whole");
-                cells[at].cell.merge_all(&records.iter().map(|record| frame_of(record)).collect::<Vec<_>>());
+                cells[at]
+                    .cell
+                    .merge_all(&records.iter().map(|record| as_carried(frame_of(record), at)).collect::<Vec<_>>());
                 let theirs = cells[from].model.clone();
                 cells[at].model.join(&theirs);
             }
@@ -203,6 +213,7 @@ fn run(cells: &mut [Checked], at: usize, step: Step, serial: u64) {
             let border = Border::at(Position::of(key), key, UNITS[cut_unit].as_bytes());
             let halves = [border.clone()..RING.end.clone(), RING.start.clone()..border];
             for frame in cells[from].sweep(&cells[at].remembered) {
+                let frame = as_carried(frame, at);
                 cells[at].cell.merge_all(&halves.iter().filter_map(|half| frame.within(half)).collect::<Vec<_>>());
             }
             let theirs = cells[from].model.clone();
@@ -224,7 +235,7 @@ fn run(cells: &mut [Checked], at: usize, step: Step, serial: u64) {
     }
 }
 
-fn check_against_the_model(config: &Config, steps: impl IntoIterator<Item = (usize, Step)>) {
+fn check_against_the_model(config: &Config, repeats: usize, steps: impl IntoIterator<Item = (usize, Step)>) {
     let mut cells = [1, 2, 3].map(|actor| Checked {
         cell: Cell::open(MemoryDisk::default(), config.clone(), actor),
         model: Model::default(),
@@ -232,7 +243,7 @@ fn check_against_the_model(config: &Config, steps: impl IntoIterator<Item = (usi
         opened_with: Knowledge::default(),
     });
     for (serial, (at, step)) in (0..).zip(steps) {
-        run(&mut cells, at, step, serial);
+        run(&mut cells, at, step, (serial, repeats));
     }
     cells.iter().for_each(Checked::check_all);
 }
@@ -252,7 +263,17 @@ proptest! {
 
     #[test]
     fn replicas_equal_the_model(steps in prop::collection::vec(step(), 1..400)) {
-        check_against_the_model(&tiny(), steps);
+        check_against_the_model(&tiny(), 1, steps);
+    }
+
+    #[test]
+    fn squeezed_and_unread_payloads_equal_the_model(
+        steps in prop::collection::vec(step(), 1..400),
+        cache_bytes in prop_oneof![Just(1500), Just(1 << 20)],
+        units_per_row_max in prop_oneof![Just(2), Just(5), Just(32)],
+    ) {
+        let config = Config { cache_bytes, units_per_row_max, segment_bytes_max: 1 << 16, ..tiny() };
+        check_against_the_model(&config, 40, steps);
     }
 
     #[test]
@@ -263,6 +284,6 @@ proptest! {
     ) {
         let large_keys = LargeKeys { units_min: 3, page_bytes_max: 24, derive: None };
         let config = Config { cache_bytes, units_cached_by_scan_max, large_keys, ..tiny() };
-        check_against_the_model(&config, steps.into_iter().map(|(at, step)| (at, on_few_keys(step))));
+        check_against_the_model(&config, 1, steps.into_iter().map(|(at, step)| (at, on_few_keys(step))));
     }
 }

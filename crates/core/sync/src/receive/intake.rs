@@ -7,7 +7,7 @@ use std::io::{self, Read, Seek};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::{Border, Position, Spans};
+use cellmesh_crdt::{Border, KeyDelta, Position, Spans};
 use cellmesh_replica::{Replica, Source};
 
 use super::bases::Bases;
@@ -122,10 +122,13 @@ impl Intake {
         first_known: &FirstKnown,
     ) -> Result<Vec<Option<Parcel>>, Error> {
         let Some(Piece { offer, runs, then }) = &delivery.piece else {
-            return Ok(match &self.bases.take(number)[..] {
+            let mut parcels: Vec<_> = match &self.bases.take(number)[..] {
                 [] => self.unpacker.unpack(&delivery.batch, first_known)?.into_iter().map(Some).collect(),
                 bases => self.unpacker.unpack_patched(&delivery.batch, bases, first_known)?,
-            });
+            };
+            // The log, the store and the links to other homes all take them so.
+            parcels.iter_mut().flatten().flat_map(|parcel| &mut parcel.frame.keys).for_each(KeyDelta::squeeze);
+            return Ok(parcels);
         };
         let given = self.unpacker.decompress(&delivery.batch)?;
         let unknown = Malformed("a piece belongs to no offer");

@@ -9,9 +9,10 @@ use std::sync::Arc;
 use cellmesh_crdt::planted::{self, Bug};
 use cellmesh_crdt::{Blob, Border, Frame, KeyDelta, Knowledge, Part, Position, Span, Vector, probe};
 use cellmesh_replica::{BLOCK_UNITS, Block, Difference, Refusal, Replica, Snapshot};
+use itertools::Itertools;
 
 use super::compared::{Unread, add_unlisted};
-use crate::spans::{border_between, name_between, push_unit};
+use crate::spans::{border_between, name_between};
 use crate::weight;
 
 /// What is left of a batch.
@@ -103,12 +104,12 @@ impl Chunk {
             difference.widen();
         }
         let (span, mut reached) = (&difference.span, difference.span.clone());
-        let (mut keys, mut fingerprints, mut oversize) = (Vec::new(), Vec::new(), None::<(Position, usize)>);
+        let (mut listing, mut fingerprints, mut oversize) = (snapshot.listing(), Vec::new(), None::<(Position, usize)>);
         // A key may take as much room again before it is cut, so that only large collections are.
         let compared_items = room.compared_items.max(room.uncut_weight / weight::OVERHEAD_BYTES);
         let spare = Room { weight: room.weight.max(room.uncut_weight), compared_items, ..*room };
         let mut spare_left = spare;
-        let (mut last, mut failure): (Option<(Position, Blob)>, _) = (None, Ok(()));
+        let (mut last, mut listed) = (None::<(Position, Blob)>, Vec::new());
         let (mut last_unit, mut compared_before_position) = (Blob::default(), 0);
         snapshot.scan_difference(&difference, |stored| {
             if oversize.is_some_and(|(position, _)| position != stored.position) {
@@ -138,21 +139,16 @@ impl Chunk {
             if is_compared {
                 add_unlisted(&stored, &difference, &mut fingerprints);
             }
-            if stored.unit.parts.iter().any(is_listed) {
-                match snapshot.load(&stored, is_listed) {
-                    Ok(unit) => {
-                        weight = weight::OVERHEAD_BYTES + stored.key.len() + weight::of_unit(&unit);
-                        push_unit(&mut keys, stored.position, &stored.key, unit);
-                    }
-                    Err(refusal) => {
-                        failure = Err(refusal);
-                        return ControlFlow::Break(());
-                    }
-                }
+            let position = stored.position;
+            listed.clear();
+            listed.extend(stored.unit.parts.iter().positions(is_listed));
+            if !listed.is_empty() {
+                weight = weight::OVERHEAD_BYTES * (listed.len() + 1) + stored.key.len() + stored.bytes_at(&listed);
+                listing.push(stored, &listed);
             }
             if weight > room.unit_weight && oversize.is_none() {
-                oversize = Some((stored.position, compared_before_position));
-                reached.end = Border::after(stored.position).min(span.end.clone());
+                oversize = Some((position, compared_before_position));
+                reached.end = Border::after(position).min(span.end.clone());
                 // The key's small units, such as its deadline, still fit.
                 spare_left.weight += weight;
             }
@@ -163,7 +159,7 @@ impl Chunk {
             }
             ControlFlow::Continue(())
         })?;
-        failure?;
+        let keys = listing.finish()?;
         let Difference { base, upto, removals, .. } = &difference;
         let removals = removals.between(&reached, base, upto);
         let frame = Frame { swept: true, keys, removals, ..Frame::rise(reached, base.clone(), upto.clone()) };

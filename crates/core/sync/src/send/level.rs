@@ -84,7 +84,7 @@ impl Means {
 
 impl Level {
     pub fn new(bytes_are_dear: bool) -> Self {
-        let effort = if bytes_are_dear { Effort::Usual } else { Effort::Light };
+        let effort = if bytes_are_dear { Effort::Usual } else { Effort::Lightest };
         let (round_trip, period, unseen_bytes, last_period, held_until, resting_since) = Default::default();
         let hold = HOLD_MIN;
         Self { bytes_are_dear, effort, round_trip, period, unseen_bytes, last_period, hold, held_until, resting_since }
@@ -119,7 +119,8 @@ impl Level {
             self.period = backlog.map(|_| Period { started: now, ..Period::default() });
             self.effort = match backlog {
                 Some(means) => self.for_new_backlog(means),
-                None => self.effort.max(Effort::Light),
+                None if self.bytes_are_dear => self.effort.max(Effort::Light),
+                None => self.effort,
             };
             return;
         };

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, probe};
+use cellmesh_crdt::{Blob, Version, probe};
 
 use super::outlet::Sealed;
 use crate::wire::{ASKED_NAME_BYTES_MAX, ASKED_UNITS_MAX, Answer, Message, Parcel, Question, ToReceiver, diff};
@@ -50,7 +50,7 @@ struct Value {
     place: usize,
     key: Blob,
     unit: Blob,
-    payload: Blob,
+    version: Version,
 }
 
 impl Unpacked {
@@ -114,11 +114,12 @@ impl Unpacked {
             &Message::ToReceiver(ToReceiver::Question(Question::new(batch.number, is_awaited, units))),
         );
         if !is_awaited {
-            self.sample = Some((batch.number, values.into_iter().map(|value| value.payload).collect()));
+            self.sample = Some((batch.number, values.into_iter().map(|value| value.version.full_payload()).collect()));
             return None;
         }
         probe!("sync: a batch waited to hear what the peer has");
-        let (places, bytes) = (values.iter().map(|value| value.place), values.iter().map(|value| value.payload.len()));
+        let (places, bytes) =
+            (values.iter().map(|value| value.place), values.iter().map(|value| value.version.full_bytes()));
         Some(Asked { places: places.collect(), bytes: bytes.sum(), answer: None })
     }
 
@@ -154,12 +155,12 @@ fn values(parcels: &[Parcel], bytes_min: usize) -> Vec<Value> {
     for delta in parcels.iter().flat_map(|parcel| &parcel.frame.keys) {
         for unit in &delta.units {
             let versions = || unit.parts.iter().flat_map(|part| &part.versions);
-            if let Some((index, largest)) = versions().enumerate().max_by_key(|(_, version)| version.payload.len())
-                && largest.payload.len() >= bytes_min
+            if let Some((index, largest)) = versions().enumerate().max_by_key(|(_, version)| version.full_bytes())
+                && largest.full_bytes() >= bytes_min
                 && delta.key.len() + unit.name.len() <= ASKED_NAME_BYTES_MAX
             {
-                let (key, unit, payload) = (delta.key.clone(), unit.name.clone(), largest.payload.clone());
-                values.push(Value { place: place + index, key, unit, payload });
+                let (key, unit, version) = (delta.key.clone(), unit.name.clone(), largest.clone());
+                values.push(Value { place: place + index, key, unit, version });
             }
             place += versions().count();
         }

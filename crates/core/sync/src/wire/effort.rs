@@ -11,7 +11,7 @@ use zstd::zstd_safe::Strategy::{ZSTD_btopt, ZSTD_greedy, ZSTD_lazy2};
 /// From the fastest to the tightest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Effort {
-    /// Little more than a copy.
+    /// Large payloads cross squeezed, as they are stored, and all else as with the next.
     Lightest,
     Light,
     /// zstd's default.
@@ -25,8 +25,7 @@ impl Effort {
     pub(super) fn parameters(self) -> &'static [CParameter] {
         match self {
             // Their small tables find little further back, and many links' short windows stay in the processor's cache.
-            Self::Lightest => &[CompressionLevel(-30), WindowLog(17)],
-            Self::Light => &[CompressionLevel(1), WindowLog(18)],
+            Self::Lightest | Self::Light => &[CompressionLevel(1), WindowLog(18)],
             Self::Usual => &[],
             Self::Firm => &[Strategy(ZSTD_greedy), MinMatch(6), SearchLog(6), HashLog(17)],
             Self::Strong => &[Strategy(ZSTD_lazy2), MinMatch(6), SearchLog(6), HashLog(18)],

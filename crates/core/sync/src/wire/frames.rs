@@ -63,6 +63,8 @@ pub(crate) struct FrameCodec {
     /// The last `upto` of each stretch, which is nearly always the next `base` there.
     uptos: Knowledge,
     pub first_known: FirstKnown,
+    /// Whether large payloads are written squeezed. Either form is read.
+    pub squeezes: bool,
     span: Span,
     base: Vector,
     upto: Vector,
@@ -73,7 +75,17 @@ pub(crate) struct FrameCodec {
 impl Default for FrameCodec {
     fn default() -> Self {
         let (actors, uptos, first_known, base, upto, items, vouchers) = Default::default();
-        Self { actors, uptos, first_known, span: Border::End..Border::End, base, upto, items, vouchers }
+        Self {
+            actors,
+            uptos,
+            first_known,
+            squeezes: false,
+            span: Border::End..Border::End,
+            base,
+            upto,
+            items,
+            vouchers,
+        }
     }
 }
 
@@ -106,7 +118,7 @@ impl FrameCodec {
             self.vouchers.encode(vouchers, (parcels, &self.uptos), &mut self.actors, &mut headers);
         }
         let keys = Vec::from_iter(parcels.iter().map(|parcel| &parcel.frame.keys[..]));
-        let columns = items::encode(&keys, &mut self.actors, &mut self.items);
+        let columns = items::encode(&keys, self.squeezes, &mut self.actors, &mut self.items);
         let mut head = Column::default();
         columns.iter().for_each(|column| head.count(column.0.len()));
         head.bytes(&headers.0);

@@ -14,8 +14,8 @@ use super::recent::{Recent, Word};
 use super::vectors::Actors;
 use crate::weight::OVERHEAD_BYTES;
 
-/// How many columns the items take.
-pub(crate) const COLUMNS: usize = 20;
+/// How many columns the items take. The last has the squeezed payloads.
+pub(crate) const COLUMNS: usize = 21;
 
 /// Payloads from this length on are mostly text, and shorter ones mostly numbers. Each kind has a column.
 const LONG_PAYLOAD_BYTES: usize = 48;
@@ -72,15 +72,23 @@ struct Writer<'a> {
     long_lengths: Column,
     /// Those without a time, and those with one.
     short_payloads: [Column; 2],
-    long_payloads: Column,
+    /// Those with their own bytes, and those that are squeezed.
+    long_payloads: [Column; 2],
+    squeezes: bool,
 }
 
-/// The columns for the keys of a batch's frames.
-pub(crate) fn encode(frames: &[&[KeyDelta]], actors: &mut Actors, memory: &mut Memory) -> [Column; COLUMNS] {
+/// The columns for the keys of a batch's frames. Large payloads are either all squeezed or all expanded.
+pub(crate) fn encode(
+    frames: &[&[KeyDelta]],
+    squeezes: bool,
+    actors: &mut Actors,
+    memory: &mut Memory,
+) -> [Column; COLUMNS] {
     let parts = || frames.iter().copied().flatten().flat_map(|delta| &delta.units).flat_map(|unit| &unit.parts);
     let versions = || parts().flat_map(|part| &part.versions);
-    let mut out = Writer::default();
-    out.long_payloads.0.reserve(versions().map(|version| version.payload.len()).sum());
+    let mut out = Writer { squeezes, ..Writer::default() };
+    let bytes_of = |version: &Version| if squeezes { version.payload.len() } else { version.full_bytes() };
+    out.long_payloads[usize::from(squeezes)].0.reserve(versions().map(bytes_of).sum());
     frames.iter().for_each(|keys| out.put_keys(keys, actors, memory));
     // An actor's clock runs with its dots, so in order of dot the times differ little.
     let timed = versions().filter(|version| version.time_ms != 0);
@@ -90,6 +98,7 @@ pub(crate) fn encode(frames: &[&[KeyDelta]], actors: &mut Actors, memory: &mut M
         times.put(&step(std::mem::replace(&mut memory.time_ms, time_ms), time_ms));
     }
     let ([low, middle, high], [untimed, timed]) = (out.steps, out.short_payloads);
+    let [long, squeezed] = out.long_payloads;
     [
         out.ids,
         out.forms,
@@ -110,7 +119,8 @@ pub(crate) fn encode(frames: &[&[KeyDelta]], actors: &mut Actors, memory: &mut M
         out.keys.suffixes,
         untimed,
         timed,
-        out.long_payloads,
+        long,
+        squeezed,
     ]
 }
 
@@ -139,19 +149,27 @@ impl<'a> Writer<'a> {
     }
 
     /// Writes all but the version's form and time.
-    fn put_version(&mut self, Version { dot, time_ms, payload }: &Version, actors: &mut Actors) -> Form {
+    fn put_version(&mut self, version: &Version, actors: &mut Actors) -> Form {
+        let Version { dot, time_ms, payload } = version;
         let (writer, is_timed) = (actors.number(dot.actor, &mut self.ids), *time_ms != 0);
         let step = step(std::mem::replace(&mut actors.last_dot(writer).sequence, dot.sequence), dot.sequence);
         self.steps[0].bytes(&[step as u8]);
         self.steps[1].bytes(&[(step >> 8) as u8]);
         self.steps[2].put(&(step >> 16));
-        let short = if payload.len() < LONG_PAYLOAD_BYTES {
+        let short = if version.full_bytes() < LONG_PAYLOAD_BYTES {
             let zeros = payload.iter().take_while(|byte| **byte == 0).count();
             self.short_payloads[usize::from(is_timed)].bytes(&payload[zeros..]);
             Some((zeros as u8, (payload.len() - zeros) as u8))
         } else {
-            self.long_lengths.count(payload.len());
-            self.long_payloads.bytes(payload);
+            let mut sent = version.clone();
+            if self.squeezes {
+                sent.squeeze()
+            } else {
+                sent.expand()
+            }
+            let column = usize::from(sent.is_squeezed());
+            self.long_lengths.count(sent.payload.len() << 1 | column);
+            self.long_payloads[column].bytes(&sent.payload);
             None
         };
         Form { writer: writer as u32, is_timed, short }
@@ -175,7 +193,7 @@ struct Reader<'a, 'b> {
     steps: [Cursor<'a>; 3],
     long_lengths: Cursor<'a>,
     short_payloads: [Cursor<'a>; 2],
-    long_payloads: Cursor<'a>,
+    long_payloads: [Cursor<'a>; 2],
 }
 
 /// The keys of each of this many frames, in ring order.
@@ -206,7 +224,8 @@ pub(crate) fn decode(
         key_suffixes,
         untimed,
         timed,
-        long_payloads,
+        long,
+        squeezed,
     ] = columns;
     let mut input = Reader {
         actors,
@@ -224,7 +243,7 @@ pub(crate) fn decode(
         steps: [low, middle, high],
         long_lengths,
         short_payloads: [untimed, timed],
-        long_payloads,
+        long_payloads: [long, squeezed],
     };
     let mut frames: Vec<_> = (0..frames).map(|_| input.get_keys()).collect::<Result<_, _>>()?;
     let parts = frames.iter_mut().flatten().flat_map(|delta| &mut delta.units).flat_map(|unit| &mut unit.parts);
@@ -286,10 +305,13 @@ impl Reader<'_, '_> {
             Some((zeros, rest)) => {
                 Blob::fused(&[0; 256][..zeros.into()], self.short_payloads[usize::from(is_timed)].bytes(rest.into())?)
             }
-            None => Blob::from(self.long_payloads.bytes(self.long_lengths.count()?)?),
+            None => {
+                let length = self.long_lengths.count()?;
+                Blob::from(self.long_payloads[length & 1].bytes(length >> 1)?)
+            }
         };
-        self.meter.charge(payload.len())?;
-        Ok(Version { dot: *last, time_ms: is_timed.into(), payload })
+        let version = Version { dot: *last, time_ms: is_timed.into(), payload };
+        self.meter.charge(version.full_bytes()).map(|()| version)
     }
 }
 

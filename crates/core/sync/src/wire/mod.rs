@@ -70,6 +70,8 @@ pub(crate) enum Message {
 pub(crate) struct Batch {
     pub packing: Packing,
     pub bytes: Bytes,
+    /// How many of the last of them are squeezed payloads, and so were not packed.
+    pub squeezed_bytes: usize,
 }
 
 /// A batch on the bulk lane. With a piece of an oversize frame, it holds that piece's given bytes instead of frames.
@@ -95,25 +97,36 @@ pub(crate) struct Packer {
 impl Packer {
     /// The whole message.
     pub fn pack(&mut self, parcels: &[Parcel], first: &FirstKnown, effort: Effort) -> Bytes {
-        self.codec.first_known = first.clone();
-        let columns = self.codec.encode(parcels);
-        self.compress(None, &columns, effort)
+        self.pack_after(Vec::new(), parcels, first, effort)
     }
 
     /// The same for a batch that the receiver keeps bases for.
     pub fn pack_patched(&mut self, parcels: &[Parcel], patches: Patches, first: &FirstKnown, effort: Effort) -> Bytes {
-        self.codec.first_known = first.clone();
-        let columns = Vec::from_iter(patches.into_columns().into_iter().chain(self.codec.encode(parcels)));
-        self.compress(None, &columns, effort)
+        self.pack_after(patches.into_columns().into(), parcels, first, effort)
+    }
+
+    fn pack_after(
+        &mut self,
+        mut columns: Vec<Column>,
+        parcels: &[Parcel],
+        first: &FirstKnown,
+        effort: Effort,
+    ) -> Bytes {
+        (self.codec.first_known, self.codec.squeezes) = (first.clone(), effort == Effort::Lightest);
+        columns.extend(self.codec.encode(parcels));
+        let squeezed = columns.pop().unwrap_or_default();
+        self.compress(None, (&columns, &squeezed.0), effort)
     }
 
     pub fn pack_piece(&mut self, piece: Piece, given: Vec<u8>, effort: Effort) -> Bytes {
-        self.compress(Some(piece), &[Column(given)], effort)
+        self.compress(Some(piece), (&[Column(given)], &[]), effort)
     }
 
-    fn compress(&mut self, piece: Option<Piece>, columns: &[Column], effort: Effort) -> Bytes {
-        let (packing, bytes) = self.compressor.pack(columns, effort);
-        encode(&Message::Batch(Delivery { piece, batch: Batch { packing, bytes: bytes.into() } }))
+    fn compress(&mut self, piece: Option<Piece>, (columns, squeezed): (&[Column], &[u8]), effort: Effort) -> Bytes {
+        let (packing, mut bytes) = self.compressor.pack(columns, effort);
+        bytes.extend_from_slice(squeezed);
+        let batch = Batch { packing, bytes: bytes.into(), squeezed_bytes: squeezed.len() };
+        encode(&Message::Batch(Delivery { piece, batch }))
     }
 }
 
@@ -151,7 +164,11 @@ impl Unpacker {
     }
 
     pub fn decompress(&mut self, batch: &Batch) -> Result<Vec<u8>, Malformed> {
-        self.decompressor.unpack(batch.packing, &batch.bytes)
+        let packed_bytes = batch.bytes.len().checked_sub(batch.squeezed_bytes);
+        let (packed, squeezed) = batch.bytes.split_at(packed_bytes.ok_or(Malformed("a batch is cut short"))?);
+        let mut bytes = self.decompressor.unpack(batch.packing, packed)?;
+        bytes.extend_from_slice(squeezed);
+        Ok(bytes)
     }
 }
 

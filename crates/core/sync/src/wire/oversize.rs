@@ -53,8 +53,9 @@ impl Parcel {
     /// Bytes that build on no stream, so that they are nearly the same on the next link.
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut columns = FrameCodec::default().encode(std::slice::from_ref(self));
-        // The last column holds the payloads, which are not copied again.
-        let mut bytes = columns.pop().unwrap_or_default().0;
+        // The last columns hold the payloads, which are not copied again.
+        let [squeezed, mut bytes] = [(); 2].map(|()| columns.pop().unwrap_or_default().0);
+        bytes.extend(squeezed);
         bytes.splice(..0, Vec::from_iter(columns.into_iter().flat_map(|column| column.0)));
         bytes
     }

@@ -98,6 +98,7 @@ impl Patches {
         let mut versions = versions(parcels).map(|(_, version)| version).enumerate();
         for (unit, (&place, signature)) in places.iter().zip(signatures).enumerate() {
             let Some((_, version)) = versions.find(|(other, _)| *other == place) else { break };
+            version.expand();
             let Some((runs, given)) = diff(&version.payload, signature, seed) else { continue };
             all.patches.push(Patch { skipped: (place - next.0, unit - next.1), runs });
             all.checksums.extend(difference::checksum(&version.payload));
@@ -126,6 +127,7 @@ impl Patches {
         for (Patch { skipped, runs }, checksum) in self.patches.iter().zip(self.checksums.chunks(size_of::<u64>())) {
             let found = versions.nth(skipped.0).zip(bases.nth(skipped.1));
             let ((frame, version), basis) = found.ok_or(Malformed("a patch has no version or no basis"))?;
+            version.expand();
             let mut payload = Vec::with_capacity(basis.len() + version.payload.len());
             room_bytes -=
                 difference::apply(runs, &version.payload, &mut Reader::new(&**basis), &mut payload, room_bytes)

@@ -68,7 +68,11 @@ fn write(net: &mut Net, random: &mut StdRng, cell: usize) {
     let change = match random.random_range(0..100) {
         0..2 => Change::Clear,
         2..25 => Change::Remove(unit, part),
-        _ => Change::Put(unit, part, vec![random.random(); random.random_range(0..70)].into()),
+        _ => {
+            let (byte, count) = (random.random(), random.random_range(0..70));
+            // The longest are squeezed.
+            Change::Put(unit, part, vec![byte; if count < 67 { count } else { 16 * count }].into())
+        }
     };
     net.write(cell, &key, change);
 }
