@@ -37,7 +37,13 @@ impl Replica {
             position <= last
         };
         self.cache.for_each_unstored(&positions, |entry| _ = add(entry.position, &entry.key));
-        self.stored_keys(positions.clone(), &mut add).map_err(|error| self.health.read_failed(error))?;
+        let bundled = self.cache.bundles.scan(&positions, |row, _| {
+            row_key::parse(row)
+                .map(|row| if add(row.position, &row.key) { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
+        });
+        bundled
+            .and_then(|()| self.stored_keys(positions.clone(), &mut add))
+            .map_err(|error| self.health.read_failed(error))?;
         let last = found.iter().nth(count.saturating_sub(1)).map_or(last, |(position, _)| *position);
         let keys = found.into_iter().take_while(|(position, _)| *position <= last).collect();
         Ok(KeyPage { keys, next: (last < *positions.end()).then(|| Position(last.0 + 1)) })

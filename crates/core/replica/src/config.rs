@@ -49,6 +49,8 @@ pub struct Config {
     /// In a map range with more stretches of knowledge than this, a write is published over its own stretch at once,
     /// and over the others with the next write-back.
     pub raised_stretches_max: usize,
+    /// A backlog's piece with this many keys that are not cached merges them past the cache.
+    pub bundled_keys_min: usize,
     /// The most units of a frame that are merged under one set of key locks.
     pub piece_units_max: usize,
     /// The most bytes of a frame that are merged under one set of key locks, but for a single larger key.
@@ -106,6 +108,7 @@ impl Config {
             journal: JournalLimits { bytes_min: 512 * KIB, leaf_bytes_max: 256 * KIB, pages_max: 16 },
             payload_apart_bytes_min: KIB,
             raised_stretches_max: 64,
+            bundled_keys_min: 8,
             piece_units_max: 256,
             piece_bytes_max: 512 * KIB,
         }

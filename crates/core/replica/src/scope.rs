@@ -257,10 +257,7 @@ impl Replica {
             layout.dropped.retain(|(_, deleted_in)| *deleted_in > stored);
             layout.dropped.push((positions.clone(), epoch));
         });
-        for shard in shards {
-            shard.forget(&self.cache.backing, positions);
-            shard.report(&self.cache);
-        }
+        self.cache.forget(shards, positions);
     }
 }
 

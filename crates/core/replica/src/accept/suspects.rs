@@ -8,8 +8,8 @@ use cellmesh_crdt::{Blob, Frame, KeyDelta, Position, Span, Unit, probe};
 use itertools::Itertools;
 
 use super::Merge;
-use crate::StorageError;
-use crate::snapshot::scan_rows;
+use crate::snapshot::{scan_rows, visit_units};
+use crate::{StorageError, StoredUnit};
 
 impl Merge<'_> {
     /// The units here that may hold a version which the swept frame removes without naming it.
@@ -32,10 +32,14 @@ impl Merge<'_> {
         cache.for_each_unstored(&(first..=last), |entry| {
             entry.for_each_recent_unit(&cache.backing, |unit| examine(entry.position, &entry.key, unit));
         });
-        scan_rows(&*cache.backing.store, &cache.backing.codec, span, &mut |stored| {
+        let mut visit = |stored: StoredUnit| {
             examine(stored.position, &stored.key, &stored.unit);
             ControlFlow::Continue(())
-        })?;
+        };
+        cache
+            .bundles
+            .scan(&(first..=last), |row, value| visit_units(&cache.backing.codec, (row, value), span, &mut visit))?;
+        scan_rows(&*cache.backing.store, &cache.backing.codec, span, &mut visit)?;
         Ok(suspects)
     }
 }

@@ -6,6 +6,7 @@ use std::ops::{ControlFlow, Range};
 use cellmesh_crdt::{Blob, Border, Dot, KeyDelta, Memo, Part, Position, Span, Unit, Version, probe};
 use itertools::Itertools;
 
+use super::bundles::Bundle;
 use super::index::{CutOrder, Order, StoredIndex};
 use super::overlay::Overlay;
 use super::owner::Owner;
@@ -151,6 +152,20 @@ impl Entry {
                 self.body = Body::Split(Box::new(Overlay::over_store(&owner, units)?));
             }
         }
+        Ok(())
+    }
+
+    /// The same, from the bundle that has it.
+    pub fn take_from(&mut self, backing: &Backing, bundle: &Bundle) -> Result<(), StorageError> {
+        let head = row_key::head(self.position, &self.key);
+        bundle.head(&head).map_or(Ok(()), |row| self.take_head(backing, row))?;
+        self.lsn = bundle.lsn;
+        let Body::Whole(units) = &mut self.body else { unreachable!("a bundle has only small keys") };
+        for_each_unread(&self.payloads, units, |ordinal, version| {
+            bundle.payload(&row_key::payload(&head, ordinal)).inspect(|own| version.clone_from(own));
+            Ok(())
+        })?;
+        self.unit_bytes = units.iter().map(weight).sum();
         Ok(())
     }
 
@@ -532,12 +547,23 @@ fn read_unread(
     stored: &[Fingerprint],
     units: &mut [Unit],
 ) -> Result<(), StorageError> {
+    for_each_unread(stored, units, |ordinal, version| {
+        let row = row_key::payload(&row_key::head(position, key), ordinal);
+        fill(version, stored[ordinal].bytes, backing.store.get(Table::Payloads, &row)?)
+    })
+}
+
+/// Visits the versions whose payloads are unread, each with its ordinal.
+fn for_each_unread(
+    stored: &[Fingerprint],
+    units: &mut [Unit],
+    mut visit: impl FnMut(usize, &mut Version) -> Result<(), StorageError>,
+) -> Result<(), StorageError> {
     for Unit { name: unit, parts } in units.iter_mut().filter(|_| !stored.is_empty()) {
         for Part { name: part, versions } in parts {
             for version in versions {
                 if let Some(ordinal) = stored.iter().position(|it| it.is_unread(unit, part, version)) {
-                    let row = row_key::payload(&row_key::head(position, key), ordinal);
-                    fill(version, stored[ordinal].bytes, backing.store.get(Table::Payloads, &row)?)?;
+                    visit(ordinal, version)?;
                 }
             }
         }

@@ -1,10 +1,11 @@
-//! The cache of decoded keys, which is also the only place where keys change and where they are locked.
+//! The cache of decoded keys, which is also where keys are locked. They change here, or in [bundles].
 //!
 //! Changes belong to numbered epochs. A write-back ends the epoch in all shards at one place in the log, and then
 //! encodes each changed key once, however often it changed. Whoever needs such a key sooner encodes it first, so
 //! the batch shows every key exactly as of that place. A key is evicted only once the store has its last change.
 
 mod annex;
+pub(crate) mod bundles;
 mod directory;
 pub(crate) mod entry;
 mod hot;
@@ -33,6 +34,7 @@ use itertools::Itertools;
 use parking_lot::{Mutex, MutexGuard};
 
 use self::annex::Annexes;
+use self::bundles::{Bundle, Bundles};
 use self::entry::Entry;
 pub use self::long_holds::LongHold;
 use self::long_holds::LongHolds;
@@ -41,7 +43,7 @@ use self::shard::Shard;
 use crate::scope::Layout;
 use crate::store::row::RowCodec;
 use crate::store::{Batch, Store};
-use crate::{Config, LargeKeys, Positions, Readers};
+use crate::{Config, LargeKeys, Lsn, Positions, Readers};
 
 /// The number of a stretch of the log that goes to the store as one batch.
 pub(crate) type Epoch = u64;
@@ -84,6 +86,7 @@ pub(crate) struct Cache {
     /// Each shard's count of uses, as it was last read.
     use_counts: Box<[AtomicU64]>,
     annexes: Annexes,
+    pub bundles: Bundles,
     pub long_holds: LongHolds,
     budget_bytes: AtomicUsize,
     /// What commands and buffers have taken, which comes out of the budget.
@@ -105,6 +108,7 @@ impl Cache {
             shards: (0..count).map(|_| Mutex::new(Shard::new(layout.clone())).into()).collect(),
             use_counts: (0..count).map(|_| AtomicU64::new(0)).collect(),
             annexes,
+            bundles: Bundles::default(),
             long_holds: LongHolds::default(),
             lent_bytes: AtomicUsize::new(0),
             budget_bytes: config.cache_bytes.into(),
@@ -294,7 +298,8 @@ impl Cache {
 
     /// The rows of the keys that changed in the epoch that was last ended.
     pub fn write_cut(&self) -> Batch {
-        let mut batch = Batch::default();
+        let ended = self.shards[0].lock().ledger.epoch - 1;
+        let mut batch = self.bundles.batch_of(ended);
         for shard in &self.shards {
             let mut holds = (0..).map(|hold| hold * KEYS_PER_HOLD..(hold + 1) * KEYS_PER_HOLD);
             let (rows, orders) = holds.find_map(|keys| shard.lock().write_cut(self, keys)).unwrap_or_default();
@@ -307,12 +312,28 @@ impl Cache {
 
     /// Notes that the store has the epoch that was last ended, and evicts what that sets free.
     pub fn cut_is_stored(&self) {
-        self.stored_epoch.fetch_add(1, Ordering::Release);
+        let stored = self.stored_epoch.fetch_add(1, Ordering::Release) + 1;
+        self.adjust_bytes(self.bundles.forget_stored(stored), 0);
         for shard in &self.shards {
             shard.lock().cut_is_stored(self);
         }
         // Commands evict as they go. This is for when there are none.
         self.evict(self.shards.len() * HOLDS_PER_USE);
+    }
+
+    /// Keeps a merge's bundle until the store has it. Its keys must be locked.
+    pub fn add_bundle(&self, bundle: Bundle, lsn: Lsn, epoch: Epoch) {
+        self.adjust_bytes(0, bundle.memory_bytes());
+        self.bundles.add(bundle, lsn, epoch);
+    }
+
+    /// Forgets every key in the range, changed or not. These must be all the shards.
+    pub fn forget(&self, shards: &mut [MutexGuard<Shard>], positions: &Positions) {
+        self.adjust_bytes(self.bundles.forget(positions, shards[0].ledger.epoch), 0);
+        for shard in shards {
+            shard.forget(&self.backing, positions);
+            shard.report(self);
+        }
     }
 
     fn evict_for(&self, added_bytes: usize) {
@@ -331,7 +352,7 @@ impl Cache {
 
     /// Visits the keys in the range that the store may not have as they are now, some perhaps twice.
     ///
-    /// Every other key is current in the store when it is read after this call.
+    /// Every other key is current in its bundle or the store, when those are read after this call and in that order.
     pub fn for_each_unstored(&self, positions: &Positions, mut visit: impl FnMut(&Entry)) {
         for shard in &self.shards {
             shard.lock().unstored(positions).for_each(&mut visit);

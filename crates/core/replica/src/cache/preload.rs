@@ -14,6 +14,9 @@ impl Cache {
     pub fn is_in_memory<'a>(&self, position: Position, key: &[u8], units: impl Iterator<Item = &'a Blob>) -> bool {
         let (backing, mut shard) = (&self.backing, self.lock(position));
         let rows = backing.readers.in_memory();
+        if shard.find(position, key).is_none() && self.bundles.find(position, key).is_some() {
+            _ = shard.open_raw(self, position, key, None).map(|(entry, ledger)| ledger.account(entry));
+        }
         if let Some(entry) = shard.find(position, key) {
             let is_read = |row: &Vec<u8>| rows.get(Table::Payloads, row).is_ok();
             let mut stored = units.filter(|name| entry.needs_store(backing, name));
@@ -62,8 +65,9 @@ impl Cache {
             return;
         }
         let mut shard = self.lock(position);
-        // A key that has changed meanwhile is still here, or else a later epoch has been stored.
-        let is_current = self.stored_epoch() == stored && shard.find(position, key).is_none();
+        // A key that has changed meanwhile is still here or in a bundle, or else a later epoch has been stored.
+        let is_unchanged = shard.find(position, key).is_none() && self.bundles.find(position, key).is_none();
+        let is_current = is_unchanged && self.stored_epoch() == stored;
         if is_current && !shard.ledger.layout.hides(position, stored) {
             shard.put_back(entry);
         }

@@ -208,12 +208,14 @@ impl Shard {
                 entry
             }
             hash_table::Entry::Vacant(vacant) => {
-                let stored = cache.stored_epoch();
+                // A bundle goes only after its epoch counts as stored.
+                let (bundle, stored) = (cache.bundles.find(position, key), cache.stored_epoch());
                 let mut entry = Box::new(Entry::absent(position, key));
-                match head.filter(|head| head.stored_in == stored) {
+                match (bundle, head.filter(|head| head.stored_in == stored)) {
                     _ if self.ledger.layout.hides(position, stored) => {}
-                    Some(head) => head.row.iter().try_for_each(|row| entry.take_head(&cache.backing, row))?,
-                    None => entry.load_raw(&cache.backing)?,
+                    (Some(bundle), _) => entry.take_from(&cache.backing, &bundle)?,
+                    (_, Some(head)) => head.row.iter().try_for_each(|row| entry.take_head(&cache.backing, row))?,
+                    _ => entry.load_raw(&cache.backing)?,
                 }
                 vacant.insert(entry).into_mut()
             }
@@ -226,7 +228,9 @@ impl Shard {
 
     /// Whether opening the key would read the store.
     pub fn must_read(&self, cache: &Cache, position: Position, key: &[u8]) -> bool {
-        self.find(position, key).is_none() && !self.ledger.layout.hides(position, cache.stored_epoch())
+        self.find(position, key).is_none()
+            && cache.bundles.find(position, key).is_none()
+            && !self.ledger.layout.hides(position, cache.stored_epoch())
     }
 
     /// Takes a key out, so that it can be used beside others of this shard. It must be [`Shard::put_back`].

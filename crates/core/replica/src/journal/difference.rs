@@ -1,7 +1,7 @@
 //! Reads a snapshot's journals: where it differs from a cell that knows less.
 
 use std::collections::BTreeSet;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::atomic::Ordering;
 
 use cellmesh_crdt::{Blob, Border, Knowledge, Part, Position, Removal, Removals, Span, Spans, Vector, probe};
@@ -55,6 +55,9 @@ pub struct ChangedKeys {
     pub forgotten: Spans,
 }
 
+/// The mark of a large row counts as up to two to this power of small ones.
+const BULK_COUNTED_MAX: u8 = 3;
+
 /// What one journal has from the start of a span.
 pub(super) struct Found {
     pub end: Border,
@@ -87,9 +90,16 @@ impl Journal {
 
         let mut marks = Vec::<Mark>::new();
         for mut sections in leaf.pages(&span, base) {
-            let (mut run, wanted) = (0, span.clone());
+            let (mut run, mut last_count, wanted) = (0, 0, span.clone());
             let mut visit = |mark: Mark| {
-                run = if marks.last().is_some_and(|last| last.dot.actor == mark.dot.actor) { run + 1 } else { 0 };
+                run = if marks.last().is_some_and(|last| last.dot.actor == mark.dot.actor) {
+                    run + last_count
+                } else {
+                    0
+                };
+                // A reader takes the fewer rows the larger they are, and those that it leaves are found again.
+                last_count =
+                    if mark.name.is_none() { 1 << mark.bulk.saturating_sub(1).min(BULK_COUNTED_MAX) } else { 1 };
                 if run >= marks_max
                     && let start = mark.span().start
                     && start > span.start
@@ -157,14 +167,16 @@ impl Snapshot {
         base: &Vector,
         (bytes_max, uncut_bytes): (usize, usize),
     ) -> Result<Difference, StorageError> {
-        const PLACES_MAX: usize = 4096;
+        const PLACES: RangeInclusive<usize> = 256..=4096;
+        const BYTES_PER_PLACE: usize = 160;
+        let places_max = (bytes_max / BYTES_PER_PLACE).clamp(*PLACES.start(), *PLACES.end());
         let (stored, journals) = (&*self.stored, &self.stored.journals);
         let (mut span, upto) = self.knowledge().first_piece(span);
         let base = &base.believed_by(&upto);
         let [removals_max, uncut_marks] = [bytes_max, uncut_bytes].map(|bytes| bytes / size_of::<Removal>());
         let written = match base.is_empty() {
             true => None,
-            false => Some(journals.written.find_uncut(stored, &span, (base, &upto), (PLACES_MAX, uncut_marks))?),
+            false => Some(journals.written.find_uncut(stored, &span, (base, &upto), (places_max, uncut_marks))?),
         };
         written.iter().for_each(|written| span.end = written.end.clone());
         let removed = journals.removed.find_uncut(stored, &span, (base, &upto), (removals_max, uncut_marks))?;

@@ -21,6 +21,9 @@ pub struct Change<'a> {
     pub value: Option<&'a [u8]>,
 }
 
+/// A large payload's row key, with its version unless it is deleted.
+pub(crate) type PayloadChange = (Vec<u8>, Option<Version>);
+
 /// Rows that lie one after the other in one buffer, since a batch may have a million.
 #[derive(Debug, Default)]
 pub(crate) struct Changes {
@@ -31,14 +34,34 @@ pub(crate) struct Changes {
 
 impl Changes {
     pub fn iter(&self) -> impl Iterator<Item = Change<'_>> {
-        self.rows.iter().scan(0, |start, &(table, key_end, end)| {
-            let key = &self.bytes[std::mem::replace(start, end)..key_end];
-            Some(Change { table, key, value: self.bytes[key_end..end].strip_prefix(&[HAS_VALUE]) })
-        })
+        (0..self.len()).map(|index| self.get(index))
+    }
+
+    #[inline]
+    fn get(&self, index: usize) -> Change<'_> {
+        let (start, (table, key_end, end)) =
+            (index.checked_sub(1).map_or(0, |last| self.rows[last].2), self.rows[index]);
+        Change { table, key: &self.bytes[start..key_end], value: self.bytes[key_end..end].strip_prefix(&[HAS_VALUE]) }
+    }
+
+    /// Those from this key on, if they were added in order.
+    pub fn in_order_from<'a>(&'a self, key: &[u8]) -> impl Iterator<Item = Change<'a>> + use<'a> {
+        let index_of = |row: &_| self.rows.element_offset(row).expect("the row is one of them");
+        let first = self.rows.partition_point(|row| self.get(index_of(row)).key < key);
+        (first..self.len()).map(|index| self.get(index))
+    }
+
+    /// The one with this key, if they were added in order.
+    pub fn find_in_order(&self, key: &[u8]) -> Option<Change<'_>> {
+        self.in_order_from(key).next().filter(|change| change.key == key)
+    }
+
+    pub fn len(&self) -> usize {
+        self.rows.len()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.iter().next().is_none()
+        self.rows.is_empty()
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -72,8 +95,8 @@ pub struct Batch {
     pub cleared: Vec<(Table, Range<Vec<u8>>)>,
     own: Changes,
     appended: Vec<Arc<Changes>>,
-    /// Large payloads with their keys, shared with the cache instead of being copied.
-    payloads: Vec<(Vec<u8>, Version)>,
+    /// Large payloads to write or delete, which are shared with the cache instead of being copied.
+    payloads: Vec<PayloadChange>,
     /// Memory that would take long to free with a key locked.
     garbage: Vec<Box<dyn Any + Send>>,
 }
@@ -85,7 +108,7 @@ impl Batch {
         rows.chain(self.payloads.iter().map(|(key, it)| Change {
             table: Table::Payloads,
             key,
-            value: Some(&it.payload),
+            value: it.as_ref().map(|it| &*it.payload),
         }))
     }
 
@@ -117,7 +140,20 @@ impl Batch {
         self.appended.push_mut(Arc::new(changes)).clone()
     }
 
-    pub(crate) fn put_payload(&mut self, key: Vec<u8>, version: Version) {
+    /// The same for rows and payloads that are shared already.
+    pub(crate) fn add_shared(&mut self, rows: Arc<Changes>, payloads: &[PayloadChange]) {
+        self.appended.push(rows);
+        self.payloads.extend_from_slice(payloads);
+    }
+
+    /// All of a batch that clears nothing and has had none appended.
+    pub(crate) fn into_rows_and_payloads(mut self) -> (Changes, Vec<PayloadChange>) {
+        assert!(self.cleared.is_empty() && self.appended.is_empty(), "a part of the batch would be lost");
+        self.own.bytes.shrink_to_fit();
+        (self.own, self.payloads)
+    }
+
+    pub(crate) fn set_payload(&mut self, key: Vec<u8>, version: Option<Version>) {
         self.payloads.push((key, version));
     }
 
@@ -125,7 +161,8 @@ impl Batch {
     pub(crate) fn squeeze_payloads(&mut self, threads: &dyn Readers) {
         const THREADS_MAX: usize = 4;
         const BYTES_PER_THREAD: usize = 1 << 20;
-        let mut full = Vec::from_iter(self.payloads.iter_mut().map(|(_, it)| it).filter(|it| !it.is_squeezed()));
+        let mut full =
+            Vec::from_iter(self.payloads.iter_mut().filter_map(|(_, it)| it.as_mut()).filter(|it| !it.is_squeezed()));
         let bytes: usize = full.iter().map(|it| it.payload.len()).sum();
         let share_count = full.len().div_ceil(bytes.div_ceil(BYTES_PER_THREAD).clamp(1, THREADS_MAX)).max(1);
         let shares = Vec::from_iter(full.chunks_mut(share_count).map(Mutex::new));

@@ -12,8 +12,8 @@ use std::ops::{ControlFlow, Range};
 use cellmesh_crdt::Blob;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::batch::Changes;
 pub use self::batch::{Batch, Change};
+pub(crate) use self::batch::{Changes, PayloadChange};
 use crate::StorageError;
 
 /// One of the store's sorted tables.

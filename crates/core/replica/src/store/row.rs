@@ -130,11 +130,11 @@ impl RowCodec {
             _ => batch.put(Table::Items, row, |value| self.encode_over(content, stored, value, &mut apart)),
         }
         for ordinal in apart.len()..stored.len() {
-            batch.set(Table::Payloads, &row_key::payload(row, ordinal), None);
+            batch.set_payload(row_key::payload(row, ordinal), None);
         }
         *stored = apart.iter().map(|(fingerprint, _)| *fingerprint).collect();
-        for (ordinal, (_, version)) in apart.into_iter().enumerate() {
-            version.into_iter().for_each(|version| batch.put_payload(row_key::payload(row, ordinal), version));
+        for (ordinal, (_, version)) in apart.into_iter().enumerate().filter(|(_, (_, version))| version.is_some()) {
+            batch.set_payload(row_key::payload(row, ordinal), version);
         }
     }
 

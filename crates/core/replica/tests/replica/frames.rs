@@ -85,15 +85,40 @@ fn history_goes_on_from_a_snapshot() {
     assert_eq!(snapshot.knowledge().least(&record.span), record.before);
 }
 
-#[test]
-fn swept_keys_leave_the_cache_once_they_are_stored() {
-    let (sender, receiver) =
-        (Cell::new(1), Cell::open(MemoryDisk::default(), Config { cache_bytes: 1 << 20, ..tiny() }, 2));
+/// A cell that has merged a sweep of 1,000 keys, and has not written back.
+fn after_a_sweep(bundled_keys_min: usize) -> Cell {
+    let config = Config { cache_bytes: 1 << 20, bundled_keys_min, ..tiny() };
+    let (sender, receiver) = (Cell::new(1), Cell::open(MemoryDisk::default(), config, 2));
     (0..1000).for_each(|index| _ = sender.put(&index.to_string(), "", "v"));
     receiver.merge_all(&sender.frames().into_iter().map(|frame| Frame { swept: true, ..frame }).collect::<Vec<_>>());
-    assert!(receiver.cache_bytes() > 200_000);
-    receiver.write_back().unwrap();
-    assert_eq!((receiver.cache_bytes(), receiver.show("7")), (0, vec!["=v".into()]));
+    receiver
+}
+
+#[test]
+fn swept_keys_leave_the_cache_once_they_are_stored() {
+    for (bundled_keys_min, bytes) in [(usize::MAX, 200_000..1 << 20), (1, 20_000..60_000)] {
+        let receiver = after_a_sweep(bundled_keys_min);
+        assert!(bytes.contains(&receiver.cache_bytes()), "{}", receiver.cache_bytes());
+        receiver.write_back().unwrap();
+        assert_eq!((receiver.cache_bytes(), receiver.show("7")), (0, vec!["=v".into()]));
+    }
+}
+
+#[test]
+fn a_read_of_a_bundled_key_waits_until_its_merge_is_synced() {
+    let receiver = after_a_sweep(1);
+    let read = receiver.execute(&[b"7"], Access::Read, NOW, |keys, _| keys[0].unit(b"").is_some()).unwrap();
+    assert!(read.value && read.lsn > receiver.synced());
+}
+
+#[test]
+fn a_dropped_range_takes_its_bundled_keys_and_leaves_the_others() {
+    let (receiver, middle) = (after_a_sweep(1), Position(u64::MAX / 3));
+    receiver.set_served(Vec::new());
+    receiver.drop_range(Position(0)..=middle, Vec::new()).and_then(|_| receiver.write_back()).unwrap();
+    let left = receiver.scan_keys(Position(0)..=Position(u64::MAX), 2000).unwrap().keys;
+    let kept = (0..1000).filter(|index: &u32| Position::of(index.to_string().as_bytes()) > middle);
+    assert_eq!((left.len(), receiver.cache_bytes()), (kept.count(), 0));
 }
 
 #[test]

@@ -18,6 +18,7 @@ pub fn tiny() -> Config {
         units_per_row_max: 2,
         units_cached_by_scan_max: 4,
         payload_apart_bytes_min: 8,
+        bundled_keys_min: 1,
         piece_units_max: 9,
         ..Config::default()
     }

@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use cellmesh_crdt::{Actor, Key, RING, Unit};
+use cellmesh_crdt::{Actor, Frame, Key, RING, Unit};
 
 use crate::support::{Cell, NOW, frame_of};
 
@@ -123,4 +123,30 @@ fn a_long_command_holds_up_only_its_own_key() {
         ended.recv_timeout(std::time::Duration::from_secs(3)).is_ok()
     });
     assert!(has_ended.value, "another key waited for the long command");
+}
+
+#[test]
+fn a_merge_past_the_cache_hides_no_write_that_is_made_beside_it() {
+    const KEYS: u64 = 40;
+    const ROUNDS: u64 = 400;
+    let (sender, receiver, done) = (Cell::new(1), &Cell::new(2), &AtomicBool::new(false));
+    let add_one = |cell: &Cell, key: u64| _ = cell.write(&(key % KEYS).to_string(), |key| increment(key, b""));
+    let written = std::thread::scope(|scope| {
+        let steps =
+            || (0..u64::MAX).take_while(|_| !done.load(Ordering::Relaxed)).inspect(|_| std::thread::yield_now());
+        scope.spawn(move || steps().for_each(|_| _ = receiver.prepare_log().and_then(|()| receiver.trim_log())));
+        let writer = scope.spawn(move || steps().map(|step| add_one(receiver, step * 7)).count());
+        let mut position = 1;
+        for _ in 0..ROUNDS {
+            (0..KEYS).for_each(|key| add_one(&sender, key));
+            sender.prepare_log().and_then(|()| sender.trim_log()).unwrap();
+            let records = sender.history(position, usize::MAX).unwrap();
+            position += records.len() as u64;
+            receiver.merge_all(&Vec::from_iter(records.iter().map(|it| Frame { swept: true, ..frame_of(it) })));
+        }
+        done.store(true, Ordering::Relaxed);
+        writer.join().unwrap() as u64
+    });
+    let total: u64 = (0..KEYS).flat_map(|key| receiver.units(&key.to_string())).map(|unit| count(&unit)).sum();
+    assert_eq!(total, written + KEYS * ROUNDS);
 }

@@ -31,6 +31,7 @@ fn shrunken_net(random: &mut StdRng, journal: JournalLimits) -> Net {
         units_per_row_max: pick(random, &[1, 4, 32]),
         payload_apart_bytes_min: pick(random, &[1, 20, 1000]),
         piece_units_max: pick(random, &[1, 3, 256]),
+        bundled_keys_min: 1,
         segment_bytes_min: 4096,
         journal,
         ..Default::default()
