@@ -21,7 +21,8 @@ one vector throughout, they are chosen in one log entry and merged in steps, wit
 **Cost.** Each staged piece is logged twice, as a note and as a merge. The pieces of a disk that is lost in mid-key never show, where a part of them once did.
 A very large key is [shut for seconds](bugs/whole-1-a-large-key-is-shut-while-it-merges.md) while it merges.
 
-**Pieces that never get their rest** stayed on the disk for good at first. Now a sender's pieces of a key are deleted once it has added none for `horizon`. One rule covers a wiped disk, a retired cell, a released hold
+**Pieces that never get their rest** stayed on the disk for good at first. Now a sender's pieces of a key are deleted once it has added none for `horizon`, and at least 7 days. One rule covers a wiped disk, a retired cell, a released hold
 and a courier's file that was cut short. Deleting them at once in each such case would save ten days of some space, but a retired cell may be admitted again. A link whose sender has counted on them asks for the key anew.
+The floor came later: with a horizon of seconds the simulator's slow links lost their pieces faster than they came, and 2% of its seeds never converged.
 
 **Tests.** `whole_keys` and `order` in `sync`. The simulator checks after every merge that no open key is uneven, and its planted bug `torn-key` shows that it would notice.

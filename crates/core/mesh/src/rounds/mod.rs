@@ -55,6 +55,8 @@ use crate::stock::Stock;
 pub struct RoundsConfig {
     /// How much running time a round waits, so that a backup restored within that time merges exactly.
     pub horizon: Duration,
+    /// How long the pieces of a key wait for their sender's next. A link whose gaps are longer would never carry the key.
+    pub staged_patience: Duration,
     /// The least time from a start, or from one round, to the next round.
     pub rest: Duration,
     /// The least time between two surveys of a range for work.
@@ -76,6 +78,7 @@ impl RoundsConfig {
         let rest = (horizon / 10).clamp(Duration::from_secs(1), Duration::from_hours(6));
         Self {
             horizon,
+            staged_patience: horizon.max(Duration::from_hours(7 * 24)),
             rest,
             survey_gap: rest.min(Duration::from_secs(60)),
             units_per_step: 1_024,
@@ -161,7 +164,7 @@ impl Collection {
         stock: &Stock,
         local: &mut Local,
     ) {
-        local.replica.give_up_staged(local.config.rounds.horizon, local.now);
+        local.replica.give_up_staged(local.config.rounds.staged_patience, local.now);
         let Some(map) = local.own_map() else { return };
         self.exposure.follow(&map, local);
         if local.is_core() {

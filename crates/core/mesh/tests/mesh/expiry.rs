@@ -87,9 +87,11 @@ fn a_tie_that_an_earlier_release_has_stored_starts_no_rounds() {
 }
 
 #[test]
-fn the_pieces_of_a_lost_disk_are_deleted_after_the_horizon() {
+fn the_pieces_of_a_lost_disk_are_deleted_in_the_end_however_short_the_horizon() {
     let mut world = World::new(1, 1, &[field("ship", &["{east}"])]);
-    world.limits.mesh.as_mut().unwrap().rounds = RoundsConfig::for_horizon(Duration::from_mins(10));
+    let rounds = RoundsConfig::for_horizon(Duration::from_mins(1));
+    assert!(rounds.staged_patience > Duration::from_hours(72));
+    world.limits.mesh.as_mut().unwrap().rounds = RoundsConfig { staged_patience: Duration::from_mins(10), ..rounds };
     world.restart("c0");
     world.settle();
     world.dark.insert("ship".into());
