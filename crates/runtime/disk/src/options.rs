@@ -126,9 +126,8 @@ fn table_options(config: &StoreConfig, cache: &Cache, table: Table, blob_file_by
     // Files that are mostly removals are compacted soon, so that their space comes back.
     options.add_compact_on_deletion_collector_factory(4096, 2048, 0.3);
     match table {
-        Table::Meta => {}
-        Table::Items => {
-            // A write to a new key first asks whether it exists.
+        Table::Meta | Table::Items => {
+            // A write to a new key, or under a new token, first asks whether it exists.
             options.set_memtable_whole_key_filtering(true);
             options.set_memtable_prefix_bloom_ratio(0.02);
         }

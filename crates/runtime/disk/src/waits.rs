@@ -67,9 +67,10 @@ impl Waits {
     fn is_bound_at(&self, now_us: u64, read_bytes: impl FnOnce() -> u64) -> bool {
         if now_us >= self.next_look_us.load(Relaxed) {
             self.next_look_us.store(now_us + LOOK_GAP_US, Relaxed);
-            let (slow_us, bytes) = (self.slow_us.swap(0, Relaxed), read_bytes());
+            let slow_us = self.slow_us.swap(0, Relaxed);
+            let bytes = if slow_us > 0 { read_bytes() } else { 0 };
             // A read is also slow when its thread loses the processor, and more threads would only make that worse.
-            if self.read_bytes.fetch_max(bytes, Relaxed) < bytes && slow_us > 0 {
+            if self.read_bytes.fetch_max(bytes, Relaxed) < bytes {
                 let until_us = self.bound_until_us.load(Relaxed).max(now_us) + slow_us;
                 self.bound_until_us.store(until_us.min(now_us + BOUND_US_MAX), Relaxed);
             }
