@@ -23,6 +23,6 @@ A very large key is [shut for seconds](bugs/whole-1-a-large-key-is-shut-while-it
 
 **Pieces that never get their rest** stayed on the disk for good at first. Now a sender's pieces of a key are deleted once it has added none for `horizon`, and at least 7 days. One rule covers a wiped disk, a retired cell, a released hold
 and a courier's file that was cut short. Deleting them at once in each such case would save ten days of some space, but a retired cell may be admitted again. A link whose sender has counted on them asks for the key anew.
-The floor came later: with a horizon of seconds the simulator's slow links lost their pieces faster than they came, and 2% of its seeds never converged.
+At first pieces were dated by the link's clock and judged by the mesh's corrected one. Under a wrong clock each was given up as it came, and 2% of the simulator's seeds never converged. One clock now does both.
 
 **Tests.** `whole_keys` and `order` in `sync`. The simulator checks after every merge that no open key is uneven, and its planted bug `torn-key` shows that it would notice.

@@ -83,6 +83,7 @@ fn limits(horizon: Duration) -> Limits {
         retry_pause_max: Duration::from_millis(1),
         rounds: RoundsConfig {
             horizon,
+            staged_patience: never,
             rest: at_once,
             survey_gap: Duration::from_millis(1),
             units_per_step: 1,

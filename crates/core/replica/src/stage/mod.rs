@@ -44,6 +44,8 @@ struct State {
     last_number: u64,
     /// How often pieces were [given up](Replica::give_up_staged).
     given_up: u64,
+    /// The time of the last look for such. Pieces are dated by it, since the clock of a link may be years from that one.
+    looked_ms: Option<u64>,
 }
 
 struct StagedKey {
@@ -167,7 +169,8 @@ impl Replica {
     pub fn give_up_staged(&self, patience: Duration, now: Now) {
         let is_old = |saved_ms: u64| u128::from(now.unix_ms.abs_diff(saved_ms)) > patience.as_millis();
         let silent = |key: &StagedKey| if key.is_shut() { Vec::new() } else { key.strips.senders_last_heard(is_old) };
-        let state = self.stage.state.lock();
+        let mut state = self.stage.state.lock();
+        state.looked_ms = Some(now.unix_ms);
         let due = Vec::from_iter(state.keys.values().filter(|key| !silent(key).is_empty()).map(StagedKey::span));
         drop(state);
         for span in due.into_iter().filter(|_| self.health.check_not_stopped().is_ok()) {
@@ -201,7 +204,7 @@ impl Replica {
     /// Saves a frame that lies in one key. Returns its place in the log.
     pub(crate) fn stage_piece(&self, piece: &Frame, source: Source, now: Now) -> Result<Lsn, Refusal> {
         let mut state = self.stage.state.lock();
-        let new_id = state.next_number();
+        let (new_id, saved_ms) = (state.next_number(), state.looked_ms.unwrap_or(now.unix_ms));
         let key = state.key_of(&piece.span);
         if key.strips.has(piece) {
             return Ok(self.appended());
@@ -218,8 +221,7 @@ impl Replica {
         let (id, mut strip) = continued.unwrap_or_else(|| (new_id, Strip::before(piece, source)));
         let saved = notes::of_piece(id, strip.piece_count, piece);
         (strip.span.end, strip.piece_count) = (piece.span.end.clone(), strip.piece_count + 1);
-        (strip.bytes, strip.saved_ms) =
-            (strip.bytes + saved.value.as_ref().map_or(0, |it| it.len() as u64), now.unix_ms);
+        (strip.bytes, strip.saved_ms) = (strip.bytes + saved.value.as_ref().map_or(0, |it| it.len() as u64), saved_ms);
         let lsn = self.log_notes(vec![saved, notes::of_strip(id, &strip)]);
         key.strips.set(id, strip);
         Ok(lsn)

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cellmesh_crdt::{Border, Frame, Position, RING, Span};
+use cellmesh_crdt::{Border, Frame, Now, Position, RING, Span};
 use cellmesh_replica::memory::{Fault, MemoryDisk};
 use cellmesh_replica::{Access, Config, Origin, Refusal};
 use cellmesh_sim::TaskKind;
@@ -199,6 +199,19 @@ fn pieces_are_given_up_once_their_sender_has_long_added_none() {
         (replica.staged_bytes() > 50_000, replica.notes(b"replica/stage", b"", 1).unwrap().len())
     };
     assert_eq!([staged_after(&mut net, 8), staged_after(&mut net, 4)], [(true, 1), (false, 0)]);
+}
+
+#[test]
+fn pieces_are_not_given_up_because_the_clock_of_their_link_is_wrong() {
+    let mut net = filled(2, 1);
+    let look = |net: &Net| {
+        let now = net.clock(1);
+        net.cells[1].replica.give_up_staged(PATIENCE, Now { unix_ms: now.unix_ms + (1 << 40), ..now });
+    };
+    look(&net);
+    carry_half(&mut net, 0, 1);
+    look(&net);
+    assert!(is_staged(&net, 1));
 }
 
 #[test]
