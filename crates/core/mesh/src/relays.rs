@@ -2,6 +2,8 @@
 //!
 //! Each cell tells its peers its *standing*. That is empty while all is well, so a calm cluster says nothing.
 
+mod tree;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -12,6 +14,7 @@ use cellmesh_sync::Flow;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::tree::HomeTree;
 use crate::detours::{Detours, Search};
 use crate::handover::strays;
 use crate::local::Local;
@@ -128,15 +131,21 @@ impl Relays {
         said(one, other).max(said(other, one)).unwrap_or(Flow::Stuck)
     }
 
-    /// Whether an earlier home than these two passes writes between them, as well as their own link would.
+    /// Whether one of the [hubs](HomeTree::hubs) passes writes between these two, as well as their own link would.
     ///
     /// That home is in turn joined to each of them, by the same rule. So no two homes that are linked stay apart.
-    pub fn is_relayed(&self, earlier: &[&Member], own: &Member, other: &Member, local: &Local) -> bool {
+    pub fn is_relayed<'a>(
+        &self,
+        mut hubs: impl Iterator<Item = &'a Member>,
+        own: &Member,
+        other: &Member,
+        local: &Local,
+    ) -> bool {
         // A home that is being filled, or is handing over, is slow over any link.
         let minds_slowness = own.status == Status::Active && other.status == Status::Active;
         let is_resting = local.now.uptime < local.peers[&other.cell].relay.rests_until;
         let worst = if minds_slowness && !is_resting { Flow::Sound } else { Flow::Slow };
-        earlier.iter().any(|hub| {
+        hubs.any(|hub| {
             self.standing(&hub.cell, local).is_some_and(|standing| !standing.is_blocked)
                 && [own, other].iter().all(|end| self.flow(&hub.cell, &end.cell, local) <= worst)
         })

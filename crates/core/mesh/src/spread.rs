@@ -10,6 +10,8 @@ use std::collections::BTreeMap;
 use cellmesh_crdt::{CellId, Position};
 use cellmesh_map::{LARGE_TAG_HOLDERS_MAX, MERGE_COST, Map, Range, Stretch, Version};
 
+use crate::relays::HomeTree;
+
 use crate::view::{is_far, ranked_homes};
 
 /// A cell changes home only if its old one would still have this many times the work of the new one. So few change
@@ -61,8 +63,8 @@ fn plan(map: &Map) -> Vec<Seat<'_>> {
         let writes = range.stretch.share() / tag.share() * holders.len() as f64;
         let homes = Vec::from_iter(map.homes(range).into_iter().filter(|home| home.is_active_home()));
         for (place, home) in homes.iter().enumerate() {
-            // The first home passes everything on to the others.
-            let relayed = if place == 0 { homes.len().saturating_sub(2) as f64 } else { 0.0 };
+            // It passes what comes from one partner on to the others.
+            let relayed = HomeTree { active_count: homes.len() }.partner_count(place).saturating_sub(1) as f64;
             *work.entry(&home.cell).or_default() += writes * (MERGE_COST + relayed);
         }
         for holder in holders.iter().copied() {

@@ -42,6 +42,24 @@ fn break_disk(world: &mut World, name: &str, fault: Fault) {
 }
 
 #[test]
+fn none_of_many_homes_relays_for_all_the_others_and_the_loss_of_any_parts_none() {
+    let names = Vec::from_iter((0..10).map(|number| format!("c{number}")));
+    let mut cells = Vec::from_iter(names.iter().map(String::as_str));
+    let mut world = World::new(cells.len(), cells.len(), &[]);
+    world.settle();
+    exchange(&mut world, &cells);
+    assert_eq!(link_count(&world), cells.len() - 1);
+    assert!(cells.iter().all(|cell| world.partners(cell, KEY).len() <= 4));
+    for lost in world.homes(KEY).into_iter().take(2).rev() {
+        world.kill(&lost);
+        cells.retain(|cell| *cell != lost);
+        assert!(exchange(&mut world, &cells) < A_WHILE);
+        world.run_for(A_WHILE);
+        assert!(link_count(&world) < 2 * cells.len(), "{} links", link_count(&world));
+    }
+}
+
+#[test]
 fn a_home_whose_disk_is_full_failed_or_stalled_holds_up_no_other_replica() {
     for (bad, fault) in ["c0", "c1", "c2"].into_iter().cartesian_product([Fault::Full, Fault::FailingSync, Fault::None])
     {

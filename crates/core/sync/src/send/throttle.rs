@@ -8,7 +8,7 @@
 //! 2. If the lag still grows while neither end merges or sweeps any backlog, writers are held. That is only at the cells
 //!    that write much of what the link carries.
 //!
-//! A slot's first home passes on what the others write. So while its link is outrun, it asks them to hold theirs too.
+//! A home passes on what some others write. So while its link is outrun, it asks them to hold theirs too.
 
 use std::time::Duration;
 
