@@ -17,6 +17,9 @@ takes them for due, and that guess holds for its own reads alone (`goals/blanks.
 the reproductions of merges-9 and the simulator's tests. A tester found no stale read in it. But `disks::a_snapshot_that_nothing_gives_away_answers_no_read_with_an_old_value` failed every time:
 the writes that a snapshot lacked now counted as young, so it gave old values. Renewing the note also seems to have delayed the freeing of space by a minute. An old value is worse than a refusal.
 
+**A new cell beside a neighbour that restarts.** The suite later refused reads at a ship that was 8 s old. A neighbour had restarted, and the ship counted as joined to it all along, so writes of no known age were due there.
+A cell that was new or dark at its start now counts as joined for no longer than it has run. `words::a_new_field_cell_waits_for_nothing_when_its_neighbour_restarts` shows it. That run itself was not traced.
+
 **A second refusal.** Seed 58001, with no fault but changes of the map, refused one request twice at a ship, a second after that had got a new hold. The machine was overloaded. It was not traced, and has no test.
 
 **Test.** `words::nor_does_a_young_write_that_only_one_of_them_has` in the links' tests.

@@ -1,6 +1,6 @@
 # xsync-1: a depot's backlog gets no minute if it returns just after another's restart
 
-**This is open, and no fix was attempted.** **Found by** the tester of sync. A fix of [seeds-2](seeds-2-seven-seeds-that-fail.md#a-restarted-home-took-a-new-minute-1009967) caused it.
+**This is open at the depot that restarted, and fixed at all other cells.** **Found by** the tester of sync. A fix of [seeds-2](seeds-2-seven-seeds-that-fail.md#a-restarted-home-took-a-new-minute-1009967) caused it.
 
 **How it showed.** A depot with a ship of its own was cut off for 65 s and took 9 MB. It returned over 30 kB/s, 3 s after another depot's restart. About 85% of default reads of those keys got `BEHIND` for the 45 s that were watched,
 also at depots and ships that had not restarted. No read was stale.
@@ -9,5 +9,8 @@ also at depots and ships that had not restarted. No read was stale.
 
 **Why that fix stays.** Without it, the same restart gives old values for up to a minute to default reads that must show the new ones. Both histories look alike to the restarted depot. A refusal can be sent again, and an old value cannot be seen to be one.
 A cure would have the depot remember on a sound disk what was in reach, or have others keep their own later dates. The first does not help with a failed disk, as in that seed.
+
+**Narrowed.** The restarted depot now keeps those dates for its own reads, and passes on the ones with grace. `doubts::a_long_splits_backlog_has_its_minute_beyond_a_home_that_has_just_restarted` shows it.
+Its note of what it lacked cannot stand in for them, since it cannot tell that note from a snapshot's or from one that a failed disk did not renew.
 
 **Test.** The links' `doubts::so_it_has_at_a_home_that_has_just_restarted` is expected to fail.

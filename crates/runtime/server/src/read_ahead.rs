@@ -169,8 +169,11 @@ impl Driver {
 
     async fn run_keys(self: Arc<Self>, woken: Arc<Notify>) {
         loop {
-            let KeysStep { again, on_synced, .. } = self.poll_keys();
-            on_synced.inspect(|lsn| self.storage.replica().wake_when_synced(*lsn, &self.keys_waker));
+            let KeysStep { again, on_synced, awaited, .. } = self.poll_keys();
+            if let Some(lsn) = on_synced {
+                (!awaited.is_empty()).then(|| self.storage.replica().expect_sync(lsn));
+                self.storage.replica().wake_when_synced(lsn, &self.keys_waker);
+            }
             tokio::select! {
                 () = woken.notified() => (),
                 () = alarm(self.clock, again) => (),

@@ -20,9 +20,9 @@ const BYSTANDERS: [&str; 4] = ["core-1", "core-2", "core-3", "camp"];
 const LINK: Shape = Shape { bytes_per_second: Some(250e3), round_trip: Duration::from_millis(600) };
 /// Each takes about 3,750 bytes of the link.
 const BULK_BYTES: usize = 5000;
-/// Each bystander has this many connections, and each of those reads once in this time.
+/// Each bystander has this many connections, and each of those reads once in this time. So most keys are read less than once a minute.
 const READERS: usize = 16;
-const READ_GAP: Duration = Duration::from_millis(160);
+const READ_GAP: Duration = Duration::from_millis(640);
 const INCREMENT_GAP: Duration = Duration::from_millis(50);
 const DARK_INCREMENT: u64 = 1_000_000;
 const PERIOD: Duration = Duration::from_secs(30);
