@@ -105,6 +105,13 @@ async fn clean_restarts_and_a_slow_home_fail_no_request_at_other_cells() -> Resu
     Ok(())
 }
 
+#[tokio::test]
+async fn a_flooded_cell_refuses_in_time_and_applies_nothing_that_it_refused() -> Result<()> {
+    let report = report(&format!("{FAULTS} --round 8s --duration 1ms --only overload"), "").await?;
+    assert!(report["passed"] == true && report["faults"]["overload"] == 1, "{report:#}");
+    Ok(())
+}
+
 /// The suite stops at the first round that shows the bug, long before the duration is up.
 async fn the_fault_suite_catches(bug: &str, faults: &str, promises: &[&str]) -> Result<()> {
     let report = report(&format!("{FAULTS} --round 5s --duration 5m --patience 10s --only {faults}"), bug).await?;

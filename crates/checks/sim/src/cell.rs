@@ -116,6 +116,7 @@ pub struct Process {
     pub(crate) unsaved: Vec<(Lsn, usize)>,
     /// It runs nothing before then.
     pub paused_until: Duration,
+    pub(crate) processor: Processor,
     started_at: Duration,
 }
 
@@ -271,6 +272,7 @@ impl World {
             replica_events,
             unsaved: Vec::new(),
             paused_until: Duration::ZERO,
+            processor: Processor::default(),
             started_at: self.now,
         });
         self.trace(format_args!(
@@ -313,5 +315,25 @@ impl World {
         self.crash(index);
         self.cells[index].disk = disk;
         self.start(index);
+    }
+}
+
+/// A cell's budget of processor time. Tasks take none, but while it is starved.
+#[derive(Default)]
+pub(crate) struct Processor {
+    pub starved_until: Duration,
+    /// What each task takes until then. They run one after another.
+    pub task_time: Duration,
+    busy_until: Duration,
+}
+
+impl Processor {
+    /// Starts a task, or says when the one before it ends.
+    pub fn start_task(&mut self, now: Duration) -> Result<(), Duration> {
+        if now < self.busy_until {
+            return Err(self.busy_until);
+        }
+        self.busy_until = (now + self.task_time).min(self.starved_until);
+        Ok(())
     }
 }

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use cellmesh_crdt::probe;
 use cellmesh_mesh::{Effect, Mesh, View};
 use cellmesh_replica::memory::Fault;
 use cellmesh_replica::{Event as ReplicaEvent, Refusal};
@@ -94,6 +95,10 @@ impl World {
         let (replica, paused_until) = (process.replica.clone(), process.paused_until);
         if paused_until > self.now {
             return self.run_at(cell, task, paused_until);
+        }
+        if let Err(free_at) = process.processor.start_task(self.now) {
+            probe!("sim: a task waits for its processor");
+            return self.run_at(cell, task, free_at);
         }
         self.note((cell, task));
         let mut outcome = Ok(());

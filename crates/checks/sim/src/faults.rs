@@ -44,6 +44,11 @@ impl World {
                 self.start(cell);
             }
             Action::Pause => self.pause(cell, Duration::from_millis(second as u64)),
+            Action::Starve if self.awake(cell).is_some() => {
+                let (until, processor) =
+                    (self.now + Duration::from_millis(second as u64), &mut self.process(cell).processor);
+                (processor.starved_until, processor.task_time) = (until, Duration::from_millis(third as u64));
+            }
             Action::Backup => self.back_up(cell),
             Action::Restore => {
                 if let Some(Backup { disk, place, on_disk }) = &self.cells[cell].backup {

@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 
 use cellmesh_crdt::planted::{self, Bug};
-use cellmesh_sim::{FIRST_STORY_SEED, FIRST_WATCHED_SEED, KNOWN_CASES, KnownCase, Script, run};
+use cellmesh_sim::{Action, FIRST_STORY_SEED, FIRST_WATCHED_SEED, KNOWN_CASES, KnownCase, Script, Step, run};
 use rayon::prelude::*;
 
 const SEEDS: u64 = 1000;
 const WATCHED_SEEDS: u64 = 100;
+const STARVED_SEEDS: u64 = 100;
 const STORY_SEEDS: u64 = 200;
 /// Any change to the code shifts a run's timing, so each known case runs with this many.
 const TIMINGS: u64 = 16;
@@ -41,6 +42,20 @@ fn the_first_seeds_pass_and_reach_the_rare_paths() {
     let reached: BTreeSet<_> = (0..SEEDS).into_par_iter().flat_map_iter(probes_of).collect();
     assert_eq!(Vec::from_iter(PROBES.iter().filter(|probe| !reached.contains(*probe))), [&""; 0]);
     assert!(!reached.contains("a cell lacks a voucher for what it knows"), "no cell is stolen, so every claim has one");
+}
+
+#[test]
+fn the_first_seeds_pass_while_their_cells_are_short_of_processor_time() {
+    let has_waited = |seed: u64| {
+        let mut script = Script::from_seed(seed);
+        for at in (0..script.steps.len()).step_by(12).rev() {
+            let task_ms = [1, 5, 20, 80][(at / 12 + seed as usize) % 4];
+            script.steps.insert(at, Step { action: Action::Starve, arguments: [at / 12, 8000, task_ms] });
+        }
+        let report = run(&script, false).unwrap_or_else(|failure| panic!("{failure}\n{script}"));
+        report.probes.contains_key("sim: a task waits for its processor")
+    };
+    assert!((0..STARVED_SEEDS).into_par_iter().filter(|seed| has_waited(*seed)).count() > 0);
 }
 
 #[test]

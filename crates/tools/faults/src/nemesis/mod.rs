@@ -2,6 +2,7 @@
 
 mod backlog;
 mod ballast;
+mod flood;
 mod lives;
 mod losses;
 mod operator;
@@ -94,6 +95,8 @@ pub enum Fault {
     RollingRestart,
     /// For a round of its own: a core cell keeps standing still
     SlowHome,
+    /// For a round of its own: many clients ask a core cell for far more than it can do
+    Overload,
 }
 
 const PROCESS_FAULTS: [Fault; 6] =
@@ -157,6 +160,7 @@ impl<'a> Nemesis<'a> {
                 Weather::Only(Fault::Removal) => return self.remove_core_cell().await,
                 Weather::Only(Fault::RollingRestart) => return self.restart_in_turn(end).await,
                 Weather::Only(Fault::SlowHome) => return self.slow_home(end).await,
+                Weather::Only(Fault::Overload) => return self.flood(end).await,
                 Weather::Only(fault) => return self.cause_backlog(fault).await,
                 _ => {}
             }

@@ -19,7 +19,7 @@ const FIRST_WEATHERS: [Weather; 6] = {
     [Stormy, DiskLoss(Fault::OldDisk), DiskLoss(Fault::Wipe), Stormy, Calm, Only(Fault::Backlog)]
 };
 /// Those of these that can be caused get a round each after the first ones.
-const LATER_FAULTS: [Fault; 7] = [
+const LATER_FAULTS: [Fault; 8] = [
     Fault::DeadHome,
     Fault::DarkRestore,
     Fault::LongerLives,
@@ -27,6 +27,7 @@ const LATER_FAULTS: [Fault; 7] = [
     Fault::Removal,
     Fault::RollingRestart,
     Fault::SlowHome,
+    Fault::Overload,
 ];
 
 impl Weather {
@@ -39,8 +40,9 @@ impl Weather {
     }
 
     /// A drain must be left to finish, and a move could leave a slot with one home that is ready, which then dies or stops.
+    /// A flood must stay at its home.
     pub(super) fn changes_map(self) -> bool {
-        !matches!(self, Self::Only(Fault::Removal | Fault::DeadHome | Fault::RollingRestart))
+        !matches!(self, Self::Only(Fault::Removal | Fault::DeadHome | Fault::RollingRestart | Fault::Overload))
     }
 }
 
