@@ -20,6 +20,9 @@ those gets only its fair share of the processors, and took 0.5 to 2.5 s for a me
 
 **Cost.** Up to 1.5 MiB more of unwritten changes, and their batch. Under this load the peak fell.
 
+**A share of the store.** When clients had put the store behind, they kept it there and merges got in only by chance. Merges may now add a quarter of what may be unwritten in each such spell:
+`room::merges_keep_a_bounded_share_of_a_store_that_clients_have_put_behind`.
+
 **Still open.** A backlog slows no writer, so with still less processor time it lasts until the load falls.
 `disks::a_restored_depot_catches_up_while_clients_write_as_fast_as_they_can` may fail for this reason. Its first load is sent once. If an overloaded machine
 refuses that by [guards-15](guards-15-a-held-write-is-too-far-behind.md), the test goes on with what was taken. Any other error fails it.

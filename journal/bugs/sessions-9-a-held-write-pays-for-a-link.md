@@ -12,7 +12,7 @@ end gets the last 40 ms before 2.9 s for the disk. A longer wait for the disk at
 **Behind tokens.** Forwarded `MESH ONCE` writes ran as one task, and no later command started until they had ended. Data commands on the cell's own keys now pass them, with or without a token, and only their replies wait.
 If the tokens' time then runs out, each gets `UNCERTAIN`, also one that had not left.
 
-**Open.** That last refusal, for a write behind a listing, behind a forwarded command that is itself held up, or in a `MULTI` behind a token. It is truthful, and needs a disk that is behind just when a link has used up a small pipeline's time.
+**Open.** A store that is behind no longer holds up a small write ([guards-15](guards-15-a-held-write-is-too-far-behind.md)), but a log that is behind does. So there remains that last refusal, for a write behind a listing, behind a forwarded command that is itself held up, or in a `MULTI` behind a token. It is truthful, and needs a disk that is behind just when a link has used up a small pipeline's time.
 redis-py, ioredis and node-redis get a new wait with each reply, and never meet it. Any other client may be a go-redis that does not name itself, where waiting on would turn the refusal into a write that counts twice.
 Passing a command that has yet to start needs a queue of such commands. Passing a listing needs its held ranges walked first, or it would show the write. Neither was built.
 
