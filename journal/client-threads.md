@@ -53,6 +53,12 @@ memory, 800 B a field. A virtual machine whose host must back each new page runs
 Writes to one key in a row run under one lock, as one record. Without that a hot key moves between cores for each
 command, and the engine alone took fewer increments on three threads than on one.
 
+## Fill one loop first
+
+Connections used to be dealt out evenly, so a cell at a fifth of one core woke every loop in turn. A lone cell cost 18 to 20 µs a request with one thread and 23 to 25 with eight.
+Now all start on one loop. One that uses over 60% of a processor gives half of its work to the emptiest, by the time that each duty's turns took in the last 25 ms, and two that fit into 40% for a second
+are joined. A choice at the time of connecting cannot work, since pools connect before they send.
+
 ## Forwarding
 
 | design | `INCR` | 16 deep | `GET` | 16 deep |

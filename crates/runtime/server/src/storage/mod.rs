@@ -21,7 +21,6 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 
 pub(crate) use self::beat::{Beat, Gaps, Turn};
-pub(crate) use self::bell::Bell;
 use self::chore::Chore;
 pub(crate) use self::memory::link_bytes;
 use self::pace::Pace;

@@ -4,7 +4,8 @@
 //! however many of its clients wait for it, and not at all while the thread is busy.
 //!
 //! A round gives each client that has something to do one turn. [Peers](Rank::Peer) get theirs before and after it, and
-//! between slices of a long one. So neither kind gets less than half of a full loop.
+//! between slices of a long one. So neither kind gets less than half of a full loop. In a very long round, clients whose
+//! turns are short go with the peers, or each of their requests would wait for all the costly ones.
 
 use std::cell::Cell;
 use std::collections::{BTreeSet, VecDeque};
@@ -31,6 +32,8 @@ const EVENTS_MAX: usize = 1024;
 const AWAY_MAX: usize = 8;
 /// Clients' turns go on for this long before peers get theirs again, or for as long as those last took.
 const CLIENTS_SLICE: Duration = Duration::from_millis(1);
+const LONG_ROUND: Duration = Duration::from_millis(20);
+const SHORT_TURN: Duration = Duration::from_micros(250);
 
 thread_local! {
     pub(super) static CURRENT_LOOP: Cell<Option<usize>> = const { Cell::new(None) };
@@ -47,6 +50,8 @@ struct Slot {
     turn_at: Option<Duration>,
     /// The meter's window of its last turn, and what its turns took in that.
     spent: (u64, Duration),
+    /// The time of its longest turn, halved for each later one.
+    longest_turn: Duration,
 }
 
 /// The part of a round whose turns are being taken.
@@ -74,6 +79,8 @@ pub(super) struct EventLoop {
     /// How many duties are taking a turn.
     away_count: usize,
     stage: Stage,
+    round_began_at: Duration,
+    last_sleep: Duration,
     /// By rank, the duties that have yet to get their turn in this stage or round, and those for the next.
     round: [VecDeque<usize>; 2],
     due: [Vec<usize>; 2],
@@ -106,7 +113,8 @@ impl Relieved for EventLoop {
                 continue;
             };
             let Some(mut hired) = self.begin_turn(key) else { continue };
-            let (outcome, kept) = bench.during(self, || hired.duty.take_turn(&mut buffer, &hired.waker, now));
+            let (outcome, kept) =
+                bench.during(self, now.uptime, || hired.duty.take_turn(&mut buffer, &hired.waker, now));
             let Some(kept) = kept else { return worker.post(|mail| mail.returns.push((key, hired, outcome))) };
             self = kept;
             self.end_turn((key, hired, outcome), now);
@@ -128,7 +136,7 @@ impl EventLoop {
         let (slots, away_count, round, due, unsynced, timers, mail, meter) = Default::default();
         let event_loop = Self {
             index,
-            bench: crew.relief.add_bench(),
+            bench: Bench::start()?,
             crew: crew.clone(),
             worker: worker.clone(),
             poll,
@@ -136,6 +144,8 @@ impl EventLoop {
             slots,
             away_count,
             stage: Stage::Last,
+            round_began_at: Duration::ZERO,
+            last_sleep: Duration::ZERO,
             round,
             due,
             unsynced,
@@ -153,13 +163,22 @@ impl EventLoop {
     }
 
     fn begin_round(&mut self, now: Now) {
+        if now.uptime >= self.round_began_at + LONG_ROUND {
+            self.due[Rank::Client as usize]
+                .sort_by_key(|key| self.slots.get(*key).is_some_and(|it| it.longest_turn >= SHORT_TURN));
+        }
         self.line_up(Rank::Client);
         self.line_up(Rank::Peer);
-        self.stage = Stage::Peers { since: now.uptime };
+        (self.stage, self.round_began_at) = (Stage::Peers { since: now.uptime }, now.uptime);
     }
 
     fn line_up(&mut self, rank: Rank) {
         self.round[rank as usize].extend(self.due[rank as usize].drain(..));
+    }
+
+    fn let_short_turns_pass(&mut self) {
+        let is_short = |key: &mut usize| self.slots.get(*key).is_some_and(|slot| slot.longest_turn < SHORT_TURN);
+        self.round[Rank::Peer as usize].extend(self.due[Rank::Client as usize].extract_if(.., is_short));
     }
 
     /// The duty whose turn it is, unless the round is over.
@@ -185,6 +204,9 @@ impl EventLoop {
                     let events = has_clients.then(|| self.look(events, Some(Duration::ZERO))).map(|_| &*events);
                     self.gather(events, now);
                     self.line_up(Rank::Peer);
+                    if has_clients && now.uptime >= self.round_began_at + LONG_ROUND {
+                        self.let_short_turns_pass();
+                    }
                     if has_clients { Stage::Peers { since: now.uptime } } else { Stage::Last }
                 }
                 Stage::Last => return None,
@@ -207,7 +229,8 @@ impl EventLoop {
     }
 
     fn charge(&mut self, key: usize, time: Duration) {
-        if let Some(Slot { spent: (window, spent), .. }) = self.slots.get_mut(key) {
+        if let Some(Slot { spent: (window, spent), longest_turn, .. }) = self.slots.get_mut(key) {
+            *longest_turn = time.max(*longest_turn / 2);
             *spent = time + if *window == self.meter.window { *spent } else { Duration::ZERO };
             *window = self.meter.window;
         }
@@ -273,13 +296,17 @@ impl EventLoop {
             }
         };
         if sleeps {
+            self.bench.rest(self.last_sleep);
             self.crew.storage.pace().note_idle();
             self.look(events, timeout);
             self.crew.storage.pace().note_busy();
         }
         self.worker.wake_up();
         let later = self.crew.clock.now();
-        sleeps.then(|| self.meter.note_sleep(later.uptime.saturating_sub(now.uptime)));
+        if sleeps {
+            self.last_sleep = later.uptime.saturating_sub(now.uptime);
+            self.meter.note_sleep(self.last_sleep);
+        }
         later
     }
 
@@ -330,7 +357,18 @@ impl EventLoop {
         let watched =
             hired.duty.socket().map(|it| self.poll.registry().register(&mut SourceFd(&it), Token(key), interest));
         let (missed, is_due, is_unsynced, turn_at, spent) = Default::default();
-        self.slots.insert(Slot { present: Some(hired), missed, rank, is_due, is_unsynced, turn_at, spent });
+        // It has yet to show that its turns are short.
+        let longest_turn = SHORT_TURN;
+        self.slots.insert(Slot {
+            present: Some(hired),
+            missed,
+            rank,
+            is_due,
+            is_unsynced,
+            turn_at,
+            spent,
+            longest_turn,
+        });
         self.make_due(key);
         if let Some(Err(error)) = watched {
             tracing::warn!(%error, "cannot watch a socket");

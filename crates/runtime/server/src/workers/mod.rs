@@ -20,7 +20,6 @@ use cellmesh_replica::Lsn;
 use event_loop::{CURRENT_LOOP, EventLoop};
 use mio::event::Event;
 use parking_lot::Mutex;
-use relief::Relief;
 use worker::{ALL, Hired, Worker};
 
 use crate::{Clock, Storage};
@@ -80,7 +79,6 @@ pub(crate) struct Workers(Arc<Crew>);
 struct Crew {
     storage: Storage,
     clock: Clock,
-    relief: Arc<Relief<EventLoop>>,
     workers: Box<[OnceLock<Arc<Worker>>]>,
     starting: Mutex<()>,
 }
@@ -104,9 +102,9 @@ impl Crew {
 }
 
 impl Workers {
-    pub fn new(storage: Storage, clock: Clock, threads_max: usize) -> io::Result<Self> {
+    pub fn new(storage: Storage, clock: Clock, threads_max: usize) -> Self {
         let workers = (0..threads_max).map(|_| OnceLock::new()).collect();
-        Ok(Self(Arc::new(Crew { storage, clock, relief: Relief::start()?, workers, starting: Mutex::default() })))
+        Self(Arc::new(Crew { storage, clock, workers, starting: Mutex::default() }))
     }
 
     #[expect(dead_code, reason = "for duties that are pinned")]

@@ -1,62 +1,37 @@
 //! Keeps one long turn from holding up the other duties of its thread.
 //!
 //! Nothing says in advance that a turn will be long: its command may be broad, or wait for a key or for the disk. So an
-//! event loop is left on a [`Bench`] during each turn, and one thread looks at all benches. A loop that it finds there
-//! twice in the same turn goes on in a new thread, and the old thread ends with its turn. A thread that has only lost its
-//! processor is left alone, since a new one would wait for it too.
+//! event loop is left on a [`Bench`] during each turn, and keeps putting off a timer. If that rings, a watching thread wakes,
+//! the loop goes on in a new thread, and the old thread ends with its turn. A thread that has only lost its processor is left
+//! alone, since a new one would wait for it too.
 
 use std::io;
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, timerfd_create, timerfd_settime};
 
 use crate::scheduling::{Watched, Work};
-use crate::storage::Bell;
 
-/// The time between two looks. A turn holds up others for at most twice this. Most take a thousandth of it.
-const LOOK_GAP: Duration = Duration::from_millis(4);
-/// The same while no look finds a turn under way, and no thread was relieved within `ALERT_TIME`.
-const CALM_LOOK_GAP: Duration = Duration::from_millis(25);
-const ALERT_TIME: Duration = Duration::from_secs(60);
-/// A turn that has had this much processor time since a look first found it is long.
-const LONG_TURN: Duration = Duration::from_millis(3);
+/// The timer is put off this often, by twice as much. A turn that is then blocked or goes on computing is long.
+const GAP: Duration = Duration::from_millis(3);
 
 /// Where a `T` waits while its thread takes a turn.
 pub(super) struct Bench<T> {
-    waiting: Mutex<Option<Box<T>>>,
-    /// The number of the latest turn. It changes only while `waiting` is locked.
-    turn: AtomicU64,
-    /// The thread that takes the turns.
-    thread: Mutex<Option<Watched>>,
-    relief: Arc<Relief<T>>,
+    seat: Mutex<Seat<T>>,
+    timer: OwnedFd,
 }
 
-impl<T> Bench<T> {
-    /// The calling thread takes the turns from now on.
-    pub fn take_seat(&self) {
-        *self.thread.lock() = Some(Watched::this_thread());
-    }
-
-    /// Runs a turn. Gives `waiting` back too, unless another thread has taken it over meanwhile.
-    #[inline]
-    pub fn during<R>(&self, waiting: Box<T>, turn: impl FnOnce() -> R) -> (R, Option<Box<T>>) {
-        let number = {
-            let mut seat = self.waiting.lock();
-            *seat = Some(waiting);
-            self.turn.fetch_add(1, SeqCst) + 1
-        };
-        if self.relief.is_resting.load(SeqCst) && self.relief.is_resting.swap(false, SeqCst) {
-            self.relief.bell.ring();
-        }
-        (turn(), self.take(number, |_| true))
-    }
-
-    fn take(&self, turn: u64, is_wanted: impl FnOnce(&T) -> bool) -> Option<Box<T>> {
-        self.waiting.lock().take_if(|waiting| self.turn.load(SeqCst) == turn && is_wanted(waiting))
-    }
+struct Seat<T> {
+    waiting: Option<Box<T>>,
+    /// The number of the latest turn.
+    turn: u64,
+    /// The thread that takes the turns.
+    thread: Option<Watched>,
+    /// The uptime from which on a turn must put the timer off.
+    renew_at: Duration,
 }
 
 /// What can be taken over.
@@ -68,92 +43,85 @@ pub(super) trait Relieved: Send + 'static {
     fn run(self: Box<Self>);
 }
 
-/// A bench's turn at the last look, and its thread's processor time when that turn was first found under way.
-#[derive(Default)]
-struct Seen {
-    turn: u64,
-    used: Duration,
-}
-
-/// The most that a look has found.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Found {
-    Nothing,
-    PastTurns,
-    Turn,
-    LongTurn,
-}
-
-/// The thread that looks at the benches. It sleeps while no turn is taken.
-pub(super) struct Relief<T> {
-    benches: Mutex<Vec<(Arc<Bench<T>>, Seen)>>,
-    is_resting: AtomicBool,
-    bell: Bell,
-}
-
-impl<T: Relieved> Relief<T> {
+impl<T: Relieved> Bench<T> {
+    /// A bench with the thread that watches it.
     pub fn start() -> io::Result<Arc<Self>> {
-        let relief = Arc::new(Self { benches: Mutex::default(), is_resting: false.into(), bell: Bell::default() });
-        let own = relief.clone();
+        let seat = Mutex::new(Seat { waiting: None, turn: 0, thread: None, renew_at: Duration::ZERO });
+        let bench = Arc::new(Self { seat, timer: timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)? });
+        let own = bench.clone();
         std::thread::Builder::new().name("relief".into()).spawn(move || own.watch())?;
-        Ok(relief)
+        Ok(bench)
     }
 
-    pub fn add_bench(self: &Arc<Self>) -> Arc<Bench<T>> {
-        let bench = Arc::new(Bench {
-            waiting: Mutex::default(),
-            turn: 0.into(),
-            thread: Mutex::default(),
-            relief: self.clone(),
-        });
-        self.benches.lock().push((bench.clone(), Seen::default()));
-        bench
+    /// The calling thread takes the turns from now on.
+    pub fn take_seat(&self) {
+        self.seat.lock().thread = Some(Watched::this_thread());
     }
 
-    fn watch(&self) {
+    /// Runs a turn that begins at this uptime. Gives `waiting` back too, unless another thread has taken it over meanwhile.
+    #[inline]
+    pub fn during<R>(&self, waiting: Box<T>, now: Duration, turn: impl FnOnce() -> R) -> (R, Option<Box<T>>) {
+        let number = {
+            let seat = &mut *self.seat.lock();
+            (seat.waiting, seat.turn) = (Some(waiting), seat.turn + 1);
+            if now >= seat.renew_at {
+                seat.renew_at = now + GAP;
+                self.set_timer(GAP * 2);
+            }
+            seat.turn
+        };
+        (turn(), self.take(number))
+    }
+
+    /// The loop is about to sleep, and did so for this long last time. If it does again, the timer would ring for nothing.
+    pub fn rest(&self, last_sleep: Duration) {
+        if last_sleep >= GAP && !std::mem::take(&mut self.seat.lock().renew_at).is_zero() {
+            self.set_timer(Duration::ZERO);
+        }
+    }
+
+    /// No time stops it.
+    fn set_timer(&self, time: Duration) {
+        let [it_value, it_interval] = [time, Duration::ZERO].map(|time| time.try_into().expect("it is short"));
+        timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &Itimerspec { it_interval, it_value })
+            .expect("a timer takes a short time");
+    }
+
+    fn take(&self, turn: u64) -> Option<Box<T>> {
+        let seat = &mut *self.seat.lock();
+        seat.waiting.take_if(|_| seat.turn == turn)
+    }
+
+    fn watch(self: Arc<Self>) {
         Work::Urgent.take_up();
-        let mut alert_until = Instant::now();
         loop {
-            // A turn that begins after this sees the flag, and one that began before is seen by the look.
-            self.is_resting.store(true, SeqCst);
-            let mut found = self.look();
-            if found == Found::Nothing {
-                self.bell.wait(None);
-                found = self.look();
+            let _ = rustix::io::read(&self.timer, &mut [0; 8]);
+            let mut seat = self.seat.lock();
+            seat.renew_at = Duration::ZERO;
+            let (turn, Some(thread)) = (seat.turn, seat.thread) else { continue };
+            drop(seat);
+            let used_before = thread.used();
+            while let Some(wants_relief) = self.is_in(turn) {
+                if wants_relief && is_held_up(thread, used_before) {
+                    // It is taken only by a thread that has started, so it stays where it is if none can be.
+                    let own = self.clone();
+                    let _ = start_thread(move || own.take(turn).map_or((), T::run));
+                }
+                std::thread::sleep(GAP);
             }
-            self.is_resting.store(false, SeqCst);
-            if found == Found::LongTurn {
-                alert_until = Instant::now() + ALERT_TIME;
-            }
-            let is_calm = found < Found::Turn && Instant::now() >= alert_until;
-            std::thread::sleep(if is_calm { CALM_LOOK_GAP } else { LOOK_GAP });
         }
     }
 
-    fn look(&self) -> Found {
-        self.benches.lock().iter_mut().map(|(bench, seen)| Self::look_at(bench, seen)).max().unwrap_or(Found::Nothing)
+    /// If this turn is still under way, whether its loop wants relief.
+    fn is_in(&self, turn: u64) -> Option<bool> {
+        let seat = self.seat.lock();
+        seat.waiting.as_deref().filter(|_| seat.turn == turn).map(T::wants_relief)
     }
+}
 
-    fn look_at(bench: &Arc<Bench<T>>, seen: &mut Seen) -> Found {
-        let (turn, wants_relief) = {
-            let waiting = bench.waiting.lock();
-            (bench.turn.load(SeqCst), waiting.as_deref().map(T::wants_relief))
-        };
-        let is_same = std::mem::replace(&mut seen.turn, turn) == turn;
-        let Some((wants_relief, thread)) = wants_relief.zip(*bench.thread.lock()) else {
-            return if is_same { Found::Nothing } else { Found::PastTurns };
-        };
-        if !is_same {
-            seen.used = thread.used();
-        }
-        if !is_same || !wants_relief || (thread.used() < seen.used + LONG_TURN && !thread.is_blocked()) {
-            return Found::Turn;
-        }
-        // It is taken only by a thread that has started, so it stays where it is if none can be.
-        let bench = bench.clone();
-        let _ = start_thread(move || bench.take(turn, T::wants_relief).map_or((), T::run));
-        Found::LongTurn
-    }
+/// Whether a thread does anything but wait for a processor.
+fn is_held_up(thread: Watched, used_before: Duration) -> bool {
+    thread.used() >= used_before + GAP / 2 || thread.is_blocked()
 }
 
 pub(super) fn start_thread(run: impl FnOnce() + Send + 'static) -> io::Result<()> {
@@ -182,31 +150,25 @@ mod tests {
         }
     }
 
-    /// Takes a turn that may look at its own bench. Returns whether it was relieved.
-    fn is_relieved(turn: impl FnOnce(&dyn Fn() -> Found, &mpsc::Receiver<()>)) -> bool {
-        let relief = Arc::new(Relief { benches: Mutex::default(), is_resting: false.into(), bell: Bell::default() });
-        let (bench, (sender, relieved)) = (relief.add_bench(), mpsc::channel());
+    fn is_relieved(turn: impl FnOnce(mpsc::Receiver<()>)) -> bool {
+        let (bench, (sender, relieved)) = (Bench::start().unwrap(), mpsc::channel());
         bench.take_seat();
-        bench.during(Box::new(Waiting(sender)), || turn(&|| relief.look(), &relieved)).1.is_none()
+        bench.during(Box::new(Waiting(sender)), Duration::ZERO, || turn(relieved)).1.is_none()
     }
 
     #[test]
-    fn a_thread_that_could_run_and_has_had_no_time_is_not_relieved() {
-        assert!(!is_relieved(|look, _| assert!([look(), look(), look()] == [Found::Turn; 3])));
+    fn a_thread_that_could_run_and_has_had_no_time_is_not_held_up() {
+        let thread = Watched::this_thread();
+        assert!(!is_held_up(thread, thread.used()));
     }
 
     #[test]
     fn a_thread_that_computes_for_long_is_relieved() {
-        assert!(is_relieved(|look, relieved| {
-            while look() != Found::LongTurn {}
-            relieved.recv().unwrap();
-        }));
+        assert!(is_relieved(|relieved| while relieved.try_recv().is_err() {}));
     }
 
     #[test]
     fn a_thread_that_is_blocked_is_relieved() {
-        let (bench, (sender, relieved)) = (Relief::start().unwrap().add_bench(), mpsc::channel());
-        bench.take_seat();
-        assert!(bench.during(Box::new(Waiting(sender)), || relieved.recv().unwrap()).1.is_none());
+        assert!(is_relieved(|relieved| relieved.recv().unwrap()));
     }
 }
