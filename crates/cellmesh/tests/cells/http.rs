@@ -47,6 +47,10 @@ async fn the_http_port_follows_the_clients_access_rules() -> Result<()> {
     let metrics = get(&up, "/metrics", ADMIN).await?.1;
     assert!(metrics.contains("cellmesh_link_up{cell=\"core-1\",peer=\"core-2\"} 1.0\n"), "{metrics}");
     assert!(metrics.contains("cellmesh_errors_total{cell=\"core-1\",word=\"WRONGPASS\"} 4\n"), "{metrics}");
+    assert!(
+        metrics.contains("cellmesh_command_seconds_bucket{le=\"+Inf\",cell=\"core-1\",kind=\"read\"}"),
+        "{metrics}"
+    );
     let alerts = include_str!("../../../../deploy/alerts.yml");
     let words = alerts.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
     for name in words.filter(|word| word.starts_with("cellmesh_")) {

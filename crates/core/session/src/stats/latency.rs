@@ -66,7 +66,7 @@ impl Latencies {
         let (first, rest) = self.counts.split_at(bucket_of(64));
         let ends = (first.len() - 1..).step_by(STEPS).map(|last| match last < BUCKETS - 1 {
             true => end_of(last).as_secs_f64(),
-            false => f64::MAX,
+            false => f64::INFINITY,
         });
         ends.zip([first].into_iter().chain(rest.chunks(STEPS)).map(|counts| counts.iter().sum())).collect()
     }
@@ -92,6 +92,6 @@ mod tests {
         }
         assert_eq!([0.5, 0.99].map(|share| latencies.quantile(share).as_micros()), [12, 1024]);
         let used = Vec::from_iter(latencies.by_doublings().into_iter().filter(|(_, calls)| *calls > 0));
-        assert_eq!(used, [(64e-6, 90), (1024e-6, 9), (f64::MAX, 1)]);
+        assert_eq!(used, [(64e-6, 90), (1024e-6, 9), (f64::INFINITY, 1)]);
     }
 }
