@@ -109,13 +109,19 @@ async fn client_kill_closes_idle_and_blocked_clients_and_spares_the_others() -> 
     assert_eq!(killer.run(command!["CLIENT", "KILL", "ID", &id]).await?, Reply::Integer(0));
     assert!(idle.call("PING").await.is_err());
 
+    let has_blocked = async |count: usize| {
+        let text = info(&mut connect().await?, "clients").await?;
+        ensure!(text.contains(&format!("blocked_clients:{count}\r")), "{text}");
+        Ok(())
+    };
     let kill = async {
-        tokio::time::sleep(Duration::from_millis(200)).await;
+        cluster.wait_for("it to block", || has_blocked(1)).await?;
         killer.run("CLIENT KILL NAME blocked TYPE normal").await
     };
     let (waited, killed) = tokio::join!(blocked.call("WAIT 5 0"), kill);
     assert!(waited.is_err_and(|error| !error.to_string().contains("no reply")) && killed? == Reply::Integer(1));
     other.run("PING").await?;
+    cluster.wait_for("its end", || has_blocked(0)).await?;
 
     assert_eq!(render(&killer.call("CLIENT KILL 192.0.2.1:1").await?).trim_start_matches('-'), "ERR No such client");
     let id = render(&killer.run("CLIENT ID").await?);

@@ -35,8 +35,12 @@ pub(super) fn info(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Ne
             )
         }),
         ("Clients", &|| {
-            let connected = counts.connections.load(Ordering::Relaxed);
-            format!("connected_clients:{connected} maxclients:{}", service.config.connections_max)
+            let [connected, blocked] =
+                [&counts.connections, &service.stats.blocked].map(|it| it.load(Ordering::Relaxed));
+            format!(
+                "connected_clients:{connected} blocked_clients:{blocked} maxclients:{}",
+                service.config.connections_max
+            )
         }),
         ("Memory", &|| format!("used_memory:{0} used_memory_rss:{0}", executor.host.memory_bytes())),
         ("Persistence", &|| "loading:0 aof_enabled:1".into()),

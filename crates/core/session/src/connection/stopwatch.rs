@@ -4,6 +4,7 @@
 //! followed as one.
 
 use std::collections::VecDeque;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use cellmesh_crdt::Now;
@@ -33,6 +34,8 @@ pub(super) struct Stopwatch {
     held_by: Wait,
     /// Whether the command at hand has failed as it was started.
     has_failed: bool,
+    /// Whether the connection counts as blocked.
+    is_blocked: bool,
     /// When the last turn began.
     turn: Now,
 }
@@ -238,6 +241,7 @@ impl Session {
         {
             self.read_clock(now);
         }
+        self.set_blocked(self.may_wait_for_ever());
         let watch = &mut self.stopwatch;
         let uptime = watch.read_at.take().unwrap_or(now.uptime);
         (watch.may_be_joined, watch.has_failed, watch.turn) = (false, false, now);
@@ -251,6 +255,15 @@ impl Session {
             } else if followed.stage == Stage::Task && has_forwarded {
                 followed.turn_to(Wait::Link, uptime);
             }
+        }
+    }
+
+    #[inline]
+    fn set_blocked(&mut self, is_blocked: bool) {
+        match (std::mem::replace(&mut self.stopwatch.is_blocked, is_blocked), is_blocked) {
+            (false, true) => _ = self.service.stats.blocked.fetch_add(1, Ordering::Relaxed),
+            (true, false) => _ = self.service.stats.blocked.fetch_sub(1, Ordering::Relaxed),
+            _ => {}
         }
     }
 
@@ -273,6 +286,7 @@ impl Session {
 
     /// Counts the commands that a connection leaves behind.
     pub(super) fn count_unanswered(&mut self) {
+        self.set_blocked(false);
         while !self.stopwatch.followed.is_empty() {
             self.count_first(self.service.executor.host.uptime(self.stopwatch.turn));
         }

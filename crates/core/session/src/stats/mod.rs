@@ -21,6 +21,8 @@ pub(crate) struct Stats {
     shards: [Shard; SHARDS],
     pub slow_log: SlowLog,
     pub keys: KeyCount,
+    /// The connections in a command that waits for as long as its client likes.
+    pub blocked: AtomicUsize,
 }
 
 /// Few commands are in use, so they are searched in turn.
