@@ -37,6 +37,9 @@ The cell then hurries its links to other homes until they have confirmed what it
 A read was refused if its session had sent any write after it, since run again it could show that write. Now only a write to the same key counts.
 And a depot's session that has waited 40 ms and two round trips for a silent link keeps its next writes back, so they can go to another home.
 
+The home's last writes die with it, and each key that had been used there then waited for them. But an answer shows no more than the reports before it. So each used position now has the stamp of its last
+answer, and is free once the new server has the reports up to that. A session that is ended is refused only the rest. No read at all would fail only if answers waited for a second home, which [lost](sessions-checked-at-the-server.md#outliving-a-home) on its cost.
+
 Holding every write back until the reads of its key before it are answered would end the rest. But a pipeline of `GET k`, `SET k` would then take a round trip for each pair.
 
 ## Deadlines

@@ -23,8 +23,8 @@ To check the new path, the limit of 16 was set to 0, so that every change of ser
 
 **What is open.**
 
-- A key that was used waits.
-- So does every key of the range after a listing that the new server is behind, after over 16,384 keys on the link, and in a transaction whose ranges have different servers.
+- A key waits that was answered for after the first report which the new server [lacks](../leaving-a-home-in-time.md#when-a-home-dies).
+- So does every key of the range after a listing that the new server is behind, after over 16,384 keys on the link within its last 1,024 reports, and in a transaction whose ranges have different servers.
 - A request that leaves before the new server's first answer may wait for the whole debt.
 
 **Why.** If a client keeps writing a key, and nothing crosses between the homes within 2.9 s, the new home lacks the last write whenever the switch is made. So the move is put off for as long as that lasts, or a request is refused,

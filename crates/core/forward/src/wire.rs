@@ -12,6 +12,7 @@ use cellmesh_crdt::{Blob, Dot, Knowledge, Now, Vector};
 use cellmesh_map::Stretch;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::SessionId;
 
@@ -129,12 +130,17 @@ pub struct Run<W> {
     pub work: W,
 }
 
+/// The entries that have risen in one range. Few take no allocation.
+pub(crate) type Rise = SmallVec<[Dot; 3]>;
+
 /// An item of a message of answers.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Item {
     /// The entries of the replica's knowledge that have risen since this stream's last report, over the ranges that
     /// the answers after it touch.
     Report(Knowledge),
+    /// The same where that is alike all over a range, as nearly always.
+    Rise(Stretch, Rise),
     Answer(u64, Answer),
     /// The replica has no memory for a larger request.
     RequestBytesMax(usize),

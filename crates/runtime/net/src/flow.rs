@@ -13,6 +13,9 @@ use crate::wire::{self, Ack};
 const ACK_DELAY_MAX: Duration = Duration::from_millis(400);
 /// The same for a client's request, whose sender soon takes silence for a stall.
 const ACK_DELAY_MAX_URGENT: Duration = Duration::from_millis(100);
+/// On a link that is busy both ways, one that the sender's window may be waiting for still waits this long, up to these bytes.
+const ACK_DELAY_BUSY: Duration = Duration::from_millis(3);
+const ACK_BYTES_BUSY: u64 = ACK_BYTES * 3;
 /// A ping and its answer take about 220 bytes of IP, so an idle link costs 4.7 MB a day.
 pub(crate) const PING_INTERVAL: Duration = Duration::from_secs(4);
 /// A ping or its answer may be this much later than usual.
@@ -72,6 +75,8 @@ pub(crate) struct Flow {
     received_at: Instant,
     reported_bytes: u64,
     ack_due_at: Option<Instant>,
+    /// Whether it carries so many requests that an acknowledgement soon has one to travel with.
+    pub(crate) is_busy: bool,
 
     pub(crate) pacer: Pacer,
     /// The end of the last urgent batch, and since when urgent bytes have been unacknowledged.
@@ -98,6 +103,7 @@ impl Flow {
             received_at: now,
             reported_bytes: 0,
             ack_due_at: None,
+            is_busy: false,
             pacer: Pacer::new(now, round_trip),
             urgent_end_bytes: 0,
             urgent_since: now,
@@ -133,8 +139,10 @@ impl Flow {
         }
         self.received_bytes += wire_bytes as u64;
         self.received_at = now;
-        if self.received_bytes - self.reported_bytes >= ACK_BYTES {
-            self.ack_due_at = Some(now);
+        let unreported_bytes = self.received_bytes - self.reported_bytes;
+        if unreported_bytes >= ACK_BYTES {
+            let may_wait = self.is_busy && unreported_bytes < ACK_BYTES_BUSY;
+            self.ack_due_at = self.ack_due_at.min(Some(now + ACK_DELAY_BUSY * u32::from(may_wait)));
         }
     }
 

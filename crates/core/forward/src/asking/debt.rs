@@ -15,6 +15,8 @@ pub(super) struct Debt {
     owed: Knowledge,
     /// What of that a request for a key has to wait for. Without it, that is all.
     usage: Option<Usage>,
+    /// Whether the requests that are under way may need less than their server was told.
+    pub is_narrowed: bool,
     /// Changes whenever a server has to be told anew. It is 0 while nothing is owed.
     edition: u64,
     /// Every replica that has answered for the range.
@@ -47,8 +49,7 @@ impl Debt {
 
     /// A part of the range around a position in which the server has all that was seen, unless it lacks some there.
     pub fn free_part_at(&self, position: Position, range: Stretch) -> Option<Stretch> {
-        let usage = self.usage.as_ref()?;
-        usage.gap_at(position, range).filter(|gap| usage.general.stretches_over(gap.span()).next().is_none())
+        self.usage.as_ref()?.free_part_at(position, range)
     }
 
     /// The debt of a part of the range.
@@ -76,6 +77,8 @@ impl Debt {
                 self.usage = earlier.join(usage.unwrap_or_else(|| Usage::all_of(shown)));
             }
             self.owed.join(shown);
+            // A new edition takes back the parts that were told to be free.
+            self.is_narrowed = true;
             self.set_edition(edition);
         }
     }
@@ -84,20 +87,28 @@ impl Debt {
     pub fn pay(&mut self, shown: &Knowledge) {
         if !self.is_paid() {
             self.owed = self.owed.beyond(shown);
-            self.usage.iter_mut().for_each(|usage| usage.general = usage.general.beyond(shown));
+            self.is_narrowed |= self.usage.as_mut().is_some_and(|usage| usage.pay(shown));
             self.set_edition(self.edition);
         }
     }
 
-    /// Owes no more what is lost, but for these writes when one of these peers is back.
-    pub fn waive(&mut self, loss: &Loss, writes: &Knowledge, absent: Vec<PeerIndex>, edition: u64) {
+    /// Owes no more what is lost, but for these writes when one of these peers is back. Returns the only positions
+    /// where it may have been seen, unless it may have been anywhere.
+    pub fn waive(
+        &mut self,
+        loss: &Loss,
+        writes: &Knowledge,
+        absent: Vec<PeerIndex>,
+        edition: u64,
+    ) -> Option<BTreeSet<Position>> {
         loss.cut(&mut self.owed);
-        self.usage.iter_mut().for_each(|usage| _ = loss.cut(&mut usage.general));
+        let positions = self.usage.as_mut().and_then(|usage| usage.waive(loss));
         self.set_edition(edition);
         if !absent.is_empty() {
             self.dormant.join(writes);
             self.absent.extend(absent);
         }
+        positions
     }
 
     /// The writes that are to be owed again now that this peer is back, if it may have any.

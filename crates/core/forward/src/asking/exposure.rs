@@ -2,16 +2,20 @@
 //!
 //! An answer shows only its own keys. So when a range's requests go elsewhere, the keys that were not asked for need not wait
 //! for the old server's last writes. If few were, only those are owed. Otherwise all is owed, and a [`Usage`] goes with it.
+//!
+//! Nor does an answer show more than the reports before it. So a key waits only while the new server lacks one of those. When a
+//! home dies, that leaves the keys that it answered for in its last milliseconds.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cellmesh_crdt::{Knowledge, Position, Span};
 use cellmesh_map::Stretch;
 
+use super::ledger::{Loss, Reports, Stamp};
 use super::routes::around;
 
-/// With more than these on a link, all counts as seen.
+/// With more than these on a link, what the older ones have shown counts as seen of every key.
 const POSITIONS_MAX: usize = 16_384;
 const STRETCHES_MAX: usize = 1024;
 /// Positions are then counted afresh after this long.
@@ -19,40 +23,72 @@ const RENEWAL: Duration = Duration::from_secs(10);
 /// Each position is a stretch of a debt, which has to cross with each need and be walked by each check.
 const POSITIONS_OWED_MAX: usize = 16;
 
-/// Narrows some knowledge down to what was seen of it: all at these positions, and elsewhere no more than `general`.
+/// Narrows some knowledge down to what was seen of it: more than `general` only at these positions.
 #[derive(Clone, Debug)]
 pub(super) struct Usage {
-    pub general: Knowledge,
-    positions: BTreeSet<Position>,
+    general: Knowledge,
+    /// Each with the stamp of the last report that its answers may have shown.
+    positions: BTreeMap<Position, Stamp>,
+    /// The reports from the first on that the server is not known to have, in order.
+    reports: Vec<(Stamp, Knowledge)>,
 }
 
 impl Usage {
     /// All of this was seen.
     pub fn all_of(general: &Knowledge) -> Self {
-        Self { general: general.clone(), positions: BTreeSet::new() }
+        Self { general: general.clone(), positions: BTreeMap::new(), reports: Vec::new() }
     }
 
     /// What either has seen, unless that is too much to remember.
     pub fn join(mut self, other: Self) -> Option<Self> {
         self.general.join(&other.general);
-        self.positions.extend(other.positions);
-        (self.positions.len() <= POSITIONS_MAX).then_some(self)
+        for (position, stamp) in other.positions {
+            self.positions.entry(position).and_modify(|known| *known = stamp.max(*known)).or_insert(stamp);
+        }
+        self.reports.extend(other.reports);
+        self.reports.sort_by_key(|(stamp, _)| *stamp);
+        (self.positions.len().max(self.reports.len()) <= POSITIONS_MAX).then_some(self)
     }
 
     pub fn within(&self, stretch: Stretch) -> Self {
-        let positions = self.positions.range(stretch.positions()).copied().collect();
-        Self { general: self.general.within(&stretch.span()), positions }
+        let (span, positions) = (stretch.span(), self.positions.range(stretch.positions()));
+        let reports = self.reports.iter().map(|(stamp, report)| (*stamp, report.within(&span))).collect();
+        Self {
+            general: self.general.within(&span),
+            positions: positions.map(|(at, stamp)| (*at, *stamp)).collect(),
+            reports,
+        }
     }
 
-    /// The part of a range around a position that reaches up to the nearest used ones, unless it was used itself.
-    pub fn gap_at(&self, position: Position, range: Stretch) -> Option<Stretch> {
-        let after = self.positions.range(position..=range.end).next();
+    /// Forgets what the server has. Returns whether more keys need nothing now.
+    pub fn pay(&mut self, shown: &Knowledge) -> bool {
+        let before = (self.general.is_empty(), self.positions.len());
+        self.general = self.general.beyond(shown);
+        let paid_count = self.reports.iter().take_while(|(_, report)| shown.covers_all(report)).count();
+        if self.reports.drain(..paid_count).count() > 0 {
+            let first = self.reports.first().map_or(Stamp::MAX, |(stamp, _)| *stamp);
+            self.positions.retain(|_, stamp| *stamp >= first);
+        }
+        before != (self.general.is_empty(), self.positions.len())
+    }
+
+    /// Takes out what is lost. Returns the only positions where that may have been seen, unless it may have been anywhere.
+    pub fn waive(&mut self, loss: &Loss) -> Option<BTreeSet<Position>> {
+        let first = self.reports.iter_mut().filter_map(|(stamp, report)| loss.cut(report).then_some(*stamp)).min();
+        let later = self.positions.iter().filter(|(_, stamp)| first.is_some_and(|first| **stamp >= first));
+        (!loss.cut(&mut self.general)).then(|| later.map(|(position, _)| *position).collect())
+    }
+
+    /// The part of a range around a position that reaches up to the nearest used ones, if the server has all that was seen there.
+    pub fn free_part_at(&self, position: Position, range: Stretch) -> Option<Stretch> {
+        let after = self.positions.range(position..=range.end).next().map(|(used, _)| used);
         if after == Some(&position) {
             return None;
         }
-        let before = self.positions.range(range.start..position).next_back();
+        let before = self.positions.range(range.start..position).next_back().map(|(used, _)| used);
         let start = before.map_or(range.start, |used| Position(used.0 + 1));
-        Some(Stretch { start, end: after.map_or(range.end, |used| Position(used.0 - 1)) })
+        let gap = Stretch { start, end: after.map_or(range.end, |used| Position(used.0 - 1)) };
+        self.general.stretches_over(gap.span()).next().is_none().then_some(gap)
     }
 }
 
@@ -60,23 +96,27 @@ impl Usage {
 pub(super) struct Exposure {
     /// What may have been seen of any key.
     general: Knowledge,
-    /// Where more may have been seen. Without it, that is everywhere.
-    positions: Option<BTreeSet<Position>>,
+    /// Where more may have been seen, as in a [`Usage`]. Without it, that is everywhere.
+    positions: Option<BTreeMap<Position, Stamp>>,
     renews_at: Duration,
 }
 
 impl Exposure {
     pub fn nothing() -> Self {
-        Self { positions: Some(BTreeSet::new()), ..Self::default() }
+        Self { positions: Some(BTreeMap::new()), ..Self::default() }
     }
 
-    /// All that the peer has at these positions may have been seen.
+    /// What the peer has reported up to this stamp may have been seen at these positions.
     #[inline]
-    pub fn add_positions(&mut self, new: &[Position]) {
-        self.positions.take_if(|positions| {
-            positions.extend(new.iter().take(POSITIONS_MAX + 1));
-            positions.len() > POSITIONS_MAX || new.len() > POSITIONS_MAX
-        });
+    pub fn add_positions(&mut self, new: &[Position], stamp: Stamp, reports: &Reports) {
+        let Some(positions) = &mut self.positions else { return };
+        positions.extend(new.iter().take(POSITIONS_MAX + 1).map(|position| (*position, stamp)));
+        if positions.len() > POSITIONS_MAX {
+            let (until, older) = reports.older();
+            positions.retain(|_, stamp| *stamp >= until);
+            self.positions.take_if(|positions| positions.len() > POSITIONS_MAX / 2 || new.len() > POSITIONS_MAX);
+            self.add(&older);
+        }
     }
 
     pub fn add(&mut self, seen: &Knowledge) {
@@ -93,9 +133,9 @@ impl Exposure {
 
     /// Counts afresh, if that is due, from all that the peer is known to have.
     #[inline]
-    pub fn renew(&mut self, shown: &Knowledge, now: Duration) {
+    pub fn renew(&mut self, shown: impl FnOnce() -> Knowledge, now: Duration) {
         if self.positions.is_none() && now >= self.renews_at {
-            *self = Self { general: shown.clone(), renews_at: now + RENEWAL, ..Self::nothing() };
+            *self = Self { general: shown(), renews_at: now + RENEWAL, ..Self::nothing() };
         }
     }
 
@@ -104,7 +144,8 @@ impl Exposure {
         let (Some(positions), Some(Stretch { start, end })) = (&self.positions, Stretch::around(span)) else {
             return shown.within(span);
         };
-        let spans = Vec::from_iter(positions.range(start..=end).take(POSITIONS_OWED_MAX + 1).map(|at| around(*at)));
+        let spans =
+            Vec::from_iter(positions.range(start..=end).take(POSITIONS_OWED_MAX + 1).map(|(at, _)| around(*at)));
         let shown = shown.within(span);
         if spans.len() > POSITIONS_OWED_MAX {
             return shown;
@@ -112,10 +153,12 @@ impl Exposure {
         Knowledge::joined([&self.general.within(span).meet(&shown), &shown.over(&spans)])
     }
 
-    /// What narrows [`Self::within`] down, if anything.
-    pub fn usage(&self, span: &Span) -> Option<Usage> {
-        let positions = self.positions.as_ref()?.range(Stretch::around(span)?.positions());
-        positions.clone().nth(POSITIONS_OWED_MAX)?;
-        Some(Usage { general: self.general.within(span), positions: positions.copied().collect() })
+    /// What narrows down `seen`, which is [`Self::within`] the span, if anything.
+    pub fn usage(&self, seen: &Knowledge, span: &Span, reports: &Reports) -> Option<Usage> {
+        let stretch = Stretch::around(span).filter(|stretch| stretch.start < stretch.end)?;
+        let positions = self.positions.as_ref()?.range(stretch.positions()).map(|(at, stamp)| (*at, *stamp));
+        let positions = Some(BTreeMap::from_iter(positions)).filter(|positions| !positions.is_empty())?;
+        let reports = reports.over(stretch).map(|(stamp, report)| (stamp, report.meet(seen))).collect();
+        Some(Usage { general: self.general.within(span).meet(seen), positions, reports })
     }
 }

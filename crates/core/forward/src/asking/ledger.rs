@@ -2,14 +2,19 @@
 //!
 //! Both forget by rounding up. A session may then be ended that saw nothing lost, but never the other way round.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::cell::Ref;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use cellmesh_crdt::{Actor, Border, CellId, Dot, Knowledge, Position, Vector};
+use cellmesh_map::Stretch;
+
+use super::tally::{Report, Tally};
 
 /// Counts the reports of all peers, from 1.
 pub(super) type Stamp = u64;
 
-const REPORTS_MAX: usize = 256;
+/// They outlast a window of replication on a busy link.
+const REPORTS_MAX: usize = 1024;
 const WRITES_MAX: usize = 16_384;
 
 /// Something that clients may have been shown, and that no cell in reach has.
@@ -19,6 +24,22 @@ pub(super) struct Loss {
     pub lost: Knowledge,
     /// All that is in reach there.
     pub kept: Knowledge,
+}
+
+/// Where a session may have seen something that is lost.
+#[derive(Clone, Debug)]
+pub(super) struct LostPart {
+    pub stretch: Stretch,
+    /// Its only positions that are concerned, unless all are.
+    pub positions: Option<BTreeSet<Position>>,
+}
+
+impl LostPart {
+    /// Whether a request on these positions could go back in time. A walk has only its first.
+    pub fn concerns(&self, positions: &[Position], is_walk: bool) -> bool {
+        let is_listed = |at| is_walk || self.positions.as_ref().is_none_or(|listed| listed.contains(at));
+        positions.iter().any(|at| self.stretch.contains(*at) && is_listed(at))
+    }
 }
 
 impl Loss {
@@ -47,25 +68,43 @@ impl Loss {
 #[derive(Debug, Default)]
 pub(super) struct Reports {
     /// Oldest first.
-    recent: VecDeque<(Stamp, Knowledge)>,
+    recent: VecDeque<(Stamp, Report)>,
     /// The join of the others.
-    older: Knowledge,
+    older: Tally,
 }
 
 impl Reports {
-    pub fn push(&mut self, stamp: Stamp, report: Knowledge) {
+    pub fn push(&mut self, stamp: Stamp, report: Report) {
         self.recent.push_back((stamp, report));
         if self.recent.len() > REPORTS_MAX
             && let Some((_, oldest)) = self.recent.pop_front()
         {
-            self.older.join(&oldest);
+            self.older.add(&oldest);
         }
+    }
+
+    /// The join of those before some stamp, and that stamp.
+    pub fn older(&self) -> (Stamp, Ref<'_, Knowledge>) {
+        (self.recent.front().map_or(0, |(stamp, _)| *stamp), self.older.get())
+    }
+
+    /// What they say of a stretch, in order. The older ones come first, as one.
+    pub fn over(&self, stretch: Stretch) -> impl Iterator<Item = (Stamp, Knowledge)> {
+        let recent = self.recent.iter().filter_map(move |(stamp, report)| match report {
+            Report::Rise(other, _) if other.end < stretch.start || stretch.end < other.start => None,
+            _ => Some((*stamp, report.to_knowledge().within(&stretch.span()))).filter(|(_, part)| !part.is_empty()),
+        });
+        [(0, self.older.get().within(&stretch.span()))].into_iter().chain(recent)
     }
 
     /// Forgets what is lost, and returns the stamp from which on answers may have shown it.
     pub fn cut(&mut self, loss: &Loss) -> Option<Stamp> {
-        let older = loss.cut(&mut self.older).then_some(1);
-        self.recent.iter_mut().filter_map(|(stamp, report)| loss.cut(report).then_some(*stamp)).chain(older).min()
+        let older = loss.cut(self.older.get_mut()).then_some(1);
+        let cut = self.recent.iter_mut().filter_map(|(stamp, report)| {
+            let mut known = report.to_knowledge();
+            loss.cut(&mut known).then(|| *report = Report::Pieces(known)).map(|()| *stamp)
+        });
+        cut.chain(older).min()
     }
 }
 
@@ -122,7 +161,7 @@ mod tests {
     fn a_loss_is_dated_by_its_first_report_and_counts_only_once() {
         for (kept, first) in [(990, 991), (10, 1)] {
             let (mut reports, loss) = (Reports::default(), Loss { lost: up_to(1000), kept: up_to(kept) });
-            (1..=1000).for_each(|stamp| reports.push(stamp, up_to(stamp)));
+            (1..=1000).for_each(|stamp| reports.push(stamp, Report::Pieces(up_to(stamp))));
             assert_eq!([reports.cut(&loss), reports.cut(&loss)], [Some(first), None]);
         }
     }

@@ -17,6 +17,7 @@ use super::lease::Leases;
 use super::peers::PeerIndex;
 use super::session::Request;
 use super::standing::Health;
+use super::tally::Tally;
 use crate::wire::{self, FlightId, Item, Order};
 use crate::{Ask, Config, Failure, Login, Run, STREAMS, Work};
 
@@ -46,7 +47,7 @@ pub(super) struct LinkForwarder<W> {
     pub facts: LinkFacts,
     /// What the peer is known to have: all that its answers may have shown. A peer may come back with an older disk, so
     /// this ends with the link.
-    pub shown: Knowledge,
+    pub shown: Tally,
     pub exposure: Exposure,
     /// What the peer has said that it has memory for.
     pub request_bytes_max: Option<usize>,
@@ -118,7 +119,7 @@ impl<W: Work> LinkForwarder<W> {
 
     /// All that clients may have seen of a span at the peer.
     pub fn seen(&self, span: &Span) -> Knowledge {
-        self.exposure.within(&self.shown, span)
+        self.exposure.within(&self.shown.get(), span)
     }
 
     /// Whether a write can be given a lease.
@@ -156,7 +157,7 @@ impl<W: Work> LinkForwarder<W> {
     #[inline]
     pub fn send(
         &mut self,
-        request: Request<W>,
+        mut request: Request<W>,
         (stream, flight): (usize, u32),
         is_spared: bool,
         user: Option<&dyn Login>,
@@ -194,6 +195,7 @@ impl<W: Work> LinkForwarder<W> {
             self.ended_bytes += draft.message.len();
             self.ended.push(take(draft));
         }
+        request.stream = stream;
         self.sent.insert(Sent::Request(request));
     }
 
@@ -208,7 +210,7 @@ impl<W: Work> LinkForwarder<W> {
 
     /// Tells a stream what its requests in the stretch need.
     pub fn tell_need(&mut self, stream: usize, stretch: Stretch, need: &Knowledge, edition: u64) {
-        let (span, need) = (stretch.span(), need.beyond(&self.shown));
+        let (span, need) = (stretch.span(), need.beyond(&self.shown.get()));
         let floor = need.least(&span);
         let rest = need.beyond(&vec![(span.clone(), floor.clone())].into());
         self.push(stream, &Order::Need { stretch, floor, rest });

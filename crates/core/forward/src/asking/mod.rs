@@ -17,6 +17,7 @@ mod routes;
 mod session;
 mod sessions;
 mod standing;
+mod tally;
 mod targets;
 
 use std::collections::BTreeSet;

@@ -6,16 +6,18 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use cellmesh_crdt::{CellId, Knowledge, Position, Tier};
+use cellmesh_crdt::{CellId, Knowledge, Position, Span, Tier};
 use cellmesh_map::Stretch;
 use cellmesh_replica::Refusal;
 
 use super::Census;
+use super::exposure::Usage;
 use super::fences::{DoubtId, Fences};
 use super::lease;
 use super::ledger::{Reports, Stamp};
 use super::link::{LinkForwarder, OWN_LINK, Sent};
 use super::session::Request;
+use super::tally::Report;
 use super::targets::Targets;
 use crate::wire::Condition;
 use crate::{Config, LinkFacts, SessionId, Transmits, Work};
@@ -41,6 +43,7 @@ pub(super) struct Remote<W> {
     pub reports: Reports,
     /// Whether a write that was sent to it has been given up since the last poll.
     pub has_unanswered_writes: bool,
+    is_touched: bool,
 }
 
 /// The wish for a link.
@@ -63,6 +66,9 @@ pub(super) struct Destinations<W> {
     list: Vec<Remote<W>>,
     indexes: BTreeMap<CellId, PeerIndex>,
     pub census: Arc<Census>,
+    /// Those that may have something to send. A poll looks at the others only from `sweeps_at` on.
+    touched: Vec<PeerIndex>,
+    sweeps_at: Option<Duration>,
     wants_changed: bool,
     counter: u64,
 }
@@ -77,16 +83,33 @@ impl<W> Index<PeerIndex> for Destinations<W> {
 
 impl<W> IndexMut<PeerIndex> for Destinations<W> {
     fn index_mut(&mut self, peer: PeerIndex) -> &mut Remote<W> {
-        &mut self.list[peer]
+        let remote = &mut self.list[peer];
+        if !std::mem::replace(&mut remote.is_touched, true) {
+            self.touched.push(peer);
+        }
+        remote
     }
 }
 
 impl<W: Work> Destinations<W> {
     pub fn new(cell: CellId, tier: Tier, config: Config, targets: Targets, census: Arc<Census>) -> Self {
         let (list, indexes, is_field) = (Vec::new(), BTreeMap::new(), tier == Tier::Field);
-        let (condition, stamp, fences, wants_changed, counter) = Default::default();
-        let mut peers =
-            Self { config, is_field, condition, stamp, fences, targets, list, indexes, census, wants_changed, counter };
+        let (condition, stamp, fences, touched, sweeps_at, wants_changed, counter) = Default::default();
+        let mut peers = Self {
+            config,
+            is_field,
+            condition,
+            stamp,
+            fences,
+            targets,
+            list,
+            indexes,
+            census,
+            touched,
+            sweeps_at,
+            wants_changed,
+            counter,
+        };
         peers.index_of(&cell);
         peers[HERE].link =
             Some(LinkForwarder::new(LinkFacts { id: OWN_LINK, peer: cell, tier, round_trip: Duration::ZERO }));
@@ -95,15 +118,38 @@ impl<W: Work> Destinations<W> {
 
     pub fn index_of(&mut self, name: &CellId) -> PeerIndex {
         *self.indexes.entry(name.clone()).or_insert_with(|| {
-            let (link, silent_link, stalled_at, want, reports, has_unanswered_writes) = Default::default();
+            let (link, silent_link, stalled_at, want, reports, has_unanswered_writes, is_touched) = Default::default();
             let name = name.clone();
-            self.list.push(Remote { name, link, silent_link, stalled_at, want, reports, has_unanswered_writes });
+            self.list.push(Remote {
+                name,
+                link,
+                silent_link,
+                stalled_at,
+                want,
+                reports,
+                has_unanswered_writes,
+                is_touched,
+            });
             self.list.len() - 1
         })
     }
 
-    pub fn remotes(&mut self) -> impl Iterator<Item = &mut Remote<W>> {
-        self.list.iter_mut().skip(HERE + 1)
+    /// The other cells where a write has been given up since the last call. Call it before [`Self::transmit`].
+    pub fn take_suspects(&mut self) -> Vec<CellId> {
+        let mut suspects = Vec::new();
+        for &peer in &self.touched {
+            let remote = &mut self.list[peer];
+            suspects.extend(
+                (std::mem::take(&mut remote.has_unanswered_writes) && peer != HERE).then(|| remote.name.clone()),
+            );
+        }
+        suspects
+    }
+
+    /// Changes what this cell says of itself.
+    pub fn announce(&mut self, change: impl FnOnce(&mut Condition)) {
+        change(&mut self.condition);
+        self.sweeps_at = Some(Duration::ZERO);
     }
 
     /// The newest session.
@@ -134,6 +180,7 @@ impl<W: Work> Destinations<W> {
 
     /// The links in use, each with its peer.
     pub fn links(&mut self) -> impl Iterator<Item = (PeerIndex, &mut LinkForwarder<W>)> {
+        self.sweeps_at = Some(Duration::ZERO);
         self.list.iter_mut().enumerate().filter_map(|(index, peer)| Some((index, peer.link.as_mut()?)))
     }
 
@@ -190,12 +237,28 @@ impl<W: Work> Destinations<W> {
     /// Notes that clients may have seen all of this at the peer.
     pub fn record(&mut self, peer: PeerIndex, seen: Knowledge) {
         self.any_link(peer).into_iter().for_each(|link| link.exposure.add(&seen));
-        self.record_report(peer, seen);
+        self.record_report(peer, Report::Pieces(seen));
+    }
+
+    /// Notes that clients may have seen, at these positions, all that the peer has reported.
+    #[inline]
+    pub fn note_used(&mut self, peer: PeerIndex, positions: &[Position]) {
+        let Remote { link, silent_link, reports, .. } = &mut self.list[peer];
+        link.iter_mut().chain(silent_link).for_each(|link| link.exposure.add_positions(positions, self.stamp, reports));
+    }
+
+    /// All that clients may have seen of a span over the peer's link, and what narrows that down.
+    pub fn seen(&self, peer: PeerIndex, span: &Span) -> (Knowledge, Option<Usage>) {
+        let Remote { link, silent_link, reports, .. } = &self[peer];
+        let Some(link) = link.as_ref().or(silent_link.as_ref()) else { return Default::default() };
+        let seen = link.seen(span);
+        let usage = link.exposure.usage(&seen, span, reports);
+        (seen, usage)
     }
 
     /// Notes that the peer's answers from now on may show this.
-    pub fn record_report(&mut self, peer: PeerIndex, report: Knowledge) {
-        self.any_link(peer).into_iter().for_each(|link| link.shown.join(&report));
+    pub fn record_report(&mut self, peer: PeerIndex, report: Report) {
+        self.any_link(peer).into_iter().for_each(|link| link.shown.add(&report));
         self.stamp += 1;
         self.list[peer].reports.push(self.stamp, report);
     }
@@ -220,12 +283,19 @@ impl<W: Work> Destinations<W> {
     /// Hands over what is to be sent and dialed.
     pub fn transmit(&mut self, now: Duration) -> Transmits {
         let mut transmits = Transmits::default();
-        let mut wake_by = |due: Duration| transmits.wake_at = Some(transmits.wake_at.map_or(due, |at| at.min(due)));
-        for peer in &mut self.list {
+        if self.sweeps_at.take_if(|at| *at <= now).is_some() {
+            self.touched.clear();
+            self.touched.extend(0..self.list.len());
+        }
+        let mut wake_by = |due: Duration| self.sweeps_at = Some(self.sweeps_at.map_or(due, |at| at.min(due)));
+        self.touched.sort_unstable();
+        for index in self.touched.drain(..) {
+            let peer = &mut self.list[index];
+            peer.is_touched = false;
             if let Some(link) = &mut peer.link {
                 let id = link.facts.id;
                 if id != OWN_LINK {
-                    link.exposure.renew(&link.shown, now);
+                    link.exposure.renew(|| link.shown.get().clone(), now);
                     link.health.tell(self.condition).inspect(|item| link.notify(item));
                 }
                 link.nudge(self.config.ask_interval, now).into_iter().for_each(&mut wake_by);
@@ -234,6 +304,7 @@ impl<W: Work> Destinations<W> {
             self.wants_changed |= peer.want.take_if(|want| now >= want.last_used + self.config.link_idle_max).is_some();
             peer.want.inspect(|want| wake_by(want.last_used + self.config.link_idle_max));
         }
+        transmits.wake_at = self.sweeps_at;
         if std::mem::take(&mut self.wants_changed) {
             let wanted = self.list.iter().filter(|peer| peer.want.is_some());
             transmits.wanted = Some(wanted.map(|peer| peer.name.clone()).collect());

@@ -13,7 +13,7 @@ use cellmesh_resp::Protocol;
 use smallvec::SmallVec;
 
 use super::lease::Lease;
-use super::ledger::Stamp;
+use super::ledger::{LostPart, Stamp};
 use super::link::{LinkForwarder, Sent};
 use super::peers::{Destinations, HERE, PeerIndex};
 use super::routes::{Routes, Way};
@@ -40,7 +40,8 @@ pub(super) struct Request<W> {
     pub is_overdue: bool,
     /// Whether it was sent to the server of its routes.
     pub is_usual: bool,
-    /// Once it has left: the lease of its message, and how much longer a write has.
+    /// Once it has left: its stream, the lease of its message, and how much longer a write has.
+    pub stream: usize,
     pub lease: Lease,
     pub grace: Duration,
     pub has_come_back: bool,
@@ -62,7 +63,7 @@ impl<W: Work> Request<W> {
     /// The stream that it must take, if any. A question about a token must not overtake that token's write, whichever
     /// sessions sent them.
     #[inline]
-    pub fn stream(&self) -> Option<usize> {
+    pub fn bound_stream(&self) -> Option<usize> {
         if self.job.work.has_token() { Some(0) } else { self.job.work.is_walk().then_some(WALK_STREAM) }
     }
 }
@@ -90,7 +91,7 @@ pub(super) struct Session<W> {
     /// What goes to the mailbox when the router is unlocked.
     pub outcomes: Vec<(Ticket, Outcome)>,
     /// Where it may have seen more than any cell in reach has.
-    pub lost: Vec<Stretch>,
+    pub lost: Vec<Arc<LostPart>>,
     has_given_up: bool,
     /// When a replica last ran one of its requests, which starts the wait of the others again.
     answered_at: Duration,
@@ -183,7 +184,7 @@ impl<W: Work> Session<W> {
         peers: &mut Destinations<W>,
         now: Duration,
     ) -> Option<Request<W>> {
-        let is_lost = |stretch: &Stretch| request.job.positions.iter().any(|position| stretch.contains(*position));
+        let is_lost = |part: &Arc<LostPart>| part.concerns(&request.job.positions, request.job.work.is_walk());
         if self.has_given_up || self.lost.iter().any(is_lost) {
             self.fail(&request, if self.has_given_up { Failure::Behind } else { Failure::OutOfReach });
             return None;
@@ -259,7 +260,7 @@ impl<W: Work> Session<W> {
                 return None;
             }
         }
-        let stream = request.stream();
+        let stream = request.bound_stream();
         if self.flight.unanswered_count == 0 {
             // It stays behind a request that was given up.
             let turn = (request.order / REQUESTS_PER_STREAM_TURN) as usize % QUICK_STREAMS;
@@ -320,7 +321,7 @@ impl<W: Work> Session<W> {
     /// Sends a request for a named cell. Returns it if that cell is being dialed.
     pub fn ask(&mut self, request: Request<W>, peers: &mut Destinations<W>, now: Duration) -> Option<Request<W>> {
         let Goal::Ask(cell) = &request.job.goal else { return None };
-        let (peer, stream) = (peers.index_of(cell), request.stream().unwrap_or(QUESTION_STREAM));
+        let (peer, stream) = (peers.index_of(cell), request.bound_stream().unwrap_or(QUESTION_STREAM));
         peers.want(peer, now);
         let (flight, is_dialing) = (self.next_flight_id(), peers.is_dialing(peer, now));
         let user = peers.is_field.then_some(&*self.user);

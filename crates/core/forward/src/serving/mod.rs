@@ -2,6 +2,7 @@
 
 mod inbox;
 mod outbox;
+mod reported;
 
 pub use inbox::{Asked, Inbox};
 pub use outbox::{Batch, Batches, Outbox};

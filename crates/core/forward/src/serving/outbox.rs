@@ -5,15 +5,13 @@
 use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
-use cellmesh_crdt::{Border, Dot, Knowledge, Now, Position, Span, Spans, overlap};
+use cellmesh_crdt::{Dot, Knowledge, Now, Position};
 use cellmesh_replica::{Lsn, Replica};
-use itertools::Itertools;
 
+use super::reported::Reported;
 use crate::wire::{self, Item};
 use crate::{Answer, SessionId, Table};
 
-/// A range with more stretches of knowledge is not reported whole.
-const STRETCHES_MAX: usize = 64;
 /// Short messages let both cells work at the same time.
 const ANSWERS_MAX: usize = 128;
 const MESSAGE_BYTES_MAX: usize = 256 << 10;
@@ -27,7 +25,7 @@ pub struct Batches {
     pub prompt: Batch,
     /// Those that may have to wait for the log.
     pub saved: Batch,
-    /// The place in the log up to which the replica's knowledge was published when the turn began.
+    /// The place in the log up to which it was synced when the turn began.
     synced: Lsn,
 }
 
@@ -105,8 +103,7 @@ pub struct Outbox {
 /// Messages that leave in order.
 #[derive(Default)]
 struct Line {
-    /// The join of all their reports.
-    reported: Knowledge,
+    reported: Reported,
     unsent: VecDeque<Unsent>,
 }
 
@@ -175,11 +172,7 @@ impl Outbox {
             let mut message = std::mem::take(batch.message());
             wire::end_replies(&mut message);
             wire::push(&mut message, &Item::from(now));
-            let spans = line.spans_to_report(&batch, replica, table, reads_ahead);
-            if let Some((report, lsn)) = line.report(&batch, spans, replica) {
-                batch.lsn = batch.lsn.max(lsn);
-                wire::push(&mut message, &Item::Report(report));
-            }
+            let lsn = line.reported.report(&mut batch, (replica, table, reads_ahead), &mut message);
             for (number, answer) in batch.answers {
                 wire::push(&mut message, &Item::Answer(number, answer));
             }
@@ -188,7 +181,7 @@ impl Outbox {
                 message.shrink_to_fit();
             }
             self.unsent_bytes += message.len();
-            line.unsent.push_back(Unsent { message, lsn: batch.lsn, overdue_at: now.uptime + self.disk_wait });
+            line.unsent.push_back(Unsent { message, lsn: batch.lsn.max(lsn), overdue_at: now.uptime + self.disk_wait });
         }
     }
 
@@ -214,47 +207,5 @@ impl Outbox {
     /// The uptime at which a message will have waited too long for the log.
     pub fn overdue_at(&self, synced: Lsn) -> Option<Duration> {
         self.saved.unsent.iter().find(|unsent| unsent.lsn > synced).map(|unsent| unsent.overdue_at)
-    }
-}
-
-impl Line {
-    /// The ranges of the answers. Reading ahead can cut one into thousands of stretches, and then only theirs are told.
-    fn spans_to_report(&self, batch: &Batch, replica: &Replica, table: &Table, reads_ahead: bool) -> Vec<Span> {
-        let mut spans = Vec::new();
-        for (index, positions) in &batch.positions.iter().sorted_unstable().chunk_by(|at| table.index_of(**at)) {
-            let range = table.stretch(index).span();
-            let is_cut_up =
-                |knowledge: &Knowledge| knowledge.stretches_over(range.clone()).nth(STRETCHES_MAX).is_some();
-            // A report on the whole range is what joins the stretches again.
-            let stays_so = || reads_ahead || is_cut_up(&replica.published().knowledge);
-            if batch.has_walked || !is_cut_up(&self.reported) || !stays_so() {
-                spans.push(range);
-                continue;
-            }
-            let around = positions.map(|at| Border::around(*at..=*at));
-            let around = around.flat_map(|at| self.reported.stretches_over(at.clone()).cloned().chain([at]));
-            spans.extend(Spans::from_iter(around).iter().filter_map(|span| overlap(span, &range)));
-        }
-        spans
-    }
-
-    /// What the replica has learnt in these spans since it last told the peer, if anything.
-    ///
-    /// Reads of keys whose changes are synced need only knowledge that is, so they wait for no other client's write.
-    fn report(&mut self, batch: &Batch, spans: Vec<Span>, replica: &Replica) -> Option<(Knowledge, Lsn)> {
-        let since = if batch.shows_more { Lsn::MAX } else { batch.lsn };
-        let (mut report, mut report_lsn) = (Knowledge::default(), None);
-        for span in spans {
-            let (mut known, lsn) = replica.known_since(&span, since);
-            known.join(&batch.fetched.within(&span));
-            for (span, vector) in known.iter() {
-                for (piece, told) in self.reported.pieces(span).into_iter().filter(|(_, told)| !told.covers(vector)) {
-                    report.set(piece.clone(), vector.beyond(&told).collect());
-                    self.reported.set(piece, vector.join(&told));
-                    report_lsn = report_lsn.max(Some(lsn));
-                }
-            }
-        }
-        Some((report, report_lsn?))
     }
 }

@@ -132,3 +132,45 @@ proptest! {
         prop_assert!(users.iter().all(|user| user.answered_count > 10));
     }
 }
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 150, max_shrink_iters: 0, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..ProptestConfig::default() })]
+
+    /// Each write adds a member of its own, so a reply says exactly which writes it shows.
+    #[test]
+    fn no_session_loses_a_member_while_homes_come_and_go_with_their_last_writes(
+        steps in prop::collection::vec((0..40_u8, 0..3_usize, 0..24_usize), 250),
+    ) {
+        let mut world = World::new();
+        let (homes, mut away) = (world.homes("{t}"), None);
+        let mut sessions = [(); 3].map(|()| (world.connect(FIELD), BTreeMap::<usize, BTreeSet<String>>::new()));
+        for (member, (action, who, key)) in steps.into_iter().enumerate() {
+            let ((client, seen), home) = (&mut sessions[who], homes[key % 2]);
+            match action {
+                0 => match away.take() {
+                    Some(home) => world.rejoin(home),
+                    None => world.isolate(away.insert(home)),
+                },
+                1..=3 if away.is_none() => world.replicate(home, homes[1 - key % 2]),
+                4..=7 => drop(world.run_at(homes[who % 2], &format!("SADD {{t}}{key} {member}"))),
+                _ if world.is_closed(*client) => (*client, *seen) = (world.connect(FIELD), BTreeMap::new()),
+                _ => {
+                    let is_write = action % 3 == 0;
+                    world.send(*client, &if is_write { format!("SADD {{t}}{key} {member}") } else { format!("SMEMBERS {{t}}{key}") });
+                    let mut reply = String::new();
+                    while reply.is_empty() && !world.is_closed(*client) {
+                        world.step();
+                        reply = world.take(*client);
+                    }
+                    let seen = seen.entry(key).or_default();
+                    if let Some(members) = reply.strip_prefix('[').and_then(|reply| reply.strip_suffix(']')) {
+                        let members = BTreeSet::from_iter(members.split_whitespace().map(str::to_owned));
+                        prop_assert!(members.is_superset(seen), "step {}: {:?} after {:?}", member, members, seen);
+                        *seen = members;
+                    }
+                    seen.extend((reply == "1").then(|| member.to_string()));
+                }
+            }
+        }
+    }
+}

@@ -160,3 +160,36 @@ fn a_forwarded_read_passes_another_clients_forwarded_write_that_waits_for_the_di
     world.stick_disk(home, false);
     assert_eq!(world.receive(writer, 2), "OK; 1");
 }
+
+/// The ship has used many keys of a tag, and the second home has those. Only `{t}last` was written after that.
+fn use_keys_and_write_one_more() -> (World, Client) {
+    let mut world = World::new();
+    let ([first, second], client) = (world.homes("{t}k"), world.connect(FIELD));
+    world.run(client, &Vec::from_iter((0..100).map(|key| format!("INCR {{t}}k{key}"))).join(";"));
+    world.replicate(first, second);
+    assert_eq!(world.run(client, "INCR {t}last; GET {t}k0"), "1; 1");
+    (world, client)
+}
+
+#[test]
+fn a_home_that_freezes_holds_up_only_the_keys_that_it_answered_for_since_its_last_write_that_crossed() {
+    let (mut world, client) = use_keys_and_write_one_more();
+    let ([first, _], other) = (world.homes("{t}k"), world.connect(FIELD));
+    world.muted.insert(first);
+    world.send(client, "GET {t}k1; GET {t}k99");
+    world.send(other, "GET {t}last");
+    world.pass(Duration::from_millis(750));
+    world[FIELD].service.handle_link_stall(&first.into(), true, world.clock(FIELD));
+    world.pass(STEP * 20);
+    assert_eq!([world.take(client), world.take(other)], ["1; 1", ""]);
+}
+
+#[test]
+fn a_session_that_saw_a_dead_homes_last_write_is_refused_only_the_keys_that_could_go_back() {
+    let (mut world, client) = use_keys_and_write_one_more();
+    world.isolate(world.homes("{t}k")[0]);
+    let replies = world.run(client, "GET {t}last; GET {t}k1; INCR {t}k2; GET {t}k0; KEYS {t}*");
+    assert_eq!(replies, "-BEHIND; 1; 2; -BEHIND; -BEHIND");
+    world.pass(Duration::from_millis(200));
+    assert!(world.is_closed(client));
+}

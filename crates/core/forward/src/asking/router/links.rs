@@ -50,7 +50,7 @@ impl<W: Work> Router<W> {
             self.give_up(peer, &spared, now.uptime);
         } else if let Some(link) = self.peers[peer].silent_link.take() {
             // It will not report again what was taken for lost meanwhile.
-            self.peers.record(peer, link.shown.clone());
+            self.peers.record(peer, link.shown.get().clone());
             self.start_using(peer, link, now.uptime);
         }
     }
@@ -122,7 +122,7 @@ impl<W: Work> Router<W> {
 
     /// Changes what this cell says of itself, and returns who is to be woken.
     pub fn announce(&mut self, change: impl FnOnce(&mut Condition)) -> Option<Waker> {
-        change(&mut self.peers.condition);
+        self.peers.announce(change);
         self.has_new_lags = true;
         self.driver.take()
     }

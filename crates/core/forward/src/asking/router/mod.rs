@@ -13,12 +13,13 @@ use cellmesh_mesh::View;
 use cellmesh_replica::Lsn;
 
 use super::Census;
-use super::ledger::{Loss, Writes};
+use super::ledger::{Loss, LostPart, Writes};
 use super::link::Sent;
 use super::peers::{Destinations, PeerIndex};
 use super::routes::{Routes, around};
 use super::session::Request;
 use super::sessions::{Delivery, Sessions};
+use super::tally::Report;
 use super::targets::Targets;
 use crate::wire::Item;
 use crate::{Answer, Failure, Letter, Outcome, STREAMS, Setup, Table, Transmits, WireError, Work, Written};
@@ -141,13 +142,19 @@ impl<W: Work> Router<W> {
                     Ok(())
                 }
                 Item::Report(report) => {
-                    self.handle_report(peer, report);
+                    self.handle_report(peer, Report::Pieces(report));
+                    Ok(())
+                }
+                Item::Rise(stretch, dots) => {
+                    self.handle_report(peer, Report::Rise(stretch, dots));
                     Ok(())
                 }
                 Item::Answer(number, answer) => match (link.take(number, now.uptime), answer) {
                     (Some(Sent::Request(request)), answer) => {
-                        link.exposure.add_positions(&request.job.positions);
                         request.job.work.is_walk().then(|| link.exposure.add_all());
+                        // One that was sent back has shown nothing.
+                        matches!(answer, Answer::Done { .. } | Answer::Failed(_))
+                            .then(|| self.peers.note_used(peer, &request.job.positions));
                         self.handle_reply(peer, request, (answer, reply), now.uptime).map(|ran| answered.extend(ran))
                     }
                     (Some(Sent::Probe(start, round)), Answer::Probed(sight)) => {
@@ -262,16 +269,13 @@ impl<W: Work> Router<W> {
 
     /// Notes where writes have been given up.
     fn follow_suspects(&mut self) {
-        let remotes = self.peers.remotes();
-        let new = remotes.filter_map(|it| std::mem::take(&mut it.has_unanswered_writes).then(|| it.name.clone()));
-        for cell in Vec::from_iter(new) {
+        for cell in self.peers.take_suspects() {
             self.peers.targets.suspect(&cell);
             self.peers.census.suspects.store(Arc::new(self.peers.targets.suspects.clone()));
         }
     }
 
     fn follow_targets(&mut self, transmits: &mut Transmits) {
-        self.follow_suspects();
         transmits.has_new_table = std::mem::take(&mut self.routes.has_new_table);
         if transmits.has_new_table {
             // After a restart, writes to held keys would wait for them.
@@ -284,13 +288,13 @@ impl<W: Work> Router<W> {
     /// A write that was given up may have run after all. The next one to its key must replace it, wherever that runs.
     fn owe_late_write(&mut self, peer: PeerIndex, position: Position, now: Duration) {
         let index = self.routes.at(position);
-        self.peers.any_link(peer).into_iter().for_each(|link| link.exposure.add_positions(&[position]));
+        self.peers.note_used(peer, &[position]);
         if self.routes.list[index].server != Some(peer) {
             self.routes.owe(index, (peer, false), &around(position), &mut self.peers, now);
         }
     }
 
-    fn handle_report(&mut self, peer: PeerIndex, report: Knowledge) {
+    fn handle_report(&mut self, peer: PeerIndex, report: Report) {
         self.peers.record_report(peer, report);
         for index in &self.routes.checked {
             let route = &mut self.routes.list[*index];
@@ -358,7 +362,7 @@ impl<W: Work> Router<W> {
     /// What a write that changed nothing rests on. It may be the second try of one whose answer was lost.
     fn last_writes_of(&mut self, peer: PeerIndex, positions: &[Position]) -> Option<Written> {
         let link = self.peers.any_link(peer)?;
-        let known = positions.iter().map(|at| link.shown.most(&around(*at))).reduce(|all, one| all.join(&one))?;
+        let known = positions.iter().map(|at| link.shown.get().most(&around(*at))).reduce(|all, one| all.join(&one))?;
         let suspects = Vec::from_iter(positions.iter().flat_map(|at| self.peers.census.suspects_at(*at)));
         let writers = || [&self.peers[peer].name].into_iter().chain(&suspects);
         let dots = known.dots().filter_map(|dot| Some((writers().find(|it| dot.actor.is_of(it))?.clone(), dot)));
@@ -388,10 +392,10 @@ impl<W: Work> Router<W> {
     }
 
     /// Ends the sessions that may have seen what a route has lost, and lets the requests of the others run.
-    fn handle_loss(&mut self, index: usize, loss: &Loss, now: Duration) {
+    fn handle_loss(&mut self, index: usize, (loss, part): (Loss, LostPart), now: Duration) {
         let route = &self.routes.list[index];
         // Their withdrawals go before the lower need on their streams.
-        self.sessions.end_witnesses(route, loss, &mut self.peers);
+        self.sessions.end_witnesses(route, &loss, part, &mut self.peers);
         let stretch = route.stretch;
         let told = self.peers.links().flat_map(|(peer, link)| {
             Vec::from_iter(
@@ -413,11 +417,12 @@ impl<W: Work> Router<W> {
         for index in self.routes.checked.clone() {
             let (server, was_local) = (self.routes.list[index].server, self.routes.list[index].is_local());
             if let Some(loss) = self.routes.list[index].advance(&mut self.peers, &self.writes, now) {
-                self.handle_loss(index, &loss, now);
+                self.handle_loss(index, loss, now);
             }
             if self.routes.list[index].server.is_some() {
                 self.routes.choose(index, &mut self.peers, now);
             }
+            self.routes.tell_narrowed_need(index, &mut self.peers);
             let route = &self.routes.list[index];
             has_moved |= server.is_some() && route.server != server;
             self.routes.is_table_stale |= route.is_local() != was_local;
@@ -451,6 +456,7 @@ impl<W: Work> Router<W> {
         self.has_news |= (self.is_waiting() || self.peers.fences.has_doubts()) && now.uptime >= self.next_look;
         self.has_news |= self.peers.targets.take_news();
         self.settle(now.uptime);
+        self.follow_suspects();
         let mut transmits = self.peers.transmit(now.uptime);
         self.follow_targets(&mut transmits);
         let log_at = (self.peers.targets.is_awaited() && self.sessions.has_waiting()).then_some(now.uptime + LOG_PAUSE);

@@ -1,0 +1,103 @@
+//! Knowledge that rises with nearly every answer, and is read only when a route changes.
+//!
+//! Raising a [`Knowledge`] builds a vector anew. So the rises of whole ranges gather in a table, and go in when it is read.
+
+use std::cell::{Ref, RefCell};
+use std::collections::HashMap;
+
+use cellmesh_crdt::{Dot, Knowledge, Vector};
+use cellmesh_map::Stretch;
+
+use crate::wire::Rise;
+
+/// More than a cell has routes to one home, and more than the actors that write to most ranges at a time.
+const STRETCHES_MAX: usize = 1024;
+const DOTS_MAX: usize = 32;
+
+/// Some entries of a replica's knowledge.
+#[derive(Debug)]
+pub(super) enum Report {
+    Rise(Stretch, Rise),
+    Pieces(Knowledge),
+}
+
+impl Report {
+    pub fn to_knowledge(&self) -> Knowledge {
+        match self {
+            Self::Rise(stretch, dots) => vec![(stretch.span(), dots.iter().copied().collect())].into(),
+            Self::Pieces(pieces) => pieces.clone(),
+        }
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Tally {
+    known: RefCell<Knowledge>,
+    rises: RefCell<HashMap<Stretch, Vec<Dot>, foldhash::fast::FixedState>>,
+}
+
+impl Tally {
+    #[inline]
+    pub fn add(&mut self, report: &Report) {
+        let (stretch, dots) = match report {
+            Report::Rise(stretch, dots) => (*stretch, dots),
+            Report::Pieces(pieces) => return self.known.get_mut().join(pieces),
+        };
+        let gathered = self.rises.get_mut().entry(stretch).or_default();
+        for dot in dots {
+            match gathered.iter_mut().find(|known| known.actor == dot.actor) {
+                Some(known) => known.sequence = known.sequence.max(dot.sequence),
+                None => gathered.push(*dot),
+            }
+            if gathered.len() >= DOTS_MAX {
+                self.known.get_mut().raise(&stretch.span(), &gathered.drain(..).collect());
+            }
+        }
+        if self.rises.get_mut().len() > STRETCHES_MAX {
+            self.gather();
+        }
+    }
+
+    pub fn get(&self) -> Ref<'_, Knowledge> {
+        self.gather();
+        self.known.borrow()
+    }
+
+    pub fn get_mut(&mut self) -> &mut Knowledge {
+        self.gather();
+        self.known.get_mut()
+    }
+
+    /// Only [`Self::add`] makes rises, so there are none while the knowledge is being read.
+    fn gather(&self) {
+        let mut rises = self.rises.borrow_mut();
+        if !rises.is_empty() {
+            let mut known = self.known.borrow_mut();
+            rises.drain().for_each(|(stretch, dots)| known.raise(&stretch.span(), &Vector::from_iter(dots)));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cellmesh_crdt::{Actor, Position};
+
+    use super::*;
+
+    #[test]
+    fn a_tally_is_the_join_of_its_reports_in_any_order_and_whenever_it_is_read() {
+        let (mut tally, mut expected) = (Tally::default(), Knowledge::default());
+        for step in 1..5000_u64 {
+            let mixed = step.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+            let start = mixed % if step < 3000 { 3 } else { 2000 };
+            let stretch = Stretch { start: Position(start), end: Position(start + mixed % 2) };
+            let dots =
+                (0..3).map(|index| Dot { actor: Actor(1 + (mixed / 7 + index) % 50), sequence: 1 + mixed % 997 });
+            let rise = Report::Rise(stretch, dots.collect());
+            expected.join(&rise.to_knowledge());
+            tally.add(&if step % 100 == 0 { Report::Pieces(rise.to_knowledge()) } else { rise });
+            assert!(step % 2500 != 1 || *tally.get() == expected, "after {step} reports");
+        }
+        assert!(*tally.get() == expected);
+    }
+}

@@ -1,0 +1,116 @@
+//! What a peer has been told of this replica's knowledge, so that each message need only say what has risen.
+
+use std::collections::HashMap;
+
+use cellmesh_crdt::{Border, Knowledge, Position, Span, Spans, Vector, overlap};
+use cellmesh_map::Stretch;
+use cellmesh_replica::{Lsn, Replica};
+
+use super::Batch;
+use crate::Table;
+use crate::wire::{self, Item, Rise};
+
+/// A range with more stretches of knowledge is not reported whole.
+const STRETCHES_MAX: usize = 64;
+/// Far more than a cell has. Those of earlier maps are forgotten then, and the others told anew.
+const RANGES_MAX: usize = 4096;
+
+/// A range is in one of the two, by the form of its last report.
+#[derive(Default)]
+pub(super) struct Reported {
+    /// The ranges in which the replica knew the same all over.
+    ranges: HashMap<Stretch, Vector, foldhash::fast::FixedState>,
+    pieces: Knowledge,
+}
+
+impl Reported {
+    /// Adds to a message what the replica has learnt, where its answers lie, since it last told the peer. Returns the place
+    /// in the log that this waits for.
+    ///
+    /// Reads of keys whose changes are synced need only knowledge that is, so they wait for no other client's write.
+    pub fn report(
+        &mut self,
+        batch: &mut Batch,
+        (replica, table, reads_ahead): (&Replica, &Table, bool),
+        message: &mut Vec<u8>,
+    ) -> Lsn {
+        let since = if batch.shows_more { Lsn::MAX } else { batch.lsn };
+        let (mut report, mut report_lsn) = (Knowledge::default(), Lsn::default());
+        batch.positions.sort_unstable();
+        for positions in batch.positions.chunk_by(|one, other| table.index_of(*one) == table.index_of(*other)) {
+            let range = table.stretch(table.index_of(positions[0]));
+            let whole = range.span();
+            let parts = self.parts_to_report(&whole, positions, replica, reads_ahead).filter(|_| !batch.has_walked);
+            for span in parts.as_deref().unwrap_or(std::slice::from_ref(&whole)) {
+                let (mut known, lsn) = replica.known_since(span, since);
+                if !batch.fetched.is_empty() {
+                    known.join(&batch.fetched.within(span));
+                }
+                let has_risen = match known.iter().next() {
+                    Some((span, vector)) if *span == whole => self.report_range(range, vector, message),
+                    _ => {
+                        self.ranges.remove(&range).inspect(|told| self.pieces.raise(&whole, told));
+                        self.report_pieces(&known, &mut report)
+                    }
+                };
+                report_lsn = report_lsn.max(if has_risen { lsn } else { Lsn::default() });
+            }
+        }
+        if !report.is_empty() {
+            wire::push(message, &Item::Report(report));
+        }
+        report_lsn
+    }
+
+    /// Reading ahead can cut a range into thousands of stretches. Then only those of the answers are told.
+    fn parts_to_report(
+        &self,
+        range: &Span,
+        positions: &[Position],
+        replica: &Replica,
+        reads_ahead: bool,
+    ) -> Option<Vec<Span>> {
+        let is_cut_up = |knowledge: &Knowledge| {
+            knowledge.stretch_count() > STRETCHES_MAX
+                && knowledge.stretches_over(range.clone()).nth(STRETCHES_MAX).is_some()
+        };
+        // A report on the whole range is what joins the stretches again.
+        (is_cut_up(&self.pieces) && (reads_ahead || is_cut_up(&replica.published().knowledge))).then(|| {
+            let around = positions.iter().map(|at| Border::around(*at..=*at));
+            let around = around.flat_map(|at| self.pieces.stretches_over(at.clone()).cloned().chain([at]));
+            Spans::from_iter(around).iter().filter_map(|span| overlap(span, range)).collect()
+        })
+    }
+
+    /// Returns whether there was anything to tell.
+    fn report_range(&mut self, range: Stretch, known: &Vector, message: &mut Vec<u8>) -> bool {
+        if self.ranges.len() > RANGES_MAX {
+            self.ranges.clear();
+        }
+        let told = self.ranges.entry(range).or_insert_with(|| {
+            let told = self.pieces.least(&range.span());
+            self.pieces.set(range.span(), Vector::default());
+            told
+        });
+        let rise = Rise::from_iter(known.beyond(told));
+        if rise.is_empty() {
+            return false;
+        }
+        *told = told.join(known);
+        wire::push(message, &Item::Rise(range, rise));
+        true
+    }
+
+    /// The same.
+    fn report_pieces(&mut self, known: &Knowledge, report: &mut Knowledge) -> bool {
+        let mut has_risen = false;
+        for (span, vector) in known.iter() {
+            for (piece, told) in self.pieces.pieces(span).into_iter().filter(|(_, told)| !told.covers(vector)) {
+                report.set(piece.clone(), vector.beyond(&told).collect());
+                self.pieces.set(piece, vector.join(&told));
+                has_risen = true;
+            }
+        }
+        has_risen
+    }
+}
