@@ -23,6 +23,7 @@ from trials_merging import deadlines, documents
 from trials_operators import flushing, undelete
 from trials_overload import overload
 from trials_relays import relays
+from trials_returns import bulk_return
 from trials_users import revoking, roster
 from trials_whole import whole, whole_or_lost
 
@@ -287,6 +288,7 @@ TRIALS: dict[str, Callable[[Trial], Awaitable[None]]] = {
             emptying,
             roster,
             revoking,
+            bulk_return,
         ),
     )
 }
