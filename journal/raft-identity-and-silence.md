@@ -60,3 +60,8 @@ answers and most answer from new disks, since then the old majority provably can
 
 The vote, the log and the snapshot are one checksummed file that each write replaces. Map changes are rare, and a
 snapshot every 128 entries keeps the log short. A second RocksDB would have cost more idle memory than all the rest.
+
+## Many changes at once
+
+With 16 splits sent side by side among 280 cells on one busy disk, none ended within a minute. Each proposal saved the other disks' counts by itself, with two syncs, behind
+all the others. So each outlasted its 2 s at the leader, was sent again, and lengthened the queue. Now all changes that wait for the file share one write.

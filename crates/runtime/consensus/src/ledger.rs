@@ -1,4 +1,4 @@
-//! The one file that holds a cell's Raft state. Map changes are rare and small, so each write replaces it whole.
+//! The one file that holds a cell's Raft state. The map is small, so each write replaces it whole.
 
 use std::collections::BTreeMap;
 use std::io::{self, Write};
@@ -12,6 +12,7 @@ use cellmesh_crdt::CellId;
 use openraft::type_config::alias::{EntryOf, LogIdOf, SnapshotMetaOf, VoteOf};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::types::{Group, MapState, Types, VoterId};
@@ -103,10 +104,14 @@ impl Saved {
     }
 }
 
+/// A change that waits for the next write, and who is to hear of that.
+type Waiting = (Box<dyn FnOnce(&mut Saved) + Send>, oneshot::Sender<io::Result<()>>);
+
 /// The file, for one life of the Raft node. Readers see only what is on disk.
 pub struct Ledger {
     file: Arc<Mutex<PathBuf>>,
     saved: Mutex<Arc<Saved>>,
+    waiting: Mutex<Vec<Waiting>>,
     closed: AtomicBool,
     /// When this life last began to save a vote, for itself or another.
     pub voted_at: Mutex<Option<Instant>>,
@@ -121,6 +126,7 @@ impl Ledger {
         Arc::new(Self {
             file,
             saved: Mutex::new(Arc::new(saved)),
+            waiting: Mutex::default(),
             closed: AtomicBool::new(false),
             voted_at: Mutex::new(None),
         })
@@ -155,21 +161,31 @@ impl Ledger {
         .await
     }
 
-    /// Saves a change.
+    /// Saves a change. All that come during one write share the next.
     pub async fn update(self: &Arc<Self>, change: impl FnOnce(&mut Saved) + Send + 'static) -> io::Result<()> {
-        let ledger = self.clone();
-        tokio::task::spawn_blocking(move || {
-            let file = ledger.file.lock();
-            if ledger.is_closed() {
-                return Err(io::Error::other("the Raft node has started over"));
-            }
-            let mut saved = Saved::clone(&ledger.saved());
-            change(&mut saved);
-            saved.write(&file)?;
-            *ledger.saved.lock() = Arc::new(saved);
-            Ok(())
-        })
-        .await?
+        let (ledger, (caller, outcome)) = (self.clone(), oneshot::channel());
+        self.waiting.lock().push((Box::new(change), caller));
+        tokio::task::spawn_blocking(move || ledger.save_waiting());
+        outcome.await.map_err(io::Error::other)?
+    }
+
+    fn save_waiting(&self) {
+        let file = self.file.lock();
+        let (changes, callers): (Vec<_>, Vec<_>) = std::mem::take(&mut *self.waiting.lock()).into_iter().unzip();
+        if changes.is_empty() {
+            return;
+        }
+        let mut saved = Saved::clone(&self.saved());
+        changes.into_iter().for_each(|change| change(&mut saved));
+        let written = match self.is_closed() {
+            true => Err(io::Error::other("the Raft node has started over")),
+            false => saved.write(&file).map(|()| *self.saved.lock() = Arc::new(saved)),
+        };
+        for caller in callers {
+            caller
+                .send(written.as_ref().copied().map_err(|error| io::Error::new(error.kind(), error.to_string())))
+                .ok();
+        }
     }
 }
 
@@ -178,5 +194,32 @@ pub fn join_stamps(mine: &mut Stamps, theirs: &Stamps) {
     for (id, &stamp) in theirs {
         let known = mine.entry(id.clone()).or_default();
         *known = stamp.max(*known);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::future::try_join_all;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn changes_that_wait_together_are_saved_by_one_write() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = folder.path().join("raft");
+        let ledger = Ledger::new(file.clone(), Saved::stranger("depot".into()));
+        let seen_on_disk = Arc::new(Mutex::new(Vec::new()));
+        let promise = |_| {
+            let (file, seen) = (file.clone(), seen_on_disk.clone());
+            ledger.promise(move |_| seen.lock().push(file.exists()))
+        };
+        let mut all = Box::pin(try_join_all((0..20).map(promise)));
+        {
+            let _busy = ledger.file.lock();
+            assert!(futures_util::FutureExt::now_or_never(&mut all).is_none());
+        }
+        all.await.unwrap();
+        assert_eq!(*seen_on_disk.lock(), [false; 20]);
+        assert_eq!(Saved::read(&file, "depot".into()).unwrap().stamp(), 20);
     }
 }
