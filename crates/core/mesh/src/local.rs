@@ -331,7 +331,8 @@ impl Local {
 
     /// Whether the map has a cell whose actors could be taken for this one's.
     pub fn has_twin(&self) -> bool {
-        let is_alike = |other: &CellId| other != self.name() && Actor::of_cell(other, 0).is_of(self.name());
+        let own = Actor::of_cell(self.name(), 0);
+        let is_alike = |other: &CellId| own.is_of(other) && other != self.name();
         self.map().is_some_and(|map| map.cells().any(|cell| is_alike(cell.name())))
     }
 
