@@ -107,6 +107,11 @@ impl Throttle {
         }
     }
 
+    /// Whether much of what the link carries is not new writes.
+    pub fn carries_backlog(&self) -> bool {
+        self.cargo.has_backlog
+    }
+
     fn is_bystander(&self, link_rate: u64) -> bool {
         self.traffic.own_rate() <= link_rate as f64 * BYSTANDER_SHARE_MAX
     }

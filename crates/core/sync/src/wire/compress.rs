@@ -68,8 +68,9 @@ impl Compressor {
     fn try_pack(&mut self, columns: &[Column], effort: Effort) -> io::Result<(Packing, Vec<u8>)> {
         let bytes: usize = columns.iter().map(|column| column.0.len()).sum();
         let plain = || Ok((Packing::Plain, Vec::from_iter(columns.iter().map(|column| &column.0[..])).concat()));
-        if effort == Effort::Lightest && bytes >= ALONE_BYTES && self.plain_batches_left > 0 {
-            (self.stream, self.plain_batches_left) = (None, self.plain_batches_left - 1);
+        // On a link with room, a window's few bytes are not worth a stream whose tables are cold each time.
+        if effort == Effort::Lightest && (bytes < ALONE_BYTES || self.plain_batches_left > 0) {
+            (self.stream, self.plain_batches_left) = (None, self.plain_batches_left.saturating_sub(1));
             return plain();
         }
         if effort <= Effort::Light && bytes >= ALONE_BYTES {
