@@ -92,8 +92,9 @@ impl Block {
     }
 }
 
+/// All versions have the same.
 fn seed(segment: u64, offset: usize) -> u64 {
-    xxh3_64_with_seed(&(offset as u64).to_le_bytes(), segment)
+    segment.rotate_left(40) ^ offset as u64
 }
 
 /// A sound block on the device.
