@@ -242,9 +242,9 @@ impl Cache {
         heat.filter(|(_, uses)| *uses > 0).collect()
     }
 
-    /// Each shard's most used key in that second of uptime.
+    /// Each shard's most used keys in that second of uptime.
     pub fn hot_keys(&self, second: u32) -> impl Iterator<Item = (Blob, u32)> {
-        self.shards_at_hand().filter_map(move |(_, shard)| shard.hot_key(second))
+        self.shards_at_hand().flat_map(move |(_, shard)| shard.hot_keys(second))
     }
 
     /// Says that a key is about to gain this many parts, so that no other key need wait for that.

@@ -151,10 +151,12 @@ impl Shard {
         Self { entries: HashTable::new(), ledger, hand: 0 }
     }
 
-    pub fn hot_key(&self, second: u32) -> Option<(Blob, u32)> {
-        let (position, uses) = self.ledger.hot.during(second)?;
-        let cached = self.entries.find(hash(position), |entry| entry.position == position).map(|entry| &entry.key);
-        Some((cached.or(self.ledger.hot.name_of(position))?.clone(), uses))
+    pub fn hot_keys(&self, second: u32) -> Vec<(Blob, u32)> {
+        let named = self.ledger.hot.during(second).filter_map(|(position, uses)| {
+            let cached = self.entries.find(hash(position), |entry| entry.position == position).map(|entry| &entry.key);
+            Some((cached.or(self.ledger.hot.name_of(position))?.clone(), uses))
+        });
+        named.collect()
     }
 
     pub fn find(&self, position: Position, key: &[u8]) -> Option<&Entry> {
