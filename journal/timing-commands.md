@@ -16,6 +16,8 @@ until its reply may leave, and gives each stretch to one of five waits (`session
 | Two readings of the clock and shared counters for each command | A tenth of a pipelined `GET`, and a contended line of the cache. |
 | **One reading for each command, none within a run of `GET`s, and counters for each thread** | Chosen. Quick calls of one command in a row are followed as one. |
 
+In profiles of one cell under `redis-benchmark`, the timing took 0.6% of the processor with `GET`s sixteen deep, 1.7% with `SET`s sixteen deep, and 1.3 to 2.1% with single `GET`s.
+
 The waits are an option of `SLOWLOG GET`, since some clients read exactly six parts of an entry.
 
 ## The number of keys

@@ -460,3 +460,22 @@ async fn keys_expire_at_a_full_cell_and_give_it_room() -> Result<()> {
     }
     wait_for_room(&cluster).await
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_balancer_empties_a_disk_that_is_smaller_than_its_share() -> Result<()> {
+    let cluster = Cluster::provision(ClusterPlan { copies: Some(2), ..plan(3, 0) }).await?;
+    let (_holder, filler) = give_disk(&cluster, "core-3", 128).await?;
+    fs::write(filler, vec![0; 90 << 20])?;
+    cluster.serve_all().await?;
+    // Its share is two thirds of that, and it has about 30 MiB.
+    let photos = (0..3000).map(|index| command!["SET", format!("photo:{index}"), noise(index, 20_000)]);
+    crate::data::run_all(&cluster, "core-1", photos).await?;
+    let has_room = || async {
+        let status: Value = cluster.connect("core-3").await?.run("MESH STATUS").await?.json()?;
+        ensure!(status["balancer"].as_str().is_some_and(|it| it.contains("core-3, whose disk was")), "{status}");
+        ensure!(status["writable"] == true && status["caught_up"] == true && status["moving_slots"] == 0, "{status}");
+        Ok(())
+    };
+    cluster.wait_for("its slots to fit", has_room).await?;
+    cluster.wait_for_reply_everywhere("DBSIZE", "3000").await
+}
