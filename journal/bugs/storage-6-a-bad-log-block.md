@@ -64,6 +64,8 @@ A recap is a block without its items: each entry's head, and the positions of it
 
 **Limits.** Later writes to the lost block's own keys are given up, since they may build on it. Two lost blocks in a row, or the last one, end the replay as before.
 
+**A mistake on the way.** The new format was first given another seed for its checksums, so no block of an older release passed. The tests of old folders found it.
+
 **Tests.** The replica's `lost_blocks`, among them a model of what may build on a lost block over random histories of writes, transactions and merges, and `faults::damage_to_both_copies_of_a_block_costs_no_later_write`.
 
 **Cost.** 9 bytes for each plain write in each copy, and a second copy of each note.

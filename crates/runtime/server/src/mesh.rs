@@ -24,7 +24,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 use tokio::time::{sleep, sleep_until};
 
 use crate::spec::spec_of;
-use crate::sync::Connection;
+use crate::sync::{Connection, NOTABLE_BACKLOG};
 use crate::{Clock, Storage, Syncer, consensus};
 
 /// The control messages that may wait for the mesh. A link that would add more is closed, and starts afresh.
@@ -33,8 +33,6 @@ const QUEUED_BYTES_MAX: usize = 64 << 20;
 const MESSAGE_OVERHEAD_BYTES: usize = 128;
 /// A busy replica publishes hundreds of times a second, and the mesh need not look each time.
 const REPLICA_LOOK_GAP: Duration = Duration::from_millis(4);
-/// A link's backlog counts for the mesh once it takes longer than this.
-const NOTABLE_BACKLOG: Duration = Duration::from_secs(1);
 
 /// A step looks at every link. With this many, the mesh rests after each step for a multiple of its time, so that
 /// messages gather and it leaves most of a core to the clients.
@@ -344,7 +342,7 @@ impl Driver {
         let (mut synced, mut published) = (self.storage.watch_synced(), self.storage.watch_published());
         synced.mark_changed();
         let state_of = |replica: &cellmesh_replica::Replica| (replica.health().is_ok(), replica.lost_changes());
-        let (mut health, mut state) = (self.storage.watch_synced(), (true, Default::default()));
+        let (mut health, mut state) = (self.storage.watch_condition(), (true, Default::default()));
         loop {
             let latest = self.clock.uptime() + cellmesh_mesh::TIME_SAVE_PERIOD;
             let wake_at = self.clock.instant_at(self.mesh.wake_at().map_or(latest, |uptime| uptime.min(latest)));

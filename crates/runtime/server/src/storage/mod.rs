@@ -16,7 +16,7 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use cellmesh_crdt::{Actor, CellId};
 use cellmesh_disk::{Disk, StoreConfig};
-use cellmesh_replica::{Config, Event, Lsn, Refusal, Replica, StorageError};
+use cellmesh_replica::{Config, Event, LostChanges, Lsn, Refusal, Replica, StorageError};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 
@@ -45,6 +45,8 @@ struct Shared {
     chores: [Chore; Rare::ALL.len()],
     synced: watch::Sender<Lsn>,
     published: watch::Sender<()>,
+    /// Whether the disk takes writes, and how often the list of lost values has changed.
+    condition: watch::Sender<(bool, LostChanges)>,
     writable: watch::Sender<()>,
     sync_listeners: RwLock<Vec<SyncListener>>,
     threads: Mutex<Vec<JoinHandle<()>>>,
@@ -92,6 +94,7 @@ impl Storage {
             pace: Pace::new(threads),
             chores: Default::default(),
             published: watch::Sender::default(),
+            condition: watch::Sender::default(),
             writable: watch::Sender::default(),
             sync_listeners: RwLock::default(),
             threads: Mutex::default(),
@@ -171,6 +174,11 @@ impl Storage {
     /// Changes whenever more of the log is on disk, and when the disk fails.
     pub fn watch_synced(&self) -> watch::Receiver<Lsn> {
         self.0.synced.subscribe()
+    }
+
+    /// Changes with the disk's health, and at the first sync after the list of lost values has.
+    pub(crate) fn watch_condition(&self) -> watch::Receiver<(bool, LostChanges)> {
+        self.0.condition.subscribe()
     }
 
     /// Changes whenever there is more history or published knowledge.

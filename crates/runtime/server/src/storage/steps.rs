@@ -93,6 +93,7 @@ impl Shared {
             Event::Synced(lsn) => {
                 self.tell_listeners();
                 self.synced.send_replace(lsn);
+                self.tell_of_condition();
                 let is_awaited = self.awaited.fetch_update(Relaxed, Relaxed, |at| (at <= lsn.0).then_some(u64::MAX));
                 let is_urgent = is_awaited.is_ok() || self.replica.is_publication_due();
                 self.beat.ask(if is_urgent { Turn::Urgent } else { Turn::Beat });
@@ -120,10 +121,18 @@ impl Shared {
                 }
                 self.tell_listeners();
                 self.synced.send_modify(|_| ());
+                self.tell_of_condition();
                 self.writable.send_replace(());
                 [&self.bells.log, &self.bells.changed, &self.bells.write_back_due].into_iter().for_each(Bell::ring);
             }
         }
+    }
+
+    fn tell_of_condition(&self) {
+        self.condition.send_if_modified(|told| {
+            let condition = (self.replica.health().is_ok(), self.replica.lost_changes());
+            std::mem::replace(told, condition) != condition
+        });
     }
 
     fn tell_listeners(&self) {
