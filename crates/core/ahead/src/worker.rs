@@ -216,15 +216,20 @@ impl Worker {
         self.foresight = foresight;
     }
 
-    /// Fetches a key that was read. Returns false if the links or the overlay have no room for it now.
+    /// Fetches a key that was read. Returns false if that is put off, or the links or the overlay have no room for it now.
     fn renew(&mut self, (ahead, offers): Context, key: &Blob, reads: u16, now: Duration) -> bool {
         let name = name_of(key);
         let shown = ahead.shown(&name);
-        let lacking = {
-            let watch = ahead.watch.read();
-            self.foresight.note_read(&name, watch.in_reach(), now);
-            shown.lacks(&watch.in_reach().most(&Border::around_key(name.0, key)))
-        };
+        let (span, watch) = (Border::around_key(name.0, key), ahead.watch.read());
+        let in_reach = watch.in_reach().most(&span);
+        let soon = watch.due_of(in_reach.clone(), &span, now + ahead.config.foresight());
+        // Links that only trail are short of time already, and will bring the key about as soon as a fetch would.
+        if !offers.are_slow(&span) && soon.dots().all(|dot| shown.has(dot)) {
+            return in_reach.dots().all(|dot| shown.has(dot));
+        }
+        self.foresight.note_read(&name, watch.in_reach(), now);
+        drop(watch);
+        let lacking = shown.lacks(&in_reach);
         // A key is renewed well before what it lacks is due, and at once for a cell that has only just come back.
         let is_fresh = now < shown.checked.at + ahead.config.due() / 3;
         if lacking.dots().all(|dot| is_fresh && shown.checked.writes.get(dot.actor) > 0) {

@@ -25,6 +25,7 @@ pub(super) struct Announcer {
     /// All the writes of the last one, and its parts.
     pub told: Knowledge,
     goal: Goal,
+    slow: Spans,
     parked: Vec<(Duration, Packed)>,
     doubts: Doubts,
     /// How many of the cell's losses the peer has been told of, and over which spans.
@@ -131,6 +132,7 @@ impl Announcer {
         let mut covered = [confirmed, goal.all()];
         let parked = Self::parked(to, &named, &mut covered, news);
         let [confirmed, told] = covered;
+        let slow = if told.is_empty() { Spans::new() } else { &news.slow(to.id) & &spans };
         let losses = self.losses(to, &spans, &confirmed, reach);
 
         // While this cell depends on the peer's announcements, its own go on: the network confirms them, so a link that works
@@ -142,6 +144,7 @@ impl Announcer {
         let is_news = || {
             (&shared, &spans, parked.len()) != (&self.shared, &self.spans, self.parked.len())
                 || !losses.is_empty()
+                || slow != self.slow
                 || doubts.outline() != self.doubts.outline()
                 || !goal.has_outline_of(&self.goal)
                 || !parked.iter().zip(&self.parked).all(|((_, new), (_, old))| have_same_outline(&new.0, &old.0))
@@ -167,10 +170,12 @@ impl Announcer {
         self.losses = (reach.losses.count, spans.clone());
         (self.shared, self.spans, self.told, self.doubts) = (shared, spans, told, doubts.clone());
         (self.goal, self.parked, self.goes_on, self.told_at) = (goal.clone(), parked.clone(), goes_on, now);
+        self.slow = slow;
         Some(Announcement {
             at: now,
             spans: self.spans.iter().cloned().collect(),
             goal,
+            slow: self.slow.iter().cloned().collect(),
             parked,
             doubts,
             losses,

@@ -30,16 +30,31 @@ pub(super) struct Blanks {
     /// By the second at which they end.
     recent: BTreeMap<u64, Blank>,
     accepted: Spans,
+    /// The late words of the last look, and what that look added.
+    late: Expiries,
+    latest: Blank,
 }
 
 impl Blanks {
-    /// Returns those of the last few seconds.
-    pub fn follow(&mut self, accepted: &Spans, late: Expiries, config: &Config, now: Duration) -> Blank {
+    pub fn follow(&mut self, accepted: &Spans, late: Expiries, config: &Config, now: Duration) {
         let new = without(accepted, &std::mem::replace(&mut self.accepted, accepted.clone()));
-        self.recent.entry((now + config.patience()).as_secs() + 1).or_default().join(&Blank { new, late });
+        let late = late.over(&late.before((now + config.word_life()).saturating_sub(config.lag())));
+        let blank = Blank { new, late: late.clone() };
+        self.recent.entry((now + config.patience()).as_secs() + 1).or_default().join(&blank);
         self.recent.retain(|until, _| now.as_secs() < *until);
+        let is_known = std::mem::replace(&mut self.late, late) == self.late;
+        self.latest = if is_known { Blank { late: Expiries::default(), ..blank } } else { blank };
+    }
+
+    /// Those of the last few seconds, for a new link.
+    pub fn recent(&self) -> Blank {
         let mut all = Blank::default();
         self.recent.values().for_each(|blank| all.join(blank));
         all
+    }
+
+    /// Those that older links do not have yet.
+    pub fn latest(&self) -> &Blank {
+        &self.latest
     }
 }

@@ -123,6 +123,8 @@ pub(crate) struct Announcement {
     /// The spans that it speaks for. What the goal names elsewhere is stray.
     spans: Vec<Span>,
     goal: Goal,
+    /// Where that waits for a slow link behind the sender.
+    slow: Vec<Span>,
     /// Goals that are parked, each with its end.
     parked: Vec<(Duration, Packed)>,
     doubts: doubts::Doubts,

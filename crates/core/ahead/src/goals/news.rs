@@ -26,6 +26,7 @@ pub(super) struct News<'a> {
     offering: Sources<'a>,
     /// For each place in `offering`, and for its end: the goals before it, and those from it on.
     sums: OnceCell<[Vec<Goal>; 2]>,
+    slow: Sources<'a>,
     straying: Sources<'a>,
     parking: Sources<'a>,
     awaiting: Sources<'a>,
@@ -47,6 +48,7 @@ impl<'a> News<'a> {
             uplinks: those(&|it| it.is_uplink && has_goal(it)),
             offering: those(&|it| !it.is_uplink && has_goal(it)),
             sums: OnceCell::new(),
+            slow: those(&|it| has_goal(it) && !it.slow().is_empty()),
             straying: those(&|it| !it.stray.is_empty()),
             parking: those(&|it| it.all_parked().next().is_some()),
             awaiting: those(&|it| it.is_working() && !it.awaited.is_empty()),
@@ -76,6 +78,11 @@ impl<'a> News<'a> {
     /// Where this cell waits for another link's word before it speaks on this one.
     pub fn awaited(&self, link: u64) -> Spans {
         self.behind(&self.awaiting, link).flat_map(|it| without(&it.awaited, &it.overdue(self.now))).collect()
+    }
+
+    /// Where the goals that a link's peer hears of wait for a slow link.
+    pub fn slow(&self, link: u64) -> Spans {
+        self.behind(&self.slow, link).flat_map(Source::slow).collect()
     }
 
     pub fn of_unknown_age(&self) -> &Knowledge {

@@ -32,6 +32,8 @@ pub(crate) struct Offer {
     pub ever_synced: Spans,
     /// What it has last said that it can bring.
     pub writes: Knowledge,
+    /// Where that is a backlog, and does not only trail the writes by seconds.
+    pub(super) slow: Spans,
     /// What counts as in reach through it, parked goals included.
     pub(super) counted: Knowledge,
     /// What this cell has last said that it can bring to the peer.
@@ -56,6 +58,11 @@ impl Offers {
     /// Whether any link has writes to bring, either way.
     pub fn name_any(&self) -> bool {
         self.0.values().any(|offer| !offer.counted.is_empty() || !offer.told.is_empty())
+    }
+
+    /// Whether a backlog lies in the span that will not arrive within seconds.
+    pub fn are_slow(&self, span: &Span) -> bool {
+        self.0.values().any(|offer| offer.slow.overlaps(span))
     }
 
     /// Those that a link's peer hears of through this cell.

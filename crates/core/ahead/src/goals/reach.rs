@@ -24,7 +24,7 @@ use crate::{Config, Neighbor};
 #[derive(Default)]
 pub(super) struct Outline {
     in_reach: Knowledge,
-    spans: [Spans; 6],
+    spans: [Spans; 7],
     loss_count: u64,
 }
 
@@ -93,10 +93,11 @@ impl Reach {
             self.listening_since = now;
         }
         let links = BTreeMap::from_iter(neighbors.iter().map(|neighbor| (neighbor.id, neighbor)));
-        let late = self.words.iter().chain(self.losses.whole().words.iter()).collect();
-        let blank = self.blanks.follow(accepted, late, &config, now);
+        let mut late = self.words.clone();
+        late.extend(self.losses.iter().flat_map(|(_, loss)| loss.words.iter()));
+        self.blanks.follow(accepted, late, &config, now);
         for (id, source) in &mut self.sources {
-            source.date_the_forgotten(&blank, &mut self.timeline);
+            source.date_the_forgotten(&self.blanks, &mut self.timeline);
             let had_ended = source.has_ended;
             source.follow(links.get(id).copied(), accepted, self.listening_since, now);
             if source.is_failing(now) || (source.has_ended && !had_ended) {
@@ -294,7 +295,9 @@ impl Reach {
         let doubted = |kind| doubts().flat_map(|doubts| doubts.of_kind(kind)).collect();
         let strays = self.sources.values().flat_map(|source| source.stray.clone()).collect();
         let (unheard, failing) = (self.unheard_merged.clone(), self.failing.0.clone());
-        let spans = [strays, doubted(Kind::Late), doubted(Kind::Unheard), doubted(Kind::Unsettled), unheard, failing];
+        let slow = self.sources.values().flat_map(Source::slow).collect();
+        let spans =
+            [strays, slow, doubted(Kind::Late), doubted(Kind::Unheard), doubted(Kind::Unsettled), unheard, failing];
         Outline { in_reach: self.in_reach.clone(), spans, loss_count: self.losses.count }
     }
 

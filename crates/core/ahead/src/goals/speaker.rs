@@ -8,8 +8,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use cellmesh_crdt::{Knowledge, Now, without};
 use cellmesh_replica::Replica;
-use cellmesh_sync::Error;
 use cellmesh_sync::fetch::Stream;
+use cellmesh_sync::{Error, Malformed};
 use serde::{Deserialize, Serialize};
 
 use super::announce::Announcer;
@@ -32,10 +32,20 @@ enum Word {
     Announcement(Announcement),
 }
 
+/// A link's first words go as they are. A compressor takes megabytes to open, and pays only under a lasting backlog.
+const PLAIN_BYTES_MAX: usize = 32 << 10;
+
+/// A word's first byte.
+const PLAIN: u8 = 0;
+const PACKED: u8 = 1;
+
 /// This end of one link.
 #[derive(Default)]
 struct Channel {
-    stream: Stream,
+    outgoing: Stream,
+    incoming: Stream,
+    /// What may still go as it is. Between core cells all does.
+    plain_bytes_left: usize,
     announcer: Announcer,
     /// What the peer was last told that this cell holds.
     holdings: Option<Arc<Holdings>>,
@@ -47,9 +57,32 @@ struct Channel {
 impl Channel {
     /// Returns its bytes.
     fn send(&mut self, word: &Word, replica: &Replica) -> usize {
-        let bytes = self.stream.pack(word, Vec::new(), replica);
-        self.unsent.push(bytes.clone());
-        bytes.len()
+        let mut bytes = postcard::to_extend(word, vec![PLAIN]).expect("a word is plain data");
+        self.plain_bytes_left = self.plain_bytes_left.saturating_sub(bytes.len());
+        if self.plain_bytes_left == 0 {
+            bytes = [&[PACKED][..], &self.outgoing.pack(word, Vec::new(), replica)].concat();
+        }
+        let count = bytes.len();
+        self.unsent.push(bytes.into());
+        count
+    }
+
+    fn read(&mut self, bytes: &[u8]) -> Result<Word, Error> {
+        match bytes.split_first() {
+            Some((&PACKED, packed)) => Ok(self.incoming.unpack(packed)?.0),
+            Some((&PLAIN, plain)) => {
+                // The peer has closed its compressor, or has never opened it.
+                self.incoming = Stream::default();
+                Ok(postcard::from_bytes(plain).map_err(|_| Malformed::new("a word is cut short"))?)
+            }
+            _ => Err(Malformed::new("a word is of no known form").into()),
+        }
+    }
+
+    /// Frees the compressor.
+    fn rest(&mut self, to: &Neighbor) {
+        self.outgoing.rest();
+        self.plain_bytes_left = if to.link.is_in_core() { usize::MAX } else { PLAIN_BYTES_MAX };
     }
 }
 
@@ -136,14 +169,16 @@ impl Speaker {
         for to in &new {
             let tenure = self.tenures.note(to, true, &ahead.config, now);
             self.reach.sources.insert(to.id, Source::new(to, tenure, ahead.config, now));
-            self.channels.entry(to.id).or_default().send(&Word::Greeting(tenure), &ahead.overlay.replica);
+            let channel = self.channels.entry(to.id).or_default();
+            channel.rest(to);
+            channel.send(&Word::Greeting(tenure), &ahead.overlay.replica);
         }
         neighbors.iter().for_each(|to| channel(&mut self.channels, to).announcer.follow(to));
         !new.is_empty()
     }
 
     fn receive(&mut self, bytes: &[u8], from: &Neighbor, replica: &Replica, now: Duration) -> Result<(), Error> {
-        let (word, _) = channel(&mut self.channels, from).stream.unpack(bytes)?;
+        let word = channel(&mut self.channels, from).read(bytes)?;
         let Reach { sources, timeline, .. } = &mut self.reach;
         let source = sources.get_mut(&from.id).expect("every link is a source");
         self.has_heard = true;
@@ -238,14 +273,15 @@ impl Speaker {
         }
         let (is_steady, is_growing) = (self.own.is_steady(config, now), self.own.is_growing(config, now));
         for to in neighbors {
-            let Channel { announcer, stream, .. } = channel(&mut self.channels, to);
+            let channel = channel(&mut self.channels, to);
+            let announcer = &channel.announcer;
             let source = self.reach.sources.get_mut(&to.id).expect("every link is a source");
             let is_whole = || announcer.shares_all_of(&source.synced);
             let trails = is_steady && announcer.is_quiet() && is_whole() && to.silence < config.silence;
             source.trailing_at = trails.then_some(now);
             // A link that only just keeps up would open its compressor again and again.
             if announcer.is_idle() && (!is_growing || now >= announcer.told_at + config.gap()) {
-                stream.rest();
+                channel.rest(to);
             }
         }
     }

@@ -1,13 +1,13 @@
 //! A late word holds up a default read when the promise needs that, and not before. Nobody is shut out for another's.
 
 use cellmesh_ahead::Mode;
-use cellmesh_crdt::Blob;
+use cellmesh_crdt::{Blob, Spans};
 use cellmesh_sim::SimLane;
 
 use crate::ahead::{FAR, HOME, SHIP, SHORT_HISTORY, add_camp, late, read_in};
 use crate::bounds::overdue;
-use crate::net::{Net, TICK};
-use crate::words::{answers_at_once, assert_never_old, calm, seconds};
+use crate::net::{Net, TICK, everything};
+use crate::words::{answers_at_once, assert_never_old, calm, seconds, sync};
 
 fn hold_backlog(net: &mut Net, from: usize, to: usize, time: u64) {
     let until = net.now + seconds(time);
@@ -219,4 +219,38 @@ fn a_cell_that_stalls_under_steady_writes_is_missed_though_its_link_carried_no_w
     net.run(seconds(5));
     assert_never_old(&mut net, Mode::Strict, &[HOME, FAR], &key, seconds(55));
     assert_never_old(&mut net, Mode::Merged, &[HOME, FAR], &key, seconds(15));
+}
+
+#[test]
+fn a_run_of_moves_in_which_spans_only_pass_through_links_holds_up_no_default_read() {
+    let [key] = late();
+    let mut net = calm(&key);
+    let third = net.add_cell();
+    [HOME, FAR].into_iter().for_each(|home| net.connect(third, home));
+    sync(&mut net, (third, FAR), Spans::new());
+    net.run(seconds(70));
+    for step in 0..90 {
+        // One end wants the span for a moment, and the other never does.
+        net.link(FAR, third).set_spans(if step % 5 == 0 { everything() } else { Spans::new() });
+        net.all().for_each(|cell| net.set(cell, "steady", b"1"));
+        net.congest(third, FAR, 2 * TICK);
+        net.run(seconds(1));
+        assert!(net.all().all(|cell| answers_at_once(&net, cell, &key, Mode::Merged)), "after {step} s");
+    }
+}
+
+#[test]
+fn reads_fetch_nothing_over_a_link_that_only_trails_by_seconds() {
+    let [key] = late();
+    let mut net = calm(&key);
+    for _ in 0..5 {
+        hold_backlog(&mut net, HOME, FAR, 4);
+        for _ in 0..5 {
+            net.set(HOME, &key, b"new");
+            assert!(answers_at_once(&net, FAR, &key, Mode::Merged));
+            net.run(seconds(1));
+            assert!(net.cells[FAR].ahead.knowledge_of(key.as_bytes()).is_empty(), "the key was fetched");
+        }
+    }
+    assert!(net.cells[FAR].ahead.totals().stale_reads > 0, "the link never trailed");
 }
