@@ -22,3 +22,10 @@ Large keys, and the windows of a live link, still go through the cache. Their ke
 | the relief mix | 19.5 → 15.9 | 3.0 → 1.5 | 24 → 15 ms |
 
 **Tests.** The simulator, the model of `replica` and the random faults of links all bundle from one key on. `threads::a_merge_past_the_cache_hides_no_write_that_is_made_beside_it` has the race.
+
+## What then held a backlog back
+
+While clients write, a backlog yields to them whenever the log is *crowded*. That began at 128 KiB of unpublished log in a small cell, which one batch exceeds. So a cell merged one batch for each commit and publication.
+What delays a client is the size of its own commit, so a backlog now yields at 768 KiB of that, or at half of the limit on what is unpublished, which is doubled. A merge that finds the disk behind tries again in 2 ms instead of 50.
+
+In one pair of runs on a busy machine, a return of documents to three homes went from 124 to 175 MB/s. Rates there varied twofold from run to run, so that size is uncertain.

@@ -95,7 +95,7 @@ impl Config {
             // A key is stored once for each epoch, so longer ones cost far less. A small cell has no room for their batches.
             // But merges wait for each epoch, so with less than the floor they fall behind on a busy machine.
             unwritten_bytes_max: (bytes / 8).max(bytes.saturating_sub(64 * MIB) / 3).clamp(2 * MIB, 256 * MIB),
-            unpublished_bytes_max: (bytes / 32).min(32 * MIB),
+            unpublished_bytes_max: (bytes / 16).min(32 * MIB),
             // If one merged batch could push all else out, every link would have to sweep after each.
             history_bytes: (bytes / 8).clamp(3 * MIB, 256 * MIB),
             log_trim_bytes,

@@ -1,16 +1,16 @@
 //! The threads that wait for the store's disk. They exist only while reads go there.
 
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread::Builder;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use cellmesh_crdt::Blob;
 use cellmesh_replica::{Readers, Rows, StorageError};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use crate::waits::Waits;
+use crate::waits::{Waits, read_bytes};
 
 /// How long a thread waits for another read before it ends.
 const THREAD_IDLE_TIME: Duration = Duration::from_secs(1);
@@ -104,30 +104,46 @@ impl Readers for ReaderPool {
     }
 }
 
+/// Fewer reads are not worth waking a thread for.
+const SHARE_KEYS_MIN: usize = 8;
+
 type Values = Result<Vec<Option<Blob>>, StorageError>;
 
 /// Reads many rows for a sweep or a merge. It has its own threads, so that no command's read waits behind those.
 pub(crate) struct BulkReader {
     queue: Arc<Queue>,
-    waits: Arc<Waits>,
+    /// Whether the last rows came from the disk, and how much the process had read from disks by then.
+    is_disk_bound: AtomicBool,
+    read_bytes: AtomicU64,
 }
 
 impl BulkReader {
     pub fn new(threads_max: usize) -> Self {
-        Self { queue: Queue::new(threads_max), waits: Arc::new(Waits::new()) }
+        Self { queue: Queue::new(threads_max), is_disk_bound: false.into(), read_bytes: 0.into() }
     }
 
     /// Has `read` get all the rows on this thread, or on many if such reads have lately waited for the disk.
     pub fn read(&self, keys: Vec<Vec<u8>>, read: impl Fn(&[Vec<u8>]) -> Values + Send + Sync + 'static) -> Values {
-        /// Fewer reads are not worth waking a thread for.
-        const SHARE_KEYS_MIN: usize = 4;
-        let (count, waits) = (keys.len(), self.waits.clone());
-        let read = move |keys: &[Vec<u8>]| waits.time_many(keys.len(), || read(keys));
-        if count == 0 {
-            return Ok(Vec::new());
-        } else if count <= SHARE_KEYS_MIN || !self.waits.is_disk_bound() {
-            return read(&keys);
+        /// A row from the page cache takes less time, and one from the disk more bytes.
+        const ROW_TIME: Duration = Duration::from_micros(30);
+        const ROW_BYTES: u64 = 512;
+        let count = keys.len();
+        if count <= SHARE_KEYS_MIN {
+            return if count == 0 { Ok(Vec::new()) } else { read(&keys) };
         }
+        let (started, is_disk_bound) = (Instant::now(), self.is_disk_bound.load(Ordering::Relaxed));
+        let values = if is_disk_bound { self.read_on_many(keys, read) } else { read(&keys) };
+        // A read is also slow when its thread loses the processor, and more threads would only make that worse.
+        if is_disk_bound || started.elapsed() > ROW_TIME * count as u32 {
+            let bytes = read_bytes();
+            let gain = bytes.saturating_sub(self.read_bytes.swap(bytes, Ordering::Relaxed));
+            self.is_disk_bound.store(gain >= ROW_BYTES * count as u64, Ordering::Relaxed);
+        }
+        values
+    }
+
+    fn read_on_many(&self, keys: Vec<Vec<u8>>, read: impl Fn(&[Vec<u8>]) -> Values + Send + Sync + 'static) -> Values {
+        let count = keys.len();
         let (shared, share_keys) = (Arc::new((keys, read)), count.div_ceil(self.queue.threads_max).max(SHARE_KEYS_MIN));
         let start_share = |first: usize| {
             let (shared, (tell, told)) = (shared.clone(), mpsc::sync_channel(1));
@@ -150,13 +166,12 @@ mod tests {
     #[test]
     fn rows_that_are_read_on_many_threads_keep_their_order_and_their_failure() {
         let reader = BulkReader::new(4);
-        reader.waits.pretend_disk_bound();
         let keys = || Vec::from_iter((0..=255).map(|byte| vec![byte]));
         let copy = |keys: &[Vec<u8>]| Ok(keys.iter().map(|key| Some(Blob::new(key))).collect());
-        assert_eq!(reader.read(keys(), copy), copy(&keys()));
+        assert_eq!(reader.read_on_many(keys(), copy), copy(&keys()));
         assert!(reader.queue.state.lock().threads > 0);
         let fail_last =
             move |keys: &[Vec<u8>]| if keys.contains(&vec![255]) { Err(StorageError::Full) } else { copy(keys) };
-        assert_eq!(reader.read(keys(), fail_last), Err(StorageError::Full));
+        assert_eq!(reader.read_on_many(keys(), fail_last), Err(StorageError::Full));
     }
 }

@@ -22,7 +22,7 @@ pub(crate) struct Waits {
 }
 
 /// How much the process has read from disks, as opposed to the page cache.
-fn read_bytes() -> u64 {
+pub(crate) fn read_bytes() -> u64 {
     let counts = std::fs::read_to_string("/proc/self/io").unwrap_or_default();
     counts.lines().find_map(|line| line.strip_prefix("read_bytes: ")?.parse().ok()).unwrap_or(0)
 }
@@ -37,20 +37,6 @@ impl Waits {
         let (started, result) = (Instant::now(), read());
         self.count(started.elapsed().as_micros() as u64);
         result
-    }
-
-    /// The same for so many reads in one call. A good disk answers each in less than a command would notice.
-    pub fn time_many<R>(&self, count: usize, read: impl FnOnce() -> R) -> R {
-        const CACHED_READ_US_MAX: u64 = 30;
-        let (started, result) = (Instant::now(), read());
-        let took_us = started.elapsed().as_micros() as u64;
-        self.count(took_us.saturating_sub(CACHED_READ_US_MAX * count as u64));
-        result
-    }
-
-    #[cfg(test)]
-    pub fn pretend_disk_bound(&self) {
-        self.bound_until_us.store(u64::MAX, Relaxed);
     }
 
     /// The harm grows with the square: a longer wait holds up more requests, and each for longer.

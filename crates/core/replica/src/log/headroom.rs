@@ -150,9 +150,12 @@ impl Log {
     }
 
     pub fn is_crowded(&self) -> bool {
+        /// A client's write waits for all that shares its commit, and a disk takes a millisecond or two for this much.
+        const COMMIT_BYTES_MAX: usize = 768 << 10;
         let tail = self.tail.lock();
         tail.dirty_bytes + tail.cut_bytes > self.config.unwritten_bytes_max / 4 * 3
-            || tail.unpublished_bytes > self.config.unpublished_bytes_max / 16
+            || tail.unpublished_bytes > self.config.unpublished_bytes_max / 2
+            || tail.pending_bytes() > COMMIT_BYTES_MAX
             || self.segments.closed_bytes() / 6 > self.config.log_trim_bytes
     }
 

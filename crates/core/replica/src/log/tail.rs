@@ -116,6 +116,11 @@ impl Tail {
         self.commit.block.last
     }
 
+    /// What the next commit holds so far.
+    pub fn pending_bytes(&self) -> usize {
+        self.commit.block.content().len()
+    }
+
     /// Whether nothing was logged since the last cut.
     pub fn is_cut(&self) -> bool {
         self.lsn() == self.cut
