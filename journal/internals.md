@@ -179,7 +179,7 @@ the cells.
 A backlog is scanned, packed and unpacked on threads at nice 4, which hold no lock that a command needs. The rest of the
 merge cannot run ahead of them. On Linux 6.12 or later, the threads that answer clients also interrupt a merging thread at
 once. Neither needs any right. On a machine with no idle time a merge slows down, and never stops: it then
-compresses lightly, except for links under 3 Mbit/s, in batches up to three times as long.
+compresses lightly, except for the thinnest links, in batches up to three times as long.
 
 ### Wire format
 
@@ -191,6 +191,9 @@ One zstd stream for each direction compresses the batches. The slower a full lin
 link's backlog starts out harder the longer its round trip. The longer the cell's jobs wait for a processor, and when a sender that never rests leaves its link room, the effort
 falls, and a large batch is packed by itself, or not at all while the lightest effort saves less than a quarter. An idle
 link frees the stream, and sends nothing.
+
+A fast link passes large payloads on [as they were squeezed](squeezing-once.md). At the strongest effort, long payloads go through
+[a PPMd model](compression.md) instead of the stream.
 
 ## Replicas, links and the balancer
 

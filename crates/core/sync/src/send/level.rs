@@ -36,7 +36,7 @@ const LADDER: [(Effort, f64); 6] = [
     (Effort::Usual, 12e6),
     (Effort::Firm, 8e6),
     (Effort::Strong, 3.5e6),
-    (Effort::Strongest, 0.4e6),
+    (Effort::Strongest, 1e6),
 ];
 
 pub(super) struct Level {
@@ -221,7 +221,7 @@ mod tests {
             level.get()
         };
         assert_eq!([0, 70, 600].map(|ms| first(ms, AMPLE)), [Effort::Usual, Effort::Strong, Effort::Strongest]);
-        assert_eq!(first(600, Means { slowdown: 2.0, ..AMPLE }), Effort::Strong);
+        assert_eq!(first(600, Means { slowdown: 5.0, ..AMPLE }), Effort::Strong);
     }
 
     #[test]
@@ -245,6 +245,6 @@ mod tests {
         let effort = |slowdown, rate| efforts(Means { slowdown, ..AMPLE }, [(1, rate, Limit::LinkSync)])[0];
         let at_14_mbit = [1.8, 4.0, 12.0].map(|slowdown| effort(slowdown, 1_750_000));
         assert_eq!(at_14_mbit, [Effort::Strong, Effort::Firm, Effort::Light]);
-        assert_eq!(effort(12.0, 250_000), Effort::Strong);
+        assert_eq!([3.0, 12.0].map(|slowdown| effort(slowdown, 250_000)), [Effort::Strongest, Effort::Strong]);
     }
 }

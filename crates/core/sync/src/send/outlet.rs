@@ -206,7 +206,7 @@ impl Outlet {
 
     /// When the compressor will have been idle for long enough to free it.
     pub fn rest_at(&self, config: &Config) -> Option<Duration> {
-        self.packer.compressor.is_open().then(|| self.last_batch_at + config.compressor_idle)
+        self.packer.is_open().then(|| self.last_batch_at + config.compressor_idle)
     }
 
     /// Frees the compressor. An empty batch then frees the peer's side.

@@ -18,6 +18,7 @@ pub(crate) enum Effort {
     Usual,
     Firm,
     Strong,
+    /// Long payloads are [modelled](super::model).
     Strongest,
 }
 

@@ -9,6 +9,7 @@ mod effort;
 mod frames;
 mod items;
 mod meter;
+mod model;
 mod oversize;
 mod patches;
 mod recent;
@@ -19,7 +20,7 @@ mod vectors;
 mod vouchers;
 
 use bytes::Bytes;
-use cellmesh_crdt::{Blob, Knowledge, Packed, Span, Spans};
+use cellmesh_crdt::{Blob, Knowledge, Packed, Span, Spans, probe};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +29,7 @@ pub(crate) use compress::{Compressor, Decompressor, Packing};
 pub(crate) use effort::Effort;
 pub(crate) use frames::{FirstKnown, FrameCodec, Parcel};
 pub(crate) use meter::short_list;
+use model::{Modelled, Modeller, Unmodeller};
 pub(crate) use oversize::{OFFERS_MAX, Offer, Piece, Response, Then};
 pub(crate) use patches::{ASKED_NAME_BYTES_MAX, ASKED_UNITS_MAX, Answer, Patches, Question, diff};
 
@@ -70,8 +72,15 @@ pub(crate) enum Message {
 pub(crate) struct Batch {
     pub packing: Packing,
     pub bytes: Bytes,
-    /// How many of the last of them are squeezed payloads, and so were not packed.
-    pub squeezed_bytes: usize,
+    /// So many of the last of them were not packed in that way. They are squeezed payloads, unless they are modelled.
+    pub tail_bytes: usize,
+    pub modelled: Option<Modelled>,
+}
+
+impl Batch {
+    fn ends_streams(&self) -> bool {
+        self.packing == Packing::Plain && self.modelled.is_none()
+    }
 }
 
 /// A batch on the bulk lane. With a piece of an oversize frame, it holds that piece's given bytes instead of frames.
@@ -92,6 +101,7 @@ impl Delivery {
 pub(crate) struct Packer {
     codec: FrameCodec,
     pub compressor: Compressor,
+    modeller: Modeller,
 }
 
 impl Packer {
@@ -115,17 +125,38 @@ impl Packer {
         (self.codec.first_known, self.codec.squeezes) = (first.clone(), effort == Effort::Lightest);
         columns.extend(self.codec.encode(parcels));
         let squeezed = columns.pop().unwrap_or_default();
-        self.compress(None, (&columns, &squeezed.0), effort)
+        self.compress(None, (columns, squeezed.0), effort)
+    }
+
+    /// Whether either end keeps a stream or a model.
+    pub fn is_open(&self) -> bool {
+        self.compressor.is_open() || self.modeller.is_open()
     }
 
     pub fn pack_piece(&mut self, piece: Piece, given: Vec<u8>, effort: Effort) -> Bytes {
-        self.compress(Some(piece), (&[Column(given)], &[]), effort)
+        self.compress(Some(piece), (vec![Column(given)], Vec::new()), effort)
     }
 
-    fn compress(&mut self, piece: Option<Piece>, (columns, squeezed): (&[Column], &[u8]), effort: Effort) -> Bytes {
-        let (packing, mut bytes) = self.compressor.pack(columns, effort);
-        bytes.extend_from_slice(squeezed);
-        let batch = Batch { packing, bytes: bytes.into(), squeezed_bytes: squeezed.len() };
+    /// The last of the columns has the long payloads, and the tail those that are squeezed.
+    fn compress(
+        &mut self,
+        piece: Option<Piece>,
+        (mut columns, mut tail): (Vec<Column>, Vec<u8>),
+        effort: Effort,
+    ) -> Bytes {
+        let text = columns.last().filter(|_| effort == Effort::Strongest && tail.is_empty());
+        let modelled = text.and_then(|text| self.modeller.pack(&text.0)).map(|(modelled, coded)| {
+            probe!("sync: a batch's payloads were modelled");
+            columns.pop();
+            tail = coded;
+            modelled
+        });
+        let (packing, mut bytes) = self.compressor.pack(&columns, effort);
+        bytes.extend_from_slice(&tail);
+        let batch = Batch { packing, bytes: bytes.into(), tail_bytes: tail.len(), modelled };
+        if batch.ends_streams() {
+            self.modeller = Modeller::default();
+        }
         encode(&Message::Batch(Delivery { piece, batch }))
     }
 }
@@ -135,6 +166,7 @@ impl Packer {
 pub(crate) struct Unpacker {
     codec: FrameCodec,
     decompressor: Decompressor,
+    unmodeller: Unmodeller,
 }
 
 impl Unpacker {
@@ -164,10 +196,16 @@ impl Unpacker {
     }
 
     pub fn decompress(&mut self, batch: &Batch) -> Result<Vec<u8>, Malformed> {
-        let packed_bytes = batch.bytes.len().checked_sub(batch.squeezed_bytes);
-        let (packed, squeezed) = batch.bytes.split_at(packed_bytes.ok_or(Malformed("a batch is cut short"))?);
+        let packed_bytes = batch.bytes.len().checked_sub(batch.tail_bytes);
+        let (packed, tail) = batch.bytes.split_at(packed_bytes.ok_or(Malformed("a batch is cut short"))?);
         let mut bytes = self.decompressor.unpack(batch.packing, packed)?;
-        bytes.extend_from_slice(squeezed);
+        match batch.modelled {
+            Some(modelled) => self.unmodeller.unpack(modelled, tail, &mut bytes)?,
+            None => bytes.extend_from_slice(tail),
+        }
+        if batch.ends_streams() {
+            self.unmodeller = Unmodeller::default();
+        }
         Ok(bytes)
     }
 }
