@@ -27,7 +27,7 @@ cell accepts for ever: no retirement, new key or clock ends a voucher. Otherwise
 of that neighbour's writes. The simulator's seeds assert that no cell ever lacks a voucher.
 
 **Keys.** A cell signs with the key of its TLS certificate, and the certificate goes with the voucher, once on each link. Every folder since 0.1.0 has that key and the
-authority's certificate, so it works with no visit, map or link. A core cell's key is its own and its certificate names its tier, which is what [X77](bugs/X77-a-retired-core-cell-changes-the-map.md) needs.
+authority's certificate, so it works with no visit, map or link. A core cell's key is its own, and its certificate names its tier.
 
 **On the wire** a voucher refers to the batch's frames, so it costs its signature and a few bytes for each stretch, however many actors there are.
 
@@ -49,7 +49,7 @@ None but the chosen one was built.
 | Leave unproved entries out of a frame | Their removals would cross with no dot, so that two replicas with the same knowledge could differ. |
 | A home signs every few seconds | What came after the last signature could never be passed on, and that is just what a second home lacks when the first has died. |
 | A home signs only the entries that rose | Every ended actor would keep a voucher alive for ever. |
-| The map's seal as the core's key | Field cells would need keys of their own all the same, and X77 is to end the shared one. |
+| The map's seal as the core's key | Field cells would need keys of their own all the same, and a retired depot keeps that one. |
 | A cell vouches for all that it knew at its upgrade | So can a thief, until some switch ends that. Cells that are dark across the switch would then disagree on what counts. |
 | Tell new actors by a check in their random bits | Some early actors would pass for new, and each bit is taken from the guard against clones. |
 | Tell them by numbers that start at 2^42 | About 4 B more for each stored version. |

@@ -1,15 +1,22 @@
 # X77: a stolen core cell changes the map after it is retired
 
-**Open. Found by** the list of promises. The manual says so too.
+**Narrowed. Found by** the list of promises.
 
-**How it shows.** A retired depot makes a map in which it is admitted again. A ship that reaches it and no voter takes that map.
+**How it showed.** A retired depot made a map in which it was admitted again. A ship that reached it and no voter took that map. On that link it was also trusted with forwarded requests, and at a core cell with Raft.
 
-**Cause.** A cell that reaches no voter hears retired core cells out, since one may have been admitted again and be the only core cell that is left. All core cells share the secret that seals maps, and a
-retirement does not end it. So the forged map has the same bytes as one in which the voters admitted that depot.
+**Cause.** A cell that reaches no voter hears retired core cells out, since one may have been admitted again and be the only core cell that is left. Nothing told that from a thief's word.
 
-**Failed attempt.** Cells stopped hearing retired core cells. The ship then kept its map. But a restored only voter never again linked to the depot that it had admitted after its backup, and
-`disks::a_restored_only_voter_recalls_that_it_admitted_the_other_core_cell` failed. The thief could also still seal a map, and pass it on through a field cell.
+**Fix.** Core cells sign *warrants* for each other with their own keys: "you are in service on my map of this version" (`mesh/src/warrants.rs`). A link to a retired core cell carries only the control lane, and on that
+only the question for its warrants. One that is later than the retirement, from a signer that is not known as retired, earns it a whole link.
 
-**What would close it.** Each core cell needs a key of its own, and each admission the signature of a cell that was in service. That is a redesign of provisioning, the map and the links, and was not built.
+**Test.** `trust::a_dark_ship_takes_no_map_from_a_retired_core_cell`, `a_warrant_from_an_earlier_admission_does_not_undo_a_later_retirement`, and `stolen::a_dark_ship_trusts_a_retired_depot_only_if_another_has_admitted_it_again`.
 
-**Test.** `trust::a_dark_ship_takes_no_map_from_a_retired_core_cell` is expected to fail.
+**Cost.** One signature each way on a new link between core cells. A cluster that is founded again from only a retired depot's disk needs one new depot, whose warrant the ships then believe.
+
+**Failed attempt.** Cells stopped hearing retired core cells. But a restored only voter then never again linked to the depot that it had admitted after its backup. It now finds its own signature on the warrant.
+
+**Still open.** All core cells share the secret that seals maps. So a thief who also has a field cell that is not retired can pass a map on through that.
+`trust::a_dark_ship_takes_no_map_that_a_retired_core_cell_has_sealed_for_a_stolen_neighbour` is expected to fail.
+
+Sealing with each cell's own key would close it, at a price that was judged too high. After voters are lost, their dead depots are retired, and then ships return with maps that those sealed. Those maps
+are the only record of the holds and retirements that the restored voters lack, and no cell can tell a dead signer from a stolen one.

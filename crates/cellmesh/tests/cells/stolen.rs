@@ -8,11 +8,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use cellmesh_courier::{Label, Limits, Reader, Record, Writer, chunks};
 use cellmesh_crdt::{Actor, Frame, Knowledge, Now, RING, Vector};
-use cellmesh_harness::{CellPlan, Cluster, Cut, PATIENCE, wait_for};
+use cellmesh_harness::{CellPlan, Cluster, ClusterPlan, Cut, PATIENCE, wait_for};
 use cellmesh_replica::Source;
 use cellmesh_replica::memory::MemoryDisk;
 use cellmesh_settings::{CellFolder, ClusterFile};
 use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
 
 use crate::up::{Up, free_ports};
 use crate::{cellmesh, output_of, plan, start};
@@ -155,4 +156,39 @@ async fn others_writes_reach_a_restored_home_by_neighbour_and_courier_after_ever
         cluster.wait_for_reply("core-1", "SMEMBERS crew", "[depot, ship, truck]").await?;
     }
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dark_ship_trusts_a_retired_depot_only_if_another_has_admitted_it_again() -> Result<()> {
+    let (ship, depot) = ("field-1", "core-3");
+    let cluster = Cluster::start(ClusterPlan { copies: Some(2), ..plan(3, 1) }).await?;
+    let state = async |cell: &str| {
+        let fleet: Value = serde_json::from_str(&cluster.run(cell, "MESH FLEET ALL").await?)?;
+        Ok::<_, anyhow::Error>(fleet[2]["state"].clone())
+    };
+    cluster.relay.isolate(depot, Cut::Reset);
+    cluster.run("core-1", "MESH RETIRE core-3 FORCE").await?;
+    let version = cluster.connect("core-1").await?.status().await?.map_version;
+    let has_heard = || async { Ok(ensure!(cluster.connect(ship).await?.status().await?.map_version >= version)) };
+    cluster.wait_for("the ship to hear of it", has_heard).await?;
+    let leave_only_the_depot = || {
+        cluster.relay.heal();
+        ["core-1", "core-2"].iter().for_each(|other| cluster.relay.separate(ship, other, Cut::Reset));
+    };
+    leave_only_the_depot();
+    let is_turned_away =
+        |line: &str| line.contains("link down") && line.contains(depot) && line.contains("it is retired");
+    cluster
+        .wait_until("the ship to ask for a warrant", || {
+            cluster.log(ship).is_ok_and(|it| it.lines().any(is_turned_away))
+        })
+        .await?;
+    assert_eq!(state(ship).await?, "retired");
+
+    cluster.run("core-1", "MESH ADMIT core-3").await?;
+    cluster
+        .wait_for("the ship to believe the depot", || async { Ok(ensure!(state(ship).await? != "retired")) })
+        .await?;
+    cluster.wait_for("the ship to write", || cluster.run(ship, "SET from ship")).await?;
+    cluster.wait_for_reply("core-1", "GET from", "ship").await
 }

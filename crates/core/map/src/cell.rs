@@ -121,6 +121,11 @@ impl Cell {
         &self.spec.name
     }
 
+    /// The version that last changed this entry.
+    pub fn changed(&self) -> Version {
+        self.changed
+    }
+
     /// Whether it is a core cell.
     pub fn is_core(&self) -> bool {
         self.spec.tier == Tier::Core

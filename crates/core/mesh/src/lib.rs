@@ -40,6 +40,7 @@ mod settings;
 mod spread;
 mod stock;
 mod view;
+mod warrants;
 
 pub use clock::TimeSource;
 pub use config::Config;

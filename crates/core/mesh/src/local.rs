@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use cellmesh_crdt::{Actor, CellId, Now, Tier};
 use cellmesh_map::{Cell, Map, Member, Range, Status, Stretch, Version, generation_of};
-use cellmesh_replica::Replica;
+use cellmesh_replica::{Replica, Signature};
 use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -142,6 +142,13 @@ impl Local {
     /// Whether the disk must catch up with a replica that is in reach, however long that takes.
     pub fn is_suspect(&self) -> bool {
         self.is_copy() || self.notebook.state.is_behind
+    }
+
+    /// Whether a core cell's genuine signature counts. One that the map lacks may have joined while this cell was dark.
+    pub fn believes(&self, signer: &CellId, signature: &Signature) -> bool {
+        let issued = self.replica.keys().map_or(0, |keys| keys.issued(signature));
+        self.map().and_then(|map| map.cell(signer)).is_none_or(|cell| !cell.is_retired())
+            && issued >= self.view.settings.oldest_key(signer)
     }
 
     pub fn reaches_core(&self) -> bool {

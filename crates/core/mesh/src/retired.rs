@@ -1,7 +1,7 @@
 //! Shuts out retired cells, without shutting out the news that one was admitted again.
 //!
 //! A cell with an old map may know the only core cell that is left as retired. So one that reaches no voter hears
-//! the retired core cells out: it links to each just long enough to take a later map, if there is one.
+//! the retired core cells out: it links to each that has a [warrant](crate::warrants) just long enough to take a later map.
 //!
 //! A retired cell is shut out before it can hear of that map. So it goes by the refusal, and keeps that on disk.
 
@@ -16,6 +16,7 @@ use crate::attach::Tree;
 use crate::local::Local;
 use crate::notebook::{self, NotebookError};
 use crate::peers::Peer;
+use crate::warrants::Warrants;
 
 const NOTE: &str = "mesh/refused-as-retired";
 
@@ -67,7 +68,7 @@ impl Retired {
     }
 
     /// Ends the links to retired cells that have had their say, and chooses those that may have it next.
-    pub fn poll(&mut self, tree: &Tree, local: &mut Local) {
+    pub fn poll(&mut self, tree: &Tree, warrants: &mut Warrants, local: &mut Local) {
         self.keep_refusal(local);
         let Some(map) = local.map().cloned() else { return };
         // The only voter has no other to wait for, and may be a restored copy of one that has since been retired.
@@ -75,6 +76,16 @@ impl Retired {
         let patience = if is_only_voter { Duration::ZERO } else { local.config.reach_patience };
         let period = local.config.hearing_period;
         let heard = std::mem::take(&mut local.hearing);
+        for (name, asked_at) in warrants.asked.clone() {
+            let is_doubted = map.cell(&name).is_some_and(|cell| warrants.doubts(cell));
+            if !is_doubted {
+                local.close(&name, "it is in service again, and may link anew".into());
+            } else if !heard.contains(&name) || local.has_passed(asked_at + period) {
+                warrants.refuted.extend(heard.get(&name).cloned());
+                local.close(&name, "it is retired".into());
+            }
+        }
+        self.again_at.extend(warrants.refuted.drain(..).map(|name| (name, local.now.uptime + period)));
         self.again_at.retain(|cell, _| map.cell(cell).is_some_and(|cell| cell.is_retired()));
         for cell in local.retired.clone().iter().filter_map(|cell| map.cell(cell)) {
             let name = cell.name();

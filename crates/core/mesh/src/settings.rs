@@ -144,7 +144,7 @@ impl KnownSettings {
             return true;
         }
         let keys = local.replica.keys();
-        let Some(signer) = keys.and_then(|keys| signed.signer(keys)).filter(|it| self.counts(it, &signed, local))
+        let Some(signer) = keys.and_then(|keys| signed.signer(keys)).filter(|it| local.believes(it, &signed.signature))
         else {
             probe!("mesh: refused a table of settings");
             return false;
@@ -156,13 +156,6 @@ impl KnownSettings {
         }
         (self.saving, self.reviewed) = (Saving::Due, None);
         true
-    }
-
-    /// A cell that the map lacks may have joined while this one was dark.
-    fn counts(&self, signer: &CellId, signed: &Signed, local: &Local) -> bool {
-        let issued = local.replica.keys().map_or(0, |keys| keys.issued(&signed.signature));
-        local.map().and_then(|map| map.cell(signer)).is_none_or(|cell| !cell.is_retired())
-            && issued >= self.joined.oldest_key(signer)
     }
 
     /// What a peer or a courier must be shown.
@@ -190,9 +183,7 @@ impl KnownSettings {
             self.joined.clone()
         } else {
             // No peer would take those. Without them this cell seems to lack the table, and is given it anew.
-            let mut signed = std::mem::take(&mut self.signed);
-            signed.retain(|(signer, signed)| self.counts(signer, signed, local));
-            self.signed = signed;
+            self.signed.retain(|(signer, signed)| local.believes(signer, &signed.signature));
             let mut shown = Settings::default();
             self.signed.iter().for_each(|(_, signed)| shown.join(&signed.settings));
             shown

@@ -112,6 +112,7 @@ pub(crate) struct Shared {
     listed_addresses: RwLock<BTreeMap<CellId, String>>,
     carriers: Mutex<BTreeMap<CellId, Vec<Route>>>,
     admission: RwLock<Admission>,
+    doubted: RwLock<BTreeSet<CellId>>,
     handlers: RwLock<Handlers>,
     peers: RwLock<BTreeMap<CellId, PeerEntry>>,
     started: watch::Sender<bool>,
@@ -142,6 +143,7 @@ impl Network {
             listed_addresses: RwLock::default(),
             carriers: Mutex::default(),
             admission: RwLock::new(Box::new(|_| Ok(()))),
+            doubted: RwLock::default(),
             handlers: RwLock::default(),
             peers: RwLock::default(),
             started: watch::Sender::new(false),
@@ -217,6 +219,13 @@ impl Network {
     pub fn set_admission(&self, rule: impl Fn(&Identity) -> Result<(), String> + Send + Sync + 'static) {
         *self.0.admission.write() = Box::new(rule);
         self.links().iter().for_each(|link| self.0.enforce_admission(link));
+    }
+
+    /// Has only the handler of the control lane hear of these cells' links. Those of cells that join or leave the set are closed.
+    pub fn set_doubted(&self, cells: BTreeSet<CellId>) {
+        let changed = &std::mem::replace(&mut *self.0.doubted.write(), cells.clone()) ^ &cells;
+        let links = self.links().into_iter().filter(|link| changed.contains(link.peer()));
+        links.for_each(|link| link.close("the trust in its cell has changed"));
     }
 
     /// Asks for a link to `cell`. One that neither side wants, and that carries nothing, closes after a while.
@@ -370,7 +379,12 @@ impl Shared {
         });
         // The rule may have changed since the handshake, when this link was not yet there to be closed.
         self.enforce_admission(link);
-        let handlers = Arc::new(self.handlers.read().clone());
+        let mut handlers = self.handlers.read().clone();
+        if self.doubted.read().contains(link.peer()) {
+            handlers.0.iter_mut().for_each(|(lanes, _)| lanes.retain(|lane| *lane == Lane::Control));
+            handlers.0.retain(|(lanes, _)| !lanes.is_empty());
+        }
+        let handlers = Arc::new(handlers);
         handlers.all().for_each(|handler| handler.link_up(link));
         handlers
     }

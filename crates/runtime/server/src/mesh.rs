@@ -134,6 +134,7 @@ impl MeshHandle {
             links: BTreeMap::new(),
             syncing: BTreeMap::new(),
             wants: BTreeMap::new(),
+            doubted: BTreeSet::new(),
             callers: BTreeMap::new(),
             shortages: BTreeMap::new(),
         };
@@ -333,6 +334,7 @@ struct Driver {
     /// Their data protocol, which the syncer forgets before the mesh hears of their end.
     syncing: BTreeMap<CellId, Arc<Connection>>,
     wants: BTreeMap<CellId, Want>,
+    doubted: BTreeSet<CellId>,
     callers: BTreeMap<Ticket, oneshot::Sender<Outcome>>,
     shortages: BTreeMap<u64, oneshot::Sender<Option<Vector>>>,
 }
@@ -430,6 +432,9 @@ impl Driver {
         }
         let hearing = self.mesh.hearing().clone();
         let effects = self.mesh.poll(now);
+        if std::mem::replace(&mut self.doubted, self.mesh.doubted()) != self.doubted {
+            self.network.set_doubted(self.doubted.clone());
+        }
         if hearing != *self.mesh.hearing() {
             self.set_admission();
         }

@@ -42,14 +42,60 @@ fn the_voters_ignore_a_map_version_that_the_core_did_not_seal() {
     assert_eq!(world.map, before);
 }
 
-/// A known bug: see `journal/bugs/X77-a-retired-core-cell-changes-the-map.md`.
 #[test]
-#[should_panic(expected = "the ship took the thief's map")]
 fn a_dark_ship_takes_no_map_from_a_retired_core_cell() {
     let mut world = World::new(3, 3, &[field("ship", &["{east}"])]);
     world.dark.insert("c2".into());
     world.propose("c0", Change::RetireByForce("c2".into())).unwrap();
     world.settle();
+    let mut forged = world.map.clone();
+    forged.apply(&Change::Admit("c2".into())).unwrap();
+    world.cell("c2").mesh().handle_committed(Arc::new(forged));
+    world.dark.insert("ship".into());
+    world.run_for(4 * A_WHILE);
+    assert!(world.view("ship").map.as_deref() == Some(&world.map), "the ship took the thief's map");
+}
+
+#[test]
+fn a_warrant_from_an_earlier_admission_does_not_undo_a_later_retirement() {
+    let mut world = World::new(3, 3, &[field("ship", &["{east}"])]);
+    for change in [Change::RetireByForce("c2".into()), Change::Admit("c2".into()), Change::RetireByForce("c2".into())] {
+        world.propose("c0", change).unwrap();
+        world.run_for(2 * A_WHILE);
+    }
+    let mut forged = world.map.clone();
+    forged.apply(&Change::Admit("c2".into())).unwrap();
+    world.dark = ["ship".into(), "c2".into()].into();
+    world.tick();
+    world.cell("c2").mesh().handle_committed(Arc::new(forged));
+    world.run_for(4 * A_WHILE);
+    assert!(world.view("ship").map.as_deref() == Some(&world.map), "the ship took the thief's map");
+}
+
+#[test]
+fn a_dark_ship_that_reaches_only_a_core_cell_that_was_admitted_again_hands_its_writes_to_that() {
+    let mut world = World::new(3, 3, &[field("ship", &["{east}"])]);
+    world.propose("c0", Change::RetireByForce("c2".into())).unwrap();
+    world.run_for(A_WHILE);
+    world.dark.insert("ship".into());
+    put(&mut world, "ship", KEY, "new");
+    world.propose("c0", Change::Admit("c2".into())).unwrap();
+    world.run_for(2 * A_WHILE);
+    world.restart("c2");
+    world.dark.insert("c2".into());
+    world.run_for(4 * A_WHILE);
+    assert_eq!(content(&mut world, "c2", KEY), ["new by ship"]);
+}
+
+/// A known bug: see `journal/bugs/X77-a-retired-core-cell-changes-the-map.md`.
+#[test]
+#[should_panic(expected = "the ship took the thief's map")]
+fn a_dark_ship_takes_no_map_that_a_retired_core_cell_has_sealed_for_a_stolen_neighbour() {
+    let truck = CellSpec { neighbors: vec!["ship".into()], ..field("truck", &["{east}"]) };
+    let mut world = World::new(3, 3, &[field("ship", &["{east}"]), truck]);
+    world.dark = ["truck".into(), "c2".into()].into();
+    world.propose("c0", Change::RetireByForce("c2".into())).unwrap();
+    world.run_for(A_WHILE);
     let mut forged = world.map.clone();
     forged.apply(&Change::Admit("c2".into())).unwrap();
     world.cell("c2").mesh().handle_committed(Arc::new(forged));

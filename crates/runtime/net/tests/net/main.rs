@@ -120,6 +120,25 @@ async fn a_cell_that_is_shut_out_loses_its_link_and_is_told_why() {
 }
 
 #[tokio::test]
+async fn a_doubted_cell_is_heard_only_on_the_control_lane_until_its_next_link() {
+    let cluster = Cluster::new();
+    let (thief, mut a) = (cluster.start("b").await, cluster.start("a").await);
+    a.network.set_doubted([thief.name.clone()].into());
+    let link = thief.connect(&a).await;
+    assert!(link.send(Lane::Raft, "unheard") && link.send(Lane::Forward, "unheard"));
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    link.send(Lane::Control, "heard");
+    assert_eq!(a.next_message().await, (Lane::Control, "heard".into()));
+    a.network.set_doubted([].into());
+    assert!(matches!(a.next().await, Event::Down(_)));
+    while link.is_open() {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    thief.connect(&a).await.send(Lane::Raft, "heard");
+    assert_eq!(a.next_message().await, (Lane::Raft, "heard".into()));
+}
+
+#[tokio::test]
 async fn a_field_cell_speaks_before_its_welcome_but_not_again_after_a_refusal() {
     let cluster = Cluster::new();
     let (mut ship, mut a) = (cluster.start("ship").await, cluster.start("a").await);
