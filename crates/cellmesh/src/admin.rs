@@ -132,7 +132,8 @@ fn for_people(mut cells: Vec<Value>) -> Vec<Value> {
     cells.sort_by_key(|cell| {
         let is_settled = cell["state"] == "linked" || cell["state"] == "retired";
         let (backlog_bytes, heard_ms) = (cell["backlog_bytes"].as_u64(), cell["last_heard"].as_u64());
-        (is_settled, heard_ms.is_none(), cell["tier"] != "core", cell["state"] != "dark", Reverse(backlog_bytes))
+        let is_linked = cell["state"] != "dark" && cell["state"] != "outdated";
+        (is_settled, heard_ms.is_none(), cell["tier"] != "core", is_linked, Reverse(backlog_bytes))
     });
     cells.iter_mut().filter(|cell| cell["tier"] == "core").for_each(|cell| cell["holds"] = Value::Null);
     cells

@@ -169,15 +169,17 @@ async fn a_dark_ship_trusts_a_retired_depot_only_if_another_has_admitted_it_agai
     cluster.relay.isolate(depot, Cut::Reset);
     cluster.run("core-1", "MESH RETIRE core-3 FORCE").await?;
     let version = cluster.connect("core-1").await?.status().await?.map_version;
-    let has_heard = || async { Ok(ensure!(cluster.connect(ship).await?.status().await?.map_version >= version)) };
+    let has_heard = || async {
+        ensure!(cluster.connect(ship).await?.status().await?.map_version >= version);
+        Ok(())
+    };
     cluster.wait_for("the ship to hear of it", has_heard).await?;
     let leave_only_the_depot = || {
         cluster.relay.heal();
         ["core-1", "core-2"].iter().for_each(|other| cluster.relay.separate(ship, other, Cut::Reset));
     };
     leave_only_the_depot();
-    let is_turned_away =
-        |line: &str| line.contains("link down") && line.contains(depot) && line.contains("it is retired");
+    let is_turned_away = |line: &str| line.contains("link down") && line.contains(depot) && line.contains("is retired");
     cluster
         .wait_until("the ship to ask for a warrant", || {
             cluster.log(ship).is_ok_and(|it| it.lines().any(is_turned_away))
@@ -187,7 +189,9 @@ async fn a_dark_ship_trusts_a_retired_depot_only_if_another_has_admitted_it_agai
 
     cluster.run("core-1", "MESH ADMIT core-3").await?;
     cluster
-        .wait_for("the ship to believe the depot", || async { Ok(ensure!(state(ship).await? != "retired")) })
+        .wait_for("the ship to believe the depot", || async {
+            (state(ship).await? != "retired").then_some(()).context("it is retired there")
+        })
         .await?;
     cluster.wait_for("the ship to write", || cluster.run(ship, "SET from ship")).await?;
     cluster.wait_for_reply("core-1", "GET from", "ship").await

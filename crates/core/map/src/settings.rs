@@ -19,6 +19,7 @@ const BYTES_MAX: usize = 512 << 10;
 /// What an entry takes besides its name and value.
 const ENTRY_BYTES: usize = 16;
 
+const FINISHED_PROTOCOL: &str = "finished-protocol";
 const OLDEST_KEY_PREFIX: &str = "oldest-key/";
 
 /// One entry. Of two, the greater wins.
@@ -90,6 +91,16 @@ impl Settings {
     /// Revokes those.
     pub fn set_oldest_key(&mut self, cell: &CellId, issued: u64, revision: Revision) {
         self.put(format!("{OLDEST_KEY_PREFIX}{cell}"), Setting { revision, value: Some(issued.to_be_bytes().into()) });
+    }
+
+    /// The latest link protocol that an operator has finished an upgrade to. No cell may use what a later one brings.
+    pub fn finished_protocol(&self) -> Option<u8> {
+        self.value(FINISHED_PROTOCOL)?.first().copied()
+    }
+
+    /// Finishes an upgrade.
+    pub fn set_finished_protocol(&mut self, protocol: u8, revision: Revision) {
+        self.put(FINISHED_PROTOCOL.into(), Setting { revision, value: Some([protocol].into()) });
     }
 
     fn has(&self, name: &str, setting: &Setting) -> bool {

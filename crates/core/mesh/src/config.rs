@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use cellmesh_map::BalanceConfig;
 
-use crate::RoundsConfig;
+use crate::{Release, RoundsConfig};
 
 /// The mesh's waits and limits. A cell that is told nothing uses the defaults.
 #[derive(Clone, Debug)]
 pub struct Config {
+    /// What the cell runs.
+    pub release: Release,
     /// How long a cell dials only the peer that it prefers, before it dials the others too.
     pub dial_stagger: Duration,
     /// How long an unanswered dial may take before a starting cell counts that peer as out of reach. A first
@@ -59,6 +61,7 @@ pub struct Config {
 impl Default for Config {
     fn default() -> Self {
         Self {
+            release: Release::default(),
             dial_stagger: Duration::from_millis(300),
             reach_patience: Duration::from_secs(4),
             hearing_period: Duration::from_secs(20),

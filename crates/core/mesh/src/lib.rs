@@ -45,8 +45,8 @@ mod warrants;
 pub use clock::TimeSource;
 pub use config::Config;
 pub use fleet::{
-    Contact, Fate, Finding, Fleet, LinkBacklog, Loss, LostDisk, LostDisks, Objection, Row, TransactionNotes,
-    UNSENT_WRITES_KNOWN_AFTER, Versions,
+    Contact, Fate, Finding, Fleet, LinkBacklog, Loss, LostDisk, LostDisks, Objection, Program, Release, Row,
+    TransactionNotes, UNSENT_WRITES_KNOWN_AFTER, Versions,
 };
 pub use kept_time::{Boot, TIME_SAVE_PERIOD, corrected_time_ms};
 pub use mesh::{Effect, Identity, Mesh};

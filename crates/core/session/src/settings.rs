@@ -10,6 +10,7 @@ use cellmesh_crdt::{Blob, CellId, Now};
 use cellmesh_map::{Change, Refusal, Revision, Setting, Settings};
 use cellmesh_mesh::ProposalError;
 use cellmesh_resp::Reply;
+use itertools::Itertools;
 
 use crate::access::{Account, Accounts, DEFAULT_USER, put_account};
 use crate::commands::refusal_of;
@@ -31,6 +32,9 @@ pub(crate) enum Edit {
     /// Gives a user all rights and the password with this hash, unless that was ever done.
     ResetPassword(String, Blob),
     Revoke(CellId),
+    FinishUpgrade {
+        is_forced: bool,
+    },
 }
 
 /// One try at an edit.
@@ -75,6 +79,7 @@ impl Draft<'_> {
         };
         let (changed, reply) = match edit {
             Edit::Revoke(cell) => return self.revoke(cell),
+            Edit::FinishUpgrade { is_forced } => return self.finish_upgrade(*is_forced),
             Edit::ShareUsers => (Vec::new(), Reply::OK),
             Edit::SetUser(name, words) => {
                 let before = account_of(name, &accounts);
@@ -124,6 +129,24 @@ impl Draft<'_> {
             ));
         }
         self.edits.set_oldest_key(cell, contact.versions.key, self.revision);
+        Ok(Reply::OK)
+    }
+
+    fn finish_upgrade(&mut self, is_forced: bool) -> Result<Reply, String> {
+        let (fleet, view) = (self.executor.host.fleet(), self.executor.view.load());
+        let own = fleet.cells.get(&self.executor.cell).and_then(|own| own.versions.program.release());
+        let (map, own) = view.map.as_ref().zip(own).ok_or("NOTREADY this cell does not know the fleet yet")?;
+        if self.seen.finished_protocol() >= Some(own.protocol) {
+            return Ok(Reply::OK);
+        }
+        let old = fleet.cells_before(own.protocol, map);
+        if !is_forced && !old.is_empty() {
+            return Err(format!(
+                "ERR these cells are not known to be upgraded: {}; upgrade them first, or add FORCE to leave them dark until they are",
+                old.iter().join(" ")
+            ));
+        }
+        self.edits.set_finished_protocol(own.protocol, self.revision);
         Ok(Reply::OK)
     }
 

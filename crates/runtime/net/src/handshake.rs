@@ -16,10 +16,14 @@ use crate::NetError;
 use crate::detour::Route;
 use crate::tls::Stream;
 
-/// The version of the handshake and of `wire`. It leads each handshake message, so any release can read it.
-const VERSION: u8 = 6;
-/// The version, and the length of the rest.
+/// The latest link protocol that this release speaks. Two cells link if they have one in common. See `journal/upgrades.md`.
+pub const PROTOCOL: u8 = 6;
+/// The earliest. It leads each handshake message, so any release can read it, and the latest leads the rest.
+const OLDEST_PROTOCOL: u8 = 6;
+/// The earliest protocol, and the length of the rest.
 const HEADER_BYTES: usize = 3;
+/// The releases before this protocol spoke only one, and did not name a latest.
+const FIRST_WITH_RANGE: u8 = 6;
 /// More than a dialer sends in the round trip before the answer.
 const EARLY_BYTES_MAX: u64 = 64 << 10;
 
@@ -65,18 +69,22 @@ pub(crate) struct Secured {
 
 impl Secured {
     pub(crate) async fn write(&mut self, message: &impl Serialize) -> Result<(), NetError> {
-        let body = postcard::to_stdvec(message).expect("handshake messages always encode");
+        let body = postcard::to_extend(message, vec![PROTOCOL]).expect("handshake messages always encode");
         let length = u16::try_from(body.len()).expect("handshake messages are short");
-        self.stream.write_all(&[&[VERSION], &length.to_be_bytes()[..], &body].concat()).await?;
+        self.stream.write_all(&[&[OLDEST_PROTOCOL], &length.to_be_bytes()[..], &body].concat()).await?;
         Ok(self.stream.flush().await?)
     }
 
     pub(crate) async fn read<T: DeserializeOwned>(&mut self) -> Result<T, NetError> {
+        self.read_envelope().await?.open(&self.peer.name)
+    }
+
+    pub(crate) async fn read_envelope(&mut self) -> Result<Envelope, NetError> {
         let mut header = [0; HEADER_BYTES];
         self.stream.read_exact(&mut header).await?;
-        let mut body = vec![0; body_bytes(header, &self.peer.name)?];
+        let mut body = vec![0; body_bytes(header)];
         self.stream.read_exact(&mut body).await?;
-        decode(&body)
+        Ok(Envelope { oldest: header[0], body })
     }
 
     /// Says why there will be no link. Closing on what the dialer has sent since its hello could destroy the answer.
@@ -91,8 +99,10 @@ impl Answer {
     /// Takes it from the front of a link's input, once it is whole.
     pub(crate) fn take(input: &mut BytesMut, peer: &CellId) -> Result<Option<Self>, NetError> {
         let Some(header) = input.first_chunk() else { return Ok(None) };
-        let bytes = HEADER_BYTES + body_bytes(*header, peer)?;
-        (input.len() >= bytes).then(|| decode(&input.split_to(bytes)[HEADER_BYTES..])).transpose()
+        let (oldest, bytes) = (header[0], HEADER_BYTES + body_bytes(*header));
+        (input.len() >= bytes)
+            .then(|| Envelope { oldest, body: input.split_to(bytes)[HEADER_BYTES..].into() }.open(peer))
+            .transpose()
     }
 
     pub(crate) fn welcome(self) -> Result<Stamp, NetError> {
@@ -104,13 +114,54 @@ impl Answer {
     }
 }
 
-fn body_bytes([version, length @ ..]: [u8; HEADER_BYTES], peer: &CellId) -> Result<usize, NetError> {
-    if version != VERSION {
-        return Err(NetError::Refused(format!("{peer} speaks link protocol {version}, and this cell {VERSION}")));
-    }
-    Ok(u16::from_be_bytes(length).into())
+fn body_bytes([_, length @ ..]: [u8; HEADER_BYTES]) -> usize {
+    u16::from_be_bytes(length).into()
 }
 
-fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, NetError> {
-    postcard::from_bytes(body).map_err(|_| NetError::Protocol("a malformed handshake"))
+/// A handshake message of any release.
+pub(crate) struct Envelope {
+    oldest: u8,
+    body: Vec<u8>,
+}
+
+impl Envelope {
+    fn latest(&self) -> u8 {
+        self.body.first().copied().filter(|_| self.oldest >= FIRST_WITH_RANGE).unwrap_or(self.oldest)
+    }
+
+    pub(crate) fn is_outdated(&self) -> bool {
+        self.latest() < OLDEST_PROTOCOL
+    }
+
+    /// A later release may add fields at the end.
+    pub(crate) fn open<T: DeserializeOwned>(&self, peer: &CellId) -> Result<T, NetError> {
+        let (oldest, latest) = (self.oldest, self.latest());
+        if self.is_outdated() {
+            Err(NetError::Refused(format!(
+                "{peer} speaks link protocol {latest}, and needs an upgrade to {OLDEST_PROTOCOL}"
+            )))
+        } else if oldest > PROTOCOL {
+            Err(NetError::Refused(format!("{peer} needs link protocol {oldest}, and its peer speaks {PROTOCOL}")))
+        } else {
+            postcard::from_bytes(self.body.get(1..).unwrap_or_default())
+                .or(Err(NetError::Protocol("a malformed handshake")))
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cells_link_if_they_have_a_protocol_in_common_whatever_a_later_release_adds() {
+        const CROSSED: u8 = 1;
+        let judge = |oldest, body: &[u8]| {
+            let envelope = Envelope { oldest, body: body.into() };
+            (matches!(envelope.open(&"ship".into()), Ok(Answer::Crossed)), envelope.is_outdated())
+        };
+        assert_eq!(judge(PROTOCOL, &[PROTOCOL + 1, CROSSED, 42, 42]), (true, false));
+        assert_eq!(judge(PROTOCOL + 1, &[PROTOCOL + 2, CROSSED]), (false, false));
+        assert_eq!(judge(5, &[PROTOCOL, CROSSED]), (false, true));
+    }
 }

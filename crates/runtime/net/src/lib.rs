@@ -38,6 +38,7 @@ mod wire;
 
 pub use dial::HANDSHAKE_TIME_MAX;
 pub use error::NetError;
+pub use handshake::PROTOCOL;
 pub use link::{Handler, Hearing, Lane, Link, LinkId};
 pub use loan::Loan;
 pub use lobby::Lobby;

@@ -114,6 +114,9 @@ pub trait Handler: Send + Sync {
     /// An attempt to dial a wanted cell failed. One that goes unanswered fails only after many seconds.
     fn dial_failed(&self, _cell: &CellId) {}
 
+    /// This cell has dialed, and its release is too old to link.
+    fn outdated(&self, _cell: &CellId) {}
+
     /// The link ended. Of the messages sent on each lane, some prefix arrived.
     fn link_down(&self, _link: &Link) {}
 }

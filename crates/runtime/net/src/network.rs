@@ -448,7 +448,11 @@ impl Shared {
         let started = Instant::now();
         let (stream, peer) = self.tls().accept(Socket::new(stream, self.traffic.clone())?).await?;
         let mut secured = Secured { stream, peer, round_trip: started.elapsed(), route: Route::new() };
-        let admitted = secured.read().await.and_then(|hello: Hello| {
+        let envelope = secured.read_envelope().await?;
+        if envelope.is_outdated() && self.admit(&secured.peer).is_ok() {
+            self.handlers.read().all().for_each(|handler| handler.outdated(&secured.peer.name));
+        }
+        let admitted = envelope.open(&secured.peer.name).and_then(|hello: Hello| {
             self.admit(&secured.peer).map_err(NetError::Refused)?;
             Ok(hello)
         });

@@ -12,8 +12,8 @@ use cellmesh_consensus::{Consensus, ProposeError};
 use cellmesh_crdt::{CellId, HASH_SLOTS, Knowledge, Position, Tier, Vector};
 use cellmesh_map::{CellSpec, Change, Map, Settings, Version};
 use cellmesh_mesh::{
-    Config, Effect, Fleet, Identity, LinkBacklog, Loss, LostDisk, LostDisks, Mesh, Proof, ProposalError, RoundsConfig,
-    Shortage, Ticket, UNSENT_WRITES_KNOWN_AFTER, View, refusal_as_retired,
+    Config, Effect, Fleet, Identity, LinkBacklog, Loss, LostDisk, LostDisks, Mesh, Proof, ProposalError, Release,
+    RoundsConfig, Shortage, Ticket, UNSENT_WRITES_KNOWN_AFTER, View, refusal_as_retired,
 };
 use cellmesh_net::{Handler, Lane, Link, NetError, Network, Want};
 use cellmesh_settings::{CellFolder, CellSettings};
@@ -47,6 +47,7 @@ enum Input {
     LinkDown(Link),
     StallChanged(Link),
     DialFailed(CellId),
+    Outdated(CellId),
     Message(Link, Bytes, OwnedSemaphorePermit),
     Committed(Arc<Map>),
     Propose(Change, oneshot::Sender<Outcome>),
@@ -96,7 +97,11 @@ impl MeshHandle {
         let place = folder.place();
         let spec = CellSpec { cluster_address, ..spec_of(settings.cell())? };
         let identity = Identity { spec, seeds, proof, place, boot: clock.boot(), entropy: rand::random() };
-        let config = Config { rounds: RoundsConfig::for_horizon(settings.cluster.horizon), ..Config::default() };
+        let config = Config {
+            release: release(),
+            rounds: RoundsConfig::for_horizon(settings.cluster.horizon),
+            ..Config::default()
+        };
         let mut mesh = Mesh::open(config, identity, storage.replica().clone(), clock.uncorrected())
             .context("reading the map from the data folder")?;
         let described = settings
@@ -268,6 +273,11 @@ impl MeshHandle {
     }
 }
 
+fn release() -> Release {
+    let parts = [env!("CARGO_PKG_VERSION_MAJOR"), env!("CARGO_PKG_VERSION_MINOR"), env!("CARGO_PKG_VERSION_PATCH")];
+    Release { number: parts.map(|part| part.parse().expect("they are small")), protocol: cellmesh_net::PROTOCOL }
+}
+
 fn log_lost_disks(earlier: &Arc<LostDisks>, later: &Arc<LostDisks>) {
     let is_new = |disk: &LostDisk| !Arc::ptr_eq(earlier, later) && earlier.iter().all(|(known, _)| known != disk);
     for (LostDisk { cell, fate }, _) in later.unaccepted().filter(|(disk, _)| is_new(disk)) {
@@ -308,6 +318,10 @@ impl Handler for Listener {
 
     fn stall_changed(&self, link: &Link) {
         self.inputs.send(Input::StallChanged(link.clone())).ok();
+    }
+
+    fn outdated(&self, cell: &CellId) {
+        self.inputs.send(Input::Outdated(cell.clone())).ok();
     }
 
     fn dial_failed(&self, cell: &CellId) {
@@ -402,6 +416,7 @@ impl Driver {
                     self.mesh.handle_link_stall(link.peer(), link.is_stalled())
                 }
                 Input::LinkDown(_) | Input::Message(..) | Input::StallChanged(_) => {}
+                Input::Outdated(cell) => self.mesh.handle_outdated(&cell),
                 Input::DialFailed(cell) => {
                     self.mesh.handle_dial_failed(&cell);
                     failed.insert(cell);

@@ -51,6 +51,7 @@ impl Roster {
         let map = local.notebook.map.as_ref()?;
         let around = Surroundings {
             own: map.cell(&local.identity.spec.name)?,
+            release: local.config.release,
             map,
             peers: &local.peers,
             dials: &local.dials,

@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use cellmesh_crdt::{CellId, Knowledge};
 use cellmesh_map::{Revision, Version};
 
-use super::Surroundings;
 use super::links::{LinkBacklog, LinkState};
 use super::telling::Told;
 use super::unsent::{Unsent, own_writes_beyond};
+use super::{Program, Surroundings};
 
 #[derive(Default)]
 pub(super) struct Line {
@@ -19,8 +19,8 @@ pub(super) struct Line {
     pub heard_ms: Option<u64>,
     /// The field cells that reach this one by way of the peer.
     pub relayed: BTreeSet<CellId>,
-    /// The revisions of the settings that the peer has told of.
-    pub revisions: BTreeMap<CellId, Revision>,
+    /// What the peer has told of its own settings and program, and of those of the cells behind it.
+    pub versions: BTreeMap<CellId, (Revision, Program)>,
     pub told: Told,
     readings: u32,
     /// The peer's own writes that it has told of since the last reading, and those that were missing then.

@@ -36,7 +36,7 @@ pub(crate) use self::roster::Roster;
 pub use self::roster::UNSENT_WRITES_KNOWN_AFTER;
 pub use self::rows::Row;
 use self::unsent::Hearsay;
-pub use self::versions::Versions;
+pub use self::versions::{Program, Release, Versions};
 use crate::peers::{Dials, Peer};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,13 +65,14 @@ pub(crate) enum Message {
     LostDisks(LostDisks),
     /// In place of those, from a field cell to a core cell: the disks that their own cells found to be a copy or damaged.
     Found(Vec<LostDisk>),
-    /// From a field cell: the revision of its settings, and of those of the cells that reach the core by way of it.
-    Revisions(BTreeMap<CellId, Revision>),
+    /// From a field cell: the revision of its settings and its program, and those of the cells that reach the core by way of it.
+    Versions(BTreeMap<CellId, (Revision, Program)>),
 }
 
 /// The rest of the cell, as the roster needs it.
 struct Surroundings<'a> {
     own: &'a Cell,
+    release: Release,
     map: &'a Arc<Map>,
     peers: &'a BTreeMap<CellId, Peer>,
     dials: &'a Dials,

@@ -6,7 +6,7 @@ use cellmesh_crdt::CellId;
 use cellmesh_map::{Cell, Map, Slot, Standing, Stretch};
 use serde::{Deserialize, Serialize};
 
-use super::Versions;
+use super::{Program, Versions};
 
 /// What is known of every cell. Linked core cells agree on it. A field cell knows only the cells that it dials.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -72,6 +72,17 @@ pub enum Objection {
 }
 
 impl Fleet {
+    /// The cells in service that are not known to speak this protocol. One that has never run will get the latest release.
+    pub fn cells_before<'a>(&self, protocol: u8, map: &'a Map) -> Vec<&'a CellId> {
+        let is_old = |cell: &&Cell| match self.cells.get(cell.name()).map(|it| it.versions.program).unwrap_or_default()
+        {
+            Program::Unknown => cell.announced > 0,
+            Program::Outdated => true,
+            Program::Of(release) => release.protocol < protocol,
+        };
+        map.cells().filter(|cell| !cell.is_retired()).filter(is_old).map(Cell::name).collect()
+    }
+
     /// Why the cell should not be retired yet.
     pub fn objection_to_retiring(&self, map: &Map, name: &CellId) -> Option<Objection> {
         let contact = self.cells.get(name).copied().unwrap_or_default();

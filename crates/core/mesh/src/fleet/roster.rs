@@ -17,7 +17,7 @@ use super::retired_disks::RetiredDisks;
 use super::sole::SoleWrites;
 use super::unsent::{Run, backlog_elsewhere, own_writes_lacked};
 use super::{
-    Fate, Finding, Fleet, LinkBacklog, Loss, LostDisk, LostDisks, Message, Surroundings, Versions, parts, telling,
+    Fate, Finding, Fleet, LinkBacklog, Loss, LostDisk, LostDisks, Message, Program, Surroundings, parts, telling,
 };
 use crate::NotebookError;
 use crate::notebook::{read, write};
@@ -113,7 +113,11 @@ impl Roster {
     }
 
     pub fn note_key(&mut self, cell: &CellId, key: u64) {
-        self.board.versions.raise(cell, Versions { key, ..Versions::default() });
+        self.board.versions.raise_key(cell, key);
+    }
+
+    pub fn note_outdated(&mut self, cell: &CellId) {
+        self.is_changed |= self.board.versions.set_program(cell, Program::Outdated);
     }
 
     pub fn name_tag(&mut self, tag: &str) {
@@ -261,10 +265,13 @@ impl Roster {
                 let relayed = &map.neighborhood(from) & &cells;
                 self.lines.get_mut(from).into_iter().for_each(|line| line.relayed.clone_from(&relayed));
             }
-            Message::Revisions(mut revisions) => {
+            Message::Versions(mut versions) => {
                 let near = map.neighborhood(from);
-                revisions.retain(|cell, _| near.contains(cell));
-                self.lines.get_mut(from).into_iter().for_each(|line| line.revisions.clone_from(&revisions));
+                versions.retain(|cell, _| near.contains(cell));
+                for (cell, (_, program)) in versions.iter().filter(|(_, (_, it))| matches!(it, Program::Of(_))) {
+                    self.board.versions.set_program(cell, *program);
+                }
+                self.lines.get_mut(from).into_iter().for_each(|line| line.versions.clone_from(&versions));
             }
             Message::Tags(tags) => {
                 // Many names have one position, and only the first is kept.
@@ -380,10 +387,11 @@ impl Roster {
         self.board.unsent.review(around);
         self.tell_links(around);
         // A revision that this cell has not reached may be made up, and would hide all true ones.
-        let told = self.lines.values().flat_map(|line| &line.revisions).filter(|(_, it)| **it <= self.revision);
-        for (cell, &settings) in told.chain([(name, &self.revision)]) {
-            self.board.versions.raise(cell, Versions { settings, ..Versions::default() });
+        let told = self.lines.values().flat_map(|line| &line.versions).map(|(cell, (revision, _))| (cell, *revision));
+        for (cell, revision) in told.filter(|(_, it)| *it <= self.revision).chain([(name, self.revision)]) {
+            self.board.versions.raise_settings(cell, revision);
         }
+        self.board.versions.set_program(name, Program::Of(around.release));
         let linked = self.board.sightings.reached_from(name);
         if linked != self.linked {
             // The cell that lost the link has usually said so. One that died with it has not.

@@ -6,7 +6,7 @@ use cellmesh_crdt::{CellId, Position, Spans, Tier};
 use cellmesh_map::{Cell, Map, Standing, Status, Stretch};
 use serde::Serialize;
 
-use super::{Contact, Fleet};
+use super::{Contact, Fleet, Program};
 
 /// One cell of the fleet.
 #[derive(Clone, Debug, Serialize)]
@@ -22,6 +22,7 @@ pub struct Row<'a> {
     unsent_writes: bool,
     drain: Option<Drain>,
     zone: Option<&'a str>,
+    release: Option<String>,
     users_version: u64,
 }
 
@@ -32,6 +33,7 @@ enum State {
     Merging,
     Slow,
     Dark,
+    Outdated,
     Draining,
     Retired,
 }
@@ -71,6 +73,7 @@ impl Fleet {
                 unsent_writes: contact.has_unsent_writes,
                 drain: (cell.standing == Standing::Drained).then(|| held.map_or(Drain::Done, |_| Drain::UnderWay)),
                 zone: cell.spec.zone.as_deref(),
+                release: contact.versions.program.release().map(|release| release.to_string()),
                 users_version: contact.versions.settings,
             })
         };
@@ -92,6 +95,7 @@ impl Fleet {
 fn state(cell: &Cell, contact: &Contact) -> State {
     match cell.standing {
         Standing::Retired => State::Retired,
+        _ if !contact.is_linked && contact.versions.program == Program::Outdated => State::Outdated,
         _ if !contact.is_linked => State::Dark,
         Standing::Drained => State::Draining,
         Standing::Admitted if contact.is_slow => State::Slow,

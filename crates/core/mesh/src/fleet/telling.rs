@@ -10,7 +10,7 @@ use itertools::Itertools;
 use super::board::{Board, Facts};
 use super::line::Line;
 use super::unsent::{Hearsay, own_writes};
-use super::{Fleet, Loss, LostDisks, Message, Surroundings};
+use super::{Fleet, Loss, LostDisks, Message, Program, Surroundings};
 use crate::view::affinity;
 
 /// What one peer has been told on the present link.
@@ -22,7 +22,7 @@ pub(super) struct Told {
     hearsay: Hearsay,
     expected: BTreeSet<Actor>,
     relayed: BTreeSet<CellId>,
-    revisions: BTreeMap<CellId, Revision>,
+    versions: BTreeMap<CellId, (Revision, Program)>,
     losses: Vec<Loss>,
     lost_disks: Arc<LostDisks>,
 }
@@ -45,7 +45,7 @@ pub(super) fn messages(
         };
         messages
             .into_iter()
-            .chain([told.hearsay(peer, board, around), told.revisions(peer, &relayed, board, around)])
+            .chain([told.hearsay(peer, board, around), told.versions(peer, &relayed, board, around)])
             .flatten()
             .map(|message| (peer.clone(), message))
             .collect_vec()
@@ -106,7 +106,7 @@ impl Told {
         (std::mem::replace(&mut self.relayed, relayed.clone()) != relayed).then_some(Message::Relayed(relayed))
     }
 
-    fn revisions(
+    fn versions(
         &mut self,
         peer: &CellId,
         relayed: &BTreeSet<CellId>,
@@ -114,11 +114,9 @@ impl Told {
         around: &Surroundings,
     ) -> Option<Message> {
         (!around.own.is_core() && is_nearer_to_core(peer, around)).then_some(())?;
-        let all =
-            relayed.iter().chain([around.own.name()]).map(|cell| (cell.clone(), board.versions.of(cell).settings));
-        let revisions = BTreeMap::from_iter(all.filter(|(_, revision)| *revision > 0));
-        (std::mem::replace(&mut self.revisions, revisions.clone()) != revisions)
-            .then_some(Message::Revisions(revisions))
+        let all = relayed.iter().chain([around.own.name()]).map(|cell| (cell, board.versions.of(cell)));
+        let versions = BTreeMap::from_iter(all.map(|(cell, it)| (cell.clone(), (it.settings, it.program))));
+        (std::mem::replace(&mut self.versions, versions.clone()) != versions).then_some(Message::Versions(versions))
     }
 
     fn tags(&mut self, fleet: &Fleet) -> Option<Message> {

@@ -1,4 +1,6 @@
-//! How far each cell is known to have come in the cluster's settings, and in its own keys.
+//! Which release each cell runs, and how far it is known to have come in the cluster's settings and in its own keys.
+
+use std::fmt;
 
 use cellmesh_crdt::CellId;
 use cellmesh_map::Revision;
@@ -6,18 +8,58 @@ use serde::{Deserialize, Serialize};
 
 use super::table::{Fact, Table};
 
-/// Both only rise.
+/// A release of the program.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Release {
+    /// Major, minor and patch.
+    pub number: [u16; 3],
+    /// The latest link protocol that it speaks.
+    pub protocol: u8,
+}
+
+impl fmt::Display for Release {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [major, minor, patch] = self.number;
+        write!(out, "{major}.{minor}.{patch}")
+    }
+}
+
+/// What a cell was last found to run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Program {
+    /// It has not been heard since releases were first told.
+    #[default]
+    Unknown,
+    /// It has dialed, and was too old to link.
+    Outdated,
+    /// It has said so.
+    Of(Release),
+}
+
+impl Program {
+    /// Its release, if that is known.
+    pub fn release(self) -> Option<Release> {
+        if let Self::Of(release) = self { Some(release) } else { None }
+    }
+}
+
+/// Of one cell.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Versions {
     /// The revision of the settings that it goes by.
     pub settings: Revision,
     /// When the latest of its certificates that a core cell has met was issued.
     pub key: u64,
+    /// A cell may go back to an earlier release, so this is the one with the higher count.
+    pub program: Program,
+    program_count: u64,
 }
 
 impl Fact for Versions {
     fn join(&mut self, other: &Self) {
         (self.settings, self.key) = (self.settings.max(other.settings), self.key.max(other.key));
+        (self.program_count, self.program) =
+            (self.program_count, self.program).max((other.program_count, other.program));
     }
 }
 
@@ -26,11 +68,22 @@ impl Table<CellId, Versions> {
         self.get(cell).copied().unwrap_or_default()
     }
 
-    /// A cluster with no settings and no renewed key has no rows.
-    pub fn raise(&mut self, cell: &CellId, versions: Versions) {
-        let known = self.of(cell);
-        if versions.settings > known.settings || versions.key > known.key {
-            self.learn(cell.clone(), versions, None);
+    pub fn raise_settings(&mut self, cell: &CellId, settings: Revision) {
+        if settings > self.of(cell).settings {
+            self.learn(cell.clone(), Versions { settings, ..Versions::default() }, None);
         }
+    }
+
+    pub fn raise_key(&mut self, cell: &CellId, key: u64) {
+        if key > self.of(cell).key {
+            self.learn(cell.clone(), Versions { key, ..Versions::default() }, None);
+        }
+    }
+
+    /// Returns whether that is news.
+    pub fn set_program(&mut self, cell: &CellId, program: Program) -> bool {
+        let known = self.of(cell);
+        let later = Versions { program, program_count: known.program_count + 1, ..known };
+        (known.program != program).then(|| self.learn(cell.clone(), later, None)).is_some()
     }
 }

@@ -6,8 +6,8 @@ use cellmesh_crdt::{Blob, CellId, Now};
 use cellmesh_resp::{Reply, parse_reply};
 use itertools::Itertools;
 
-use super::mesh::{STOPPING, current_map};
-use super::{Builtin, error, fields, fleet, keyword, quoted, unknown_subcommand, wrong_arity};
+use super::mesh::{STOPPING, current_map, settings_edit};
+use super::{Builtin, error, fields, fleet, keyword, unknown_subcommand, wrong_arity};
 use crate::Passwords;
 use crate::access::{Account, Action, DEFAULT_USER};
 use crate::connection::{Ending, Next, Port, Session};
@@ -18,8 +18,8 @@ use crate::work::Work;
 /// The first word of a change to the users, as a field cell passes it to the core.
 const WORD: &[u8] = b"acl";
 
-/// By then every core cell has heard of a certificate that another has just met.
-const KEY_NEWS_TIME: Duration = Duration::from_secs(1);
+/// By then every core cell has heard of a certificate or release that another has just met.
+const FLEET_NEWS_TIME: Duration = Duration::from_secs(1);
 
 const NAME_BYTES_MAX: usize = 256;
 /// Valkey lists these for every user.
@@ -102,8 +102,8 @@ pub(super) fn change(session: &mut Session, edit: Edit, args: Vec<Blob>, now: No
         port.lift_deadline();
         let executor = port.service.executor.clone();
         let making = async {
-            if matches!(edit, Edit::Revoke(_)) {
-                port.sleep(KEY_NEWS_TIME).await;
+            if matches!(edit, Edit::Revoke(_) | Edit::FinishUpgrade { .. }) {
+                port.sleep(FLEET_NEWS_TIME).await;
             }
             match executor.is_field() {
                 true => ask_core(&port, fleet::core_cell_in_reach(&port, &map)?, args).await,
@@ -139,10 +139,7 @@ async fn ask_core(port: &Port, core: CellId, args: Vec<Blob>) -> Result<Reply, F
 pub(crate) fn passed_edit<'a>(args: &[&'a [u8]]) -> Option<(Edit, Action<'a>)> {
     match args {
         [WORD, rest @ ..] => Some((parse_edit(rest).ok()?, Builtin::acl_action(rest[0]))),
-        [word, cell] if keyword(word) == "revoke" => {
-            Some((Edit::Revoke(CellId::from(&*quoted(cell))), Builtin::mesh_action(word)))
-        }
-        _ => None,
+        _ => Some((settings_edit(args)?, Builtin::mesh_action(args[0]))),
     }
 }
 

@@ -34,7 +34,8 @@ READS MERGED|LOCAL|STRICT
 ONCE <token> <command> [<arg> ...]
 SPLIT <slot> [<position>] | MOVE <slot> <from> <to> | RECOVER <slot> | BALANCE ON|OFF
 HOLD <cell> <what> | RELEASE <cell> <what> | PRIORITY <what> <n> | FLUSH ON|OFF
-DRAIN <cell> | RETIRE <cell> [FORCE] | ADMIT <cell> | REVOKE <cell> | ACCEPTLOSS <cell> | RESTOREVOTERS";
+DRAIN <cell> | RETIRE <cell> [FORCE] | ADMIT <cell> | REVOKE <cell> | ACCEPTLOSS <cell> | RESTOREVOTERS
+UPGRADE FINISH [FORCE]";
 
 pub(super) fn mesh(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Next, Reply> {
     let subcommand = keyword(args[0]);
@@ -47,6 +48,9 @@ pub(super) fn mesh(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Ne
     if !session.is_settled() {
         return Ok(Next::Later);
     }
+    if let Some(edit) = settings_edit(args) {
+        return acl::change(session, edit, args.iter().map(|&arg| arg.into()).collect(), now);
+    }
     let reply = match (&*subcommand, &args[1..]) {
         ("help", []) => Reply::Array(HELP.lines().map(Reply::status).collect()),
         ("status", []) => as_json(session.service.status()),
@@ -57,10 +61,6 @@ pub(super) fn mesh(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Ne
             return Ok(session.task(|port| fleet::all_cells(port, map)));
         }
         ("acceptloss", [cell]) => return fleet::accept_loss(session, CellId::from(&*quoted(cell))),
-        ("revoke", [cell]) => {
-            let args = args.iter().map(|&arg| arg.into()).collect();
-            return acl::change(session, Edit::Revoke(CellId::from(&*quoted(cell))), args, now);
-        }
         ("hotkeys", []) => as_json(hot_keys(session, now)),
         ("locate", [key]) => as_json(locate(&*current_map(session)?, key)),
         ("keyinfo", [key]) => measure(session, key, now)?,
@@ -105,6 +105,20 @@ pub(super) fn mesh(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Ne
         }
     };
     Ok(reply.into())
+}
+
+/// The change to the cluster's settings that these arguments after `MESH` make, if they are one.
+pub(super) fn settings_edit(args: &[&[u8]]) -> Option<Edit> {
+    let is = |word: &[u8], name: &str| keyword(word) == name;
+    match args {
+        [revoke, cell] if is(revoke, "revoke") => Some(Edit::Revoke(CellId::from(&*quoted(cell)))),
+        [upgrade, finish, options @ ..] if is(upgrade, "upgrade") && is(finish, "finish") => match options {
+            [] => Some(Edit::FinishUpgrade { is_forced: false }),
+            [force] if is(force, "force") => Some(Edit::FinishUpgrade { is_forced: true }),
+            _ => None,
+        },
+        _ => None,
+    }
 }
 
 fn as_json(value: impl Into<Value>) -> Reply {

@@ -118,7 +118,7 @@ pub(super) async fn scrape(State(site): State<Arc<Site>>, mut visitor: Visitor) 
 }
 
 fn with_flags(mut row: Value) -> Value {
-    row["dark"] = (row["state"] == "dark").into();
+    row["dark"] = (row["state"] == "dark" || row["state"] == "outdated").into();
     row["merging"] = (row["state"] == "merging").into();
     row["draining"] = (row["drain"] == "under way").into();
     row["last_heard_ms"] = row["last_heard"].take();

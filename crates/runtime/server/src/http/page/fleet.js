@@ -1,11 +1,11 @@
 // The cells: first those that need attention, and then all of them.
 
-import { byId, bytes, count, duration, element, fill, moment, refusal, table } from "./parts.js";
+import { byId, bytes, count, duration, element, fill, isDark, moment, refusal, table } from "./parts.js";
 
 // Of each kind, so that sixty dark ships do not push a drain or the merge's plot off the screen.
 const ROWS_BEFORE_FOLD = 4;
 const HOLDS_SHOWN_MAX = 3;
-const TONES = { dark: "bad", slow: "bad", draining: "busy", merging: "busy", linked: "good", retired: "quiet" };
+const TONES = { dark: "bad", outdated: "bad", slow: "bad", draining: "busy", merging: "busy", linked: "good", retired: "quiet" };
 
 const unfolded = new Set();
 let latest;
@@ -13,7 +13,7 @@ let latest;
 function describe(cell, nowMs) {
   const drain = { "under way": "still handing over", done: "drained: it can be stopped and retired" }[cell.drain];
   const facts = [];
-  if (cell.state === "dark") {
+  if (isDark(cell)) {
     const since = `for ${duration((nowMs - cell.last_heard) / 1000)}, since ${moment(cell.last_heard)}`;
     facts.push(cell.last_heard === null ? "never heard" : since);
     if (cell.unsent_writes)
@@ -42,7 +42,7 @@ function byUrgency(one, other) {
 function attentionGroup(state, cells, { now_ms: nowMs, merge }) {
   const shown = unfolded.has(state) || cells.length <= ROWS_BEFORE_FOLD + 1 ? cells : cells.slice(0, ROWS_BEFORE_FOLD);
   const rows = shown.map((cell) => {
-    const peak = cell.state !== "dark" && cell.backlog_bytes > 0 && merge.peaks[cell.name];
+    const peak = !isDark(cell) && cell.backlog_bytes > 0 && merge.peaks[cell.name];
     const bar = peak ? [Object.assign(element("progress", ""), { value: 1 - cell.backlog_bytes / peak })] : [];
     const facts = element("span", "quiet", describe(cell, nowMs));
     return element("li", "", element("b", "", cell.name), stateOf(cell), facts, ...bar);

@@ -1,6 +1,6 @@
 // Plots the backlog of the merge that is under way, or of the last one.
 
-import { byId, bytes, count, duration, element, fill, moment, plot } from "./parts.js";
+import { byId, bytes, count, duration, element, fill, isDark, moment, plot } from "./parts.js";
 
 export function showMerge({ fleet, merge, now_ms: nowMs }) {
   const points = fleet.error ? [] : merge.points;
@@ -15,9 +15,9 @@ export function showMerge({ fleet, merge, now_ms: nowMs }) {
   const ends = [moment(startMs), left > 0 ? "now" : moment(endMs)];
   fill("merge-times", ...ends.map((end) => element("span", "", end)));
 
-  const merging = fleet.filter((cell) => cell.state !== "dark" && cell.backlog_bytes > 0);
+  const merging = fleet.filter((cell) => !isDark(cell) && cell.backlog_bytes > 0);
   const slowest = Math.max(0, ...merging.map((cell) => cell.seconds_left));
-  const cutOff = fleet.filter((cell) => cell.state === "dark" && cell.backlog_bytes > 0 && merge.peaks[cell.name]);
+  const cutOff = fleet.filter((cell) => isDark(cell) && cell.backlog_bytes > 0 && merge.peaks[cell.name]);
   const took = duration((endMs - startMs) / 1000);
   const ending =
     cutOff.length > 0 ? `was cut off after ${took}, with ${count(cutOff.length, "cell")} unfinished` : `took ${took}`;

@@ -74,3 +74,5 @@ export async function ask(path) {
   if (!response.ok) throw new Error(await response.text());
   return response.json();
 }
+
+export const isDark = (cell) => cell.state === "dark" || cell.state === "outdated";
