@@ -16,7 +16,7 @@ A position is 14 bits of Redis' hash slot, 26 bits of a second hash of the hash 
 
 A cell runs commands on `--threads` event loops, for its own clients and for other cells alike. They also route forwarded requests, and
 [move the bytes of busy links](forwarding-on-the-loops.md). Other links have one more thread for each eight loops, which takes a link back from a loop that is held up. Other threads
-sync the log, write the store and load cold keys, and pack backlogs at a lower priority.
+sync the log, [replicate](replicating-on-a-beat.md), write the store and load cold keys, and pack backlogs at a lower priority.
 
 ## Storage
 
@@ -31,8 +31,8 @@ range. If the system has no thread to give, they run after the next write-back.
 
 | step | when | what it does |
 | --- | --- | --- |
-| commit | at once; but while every thread for commands is busy, 1 ms after the last began | Writes all pending entries as one block, and syncs it. Entries that arrive meanwhile form the next block. |
-| publish | every 2 to 20 ms | Turns synced blocks into the history that links follow. Writes to one range share a record. |
+| commit | at once, or by the next beat if it has only merges; but while every thread for commands is busy, 1 ms after the last began | Writes all pending entries as one block, and syncs it. Entries that arrive meanwhile form the next block. |
+| publish | on each beat, or at once if somebody waits | Turns synced blocks into the history that links follow. Writes to one range share a record. |
 | write back | after 2 s, or sooner under load or for a sweep | Writes each changed key to the store once, with the knowledge and the journals, all as of one place in the log. |
 | trim | as the log grows | Flushes the store, and frees the segments below that place. |
 
@@ -99,12 +99,7 @@ sends its first frame to a new home after six.
 
 Changes gather in a *window*, in which an item that changes many times counts once. What the peer itself sent is left out.
 
-| link | time between windows |
-| --- | --- |
-| core to core | 4 to 25 ms (up to 50 ms among 40 core cells), or 200 ms behind a backlog |
-| to or from a field cell | 100 to 700 ms, or 3 s behind a backlog |
-
-Within those limits the time grows with the round trip and with the last window's size, so a hot key costs a field link
+Within [its limits](../docs/sync.md) the time between windows grows with the round trip and with the last window's size, so a hot key costs a field link
 about 5 kB/s however often it is written. A write after a quiet spell leaves at once, and so does one that `WAIT` waits for.
 
 ### The sweep
