@@ -20,7 +20,17 @@ A sweep frees nothing until its end, so it empties at most half of the free spac
 | 500 MB | 828 MB | 427 MB |
 | 750 MB | 1,083 MB | 408 MB |
 
-One run each, with `--memory 256MiB`. `space::` in `disk` holds it.
+One run each, with `--memory 256MiB`. After 1,250 MB the store had 4.4 and 1.3 times its data. `space::` in `disk` holds it.
+
+Other shapes, with nine writes in ten on a tenth of the keys, give these multiples of 100 to 150 MB of live data. One run each.
+
+| rewriting | at its peak | 20 s after |
+| --- | --- | --- |
+| values of 1 MB | 2.0 | 1.3 |
+| values of 400 bytes | 2.2 | 1.6 |
+| fields of 2 KB in three hashes | 2.1 | 1.7 |
+| edits of documents of 5 KB | 1.9 | 1.4 |
+| new keys of 4 KB while the oldest are deleted, beside some that rest | 1.3 | 1.2 |
 
 ## A full disk could not be emptied
 

@@ -443,7 +443,10 @@ async fn deleting_at_one_of_three_full_homes_gives_all_of_them_room() -> Result<
     let mut client = cluster.connect("core-1").await?;
     // Every file of the store keeps some.
     for index in (0..count).filter(|index| index % 5 > 0) {
-        assert_eq!(client.run(command!["DEL", format!("photo:{index}")]).await?, Reply::Integer(1));
+        let key = format!("photo:{index}");
+        // A token's receipt goes ahead of its write.
+        let delete = if index % 50 == 1 { command!["MESH", "ONCE", &key, "DEL", &key] } else { command!["DEL", &key] };
+        assert_eq!(client.run(delete).await?, Reply::Integer(1));
     }
     wait_for_room(&cluster).await?;
     cluster.wait_for_reply_everywhere("DBSIZE", &count.div_ceil(5).to_string()).await?;

@@ -4,7 +4,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use crate::waiters::Waiters;
-use crate::{Lsn, Refusal, StorageError};
+use crate::{Lsn, Refusal, Replica, StorageError};
 
 /// Something that a driver may want to act on. It is reported on the thread that caused it, perhaps under locks,
 /// so the observer must only wake others.
@@ -110,6 +110,13 @@ impl Health {
             self.announce(Event::HealthChanged);
         }
         Refusal::Stopped(error)
+    }
+}
+
+impl Replica {
+    /// Why not even a read can be trusted, if so.
+    pub fn check_readable(&self) -> Result<(), Refusal> {
+        self.health.check_readable()
     }
 }
 

@@ -65,6 +65,11 @@ impl Replica {
         self.check_reserve(Use::Freeing).or_else(|_| self.health())
     }
 
+    /// The same for the receipts that come ahead of other cells' writes.
+    pub(crate) fn check_reserve_for_receipts(&self) -> Result<(), Refusal> {
+        self.check_reserve(Use::Merging).or_else(|_| self.health())
+    }
+
     /// The same for a merge, which waits for the store once merges have had their share.
     pub(crate) fn check_open_for(&self, purpose: Use) -> Result<(), Refusal> {
         self.check_reserve(purpose)?;

@@ -71,7 +71,7 @@ impl Replica {
 
     /// Changes the floor and saves it, in order with other changes.
     fn change_floor(&self, change: impl FnOnce(&mut OwnFloor, u64)) -> Result<(), Refusal> {
-        self.health()?;
+        self.check_reserve_for_notes()?;
         self.log_notes_with(|_| {
             let index = &mut *self.receipts.write();
             change(&mut index.floor, index.seconds);

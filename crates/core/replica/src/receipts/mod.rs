@@ -176,7 +176,7 @@ impl Replica {
 
     /// Saves receipts from another cell.
     pub fn add_receipts(&self, receipts: &[Receipt]) -> Result<(), Refusal> {
-        self.health()?;
+        self.check_reserve_for_receipts()?;
         while !self.try_to_add_receipts(receipts)? {}
         Ok(())
     }
