@@ -155,7 +155,7 @@ impl EventLoop {
         };
         start_thread(|| {
             event_loop.crew.storage.pace().note_busy();
-            Box::new(event_loop).run();
+            event_loop.bench.clone().serve(Some(Box::new(event_loop)));
         })?;
         let listener = worker.clone();
         crew.storage.listen(move || listener.follow_log(&replica));
@@ -254,7 +254,7 @@ impl EventLoop {
             let leaving = Vec::from_iter(keys.into_iter().filter_map(|key| self.remove(key)));
             worker.post(|mail| mail.arrivals.extend(leaving));
         }
-        self.meter.begin(now);
+        self.meter.go_on(now);
     }
 
     /// The duties that can leave, each with what it has taken in this window.

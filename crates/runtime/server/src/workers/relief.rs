@@ -2,12 +2,13 @@
 //!
 //! Nothing says in advance that a turn will be long: its command may be broad, or wait for a key or for the disk. So an
 //! event loop is left on a [`Bench`] during each turn, and keeps putting off a timer. If that rings, a watching thread wakes,
-//! the loop goes on in a new thread, and the old thread ends with its turn. A thread that has only lost its processor is left
-//! alone, since a new one would wait for it too.
+//! and the loop goes on in another thread. The old one stands by after its turn, since a new thread must fill a new heap.
+//! A thread that has only lost its processor is left alone, since a new one would wait for it too.
 
 use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -17,11 +18,15 @@ use crate::scheduling::{Watched, Work};
 
 /// The timer is put off this often, by twice as much. A turn that is then blocked or goes on computing is long.
 const GAP: Duration = Duration::from_millis(3);
+const STAND_BY_TIME: Duration = Duration::from_secs(10);
 
 /// Where a `T` waits while its thread takes a turn.
 pub(super) struct Bench<T> {
     seat: Mutex<Seat<T>>,
     timer: OwnedFd,
+    /// Gives the number of a long turn to the thread that stands by, if one does.
+    calls: SyncSender<u64>,
+    stand_by: Mutex<Receiver<u64>>,
 }
 
 struct Seat<T> {
@@ -47,7 +52,9 @@ impl<T: Relieved> Bench<T> {
     /// A bench with the thread that watches it.
     pub fn start() -> io::Result<Arc<Self>> {
         let seat = Mutex::new(Seat { waiting: None, turn: 0, thread: None, renew_at: Duration::ZERO });
-        let bench = Arc::new(Self { seat, timer: timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)? });
+        let (timer, (calls, stand_by)) =
+            (timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?, sync_channel(0));
+        let bench = Arc::new(Self { seat, timer, calls, stand_by: stand_by.into() });
         let own = bench.clone();
         std::thread::Builder::new().name("relief".into()).spawn(move || own.watch())?;
         Ok(bench)
@@ -92,6 +99,17 @@ impl<T: Relieved> Bench<T> {
         seat.waiting.take_if(|_| seat.turn == turn)
     }
 
+    /// Runs the loop on this thread, and again whenever it is called back.
+    pub fn serve(&self, mut waiting: Option<Box<T>>) {
+        loop {
+            waiting.into_iter().for_each(T::run);
+            let Some(Ok(turn)) = self.stand_by.try_lock().map(|calls| calls.recv_timeout(STAND_BY_TIME)) else {
+                return;
+            };
+            waiting = self.take(turn);
+        }
+    }
+
     fn watch(self: Arc<Self>) {
         Work::Urgent.take_up();
         loop {
@@ -100,14 +118,17 @@ impl<T: Relieved> Bench<T> {
             seat.renew_at = Duration::ZERO;
             let (turn, Some(thread)) = (seat.turn, seat.thread) else { continue };
             drop(seat);
-            let used_before = thread.used();
+            let (used_before, mut gap) = (thread.used(), GAP);
             while let Some(wants_relief) = self.is_in(turn) {
-                if wants_relief && is_held_up(thread, used_before) {
+                let is_due = wants_relief && is_held_up(thread, used_before);
+                if is_due && self.calls.try_send(turn).is_err() {
                     // It is taken only by a thread that has started, so it stays where it is if none can be.
                     let own = self.clone();
-                    let _ = start_thread(move || own.take(turn).map_or((), T::run));
+                    let _ = start_thread(move || own.serve(own.take(turn)));
                 }
-                std::thread::sleep(GAP);
+                // Looking must not add much to a shortage of processors.
+                std::thread::sleep(if is_due { GAP } else { gap });
+                gap = (gap * 2).min(GAP * 8);
             }
         }
     }

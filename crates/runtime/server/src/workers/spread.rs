@@ -17,8 +17,6 @@ const JOINED_MAX: f64 = 0.4;
 const JOIN_PATIENCE: Duration = Duration::from_secs(1);
 /// Loads that differ by less are left as they are.
 const DIFFERENCE_MIN: f64 = 0.25;
-/// A loop that is awake for this much of the time is full, whatever it waits for.
-const AWAKE_MAX: f64 = 0.95;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Move {
@@ -45,31 +43,41 @@ pub(super) struct Meter {
     began_at: Duration,
     used_before: Duration,
     slept: Duration,
+    /// How long the thread had waited for a processor by then, if the window before was a busy one.
+    queued_before: Option<Duration>,
     /// Since when its work would have fitted an earlier loop.
     fits_since: Option<Duration>,
 }
 
 impl Meter {
-    /// Starts a window, on the thread that runs the loop now.
+    /// Starts anew, on the thread that runs the loop now.
     pub fn begin(&mut self, now: Duration) {
         (self.window, self.began_at, self.slept) = (self.window + 1, now, Duration::ZERO);
-        self.used_before = thread_time();
+        (self.used_before, self.queued_before) = (thread_time(), None);
+    }
+
+    /// Starts the window after one that was read.
+    pub fn go_on(&mut self, now: Duration) {
+        let queued = self.queued_before;
+        self.begin(now);
+        self.queued_before = queued;
     }
 
     pub fn note_sleep(&mut self, time: Duration) {
         self.slept += time;
     }
 
-    /// The load, once the window is over.
+    /// The load, once the window is over. Waiting for the disk counts, since another loop could work meanwhile. Waiting for
+    /// a processor does not, since another would wait too.
     #[inline]
-    pub fn read(&self, now: Duration) -> Option<f64> {
+    pub fn read(&mut self, now: Duration) -> Option<f64> {
         let length = now.checked_sub(self.began_at).filter(|length| *length >= WINDOW)?;
-        let awake = 1.0 - self.slept.div_duration_f64(length);
-        Some(if awake > AWAKE_MAX {
-            awake
-        } else {
-            thread_time().saturating_sub(self.used_before).div_duration_f64(length)
-        })
+        let awake = length.saturating_sub(self.slept);
+        let queued = (awake > length.mul_f64(FULL)).then(time_queued).flatten();
+        let waited =
+            queued.zip(std::mem::replace(&mut self.queued_before, queued)).map(|(now, then)| now.saturating_sub(then));
+        let used = thread_time().saturating_sub(self.used_before);
+        Some(waited.map_or(used, |waited| used.max(awake.saturating_sub(waited))).div_duration_f64(length))
     }
 
     /// What the loop with the index `own` should give away.
@@ -88,6 +96,12 @@ impl Meter {
 
 fn thread_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("a thread's time is not negative")
+}
+
+/// How long the calling thread has waited for a processor, if the kernel says.
+fn time_queued() -> Option<Duration> {
+    let counts = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
+    counts.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
 }
 
 #[cfg(test)]
