@@ -7,7 +7,6 @@
 //! between slices of a long one. So neither kind gets less than half of a full loop. In a very long round, clients whose
 //! turns are short go with the peers, or each of their requests would wait for all the costly ones.
 
-use std::cell::Cell;
 use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -34,10 +33,6 @@ const AWAY_MAX: usize = 8;
 const CLIENTS_SLICE: Duration = Duration::from_millis(1);
 const LONG_ROUND: Duration = Duration::from_millis(20);
 const SHORT_TURN: Duration = Duration::from_micros(250);
-
-thread_local! {
-    pub(super) static CURRENT_LOOP: Cell<Option<usize>> = const { Cell::new(None) };
-}
 
 struct Slot {
     /// The duty, unless it is taking a turn.
@@ -100,7 +95,6 @@ impl Relieved for EventLoop {
         let (mut events, mut buffer) = (Events::with_capacity(EVENTS_MAX), vec![0; READ_BYTES]);
         let (worker, bench, clock) = (self.worker.clone(), self.bench.clone(), self.crew.clock);
         let (mut now, mut synced) = (clock.now(), Lsn::default());
-        CURRENT_LOOP.set(Some(self.index));
         bench.take_seat();
         self.meter.begin(now.uptime);
         loop {
@@ -259,7 +253,7 @@ impl EventLoop {
 
     /// The duties that can leave, each with what it has taken in this window.
     fn movable(&self) -> impl Iterator<Item = (usize, Duration)> {
-        let slots = self.slots.iter().filter(|(_, slot)| slot.present.as_ref().is_some_and(|it| !it.is_pinned));
+        let slots = self.slots.iter().filter(|(_, slot)| slot.present.is_some());
         slots.map(|(key, slot)| (key, self.spent_by(slot)))
     }
 

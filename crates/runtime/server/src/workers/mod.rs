@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use cellmesh_crdt::Now;
 use cellmesh_replica::Lsn;
-use event_loop::{CURRENT_LOOP, EventLoop};
+use event_loop::EventLoop;
 use mio::event::Event;
 use parking_lot::Mutex;
 use worker::{ALL, Hired, Worker};
@@ -66,12 +66,6 @@ pub(crate) struct Wait {
     pub synced: Option<Lsn>,
 }
 
-/// The index of the loop whose turn this thread is taking.
-#[expect(dead_code, reason = "for duties that are pinned")]
-pub(crate) fn current_loop() -> Option<usize> {
-    CURRENT_LOOP.get()
-}
-
 /// At most so many threads, beside those that are held up in a long turn. Each starts with its first duty.
 pub(crate) struct Workers(Arc<Crew>);
 
@@ -107,11 +101,6 @@ impl Workers {
         Self(Arc::new(Crew { storage, clock, workers, starting: Mutex::default() }))
     }
 
-    #[expect(dead_code, reason = "for duties that are pinned")]
-    pub fn loop_count(&self) -> usize {
-        self.0.workers.len()
-    }
-
     /// Gives every duty a turn.
     pub fn wake_all(&self) {
         self.0.started().for_each(|worker| worker.post(|mail| mail.woken.push(ALL)));
@@ -129,12 +118,6 @@ impl Workers {
             tracing::warn!(%error, "cannot start another thread for commands");
             self.0.worker(0)
         });
-        worker.map(|worker| worker.post(|mail| mail.arrivals.push(Hired::new(duty, false))))
-    }
-
-    /// Gives the duty to this loop for good.
-    #[expect(dead_code, reason = "for duties that are pinned")]
-    pub fn adopt_on(&self, index: usize, duty: Box<dyn Duty>) -> io::Result<()> {
-        self.0.worker(index).map(|worker| worker.post(|mail| mail.arrivals.push(Hired::new(duty, true))))
+        worker.map(|worker| worker.post(|mail| mail.arrivals.push(Hired::new(duty))))
     }
 }

@@ -24,14 +24,12 @@ pub(super) struct Hired {
     pub duty: Box<dyn Duty>,
     pub waker: Waker,
     pub address: Arc<Address>,
-    /// Whether it stays on its loop.
-    pub is_pinned: bool,
 }
 
 impl Hired {
-    pub fn new(duty: Box<dyn Duty>, is_pinned: bool) -> Self {
+    pub fn new(duty: Box<dyn Duty>) -> Self {
         let address = Arc::<Address>::default();
-        Self { duty, waker: address.clone().into(), address, is_pinned }
+        Self { duty, waker: address.clone().into(), address }
     }
 }
 
