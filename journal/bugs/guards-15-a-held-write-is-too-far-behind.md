@@ -17,6 +17,7 @@ A writer is a connection at any cell, and its transactions and tokens count too.
 | --- | --- |
 | A reserve, renewed once when a write was about to be refused | One bulk writer used up both. |
 | A third reserve for connections that had written little | Transactions, tokens and forwarded writes were not counted, and a writer with a new connection for each write took it all. |
+| All of the headroom at once | Bulk writers used it up in a moment, and were refused after a stall of 2.6 s, where the reserves had carried them through nearly 5 s. So half of it comes free over 4 s. |
 | Letting small writes in while the log itself is behind | It turned `BEHIND` into `UNCERTAIN` at a stalled disk. |
 
 **Tests.** In `held_behind_links`: `a_small_held_write_is_taken_though_a_bulk_writer_is_refused`, `a_bulk_writer_of_any_kind_leaves_room_for_a_small_write_of_any_kind`,

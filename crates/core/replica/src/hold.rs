@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use cellmesh_crdt::Now;
+
 use crate::health::Health;
 use crate::reserve::Use;
 use crate::{Event, Refusal, Replica};
@@ -39,10 +41,14 @@ impl Replica {
     /// Asks whether this writer may make a write of this size now. While the disk is behind, bulk writers wait for it and
     /// leave room for the others.
     #[inline]
-    pub fn take_share(&self, writer: u64, request_bytes: impl FnOnce() -> usize) -> Result<(), Refusal> {
+    pub fn take_share(&self, writer: u64, request_bytes: impl FnOnce() -> usize, now: Now) -> Result<(), Refusal> {
         // A write that is refused anyway takes nothing.
         let is_in_question = self.log.is_busy() && self.check_open_to_clients().is_ok();
-        if is_in_question && !self.log.take_share(writer, request_bytes()) { Err(Refusal::Busy) } else { Ok(()) }
+        if is_in_question && !self.log.take_share(writer, request_bytes(), now.uptime) {
+            Err(Refusal::Busy)
+        } else {
+            Ok(())
+        }
     }
 
     /// Whether any client's writes wait until [`Event::Relieved`].

@@ -5,11 +5,13 @@
 //!
 //! A client's write runs if what its writer has had, and several times its own size, are still free. So one bulk writer gets
 //! half of the headroom, each further one less, and some is always left for a smaller write by somebody else. The writes
-//! that do not run are woken in order at the spell's end.
+//! that do not run are woken in order at the spell's end. Half of the headroom comes free only by and by, so that bulk
+//! writers who ask again are slowed through a long spell, and not refused.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 
@@ -21,6 +23,8 @@ use crate::Event;
 const WRITE_BYTES: usize = 256;
 /// A write needs this many times its size to be free.
 const SIZE_FACTOR: usize = 8;
+/// All of the headroom is free after this long.
+const RELEASE_TIME: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(super) struct Headroom {
@@ -39,6 +43,7 @@ pub(super) struct Headroom {
 struct Shares {
     by_writer: BTreeMap<u64, usize>,
     all_bytes: usize,
+    first_asked_at: Option<Duration>,
     has_turned_away: bool,
 }
 
@@ -76,16 +81,18 @@ impl Log {
 
     /// During a spell, gives a writer its share for a request of this size, if that is free.
     #[cold]
-    pub fn take_share(&self, writer: u64, request_bytes: usize) -> bool {
+    pub fn take_share(&self, writer: u64, request_bytes: usize, now: Duration) -> bool {
         let (headroom_bytes, taken_bytes) = (self.headroom_bytes(), self.headroom.taken_bytes.load(Relaxed));
         // A larger one is judged by what it changes.
-        let bytes = (WRITE_BYTES + request_bytes).min(headroom_bytes / SIZE_FACTOR / 2);
+        let bytes = (WRITE_BYTES + request_bytes).min(headroom_bytes / SIZE_FACTOR / 3);
         let shares = &mut *self.headroom.shares.lock();
         // A short request may change a large row.
         let taken_bytes = taken_bytes.max(shares.all_bytes);
         let asked_bytes = shares.by_writer.get(&writer).copied().unwrap_or(0);
         let had_bytes = (asked_bytes as u128 * taken_bytes as u128 / shares.all_bytes.max(1) as u128) as usize;
-        let fits = taken_bytes + had_bytes + bytes * SIZE_FACTOR <= headroom_bytes;
+        let age = now.saturating_sub(*shares.first_asked_at.get_or_insert(now)).min(RELEASE_TIME);
+        let free_bytes = headroom_bytes as f64 * f64::midpoint(age.div_duration_f64(RELEASE_TIME), 1.0);
+        let fits = taken_bytes + had_bytes + bytes * SIZE_FACTOR <= free_bytes as usize;
         if fits {
             shares.by_writer.insert(writer, asked_bytes + bytes);
             shares.all_bytes += bytes;

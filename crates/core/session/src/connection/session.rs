@@ -37,6 +37,8 @@ use crate::work::Work;
 
 /// The longest time for which a command is left that nothing will wake.
 const RETRY_GAP_MAX: Duration = Duration::from_millis(100);
+/// A bulk writer that waits for the disk asks this often for the headroom that has come free meanwhile.
+const HEADROOM_RETRY_GAP: Duration = Duration::from_millis(700);
 
 /// What became of a command.
 pub(crate) enum Next {
@@ -273,11 +275,13 @@ impl Session {
         if !self.once_batch.is_empty() {
             self.start_once_batch(waker, now);
         }
-        // No alarm rings in a field cell's last moment.
-        if std::mem::take(&mut self.awaits_disk)
-            && (!self.service.executor.replica.wake_when_relieved(waker) || self.deadline.has_given_up(now.uptime))
-        {
-            self.try_again_soon(now);
+        if std::mem::take(&mut self.awaits_disk) {
+            // No alarm rings in a field cell's last moment.
+            if self.service.executor.replica.wake_when_relieved(waker) && !self.deadline.has_given_up(now.uptime) {
+                self.wake_at = self.wake_at.into_iter().chain([now.uptime + HEADROOM_RETRY_GAP]).min();
+            } else {
+                self.try_again_soon(now);
+            }
         }
         if self.is_on_cluster_port() {
             self.return_pass(!self.is_settled() || self.task.as_ref().is_some_and(Task::has_deadline));
