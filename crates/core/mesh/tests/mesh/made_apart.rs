@@ -75,8 +75,10 @@ fn each_key_that_lacks_the_longer_life_beyond_the_budget_is_counted() {
 fn a_large_range_keeps_more_expired_keys_for_a_dark_cell_than_the_least_budget() {
     let mut world = World::new(1, 1, &[field("ship", &["{east}"])]);
     world.settle();
+    // A range's size is that of its compressed values, so these must not repeat themselves.
+    let manifest: String = (1..=625_u32).map(|word| format!("{:08x}", word.wrapping_mul(0x9e37_79b9))).collect();
     for index in 0..100 {
-        run(&mut world, "c0", ["SET", &format!("{{east}}manifest-{index}"), &"x".repeat(5_000)]);
+        run(&mut world, "c0", ["SET", &format!("{{east}}manifest-{index}"), &format!("{index}{manifest}")]);
     }
     let rounds = RoundsConfig { spared_bytes: 1_000, ..RoundsConfig::default() };
     assert_eq!(count_apart_in(world, 100, rounds, Duration::from_mins(5)), [100, 100, 0]);
