@@ -66,7 +66,8 @@ By `scripts/measure_field_link.py`, with 300 actors in the tag, 20 writes a seco
 | the depot, and a truck behind the ship | 900, 1,188 | 886, 894 | 31.3, 27.6 | 17.6, 22.0 |
 | nobody | 11, 11 | 7, 7 | 1.0, 1.0 | 0.4, 0.4 |
 
-So a link that brings news pays about 290 bytes a second, whatever the load, which is 0.6% of a line of 400 kbit/s.
+So a link that brings news pays about 290 bytes a second, whatever the load, which is 0.6% of a line of 400 kbit/s. In the profile of a calm storm, under 0.5% of the samples
+had a function of vouchers on their stack, at depots and at ships alike.
 A field cell does not check the vouchers that its link to a core cell brings, since they are that cell's own.
 
 An actor now tells 19 bits of its cell's name where it told 20, and has 43 random bits where it had 44. So the chance that 280 cells have a pair of [twins](bugs/core-4-names-with-one-hash.md) rises from 4% to 7%.

@@ -21,5 +21,8 @@ A list inside one ask, such as a transaction's steps, decoded to about 25 times 
 **Failed attempt.** A cap of 16,384 entries in a field cell's vector stopped the thief. It also ended the sync of an honest ship that had had 20,000 runs in the dark, so that its saved write never arrived.
 `trust::a_ship_that_has_had_very_many_runs_in_the_dark_hands_over` guards against that.
 
+**A quota, on paper.** A home could pause a field cell's link beyond so many new actors, until an operator raises that. But a thief can make up actors of the form that releases up to 0.5.1 made, which name no
+cell and need no [voucher](../vouchers.md). Counted against no cell they escape the quota, and counted against all they let a thief pause honest ships. They can be refused once no cell can still have unsent writes of those releases.
+
 **Why no bound will do.** That ship's frame has the same form as the thief's: many new actors, whose writes were all replaced. A home must take it or lose saved writes. Stretches are no different, since keys
 that were merged one by one cut up honest knowledge too. A bound needs a way to collect the entries of ended runs, which vectors do not have. `Want` and `Transactions` carry the same knowledge, so the same holds for them.

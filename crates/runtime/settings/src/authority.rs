@@ -11,7 +11,7 @@ use rcgen::{
 use ring::hmac;
 use serde::{Deserialize, Serialize};
 
-use crate::{CellEntry, Credentials, Identity, SERVER_NAME, Secret, SettingsError, files};
+use crate::{CellEntry, Credentials, Identity, SERVER_NAME, Secret, SettingsError, UserEntry, files};
 
 /// No cell's name starts with `_`, so this cannot clash with a cell's folder.
 pub(crate) const AUTHORITY_FILE: &str = "_authority.toml";
@@ -59,6 +59,12 @@ impl Authority {
         }
         let holds: Vec<_> = cell.holds.iter().map(|what| what.parse().expect("the file was validated")).collect();
         derive_key(&self.core_secret(), &CellSpec::holds_text(&cell.name, &holds))
+    }
+
+    /// No cell has the key that it comes from, so it is of no help in guessing the password.
+    pub(crate) fn salt(&self, user: &UserEntry) -> [u8; 16] {
+        let of_user = derive_key(self.key.expose().as_bytes(), &format!("salt of {}", user.name));
+        *derive_key(&of_user, user.password.expose()).first_chunk().expect("a key has 32 bytes")
     }
 
     fn core_secret(&self) -> Vec<u8> {

@@ -10,6 +10,7 @@ use cellmesh_crdt::{CellId, Tier};
 use serde::de::Error;
 use serde::{Deserialize, Serialize};
 
+use crate::authority::Authority;
 use crate::{Address, Rate, SettingsError, User, UserEntry, files, validate};
 
 const COPIES_DEFAULT: usize = 3;
@@ -62,9 +63,13 @@ impl ClusterFile {
     }
 
     /// Separates the passwords, which no cell may store, from the rest.
-    pub(crate) fn split_off_users(mut self, earlier: &[User]) -> (Self, Vec<User>) {
+    pub(crate) fn split_off_users(mut self, authority: &Authority, earlier: &[User]) -> (Self, Vec<User>) {
         let default = self.password.take().map(UserEntry::with_all_rights);
-        let users = default.into_iter().chain(self.users.drain(..)).map(|entry| User::new(&entry, earlier)).collect();
+        let users = default
+            .into_iter()
+            .chain(self.users.drain(..))
+            .map(|entry| User::new(&entry, authority, earlier))
+            .collect();
         (self, users)
     }
 

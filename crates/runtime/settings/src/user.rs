@@ -8,6 +8,7 @@ use ring::{digest, hmac, pbkdf2};
 use serde::{Deserialize, Serialize};
 
 use crate::Secret;
+use crate::authority::Authority;
 
 /// About 20 ms of a current core. A cell pays it for each guess until it has seen the right password.
 const ITERATIONS: NonZeroU32 = NonZeroU32::new(100_000).unwrap();
@@ -46,11 +47,12 @@ pub struct User {
 }
 
 impl User {
-    /// It keeps the hash that an earlier one has of the same password, so that all cells' files stay alike.
-    pub(crate) fn new(entry: &UserEntry, earlier: &[Self]) -> Self {
+    /// Every run of `provision` gives the same hash, or keeps an earlier release's, so that all cells' files are alike.
+    pub(crate) fn new(entry: &UserEntry, authority: &Authority, earlier: &[Self]) -> Self {
         let password = entry.password.expose().as_bytes();
         let kept = earlier.iter().find(|user| user.name == entry.name && user.password.verify(password));
-        let password = kept.map_or_else(|| PasswordHash::new(password), |user| user.password.clone());
+        let password =
+            kept.map_or_else(|| PasswordHash::salted(password, authority.salt(entry)), |user| user.password.clone());
         Self { name: entry.name.clone(), rules: entry.rules.clone(), password }
     }
 }
@@ -81,7 +83,10 @@ impl PartialEq for PasswordHash {
 impl PasswordHash {
     /// Hashes a password with a fresh salt.
     pub fn new(password: &[u8]) -> Self {
-        let salt: [u8; 16] = generate(&SystemRandom::new()).expect("the system has a random source").expose();
+        Self::salted(password, generate(&SystemRandom::new()).expect("the system has a random source").expose())
+    }
+
+    fn salted(password: &[u8], salt: [u8; 16]) -> Self {
         let mut hash = [0; digest::SHA256_OUTPUT_LEN];
         pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, ITERATIONS, &salt, password, &mut hash);
         Self { iterations: ITERATIONS, salt, hash, is_of_digest: false, known: OnceLock::new() }

@@ -1,6 +1,6 @@
 //! A user as the cluster's settings keep it, and the words of `ACL SETUSER` that change it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cellmesh_crdt::Blob;
 use cellmesh_map::{Revision, Setting, Settings};
@@ -68,9 +68,9 @@ pub(super) fn accounts_in(settings: &Settings) -> Option<Accounts> {
     settings.under(PREFIX).next().map(|_| settings.under(PREFIX).filter_map(read).collect())
 }
 
-/// Whether an operator has ever changed or removed this user.
-pub(super) fn was_changed(name: &str, settings: &Settings) -> bool {
-    settings.under(PREFIX).any(|(other, setting)| other == name && setting.revision > Settings::FIRST_REVISION)
+/// The users that an operator has ever changed or removed.
+pub(super) fn changed_in(settings: &Settings) -> BTreeSet<&str> {
+    settings.under(PREFIX).filter(|(_, it)| it.revision > Settings::FIRST_REVISION).map(|(name, _)| name).collect()
 }
 
 /// Sets or removes an account.

@@ -78,6 +78,7 @@ struct List {
     users: BTreeMap<String, Arc<User>>,
     /// The user of a client that has not authenticated, if that is allowed.
     anonymous: Option<Arc<User>>,
+    differing: Vec<String>,
     /// Indexes go round, so that a removed user's is not used again soon.
     last_index: u16,
 }
@@ -108,7 +109,10 @@ impl Users {
         let (mut waiting, old) = (self.waiting.lock(), self.list.load_full());
         let mut new = List { settings: settings.clone(), last_index: old.last_index, ..List::default() };
         let taken = BTreeSet::from_iter(old.users.values().map(|user| user.index));
-        for (name, (revision, account)) in self.accounts_in(settings) {
+        let (accounts, changed) = (self.accounts_in(settings), account::changed_in(settings));
+        let differs = |name: &&String| self.first.get(*name) != accounts.get(*name) && !changed.contains(name.as_str());
+        new.differing = self.first.keys().merge(accounts.keys()).dedup().filter(differs).cloned().collect();
+        for (name, (revision, account)) in accounts {
             let user = old.users.get(&name).filter(|user| user.made == account.made).cloned().unwrap_or_else(|| {
                 let mut later = (1..=u16::MAX).map(|step| new.last_index.wrapping_add(step));
                 new.last_index = later.find(|index| !taken.contains(index)).expect("the settings have room for fewer");
@@ -180,11 +184,7 @@ impl Users {
 
     /// The users that this cell's file has otherwise than the file that the cluster's came from, and that nobody has set since.
     pub(crate) fn differing(&self) -> Vec<String> {
-        let settings = self.settings();
-        let shared = self.accounts_in(&settings);
-        let differs =
-            |name: &&String| self.first.get(*name) != shared.get(*name) && !account::was_changed(name, &settings);
-        self.first.keys().merge(shared.keys()).dedup().filter(differs).cloned().collect()
+        self.list.load().differing.clone()
     }
 
     /// Whether these credentials need no password, and come from another host.

@@ -121,6 +121,18 @@ fn a_second_run_adds_cells_and_leaves_the_others_alone() {
 }
 
 #[test]
+fn runs_in_different_folders_with_one_authority_write_the_same_users() {
+    let outs = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let users = |index: usize| {
+        provision(&load(FILE).unwrap(), outs[index].path()).unwrap();
+        CellFolder::new(outs[index].path().join("ship-7")).settings().unwrap().users
+    };
+    let first = users(0);
+    fs::copy(outs[0].path().join("_authority.toml"), outs[1].path().join("_authority.toml")).unwrap();
+    assert!(users(1) == first && users(2) != first);
+}
+
+#[test]
 fn cells_are_not_added_without_the_authority() {
     let out = tempfile::tempdir().unwrap();
     provision(&load(FILE).unwrap(), out.path()).unwrap();
