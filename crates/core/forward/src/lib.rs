@@ -7,6 +7,8 @@
 //!
 //! If no cell in reach has some of what is owed, the cell ends the sessions that may have seen it, and owes it no more.
 //!
+//! Each cell tells its links when it lags or stops, and routes then turn to another replica before a request can fail.
+//!
 //! A write has a *lease*, after which its replica does not start it. If it is given up, later writes to its keys wait that out.
 //!
 //! | type | how many | job |

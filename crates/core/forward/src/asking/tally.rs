@@ -40,7 +40,9 @@ impl Tally {
     #[inline]
     pub fn add(&mut self, report: &Report) {
         let (stretch, dots) = match report {
-            Report::Rise(stretch, dots) => (*stretch, dots),
+            Report::Rise(stretch, dots) if dots.len() < DOTS_MAX => (*stretch, dots),
+            // A range's first report has every actor.
+            Report::Rise(..) => return self.known.get_mut().join(&report.to_knowledge()),
             Report::Pieces(pieces) => return self.known.get_mut().join(pieces),
         };
         let gathered = self.rises.get_mut().entry(stretch).or_default();
@@ -49,9 +51,9 @@ impl Tally {
                 Some(known) => known.sequence = known.sequence.max(dot.sequence),
                 None => gathered.push(*dot),
             }
-            if gathered.len() >= DOTS_MAX {
-                self.known.get_mut().raise(&stretch.span(), &gathered.drain(..).collect());
-            }
+        }
+        if gathered.len() >= DOTS_MAX {
+            self.known.get_mut().raise(&stretch.span(), &gathered.drain(..).collect());
         }
         if self.rises.get_mut().len() > STRETCHES_MAX {
             self.gather();
@@ -91,8 +93,8 @@ mod tests {
             let mixed = step.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
             let start = mixed % if step < 3000 { 3 } else { 2000 };
             let stretch = Stretch { start: Position(start), end: Position(start + mixed % 2) };
-            let dots =
-                (0..3).map(|index| Dot { actor: Actor(1 + (mixed / 7 + index) % 50), sequence: 1 + mixed % 997 });
+            let dots = (0..if step % 77 == 0 { 40 } else { 3 })
+                .map(|index| Dot { actor: Actor(1 + (mixed / 7 + index) % 50), sequence: 1 + mixed % 997 });
             let rise = Report::Rise(stretch, dots.collect());
             expected.join(&rise.to_knowledge());
             tally.add(&if step % 100 == 0 { Report::Pieces(rise.to_knowledge()) } else { rise });
