@@ -14,6 +14,6 @@ A write whose home was silent for 1.2 s then got its reply. But a connection wit
 A cell cannot tell a process that will answer in a second from one that never will, so one of the two must pay. Waiting only where the kernel still acknowledges would spare a loss of power, but not a hung process or a proxied link. That was not built.
 
 **Fix.** A home can tell, though: one that is overloaded is late again and again. It [announces that lag](../leaving-a-home-in-time.md). When such a home falls silent, its routes and reads go elsewhere as before,
-but the sessions with a write there wait for the answer, until their own time runs out or the link ends. A first pause of over 0.75 s still gives `UNCERTAIN`, as a death does.
+but the sessions with a write there wait for the answer, for four times that lag and at most 1 s. Waiting until their own time ran out was tried first. When a lagging home then froze, all that stood behind the write failed too: 5,550 reads and 1,447 writes at 12,000 requests a second. A first pause of over 0.75 s still gives `UNCERTAIN`, as a death does.
 
 **Tests.** In `sessions`, `overload::a_forwarded_write_outwaits_a_short_silence_of_a_home_that_keeps_being_held_up`, and for the other case `overload::a_write_to_a_home_that_falls_silent_without_warning_…`.

@@ -15,6 +15,9 @@ pub struct Config {
     /// How long a depot may answer nothing, beyond two round trips, before the sessions that wait for it keep their next
     /// writes back. Those can go to another home if it has died.
     pub answer_gap: Duration,
+    /// How much longer than another a silent home that has announced a lag is waited for, at most. That leaves time to
+    /// send the requests behind its writes elsewhere.
+    pub silence_borne_max: Duration,
     /// How long a cell that is being dialed counts as in reach, beyond the round trips of a handshake.
     pub dial_wait: Duration,
     /// How long after its start a field cell waits for its own disk to be cleared for use. If it forwarded meanwhile, it
@@ -33,6 +36,7 @@ impl Default for Config {
             write_lease: Duration::from_secs(1),
             ask_interval: Duration::from_millis(100),
             answer_gap: Duration::from_millis(40),
+            silence_borne_max: Duration::from_secs(1),
             dial_wait: Duration::from_secs(1),
             start_wait: Duration::from_secs(5),
             disk_wait: Duration::from_secs(10),

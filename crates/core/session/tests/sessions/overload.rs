@@ -99,3 +99,17 @@ fn a_home_runs_a_request_that_has_queued_but_is_still_in_time() {
     world.hold(first, TaskKind::Home, false);
     assert_eq!(world.receive(client, 2), "1; 2");
 }
+
+#[test]
+fn a_lagging_home_that_freezes_fails_only_the_write_that_was_on_its_way() {
+    let mut world = World::new();
+    let ([first, _], client) = (world.homes("{t}"), world.connect(FIELD));
+    CORES.into_iter().for_each(|home| world[home].service.announce_lag(Duration::from_secs(3)));
+    world.pass(STEP * 4);
+    world.muted.insert(first);
+    world.send(client, "INCR {t}sent; GET {t}read");
+    world.pass(Duration::from_millis(750));
+    stall(&mut world, first, true);
+    world.send(client, "INCR {t}later; GET {t}later");
+    assert_eq!(world.receive(client, 4), "-UNCERTAIN; nil; 1; 1");
+}

@@ -14,6 +14,9 @@ use crate::asking::standing::{Parting, Standing};
 use crate::wire::{Condition, Item};
 use crate::{Failure, LinkFacts, SessionId, Work};
 
+/// A silent home's writes are waited for this many times the lag that it has announced.
+const LAGS_BORNE: u32 = 4;
+
 impl<W: Work> Router<W> {
     pub fn handle_link_up(&mut self, mut facts: LinkFacts, now: Now) {
         // It is that of the handshake, which an outage may have held up.
@@ -26,8 +29,7 @@ impl<W: Work> Router<W> {
     pub fn handle_link_down(&mut self, cell: &CellId, now: Now) {
         let peer = self.peers.index_of(cell);
         self.give_up(peer, &BTreeSet::new(), now.uptime);
-        let spared = self.peers.abandon(peer, |_| true, now.uptime);
-        self.retry_or_fail(spared);
+        self.stop_bearing(peer, now.uptime);
         self.peers[peer].silent_link = None;
         self.stopping.remove(&peer);
     }
@@ -45,8 +47,10 @@ impl<W: Work> Router<W> {
                 self.peers[peer].stalled_at = now.uptime;
             }
             // One that has said that it keeps being held up will likely answer yet, and its writes can go nowhere else.
-            let is_held_up = self.peers.any_link(peer).is_some_and(|link| !link.health.lag.is_zero());
-            let spared = if is_held_up { self.writers_at(peer) } else { BTreeSet::new() };
+            let lag = self.peers[peer].link.as_ref().map(|link| link.health.lag).filter(|lag| !lag.is_zero());
+            let wait = lag.map(|lag| lag.saturating_mul(LAGS_BORNE).min(self.peers.config.silence_borne_max));
+            self.borne.extend(wait.map(|wait| (peer, now.uptime + wait)));
+            let spared = if wait.is_some() { self.writers_at(peer) } else { BTreeSet::new() };
             self.give_up(peer, &spared, now.uptime);
         } else if let Some(link) = self.peers[peer].silent_link.take() {
             // It will not report again what was taken for lost meanwhile.
@@ -57,6 +61,7 @@ impl<W: Work> Router<W> {
 
     fn start_using(&mut self, peer: PeerIndex, link: LinkForwarder<W>, now: Duration) {
         self.peers[peer].link = Some(link);
+        self.borne.remove(&peer);
         self.has_new_lags = true;
         for index in 0..self.routes.list.len() {
             let route = &mut self.routes.list[index];
@@ -76,6 +81,13 @@ impl<W: Work> Router<W> {
             }
         }
         self.has_news = true;
+    }
+
+    /// Gives up the requests that were spared when the peer fell silent.
+    pub(super) fn stop_bearing(&mut self, peer: PeerIndex, now: Duration) {
+        self.borne.remove(&peer);
+        let spared = self.peers.abandon(peer, |_| true, now);
+        self.retry_or_fail(spared);
     }
 
     /// Sends the peer nothing more, and expects no answer to what it was sent, but for the requests of these sessions.

@@ -43,6 +43,8 @@ pub(super) struct Router<W> {
     has_new_lags: bool,
     /// The cells that stop, and have yet to be left.
     stopping: BTreeSet<PeerIndex>,
+    /// The silent cells whose answers to writes are still waited for, each up to this uptime.
+    borne: BTreeMap<PeerIndex, Duration>,
     driver: Option<Waker>,
     needs_driver: bool,
 }
@@ -55,7 +57,7 @@ impl<W: Work> Router<W> {
         peers.census.suspects.store(Arc::new(peers.targets.suspects.clone()));
         let routes = Routes::new(setup, &mut peers);
         let (writes, has_news, next_look, driver, needs_driver) = Default::default();
-        let (sessions, has_new_lags, stopping) = (Sessions::new(), false, BTreeSet::new());
+        let (sessions, has_new_lags, stopping, borne) = (Sessions::new(), false, BTreeSet::new(), BTreeMap::new());
         Self {
             peers,
             routes,
@@ -66,6 +68,7 @@ impl<W: Work> Router<W> {
             next_look,
             has_new_lags,
             stopping,
+            borne,
             driver,
             needs_driver,
         }
@@ -410,6 +413,9 @@ impl<W: Work> Router<W> {
     /// Takes the surveys and the waiting requests as far as they can go now.
     fn look(&mut self, now: Duration) {
         let mut has_moved = false;
+        for (peer, _) in Vec::from_iter(self.borne.extract_if(.., |_, until| *until <= now)) {
+            self.stop_bearing(peer, now);
+        }
         self.peers.fences.expire(now);
         self.ask_about_doubts(now);
         self.ask_unheard();
@@ -444,6 +450,7 @@ impl<W: Work> Router<W> {
             || self.sessions.has_waiting()
             || !self.peers.fences.is_empty()
             || !self.stopping.is_empty()
+            || !self.borne.is_empty()
     }
 
     /// Takes the letters, runs the timers, and hands over what is to be sent. `waker` is woken when there is more.
