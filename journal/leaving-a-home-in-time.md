@@ -40,6 +40,8 @@ And a depot's session that has waited 40 ms and two round trips for a silent lin
 The home's last writes die with it, and each key that had been used there then waited for them. But an answer shows no more than the reports before it. So each used position now has the stamp of its last
 answer, and is free once the new server has the reports up to that. A session that is ended is refused only the rest. No read at all would fail only if answers waited for a second home, which [lost](sessions-checked-at-the-server.md#outliving-a-home) on its cost.
 
+With all that, six kills at 6,000 requests a second failed no read in one run, against 28 before it, when replication also took longer to leave. A freeze at 12,000 a second failed 9 of about 86,000.
+
 Holding every write back until the reads of its key before it are answered would end the rest. But a pipeline of `GET k`, `SET k` would then take a round trip for each pair.
 
 ## Deadlines
