@@ -9,7 +9,7 @@ use super::mark::Mark;
 use super::{NAME_BYTES_MAX, NAMES_MAX, Page};
 
 /// The memory of a mark in a list, and of a name.
-const MARK_BYTES: usize = 48;
+const MARK_BYTES: usize = 64;
 const NAME_BYTES: usize = 128;
 
 /// The marks that are looked at in one go, since reads wait for the list meanwhile.
@@ -22,8 +22,16 @@ struct Step {
     after: Knowledge,
 }
 
-/// The first page that marked a key, and the last.
-struct Marked(Arc<Step>, Arc<Step>);
+/// A cell on the way may pass one mark on in this many rounds.
+const REPEAT_ROUNDS: u64 = 2;
+
+/// The pages that marked a key.
+struct Marked {
+    first: Arc<Step>,
+    /// Those on either side of its last long pause. With them a key that is marked again stays cleared of earlier writes.
+    pause: Option<[Arc<Step>; 2]>,
+    last: Arc<Step>,
+}
 
 #[derive(Default)]
 pub(crate) struct List {
@@ -83,8 +91,12 @@ impl List {
         }
         let step = Arc::new(Step { round, before, after: self.listed.within(&around) });
         for mark in marks.unpack() {
-            let first = || Marked(step.clone(), step.clone());
-            self.marks.entry(mark).or_insert_with(first).1 = step.clone();
+            let again = |marked: &mut Marked| {
+                let earlier = std::mem::replace(&mut marked.last, step.clone());
+                (round > earlier.round + REPEAT_ROUNDS).then(|| marked.pause = Some([earlier, step.clone()]));
+            };
+            let first = || Marked { first: step.clone(), pause: None, last: step.clone() };
+            self.marks.entry(mark).and_modify(again).or_insert_with(first);
         }
         let room = (NAMES_MAX - self.names.len()).min((bytes_max / 2).saturating_sub(used_bytes) / NAME_BYTES);
         let names = names.iter().filter(|name| name.len() <= NAME_BYTES_MAX).take(room);
@@ -100,9 +112,13 @@ impl List {
         }
         // A sweep may have stopped inside the key.
         let span = Border::around_key(position, key);
+        let is_shown = |step: &Arc<Step>| step.after.most(&span).dots().all(&shows);
         match self.marks.get(&Mark::of(position, key)) {
             _ if self.void.overlaps(&span) => Vector::default(),
-            Some(Marked(first, last)) if !last.after.most(&span).dots().all(shows) => first.before.least(&span),
+            Some(Marked { first, pause, last }) if !is_shown(last) => match pause {
+                Some([earlier, later]) if is_shown(earlier) => later.before.least(&span),
+                _ => first.before.least(&span),
+            },
             _ => self.listed.least(&span),
         }
     }
@@ -122,7 +138,9 @@ impl List {
         let across_start = self.marks.get_key_value(&Mark::any_at(*start.tag_range().start()));
         let marks = across_start.into_iter().chain(self.marks.range(Mark::any_at(start)..));
         let marks = marks.take_while(move |(mark, _)| Border::before(mark.position()) < end);
-        marks.map(move |(mark, Marked(first, last))| (*mark, first.round < rounds.end && last.round >= rounds.start))
+        marks.map(move |(mark, Marked { first, last, .. })| {
+            (*mark, first.round < rounds.end && last.round >= rounds.start)
+        })
     }
 
     /// Drops some of the marks whose writes have arrived.
@@ -131,7 +149,7 @@ impl List {
             *self = Self::default();
         }
         let mut marks = self.marks.range(self.cursor.unwrap_or(Mark::any_at(Position(0)))..);
-        let has_arrived = |(mark, Marked(_, last)): &(&Mark, &Marked)| {
+        let has_arrived = |(mark, Marked { last, .. }): &(&Mark, &Marked)| {
             let span = mark.span();
             known.covers(&span, &last.after.most(&span))
         };

@@ -126,6 +126,19 @@ fn where_many_keys_are_read_no_first_read_of_a_small_one_waits() {
 }
 
 #[test]
+fn a_key_that_changes_again_long_after_its_fetch_waits_for_no_write_that_is_not_due() {
+    let (mut net, [key, other]) = overdue();
+    merged(&mut net, FAR, &key);
+    for _ in 0..50 {
+        net.set(SHIP, &other, b"again");
+        net.run(seconds(1));
+    }
+    net.set(SHIP, &key, b"newer");
+    net.run(seconds(25));
+    assert_eq!(merged(&mut net, FAR, &key), at_once("new"));
+}
+
+#[test]
 fn fetched_keys_that_nobody_has_seen_cut_no_knowledge_when_their_ship_goes_dark() {
     let (mut net, keys) = widely_read_backlog();
     let stretches = |net: &Net| net.cells[HOME].replica.published().knowledge.stretch_count();
