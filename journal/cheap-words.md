@@ -1,0 +1,60 @@
+# Cheap words, and keys ahead of their reads
+
+This builds on [freshness-from-goals.md](freshness-from-goals.md).
+
+## Problem
+
+Among 280 cells, 95% of reads' long waits were for a peer's word or a doubt. Reading ahead took 12 to 16% of all processor time with no backlog, and one update held the readers' lock for 17 s.
+Behind a long backlog, other cells' p99 on 2,000 small counters was a round trip to the ship or more.
+
+## One rule
+
+**A cell knows what is in reach only as of its oldest word.** A write that a word does not name is due no sooner than 38 s after that word, so a default read needs none younger.
+[storm-1](bugs/storm-1-old-values-among-overloaded-cells.md) has what that mended. The same rule dates a ship's writes after a split ([xsync-2](bugs/xsync-2-no-minute-after-a-split.md)).
+
+| option | outcome |
+| --- | --- |
+| Offers that die after 15 s, and one timer in each cell | It would delete most of `goals`. But in its model a line that stalls for 20 s gave 13,641 old values in 105,600 reads, and it needs reads that answer when their wait runs out. Not built. |
+| `STRICT` reads ask, so that no doubt is ever sent | A calm `STRICT` read would cost a round trip for each link, against the interface. On paper. |
+| Keep the goals, under that rule, and make them cheap | Chosen. The notes and timers for restarts stay, since each answers a test of an old value. So the module has not shrunk. |
+
+## What was changed
+
+The shares are of reading ahead's own samples, in the profile that showed each cost. The changes landed in three groups, so none has a measured gain by itself.
+
+| cost | change |
+| --- | --- |
+| Words shared a turn with disk reads, and a pool with merges. | The speaker has its own thread and timers. Fetches have another. |
+| Every link carried a word each second under steady writes. | A link that keeps up carries none. The clock in its other bytes says the same. |
+| Each link's goal walked all other links, and each doubt walked them again. | Sums from both ends give "all but one" in linear time (`goals/news.rs`). |
+| A read built several vectors, even with nothing due. | It walks them, and builds one only to wait. |
+| Keys that writes had merged cut every goal and date, and the note of dates was built ten times over: 27% of words in a merge. | Goals are smoothed, and the note takes one pass. |
+| Each new link opened a compressor for its first word: a quarter of words at depots. | Words go as they are in the core, and for their first 32 kB elsewhere. |
+| Reads fetched keys whenever a link trailed by 2.5 s: 20 to 23% with no backlog. | They do so only behind a link that needs 5 s or more, or for a write that is half due. |
+
+After the first four, words took 0.5% of the depots' time in the calm of the tenth-size storm. Among 280 cells on a full machine, where links trail, they still took 11%. That run had none of the last three.
+
+In it, linked ships refused reads of the stock tag for seconds while its slots moved. The cause is inferred from the code and the profile. A span that left a link before it was spoken for renewed every word that earlier links had lost,
+so a run of moves kept those until they expired. Only a link that fails now does that (`lateness::a_run_of_moves_in_which…`).
+
+## Small keys first
+
+| option | outcome |
+| --- | --- |
+| Send them as frames ahead of the bulk | Each cuts the knowledge at every replica, at about 8 kB. On paper. |
+| The ship pushes their states | It spends the line where nobody reads, and relays need a second way to pass them on. On paper. |
+| Lists name them, and a cell whose clients read widely fetches them | Chosen. Names travel with marks, and the fetch is the usual one. |
+
+A fetched key that no client has seen is dropped when its source goes. So these cost a few hundred bytes at one cell, and cut nothing.
+
+The first version still made about 1% of reads wait. A new mark undid all that the list had said of its key since the last fetch, so other keys' writes fell due for it at once. A mark now keeps its last long pause.
+Keeping only the mark before the last did not help, since a relay passes each mark on twice.
+
+[The figures](../docs/performance/merge.md#small-keys-behind-a-long-backlog) are in the manual.
+
+## Not done
+
+- **A key that a client has seen or overwritten still cuts the knowledge** ([shortcuts-3](bugs/shortcuts-3-stranded-keys-overrun-memory.md)). Writing beside it, and removing the fetched version later, would spare the cut. But a `DEL` at a cell that has
+  only the new version would then bring the old one back.
+- **A copy of a disk still waits 8 s in the dark.** Silence and a slow link look alike until the first byte, which takes two round trips. At 800 ms with one lost packet that is 2.6 s. So any wait under 2.5 s serves
+  the copy's old values over a link that the product is built for ([mesh-16](bugs/mesh-16-two-holes-in-the-check-at-start.md)).
