@@ -124,7 +124,9 @@ impl Host for CellHost {
         let map = &view.map;
         let is_retired =
             |name: &CellId| map.as_ref().and_then(|map| map.cell(name)).is_some_and(|cell| cell.is_retired());
-        let (peers, fleet) = (self.network.peers(), self.mesh.fleet());
+        let (mut peers, fleet) = (self.network.peers(), self.mesh.fleet());
+        // Whoever sees a link up may count on `STRICT` reads to wait for it.
+        peers.iter_mut().for_each(|peer| _ = peer.link.take_if(|link| !self.ahead.heeds_link(link.id().0)));
         let moving_slots = map.as_ref().map(|map| map.slots().filter(|slot| fleet.is_moving(map, slot)).count());
         let peers = peers
             .iter()
