@@ -34,7 +34,9 @@ class RefusalJudge:
             return
         first = self.tries[op.token][0] if op.is_repeat and op.token else op
         is_held = self.time.has_held(op.cell, op.key, op.done)
-        is_held &= not op.is_repeat or (first is not op and self.time.keepers(first) == {op.cell})
+        if op.is_repeat:
+            is_kept = not self.time.may_be_forgotten([first, op])
+            is_held &= first is not op and self.time.keepers(first) == {op.cell} and is_kept
         promise = "P9" if is_held else "P22"
         self.out.checked[promise] += 1
         if not op.reply.startswith(REFUSALS):
@@ -122,7 +124,12 @@ class RefusalJudge:
         time = self.time
         earlier = [op for op in self.tries[repeat.token] if op is not repeat and op.sent <= repeat.sent]
         ran = [op for op in earlier if op.outcome != "refused"]
-        if repeat.reply.startswith("UNCERTAIN") and any(time.may_be_lost(op, repeat.done) for op in ran):
+
+        def is_reply_lost(op: Op) -> bool:
+            losses = time.faults(time.keepers(op) | {op.cell}, op.sent, repeat.done, ("loss",))
+            return any(op.done > loss.copied or op.outcome != "ok" for loss in losses)
+
+        if repeat.reply.startswith("UNCERTAIN") and any(map(is_reply_lost, ran)):
             return True
         if repeat.reply.startswith("UNCERTAIN"):  # Only the home that ran it has its reply, even after a clean stop.
             homes = time.homes(repeat.key, repeat.done) - {repeat.cell}
