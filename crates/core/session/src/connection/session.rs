@@ -103,6 +103,8 @@ pub(crate) struct Session {
     /// Whether this turn leaves a write that the replica is too busy for.
     pub(super) awaits_disk: bool,
     pub(super) presence: Presence,
+    /// When a task was first found to go on after its client had hung up.
+    pub(super) hung_up_at: Option<Duration>,
     pub(super) wake_at: Option<Duration>,
     pub(super) task: Option<Task>,
     /// Counts the steps of tasks, so that an outcome that a task gave up on is not taken for a later one.
@@ -153,6 +155,7 @@ impl Session {
             is_waiting_here: false,
             awaits_disk: false,
             presence: Presence::There,
+            hung_up_at: None,
             wake_at: None,
             task: None,
             task_step: 0,

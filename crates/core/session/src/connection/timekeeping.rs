@@ -167,14 +167,26 @@ impl Session {
         }
     }
 
+    /// A command may outlast its client by one wait, however often it starts the clock again. Returns when that ends.
+    #[inline]
+    fn drop_endless_task(&mut self, now: Now) -> Option<Duration> {
+        (self.presence != Presence::There && self.has_task()).then_some(())?;
+        let ends_at = *self.hung_up_at.get_or_insert(now.uptime) + self.service.config.forward.wait_max;
+        if now.uptime >= ends_at && self.task.take_if(|task| !task.has_deadline()).is_some() {
+            self.abandon();
+        }
+        Some(ends_at).filter(|at| *at > now.uptime)
+    }
+
     /// Ends a turn that ran `used` bytes of input, and returns when the clock needs the next.
     #[inline]
     pub(super) fn keep_time(&mut self, used: usize, has_input: bool, now: Now) -> Option<Duration> {
+        let dropped_at = self.drop_endless_task(now);
         let has_deadline = |task: &Task| task.has_deadline() || self.presence != Presence::There;
         let has_unanswered = self.replies.awaited_count() > 0
             || self.task.as_ref().map_or(has_input && !self.replies.is_full(), has_deadline);
         let output = self.output();
         let alarm_at = self.deadline.end_turn(used, has_unanswered, output, now.uptime);
-        alarm_at.into_iter().chain(self.gives_up_at()).min()
+        [alarm_at, self.gives_up_at(), dropped_at].into_iter().flatten().min()
     }
 }

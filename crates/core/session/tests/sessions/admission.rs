@@ -1,11 +1,12 @@
 //! A cell that is offered more than it can run.
 
+use std::task::Waker;
 use std::time::Duration;
 
-use cellmesh_session::Config;
+use cellmesh_session::{Config, Connection};
 use itertools::Itertools;
 
-use crate::world::{Client, FIELD, STEP, World};
+use crate::world::{CORES, Client, FIELD, STEP, World};
 
 /// Each connection runs one command in a turn, and has a turn for each step and each send.
 fn slow_world(connections: usize) -> (World, Vec<Client>) {
@@ -96,7 +97,7 @@ fn connections_whose_turns_are_far_apart_make_a_crowd_too() {
     let first_replies = connections.iter_mut().map(|connection| {
         world.sleep(Duration::from_millis(700));
         connection.note_arrival(sent_at);
-        connection.poll(b"PING\n", std::task::Waker::noop(), world.clock(FIELD));
+        connection.poll(b"PING\n", Waker::noop(), world.clock(FIELD));
         connection.output().starts_with(b"+PONG")
     });
     assert_eq!(first_replies.filter(|has_run| *has_run).count(), 12);
@@ -110,4 +111,26 @@ fn lone_requests_that_wait_for_the_disk_get_all_their_time_however_many_they_are
     world.pass(Duration::from_millis(2500));
     drop(hold);
     clients.iter().for_each(|client| assert_eq!(world.receive(*client, 1), "OK"));
+}
+
+#[test]
+fn a_command_that_may_wait_for_ever_ends_soon_after_its_client_hangs_up() {
+    for command in ["MESH CHANGES $ MATCH none* BLOCK 0\n", "SET k 1\nWAIT 9 0\n"] {
+        let mut world = World::meshed(2);
+        let mut connection = world.connection(CORES[0]);
+        let mut pass = |connection: &mut Connection, input: &str, seconds: usize| {
+            connection.poll(input.as_bytes(), Waker::noop(), world.clock(CORES[0]));
+            for _ in 0..seconds * 200 {
+                world.step();
+                connection.poll(&[], Waker::noop(), world.clock(CORES[0]));
+                let count = connection.output().len();
+                connection.sent(count);
+            }
+        };
+        pass(&mut connection, command, 1);
+        connection.handle_hang_up(Duration::from_secs(1));
+        connection.handle_end();
+        pass(&mut connection, "", 4);
+        assert!(connection.is_finished(), "{command}");
+    }
 }
