@@ -26,8 +26,10 @@ Deep pipelines cost less for each request than those that capacity is measured w
 ## What was guessed wrong
 
 - Connections were first counted in periods of 2 s. With commands of 10 ms, too few had a turn within one period, and nothing was refused for 23 s. Each now says since when it has waited.
-- Twenty clients that each waited for one locked key were taken for overload, and refused 0.4 s early. A request that has been first in line since it came is left to its connection's clock.
-- One turn for each connection is not fair if some turns take 12 ms: a plain read waited 3 to 4 s for a round of those. Short turns now pass long ones.
+- Twenty clients that each waited for one locked key were taken for overload, and refused 0.4 s early. A request that has waited for the disk or a key since it came is left to its connection's clock.
+  Leaving it so whatever it waited for was wrong: a pipeline that had only yielded its turn then ran on late.
+- One turn for each connection is not fair if some turns take 12 ms: a plain read waited 3 to 4 s for a round of those. Letting short turns pass long ones was tried, together with that wrong rule. Costly
+  connections then waited up to 14 s for their refusal, in place of 5.4 s, and both were taken out.
 
 ## Not built
 

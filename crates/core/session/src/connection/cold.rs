@@ -46,6 +46,10 @@ impl Cold {
         session.service.executor.replica.load(keys, waker)
     }
 
+    pub fn is_waiting(&self) -> bool {
+        self.loading.is_some()
+    }
+
     /// The turn has used this much of its input.
     pub fn end_turn(&mut self, used: usize) {
         self.seen_bytes = self.seen_bytes.saturating_sub(used);

@@ -134,3 +134,14 @@ fn a_command_that_may_wait_for_ever_ends_soon_after_its_client_hangs_up() {
         assert!(connection.is_finished(), "{command}");
     }
 }
+
+#[test]
+fn a_pipeline_that_has_only_yielded_its_turn_does_not_run_on_late() {
+    let mut world = World::with(Config { commands_per_poll_max: 1, ..Config::default() }, &[]);
+    let mut connections = (0..16).map(|_| world.connection(FIELD)).collect_vec();
+    for input in [&b"PING\nPING\n"[..], b""] {
+        connections.iter_mut().for_each(|connection| _ = connection.poll(input, Waker::noop(), world.clock(FIELD)));
+        world.sleep(Duration::from_secs(3));
+    }
+    assert!(connections[15].output().starts_with(b"+PONG\r\n-OVERLOAD"));
+}

@@ -4,8 +4,7 @@
 //! however many of its clients wait for it, and not at all while the thread is busy.
 //!
 //! A round gives each client that has something to do one turn. [Peers](Rank::Peer) get theirs before and after it, and
-//! between slices of a long one. So neither kind gets less than half of a full loop. In a very long round, clients whose
-//! turns are short go with the peers, or each of their requests would wait for all the costly ones.
+//! between slices of a long one. So neither kind gets less than half of a full loop.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
@@ -31,8 +30,6 @@ const EVENTS_MAX: usize = 1024;
 const AWAY_MAX: usize = 8;
 /// Clients' turns go on for this long before peers get theirs again, or for as long as those last took.
 const CLIENTS_SLICE: Duration = Duration::from_millis(1);
-const LONG_ROUND: Duration = Duration::from_millis(20);
-const SHORT_TURN: Duration = Duration::from_micros(250);
 
 struct Slot {
     /// The duty, unless it is taking a turn.
@@ -45,8 +42,6 @@ struct Slot {
     turn_at: Option<Duration>,
     /// The meter's window of its last turn, and what its turns took in that.
     spent: (u64, Duration),
-    /// The time of its longest turn, halved for each later one.
-    longest_turn: Duration,
 }
 
 /// The part of a round whose turns are being taken.
@@ -74,7 +69,6 @@ pub(super) struct EventLoop {
     /// How many duties are taking a turn.
     away_count: usize,
     stage: Stage,
-    round_began_at: Duration,
     last_sleep: Duration,
     /// By rank, the duties that have yet to get their turn in this stage or round, and those for the next.
     round: [VecDeque<usize>; 2],
@@ -138,7 +132,6 @@ impl EventLoop {
             slots,
             away_count,
             stage: Stage::Last,
-            round_began_at: Duration::ZERO,
             last_sleep: Duration::ZERO,
             round,
             due,
@@ -157,22 +150,13 @@ impl EventLoop {
     }
 
     fn begin_round(&mut self, now: Now) {
-        if now.uptime >= self.round_began_at + LONG_ROUND {
-            self.due[Rank::Client as usize]
-                .sort_by_key(|key| self.slots.get(*key).is_some_and(|it| it.longest_turn >= SHORT_TURN));
-        }
         self.line_up(Rank::Client);
         self.line_up(Rank::Peer);
-        (self.stage, self.round_began_at) = (Stage::Peers { since: now.uptime }, now.uptime);
+        self.stage = Stage::Peers { since: now.uptime };
     }
 
     fn line_up(&mut self, rank: Rank) {
         self.round[rank as usize].extend(self.due[rank as usize].drain(..));
-    }
-
-    fn let_short_turns_pass(&mut self) {
-        let is_short = |key: &mut usize| self.slots.get(*key).is_some_and(|slot| slot.longest_turn < SHORT_TURN);
-        self.round[Rank::Peer as usize].extend(self.due[Rank::Client as usize].extract_if(.., is_short));
     }
 
     /// The duty whose turn it is, unless the round is over.
@@ -198,9 +182,6 @@ impl EventLoop {
                     let events = has_clients.then(|| self.look(events, Some(Duration::ZERO))).map(|_| &*events);
                     self.gather(events, now);
                     self.line_up(Rank::Peer);
-                    if has_clients && now.uptime >= self.round_began_at + LONG_ROUND {
-                        self.let_short_turns_pass();
-                    }
                     if has_clients { Stage::Peers { since: now.uptime } } else { Stage::Last }
                 }
                 Stage::Last => return None,
@@ -223,8 +204,7 @@ impl EventLoop {
     }
 
     fn charge(&mut self, key: usize, time: Duration) {
-        if let Some(Slot { spent: (window, spent), longest_turn, .. }) = self.slots.get_mut(key) {
-            *longest_turn = time.max(*longest_turn / 2);
+        if let Some(Slot { spent: (window, spent), .. }) = self.slots.get_mut(key) {
             *spent = time + if *window == self.meter.window { *spent } else { Duration::ZERO };
             *window = self.meter.window;
         }
@@ -351,18 +331,7 @@ impl EventLoop {
         let watched =
             hired.duty.socket().map(|it| self.poll.registry().register(&mut SourceFd(&it), Token(key), interest));
         let (missed, is_due, is_unsynced, turn_at, spent) = Default::default();
-        // It has yet to show that its turns are short.
-        let longest_turn = SHORT_TURN;
-        self.slots.insert(Slot {
-            present: Some(hired),
-            missed,
-            rank,
-            is_due,
-            is_unsynced,
-            turn_at,
-            spent,
-            longest_turn,
-        });
+        self.slots.insert(Slot { present: Some(hired), missed, rank, is_due, is_unsynced, turn_at, spent });
         self.make_due(key);
         if let Some(Err(error)) = watched {
             tracing::warn!(%error, "cannot watch a socket");
