@@ -28,14 +28,16 @@ The shares are of reading ahead's own samples, in the profile that showed each c
 | Every link carried a word each second under steady writes. | A link that keeps up carries none. The clock in its other bytes says the same. |
 | Each link's goal walked all other links, and each doubt walked them again. | Sums from both ends give "all but one" in linear time (`goals/news.rs`). |
 | A read built several vectors, even with nothing due. | It walks them, and builds one only to wait. |
-| Keys that writes had merged cut every goal and date, and the note of dates was built ten times over: 27% of words in a merge. | Goals are smoothed, and the note takes one pass. |
+| Keys that writes had merged cut every goal and date. The note of dates was built ten times over, at 27% of words in a merge. | Goals are smoothed, and the note takes one pass. |
 | Each new link opened a compressor for its first word: a quarter of words at depots. | Words go as they are in the core, and for their first 32 kB elsewhere. |
 | Reads fetched keys whenever a link trailed by 2.5 s: 20 to 23% with no backlog. | They do so only behind a link that needs 5 s or more, or for a write that is half due. |
 
 After the first four, words took 0.5% of the depots' time in the calm of the tenth-size storm. Among 280 cells on a full machine, where links trail, they still took 11%. That run had none of the last three.
 
 In it, linked ships refused reads of the stock tag for seconds while its slots moved. The cause is inferred from the code and the profile. A span that left a link before it was spoken for renewed every word that earlier links had lost,
-so a run of moves kept those until they expired. Only a link that fails now does that (`lateness::a_run_of_moves_in_which…`).
+so a run of moves kept those until they expired. Only a link that fails now does that, and in the core only for the same peer (`lateness::a_run_of_moves_in_which…`).
+A later storm, in which changes of the map took over a minute, also shut out four ships for their word. A home that is slow to follow a ship to another went on waiting for a word that the ship had rightly given up.
+Such a word no longer ages while the range is placed at both ends (`lateness::a_home_that_is_slow_to_follow…`). That cause is inferred too.
 
 ## Small keys first
 

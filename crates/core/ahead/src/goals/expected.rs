@@ -84,6 +84,11 @@ impl Expected {
         (self.held, self.is_unsettled, self.hears) = (held, said.is_unsettled, said.hears);
     }
 
+    /// What the peer holds, and no core cell speaks for there.
+    pub fn unplaced(&self) -> &Spans {
+        &self.unplaced
+    }
+
     /// When the next of the spans that the peer has just placed needs its word no longer.
     pub fn next_placed(&self) -> Option<Duration> {
         self.placing.iter().map(|(_, until)| *until).min()

@@ -45,7 +45,8 @@ impl Overdue {
         let (config, spans) = (&reach.config, reach.overdue(known, now));
         let lacks_any = reach.lacks_any();
         let has_grown = !without(&spans, &self.noted).is_empty();
-        let has_ended = spans.is_empty() && !self.noted.is_empty() && now >= config.silence;
+        // A link that trails far has overdue writes at one look and none at the next, so the note does not follow that at once.
+        let has_ended = spans.is_empty() && !self.noted.is_empty() && now >= self.renew_at;
         let is_time = now >= self.renew_at && (self.has_note || lacks_any);
         if has_grown || has_ended || is_time || (self.has_note && !lacks_any && now >= config.silence) {
             let lacked = reach.lacked().lacked_by(known);

@@ -38,7 +38,8 @@ impl Expiries {
         let pieces = self.iter().flat_map(|(span, time)| {
             spans.overlapping(span.clone()).filter_map(move |other| Some((overlap(&span, other)?, time)))
         });
-        pieces.collect()
+        // They do not overlap.
+        Self(pieces.collect())
     }
 
     pub fn add(&mut self, spans: &Spans, time: Duration) {
@@ -49,6 +50,10 @@ impl Expiries {
 impl Extend<(Span, Duration)> for Expiries {
     fn extend<I: IntoIterator<Item = (Span, Duration)>>(&mut self, pieces: I) {
         for (span, time) in pieces.into_iter().filter(|(span, _)| !span.is_empty()) {
+            let covers = |(known, other): (&Span, &Duration)| span.end <= known.end && *other <= time;
+            if self.0.get_key_value(&span.start).is_some_and(covers) {
+                continue;
+            }
             let earlier = self.0.overlapping(&span).filter(|(_, other)| **other <= time);
             let earlier = Spans::from_iter(earlier.map(|(span, _)| span.clone()));
             self.0.extend(earlier.gaps(&span).map(|gap| (gap, time)));

@@ -254,3 +254,20 @@ fn reads_fetch_nothing_over_a_link_that_only_trails_by_seconds() {
     }
     assert!(net.cells[FAR].ahead.totals().stale_reads > 0, "the link never trailed");
 }
+
+#[test]
+fn a_home_that_is_slow_to_follow_a_ship_to_another_holds_up_no_default_read() {
+    let [key] = late();
+    let mut net = calm(&key);
+    net.may_withhold = true;
+    net.connect(SHIP, FAR);
+    net.run(seconds(2));
+    // The first home goes on wanting the range.
+    net.link(SHIP, HOME).set_spans(Spans::new());
+    for second in 0..100 {
+        net.all().for_each(|cell| net.set(cell, "steady", b"1"));
+        net.run(seconds(1));
+        assert!(net.all().all(|cell| answers_at_once(&net, cell, &key, Mode::Merged)), "after {second} s");
+    }
+    assert!(net.is_linked(SHIP, HOME));
+}
