@@ -32,7 +32,8 @@ fn a_client_that_never_reads_is_cut_off_within_the_budget() {
 fn writes_that_would_only_wait_for_the_disk_are_left_in_the_socket() {
     let mut world = World::new();
     let set = |bytes: usize| format!("*3\r\n$3\r\nSET\r\n$6\r\n{{own}}k\r\n${bytes}\r\n{}\r\n", "x".repeat(bytes));
-    world.connection(FIELD).poll(set(20 << 20).as_bytes(), Waker::noop(), world.clock(FIELD));
+    let more_than_the_log_takes = cellmesh_replica::Config::default().unpublished_bytes_max / 4 * 5;
+    world.connection(FIELD).poll(set(more_than_the_log_takes).as_bytes(), Waker::noop(), world.clock(FIELD));
     let (mut connection, pipeline, mut read_bytes) = (world.connection(FIELD), set(1000).repeat(100), 0);
     let mut feed = |connection: &mut cellmesh_session::Connection, now| {
         while connection.wants_input() && read_bytes < pipeline.len() {
