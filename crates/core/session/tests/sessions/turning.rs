@@ -193,3 +193,17 @@ fn a_session_that_saw_a_dead_homes_last_write_is_refused_only_the_keys_that_coul
     world.pass(Duration::from_millis(200));
     assert!(world.is_closed(client));
 }
+
+#[test]
+fn a_write_that_waits_for_a_hung_disk_fails_nothing_behind_it() {
+    let mut world = World::new();
+    let ([first, _], client) = (world.homes("{t}"), world.connect(FIELD));
+    assert_eq!(world.run(client, "GET {t}read"), "nil");
+    world.stick_disk(first, true);
+    world.send(client, "INCR {t}stuck; GET {t}read");
+    world.pass(Duration::from_secs(1));
+    world[first].service.announce_lag(Duration::from_secs(1));
+    world.pass(Duration::from_millis(500));
+    world.send(client, "INCR {t}later; GET {t}later");
+    assert_eq!(world.receive(client, 4), "-UNCERTAIN; nil; 1; 1");
+}

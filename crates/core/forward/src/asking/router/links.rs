@@ -201,8 +201,7 @@ impl<W: Work> Router<W> {
 
     /// Sends the reads that wait at a slow home to the routes' new servers, unless their session has a write there too.
     pub(super) fn take_reads_from_slow_homes(&mut self, now: Duration) {
-        let linked = Vec::from_iter(self.peers.links().map(|(peer, _)| peer));
-        for peer in Vec::from_iter(linked.into_iter().filter(|peer| self.peers.standing(*peer) == Standing::Slow)) {
+        for peer in self.slow_homes() {
             let (writers, routes) = (self.writers_at(peer), &self.routes);
             let has_moved = |request: &Request<W>| {
                 let is_elsewhere = |at: &_| routes.list[routes.at(*at)].server.is_some_and(|server| server != peer);
@@ -216,6 +215,20 @@ impl<W: Work> Router<W> {
             let reads = self.peers.abandon(peer, is_chosen, now);
             self.retry_or_fail(reads);
         }
+    }
+
+    /// Gives up what these sessions have sent to slow homes, so that the requests behind that can still run elsewhere.
+    pub(super) fn stop_waiting_for_slow_homes(&mut self, sessions: &BTreeSet<SessionId>, now: Duration) {
+        for peer in self.slow_homes() {
+            let is_chosen = |sent: &Sent<W>| matches!(sent, Sent::Request(it) if !it.is_question() && sessions.contains(&it.session));
+            let unanswered = self.peers.abandon(peer, is_chosen, now);
+            self.retry_or_fail(unanswered);
+        }
+    }
+
+    fn slow_homes(&mut self) -> Vec<PeerIndex> {
+        let linked = Vec::from_iter(self.peers.links().map(|(peer, _)| peer));
+        linked.into_iter().filter(|peer| self.peers.standing(*peer) == Standing::Slow).collect()
     }
 
     /// The sessions that have a write under way at the peer.

@@ -455,10 +455,15 @@ impl<W: Work> Router<W> {
 
     /// Takes the letters, runs the timers, and hands over what is to be sent. `waker` is woken when there is more.
     pub fn poll(&mut self, letters: Vec<Letter<W>>, waker: &Waker, now: Now) -> Transmits {
+        let mut impatient = BTreeSet::new();
         for letter in letters {
             let ends_requests = matches!(letter, Letter::GiveUp(_) | Letter::Close(_));
+            impatient.extend(if let Letter::StopWaiting(session) = letter { Some(session) } else { None });
             self.sessions.handle(letter, &mut self.routes, &mut self.peers, now.uptime);
             self.has_news |= ends_requests && !self.peers.fences.is_empty();
+        }
+        if !impatient.is_empty() {
+            self.stop_waiting_for_slow_homes(&impatient, now.uptime);
         }
         self.has_news |= (self.is_waiting() || self.peers.fences.has_doubts()) && now.uptime >= self.next_look;
         self.has_news |= self.peers.targets.take_news();
