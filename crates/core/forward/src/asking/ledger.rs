@@ -159,9 +159,10 @@ mod tests {
 
     #[test]
     fn a_loss_is_dated_by_its_first_report_and_counts_only_once() {
-        for (kept, first) in [(990, 991), (10, 1)] {
-            let (mut reports, loss) = (Reports::default(), Loss { lost: up_to(1000), kept: up_to(kept) });
-            (1..=1000).for_each(|stamp| reports.push(stamp, Report::Pieces(up_to(stamp))));
+        let last = REPORTS_MAX as u64 * 4;
+        for (kept, first) in [(last - 10, last - 9), (10, 1)] {
+            let (mut reports, loss) = (Reports::default(), Loss { lost: up_to(last), kept: up_to(kept) });
+            (1..=last).for_each(|stamp| reports.push(stamp, Report::Pieces(up_to(stamp))));
             assert_eq!([reports.cut(&loss), reports.cut(&loss)], [Some(first), None]);
         }
     }

@@ -207,3 +207,19 @@ fn a_write_that_waits_for_a_hung_disk_fails_nothing_behind_it() {
     world.send(client, "INCR {t}later; GET {t}later");
     assert_eq!(world.receive(client, 4), "-UNCERTAIN; nil; 1; 1");
 }
+
+#[test]
+fn a_late_write_at_a_slow_home_does_not_take_its_range_back_there() {
+    let mut world = World::new();
+    let ([first, _], client) = (world.homes("{t}"), world.connect(FIELD));
+    assert_eq!(world.run(client, "GET {t}read"), "nil");
+    world.stick_disk(first, true);
+    world[first].service.announce_lag(Duration::from_secs(1));
+    world.send(client, "INCR {t}late");
+    world.pass(Duration::from_secs(1));
+    world.stick_disk(first, false);
+    assert_eq!(world.receive(client, 1), "1");
+    world.pass(Duration::from_secs(1));
+    world.stick_disk(first, true);
+    assert_eq!(world.run(client, "INCR {t}other"), "1");
+}
