@@ -33,7 +33,8 @@ fn batch(head: &[u8], byte: u8, blocks: usize) -> Vec<u8> {
     let frame = [b"\x28\xb5\x2f\xfd\x00\x50", &block_header(head.len(), 0)[..], head, &run.repeat(blocks)].concat();
     // The format's version, a batch, no piece, packed alone, and the length in three bytes.
     let length = [frame.len() as u8 | 128, (frame.len() >> 7) as u8 | 128, (frame.len() >> 14) as u8];
-    [&[1, 0, 0, 3], &length[..], &frame].concat()
+    // After the bytes come the length of their tail, and that it is not modelled.
+    [&[1, 0, 0, 3], &length[..], &frame, &[0, 0]].concat()
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -45,8 +46,8 @@ async fn nothing_that_a_field_cell_sends_takes_a_home_past_its_memory() -> Resul
     let ship = Network::new(&folder.credentials()?, folder.settings()?.cell().via.clone())?;
     ship.start(None);
     let _want = ship.want(&"core-1".into());
-    // Twenty empty columns, and then the count of the frames. The first frame's span is the ring, and all others repeat it.
-    let many_frames = [&[0; 20][..], &[0xff, 0xff, 0x7f], &[4, 0, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0]].concat();
+    // The empty columns, and then the count of the frames. The first frame's span is the ring, and all others repeat it.
+    let many_frames = [&[0; 21][..], &[0xff, 0xff, 0x7f], &[4, 0, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0]].concat();
     let many_spans = [&[1, 1, 1, 0xff, 0xff, 0xff, 0x03][..], &vec![1; 16 << 20]].concat();
     let floods = [
         (Lane::SyncBulk, batch(&[], 0, 16_400), "a batch is too large"),
