@@ -265,6 +265,8 @@ fn a_home_that_is_slow_to_follow_a_ship_to_another_holds_up_no_default_read() {
     // The first home goes on wanting the range.
     net.link(SHIP, HOME).set_spans(Spans::new());
     for second in 0..100 {
+        // A ping keeps the link from falling silent.
+        net.congest(SHIP, HOME, 2 * TICK);
         net.all().for_each(|cell| net.set(cell, "steady", b"1"));
         net.run(seconds(1));
         assert!(net.all().all(|cell| answers_at_once(&net, cell, &key, Mode::Merged)), "after {second} s");
