@@ -29,6 +29,9 @@ Turning at once would make requests wait at the new home for all that the old on
 ahead. So the route turns by the check that already takes it to a better home: once that has what was shown a round ago. Such a round does not wait for the slow
 home's own word, which could take seconds.
 
+When syncs jump to 1.5 s at once, the writes that are at the home by then outlast their wait. At first all that stood behind them failed too: 927 requests at the other cells. A session now gives such a write up
+when its wait ends, and runs the rest elsewhere, which left 72 to 86. In one run of two, requests still waited for that disk after 10 s. The likely cause was that a late write took its route back there, so a route with a sound server no longer does that.
+
 A stop adds two steps. When no route has the home any more, or none can expect another, the asker sends it nothing further, and says so after the last answer.
 The cell then hurries its links to other homes until they have confirmed what it knew. Without that, sessions that saw its last writes would be closed.
 

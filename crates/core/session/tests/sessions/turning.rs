@@ -213,10 +213,13 @@ fn a_late_write_at_a_slow_home_does_not_take_its_range_back_there() {
     let mut world = World::new();
     let ([first, _], client) = (world.homes("{t}"), world.connect(FIELD));
     assert_eq!(world.run(client, "GET {t}read"), "nil");
+    world.pass(Duration::from_secs(3));
     world.stick_disk(first, true);
-    world[first].service.announce_lag(Duration::from_secs(1));
     world.send(client, "INCR {t}late");
+    world.pass(STEP * 10);
+    world[first].service.announce_lag(Duration::from_secs(1));
     world.pass(Duration::from_secs(1));
+    assert_eq!(world.take(client), "");
     world.stick_disk(first, false);
     assert_eq!(world.receive(client, 1), "1");
     world.pass(Duration::from_secs(1));
