@@ -48,6 +48,8 @@ type Stream = zstd::Encoder<'static, Vec<u8>>;
 pub(crate) struct Compressor {
     stream: Option<(Effort, Stream)>,
     plain_batches_left: u8,
+    /// Whether the next batch holds new writes, and no part of a sweep.
+    pub is_for_window: bool,
 }
 
 impl Compressor {
@@ -69,7 +71,8 @@ impl Compressor {
         let bytes: usize = columns.iter().map(|column| column.0.len()).sum();
         let plain = || Ok((Packing::Plain, Vec::from_iter(columns.iter().map(|column| &column.0[..])).concat()));
         // On a link with room, a window's few bytes are not worth a stream whose tables are cold each time.
-        if effort == Effort::Lightest && (bytes < ALONE_BYTES || self.plain_batches_left > 0) {
+        let stays_plain = if bytes < ALONE_BYTES { self.is_for_window } else { self.plain_batches_left > 0 };
+        if effort == Effort::Lightest && stays_plain {
             (self.stream, self.plain_batches_left) = (None, self.plain_batches_left.saturating_sub(1));
             return plain();
         }
