@@ -221,7 +221,7 @@ impl Suite {
         _ = self.log_later_reads(&breaches).await;
         // Only the replicas tell whether what a read lacked was late or is lost.
         let is_stale = |(promise, _): &Breach| *promise == Promise::ReadsAreFresh;
-        if breaches.iter().all(is_stale) {
+        if breaches.iter().any(is_stale) {
             let lasting = self.settle(keys, self.now() + self.options.patience).await;
             breaches.extend(lasting.into_iter().filter(|breach| !is_stale(breach)));
         }
