@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use cellmesh_resp::{Reply, parse_reply, write_request};
@@ -18,6 +18,7 @@ use serde_json::Value;
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(10);
 /// Longer than a cell takes to give up on a change to the map.
 const REPLY_TIME_MAX: Duration = Duration::from_secs(60);
+const OVERLOAD_PAUSE: Duration = Duration::from_millis(250);
 
 /// The options that say which cell to ask.
 #[derive(clap::Args)]
@@ -122,7 +123,20 @@ impl Client {
         Ok(!matches!(self.ask(command)?, Reply::Error(text) if is_refusal(&text)))
     }
 
+    /// A command that meets an overloaded cell has not run, and is sent again. Operators need their tools most just then.
     fn ask(&mut self, command: &[&str]) -> Result<Reply> {
+        let until = Instant::now() + REPLY_TIME_MAX;
+        loop {
+            match self.ask_once(command)? {
+                Reply::Error(text) if text.starts_with("OVERLOAD") && Instant::now() < until => {
+                    std::thread::sleep(OVERLOAD_PAUSE)
+                }
+                reply => return Ok(reply),
+            }
+        }
+    }
+
+    fn ask_once(&mut self, command: &[&str]) -> Result<Reply> {
         let mut request = Vec::new();
         write_request(command, &mut request);
         let reply = self.send(&request).and_then(|()| self.read_reply());
@@ -160,5 +174,27 @@ impl cellmesh_transfer::Connection for Client {
         requests.iter().for_each(|request| write_request(request, &mut bytes));
         self.send(&bytes)?;
         requests.iter().map(|_| self.read_reply()).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use super::*;
+
+    #[test]
+    fn a_command_that_is_refused_for_overload_is_sent_again() -> Result<()> {
+        let listener = TcpListener::bind("127.0.0.1:0")?;
+        let address = listener.local_addr()?.to_string().parse().map_err(anyhow::Error::msg)?;
+        std::thread::spawn(move || {
+            let (mut cell, _) = listener.accept()?;
+            ["-OVERLOAD try later\r\n", "$1\r\n7\r\n"].into_iter().try_for_each(|reply| {
+                cell.read_exact(&mut [0; b"*1\r\n$4\r\nPING\r\n".len()])?;
+                cell.write_all(reply.as_bytes())
+            })
+        });
+        assert_eq!(Client::connect(&address)?.json(&["PING"])?, 7);
+        Ok(())
     }
 }
