@@ -49,3 +49,9 @@ moves at the worst time.
 Each hot tag left its pieces behind: 20 of them in turn cut ten cells' 40 slots into over 120, and at 64 for each cell the balancer could no longer cool anything. Now a cold
 piece takes its larger neighbour's homes and joins it, in one step. Moving one copy at a time, as other moves do, never ended: a piece followed a neighbour that was itself following
 another. The map's ranges keep their borders, since rounds and claims name them.
+
+## Not in a storm
+
+When 60 of 280 cells had returned to a machine with no processor to spare, the balancer had 56 slots moving, to cool a cell at 289% of the mean. Every change of the map is work for
+all cells, and each new home is one more link that lags. It now waits while much of a tier is merging. The share is there so that a few ships which are always behind cannot stop it for good.
+A cell that is being filled counts as merging, so this also bounds its own moves.

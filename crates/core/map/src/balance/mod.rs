@@ -22,6 +22,9 @@ use crate::{Change, Map, SlotId, Stretch, Version};
 use planner::Planner;
 pub use returns::{LARGE_TAG_HOLDERS_MAX, MERGE_COST};
 
+/// The first duties guard data, and wait for nothing.
+const URGENT_DUTIES: usize = 2;
+
 /// The balancer's thresholds.
 #[derive(Clone, Debug)]
 pub struct BalanceConfig {
@@ -47,6 +50,10 @@ pub struct BalanceConfig {
     pub slots_per_cell_goal: usize,
     /// How many slots one cell is filled with at once.
     pub incoming_max: usize,
+    /// While so many cells of one tier are merging, and so large a part of it, only copies and disks are looked after.
+    pub strain_cells_min: usize,
+    /// That part.
+    pub strain_share_min: f64,
     /// A tag under `excess_bytes_min` gets one home for each this many field cells that hold it.
     pub holders_per_home_max: usize,
 }
@@ -65,6 +72,8 @@ impl Default for BalanceConfig {
             slots_per_cell_max: 64,
             slots_per_cell_goal: 8,
             incoming_max: 2,
+            strain_cells_min: 12,
+            strain_share_min: 0.125,
             holders_per_home_max: 24,
         }
     }
@@ -190,8 +199,18 @@ impl Map {
             size::level,
             cold::unite,
         ];
-        let reason = duties.into_iter().find_map(|duty| duty(&mut planner).filter(|_| !planner.changes.is_empty()))?;
+        let duties = &duties[..if self.is_strained(observations, config) { URGENT_DUTIES } else { duties.len() }];
+        let reason = duties.iter().find_map(|duty| duty(&mut planner).filter(|_| !planner.changes.is_empty()))?;
         Some(Step { reason, version: self.version, changes: planner.changes })
+    }
+
+    /// Whether much of either tier is merging. Each move is work for every cell, and load says little at such a time.
+    fn is_strained(&self, observations: &Observations, config: &BalanceConfig) -> bool {
+        [true, false].into_iter().any(|is_core| {
+            let tier = || self.cells().filter(|cell| cell.is_core() == is_core && !cell.is_retired());
+            let merging = tier().filter(|cell| observations.merging.contains(cell.name())).count();
+            merging >= config.strain_cells_min && merging as f64 >= tier().count() as f64 * config.strain_share_min
+        })
     }
 
     /// The cells that have well over the mean load.

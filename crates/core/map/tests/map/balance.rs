@@ -332,3 +332,22 @@ fn slots_that_hot_tags_cut_out_are_joined_again_once_cold_and_rested() {
     assert!((80..=90).contains(&map.slots().len()), "{}", map.slots().len());
     assert!(load.skew(&map) <= 1.2 && map.slots().all(|slot| slot.homes.len() == 3 && !map.is_filling(slot)));
 }
+
+#[test]
+fn only_lost_copies_are_moved_while_much_of_a_tier_is_merging() {
+    let holder = |index| CellSpec { name: format!("f{index}").as_str().into(), ..crate::ship() };
+    let load = Load { heat: [keys("key", 10_000, 10), keys("{hot}", 3000, 50)].concat(), bytes: GIB };
+    let (map, config) = (formed(3, (0..40).map(core).chain((0..40).map(holder))), BalanceConfig::default());
+    for tier in [core, holder] {
+        let merging = |count| Observations {
+            merging: (0..count).map(|index| tier(index).name).collect(),
+            ..load.observations(&map)
+        };
+        assert!(matches!(map.plan(&merging(11), &config).unwrap().reason, Reason::Hot(..)));
+        let mut strained = merging(12);
+        assert_eq!(map.plan(&strained, &config), None);
+        strained.reports.remove(&core(39).name);
+        strained.lost.insert(core(39).name);
+        assert!(matches!(map.plan(&strained, &config).unwrap().reason, Reason::Lost(_)));
+    }
+}
