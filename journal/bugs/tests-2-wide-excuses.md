@@ -36,7 +36,7 @@ that must get no excuse. It also fails if a promise is neither judged nor tried.
 | X63, too | An earlier try that was not refused met that trouble, or may be lost with a disk; or the reply is `UNCERTAIN`, and a home that may have run it is stopped. |
 | X66 | The asked cell's own disk is slow. |
 | X79 | The reply is `OVERLOAD` or `BEHIND`, and the asked cell or a home was flooded in the last 5 s. |
-| X9, X11, X12 | The machine had no CPU to spare during that request. These still fail the run. |
+| X9, X11, X12 | The machine had no CPU to spare during that request, or for X11 the asked cell was flooded. These still fail the run. |
 
 A restart by the runbook excuses nothing but X63: all cells had caught up, and no other trouble came within 4 s of it.
 

@@ -177,6 +177,7 @@ class RefusalJudge:
         return "X65" * bool(is_multi and op.reply.startswith(BEHIND) and is_split and may_be_joining)
 
     def excuse_for_crowding(self, op: Op) -> str:
-        if op.done - op.sent < 0.7 or not self.time.was_overloaded(op.sent, op.done):
+        has_waited = op.done - op.sent >= 0.7 or op.reply.startswith("OVERLOAD")  # or it stood behind one that had
+        if not has_waited or not self.time.was_overloaded(op.sent, op.done):
             return ""
         return "X12" if self.time.is_moving(op.sent - 1, op.done + 1) else "X9"
