@@ -119,3 +119,15 @@ fn the_progress_file_is_read_in_both_versions_and_a_later_one_is_refused() {
     assert_eq!(is_behind(&versioned(2, 1000)[1..]), Ok(false));
     assert!(matches!(is_behind(&versioned(3, 2)), Err(StorageError::Format { found: 3, .. })));
 }
+
+/// A cell reads and mends some of RocksDB's own files. `journal/assumptions.md` lists what to check before this is changed.
+#[test]
+fn the_store_is_the_release_of_rocksdb_whose_files_are_known() -> std::io::Result<()> {
+    let folder = tempfile::tempdir()?;
+    let _disk = open(folder.path(), 1);
+    let files = std::fs::read_dir(folder.path().join("store"))?.flatten();
+    let mut options = files.filter(|file| file.file_name().to_string_lossy().starts_with("OPTIONS-"));
+    let text = std::fs::read_to_string(options.next().expect("RocksDB saves its options").path())?;
+    assert_eq!(text.lines().find_map(|line| line.trim().strip_prefix("rocksdb_version=")), Some("11.8.1"));
+    Ok(())
+}
