@@ -39,6 +39,10 @@ so a run of moves kept those until they expired. Only a link that fails now does
 A later storm, in which changes of the map took over a minute, also shut out four ships for their word. A home that is slow to follow a ship to another went on waiting for a word that the ship had rightly given up.
 Such a word no longer ages while the range is placed at both ends (`lateness::a_home_that_is_slow_to_follow…`). That cause is inferred too.
 
+With the first of those fixes alone, 280 cells refused nothing through 440 moves in the dark. But 38 s after a depot froze in the merge, reads of the stock tag began to wait, and did so until the run was stopped. No value was wrong.
+That fits a lost word which failing links kept renewing, but it was not traced. Since then a doubt also ends after ten links, as a goal does, and only a field cell's links to the core renew each other's lost words.
+Reads that wait for a word are looked at only when one has come, and a cell logs which word its default reads wait for. These four have no test of their own.
+
 ## Small keys first
 
 | option | outcome |

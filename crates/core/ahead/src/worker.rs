@@ -1,6 +1,7 @@
 //! One turn of lists and keys over all links. This is the part that reads the disk.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -93,6 +94,8 @@ pub(crate) struct Worker {
     foresight: Foresight,
     tick_at: Duration,
     looked_at: Duration,
+    /// The offers of the last turn.
+    offers: Arc<Offers>,
 }
 
 impl Worker {
@@ -103,7 +106,9 @@ impl Worker {
         neighbors: &[Neighbor],
         now: Now,
     ) -> KeysStep {
-        let (offers, mut step, uptime) = (&*ahead.offers(), KeysStep::default(), now.uptime);
+        let latest = ahead.offers();
+        let has_heard = !Arc::ptr_eq(&std::mem::replace(&mut self.offers, latest.clone()), &latest);
+        let (offers, mut step, uptime) = (&*latest, KeysStep::default(), now.uptime);
         self.follow_links(ahead, neighbors);
         for (link, bytes) in messages {
             self.channels.entry(link).and_modify(|channel| channel.unread.push_back(bytes));
@@ -118,7 +123,7 @@ impl Worker {
         } else if ahead.overlay.is_crowded() {
             ahead.tidy_overlay(now);
         }
-        self.review_wants((ahead, offers), now);
+        self.review_wants((ahead, offers), has_heard, now);
         let keys_each = self.keys_each(|channel| channel.fetcher.is_busy());
         let cut_short = neighbors.iter().filter(|to| self.send((ahead, offers), to, keys_each, &mut step, now)).count();
         step.again = self.next_turn((ahead, offers), neighbors, uptime);
@@ -276,8 +281,9 @@ impl Worker {
         has_room && self.channels.get_mut(&link).is_some_and(|channel| channel.fetcher.ask(key, ask))
     }
 
-    fn review_wants(&mut self, (ahead, offers): Context, now: Now) {
-        let with_others = now.uptime >= self.looked_at + ahead.config.look();
+    fn review_wants(&mut self, (ahead, offers): Context, has_heard: bool, now: Now) {
+        let gap = if ahead.wants.lock().await_only_words() { ahead.config.tick() } else { ahead.config.look() };
+        let with_others = has_heard || now.uptime >= self.looked_at + gap;
         self.looked_at = if with_others { now.uptime } else { self.looked_at };
         let names = ahead.wants.lock().next_keys(KEYS_PER_TURN, with_others);
         for name in names {
@@ -341,12 +347,16 @@ impl Worker {
             let Channel { fetcher, lister, .. } = &self.channels[&to.id];
             fetcher.is_busy() || lister.has_work(to, &self.rounds)
         };
-        if !ahead.wants.lock().is_empty() || neighbors.iter().any(is_busy) {
+        let (has_wants, await_only_words) = {
+            let wants = ahead.wants.lock();
+            (!wants.is_empty(), wants.await_only_words())
+        };
+        if (has_wants && !await_only_words) || neighbors.iter().any(is_busy) {
             return Some(self.tick_at.min(now + ahead.config.look()));
         }
         let lists = self.rounds.is_in_use() || self.channels.values().any(|channel| channel.lister.needs_rounds());
         let has_lists = lists || !ahead.lists.read().is_empty();
         let has_keys = ahead.overlay.has_keys() || !ahead.evidence.lock().is_empty();
-        (offers.name_any() || has_lists || has_keys).then_some(self.tick_at)
+        (has_wants || offers.name_any() || has_lists || has_keys).then_some(self.tick_at)
     }
 }

@@ -5,7 +5,7 @@ use std::task::Waker;
 use std::time::Instant;
 
 use bytes::Bytes;
-use cellmesh_ahead::{Config, KeysStep, LinkMessage, Neighbor, ReadAhead, WordsStep};
+use cellmesh_ahead::{Config, ExpiredWord, KeysStep, LinkMessage, Neighbor, ReadAhead, WordsStep};
 use cellmesh_net::{Handler, Hearing, Lane, Link, Network};
 use cellmesh_sync::{Error, Half};
 use itertools::Itertools;
@@ -186,6 +186,11 @@ impl Driver {
         let mut step = self.ahead.poll_words(messages, &links.neighbors(), self.clock.now());
         self.words.note_handled(0);
         links.send(Lane::Goals, step.messages.drain(..), &step.failures);
+        if let Some(ExpiredWord { age, cell, links: over_links, is_lost }) = step.expired_word {
+            let peer = links.0.iter().find(|connection| connection.link.source().0 == cell);
+            let cell = peer.map_or_else(|| format!("{cell:x}"), |connection| connection.socket.peer().to_string());
+            tracing::warn!(?age, cell, over_links, is_lost, "default reads wait for a replica's word");
+        }
         step.has_work_for_keys.then(|| self.keys_waker.wake_by_ref());
         step
     }

@@ -142,6 +142,12 @@ impl Wants {
         }
     }
 
+    /// Whether all wait for a word, which only the speaker can bring, and one step looks at them all.
+    pub fn await_only_words(&self) -> bool {
+        (1..=KEYS_PER_STEP).contains(&self.keys.len())
+            && self.keys.values().flatten().all(|want| matches!(want.need, Need::Word(_)))
+    }
+
     pub fn has_news(&self) -> bool {
         !self.news.is_empty()
     }

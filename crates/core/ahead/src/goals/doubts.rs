@@ -90,9 +90,9 @@ impl Doubts {
 
     /// As this cell has them from that peer. `own_time` turns the peer's expiries into this cell's.
     pub fn heard_from(mut self, peer: u64, spoken: &Spans, own_time: impl Fn(Duration) -> Duration) -> Self {
+        // No goal comes from further away. And a doubt that went on would try every way through the links before it ended.
+        self.0.retain(|doubt| doubt.way.len() < HOPS_MAX);
         for doubt in &mut self.0 {
-            // The nearest are kept, since a cycle is closed at one of those.
-            doubt.way.drain(..doubt.way.len().saturating_sub(HOPS_MAX));
             doubt.way.push(peer);
             doubt.expiry = own_time(doubt.expiry);
         }
@@ -107,6 +107,11 @@ impl Doubts {
     pub fn words(&self) -> Expiries {
         let words = self.0.iter().filter(|doubt| doubt.kind != Kind::Unsettled);
         words.flat_map(|doubt| doubt.spans.iter().map(|span| (span.clone(), doubt.expiry))).collect()
+    }
+
+    /// Each word that reads need: its expiry, and the cells that the doubt has come through.
+    pub fn ways(&self) -> impl Iterator<Item = (Duration, &[u64])> {
+        self.0.iter().filter(|doubt| doubt.kind != Kind::Unsettled).map(|doubt| (doubt.expiry, &doubt.way[..]))
     }
 
     pub fn outline(&self) -> DoubtsOutline {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::{Knowledge, Spans, without};
+use cellmesh_crdt::{Knowledge, RING, Spans, without};
 use cellmesh_replica::Replica;
 
 use super::blanks::Blanks;
@@ -18,7 +18,7 @@ use super::words::Expiries;
 use super::{Holdings, Watch};
 use crate::knowledge::have_same_outline;
 use crate::lists::Lists;
-use crate::{Config, Neighbor};
+use crate::{Config, ExpiredWord, Neighbor};
 
 /// What peers must hear of at once when it changes.
 #[derive(Default)]
@@ -299,6 +299,21 @@ impl Reach {
         let spans =
             [strays, slow, doubted(Kind::Late), doubted(Kind::Unheard), doubted(Kind::Unsettled), unheard, failing];
         Outline { in_reach: self.in_reach.clone(), spans, loss_count: self.losses.count }
+    }
+
+    /// The oldest word that holds up default reads, if any does.
+    pub fn expired_word(&self, now: Duration) -> Option<ExpiredWord> {
+        let word = |expiry, cell, links, is_lost| {
+            let age = (now + self.config.word_life()).saturating_sub(expiry);
+            (expiry <= now).then_some(ExpiredWord { age, cell, links, is_lost })
+        };
+        let late = self.working(None).flat_map(|source| {
+            let ways = source.all_doubts().into_iter().flat_map(Doubts::ways);
+            ways.filter_map(move |(expiry, way)| word(expiry, *way.first().unwrap_or(&source.peer), way.len(), false))
+        });
+        let lost = self.losses.iter().filter(|_| !self.words.is_empty());
+        let lost = lost.filter_map(|(_, loss)| word(loss.words.earliest(&RING)?, loss.peer, 0, true));
+        late.max_by_key(|word| word.age).or_else(|| lost.max_by_key(|word| word.age))
     }
 
     /// When a link that offers something will have been silent for too long, or reads have waited for long enough.

@@ -105,6 +105,8 @@ pub(crate) struct Speaker {
     /// Whether peers should hear of something before the next tick, and when they next can.
     has_news: bool,
     rested_at: Duration,
+    /// When an expired word may next be reported.
+    report_at: Duration,
 }
 
 impl Speaker {
@@ -147,6 +149,10 @@ impl Speaker {
             (self.has_heard, self.rested_at) = (false, uptime + config.rest(size));
             self.tick_at = if ticks { uptime + config.tick() } else { self.tick_at };
             (self.has_news || ticks).then(|| self.announce(replica, neighbors, uptime));
+        }
+        if ticks && uptime >= self.report_at {
+            step.expired_word = self.reach.expired_word(uptime);
+            step.expired_word.inspect(|_| self.report_at = uptime + config.patience());
         }
         if is_updated || has_heard {
             step.has_work_for_keys = self.publish_offers(ahead) || has_lost_link;
