@@ -10,7 +10,7 @@ use cellmesh_crdt::{Knowledge, Spans, without};
 
 use super::doubts::{Doubts, Kind};
 use super::offers::Bearing;
-use super::{Goal, Reach, Source};
+use super::{Goal, HOPS_MAX, Reach, Source};
 use crate::Neighbor;
 
 /// Some sources, each with its link.
@@ -127,7 +127,8 @@ impl<'a> News<'a> {
         let unsettled = faltering.map_or_else(|| failing.clone(), |source| &source.synced | failing);
         own.raise(Kind::Unsettled, &unsettled, Duration::ZERO);
         let spans_of = |way: &[u64], doubted: Spans| {
-            if way.contains(&to.link.source().0) {
+            // One that the peer would drop must not stand in for a nearer one.
+            if way.len() >= HOPS_MAX || way.contains(&to.link.source().0) {
                 return Spans::new();
             }
             // A cell further back on the way may speak to this one itself. Its word is then passed on, and not the echo of that.
