@@ -4,12 +4,14 @@
 //! range fill together and a deletion reaches them only behind the last writes. Work that frees room may use more. The rest
 //! is for the store, which needs room to give room back. The log is freed as the reserve is used, so that it never keeps it.
 
-use cellmesh_crdt::Frame;
+use cellmesh_crdt::{Frame, KeyDelta};
 
 use crate::{Event, Refusal, Replica};
 
 /// How many times its size in memory a change takes on disk before the log is trimmed: twice in the log, once in the store.
 const COPIES: u64 = 3;
+/// Smaller frames fill a disk too slowly to be worth a look at it each.
+const WATCHED_FRAME_BYTES_MIN: usize = 8 << 10;
 
 /// How much room a disk has.
 #[derive(Clone, Copy, Debug)]
@@ -74,6 +76,28 @@ impl Replica {
     pub(crate) fn check_open_for(&self, purpose: Use) -> Result<(), Refusal> {
         self.check_reserve(purpose)?;
         if self.log.stops_merges() { Err(Refusal::Busy) } else { Ok(()) }
+    }
+
+    /// The same for one frame. Large ones can fill the log faster than it is found to be too large, and then leave the store
+    /// no room for the flush that would free it. So they wait for that flush.
+    pub(crate) fn check_open_for_frame(&self, frame: &Frame) -> Result<(), Refusal> {
+        self.check_open_for(Use::of(frame))?;
+        let bytes: usize = frame.keys.iter().map(KeyDelta::content_bytes).sum();
+        if bytes >= WATCHED_FRAME_BYTES_MIN && self.health().is_ok() && self.owes_more_than_fits() {
+            self.health.announce(Event::SpareNeeded);
+            return Err(Refusal::Busy);
+        }
+        Ok(())
+    }
+
+    /// Whether what has yet to be flushed could take from the reserve.
+    pub(crate) fn owes_more_than_fits(&self) -> bool {
+        let tail = self.log.tail.lock();
+        let unstored_bytes = (tail.dirty_bytes + tail.cut_bytes) as u64;
+        drop(tail);
+        let owed_bytes = COPIES * unstored_bytes + self.log.segments.closed_bytes() as u64;
+        owed_bytes > self.config.segment_bytes_min as u64
+            && self.space().is_some_and(|space| space.free_bytes < owed_bytes + space.reserve_bytes)
     }
 
     #[cold]

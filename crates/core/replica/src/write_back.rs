@@ -223,7 +223,7 @@ impl Replica {
     /// Writes stay refused after [`Refusal::DiskFull`] until a call of this succeeds.
     pub fn prepare_log(&self) -> Result<(), Refusal> {
         self.health.check_not_stopped()?;
-        if self.log.segments.is_too_large() {
+        if self.log.segments.is_too_large() || (self.health().is_ok() && self.owes_more_than_fits()) {
             // The log would take the room that the store is about to need.
             let _hold = self.hold_writes();
             self.shrink_log()?;
