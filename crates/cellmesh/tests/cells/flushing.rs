@@ -61,3 +61,18 @@ async fn a_cluster_on_loopback_is_flushed_until_an_operator_forbids_it() -> Resu
     assert!(render(&cluster.connect("field-1").await?.call("FLUSHALL").await?).contains("MESH FLUSH ON"));
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn depots_that_crash_just_after_flushing_was_forbidden_do_not_allow_it_again() -> Result<()> {
+    let cluster = start(2, 0).await?;
+    cluster.run("core-1", "MESH FLUSH OFF").await?;
+    wait_for_switch(&cluster, "core-2", "off").await?;
+    tokio::try_join!(cluster.kill("core-1"), cluster.kill("core-2"))?;
+    // Each starts alone, so that no majority can tell it of the change again.
+    for cell in ["core-1", "core-2"] {
+        cluster.serve(cell).await?;
+        assert!(render(&cluster.connect(cell).await?.call("FLUSHALL").await?).contains("MESH FLUSH ON"), "{cell}");
+        cluster.kill(cell).await?;
+    }
+    Ok(())
+}

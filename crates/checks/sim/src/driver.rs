@@ -255,6 +255,7 @@ impl World {
     /// Gives a cell's sessions and links a view, as its mesh does.
     pub fn tell_view(&mut self, cell: usize, view: Arc<View>) {
         self.cells[cell].on_disk.map.clone_from(&view.map);
+        self.cells[cell].service.handle_settings(&view.settings);
         self.cells[cell].service.handle_view(view.clone(), self.clock(cell));
         let priorities = view.map.as_ref().map(|map| map.send_order()).unwrap_or_default();
         for peer in self.process(cell).ends.keys().copied().filter(|_| !priorities.is_empty()).collect_vec() {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cellmesh_crdt::{CellId, HASH_SLOTS, Tier};
 
-use crate::{Cell, Change, FlushSwitch, Map, Refusal, Step, Version};
+use crate::{Cell, Change, Map, Refusal, Step, Version};
 
 impl Map {
     /// Applies the change, and returns the version from which the map has it.
@@ -63,9 +63,6 @@ impl Map {
             Change::Priority(stretch, 0) => self.policy_mut().priorities.remove(stretch.span()),
             Change::Priority(stretch, priority) => self.policy_mut().priorities.insert(stretch.span(), *priority),
             Change::Balance(on) => self.policy_mut().balancing = *on,
-            Change::Flush(is_on) => {
-                self.policy_mut().flush = Some(FlushSwitch { is_on: *is_on, version: self.version });
-            }
             Change::Outlive(seen) => self.outlive(*seen),
             Change::Each(changes) => {
                 for change in changes {

@@ -114,8 +114,6 @@ pub enum Change {
         /// Its homes that are out of reach, and so count as lost.
         gone: Vec<CellId>,
     },
-    /// Allows or forbids the commands that delete every key.
-    Flush(bool),
     /// A voter runs on an old copy of its disk, so the map may have forgotten a hold.
     AwaitFieldCells,
     /// The map has all the decisions that these awaited cells knew of.

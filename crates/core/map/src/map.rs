@@ -8,7 +8,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::policy::Policy;
-use crate::{Cell, FlushSwitch, Member, Range, Status, Stretch};
+use crate::{Cell, Member, Range, Status, Stretch};
 
 /// Counts the changes to a map. The first map has version 1.
 pub type Version = u64;
@@ -134,11 +134,6 @@ impl Map {
     /// Whether the balancer may split and move slots.
     pub fn is_balancing(&self) -> bool {
         self.policy.balancing
-    }
-
-    /// What operators have said of flushing, if anything.
-    pub fn flush_switch(&self) -> Option<FlushSwitch> {
-        self.policy.flush
     }
 
     /// The order in which backlogs cross links, highest first. All that is not listed has priority 0.

@@ -37,7 +37,6 @@ impl Map {
             copies,
             voters: voters.to_vec(),
             balancing: true,
-            flush: None,
             awaited: None,
             last_step: None,
             priorities: Default::default(),

@@ -9,15 +9,6 @@ use serde::{Deserialize, Serialize};
 use crate::settings::DatedSettings;
 use crate::{Awaited, Reason, Version};
 
-/// An operator's latest `MESH FLUSH`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FlushSwitch {
-    /// Whether commands may delete every key.
-    pub is_on: bool,
-    /// The version that set it.
-    pub version: Version,
-}
-
 /// The settings that all cells share.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "StoredPolicy", into = "StoredPolicy")]
@@ -25,7 +16,6 @@ pub(crate) struct Policy {
     pub copies: usize,
     pub voters: Vec<CellId>,
     pub balancing: bool,
-    pub flush: Option<FlushSwitch>,
     pub awaited: Option<Awaited>,
     pub last_step: Option<(Version, Reason)>,
     pub priorities: RangeMap<Border, i64>,
@@ -60,19 +50,15 @@ struct StoredPolicy(usize, Vec<CellId>, Extras, Option<(Version, Reason)>, Range
 enum Extras {
     Still,
     Balancing,
-    More(bool, Option<FlushSwitch>, Option<Awaited>),
-    WithSettings(bool, Option<FlushSwitch>, Option<Awaited>, DatedSettings),
+    More(bool, Option<Awaited>, DatedSettings),
 }
 
 impl From<Policy> for StoredPolicy {
     fn from(policy: Policy) -> Self {
-        let extras = match (policy.balancing, policy.flush, policy.awaited) {
-            (balancing, flush, awaited) if !policy.settings.is_empty() => {
-                Extras::WithSettings(balancing, flush, awaited, policy.settings)
-            }
-            (false, None, None) => Extras::Still,
-            (true, None, None) => Extras::Balancing,
-            (balancing, flush, awaited) => Extras::More(balancing, flush, awaited),
+        let extras = match (policy.balancing, policy.awaited, policy.settings.is_empty()) {
+            (false, None, true) => Extras::Still,
+            (true, None, true) => Extras::Balancing,
+            (balancing, awaited, _) => Extras::More(balancing, awaited, policy.settings),
         };
         Self(policy.copies, policy.voters, extras, policy.last_step, policy.priorities, policy.changed)
     }
@@ -80,12 +66,11 @@ impl From<Policy> for StoredPolicy {
 
 impl From<StoredPolicy> for Policy {
     fn from(StoredPolicy(copies, voters, extras, last_step, priorities, changed): StoredPolicy) -> Self {
-        let (balancing, flush, awaited, settings) = match extras {
-            Extras::Still => (false, None, None, Arc::default()),
-            Extras::Balancing => (true, None, None, Arc::default()),
-            Extras::More(balancing, flush, awaited) => (balancing, flush, awaited, Arc::default()),
-            Extras::WithSettings(balancing, flush, awaited, settings) => (balancing, flush, awaited, settings),
+        let (balancing, awaited, settings) = match extras {
+            Extras::Still => (false, None, Arc::default()),
+            Extras::Balancing => (true, None, Arc::default()),
+            Extras::More(balancing, awaited, settings) => (balancing, awaited, settings),
         };
-        Self { copies, voters, balancing, flush, awaited, last_step, priorities, settings, changed }
+        Self { copies, voters, balancing, awaited, last_step, priorities, settings, changed }
     }
 }

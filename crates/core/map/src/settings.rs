@@ -20,6 +20,7 @@ const BYTES_MAX: usize = 512 << 10;
 const ENTRY_BYTES: usize = 16;
 
 const FINISHED_PROTOCOL: &str = "finished-protocol";
+const FLUSH: &str = "flush";
 const OLDEST_KEY_PREFIX: &str = "oldest-key/";
 
 /// One entry. Of two, the greater wins.
@@ -29,6 +30,15 @@ pub struct Setting {
     pub revision: Revision,
     /// There is none once it is removed.
     pub value: Option<Blob>,
+}
+
+/// An operator's latest `MESH FLUSH`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FlushSwitch {
+    /// Whether commands may delete every key.
+    pub is_on: bool,
+    /// The change that set it.
+    pub revision: Revision,
 }
 
 /// The table, or some of its entries. Clones share their memory.
@@ -101,6 +111,18 @@ impl Settings {
     /// Finishes an upgrade.
     pub fn set_finished_protocol(&mut self, protocol: u8, revision: Revision) {
         self.put(FINISHED_PROTOCOL.into(), Setting { revision, value: Some([protocol].into()) });
+    }
+
+    /// What operators have said of flushing, if anything.
+    pub fn flush_switch(&self) -> Option<FlushSwitch> {
+        let Setting { revision, value } = self.0.get(FLUSH)?;
+        Some(FlushSwitch { is_on: value.is_none(), revision: *revision })
+    }
+
+    /// Allows or forbids the commands that delete every key.
+    pub fn set_flush_switch(&mut self, is_on: bool, revision: Revision) {
+        // Off is the greater value, so that it wins a tie between two histories.
+        self.put(FLUSH.into(), Setting { revision, value: (!is_on).then(Blob::default) });
     }
 
     fn has(&self, name: &str, setting: &Setting) -> bool {

@@ -32,6 +32,8 @@ pub(crate) enum Edit {
     /// Gives a user all rights and the password with this hash, unless that was ever done.
     ResetPassword(String, Blob),
     Revoke(CellId),
+    /// Allows or forbids the commands that delete every key.
+    Flush(bool),
     FinishUpgrade {
         is_forced: bool,
     },
@@ -79,6 +81,10 @@ impl Draft<'_> {
         };
         let (changed, reply) = match edit {
             Edit::Revoke(cell) => return self.revoke(cell),
+            Edit::Flush(is_on) => {
+                self.edits.set_flush_switch(*is_on, self.revision);
+                return Ok(Reply::OK);
+            }
             Edit::FinishUpgrade { is_forced } => return self.finish_upgrade(*is_forced),
             Edit::ShareUsers => (Vec::new(), Reply::OK),
             Edit::SetUser(name, words) => {

@@ -112,6 +112,7 @@ pub(super) fn settings_edit(args: &[&[u8]]) -> Option<Edit> {
     let is = |word: &[u8], name: &str| keyword(word) == name;
     match args {
         [revoke, cell] if is(revoke, "revoke") => Some(Edit::Revoke(CellId::from(&*quoted(cell)))),
+        [flush, word] if is(flush, "flush") && (is(word, "on") || is(word, "off")) => Some(Edit::Flush(is(word, "on"))),
         [upgrade, finish, options @ ..] if is(upgrade, "upgrade") && is(finish, "finish") => match options {
             [] => Some(Edit::FinishUpgrade { is_forced: false }),
             [force] if is(force, "force") => Some(Edit::FinishUpgrade { is_forced: true }),
@@ -210,7 +211,6 @@ impl MapCommand {
             ("recover", [id]) => Change::Recover(slot(id)?),
             ("priority", [what, priority]) => Change::Priority(stretch(what)?, number(priority)?),
             ("balance", [word]) if is_switch(word) => Change::Balance(keyword(word) == "on"),
-            ("flush", [word]) if is_switch(word) => Change::Flush(keyword(word) == "on"),
             _ => {
                 return Err(format!(
                     "ERR unknown subcommand or wrong arguments for 'MESH {}'; try MESH HELP",

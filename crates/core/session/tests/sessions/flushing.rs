@@ -2,18 +2,24 @@
 
 use std::time::Duration;
 
-use cellmesh_map::Change;
+use cellmesh_map::{Change, Revision, Settings};
 
 use crate::leaders::run_at_cluster_port;
 use crate::world::{CORES, FIELD, World};
 
 const FILL: &str = "MSET k1 1 k2 1 k3 1 k4 1 k5 1 k6 1 k7 1 k8 1";
 
+fn switch(is_on: bool, revision: Revision) -> Settings {
+    let mut settings = Settings::default();
+    settings.set_flush_switch(is_on, revision);
+    settings
+}
+
 #[test]
 fn no_port_and_no_form_of_a_flush_deletes_anything_while_it_is_off() {
     let mut world = World::meshed(2);
     world.run_at("a", &format!("{FILL}; SET {{own}}k 1"));
-    world.command(Change::Flush(false));
+    world.command(Change::RecallSettings(switch(false, 2)));
     world.pass(Duration::from_secs(5));
     for flush in ["FLUSHALL", "FLUSHDB", "flushall async", "MESH ONCE t FLUSHALL"] {
         for cell in CORES {
@@ -30,7 +36,7 @@ fn no_port_and_no_form_of_a_flush_deletes_anything_while_it_is_off() {
     assert_eq!(world.run_at(FIELD, "FLUSHALL; GET {own}k"), "-ERR; 1");
 
     world.cut(FIELD, &[]);
-    world.command(Change::Flush(true));
+    world.command(Change::RecallSettings(switch(true, 3)));
     world.pass(Duration::from_secs(15));
     assert_eq!(world.run_at(FIELD, "FLUSHALL; DBSIZE"), "OK; 0");
 }
@@ -39,11 +45,9 @@ fn no_port_and_no_form_of_a_flush_deletes_anything_while_it_is_off() {
 fn the_later_word_decides_between_a_cell_and_the_homes_that_it_asks() {
     let mut world = World::new();
     world.run_at(FIELD, FILL);
-    world.map.apply(&Change::Flush(false)).unwrap();
-    CORES.into_iter().for_each(|cell| world.tell_map(cell));
+    CORES.into_iter().for_each(|cell| world[cell].service.handle_settings(&switch(false, 2)));
     assert_eq!(world.run_at(FIELD, "FLUSHALL; DBSIZE"), "-ERR; 8");
 
-    world.map.apply(&Change::Flush(true)).unwrap();
-    world.tell_map(FIELD);
+    world[FIELD].service.handle_settings(&switch(true, 3));
     assert_eq!(world.run_at(FIELD, "FLUSHALL; DBSIZE"), "OK; 0");
 }

@@ -127,11 +127,11 @@ impl Walk {
         };
         let mut chosen = Vec::from_iter(steps.iter_mut().take_while(is_needed).filter(|(_, page)| page.is_none()));
         let later_share = PAGES_PER_ROUND * page_keys / chosen.len() + 1;
-        let flush_version = port.service.executor.flush_switch().map_or(0, |switch| switch.version);
+        let flush_revision = port.service.executor.flush_switch().map_or(0, |switch| switch.revision);
         let jobs = chosen.iter().enumerate().map(|(index, (stretch, _))| {
             let (hidden_max, filter) = (if index == 0 { page_keys } else { later_share }, self.filter.clone());
             let (stretch, count, purpose) = (*stretch, count.min(hidden_max), self.purpose);
-            let scan = Scan { stretch, count, hidden_max, filter, purpose, is_strict, flush_version };
+            let scan = Scan { stretch, count, hidden_max, filter, purpose, is_strict, flush_revision };
             let work = Work::Scan(Box::new(scan));
             match self.is_led {
                 true => port.service.executor.job_at_leader(work, stretch.start),
