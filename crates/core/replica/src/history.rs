@@ -32,6 +32,8 @@ pub enum Origin {
     Drop,
     /// The knowledge gained a [retraction](cellmesh_crdt::Dot::retraction). Only a sweep has the writes that must go with it.
     Retraction,
+    /// Rows went to the store in sorted files. The record lists none of them, so only a sweep finds them.
+    Ingested,
 }
 
 /// One step of the knowledge over a span, with the items that it touched.

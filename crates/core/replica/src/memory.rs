@@ -5,11 +5,14 @@ use std::ops::{Bound, Range};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use cellmesh_crdt::{Actor, Blob};
+use cellmesh_crdt::{Actor, Blob, Spans};
 use parking_lot::{Mutex, MutexGuard};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Batch, Config, LogDevice, Lsn, Readers, Replica, RowVisitor, Rows, StorageError, Store, Table};
+use crate::{
+    Batch, Change, Config, LogDevice, Lsn, Readers, Replica, RowVisitor, Rows, SortedFiles, SortedWriter, StorageError,
+    Store, Table,
+};
 
 const SECTOR_BYTES: usize = 512;
 
@@ -250,12 +253,49 @@ impl Store for MemoryDisk {
         Ok(())
     }
 
+    fn sorted_writer(&self) -> Box<dyn SortedWriter> {
+        Box::new(SortedRows { disk: self.clone(), rows: Batch::default(), last_keys: Default::default() })
+    }
+
+    fn ingest(&self, batch: &Batch, files: Vec<SortedFiles>, _: &Spans) -> Result<(), StorageError> {
+        Store::write(self, batch)?;
+        files
+            .iter()
+            .try_for_each(|files| Store::write(self, files.0.downcast_ref().expect("this store made the files")))?;
+        self.flush()
+    }
+
+    fn is_behind(&self) -> bool {
+        false
+    }
+
     fn snapshot(&self) -> Box<dyn Rows> {
         Box::new(self.tables())
     }
 
     fn approximate_bytes(&self, table: Table, keys: Range<&[u8]>) -> u64 {
         self.tables().range(table, keys).map(|(key, value)| (key.len() + value.len()) as u64).sum()
+    }
+}
+
+struct SortedRows {
+    disk: MemoryDisk,
+    rows: Batch,
+    last_keys: [Vec<u8>; Table::ALL.len()],
+}
+
+impl SortedWriter for SortedRows {
+    fn add(&mut self, Change { table, key, value }: Change) -> Result<(), StorageError> {
+        let last_key = &mut self.last_keys[table as usize];
+        assert!(last_key[..] < *key, "the rows of a sorted file are out of order");
+        key.clone_into(last_key);
+        self.rows.set(table, key, value);
+        Ok(())
+    }
+
+    fn finish(self: Box<Self>) -> Result<SortedFiles, StorageError> {
+        drop(self.disk.with_room()?);
+        Ok(SortedFiles(Box::new(self.rows)))
     }
 }
 

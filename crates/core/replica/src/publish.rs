@@ -128,6 +128,10 @@ impl Publisher {
                 self.end_writes(&span);
                 self.raise(&span, dot);
             }
+            Head::Ingested { span, gain } => {
+                self.end_writes(&span);
+                self.record(self.knowledge.pieces(&span), &Origin::Ingested, Default::default(), |it| it.join(&gain));
+            }
             Head::Drop { positions, .. } => self.forget(&Border::around(positions)),
             Head::Cut => {
                 self.end_writes(&RING);

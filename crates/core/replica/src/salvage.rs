@@ -88,6 +88,18 @@ pub fn salvage(
     Ok(salvage.positions())
 }
 
+/// Makes holes of spans of whole keys, whose rows the store should have and does not.
+pub fn mark_unreadable(store: &dyn Store, spans: &Spans) -> Result<(), StorageError> {
+    let noted = |name: &[u8]| store.get(Table::Meta, &notes::row_key(name));
+    let (holes, mut batch) = (&noted_harm(noted)?.unwrap_or_default().holes | spans, Batch::default());
+    spans.iter().for_each(|span| batch.clear_items(row_key::span(span)));
+    let flag = noted(UNREADABLE)?.is_none().then(|| Note::encoding(UNREADABLE, &Vec::<Positions>::new()));
+    for note in flag.into_iter().chain([Note::encoding(HOLES, &holes)]) {
+        batch.set(Table::Meta, &notes::row_key(&note.name), note.value.as_deref());
+    }
+    store.write(&batch)
+}
+
 /// What a salvage could not copy as it was.
 #[derive(Default)]
 pub(crate) struct Harm {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use cellmesh_crdt::{Actor, Border, Knowledge};
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 
 use crate::journal::{Audit, BackfillStep, Before, Journals};
 use crate::log::entry::Head;
@@ -27,18 +27,20 @@ pub(crate) struct Cut {
 /// What one write-back leaves for the next.
 pub(crate) struct WriteBacks {
     /// Held for a whole write-back. It keeps an epoch that found the disk full.
-    unstored_cut: Mutex<Option<Cut>>,
+    pub unstored_cut: Mutex<Option<Cut>>,
+    /// The journals, if an ingestion has changed them since the last cut.
+    pub ingested_journals: Mutex<Option<Journals>>,
     /// Held while the log is trimmed.
     trimming: Mutex<()>,
     /// Whether the store was flushed since its last batch.
-    was_flushed: AtomicBool,
+    pub was_flushed: AtomicBool,
     pub audit: Audit,
 }
 
 impl WriteBacks {
     pub fn new(actor: Actor) -> Self {
-        let (unstored_cut, trimming, was_flushed) = Default::default();
-        Self { unstored_cut, trimming, was_flushed, audit: Audit::new(actor) }
+        let (unstored_cut, ingested_journals, trimming, was_flushed) = Default::default();
+        Self { unstored_cut, ingested_journals, trimming, was_flushed, audit: Audit::new(actor) }
     }
 }
 
@@ -47,14 +49,14 @@ impl Replica {
     ///
     /// It syncs and publishes the log as far as it needs to, since the store takes only synced changes.
     pub fn write_back(&self) -> Result<bool, Refusal> {
-        self.write_back_with(self.write_backs.unstored_cut.lock(), || Ok(None))
+        self.write_back_with(&mut self.write_backs.unstored_cut.lock(), || Ok(None))
     }
 
     /// Brings the store up to this place at least. Callers that wait at the same time share one write-back.
     pub(crate) fn write_back_to(&self, lsn: Lsn) -> Result<bool, Refusal> {
-        let unstored = self.write_backs.unstored_cut.lock();
+        let mut unstored = self.write_backs.unstored_cut.lock();
         let is_there = self.stored.lock().lsn >= lsn;
-        if is_there { Ok(false) } else { self.write_back_with(unstored, || Ok(None)) }
+        if is_there { Ok(false) } else { self.write_back_with(&mut unstored, || Ok(None)) }
     }
 
     /// Makes history reach back to a store that takes no writes, unless the log cannot be read either.
@@ -75,7 +77,7 @@ impl Replica {
         };
         if is_lacking() {
             self.health()?;
-            self.write_back_with(self.write_backs.unstored_cut.lock(), || {
+            self.write_back_with(&mut self.write_backs.unstored_cut.lock(), || {
                 self.log.append_nothing(0);
                 // The log that was replayed may have forgotten removals too, so the blocks must come after it.
                 let Some(stored) = Some(self.stored.lock().clone()).filter(|it| it.history_position() > 0) else {
@@ -90,16 +92,16 @@ impl Replica {
         Ok(is_lacking())
     }
 
-    fn write_back_with(
+    pub(crate) fn write_back_with(
         &self,
-        mut unstored: MutexGuard<Option<Cut>>,
+        unstored: &mut Option<Cut>,
         read_step: impl FnOnce() -> Result<Option<BackfillStep>, Refusal>,
     ) -> Result<bool, Refusal> {
         // Stretches that differ only in the own entry coalesce once it is raised.
         drop(self.lock_knowledge());
-        let retried = self.store_synced(&mut unstored)?;
+        let retried = self.store_synced(unstored)?;
         *unstored = self.cut(read_step()?, |tail| self.log.append_head(tail, &Head::Cut).lsn)?;
-        Ok(self.store_synced(&mut unstored)? || retried)
+        Ok(self.store_synced(unstored)? || retried)
     }
 
     fn store_synced(&self, unstored: &mut Option<Cut>) -> Result<bool, Refusal> {
@@ -151,9 +153,9 @@ impl Replica {
             dropped: &dropped,
             limits: self.config.journal,
         };
-        let journals = stored
-            .journals
-            .after(&mut batch, (removals, step), &before)
+        let ingested = self.write_backs.ingested_journals.lock().take();
+        let journals = (ingested.as_ref().unwrap_or(&stored.journals))
+            .after(&mut batch, (removals.into(), step), &before)
             .map_err(|error| self.health.read_failed(error))?;
         Ok(Some(Cut { batch, lsn, journals, has_meta: false }))
     }

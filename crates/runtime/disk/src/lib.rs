@@ -4,6 +4,7 @@
 
 mod aside;
 mod folder;
+mod ingest;
 mod manifest;
 mod options;
 mod progress;
@@ -12,6 +13,7 @@ mod reclaim;
 mod rocks;
 mod salvage;
 mod segment_files;
+mod sorted_files;
 mod spares;
 mod waits;
 

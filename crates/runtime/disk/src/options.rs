@@ -10,6 +10,7 @@ use rocksdb::{
 use rustix::process::{Resource, getrlimit};
 
 use crate::segment_files::reserve_bytes;
+use crate::sorted_files::Dock;
 
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
@@ -46,8 +47,7 @@ impl StoreConfig {
 
     /// The options of the database and of its tables.
     pub(crate) fn options(&self, folder: &Path) -> (Options, Vec<ColumnFamilyDescriptor>) {
-        // A full disk must have room to copy one. The store's own folder may not be there yet.
-        let blob_file_bytes = (reserve_bytes(folder.parent().unwrap_or(folder)) / 8).max(256 * KIB as u64);
+        let blob_file_bytes = blob_file_bytes(folder);
         // Memtables take their room from the block cache, which has it all while little is written.
         let cache = Cache::new_lru_cache(self.memory_bytes);
         let memtables =
@@ -58,6 +58,21 @@ impl StoreConfig {
             |table| ColumnFamilyDescriptor::new(table_name(table), table_options(self, &cache, table, blob_file_bytes));
         (database, Table::ALL.map(describe).into())
     }
+
+    /// Where sorted files for the store in this folder are written.
+    pub(crate) fn dock(&self, folder: &Path) -> Dock {
+        let options = Table::ALL.map(|table| {
+            let mut options = table_options(self, &Cache::new_lru_cache(0), table, 0);
+            options.set_enable_blob_files(false);
+            options
+        });
+        Dock::new(folder.with_file_name("dock"), options, blob_file_bytes(folder) as usize)
+    }
+}
+
+/// A full disk must have room to copy one. The store's own folder may not be there yet.
+fn blob_file_bytes(folder: &Path) -> u64 {
+    (reserve_bytes(folder.parent().unwrap_or(folder)) / 8).max(256 * KIB as u64)
 }
 
 pub(crate) fn table_name(table: Table) -> &'static str {

@@ -21,7 +21,7 @@ use xxhash_rust::xxh3::Xxh3;
 use crate::aside::names_in;
 use crate::manifest;
 use crate::options::table_name;
-use crate::rocks::file_name;
+use crate::rocks::{file_name, holds_payloads};
 use crate::segment_files::has_room_for;
 
 /// The folder within the store's, so that the spares never outlast their store.
@@ -33,7 +33,7 @@ const TRAILER_BYTES: u64 = 9;
 const START_BYTES: u64 = 4096;
 /// It has a blob file's footer.
 const BLOB_END_BYTES: u64 = 4096;
-/// Of a table of items this much is kept, or this share if that is more. It has the index and the filter.
+/// Of a table of items or of ingested payloads this much is kept, or this share if that is more. It has the index and the filter.
 const ITEMS_END_BYTES_MIN: u64 = 1 << 20;
 const ITEMS_END_SHARE: u64 = 16;
 /// One call copies about this much, so that a large store that has no spares yet does not hold up a stop.
@@ -99,7 +99,11 @@ impl Spares {
         let mut wanted = Wanted::new();
         for table in database.live_files().map_err(io::Error::other)? {
             let (length, is_items) = (table.size as u64, table.column_family_name == table_name(Table::Items));
-            let end_bytes = if is_items { ITEMS_END_BYTES_MIN.max(length / ITEMS_END_SHARE) } else { length };
+            let end_bytes = if is_items || holds_payloads(&table) {
+                ITEMS_END_BYTES_MIN.max(length / ITEMS_END_SHARE)
+            } else {
+                length
+            };
             wanted.insert(file_name(&table), (length, end_bytes));
         }
         for blob in names_in(&self.store)?.into_iter().filter(|name| name.ends_with(".blob")) {

@@ -16,6 +16,7 @@
 mod audit;
 mod backfill;
 mod difference;
+mod excerpt;
 mod mark;
 mod open;
 mod page;
@@ -36,6 +37,7 @@ use self::backfill::Backfill;
 pub(crate) use self::backfill::Step as BackfillStep;
 pub use self::backfill::{BLOCK_UNITS, Block};
 pub use self::difference::{ChangedKeys, Difference};
+pub use self::excerpt::Excerpt;
 use self::mark::Mark;
 pub(crate) use self::open::OpenLeaves;
 pub use self::sample::Sample;
@@ -171,13 +173,17 @@ impl Journals {
     pub fn after(
         &self,
         batch: &mut Batch,
-        (removals, step): (EpochRemovals, Option<BackfillStep>),
+        (excerpt, step): (Excerpt, Option<BackfillStep>),
         before: &Before,
     ) -> Result<Self, StorageError> {
         let mut known = before.knowledge.clone();
         before.dropped.iter().for_each(|span| known.set(span.clone(), Vector::default()));
-        let Written { marks: mut written, floor: mut unmarked, sizes } =
+        let Written { marks: mut written, floor: mut unmarked, mut sizes } =
             written::marks(batch, before, &known.believed_by(before.next_knowledge))?;
+        written.extend(excerpt.written);
+        unmarked.join(&excerpt.written_floor);
+        sizes.extend(excerpt.sizes);
+        let removals = excerpt.removals;
         // The step read the rows before the drop.
         let (step, is_new) = (step.filter(|_| before.dropped.is_empty()), self.written.leaves.is_empty());
         let begins = is_new && known.stretch_count() > 0;

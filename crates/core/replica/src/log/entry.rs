@@ -36,6 +36,8 @@ pub(crate) enum Head {
     Cut,
     /// A piece of an accepted frame, with the entries by which it raises the knowledge.
     Merge { span: Span, gain: Vector, removals: Removals },
+    /// A rise in knowledge whose rows came in sorted files. The store had both durably before this was logged.
+    Ingested { span: Span, gain: Vector },
 }
 
 impl Head {

@@ -5,15 +5,17 @@ mod batch;
 pub(crate) mod meta;
 pub(crate) mod row;
 pub(crate) mod row_key;
+mod sorted;
 pub(crate) mod sorting;
 
 use std::ops::{ControlFlow, Range};
 
-use cellmesh_crdt::Blob;
+use cellmesh_crdt::{Blob, Spans};
 use serde::{Deserialize, Serialize};
 
 pub use self::batch::{Batch, Change};
 pub(crate) use self::batch::{Changes, PayloadChange};
+pub use self::sorted::{SortedFiles, SortedWriter};
 use crate::StorageError;
 
 /// One of the store's sorted tables.
@@ -85,6 +87,18 @@ pub trait Store: Rows {
 
     /// Makes every batch that was written before the call durable.
     fn flush(&self) -> Result<(), StorageError>;
+
+    /// Begins files that are no part of the store yet. Any number may be written at once.
+    fn sorted_writer(&self) -> Box<dyn SortedWriter>;
+
+    /// Applies a batch and then the files, which have rows of these spans. All of that and every earlier batch is durable
+    /// when it returns, and a crash leaves all of it or none. Until it returns, readers may see a part.
+    ///
+    /// No batch may be written meanwhile, nor after any failure but [`StorageError::Full`], which changes nothing.
+    fn ingest(&self, batch: &Batch, files: Vec<SortedFiles>, spans: &Spans) -> Result<(), StorageError>;
+
+    /// Whether it has so much to compact that more files would hold up batches.
+    fn is_behind(&self) -> bool;
 
     /// The rows as they are now.
     fn snapshot(&self) -> Box<dyn Rows>;

@@ -85,7 +85,7 @@ impl Search {
     fn step_back(&mut self, record: &Record, position: u64, peer: Source, theirs: &Knowledge) {
         for (piece, theirs) in within(&self.open, &record.span).iter().flat_map(|open| theirs.pieces(open)) {
             match &record.origin {
-                Origin::Drop | Origin::Retraction => {
+                Origin::Drop | Origin::Retraction | Origin::Ingested => {
                     self.open.remove(piece);
                     continue;
                 }

@@ -148,7 +148,7 @@ impl Tail {
             probe!("sync: the peer forgot its own frame");
         }
         match &record.origin {
-            Origin::Drop | Origin::Retraction => return false,
+            Origin::Drop | Origin::Retraction | Origin::Ingested => return false,
             Origin::Local | Origin::Frame { swept: false, .. } => self.window.add(record, span, echo, weight_max / 4),
             // A swept record is a window by itself, and the peer's own is an empty one.
             Origin::Frame { .. } if echo.is_some() => self.close_window_over(span),

@@ -27,7 +27,7 @@ impl Taken {
                 (self.swept, self.has_left_chunk) = (self.swept + weight, self.has_left_chunk || !is_followed);
             }
             Origin::Frame { source, .. } => *self.passed_on.entry(*source).or_default() += weight,
-            Origin::Local | Origin::Drop | Origin::Retraction => self.own += weight,
+            Origin::Local | Origin::Drop | Origin::Retraction | Origin::Ingested => self.own += weight,
         }
     }
 }

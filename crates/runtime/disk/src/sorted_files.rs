@@ -1,0 +1,135 @@
+//! Tables that are written beside the store, for it to [ingest](crate::ingest).
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use cellmesh_durable::{sync, sync_name};
+use cellmesh_replica::{Change, SortedFiles, SortedWriter, StorageError, Table};
+use parking_lot::Mutex;
+use rocksdb::{Options, SstFileWriter};
+
+use crate::rocks::storage_error;
+
+/// A file is synced after each so many bytes, since one large sync at its end would hold up those of the log.
+const SYNC_BYTES: usize = 2 << 20;
+
+/// Where the files wait. It lies beside the store, so that they outlast a salvage.
+pub(crate) struct Dock {
+    pub folder: PathBuf,
+    pub next_number: AtomicU64,
+    options: [Options; Table::ALL.len()],
+    file_bytes_max: usize,
+    is_made: Mutex<bool>,
+}
+
+impl Dock {
+    pub fn new(folder: PathBuf, options: [Options; Table::ALL.len()], file_bytes_max: usize) -> Self {
+        Self { folder, next_number: 0.into(), options, file_bytes_max, is_made: false.into() }
+    }
+
+    pub fn path(&self, number: u64) -> PathBuf {
+        self.folder.join(format!("{number}.sst"))
+    }
+
+    fn make(&self) -> Result<(), StorageError> {
+        let mut is_made = self.is_made.lock();
+        if !*is_made {
+            fs::create_dir_all(&self.folder).and_then(|()| sync_name(&self.folder))?;
+            *is_made = true;
+        }
+        Ok(())
+    }
+}
+
+/// A file in the dock, which is deleted with this.
+pub(crate) struct Docked {
+    dock: Arc<Dock>,
+    pub table: Table,
+    pub number: u64,
+    /// Whether the next start may need it, so that it stays.
+    pub is_needed: bool,
+}
+
+impl Docked {
+    pub fn let_go(&mut self) {
+        self.is_needed = false;
+    }
+}
+
+impl Drop for Docked {
+    fn drop(&mut self) {
+        // The next start deletes what is left.
+        _ = self.is_needed || fs::remove_file(self.dock.path(self.number)).is_ok();
+    }
+}
+
+self_cell::self_cell!(
+    struct TableWriter {
+        owner: Arc<Dock>,
+        #[covariant]
+        dependent: SstFileWriter,
+    }
+);
+
+struct OpenFile {
+    writer: TableWriter,
+    file: File,
+    /// The first byte of its keys. Rows of another kind lie far away, and the file would overlap all between.
+    kind: Option<u8>,
+    bytes: usize,
+}
+
+pub(crate) struct FileWriter {
+    dock: Arc<Dock>,
+    open: [Option<OpenFile>; Table::ALL.len()],
+    files: Vec<Docked>,
+}
+
+impl FileWriter {
+    pub fn new(dock: Arc<Dock>) -> Self {
+        Self { dock, open: Default::default(), files: Vec::new() }
+    }
+
+    fn begin(&mut self, table: Table, kind: Option<u8>) -> Result<OpenFile, StorageError> {
+        self.dock.make()?;
+        let number = self.dock.next_number.fetch_add(1, Ordering::Relaxed);
+        self.files.push(Docked { dock: self.dock.clone(), table, number, is_needed: false });
+        let writer = TableWriter::new(self.dock.clone(), |dock| SstFileWriter::create(&dock.options[table as usize]));
+        writer.borrow_dependent().open(self.dock.path(number)).map_err(storage_error)?;
+        Ok(OpenFile { writer, file: File::open(self.dock.path(number))?, kind, bytes: 0 })
+    }
+
+    fn end(&mut self, table: Table) -> Result<(), StorageError> {
+        let Some(mut open) = self.open[table as usize].take() else { return Ok(()) };
+        open.writer.with_dependent_mut(|_, writer| writer.finish()).map_err(storage_error)
+    }
+}
+
+impl SortedWriter for FileWriter {
+    fn add(&mut self, Change { table, key, value }: Change) -> Result<(), StorageError> {
+        let kind = key.first().copied();
+        if self.open[table as usize].as_ref().is_none_or(|it| it.kind != kind || it.bytes >= self.dock.file_bytes_max) {
+            self.end(table)?;
+            self.open[table as usize] = Some(self.begin(table, kind)?);
+        }
+        let open = self.open[table as usize].as_mut().expect("a file was just begun");
+        let added = open.writer.with_dependent_mut(|_, writer| match value {
+            Some(value) => writer.put(key, value),
+            None => writer.delete(key),
+        });
+        added.map_err(storage_error)?;
+        let syncs_before = open.bytes / SYNC_BYTES;
+        open.bytes += key.len() + value.map_or(0, <[u8]>::len);
+        Ok(if open.bytes / SYNC_BYTES > syncs_before { open.file.sync_data() } else { Ok(()) }?)
+    }
+
+    fn finish(mut self: Box<Self>) -> Result<SortedFiles, StorageError> {
+        Table::ALL.into_iter().try_for_each(|table| self.end(table))?;
+        if !self.files.is_empty() {
+            sync(&self.dock.folder)?;
+        }
+        Ok(SortedFiles(Box::new(self.files)))
+    }
+}
