@@ -162,7 +162,7 @@ impl Salvage<'_> {
     /// Copies a row. If one of its payloads cannot be read, the copy has them all within it, and is marked.
     fn copy_row(&mut self, (row, parsed): (&[u8], &Parsed), value: &[u8]) -> Result<(), StorageError> {
         let Decoded { mut units, apart } = self.codec.decode(parsed.unit, value)?;
-        let names = (0..apart.len()).map(|ordinal| row_key::payload(row, ordinal));
+        let names = apart.iter().map(|apart| apart.row_key(row));
         let mut payloads = Vec::new();
         for (apart, name) in apart.iter().zip(names.clone()) {
             let version = &mut units[apart.unit].parts[apart.part].versions[apart.version];

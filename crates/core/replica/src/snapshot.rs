@@ -155,7 +155,7 @@ impl Listing<'_> {
         let units = &mut self.keys[index].units;
         for apart in &stored.apart {
             if let Ok(part) = parts.binary_search(&apart.part) {
-                self.rows.push(row_key::payload(&stored.row(), apart.ordinal));
+                self.rows.push(apart.row_key(&stored.row()));
                 self.unread.push((index, Apart { unit: units.len(), part, ..*apart }));
             }
         }
@@ -213,11 +213,18 @@ pub(crate) fn visit_units(
 ) -> Result<ControlFlow<()>, StorageError> {
     let row_key::Parsed { position, key, unit: name } = row_key::parse(row)?;
     let Decoded { units, apart } = codec.decode(name, value)?;
-    let is_within = |name: &[u8]| span.start.precedes(position, &key, name) && !span.end.precedes(position, &key, name);
-    Ok(units.into_iter().enumerate().filter(|(_, unit)| is_within(&unit.name)).try_for_each(|(index, unit)| {
-        let apart = apart.iter().filter(|apart| apart.unit == index).copied().collect();
-        visit(StoredUnit { position, key: key.clone(), unit, apart, has_own_row: name.is_some() })
-    }))
+    let mut visit = |key: Blob, unit: Unit, apart| {
+        let is_within =
+            span.start.precedes(position, &key, &unit.name) && !span.end.precedes(position, &key, &unit.name);
+        let stored = StoredUnit { position, key, unit, apart, has_own_row: name.is_some() };
+        if is_within { visit(stored) } else { ControlFlow::Continue(()) }
+    };
+    Ok(match units.into_inner() {
+        Ok([unit]) => visit(key, unit, apart),
+        Err(units) => units.into_iter().enumerate().try_for_each(|(index, unit)| {
+            visit(key.clone(), unit, apart.iter().filter(|apart| apart.unit == index).copied().collect())
+        }),
+    })
 }
 
 impl Replica {

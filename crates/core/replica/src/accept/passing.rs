@@ -1,13 +1,15 @@
 //! Merging the keys of a backlog's piece that nobody uses, past the cache and with no key locked.
 
-use cellmesh_crdt::{KeyDelta, Span, probe};
+use cellmesh_crdt::{Border, KeyDelta, Span, probe};
 
 use super::Merge;
 use crate::cache::bundles::Bundle;
-use crate::cache::entry::Entry;
+use crate::cache::entry::frames_weight;
 use crate::cache::shard::StoredHead;
 use crate::cache::{Epoch, LockedShards};
-use crate::store::Batch;
+use crate::store::row::splice::Splicer;
+use crate::store::row_key::Heads;
+use crate::store::{Changes, Table};
 
 /// Keys that are merged, if nothing has touched them by the time that they are locked.
 pub(super) struct Passing {
@@ -18,32 +20,35 @@ pub(super) struct Passing {
 }
 
 impl Merge<'_> {
-    /// Merges the small keys whose heads were read from the store, if there are enough.
+    /// Splices the small keys whose heads were read from the store, if there are enough.
     pub(super) fn merge_passing(
         &self,
         span: &Span,
         deltas: &[KeyDelta],
-        heads: &[Option<StoredHead>],
+        (names, heads): (&Heads, &[Option<StoredHead>]),
     ) -> Option<Passing> {
         let (cache, backing) = (&self.replica.cache, &self.replica.cache.backing);
         let positions = deltas.first()?.position..=deltas.last()?.position;
         let is_worth_it = self.frame.swept && heads.iter().flatten().count() >= self.replica.config.bundled_keys_min;
         let stored_in =
             heads.iter().flatten().next().filter(|_| is_worth_it && cache.bundles.has_room(&positions))?.stored_in;
-        let (earlier, mut batch) = (cache.bundles.over(&positions), Batch::default());
-        let merge = |(delta, head): (&KeyDelta, &Option<StoredHead>)| {
-            let is_bundled = || earlier.iter().any(|bundle| bundle.has(delta.position, &delta.key));
-            let head = head.as_ref().filter(|_| delta.units.len() <= backing.units_per_row_max && !is_bundled())?;
-            let mut entry = Entry::absent(delta.position, &delta.key);
-            // A read may fail because the key has just changed. Any other failure comes again with the key locked.
-            head.row.iter().try_for_each(|row| entry.take_head(backing, row)).ok()?;
-            let touched = self.merge_key(&mut entry, stored_in + 1, span, delta).ok().filter(|_| !entry.is_split())?;
-            entry.write(backing, &mut batch);
-            Some(touched)
+        let (earlier, mut splicer) =
+            (cache.bundles.over(&positions), Splicer::new(&backing.codec, self.frame, self.reach, &self.known));
+        let (mut rows, mut payloads) = (Changes::default(), Vec::new());
+        let merge = |(index, (delta, head)): (usize, (&KeyDelta, &Option<StoredHead>))| {
+            let (name, is_bundled) = (names.get(index), || earlier.iter().any(|it| it.has(delta.position, &delta.key)));
+            let head = head.as_ref().filter(|_| is_logged_as_listed(delta, span) && !is_bundled())?;
+            let spliced = splicer.splice(name, head.row.as_deref(), delta)?;
+            let bytes = spliced.content_bytes + frames_weight(spliced.unit_count, spliced.part_count);
+            (!backing.outgrows_row(spliced.unit_count, bytes)).then(|| {
+                rows.set(Table::Items, name, spliced.value());
+                payloads.append(&mut spliced.payloads);
+                delta.clone()
+            })
         };
-        let touched = Vec::from_iter(deltas.iter().zip(heads).map(merge));
+        let touched = Vec::from_iter(deltas.iter().zip(heads).enumerate().map(merge));
         touched.iter().any(Option::is_some).then(|| Passing {
-            bundle: Bundle::new(positions, batch),
+            bundle: Bundle::new(positions, rows, payloads),
             touched,
             stored_in,
         })
@@ -62,5 +67,13 @@ impl Merge<'_> {
             probe!("keys are merged past the cache");
         }
         is_untouched
+    }
+}
+
+/// Whether it can stand for the change that a splice makes.
+fn is_logged_as_listed(delta: &KeyDelta, span: &Span) -> bool {
+    match delta.whole.then(|| Border::around_key(delta.position, &delta.key)) {
+        Some(key) => span.start <= key.start && key.end <= span.end,
+        None => !delta.units.is_empty() && delta.units.iter().all(|unit| !unit.parts.is_empty()),
     }
 }

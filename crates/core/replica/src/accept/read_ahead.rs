@@ -8,8 +8,9 @@ use itertools::Itertools;
 use super::Merge;
 use crate::StorageError;
 use crate::cache::shard::StoredHead;
+use crate::store::Table;
 use crate::store::row::RowCodec;
-use crate::store::{Table, row_key};
+use crate::store::row_key::Heads;
 
 /// A piece with fewer keys looks each one up, instead of walking the store beside them.
 const WALK_KEYS_MIN: usize = 8;
@@ -20,7 +21,11 @@ const KEYS_PER_READER: usize = 8;
 
 impl Merge<'_> {
     /// The head row of each of a piece's keys that is not cached, so that few reads remain for when all are locked.
-    pub(super) fn read_ahead<'a>(&self, deltas: &'a [KeyDelta]) -> Result<Vec<Option<StoredHead>>, StorageError> {
+    pub(super) fn read_ahead<'a>(
+        &self,
+        deltas: &'a [KeyDelta],
+        names: &Heads,
+    ) -> Result<Vec<Option<StoredHead>>, StorageError> {
         let cache = &self.replica.cache;
         let (stored_in, mut large) = (cache.stored_epoch(), Vec::new());
         let is_cold = |delta: &'a KeyDelta| {
@@ -29,9 +34,9 @@ impl Merge<'_> {
             is_split.is_none()
         };
         let cold = Vec::from_iter(deltas.iter().positions(is_cold));
-        let names = Vec::from_iter(cold.iter().map(|at| row_key::head(deltas[*at].position, &deltas[*at].key)));
+        let names = Vec::from_iter(cold.iter().map(|at| names.get(*at)));
         let mut heads = vec![None; deltas.len()];
-        for (at, row) in cold.into_iter().zip(self.read_heads(names)?) {
+        for (at, row) in cold.into_iter().zip(self.read_heads(&names)?) {
             let (delta, is_split) = (&deltas[at], row.as_deref().is_some_and(RowCodec::is_split));
             heads[at] = Some(StoredHead { stored_in, row });
             if is_split {
@@ -59,15 +64,15 @@ impl Merge<'_> {
     }
 
     /// Walks the store beside the sorted row keys for as long as that pays, and looks up the others.
-    fn read_heads(&self, mut names: Vec<Vec<u8>>) -> Result<Vec<Option<Blob>>, StorageError> {
+    fn read_heads(&self, names: &[&[u8]]) -> Result<Vec<Option<Blob>>, StorageError> {
         let (store, mut rows) = (&self.replica.cache.backing.store, Vec::with_capacity(names.len()));
-        if let [first, .., last] = &names[..]
+        if let [first, .., last] = *names
             && names.len() >= WALK_KEYS_MIN
         {
             let (mut passed, mut gave_up) = (0, false);
-            store.scan(Table::Items, &first[..]..&[last, &[0][..]].concat()[..], &mut |row, value| {
+            store.scan(Table::Items, first..&[last, &[0][..]].concat()[..], &mut |row, value| {
                 let reached = names[rows.len()..].iter().take_while(|name| name[..] <= *row);
-                rows.extend(reached.map(|name| (name == row).then(|| Blob::new(value))));
+                rows.extend(reached.map(|name| (*name == row).then(|| Blob::new(value))));
                 passed += 1;
                 gave_up = passed > (rows.len() + 2) * WALK_ROWS_PER_KEY;
                 Ok(if gave_up { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
@@ -76,7 +81,7 @@ impl Merge<'_> {
                 rows.resize(names.len(), None);
             }
         }
-        rows.extend(store.get_many(Table::Items, names.split_off(rows.len()))?);
+        rows.extend(store.get_many(Table::Items, names[rows.len()..].iter().map(|name| name.to_vec()).collect())?);
         Ok(rows)
     }
 }

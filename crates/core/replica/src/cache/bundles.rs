@@ -35,9 +35,9 @@ pub(crate) struct Bundle {
 }
 
 impl Bundle {
-    /// The batch must have only the rows of small keys, in order.
-    pub fn new(positions: Positions, batch: Batch) -> Self {
-        let (rows, payloads) = batch.into_rows_and_payloads();
+    /// The rows must be those of small keys, in order.
+    pub fn new(positions: Positions, mut rows: Changes, payloads: Vec<PayloadChange>) -> Self {
+        rows.shrink_to_fit();
         Self { positions, rows: Arc::new(rows), payloads, lsn: Lsn::default(), epoch: 0 }
     }
 

@@ -4,7 +4,6 @@ use std::mem::{replace, size_of, take};
 use std::ops::{ControlFlow, Range};
 
 use cellmesh_crdt::{Blob, Border, Dot, KeyDelta, Memo, Part, Position, Span, Unit, Version, probe};
-use itertools::Itertools;
 
 use super::bundles::Bundle;
 use super::index::{CutOrder, Order, StoredIndex};
@@ -59,7 +58,19 @@ fn weight_of_change(unit: &Unit, changing: Changing) -> usize {
 }
 
 fn frame_weight(unit: &Unit) -> usize {
-    size_of::<Unit>() + ALLOCATION_BYTES + unit.parts.len().saturating_sub(1) * size_of::<Part>()
+    frames_weight(1, unit.parts.len())
+}
+
+/// The memory of so many units with so many parts in all, but for their names and payloads.
+pub(crate) fn frames_weight(units: usize, parts: usize) -> usize {
+    units * (size_of::<Unit>() + ALLOCATION_BYTES) + parts.saturating_sub(units) * size_of::<Part>()
+}
+
+impl Backing {
+    /// Whether a key with so many units, which take this much memory, needs a row for each.
+    pub fn outgrows_row(&self, units: usize, bytes: usize) -> bool {
+        units > self.units_per_row_max || (units > FEW_UNITS && bytes > self.shared_row_bytes_max)
+    }
 }
 
 enum Body {
@@ -161,8 +172,8 @@ impl Entry {
         bundle.head(&head).map_or(Ok(()), |row| self.take_head(backing, row))?;
         self.lsn = bundle.lsn;
         let Body::Whole(units) = &mut self.body else { unreachable!("a bundle has only small keys") };
-        for_each_unread(&self.payloads, units, |ordinal, version| {
-            bundle.payload(&row_key::payload(&head, ordinal)).inspect(|own| version.clone_from(own));
+        for_each_unread(&self.payloads, units, |stored, version| {
+            bundle.payload(&stored.place.row_key(&head)).inspect(|own| version.clone_from(own));
             Ok(())
         })?;
         self.unit_bytes = units.iter().map(weight).sum();
@@ -182,12 +193,12 @@ impl Entry {
     /// The row keys of the payloads that [`Self::complete`] would read.
     pub fn unread_rows(&self) -> Vec<Vec<u8>> {
         let (true, Body::Whole(units)) = (self.is_raw, &self.body) else { return Vec::new() };
-        let is_unread = |stored: &Fingerprint| {
+        let is_unread = |stored: &&Fingerprint| {
             let mut parts = units.iter().flat_map(|unit| unit.parts.iter().map(move |part| (unit, part)));
             parts.any(|(unit, part)| part.versions.iter().any(|it| stored.is_unread(&unit.name, &part.name, it)))
         };
         let head = row_key::head(self.position, &self.key);
-        self.payloads.iter().positions(is_unread).map(|ordinal| row_key::payload(&head, ordinal)).collect()
+        self.payloads.iter().filter(is_unread).map(|stored| stored.place.row_key(&head)).collect()
     }
 
     /// Reads the payloads that copies of its units lack, so that they can be logged.
@@ -399,8 +410,7 @@ impl Entry {
         }
         self.unit_bytes = self.unit_bytes + after_bytes - before_bytes;
         self.dirtied_bytes += if was_written { self.unit_bytes } else { after_bytes.saturating_sub(before_bytes) };
-        let is_bulky = units.len() > FEW_UNITS && self.unit_bytes > backing.shared_row_bytes_max;
-        if units.len() > backing.units_per_row_max || is_bulky {
+        if backing.outgrows_row(units.len(), self.unit_bytes) {
             probe!("a key is split into rows");
             if take(&mut self.is_raw) {
                 read_unread(backing, (self.position, &self.key), &self.payloads, units)?;
@@ -547,23 +557,23 @@ fn read_unread(
     stored: &[Fingerprint],
     units: &mut [Unit],
 ) -> Result<(), StorageError> {
-    for_each_unread(stored, units, |ordinal, version| {
-        let row = row_key::payload(&row_key::head(position, key), ordinal);
-        fill(version, stored[ordinal].bytes, backing.store.get(Table::Payloads, &row)?)
+    for_each_unread(stored, units, |stored, version| {
+        let row = stored.place.row_key(&row_key::head(position, key));
+        fill(version, stored.bytes, backing.store.get(Table::Payloads, &row)?)
     })
 }
 
-/// Visits the versions whose payloads are unread, each with its ordinal.
+/// Visits the versions whose payloads are unread, each with what the store has of it.
 fn for_each_unread(
     stored: &[Fingerprint],
     units: &mut [Unit],
-    mut visit: impl FnMut(usize, &mut Version) -> Result<(), StorageError>,
+    mut visit: impl FnMut(&Fingerprint, &mut Version) -> Result<(), StorageError>,
 ) -> Result<(), StorageError> {
     for Unit { name: unit, parts } in units.iter_mut().filter(|_| !stored.is_empty()) {
         for Part { name: part, versions } in parts {
             for version in versions {
-                if let Some(ordinal) = stored.iter().position(|it| it.is_unread(unit, part, version)) {
-                    visit(ordinal, version)?;
+                if let Some(stored) = stored.iter().find(|it| it.is_unread(unit, part, version)) {
+                    visit(stored, version)?;
                 }
             }
         }

@@ -1,49 +1,79 @@
 //! The table that lets stored dots name their actor by a small index instead of eight random bytes.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
-use arc_swap::ArcSwap;
+use arc_swap::{ArcSwap, Guard};
 use cellmesh_crdt::Actor;
 
 use super::malformed;
 use crate::StorageError;
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 struct Known {
     in_order: Vec<Actor>,
-    indexes: HashMap<Actor, usize>,
+    /// Each with its index, sorted.
+    indexes: Vec<(Actor, usize)>,
+}
+
+impl Known {
+    fn new(in_order: Vec<Actor>) -> Self {
+        let mut indexes = Vec::from_iter(in_order.iter().copied().zip(0..));
+        indexes.sort_unstable();
+        Self { in_order, indexes }
+    }
 }
 
 /// Every actor that this store has named. It only grows, and is saved with each batch.
 #[derive(Default)]
 pub(crate) struct ActorTable(ArcSwap<Known>);
 
+/// The table at one moment, which names the actors of all rows that were read before.
+pub(crate) struct Actors(Guard<Arc<Known>>);
+
+impl Actors {
+    #[inline]
+    pub fn actor(&self, index: usize) -> Option<Actor> {
+        self.0.in_order.get(index).copied()
+    }
+}
+
 impl ActorTable {
     pub fn new(in_order: Vec<Actor>) -> Self {
-        let indexes = in_order.iter().copied().zip(0..).collect();
-        Self(ArcSwap::from_pointee(Known { in_order, indexes }))
+        Self(ArcSwap::from_pointee(Known::new(in_order)))
     }
 
     pub fn all(&self) -> Vec<Actor> {
         self.0.load().in_order.clone()
     }
 
+    #[inline]
+    pub fn now(&self) -> Actors {
+        Actors(self.0.load())
+    }
+
     pub fn actor(&self, index: usize) -> Result<Actor, StorageError> {
-        self.0.load().in_order.get(index).copied().ok_or_else(|| malformed("a dot names an unknown actor"))
+        self.now().actor(index).ok_or_else(|| malformed("a dot names an unknown actor"))
     }
 
     /// The actor's index, which it is given if it has none.
     pub fn index(&self, actor: Actor) -> usize {
+        self.index_by(&mut self.now(), actor)
+    }
+
+    /// The same by a table that is at hand, and that is brought up to date if it lacks the actor.
+    #[inline]
+    pub fn index_by(&self, Actors(known): &mut Actors, actor: Actor) -> usize {
         loop {
-            let known = self.0.load();
-            if let Some(&index) = known.indexes.get(&actor) {
-                return index;
+            match known.indexes.binary_search_by_key(&actor, |(actor, _)| *actor) {
+                Ok(at) => return known.indexes[at].1,
+                Err(at) => {
+                    let mut indexes = known.indexes.clone();
+                    indexes.insert(at, (actor, indexes.len()));
+                    let more = Known { in_order: [&known.in_order[..], &[actor]].concat(), indexes };
+                    self.0.compare_and_swap(&*known, Arc::new(more));
+                    *known = self.0.load();
+                }
             }
-            let mut more = Known::clone(&known);
-            more.indexes.insert(actor, more.in_order.len());
-            more.in_order.push(actor);
-            self.0.compare_and_swap(&known, Arc::new(more));
         }
     }
 }

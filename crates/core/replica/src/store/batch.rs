@@ -64,6 +64,10 @@ impl Changes {
         self.rows.is_empty()
     }
 
+    pub fn shrink_to_fit(&mut self) {
+        self.bytes.shrink_to_fit();
+    }
+
     pub fn memory_bytes(&self) -> usize {
         self.bytes.len() + size_of_val(&self.rows[..])
     }
@@ -144,13 +148,6 @@ impl Batch {
     pub(crate) fn add_shared(&mut self, rows: Arc<Changes>, payloads: &[PayloadChange]) {
         self.appended.push(rows);
         self.payloads.extend_from_slice(payloads);
-    }
-
-    /// All of a batch that clears nothing and has had none appended.
-    pub(crate) fn into_rows_and_payloads(mut self) -> (Changes, Vec<PayloadChange>) {
-        assert!(self.cleared.is_empty() && self.appended.is_empty(), "a part of the batch would be lost");
-        self.own.bytes.shrink_to_fit();
-        (self.own, self.payloads)
     }
 
     pub(crate) fn set_payload(&mut self, key: Vec<u8>, version: Option<Version>) {

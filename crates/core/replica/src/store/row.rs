@@ -2,19 +2,21 @@
 //!
 //! A head row holds a small key whole, or else the number of units that the key is split into.
 
-use cellmesh_crdt::{Actor, Blob, Dot, Part, Unit, Version};
+pub(crate) mod raw;
+pub(crate) mod splice;
+
+use cellmesh_crdt::{Actor, Blob, Dot, Part, Unit, Version, Versions};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::actors::ActorTable;
-use super::{Batch, Rows, Table, damaged, malformed, put, row_key, take};
+pub(crate) use self::raw::Place;
+use self::raw::{NAMED_BY_ACTOR, RawPayload, RawVersion, RowReader, put_count, put_name, put_number};
+use super::actors::{ActorTable, Actors};
+use super::{Batch, Rows, Table, damaged, malformed, put, take};
 use crate::StorageError;
 
 const WHOLE: u8 = 0;
 const SPLIT: u8 = 1;
-/// In place of a part's number of versions: it has one, with no time, whose actor was cut out of the part's name at the
-/// offset that follows. Counters name their runs so, and runs are most of all metadata.
-const NAMED_BY_ACTOR: usize = 0;
 
 pub(crate) type Units = SmallVec<[Unit; 1]>;
 
@@ -26,25 +28,26 @@ pub(crate) struct Fingerprint {
     hash: u64,
     /// The payload's full length.
     pub bytes: usize,
+    pub place: Place,
 }
 
 impl Fingerprint {
     /// An item and a dot name one payload for ever.
-    fn of(unit: &[u8], part: &[u8], dot: Dot, bytes: usize) -> Self {
+    pub fn hash(unit: &[u8], part: &[u8], dot: Dot) -> u64 {
         let names = xxh3_64_with_seed(part, xxh3_64_with_seed(unit, dot.actor.0));
-        Self { hash: xxh3_64_with_seed(&dot.sequence.to_le_bytes(), names), bytes }
+        xxh3_64_with_seed(&dot.sequence.to_le_bytes(), names)
     }
 
     /// Whether this version is the one, with its payload *unread*. That is empty, as none that is stored apart is.
     pub fn is_unread(&self, unit: &[u8], part: &[u8], version: &Version) -> bool {
-        version.payload.is_empty() && *self == Self::of(unit, part, version.dot, self.bytes)
+        version.payload.is_empty() && self.hash == Self::hash(unit, part, version.dot)
     }
 }
 
 /// Where a payload that is stored apart belongs in its row's units.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Apart {
-    pub ordinal: usize,
+    pub place: Place,
     pub unit: usize,
     pub part: usize,
     pub version: usize,
@@ -62,9 +65,14 @@ pub(crate) fn fill(version: &mut Version, full_bytes: usize, stored: Option<Blob
 }
 
 impl Apart {
+    /// Its key in the table of payloads.
+    pub fn row_key(&self, row: &[u8]) -> Vec<u8> {
+        self.place.row_key(row)
+    }
+
     /// Reads it into its version, perhaps squeezed.
     pub fn read(&self, rows: &dyn Rows, row: &[u8], version: &mut Version) -> Result<(), StorageError> {
-        fill(version, self.bytes, rows.get(Table::Payloads, &row_key::payload(row, self.ordinal))?)
+        fill(version, self.bytes, rows.get(Table::Payloads, &self.row_key(row))?)
     }
 }
 
@@ -77,9 +85,13 @@ pub(crate) struct Decoded {
 
 impl Decoded {
     pub fn fingerprints(&self) -> Fingerprints {
-        let of = |apart: &Apart| {
-            let Unit { name, parts } = &self.units[apart.unit];
-            Fingerprint::of(name, &parts[apart.part].name, parts[apart.part].versions[apart.version].dot, apart.bytes)
+        let of = |&Apart { place, unit, part, version, bytes }: &Apart| {
+            let Unit { name, parts } = &self.units[unit];
+            Fingerprint {
+                hash: Fingerprint::hash(name, &parts[part].name, parts[part].versions[version].dot),
+                bytes,
+                place,
+            }
         };
         self.apart.iter().map(of).collect()
     }
@@ -129,12 +141,14 @@ impl RowCodec {
             Content::Nothing => batch.set(Table::Items, row, None),
             _ => batch.put(Table::Items, row, |value| self.encode_over(content, stored, value, &mut apart)),
         }
-        for ordinal in apart.len()..stored.len() {
-            batch.set_payload(row_key::payload(row, ordinal), None);
+        for (ordinal, old) in stored.iter().enumerate() {
+            if apart.get(ordinal).is_none_or(|(new, _)| new.place != old.place) {
+                batch.set_payload(old.place.row_key(row), None);
+            }
         }
         *stored = apart.iter().map(|(fingerprint, _)| *fingerprint).collect();
-        for (ordinal, (_, version)) in apart.into_iter().enumerate().filter(|(_, (_, version))| version.is_some()) {
-            batch.set_payload(row_key::payload(row, ordinal), version);
+        for (new, version) in apart.into_iter().filter(|(_, version)| version.is_some()) {
+            batch.set_payload(new.place.row_key(row), version);
         }
     }
 
@@ -151,7 +165,7 @@ impl RowCodec {
             Content::Whole(units) => {
                 value.push(WHOLE);
                 for unit in units {
-                    put(value, &unit.name);
+                    put_name(value, &unit.name);
                     self.encode_parts(unit, stored, value, apart);
                 }
             }
@@ -160,7 +174,7 @@ impl RowCodec {
     }
 
     /// A stand-in stays in its row, where a scan sees it, and has no fingerprint that its payload would have.
-    fn belongs_apart(&self, version: &Version) -> bool {
+    pub fn belongs_apart(&self, version: &Version) -> bool {
         version.full_bytes() >= self.payload_apart_bytes_min && !version.is_lost()
     }
 
@@ -179,36 +193,57 @@ impl RowCodec {
     }
 
     fn encode_parts(&self, unit: &Unit, stored: &[Fingerprint], value: &mut Vec<u8>, apart: &mut Vec<Outlying>) {
-        put(value, &unit.parts.len());
+        put_count(value, unit.parts.len());
+        let mut actors = self.actors.now();
         for part in &unit.parts {
-            let actor_at = actor_in_name(part);
-            match actor_at {
-                Some(at) => {
-                    put(value, &(part.name.len() - size_of::<Actor>()));
-                    value.extend(part.name[..at].iter().chain(&part.name[at + size_of::<Actor>()..]));
-                    put(value, &(NAMED_BY_ACTOR, at));
-                }
-                None => put(value, &(&part.name, part.versions.len())),
-            }
-            for version @ Version { dot, time_ms, payload } in &part.versions {
+            self.encode_part(part, &mut actors, value, |version| {
                 let here = stored.get(apart.len());
-                let fingerprint = match here.filter(|here| here.is_unread(&unit.name, &part.name, version)) {
-                    None if !self.belongs_apart(version) => None,
-                    None => Some(Fingerprint::of(&unit.name, &part.name, *dot, version.full_bytes())),
-                    unread => unread.copied(),
-                };
-                let size = fingerprint.map_or(payload.len() << 1, |it| it.bytes << 1 | 1);
-                match (self.actors.index(dot.actor), actor_at) {
-                    (actor, Some(_)) => put(value, &(actor, dot.sequence, size)),
-                    (actor, None) => put(value, &(actor, dot.sequence, time_ms, size)),
+                if !here.is_some_and(|it| it.is_unread(&unit.name, &part.name, version)) && !self.belongs_apart(version)
+                {
+                    return None;
                 }
-                match fingerprint {
-                    Some(fingerprint) => {
-                        apart.push((fingerprint, (here != Some(&fingerprint)).then(|| version.clone())))
-                    }
-                    None => value.extend_from_slice(payload),
-                }
+                let (hash, place) = (Fingerprint::hash(&unit.name, &part.name, version.dot), Place::at(apart.len()));
+                let (fingerprint, _) = apart.push_mut(match here.filter(|here| here.hash == hash) {
+                    Some(here) => (*here, None),
+                    None => (Fingerprint { hash, bytes: version.full_bytes(), place }, Some(version.clone())),
+                });
+                Some((fingerprint.place, fingerprint.bytes))
+            });
+        }
+    }
+
+    /// `apart` gives the place and the full length of each payload that is stored apart.
+    #[inline]
+    fn encode_part(
+        &self,
+        part: &Part,
+        actors: &mut Actors,
+        value: &mut Vec<u8>,
+        mut apart: impl FnMut(&Version) -> Option<(Place, usize)>,
+    ) {
+        let actor_at = actor_in_name(part);
+        match actor_at {
+            Some(at) => {
+                put_count(value, part.name.len() - size_of::<Actor>());
+                value.extend_from_slice(&part.name[..at]);
+                value.extend_from_slice(&part.name[at + size_of::<Actor>()..]);
+                put_count(value, NAMED_BY_ACTOR);
+                put_count(value, at);
             }
+            None => {
+                put_name(value, &part.name);
+                put_count(value, part.versions.len());
+            }
+        }
+        for version @ Version { dot, time_ms, payload } in &part.versions {
+            put_count(value, self.actors.index_by(actors, dot.actor));
+            put_number(value, dot.sequence);
+            if actor_at.is_none() {
+                put_number(value, *time_ms);
+            }
+            apart(version)
+                .map_or(RawPayload::Within(payload), |(place, bytes)| RawPayload::Apart(place, bytes))
+                .put(value);
         }
     }
 
@@ -221,10 +256,9 @@ impl RowCodec {
         match take(&mut value)? {
             SPLIT => Ok(Head::Split { units: take(&mut value)? }),
             WHOLE => {
-                let mut decoded = Decoded::default();
-                while !value.is_empty() {
-                    let name = take(&mut value)?;
-                    self.decode_parts(name, &mut value, &mut decoded)?;
+                let (mut decoded, mut row) = (Decoded::default(), RowReader::new(value));
+                while !row.rest.is_empty() {
+                    row.name().and_then(|name| self.decode_parts(name, &mut row, &mut decoded)).ok_or_else(bad_row)?;
                 }
                 Ok(Head::Whole(decoded))
             }
@@ -243,76 +277,66 @@ impl RowCodec {
         }
     }
 
-    pub fn decode_unit(&self, name: &[u8], mut value: &[u8]) -> Result<Decoded, StorageError> {
+    pub fn decode_unit(&self, name: &[u8], value: &[u8]) -> Result<Decoded, StorageError> {
         let mut decoded = Decoded::default();
-        self.decode_parts(name.into(), &mut value, &mut decoded)?;
+        self.decode_parts(name, &mut RowReader::new(value), &mut decoded).ok_or_else(bad_row)?;
         Ok(decoded)
     }
 
     /// Visits the dots in a row without decoding the rest. Returns its size, with the payloads that are stored apart.
+    #[inline]
     pub fn skim(
         is_head: bool,
-        mut value: &[u8],
+        value: &[u8],
         actors: &[Actor],
         mut visit: impl FnMut(Dot),
     ) -> Result<usize, StorageError> {
-        let (mut bytes, value) = (value.len(), &mut value);
-        if is_head && take::<u8>(value)? == SPLIT {
-            return Ok(bytes);
-        }
-        while !value.is_empty() {
-            is_head.then(|| take::<&[u8]>(value)).transpose()?;
-            for _ in 0..take::<usize>(value)? {
-                let (_, versions): (&[u8], usize) = take(value)?;
-                for _ in 0..versions.max(1) {
-                    // The place of the actor in the name comes first, or else the time comes after the dot.
-                    let (actor, sequence, size) = match take::<(u64, u64, u64, usize)>(value)? {
-                        (_, actor, sequence, size) if versions == NAMED_BY_ACTOR => (actor, sequence, size),
-                        (actor, sequence, _, size) => (actor, sequence, size),
-                    };
-                    let actor = *actors.get(actor as usize).ok_or_else(|| malformed("a dot names an unknown actor"))?;
-                    visit(Dot { actor, sequence });
-                    match size & 1 {
-                        1 => bytes += size >> 1,
-                        _ => _ = value.split_off(..size >> 1).ok_or_else(|| malformed("a row is cut short"))?,
+        let (mut bytes, mut row) = (value.len(), RowReader::new(value));
+        let mut read = || {
+            let is_split = is_head && row.count()? == usize::from(SPLIT);
+            while !is_split && !row.rest.is_empty() {
+                if is_head {
+                    row.name()?;
+                }
+                for _ in 0..row.count()? {
+                    let part = row.part()?;
+                    for _ in 0..part.version_count {
+                        let RawVersion { actor, sequence, payload, .. } = row.version(part)?;
+                        visit(Dot { actor: *actors.get(actor)?, sequence });
+                        bytes += if let RawPayload::Apart(_, bytes) = payload { bytes } else { 0 };
                     }
                 }
             }
-        }
-        Ok(bytes)
+            Some(bytes)
+        };
+        read().ok_or_else(bad_row)
     }
 
-    fn decode_parts(&self, name: Blob, value: &mut &[u8], decoded: &mut Decoded) -> Result<(), StorageError> {
-        let mut unit = Unit::named(name);
-        for part_index in 0..take(value)? {
-            let mut part = Part { name: take(value)?, versions: SmallVec::new() };
-            let versions: usize = take(value)?;
-            let actor_at: Option<usize> = (versions == NAMED_BY_ACTOR).then(|| take(value)).transpose()?;
-            for version in 0..versions.max(1) {
-                let (actor, sequence): (usize, u64) = take(value)?;
-                let dot = Dot { actor: self.actors.actor(actor)?, sequence };
-                let (time_ms, size): (u64, usize) = if actor_at.is_some() { (0, take(value)?) } else { take(value)? };
-                if let Some(at) = actor_at {
-                    let (start, end) =
-                        part.name.split_at_checked(at).ok_or_else(|| malformed("a name is cut short"))?;
-                    let mut name = SmallVec::<[u8; 64]>::from_slice(start);
-                    name.extend_from_slice(&dot.actor.0.to_be_bytes());
-                    name.extend_from_slice(end);
-                    part.name = Blob::new(&name);
-                }
-                let bytes = size >> 1;
-                let payload = if size & 1 == 1 {
-                    let (ordinal, unit) = (decoded.apart.len(), decoded.units.len());
-                    decoded.apart.push(Apart { ordinal, unit, part: part_index, version, bytes });
-                    Blob::default()
-                } else {
-                    value.split_off(..bytes).ok_or_else(|| malformed("a row is cut short"))?.into()
+    fn decode_parts(&self, name: &[u8], row: &mut RowReader, Decoded { units, apart }: &mut Decoded) -> Option<()> {
+        let (actors, unit, mut buffer) = (self.actors.now(), units.len(), SmallVec::new());
+        units.push(Unit::named(Blob::new(name)));
+        let (parts, count) = (&mut units[unit].parts, row.count()?);
+        parts.reserve_exact(count.min(row.rest.len()));
+        for index in 0..count {
+            let (part, mut versions) = (row.part()?, Versions::new());
+            for version in 0..part.version_count {
+                let RawVersion { actor, sequence, time_ms, payload } = row.version(part)?;
+                let payload = match payload {
+                    RawPayload::Within(bytes) => Blob::new(bytes),
+                    RawPayload::Apart(place, bytes) => {
+                        apart.push(Apart { place, unit, part: index, version, bytes });
+                        Blob::default()
+                    }
                 };
-                part.versions.push(Version { dot, time_ms, payload });
+                versions.push(Version { dot: Dot { actor: actors.actor(actor)?, sequence }, time_ms, payload });
             }
-            unit.parts.push(part);
+            parts.push(Part { name: Blob::new(part.full_name(versions[0].dot.actor, &mut buffer)), versions });
         }
-        decoded.units.push(unit);
-        Ok(())
+        Some(())
     }
+}
+
+#[cold]
+fn bad_row() -> StorageError {
+    malformed("a row is cut short, or names an unknown actor")
 }

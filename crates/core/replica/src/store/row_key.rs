@@ -7,7 +7,8 @@
 
 use std::ops::Range;
 
-use cellmesh_crdt::{Blob, Border, Position, Span};
+use cellmesh_crdt::{Blob, Border, KeyDelta, Position, Span};
+use memchr::memchr;
 
 use super::malformed;
 use crate::StorageError;
@@ -24,17 +25,45 @@ const ESCAPED_ZERO: u8 = 255;
 
 fn compose(position: Position, key: &[u8], kind: u8, unit: &[u8]) -> Vec<u8> {
     let mut row = Vec::with_capacity(key.len() + unit.len() + 16);
-    row.push(START);
-    row.extend_from_slice(&position.0.to_be_bytes());
-    for stretch in key.split_inclusive(|&byte| byte == 0) {
-        row.extend_from_slice(stretch);
-        if stretch.ends_with(&[0]) {
-            row.push(ESCAPED_ZERO);
-        }
-    }
-    row.extend_from_slice(&[0, kind]);
+    append(&mut row, position, key, kind);
     row.extend_from_slice(unit);
     row
+}
+
+#[inline]
+fn append(row: &mut Vec<u8>, position: Position, mut key: &[u8], kind: u8) {
+    row.push(START);
+    row.extend_from_slice(&position.0.to_be_bytes());
+    while let Some(zero) = memchr(0, key) {
+        row.extend_from_slice(&key[..=zero]);
+        row.push(ESCAPED_ZERO);
+        key = &key[zero + 1..];
+    }
+    row.extend_from_slice(key);
+    row.extend_from_slice(&[0, kind]);
+}
+
+/// The keys of many head rows, in one buffer.
+#[derive(Default)]
+pub(crate) struct Heads {
+    bytes: Vec<u8>,
+    ends: Vec<usize>,
+}
+
+impl Heads {
+    pub fn of(deltas: &[KeyDelta]) -> Self {
+        let mut bytes = Vec::with_capacity(deltas.iter().map(|delta| delta.key.len() + 11).sum());
+        let add = |delta: &KeyDelta| {
+            append(&mut bytes, delta.position, &delta.key, HEAD);
+            bytes.len()
+        };
+        Self { ends: deltas.iter().map(add).collect(), bytes }
+    }
+
+    #[inline]
+    pub fn get(&self, index: usize) -> &[u8] {
+        &self.bytes[index.checked_sub(1).map_or(0, |last| self.ends[last])..self.ends[index]]
+    }
 }
 
 pub(crate) fn head(position: Position, key: &[u8]) -> Vec<u8> {
@@ -74,11 +103,6 @@ pub(crate) fn of_journal(name: &[u8]) -> Vec<u8> {
     [&[JOURNAL_START], name].concat()
 }
 
-/// The key, in the table of payloads, of a row's payload with this ordinal.
-pub(crate) fn payload(row: &[u8], ordinal: usize) -> Vec<u8> {
-    [row, &(ordinal as u32).to_be_bytes()].concat()
-}
-
 /// The payloads of the rows in a span, but for any that sort among those of an earlier row.
 pub(crate) fn payloads_within(within: &Span) -> Option<Range<Vec<u8>>> {
     let mut rows = span(within);
@@ -115,7 +139,8 @@ pub(crate) fn borrow(rows: &Range<Vec<u8>>) -> Range<&[u8]> {
 /// The position of an item row, and whether it is a head. It is quicker than [`parse`].
 pub(crate) fn glance(row: &[u8]) -> Option<(Position, bool)> {
     let (position, rest) = row.strip_prefix(&[START])?.split_first_chunk()?;
-    let is_head = rest.ends_with(&[0, HEAD]) && !rest.windows(2).any(|pair| pair == [0, UNIT]);
+    let is_unit = |key: &[u8]| memchr(0, key).is_some() && key.windows(2).any(|pair| pair == [0, UNIT]);
+    let is_head = rest.strip_suffix(&[0, HEAD]).is_some_and(|key| !is_unit(key));
     Some((Position(u64::from_be_bytes(*position)), is_head))
 }
 
@@ -131,18 +156,20 @@ pub(crate) fn parse(row: &[u8]) -> Result<Parsed<'_>, StorageError> {
     let refuse = || malformed("a row key is malformed");
     let (position, mut rest) = row.strip_prefix(&[START]).and_then(<[u8]>::split_first_chunk).ok_or_else(refuse)?;
     let position = Position(u64::from_be_bytes(*position));
-    let mut key = smallvec::SmallVec::<[u8; 64]>::new();
+    let mut escaped = Vec::new();
     loop {
-        let zero = rest.iter().position(|&byte| byte == 0).ok_or_else(refuse)?;
-        key.extend_from_slice(&rest[..zero]);
-        match &rest[zero + 1..] {
+        let (end, after) = rest.split_at(memchr(0, rest).ok_or_else(refuse)?);
+        let unit = match &after[1..] {
             [ESCAPED_ZERO, more @ ..] => {
-                key.push(0);
+                escaped.extend_from_slice(&rest[..=end.len()]);
                 rest = more;
+                continue;
             }
-            [HEAD] => return Ok(Parsed { position, key: Blob::new(&key), unit: None }),
-            [UNIT, name @ ..] => return Ok(Parsed { position, key: Blob::new(&key), unit: Some(name) }),
+            [HEAD] => None,
+            [UNIT, name @ ..] => Some(name),
             _ => return Err(refuse()),
-        }
+        };
+        let key = if escaped.is_empty() { Blob::new(end) } else { Blob::fused(&escaped, end) };
+        return Ok(Parsed { position, key, unit });
     }
 }
