@@ -55,6 +55,8 @@ pub struct Record {
     pub has_transaction: bool,
     /// Whether the next record may have more of such a write.
     pub is_continued: bool,
+    /// Whether the other homes were shipped all of it, if they take shipments of this span.
+    pub is_shipped: bool,
     /// Which of the change's writes removed from which items.
     pub removals: Removals,
 }

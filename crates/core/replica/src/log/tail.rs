@@ -12,7 +12,7 @@ use super::entry::{Head, PREFIX_BYTES};
 use super::inlets::{Held, Place, Taken};
 use super::{Log, Lsn};
 use crate::health::Health;
-use crate::{Event, Origin, Positions};
+use crate::{Course, Event, Origin, Positions};
 
 /// A buffer above this size is freed after use instead of being filled again.
 const REUSED_BUFFER_BYTES_MAX: usize = 2 << 20;
@@ -24,6 +24,7 @@ const RIDING_BYTES_MAX: usize = 256 << 10;
 pub(crate) struct Merged {
     pub origin: Origin,
     pub keys: Vec<KeyDelta>,
+    pub course: Course,
 }
 
 /// A block with what history needs of its merge entries, in their order.
