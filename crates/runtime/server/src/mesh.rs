@@ -13,16 +13,17 @@ use cellmesh_crdt::{CellId, HASH_SLOTS, Knowledge, Position, Tier, Vector};
 use cellmesh_map::{CellSpec, Change, Map, Settings, Version};
 use cellmesh_mesh::{
     Config, Effect, Fleet, Identity, LinkBacklog, Loss, LostDisk, LostDisks, Mesh, Proof, ProposalError, Release,
-    RoundsConfig, Shortage, Ticket, UNSENT_WRITES_KNOWN_AFTER, View, refusal_as_retired,
+    RoundsConfig, Shortage, Ticket, UNSENT_WRITES_KNOWN_AFTER, View, is_routine, refusal_as_retired,
 };
 use cellmesh_net::{Handler, Lane, Link, NetError, Network, Want};
 use cellmesh_settings::{CellFolder, CellSettings};
 use cellmesh_sync::Status;
 use itertools::Itertools;
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 use tokio::time::{sleep, sleep_until};
 
+use crate::scheduling::run_on_thread;
 use crate::spec::spec_of;
 use crate::sync::{Connection, NOTABLE_BACKLOG};
 use crate::{Clock, Storage, Syncer, consensus};
@@ -62,10 +63,25 @@ enum Input {
     Shortage(Shortage, oneshot::Sender<Option<Vector>>),
 }
 
+/// The way to the driver. All inputs keep their order, and only the bell that they ring differs.
+struct Inputs {
+    queue: mpsc::UnboundedSender<Input>,
+    urgent: Notify,
+    routine: Notify,
+}
+
+impl Inputs {
+    fn send(&self, input: Input) {
+        let may_wait = matches!(&input, Input::Message(_, message, _) if is_routine(message));
+        self.queue.send(input).ok();
+        if may_wait { &self.routine } else { &self.urgent }.notify_one();
+    }
+}
+
 /// A cheap handle to the cell's map and routing view.
 #[derive(Clone)]
 pub struct MeshHandle {
-    inputs: mpsc::UnboundedSender<Input>,
+    inputs: Arc<Inputs>,
     view: watch::Receiver<Arc<View>>,
     fleet: watch::Receiver<Arc<Fleet>>,
     /// The version of the map that sessions have, which follows the view a moment later.
@@ -117,7 +133,8 @@ impl MeshHandle {
             }
             Tier::Field => None,
         };
-        let (inputs, queue) = mpsc::unbounded_channel();
+        let (sender, queue) = mpsc::unbounded_channel();
+        let inputs = Arc::new(Inputs { queue: sender, urgent: Notify::new(), routine: Notify::new() });
         let room = Arc::new(Semaphore::new(QUEUED_BYTES_MAX));
         network.add_handler(&[Lane::Control], Arc::new(Listener { inputs: inputs.clone(), room }));
         if let Some(consensus) = &consensus {
@@ -136,6 +153,7 @@ impl MeshHandle {
             storage: storage.clone(),
             syncer: syncer.clone(),
             clock,
+            runtime: Handle::current(),
             links: BTreeMap::new(),
             syncing: BTreeMap::new(),
             wants: BTreeMap::new(),
@@ -146,7 +164,7 @@ impl MeshHandle {
         // The first client then finds the disk's map, and learns which ranges are still loading.
         driver.step(Vec::new());
         let (view, fleet) = (driver.view.subscribe(), driver.fleet.subscribe());
-        tokio::spawn(driver.run(queue));
+        run_on_thread("mesh", driver.run(queue))?;
         let noted_hash_slots = (0..HASH_SLOTS).map(|_| AtomicBool::new(false)).collect();
         Ok(Self {
             inputs,
@@ -177,23 +195,23 @@ impl MeshHandle {
 
     /// Says that an operator gave a hold in these words.
     pub fn note_hold(&self, what: &str) {
-        self.inputs.send(Input::Hold(what.into())).ok();
+        self.inputs.send(Input::Hold(what.into()));
     }
 
     /// Says whether this cell keeps holding up requests, so that `MESH FLEET` can show it.
     pub(crate) fn note_slow(&self, is_slow: bool) {
-        self.inputs.send(Input::Slow(is_slow)).ok();
+        self.inputs.send(Input::Slow(is_slow));
     }
 
     /// Says that parts of these writes of a field cell may have come, by no link.
     pub fn note_transactions(&self, cell: &CellId, writes: Knowledge) {
-        self.inputs.send(Input::Transactions(cell.clone(), writes)).ok();
+        self.inputs.send(Input::Transactions(cell.clone(), writes));
     }
 
     /// Takes settings that a courier has brought, and ends once the cell goes by them, unless their signature does not count.
     pub async fn take_carried_settings(&self, signed: Vec<u8>) -> Option<()> {
         let (caller, taken) = oneshot::channel();
-        self.inputs.send(Input::CarriedSettings(signed, caller)).ok();
+        self.inputs.send(Input::CarriedSettings(signed, caller));
         let settings = taken.await.ok()??;
         self.view().wait_for(|view| view.settings.covers(&settings)).await.ok().map(drop)
     }
@@ -201,13 +219,13 @@ impl MeshHandle {
     /// The cluster's settings, signed, for a courier to carry.
     pub async fn settings_to_carry(&self) -> Vec<Vec<u8>> {
         let (caller, signed) = oneshot::channel();
-        self.inputs.send(Input::SettingsToCarry(caller)).ok();
+        self.inputs.send(Input::SettingsToCarry(caller));
         signed.await.unwrap_or_default()
     }
 
     /// Gives up the writes that went with this cell's lost disks.
     pub fn accept_loss(&self, cell: &CellId) {
-        self.inputs.send(Input::AcceptedLoss(cell.clone())).ok();
+        self.inputs.send(Input::AcceptedLoss(cell.clone()));
     }
 
     /// Has the voters make an operator's change, at most once. This cell's sessions see the change when it returns.
@@ -218,7 +236,7 @@ impl MeshHandle {
         }
         let change = if let Change::Retire(cell) = change { self.check_retirement(cell).await? } else { change };
         let (caller, outcome) = oneshot::channel();
-        self.inputs.send(Input::Propose(change, caller)).ok();
+        self.inputs.send(Input::Propose(change, caller));
         let version = outcome.await.unwrap_or(Err(ProposalError::NoMajority))?;
         self.sessions_version.subscribe().wait_for(|seen| *seen >= version).await.ok();
         Ok(version)
@@ -244,7 +262,7 @@ impl MeshHandle {
     /// Asks the cells in reach for stock, and returns the writes that hand it over.
     pub async fn fetch_stock(&self, shortage: Shortage) -> Option<Vector> {
         let (caller, grants) = oneshot::channel();
-        self.inputs.send(Input::Shortage(shortage, caller)).ok();
+        self.inputs.send(Input::Shortage(shortage, caller));
         grants.await.ok()?
     }
 
@@ -263,7 +281,7 @@ impl MeshHandle {
     pub fn note_transaction(&self, position: Position) {
         let is_noted = &self.noted_hash_slots[usize::from(position.hash_slot())];
         if !is_noted.load(Ordering::Relaxed) && !is_noted.swap(true, Ordering::Relaxed) {
-            self.inputs.send(Input::Transaction(position)).ok();
+            self.inputs.send(Input::Transaction(position));
         }
     }
 
@@ -285,47 +303,47 @@ fn log_lost_disks(earlier: &Arc<LostDisks>, later: &Arc<LostDisks>) {
     }
 }
 
-async fn follow_commits(mut committed: watch::Receiver<Option<Arc<Map>>>, inputs: mpsc::UnboundedSender<Input>) {
+async fn follow_commits(mut committed: watch::Receiver<Option<Arc<Map>>>, inputs: Arc<Inputs>) {
     committed.mark_changed();
     while committed.changed().await.is_ok() {
         if let Some(map) = committed.borrow_and_update().clone() {
-            inputs.send(Input::Committed(map)).ok();
+            inputs.send(Input::Committed(map));
         }
     }
 }
 
 struct Listener {
-    inputs: mpsc::UnboundedSender<Input>,
+    inputs: Arc<Inputs>,
     room: Arc<Semaphore>,
 }
 
 impl Handler for Listener {
     fn link_up(&self, link: &Link) {
-        self.inputs.send(Input::LinkUp(link.clone())).ok();
+        self.inputs.send(Input::LinkUp(link.clone()));
     }
 
     fn message(&self, link: &Link, _: Lane, message: Bytes) {
         let cost = (message.len() + MESSAGE_OVERHEAD_BYTES).min(QUEUED_BYTES_MAX) as u32;
         match self.room.clone().try_acquire_many_owned(cost) {
-            Ok(permit) => drop(self.inputs.send(Input::Message(link.clone(), message, permit))),
+            Ok(permit) => self.inputs.send(Input::Message(link.clone(), message, permit)),
             Err(_) => link.close("too many control messages are waiting"),
         }
     }
 
     fn link_down(&self, link: &Link) {
-        self.inputs.send(Input::LinkDown(link.clone())).ok();
+        self.inputs.send(Input::LinkDown(link.clone()));
     }
 
     fn stall_changed(&self, link: &Link) {
-        self.inputs.send(Input::StallChanged(link.clone())).ok();
+        self.inputs.send(Input::StallChanged(link.clone()));
     }
 
     fn outdated(&self, cell: &CellId) {
-        self.inputs.send(Input::Outdated(cell.clone())).ok();
+        self.inputs.send(Input::Outdated(cell.clone()));
     }
 
     fn dial_failed(&self, cell: &CellId) {
-        self.inputs.send(Input::DialFailed(cell.clone())).ok();
+        self.inputs.send(Input::DialFailed(cell.clone()));
     }
 }
 
@@ -337,12 +355,14 @@ struct Driver {
     known: watch::Sender<Option<Arc<Map>>>,
     canvassed: watch::Sender<BTreeSet<CellId>>,
     folder: CellFolder,
-    inputs: mpsc::UnboundedSender<Input>,
+    inputs: Arc<Inputs>,
     consensus: Option<Arc<Consensus>>,
     network: Network,
     storage: Storage,
     syncer: Syncer,
     clock: Clock,
+    /// For the tasks that a step starts. The driver's own thread is blocked while a step waits for merges under way.
+    runtime: Handle,
     /// The links as the mesh knows them, so that what it meant for one never goes to that one's successor.
     links: BTreeMap<CellId, Link>,
     /// Their data protocol, which the syncer forgets before the mesh hears of their end.
@@ -366,31 +386,26 @@ impl Driver {
                 tokio::select! { _ = synced.changed() => {}, _ = published.changed() => {} }
                 sleep(REPLICA_LOOK_GAP).await;
             };
-            let mut inputs = Vec::new();
             tokio::select! {
                 () = self.syncer.flow_changed() => {}
                 _ = health.wait_for(|_| state_of(self.storage.replica()) != state) => {}
-                _ = queue.recv_many(&mut inputs, usize::MAX) => {}
+                () = self.inputs.urgent.notified() => {}
+                () = self.inputs.routine.notified(), if !self.mesh.is_on_beat() => {}
                 () = sleep_until(wake_at.into()) => {}
                 () = replica_moved, if self.mesh.watches_replica() => {}
             }
             state = state_of(self.storage.replica());
-            // A step waits for merges under way when it changes what the replica accepts.
-            let step = tokio::task::spawn_blocking(move || {
-                let began = Instant::now();
-                self.step(inputs);
-                (self, began.elapsed())
-            });
-            let Ok((driver, took)) = step.await else { return };
-            self = driver;
+            let began = Instant::now();
+            self.step((0..queue.len()).map_while(|_| queue.try_recv().ok()).collect());
             if self.links.len() >= MANY_LINKS {
-                sleep((took * REST_PER_STEP).min(REST_MAX)).await;
+                sleep((began.elapsed() * REST_PER_STEP).min(REST_MAX)).await;
             }
         }
     }
 
     fn step(&mut self, inputs: Vec<Input>) {
-        let now = self.clock.uncorrected();
+        let (now, runtime) = (self.clock.uncorrected(), self.runtime.clone());
+        let _entered = runtime.enter();
         let mut failed = BTreeSet::new();
         for input in inputs {
             match input {
@@ -557,7 +572,7 @@ impl Driver {
                 ProposeError::Refused(refusal) => ProposalError::Refused(refusal),
                 ProposeError::NoMajority => ProposalError::NoMajority,
             });
-            inputs.send(Input::Verdict(ticket, verdict)).ok();
+            inputs.send(Input::Verdict(ticket, verdict));
         });
     }
 

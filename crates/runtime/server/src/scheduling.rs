@@ -51,6 +51,23 @@ impl Work {
     }
 }
 
+/// Gives the task a thread, which ends with the calling runtime. It has timers of its own, since a busy runtime's are late.
+pub(crate) fn run_on_thread(name: &str, task: impl Future<Output = ()> + Send + 'static) -> std::io::Result<()> {
+    let (runtime, caller) = (
+        tokio::runtime::Builder::new_current_thread().enable_time().build()?,
+        tokio::spawn(std::future::pending::<()>()),
+    );
+    let run = move || {
+        runtime.block_on(async {
+            tokio::select! {
+                () = task => (),
+                _ = caller => (),
+            }
+        })
+    };
+    std::thread::Builder::new().name(name.into()).spawn(run).map(drop)
+}
+
 /// One of the process's threads, as others can look at it.
 #[derive(Clone, Copy)]
 pub(crate) struct Watched {

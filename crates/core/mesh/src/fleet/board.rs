@@ -7,7 +7,7 @@ use cellmesh_map::{Cell, Map, Range, Status, Stretch};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::links::{LinkState, Parting, Sighting, Sightings};
+use super::links::{LinkBacklog, LinkState, Parting, Sighting, Sightings};
 use super::report::{Contact, Loss};
 use super::sole::{Testimonies, Testimony};
 use super::table::{Fact, Table};
@@ -99,8 +99,16 @@ impl Board {
         self.versions.clear_news();
     }
 
-    pub fn forget_wrong_times(&mut self, now_ms: u64) {
-        self.partings.retain(|_, parting| parting.at_ms < now_ms.saturating_add(CLOCK_LEAD_MAX_MS));
+    /// The cells whose contacts the news can change, as long as the same cells are linked.
+    pub fn cells_in_news(&self) -> BTreeSet<&CellId> {
+        let of_links = self.sightings.news().flat_map(|(observer, other)| [observer, other]);
+        let of_writes = self.unsent.news().map(|run| &run.cell).chain(self.testimonies.news().map(|(about, _)| about));
+        of_links.chain(of_writes).chain(self.partings.news()).chain(self.versions.news()).collect()
+    }
+
+    /// Returns whether there were any.
+    pub fn forget_wrong_times(&mut self, now_ms: u64) -> bool {
+        self.partings.retain(|_, parting| parting.at_ms < now_ms.saturating_add(CLOCK_LEAD_MAX_MS))
     }
 
     /// What is known of each of these cells, of which those in `linked` can be reached.
@@ -112,17 +120,17 @@ impl Board {
     ) -> BTreeMap<CellId, Contact> {
         let mut contacts: BTreeMap<_, _> = cells.map(|cell| (cell.name().clone(), Contact::default())).collect();
         let is_core = |name: &CellId| map.cell(name).is_some_and(Cell::is_core);
-        for observer in linked {
-            for (other, link) in self.sightings.links_of(observer) {
-                // A link is the field cell's business if it has one, and otherwise counts at the end that tells of it.
-                let concerned = if is_core(observer) && !is_core(other) { other } else { observer };
-                contacts.get_mut(concerned).into_iter().for_each(|contact| add(contact, link));
-            }
+        let busy =
+            self.sightings.links().filter(|(.., link)| link.is_merging || link.backlog != LinkBacklog::default());
+        for (observer, other, link) in busy.filter(|(observer, ..)| linked.contains(observer)) {
+            // A link is the field cell's business if it has one, and otherwise counts at the end that tells of it.
+            let concerned = if is_core(observer) && !is_core(other) { other } else { observer };
+            contacts.get_mut(concerned).into_iter().for_each(|contact| add(contact, link));
         }
         for member in map.ranges().flat_map(Range::members).filter(|member| member.status == Status::Joining) {
             contacts.get_mut(&member.cell).into_iter().for_each(|contact| contact.is_merging = true);
         }
-        let homeless = self.holders_that_lack_a_home(map, linked);
+        let homeless = self.holders_that_lack_a_home(map, linked, |cell| contacts.contains_key(cell));
         for (name, contact) in &mut contacts {
             let is_listed = |missing: Spans| map.ranges_over(&missing).any(|range| range.member(name).is_some());
             let mut awaited = self.unsent.of(name).map(|(_, awaited)| awaited);
@@ -159,12 +167,17 @@ impl Board {
         contacts
     }
 
-    /// The cells that hold some range with none of whose homes they have a link. It walks the map once, whatever the fleet's size.
-    fn holders_that_lack_a_home<'a>(&self, map: &'a Map, linked: &BTreeSet<CellId>) -> BTreeSet<&'a CellId> {
+    /// The wanted cells that hold some range with none of whose homes they have a link. It walks the map once, whatever the fleet's size.
+    fn holders_that_lack_a_home<'a>(
+        &self,
+        map: &'a Map,
+        linked: &BTreeSet<CellId>,
+        is_wanted: impl Fn(&CellId) -> bool,
+    ) -> BTreeSet<&'a CellId> {
         let in_range = |range: &'a Range| {
             let (homes, holders): (Vec<_>, Vec<_>) = range.members().iter().partition(|member| member.home);
             let homes = homes.into_iter().map(|home| &home.cell).filter(|home| linked.contains(home)).collect_vec();
-            let holders = holders.into_iter().map(|holder| &holder.cell);
+            let holders = holders.into_iter().map(|holder| &holder.cell).filter(|holder| is_wanted(holder));
             holders.filter(move |holder| !homes.iter().any(|home| self.sightings.has_link(home, holder)))
         };
         map.ranges().flat_map(in_range).collect()

@@ -80,6 +80,11 @@ impl Sightings {
         own.filter_map(|((_, other), sighting)| Some((other, sighting.link?)))
     }
 
+    /// All links that were last told of as up, each with the cell that told and the other.
+    pub fn links(&self) -> impl Iterator<Item = (&CellId, &CellId, LinkState)> {
+        self.iter().filter_map(|((observer, other), sighting)| Some((observer, other, sighting.link?)))
+    }
+
     pub fn has_link(&self, cell: &CellId, other: &CellId) -> bool {
         self.get(&(cell.clone(), other.clone())).is_some_and(|sighting| sighting.link.is_some())
     }
@@ -94,6 +99,11 @@ impl Sightings {
                 self.learn(key, Sighting { version: told.map_or(0, |told| told.version + 1), link }, None);
             }
         }
+    }
+
+    /// Whether the news may change which cells are reached, when these were before.
+    pub fn may_change_reach(&self, reached: &BTreeSet<CellId>) -> bool {
+        reached.is_empty() || self.news().any(|(cell, other)| !(self.has_link(cell, other) && reached.contains(other)))
     }
 
     /// This cell, and all that links lead to from it.

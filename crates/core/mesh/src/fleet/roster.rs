@@ -42,6 +42,10 @@ pub const UNSENT_WRITES_KNOWN_AFTER: Duration = Duration::from_millis(3500);
 /// How often the linked cells are noted as heard. A cell that stops forgets no more than this of their last contact.
 const SAVE_PERIOD: Duration = Duration::from_secs(60);
 
+/// The least time between two saves of news, for each cell of the cluster. A save writes the whole board, and in a large
+/// fleet some cell always has news. A link that has begun or ended is saved at once.
+const SAVE_GAP_PER_CELL: Duration = Duration::from_millis(10);
+
 /// The longest tag whose name is kept, and the most that a field cell may name.
 const TAG_BYTES_MAX: usize = 128;
 const TAGS_MAX: usize = 256;
@@ -78,6 +82,9 @@ pub(crate) struct Roster {
     look_at: Duration,
     read_at: Duration,
     save_at: Duration,
+    saved_at: Duration,
+    /// Whether the fleet is as the board had it before its news, under the present map, lost disks and linked cells.
+    is_fleet_current: bool,
     pub fleet: Arc<Fleet>,
     pub outbox: Vec<(CellId, Message)>,
 }
@@ -327,6 +334,7 @@ impl Roster {
         let earlier = self.map.replace(around.map.clone());
         if earlier.as_ref().is_none_or(|earlier| earlier.version() != around.map.version()) {
             (self.is_changed, self.sole_writes.needs_reading) = (true, around.own.is_core());
+            self.is_fleet_current = false;
             let Some(earlier) = earlier.filter(|_| around.own.is_core()) else { return };
             for disk in dropped_between(&earlier, around.map) {
                 self.retired_disks.note(&disk, &earlier, around.replica);
@@ -345,6 +353,7 @@ impl Roster {
         if self.found_disks != *self.lost_disks {
             self.lost_disks = Arc::new(self.found_disks.clone());
             (self.is_changed, self.sole_writes.needs_reading) = (true, around.own.is_core());
+            self.is_fleet_current = false;
             // A full disk refuses it, and the peers tell it again after a restart.
             write(around.replica, LOST_DISKS_NOTE, &self.found_disks).ok();
         }
@@ -379,10 +388,11 @@ impl Roster {
 
     fn look(&mut self, around: &Surroundings) {
         let (name, now_ms) = (around.own.name(), around.now.unix_ms);
-        self.board.forget_wrong_times(now_ms);
+        self.is_fleet_current &= !self.board.forget_wrong_times(now_ms);
         for (cell, mut line) in std::mem::take(&mut self.ended) {
             line.end(&cell, &mut self.board.unsent, around);
             self.note_parting(&cell, &line, around);
+            self.save_at = Duration::ZERO;
         }
         self.board.unsent.review(around);
         self.tell_links(around);
@@ -392,8 +402,9 @@ impl Roster {
             self.board.versions.raise_settings(cell, revision);
         }
         self.board.versions.set_program(name, Program::Of(around.release));
-        let linked = self.board.sightings.reached_from(name);
-        if linked != self.linked {
+        let sightings = &self.board.sightings;
+        let linked = sightings.may_change_reach(&self.linked).then(|| sightings.reached_from(name));
+        if let Some(linked) = linked.filter(|linked| *linked != self.linked) {
             // The cell that lost the link has usually said so. One that died with it has not.
             for cell in self.linked.difference(&linked) {
                 let is_told = |parting: &Parting| parting.at_ms + PARTING_AGE_MAX_MS > now_ms;
@@ -401,12 +412,16 @@ impl Roster {
                     self.board.partings.learn(cell.clone(), self.parting_now(cell, now_ms), None);
                 }
             }
-            (self.linked, self.save_at) = (linked, Duration::ZERO);
+            (self.linked, self.save_at, self.is_fleet_current) = (linked, Duration::ZERO, false);
         }
         self.publish(around);
         self.strike_returned_disks(around);
         self.outbox.extend(telling::messages(&mut self.lines, &self.board, &self.fleet, around));
-        if self.board.has_lasting_news() || around.now.uptime >= self.save_at {
+        if self.board.has_lasting_news() {
+            let cell_count = if around.own.is_core() { around.map.cells().len() as u32 } else { 0 };
+            self.save_at = self.save_at.min(self.saved_at + SAVE_GAP_PER_CELL * cell_count);
+        }
+        if around.now.uptime >= self.save_at {
             self.save(around);
         }
         self.board.clear_news();
@@ -449,9 +464,18 @@ impl Roster {
     fn publish(&mut self, around: &Surroundings) {
         let (map, is_core) = (around.map, around.own.is_core());
         let is_shown = |cell: &&Cell| is_core || self.linked.contains(cell.name()) || around.dials.wants(cell.name());
-        let cells = self.board.contacts((map, &self.lost_disks), map.cells().filter(is_shown), &self.linked);
+        let all = || self.board.contacts((map, &self.lost_disks), map.cells().filter(is_shown), &self.linked);
         let losses = if is_core { self.board.losses(map) } else { self.told_losses.clone() };
-        let fleet = Fleet { cells, losses, tags: self.board.named_tags() };
+        let fleet = if is_core && self.is_fleet_current && !self.board.tags.has_news() {
+            let in_news = self.board.cells_in_news().into_iter().filter_map(|name| map.cell(name));
+            let mut fleet = Fleet { losses, ..Fleet::clone(&self.fleet) };
+            fleet.cells.extend(self.board.contacts((map, &self.lost_disks), in_news, &self.linked));
+            debug_assert_eq!(fleet.cells, all());
+            fleet
+        } else {
+            Fleet { cells: all(), losses, tags: self.board.named_tags() }
+        };
+        self.is_fleet_current = true;
         if fleet != *self.fleet {
             self.fleet = Arc::new(fleet);
         }
@@ -476,6 +500,6 @@ impl Roster {
         if !versions.is_empty() {
             write(around.replica, VERSIONS_NOTE, &versions).ok();
         }
-        self.save_at = around.now.uptime + SAVE_PERIOD;
+        (self.saved_at, self.save_at) = (around.now.uptime, around.now.uptime + SAVE_PERIOD);
     }
 }

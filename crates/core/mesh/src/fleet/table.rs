@@ -38,6 +38,11 @@ impl<K: Ord + Clone, F: Fact> Table<K, F> {
         !self.news.is_empty()
     }
 
+    /// The keys of the rows that are news.
+    pub fn news(&self) -> impl Iterator<Item = &K> {
+        self.news.keys()
+    }
+
     /// Joins a report in. The row becomes news if it has changed, or if the cell that reported it is behind.
     pub fn learn(&mut self, key: K, fact: F, source: Option<&CellId>) {
         let before = self.rows.get(&key).cloned();
@@ -58,8 +63,11 @@ impl<K: Ord + Clone, F: Fact> Table<K, F> {
         self.news.clear();
     }
 
-    pub fn retain(&mut self, mut is_kept: impl FnMut(&K, &F) -> bool) {
+    /// Returns whether it dropped any row. That is no news.
+    pub fn retain(&mut self, mut is_kept: impl FnMut(&K, &F) -> bool) -> bool {
+        let before = self.rows.len();
         self.rows.retain(|key, fact| is_kept(key, fact));
+        self.rows.len() < before
     }
 
     pub fn to_vec(&self) -> Vec<(K, F)> {
