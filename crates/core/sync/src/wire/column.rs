@@ -14,8 +14,17 @@ impl Column {
         postcard::to_io(value, &mut self.0).expect("writing to memory cannot fail");
     }
 
+    #[inline]
+    pub fn number(&mut self, number: u64) {
+        match number {
+            ..0x80 => self.0.push(number as u8),
+            _ => self.put(&number),
+        }
+    }
+
+    #[inline]
     pub fn count(&mut self, count: usize) {
-        self.put(&(count as u64));
+        self.number(count as u64);
     }
 
     pub fn bytes(&mut self, bytes: &[u8]) {
@@ -34,10 +43,22 @@ impl<'a> Cursor<'a> {
         Ok(value)
     }
 
-    pub fn count(&mut self) -> Result<usize, Malformed> {
-        usize::try_from(self.get::<u64>()?).map_err(|_| Malformed("a count is too large"))
+    #[inline]
+    pub fn byte(&mut self) -> Result<u8, Malformed> {
+        self.0.split_off_first().copied().ok_or(Malformed("a field is cut short"))
     }
 
+    #[inline]
+    pub fn number(&mut self) -> Result<u64, Malformed> {
+        if let [..0x80, ..] = self.0 { self.byte().map(u64::from) } else { self.get() }
+    }
+
+    #[inline]
+    pub fn count(&mut self) -> Result<usize, Malformed> {
+        usize::try_from(self.number()?).map_err(|_| Malformed("a count is too large"))
+    }
+
+    #[inline]
     pub fn bytes(&mut self, length: usize) -> Result<&'a [u8], Malformed> {
         let (taken, rest) = self.0.split_at_checked(length).ok_or(Malformed("a string is cut short"))?;
         self.0 = rest;
@@ -55,7 +76,10 @@ pub(crate) struct Names<'a> {
 
 impl<'a> Names<'a> {
     pub fn put(&mut self, name: &'a [u8]) {
-        let shared = name.iter().zip(self.last).take_while(|(new, old)| new == old).count();
+        let words = name.as_chunks::<8>().0.iter().zip(self.last.as_chunks::<8>().0);
+        let shared = 8 * words.take_while(|(new, old)| new == old).count();
+        let shared =
+            shared + name[shared..].iter().zip(&self.last[shared..]).take_while(|(new, old)| new == old).count();
         // Names of one family tend to have one length, so the whole length repeats where the suffix's would not.
         self.lengths.count(name.len());
         self.lengths.count(name.len() - shared);
@@ -68,23 +92,21 @@ impl<'a> Names<'a> {
 pub(crate) struct NameCursor<'a> {
     lengths: Cursor<'a>,
     suffixes: Cursor<'a>,
-    last: Blob,
+    last: Vec<u8>,
 }
 
 impl<'a> NameCursor<'a> {
     pub fn new(lengths: Cursor<'a>, suffixes: Cursor<'a>) -> Self {
-        Self { lengths, suffixes, last: Blob::default() }
+        Self { lengths, suffixes, last: Vec::new() }
     }
 
     pub fn get(&mut self) -> Result<Blob, Malformed> {
         let length = self.lengths.count()?;
         let suffix = self.suffixes.bytes(self.lengths.count()?)?;
-        let shared = length.checked_sub(suffix.len()).and_then(|shared| self.last.get(..shared));
-        let shared = shared.ok_or(Malformed("a name shares more than the last one had"))?;
-        if !suffix.is_empty() || length != self.last.len() {
-            self.last = Blob::fused(shared, suffix);
-        }
-        Ok(self.last.clone())
+        let shared = length.checked_sub(suffix.len()).filter(|shared| *shared <= self.last.len());
+        self.last.truncate(shared.ok_or(Malformed("a name shares more than the last one had"))?);
+        self.last.extend_from_slice(suffix);
+        Ok(Blob::new(&self.last))
     }
 }
 

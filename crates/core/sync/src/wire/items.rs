@@ -1,9 +1,10 @@
 //! The items of a batch, in columns, so that the compressor sees like beside like.
 //!
-//! Keys go in byte order, not ring order, and their positions are computed again on arrival. A unit's name, and a part's
-//! name with its [`Form`]s, take one byte if the stream has lately had them.
+//! Keys go in byte order, where they compress best, and their positions are computed again on arrival. Only a large frame on
+//! a link with room keeps ring order, which spares both ends a sort. A unit's name, and a part's name with its [`Form`]s,
+//! take one byte if the stream has lately had them.
 
-use cellmesh_crdt::{Blob, KeyDelta, Part, Position, Unit, Version};
+use cellmesh_crdt::{Blob, KeyDelta, Part, Position, Unit, Version, compare_names};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -21,7 +22,10 @@ pub(crate) const COLUMNS: usize = 21;
 const LONG_PAYLOAD_BYTES: usize = 48;
 
 /// A count is only the peer's word, so no more room than this is made ahead.
-const KEYS_RESERVED_MAX: usize = 1 << 10;
+const KEYS_RESERVED_MAX: usize = 1 << 13;
+
+/// With fewer keys than this, a frame is sorted whatever the link.
+const UNSORTED_KEYS_MIN: usize = 256;
 
 /// What many versions have in common.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -95,7 +99,7 @@ pub(crate) fn encode(
     let (mut stamps, mut times) = (Vec::from_iter(timed.map(|it| (it.dot, it.time_ms))), Column::default());
     stamps.sort_by_key(|(dot, _)| *dot);
     for (_, time_ms) in stamps {
-        times.put(&step(std::mem::replace(&mut memory.time_ms, time_ms), time_ms));
+        times.number(step(std::mem::replace(&mut memory.time_ms, time_ms), time_ms));
     }
     let ([low, middle, high], [untimed, timed]) = (out.steps, out.short_payloads);
     let [long, squeezed] = out.long_payloads;
@@ -124,16 +128,36 @@ pub(crate) fn encode(
     ]
 }
 
+/// Most keys of a frame start alike. The next bytes of each are put beside it, so that few comparisons look further.
+fn sort_by_name(keys: &mut [(u128, &KeyDelta)]) {
+    let mut shared = keys.first().map_or(&[][..], |(_, first)| &first.key);
+    for (_, delta) in &*keys {
+        while !shared.is_empty() && !(*delta.key).starts_with(shared) {
+            shared = &shared[..shared.len() - 1];
+        }
+    }
+    for (number, delta) in &mut *keys {
+        let next = delta.key[shared.len()..].iter().zip((0..size_of::<u128>()).rev());
+        *number = next.map(|(byte, place)| u128::from(*byte) << (8 * place)).sum();
+    }
+    keys.sort_unstable_by(|left, right| left.0.cmp(&right.0).then_with(|| left.1.key.cmp(&right.1.key)));
+}
+
 impl<'a> Writer<'a> {
     fn put_keys(&mut self, keys: &'a [KeyDelta], actors: &mut Actors, memory: &mut Memory) {
-        let mut sorted: Vec<(&[u8], &KeyDelta)> = keys.iter().map(|delta| (&*delta.key, delta)).collect();
-        sorted.sort_unstable_by_key(|(key, _)| *key);
-        self.key_shapes.count(sorted.len());
-        for (key, delta) in sorted {
-            self.keys.put(key);
+        let mut sorted: Vec<(u128, &KeyDelta)> = keys.iter().map(|delta| (0, delta)).collect();
+        let is_sorted = !self.squeezes || keys.len() < UNSORTED_KEYS_MIN;
+        if is_sorted {
+            sort_by_name(&mut sorted);
+        }
+        self.key_shapes.count(sorted.len() << 1 | usize::from(is_sorted));
+        for (_, delta) in sorted {
+            self.keys.put(&delta.key);
             self.key_shapes.count(delta.units.len() << 1 | usize::from(delta.whole));
             for unit in &delta.units {
-                memory.units.put(unit.name.clone(), &mut self.unit_ranks, |_| self.units.put(&unit.name));
+                if !memory.units.put_again(|last| compare_names(last, &unit.name).is_eq(), &mut self.unit_ranks) {
+                    memory.units.put(unit.name.clone(), &mut self.unit_ranks, |_| self.units.put(&unit.name));
+                }
                 self.part_counts.count(unit.parts.len());
                 unit.parts.iter().for_each(|part| self.put_part(part, actors, memory));
             }
@@ -141,7 +165,14 @@ impl<'a> Writer<'a> {
     }
 
     fn put_part(&mut self, part: &'a Part, actors: &mut Actors, memory: &mut Memory) {
-        let forms = part.versions.iter().map(|version| self.put_version(version, actors)).collect();
+        let mut forms = Forms::new();
+        part.versions.iter().for_each(|version| forms.push(self.put_version(version, actors)));
+        if memory
+            .parts
+            .put_again(|last| last.1 == forms && compare_names(&last.0, &part.name).is_eq(), &mut self.part_ranks)
+        {
+            return;
+        }
         memory.parts.put((part.name.clone(), forms), &mut self.part_ranks, |(_, forms)| {
             self.parts.put(&part.name);
             self.forms.put(forms);
@@ -153,9 +184,9 @@ impl<'a> Writer<'a> {
         let Version { dot, time_ms, payload } = version;
         let (writer, is_timed) = (actors.number(dot.actor, &mut self.ids), *time_ms != 0);
         let step = step(std::mem::replace(&mut actors.last_dot(writer).sequence, dot.sequence), dot.sequence);
-        self.steps[0].bytes(&[step as u8]);
-        self.steps[1].bytes(&[(step >> 8) as u8]);
-        self.steps[2].put(&(step >> 16));
+        self.steps[0].0.push(step as u8);
+        self.steps[1].0.push((step >> 8) as u8);
+        self.steps[2].number(step >> 16);
         let short = if version.full_bytes() < LONG_PAYLOAD_BYTES {
             let zeros = payload.iter().take_while(|byte| **byte == 0).count();
             self.short_payloads[usize::from(is_timed)].bytes(&payload[zeros..]);
@@ -251,7 +282,7 @@ pub(crate) fn decode(
     let mut stamps = Vec::from_iter(timed.map(|version| (version.dot, &mut version.time_ms)));
     stamps.sort_by_key(|(dot, _)| *dot);
     for (_, time_ms) in stamps {
-        memory.time_ms = after_step(memory.time_ms, times.get()?);
+        memory.time_ms = after_step(memory.time_ms, times.number()?);
         *time_ms = memory.time_ms;
     }
     Ok(frames)
@@ -259,46 +290,51 @@ pub(crate) fn decode(
 
 impl Reader<'_, '_> {
     fn get_keys(&mut self) -> Result<Vec<KeyDelta>, Malformed> {
-        let count = self.key_shapes.count()?;
-        let mut keys = Vec::with_capacity(count.min(KEYS_RESERVED_MAX));
+        let shape = self.key_shapes.count()?;
+        let (count, is_sorted) = (shape >> 1, shape & 1 == 1);
+        let mut keys = Vec::with_capacity(count.min(KEYS_RESERVED_MAX).min(self.key_shapes.0.len()));
         for _ in 0..count {
             let (key, shape) = (self.keys.get()?, self.key_shapes.count()?);
             self.meter.charge(2 * OVERHEAD_BYTES + key.len())?;
-            let mut delta = KeyDelta { position: Position::of(&key), key, whole: shape & 1 == 1, ..Default::default() };
-            for _ in 0..shape >> 1 {
-                delta.units.push(self.get_unit()?);
+            let (position, whole) = (Position::of(&key), shape & 1 == 1);
+            let delta = keys.push_mut(KeyDelta { position, key, whole, units: SmallVec::new() });
+            for index in 0..shape >> 1 {
+                delta.units.push(Unit::named(self.memory.units.get(&mut self.unit_ranks, || self.units.get())?));
+                self.get_parts(&mut delta.units[index])?;
             }
             in_order(&delta.units, |unit| &unit.name)?;
-            keys.push(delta);
         }
-        in_order(&keys, |delta| &delta.key)?;
-        // This sort is stable, so keys that share a position stay in byte order.
-        keys.sort_by_cached_key(|delta| delta.position);
+        if is_sorted {
+            in_order(&keys, |delta| &delta.key)?;
+            // This sort is stable, so keys that share a position stay in byte order.
+            keys.sort_by_cached_key(|delta| delta.position);
+        } else {
+            in_order(&keys, KeyDelta::order)?;
+        }
         Ok(keys)
     }
 
-    fn get_unit(&mut self) -> Result<Unit, Malformed> {
-        let mut unit = Unit::named(self.memory.units.get(&mut self.unit_ranks, || self.units.get())?);
+    /// Each is made where it stays, since moving them costs as much as reading them.
+    fn get_parts(&mut self, unit: &mut Unit) -> Result<(), Malformed> {
         self.meter.charge(OVERHEAD_BYTES + unit.name.len())?;
-        for _ in 0..self.part_counts.count()? {
+        for index in 0..self.part_counts.count()? {
             let (name, forms) =
                 self.memory.parts.get(&mut self.part_ranks, || Ok((self.parts.get()?, self.forms.get()?)))?;
             self.meter.charge(OVERHEAD_BYTES + name.len() + forms.len().saturating_sub(1) * size_of::<Version>())?;
-            let mut part = Part { name, ..Part::default() };
-            for form in forms {
-                part.versions.push(self.get_version(form)?);
+            unit.parts.push(Part { name, ..Part::default() });
+            let versions = &mut unit.parts[index].versions;
+            for form in &forms {
+                versions.push(self.get_version(*form)?);
             }
-            in_order(&part.versions, |version| &version.dot)?;
-            unit.parts.push(part);
+            in_order(versions, |version| version.dot)?;
         }
-        in_order(&unit.parts, |part| &part.name)?;
-        Ok(unit)
+        in_order(&unit.parts, |part| &part.name)
     }
 
     /// A version that has a time gets 1 for now.
     fn get_version(&mut self, Form { writer, is_timed, short }: Form) -> Result<Version, Malformed> {
         let [low, middle, high] = &mut self.steps;
-        let step = high.get::<u64>()? << 16 | u64::from(middle.get::<u8>()?) << 8 | u64::from(low.get::<u8>()?);
+        let step = high.number()? << 16 | u64::from(middle.byte()?) << 8 | u64::from(low.byte()?);
         let last = self.actors.read(writer as usize, &mut self.ids)?;
         last.sequence = after_step(last.sequence, step);
         let payload = match short {
@@ -316,6 +352,6 @@ impl Reader<'_, '_> {
 }
 
 /// Merging searches by halves, so a list out of order would damage the replica.
-fn in_order<T, K: Ord>(list: &[T], name: impl Fn(&T) -> &K) -> Result<(), Malformed> {
+fn in_order<'a, T, K: Ord>(list: &'a [T], name: impl Fn(&'a T) -> K) -> Result<(), Malformed> {
     list.is_sorted_by(|left, right| name(left) < name(right)).then_some(()).ok_or(Malformed("items are out of order"))
 }

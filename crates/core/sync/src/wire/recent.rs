@@ -28,10 +28,17 @@ pub(crate) struct Recent<T> {
 }
 
 impl<T: Word> Recent<T> {
+    /// Writes the rank of the latest value, if that is the one. Mostly it is, and then none need be made or hashed.
+    #[inline]
+    pub fn put_again(&self, is_it: impl FnOnce(&T) -> bool, ranks: &mut Column) -> bool {
+        self.values.front().is_some_and(is_it).then(|| ranks.0.push(0)).is_some()
+    }
+
     /// Writes the value's rank. A new value must then be written by `write`.
     pub fn put(&mut self, value: T, ranks: &mut Column, write: impl FnOnce(&T)) {
         let hash = FixedState::default().hash_one(&value) as u32;
-        let rank = self.hashes.iter().zip(&self.values).position(|known| known == (&hash, &value));
+        let find = || self.hashes.iter().zip(&self.values).position(|known| known == (&hash, &value));
+        let rank = self.hashes.contains(&hash).then(find).flatten();
         let rank = rank.map_or(NEW, |rank| rank as u8);
         ranks.bytes(&[rank]);
         if rank == NEW {
@@ -44,13 +51,14 @@ impl<T: Word> Recent<T> {
     }
 
     /// Reads a rank, and with `read` the value if it is new.
+    #[inline]
     pub fn get(&mut self, ranks: &mut Cursor, read: impl FnOnce() -> Result<T, Malformed>) -> Result<T, Malformed> {
-        let rank = ranks.get()?;
+        let rank = ranks.byte()?;
         let value = match rank {
             NEW => read()?,
             _ => self.values.get(usize::from(rank)).ok_or(Malformed("a rank names nothing"))?.clone(),
         };
-        if value.bytes() <= KEPT_BYTES_MAX {
+        if rank > 0 && value.bytes() <= KEPT_BYTES_MAX {
             bring_forward(&mut self.values, rank, value.clone());
         }
         Ok(value)
