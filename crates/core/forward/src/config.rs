@@ -12,9 +12,6 @@ pub struct Config {
     /// The least time between two questions to a peer: what it knows of a range, or whether it is still there. It is
     /// also what writes under way between two homes get to arrive, before they count as out of reach.
     pub ask_interval: Duration,
-    /// How long a depot may answer nothing, beyond two round trips, before the sessions that wait for it keep their next
-    /// writes back. Those can go to another home if it has died.
-    pub answer_gap: Duration,
     /// How much longer than another a silent home that has announced a lag is waited for, at most. That leaves time to
     /// send the requests behind its writes elsewhere.
     pub silence_borne_max: Duration,
@@ -35,7 +32,6 @@ impl Default for Config {
             wait_max: Duration::from_millis(2600),
             write_lease: Duration::from_secs(1),
             ask_interval: Duration::from_millis(100),
-            answer_gap: Duration::from_millis(40),
             silence_borne_max: Duration::from_secs(1),
             dial_wait: Duration::from_secs(1),
             start_wait: Duration::from_secs(5),

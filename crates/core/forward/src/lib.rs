@@ -9,6 +9,8 @@
 //!
 //! Each cell tells its links when it lags or stops, and routes then turn to another replica before a request can fail.
 //!
+//! A depot that falls silent is left within tens of milliseconds, and given up much later.
+//!
 //! A write has a *lease*, after which its replica does not start it. If it is given up, later writes to its keys wait that out.
 //!
 //! | type | how many | job |
@@ -25,7 +27,7 @@ mod table;
 mod wire;
 
 pub use asking::{
-    Forwarder, Letter, LinkFacts, Mailbox, Sectors, SessionId, Setup, Submission, Targets, Transmits, is_one_key,
+    Forwarder, Letter, LinkFacts, Lull, Mailbox, Sectors, SessionId, Setup, Submission, Targets, Transmits, is_one_key,
 };
 pub use config::Config;
 pub use job::{Failure, Goal, Job, Login, Outcome, Ticket, Work, Written, decode_value};

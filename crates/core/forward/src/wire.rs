@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use cellmesh_crdt::{Blob, Dot, Knowledge, Now, Vector};
 use cellmesh_map::Stretch;
+use cellmesh_replica::Lsn;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -88,6 +89,8 @@ pub(crate) enum Order<W> {
         floor: Vector,
         rest: Knowledge,
     },
+    /// The request with this number has turned out to be [free](Run::is_free).
+    Free(u64),
     /// Those of these requests that have not run are to be sent back.
     Withdraw(FlightId),
     /// Writes from now on are to have a later time than this.
@@ -119,6 +122,8 @@ pub struct Run<W> {
     pub(crate) grace_ms: Option<u16>,
     /// For how many milliseconds after it has arrived its answer is still of use.
     pub(crate) patience_ms: u16,
+    /// Whether the replica has all that was shown of its keys, so that the need does not concern it.
+    pub is_free: bool,
     /// Whether it is a write that waits for the need only if it also reads, or a listing whose session has no part in its
     /// cell's backlog.
     pub is_spared: bool,
@@ -139,8 +144,8 @@ pub(crate) enum Item {
     /// The entries of the replica's knowledge that have risen since this stream's last report, over the ranges that
     /// the answers after it touch.
     Report(Knowledge),
-    /// The same where that is alike all over a range, as nearly always.
-    Rise(Stretch, Rise),
+    /// The same where that is alike all over a range, as nearly always. With it, the range has been told up to that place in the log.
+    Rise(Stretch, Rise, Lsn),
     Answer(u64, Answer),
     /// The replica has no memory for a larger request.
     RequestBytesMax(usize),
@@ -181,6 +186,8 @@ pub enum Answer {
         reply_bytes: usize,
         /// The write that it made.
         dot: Option<Dot>,
+        /// If it shows only its keys as the replica has them: the place in the log since which they have not changed.
+        as_of: Option<Lsn>,
     },
     /// It did not run, and the client is to get this error.
     Failed(String),

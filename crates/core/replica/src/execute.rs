@@ -52,7 +52,7 @@ impl Access {
 pub struct Executed<R> {
     /// What the command returned. It may leave the cell once `lsn` is synced.
     pub value: R,
-    /// The last entry that the command wrote, or whose effect it may have seen.
+    /// The last entry that the command wrote, or whose effect it may have seen. Forwarding takes this for its keys' age.
     pub lsn: Lsn,
     /// The write's dot, if it changed a key.
     pub dot: Option<Dot>,
@@ -202,6 +202,10 @@ impl Replica {
         let value = value.inspect_err(|_| self.undo(open))?;
         self.health.check_readable()?;
         if notes.written.is_empty() && !open.iter().any(OpenKey::is_changed) {
+            // A key that comes from the store has no place of its own, and may have changed as late as this.
+            for key in open.iter_mut().filter(|key| key.entry.lsn == Lsn::default()) {
+                key.entry.lsn = self.published().lsn;
+            }
             let lsn = open.iter().map(|key| key.entry.lsn).fold(notes.read_lsn.get(), Lsn::max);
             // The reply would wait for a write that a failed disk will never save.
             if lsn > self.synced() {

@@ -30,7 +30,7 @@ mod stats;
 mod work;
 
 pub use access::{FirstUser, Passwords, RulesError, Secret, Users, UsersSetup, check_rules};
-pub use cellmesh_forward::{Direction, LinkFacts, STREAMS, Transmits, WireError, greeting, limit_requests};
+pub use cellmesh_forward::{Direction, LinkFacts, Lull, STREAMS, Transmits, WireError, greeting, limit_requests};
 pub use commands::{Entrance, FlushEvent, stretch_of_pattern};
 pub use config::Config;
 pub use connection::Connection;

@@ -21,7 +21,7 @@ use crate::notify::Notifier;
 use crate::refusals::ErrorCounts;
 use crate::stats::{Latencies, Stats};
 use crate::work::{Executor, Work};
-use crate::{Config, Host, LinkFacts, Transmits, Users, WireError};
+use crate::{Config, Host, LinkFacts, Lull, Transmits, Users, WireError};
 
 /// What a [`Service`] is made from.
 pub struct Setup {
@@ -141,6 +141,11 @@ impl Service {
     pub fn handle_link_replaced(&self, peer: &CellId, now: Now) {
         self.forwarder.handle_link_replaced(peer, now);
         self.handle_link_down(peer, now);
+    }
+
+    /// A depot has been silent for longer than usual with a request outstanding, or is heard again.
+    pub fn handle_link_lull(&self, peer: &CellId, lull: Lull, now: Now) {
+        self.forwarder.handle_link_lull(peer, lull, now);
     }
 
     /// The peer has fallen silent with a request outstanding, or is heard again.

@@ -5,6 +5,8 @@
 
 use std::time::{Duration, Instant};
 
+use crate::Contact;
+use crate::lull::LullWatch;
 use crate::pacer::{ACK_BYTES, Pacer};
 use crate::tcp_info::TcpInfo;
 use crate::wire::{self, Ack};
@@ -46,6 +48,7 @@ const UNUSED_AFTER: Duration = Duration::from_secs(20);
 pub(crate) enum Due {
     Ack,
     Ping,
+    Lull,
     HostLook,
     Stalled,
     Doubtful,
@@ -66,6 +69,8 @@ pub(crate) struct Flow {
     stalled_silence: Option<Instant>,
     /// When the peer's kernel was last looked for, and whether it owed an acknowledgement then. None if it never is.
     host_look: Option<(Instant, bool)>,
+    /// Only a link between depots has one.
+    lull: Option<LullWatch>,
     /// The start of the last silence that was long enough to dial a spare.
     doubtful_silence: Option<Instant>,
     /// Until then silence neither gets a spare dialed nor ends the link.
@@ -97,6 +102,7 @@ impl Flow {
             forgiven_silence: None,
             stalled_silence: None,
             host_look: None,
+            lull: None,
             doubtful_silence: None,
             borne_until: now,
             received_bytes: 0,
@@ -120,6 +126,25 @@ impl Flow {
         Self { host_look: Some((self.started_at, false)), ..self }
     }
 
+    /// For a link that is steady enough for a short silence to mean something.
+    pub(crate) fn watching_lulls(self) -> Self {
+        Self { lull: Some(LullWatch::new(self.started_at)), ..self }
+    }
+
+    /// Returns whether to send a ping.
+    pub(crate) fn handle_lull(&mut self, now: Instant) -> bool {
+        self.lull.as_mut().is_some_and(|lull| lull.handle_due(now))
+    }
+
+    pub(crate) fn contact(&self) -> Contact {
+        if self.is_stalled() { Contact::Stalled } else { self.lull.as_ref().map_or(Contact::Heard, LullWatch::contact) }
+    }
+
+    fn hear(&mut self, now: Instant) {
+        self.heard_at = now;
+        self.lull.iter_mut().for_each(|lull| lull.handle_heard(now));
+    }
+
     /// Takes what this end's kernel knows. Returns whether the peer's has owed an acknowledgement since the last look.
     pub(crate) fn is_host_gone(&mut self, now: Instant, info: &TcpInfo) -> bool {
         let earlier = self.host_look.replace((now, info.has_unacknowledged));
@@ -128,7 +153,7 @@ impl Flow {
 
     /// The socket delivered bytes that complete no piece yet. The sender must hear that they move.
     pub(crate) fn handle_progress(&mut self, now: Instant) {
-        self.heard_at = now;
+        self.hear(now);
         self.ack_due_at.get_or_insert(now + ACK_DELAY_MAX);
     }
 
@@ -158,7 +183,7 @@ impl Flow {
     }
 
     pub(crate) fn handle_ack(&mut self, now: Instant, ack: Ack) {
-        self.heard_at = now;
+        self.hear(now);
         self.pacer.handle_ack(now, ack);
     }
 
@@ -173,6 +198,7 @@ impl Flow {
                 self.urgent_since = now;
             }
             self.urgent_end_bytes = self.pacer.sent_bytes;
+            self.lull.iter_mut().for_each(LullWatch::handle_requests);
         }
     }
 
@@ -200,7 +226,7 @@ impl Flow {
         }
     }
 
-    pub(crate) fn is_stalled(&self) -> bool {
+    fn is_stalled(&self) -> bool {
         self.stalled_silence == Some(self.heard_at)
     }
 
@@ -263,7 +289,11 @@ impl Flow {
         let look = looked_at.map(|at| (at + HOST_LOOK_GAP + round_trip * 2, Due::HostLook));
         let doubtful =
             (!self.is_doubtful()).then(|| (since + DOUBT_AFTER + round_trip * DOUBT_ROUND_TRIPS, Due::Doubtful));
-        stalled.into_iter().chain(look).chain(doubtful).fold((since + SILENCE_MAX + repairs, Due::Silent), Ord::min)
+        let lull = silent_since.and_then(|since| Some((self.lull.as_ref()?.due_at(since, round_trip)?, Due::Lull)));
+        [stalled, look, doubtful, lull]
+            .into_iter()
+            .flatten()
+            .fold((since + SILENCE_MAX + repairs, Due::Silent), Ord::min)
     }
 }
 

@@ -83,6 +83,20 @@ pub struct Hearing {
     pub delay: Duration,
 }
 
+/// What a peer's silence has come to mean, while a `Forward` message waits for it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Contact {
+    /// Nothing.
+    #[default]
+    Heard,
+    /// A depot has sent nothing for longer than usual, and has been pinged.
+    Late,
+    /// It has left that unanswered for some tens of milliseconds.
+    Quiet,
+    /// See [`Link::is_stalled`].
+    Stalled,
+}
+
 /// Receives the events of links. For one peer the calls never overlap, and come in the order `link_up`, messages,
 /// `link_down`, then perhaps the next link's `link_up`. They run on the link's task or the thread that has
 /// [borrowed](Self::borrow) it, so they must not block.
@@ -100,7 +114,10 @@ pub trait Handler: Send + Sync {
     /// For the handler of `Forward`: the link is busy with requests, and may be driven by the thread that runs them.
     fn borrow(&self, _loan: Loan) {}
 
-    /// [`Link::is_stalled`] changed.
+    /// [`Link::contact`] changed.
+    fn contact_changed(&self, _link: &Link) {}
+
+    /// [`Link::is_stalled`] changed with it.
     fn stall_changed(&self, _link: &Link) {}
 
     /// The whole seconds of [`Hearing::delay`] changed.
@@ -149,9 +166,11 @@ struct Borrower {
 /// What the handle and the connection's task share.
 pub(crate) struct LinkState {
     pub(crate) outbox: Outbox,
+    /// Until then all that is queued may wait for some other cause to send.
+    pub(crate) rests_until: Option<Instant>,
     pub(crate) close_reason: Option<String>,
     /// For each [`Carrier`].
-    pub(crate) stalled: [bool; 2],
+    pub(crate) contacts: [Contact; 2],
     /// Whether a client waits for the next `Control` message.
     pub(crate) is_awaited: bool,
     /// Whether both ends are core cells.
@@ -190,8 +209,9 @@ impl Link {
     ) -> Self {
         let state = LinkState {
             outbox: Outbox::default(),
+            rests_until: None,
             close_reason: None,
-            stalled: [false; 2],
+            contacts: Default::default(),
             is_awaited: false,
             is_in_core: false,
             carried_by: None,
@@ -242,8 +262,18 @@ impl Link {
 
     /// Queues a message without blocking. Returns false if the link is closed: the peer then surely never gets it.
     pub fn send(&self, lane: Lane, message: impl Into<Bytes>) -> bool {
-        let message = message.into();
+        self.queue(lane, message.into(), None)
+    }
+
+    /// The same for a message that needs no packet of its own. It leaves with the link's next one, or else within this time.
+    pub fn send_within(&self, lane: Lane, message: impl Into<Bytes>, time: Duration) -> bool {
+        self.queue(lane, message.into(), Some(self.0.pulse.next_multiple_of(time)))
+    }
+
+    fn queue(&self, lane: Lane, message: Bytes, leaves_by: Option<Instant>) -> bool {
         let mut state = self.state();
+        let rests_until = if state.outbox.is_empty() { leaves_by } else { leaves_by.min(state.rests_until) };
+        let is_known = std::mem::replace(&mut state.rests_until, rests_until) == rests_until && rests_until.is_some();
         let bytes_max = if lane == Lane::Forward { Self::QUEUED_FORWARD_BYTES_MAX } else { Self::QUEUED_BYTES_MAX };
         if state.outbox.queued_bytes(lane) > bytes_max {
             state.close_reason.get_or_insert_with(|| format!("the queue of the {lane:?} lane is full"));
@@ -251,7 +281,10 @@ impl Link {
         let open = state.close_reason.is_none();
         let carriers = if open { state.outbox.push(lane, message) } else { &[Carrier::First] };
         drop(state);
-        carriers.iter().for_each(|carrier| self.wake(*carrier));
+        carriers
+            .iter()
+            .filter(|_| !(is_known && open) || carriers != [Carrier::First])
+            .for_each(|carrier| self.wake(*carrier));
         open
     }
 
@@ -284,7 +317,13 @@ impl Link {
     /// Whether the peer has been silent for 0.75 s and a few round trips since a `Forward` message went out, or a core
     /// cell's whole machine for 0.15 s. It may be paused or only busy, so the link stays up for some seconds more, but new work should go elsewhere.
     pub fn is_stalled(&self) -> bool {
-        self.state().stalled.contains(&true)
+        self.contact() == Contact::Stalled
+    }
+
+    /// The worse of what its connections have found.
+    pub fn contact(&self) -> Contact {
+        let [first, second] = self.state().contacts;
+        first.max(second)
     }
 
     /// Has silence after the next `Control` message count as a stall too.

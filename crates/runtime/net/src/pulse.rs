@@ -19,7 +19,8 @@ const GROWTH_MAX: u32 = 3;
 /// A cell that dies while it is slow holds up reads for this much longer.
 pub(crate) const GRACE_MAX: Duration = Duration::from_secs(26);
 
-pub(crate) struct Pulse(Mutex<Beats>);
+/// It also has the time of its start.
+pub(crate) struct Pulse(Mutex<Beats>, Instant);
 
 struct Beats {
     last: Instant,
@@ -32,12 +33,10 @@ struct Beats {
 
 impl Pulse {
     pub(crate) fn new(now: Instant) -> Arc<Self> {
-        Arc::new(Self(Mutex::new(Beats {
-            last: now,
-            before_last: now,
-            pauses: VecDeque::new(),
-            grace: Duration::ZERO,
-        })))
+        Arc::new(Self(
+            Mutex::new(Beats { last: now, before_last: now, pauses: VecDeque::new(), grace: Duration::ZERO }),
+            now,
+        ))
     }
 
     /// Run it where the links run.
@@ -62,6 +61,12 @@ impl Pulse {
         if std::mem::replace(&mut beats.grace, grace).is_zero() && !grace.is_zero() {
             tracing::warn!(pause = ?late, "this cell keeps being held up, so its peers wait longer for it");
         }
+    }
+
+    /// The next moment at which a whole number of these has passed since the start. Timers that are set so share a wake-up.
+    pub(crate) fn next_multiple_of(&self, period: Duration) -> Instant {
+        let (now, period_ns) = (Instant::now(), period.as_nanos().max(1));
+        now + Duration::from_nanos((period_ns - (now - self.1).as_nanos() % period_ns) as u64)
     }
 
     /// For how long bytes may have lain unread.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellmesh_crdt::{CellId, Now, Spans, probe};
-use cellmesh_session::{Home, LinkFacts, Service, greeting};
+use cellmesh_session::{Home, LinkFacts, Lull, Service, greeting};
 use cellmesh_sync::{LinkSync, Pace, Step};
 use itertools::Itertools;
 use strum::EnumCount;
@@ -101,9 +101,13 @@ pub struct Event {
     pub goes_last: bool,
 }
 
+/// A depot's routes leave another that has been silent for this long.
+const LULL_TIME: Duration = Duration::from_millis(40);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Kind {
     Arrival(SimLane),
+    Lull,
     Stall,
     Doubt,
 }
@@ -319,6 +323,9 @@ impl World {
             let at = if self.is_noticed_at_once() { self.arrival() } else { self.now + self.up_to(SILENCE_MAX) };
             self.schedule(at, world::Event::Network(event));
             self.schedule(self.now + STALL_TIME, world::Event::Network(Event { kind: Kind::Stall, ..event }));
+            if [cell, peer].iter().all(|it| self.cells[*it].spec.tier == cellmesh_crdt::Tier::Core) {
+                self.schedule(self.now + LULL_TIME, world::Event::Network(Event { kind: Kind::Lull, ..event }));
+            }
         }
     }
 
@@ -340,6 +347,13 @@ impl World {
         match kind {
             Kind::Stall | Kind::Doubt if self.has_working_link(cell, peer) => {
                 self.set_stalled(cell, peer, false);
+            }
+            Kind::Lull => {
+                let lull = if self.has_working_link(cell, peer) { Lull::None } else { Lull::Long };
+                let (name, now) = (self.cells[peer].spec.name.clone(), self.cells[cell].now(self.now));
+                self.process(cell).service.handle_link_lull(&name, lull, now);
+                self.run_soon(cell, Task::Route);
+                (lull == Lull::Long).then(|| self.schedule(self.now + LULL_TIME, world::Event::Network(event)));
             }
             Kind::Stall => {
                 self.set_stalled(cell, peer, true);

@@ -47,9 +47,9 @@ impl Debt {
         self.usage.is_some()
     }
 
-    /// A part of the range around a position in which the server has all that was seen, unless it lacks some there.
-    pub fn free_part_at(&self, position: Position, range: Stretch) -> Option<Stretch> {
-        self.usage.as_ref()?.free_part_at(position, range)
+    /// Whether the server has all that was seen at this position, although it lacks some of the debt.
+    pub fn is_free_at(&self, position: Position) -> bool {
+        self.usage.as_ref().is_some_and(|usage| usage.is_free_at(position))
     }
 
     /// The debt of a part of the range.
@@ -77,8 +77,6 @@ impl Debt {
                 self.usage = earlier.join(usage.unwrap_or_else(|| Usage::all_of(shown)));
             }
             self.owed.join(shown);
-            // A new edition takes back the parts that were told to be free.
-            self.is_narrowed = true;
             self.set_edition(edition);
         }
     }

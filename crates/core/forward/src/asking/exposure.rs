@@ -3,14 +3,15 @@
 //! An answer shows only its own keys. So when a range's requests go elsewhere, the keys that were not asked for need not wait
 //! for the old server's last writes. If few were, only those are owed. Otherwise all is owed, and a [`Usage`] goes with it.
 //!
-//! Nor does an answer show more than the reports before it. So a key waits only while the new server lacks one of those. When a
-//! home dies, that leaves the keys that it answered for in its last milliseconds.
+//! Nor does an answer show more than the reports before it, or than the first report after its key's last change. So a key waits
+//! only while the new server lacks one of those. When a home dies, that leaves the keys that changed in its last milliseconds.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cellmesh_crdt::{Knowledge, Position, Span};
 use cellmesh_map::Stretch;
+use cellmesh_replica::Lsn;
 
 use super::ledger::{Loss, Reports, Stamp};
 use super::routes::around;
@@ -79,16 +80,28 @@ impl Usage {
         (!loss.cut(&mut self.general)).then(|| later.map(|(position, _)| *position).collect())
     }
 
-    /// The part of a range around a position that reaches up to the nearest used ones, if the server has all that was seen there.
-    pub fn free_part_at(&self, position: Position, range: Stretch) -> Option<Stretch> {
-        let after = self.positions.range(position..=range.end).next().map(|(used, _)| used);
-        if after == Some(&position) {
-            return None;
-        }
-        let before = self.positions.range(range.start..position).next_back().map(|(used, _)| used);
-        let start = before.map_or(range.start, |used| Position(used.0 + 1));
-        let gap = Stretch { start, end: after.map_or(range.end, |used| Position(used.0 - 1)) };
-        self.general.stretches_over(gap.span()).next().is_none().then_some(gap)
+    /// Whether the server has all that was seen at this position.
+    pub fn is_free_at(&self, position: Position) -> bool {
+        !self.positions.contains_key(&position)
+            && (self.general.is_empty() || self.general.stretches_over(around(position)).next().is_none())
+    }
+}
+
+/// What the answers for one position may have shown.
+#[derive(Clone, Copy, Debug, Default)]
+struct Use {
+    /// The last report before any of them, and before one that did not give its key's age.
+    stamp: Stamp,
+    undated: Stamp,
+    /// The latest place in the peer's log at which the others' keys had changed.
+    changed_at: Lsn,
+}
+
+impl Use {
+    /// The last report that a server needs, by the [dates](Reports::dates) of the reports on its range.
+    fn last_needed(&self, dates: &[(Stamp, Lsn)]) -> Stamp {
+        let covering = dates.get(dates.partition_point(|(_, lsn)| *lsn < self.changed_at));
+        covering.map_or(self.stamp, |(stamp, _)| self.stamp.min(*stamp).max(self.undated))
     }
 }
 
@@ -97,23 +110,32 @@ pub(super) struct Exposure {
     /// What may have been seen of any key.
     general: Knowledge,
     /// Where more may have been seen, as in a [`Usage`]. Without it, that is everywhere.
-    positions: Option<BTreeMap<Position, Stamp>>,
+    positions: Option<BTreeMap<Position, Use>>,
+    /// Earlier reports came over other links, and perhaps from another log.
+    first_stamp: Stamp,
     renews_at: Duration,
 }
 
 impl Exposure {
-    pub fn nothing() -> Self {
-        Self { positions: Some(BTreeMap::new()), ..Self::default() }
+    pub fn nothing(first_stamp: Stamp) -> Self {
+        Self { positions: Some(BTreeMap::new()), first_stamp, ..Self::default() }
     }
 
-    /// What the peer has reported up to this stamp may have been seen at these positions.
+    /// What the peer has reported up to this stamp may have been seen at these positions, unless it came after `as_of`.
     #[inline]
-    pub fn add_positions(&mut self, new: &[Position], stamp: Stamp, reports: &Reports) {
+    pub fn add_positions(&mut self, new: &[Position], (stamp, as_of): (Stamp, Option<Lsn>), reports: &Reports) {
         let Some(positions) = &mut self.positions else { return };
-        positions.extend(new.iter().take(POSITIONS_MAX + 1).map(|position| (*position, stamp)));
+        for position in new.iter().take(POSITIONS_MAX + 1) {
+            let used = positions.entry(*position).or_default();
+            used.stamp = stamp;
+            match as_of {
+                Some(lsn) => used.changed_at = used.changed_at.max(lsn),
+                None => used.undated = stamp,
+            }
+        }
         if positions.len() > POSITIONS_MAX {
             let (until, older) = reports.older();
-            positions.retain(|_, stamp| *stamp >= until);
+            positions.retain(|_, used| used.stamp >= until);
             self.positions.take_if(|positions| positions.len() > POSITIONS_MAX / 2 || new.len() > POSITIONS_MAX);
             self.add(&older);
         }
@@ -135,7 +157,7 @@ impl Exposure {
     #[inline]
     pub fn renew(&mut self, shown: impl FnOnce() -> Knowledge, now: Duration) {
         if self.positions.is_none() && now >= self.renews_at {
-            *self = Self { general: shown(), renews_at: now + RENEWAL, ..Self::nothing() };
+            *self = Self { general: shown(), renews_at: now + RENEWAL, ..Self::nothing(self.first_stamp) };
         }
     }
 
@@ -156,7 +178,13 @@ impl Exposure {
     /// What narrows down `seen`, which is [`Self::within`] the span, if anything.
     pub fn usage(&self, seen: &Knowledge, span: &Span, reports: &Reports) -> Option<Usage> {
         let stretch = Stretch::around(span).filter(|stretch| stretch.start < stretch.end)?;
-        let positions = self.positions.as_ref()?.range(stretch.positions()).map(|(at, stamp)| (*at, *stamp));
+        self.positions.as_ref()?.range(stretch.positions()).next()?;
+        let mut dates = reports.dates(self.first_stamp);
+        dates.retain(|range, _| range.start <= stretch.end && stretch.start <= range.end);
+        let positions = self.positions.as_ref()?.range(stretch.positions()).map(|(at, used)| {
+            let of_position = dates.iter().filter(|(range, _)| range.contains(*at));
+            (*at, of_position.map(|(_, dates)| used.last_needed(dates)).min().unwrap_or(used.stamp))
+        });
         let positions = Some(BTreeMap::from_iter(positions)).filter(|positions| !positions.is_empty())?;
         let reports = reports.over(stretch).map(|(stamp, report)| (stamp, report.meet(seen))).collect();
         Some(Usage { general: self.general.within(span).meet(seen), positions, reports })

@@ -39,6 +39,8 @@ pub(super) struct Fences {
     doubts: BTreeMap<DoubtId, (Fence, Option<Duration>)>,
     /// No write whose lease has run out has a later time. Its replica's clock may be ahead of the next one's.
     pub passed_ms: u64,
+    /// Whether one may have come or gone since the routes last followed them.
+    pub has_changed: bool,
 }
 
 /// Where a write's fences stand.
@@ -53,17 +55,20 @@ impl Fences {
     }
 
     pub fn raise(&mut self, places: &[Option<Position>], ask: AskId, fence: Fence) {
+        self.has_changed = true;
         self.standing.extend(places.iter().map(|place| ((*place, ask), fence)));
     }
 
     /// The write has been answered.
     pub fn lift(&mut self, places: &[Option<Position>], ask: AskId) {
+        self.has_changed |= !places.is_empty();
         places.iter().for_each(|place| _ = self.standing.remove(&(*place, ask)));
         places.iter().flatten().for_each(|position| self.settle((*position, ask)));
     }
 
     pub fn expire(&mut self, now: Duration) {
         for ((place, ask), fence) in self.standing.extract_if(.., |_, fence| fence.ends_at <= now) {
+            self.has_changed = true;
             self.passed_ms = self.passed_ms.max(if fence.is_sum { 0 } else { fence.end_ms });
             self.doubts.extend(place.map(|position| ((position, ask), (fence, Some(now + DOUBT_TIME)))));
         }
@@ -109,7 +114,7 @@ impl Fences {
         is_linked: impl Fn(PeerIndex) -> bool,
         now: Duration,
     ) -> Vec<(PeerIndex, DoubtId)> {
-        self.doubts.retain(|(position, _), (fence, _)| stays(fence.peer, *position));
+        self.has_changed |= self.doubts.extract_if(.., |(at, _), (fence, _)| !stays(fence.peer, *at)).count() > 0;
         let due = self.doubts.iter_mut().filter_map(|(id, (fence, due_at))| {
             due_at.take_if(|at| *at <= now && is_linked(fence.peer)).map(|_| (fence.peer, *id))
         });
@@ -123,7 +128,7 @@ impl Fences {
     }
 
     pub fn settle(&mut self, doubt: DoubtId) {
-        self.doubts.remove(&doubt);
+        self.has_changed |= self.doubts.remove(&doubt).is_some();
     }
 
     pub fn has_doubts(&self) -> bool {

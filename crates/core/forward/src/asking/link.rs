@@ -14,6 +14,7 @@ use slab::Slab;
 use super::exposure::Exposure;
 use super::fences::{self, DoubtId, Fence, Fences};
 use super::lease::Leases;
+use super::ledger::Stamp;
 use super::peers::PeerIndex;
 use super::session::Request;
 use super::standing::Health;
@@ -63,8 +64,6 @@ pub(super) struct LinkForwarder<W> {
     abandoned_count: usize,
     /// When the peer last answered or was nudged, unless it owes nothing.
     quiet_since: Option<Duration>,
-    /// The same without the nudges.
-    owes_since: Option<Duration>,
 }
 
 /// A message with no lease yet, and the numbers of its requests.
@@ -97,10 +96,10 @@ pub(super) enum Sent<W> {
 }
 
 impl<W: Work> LinkForwarder<W> {
-    pub fn new(facts: LinkFacts) -> Self {
+    pub fn new(facts: LinkFacts, first_stamp: Stamp) -> Self {
         let (shown, request_bytes_max, leases, streams, ended, sealed, sent) = Default::default();
         Self {
-            exposure: if facts.id == OWN_LINK { Exposure::default() } else { Exposure::nothing() },
+            exposure: if facts.id == OWN_LINK { Exposure::default() } else { Exposure::nothing(first_stamp) },
             facts,
             shown,
             request_bytes_max,
@@ -113,7 +112,6 @@ impl<W: Work> LinkForwarder<W> {
             sent,
             abandoned_count: 0,
             quiet_since: None,
-            owes_since: None,
         }
     }
 
@@ -183,6 +181,7 @@ impl<W: Work> LinkForwarder<W> {
                 .ok()
                 .filter(|_| self.facts.id != OWN_LINK)
                 .unwrap_or(u16::MAX),
+            is_free: request.is_free,
             is_spared,
             login: user.map(Login::index),
             resp3: request.protocol == Protocol::Resp3,
@@ -220,6 +219,15 @@ impl<W: Work> LinkForwarder<W> {
         }
     }
 
+    /// Lets the requests that pass this test run without the need.
+    pub fn free(&mut self, is_free: impl Fn(&Request<W>) -> bool) {
+        let freed = Vec::from_iter(self.sent.iter_mut().filter_map(|(number, sent)| {
+            let Sent::Request(request) = sent else { return None };
+            (!request.is_free && is_free(request)).then(|| request.is_free = true).map(|()| (request.stream, number))
+        }));
+        freed.into_iter().for_each(|(stream, number)| self.push(stream, &Order::Free(number as u64)));
+    }
+
     pub fn withdraw(&mut self, stream: usize, flight: FlightId) {
         self.push(stream, &Order::Withdraw(flight));
     }
@@ -241,10 +249,9 @@ impl<W: Work> LinkForwarder<W> {
     /// request and answering it would otherwise hold its clients until the idle link's next ping had failed.
     pub fn nudge(&mut self, interval: Duration, now: Duration) -> Option<Duration> {
         if self.sent.len() == self.abandoned_count || self.facts.id == OWN_LINK {
-            (self.quiet_since, self.owes_since) = (None, None);
+            self.quiet_since = None;
             return None;
         }
-        self.owes_since.get_or_insert(now);
         let (since, wait) = (self.quiet_since.get_or_insert(now), interval + self.facts.round_trip * 2);
         if now >= *since + wait {
             *since = now;
@@ -255,13 +262,6 @@ impl<W: Work> LinkForwarder<W> {
 
     pub fn note_answers(&mut self, now: Duration) {
         self.quiet_since = (self.sent.len() > self.abandoned_count).then_some(now);
-        self.owes_since = self.quiet_since;
-    }
-
-    /// Whether the peer has answered nothing for so long that it may have stopped.
-    #[inline]
-    pub fn is_overdue(&self, config: &Config, now: Duration) -> bool {
-        self.owes_since.is_some_and(|since| now >= since + config.answer_gap + self.facts.round_trip * 2)
     }
 
     /// Queues an item for the peer's own router.

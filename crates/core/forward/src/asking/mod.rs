@@ -37,6 +37,7 @@ pub use mailbox::{Letter, Mailbox, Submission};
 use parking_lot::Mutex;
 use router::Router;
 pub use session::Sectors;
+pub use standing::Lull;
 use targets::Suspects;
 pub use targets::Targets;
 
@@ -193,6 +194,11 @@ impl<W: Work> Forwarder<W> {
     /// The link to this cell ended in favour of a new connection, so requests wait for that as for a dial.
     pub fn handle_link_replaced(&self, peer: &CellId, now: Now) {
         self.with_router(now, |router| router.handle_link_replaced(peer, now));
+    }
+
+    /// A depot has been silent for longer than usual with a request outstanding, or is heard again.
+    pub fn handle_link_lull(&self, peer: &CellId, lull: Lull, now: Now) {
+        self.with_router(now, |router| router.handle_link_lull(peer, lull, now));
     }
 
     /// The peer has fallen silent with a request outstanding, or is heard again.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Knowledge, Position, Span, Tier};
 use cellmesh_map::Stretch;
-use cellmesh_replica::Refusal;
+use cellmesh_replica::{Lsn, Refusal};
 
 use super::Census;
 use super::exposure::Usage;
@@ -112,7 +112,7 @@ impl<W: Work> Destinations<W> {
         };
         peers.index_of(&cell);
         peers[HERE].link =
-            Some(LinkForwarder::new(LinkFacts { id: OWN_LINK, peer: cell, tier, round_trip: Duration::ZERO }));
+            Some(LinkForwarder::new(LinkFacts { id: OWN_LINK, peer: cell, tier, round_trip: Duration::ZERO }, 0));
         peers
     }
 
@@ -240,11 +240,13 @@ impl<W: Work> Destinations<W> {
         self.record_report(peer, Report::Pieces(seen));
     }
 
-    /// Notes that clients may have seen, at these positions, all that the peer has reported.
+    /// Notes that clients may have seen, at these positions, all that the peer has reported of its log up to `as_of`.
     #[inline]
-    pub fn note_used(&mut self, peer: PeerIndex, positions: &[Position]) {
+    pub fn note_used(&mut self, peer: PeerIndex, positions: &[Position], as_of: Option<Lsn>) {
         let Remote { link, silent_link, reports, .. } = &mut self.list[peer];
-        link.iter_mut().chain(silent_link).for_each(|link| link.exposure.add_positions(positions, self.stamp, reports));
+        link.iter_mut()
+            .chain(silent_link)
+            .for_each(|link| link.exposure.add_positions(positions, (self.stamp, as_of), reports));
     }
 
     /// All that clients may have seen of a span over the peer's link, and what narrows that down.

@@ -18,7 +18,7 @@ use super::link::{LinkForwarder, Sent};
 use super::peers::{Destinations, HERE, PeerIndex};
 use super::routes::{Routes, Way};
 use crate::wire::{QUESTION_STREAM, QUICK_STREAMS, WALK_STREAM};
-use crate::{Failure, Goal, Job, Login, Mailbox, Outcome, SessionId, Ticket, Work};
+use crate::{Failure, Goal, Job, Login, Lull, Mailbox, Outcome, SessionId, Ticket, Work};
 
 /// Requests that come close together share a stream, and so a message, a report and a wait for the home's log.
 const REQUESTS_PER_STREAM_TURN: u64 = 256;
@@ -40,6 +40,8 @@ pub(super) struct Request<W> {
     pub is_overdue: bool,
     /// Whether it was sent to the server of its routes.
     pub is_usual: bool,
+    /// Whether its replica has been told that it needs nothing.
+    pub is_free: bool,
     /// Once it has left: its stream, the lease of its message, and how much longer a write has.
     pub stream: usize,
     pub lease: Lease,
@@ -80,6 +82,7 @@ struct Flight {
     has_detour: bool,
     /// Whether some of it may come back, so that nothing may follow it.
     is_closed: bool,
+    is_withdrawn: bool,
 }
 
 pub(super) struct Session<W> {
@@ -95,6 +98,10 @@ pub(super) struct Session<W> {
     has_given_up: bool,
     /// When a replica last ran one of its requests, which starts the wait of the others again.
     answered_at: Duration,
+    /// When it last made a request.
+    pub asked_at: Duration,
+    /// Until then none of its requests waits for a silent home, since many callers share its connection.
+    pub shared_until: Duration,
     /// The requests up to this place stood behind one that was refused for overload.
     last_shed: u64,
     /// Whether it has asked a named cell about some keys, and so may have seen more of them than their server has.
@@ -150,6 +157,8 @@ impl<W: Work> Session<W> {
             lost,
             has_given_up,
             answered_at: Duration::ZERO,
+            asked_at: Duration::ZERO,
+            shared_until: Duration::ZERO,
             last_shed: 0,
             has_asked_by_name,
             written_here: Sectors::default(),
@@ -235,18 +244,22 @@ impl<W: Work> Session<W> {
                     is_fenced |= peers.is_linked(earlier.peer) || !earlier.was_awaited || now < earlier.ends_at;
                 }
             }
-            if is_fenced && !request.may_wait {
+            if is_fenced && (!request.may_wait || now < self.shared_until) {
                 self.fail(&request, Failure::Fenced);
                 return None;
-            }
-            if is_fenced || (request.may_wait && peers[peer].link.as_ref().is_some_and(|link| !link.takes_writes())) {
-                is_fenced.then(|| probe!("session: a write waits for one that was given up"));
-                return Some(request);
             }
             let is_slow = request.has_come_back || peer == HERE || request.job.work.is_slow_to_start();
             request.grace = peers.config.wait_max.saturating_sub(peers.config.write_lease) * u32::from(is_slow);
             let admit = |index: &usize| peers.admit_write(peer, routes.list[*index].stretch, request.grace);
-            let failure = match indexes.iter().map(admit).try_fold(true, |all, one| one.map(|one| all && one)) {
+            // The target is saved while the write waits.
+            let is_noted = indexes.iter().map(admit).try_fold(true, |all, one| one.map(|one| all && one));
+            // A write that stays here is not uncertain, should its home have stopped.
+            let must_stay = |link: &LinkForwarder<W>| !link.takes_writes() || link.health.lull != Lull::None;
+            if is_fenced || (request.may_wait && peers[peer].link.as_ref().is_some_and(must_stay)) {
+                is_fenced.then(|| probe!("session: a write waits for one that was given up"));
+                return Some(request);
+            }
+            let failure = match is_noted {
                 Ok(true) => None,
                 // A client that has closed its side gets the time for one sync too.
                 Ok(false) if request.may_wait || now < request.made_at + peers.config.wait_max / 2 => {
@@ -273,13 +286,9 @@ impl<W: Work> Session<W> {
             if flight.is_closed || !keeps_order || stream.is_some_and(|stream| stream != flight.stream) {
                 return Some(request);
             }
-            // A long pipeline leaves as its answers come, so that no lease has to be long. And a write that stays here is
-            // not uncertain, should the home that its session waits for have died.
-            let may_stay = request.may_wait && !peers.is_field && flight.peers.contains(&peer);
-            let must_stay = |link: &LinkForwarder<W>| {
-                link.is_crowded(&peers.config, now) || (may_stay && link.is_overdue(&peers.config, now))
-            };
-            if request.job.is_write && peers[peer].link.as_ref().is_some_and(must_stay) {
+            // A long pipeline leaves as its answers come, so that no lease has to be long.
+            if request.job.is_write && peers[peer].link.as_ref().is_some_and(|link| link.is_crowded(&peers.config, now))
+            {
                 return Some(request);
             }
         }
@@ -308,7 +317,13 @@ impl<W: Work> Session<W> {
         };
         let is_spared = is_spared
             || (peers.is_field && peer != HERE && !request.job.is_write && request.job.work.is_walk() && is_newcomer());
-        indexes.iter().for_each(|index| routes.tell_need_of(&request.job, *index, (peer, flight.stream), peers, now));
+        request.is_free =
+            indexes.iter().any(|it| routes.list[*it].debt.has_usage()) && routes.is_free(&request.job, peer);
+        if !request.is_free {
+            indexes.iter().for_each(|index| routes.tell_need(*index, (peer, flight.stream), peers, now));
+            request.may_wait &=
+                now >= self.shared_until || !indexes.iter().any(|it| routes.list[*it].is_stranded(peers));
+        }
         peers.want(peer, now);
         let user = peers.is_field.then_some(&*self.user);
         let passed_ms = peers.fences.passed_ms;
@@ -372,11 +387,16 @@ impl<W: Work> Session<W> {
     pub fn withdraw(&mut self, peers: &mut Destinations<W>) {
         let flight = &mut self.flight;
         if flight.unanswered_count > 0 {
-            flight.is_closed = true;
+            (flight.is_closed, flight.is_withdrawn) = (true, true);
             for peer in &flight.peers {
                 peers.any_link(*peer).into_iter().for_each(|link| link.withdraw(flight.stream, (self.id, flight.id)));
             }
         }
+    }
+
+    /// The same, unless they have been told.
+    pub fn withdraw_once(&mut self, peers: &mut Destinations<W>) {
+        (!self.flight.is_withdrawn).then(|| self.withdraw(peers));
     }
 
     /// Counts a request as no longer in flight.

@@ -3,6 +3,8 @@
 //! Each cell tells its links its [`Condition`]. A route leaves a server that is slow or stopping as it turns to any better
 //! one: once a check has found that the other has caught up. So no request waits for the change.
 //!
+//! A depot that has [fallen silent](Lull) can say nothing. Its routes turn with their next request, and with no check.
+//!
 //! | the cell that stops | each linked cell |
 //! | --- | --- |
 //! | says so, and goes on serving | dials other homes, and turns its routes to them |
@@ -22,6 +24,18 @@ const SLOW_FACTOR: u32 = 4;
 /// With this lag a cell shows as slow, whatever the others have.
 const SLOW_ANYWHERE: Duration = Duration::from_millis(350);
 
+/// For how long a depot that owes answers has sent nothing, as its link judges that.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Lull {
+    /// No longer than usual.
+    #[default]
+    None,
+    /// Some milliseconds. Writes are kept back, so that they can go to another home if it has stopped.
+    Short,
+    /// Tens of milliseconds. Reads and new requests go to another home, while the writes that it has are waited for.
+    Long,
+}
+
 /// The fitter, the lower.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Standing {
@@ -29,12 +43,21 @@ pub(super) enum Standing {
     Sound,
     /// Its disk or processor holds up requests far longer than those of other cells.
     Slow,
+    /// It is in a long lull.
+    Quiet,
     /// It serves until the routes have left it.
     Stopping,
     /// Its disk takes no writes, so it falls behind.
     Unwritable,
     /// It is about to stop, and gets no more requests.
     Left,
+}
+
+impl Standing {
+    /// Whether its answers may take seconds.
+    pub fn is_late(self) -> bool {
+        matches!(self, Self::Slow | Self::Quiet)
+    }
 }
 
 /// How far this cell has come in leaving a peer that stops.
@@ -52,7 +75,8 @@ pub(super) enum Parting {
 #[derive(Debug, Default)]
 pub(super) struct Health {
     pub lag: Duration,
-    is_slow: bool,
+    pub is_slow: bool,
+    pub lull: Lull,
     pub is_unwritable: bool,
     pub parting: Option<Parting>,
     /// Whether the peer has left this cell, which is stopping.
@@ -75,6 +99,7 @@ impl<W> Destinations<W> {
             Some(Health { parting: Some(Parting::Draining | Parting::Done), .. }) => Standing::Left,
             Some(Health { is_unwritable: true, .. }) => Standing::Unwritable,
             Some(Health { parting: Some(_), .. }) => Standing::Stopping,
+            Some(Health { lull: Lull::Long, .. }) => Standing::Quiet,
             Some(Health { is_slow: true, .. }) => Standing::Slow,
             _ => Standing::Sound,
         }

@@ -7,6 +7,7 @@ use std::collections::HashMap;
 
 use cellmesh_crdt::{Dot, Knowledge, Vector};
 use cellmesh_map::Stretch;
+use cellmesh_replica::Lsn;
 
 use crate::wire::Rise;
 
@@ -17,14 +18,16 @@ const DOTS_MAX: usize = 32;
 /// Some entries of a replica's knowledge.
 #[derive(Debug)]
 pub(super) enum Report {
-    Rise(Stretch, Rise),
+    /// With those before it, it has all that the replica knew of the range at that place in its log.
+    Rise(Stretch, Rise, Lsn),
     Pieces(Knowledge),
 }
 
 impl Report {
     pub fn to_knowledge(&self) -> Knowledge {
         match self {
-            Self::Rise(stretch, dots) => vec![(stretch.span(), dots.iter().copied().collect())].into(),
+            Self::Rise(_, dots, _) if dots.is_empty() => Knowledge::default(),
+            Self::Rise(stretch, dots, _) => vec![(stretch.span(), dots.iter().copied().collect())].into(),
             Self::Pieces(pieces) => pieces.clone(),
         }
     }
@@ -40,7 +43,8 @@ impl Tally {
     #[inline]
     pub fn add(&mut self, report: &Report) {
         let (stretch, dots) = match report {
-            Report::Rise(stretch, dots) if dots.len() < DOTS_MAX => (*stretch, dots),
+            Report::Rise(_, dots, _) if dots.is_empty() => return,
+            Report::Rise(stretch, dots, _) if dots.len() < DOTS_MAX => (*stretch, dots),
             // A range's first report has every actor.
             Report::Rise(..) => return self.known.get_mut().join(&report.to_knowledge()),
             Report::Pieces(pieces) => return self.known.get_mut().join(pieces),
@@ -95,7 +99,7 @@ mod tests {
             let stretch = Stretch { start: Position(start), end: Position(start + mixed % 2) };
             let dots = (0..if step % 77 == 0 { 40 } else { 3 })
                 .map(|index| Dot { actor: Actor(1 + (mixed / 7 + index) % 50), sequence: 1 + mixed % 997 });
-            let rise = Report::Rise(stretch, dots.collect());
+            let rise = Report::Rise(stretch, dots.collect(), Lsn(step));
             expected.join(&rise.to_knowledge());
             tally.add(&if step % 100 == 0 { Report::Pieces(rise.to_knowledge()) } else { rise });
             assert!(step % 2500 != 1 || *tally.get() == expected, "after {step} reports");

@@ -37,7 +37,7 @@ pub struct Asked<W> {
     /// For a write, the uptime from which on it must not start. Its cell may then let later writes to its keys run.
     pub starts_by: Option<Duration>,
     /// Whether it has had to wait for anything but other work: for knowledge, for the disk or for a crowded link.
-    was_held: bool,
+    pub was_held: bool,
 }
 
 /// The order of sessions on a crowded link.
@@ -112,6 +112,13 @@ impl<W: Work> Inbox<W> {
             Order::Need { stretch, floor, rest } => {
                 self.needs[stream].set(stretch.span(), floor);
                 self.needs[stream].join(&rest.within(&stretch.span()));
+            }
+            Order::Free(number) => {
+                for asked in self.held.iter_mut().chain(&mut self.queue).filter(|asked| asked.stream == stream) {
+                    if let Ask::Run(run) = &mut asked.ask {
+                        run.is_free |= run.number == number;
+                    }
+                }
             }
             Order::Withdraw(flight) => {
                 let mut stays = |asked: &Asked<W>| match &asked.ask {

@@ -66,10 +66,10 @@ pub struct Batch {
 impl Batch {
     /// Answers the ask with this number with a reply.
     #[inline]
-    pub fn reply(&mut self, number: u64, dot: Option<Dot>, write: impl FnOnce(&mut Vec<u8>)) {
+    pub fn reply(&mut self, number: u64, (dot, as_of): (Option<Dot>, Option<Lsn>), write: impl FnOnce(&mut Vec<u8>)) {
         let start = self.message().len();
         write(&mut self.message);
-        self.answers.push((number, Answer::Done { reply_bytes: self.message.len() - start, dot }));
+        self.answers.push((number, Answer::Done { reply_bytes: self.message.len() - start, dot, as_of }));
     }
 
     #[inline]

@@ -36,6 +36,7 @@ impl Reported {
     ) -> Lsn {
         let since = if batch.shows_more { Lsn::MAX } else { batch.lsn };
         let (mut report, mut report_lsn) = (Knowledge::default(), Lsn::default());
+        let mut told_in_pieces = Vec::new();
         batch.positions.sort_unstable();
         for positions in batch.positions.chunk_by(|one, other| table.index_of(*one) == table.index_of(*other)) {
             let range = table.stretch(table.index_of(positions[0]));
@@ -47,10 +48,12 @@ impl Reported {
                     known.join(&batch.fetched.within(span));
                 }
                 let has_risen = match known.iter().next() {
-                    Some((span, vector)) if *span == whole => self.report_range(range, vector, message),
+                    Some((span, vector)) if *span == whole => self.report_range(range, (vector, lsn), message),
                     _ => {
                         self.ranges.remove(&range).inspect(|told| self.pieces.raise(&whole, told));
-                        self.report_pieces(&known, &mut report)
+                        let has_risen = self.report_pieces(&known, &mut report);
+                        told_in_pieces.extend((has_risen && *span == whole).then_some((range, lsn)));
+                        has_risen
                     }
                 };
                 report_lsn = report_lsn.max(if has_risen { lsn } else { Lsn::default() });
@@ -59,6 +62,7 @@ impl Reported {
         if !report.is_empty() {
             wire::push(message, &Item::Report(report));
         }
+        told_in_pieces.into_iter().for_each(|(range, lsn)| wire::push(message, &Item::Rise(range, Rise::new(), lsn)));
         report_lsn
     }
 
@@ -83,7 +87,7 @@ impl Reported {
     }
 
     /// Returns whether there was anything to tell.
-    fn report_range(&mut self, range: Stretch, known: &Vector, message: &mut Vec<u8>) -> bool {
+    fn report_range(&mut self, range: Stretch, (known, lsn): (&Vector, Lsn), message: &mut Vec<u8>) -> bool {
         if self.ranges.len() > RANGES_MAX {
             self.ranges.clear();
         }
@@ -97,7 +101,7 @@ impl Reported {
             return false;
         }
         *told = told.join(known);
-        wire::push(message, &Item::Rise(range, rise));
+        wire::push(message, &Item::Rise(range, rise, lsn));
         true
     }
 

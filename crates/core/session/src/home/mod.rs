@@ -142,7 +142,7 @@ impl Home {
         let has_more = batches.is_full() && self.inbox.upcoming().len() > 0;
         self.changes.retain_mut(|(number, change)| match change.as_mut().poll(&mut Context::from_waker(waker)) {
             Poll::Ready(reply) => {
-                batches.saved.reply(*number, None, |message| reply.write(Protocol::Resp2, message));
+                batches.saved.reply(*number, (None, None), |message| reply.write(Protocol::Resp2, message));
                 false
             }
             Poll::Pending => true,
@@ -202,6 +202,10 @@ impl Home {
         let mut readiness = check();
         if matches!(readiness, Readiness::Lacks) && self.awaited == Awaited::Nothing {
             executor.replica.wake_when_published(waker);
+            // What it lacks may have arrived, and be waiting for a beat.
+            for at in readiness::positions(&run.work).into_iter().take(usize::from(!asked.was_held)) {
+                executor.hurry_range(Stretch { start: at, end: at }, &self.peer);
+            }
             readiness = check();
         }
         let result = match readiness {
@@ -298,6 +302,8 @@ impl Home {
         let protocol = if run.resp3 { Protocol::Resp3 } else { Protocol::Resp2 };
         let batch = match &run.work {
             Work::Command(request) | Work::Read(request, _) => {
+                let is_fetched = || keys.iter().any(|key| !executor.ahead.knowledge_of(key).is_empty());
+                let was_fetched = is_fetched();
                 let ran = executor.run_request(request, caller, now)?;
                 if is_short(&ran.reply) {
                     self.stock.note_short(run, executor, now);
@@ -308,9 +314,14 @@ impl Home {
                     Some(Supply::Arrived) if is_short(&ran.reply) => return Err(Stop::Busy),
                     _ => {}
                 }
-                let as_of = (ran.dot.is_none() && keys.is_empty()).then_some(ran.lsn);
-                let batch = self.outbox.batch_for(batches, run.session, as_of);
-                add(executor, (batch, run.number), ran, |reply, message| reply.write(protocol, message))
+                let as_of = (!was_fetched && !is_fetched()).then_some(ran.lsn);
+                let batch = self.outbox.batch_for(batches, run.session, as_of.filter(|_| ran.dot.is_none()));
+                let batch =
+                    add(executor, (batch, run.number), (ran, as_of), |reply, message| reply.write(protocol, message));
+                if as_of.is_some() {
+                    return Ok(());
+                }
+                batch
             }
             Work::Change(args) if is_trusted && relay::is_asked(args) => {
                 let service = self.service.clone();
@@ -344,7 +355,9 @@ impl Home {
             Work::Leads(claims) if is_trusted => {
                 self.lease_answer_count += 1;
                 let ran = handover::answer(claims, &self.peer, &self.service, now);
-                add(executor, (&mut batches.saved, run.number), ran, |reply, message| message.extend_from_slice(reply))
+                add(executor, (&mut batches.saved, run.number), (ran, None), |reply, message| {
+                    message.extend_from_slice(reply)
+                })
             }
             work => {
                 let supply =
@@ -360,7 +373,7 @@ impl Home {
                 let batch = self.outbox.batch_for(batches, run.session, None);
                 batch.shows_more = true;
                 batch.has_walked |= matches!(work, Work::Scan(_));
-                add(executor, (batch, run.number), ran, |reply, message| message.extend_from_slice(reply))
+                add(executor, (batch, run.number), (ran, None), |reply, message| message.extend_from_slice(reply))
             }
         };
         batch.shows_more |= !keys.is_empty();
@@ -390,7 +403,7 @@ impl Home {
 fn add<'a, R>(
     executor: &Executor,
     (batch, number): (&'a mut Batch, u64),
-    ran: Ran<R>,
+    (ran, as_of): (Ran<R>, Option<Lsn>),
     write: impl FnOnce(&R, &mut Vec<u8>),
 ) -> &'a mut Batch {
     if let Some(dot) = ran.dot {
@@ -399,6 +412,6 @@ fn add<'a, R>(
     }
     batch.lsn = batch.lsn.max(ran.lsn);
     batch.positions.extend_from_slice(&ran.positions);
-    batch.reply(number, ran.dot, |message| write(&ran.reply, message));
+    batch.reply(number, (ran.dot, as_of), |message| write(&ran.reply, message));
     batch
 }

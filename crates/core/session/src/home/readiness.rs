@@ -35,8 +35,8 @@ pub(super) fn check(
     waker: &Waker,
     now: Now,
 ) -> Readiness {
-    let need =
-        inbox.need(asked.stream).filter(|_| !run.is_spared || run.work.is_walk() || !run.work.reads().keys.is_empty());
+    let need = inbox.need(asked.stream).filter(|_| !run.is_free);
+    let need = need.filter(|_| !run.is_spared || run.work.is_walk() || !run.work.reads().keys.is_empty());
     if need.is_none() && !inbox.holds_any() && !executor.ahead.is_active() && !run.work.is_strict() {
         return Readiness::Ready(Vec::new());
     }

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use cellmesh_session::Lull;
+
 use crate::world::{Client, FIELD, STEP, World};
 
 /// Has a client increment and read `k` without pause, while the first home's writes reach the second.
@@ -132,20 +134,83 @@ fn a_home_that_dies_fails_no_read_for_a_write_to_another_key() {
     assert_eq!(world.receive(client, 3), "nil; -BEHIND; -UNCERTAIN");
 }
 
-#[test]
-fn a_depot_keeps_back_the_writes_of_a_session_whose_home_has_stopped_answering() {
+/// A depot has forwarded `{t}old`, which both homes have, and `{t}last`, which only its server has. That then freezes.
+fn freeze_a_depots_server() -> (World, &'static str, &'static str) {
     let mut world = World::new();
-    let homes = world.homes("k");
-    let client = world.connect(crate::world::core_besides(homes));
-    assert_eq!(world.run(client, "DEL k"), "0");
-    let server = homes.into_iter().find(|home| served_count(&world, home) > 0).unwrap();
+    let homes = world.homes("{t}");
+    let depot = crate::world::core_besides(homes);
+    world.pass(Duration::from_secs(3));
+    assert_eq!(world.run_at(depot, "INCR {t}old"), "1");
+    let [server, other] = if served_count(&world, homes[0]) > 0 { homes } else { [homes[1], homes[0]] };
+    world.replicate(server, other);
+    assert_eq!(world.run_at(depot, "INCR {t}last; GET {t}old"), "1; 1");
     world.muted.insert(server);
-    world.send(client, "GET k");
-    world.pass(Duration::from_millis(100));
-    world.send(client, "INCR k");
+    (world, depot, server)
+}
+
+fn lull(world: &World, depot: &str, server: &str, lull: Lull) {
+    world[depot].service.handle_link_lull(&server.into(), lull, world.clock(depot));
+}
+
+#[test]
+fn a_depot_keeps_back_writes_while_their_home_is_late() {
+    let (mut world, depot, server) = freeze_a_depots_server();
+    let client = world.connect(depot);
+    lull(&world, depot, server, Lull::Short);
+    world.send(client, "INCR {t}old");
     world.pass(Duration::from_millis(500));
     world.isolate(server);
-    assert_eq!(world.receive(client, 2), "nil; 1");
+    assert_eq!(world.receive(client, 1), "2");
+}
+
+#[test]
+fn a_write_that_was_kept_back_leaves_as_soon_as_its_home_is_heard() {
+    let (mut world, depot, server) = freeze_a_depots_server();
+    let client = world.connect(depot);
+    lull(&world, depot, server, Lull::Short);
+    world.send(client, "INCR {t}last");
+    world.step();
+    world.muted.clear();
+    lull(&world, depot, server, Lull::None);
+    world.pass(STEP * 3);
+    assert_eq!(world.take(client), "2");
+}
+
+#[test]
+fn a_quiet_home_is_left_at_once_and_the_writes_that_it_has_are_still_waited_for() {
+    let (mut world, depot, server) = freeze_a_depots_server();
+    let [reader, writer, later] = [(); 3].map(|()| world.connect(depot));
+    world.muted.clear();
+    world.hold_answers(server, depot, Duration::from_millis(600));
+    world.send(reader, "GET {t}old");
+    world.send(writer, "INCR {t}sent");
+    world.pass(STEP * 4);
+    lull(&world, depot, server, Lull::Long);
+    world.send(later, "INCR {t}new");
+    world.pass(STEP * 10);
+    assert_eq!([reader, writer, later].map(|client| world.take(client)), ["1", "", "1"]);
+    assert_eq!(world.receive(writer, 1), "1");
+    lull(&world, depot, server, Lull::None);
+    assert_eq!(world.run(reader, "GET {t}sent; GET {t}last"), "-BEHIND; -BEHIND", "neither home has all");
+    let other = world.homes("{t}").into_iter().find(|home| *home != server).unwrap();
+    world.replicate(server, other);
+    assert_eq!(world.run(reader, "GET {t}sent; GET {t}last; GET {t}new"), "1; 1; 1");
+}
+
+#[test]
+fn a_key_that_only_a_silent_home_has_does_not_hold_up_a_shared_connection() {
+    let (mut world, depot, server) = freeze_a_depots_server();
+    let [shared, lone] = [(); 2].map(|()| world.connect(depot));
+    world[depot].service.handle_link_stall(&server.into(), true, world.clock(depot));
+    [shared, lone].into_iter().for_each(|client| world.send(client, "GET {t}last; GET {t}old"));
+    world.pass(Duration::from_millis(100));
+    world.send(shared, "GET {t}old");
+    world.pass(Duration::from_millis(100));
+    assert_eq!([world.take(shared), world.take(lone)], ["-BEHIND; 1; 1", ""]);
+    world.muted.clear();
+    world[depot].service.handle_link_stall(&server.into(), false, world.clock(depot));
+    assert_eq!(world.receive(lone, 2), "1; 1");
+    assert!(!world.is_closed(shared));
 }
 
 #[test]
@@ -172,11 +237,11 @@ fn use_keys_and_write_one_more() -> (World, Client) {
 }
 
 #[test]
-fn a_home_that_freezes_holds_up_only_the_keys_that_it_answered_for_since_its_last_write_that_crossed() {
+fn a_home_that_freezes_holds_up_only_the_keys_that_changed_since_its_last_write_that_crossed() {
     let (mut world, client) = use_keys_and_write_one_more();
     let ([first, _], other) = (world.homes("{t}k"), world.connect(FIELD));
     world.muted.insert(first);
-    world.send(client, "GET {t}k1; GET {t}k99");
+    world.send(client, "GET {t}k0; GET {t}k99");
     world.send(other, "GET {t}last");
     world.pass(Duration::from_millis(750));
     world[FIELD].service.handle_link_stall(&first.into(), true, world.clock(FIELD));
@@ -189,7 +254,7 @@ fn a_session_that_saw_a_dead_homes_last_write_is_refused_only_the_keys_that_coul
     let (mut world, client) = use_keys_and_write_one_more();
     world.isolate(world.homes("{t}k")[0]);
     let replies = world.run(client, "GET {t}last; GET {t}k1; INCR {t}k2; GET {t}k0; KEYS {t}*");
-    assert_eq!(replies, "-BEHIND; 1; 2; -BEHIND; -BEHIND");
+    assert_eq!(replies, "-BEHIND; 1; 2; 1; -BEHIND");
     world.pass(Duration::from_millis(200));
     assert!(world.is_closed(client));
 }

@@ -15,8 +15,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use cellmesh_crdt::Tier;
 use cellmesh_mesh::{Fleet, View};
-use cellmesh_net::{Handler, Lane, Link, Loan, Network};
-use cellmesh_session::{Direction, LinkFacts, OwnHome, Service, greeting, limit_requests};
+use cellmesh_net::{Contact, Handler, Lane, Link, Loan, Network};
+use cellmesh_session::{Direction, LinkFacts, Lull, OwnHome, Service, greeting, limit_requests};
 use duties::{Dispatch, Pump};
 use parking_lot::RwLock;
 pub(crate) use parting::part;
@@ -172,6 +172,15 @@ impl Handler for Forwarding {
 
     fn lane_ready(&self, link: &Link, _: Lane) {
         self.links.read().get(&link.id().0).inspect(|streams| streams.wake());
+    }
+
+    fn contact_changed(&self, link: &Link) {
+        let lull = match link.contact() {
+            Contact::Heard => Lull::None,
+            Contact::Late => Lull::Short,
+            Contact::Quiet | Contact::Stalled => Lull::Long,
+        };
+        self.service.handle_link_lull(link.peer(), lull, self.clock.now());
     }
 
     fn stall_changed(&self, link: &Link) {

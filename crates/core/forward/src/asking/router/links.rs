@@ -12,7 +12,7 @@ use crate::asking::peers::{HERE, PeerIndex};
 use crate::asking::session::Request;
 use crate::asking::standing::{Parting, Standing};
 use crate::wire::{Condition, Item};
-use crate::{Failure, LinkFacts, SessionId, Work};
+use crate::{Failure, LinkFacts, Lull, SessionId, Work};
 
 /// A silent home's writes are waited for this many times the lag that it has announced.
 const LAGS_BORNE: u32 = 4;
@@ -23,7 +23,7 @@ impl<W: Work> Router<W> {
         facts.round_trip = facts.round_trip.min(self.peers.config.dial_wait);
         self.handle_link_down(&facts.peer, now);
         let peer = self.peers.index_of(&facts.peer);
-        self.start_using(peer, LinkForwarder::new(facts), now.uptime);
+        self.start_using(peer, LinkForwarder::new(facts, self.peers.stamp + 1), now.uptime);
     }
 
     pub fn handle_link_down(&mut self, cell: &CellId, now: Now) {
@@ -31,6 +31,7 @@ impl<W: Work> Router<W> {
         self.give_up(peer, &BTreeSet::new(), now.uptime);
         self.stop_bearing(peer, now.uptime);
         self.peers[peer].silent_link = None;
+        self.silent.remove(&peer);
         self.stopping.remove(&peer);
     }
 
@@ -40,11 +41,32 @@ impl<W: Work> Router<W> {
         self.peers[peer].want.iter_mut().for_each(|want| want.dialing_until = until);
     }
 
+    pub fn handle_link_lull(&mut self, cell: &CellId, lull: Lull, now: Now) {
+        let peer = self.peers.index_of(cell);
+        let Some(link) = self.peers.any_link(peer) else { return };
+        link.health.lull = lull;
+        self.has_news |= lull != Lull::Short && self.sessions.has_waiting();
+        if lull == Lull::Long {
+            let positions = link.requests().filter(|it| it.is_usual).flat_map(|it| it.job.positions.clone());
+            for index in BTreeSet::from_iter(positions.map(|at| self.routes.at(at))) {
+                self.routes.leave_quiet(index, &mut self.peers, now.uptime);
+            }
+            self.recall(now.uptime);
+        }
+    }
+
+    /// Takes back what is under way at replicas that are no longer its servers.
+    pub(super) fn recall(&mut self, now: Duration) {
+        self.sessions.recall_strays(&self.routes, &mut self.peers);
+        self.take_reads_from_late_homes(now);
+    }
+
     pub fn handle_link_stall(&mut self, cell: &CellId, is_stalled: bool, now: Now) {
         let peer = self.peers.index_of(cell);
         if is_stalled {
             if self.peers.is_linked(peer) {
                 self.peers[peer].stalled_at = now.uptime;
+                self.silent.insert(peer);
             }
             // One that has said that it keeps being held up will likely answer yet, and its writes can go nowhere else.
             let lag = self.peers[peer].link.as_ref().map(|link| link.health.lag).filter(|lag| !lag.is_zero());
@@ -61,6 +83,7 @@ impl<W: Work> Router<W> {
 
     fn start_using(&mut self, peer: PeerIndex, link: LinkForwarder<W>, now: Duration) {
         self.peers[peer].link = Some(link);
+        self.silent.remove(&peer);
         self.borne.remove(&peer);
         self.has_new_lags = true;
         for index in 0..self.routes.list.len() {
@@ -199,9 +222,9 @@ impl<W: Work> Router<W> {
         has_moved
     }
 
-    /// Sends the reads that wait at a slow home to the routes' new servers, unless their session has a write there too.
-    pub(super) fn take_reads_from_slow_homes(&mut self, now: Duration) {
-        for peer in self.slow_homes() {
+    /// Sends the reads that wait at a slow or quiet home to the routes' new servers, unless their session has a write there too.
+    fn take_reads_from_late_homes(&mut self, now: Duration) {
+        for peer in self.late_homes() {
             let (writers, routes) = (self.writers_at(peer), &self.routes);
             let has_moved = |request: &Request<W>| {
                 let is_elsewhere = |at: &_| routes.list[routes.at(*at)].server.is_some_and(|server| server != peer);
@@ -219,16 +242,18 @@ impl<W: Work> Router<W> {
 
     /// Gives up what these sessions have sent to slow homes, so that the requests behind that can still run elsewhere.
     pub(super) fn stop_waiting_for_slow_homes(&mut self, sessions: &BTreeSet<SessionId>, now: Duration) {
-        for peer in self.slow_homes() {
+        let mut homes = self.late_homes();
+        homes.retain(|peer| self.peers[*peer].link.as_ref().is_some_and(|link| link.health.is_slow));
+        for peer in homes {
             let is_chosen = |sent: &Sent<W>| matches!(sent, Sent::Request(it) if !it.is_question() && sessions.contains(&it.session));
             let unanswered = self.peers.abandon(peer, is_chosen, now);
             self.retry_or_fail(unanswered);
         }
     }
 
-    fn slow_homes(&mut self) -> Vec<PeerIndex> {
+    fn late_homes(&mut self) -> Vec<PeerIndex> {
         let linked = Vec::from_iter(self.peers.links().map(|(peer, _)| peer));
-        linked.into_iter().filter(|peer| self.peers.standing(*peer) == Standing::Slow).collect()
+        linked.into_iter().filter(|peer| self.peers.standing(*peer).is_late()).collect()
     }
 
     /// The sessions that have a write under way at the peer.

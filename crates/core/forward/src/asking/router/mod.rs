@@ -39,11 +39,15 @@ pub(super) struct Router<W> {
     /// Whether routes and waiting requests are to be looked at, and the uptime at which they are in any case.
     has_news: bool,
     next_look: Duration,
+    /// The routes that are to be looked at by themselves, since a replica has said what it has.
+    stirred: BTreeSet<usize>,
     /// Whether a cell's lag, or the set of links, has changed.
     has_new_lags: bool,
     /// The cells that stop, and have yet to be left.
     stopping: BTreeSet<PeerIndex>,
-    /// The silent cells whose answers to writes are still waited for, each up to this uptime.
+    /// The cells whose links are up, but given up for their silence.
+    silent: BTreeSet<PeerIndex>,
+    /// Those of them whose answers to writes are still waited for, each up to this uptime.
     borne: BTreeMap<PeerIndex, Duration>,
     driver: Option<Waker>,
     needs_driver: bool,
@@ -68,6 +72,8 @@ impl<W: Work> Router<W> {
             next_look,
             has_new_lags,
             stopping,
+            stirred: BTreeSet::new(),
+            silent: BTreeSet::new(),
             borne,
             driver,
             needs_driver,
@@ -78,7 +84,7 @@ impl<W: Work> Router<W> {
         if let Some(map) = &view.map {
             self.routes.follow(view, map, &mut self.peers, &mut self.writes, now.uptime);
             self.sessions.recall_strays(&self.routes, &mut self.peers);
-            self.has_news = true;
+            (self.has_news, self.peers.fences.has_changed) = (true, true);
         }
     }
 
@@ -148,16 +154,19 @@ impl<W: Work> Router<W> {
                     self.handle_report(peer, Report::Pieces(report));
                     Ok(())
                 }
-                Item::Rise(stretch, dots) => {
-                    self.handle_report(peer, Report::Rise(stretch, dots));
+                Item::Rise(stretch, dots, lsn) => {
+                    self.handle_report(peer, Report::Rise(stretch, dots, lsn));
                     Ok(())
                 }
                 Item::Answer(number, answer) => match (link.take(number, now.uptime), answer) {
                     (Some(Sent::Request(request)), answer) => {
                         request.job.work.is_walk().then(|| link.exposure.add_all());
-                        // One that was sent back has shown nothing.
-                        matches!(answer, Answer::Done { .. } | Answer::Failed(_))
-                            .then(|| self.peers.note_used(peer, &request.job.positions));
+                        match answer {
+                            Answer::Done { as_of, .. } => self.peers.note_used(peer, &request.job.positions, as_of),
+                            Answer::Failed(_) => self.peers.note_used(peer, &request.job.positions, None),
+                            // One that was sent back has shown nothing.
+                            _ => {}
+                        }
                         self.handle_reply(peer, request, (answer, reply), now.uptime).map(|ran| answered.extend(ran))
                     }
                     (Some(Sent::Probe(start, round)), Answer::Probed(sight)) => {
@@ -170,8 +179,9 @@ impl<W: Work> Router<W> {
                         {
                             bounds.entry(route.stretch).or_insert_with(|| sight.known.most(&route.stretch.span()));
                         }
-                        self.routes.list[index].handle_sight(peer, round, sight);
-                        self.has_news = true;
+                        self.routes.list[index].handle_sight(peer, round, sight, &mut self.peers);
+                        self.routes.is_table_stale |= self.routes.list[index].is_local();
+                        self.stirred.insert(index);
                         Ok(())
                     }
                     // Reads need not wait for it, so it stays a doubt until some write has to.
@@ -291,19 +301,24 @@ impl<W: Work> Router<W> {
     /// A write that was given up may have run after all. The next one to its key must replace it, wherever that runs.
     fn owe_late_write(&mut self, peer: PeerIndex, position: Position, now: Duration) {
         let index = self.routes.at(position);
-        self.peers.note_used(peer, &[position]);
+        self.peers.note_used(peer, &[position], None);
         if self.routes.list[index].server != Some(peer) {
             self.routes.owe(index, (peer, false), &around(position), &mut self.peers, now);
         }
     }
 
     fn handle_report(&mut self, peer: PeerIndex, report: Report) {
+        let concerned = match &report {
+            Report::Rise(stretch, ..) => self.routes.at(stretch.start)..=self.routes.at(stretch.end.max(stretch.start)),
+            Report::Pieces(_) => 0..=usize::MAX,
+        };
         self.peers.record_report(peer, report);
-        for index in &self.routes.checked {
+        for index in self.routes.checked.range(concerned) {
             let route = &mut self.routes.list[*index];
             if route.server == Some(peer) && (1..=STRETCHES_MAX).contains(&route.debt.owed().stretch_count()) {
                 route.pay(&mut self.peers);
                 self.routes.is_table_stale |= route.is_local();
+                self.stirred.extend(route.debt.is_narrowed.then_some(*index));
             }
         }
     }
@@ -412,15 +427,26 @@ impl<W: Work> Router<W> {
 
     /// Takes the surveys and the waiting requests as far as they can go now.
     fn look(&mut self, now: Duration) {
-        let mut has_moved = false;
         for (peer, _) in Vec::from_iter(self.borne.extract_if(.., |_, until| *until <= now)) {
             self.stop_bearing(peer, now);
         }
         self.peers.fences.expire(now);
         self.ask_about_doubts(now);
         self.ask_unheard();
-        self.routes.follow_fences(&self.peers.fences);
-        for index in self.routes.checked.clone() {
+        if std::mem::take(&mut self.peers.fences.has_changed) {
+            self.routes.follow_fences(&self.peers.fences);
+        }
+        self.stirred.clone_from(&self.routes.checked);
+        self.advance_stirred(now);
+        if !self.silent.is_empty() {
+            self.sessions.relieve_shared(&self.routes, &mut self.peers, now);
+        }
+        (self.has_news, self.next_look) = (false, now + self.peers.config.ask_interval / 4);
+    }
+
+    fn advance_stirred(&mut self, now: Duration) {
+        let mut has_moved = false;
+        for index in std::mem::take(&mut self.stirred) {
             let (server, was_local) = (self.routes.list[index].server, self.routes.list[index].is_local());
             if let Some(loss) = self.routes.list[index].advance(&mut self.peers, &self.writes, now) {
                 self.handle_loss(index, loss, now);
@@ -438,11 +464,10 @@ impl<W: Work> Router<W> {
             }
         }
         if self.part(now) || has_moved {
-            self.sessions.recall_strays(&self.routes, &mut self.peers);
-            self.take_reads_from_slow_homes(now);
+            self.recall(now);
         }
         self.sessions.look(&mut self.peers, now);
-        (self.has_news, self.next_look, self.needs_driver) = (false, now + self.peers.config.ask_interval / 4, true);
+        self.needs_driver = true;
     }
 
     fn is_waiting(&self) -> bool {
@@ -485,11 +510,17 @@ impl<W: Work> Router<W> {
         }
         if self.has_news {
             self.look(now);
+        } else if !self.stirred.is_empty() {
+            self.advance_stirred(now);
         }
         // What connections ran themselves is owed before any request goes elsewhere.
         self.routes.publish(&mut self.peers, now);
         self.needs_driver |= self.sessions.send_queued(&mut self.routes, &mut self.peers, now);
         self.routes.publish(&mut self.peers, now);
+        // A new server says at once what it has, since requests may be waiting for that.
+        if std::mem::take(&mut self.routes.has_new_checks) {
+            (self.next_look, self.needs_driver) = (now, true);
+        }
         self.needs_driver |= self.routes.has_new_table;
     }
 
