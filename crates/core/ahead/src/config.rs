@@ -48,6 +48,21 @@ impl Config {
         self.due().saturating_sub(self.gap())
     }
 
+    /// A word that expires then or later is late by no more than the margin, which covers its loss.
+    pub(crate) fn expiry_within_margin(&self, now: Duration) -> Duration {
+        (now + self.word_life()).saturating_sub(self.margin())
+    }
+
+    /// For how long the cell that owed a lost word may be back behind another. It counts from when the loss was noticed.
+    pub(crate) fn word_gap(&self) -> Duration {
+        self.patience() + self.lag()
+    }
+
+    /// A word's life allows for one gap. If it is lost, that gap is known to come after it, and so it does for this much longer.
+    pub(crate) fn lost_word_grace(&self) -> Duration {
+        self.patience()
+    }
+
     /// The longest gap that is promised to keep the age of writes.
     pub(crate) fn patience(&self) -> Duration {
         2 * self.strict
@@ -75,7 +90,12 @@ impl Config {
 
     /// How long news is gathered between ticks. A turn costs in proportion to the links and their goals' stretches, whose sum is `size`.
     pub(crate) fn rest(&self, size: usize) -> Duration {
-        (self.look() * (1 + size as u32 / 4)).min(self.tick() / 2)
+        (self.look() * (1 + size as u32 / 4)).min(self.tick())
+    }
+
+    /// The same for what reads wait on, such as a link that begins or ends.
+    pub(crate) fn pause(&self, size: usize) -> Duration {
+        (self.look() * (size as u32 / 16)).min(self.tick() / 2)
     }
 
     pub(crate) fn start_of_tick(&self, time: Duration) -> Duration {

@@ -186,10 +186,10 @@ impl Driver {
         let mut step = self.ahead.poll_words(messages, &links.neighbors(), self.clock.now());
         self.words.note_handled(0);
         links.send(Lane::Goals, step.messages.drain(..), &step.failures);
-        if let Some(ExpiredWord { age, cell, links: over_links, is_lost }) = step.expired_word {
+        if let Some(ExpiredWord { age, cell, is_passed_on, is_lost }) = step.expired_word {
             let peer = links.0.iter().find(|connection| connection.link.source().0 == cell);
             let cell = peer.map_or_else(|| format!("{cell:x}"), |connection| connection.socket.peer().to_string());
-            tracing::warn!(?age, cell, over_links, is_lost, "default reads wait for a replica's word");
+            tracing::warn!(?age, cell, is_passed_on, is_lost, "default reads wait for a replica's word");
         }
         step.has_work_for_keys.then(|| self.keys_waker.wake_by_ref());
         step

@@ -203,7 +203,7 @@ impl Wants {
         for mut want in self.keys.remove(name).into_iter().flatten() {
             // The reads of a pipeline are polled only once before their turn, so their fetches must start from here.
             if let Need::Word(mode) = want.need
-                && let Some(demand) = watch.demand(mode, &span, false, now)
+                && let Ok(demand) = watch.demand(mode, &span, false, now)
             {
                 want.need = Need::Goal(mode, demand.dots().collect());
             }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use cellmesh_crdt::{Knowledge, Spans, without};
 
-use super::doubts::Doubts;
-use super::losses::Loss;
+use super::doubts::{DoubtsOutline, Kind};
+use super::ledger::{Report, Told};
 use super::news::News;
 use super::own::Own;
 use super::source::Source;
@@ -27,7 +27,8 @@ pub(super) struct Announcer {
     goal: Goal,
     slow: Spans,
     parked: Vec<(Duration, Packed)>,
-    doubts: Doubts,
+    doubts: Told,
+    doubted: DoubtsOutline,
     /// How many of the cell's losses the peer has been told of, and over which spans.
     losses: (u64, Spans),
     pub told_at: Duration,
@@ -106,12 +107,11 @@ impl Announcer {
     }
 
     /// The losses that the peer cannot tell from its goals.
-    fn losses(&self, to: &Neighbor, spans: &Spans, confirmed: &Knowledge, reach: &Reach) -> Vec<Loss> {
+    fn losses(&self, to: &Neighbor, spans: &Spans, confirmed: &Knowledge, reach: &Reach) -> Vec<(Duration, Packed)> {
         let losses = reach.losses.news((self.losses.0, &self.losses.1), spans);
-        let losses = losses.filter(|loss| !loss.is_from_core || !to.link.is_uplink());
-        let untold =
-            |loss: Loss| Loss { writes: Packed(loss.writes.0.lacked_by(&self.told).lacked_by(confirmed)), ..loss };
-        losses.map(untold).filter(|loss| !loss.is_empty()).collect()
+        let losses = losses.filter(|(gap, _)| !gap.is_from_core || !to.link.is_uplink());
+        let untold = losses.map(|(gap, writes)| (gap.until, Packed(writes.lacked_by(&self.told).lacked_by(confirmed))));
+        untold.filter(|(_, writes)| !writes.0.is_empty()).collect()
     }
 
     /// The next announcement, if one is due. A link that keeps up gets none, since this cell's clock says the same.
@@ -126,8 +126,10 @@ impl Announcer {
         let (shared, confirmed) = (self.link_shares.clone(), to.link.confirmed());
         // A cell cannot speak for a span that it has yet to hear of on another link.
         let spans = without(&shared, &without(&news.awaited(to.id), &self.spans));
-        let (doubts, named) = (news.doubts_for(to, &spans), self.named(to, &spans, own, reach));
-        let cleared = without(&self.doubts.words().spans(), &doubts.words().spans());
+        let ((doubts, doubts_told), named) =
+            (news.doubts_for(to, &spans, &self.doubts), self.named(to, &spans, own, reach));
+        let doubted = Report::worst(&doubts).outline(now);
+        let cleared = without(&self.doubted.0[Kind::Late as usize], &doubted.0[Kind::Late as usize]);
         let goal = news.goal_for(to, self.own_writes([&named, &cleared], own, &confirmed), &named, &confirmed);
         let mut covered = [confirmed, goal.all()];
         let parked = Self::parked(to, &named, &mut covered, news);
@@ -138,14 +140,17 @@ impl Announcer {
         // While this cell depends on the peer's announcements, its own go on: the network confirms them, so a link that works
         // is never silent.
         let depends = |source: &Source| !source.goal.is_empty() || !source.unspoken.is_empty();
-        let goes_on =
-            !told.is_empty() || !doubts.is_empty() || spans != shared || reach.sources.get(&to.id).is_some_and(depends);
+        let goes_on = !told.is_empty()
+            || doubts.iter().any(Report::is_open)
+            || spans != shared
+            || reach.sources.get(&to.id).is_some_and(depends);
         // A peer must hear at once of a cell that has come or gone, but not of each write.
         let is_news = || {
             (&shared, &spans, parked.len()) != (&self.shared, &self.spans, self.parked.len())
                 || !losses.is_empty()
                 || slow != self.slow
-                || doubts.outline() != self.doubts.outline()
+                || doubted != self.doubted
+                || !doubts.iter().all(Report::is_open)
                 || !goal.has_outline_of(&self.goal)
                 || !parked.iter().zip(&self.parked).all(|((_, new), (_, old))| have_same_outline(&new.0, &old.0))
         };
@@ -153,10 +158,8 @@ impl Announcer {
             self.losses.0 = reach.losses.count;
             return None;
         }
-        let all = Knowledge::joined(losses.iter().map(|loss| &loss.writes.0).chain([&told]));
-        let had = Vec::from_iter(all.iter().map(|(span, _)| (span.clone(), confirmed.least(span))));
-        let (dated, timeline) = (Knowledge::joined([&had.into(), &self.told]), &reach.timeline);
-        let mut dates = timeline.dated.dates(&all, dated, config, now);
+        let all = Knowledge::joined(losses.iter().map(|(_, writes)| &writes.0).chain([&told]));
+        let (mut dates, timeline) = (news.dating.dates(&all, &[&confirmed, &self.told]), &reach.timeline);
         // A new home passes on what it has been filled with, and a peer may have forgotten an age that this cell has not.
         let new_spans = if to.link.is_in_core() { without(&spans, &self.spans) } else { Spans::new() };
         let (mut due, unknown) = (timeline.dated.due.over(new_spans.iter()), news.of_unknown_age());
@@ -168,9 +171,9 @@ impl Announcer {
         }
         dates.extend((!due.is_empty()).then_some((Duration::ZERO, Packed(due))));
         self.losses = (reach.losses.count, spans.clone());
-        (self.shared, self.spans, self.told, self.doubts) = (shared, spans, told, doubts.clone());
+        (self.shared, self.spans, self.told, self.doubts) = (shared, spans, told, doubts_told);
         (self.goal, self.parked, self.goes_on, self.told_at) = (goal.clone(), parked.clone(), goes_on, now);
-        self.slow = slow;
+        (self.slow, self.doubted) = (slow, doubted);
         Some(Announcement {
             at: now,
             spans: self.spans.iter().cloned().collect(),

@@ -32,8 +32,8 @@ impl Holdings {
         }
     }
 
-    pub(super) fn are_placed(&self) -> bool {
-        self.unplaced.is_empty()
+    pub(super) fn unplaced(&self) -> impl Iterator<Item = &Span> {
+        self.unplaced.iter()
     }
 }
 

@@ -1,45 +1,15 @@
-//! What has gone out of reach, and may be back already.
+//! Writes that have gone out of reach, and may be back already.
 //!
 //! A short gap keeps a write's age, and the news that it has ended may be late. So a loss counts as in reach wherever a word is
 //! late, and is forgotten only when every word is from after the gap.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cellmesh_crdt::{Knowledge, Spans, without};
-use serde::{Deserialize, Serialize};
 
 use super::words::Expiries;
 use crate::Config;
-use crate::knowledge::Packed;
-
-/// What one link had in reach, or may have had.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Loss {
-    /// When the gap is too long for it to keep its age.
-    pub until: Duration,
-    pub writes: Packed,
-    /// The words that the link still owed.
-    pub words: Expiries,
-    /// The cell at its other end.
-    pub peer: u64,
-    /// Whether a field cell lost it towards the core, which need not be told.
-    pub is_from_core: bool,
-}
-
-impl Loss {
-    pub fn is_empty(&self) -> bool {
-        self.writes.0.is_empty() && self.words.is_empty()
-    }
-
-    pub fn over(&self, spans: &Spans) -> Self {
-        Self { writes: Packed(self.writes.0.over(spans.iter())), words: self.words.over(spans), ..*self }
-    }
-
-    /// Where some word is too old to say whether it has come back.
-    fn doubted(&self, late: &Expiries, config: &Config) -> Spans {
-        late.before(self.until + config.word_life())
-    }
-}
 
 /// What reads must allow for.
 #[derive(Clone, Default)]
@@ -48,17 +18,25 @@ pub(super) struct Outlook {
     pub words: Expiries,
 }
 
-impl Outlook {
-    fn add(&mut self, loss: &Loss) {
-        self.writes.join(&loss.writes.0);
-        self.words.extend(loss.words.iter());
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Gap {
+    /// When it is too long for writes to keep their age.
+    pub until: Duration,
+    /// Whether a field cell lost them towards the core, which need not be told.
+    pub is_from_core: bool,
+}
+
+impl Gap {
+    /// Where some word is too old to say whether they have come back.
+    fn doubted(&self, late: &Expiries, config: &Config) -> Spans {
+        late.before(self.until + config.word_life())
     }
 }
 
-/// Each has a number, so that a peer is told of it once.
+/// Those of one tick are kept together. Each has a number, so that a peer is told of it once.
 #[derive(Default)]
 pub(super) struct Losses {
-    all: Vec<(u64, Loss)>,
+    all: BTreeMap<Gap, (u64, Knowledge)>,
     pub count: u64,
 }
 
@@ -67,68 +45,55 @@ impl Losses {
         self.all.is_empty()
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (u64, &Loss)> {
-        self.all.iter().map(|(number, loss)| (*number, loss))
-    }
-
     /// It leaves out what is here already. A time that has crossed links comes back a little changed.
-    pub fn add(&mut self, mut loss: Loss, config: &Config) {
-        for (_, other) in self.all.iter().filter(|(_, other)| other.until + config.lag() >= loss.until) {
-            loss.writes.0 = loss.writes.0.lacked_by(&other.writes.0);
-            if other.peer == loss.peer {
-                let new = loss.words.iter().flat_map(|(span, expiry)| {
-                    Vec::from_iter(other.words.before(expiry + config.lag()).gaps(&span).map(|gap| (gap, expiry)))
-                });
-                loss.words = new.collect();
-            }
+    pub fn add(&mut self, gap: Gap, mut writes: Knowledge, config: &Config) {
+        for (_, (_, other)) in self.all.iter().filter(|(other, _)| other.until + config.lag() >= gap.until) {
+            writes = writes.lacked_by(other);
         }
-        if !loss.is_empty() {
+        if !writes.is_empty() {
             self.count += 1;
-            self.all.push((self.count, loss));
+            let (number, all) = self.all.entry(Gap { until: config.start_of_tick(gap.until), ..gap }).or_default();
+            *number = self.count;
+            all.join(&writes);
         }
     }
 
     /// Drops the writes that are back or have arrived.
     pub fn settle(&mut self, in_reach: &Knowledge, known: &Knowledge) {
-        self.all.iter_mut().for_each(|(_, it)| it.writes.0 = it.writes.0.beyond(in_reach).lacked_by(known));
-        self.all.retain(|(_, loss)| !loss.is_empty());
+        self.all.values_mut().for_each(|(_, writes)| *writes = writes.beyond(in_reach).lacked_by(known));
+        self.all.retain(|_, (_, writes)| !writes.is_empty());
     }
 
-    /// Drops the words that a peer owed where it now speaks. It tells of its own doubts and losses there.
-    pub fn hear_again(&mut self, peer: u64, spoken: &Spans) {
-        for (_, loss) in self.all.iter_mut().filter(|(_, loss)| loss.peer == peer) {
-            loss.words = loss.words.over(&without(&loss.words.spans(), spoken));
-        }
-    }
-
-    /// Drops what has stayed away for the whole gap. Returns whether there were such writes.
+    /// Drops what has stayed away for the whole gap. Returns whether there was any.
     pub fn expire(&mut self, late: &Expiries, config: &Config, now: Duration) -> bool {
         let mut has_forgotten = false;
-        for (_, loss) in self.all.iter_mut().filter(|(_, loss)| now >= loss.until) {
-            let rest = loss.over(&loss.doubted(late, config));
-            has_forgotten |= rest.writes != loss.writes;
-            *loss = rest;
+        for (gap, (_, writes)) in self.all.iter_mut().take_while(|(gap, _)| now >= gap.until) {
+            let rest = writes.over(gap.doubted(late, config).iter());
+            has_forgotten |= rest != *writes;
+            *writes = rest;
         }
-        self.all.retain(|(_, loss)| !loss.is_empty());
+        self.all.retain(|_, (_, writes)| !writes.is_empty());
         has_forgotten
     }
 
-    /// Adds those that may be back.
-    pub fn add_doubted(&self, outlook: &mut Outlook, late: &Expiries, config: &Config) {
-        if !late.is_empty() {
-            self.all.iter().for_each(|(_, loss)| outlook.add(&loss.over(&loss.doubted(late, config))));
-        }
+    /// Adds those that may be back behind these late words.
+    pub fn add_hidden(&self, in_reach: &mut Knowledge, late: &Expiries, config: &Config) {
+        self.all.iter().for_each(|(gap, (_, writes))| in_reach.join(&writes.over(gap.doubted(late, config).iter())));
     }
 
-    pub fn whole(&self) -> Outlook {
-        let mut outlook = Outlook::default();
-        self.all.iter().for_each(|(_, loss)| outlook.add(loss));
-        outlook
+    pub fn whole(&self) -> Knowledge {
+        Knowledge::joined(self.all.values().map(|(_, writes)| writes))
     }
 
     /// What a peer has yet to be told, if it has heard of the first `told_count` over the spans `told`.
-    pub fn news(&self, (told_count, told): (u64, &Spans), spans: &Spans) -> impl Iterator<Item = Loss> {
-        let new_spans = without(spans, told);
-        self.iter().map(move |(number, loss)| loss.over(if number > told_count { spans } else { &new_spans }))
+    pub fn news<'a>(
+        &'a self,
+        (told_count, told): (u64, &Spans),
+        spans: &'a Spans,
+    ) -> impl Iterator<Item = (Gap, Knowledge)> + 'a {
+        let new_spans = if self.is_empty() { Spans::new() } else { without(spans, told) };
+        self.all.iter().map(move |(gap, (number, writes))| {
+            (*gap, writes.over(if *number > told_count { spans } else { &new_spans }.iter()))
+        })
     }
 }

@@ -9,9 +9,10 @@
 //!
 //! Slowness must never pass for darkness. One rule sees to that: **a cell knows what is in reach only as of its oldest word.**
 //!
-//! - A word that is late puts its spans in *doubt*, with the time at which it expires (`doubts`, `words`). A doubt is passed
-//!   on with that time, so lateness adds up along a way. `STRICT` reads wait for any doubt, and `MERGED` ones for an expired one.
-//! - What has gone out of reach counts as back while a doubt leaves that open (`losses`).
+//! - A word that is late puts its spans in *doubt*, with the time at which it expires (`doubts`, `words`). `STRICT` reads wait
+//!   for any doubt, and `MERGED` ones for an expired one.
+//! - Of each cell's doubts, only the newest report counts and is passed on (`ledger`). It keeps its time, so lateness adds up.
+//! - What has gone out of reach counts as back while a doubt leaves that open (`losses`, and `ledger` for words).
 //!
 //! Two things keep a goal while its span changes links, which no word need be late for:
 //!
@@ -22,9 +23,11 @@
 mod announce;
 mod blanks;
 mod darkness;
+mod dating;
 mod doubts;
 mod expected;
 mod inventory;
+mod ledger;
 mod losses;
 mod news;
 mod offers;
@@ -127,9 +130,9 @@ pub(crate) struct Announcement {
     slow: Vec<Span>,
     /// Goals that are parked, each with its end.
     parked: Vec<(Duration, Packed)>,
-    doubts: doubts::Doubts,
-    /// Those that the last ones did not tell of.
-    losses: Vec<losses::Loss>,
+    doubts: Vec<ledger::Report>,
+    /// Lost writes that the last ones did not tell of, each with the end of its gap.
+    losses: Vec<(Duration, Packed)>,
     /// Some of its writes, with the time until they are due: at least those that the last one did not name.
     dates: Vec<timeline::Dated>,
     /// Those that may be older than their dates, since a cell on their way has restarted.

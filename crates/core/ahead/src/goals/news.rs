@@ -3,14 +3,15 @@
 //! Each peer hears of all sources but its own. Walking them for each peer would cost the square of the links.
 
 use std::cell::OnceCell;
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cellmesh_crdt::{Knowledge, Spans, without};
 
+use super::dating::Dating;
 use super::doubts::{Doubts, Kind};
+use super::ledger::{Report, Told, Via};
 use super::offers::Bearing;
-use super::{Goal, HOPS_MAX, Reach, Source};
+use super::{Goal, Reach, Source};
 use crate::Neighbor;
 
 /// Some sources, each with its link.
@@ -31,8 +32,7 @@ pub(super) struct News<'a> {
     parking: Sources<'a>,
     awaiting: Sources<'a>,
     doubting: Sources<'a>,
-    /// By peer, those whose links are sound. It is empty while there is no doubt.
-    direct: BTreeMap<u64, (u64, &'a Source)>,
+    pub dating: Dating<'a>,
     of_unknown_age: OnceCell<Knowledge>,
 }
 
@@ -42,8 +42,6 @@ impl<'a> News<'a> {
             reach.sources.iter().filter(|(_, source)| is_one(source)).map(|(link, source)| (*link, source)).collect()
         };
         let has_goal = |source: &Source| source.goal().is_some_and(|goal| !goal.is_empty());
-        let doubting = those(&|it| it.is_working() && !it.all_doubts().into_iter().all(Doubts::is_empty));
-        let direct = those(&|it| !doubting.is_empty() && it.is_working() && !it.is_faltering(now));
         Self {
             uplinks: those(&|it| it.is_uplink && has_goal(it)),
             offering: those(&|it| !it.is_uplink && has_goal(it)),
@@ -52,22 +50,24 @@ impl<'a> News<'a> {
             straying: those(&|it| !it.stray.is_empty()),
             parking: those(&|it| it.all_parked().next().is_some()),
             awaiting: those(&|it| it.is_working() && !it.awaited.is_empty()),
-            direct: direct.into_iter().map(|(link, source)| (source.peer, (link, source))).collect(),
+            dating: Dating::new(&reach.timeline.dated, &reach.config, now),
             of_unknown_age: OnceCell::new(),
-            doubting,
+            doubting: those(&|it| it.is_working() && !it.lateness.is_empty()),
             reach,
             is_urgent,
             now,
         }
     }
 
+    /// Whether a link's peer hears of what another link brings.
+    fn feeds(&self, from: Via, link: u64) -> bool {
+        let bearing = |link| self.reach.sources.get(&link).map_or(Bearing::ToCore(Spans::new()), Source::bearing);
+        from.link != link && (!from.is_uplink || bearing(from.link).feeds(&bearing(link)))
+    }
+
     /// Those of the sources that a link's peer hears of.
     fn behind(&self, sources: &[(u64, &'a Source)], link: u64) -> impl Iterator<Item = &'a Source> {
-        let feeds = move |from: &Source| {
-            let to = || self.reach.sources.get(&link).map_or(Bearing::Other, Source::bearing);
-            !from.is_uplink || from.bearing().feeds(&to())
-        };
-        sources.iter().filter(move |(id, source)| *id != link && feeds(source)).map(|(_, source)| *source)
+        sources.iter().map(|(_, source)| *source).filter(move |source| self.feeds(source.via(), link))
     }
 
     /// The sources with parked goals that a link's peer hears of.
@@ -116,27 +116,17 @@ impl<'a> News<'a> {
         Goal::gather(own, heard.map(|goal| (goal, named, usize::MAX)).chain(strays), confirmed)
     }
 
-    /// The doubts that a link's peer is to hear of.
-    pub fn doubts_for(&self, to: &Neighbor, spans: &Spans) -> Doubts {
-        if spans.is_empty() {
-            return Doubts::default();
-        }
-        let (mut own, failing) = (self.reach.severed_doubts.clone(), &self.reach.failing.0);
-        // A link may carry bytes one way only.
-        let faltering = self.reach.sources.get(&to.id).filter(|source| source.is_faltering(self.now));
-        let unsettled = faltering.map_or_else(|| failing.clone(), |source| &source.synced | failing);
-        own.raise(Kind::Unsettled, &unsettled, Duration::ZERO);
-        let spans_of = |way: &[u64], doubted: Spans| {
-            // One that the peer would drop must not stand in for a nearer one.
-            if way.len() >= HOPS_MAX || way.contains(&to.link.source().0) {
-                return Spans::new();
+    /// The doubts that a link's peer is to hear of, and what it has been told then.
+    pub fn doubts_for(&self, to: &Neighbor, spans: &Spans, told: &Told) -> (Vec<Report>, Told) {
+        let (mut own, reach) = (Doubts::default(), self.reach);
+        if !spans.is_empty() {
+            own.join(&reach.common_doubts, spans);
+            self.behind(&self.doubting, to.id).for_each(|source| own.join(&source.lateness, spans));
+            // A link may carry bytes one way only.
+            if let Some(faltering) = reach.sources.get(&to.id).filter(|source| source.is_faltering(self.now)) {
+                own.raise(Kind::Unsettled, &(&faltering.synced & spans), self.now + reach.config.word_life());
             }
-            // A cell further back on the way may speak to this one itself. Its word is then passed on, and not the echo of that.
-            let further_back = way[..way.len().saturating_sub(1)].iter();
-            let direct = Vec::from_iter(further_back.filter_map(|peer| self.direct.get(peer).copied()));
-            self.behind(&direct, to.id).fold(doubted, |rest, source| without(&rest, &source.spoken))
-        };
-        let heard = self.behind(&self.doubting, to.id).flat_map(Source::all_doubts).flat_map(Doubts::iter);
-        Doubts::worst(Vec::from_iter(heard).into_iter().chain(own.iter()), spans, spans_of)
+        }
+        reach.ledger.reports(told, spans, own, |from| self.feeds(from, to.id))
     }
 }

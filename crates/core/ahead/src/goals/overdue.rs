@@ -10,6 +10,7 @@ use cellmesh_crdt::{Knowledge, Span, Spans, without};
 use cellmesh_replica::{Note, Replica};
 
 use super::Reach;
+use super::dating::Dating;
 use super::own::STRETCHES_MAX;
 use super::timeline::Dated;
 use crate::knowledge::Packed;
@@ -65,7 +66,7 @@ impl Overdue {
 fn dates(lacked: &Knowledge, reach: &Reach, now: Duration) -> Vec<Dated> {
     let (config, mut steps) = (&reach.config, BTreeMap::<Duration, Knowledge>::new());
     for schedule in [&reach.timeline.dated, &reach.timeline.guessed] {
-        for (time_left, Packed(writes)) in schedule.dates(lacked, Knowledge::default(), config, now) {
+        for (time_left, Packed(writes)) in Dating::new(schedule, config, now).dates(lacked, &[]) {
             let step = config.round() * time_left.div_duration_f64(config.round()) as u32;
             (step + config.round() < config.due()).then(|| steps.entry(step).or_default().join(&writes));
         }

@@ -8,8 +8,9 @@ use cellmesh_crdt::{Knowledge, RING, Spans, without};
 use cellmesh_replica::Replica;
 
 use super::blanks::Blanks;
-use super::doubts::{Doubts, Kind};
-use super::losses::{Loss, Losses, Outlook};
+use super::doubts::{Doubts, DoubtsOutline, Kind};
+use super::ledger::Ledger;
+use super::losses::{Gap, Losses, Outlook};
 use super::offers::Bearing;
 use super::severed::Severed;
 use super::source::Source;
@@ -24,13 +25,14 @@ use crate::{Config, ExpiredWord, Neighbor};
 #[derive(Default)]
 pub(super) struct Outline {
     in_reach: Knowledge,
-    spans: [Spans; 7],
+    spans: [Spans; 4],
+    doubts: [DoubtsOutline; 2],
     loss_count: u64,
 }
 
 impl Outline {
     pub fn is_like(&self, other: &Self) -> bool {
-        (&self.spans, self.loss_count) == (&other.spans, other.loss_count)
+        (&self.spans, &self.doubts, self.loss_count) == (&other.spans, &other.doubts, other.loss_count)
             && have_same_outline(&self.in_reach, &other.in_reach)
     }
 }
@@ -45,6 +47,7 @@ pub(crate) struct Reach {
     pub in_reach: Knowledge,
     /// It is replaced only when it changes.
     pub holdings: Arc<Holdings>,
+    pub(super) ledger: Ledger,
     pub(super) losses: Losses,
     /// Where a backlog was overdue before the start. Its link counts as long as one that has ended.
     recalled: Spans,
@@ -52,8 +55,10 @@ pub(crate) struct Reach {
     /// The spans of this cell's failing links, and until when they count. Other links take them up only once those have ended.
     pub(super) failing: (Spans, Duration),
     severed: Severed,
-    /// The doubts that those raise.
-    pub(super) severed_doubts: Doubts,
+    /// The doubts that this cell raises towards all its peers, and those together with each link's lateness.
+    pub(super) common_doubts: Doubts,
+    own_doubts: Doubts,
+    others_doubts: Doubts,
     /// Every word that is missing.
     words: Expiries,
     /// Where a read of each mode cannot tell what it must show until a peer has spoken, however recent its other words are.
@@ -67,18 +72,16 @@ pub(crate) struct Reach {
 }
 
 impl Reach {
-    pub fn new(config: Config) -> Self {
-        Self { config, ..Self::default() }
+    pub fn new(config: Config, replica: &Replica) -> Self {
+        Self { config, ledger: Ledger::new(replica.actor().0, config), ..Self::default() }
     }
 
     /// Takes in where a backlog was overdue before the start, and when the writes that the replica lacked are due.
     pub(super) fn recall(&mut self, overdue: Spans, dates: impl Iterator<Item = (Duration, Knowledge)>) {
-        let mut loss = Loss { until: self.config.gap(), is_from_core: true, ..Loss::default() };
         for (due_at, writes) in dates {
             self.timeline.guessed.add(due_at, &writes, &self.config);
-            loss.writes.0.join(&writes);
+            self.losses.add(Gap { until: self.config.gap(), is_from_core: true }, writes, &self.config);
         }
-        self.losses.add(loss, &self.config);
         self.recalled = overdue;
     }
 
@@ -94,7 +97,7 @@ impl Reach {
         }
         let links = BTreeMap::from_iter(neighbors.iter().map(|neighbor| (neighbor.id, neighbor)));
         let mut late = self.words.clone();
-        late.extend(self.losses.iter().flat_map(|(_, loss)| loss.words.iter()));
+        late.extend(self.ledger.lost_words(|_| true).iter());
         self.blanks.follow(accepted, late, &config, now);
         for (id, source) in &mut self.sources {
             source.date_the_forgotten(&self.blanks, &mut self.timeline);
@@ -103,26 +106,28 @@ impl Reach {
             if source.is_failing(now) || (source.has_ended && !had_ended) {
                 self.severed.note(source, &config, now);
             }
+            source.note_lost_words(&mut self.ledger, now);
             source.note_losses(&mut self.losses, known, now);
         }
         let named = Knowledge::joined(self.sources.values().map(|source| &source.writes)).lacked_by(known);
         self.losses.settle(&named, known);
-        for source in self.sources.values().filter(|source| source.is_working() && !source.has_forgotten) {
-            self.losses.hear_again(source.peer, &source.spoken);
-        }
+        let speaking = |peer| self.sources.values().find(|source| source.peer == peer && source.is_working());
+        self.ledger.hear_again(|peer| speaking(peer).map(|it| (it.via(), &it.spoken, it.remembers_from())), now);
         self.timeline.advance(now);
 
         self.judge_lateness(accepted, known, now);
         self.find_unheard(accepted, now);
-        if self.losses.expire(&self.words, &config, now) {
-            self.timeline.retain(&Knowledge::joined([known, &named, &self.losses.whole().writes]));
+        let hiding = self.hiding(now);
+        self.ledger.expire(&hiding, now);
+        if self.losses.expire(&hiding, &config, now) {
+            self.timeline.retain(&Knowledge::joined([known, &named, &self.losses.whole()]));
         }
         self.await_recalled(accepted, &named, now);
         let mut outlook = Outlook { writes: named, words: self.words.clone() };
-        self.losses.add_doubted(&mut outlook, &self.words, &config);
+        self.losses.add_hidden(&mut outlook.writes, &hiding, &config);
         self.in_reach = outlook.writes.clone();
 
-        let (lost, mut schedules) = (self.losses.whole(), <[Schedule; 2]>::default());
+        let (lost, mut schedules) = (self.lost(), <[Schedule; 2]>::default());
         if !self.in_reach.is_empty() || !lost.writes.is_empty() {
             schedules = [self.timeline.dated.clone(), self.timeline.guessed.clone()];
         }
@@ -138,9 +143,24 @@ impl Reach {
             unheard: self.unheard_merged.clone(),
             late: self.unheard_strict.clone(),
             outlook: Outlook { words: outlook.words.over(accepted), ..outlook },
-            lost,
+            hidden: self.ledger.hidden_words(&hiding).over(accepted).later_by(config.lost_word_grace()),
+            lost: Outlook { words: lost.words.later_by(config.lost_word_grace()), ..lost },
             schedules,
         }
+    }
+
+    /// The words behind which what was lost may be back. While a field cell reaches any core cell, that can carry a link to its homes.
+    fn hiding(&self, now: Duration) -> Expiries {
+        let mut hiding = self.words.clone();
+        if self.working(None).any(|source| source.is_uplink && !source.is_faltering(now)) {
+            hiding.extend(self.holdings.unplaced().map(|span| (span.clone(), now + self.config.word_life())));
+        }
+        hiding
+    }
+
+    /// All that has gone out of reach within a gap.
+    fn lost(&self) -> Outlook {
+        Outlook { writes: self.losses.whole(), words: self.ledger.lost_words(|_| true) }
     }
 
     /// Drops the sources that are of no more use.
@@ -156,11 +176,11 @@ impl Reach {
         let ended = self.sources.values().filter(|source| source.has_ended).flat_map(|source| source.synced.clone());
         let lingering = if now < self.failing.1 { &self.failing.0 & &ended.collect() } else { Spans::new() };
         self.failing = (&failing | &lingering, if failing.is_empty() { self.failing.1 } else { now + config.lag() });
-        let told = self.working(None).flat_map(|source| source.doubts.of_kind(Kind::Unsettled));
+        let told = self.working(None).flat_map(|source| source.doubts.of_kind(Kind::Unsettled).spans());
         let unsettled = &(&self.failing.0 | &told.collect()) & accepted;
         let placed = without(&self.sources.values().flat_map(|source| source.placed(now)).collect(), &unsettled);
         let is_unsettled = !unsettled.is_empty();
-        let Outlook { writes: mut lost, words } = self.losses.whole();
+        let Outlook { writes: mut lost, words } = self.lost();
         self.sources.values().filter(|source| !source.is_working()).for_each(|source| lost.join(&source.writes));
         let lost = &self.timeline.overdue(&lost, known, now) | &words.before(now + config.patience());
         let unplaced = without(accepted, &placed);
@@ -178,11 +198,31 @@ impl Reach {
         let may_turn = !unplaced.is_empty() && self.sources.values().any(|it| it.is_uplink && it.is_failing(now));
         let holdings = Holdings::new(accepted, &timely, is_unsettled || may_turn || timely != placed, hears);
         (holdings != *self.holdings).then(|| self.holdings = holdings.into());
-        let severed = &self.severed.follow(&self.sources, &config, now) & accepted;
-        self.severed_doubts = Doubts::default();
-        self.severed_doubts.raise(Kind::Late, &severed, now + config.word_life());
-        self.words = self.severed_doubts.words();
-        self.words.extend(self.sources.values().flat_map(|source| source.words.iter()));
+        self.raise_doubts(accepted, now);
+    }
+
+    /// Gathers the doubts that this cell raises, and all the words that are missing.
+    fn raise_doubts(&mut self, accepted: &Spans, now: Duration) {
+        let (severed, expiry) = (self.severed.follow(&self.sources, &self.config, now), now + self.config.word_life());
+        self.common_doubts = self.ledger.astray(now);
+        self.common_doubts.raise(Kind::Late, &(&severed & accepted), expiry);
+        self.common_doubts.raise(Kind::Unsettled, &self.failing.0, expiry);
+        self.own_doubts = self.common_doubts.clone();
+        for source in self.sources.values() {
+            source.is_faltering(now).then(|| self.own_doubts.raise(Kind::Unsettled, &source.synced, expiry));
+            for (kind, span, expiry) in source.lateness.iter().filter(|_| source.is_working()) {
+                self.own_doubts.raise_each(kind, [(span, expiry)]);
+            }
+        }
+        self.ledger.note_raised(&self.own_doubts, now);
+        self.others_doubts = self.ledger.open();
+        self.words = self.common_doubts.of_kind(Kind::Late).clone();
+        self.words.extend(
+            self.sources
+                .values()
+                .flat_map(|source| source.words.iter())
+                .chain(self.others_doubts.of_kind(Kind::Late).iter()),
+        );
     }
 
     /// That backlog's link may be back at another cell, whose word of it has yet to come.
@@ -203,20 +243,20 @@ impl Reach {
 
     /// The writes in reach, and those that still have their age if they come back.
     pub(super) fn lacked(&self) -> Knowledge {
-        Knowledge::joined([&self.in_reach, &self.losses.whole().writes])
+        Knowledge::joined([&self.in_reach, &self.losses.whole()])
     }
 
     pub(super) fn lacks_any(&self) -> bool {
-        !self.in_reach.is_empty() || self.losses.iter().any(|(_, loss)| !loss.writes.0.is_empty())
+        !self.in_reach.is_empty() || !self.losses.is_empty()
     }
 
     /// Dates writes that have just arrived from a peer whose word is late. They may be as old as that is.
     pub(super) fn date_late_arrivals(&mut self, writes: &Knowledge, neighbors: &[Neighbor], now: Duration) {
         let config = &self.config;
-        // The margin covers a word that is less late.
-        let late_before = (now + config.word_life()).saturating_sub(config.margin());
+        let late_before = config.expiry_within_margin(now);
         for (from, source) in neighbors.iter().filter_map(|from| Some((from, self.sources.get(&from.id)?))) {
-            for (span, expiry) in source.words.iter().filter(|(_, expiry)| *expiry < late_before) {
+            let words = source.words.iter().chain(source.doubts.of_kind(Kind::Late).iter());
+            for (span, expiry) in Expiries::from_iter(words.filter(|(_, expiry)| *expiry < late_before)).iter() {
                 let due_at = (expiry + config.gap()).max(source.grace_until);
                 self.timeline.dated.add(due_at, &writes.within(&span).meet(&from.link.confirmed()), config);
             }
@@ -259,7 +299,9 @@ impl Reach {
                 merged.extend(without(&expected.spans, &self.heard));
             }
         }
-        (self.unheard_merged, self.unheard_strict) = (&merged & accepted, &self.words.spans() & accepted);
+        let told = self.working(None).flat_map(|source| source.doubts.of_kind(Kind::Late).iter());
+        let late = Spans::from_iter(self.words.iter().chain(told).map(|(span, _)| span));
+        (self.unheard_merged, self.unheard_strict) = (&merged & accepted, &late & accepted);
     }
 
     /// Homes that have all just started cannot tell anybody of a field cell's old backlog. Returns the spans that wait for
@@ -279,7 +321,9 @@ impl Reach {
             // Neighbours may form a cycle, in which doubts go round. So one raises none unless it is known to have old writes.
             if source.is_holder || (!source.is_core && has_uplink && source.owed.is_known()) {
                 let spans = &(&(&source.unspoken | &source.expected.spans) & &forgotten) & &source.owed.old_spans();
-                source.lateness.raise_each(Kind::Unheard, &source.words.over(&spans));
+                for kind in [Kind::Late, Kind::Unheard] {
+                    source.lateness.raise_each(kind, source.words.within(&spans));
+                }
                 all.extend(spans);
             }
             if source.is_core || source.is_holder {
@@ -291,29 +335,24 @@ impl Reach {
 
     /// What peers must hear of at once when it changes.
     pub(super) fn outline(&self) -> Outline {
-        let doubts = || self.working(None).flat_map(Source::all_doubts).chain([&self.severed_doubts]);
-        let doubted = |kind| doubts().flat_map(|doubts| doubts.of_kind(kind)).collect();
         let strays = self.sources.values().flat_map(|source| source.stray.clone()).collect();
         let (unheard, failing) = (self.unheard_merged.clone(), self.failing.0.clone());
         let slow = self.sources.values().flat_map(Source::slow).collect();
-        let spans =
-            [strays, slow, doubted(Kind::Late), doubted(Kind::Unheard), doubted(Kind::Unsettled), unheard, failing];
-        Outline { in_reach: self.in_reach.clone(), spans, loss_count: self.losses.count }
+        let (spans, doubts) = (
+            [strays, slow, unheard, failing],
+            [&self.own_doubts, &self.others_doubts].map(|doubts| doubts.outline(self.updated_at)),
+        );
+        Outline { in_reach: self.in_reach.clone(), spans, doubts, loss_count: self.losses.count }
     }
 
     /// The oldest word that holds up default reads, if any does.
     pub fn expired_word(&self, now: Duration) -> Option<ExpiredWord> {
-        let word = |expiry, cell, links, is_lost| {
-            let age = (now + self.config.word_life()).saturating_sub(expiry);
-            (expiry <= now).then_some(ExpiredWord { age, cell, links, is_lost })
-        };
-        let late = self.working(None).flat_map(|source| {
-            let ways = source.all_doubts().into_iter().flat_map(Doubts::ways);
-            ways.filter_map(move |(expiry, way)| word(expiry, *way.first().unwrap_or(&source.peer), way.len(), false))
+        let own = self.working(None).filter_map(|source| {
+            let age = now + self.config.word_life() - source.words.earliest(&RING).filter(|expiry| *expiry <= now)?;
+            Some(ExpiredWord { age, cell: source.peer, is_passed_on: false, is_lost: false })
         });
-        let lost = self.losses.iter().filter(|_| !self.words.is_empty());
-        let lost = lost.filter_map(|(_, loss)| word(loss.words.earliest(&RING)?, loss.peer, 0, true));
-        late.max_by_key(|word| word.age).or_else(|| lost.max_by_key(|word| word.age))
+        let others = self.ledger.expired(now).filter(|_| !self.words.is_empty());
+        own.chain(others).max_by_key(|word| (!word.is_lost, word.age))
     }
 
     /// When a link that offers something will have been silent for too long, or reads have waited for long enough.
@@ -338,18 +377,22 @@ impl Reach {
 
     /// Whether the cell is in the field, and has its homes' word for all that it holds.
     pub fn is_placed(&self) -> bool {
-        self.holdings.are_placed() && self.working(None).any(|source| source.is_uplink)
+        self.holdings.unplaced().next().is_none() && self.working(None).any(|source| source.is_uplink)
     }
 
     /// Whether it has a peer's word, waits for no other, and has heard of no backlog.
     pub fn is_clear(&self) -> bool {
         let has_heard = self.working(None).next().is_some() && self.unheard_strict.is_empty();
-        has_heard && self.in_reach.is_empty() && self.losses.is_empty()
+        has_heard && self.in_reach.is_empty() && !self.has_lost_any()
+    }
+
+    fn has_lost_any(&self) -> bool {
+        !self.losses.is_empty() || self.ledger.has_lost_words()
     }
 
     /// Whether time alone changes nothing.
     pub fn is_idle(&self) -> bool {
         let has_heard_all = self.unheard_strict.is_empty() && self.failing.0.is_empty() && self.severed.is_empty();
-        has_heard_all && self.losses.is_empty() && self.sources.values().all(Source::is_idle)
+        has_heard_all && !self.has_lost_any() && self.sources.values().all(Source::is_idle)
     }
 }

@@ -1,6 +1,8 @@
 //! Where a home's link has failed, though another core cell still hears it.
 //!
 //! Its writes are then still in reach. If that cell is no replica, it is about to carry a new link, and no word can come until it does.
+//!
+//! Nor is a cell dark whose link ended while it was held up. It is waited for just as long.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,7 +12,7 @@ use cellmesh_crdt::{Spans, without};
 use super::Source;
 use crate::Config;
 
-/// By the home.
+/// By the peer.
 #[derive(Default)]
 pub(super) struct Severed(BTreeMap<u64, Gap>);
 
@@ -19,6 +21,7 @@ struct Gap {
     /// What the link synced, and until when a word is waited for.
     spans: Spans,
     until: Duration,
+    was_held_up: bool,
     /// The part that last had to wait, and until when it does. A peer says that a word has come just before it passes that on.
     waiting: (Spans, Duration),
 }
@@ -26,21 +29,24 @@ struct Gap {
 impl Severed {
     /// Call it for each link that is failing, and once when it has ended.
     pub fn note(&mut self, source: &Source, config: &Config, now: Duration) {
-        if source.is_in_core() && !source.synced.is_empty() {
+        let was_held_up = source.has_ended && source.is_held_up(now);
+        if (source.is_in_core() || was_held_up) && !source.synced.is_empty() {
             let gap = self.0.entry(source.peer).or_default();
             (gap.spans, gap.until) = (source.synced.clone(), now + config.patience());
+            gap.was_held_up = was_held_up;
         }
     }
 
     /// Returns the spans that wait for a word.
     pub fn follow(&mut self, sources: &BTreeMap<u64, Source>, config: &Config, now: Duration) -> Spans {
         let sound = || sources.values().filter(|source| source.is_sound_in_core(now));
-        self.0.retain(|home, gap| now < gap.until && !sound().any(|it| it.peer == *home && it.has_spoken()));
+        let is_back = |source: &Source| !source.has_ended && !source.is_faltering(now) && source.has_spoken();
+        self.0.retain(|home, gap| now < gap.until && !sources.values().any(|it| it.peer == *home && is_back(it)));
         for (home, gap) in &mut self.0 {
             let is_heard = sound().any(|source| source.expected.hears.contains_key(home));
             let relays = sound().filter(|source| source.expected.hears.get(home) == Some(&true));
             let waiting = without(&gap.spans, &relays.flat_map(|source| source.expected.held.clone()).collect());
-            if is_heard && !waiting.is_empty() {
+            if (is_heard || gap.was_held_up) && !waiting.is_empty() {
                 gap.waiting = (waiting, now + config.tick());
             }
         }

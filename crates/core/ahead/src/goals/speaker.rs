@@ -35,6 +35,9 @@ enum Word {
 /// A link's first words go as they are. A compressor takes megabytes to open, and pays only under a lasting backlog.
 const PLAIN_BYTES_MAX: usize = 32 << 10;
 
+/// A stolen field cell could make up any number of cells that have doubts.
+const SUBJECTS_MAX: usize = 1 << 15;
+
 /// A word's first byte.
 const PLAIN: u8 = 0;
 const PACKED: u8 = 1;
@@ -105,13 +108,17 @@ pub(crate) struct Speaker {
     /// Whether peers should hear of something before the next tick, and when they next can.
     has_news: bool,
     rested_at: Duration,
+    /// No turn begins before this, whatever happens. So trouble costs a cell with many links a few turns a second at most.
+    paused_until: Duration,
+    /// The words that have come meanwhile.
+    unread: Vec<LinkMessage>,
     /// When an expired word may next be reported.
     report_at: Duration,
 }
 
 impl Speaker {
     pub fn start(config: Config, replica: &Replica) -> Self {
-        let ((darkness, tenures), mut reach) = (Darkness::recall(replica, &config), Reach::new(config));
+        let ((darkness, tenures), mut reach) = (Darkness::recall(replica, &config), Reach::new(config, replica));
         reach.timeline.undated = (*replica.published().knowledge).clone();
         let overdue = Overdue::recall(replica, &mut reach);
         Self { reach, darkness, overdue, tenures, ..Self::default() }
@@ -120,6 +127,12 @@ impl Speaker {
     pub fn poll(&mut self, ahead: &ReadAhead, words: Vec<LinkMessage>, neighbors: &[Neighbor], now: Now) -> WordsStep {
         let (config, replica, uptime) = (&ahead.config, &*ahead.overlay.replica, now.uptime);
         let mut step = WordsStep::default();
+        self.unread.extend(words);
+        if uptime < self.paused_until {
+            ahead.turns.note_cause(self.paused_until);
+            return WordsStep { again: Some(self.paused_until), rest_until: self.paused_until, ..step };
+        }
+        let words = std::mem::take(&mut self.unread);
         ahead.turns.begin().inspect(|due_at| self.own.note_turn(*due_at, config, uptime));
         if !neighbors.is_empty() {
             self.darkness.hand_on_ages(&mut self.tenures, replica, config, now);
@@ -160,9 +173,10 @@ impl Speaker {
         for (link, channel) in &mut self.channels {
             step.messages.extend(channel.unsent.drain(..).map(|word| (*link, word)));
         }
+        self.paused_until = self.tick_at.min(uptime + config.pause(neighbors.len()));
         self.plan_next(replica, &mut step, uptime);
         let dark_at = self.follow_darkness(replica, neighbors, has_lost_link, now);
-        step.again = step.again.into_iter().chain(dark_at).min();
+        step.again = step.again.into_iter().chain(dark_at).min().map(|at| at.max(self.paused_until));
         ahead.turns.plan(step.again, step.on_history.then(|| self.own.published()));
         step
     }
@@ -185,15 +199,23 @@ impl Speaker {
 
     fn receive(&mut self, bytes: &[u8], from: &Neighbor, replica: &Replica, now: Duration) -> Result<(), Error> {
         let word = channel(&mut self.channels, from).read(bytes)?;
-        let Reach { sources, timeline, .. } = &mut self.reach;
+        let Reach { sources, timeline, ledger, .. } = &mut self.reach;
         let source = sources.get_mut(&from.id).expect("every link is a source");
         self.has_heard = true;
         match word {
             Word::Greeting(tenure) => source.handle_greeting(tenure),
             Word::Holdings(said) => source.handle_holdings(said, now),
             Word::Inventory(inventory) => source.handle_inventory(inventory),
+            Word::Announcement(said)
+                if !from.link.is_in_core()
+                    && !from.link.is_uplink()
+                    && said.doubts.len() > SUBJECTS_MAX.saturating_sub(ledger.subject_count()) =>
+            {
+                return Err(Malformed::new("a field cell tells of more doubts than a cluster can have").into());
+            }
             Word::Announcement(said) => {
-                self.has_news |= source.handle_announcement(said, from, &replica.published().knowledge, timeline, now)
+                self.has_news |=
+                    source.handle_announcement(said, from, &replica.published().knowledge, (timeline, ledger), now)
             }
         }
         Ok(())
@@ -277,6 +299,7 @@ impl Speaker {
                 channel.announcer.share.pay(bytes, to.path, now);
             }
         }
+        self.reach.ledger.next_number();
         let (is_steady, is_growing) = (self.own.is_steady(config, now), self.own.is_growing(config, now));
         for to in neighbors {
             let channel = channel(&mut self.channels, to);

@@ -6,7 +6,8 @@ use cellmesh_crdt::{Dot, Knowledge, Span, Spans, Vector};
 
 use super::losses::Outlook;
 use super::timeline::Schedule;
-use crate::Mode;
+use super::words::Expiries;
+use crate::{Mode, Wait};
 
 #[derive(Default)]
 pub(crate) struct Watch {
@@ -24,6 +25,8 @@ pub(crate) struct Watch {
     /// Where any word is late.
     pub(super) late: Spans,
     pub(super) outlook: Outlook,
+    /// The lost words whose cells may be back behind a late one.
+    pub(super) hidden: Expiries,
     /// What has gone out of reach. It counts while this is out of date.
     pub(super) lost: Outlook,
     pub(super) schedules: [Schedule; 2],
@@ -45,18 +48,22 @@ impl Watch {
     }
 
     /// The writes that a read of this mode must show now, unless a peer has still to say which those are.
-    pub fn demand(&self, mode: Mode, span: &Span, is_outdated: bool, now: Duration) -> Option<Demand> {
+    pub fn demand(&self, mode: Mode, span: &Span, is_outdated: bool, now: Duration) -> Result<Demand, Wait> {
         if mode == Mode::Strict {
-            return (!self.is_late(span)).then(|| Demand { writes: self.outlook.writes.most(span), due: None });
+            return (!self.is_late(span))
+                .then(|| Demand { writes: self.outlook.writes.most(span), due: None })
+                .ok_or(Wait::Doubt);
         }
-        let mut writes = Vector::default();
-        for outlook in [&self.outlook].into_iter().chain(is_outdated.then_some(&self.lost)) {
-            if self.unheard.overlaps(span) || outlook.words.earliest(span).is_some_and(|expiry| now >= expiry) {
-                return None;
-            }
-            writes = writes.join(&outlook.writes.most(span));
+        let has_expired = |words: &Expiries| words.earliest(span).is_some_and(|expiry| now >= expiry);
+        if self.unheard.overlaps(span) {
+            return Err(Wait::FirstWord);
+        } else if has_expired(&self.outlook.words) {
+            return Err(Wait::LateWord);
+        } else if has_expired(&self.hidden) || (is_outdated && has_expired(&self.lost.words)) {
+            return Err(Wait::LostWord);
         }
-        Some(self.due_of(writes, span, now))
+        let lost = if is_outdated { self.lost.writes.most(span) } else { Vector::default() };
+        Ok(self.due_of(self.outlook.writes.most(span).join(&lost), span, now))
     }
 
     /// Those of the span's writes that are due at this time.

@@ -30,16 +30,36 @@ impl Expiries {
         self.iter().filter(|(_, expiry)| *expiry < time).map(|(span, _)| span).collect()
     }
 
+    /// The same within one span.
+    pub fn before_within<'a>(&'a self, time: Duration, span: &'a Span) -> impl Iterator<Item = Span> + 'a {
+        self.0
+            .overlapping(span)
+            .filter(move |(_, expiry)| **expiry < time)
+            .filter_map(|(other, _)| overlap(span, other))
+    }
+
+    /// The same words, if each did for this much longer.
+    pub fn later_by(&self, time: Duration) -> Self {
+        Self(self.iter().map(|(span, expiry)| (span, expiry + time)).collect())
+    }
+
     pub fn earliest(&self, span: &Span) -> Option<Duration> {
         self.0.overlapping(span).map(|(_, time)| *time).min()
     }
 
+    /// The parts of the span where no word is late.
+    pub fn gaps(&self, span: &Span) -> Vec<Span> {
+        self.0.gaps(span).collect()
+    }
+
+    pub fn within<'a>(&'a self, spans: &'a Spans) -> impl Iterator<Item = (Span, Duration)> + 'a {
+        let all = self.0.iter().take_while(|_| !spans.is_empty());
+        all.flat_map(|(span, time)| spans.overlapping(span).filter_map(|other| Some((overlap(span, other)?, *time))))
+    }
+
     pub fn over(&self, spans: &Spans) -> Self {
-        let pieces = self.iter().flat_map(|(span, time)| {
-            spans.overlapping(span.clone()).filter_map(move |other| Some((overlap(&span, other)?, time)))
-        });
         // They do not overlap.
-        Self(pieces.collect())
+        Self(self.within(spans).collect())
     }
 
     pub fn add(&mut self, spans: &Spans, time: Duration) {
