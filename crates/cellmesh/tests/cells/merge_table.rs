@@ -72,6 +72,26 @@ const ROWS: &[Row] = &[
     Row { name: "different-types", apart: &[(A, "SADD K both"), (B, "HSET K both both")], after: &[("EXISTS K", "1")], conflict: Some("both"), ..ROW },
     Row { name: "sum-beyond-64-bits", apart: &[(A, "INCRBY K 9223372036854775807"), (B, "INCRBY K 9223372036854775807")], after: &[("GET K", "18446744073709551614")], ..ROW },
     Row { name: "float-sums", apart: &[(A, "INCRBYFLOAT K 0.5"), (B, "INCRBYFLOAT K 0.25"), (C, "INCRBYFLOAT K 1")], after: &[("GET K", "1.75")], ..ROW },
+    Row { name: "two-adds", apart: &[(A, "XADD K * n a"), (B, "XADD K * n b")], after: &[("XLEN K", "2")], ..ROW },
+    Row { name: "one-id", apart: &[(A, "XADD K 5 n 777"), (A, "XGROUP CREATE K g 0"), (A, "XREADGROUP GROUP g c STREAMS K >"), (A, "XACK K g 5"), (B, "XADD K 5 n b")], after: &[("XRANGE K - +", "[[5-0, [n, b]]]"), ("XINFO GROUPS K", "[[name, g, consumers, 1, pending, 0, last-delivered-id, 5-0, entries-read, 0, lag, 1]]")], conflict: Some("777"), ..ROW },
+    Row { name: "late-entries", apart: &[(A, "XADD K 1 n a"), (C, "XADD K 9 n b"), (C, "XGROUP CREATE K g $")], after: &[("XINFO GROUPS K", "[[name, g, consumers, 0, pending, 0, last-delivered-id, 9-0, entries-read, 1, lag, 1]]")], ..ROW },
+    Row { name: "two-group-reads", before: &["XADD K 1 n a", "XADD K 2 n b", "XGROUP CREATE K g 0"], apart: &[(A, "XREADGROUP GROUP g c COUNT 1 STREAMS K >"), (B, "XREADGROUP GROUP g c STREAMS K >")], after: &[("XINFO GROUPS K", "[[name, g, consumers, 1, pending, 2, last-delivered-id, 2-0, entries-read, 2, lag, 0]]")], ..ROW },
+    Row { name: "ack-and-group-read", before: &["XADD K 1 n a", "XADD K 2 n b", "XGROUP CREATE K g 0"], apart: &[(A, "XREADGROUP GROUP g c STREAMS K >"), (A, "XACK K g 2"), (B, "XREADGROUP GROUP g c STREAMS K >")], after: &[("XPENDING K g", "[1, 1-0, 1-0, [[c, 1]]]")], ..ROW },
+    Row { name: "ack-and-claim", before: &["XADD K 1 n a", "XADD K 2 n b", "XGROUP CREATE K g 0", "XREADGROUP GROUP g c STREAMS K >"], apart: &[(A, "XACK K g 1"), (B, "XCLAIM K g d 0 1 2")], after: &[("XPENDING K g", "[1, 2-0, 2-0, [[d, 1]]]")], ..ROW },
+    Row { name: "two-groups-of-one-name", apart: &[(A, "XADD K 1 n a"), (A, "XGROUP CREATE K g 0"), (A, "XREADGROUP GROUP g c STREAMS K >"), (B, "XADD K 2 n b"), (B, "XGROUP CREATE K g 0"), (B, "XREADGROUP GROUP g c STREAMS K >")], after: &[("XINFO GROUPS K", "[[name, g, consumers, 1, pending, 2, last-delivered-id, 2-0, entries-read, 2, lag, 0]]")], ..ROW },
+    Row { name: "del-and-group-read", before: &["XADD K 1 n a", "XADD K 2 n b", "XGROUP CREATE K g 0"], apart: &[(A, "DEL K"), (B, "XREADGROUP GROUP g c STREAMS K >")], after: &[("EXISTS K", "0")], ..ROW },
+    Row { name: "destroy-and-group-read", before: &["XADD K 1 n a", "XADD K 2 n b", "XGROUP CREATE K g 0"], apart: &[(A, "XGROUP DESTROY K g"), (B, "XREADGROUP GROUP g c STREAMS K >")], after: &[("XINFO GROUPS K", "[]")], ..ROW },
+    Row { name: "trim-and-add", before: &["XADD K 1 n a", "XADD K 2 n b", "XGROUP CREATE K g 0"], apart: &[(A, "XADD K 3 n c"), (B, "XTRIM K MINID 9")], after: &[("XRANGE K - +", "[[3-0, [n, c]]]")], ..ROW },
+    Row { name: "del-and-add", before: &["XADD K 1 n a", "XADD K 2 n b", "XGROUP CREATE K g 0"], apart: &[(A, "XADD K 3 n c"), (B, "DEL K")], after: &[("XRANGE K - +", "[[3-0, [n, c]]]")], ..ROW },
+    Row { name: "expire-and-add", before: &["XADD K 1 n a", "XADD K 2 n b", "XGROUP CREATE K g 0"], apart: &[(A, "XADD K 3 n c"), (B, "PEXPIRE K 1")], after: &[("XRANGE K - +", "[[3-0, [n, c]]]"), ("XINFO GROUPS K", "[]")], ..ROW },
+    Row { name: "pushes", before: &["RPUSH K a b c"], apart: &[(A, "RPUSH K x"), (B, "RPUSH K x"), (C, "LPUSH K y z")], after: &[("LRANGE K 0 -1", "[z, y, a, b, c, x, x]")], ..ROW },
+    Row { name: "two-list-pops", before: &["RPUSH K a b c"], apart: &[(A, "LPOP K"), (B, "LPOP K")], after: &[("LRANGE K 0 -1", "[b, c]")], ..ROW },
+    Row { name: "two-moves", before: &["RPUSH K a b c"], apart: &[(A, "LMOVE K K LEFT RIGHT"), (B, "LMOVE K K LEFT RIGHT")], after: &[("LRANGE K 0 -1", "[b, c, a, a]")], ..ROW },
+    Row { name: "list-removals-and-push", before: &["RPUSH K a b c"], apart: &[(A, "RPUSH K a"), (B, "LTRIM K 0 1"), (C, "LREM K 0 a")], after: &[("LRANGE K 0 -1", "[b, a]")], ..ROW },
+    Row { name: "del-and-push", before: &["RPUSH K a b c"], apart: &[(A, "RPUSH K d"), (B, "DEL K")], after: &[("LRANGE K 0 -1", "[d]")], ..ROW },
+    Row { name: "one-element", before: &["RPUSH K a b c"], apart: &[(A, "LSET K 1 777"), (B, "LSET K 1 x")], after: &[("LRANGE K 0 -1", "[a, x, c]")], conflict: Some("777") },
+    Row { name: "lset-and-pop", before: &["RPUSH K a b c"], apart: &[(A, "LSET K 0 777"), (B, "LPOP K")], after: &[("LRANGE K 0 -1", "[b, c]")], conflict: Some("777") },
+    Row { name: "linsert-and-edits", before: &["RPUSH K a b c"], apart: &[(A, "LINSERT K AFTER a x"), (B, "LSET K 1 y"), (C, "LPOP K")], after: &[("LRANGE K 0 -1", "[x, y, c]")], ..ROW },
     // Further cases that follow from the one rule.
     Row { name: "del-and-json-increment", before: &[r#"JSON.SET K $ {"n":10,"a":1}"#], apart: &[(A, "JSON.NUMINCRBY K $.n 3"), (B, "DEL K")], after: &[("JSON.GET K", r#"{"n":3}"#)], ..ROW },
     Row { name: "new-document-and-increment", before: &[r#"JSON.SET K $ {"n":10}"#], apart: &[(A, "JSON.NUMINCRBY K $.n -3"), (B, r#"JSON.SET K $ {"n":100}"#)], after: &[("JSON.GET K", r#"{"n":97}"#)], ..ROW },
@@ -106,7 +126,17 @@ impl Row {
 
     /// The reply that shows the whole key. A key of another type gives the same error everywhere.
     async fn snapshot(&self, cluster: &Cluster, cell: &str) -> Result<String> {
-        let reads = ["TYPE K", "GET K", "JSON.GET K", "HLEN K", "SCARD K", "ZCARD K", "EDGE.COUNT K"];
+        let reads = [
+            "TYPE K",
+            "GET K",
+            "JSON.GET K",
+            "HLEN K",
+            "SCARD K",
+            "ZCARD K",
+            "EDGE.COUNT K",
+            "LRANGE K 0 -1",
+            "XINFO STREAM K FULL",
+        ];
         let replies = cluster.connect_local(cell).await?.pipeline(&reads.map(|read| self.command(read))).await?;
         Ok(format!("{replies:?}"))
     }

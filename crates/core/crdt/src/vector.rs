@@ -49,6 +49,11 @@ impl Actor {
         (self.0 >> Self::NAME_SHIFT) as u32
     }
 
+    /// The lowest id with its cell's bits.
+    pub fn first_of_cell(self) -> Self {
+        Self(self.0 & Self::CELL_MASK)
+    }
+
     /// Those of the same cell's early actors if this is a late one, and the other way round.
     pub fn other_name_bits(self) -> u32 {
         Self(self.0 ^ Self::LATE_BIT).name_bits()

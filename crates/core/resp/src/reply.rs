@@ -45,6 +45,8 @@ pub enum Reply {
     Map(Vec<(Reply, Reply)>),
     /// An array of two-element arrays, such as members with scores. RESP2: one flat array.
     Pairs(Vec<(Reply, Reply)>),
+    /// Names and values. RESP2: an array of two-element arrays.
+    NestedMap(Vec<(Reply, Reply)>),
     /// A message that no request asked for. RESP2: an array.
     Push(Vec<Reply>),
     /// What to say in RESP2 and what in RESP3, where the one does not follow from the other.
@@ -114,7 +116,7 @@ impl Reply {
             Self::Array(elements) | Self::Set(elements) | Self::Push(elements) => {
                 elements.iter().map(Self::wire_bytes).sum()
             }
-            Self::Map(pairs) | Self::Pairs(pairs) => {
+            Self::Map(pairs) | Self::Pairs(pairs) | Self::NestedMap(pairs) => {
                 pairs.iter().map(|(first, second)| first.wire_bytes() + second.wire_bytes()).sum()
             }
             other => other.as_bytes().map_or(0, <[u8]>::len),
@@ -144,11 +146,11 @@ impl Reply {
             (Self::Array(elements), _) | (Self::Set(elements) | Self::Push(elements), Resp2) => {
                 write_list(b'*', elements, protocol, out);
             }
-            (Self::Map(pairs), Resp3) => {
+            (Self::Map(pairs) | Self::NestedMap(pairs), Resp3) => {
                 write_number(b'%', pairs.len(), out);
                 write_pairs(b"", pairs, protocol, out);
             }
-            (Self::Pairs(pairs), Resp3) => {
+            (Self::Pairs(pairs), Resp3) | (Self::NestedMap(pairs), Resp2) => {
                 write_array_header(pairs.len(), out);
                 write_pairs(b"*2\r\n", pairs, protocol, out);
             }

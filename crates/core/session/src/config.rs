@@ -49,6 +49,8 @@ pub struct Config {
     pub tick: Duration,
     /// How long a `MESH ONCE` token is kept, in the cell's running time.
     pub token_life: Duration,
+    /// The cluster's horizon, for which a trim spares a stream's late entries.
+    pub horizon: Duration,
     /// The length of a `MESH ONCE` token.
     pub token_bytes_max: usize,
     /// Whether other hosts can link to this cell. A field cell that does may be stolen.
@@ -93,6 +95,7 @@ impl Default for Config {
             scan_page_keys_max: 1000,
             forward: cellmesh_forward::Config::default(),
             tick: Duration::from_millis(2),
+            horizon: cellmesh_types::Setting::HORIZON,
             token_life: Duration::from_secs(7 * 24 * 3600),
             token_bytes_max: 256,
             has_remote_peers: false,

@@ -62,3 +62,22 @@ pub(crate) fn counted_keys<'a>(args: Args<'a>) -> Outcome<(Args<'a>, Args<'a>)> 
     let key_count = count(args[0], 1, Failure::new("ERR numkeys should be greater than 0"))?;
     args[1..].split_at_checked(key_count).ok_or(Failure::SYNTAX)
 }
+
+/// Whether the word is the second of two keywords, and not the first.
+pub(crate) fn is_second(word: &[u8], keywords: [&str; 2]) -> Outcome<bool> {
+    let position = keywords.iter().position(|keyword| word.eq_ignore_ascii_case(keyword.as_bytes()));
+    position.map(|position| position == 1).ok_or(Failure::SYNTAX)
+}
+
+/// The arguments of `LMPOP` and `ZMPOP`: the keys, whether the second of the two ends is meant, and the count.
+pub(crate) fn multi_pop<'a>(args: Args<'a>, ends: [&str; 2]) -> Outcome<(Args<'a>, bool, usize)> {
+    let (names, [end, options @ ..]) = counted_keys(args)? else { return Err(Failure::SYNTAX) };
+    let is_second = is_second(end, ends)?;
+    let (wanted, rest) = match options {
+        [option, wanted, rest @ ..] if option.eq_ignore_ascii_case(b"count") => {
+            (count(wanted, 1, Failure::new("ERR count should be greater than 0"))?, rest)
+        }
+        rest => (1, rest),
+    };
+    if rest.is_empty() { Ok((names, is_second, wanted)) } else { Err(Failure::SYNTAX) }
+}

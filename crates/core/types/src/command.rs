@@ -3,6 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use cellmesh_crdt::Key;
 use cellmesh_resp::{Reply, parse_integer};
@@ -11,6 +12,7 @@ use itertools::Itertools;
 use smallvec::SmallVec;
 
 use crate::arguments::{self, Args};
+use crate::commands::streams::reading::Request;
 use crate::entry::Entry;
 use crate::failure::{Failure, Outcome};
 use crate::kind::Kind;
@@ -48,10 +50,38 @@ const REMOVALS: &[&str] = &[
     "json.clear",
     "json.arrpop",
     "json.arrtrim",
+    "bzpopmin",
+    "bzpopmax",
+    "bzmpop",
+    "lpop",
+    "rpop",
+    "lmpop",
+    "blpop",
+    "brpop",
+    "blmpop",
+    "lrem",
+    "ltrim",
+    "xdel",
+    "xtrim",
+    "xack",
 ];
 
 /// The distinct keys of one command, in order of first mention.
 pub type KeyNames<'a> = SmallVec<[&'a [u8]; 4]>;
+
+/// What a few commands need to know of the cell that runs them.
+#[derive(Clone, Copy)]
+pub struct Setting<'a> {
+    /// Its part in stock.
+    pub site: &'a dyn Site,
+    /// For how long a trim spares a late entry.
+    pub horizon: Duration,
+}
+
+impl Setting<'_> {
+    /// That of a cluster whose file names none.
+    pub const HORIZON: Duration = Duration::from_hours(10 * 24);
+}
 
 /// A command that works on keys.
 #[derive(Clone, Copy, Debug)]
@@ -96,6 +126,12 @@ pub(crate) enum KeyLayout {
     Counted,
     /// A destination, a number, then that many keys.
     DestinationAndCounted,
+    /// Something else, a number, then that many keys.
+    CountedSecond,
+    /// The second, if there is one.
+    AfterSubcommand,
+    /// The first half of what follows `STREAMS`.
+    Streams,
 }
 
 impl Command {
@@ -164,6 +200,12 @@ impl Command {
             Handler::Many(KeyLayout::Every(step), _) => (None, 1..args.len(), step),
             Handler::Many(KeyLayout::Counted, _) => (None, counted(1), 1),
             Handler::Many(KeyLayout::DestinationAndCounted, _) => (Some(1), counted(2), 1),
+            Handler::Many(KeyLayout::CountedSecond, _) => (None, counted(2), 1),
+            Handler::Many(KeyLayout::AfterSubcommand, _) => (None, 2..3, 1),
+            Handler::Many(KeyLayout::Streams, _) => {
+                let request = Request::parse(args.get(1..).unwrap_or_default(), self.is_write);
+                (None, request.map_or(0..0, |it| 1 + it.keys_at..1 + it.keys_at + it.keys.len()), 1)
+            }
         };
         let argument_count = args.len();
         destination.into_iter().chain(rest.step_by(step)).filter(move |position| *position < argument_count)
@@ -173,9 +215,14 @@ impl Command {
     pub fn key_count_position(&self) -> Option<usize> {
         match self.handler {
             Handler::Many(KeyLayout::Counted, _) => Some(1),
-            Handler::Many(KeyLayout::DestinationAndCounted, _) => Some(2),
+            Handler::Many(KeyLayout::DestinationAndCounted | KeyLayout::CountedSecond, _) => Some(2),
             _ => None,
         }
+    }
+
+    /// The keyword that its keys follow, if there is one.
+    pub fn keyword_before_keys(&self) -> Option<&'static str> {
+        matches!(self.handler, Handler::Many(KeyLayout::Streams, _)).then_some("STREAMS")
     }
 
     /// The keys that [`Self::run`] needs.
@@ -199,6 +246,11 @@ impl Command {
 
     /// The same at a cell that may have a part in stock.
     pub fn run_at(&self, site: &dyn Site, args: &[&[u8]], keys: &mut [&mut dyn Key]) -> Reply {
+        self.run_in(Setting { site, horizon: Setting::HORIZON }, args, keys)
+    }
+
+    /// The same with all that a command may ask of its cell.
+    pub fn run_in(&self, setting: Setting, args: &[&[u8]], keys: &mut [&mut dyn Key]) -> Reply {
         if let Err(reply) = self.check_arity(args.len()) {
             return reply;
         }
@@ -211,7 +263,7 @@ impl Command {
             }),
             Handler::Many(_, handler) => {
                 let locked = keys.iter_mut().map(|key| &mut **key as &mut dyn Key);
-                let mut keys = Keys::new(self.keys(args).into_iter().zip_eq(locked), site, Needs::Of(self, args));
+                let mut keys = Keys::new(self.keys(args).into_iter().zip_eq(locked), setting, Needs::Of(self, args));
                 self.check_stock(&mut keys).and_then(|()| handler(&mut keys, &args[1..]))
             }
         };
@@ -242,7 +294,7 @@ impl Command {
         for (name, key) in &mut keys.locked {
             if index::tags(*key).has(Kind::Stock) {
                 Entry::needing(Needs::None, *key, |entry| match self.is_deletion() {
-                    true => stock::check_deletion(entry, name, keys.site),
+                    true => stock::check_deletion(entry, name, keys.setting.site),
                     false => stock::protect(entry),
                 })?;
             }
@@ -261,19 +313,23 @@ fn distinct(mut names: KeyNames) -> KeyNames {
 /// The locked keys of a command that names several, in order of name.
 pub(crate) struct Keys<'a> {
     locked: SmallVec<[(&'a [u8], &'a mut dyn Key); 4]>,
-    site: &'a dyn Site,
+    setting: Setting<'a>,
     needs: Needs<'a>,
 }
 
 impl<'a> Keys<'a> {
-    fn new(keys: impl Iterator<Item = (&'a [u8], &'a mut dyn Key)>, site: &'a dyn Site, needs: Needs<'a>) -> Self {
-        let mut keys = Self { locked: keys.collect(), site, needs };
+    fn new(keys: impl Iterator<Item = (&'a [u8], &'a mut dyn Key)>, setting: Setting<'a>, needs: Needs<'a>) -> Self {
+        let mut keys = Self { locked: keys.collect(), setting, needs };
         keys.locked.sort_unstable_by_key(|(name, _)| *name);
         keys
     }
 
     pub(crate) fn site(&self) -> &'a dyn Site {
-        self.site
+        self.setting.site
+    }
+
+    pub(crate) fn horizon_ms(&self) -> u64 {
+        self.setting.horizon.as_millis().try_into().unwrap_or(u64::MAX)
     }
 
     /// One reply for each name. It gives up as soon as they are too large, since all are held in memory.

@@ -9,10 +9,10 @@ use cellmesh_crdt::{Actor, Blob, Closing, Closings, Dot, Key, Memo, NAME_BYTES, 
 
 use crate::expiry::{self, EXPIRY_UNIT, Expiry, Origin, Survivors};
 use crate::failure::{Failure, Outcome};
-use crate::kind::{Kind, Tags, for_each_unit, member_of};
+use crate::kind::{Kind, Tags, for_each_unit, member_of, scan_prefix};
 use crate::lost::Needs;
 use crate::screened::Screened;
-use crate::{erasure, index, json, removal, value};
+use crate::{erasure, index, json, list, removal, stream, value};
 
 /// A locked key behind the rules of type and expiry.
 pub(crate) struct Entry<'a> {
@@ -196,10 +196,12 @@ impl<'a> Entry<'a> {
         existed
     }
 
-    /// Whether a key that shows nothing keeps a deleted document's edits, as conflicts.
+    /// Whether a key that shows nothing keeps edits that were concurrent with its deletion.
     pub(crate) fn has_lost_edits(&mut self) -> bool {
         let are_listed = |unit: &Unit, closings: &[Closing]| json::conflicts(unit, false, closings).pop();
-        self.tags.has(Kind::Document) && self.read(&[Kind::Document.tag()], are_listed).is_some()
+        let mut sequences = self.tags.kinds().filter(|kind| kind.is_sequence());
+        sequences.any(|kind| scan_prefix(self.shown(), &[kind.tag()], |_| ControlFlow::Break(())))
+            || (self.tags.has(Kind::Document) && self.read(&[Kind::Document.tag()], are_listed).is_some())
     }
 
     /// Makes way for a value that replaces the key whatever its type, as `SET` does. A value of this type stays.
@@ -347,7 +349,12 @@ impl<'a> Entry<'a> {
     }
 
     fn shows(&mut self, kind: Kind) -> bool {
-        if kind.is_collection() { index::count_up_to(self.shown(), kind, 1) > 0 } else { self.has_unit(&[kind.tag()]) }
+        match kind {
+            Kind::List => list::length(self.shown()) > 0,
+            Kind::Stream => stream::exists(self.shown()),
+            _ if kind.is_collection() => index::count_up_to(self.shown(), kind, 1) > 0,
+            _ => self.has_unit(&[kind.tag()]),
+        }
     }
 
     fn finish(&mut self) {

@@ -18,7 +18,7 @@ use crate::kind::{Kind, Tags, is_member, scan_step};
 use crate::screened::Screened;
 use crate::{index, number, payload, removal};
 
-/// The name of the unit that holds a key's erasures and their echoes. It sorts last.
+/// The name of the unit that holds a key's erasures and their echoes.
 pub const ERASURE_UNIT: &[u8] = &[8];
 
 /// The names of its parts.

@@ -7,6 +7,7 @@ use crate::erasure::{ERASURE_UNIT, ERASURES};
 use crate::expiry::{DEADLINES, EXPIRY_UNIT};
 use crate::kind::Kind;
 use crate::number::{Item, Role, is_number_part, number_parts};
+use crate::{list, stream};
 
 const DELETED: &str = "del";
 
@@ -41,6 +42,8 @@ fn names_of(kind: Kind) -> [&'static str; 3] {
         Kind::Set => ["sadd", "sadd", "srem"],
         Kind::Stock => ["stock", "stock", DELETED],
         Kind::Graph => ["edge.add", "edge.add", "edge.del"],
+        Kind::List => ["rpush", "rpush", "lrem"],
+        Kind::Stream => ["xadd", "xadd", "xdel"],
     }
 }
 
@@ -54,7 +57,11 @@ fn change(unit: &Unit) -> Option<(&'static str, bool)> {
     if *unit.name == *ERASURE_UNIT {
         return (!unit.versions(ERASURES).is_empty()).then_some((DELETED, true));
     }
-    let [assigned, incremented, removed] = names_of(Kind::of(unit)?);
+    let [assigned, incremented, removed] = match Kind::of(unit)? {
+        Kind::Stream => return stream::event(unit),
+        Kind::List if !unit.versions(list::REPLACEMENT).is_empty() => return Some(("lset", false)),
+        kind => names_of(kind),
+    };
     let has = |role| Item::all(number_parts(unit)).any(|item| item.role == role);
     if is_assigned {
         Some((assigned, false))

@@ -7,8 +7,10 @@ use crate::edge::{self, Edge};
 use crate::entry::Entry;
 use crate::kind::{Kind, for_each_unit, member_of};
 use crate::number::{self, Number, WHOLE_UNIT};
+use crate::stream::entries::fields;
+use crate::stream::id::Id;
 use crate::value::{self, ASSIGNMENT, Text};
-use crate::{expiry, json, once};
+use crate::{expiry, json, list, once, stream};
 
 /// The type that the key shows, unless it does not exist.
 pub fn kind_of(key: &mut dyn Key) -> Option<Kind> {
@@ -25,7 +27,7 @@ pub fn needs_deleting(key: &mut dyn Key) -> bool {
 pub struct Conflict {
     /// The type that it was written as.
     pub kind: Kind,
-    /// The field, the member, the JSON path or `from -> to`. It is empty for a string.
+    /// The field, the member, the JSON path, an entry's id or `from -> to`. It is empty for a string or a list.
     pub path: String,
     /// The value, with any bytes that are not UTF-8 replaced.
     pub value: String,
@@ -48,6 +50,7 @@ pub fn conflicts(key: &mut dyn Key) -> Vec<Conflict> {
         let (shown, closings, mut conflicts) = (entry.kind(), entry.closings(), Vec::new());
         for_each_unit(entry, b"", |unit| match Kind::of(unit) {
             None => {}
+            Some(Kind::Stream) if stream::is_record(&unit.name) => {}
             Some(Kind::Document) => conflicts.extend(json::conflicts(unit, shown == Some(Kind::Document), &closings)),
             Some(Kind::Stock) => {
                 let overdrafts = crate::stock::overdrafts(unit, &closings).into_iter();
@@ -69,9 +72,13 @@ pub fn conflicts(key: &mut dyn Key) -> Vec<Conflict> {
 }
 
 fn lost_values<'a>(kind: Kind, unit: &'a Unit, is_shown: bool, closings: &'a [Closing]) -> Vec<(&'a Version, String)> {
-    let assignments = unit.versions(ASSIGNMENT);
-    let shown_payload = value::assigned(unit).filter(|_| is_shown);
-    let losers = assignments.iter().filter(|version| Some(&version.payload) != shown_payload);
+    let (assignments, shown_payload) = match kind {
+        Kind::List => (list::rivals(unit), list::element(unit)),
+        _ => (unit.versions(ASSIGNMENT), value::assigned(unit)),
+    };
+    let is_same = |left: &Blob, right: &Blob| left == right || (kind == Kind::Stream && fields(left) == fields(right));
+    let shows = |version: &Version| is_shown && shown_payload.is_some_and(|shown| is_same(shown, &version.payload));
+    let losers = assignments.iter().filter(|version| !shows(version));
     let mut lost: Vec<_> = losers.map(|version| (version, describe(kind, unit, version))).collect();
 
     let takes_increments = match kind {
@@ -96,13 +103,16 @@ pub fn path_of(unit_name: &Blob) -> String {
 fn path(kind: Kind, unit: &Unit) -> String {
     match edge::ends(unit).filter(|_| kind == Kind::Graph) {
         Some(ends) => format!("{} -> {}", readable(&ends.from), readable(&ends.to)),
+        None if kind == Kind::Stream && !stream::is_record(&unit.name) => Id::ending(&unit.name).to_string(),
+        None if kind.is_sequence() => String::new(),
         None => readable(&member_of(unit)),
     }
 }
 
 fn describe(kind: Kind, unit: &Unit, version: &Version) -> String {
     match kind {
-        Kind::String | Kind::Hash | Kind::Document | Kind::Stock => readable(&version.payload),
+        Kind::String | Kind::Hash | Kind::Document | Kind::Stock | Kind::List => readable(&version.payload),
+        Kind::Stream => stream::portable::fields_text(&version.payload),
         Kind::Set => readable(&member_of(unit)),
         Kind::Ranked => value::decode_score(&version.payload).map(format_double).unwrap_or_default(),
         Kind::Graph => Edge::decode(version).map_or_else(String::new, |Edge { weight, json }| match json {
@@ -130,7 +140,9 @@ pub fn key_info(key: &mut dyn Key, stored_bytes: impl Fn(&Unit) -> usize) -> Key
     let mut info = KeyInfo::default();
     for_each_unit(key, b"", |unit| {
         let mut plain_parts = unit.parts.iter().filter(|part| !number::is_number_part(part)).peekable();
-        let is_value = Kind::of(unit).is_some() && (plain_parts.peek().is_some() || value::is_visible(unit, &[]));
+        let is_value = Kind::of(unit).is_some()
+            && !stream::is_record(&unit.name)
+            && (plain_parts.peek().is_some() || value::is_visible(unit, &[]));
         let payloads = plain_parts.map(|part| match Kind::of(unit) {
             Some(Kind::Document) => json::text_bytes(part),
             _ => value::winner(&part.versions).map_or(0, |winner| winner.payload.len()),

@@ -30,11 +30,24 @@ pub enum Kind {
     Graph = 6,
     /// Stock, which shows before any other.
     Stock = 7,
+    /// Elements in an order. The tag before it is the erasures'.
+    List = 9,
+    /// Entries by id, with their groups.
+    Stream = 10,
 }
 
 impl Kind {
-    pub(crate) const ALL: [Self; 7] =
-        [Self::String, Self::Document, Self::Hash, Self::Ranked, Self::Set, Self::Graph, Self::Stock];
+    pub(crate) const ALL: [Self; 9] = [
+        Self::String,
+        Self::Document,
+        Self::Hash,
+        Self::Ranked,
+        Self::Set,
+        Self::Graph,
+        Self::Stock,
+        Self::List,
+        Self::Stream,
+    ];
 
     /// What `TYPE` replies.
     pub fn name(self) -> &'static str {
@@ -46,6 +59,8 @@ impl Kind {
             Self::Set => "set",
             Self::Graph => "graph",
             Self::Stock => "stock",
+            Self::List => "list",
+            Self::Stream => "stream",
         }
     }
 
@@ -55,7 +70,7 @@ impl Kind {
 
     /// Its place in [`Self::ALL`].
     pub(crate) const fn ordinal(self) -> usize {
-        self as usize - 1
+        self as usize - 1 - (self.tag() > ERASURE_UNIT[0]) as usize
     }
 
     pub(crate) fn of(unit: &Unit) -> Option<Self> {
@@ -64,7 +79,8 @@ impl Kind {
 
     /// The type of the unit with this name.
     pub(crate) fn named(unit_name: &[u8]) -> Option<Self> {
-        Self::ALL.get(usize::from(unit_name.first()?.checked_sub(1)?)).copied()
+        let tag = *unit_name.first().filter(|tag| **tag != ERASURE_UNIT[0])?;
+        Self::ALL.get(usize::from(tag.checked_sub(1 + u8::from(tag > ERASURE_UNIT[0]))?)).copied()
     }
 
     /// Whether it has a unit for each member, not one for the whole value.
@@ -72,9 +88,14 @@ impl Kind {
         !matches!(self, Self::String | Self::Document | Self::Stock)
     }
 
+    /// Whether its units are found by [rank](crate::index::sorted).
+    pub(crate) fn is_sequence(self) -> bool {
+        matches!(self, Self::List | Self::Stream)
+    }
+
     /// Whether its units can hold increments.
     pub(crate) fn has_numbers(self) -> bool {
-        !matches!(self, Self::Set | Self::Graph)
+        !matches!(self, Self::Set | Self::Graph | Self::List | Self::Stream)
     }
 
     /// The name of a member's unit.
@@ -136,7 +157,9 @@ pub(crate) fn scan_step(key: &mut dyn Key, from: &[u8], mut visit: impl FnMut(&U
 
 /// The tags that a key's units may have. A tag that is not here is surely unused.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Tags(u8);
+pub(crate) struct Tags(u16);
+
+const _: () = assert!((Kind::ALL[Kind::ALL.len() - 1].tag() as u32) < u16::BITS, "each type needs a bit");
 
 impl Tags {
     /// Looks at no more than one unit of each type.
@@ -156,7 +179,7 @@ impl Tags {
     /// An erasure counts as the expiry, as it does in a stored index.
     pub(crate) fn add(&mut self, unit_name: &[u8]) {
         let unit_name = if unit_name == ERASURE_UNIT { EXPIRY_UNIT } else { unit_name };
-        self.0 |= unit_name.first().and_then(|tag| 1_u8.checked_shl((*tag).into())).unwrap_or(0);
+        self.0 |= unit_name.first().and_then(|tag| 1_u16.checked_shl((*tag).into())).unwrap_or(0);
     }
 
     pub(crate) fn has(self, kind: Kind) -> bool {
@@ -183,7 +206,7 @@ impl Tags {
 
     /// In the order in which they show.
     pub(crate) fn kinds(self) -> impl Iterator<Item = Kind> {
-        let [others @ .., stock] = Kind::ALL;
-        [stock].into_iter().chain(others).filter(move |kind| self.has(*kind))
+        let others = Kind::ALL.into_iter().filter(|kind| *kind != Kind::Stock);
+        [Kind::Stock].into_iter().chain(others).filter(move |kind| self.has(*kind))
     }
 }

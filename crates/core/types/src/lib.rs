@@ -4,6 +4,7 @@
 //! and reads them the same way at every cell, so equal versions give equal answers. `docs/merging.md` has the rules.
 
 mod arguments;
+mod blocking;
 pub mod collect;
 mod command;
 mod commands;
@@ -20,6 +21,7 @@ mod inspect;
 mod json;
 mod kind;
 mod likely_units;
+mod list;
 mod lost;
 mod memory_key;
 mod number;
@@ -29,11 +31,13 @@ mod removal;
 mod rights;
 mod screened;
 pub mod stock;
+mod stream;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod value;
 
-pub use command::{Command, KeyNames};
+pub use blocking::{Blocking, Look};
+pub use command::{Command, KeyNames, Setting};
 pub use copy::KeyCopy;
 pub use erasure::{ERASURE_UNIT, pledge_some, sweep_some};
 pub use events::events;

@@ -43,13 +43,16 @@ impl Command {
             "setnx" | "setex" | "psetex" | "append" | "setrange" | "mset" | "msetnx" | "del" | "unlink" | "expire"
             | "pexpire" | "expireat" | "pexpireat" | "persist" | "hset" | "hmset" | "hsetnx" | "hdel" | "sadd"
             | "srem" | "zrem" | "zremrangebyrank" | "zremrangebyscore" | "zremrangebylex" | "edge.add" | "edge.del"
-            | "key.add" => {
+            | "key.add" | "key.put" | "lpush" | "rpush" | "lpushx" | "rpushx" | "lset" | "linsert" | "lrem"
+            | "ltrim" | "xadd" | "xtrim" | "xdel" | "xsetid" | "xgroup" | "xack" => {
                 return BLIND_WRITE;
             }
             "sunionstore" | "sinterstore" | "sdiffstore" | "zunionstore" | "zinterstore" | "zdiffstore"
             | "zrangestore" => (BLIND_WRITE, READ),
             "copy" => (READ, BLIND_WRITE),
-            "rename" | "renamenx" | "smove" => (READ_AND_WRITE, BLIND_WRITE),
+            "rename" | "renamenx" | "smove" | "lmove" | "blmove" | "rpoplpush" | "brpoplpush" => {
+                (READ_AND_WRITE, BLIND_WRITE)
+            }
             _ => return READ_AND_WRITE,
         };
         if is_first { first } else { others }

@@ -1,5 +1,7 @@
 //! Cells that live in memory and exchange whole states, for tests of how writes merge.
 
+pub mod queues;
+
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
@@ -179,6 +181,9 @@ pub fn show(reply: &Reply) -> String {
         Reply::Bulk(bytes) => String::from_utf8_lossy(bytes).into_owned(),
         Reply::Array(items) | Reply::Set(items) | Reply::Push(items) => {
             format!("[{}]", items.iter().map(show).join(", "))
+        }
+        Reply::NestedMap(pairs) => {
+            format!("[{}]", pairs.iter().map(|(name, value)| format!("[{}, {}]", show(name), show(value))).join(", "))
         }
         Reply::ByProtocol(forms) => show(&forms[0]),
         Reply::Map(pairs) | Reply::Pairs(pairs) => {

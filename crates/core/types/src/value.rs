@@ -32,6 +32,8 @@ pub(crate) fn is_visible(unit: &Unit, closings: &[Closing]) -> bool {
         None => false,
         Some(Kind::Document) => crate::json::is_visible(unit, closings),
         Some(Kind::Stock) => crate::stock::is_visible(unit, closings),
+        Some(Kind::List) => crate::list::element(unit).is_some(),
+        Some(Kind::Stream) => crate::stream::is_visible(unit),
         Some(_) => {
             unit.parts.first().is_some_and(|part| !number::is_number_part(part))
                 || number::sum(unit, WHOLE_UNIT, closings).is_some()
@@ -52,7 +54,8 @@ pub(crate) fn plain(unit: &Unit, closings: &[Closing]) -> Option<Blob> {
         Kind::String | Kind::Hash => text(unit, closings),
         Kind::Document => crate::json::text_of(unit, closings),
         Kind::Ranked => score(unit, closings).map(encode_score),
-        Kind::Set | Kind::Graph | Kind::Stock => assigned(unit).cloned(),
+        Kind::List => crate::list::element(unit).cloned(),
+        Kind::Set | Kind::Graph | Kind::Stock | Kind::Stream => assigned(unit).cloned(),
     }
 }
 

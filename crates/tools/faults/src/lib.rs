@@ -15,6 +15,7 @@ mod listings;
 mod nemesis;
 mod options;
 mod parcel;
+mod queues;
 mod report;
 mod rounds;
 mod session;

@@ -26,6 +26,7 @@ use crate::followers::Mirror;
 use crate::history::{Cell, Conditions, Event, Reads, Time, close};
 use crate::keys::{ELEMENTS_MAX, Element, Key, Model, NUMBERS_PER_RUN, Tag};
 use crate::nemesis::{Nemesis, Weather};
+use crate::queues::Queue;
 use crate::session::{Habits, Session, Token, Waiting};
 use crate::settle::Breach;
 use crate::subscribers::Subscription;
@@ -133,7 +134,9 @@ impl Suite {
             let stocks = self.lay_in_stock().await?;
             self.is_loading.store(true, Relaxed);
             let takers = self.take_stock(&stocks).map(Ok);
-            tokio::try_join!(self.load(report.rounds, nemesis.as_ref()), takers)?;
+            let queues = Queue::for_round();
+            let workers = self.work_queues(&queues).map(Ok);
+            tokio::try_join!(self.load(report.rounds, nemesis.as_ref()), takers, workers)?;
             cluster.map_or(Ok(()), Cluster::check_alive)?;
             report.rounds += 1;
             let stopped = self.now();
@@ -145,6 +148,9 @@ impl Suite {
             }
             if breaches.is_empty() {
                 breaches = self.check_stock(&stocks, began, stopped + self.options.patience).await;
+            }
+            if breaches.is_empty() {
+                breaches = self.check_queues(&queues, began, stopped + self.options.patience).await;
             }
             close(&mut self.conditions.lock().new_disks, None, self.now());
             if breaches.is_empty() && self.conditions.lock().new_disks.last().is_some_and(|(_, new)| new.end > began) {

@@ -18,7 +18,7 @@ pub fn render(reply: &Reply) -> String {
             list(elements.iter().map(render).collect())
         }
         Reply::ByProtocol(forms) => render(&forms[0]),
-        Reply::Map(pairs) | Reply::Pairs(pairs) => {
+        Reply::Map(pairs) | Reply::Pairs(pairs) | Reply::NestedMap(pairs) => {
             list(pairs.iter().flat_map(|(name, value)| [render(name), render(value)]).collect())
         }
     }

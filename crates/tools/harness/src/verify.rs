@@ -168,6 +168,8 @@ fn read(kind: &str, key: &[u8], cursor: &str) -> Command {
         "set" => scan("SSCAN"),
         "zset" => scan("ZSCAN"),
         "graph" => scan("EDGE.SCAN"),
+        "list" => on_key("LRANGE", key).with("0").with("-1"),
+        "stream" => on_key("XINFO", b"STREAM").with(key).with("FULL").with("COUNT").with("0"),
         "stock" => on_key("STOCK.SHARES", key),
         "ReJSON-RL" => on_key("JSON.GET", key),
         _ => on_key("GET", key),

@@ -57,6 +57,7 @@ pub(crate) fn gather(rows: Vec<(u64, Write)>) -> Vec<(u64, Write)> {
         });
         let mut item = write.request[2..].to_vec();
         match &*write.request[0] {
+            b"KEY.PUT" => drop(item.remove(0)),
             b"ZADD" => item.reverse(),
             b"EDGE.ADD" => item.resize(4, Vec::new()),
             _ => {}

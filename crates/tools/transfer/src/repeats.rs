@@ -39,7 +39,8 @@ impl Repeats {
 
     /// Takes a row in the form of an export.
     pub fn add_exported(&mut self, line: u64, write: &Request) -> Result<()> {
-        let (key, kind, content) = (&write[1], digest(&write[0]) as u64, digest(write) as u64);
+        let type_word = &write[if write[0] == b"KEY.PUT" { 2 } else { 0 }];
+        let (key, kind, content) = (&write[1], digest(type_word) as u64, digest(write) as u64);
         if write[0] == b"DEL" {
             let Some((first, _)) = self.keys.get(&digest(key)) else { return Ok(()) };
             return self.note(*first, write, "key");
@@ -50,7 +51,7 @@ impl Repeats {
         }
         let member = match &*write[0] {
             b"HSET" | b"SADD" => &write[2..3],
-            b"ZADD" => &write[3..4],
+            b"ZADD" | b"KEY.PUT" => &write[3..4],
             b"EDGE.ADD" => &write[2..4],
             _ => &[],
         };

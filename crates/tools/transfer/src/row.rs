@@ -1,4 +1,4 @@
-//! The form that an export has: one row for each string, document, field, member or edge.
+//! The form that an export has: one row for each string, document, field, member, edge, element or entry.
 
 use anyhow::{Context, Result, bail, ensure};
 use base64::Engine;
@@ -26,6 +26,8 @@ pub(crate) enum Kind {
     Set,
     Zset,
     Graph,
+    List,
+    Stream,
     /// Since an earlier export, the key has gone.
     Deleted,
     /// Or it has changed, and its other rows are all of it.
@@ -43,6 +45,8 @@ impl Kind {
             Self::Set,
             Self::Zset,
             Self::Graph,
+            Self::List,
+            Self::Stream,
             Self::Deleted,
             Self::Replaced,
             Self::Stock,
@@ -58,6 +62,8 @@ impl Kind {
             Self::Set => "set",
             Self::Zset => "zset",
             Self::Graph => "graph",
+            Self::List => "list",
+            Self::Stream => "stream",
             Self::Deleted => "deleted",
             Self::Replaced => "replaced",
             Self::Stock => "stock",
@@ -69,7 +75,7 @@ impl Kind {
         match self {
             Self::String | Self::Json | Self::Stock => &["value"],
             Self::Deleted | Self::Replaced => &[],
-            Self::Hash => &["member", "value"],
+            Self::Hash | Self::List | Self::Stream => &["member", "value"],
             Self::Set => &["member"],
             Self::Zset => &["member", "score"],
             Self::Graph => &["member", "to", "score", "value"],
@@ -175,7 +181,9 @@ pub(crate) fn write_of(record: &Record, key_prefix: &str, numbers: &Numbers) -> 
     let type_name = record.text("type")?.context("it has no type (for a table of your own, give --key-column)")?;
     let is_counter = is_named(&type_name, "counter");
     let kind = Kind::parse(&type_name).or(is_counter.then_some(Kind::String)).with_context(|| {
-        format!("the type {type_name:?} is none of string, counter, json, hash, set, zset, graph and stock")
+        format!(
+            "the type {type_name:?} is none of string, counter, json, hash, set, zset, graph, list, stream and stock"
+        )
     })?;
     check_columns(record, kind)?;
     let is_encoded = match record.text("encoding")?.as_deref() {
@@ -220,6 +228,7 @@ pub(crate) fn write_of(record: &Record, key_prefix: &str, numbers: &Numbers) -> 
             ensure!(record.get("expires_at_ms").is_none(), "stock cannot expire");
             request(&[b"STOCK.ADD", &key, total.as_bytes(), b"NX"])
         }
+        (Kind::List | Kind::Stream, _) => request(&[b"KEY.PUT", &key, kind.name().as_bytes(), &member, &value]),
         (Kind::Set, _) => request(&[b"SADD", &key, &member]),
         (Kind::Zset, _) => request(&[b"ZADD", &key, score()?.as_bytes(), &member]),
         (Kind::Graph, _) => {

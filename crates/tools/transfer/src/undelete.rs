@@ -137,7 +137,7 @@ impl Page {
     fn of(key: &[u8], reply: &Reply) -> Result<Option<Self>> {
         let Some(State { blank, deadline, contents, ends, .. }) = State::of(key, reply)? else { return Ok(None) };
         let (next, words) = match blank.kind {
-            Kind::Hash | Kind::Set | Kind::Zset | Kind::Graph => page(contents)?,
+            Kind::Hash | Kind::Set | Kind::Zset | Kind::Graph | Kind::List | Kind::Stream => page(contents)?,
             _ => (None, std::slice::from_ref(contents)),
         };
         let mut words = words.iter().map(|word| word.as_bytes().unwrap_or_default().to_vec()).collect_vec();

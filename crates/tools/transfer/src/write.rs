@@ -41,6 +41,7 @@ impl Write {
             b"SADD" => Some(Kind::Set),
             b"ZADD" => Some(Kind::Zset),
             b"EDGE.ADD" => Some(Kind::Graph),
+            b"KEY.PUT" => Kind::parse(str::from_utf8(&self.request[2]).ok()?),
             _ => None,
         }
     }

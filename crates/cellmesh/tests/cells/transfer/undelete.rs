@@ -232,3 +232,29 @@ async fn writes_that_only_the_backup_has_yet_do_not_count_twice() -> Result<()> 
     undelete(&cluster, &["--backup", &backup, "--match", "*"]).await?;
     cluster.wait_for_reply_everywhere("GET rice", "13").await
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lists_and_streams_with_their_groups_come_back_from_a_backup_or_an_export_and_never_double() -> Result<()> {
+    let (cluster, drive) = (start(1, 0).await?, tempfile::tempdir()?);
+    let writes = (1..2_500).flat_map(|n| [format!("XADD log {n} n {n}"), format!("LPUSH jobs {n}")]);
+    run_all(&cluster, CELL, writes.map(Command::from)).await?;
+    cluster.run(CELL, command!["XADD", "log", "*", "photo"].with([0xFF, 0])).await?;
+    let more = ["XGROUP CREATE log g 5", "XREADGROUP GROUP g c COUNT 3 STREAMS log >", "XACK log g 7", "XDEL log 8"];
+    write(&cluster, CELL, &more).await?;
+    write(&cluster, CELL, &["XGROUP CREATE empty g $ MKSTREAM", "LSET jobs 3 x", "EXPIREAT log 4000000000"]).await?;
+    let before = contents(&cluster, "log jobs empty").await?;
+    let backup = back_up(&cluster, CELL, &drive.path().join("backup")).await?;
+    for file in ["all.csv", "all.jsonl"].map(|name| drive.path().join(name)) {
+        super::transfer(&cluster, "export", &file, &[]).await?;
+        for removal in ["DEL other", "DEL log jobs empty", "DEL other"] {
+            cluster.run(CELL, removal).await?;
+            super::transfer(&cluster, "import", &file, &[]).await?;
+            assert!(contents(&cluster, "log jobs empty").await? == before, "{file:?} after {removal}");
+        }
+    }
+    cluster.run(CELL, "DEL log jobs empty").await?;
+    undelete(&cluster, &["--backup", &backup, "--match", "*"]).await?;
+    assert!(contents(&cluster, "log jobs empty").await? == before);
+    assert!(cluster.run(CELL, "XREADGROUP GROUP g c COUNT 1 STREAMS log >").await?.contains("[9-0, "));
+    Ok(())
+}

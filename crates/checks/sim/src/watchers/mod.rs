@@ -1,7 +1,8 @@
-//! Consumers of `MESH CHANGES`, subscribers and takers of stock, which run beside a script.
+//! Consumers of `MESH CHANGES`, subscribers, takers of stock and workers of queues, which run beside a script.
 
 mod consumer;
 mod line;
+mod queues;
 mod stock;
 mod subscriber;
 
@@ -9,7 +10,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cellmesh_crdt::Position;
+use cellmesh_types::testing::queues::Queues;
 use consumer::Consumer;
+pub use queues::QUEUE_SEEDS;
 use rand::SeedableRng;
 use subscriber::Subscriber;
 
@@ -28,6 +31,7 @@ pub struct Watchers {
     consumers: Vec<Consumer>,
     /// By cell.
     subscribers: BTreeMap<usize, Subscriber>,
+    pub queues: Option<Queues>,
 }
 
 impl Watchers {
@@ -36,7 +40,8 @@ impl Watchers {
     pub fn new(seed: u64, world: &World) -> Self {
         let consumers =
             [Some(0), Some(world.cells.len() - 1), None].map(|cell| Consumer::new(cell, seed.is_multiple_of(2))).into();
-        Self { random: Random::seed_from_u64(seed), consumers, subscribers: BTreeMap::new() }
+        let queues = QUEUE_SEEDS.contains(&seed).then(|| world.new_queues());
+        Self { random: Random::seed_from_u64(seed), consumers, subscribers: BTreeMap::new(), queues }
     }
 
     /// Lets time pass, with the watchers at work.
@@ -65,6 +70,13 @@ impl Watchers {
         }
         verdict.unwrap_or_else(|fault| panic!("{fault}"));
         world.check_stock();
+        if let Some(queues) = &mut self.queues {
+            let is_checked = (0..PATIENCE_SECONDS).any(|_| {
+                world.run_for(Duration::from_secs(1));
+                queues.check(&mut |line| world.run_on_queue(None, line)).is_some()
+            });
+            assert!(is_checked, "no home serves the queues");
+        }
     }
 }
 

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use cellmesh_crdt::planted::{self, Bug};
-use cellmesh_sim::{Action, FIRST_STORY_SEED, FIRST_WATCHED_SEED, KNOWN_CASES, KnownCase, Script, Step, run};
+use cellmesh_sim::{
+    Action, FIRST_STORY_SEED, FIRST_WATCHED_SEED, KNOWN_CASES, KnownCase, QUEUE_SEEDS, Script, Step, run,
+};
 use rayon::prelude::*;
 
 const SEEDS: u64 = 1000;
@@ -66,6 +68,16 @@ fn consumers_subscribers_and_stock_end_right_in_the_first_watched_seeds() {
     };
     let seeds = (FIRST_WATCHED_SEED..FIRST_WATCHED_SEED + WATCHED_SEEDS).into_par_iter();
     assert!(seeds.filter(|seed| issues_stock(*seed)).count() > 0);
+}
+
+#[test]
+fn streams_and_lists_lose_nothing_and_bring_nothing_back_in_the_first_seeds_that_have_them() {
+    let reads_apart = |seed| match run(&Script::from_seed(seed), false) {
+        Ok(report) => report.probes.contains_key("a group was read at two cells apart"),
+        Err(failure) => panic!("seed {seed}: {failure}"),
+    };
+    let seeds = (QUEUE_SEEDS.start..QUEUE_SEEDS.start + WATCHED_SEEDS).into_par_iter();
+    assert!(seeds.filter(|seed| reads_apart(*seed)).count() > 0);
 }
 
 #[test]

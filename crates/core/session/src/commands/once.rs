@@ -30,7 +30,11 @@ pub(super) fn once(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Ne
     if !command.is_write {
         return Ok(session.run_data(command, call, now));
     }
-    Ok(start(session, prepare(session, token, command, call)?, now))
+    let write = prepare(session, token, command, call)?;
+    Ok(match command.blocking(call) {
+        Some(_) => session.wait_with_token(command, call, write),
+        None => start(session, write, now),
+    })
 }
 
 fn admit_token(session: &Session, text: &[u8]) -> Result<Token, Reply> {
@@ -86,6 +90,9 @@ impl Session {
         let command =
             call.first().and_then(|name| Command::find(name)).filter(|command| is_allowed && command.is_write);
         let Some(Ok((attempt, job))) = command.map(|command| prepare(self, token, command, call)) else { return false };
+        if command.is_some_and(|command| command.blocking(call).is_some()) {
+            return false;
+        }
         let batch = &self.once_batch;
         // A write over several ranges keeps its place only by running alone.
         let keeps_order = [&batch.writes[0].1, &job].iter().all(|job| self.is_one_range(&job.positions));
@@ -111,6 +118,12 @@ impl Drop for Claim<'_> {
 }
 
 impl Batch {
+    pub fn of((attempt, job): (Attempt, Job)) -> Self {
+        let mut batch = Self::default();
+        batch.add(attempt, job);
+        batch
+    }
+
     pub fn is_empty(&self) -> bool {
         self.writes.is_empty()
     }

@@ -117,15 +117,17 @@ const MESH_KEYS: [(&str, i32, i64); 4] = [("once", -4, 4), ("locate", 3, 2), ("k
 fn describe(name: &[u8]) -> Option<Reply> {
     if let Some(command) = Command::find(name) {
         let (keys, counted) = (key_layout(command), command.key_count_position());
-        let flags =
-            [if command.is_write { "write" } else { "readonly" }].into_iter().chain(counted.map(|_| "movablekeys"));
-        let specs = key_specs(keys, counted, command.is_write);
+        let keyword = command.keyword_before_keys();
+        let flags = [if command.is_write { "write" } else { "readonly" }].into_iter();
+        let flags = flags.chain(command.may_block().then_some("blocking"));
+        let flags = flags.chain((counted.is_some() || keyword.is_some()).then_some("movablekeys"));
+        let specs = key_specs(keys, (counted, keyword), command.is_write);
         return Some(entry(command.name, command.arity, flags, keys, Action::of(command), [specs, Vec::new()]));
     }
     let builtin = Builtin::find(name)?;
     let subcommand = |&(name, arity, at): &(&str, i32, i64)| {
         let (action, lists) =
-            (builtin.action(name.as_bytes()), [key_specs([at, at, 1], None, name == "once"), Vec::new()]);
+            (builtin.action(name.as_bytes()), [key_specs([at, at, 1], (None, None), name == "once"), Vec::new()]);
         entry(&format!("mesh|{name}"), arity, ["stale"], [at, at, 1], action, lists)
     };
     let subcommands = MESH_KEYS.iter().filter(|_| builtin.name == "mesh").map(subcommand).collect();
@@ -150,21 +152,30 @@ fn entry(
     Reply::Array(entry)
 }
 
-/// One for the keys in fixed places, and one for those that follow their number.
-fn key_specs([first, last, step]: [i64; 3], counted: Option<usize>, is_write: bool) -> Vec<Reply> {
+/// One for the keys in fixed places, and one for those that follow their number or a keyword.
+fn key_specs(
+    [first, last, step]: [i64; 3],
+    (counted, keyword): (Option<usize>, Option<&str>),
+    is_write: bool,
+) -> Vec<Reply> {
     let search = |kind: &str, spec| fields([("type", Reply::bulk(kind)), ("spec", spec)]);
-    let spec = |index: i64, kind, names: [&str; 3], values: [i64; 3]| {
+    let at = |index: i64| search("index", fields([("index", index.into())]));
+    let spec = |start: Reply, kind, names: [&str; 3], values: [i64; 3]| {
         let found = Reply::Map(names.map(Reply::bulk).into_iter().zip(values.map(Reply::Integer)).collect());
         fields([
             ("flags", Reply::Set(vec![Reply::status(if is_write { "RW" } else { "RO" })])),
-            ("begin_search", search("index", fields([("index", index.into())]))),
+            ("begin_search", start),
             ("find_keys", search(kind, found)),
         ])
     };
     let reach = if last < 0 { last } else { last - first };
-    let fixed = (first > 0).then(|| spec(first, "range", ["lastkey", "keystep", "limit"], [reach, step, 0]));
-    let counted = counted.map(|at| spec(at as i64, "keynum", ["keynumidx", "firstkey", "keystep"], [0, 1, 1]));
-    fixed.into_iter().chain(counted).collect()
+    let fixed = (first > 0).then(|| spec(at(first), "range", ["lastkey", "keystep", "limit"], [reach, step, 0]));
+    let counted =
+        counted.map(|index| spec(at(index as i64), "keynum", ["keynumidx", "firstkey", "keystep"], [0, 1, 1]));
+    let named =
+        keyword.map(|word| search("keyword", fields([("keyword", Reply::bulk(word)), ("startfrom", 1.into())])));
+    let named = named.map(|start| spec(start, "range", ["lastkey", "keystep", "limit"], [-1, 1, 2]));
+    fixed.into_iter().chain(counted).chain(named).collect()
 }
 
 /// The first key, the last key and the step, read off where the keys of a long call would be.

@@ -76,7 +76,10 @@ impl Transaction {
 }
 
 fn is_additive(command: &Command) -> bool {
-    is_sum(command) || ["append", "json.arrappend", "json.arrinsert", "json.strappend"].contains(&command.name)
+    let is_of_queue = command.is_write && matches!(command.group(), "list" | "stream");
+    is_sum(command)
+        || is_of_queue
+        || ["append", "json.arrappend", "json.arrinsert", "json.strappend"].contains(&command.name)
 }
 
 fn job_of(script: Script, positions: Vec<Position>, is_write: bool) -> Job {

@@ -380,6 +380,7 @@ impl Session {
         }
         let deadline = if self.may_wait(now) { self.due_at(now) } else { now.uptime };
         let Some(task) = &mut self.task else { return };
+        (self.presence != Presence::There).then(|| task.desert());
         let progress = task.poll(deadline, waker, now);
         let is_renewed = task.take_renewal();
         let (executor, table) = (&self.service.executor, &self.table);

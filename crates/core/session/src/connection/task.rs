@@ -62,6 +62,7 @@ struct Exchange {
     is_renewed: bool,
     is_lifted: bool,
     has_given_up: bool,
+    is_deserted: bool,
     wake_at: Option<Duration>,
     jobs: Vec<Job>,
     outcomes: Vec<Option<Outcome>>,
@@ -107,6 +108,11 @@ impl Task {
                 Progress::Waiting { jobs: std::mem::take(&mut exchange.jobs), wake_at: exchange.wake_at.take() }
             }
         }
+    }
+
+    /// Says that its client has closed its side.
+    pub(super) fn desert(&self) {
+        self.exchange.lock().is_deserted = true;
     }
 
     pub(super) fn has_deadline(&self) -> bool {
@@ -171,6 +177,11 @@ impl Port {
     /// Whether the cell is stopping. It waits for no task without a deadline, so one that can should answer now.
     pub fn is_stopping(&self) -> bool {
         self.service.is_stopping.load(Ordering::Acquire)
+    }
+
+    /// Whether the client has closed its side.
+    pub fn is_deserted(&self) -> bool {
+        self.exchange.lock().is_deserted
     }
 
     /// Waits for this, or until the cell is stopping.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Border, CellId, KeyDelta, Knowledge, Now, Spans, overlap};
+use cellmesh_crdt::{Blob, Border, CellId, KeyDelta, Knowledge, Now, Position, Spans, overlap};
 use cellmesh_map::Status;
 use cellmesh_mesh::View;
 use cellmesh_replica::{Access, Origin, Published, Record, Replica};
@@ -36,6 +36,8 @@ pub(super) struct Feed {
 pub(super) struct Announcer {
     feeds: BTreeMap<FeedId, Feed>,
     by_topic: BTreeMap<Topic, BTreeSet<FeedId>>,
+    /// How many feeds are for the one key at each position, and under `None` how many are for more keys.
+    by_position: BTreeMap<Option<Position>, usize>,
     name_bytes: usize,
     /// The next record of history to announce.
     position: u64,
@@ -84,6 +86,9 @@ impl Announcer {
             }
             let mut told = BTreeSet::new();
             for delta in &record.keys {
+                if [None, Some(delta.position)].iter().all(|at| !self.by_position.contains_key(at)) {
+                    continue;
+                }
                 for event in events_of(delta, replica, now) {
                     for id in
                         self.feeds_matching(&event).filter(|id| self.feeds[id].wants(delta)).cloned().collect_vec()
@@ -120,9 +125,10 @@ impl Announcer {
     fn feeds_matching(&self, event: &Event) -> impl Iterator<Item = &FeedId> {
         let channels = event.publications().map(|(channel, _)| channel);
         let exact = channels.clone().map(|name| self.by_topic.get(&Topic::new(false, name)));
+        let exact = exact.into_iter().chain([self.by_topic.get(&Topic::of_key(&event.key))]);
         let patterns = self.by_topic.range(Topic::new(true, Blob::default())..);
         let matching = patterns.filter(move |(topic, _)| channels.iter().any(|channel| topic.matches(channel)));
-        exact.into_iter().flatten().chain(matching.map(|(_, ids)| ids)).flatten()
+        exact.flatten().chain(matching.map(|(_, ids)| ids)).flatten()
     }
 
     /// Adds spans to a feed, and first announces what `since` does not cover there.
@@ -146,6 +152,7 @@ impl Announcer {
             known.spans.extend(feed.spans);
         } else {
             self.name_bytes += feed.topic.name.len();
+            *self.by_position.entry(feed.topic.key().map(Position::of)).or_default() += 1;
             self.by_topic.entry(feed.topic.clone()).or_default().insert(id.clone());
             self.feeds.insert(id.clone(), feed);
         }
@@ -213,6 +220,9 @@ impl Announcer {
     fn remove(&mut self, id: &FeedId) -> Option<Feed> {
         let feed = self.feeds.remove(id)?;
         self.name_bytes -= feed.topic.name.len();
+        let position = feed.topic.key().map(Position::of);
+        let left = self.by_position.remove(&position).filter(|count| *count > 1);
+        self.by_position.extend(left.map(|count| (position, count - 1)));
         if self.by_topic.get_mut(&feed.topic).is_some_and(|ids| ids.remove(id) && ids.is_empty()) {
             self.by_topic.remove(&feed.topic);
         }

@@ -1,4 +1,4 @@
-//! Waiting for the next change to keys that other cells hold, at no cost to the links meanwhile.
+//! Waiting for the next change to some keys, at no cost to the links meanwhile.
 //!
 //! A bell is an interest whose replicas end their part at the first change, and do not name it. It rings when any part ends,
 //! also for a move or a broken link. So whoever has looked since it was set misses no change by waiting for it.
@@ -33,8 +33,17 @@ pub(crate) enum BellState {
 impl Bell {
     /// For the keys that match the pattern, at the replicas where this user's kind of client reads.
     pub fn new(service: Arc<Service>, user: Arc<User>, is_led: bool, pattern: &[u8]) -> Self {
+        Self::of_topic(service, Interest::new(Topic::of_bell(pattern), user, is_led))
+    }
+
+    /// The same for one key.
+    pub fn of_key(service: Arc<Service>, user: Arc<User>, is_led: bool, key: &[u8]) -> Self {
+        Self::of_topic(service, Interest::new(Topic::of_key(key), user, is_led))
+    }
+
+    fn of_topic(service: Arc<Service>, interest: Interest) -> Self {
         let mut notifier = service.notifier();
-        let id = notifier.add_interest(Interest::new(Topic::of_bell(pattern), user, is_led));
+        let id = notifier.add_interest(interest);
         notifier.bells.insert(id, None);
         drop(notifier);
         Self { service, id }
@@ -46,12 +55,14 @@ impl Bell {
 
     /// Waits until it is in another state.
     pub async fn leave(&self, state: BellState) {
-        poll_fn(|context| {
-            let mut notifier = self.service.notifier();
-            notifier.bells.entry(self.id).and_modify(|waker| *waker = Some(context.waker().clone()));
-            if notifier.bell_state(self.id) == state { Poll::Pending } else { Poll::Ready(()) }
-        })
-        .await;
+        poll_fn(|context| if self.watch(context.waker()) == state { Poll::Pending } else { Poll::Ready(()) }).await;
+    }
+
+    /// Its state. `waker` is woken when that changes.
+    pub fn watch(&self, waker: &Waker) -> BellState {
+        let mut notifier = self.service.notifier();
+        notifier.bells.entry(self.id).and_modify(|known| *known = Some(waker.clone()));
+        notifier.bell_state(self.id)
     }
 }
 

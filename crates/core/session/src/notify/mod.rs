@@ -11,6 +11,7 @@
 mod announcer;
 mod bells;
 mod interest;
+mod lines;
 mod subscribers;
 mod topic;
 mod wire;
@@ -28,6 +29,7 @@ use cellmesh_forward::Forwarder;
 use cellmesh_mesh::View;
 use cellmesh_resp::Protocol;
 use interest::Interest;
+pub(crate) use lines::Place;
 use subscribers::Subscribers;
 pub(crate) use topic::Topic;
 use wire::{Ask, InterestId, Message, Outbox, Tell};
@@ -139,6 +141,7 @@ pub struct Notifier {
     subscribers: Subscribers,
     /// The interests that are bells which have yet to ring, each with who waits for it.
     bells: BTreeMap<InterestId, Option<Waker>>,
+    lines: lines::Lines,
     post: Post,
     checks: Checks,
     driver: Option<Waker>,
@@ -167,6 +170,7 @@ impl Notifier {
             stalled: BTreeMap::new(),
             subscribers,
             bells: BTreeMap::new(),
+            lines: Default::default(),
             post,
             checks: Checks::default(),
             driver,

@@ -49,8 +49,19 @@ impl Topic {
         Self { is_pattern: true, name: Blob::fused(KEYSPACE_PREFIX, keys), is_bell: true }
     }
 
+    /// Any change to one key.
+    pub(super) fn of_key(key: &[u8]) -> Self {
+        Self { is_pattern: false, ..Self::of_bell(key) }
+    }
+
+    /// The one key whose changes it matches, if it is such a topic.
+    pub(super) fn key(&self) -> Option<&[u8]> {
+        self.name.strip_prefix(KEYSPACE_PREFIX).filter(|_| !self.is_pattern)
+    }
+
     pub fn is_open_to(&self, user: &User) -> bool {
         match self.is_bell {
+            true if let Some(key) = self.key() => user.may_read(key),
             true => user.check(Builtin::mesh_action(b"changes")).is_ok(),
             false => user.may_subscribe(&self.name, self.is_pattern),
         }

@@ -6,7 +6,7 @@ use super::Stable;
 use crate::expiry::Expiry;
 use crate::number::{Item, Role, number_parts};
 use crate::value::{self, ASSIGNMENT};
-use crate::{Kind, json};
+use crate::{Kind, json, stream};
 
 /// How long `MESH CONFLICTS` lists a value that lost.
 pub const CONFLICT_KEPT_MS: u64 = 30 * 24 * 60 * 60 * 1_000;
@@ -22,7 +22,7 @@ pub(super) struct Loser<'a> {
 pub(super) fn find<'a>(unit: &'a Unit, expiry: &'a Expiry, stable: &'a Stable) -> impl Iterator<Item = Loser<'a>> {
     let is_assignment = |part: &&Part| match Kind::of(unit) {
         Some(Kind::Document) => json::is_assignment(part),
-        kind => kind.is_some() && *part.name == *ASSIGNMENT,
+        kind => kind.is_some() && *part.name == *ASSIGNMENT && !stream::is_record(&unit.name),
     };
     // Under a deadline that it has yet to see replaced, a replica may take the winner alone.
     let parts = if expiry.is_set_within(stable.has) { &unit.parts[..] } else { &[] };

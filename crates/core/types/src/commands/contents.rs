@@ -7,6 +7,7 @@ use cellmesh_crdt::{Blob, Key};
 use crate::entry::Entry;
 use crate::expiry::{self, End};
 use crate::kind::Kind;
+use crate::stream::portable;
 use crate::value::{self, ASSIGNMENT};
 
 pub(super) struct Contents {
@@ -25,7 +26,7 @@ impl Contents {
 
     pub fn read(entry: &mut Entry) -> Option<Self> {
         let kind = entry.kind()?;
-        let members = entry.members(kind, value::plain);
+        let members = if kind == Kind::Stream { portable::copy(entry) } else { entry.members(kind, value::plain) };
         let mut ends = expiry::ends_of_values(entry, members.iter().map(|(member, _)| kind.unit_name(member)));
         let deadline_ms = ends.first().map_or_else(|| entry.deadline_ms(), |end| end.last_ms);
         if ends.iter().all(|end| !end.is_in_parts && end.last_ms == deadline_ms) {

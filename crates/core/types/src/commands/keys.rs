@@ -5,6 +5,7 @@ use cellmesh_resp::Reply;
 use itertools::Itertools;
 
 use super::contents::Contents;
+use super::portable;
 use crate::arguments::{Args, integer, keyword, value_of};
 use crate::command::{Command, KeyLayout, Keys};
 use crate::entry::Entry;
@@ -36,6 +37,7 @@ fn read_any(keys: &mut Keys, args: Args) -> Outcome {
     let Some(kind) = keys.with(args[0], Entry::kind) else { return Ok(Reply::Null) };
     let mut run = |name: &str, args| Command::find(name.as_bytes()).expect("it is in the table").run_within(keys, args);
     let deadline = run("pexpiretime", &args[..1])?;
+    let mut listed = Vec::new();
     let contents = match kind {
         Kind::String => run("get", &args[..1]),
         Kind::Document => run("json.get", &args[..1]),
@@ -44,17 +46,24 @@ fn read_any(keys: &mut Keys, args: Args) -> Outcome {
         Kind::Ranked => run("zscan", args),
         Kind::Set => run("sscan", args),
         Kind::Graph => run("edge.scan", args),
+        Kind::List | Kind::Stream => {
+            let contents;
+            (contents, listed) = keys.with(args[0], |entry| portable::page(entry, kind, &args[1..]))?;
+            Ok(contents)
+        }
     }?;
-    let ends = if has_ends { keys.with(args[0], |entry| ends_of(entry, kind, &contents)) } else { Vec::new() };
+    let ends = if has_ends { keys.with(args[0], |entry| ends_of(entry, kind, &contents, listed)) } else { Vec::new() };
     Ok(Reply::Array([Reply::status(kind.name()), deadline, contents].into_iter().chain(ends).collect()))
 }
 
 /// The last end of the value, or of each member on the page. Then, if any, the indexes of those that end in parts.
-fn ends_of(entry: &mut Entry, kind: Kind, contents: &Reply) -> Vec<Reply> {
+/// A list's or a stream's page comes with the names of its units.
+fn ends_of(entry: &mut Entry, kind: Kind, contents: &Reply, listed: Vec<Blob>) -> Vec<Reply> {
     let page = contents.as_list().and_then(|page| page.get(1)?.as_list()).unwrap_or_default();
     let words = page.iter().map(|word| word.as_bytes().unwrap_or_default());
     let ends = match kind {
         Kind::String | Kind::Document | Kind::Stock => expiry::ends_of_values(entry, [[kind.tag()]].into_iter()),
+        Kind::List | Kind::Stream => expiry::ends_of_values(entry, listed.into_iter()),
         Kind::Set => expiry::ends_of_values(entry, words.map(|member| kind.unit_name(member))),
         Kind::Hash | Kind::Ranked => {
             expiry::ends_of_values(entry, words.step_by(2).map(|member| kind.unit_name(member)))

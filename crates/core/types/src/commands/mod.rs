@@ -7,13 +7,16 @@ mod graphs;
 mod hashes;
 mod keys;
 mod lifetimes;
+mod lists;
 mod members;
 mod paths;
+mod portable;
 mod ranked;
 mod restore;
 mod sampling;
 mod scans;
 mod sets;
+pub(crate) mod streams;
 mod strings;
 
 use crate::Command;
@@ -31,6 +34,8 @@ pub(crate) const FAMILIES: &[(&str, &[Command])] = &[
     ("sortedset", ranked::members::COMMANDS),
     ("sortedset", ranked::ranges::COMMANDS),
     ("graph", graphs::COMMANDS),
+    ("list", lists::COMMANDS),
+    ("stream", streams::COMMANDS),
     ("stock", crate::stock::COMMANDS),
     ("admin", crate::stock::OPERATORS_COMMANDS),
 ];

@@ -7,8 +7,10 @@ use std::ops::ControlFlow;
 
 use cellmesh_crdt::{Key, Vector};
 use cellmesh_resp::Reply;
+use itertools::Itertools;
 
 use super::contents::{Contents, by_end};
+use super::portable::Pair;
 use crate::arguments::{Args, integer, keyword};
 use crate::command::Command;
 use crate::entry::Entry;
@@ -21,6 +23,7 @@ use crate::value::{self, ASSIGNMENT};
 pub(super) const COMMANDS: &[Command] = &[
     Command::write("key.restore", -6, restore),
     Command::write("key.add", -5, add),
+    Command::write("key.put", -5, put),
     Command::read("key.writes", 2, writes),
     Command::read("key.seen", 3, seen),
 ];
@@ -36,19 +39,55 @@ fn restore(entry: &mut Entry, args: Args) -> Outcome {
         _ => return Err(Failure::SYNTAX),
     };
     let deadline_ms = deadline(args[2])?;
-    let contents = Contents { deadline_ms, ..parse(args[1], &args[3..])? };
-    if !is_new && !contents.kind.is_collection() {
+    let kind = kind_named(args[1])?;
+    let (contents, pairs) = match kind.is_sequence() {
+        true => (None, Pair::parse_all(kind, &args[3..])?),
+        false => (Some(Contents { deadline_ms, ..parse(args[1], &args[3..])? }), Vec::new()),
+    };
+    if !is_new && !kind.is_collection() {
         return Err(Failure::new("ERR XX is for the further members of a collection"));
     }
     let fits = match is_new {
         true => !entry.exists() && deadline_ms.is_none_or(|deadline_ms| deadline_ms > entry.clock_ms()),
-        false => entry.kind() == Some(contents.kind),
+        false => entry.kind() == Some(kind),
     };
     if fits {
         entry.fix_time(TIME_MS);
-        if is_new { _ = contents.write(entry, false) } else { contents.add_absent(entry) }
+        match contents {
+            Some(contents) if is_new => _ = contents.write(entry, false),
+            Some(contents) => contents.add_absent(entry),
+            None => {
+                is_new.then(|| entry.delete());
+                pairs.into_iter().for_each(|pair| pair.write(entry, false));
+                deadline_ms.filter(|_| is_new).inspect(|_| entry.set_deadline(deadline_ms));
+            }
+        }
     }
     Ok(fits.into())
+}
+
+/// `type member value [member value …]`, for a list or a stream. Sent again, it changes nothing.
+fn put(entry: &mut Entry, args: Args) -> Outcome {
+    let kind = kind_named(args[0]).ok().filter(|kind| kind.is_sequence());
+    let kind = kind.ok_or(Failure::new("ERR KEY.PUT takes a list or a stream"))?;
+    let pairs = Pair::parse_all(kind, &args[1..])?;
+    entry.expect(kind)?;
+    pairs.into_iter().for_each(|pair| pair.write(entry, true));
+    Ok(Reply::OK)
+}
+
+/// [`add`] for a list or a stream. What is there stays as it is.
+fn add_pairs(entry: &mut Entry, kind: Kind, rows: &[[&[u8]; 3]]) -> Outcome {
+    let rows = rows.iter().map(|[end, member, value]| Ok((deadline(end)?, Pair::parse(kind, member, value)?)));
+    let mut rows = rows.collect::<Outcome<Vec<_>>>()?;
+    rows.retain(|(end_ms, _)| end_ms.is_none_or(|end_ms| end_ms > entry.clock_ms()));
+    entry.expect(kind)?;
+    let count = rows.len();
+    // They keep their order, since a group must follow the entries.
+    for (end_ms, pairs) in &rows.into_iter().chunk_by(|(end_ms, _)| *end_ms) {
+        entry.write_until(end_ms, |entry| pairs.for_each(|(_, pair)| pair.write(entry, false)));
+    }
+    Ok(Reply::count(count))
 }
 
 /// `type deadline item [deadline item …]`. A member that is there already keeps the later of its two ends.
@@ -56,13 +95,16 @@ fn add(entry: &mut Entry, args: Args) -> Outcome {
     let kind = kind_named(args[0])?;
     let item_words = match kind {
         Kind::Set => 1,
-        Kind::Hash | Kind::Ranked => 2,
+        Kind::Hash | Kind::Ranked | Kind::List | Kind::Stream => 2,
         Kind::Graph => 4,
         _ => return Err(Failure::new("ERR only the members of a collection can have their own ends")),
     };
     let (rows, mut members) = (args[1..].chunks_exact(1 + item_words), BTreeMap::new());
     if !rows.remainder().is_empty() {
         return Err(Failure::wrong_arity("key.add"));
+    }
+    if kind.is_sequence() {
+        return add_pairs(entry, kind, args[1..].as_chunks().0);
     }
     for row in rows {
         let (end_ms, item) = (deadline(row[0])?, parse(args[0], &row[1..])?.members.into_iter());
@@ -115,8 +157,8 @@ fn deadline(word: &[u8]) -> Outcome<Option<u64>> {
 
 fn kind_named(name: &[u8]) -> Outcome<Kind> {
     let is_named = |kind: &Kind| name.eq_ignore_ascii_case(kind.name().as_bytes());
-    let kinds = [Kind::String, Kind::Document, Kind::Hash, Kind::Set, Kind::Ranked, Kind::Graph];
-    kinds.into_iter().find(is_named).ok_or(Failure::new("ERR no key of that type can be restored"))
+    let mut kinds = Kind::ALL.into_iter().filter(|kind| *kind != Kind::Stock);
+    kinds.find(is_named).ok_or(Failure::new("ERR no key of that type can be restored"))
 }
 
 /// Has the type's own command check the items and give them their stored form.

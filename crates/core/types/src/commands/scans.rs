@@ -18,7 +18,7 @@ use crate::{check_pattern, glob_matches, index, value};
 const ONE_PAGE_MEMBERS_MAX: usize = 128;
 
 /// A page ends once it has this much, so that large members cannot make it too large to send.
-const PAGE_BYTES: usize = 4 << 20;
+pub(super) const PAGE_BYTES: usize = 4 << 20;
 
 /// So many steps of matching count as one of those bytes, so that no pattern can make a page take long.
 const MATCH_STEPS_PER_BYTE: usize = 16;

@@ -6,8 +6,8 @@ use super::{EXPIRY_UNIT, Expiry, expire_unit};
 use crate::entry::Entry;
 use crate::kind::Kind;
 use crate::memory_key::{MemoryKey, Surroundings};
-use crate::number;
 use crate::value::{self, Text};
+use crate::{number, stream};
 
 /// How a present value ends.
 #[derive(Clone, Copy, Default)]
@@ -34,7 +34,7 @@ pub(crate) fn ends_of_values(entry: &mut Entry, names: impl Iterator<Item = impl
             let mut later = MemoryKey::new(Surroundings { clock_ms, ..surroundings.clone() });
             later.replace_unit(stored.clone());
             expire_unit(&mut later, name, &expiry, clock_ms);
-            let left = later.unit(name).filter(|left| value::is_visible(left, closings));
+            let left = later.unit(name).filter(|left| value::is_visible(left, closings) || stream::is_record(name));
             is_outlived |= left.is_some();
             let Some(left) = left.filter(|left| has_some_of(left, &shown, closings)) else { return true };
             is_in_parts |= *left != shown && value::plain(left, closings) != value::plain(&shown, closings);

@@ -9,6 +9,7 @@ mod orders;
 mod rank_tree;
 mod ranking;
 mod remains;
+mod sorted;
 mod stored;
 mod writers;
 
@@ -25,6 +26,7 @@ use self::orders::{Hashed, Incoming, Order, Placing};
 pub(crate) use self::rank_tree::RankTree;
 pub(crate) use self::ranking::{Border, Ranking};
 pub(crate) use self::remains::{Occupied, few_occupied, note_vacancy};
+pub(crate) use self::sorted::sorted;
 pub use self::stored::derive;
 pub(crate) use self::stored::numbered_count;
 pub(crate) use self::writers::Writers;
@@ -33,6 +35,7 @@ use crate::expiry::{Searches, Survivors};
 use crate::kind::{Kind, Tags, for_each_unit, scan_prefix};
 use crate::number::{self, Amount};
 use crate::screened::Screening;
+use crate::stream::backlog::Remembered;
 use crate::{json, value};
 
 /// How many removed numbers may be stepped over in search of a member before it pays to keep a count.
@@ -50,6 +53,8 @@ pub(crate) struct Indexes {
     /// In place of that order, in a large key.
     milestones: Option<Box<Milestones>>,
     by_target: Option<Box<Order<Incoming>>>,
+    sorted: Option<Box<sorted::InMemory>>,
+    pub(crate) stream: Option<Box<Remembered>>,
     writers: Option<Box<Writers>>,
     occupied: Option<Box<Occupied>>,
     /// Whether the closings give some unit another worth than the stored index does, if that has been looked into.
@@ -242,6 +247,7 @@ impl Memo for Indexes {
         self.by_hash.iter_mut().for_each(|order| order.before_change(unit, &self.closings));
         self.milestones.iter_mut().for_each(|milestones| milestones.count(unit, &self.closings, -1));
         self.by_target.iter_mut().for_each(|order| order.before_change(unit, &self.closings));
+        self.sorted.iter_mut().for_each(|sorted| sorted.before_change(unit));
     }
 
     fn after_change(&mut self, unit: &Unit) {
@@ -252,6 +258,8 @@ impl Memo for Indexes {
         self.by_hash.iter_mut().for_each(|order| order.after_change(unit, &self.closings));
         self.milestones.iter_mut().for_each(|milestones| milestones.count(unit, &self.closings, 1));
         self.by_target.iter_mut().for_each(|order| order.after_change(unit, &self.closings));
+        self.sorted.iter_mut().for_each(|sorted| sorted.after_change(unit));
+        self.stream.iter_mut().for_each(|stream| stream.after_change(unit));
         self.writers.iter_mut().for_each(|writers| writers.note(unit));
         self.screening.iter_mut().for_each(|screening| screening.after_change(unit, &self.closings));
         self.searches.after_change(unit, &self.closings);
@@ -264,6 +272,8 @@ impl Memo for Indexes {
             + self.by_hash.as_ref().map_or(0, |order| order.memory_bytes())
             + self.milestones.as_ref().map_or(0, |milestones| milestones.memory_bytes())
             + self.by_target.as_ref().map_or(0, |order| order.memory_bytes())
+            + self.sorted.as_ref().map_or(0, |sorted| sorted.memory_bytes())
+            + self.stream.as_ref().map_or(0, |stream| stream.memory_bytes())
             + self.writers.as_ref().map_or(0, |writers| writers.len() * 2 * size_of::<Blob>())
             + self.occupied.as_ref().map_or(0, |occupied| occupied.len() * 2 * size_of::<Blob>())
             + self.cursors.as_ref().map_or(0, |cursors| cursors.len() * 2 * size_of::<Blob>())

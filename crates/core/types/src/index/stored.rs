@@ -14,7 +14,7 @@ use crate::number::{self, Item, Role, WHOLE_UNIT};
 use crate::payload::{self, Buffer};
 use crate::value;
 
-/// The tallies below this one count the units with each tag. Stock has its [`tally_of`] further up.
+/// The tallies below this one count the units with each tag. Later types have their [`tally_of`] further up.
 const NEGATIVE_ZEROS: usize = 7;
 const FOLDED_UNITS: usize = 8;
 /// Plus a tag, it counts the members of that type that show.
@@ -22,8 +22,13 @@ const SHOWN: usize = 8;
 
 /// The tally of a type's units.
 pub(super) fn tally_of(kind: Kind) -> usize {
-    // A string has no members to count there.
-    if kind == Kind::Stock { SHOWN + usize::from(Kind::String.tag()) } else { kind.tag().into() }
+    // Those three have no members to count there.
+    match kind {
+        Kind::Stock => SHOWN + usize::from(Kind::String.tag()),
+        Kind::List => SHOWN + usize::from(Kind::Document.tag()),
+        Kind::Stream => SHOWN + usize::from(Kind::Stock.tag()),
+        Kind::String | Kind::Document | Kind::Hash | Kind::Ranked | Kind::Set | Kind::Graph => kind.tag().into(),
+    }
 }
 
 /// The first bytes of entries. The scores come first, so that an entry's rank is its member's.
@@ -41,6 +46,9 @@ pub fn derive(unit: &Unit) -> Derived {
         derived.tallies = u16::from(!unit.parts.is_empty());
         return derived;
     };
+    if kind.is_sequence() {
+        return Derived { tallies: 1 << tally_of(kind), entries: super::sorted::entries_of(unit) };
+    }
     let shows = kind.is_collection() && value::is_visible(unit, &[]);
     derived.tallies = 1 << tally_of(kind) | u16::from(shows) << (SHOWN + usize::from(kind.tag()));
     if let Some(score) = (kind == Kind::Ranked).then(|| value::score(unit, &[])).flatten() {
@@ -87,8 +95,13 @@ pub(super) fn tags(index: &dyn Index) -> Tags {
     tags
 }
 
+/// How many members show. Every unit of a list or a stream counts.
 pub(super) fn count(index: &dyn Index, kind: Kind) -> usize {
-    if kind.is_collection() { index.tally(SHOWN + usize::from(kind.tag())) } else { 0 }
+    match kind {
+        _ if kind.is_sequence() => index.tally(tally_of(kind)),
+        _ if kind.is_collection() => index.tally(SHOWN + usize::from(kind.tag())),
+        _ => 0,
+    }
 }
 
 /// An entry that sorts as [`Scored`] does or, with `is_after`, after every member with that score.

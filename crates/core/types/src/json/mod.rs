@@ -15,7 +15,7 @@ mod meter;
 mod node;
 mod path;
 mod pattern;
-mod place;
+pub(crate) mod place;
 mod read;
 mod scalars;
 mod select;

@@ -45,6 +45,7 @@ pub enum Promise {
     SubscribersHearOfChanges,
     FollowersEndEqual,
     StockIsIssuedOnce,
+    QueuesKeepTheirJobs,
     RepliesComeInTime,
     PoolsOutliveAHome,
     StoppingAndSlowHomesFailNothing,

@@ -7,6 +7,7 @@ use cellmesh_resp::Reply;
 
 use super::bounds::{By, Stretch};
 use crate::arguments::{self, Args, integer, keyword};
+use crate::blocking::timeout_ms;
 use crate::command::{Command, KeyLayout, Keys};
 use crate::entry::Entry;
 use crate::failure::{Failure, Outcome};
@@ -29,7 +30,15 @@ pub(crate) const COMMANDS: &[Command] = &[
     Command::write("zpopmin", -2, |entry, args| pop(entry, args, false)),
     Command::write("zpopmax", -2, |entry, args| pop(entry, args, true)),
     Command::write_many("zmpop", -4, KeyLayout::Counted, pop_from_first),
+    Command::write_many("bzpopmin", -3, KeyLayout::AllBut(1), |keys, args| pop_one(keys, args, false)),
+    Command::write_many("bzpopmax", -3, KeyLayout::AllBut(1), |keys, args| pop_one(keys, args, true)),
+    Command::write_many("bzmpop", -5, KeyLayout::CountedSecond, |keys, args| {
+        arguments::multi_pop(&args[1..], ENDS)?;
+        timeout_ms(args[0]).and_then(|_| pop_from_first(keys, &args[1..]))
+    }),
 ];
+
+const ENDS: [&str; 2] = ["min", "max"];
 
 struct Query<'a> {
     stretch: Stretch<'a>,
@@ -137,26 +146,24 @@ fn pop(entry: &mut Entry, args: Args, is_highest: bool) -> Outcome {
 }
 
 fn pop_from_first(keys: &mut Keys, args: Args) -> Outcome {
-    let (names, [end, options @ ..]) = arguments::counted_keys(args)? else { return Err(Failure::SYNTAX) };
-    let is_highest = match &*keyword(end) {
-        b"min" => false,
-        b"max" => true,
-        _ => return Err(Failure::SYNTAX),
-    };
-    let (count, rest) = match options {
-        [option, count, rest @ ..] if option.eq_ignore_ascii_case(b"count") => {
-            (arguments::count(count, 1, Failure::new("ERR count should be greater than 0"))?, rest)
-        }
-        rest => (1, rest),
-    };
-    if !rest.is_empty() {
-        return Err(Failure::SYNTAX);
-    }
+    let (names, is_highest, count) = arguments::multi_pop(args, ENDS)?;
     for name in names {
         let items = keys.with(name, |entry| Query::from_end(is_highest, count).take(entry))?;
         if !items.is_empty() {
             let pairs = items.into_iter().map(|item| Reply::Array(flat_pair(item).into()));
             return Ok(Reply::Array(vec![Reply::bulk(name), Reply::Array(pairs.collect())]));
+        }
+    }
+    Ok(Reply::NullArray)
+}
+
+/// A session runs it again when a key has changed.
+fn pop_one(keys: &mut Keys, args: Args, is_highest: bool) -> Outcome {
+    let (timeout, names) = args.split_last().ok_or(Failure::SYNTAX)?;
+    timeout_ms(timeout)?;
+    for name in names {
+        if let Some(item) = keys.with(name, |entry| Query::from_end(is_highest, 1).take(entry))?.pop() {
+            return Ok(Reply::Array([Reply::bulk(name)].into_iter().chain(flat_pair(item)).collect()));
         }
     }
     Ok(Reply::NullArray)

@@ -1,4 +1,4 @@
-//! Ranks for new elements of an array.
+//! Ranks for new elements of an array or a list.
 //!
 //! A rank reads as a fraction, whose digits end with the name of its write. A new one lies between its neighbours', so
 //! ranks grow where many inserts meet. Halving the room costs a bit for each insert. But inserts at one index, at a rising
@@ -45,21 +45,51 @@ impl Opening {
             Some(Step::Added { gap, .. } | Step::Original { index: gap, .. }) => *gap,
             Some(Step::Field(_)) | None => LAST_GAP,
         };
-        let lows = || before.iter().rev().map_while(|step| rank_in(*step, gap));
-        let highs = || after.iter().map_while(|step| rank_in(*step, gap));
-        let (low, high) = (lows().next().map(Place::from), highs().next().map(Place::from));
-        Self { gap, likely: high.as_ref().and_then(|_| likely_side(lows(), highs())), low, high }
+        let lows = before.iter().rev().map_while(|step| rank_in(*step, gap));
+        let highs = after.iter().map_while(|step| rank_in(*step, gap));
+        Self { gap, ..Self::among(lows, highs) }
+    }
+
+    /// The spot between the neighbours with these ranks, which come nearest first.
+    pub fn among<'a>(
+        lows: impl Iterator<Item = &'a [u8]> + Clone,
+        highs: impl Iterator<Item = &'a [u8]> + Clone,
+    ) -> Self {
+        let (low, high) = (lows.clone().next().map(Place::from), highs.clone().next().map(Place::from));
+        Self {
+            gap: LAST_GAP,
+            likely: low.as_ref().and(high.as_ref()).and_then(|_| likely_side(lows, highs)),
+            low,
+            high,
+        }
     }
 
     /// The places of new elements, in order, given a rising name for each.
     pub fn places(&self, array: &[u8], names: &[Name]) -> Vec<Place> {
+        let stem = names.first().map(|first| self.stem(first)).unwrap_or_default();
+        names.iter().map(|name| Step::Added { gap: self.gap, rank: &extended(&stem, name) }.from(array)).collect()
+    }
+
+    /// What the new ranks start with, given the first of the rising names that end them.
+    pub fn stem(&self, first: &Name) -> Vec<u8> {
         let (low, high) = (self.low.as_deref(), self.high.as_deref());
         // Appends share their neighbour's stem, so that those of one actor stay together.
         let last = low.filter(|_| high.is_none()).and_then(<[u8]>::split_last_chunk);
-        let shared = last.filter(|(_, left)| names.first().is_some_and(|first| first > *left));
-        let stem = shared.map_or_else(|| stem_between(low, high, self.likely), |(stem, _)| stem.to_vec());
-        names.iter().map(|name| Step::Added { gap: self.gap, rank: &extended(&stem, name) }.from(array)).collect()
+        let shared = last.filter(|(_, left)| first > *left);
+        shared.map_or_else(|| stem_between(low, high, self.likely), |(stem, _)| stem.to_vec())
     }
+}
+
+/// Whether bytes from outside are a rank with room on both sides.
+pub fn is_well_formed(rank: &[u8]) -> bool {
+    let (levels, rest) = rank.as_chunks::<LEVEL_BYTES>();
+    let has_room = levels.last().is_some_and(|last| last[1..].iter().any(|digit| *digit > 0));
+    rest.is_empty() && has_room && levels.iter().all(|level| level[0] == LEVEL)
+}
+
+/// A rank that is the same at every cell, and rises with the index.
+pub fn of_index(index: u32) -> Vec<u8> {
+    [&[LEVEL][..], &(1 << 63 | u64::from(index) << 16).to_be_bytes(), &[0; NAME_BYTES]].concat()
 }
 
 fn rank_in(step: Step<'_>, wanted: u32) -> Option<&[u8]> {

@@ -1,0 +1,189 @@
+//! Commands that wait for an element or an entry, and those that ask several cells for one in turn.
+//!
+//! Each *look* is an ordinary job, so a replica keeps nothing for a waiting client but a [`Bell`]. That rings for a merged
+//! write as for any other, and also when its key moves.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::{Poll, Waker};
+use std::time::Duration;
+
+use cellmesh_crdt::{Blob, Position};
+use cellmesh_replica::Lsn;
+use cellmesh_resp::Reply;
+use cellmesh_types::{Blocking, Command, Look};
+
+use super::{Ending, Next, Port, ReadMode, Session};
+use crate::access::User;
+use crate::commands::{Batch, NOT_AUTHENTICATED};
+use crate::forward::{Failure, Goal, Job};
+use crate::notify::{Bell, BellState, Place};
+use crate::work::{Attempt, Work, encode_request};
+
+/// While no replica has taken a bell, as when none is in reach, the client looks this often, and so gets the error.
+const UNSET_BELL_PAUSE: Duration = Duration::from_secs(1);
+
+/// How a command asks for its keys.
+enum Search {
+    /// With one look for all of them, or one for each.
+    Plain(Vec<Look>, ReadMode),
+    /// A look that finds nothing does not use up the token.
+    WithToken(Box<(Attempt, Job)>),
+}
+
+impl Search {
+    /// The reply, unless there was nothing.
+    async fn run(&mut self, command: &Command, port: &Port) -> Result<Option<Ending>, Failure> {
+        let (looks, mode) = match self {
+            Self::Plain(looks, mode) => (looks, *mode),
+            Self::WithToken(write) => {
+                let ending = Batch::of((**write).clone()).forward(port.clone()).await?;
+                return Ok(Some(ending).filter(|it| !matches!(it, Ending::Encoded(reply, _) if Look::is_nil(reply))));
+            }
+        };
+        let mut found = Vec::new();
+        for look in looks {
+            let args = look.args();
+            let positions = command.keys(&args).iter().map(|key| Position::of(key)).collect();
+            let work = Work::of_command(command, encode_request(&args), mode);
+            let job = Job { work, positions, is_write: command.is_write, goal: Goal::Run };
+            match port.run(job).await.into_reply() {
+                Ok(reply) if look.has_found_nothing(&reply) => {}
+                Ok(reply) if command.group() == "stream" && !reply.starts_with(b"-") => found.push(reply),
+                // An error would say that no entry was given.
+                _ if command.is_write && !found.is_empty() => break,
+                reply => return Ok(Some(Ending::Encoded(reply?, Lsn::default()))),
+            }
+        }
+        Ok(joined(found).map(|reply| Ending::Encoded(reply, Lsn::default())))
+    }
+}
+
+/// One array or map, from some that have one element each.
+fn joined(mut replies: Vec<Blob>) -> Option<Blob> {
+    let [first, _, ..] = &replies[..] else { return replies.pop() };
+    let mut all = format!("{}{}\r\n", char::from(first[0]), replies.len()).into_bytes();
+    replies.iter().for_each(|reply| all.extend_from_slice(reply.get(b"*1\r\n".len()..).unwrap_or_default()));
+    Some(all.into())
+}
+
+/// One key that a client waits for.
+struct Awaited {
+    key: Blob,
+    place: Option<Place>,
+    /// With its state when the last look began. Only the first in line has one.
+    bell: Option<(Bell, BellState)>,
+}
+
+struct Waiting {
+    user: Arc<User>,
+    is_led: bool,
+    keys: Vec<Awaited>,
+}
+
+impl Waiting {
+    /// Sets the bells that are missing, and returns whether one has changed since the last look began.
+    fn has_news(&mut self, port: &Port, waker: &Waker) -> bool {
+        let mut has_news = false;
+        for Awaited { key, place, bell } in &mut self.keys {
+            if bell.is_some() || place.as_ref().is_none_or(|place| place.is_first(waker)) {
+                let new =
+                    || (Bell::of_key(port.service.clone(), self.user.clone(), self.is_led, key), BellState::Asked);
+                let (bell, before) = bell.get_or_insert_with(new);
+                has_news |= bell.watch(waker) != *before;
+            }
+        }
+        has_news
+    }
+
+    fn begin_look(&mut self) {
+        for Awaited { bell, .. } in &mut self.keys {
+            bell.iter_mut().for_each(|(bell, before)| *before = bell.state());
+            bell.take_if(|(_, before)| *before == BellState::Rung);
+        }
+    }
+
+    /// Returns whether to look again. The command ends at this uptime.
+    async fn wait(&mut self, port: &Port, until: Duration) -> bool {
+        let look_at = port.now().uptime + UNSET_BELL_PAUSE;
+        poll_fn(|context| {
+            let now = port.now().uptime;
+            // An element must not be taken for a client that has gone.
+            if port.is_stopping() || port.is_deserted() || now >= until {
+                return Poll::Ready(false);
+            }
+            let has_news = self.has_news(port, context.waker());
+            let is_unset = self.keys.iter().any(|it| matches!(it.bell, Some((_, BellState::Asked))));
+            if has_news || (is_unset && now >= look_at) {
+                return Poll::Ready(true);
+            }
+            let wake_at = if is_unset { until.min(look_at) } else { until };
+            if wake_at < Duration::MAX {
+                _ = pin!(port.sleep(wake_at - now)).poll(context);
+            }
+            Poll::Pending
+        })
+        .await
+    }
+}
+
+impl Session {
+    /// Starts a command that may wait, or whose keys must be asked for one by one. It leaves any other alone.
+    #[inline]
+    pub(super) fn run_search(&mut self, command: &'static Command, args: &[&[u8]], at: &[Position]) -> Option<Next> {
+        let is_apart = at.len() > 1 && !self.is_one_range(at) && !self.is_local(at);
+        let each = is_apart.then(|| command.look_at_each_key(args)).flatten();
+        let blocking = command.blocking(args);
+        (each.is_some() || blocking.is_some()).then(|| {
+            let looks = each.unwrap_or_else(|| vec![command.look(args)]);
+            self.search(command, args, Search::Plain(looks, self.ahead.mode), blocking)
+        })
+    }
+
+    /// The same for a command that waits under a token.
+    pub fn wait_with_token(&mut self, command: &'static Command, args: &[&[u8]], write: (Attempt, Job)) -> Next {
+        self.search(command, args, Search::WithToken(write.into()), command.blocking(args))
+    }
+
+    fn search(
+        &self,
+        command: &'static Command,
+        args: &[&[u8]],
+        mut search: Search,
+        blocking: Option<Blocking>,
+    ) -> Next {
+        let Some(user) = self.user.clone() else { return NOT_AUTHENTICATED.into() };
+        if !self.is_settled() || self.has_task() {
+            return Next::Later;
+        }
+        let whole = command.look(args);
+        let is_led = self.is_on_cluster_port();
+        self.task(async move |port| {
+            let began_at = port.now().uptime;
+            let found = search.run(command, &port).await?;
+            let (None, Some(Blocking { timeout, keys, takes })) = (&found, blocking) else {
+                return Ok(found.unwrap_or(Reply::NullArray.into()));
+            };
+            let until = timeout.map_or(Duration::MAX, |timeout| began_at + timeout);
+            let awaited = |key: Blob| {
+                let place = takes.clone().map(|takes| Place::take(port.service.clone(), (key.clone(), takes)));
+                Awaited { key, place, bell: None }
+            };
+            let mut waiting = Waiting { user, is_led, keys: keys.into_iter().map(awaited).collect() };
+            loop {
+                port.lift_deadline();
+                let has_news = waiting.wait(&port, until).await;
+                port.renew_deadline();
+                if !has_news {
+                    return Ok(Reply::NullArray.into());
+                }
+                waiting.user.check_command(command, &whole.args())?;
+                waiting.begin_look();
+                if let Some(ending) = search.run(command, &port).await? {
+                    return Ok(ending);
+                }
+            }
+        })
+    }
+}

@@ -1,0 +1,74 @@
+//! Streams: entries by id, and groups that are given each entry however late it comes.
+//!
+//! A dark cell adds entries whose ids lie in the past, so no id can say how far a group has read. Each entry therefore has a
+//! *ticket* too: its place in the [*lane*](lanes) of the run that added it. A [group](group) keeps a *mark* for each lane. See
+//! `journal/streams.md`.
+
+pub(crate) mod backlog;
+pub(crate) mod entries;
+pub(crate) mod group;
+pub(crate) mod id;
+pub(crate) mod lanes;
+pub(crate) mod layout;
+pub(crate) mod pending;
+pub(crate) mod portable;
+pub(crate) mod trim;
+
+use cellmesh_crdt::{Blob, Key, Unit};
+use smallvec::{SmallVec, smallvec};
+
+use self::entries::Stamp;
+use self::group::Birth;
+use self::id::Id;
+use self::layout::Role;
+use self::pending::Holder;
+use crate::index::sorted;
+use crate::payload;
+use crate::value::{self, ASSIGNMENT};
+
+/// Whether the unit makes its stream exist. What a reader leaves beside a concurrent deletion does not.
+pub(crate) fn is_visible(unit: &Unit) -> bool {
+    Role::of(&unit.name).is_some_and(|role| role <= Role::Birth) && !unit.versions(ASSIGNMENT).is_empty()
+}
+
+pub(crate) fn exists(key: &mut dyn Key) -> bool {
+    !sorted(key).between(&Role::Entry.prefix(), &Role::Birth.prefix()).is_empty()
+}
+
+/// Whether the unit's concurrent versions all count, so that none of them is a conflict.
+pub(crate) fn is_record(unit_name: &[u8]) -> bool {
+    Role::of(unit_name).is_some_and(|role| role != Role::Entry)
+}
+
+/// The unit's name. An entry is also found by its ticket, and a pending one by its consumer.
+pub(crate) fn index_entries(unit: &Unit) -> SmallVec<[Blob; 2]> {
+    let Some((role, payload)) = Role::of(&unit.name).zip(value::assigned(unit)) else { return SmallVec::new() };
+    let second = match role {
+        Role::Entry => Stamp::split(payload).map(|(stamp, _)| layout::by_ticket(stamp.ticket, Id::ending(&unit.name))),
+        Role::Pending => match Holder::of(unit) {
+            Some(holder) => Some(layout::by_consumer(&unit.name, &holder.consumer)),
+            None => return SmallVec::new(),
+        },
+        Role::Progress => return SmallVec::new(),
+        _ => None,
+    };
+    let mut entries = smallvec![unit.name.clone()];
+    Extend::extend(&mut entries, second.map(|entry| Blob::new(&entry)));
+    entries
+}
+
+/// The keyspace event for a change to a unit, and whether it is a removal.
+pub(crate) fn event(unit: &Unit) -> Option<(&'static str, bool)> {
+    let written = value::winner(unit.versions(ASSIGNMENT));
+    let is_moved = || written.and_then(payload::decode).is_some_and(|birth: Birth| birth.is_moved);
+    let name = match (Role::of(&unit.name)?, written) {
+        (Role::Entry, Some(_)) => "xadd",
+        (Role::Entry, None) => "xdel",
+        (Role::Birth, Some(_)) if is_moved() => "xgroup-setid",
+        (Role::Birth, Some(_)) => "xgroup-create",
+        (Role::Birth, None) => "xgroup-destroy",
+        (Role::Header, None) => "del",
+        _ => return None,
+    };
+    Some((name, written.is_none()))
+}

@@ -1,0 +1,165 @@
+//! Trimming. It spares a *late* entry, which came after a higher one, until each group has been given it.
+//!
+//! No cell notes when an entry arrives. But each entry names the highest id that its cell had seen, so a higher one can be a
+//! *witness* that it came first. The first trim that meets a run of late entries gives it a *reprieve*, which lasts for the horizon.
+
+use cellmesh_crdt::{Actor, Key, probe};
+use serde::{Deserialize, Serialize};
+
+use super::backlog::Backlog;
+use super::entries::{self, Header, Stamp};
+use super::group::{self, Group};
+use super::id::Id;
+use super::lanes::{self, Listed, Ticket};
+use super::layout::{self, Role};
+use crate::entry::Entry;
+use crate::index::sorted;
+use crate::value::ASSIGNMENT;
+
+/// A trim with `~` takes whole blocks of this many entries, as Redis does.
+const BLOCK: usize = 100;
+
+#[derive(Clone, Copy)]
+pub(crate) enum Threshold {
+    Length(usize),
+    Id(Id),
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Trim {
+    pub threshold: Threshold,
+    pub is_approximate: bool,
+    /// The most that it may remove.
+    pub limit: usize,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Reprieve {
+    first_number: u64,
+    since_ms: u64,
+}
+
+impl Trim {
+    pub const DEFAULT_LIMIT: usize = BLOCK * BLOCK;
+
+    /// Returns how many entries it has removed.
+    pub fn run(self, entry: &mut Entry, horizon_ms: u64) -> usize {
+        let key = entry.shown();
+        let all = entries::ranks(key, Id::MIN, Id::MAX);
+        let excess = match self.threshold {
+            Threshold::Length(length) => all.len().saturating_sub(length),
+            Threshold::Id(first) => all.len() - entries::ranks(key, first, Id::MAX).len(),
+        };
+        let in_blocks =
+            |count: usize| if self.is_approximate && count < all.len() { count - count % BLOCK } else { count };
+        let limit = in_blocks(self.limit);
+        let Some(last) = in_blocks(excess).checked_sub(1).and_then(|at| entries::id_at(key, all.start + at)) else {
+            return 0;
+        };
+        let gone = match group::names(key).is_empty() {
+            true => lowest(key, all.start..all.start + in_blocks(excess).min(limit)),
+            false => Judge::new(key, horizon_ms).condemn(entry, last, limit),
+        };
+        entry.set_deleting(true);
+        entries::remove(entry, &gone, |header| &mut header.trimmed);
+        remove_spent_reprieves(entry, &gone);
+        entry.set_deleting(false);
+        gone.len()
+    }
+}
+
+fn lowest(key: &mut dyn Key, ranks: std::ops::Range<usize>) -> Vec<Listed> {
+    let ids = sorted(key).map(ranks, Id::ending);
+    ids.into_iter().filter_map(|id| Some(Listed { id, ticket: Stamp::read(key, id)?.ticket })).collect()
+}
+
+fn reprieves_of(lane: Actor) -> crate::payload::Buffer {
+    Role::Reprieve.name(&lane.0.to_be_bytes())
+}
+
+/// Removes those that lie before all that is left of these entries' lanes.
+pub(crate) fn remove_spent_reprieves(entry: &mut Entry, gone: &[Listed]) {
+    for Ticket { lane, .. } in lanes::Marks::from_iter(gone.iter().map(|listed| listed.ticket)).tickets() {
+        let prefix = reprieves_of(lane);
+        while let Some(name) = sorted(entry.shown()).first_from(&prefix, &prefix)
+            && let last = Ticket::starting(layout::rest_of(&name))
+            && lanes::first_after(entry.shown(), lane, 0).is_none_or(|first| last < first.ticket)
+        {
+            entry.remove(&name, ASSIGNMENT);
+        }
+    }
+}
+
+/// Decides what a trim takes from a stream that has groups.
+struct Judge {
+    horizon_ms: u64,
+    heads: Vec<Listed>,
+    /// For each of those lanes, the last number that every group has been given.
+    given: Vec<u64>,
+    /// For each group, the highest id that it has been given, and its mark in each of those lanes.
+    groups: Vec<(Id, Vec<u64>)>,
+}
+
+impl Judge {
+    fn new(key: &mut dyn Key, horizon_ms: u64) -> Self {
+        let heads = lanes::heads(key);
+        let mut groups = Vec::new();
+        for name in group::names(key) {
+            let Some(Group { progress, .. }) = Group::read(key, &name) else { continue };
+            let marks = Backlog::with(key, &name, &progress.marks, |backlog, _| {
+                Vec::from_iter(heads.iter().map(|head| backlog.given.get(head.ticket.lane)))
+            });
+            groups.push((progress.last_id, marks));
+        }
+        let least = |lane: usize| groups.iter().map(|(_, marks)| marks[lane]).min().unwrap_or(u64::MAX);
+        Self { horizon_ms, given: (0..heads.len()).map(least).collect(), heads, groups }
+    }
+
+    /// The lowest so many entries up to this id that are not spared.
+    fn condemn(&self, entry: &mut Entry, last: Id, limit: usize) -> Vec<Listed> {
+        let mut next = std::collections::BTreeMap::from_iter(self.heads.iter().copied().zip(0..));
+        let mut gone = Vec::new();
+        while let Some((listed, lane)) = next.pop_first().filter(|(listed, _)| listed.id <= last && gone.len() < limit)
+        {
+            let is_awaited = listed.ticket.number > self.given[lane];
+            let spared_up_to = is_awaited.then(|| self.spare(entry, listed, lane)).flatten();
+            gone.extend(spared_up_to.is_none().then_some(listed));
+            let passed = spared_up_to.unwrap_or(listed.ticket.number);
+            next.extend(lanes::first_after(entry.shown(), listed.ticket.lane, passed).map(|listed| (listed, lane)));
+        }
+        gone
+    }
+
+    /// The last number of the reprieve that an entry is under, or gets now.
+    fn spare(&self, entry: &mut Entry, listed @ Listed { ticket, .. }: Listed, lane: usize) -> Option<u64> {
+        let clock_ms = entry.clock_ms();
+        let is_own = ticket.lane.name_bits() == entry.actor().name_bits();
+        let key = entry.shown();
+        if let Some(name) = sorted(key).first_from(&Role::Reprieve.name(&ticket.bytes()), &reprieves_of(ticket.lane))
+            && let Some(reprieve) = layout::read::<Reprieve>(key, &name).into_iter().min()
+            && reprieve.first_number <= ticket.number
+        {
+            let is_running = clock_ms.saturating_sub(reprieve.since_ms) < self.horizon_ms;
+            return is_running.then(|| Ticket::starting(layout::rest_of(&name)).number);
+        }
+        let had_seen = Some(Stamp::read(key, listed.id)?.previous).filter(|id| *id > listed.id);
+        let witness = had_seen.max(if is_own { None } else { self.witness(key, listed, lane) })?;
+        probe!("a trim spares late entries");
+        let last = lanes::last_up_to(key, ticket.lane, witness)?.ticket;
+        let reprieve = Reprieve { first_number: ticket.number, since_ms: clock_ms };
+        layout::write(entry, &Role::Reprieve.name(&last.bytes()), &reprieve);
+        Some(last.number)
+    }
+
+    /// A higher id that was there before this entry: one that was trimmed, given or added without it.
+    fn witness(&self, key: &mut dyn Key, Listed { id, ticket }: Listed, lane: usize) -> Option<Id> {
+        let given = self.groups.iter().filter(|(_, marks)| marks[lane] < ticket.number).map(|(last_id, _)| *last_id);
+        let trimmed = Header::read(key).trimmed;
+        let added = self.heads.iter().filter(|head| head.ticket.lane != ticket.lane).filter_map(|head| {
+            let below = (head.id < id).then(|| lanes::last_up_to(key, head.ticket.lane, id)).flatten();
+            let above = below.map_or(Some(*head), |it| lanes::first_after(key, it.ticket.lane, it.ticket.number))?;
+            (Stamp::read(key, above.id)?.previous < id).then_some(above.id)
+        });
+        given.chain([trimmed]).chain(added).max().filter(|witness| *witness > id)
+    }
+}
