@@ -112,6 +112,11 @@ impl Config {
         self.strict
     }
 
+    /// How often this many keys that reads wait for are looked at again, in case frames have brought them.
+    pub(crate) fn review_gap(&self, keys: usize) -> Duration {
+        (self.look() * (1 + keys as u32 / 16)).min(self.tick())
+    }
+
     /// How often a queue or a confirmation is looked at, while a read waits for it.
     pub(crate) fn look(&self) -> Duration {
         self.strict / 200

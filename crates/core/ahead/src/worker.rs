@@ -227,7 +227,7 @@ impl Worker {
         let shown = ahead.shown(&name);
         let (span, watch) = (Border::around_key(name.0, key), ahead.watch.read());
         let in_reach = watch.in_reach().most(&span);
-        let soon = watch.due_of(in_reach.clone(), &span, now + ahead.config.foresight());
+        let soon = watch.due_of(in_reach.clone(), &span, now + ahead.config.patience());
         // Links that only trail are short of time already, and will bring the key about as soon as a fetch would.
         if !offers.are_slow(&span) && soon.dots().all(|dot| shown.has(dot)) {
             return in_reach.dots().all(|dot| shown.has(dot));
@@ -282,7 +282,7 @@ impl Worker {
     }
 
     fn review_wants(&mut self, (ahead, offers): Context, has_heard: bool, now: Now) {
-        let gap = if ahead.wants.lock().await_only_words() { ahead.config.tick() } else { ahead.config.look() };
+        let gap = ahead.wants.lock().review_gap(&ahead.config).unwrap_or_default();
         let with_others = has_heard || now.uptime >= self.looked_at + gap;
         self.looked_at = if with_others { now.uptime } else { self.looked_at };
         let names = ahead.wants.lock().next_keys(KEYS_PER_TURN, with_others);
@@ -347,16 +347,17 @@ impl Worker {
             let Channel { fetcher, lister, .. } = &self.channels[&to.id];
             fetcher.is_busy() || lister.has_work(to, &self.rounds)
         };
-        let (has_wants, await_only_words) = {
-            let wants = ahead.wants.lock();
-            (!wants.is_empty(), wants.await_only_words())
-        };
-        if (has_wants && !await_only_words) || neighbors.iter().any(is_busy) {
-            return Some(self.tick_at.min(now + ahead.config.look()));
+        // Only what a read waits for is worth a turn of many links so often.
+        let is_awaited = self.channels.values().any(|channel| channel.fetcher.is_awaited());
+        let look =
+            if is_awaited { ahead.config.look() } else { ahead.config.look().max(ahead.config.pause(neighbors.len())) };
+        let review_at = ahead.wants.lock().review_gap(&ahead.config).map(|gap| (self.looked_at + gap).max(now + look));
+        if let Some(at) = neighbors.iter().any(is_busy).then_some(now + look).or(review_at) {
+            return Some(self.tick_at.min(at));
         }
         let lists = self.rounds.is_in_use() || self.channels.values().any(|channel| channel.lister.needs_rounds());
         let has_lists = lists || !ahead.lists.read().is_empty();
         let has_keys = ahead.overlay.has_keys() || !ahead.evidence.lock().is_empty();
-        (has_wants || offers.name_any() || has_lists || has_keys).then_some(self.tick_at)
+        (offers.name_any() || has_lists || has_keys).then_some(self.tick_at)
     }
 }

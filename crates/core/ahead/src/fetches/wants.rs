@@ -17,7 +17,7 @@ use crate::{Config, Mode, Name};
 const KEYS_PER_READER_MAX: usize = 4096;
 
 /// The keys that are looked at again in one go, in case frames or a list have brought what they lack.
-const KEYS_PER_STEP: usize = 256;
+const KEYS_PER_STEP: usize = 1024;
 
 /// What a key must come to show.
 #[derive(Clone, Debug)]
@@ -142,10 +142,11 @@ impl Wants {
         }
     }
 
-    /// Whether all wait for a word, which only the speaker can bring, and one step looks at them all.
-    pub fn await_only_words(&self) -> bool {
-        (1..=KEYS_PER_STEP).contains(&self.keys.len())
-            && self.keys.values().flatten().all(|want| matches!(want.need, Need::Word(_)))
+    /// How often those with no news are looked at, if there are any. Only the speaker can bring a word, and it says when it has.
+    pub fn review_gap(&self, config: &Config) -> Option<Duration> {
+        let await_only_words = self.keys.len() <= KEYS_PER_STEP
+            && self.keys.values().flatten().all(|want| matches!(want.need, Need::Word(_)));
+        (!self.is_empty()).then(|| if await_only_words { config.tick() } else { config.review_gap(self.keys.len()) })
     }
 
     pub fn has_news(&self) -> bool {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use cellmesh_crdt::{Knowledge, Spans, without};
 
+use super::backlog::Slow;
 use super::doubts::{DoubtsOutline, Kind};
 use super::ledger::{Report, Told};
 use super::news::News;
@@ -25,7 +26,7 @@ pub(super) struct Announcer {
     /// All the writes of the last one, and its parts.
     pub told: Knowledge,
     goal: Goal,
-    slow: Spans,
+    slow: Slow,
     parked: Vec<(Duration, Packed)>,
     doubts: Told,
     doubted: DoubtsOutline,
@@ -134,7 +135,7 @@ impl Announcer {
         let mut covered = [confirmed, goal.all()];
         let parked = Self::parked(to, &named, &mut covered, news);
         let [confirmed, told] = covered;
-        let slow = if told.is_empty() { Spans::new() } else { &news.slow(to.id) & &spans };
+        let slow = if told.is_empty() { Slow::default() } else { news.slow(to.id, &spans) };
         let losses = self.losses(to, &spans, &confirmed, reach);
 
         // While this cell depends on the peer's announcements, its own go on: the network confirms them, so a link that works
@@ -178,7 +179,7 @@ impl Announcer {
             at: now,
             spans: self.spans.iter().cloned().collect(),
             goal,
-            slow: self.slow.iter().cloned().collect(),
+            slow: self.slow.clone(),
             parked,
             doubts,
             losses,

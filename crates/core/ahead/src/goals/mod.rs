@@ -21,6 +21,7 @@
 //! - A goal that leaves a link is *parked* for the length of a gap. It is passed on with its end, so no later move renews it.
 
 mod announce;
+mod backlog;
 mod blanks;
 mod darkness;
 mod dating;
@@ -127,7 +128,7 @@ pub(crate) struct Announcement {
     spans: Vec<Span>,
     goal: Goal,
     /// Where that waits for a slow link behind the sender.
-    slow: Vec<Span>,
+    slow: backlog::Slow,
     /// Goals that are parked, each with its end.
     parked: Vec<(Duration, Packed)>,
     doubts: Vec<ledger::Report>,

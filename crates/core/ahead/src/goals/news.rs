@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use cellmesh_crdt::{Knowledge, Spans, without};
 
+use super::backlog::Slow;
 use super::dating::Dating;
 use super::doubts::{Doubts, Kind};
 use super::ledger::{Report, Told, Via};
@@ -81,8 +82,8 @@ impl<'a> News<'a> {
     }
 
     /// Where the goals that a link's peer hears of wait for a slow link.
-    pub fn slow(&self, link: u64) -> Spans {
-        self.behind(&self.slow, link).flat_map(Source::slow).collect()
+    pub fn slow(&self, link: u64, within: &Spans) -> Slow {
+        Slow::gather(self.behind(&self.slow, link).map(|source| (&source.backlog, &source.slow_behind)), within)
     }
 
     pub fn of_unknown_age(&self) -> &Knowledge {

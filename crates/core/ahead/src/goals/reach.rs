@@ -59,8 +59,9 @@ pub(crate) struct Reach {
     pub(super) common_doubts: Doubts,
     own_doubts: Doubts,
     others_doubts: Doubts,
-    /// Every word that is missing.
+    /// Every word that is missing, and those that are lost.
     words: Expiries,
+    lost_words: Expiries,
     /// Where a read of each mode cannot tell what it must show until a peer has spoken, however recent its other words are.
     unheard_merged: Spans,
     unheard_strict: Spans,
@@ -97,12 +98,12 @@ impl Reach {
         }
         let links = BTreeMap::from_iter(neighbors.iter().map(|neighbor| (neighbor.id, neighbor)));
         let mut late = self.words.clone();
-        late.extend(self.ledger.lost_words(|_| true).iter());
+        late.extend(self.lost_words.iter());
         self.blanks.follow(accepted, late, &config, now);
         for (id, source) in &mut self.sources {
             source.date_the_forgotten(&self.blanks, &mut self.timeline);
             let had_ended = source.has_ended;
-            source.follow(links.get(id).copied(), accepted, self.listening_since, now);
+            source.follow(links.get(id).copied(), (accepted, known), self.listening_since, now);
             if source.is_failing(now) || (source.has_ended && !had_ended) {
                 self.severed.note(source, &config, now);
             }
@@ -114,6 +115,7 @@ impl Reach {
         let speaking = |peer| self.sources.values().find(|source| source.peer == peer && source.is_working());
         self.ledger.hear_again(|peer| speaking(peer).map(|it| (it.via(), &it.spoken, it.remembers_from())), now);
         self.timeline.advance(now);
+        self.lost_words = self.ledger.lost_words(|_| true);
 
         self.judge_lateness(accepted, known, now);
         self.find_unheard(accepted, now);
@@ -160,7 +162,7 @@ impl Reach {
 
     /// All that has gone out of reach within a gap.
     fn lost(&self) -> Outlook {
-        Outlook { writes: self.losses.whole(), words: self.ledger.lost_words(|_| true) }
+        Outlook { writes: self.losses.whole(), words: self.lost_words.clone() }
     }
 
     /// Drops the sources that are of no more use.

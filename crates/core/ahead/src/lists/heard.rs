@@ -145,13 +145,18 @@ impl List {
 
     /// Drops some of the marks whose writes have arrived.
     pub fn tidy(&mut self, known: &Knowledge) {
-        if self.listed.lacked_by(known).is_empty() {
+        if known.covers_all(&self.listed) {
             *self = Self::default();
         }
         let mut marks = self.marks.range(self.cursor.unwrap_or(Mark::any_at(Position(0)))..);
+        // Neighbouring marks mostly come from one page, and lie in one stretch.
+        let mut judged = ([Vector::default(), Vector::default()], true);
         let has_arrived = |(mark, Marked { last, .. }): &(&Mark, &Marked)| {
-            let span = mark.span();
-            known.covers(&span, &last.after.most(&span))
+            let pair = [known.least(&mark.span()), last.after.most(&mark.span())];
+            if pair != judged.0 {
+                judged = (pair.clone(), pair[0].covers(&pair[1]));
+            }
+            judged.1
         };
         let arrived =
             Vec::from_iter(marks.by_ref().take(MARKS_PER_STEP / 8).filter(has_arrived).map(|(mark, _)| *mark));

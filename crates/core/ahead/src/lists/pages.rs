@@ -78,6 +78,8 @@ pub(crate) struct Lister {
     told: Knowledge,
     behind: Spans,
     behind_since: Duration,
+    /// The goal of that time. Once the peer has it, the link has only trailed.
+    first_told: Knowledge,
     pub is_listing: bool,
     /// Where this cell no longer knows all that it has removed.
     forgotten: Spans,
@@ -103,13 +105,19 @@ impl Lister {
             (self.behind_since, self.is_listing) = (now.saturating_sub(config.round()), false);
             self.named.clear();
         }
+        let confirmed = to.link.confirmed();
+        if !self.is_listing && confirmed.covers_all(&self.first_told.meet(told)) {
+            (self.first_told, self.behind_since) = (told.clone(), now.saturating_sub(config.round()));
+        }
         let earlier = std::mem::replace(&mut self.told, told.clone());
-        let behind = told.meet(&earlier).lacked_by(&to.link.confirmed()).spans();
+        let behind = told.meet(&earlier).lacked_by(&confirmed).spans();
         self.behind = behind.iter().map(whole_positions).collect();
         self.forgotten = &self.forgotten & &self.behind;
         // A backlog that ends before it is due needs no list.
         let is_long = now + to.link.backlog_time() + 2 * config.round() >= self.behind_since + config.due();
-        let passes_on = || passed_on(to, offers, lists).any(|list| !list.is_empty());
+        let is_of_use =
+            |list: &List| self.behind.iter().any(|span| list.listed.stretches_over(span.clone()).next().is_some());
+        let passes_on = || passed_on(to, offers, lists).any(is_of_use);
         self.is_listing = !self.behind.is_empty() && (self.is_listing || is_long || passes_on());
     }
 

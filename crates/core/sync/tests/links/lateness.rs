@@ -3,10 +3,12 @@
 use cellmesh_ahead::Mode;
 use cellmesh_crdt::{Blob, Spans};
 use cellmesh_sim::SimLane;
+use cellmesh_sync::Pace;
 
 use crate::ahead::{FAR, HOME, SHIP, SHORT_HISTORY, add_camp, late, read_in};
 use crate::bounds::overdue;
-use crate::net::{Net, TICK, everything};
+use crate::costs::fill;
+use crate::net::{Net, TICK, everything, tag};
 use crate::words::{answers_at_once, assert_never_old, calm, seconds, sync};
 
 fn hold_backlog(net: &mut Net, from: usize, to: usize, time: u64) {
@@ -272,4 +274,53 @@ fn a_home_that_is_slow_to_follow_a_ship_to_another_holds_up_no_default_read() {
         assert!(net.all().all(|cell| answers_at_once(&net, cell, &key, Mode::Merged)), "after {second} s");
     }
     assert!(net.is_linked(SHIP, HOME));
+}
+
+#[test]
+fn reads_fetch_nothing_in_a_range_that_only_trails_beside_anothers_backlog() {
+    let key = "{stock}:count";
+    let mut net = calm(key);
+    net.cut(SHIP, HOME);
+    fill(&mut net, SHIP, "{cargo}", 2000, 5000);
+    (net.delay, net.bytes_per_second, net.config.pace) = (20 * TICK, 50_000, Pace::FIELD);
+    net.connect(SHIP, HOME);
+    net.link(SHIP, HOME).set_priorities(&[(tag("stock"), 1)]);
+    net.run(seconds(15));
+    for _ in 0..100 {
+        net.set(SHIP, key, b"new");
+        assert!(answers_at_once(&net, FAR, key, Mode::Merged));
+        net.run(40 * TICK);
+        assert!(net.cells[FAR].ahead.knowledge_of(key.as_bytes()).is_empty(), "the key was fetched");
+    }
+    assert!(!net.is_caught_up() && net.cells[FAR].ahead.totals().stale_reads > 0, "the link never trailed");
+}
+
+#[test]
+fn a_ship_whose_link_ends_while_it_is_held_up_is_not_taken_for_dark_at_once() {
+    let (mut net, [key]) = overdue();
+    net.starve(SHIP, seconds(8));
+    net.run(seconds(7));
+    net.cut(SHIP, HOME);
+    assert_never_old(&mut net, Mode::Merged, &[HOME, FAR], &key, seconds(9));
+    net.run(seconds(4));
+    assert!(answers_at_once(&net, FAR, &key, Mode::Merged), "it is waited for without end");
+}
+
+#[test]
+fn a_ship_that_still_reaches_a_depot_keeps_an_overdue_backlog_when_its_homes_link_ends() {
+    let (mut net, [key]) = overdue();
+    let (camp, carrier) = (add_camp(&mut net), net.add_cell());
+    net.connect(camp, carrier);
+    sync(&mut net, (camp, carrier), Spans::new());
+    for second in 0..85 {
+        // A ping keeps the link from falling silent.
+        net.congest(carrier, camp, 2 * TICK);
+        (second == 60).then(|| net.cut(camp, FAR));
+        if (60..75).contains(&second) {
+            assert_never_old(&mut net, Mode::Merged, &[camp], &key, seconds(1));
+        } else {
+            net.run(seconds(1));
+        }
+    }
+    assert!(answers_at_once(&net, camp, &key, Mode::Merged), "it waits without end");
 }
