@@ -45,7 +45,7 @@ Reads that wait for a word are looked at only when one has come, and a cell logs
 
 ## What the last storm showed
 
-**The merge of 280 cells on one machine still collapses, and late words are why.** With all of the above, nothing was refused in the calm or through 440 moves in the dark. Refusals then rose from 25 s after the return to about a third
+**The merge of 280 cells on one machine still collapsed, and late words were why.** With all of the above, nothing was refused in the calm or through 440 moves in the dark. Refusals then rose from 25 s after the return to about a third
 of all requests, and fell as merges ended. No value was wrong. Words took 26% of the machine. The cells' warnings, each of which names only its cell's oldest word, show two stages:
 
 | after the return | warnings | the word that reads waited for |
@@ -61,12 +61,7 @@ So where every cell has restarted and some word among 250 is always 10 or 20 s l
 The second stage is not traced. Since hardly any cell misses its own peer's word for that long, those doubts have probably outlived their cause. Either each relay is itself tens of seconds late, or an ended doubt is still trying other ways.
 The warnings cannot tell these apart. Waiting reads and their fetches then take the processor time that words need.
 
-What to build next, in this order:
-
-1. **End a lost word when its peer speaks anywhere.** The cell that hears it passes that on as it does the loss. A restarted peer's writes of unknown age then take the lost word's date, so that no minute starts again. Keep one loss for each peer.
-2. **Give each doubt its origin's serial number, and pass on its withdrawal.** A copy with a lower number is dropped wherever it is, so no doubt can outlive its cause by another way.
-3. **Tell field cells one expiry for each range**, in place of every loss and doubt. In an earlier profile, handling those was much of the cost of words there.
-4. **Test it with a budget of processor time in the simulator**, at 100 cells or more, with a restart of all. Each cause above showed only in a storm.
+[newest-doubt-wins.md](newest-doubt-wins.md) has the causes, and what replaced this part.
 
 ## Small keys first
 

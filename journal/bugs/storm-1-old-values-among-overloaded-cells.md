@@ -12,7 +12,8 @@ reads of the stock tag for 100 s, and for 30 s after the last cell had raised a 
 | A backlog that was back from a short gap stayed out of reach beyond a late link. | What has gone out of reach counts wherever a word is too old to say that it stayed away (`goals/losses.rs`). | `lateness::a_backlog_that_is_back…` |
 | A write that came late was dated from its arrival. | It is as old as the late word that did not name it. | `lateness::a_write_is_as_old…` |
 | A word that was 10 s late shut its range everywhere. | Default reads need only a word of the last 38 s: the 54 s until a write is due, less a gap of 16. | `lateness::a_link_that_takes_half_a_minute…` |
-| A doubt went round the depots for ten links. | It names the cells that it has come through, and is told to none of them. | `lateness::a_doubt_among_core_cells…` |
+| A doubt went round the depots for ten links. | Only [its newest report](../newest-doubt-wins.md) is passed on. | `lateness::a_doubt_among_core_cells…` |
 | A field cell was shut out for doubts that it only passed on. | Only its own word counts against it. | `lateness::a_field_cell_is_not_shut_out…` |
+| A starved link ended and was dialled again, and its backlog counted as dark in between. Inferred from the logs of a later storm, with 8 old values. | A peer whose link ends while it is held up is waited for 10 s. A field cell that reaches any depot keeps its lost writes for a gap. | `lateness::a_ship_whose_link_ends…`, `lateness::a_ship_that_still_reaches…` |
 
-**Limit.** A cell that freezes for over 4 s with no earlier pause cannot be told from a dead one, and counts as dark. One that dies while it is slow holds up reads for up to 26 s more.
+**Limit.** A cell that freezes for over 4 s with no earlier pause cannot be told from a dead one, and counts as dark. One that dies while it is slow holds up reads for up to 36 s more.
