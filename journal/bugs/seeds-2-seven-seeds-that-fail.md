@@ -30,7 +30,7 @@ since the ship may have been linked only to the one that restarted.
 
 **Test.** `doubts::a_home_that_restarts_gets_no_new_minute_from_one_that_only_a_ship_had_joined_it_to`.
 
-**Cost.** If a depot returns from a long cut, and links to one that has just restarted, its backlog gets no minute at any replica. That is the open bug [xsync-1](xsync-1-no-minute-beside-a-restart.md).
+**Cost.** If a depot returns from a long cut, and links to one that has just restarted, its backlog got no minute at any replica. That was the bug [xsync-1](xsync-1-no-minute-beside-a-restart.md).
 
 ## A doubt that never ended (1011022, 1018579)
 

@@ -262,6 +262,7 @@ impl Service {
             ("flush", json!(if self.executor.check_flush(0).is_ok() { "on" } else { "off" })),
             ("stale_reads", json!(ahead.stale_reads)),
             ("fetched_reads", json!(ahead.waits)),
+            ("read_waits", json!(ahead.waits_by_cause())),
             ("fetch_bytes_sent", json!(ahead.bytes_sent)),
             ("fetch_bytes_received", json!(ahead.bytes_received)),
             ("connections", json!(counts.connections.load(Ordering::Relaxed))),

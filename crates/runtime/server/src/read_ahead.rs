@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::forward::{alarm, notifying_waker};
-use crate::scheduling::Work;
+use crate::scheduling::{Work, run_on_thread};
 use crate::sync::Connection;
 use crate::{Clock, Options, Storage, Syncer};
 
@@ -91,23 +91,6 @@ pub(crate) fn start(
     run_on_thread("words", driver.clone().run_words())?;
     run_on_thread("fetches", driver.run_keys(keys_woken))?;
     Ok(ahead)
-}
-
-/// The thread ends with the calling runtime. It has timers of its own, since a busy runtime's are late.
-fn run_on_thread(name: &str, task: impl Future<Output = ()> + Send + 'static) -> std::io::Result<()> {
-    let (runtime, caller) = (
-        tokio::runtime::Builder::new_current_thread().enable_time().build()?,
-        tokio::spawn(std::future::pending::<()>()),
-    );
-    let run = move || {
-        runtime.block_on(async {
-            tokio::select! {
-                () = task => (),
-                _ = caller => (),
-            }
-        })
-    };
-    std::thread::Builder::new().name(name.into()).spawn(run).map(drop)
 }
 
 impl Handler for Driver {

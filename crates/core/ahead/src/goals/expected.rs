@@ -20,6 +20,8 @@ pub(crate) struct Holdings {
     is_unsettled: bool,
     /// For a core cell: the others that it has a sound link to, each with whether its word has come.
     hears: BTreeMap<u64, bool>,
+    /// For a field cell: whether it syncs any span over two links.
+    pub(super) relays: bool,
 }
 
 impl Holdings {
@@ -29,6 +31,7 @@ impl Holdings {
             unplaced: without(held, placed).into_iter().collect(),
             is_unsettled,
             hears,
+            relays: false,
         }
     }
 
@@ -45,6 +48,7 @@ pub(super) struct Expected {
     unplaced: Spans,
     pub is_unsettled: bool,
     pub hears: BTreeMap<u64, bool>,
+    pub relays: bool,
     /// What the peer has just placed, and when its word there will have come by way of that home.
     placing: Vec<(Spans, Duration)>,
     /// Since when it has had spans that are not placed, unless that is since it began to hold any.
@@ -60,7 +64,7 @@ impl Expected {
     pub fn new(is_uplink: bool) -> Self {
         let (held, unplaced) =
             (Spans::from_iter([RING.clone()]), (!is_uplink).then(|| RING.clone()).into_iter().collect());
-        Self { held, unplaced, ..Self::default() }
+        Self { held, unplaced, relays: true, ..Self::default() }
     }
 
     pub fn handle_holdings(&mut self, said: Holdings, config: &Config, now: Duration) {
@@ -82,6 +86,7 @@ impl Expected {
             }
         }
         (self.held, self.is_unsettled, self.hears) = (held, said.is_unsettled, said.hears);
+        self.relays = said.relays;
     }
 
     /// What the peer holds, and no core cell speaks for there.

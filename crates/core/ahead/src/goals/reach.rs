@@ -198,9 +198,22 @@ impl Reach {
         let timely = &Spans::from_iter(timely.flat_map(|source| source.placed(now))) & &placed;
         // A field cell turns to its neighbours only when it has given up every link to a home, also one that syncs nothing yet.
         let may_turn = !unplaced.is_empty() && self.sources.values().any(|it| it.is_uplink && it.is_failing(now));
-        let holdings = Holdings::new(accepted, &timely, is_unsettled || may_turn || timely != placed, hears);
+        let mut holdings = Holdings::new(accepted, &timely, is_unsettled || may_turn || timely != placed, hears);
+        holdings.relays = self.relays();
         (holdings != *self.holdings).then(|| self.holdings = holdings.into());
         self.raise_doubts(accepted, now);
+    }
+
+    /// Whether it is a field cell that syncs any span over two links.
+    fn relays(&self) -> bool {
+        let mut synced = Spans::new();
+        let links =
+            self.sources.values().filter(|source| !source.has_ended && !source.is_holder && !source.is_in_core());
+        links.flat_map(|source| source.synced.iter()).any(|span| {
+            let is_second = synced.overlaps(span);
+            synced.insert(span.clone());
+            is_second
+        })
     }
 
     /// Gathers the doubts that this cell raises, and all the words that are missing.

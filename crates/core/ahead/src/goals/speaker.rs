@@ -109,7 +109,7 @@ pub(crate) struct Speaker {
     has_news: bool,
     rested_at: Duration,
     /// No turn begins before this, whatever happens. So trouble costs a cell with many links a few turns a second at most.
-    paused_until: Duration,
+    paused_until: Option<Duration>,
     /// The words that have come meanwhile.
     unread: Vec<LinkMessage>,
     /// When an expired word may next be reported.
@@ -128,14 +128,17 @@ impl Speaker {
         let (config, replica, uptime) = (&ahead.config, &*ahead.overlay.replica, now.uptime);
         let mut step = WordsStep::default();
         self.unread.extend(words);
-        if uptime < self.paused_until {
-            ahead.turns.note_cause(self.paused_until);
-            return WordsStep { again: Some(self.paused_until), rest_until: self.paused_until, ..step };
+        if let Some(until) = self.paused_until.filter(|until| uptime < *until) {
+            ahead.turns.note_cause(until);
+            return WordsStep { again: Some(until), rest_until: until, ..step };
         }
         let words = std::mem::take(&mut self.unread);
         ahead.turns.begin().inspect(|due_at| self.own.note_turn(*due_at, config, uptime));
         if !neighbors.is_empty() {
             self.darkness.hand_on_ages(&mut self.tenures, replica, config, now);
+        }
+        if self.reach.sources.values().any(|source| source.may_relay(uptime)) {
+            self.tenures.relayed_at = uptime;
         }
         let links = BTreeMap::from_iter(neighbors.iter().map(|neighbor| (neighbor.id, neighbor)));
         let has_lost_link = self.channels.extract_if(.., |id, _| !links.contains_key(id)).count() > 0;
@@ -173,10 +176,11 @@ impl Speaker {
         for (link, channel) in &mut self.channels {
             step.messages.extend(channel.unsent.drain(..).map(|word| (*link, word)));
         }
-        self.paused_until = self.tick_at.min(uptime + config.pause(neighbors.len()));
+        let pause = Some(config.pause(neighbors.len())).filter(|pause| !pause.is_zero());
+        self.paused_until = pause.map(|pause| self.tick_at.min(uptime + pause));
         self.plan_next(replica, &mut step, uptime);
         let dark_at = self.follow_darkness(replica, neighbors, has_lost_link, now);
-        step.again = step.again.into_iter().chain(dark_at).min().map(|at| at.max(self.paused_until));
+        step.again = step.again.into_iter().chain(dark_at).min().map(|at| at.max(self.paused_until.unwrap_or(at)));
         ahead.turns.plan(step.again, step.on_history.then(|| self.own.published()));
         step
     }

@@ -21,6 +21,8 @@ pub(crate) struct Tenure {
     pub age: Duration,
     /// Whether this end may just have lost its own.
     pub has_forgotten: bool,
+    /// Whether field cells may have joined it to the core before its own links did.
+    pub was_relayed: bool,
 }
 
 impl Tenure {
@@ -78,6 +80,8 @@ pub(crate) struct Tenures {
     /// Whether it had ceased to receive by then. If not, its disk may be a snapshot that lacks what it received next, so
     /// its own reads get no grace.
     was_cut_off: bool,
+    /// When a field cell may last have passed its writes on. It may have until the start.
+    pub relayed_at: Duration,
 }
 
 impl Tenures {
@@ -135,6 +139,7 @@ impl Tenures {
         }
         self.heard_at = self.heard_at.max(Some(now.saturating_sub(neighbor.silence)));
         let [with_core, across_gaps] = self.joined_for(now);
-        Tenure { with_core, across_gaps, ..unbroken }
+        let was_relayed = self.since[0].is_none_or(|since| since < self.relayed_at + config.gap());
+        Tenure { with_core, across_gaps, was_relayed, ..unbroken }
     }
 }

@@ -281,9 +281,7 @@ fn a_ships_backlog_from_across_a_long_split_is_due_a_minute_after_its_link() {
     assert_never_old(&mut net, Mode::Merged, &[FAR], &key, seconds(5));
 }
 
-/// A known bug: see `journal/bugs/xsync-1-no-minute-beside-a-restart.md`.
 #[test]
-#[should_panic(expected = "a read waits for a write that came in reach 10 s ago")]
 fn so_it_has_at_a_home_that_has_just_restarted() {
     let [key] = late();
     let mut net = long_split(&key);
