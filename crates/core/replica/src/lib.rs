@@ -52,6 +52,7 @@ mod snapshot;
 mod span_lock;
 mod stage;
 mod store;
+mod stow;
 mod undo;
 mod upgrade;
 mod vouchers;
@@ -88,6 +89,7 @@ pub use reserve::Space;
 pub use salvage::{mark_unreadable, salvage};
 pub use snapshot::{Listing, Snapshot, StoredUnit};
 pub use store::{Batch, Change, Hop, HopVisitor, RowVisitor, Rows, SortedFiles, SortedWriter, Store, Table};
+pub use stow::Lot;
 pub use vouchers::{Claim, Keys, Signature, Voucher, VoucherChecker, VoucherGiver};
 
 /// A stretch of whole ring positions, such as a map range.

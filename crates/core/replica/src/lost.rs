@@ -237,10 +237,15 @@ impl Replica {
 
     /// Lists the stand-ins in a change that is about to be logged. Its keys must be locked.
     pub(crate) fn list_lost(&self, deltas: &[KeyDelta]) {
+        self.list_lost_by(deltas, |notes| _ = self.log_notes(notes));
+    }
+
+    /// The same, with another way to save the notes.
+    pub(crate) fn list_lost_by(&self, deltas: &[KeyDelta], save: impl FnOnce(Vec<Note>)) {
         let units = deltas.iter().flat_map(|delta| delta.units.iter().map(move |unit| (&delta.key, unit)));
         let lost = Vec::from_iter(units.flat_map(|(key, unit)| LostValue::all_in(key, unit, Version::is_lost)));
         if !lost.is_empty() {
-            self.log_notes(lost.iter().map(|value| Note::encoding(&value.note_name(), value)).collect());
+            save(lost.iter().map(|value| Note::encoding(&value.note_name(), value)).collect());
             self.lost.change(|positions| positions.extend(lost.iter().map(LostValue::position)));
             self.lost.listed.fetch_add(1, Ordering::Release);
         }

@@ -101,6 +101,11 @@ impl MemoryDisk {
         *row = [&[3], &row[1..]].concat().into();
     }
 
+    /// How many payloads the store has apart from their rows.
+    pub fn payload_count(&self) -> usize {
+        self.tables().0[Table::Payloads as usize].len()
+    }
+
     /// How many rows have been read from the live store.
     pub fn rows_read(&self) -> usize {
         self.rows_read.load(Ordering::Relaxed)
@@ -194,6 +199,20 @@ impl MemoryDisk {
 }
 
 impl Tables {
+    fn write(&mut self, batch: &Batch) {
+        let tables = &mut self.0;
+        for (table, keys) in &batch.cleared {
+            Arc::make_mut(&mut tables[*table as usize]).retain(|key, _| !keys.contains(key));
+        }
+        batch.for_each_in_order(|change| {
+            let rows = Arc::make_mut(&mut tables[change.table as usize]);
+            match change.value {
+                Some(value) => rows.insert(change.key.to_vec(), value.into()),
+                None => rows.remove(change.key),
+            };
+        });
+    }
+
     fn range<'a>(&'a self, table: Table, keys: Range<&'a [u8]>) -> impl Iterator<Item = (&'a Vec<u8>, &'a Blob)> {
         let later = self.0[table as usize].range::<[u8], _>((Bound::Included(keys.start), Bound::Unbounded));
         later.take_while(move |(key, _)| &key[..] < keys.end)
@@ -233,17 +252,7 @@ impl Rows for MemoryDisk {
 
 impl Store for MemoryDisk {
     fn write(&self, batch: &Batch) -> Result<(), StorageError> {
-        let tables = &mut self.with_room()?.tables.0;
-        for (table, keys) in &batch.cleared {
-            Arc::make_mut(&mut tables[*table as usize]).retain(|key, _| !keys.contains(key));
-        }
-        batch.for_each_in_order(|change| {
-            let rows = Arc::make_mut(&mut tables[change.table as usize]);
-            match change.value {
-                Some(value) => rows.insert(change.key.to_vec(), value.into()),
-                None => rows.remove(change.key),
-            };
-        });
+        self.with_room()?.tables.write(batch);
         Ok(())
     }
 
@@ -263,6 +272,12 @@ impl Store for MemoryDisk {
             .iter()
             .try_for_each(|files| Store::write(self, files.0.downcast_ref().expect("this store made the files")))?;
         self.flush()
+    }
+
+    fn ingest_payloads(&self, files: SortedFiles) -> Result<(), StorageError> {
+        let (state, rows) = (&mut *self.with_room()?, files.0.downcast_ref().expect("this store made the files"));
+        [&mut state.tables, &mut state.flushed].into_iter().for_each(|tables| tables.write(rows));
+        Ok(())
     }
 
     fn is_behind(&self) -> bool {

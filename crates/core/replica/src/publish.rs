@@ -386,6 +386,7 @@ impl Replica {
         self.log.reread(stored.lsn, published.lsn, |entry| anew.reread_entry(entry))?;
         anew.end_writes(&RING);
         anew.end_deferred();
+        anew.records.iter_mut().flat_map(|record| &mut record.keys).try_for_each(|delta| self.redeem(delta))?;
         let records = take(&mut anew.records).into_iter().map(History::sized).collect_vec();
         (anew.position, anew.sealed) = (start + records.len() as u64, 0);
         let published = Published { knowledge: Arc::new(anew.knowledge.clone()), history: start..start, ..published };

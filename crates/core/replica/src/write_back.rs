@@ -122,6 +122,7 @@ impl Replica {
         if self.log.lock_tail().is_cut() {
             return Ok(None);
         }
+        let ended_lots = self.cache.stowage.take_ended();
         let mut shards = self.cache.lock_all();
         self.health.check_not_stopped()?;
         let (epoch, layout) = (shards[0].ledger.epoch, shards[0].ledger.layout.clone());
@@ -138,6 +139,7 @@ impl Replica {
 
         let mut batch = self.cache.write_cut();
         self.notes.lock().write_cut(&mut batch);
+        ended_lots.into_iter().for_each(|lot| lot.write(&mut batch));
         let dropped = layout.dropped.iter().filter(|(_, deleted_in)| *deleted_in == epoch);
         let dropped = Vec::from_iter(dropped.map(|(positions, _)| Border::around(positions.clone())));
         dropped.iter().for_each(|span| batch.clear_items(row_key::span(span)));
@@ -212,9 +214,10 @@ impl Replica {
     fn trim(&self, spare_bytes_max: usize) -> Result<(), Refusal> {
         let _trimming = self.write_backs.trimming.lock();
         self.write_back()?;
-        let lsn = self.stored.lock().lsn;
+        let (lsn, epoch) = (self.stored.lock().lsn, self.cache.stored_epoch());
         let trimmed = self.cache.backing.store.flush().and_then(|()| self.log.segments.trim(lsn, spare_bytes_max));
         trimmed.map_err(|error| self.health.write_failed(error))?;
+        self.cache.stowage.note_flushed(epoch);
         self.write_backs.was_flushed.store(true, Ordering::Relaxed);
         self.log.relieve(self.log.tail.lock());
         Ok(())

@@ -53,6 +53,8 @@ pub struct Config {
     pub patched_bytes_min: usize,
     /// A backlog's batch of this many bytes on the wire is packed and unpacked in the [`Background`](crate::Background).
     pub heavy_wire_bytes: usize,
+    /// A backlog's large payloads are [stowed](Replica::stow) once this much of them waits. Less is not worth a file's syncs.
+    pub lot_bytes_min: usize,
     /// The most items that a sweep compares in one batch, and that a receiver scans for removals in one step.
     pub compared_items_max: usize,
     /// What each half of a link may hold, however many links share the [`Budget`](crate::Budget).
@@ -95,6 +97,7 @@ impl Default for Config {
             oversize_bytes: 128 << 10,
             patched_bytes_min: 512,
             heavy_wire_bytes: 8 << 10,
+            lot_bytes_min: 1536 << 10,
             compared_items_max: 1 << 16,
             share_bytes_min: 1 << 20,
             share_bytes_max: 48 << 20,

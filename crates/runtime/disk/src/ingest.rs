@@ -22,19 +22,34 @@ pub(crate) const MARKER: &[u8] = b"i";
 /// Each file's table and number.
 type Files = Vec<(usize, u64)>;
 
+fn unpack(files: SortedFiles) -> Vec<Docked> {
+    *files.0.downcast().expect("this store made the files")
+}
+
+fn list(docked: &[Docked]) -> Files {
+    docked.iter().map(|file| (file.table as usize, file.number)).collect()
+}
+
 impl RocksStore {
+    /// For files that nothing refers to yet, and that so need no marker.
+    pub(crate) fn ingest_alone(&self, files: SortedFiles) -> Result<(), StorageError> {
+        // Snapshots may as well see them. Otherwise RocksDB numbers their rows, and soon rewrites them to drop the numbers.
+        let mut options = IngestExternalFileOptions::default();
+        options.set_snapshot_consistency(false);
+        self.link_in_with(&list(&unpack(files)), options)
+    }
+
     pub(crate) fn ingest_whole(
         &self,
         batch: &Batch,
         files: Vec<SortedFiles>,
         spans: &Spans,
     ) -> Result<(), StorageError> {
-        let unpack = |files: SortedFiles| *files.0.downcast::<Vec<Docked>>().expect("this store made the files");
         let (mut docked, folder) = (Vec::from_iter(files.into_iter().flat_map(unpack)), self.database().path());
         if free_bytes(folder)? < reserve_bytes(folder) / 2 {
             return Err(StorageError::Full);
         }
-        let files = Files::from_iter(docked.iter().map(|file| (file.table as usize, file.number)));
+        let files = list(&docked);
         let marker = postcard::to_stdvec(&(&files, spans))?;
         let mut is_torn = self.is_torn.lock();
         *is_torn = true;
@@ -54,7 +69,10 @@ impl RocksStore {
     }
 
     fn link_in(&self, files: &Files) -> Result<(), StorageError> {
-        let mut options = IngestExternalFileOptions::default();
+        self.link_in_with(files, IngestExternalFileOptions::default())
+    }
+
+    fn link_in_with(&self, files: &Files, mut options: IngestExternalFileOptions) -> Result<(), StorageError> {
         options.set_move_files(true);
         // A row must never show before its payloads.
         for table in Table::ALL.into_iter().rev() {

@@ -10,31 +10,41 @@ use crate::cache::{Epoch, LockedShards};
 use crate::store::row::splice::Splicer;
 use crate::store::row_key::Heads;
 use crate::store::{Changes, Table};
+use crate::stow::{Lot, Stowed};
 
 /// Keys that are merged, if nothing has touched them by the time that they are locked.
-pub(super) struct Passing {
+pub(super) struct Passing<'a> {
     pub bundle: Bundle,
     /// For each key of the piece that is among them, the delta to log.
     pub touched: Vec<Option<KeyDelta>>,
+    pub adopted: Vec<Adopted<'a>>,
     stored_in: Epoch,
+}
+
+/// A stowed payload, with the indexes of its key and of its version among all of that key's.
+pub(super) struct Adopted<'a> {
+    key: usize,
+    version: usize,
+    stowed: &'a Stowed,
 }
 
 impl Merge<'_> {
     /// Splices the small keys whose heads were read from the store, if there are enough.
-    pub(super) fn merge_passing(
-        &self,
+    pub(super) fn merge_passing<'a>(
+        &'a self,
         span: &Span,
         deltas: &[KeyDelta],
-        (names, heads): (&Heads, &[Option<StoredHead>]),
-    ) -> Option<Passing> {
+        (names, heads): (&'a Heads, &[Option<StoredHead>]),
+        lots: &'a [Lot],
+    ) -> Option<Passing<'a>> {
         let (cache, backing) = (&self.replica.cache, &self.replica.cache.backing);
         let positions = deltas.first()?.position..=deltas.last()?.position;
         let is_worth_it = self.frame.swept && heads.iter().flatten().count() >= self.replica.config.bundled_keys_min;
         let stored_in =
             heads.iter().flatten().next().filter(|_| is_worth_it && cache.bundles.has_room(&positions))?.stored_in;
         let (earlier, mut splicer) =
-            (cache.bundles.over(&positions), Splicer::new(&backing.codec, self.frame, self.reach, &self.known));
-        let (mut rows, mut payloads) = (Changes::default(), Vec::new());
+            (cache.bundles.over(&positions), Splicer::new(&backing.codec, self.frame, self.reach, &self.known, lots));
+        let (mut rows, mut payloads, mut adopted) = (Changes::default(), Vec::new(), Vec::new());
         let merge = |(index, (delta, head)): (usize, (&KeyDelta, &Option<StoredHead>))| {
             let (name, is_bundled) = (names.get(index), || earlier.iter().any(|it| it.has(delta.position, &delta.key)));
             let head = head.as_ref().filter(|_| is_logged_as_listed(delta, span) && !is_bundled())?;
@@ -43,6 +53,11 @@ impl Merge<'_> {
             (!backing.outgrows_row(spliced.unit_count, bytes)).then(|| {
                 rows.set(Table::Items, name, spliced.value());
                 payloads.append(&mut spliced.payloads);
+                adopted.extend(spliced.adopted.iter().map(|&(version, stowed)| Adopted {
+                    key: index,
+                    version,
+                    stowed,
+                }));
                 delta.clone()
             })
         };
@@ -50,6 +65,7 @@ impl Merge<'_> {
         touched.iter().any(Option::is_some).then(|| Passing {
             bundle: Bundle::new(positions, rows, payloads),
             touched,
+            adopted,
             stored_in,
         })
     }
@@ -76,4 +92,20 @@ fn is_logged_as_listed(delta: &KeyDelta, span: &Span) -> bool {
         Some(key) => span.start <= key.start && key.end <= span.end,
         None => !delta.units.is_empty() && delta.units.iter().all(|unit| !unit.parts.is_empty()),
     }
+}
+
+/// Adopts the payloads of a piece that is about to be logged. Returns their keys as the log is to have them.
+pub(super) fn adopt(adopted: &[Adopted], deltas: &[KeyDelta]) -> Vec<KeyDelta> {
+    let lighten = |of_key: &[Adopted]| {
+        let (mut delta, mut left) = (deltas[of_key[0].key].clone(), of_key.iter().peekable());
+        let versions = delta.units.iter_mut().flat_map(|unit| &mut unit.parts).flat_map(|part| &mut part.versions);
+        for (index, version) in versions.enumerate() {
+            if let Some(Adopted { stowed, .. }) = left.next_if(|next| next.version == index) {
+                stowed.adopt();
+                version.payload = stowed.stand_in(version);
+            }
+        }
+        delta
+    };
+    adopted.chunk_by(|left, right| left.key == right.key).map(lighten).collect()
 }

@@ -19,7 +19,7 @@ use crate::{Lsn, StorageError};
 /// What a heap allocation costs beyond its content.
 const ALLOCATION_BYTES: usize = 32;
 /// A key with no more units than this stays in one row whatever their size, as a document with its expiry should.
-const FEW_UNITS: usize = 4;
+pub(crate) const FEW_UNITS: usize = 4;
 
 /// About how much memory a unit takes.
 pub(crate) fn weight(unit: &Unit) -> usize {

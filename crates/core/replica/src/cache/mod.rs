@@ -43,6 +43,7 @@ use self::shard::Shard;
 use crate::scope::Layout;
 use crate::store::row::RowCodec;
 use crate::store::{Batch, Store};
+use crate::stow::Stowage;
 use crate::{Config, LargeKeys, Lsn, Positions, Readers};
 
 /// The number of a stretch of the log that goes to the store as one batch.
@@ -87,6 +88,7 @@ pub(crate) struct Cache {
     use_counts: Box<[AtomicU64]>,
     annexes: Annexes,
     pub bundles: Bundles,
+    pub stowage: Stowage,
     pub long_holds: LongHolds,
     budget_bytes: AtomicUsize,
     /// What commands and buffers have taken, which comes out of the budget.
@@ -109,6 +111,7 @@ impl Cache {
             use_counts: (0..count).map(|_| AtomicU64::new(0)).collect(),
             annexes,
             bundles: Bundles::default(),
+            stowage: Stowage::default(),
             long_holds: LongHolds::default(),
             lent_bytes: AtomicUsize::new(0),
             budget_bytes: config.cache_bytes.into(),
@@ -329,6 +332,7 @@ impl Cache {
 
     /// Forgets every key in the range, changed or not. These must be all the shards.
     pub fn forget(&self, shards: &mut [MutexGuard<Shard>], positions: &Positions) {
+        self.stowage.note_drop(shards[0].ledger.epoch);
         self.adjust_bytes(self.bundles.forget(positions, shards[0].ledger.epoch), 0);
         for shard in shards {
             shard.forget(&self.backing, positions);

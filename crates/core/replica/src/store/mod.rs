@@ -97,6 +97,10 @@ pub trait Store: Rows {
     /// No batch may be written meanwhile, nor after any failure but [`StorageError::Full`], which changes nothing.
     fn ingest(&self, batch: &Batch, files: Vec<SortedFiles>, spans: &Spans) -> Result<(), StorageError>;
 
+    /// Takes in files that have only payloads, under keys that no batch has written. They are durable when it returns.
+    /// Batches may be written meanwhile, and a crash or a failure may leave some of the files in.
+    fn ingest_payloads(&self, files: SortedFiles) -> Result<(), StorageError>;
+
     /// Whether it has so much to compact that more files would hold up batches.
     fn is_behind(&self) -> bool;
 

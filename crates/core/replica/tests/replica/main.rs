@@ -11,5 +11,6 @@ mod lost_blocks;
 mod model;
 mod packed;
 mod room;
+mod stowing;
 mod support;
 mod threads;

@@ -129,6 +129,10 @@ impl Checked {
             ControlFlow::Continue(())
         });
         assert_eq!((scanned, stored), (Ok(()), self.model.live.clone().into_iter().collect()));
+        self.cell.put_notes(Vec::new()).and_then(|_| self.cell.write_back()).expect("the store takes it");
+        let apart_count =
+            self.model.live.values().filter(|payload| payload.len() >= tiny().payload_apart_bytes_min).count();
+        assert_eq!(self.cell.disk.payload_count(), apart_count, "payloads that no row names are left");
         assert_eq!(**snapshot.knowledge(), self.knowledge());
         assert_eq!(*self.cell.published().knowledge, self.knowledge());
     }
@@ -214,6 +218,7 @@ fn run(cells: &mut [Checked], at: usize, step: Step, (serial, repeats): (u64, us
             let halves = [border.clone()..RING.end.clone(), RING.start.clone()..border];
             for frame in cells[from].sweep(&cells[at].remembered) {
                 let frame = as_carried(frame, at);
+                let _lot = (serial % 3 > 0).then(|| cells[at].cell.stow([&frame]).expect("the disk works"));
                 cells[at].cell.merge_all(&halves.iter().filter_map(|half| frame.within(half)).collect::<Vec<_>>());
             }
             let theirs = cells[from].model.clone();

@@ -130,7 +130,7 @@ impl Intake {
             parcels.iter_mut().flatten().flat_map(|parcel| &mut parcel.frame.keys).for_each(KeyDelta::squeeze);
             return Ok(parcels);
         };
-        let given = self.unpacker.decompress(&delivery.batch)?;
+        let (given, _) = self.unpacker.decompress(&delivery.batch)?;
         let unknown = Malformed("a piece belongs to no offer");
         let Arriving { partial, left_bytes, .. } = self.arriving.get_mut(offer).ok_or(unknown)?;
         let mut out = io::BufWriter::with_capacity(COPIED_BYTES, &mut partial.arrived);

@@ -130,11 +130,11 @@ impl FrameCodec {
 
     /// Reads the columns of [`Self::encode`], laid end to end.
     pub fn decode(&mut self, bytes: &[u8]) -> Result<Vec<Parcel>, Malformed> {
-        self.decode_weighing(bytes, 0)
+        self.decode_parts((bytes, &[]), 0)
     }
 
-    /// The same for frames of a known weight, which may be more than any batch has.
-    pub fn decode_weighing(&mut self, bytes: &[u8], weight: usize) -> Result<Vec<Parcel>, Malformed> {
+    /// Reads the columns of [`Self::encode`], of which the last may come apart. A known weight may be more than any batch has.
+    pub fn decode_parts(&mut self, (bytes, last): (&[u8], &[u8]), weight: usize) -> Result<Vec<Parcel>, Malformed> {
         let (mut input, mut meter) = (Cursor(bytes), Meter::new(weight));
         let lengths: Vec<usize> = (0..COLUMNS).map(|_| input.count()).collect::<Result<_, _>>()?;
         let (mut parcels, mut have_removals, mut with_vouchers) = (Vec::new(), Vec::new(), Vec::new());
@@ -165,9 +165,10 @@ impl FrameCodec {
         for column in of_removals.iter_mut().filter(|_| have_removals.contains(&true)) {
             *column = Cursor(input.get()?);
         }
-        let mut columns = [Cursor::default(); COLUMNS];
+        let (mut columns, mut last) = ([Cursor::default(); COLUMNS], Cursor(last));
         for (column, length) in columns.iter_mut().zip(lengths) {
-            *column = Cursor(input.bytes(length)?);
+            let is_apart = input.0.is_empty();
+            *column = Cursor(if is_apart { &mut last } else { &mut input }.bytes(length)?);
         }
         let keys = items::decode(columns, parcels.len(), &mut self.actors, &mut self.items, &mut meter)?;
         for ((Parcel { frame, closings, .. }, keys), has_removals) in parcels.iter_mut().zip(keys).zip(have_removals) {

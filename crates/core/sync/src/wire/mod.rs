@@ -72,12 +72,16 @@ pub(crate) enum Message {
 pub(crate) struct Batch {
     pub packing: Packing,
     pub bytes: Bytes,
-    /// So many of the last of them were not packed in that way. They are squeezed payloads, unless they are modelled.
-    pub tail_bytes: usize,
+    /// What follows them, and was not packed in that way: squeezed payloads, unless it is modelled.
+    pub tail: Bytes,
     pub modelled: Option<Modelled>,
 }
 
 impl Batch {
+    pub fn wire_bytes(&self) -> usize {
+        self.bytes.len() + self.tail.len()
+    }
+
     fn ends_streams(&self) -> bool {
         self.packing == Packing::Plain && self.modelled.is_none()
     }
@@ -92,7 +96,9 @@ pub(crate) struct Delivery {
 
 impl Delivery {
     pub fn memory_bytes(&self) -> usize {
-        size_of::<Self>() + self.batch.bytes.len() + self.piece.as_ref().map_or(0, |piece| size_of_val(&piece.runs[..]))
+        size_of::<Self>()
+            + self.batch.wire_bytes()
+            + self.piece.as_ref().map_or(0, |piece| size_of_val(&piece.runs[..]))
     }
 }
 
@@ -151,13 +157,13 @@ impl Packer {
             tail = coded;
             modelled
         });
-        let (packing, mut bytes) = self.compressor.pack(&columns, effort);
-        bytes.extend_from_slice(&tail);
-        let batch = Batch { packing, bytes: bytes.into(), tail_bytes: tail.len(), modelled };
+        let (packing, bytes) = self.compressor.pack(&columns, effort);
+        let batch = Batch { packing, bytes: bytes.into(), tail: tail.into(), modelled };
         if batch.ends_streams() {
             self.modeller = Modeller::default();
         }
-        encode(&Message::Batch(Delivery { piece, batch }))
+        let delivery = Delivery { piece, batch };
+        encode_in(Vec::with_capacity(delivery.memory_bytes()), &Message::Batch(delivery))
     }
 }
 
@@ -172,8 +178,8 @@ pub(crate) struct Unpacker {
 impl Unpacker {
     pub fn unpack(&mut self, batch: &Batch, first: &FirstKnown) -> Result<Vec<Parcel>, Malformed> {
         self.codec.first_known = first.clone();
-        let bytes = self.decompress(batch)?;
-        self.codec.decode(&bytes)
+        let (bytes, squeezed) = self.decompress(batch)?;
+        self.codec.decode_parts((&bytes, squeezed), 0)
     }
 
     /// Reads what [`Packer::pack_patched`] made. A frame that came out wrong is none.
@@ -184,9 +190,9 @@ impl Unpacker {
         first: &FirstKnown,
     ) -> Result<Vec<Option<Parcel>>, Malformed> {
         self.codec.first_known = first.clone();
-        let bytes = self.decompress(batch)?;
+        let (bytes, squeezed) = self.decompress(batch)?;
         let mut input = Cursor(&bytes);
-        let (patches, mut parcels) = (Patches::read(&mut input)?, self.codec.decode(input.0)?);
+        let (patches, mut parcels) = (Patches::read(&mut input)?, self.codec.decode_parts((input.0, squeezed), 0)?);
         let wrong = patches.apply(&mut parcels, bases)?;
         Ok(parcels
             .into_iter()
@@ -195,18 +201,16 @@ impl Unpacker {
             .collect())
     }
 
-    pub fn decompress(&mut self, batch: &Batch) -> Result<Vec<u8>, Malformed> {
-        let packed_bytes = batch.bytes.len().checked_sub(batch.tail_bytes);
-        let (packed, tail) = batch.bytes.split_at(packed_bytes.ok_or(Malformed("a batch is cut short"))?);
-        let mut bytes = self.decompressor.unpack(batch.packing, packed)?;
-        match batch.modelled {
-            Some(modelled) => self.unmodeller.unpack(modelled, tail, &mut bytes)?,
-            None => bytes.extend_from_slice(tail),
+    /// Its columns end to end, and apart from them that of the squeezed payloads.
+    pub fn decompress<'a>(&mut self, batch: &'a Batch) -> Result<(Vec<u8>, &'a [u8]), Malformed> {
+        let (mut bytes, mut tail) = (self.decompressor.unpack(batch.packing, &batch.bytes)?, &batch.tail[..]);
+        if let Some(modelled) = batch.modelled {
+            self.unmodeller.unpack(modelled, std::mem::take(&mut tail), &mut bytes)?;
         }
         if batch.ends_streams() {
             self.unmodeller = Unmodeller::default();
         }
-        Ok(bytes)
+        Ok((bytes, tail))
     }
 }
 
@@ -279,7 +283,11 @@ pub(crate) enum ToReceiver {
 
 /// A message's bytes.
 pub(crate) fn encode(message: &impl Serialize) -> Bytes {
-    let mut out = Column::default();
+    encode_in(Vec::new(), message)
+}
+
+fn encode_in(buffer: Vec<u8>, message: &impl Serialize) -> Bytes {
+    let mut out = Column(buffer);
     out.put(&(VERSION, message));
     out.0.into()
 }

@@ -62,7 +62,7 @@ impl Parcel {
 
     /// Reads what [`Self::to_bytes`] wrote for a frame of this weight.
     pub fn from_bytes(bytes: &[u8], weight: usize) -> Result<Self, Malformed> {
-        let parcels = FrameCodec::default().decode_weighing(bytes, weight)?;
+        let parcels = FrameCodec::default().decode_parts((bytes, &[]), weight)?;
         let [parcel] = <[_; 1]>::try_from(parcels).map_err(|_| Malformed("an offer was not for one frame"))?;
         Ok(parcel)
     }

@@ -48,6 +48,7 @@ fn shrunken_net(random: &mut StdRng, journal: JournalLimits) -> Net {
         waste_bytes_free: pick(random, &[0, 1 << 20]),
         records_per_read: pick(random, &[1, 7, 256]),
         batches_per_turn: pick(random, &[1, 64]),
+        lot_bytes_min: 1,
         retell_every: TICK,
         compressor_idle: TICK * pick(random, &[1, 1000]),
         ..Config::default()

@@ -9,22 +9,25 @@ use cellmesh_crdt::{Dot, Frame, KeyDelta, Part, Reach, Vector, Version, compare_
 use smallvec::SmallVec;
 
 use super::raw::{Place, RawPayload, RawVersion, RowReader, put_count, put_name};
-use super::{RowCodec, WHOLE};
+use super::{Fingerprint, RowCodec, WHOLE};
 use crate::store::PayloadChange;
 use crate::store::actors::Actors;
+use crate::stow::{Lot, Stowed};
 
 /// A key's new row, and what else the store must be told.
 #[derive(Default)]
-pub(crate) struct Spliced {
+pub(crate) struct Spliced<'a> {
     value: Vec<u8>,
     pub payloads: Vec<PayloadChange>,
+    /// The stowed payloads that the row names from now on, each with the index of its version among all of the delta's.
+    pub adopted: Vec<(usize, &'a Stowed)>,
     pub unit_count: usize,
     pub part_count: usize,
     /// The bytes of the row, and of the payloads that are stored apart from it.
     pub content_bytes: usize,
 }
 
-impl Spliced {
+impl Spliced<'_> {
     /// None if nothing is left of the key.
     pub fn value(&self) -> Option<&[u8]> {
         (self.unit_count > 0).then_some(&self.value)
@@ -38,9 +41,12 @@ pub(crate) struct Splicer<'a> {
     frame: &'a Frame,
     reach: Reach,
     known: &'a Vector,
-    out: Spliced,
+    lots: &'a [Lot],
+    out: Spliced<'a>,
     /// The key of the row.
     row: &'a [u8],
+    /// How many of the listed versions it has so far.
+    version_count: usize,
     /// The places of its payloads so far, and of those of the items that were replaced.
     places: SmallVec<[Place; 2]>,
     freed: SmallVec<[Place; 2]>,
@@ -50,18 +56,20 @@ type Own<'a> = SmallVec<[(Dot, RawPayload<'a>); 2]>;
 
 impl<'a> Splicer<'a> {
     /// The rows must have been read before this.
-    pub fn new(codec: &'a RowCodec, frame: &'a Frame, reach: Reach, known: &'a Vector) -> Self {
-        let (out, row, places, freed) = Default::default();
-        Self { codec, actors: codec.actors.now(), frame, reach, known, out, row, places, freed }
+    pub fn new(codec: &'a RowCodec, frame: &'a Frame, reach: Reach, known: &'a Vector, lots: &'a [Lot]) -> Self {
+        let (out, row, version_count, places, freed) = Default::default();
+        Self { codec, actors: codec.actors.now(), frame, reach, known, lots, out, row, version_count, places, freed }
     }
 
     /// `head` is what the store has under the row key. A delta that is whole must speak for all of its key.
-    pub fn splice(&mut self, row: &'a [u8], head: Option<&[u8]>, delta: &KeyDelta) -> Option<&mut Spliced> {
+    pub fn splice(&mut self, row: &'a [u8], head: Option<&[u8]>, delta: &KeyDelta) -> Option<&mut Spliced<'a>> {
         let mut old = RowReader::new(head.unwrap_or(&[WHOLE]).strip_prefix(&[WHOLE])?);
-        let Spliced { value, payloads, .. } = &mut self.out;
+        let Spliced { value, payloads, adopted, .. } = &mut self.out;
         value.clear();
         value.push(WHOLE);
         payloads.clear();
+        adopted.clear();
+        self.version_count = 0;
         self.places.clear();
         self.freed.clear();
         (self.row, self.out.unit_count, self.out.part_count, self.out.content_bytes) = (row, 0, 0, 0);
@@ -106,19 +114,19 @@ impl<'a> Splicer<'a> {
             let (own_name, mut same) = (part.full_name(own[0].0.actor, &mut buffer), None);
             while let Some(next) = listed.first().filter(|_| same.is_none()) {
                 match compare_names(&next.name, own_name) {
-                    Ordering::Less => self.replace(&[], next)?,
+                    Ordering::Less => self.replace(name, &[], next)?,
                     Ordering::Equal => same = Some(next),
                     Ordering::Greater => break,
                 }
                 listed = &listed[1..];
             }
             match same {
-                Some(part) => self.replace(&own, part)?,
-                None if is_whole => self.replace(&own, &Part::default())?,
+                Some(part) => self.replace(name, &own, part)?,
+                None if is_whole => self.replace(name, &own, &Part::default())?,
                 None => self.keep(&own, &bytes[..bytes.len() - old.rest.len()])?,
             }
         }
-        listed.iter().try_for_each(|part| self.replace(&[], part))?;
+        listed.iter().try_for_each(|part| self.replace(name, &[], part))?;
 
         match self.out.part_count - parts_before {
             0 => self.out.value.truncate(start),
@@ -150,7 +158,7 @@ impl<'a> Splicer<'a> {
     }
 
     /// Gives an item the listed versions, if the merge rule does.
-    fn replace(&mut self, own: &[(Dot, RawPayload)], part: &Part) -> Option<()> {
+    fn replace(&mut self, unit: &[u8], own: &[(Dot, RawPayload)], part: &Part) -> Option<()> {
         let had = |version: &Version| own.iter().find(|(dot, _)| *dot == version.dot).map(|(_, payload)| *payload);
         // Of a version that both have, the receiver keeps its own copy, whatever the sender says that it holds.
         let survives = |version: &Version| match had(version) {
@@ -169,14 +177,20 @@ impl<'a> Splicer<'a> {
         if part.versions.is_empty() {
             return Some(());
         }
-        let Spliced { value, payloads, part_count, content_bytes, .. } = &mut self.out;
+        let Spliced { value, payloads, adopted, part_count, content_bytes, .. } = &mut self.out;
         *part_count += 1;
         self.codec.encode_part(part, &mut self.actors, value, |version| {
+            self.version_count += 1;
             if !self.codec.belongs_apart(version) {
                 return None;
             }
-            let place = Place::at(self.places.len());
-            payloads.push((place.row_key(self.row), Some(version.clone())));
+            let stowed =
+                self.lots.iter().find_map(|lot| lot.find(self.row, Fingerprint::hash(unit, &part.name, version.dot)));
+            let place = stowed.map_or(Place::at(self.places.len()), |stowed| Place::Stowed(stowed.number));
+            match stowed {
+                Some(stowed) => adopted.push((self.version_count - 1, stowed)),
+                None => payloads.push((place.row_key(self.row), Some(version.clone()))),
+            }
             self.places.push(place);
             *content_bytes += version.full_bytes();
             Some((place, version.full_bytes()))
