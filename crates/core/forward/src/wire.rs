@@ -4,7 +4,7 @@
 //! number, which is free again after it. The asks of one stream arrive in order. Streams may run side by side.
 //!
 //! A message of answers has its replies between the header and the items, back to back and after their length in all.
-//! So they are written where they stay, and read as pieces of one buffer.
+//! So they are written where they stay.
 
 use std::time::Duration;
 
@@ -276,12 +276,13 @@ pub(crate) fn read_answers(message: &[u8]) -> Result<Vec<(Item, Blob)>, WireErro
     Direction::of(message)?;
     let (length, rest) = message[HEADER_BYTES..].split_first_chunk().ok_or(WireError::Short)?;
     let (replies, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize).ok_or(WireError::Short)?;
-    let (replies, mut items, mut offset) = (Blob::from(replies), Vec::new(), 0_usize);
+    let (mut items, mut offset) = (Vec::with_capacity(16), 0_usize);
     read(rest, |item| items.push((item, Blob::default())))?;
     for (item, reply) in &mut items {
         if let Item::Answer(_, Answer::Done { reply_bytes, .. }) = item {
             let end = offset.checked_add(*reply_bytes).filter(|end| *end <= replies.len()).ok_or(WireError::Short)?;
-            *reply = replies.slice(std::mem::replace(&mut offset, end)..end);
+            // A reply that has to wait must not keep the whole message.
+            *reply = Blob::new(&replies[std::mem::replace(&mut offset, end)..end]);
         }
     }
     Ok(items)

@@ -410,7 +410,12 @@ impl Link {
         borrower.waker.get_or_insert_with(|| waker.clone()).clone_from(waker);
     }
 
-    /// Ends that, and lets the borrower find out.
+    /// The borrower is about to write in any case.
+    pub(crate) fn wake_nobody(&self) {
+        self.0.borrower.lock().is_woken = true;
+    }
+
+    /// Ends the loan, and lets the borrower find out.
     pub(crate) fn wake_next_by_task(&self) {
         let borrower = std::mem::take(&mut *self.0.borrower.lock());
         borrower.waker.into_iter().for_each(Waker::wake);

@@ -17,19 +17,22 @@ use tokio::sync::{Notify, watch};
 use crate::connection::Connection;
 use crate::{Lane, Link, NetError};
 
-/// A connection is lent once it has brought this many messages of forwarding in one period, and stays so with a quarter.
-const BUSY_MESSAGES: u32 = 16;
+/// A connection is lent once it has brought this many messages of forwarding in one period.
+const BUSY_MESSAGES: u32 = 6;
 const PERIOD: Duration = Duration::from_millis(200);
+/// It stays so while it has a turn in each, and brings as many in this time.
+const LOAN_PERIOD: Duration = Duration::from_secs(1);
 
 /// Counts the messages of forwarding that a connection brings.
 pub(crate) struct Bustle {
     since: Instant,
     count: u32,
+    has_had_turn: bool,
 }
 
 impl Bustle {
     pub(crate) fn new(now: Instant) -> Self {
-        Self { since: now, count: 0 }
+        Self { since: now, count: 0, has_had_turn: true }
     }
 
     pub(crate) fn note_message(&mut self) {
@@ -46,7 +49,10 @@ impl Bustle {
 
     /// Ends a period of a loan, and returns whether that is to go on.
     fn stays_busy(&mut self, now: Instant) -> bool {
-        std::mem::replace(self, Self::new(now)).count >= BUSY_MESSAGES / 4
+        let has_had_turn = self.has_had_turn;
+        let is_busy = now < self.since + LOAN_PERIOD || std::mem::replace(self, Self::new(now)).count >= BUSY_MESSAGES;
+        self.has_had_turn = false;
+        is_busy && has_had_turn
     }
 }
 
@@ -66,20 +72,32 @@ struct Seat {
 }
 
 impl AsFd for Loan {
-    /// The socket, whose every edge calls for a [turn](Self::take_turn).
+    /// The socket, whose every edge calls for a [read](Self::read).
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.socket.as_fd()
     }
 }
 
 impl Loan {
-    /// Reads if the socket may have bytes, calls the handlers, and writes what is queued. Returns when to call again at the
-    /// latest, or none if the loan has ended. `waker` is woken for more to write.
-    pub fn take_turn(&self, is_readable: bool, waker: &Waker) -> Option<Instant> {
+    /// Reads if the socket may have bytes, and calls the handlers. A [write](Self::write) must follow. Returns whether the loan goes on.
+    pub fn read(&self, is_readable: bool) -> bool {
+        self.link.wake_nobody();
+        !is_readable || self.with_connection(Connection::read_lent).is_some()
+    }
+
+    /// Writes what is queued, and does what is due. Returns when to read and write again at the latest, or none if the loan
+    /// has ended. `waker` is woken for more to write.
+    pub fn write(&self, waker: &Waker) -> Option<Instant> {
+        self.with_connection(|connection| {
+            self.link.wake_next_by(waker);
+            connection.bustle.has_had_turn = true;
+            connection.write_lent()
+        })
+    }
+
+    fn with_connection<T>(&self, work: impl FnOnce(&mut Connection) -> Result<T, NetError>) -> Option<T> {
         let (mut seat, _entered) = (self.seat.connection.lock(), self.runtime.enter());
-        let connection = seat.as_mut()?;
-        self.link.wake_next_by(waker);
-        connection.take_lent_turn(is_readable).map_err(|error| self.fail(error)).ok()
+        work(seat.as_mut()?).map_err(|error| self.fail(error)).ok()
     }
 
     fn fail(&self, error: NetError) {
@@ -118,7 +136,9 @@ pub(crate) async fn lend(
     let loan = Loan { seat: lender.0.clone(), link: link.clone(), socket, runtime: Handle::current() };
     handlers.of(Lane::Forward).inspect(|handler| handler.borrow(loan));
     while Arc::strong_count(&lender.0) > 1
-        && tokio::time::timeout(PERIOD, lender.0.has_failed.notified()).await.is_err()
+        && tokio::time::timeout_at(link.pulse().next_multiple_of(PERIOD).into(), lender.0.has_failed.notified())
+            .await
+            .is_err()
     {
         // A turn that is under way shows that it gets some.
         if let Some(Some(connection)) = lender.0.connection.try_lock().as_deref_mut() {
@@ -132,6 +152,7 @@ pub(crate) async fn lend(
     if let Some(error) = lender.0.failure.lock().take() {
         return Err(error);
     }
+    connection.bustle = Bustle::new(Instant::now());
     connection.tcp().set_lent(false)?;
     Ok(connection)
 }

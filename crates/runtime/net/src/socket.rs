@@ -43,7 +43,7 @@ pub(crate) struct Socket {
     received_segments: u32,
     traffic: Arc<Traffic>,
     unsent_bytes_max: usize,
-    /// What was read ahead. It exists only from a read that filled its buffer until the socket is empty.
+    /// What was read ahead. It exists while the socket is lent, and from a read that filled its buffer until the socket is empty.
     flood: Option<BytesMut>,
     /// Whether bytes arrived since this was last cleared. On a slow link they do long before a TLS record is whole.
     pub(crate) progressed: bool,
@@ -115,10 +115,12 @@ impl Socket {
 
     /// Fills the buffer by way of a larger one. Returns false if there is no flood, or it has ended.
     fn read_flood(&mut self, buffer: &mut ReadBuf<'_>) -> io::Result<bool> {
-        let Some(mut flood) = self.flood.take() else { return Ok(false) };
+        let is_lent = matches!(self.stream, Tcp::Lent { .. });
+        let Some(mut flood) = self.flood.take().or_else(|| is_lent.then(BytesMut::new)) else { return Ok(false) };
         if flood.is_empty() {
             flood.reserve(FLOOD_READ_BYTES);
             if self.stream.try_read(&mut flood)?.is_pending() {
+                self.flood = is_lent.then_some(flood);
                 return Ok(false);
             }
         }

@@ -28,6 +28,8 @@ use crate::spec::spec_of;
 use crate::sync::{Connection, NOTABLE_BACKLOG};
 use crate::{Clock, Storage, Syncer, consensus};
 
+/// A routine message waits this long for a packet to travel in.
+const ROUTINE_DELAY_MAX: Duration = Duration::from_millis(100);
 /// The control messages that may wait for the mesh. A link that would add more is closed, and starts afresh.
 const QUEUED_BYTES_MAX: usize = 64 << 20;
 /// What a waiting message costs besides its bytes.
@@ -532,6 +534,9 @@ impl Driver {
 
     fn perform(&mut self, effect: Effect) {
         match effect {
+            Effect::Send(cell, message) if is_routine(&message) => {
+                self.links.get(&cell).map(|link| link.send_within(Lane::Control, message, ROUTINE_DELAY_MAX));
+            }
             Effect::Send(cell, message) => drop(self.links.get(&cell).map(|link| link.send(Lane::Control, message))),
             Effect::Dial(cells) => self.dial(cells),
             Effect::Detour(carriers) => self.network.set_carriers(carriers),

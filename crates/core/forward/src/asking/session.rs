@@ -22,6 +22,8 @@ use crate::{Failure, Goal, Job, Login, Lull, Mailbox, Outcome, SessionId, Ticket
 
 /// Requests that come close together share a stream, and so a message, a report and a wait for the home's log.
 const REQUESTS_PER_STREAM_TURN: u64 = 256;
+/// One thread of a home keeps up with a link that has fewer under way.
+const ONE_STREAM_REQUESTS_MAX: usize = 64;
 /// A session remembers when it was last answered in each of this many parts of the ring.
 const SECTOR_BITS: u32 = 6;
 
@@ -276,7 +278,9 @@ impl<W: Work> Session<W> {
         let stream = request.bound_stream();
         if self.flight.unanswered_count == 0 {
             // It stays behind a request that was given up.
-            let turn = (request.order / REQUESTS_PER_STREAM_TURN) as usize % QUICK_STREAMS;
+            let is_busy =
+                peers[peer].link.as_ref().is_some_and(|link| link.unanswered_count() >= ONE_STREAM_REQUESTS_MAX);
+            let turn = if is_busy { (request.order / REQUESTS_PER_STREAM_TURN) as usize % QUICK_STREAMS } else { 0 };
             let stream = stream.unwrap_or(if self.flight.is_closed { self.flight.stream } else { turn });
             self.flight = Flight { id: self.next_flight_id(), stream, since: peers.next_number(), ..Flight::default() };
         } else {

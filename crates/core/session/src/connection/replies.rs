@@ -157,8 +157,6 @@ impl Replies {
     /// Takes a part that may leave once the log is synced up to `lsn`, unless its reply has been given up.
     pub fn fill(&mut self, number: u64, index: usize, part: Part, lsn: Lsn) {
         let Some(place) = number.checked_sub(self.first_awaited) else { return };
-        // A reply that has to wait must not keep the whole message that it came in.
-        let part = if place == 0 { part } else { part.map(|reply| reply.to_detached()) };
         let awaited = &mut self.awaited[place as usize];
         (self.lsn, awaited.basis.lsn) = (self.lsn.max(lsn), awaited.basis.lsn.max(lsn));
         let part_bytes = part.as_ref().map_or(0, |reply| reply.len());

@@ -8,6 +8,11 @@ use cellmesh_net::{Lane, Link, Loan};
 
 use crate::rig::{Cluster, Event, Node};
 
+/// Returns whether the loan goes on.
+fn take_turn(loan: &Loan) -> bool {
+    loan.read(true) && loan.write(Waker::noop()).is_some()
+}
+
 /// Sends requests until the receiver's connection is lent.
 async fn make_busy(link: &Link, receiver: &mut Node) -> Loan {
     loop {
@@ -36,7 +41,7 @@ async fn messages_of_any_size_keep_their_order_while_connections_are_lent_and_ta
                     loans.push(loan);
                     loan_count += 1;
                 }
-                loans.retain(|loan| loan.take_turn(true, Waker::noop()).is_some());
+                loans.retain(take_turn);
                 if let Ok(received) = tokio::time::timeout(Duration::from_millis(1), b.next_message()).await {
                     break received;
                 }
@@ -56,7 +61,7 @@ async fn a_link_goes_on_although_its_borrower_gives_it_no_turns() {
     let loan = make_busy(&link, &mut b).await;
     link.send(Lane::Control, "still there");
     while b.next_message().await.0 != Lane::Control {}
-    assert!(loan.take_turn(true, Waker::noop()).is_none() && link.is_open());
+    assert!(!take_turn(&loan) && link.is_open());
 }
 
 #[tokio::test]
@@ -66,8 +71,22 @@ async fn a_lent_link_ends_when_its_borrower_finds_it_closed() {
     let link = a.connect(&b).await;
     let loan = make_busy(&link, &mut b).await;
     link.close("the test is over");
-    while loan.take_turn(true, Waker::noop()).is_some() {
+    while take_turn(&loan) {
         tokio::task::yield_now().await;
     }
     while !matches!(b.next().await, Event::Down(_)) {}
+}
+
+#[tokio::test]
+async fn a_message_that_may_wait_leaves_with_the_next_or_else_in_its_time() {
+    let cluster = Cluster::new();
+    let (a, mut b) = (cluster.start("a").await, cluster.start("b").await);
+    let link = a.connect(&b).await;
+    link.send_within(Lane::Control, "routine", Duration::from_secs(3600));
+    tokio::time::sleep(Duration::from_millis(50)).await;
+    assert_eq!(link.queued_bytes(Lane::Control), 7);
+    link.send(Lane::Notify, "pressing");
+    assert_eq!([b.next_message().await.1, b.next_message().await.1], ["routine", "pressing"]);
+    link.send_within(Lane::Control, "alone", Duration::from_millis(20));
+    assert_eq!(tokio::time::timeout(Duration::from_secs(3), b.next_message()).await.unwrap().1, "alone");
 }

@@ -123,8 +123,7 @@ impl Reception {
     fn adopt(&self, stream: TcpStream, address: String, tls: Option<&ClientTls>) -> Result<()> {
         let entrance = (self.entrance)(stream.local_addr()?);
         let socket = Socket::new(stream.into_std()?, tls.map(|tls| tls.config.load_full()))?;
-        Ok(self
-            .workers
-            .adopt(Box::new(Client::new(socket, Connection::new(self.service.clone(), address).through(entrance))))?)
+        let connection = Connection::new(self.service.clone(), address).through(entrance);
+        Ok(self.workers.adopt(Box::new(Client::new(socket, connection, self.workers.tempo().clone())))?)
     }
 }

@@ -72,12 +72,20 @@ pub(super) struct Pump {
     /// After the peer has closed its side, no further event says that there is something to read.
     is_read_closed: bool,
     has_ended: bool,
+    is_unflushed: bool,
     timer: Timer,
 }
 
 impl Pump {
     pub fn new(loan: Loan) -> Self {
-        Self { loan, is_readable: true, is_read_closed: false, has_ended: false, timer: Timer::default() }
+        Self {
+            loan,
+            is_readable: true,
+            is_read_closed: false,
+            has_ended: false,
+            is_unflushed: false,
+            timer: Timer::default(),
+        }
     }
 }
 
@@ -91,15 +99,26 @@ impl Duty for Pump {
         self.is_read_closed |= event.is_read_closed();
     }
 
-    fn take_turn(&mut self, _: &mut [u8], waker: &Waker, now: Now) -> io::Result<()> {
-        let due_at = self.loan.take_turn(std::mem::take(&mut self.is_readable) || self.is_read_closed, waker);
-        self.has_ended = due_at.is_none();
-        let wait = due_at.map(|at| at.saturating_duration_since(Instant::now()) * u32::from(!self.is_read_closed));
-        self.timer.set(wait.map(|wait| now.uptime + wait), now.uptime);
+    fn take_turn(&mut self, _: &mut [u8], _: &Waker, _: Now) -> io::Result<()> {
+        self.has_ended |= !self.loan.read(std::mem::take(&mut self.is_readable) || self.is_read_closed);
+        self.is_unflushed = true;
         Ok(())
     }
 
-    fn send(&mut self, _: Now) -> Option<Wait> {
+    fn gathers_output(&self) -> bool {
+        true
+    }
+
+    fn flush(&mut self, waker: &Waker, now: Now) {
+        let due_at = self.loan.write(waker);
+        self.is_unflushed = false;
+        self.has_ended = due_at.is_none();
+        let wait = due_at.map(|at| at.saturating_duration_since(Instant::now()) * u32::from(!self.is_read_closed));
+        self.timer.set(wait.map(|wait| now.uptime + wait), now.uptime);
+    }
+
+    fn send(&mut self, now: Now) -> Option<Wait> {
+        self.is_unflushed.then(|| self.timer.set(None, now.uptime));
         (!self.has_ended).then(|| self.timer.wait())
     }
 }

@@ -5,6 +5,8 @@
 //!
 //! A round gives each client that has something to do one turn. [Peers](Rank::Peer) get theirs before and after it, and
 //! between slices of a long one. So neither kind gets less than half of a full loop.
+//!
+//! A loop that [ticks](super::Tempo) looks at its sockets and the log only once in each tick.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
@@ -21,7 +23,8 @@ use slab::Slab;
 
 use super::relief::{Bench, Relieved, start_thread};
 use super::spread::{Meter, Move};
-use super::worker::{ALL, Hired, Mail, NO_LSN, Turned, Worker, has_stopped};
+use super::tempo::TICK;
+use super::worker::{ALL, Hired, Mail, NO_LSN, RUNS_A_LOOP, Turned, Worker, has_stopped};
 use super::{Crew, Rank, Wait};
 
 const READ_BYTES: usize = 128 << 10;
@@ -30,6 +33,8 @@ const EVENTS_MAX: usize = 1024;
 const AWAY_MAX: usize = 8;
 /// Clients' turns go on for this long before peers get theirs again, or for as long as those last took.
 const CLIENTS_SLICE: Duration = Duration::from_millis(1);
+/// A loop that ticks counts as this much less full, since its clients wait for the tick in any case.
+const TICKING_LOAD_SHARE: f64 = 0.75;
 
 struct Slot {
     /// The duty, unless it is taking a turn.
@@ -39,6 +44,7 @@ struct Slot {
     rank: Rank,
     is_due: bool,
     is_unsynced: bool,
+    is_unflushed: bool,
     turn_at: Option<Duration>,
     /// The meter's window of its last turn, and what its turns took in that.
     spent: (u64, Duration),
@@ -75,6 +81,11 @@ pub(super) struct EventLoop {
     due: [Vec<usize>; 2],
     /// The duties whose output waits for the log, each with the first place that it waited for.
     unsynced: Vec<(usize, Lsn)>,
+    /// The uptime of the next tick, if the loop ticks.
+    tick_at: Option<Duration>,
+    /// The duties that need a flush, and the uptime at which they get it although others have work left.
+    unflushed: Vec<usize>,
+    flush_by: Duration,
     timers: BTreeSet<(Duration, usize)>,
     mail: Mail,
     meter: Meter,
@@ -90,13 +101,18 @@ impl Relieved for EventLoop {
         let (worker, bench, clock) = (self.worker.clone(), self.bench.clone(), self.crew.clock);
         let (mut now, mut synced) = (clock.now(), Lsn::default());
         bench.take_seat();
+        RUNS_A_LOOP.set(true);
         self.meter.begin(now.uptime);
         loop {
             let Some(key) = self.next_turn(&mut events, now) else {
                 self.spread(now.uptime);
-                now = self.wait(&mut events, now);
-                self.gather(Some(&events), now);
-                synced = self.release_synced(now);
+                now = self.end_tick(now);
+                if self.tick_at.is_none_or(|at| at <= now.uptime) {
+                    now = self.wait(&mut events, now);
+                    self.tick_at = self.crew.tempo.tick_after(now.uptime);
+                    self.gather(Some(&events), now);
+                    synced = self.release_synced(now);
+                }
                 self.begin_round(now);
                 continue;
             };
@@ -108,8 +124,14 @@ impl Relieved for EventLoop {
             self.end_turn((key, hired, outcome), now);
             let began = std::mem::replace(&mut now, clock.now());
             self.charge(key, now.uptime.saturating_sub(began.uptime));
+            if now.uptime >= self.flush_by {
+                self.flush(now);
+            }
             // Clients that are answered now send their next writes in time for the next sync.
-            if !self.unsynced.is_empty() && self.replica.synced() > synced {
+            if self.tick_at.is_none_or(|at| at <= now.uptime)
+                && !self.unsynced.is_empty()
+                && self.replica.synced() > synced
+            {
                 synced = self.release_synced(now);
             }
         }
@@ -136,6 +158,9 @@ impl EventLoop {
             round,
             due,
             unsynced,
+            tick_at: None,
+            unflushed: Vec::new(),
+            flush_by: Duration::ZERO,
             timers,
             mail,
             meter,
@@ -198,9 +223,48 @@ impl EventLoop {
     fn end_turn(&mut self, (key, mut hired, outcome): Turned, now: Now) {
         let slot = &mut self.slots[key];
         slot.missed.drain(..).for_each(|event| hired.duty.handle_event(&event));
+        if hired.duty.gathers_output() && !std::mem::replace(&mut slot.is_unflushed, true) {
+            if self.unflushed.is_empty() {
+                self.flush_by = self.tick_at.map_or(Duration::ZERO, |_| now.uptime + TICK);
+            }
+            self.unflushed.push(key);
+        }
         slot.present = Some(hired);
         self.away_count -= 1;
         self.attend(key, now, outcome);
+    }
+
+    #[inline]
+    fn flush(&mut self, now: Now) {
+        while let Some(key) = self.unflushed.pop() {
+            let Some(slot) = self.slots.get_mut(key).filter(|slot| slot.is_unflushed) else { continue };
+            slot.is_unflushed = false;
+            slot.present.iter_mut().for_each(|hired| hired.duty.flush(&hired.waker, now));
+            self.attend(key, now, Ok(()));
+        }
+    }
+
+    /// If the loop ticks and has run all that came, it sends the output and rests. Returns the time afterwards.
+    fn end_tick(&mut self, now: Now) -> Now {
+        let Some(tick_at) = self.tick_at else {
+            self.flush(now);
+            return now;
+        };
+        self.gather(None, now);
+        if self.due.iter().any(|due| !due.is_empty()) {
+            return now;
+        }
+        self.flush(now);
+        let began_at = self.crew.clock.uptime();
+        if began_at < tick_at && self.due.iter().all(Vec::is_empty) {
+            self.crew.storage.pace().note_idle();
+            self.worker.rest(tick_at - began_at);
+            self.crew.storage.pace().note_busy();
+        }
+        let later = self.crew.clock.now();
+        self.meter.note_sleep(later.uptime - began_at);
+        self.gather(None, later);
+        later
     }
 
     fn charge(&mut self, key: usize, time: Duration) {
@@ -213,6 +277,8 @@ impl EventLoop {
     /// Gives duties to another loop, if this one is full or need not run.
     fn spread(&mut self, now: Duration) {
         let Some(load) = self.meter.read(now) else { return };
+        self.crew.tempo.review(now);
+        let load = if self.tick_at.is_some() { load * TICKING_LOAD_SHARE } else { load };
         self.worker.set_load(load, now);
         let loads = self.crew.loads(now);
         let (to, keys) = match self.meter.choose(self.index, &loads, now).filter(|_| !has_stopped(&self.replica)) {
@@ -259,7 +325,8 @@ impl EventLoop {
     /// Waits for events unless there is work, and returns the time afterwards.
     fn wait(&mut self, events: &mut Events, now: Now) -> Now {
         let awaited = self.unsynced.iter().map(|(_, lsn)| *lsn).min().unwrap_or(NO_LSN);
-        let may_sleep = self.due.iter().all(Vec::is_empty) && self.worker.fall_asleep(&self.replica, awaited);
+        let is_idle = self.due.iter().all(Vec::is_empty) && self.unflushed.is_empty();
+        let may_sleep = is_idle && self.worker.fall_asleep(&self.replica, awaited);
         let timeout = self.timers.first().map(|(at, _)| at.saturating_sub(now.uptime));
         // A sleep ends the pause between commits, so it is noted only if a look has found nothing.
         let sleeps = match may_sleep && timeout != Some(Duration::ZERO) {
@@ -331,7 +398,16 @@ impl EventLoop {
         let watched =
             hired.duty.socket().map(|it| self.poll.registry().register(&mut SourceFd(&it), Token(key), interest));
         let (missed, is_due, is_unsynced, turn_at, spent) = Default::default();
-        self.slots.insert(Slot { present: Some(hired), missed, rank, is_due, is_unsynced, turn_at, spent });
+        self.slots.insert(Slot {
+            present: Some(hired),
+            missed,
+            rank,
+            is_due,
+            is_unsynced,
+            is_unflushed: false,
+            turn_at,
+            spent,
+        });
         self.make_due(key);
         if let Some(Err(error)) = watched {
             tracing::warn!(%error, "cannot watch a socket");

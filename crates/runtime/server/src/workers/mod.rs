@@ -6,6 +6,7 @@
 mod event_loop;
 mod relief;
 mod spread;
+mod tempo;
 mod worker;
 
 use std::io;
@@ -20,6 +21,7 @@ use cellmesh_replica::Lsn;
 use event_loop::EventLoop;
 use mio::event::Event;
 use parking_lot::Mutex;
+pub(crate) use tempo::Tempo;
 use worker::{ALL, Hired, Worker};
 
 use crate::{Clock, Storage};
@@ -49,6 +51,14 @@ pub(crate) trait Duty: Send {
     /// Takes input, with `buffer` as scratch space, and runs what has come. `waker` gives it another turn.
     fn take_turn(&mut self, buffer: &mut [u8], waker: &Waker, now: Now) -> io::Result<()>;
 
+    /// Whether it sends what other duties make, and so needs a [`Self::flush`] after each turn.
+    fn gathers_output(&self) -> bool {
+        false
+    }
+
+    /// Sends that. On a [tick](Tempo), this waits until the other duties have had their turns.
+    fn flush(&mut self, _: &Waker, _: Now) {}
+
     /// The log that it waits for has failed. An error ends it.
     fn handle_failed_log(&mut self) -> io::Result<()> {
         Err(io::ErrorKind::Other.into())
@@ -75,6 +85,7 @@ struct Crew {
     clock: Clock,
     workers: Box<[OnceLock<Arc<Worker>>]>,
     starting: Mutex<()>,
+    tempo: Arc<Tempo>,
 }
 
 impl Crew {
@@ -98,7 +109,11 @@ impl Crew {
 impl Workers {
     pub fn new(storage: Storage, clock: Clock, threads_max: usize) -> Self {
         let workers = (0..threads_max).map(|_| OnceLock::new()).collect();
-        Self(Arc::new(Crew { storage, clock, workers, starting: Mutex::default() }))
+        Self(Arc::new(Crew { storage, clock, workers, starting: Mutex::default(), tempo: Arc::default() }))
+    }
+
+    pub fn tempo(&self) -> &Arc<Tempo> {
+        &self.0.tempo
     }
 
     /// Gives every duty a turn.
