@@ -15,6 +15,8 @@ pub struct Config {
     pub reply_bytes_max: usize,
     /// How long a transaction may hold its keys. The store takes no changes meanwhile.
     pub transaction_time_max: Duration,
+    /// How long its Lua scripts may run. That leaves time to answer before a client sends it again.
+    pub program_time_max: Duration,
     /// The length of a key.
     pub key_bytes_max: usize,
     /// Connections at once.
@@ -79,6 +81,7 @@ impl Default for Config {
             anonymous_request,
             reply_bytes_max: 256 << 20,
             transaction_time_max: Duration::from_secs(30),
+            program_time_max: Duration::from_secs(2),
             key_bytes_max: 64 << 10,
             connections_max: 10_000,
             output_bytes_max: 256 << 10,

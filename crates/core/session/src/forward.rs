@@ -37,7 +37,7 @@ impl cellmesh_forward::Work for Work {
 
     fn is_sum(&self) -> bool {
         let mut commands = self.commands().map(|(command, _)| command).filter(|command| command.is_write).peekable();
-        commands.peek().is_some() && commands.all(is_sum)
+        commands.peek().is_some() && commands.all(is_sum) && !self.has_program()
     }
 
     fn assignment(&self) -> Option<&'static str> {
@@ -47,7 +47,7 @@ impl cellmesh_forward::Work for Work {
             ("zadd", 4) | ("append" | "hset" | "sadd" | "edge.add", _) => Some(command.name),
             _ => None,
         });
-        names.all_equal_value().ok().flatten()
+        names.all_equal_value().ok().flatten().filter(|_| !self.has_program())
     }
 
     fn overrides(&self, assignment: &str) -> bool {

@@ -35,6 +35,7 @@ const REMOVALS: &[&str] = &[
     "expireat",
     "pexpireat",
     "hdel",
+    "hgetdel",
     "srem",
     "spop",
     "zrem",
@@ -128,6 +129,10 @@ pub(crate) enum KeyLayout {
     DestinationAndCounted,
     /// Something else, a number, then that many keys.
     CountedSecond,
+    /// A number, then that many keys, each with a value.
+    CountedPairs,
+    /// The first, and what follows the last `STORE` or `STOREDIST` among the options, which start after this many.
+    FirstAndStored(usize),
     /// The second, if there is one.
     AfterSubcommand,
     /// The first half of what follows `STREAMS`.
@@ -201,6 +206,13 @@ impl Command {
             Handler::Many(KeyLayout::Counted, _) => (None, counted(1), 1),
             Handler::Many(KeyLayout::DestinationAndCounted, _) => (Some(1), counted(2), 1),
             Handler::Many(KeyLayout::CountedSecond, _) => (None, counted(2), 1),
+            Handler::Many(KeyLayout::CountedPairs, _) => (None, 2..2 + 2 * counted(1).len(), 2),
+            Handler::Many(KeyLayout::FirstAndStored(fixed), _) => {
+                let mut options = args.iter().enumerate().skip(1 + fixed);
+                let is_store = |(_, word): &(_, &&[u8])| matches!(&*arguments::keyword(word), b"store" | b"storedist");
+                let stored = std::iter::from_fn(|| options.find(is_store).and_then(|_| options.next())).last();
+                (Some(1), stored.map_or(0..0, |(at, _)| at..at + 1), 1)
+            }
             Handler::Many(KeyLayout::AfterSubcommand, _) => (None, 2..3, 1),
             Handler::Many(KeyLayout::Streams, _) => {
                 let request = Request::parse(args.get(1..).unwrap_or_default(), self.is_write);
@@ -214,7 +226,7 @@ impl Command {
     /// The index of the argument that says how many keys follow it, if there is one.
     pub fn key_count_position(&self) -> Option<usize> {
         match self.handler {
-            Handler::Many(KeyLayout::Counted, _) => Some(1),
+            Handler::Many(KeyLayout::Counted | KeyLayout::CountedPairs, _) => Some(1),
             Handler::Many(KeyLayout::DestinationAndCounted | KeyLayout::CountedSecond, _) => Some(2),
             _ => None,
         }
@@ -278,9 +290,15 @@ impl Command {
         }
     }
 
+    /// The reply that the command would get if all its keys were new.
+    pub fn run_on_blanks(&self, args: &[&[u8]]) -> Reply {
+        let mut blanks = self.keys(args).iter().map(|_| MemoryKey::blank()).collect_vec();
+        self.run(args, &mut blanks.iter_mut().map(|key| key as &mut dyn Key).collect_vec())
+    }
+
     /// The error that a write of one key would get if that key were new. It knows no cell, so it is not for stock.
     pub fn rehearse(&self, args: &[&[u8]]) -> Result<(), String> {
-        match self.run(args, &mut [&mut MemoryKey::blank()]) {
+        match self.run_on_blanks(args) {
             Reply::Error(text) => Err(text.into()),
             _ => Ok(()),
         }

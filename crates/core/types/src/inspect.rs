@@ -1,7 +1,8 @@
 //! What the cluster commands report about a key: its type, the values that lost, and its size.
 
-use cellmesh_crdt::{Actor, Blob, Closing, Key, Unit, Version};
+use cellmesh_crdt::{Actor, Blob, Closing, Key, TALLIES, Unit, Version};
 use cellmesh_resp::format_double;
+use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::edge::{self, Edge};
 use crate::entry::Entry;
@@ -20,6 +21,24 @@ pub fn kind_of(key: &mut dyn Key) -> Option<Kind> {
 /// Whether the key shows anything, or has conflicts that `DEL` clears.
 pub fn needs_deleting(key: &mut dyn Key) -> bool {
     Entry::despite_loss(key, |entry| entry.exists() || entry.has_lost_edits())
+}
+
+/// It differs after any change to what the key shows, and after an expiry, unless the key is just as it was.
+pub fn fingerprint(key: &mut dyn Key) -> u64 {
+    let mut hash = Xxh3Default::new();
+    let mut add = |numbers: [u64; 2]| hash.update(numbers.map(u64::to_le_bytes).as_flattened());
+    Entry::despite_loss(key, |entry| {
+        if let Some(index) = entry.shown().index() {
+            // A write raises its writer's number, and a removal lowers a tally.
+            index.writers().dots().for_each(|dot| add([dot.actor.0, dot.sequence]));
+            (0..TALLIES).for_each(|bit| add([0, index.tally(bit) as u64]));
+        } else if entry.exists() {
+            for_each_unit(entry, b"", |unit| {
+                unit.parts.iter().flat_map(|part| &part.versions).for_each(|it| add([it.dot.actor.0, it.dot.sequence]));
+            });
+        }
+    });
+    hash.digest()
 }
 
 /// A value that was saved but does not show, an increment that is in doubt, or a write that ran twice.

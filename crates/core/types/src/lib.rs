@@ -47,7 +47,7 @@ pub use expiry::{
 };
 pub use glob::{check_pattern, glob_matches};
 pub use index::derive;
-pub use inspect::{Conflict, KeyInfo, conflicts, key_info, kind_of, needs_deleting, path_of};
+pub use inspect::{Conflict, KeyInfo, conflicts, fingerprint, key_info, kind_of, needs_deleting, path_of};
 pub use kind::Kind;
 pub use lost::{give_up_lost, refuse_lost_records};
 pub use once::{Recorder, settle_repeats};

@@ -49,7 +49,7 @@ impl Command {
             "del" | "unlink" | "exists" | "touch" | "type" => false,
             "expire" | "pexpire" | "expireat" | "pexpireat" | "persist" => false,
             "ttl" | "pttl" | "expiretime" | "pexpiretime" => false,
-            "setnx" | "setex" | "psetex" | "mset" | "msetnx" => false,
+            "setnx" | "setex" | "psetex" | "mset" | "msetnx" | "msetex" => false,
             "hset" | "hmset" | "hdel" | "hlen" | "edge.add" | "edge.del" | "edge.count" => false,
             "set" => args[3..].iter().any(reads_old),
             "json.set" => !(args.len() == 4 && is_root(args[2])),

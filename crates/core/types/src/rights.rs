@@ -40,16 +40,16 @@ impl Command {
             | "json.arrinsert" | "json.arrtrim" | "json.strappend" => {
                 return blind_unless(after_key.first().is_some_and(|path| path.contains(&b'?')));
             }
-            "setnx" | "setex" | "psetex" | "append" | "setrange" | "mset" | "msetnx" | "del" | "unlink" | "expire"
-            | "pexpire" | "expireat" | "pexpireat" | "persist" | "hset" | "hmset" | "hsetnx" | "hdel" | "sadd"
-            | "srem" | "zrem" | "zremrangebyrank" | "zremrangebyscore" | "zremrangebylex" | "edge.add" | "edge.del"
-            | "key.add" | "key.put" | "lpush" | "rpush" | "lpushx" | "rpushx" | "lset" | "linsert" | "lrem"
-            | "ltrim" | "xadd" | "xtrim" | "xdel" | "xsetid" | "xgroup" | "xack" => {
+            "setnx" | "setex" | "psetex" | "append" | "setrange" | "mset" | "msetnx" | "msetex" | "geoadd" | "del"
+            | "unlink" | "expire" | "pexpire" | "expireat" | "pexpireat" | "persist" | "hset" | "hmset" | "hsetnx"
+            | "hdel" | "sadd" | "srem" | "zrem" | "zremrangebyrank" | "zremrangebyscore" | "zremrangebylex"
+            | "edge.add" | "edge.del" | "key.add" | "key.put" | "lpush" | "rpush" | "lpushx" | "rpushx" | "lset"
+            | "linsert" | "lrem" | "ltrim" | "xadd" | "xtrim" | "xdel" | "xsetid" | "xgroup" | "xack" => {
                 return BLIND_WRITE;
             }
             "sunionstore" | "sinterstore" | "sdiffstore" | "zunionstore" | "zinterstore" | "zdiffstore"
-            | "zrangestore" => (BLIND_WRITE, READ),
-            "copy" => (READ, BLIND_WRITE),
+            | "zrangestore" | "geosearchstore" => (BLIND_WRITE, READ),
+            "copy" | "georadius" | "georadiusbymember" => (READ, BLIND_WRITE),
             "rename" | "renamenx" | "smove" | "lmove" | "blmove" | "rpoplpush" | "brpoplpush" => {
                 (READ_AND_WRITE, BLIND_WRITE)
             }

@@ -197,6 +197,10 @@ impl Users {
         self.list.load().anonymous.clone()
     }
 
+    pub(crate) fn named(&self, name: &str) -> Option<Arc<User>> {
+        self.list.load().users.get(name).cloned()
+    }
+
     pub(crate) fn authenticate(&self, source: &str, given: Credentials) -> Pending<Option<Arc<User>>> {
         let list = self.list.load();
         let named = str::from_utf8(&given.name).ok().and_then(|name| list.users.get(name));

@@ -66,6 +66,19 @@ impl User {
         Self { index, name, made, rules, is_unlimited, is_removed, proof, edition }
     }
 
+    /// Stands for a user of another cell, whose [`Self::limits`] these are.
+    pub fn with_rules(name: String, rules: &str) -> Self {
+        let user = Self::new(0, name, Revision::default());
+        user.set_rules(Rules::read(rules));
+        user
+    }
+
+    /// Its rules as text, unless it may do everything.
+    pub fn limits(&self) -> Option<String> {
+        let is_unlimited = self.is_unlimited.load(Ordering::Acquire) && self.may_subscribe(b"*", true);
+        (!is_unlimited).then(|| self.rules.load().to_string())
+    }
+
     /// `stand_in` is shown in place of a password, if the account needs none.
     pub(super) fn follow(&self, revision: Revision, account: &Account, stand_in: &Blob) {
         self.set_rules(account.rules());

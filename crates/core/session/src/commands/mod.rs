@@ -11,12 +11,15 @@ mod keyspace;
 mod kill;
 mod mesh;
 mod once;
+mod publish;
 mod redirect;
+mod scripts;
 mod server;
 mod slow_log;
 mod subscribe;
 mod transaction;
 mod wait;
+mod watch;
 
 use std::borrow::Cow;
 
@@ -30,9 +33,12 @@ pub(crate) use mesh::{MapCommand, propose, refusal_of};
 pub(crate) use once::Batch;
 pub use redirect::Entrance;
 pub(crate) use redirect::Pass;
+pub(crate) use scripts::Library;
+pub(crate) use server::time_reply;
 pub(crate) use subscribe::Subscriptions;
 pub(crate) use transaction::Transaction;
 
+use self::scripts::eval;
 use crate::access::Action;
 use crate::connection::{Next, Session};
 
@@ -65,6 +71,7 @@ pub(crate) struct Builtin {
 const CONNECTION: [&str; 2] = ["connection"; 2];
 const TRANSACTION: [&str; 2] = ["transaction"; 2];
 const PUBSUB: [&str; 2] = ["pubsub"; 2];
+const SCRIPTING: [&str; 2] = ["scripting"; 2];
 const ADMIN: [&str; 2] = ["admin", "dangerous"];
 const READ_KEYS: [&str; 2] = ["read", "keyspace"];
 const WRITE_KEYS: [&str; 2] = ["write", "dangerous"];
@@ -74,7 +81,13 @@ const BUILTINS: &[Builtin] = &[
     Builtin::new("multi", 1, TRANSACTION, Timing::Control, transaction::multi),
     Builtin::new("exec", 1, TRANSACTION, Timing::Control, transaction::exec),
     Builtin::new("discard", 1, TRANSACTION, Timing::Control, transaction::discard),
-    Builtin::new("unwatch", 1, TRANSACTION, Timing::Anytime, |_, _, _| Ok(Reply::OK.into())),
+    Builtin::new("unwatch", 1, TRANSACTION, Timing::Anytime, watch::unwatch),
+    Builtin::new("watch", -2, TRANSACTION, Timing::Control, watch::watch),
+    Builtin::new("evalsha", -3, SCRIPTING, Timing::Control, |it, args, now| eval(it, "evalsha", args, None, now)),
+    Builtin::new("eval", -3, SCRIPTING, Timing::Control, |it, args, now| eval(it, "eval", args, None, now)),
+    Builtin::new("evalsha_ro", -3, SCRIPTING, Timing::Control, |it, args, now| eval(it, "evalsha_ro", args, None, now)),
+    Builtin::new("eval_ro", -3, SCRIPTING, Timing::Control, |it, args, now| eval(it, "eval_ro", args, None, now)),
+    Builtin::new("publish", 3, PUBSUB, Timing::Control, publish::publish),
     Builtin::new("mesh", -2, ADMIN, Timing::Control, mesh::mesh),
     Builtin::new("wait", -3, CONNECTION, Timing::Alone, wait::wait),
     Builtin::new("auth", -2, CONNECTION, Timing::Alone, client::auth),
@@ -96,6 +109,8 @@ const BUILTINS: &[Builtin] = &[
     Builtin::new("latency", -2, ADMIN, Timing::Anytime, info::latency),
     Builtin::new("memory", -2, READ_KEYS, Timing::Control, server::memory),
     Builtin::new("time", 1, CONNECTION, Timing::Anytime, server::time),
+    Builtin::new("script", -2, SCRIPTING, Timing::Anytime, scripts::script),
+    Builtin::new("pubsub", -2, PUBSUB, Timing::Anytime, publish::pubsub),
     Builtin::new("subscribe", -2, PUBSUB, Timing::Alone, |session, args, _| subscribe::subscribe(session, args, false)),
     Builtin::new("psubscribe", -2, PUBSUB, Timing::Alone, |session, args, _| subscribe::subscribe(session, args, true)),
     Builtin::new("unsubscribe", -1, PUBSUB, Timing::Alone, |session, args, _| {
@@ -195,7 +210,7 @@ fn dispatch(session: &mut Session, data: Option<&'static Command>, args: &[&[u8]
     };
     let run = |session: &mut Session| {
         let next = (builtin.handler)(session, &args[1..], now).unwrap_or_else(Next::Reply);
-        if builtin.categories == PUBSUB || ["client", "hello"].contains(&builtin.name) {
+        if builtin.name.ends_with("subscribe") || ["client", "hello"].contains(&builtin.name) {
             client::update_listing(session);
         }
         next
@@ -248,12 +263,6 @@ fn wrong_arity(name: &str) -> Reply {
 }
 
 fn unknown_command(args: &[&[u8]]) -> Reply {
-    if args[0].eq_ignore_ascii_case(b"watch") {
-        return error("ERR WATCH is not supported: other cells write too, so it could not act as a lock");
-    }
-    if args[0].eq_ignore_ascii_case(b"publish") {
-        return error("ERR PUBLISH is not supported: channels carry only keyspace notifications");
-    }
     let first_args = args[1..].iter().take(8).map(|arg| format!("'{}' ", quoted(arg))).join("");
     Reply::error(format!("ERR unknown command '{}', with args beginning with: {first_args}", quoted(args[0])))
 }

@@ -26,7 +26,13 @@ pub(super) fn once(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Ne
     if session.transaction.is_some() {
         return Err(transaction::refuse(session, error("ERR in a transaction, only EXEC takes a token")));
     }
-    let command = Command::find(name).ok_or(error("ERR MESH ONCE takes a data command, or EXEC"))?;
+    if let Some(builtin) = Builtin::find(name).filter(|builtin| builtin.runs_script() && !builtin.keys(call).is_empty())
+    {
+        builtin.admit(session, call)?;
+        return super::scripts::eval(session, builtin.name, &call[1..], Some(admit_token(session, token)?), now);
+    }
+    let command =
+        Command::find(name).ok_or(error("ERR MESH ONCE takes a data command, a script with keys, or EXEC"))?;
     if !command.is_write {
         return Ok(session.run_data(command, call, now));
     }
@@ -49,7 +55,7 @@ fn admit_token(session: &Session, text: &[u8]) -> Result<Token, Reply> {
 fn prepare(session: &Session, token: &[u8], command: &Command, call: &[&[u8]]) -> Result<(Attempt, Job), Reply> {
     let (token, mut script) = (admit_token(session, token)?, Transaction::default());
     script.add_command(command, call, &session.admit(command, call)?);
-    Ok(script.into_attempt(false, token))
+    Ok(script.into_attempt(false, token, session))
 }
 
 pub(super) fn start(session: &mut Session, (attempt, job): (Attempt, Job), now: Now) -> Next {

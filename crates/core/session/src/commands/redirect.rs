@@ -12,7 +12,7 @@ use cellmesh_types::Command;
 use itertools::Itertools;
 use smallvec::SmallVec;
 
-use super::{Transaction, error, transaction, without_token};
+use super::{Builtin, Transaction, error, transaction, without_token};
 use crate::connection::{Ending, Next, Session, Task};
 use crate::leaders::{Layout, Lead, handover};
 
@@ -65,6 +65,10 @@ impl Session {
             let positions: SmallVec<[_; 2]> = command.key_positions(call).map(|at| Position::of(call[at])).collect();
             let keys = |_: &Self| command.keys(call).into_iter().map(Blob::from).collect();
             return self.detour_for_keys(&positions, keys, waker, now);
+        }
+        if let Some(keys @ [_, ..]) = Builtin::find(name).map(|builtin| builtin.keys(call)) {
+            let positions = keys.iter().map(|key| Position::of(key)).collect_vec();
+            return self.detour_for_keys(&positions, |_| keys.iter().map(|&key| key.into()).collect(), waker, now);
         }
         if self.transaction.is_none() && LISTINGS.iter().any(|listing| name.eq_ignore_ascii_case(listing.as_bytes())) {
             let Some(checked_at) = self.check_pass(now) else { return Some(Detour::Later) };

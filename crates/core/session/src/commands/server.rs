@@ -19,8 +19,12 @@ pub(super) fn mode(session: &Session) -> &'static str {
 }
 
 pub(super) fn time(_: &mut Session, _: &[&[u8]], now: Now) -> Result<Next, Reply> {
+    Ok(time_reply(now).into())
+}
+
+pub(crate) fn time_reply(now: Now) -> Reply {
     let parts = [now.unix_ms / 1000, now.unix_ms % 1000 * 1000];
-    Ok(Reply::Array(parts.map(|part| Reply::bulk(part.to_string())).into()).into())
+    Reply::Array(parts.map(|part| Reply::bulk(part.to_string())).into())
 }
 
 /// `MEMORY USAGE` is `KEY.SIZE`, so that it works for a key that another cell has.
@@ -101,6 +105,9 @@ pub(super) fn command(_: &mut Session, args: &[&[u8]], _: Now) -> Result<Next, R
         ("count", []) => Reply::count(names().count()),
         ("list", []) => Reply::Array(names().map(Reply::bulk).collect()),
         ("docs", _) => Reply::Map(Vec::new()),
+        ("getkeys", call @ [name, ..]) if let Some(keys @ [_, ..]) = Builtin::find(name).map(|it| it.keys(call)) => {
+            Reply::Array(keys.iter().map(Reply::bulk).collect())
+        }
         ("getkeys", call @ [name, ..]) => {
             let command = Command::find(name).ok_or(error("ERR The command has no key arguments"))?;
             Reply::Array(command.key_positions(call).map(|index| Reply::bulk(call[index])).collect())
@@ -131,7 +138,10 @@ fn describe(name: &[u8]) -> Option<Reply> {
         entry(&format!("mesh|{name}"), arity, ["stale"], [at, at, 1], action, lists)
     };
     let subcommands = MESH_KEYS.iter().filter(|_| builtin.name == "mesh").map(subcommand).collect();
-    Some(entry(builtin.name, builtin.arity, ["stale"], [0; 3], builtin.action(b""), [Vec::new(), subcommands]))
+    let keys = if builtin.name == "watch" { [1, -1, 1] } else { [0; 3] };
+    let specs = key_specs(keys, (builtin.runs_script().then_some(2), None), matches!(builtin.name, "eval" | "evalsha"));
+    let flags = ["stale"].into_iter().chain(builtin.runs_script().then_some("movablekeys"));
+    Some(entry(builtin.name, builtin.arity, flags, keys, builtin.action(b""), [specs, subcommands]))
 }
 
 /// Its name, arity, flags, first key, last key, key step, categories, tips, key specs and subcommands.

@@ -1,4 +1,4 @@
-//! `SUBSCRIBE` and its siblings. The only channels that carry anything are those of keyspace notifications.
+//! `SUBSCRIBE` and its siblings.
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
@@ -69,6 +69,7 @@ pub(super) fn subscribe(session: &mut Session, names: &[&[u8]], is_pattern: bool
         if !session.subscriptions.topics.contains_key(&topic) {
             let key = (user.index, session.is_on_cluster_port(), topic.clone());
             session.service.notifier().subscribe(session.id, &user, &key);
+            session.service.executor.channels.count(&topic, 1);
             session.subscriptions.topics.insert(topic, user.index);
             session.subscriptions.name_bytes += name.len();
             awaited.push(key);
@@ -141,6 +142,7 @@ impl Session {
     fn drop_subscription(&mut self, topic: &Topic) {
         if let Some((topic, user)) = self.subscriptions.topics.remove_entry(topic) {
             self.subscriptions.name_bytes -= topic.name.len();
+            self.service.executor.channels.count(&topic, -1);
             self.service.notifier().unsubscribe(self.id, (user, self.is_on_cluster_port(), topic));
         }
     }

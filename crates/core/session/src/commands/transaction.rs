@@ -1,7 +1,5 @@
 //! `MULTI` and `EXEC`: commands are collected, and then run by one replica with all their keys locked.
 
-use std::time::Duration;
-
 use cellmesh_crdt::{Blob, Now, Position};
 use cellmesh_resp::{Protocol, Reply};
 use cellmesh_types::Command;
@@ -9,7 +7,7 @@ use cellmesh_types::Command;
 use super::{error, once};
 use crate::connection::{Next, Reads, Session};
 use crate::forward::{Goal, Job, is_sum};
-use crate::work::{Attempt, Script, Step, Token, Work, encode_reply, encode_request};
+use crate::work::{Attempt, Program, Script, Sighting, Step, Token, Work, encode_reply, encode_request};
 
 pub(super) const NOT_ALLOWED: Reply = error("ERR Command not allowed inside a transaction");
 /// A longer transaction may take seconds, in which its client hears nothing and sends it again.
@@ -21,6 +19,7 @@ pub(crate) struct Transaction {
     steps: Vec<Step>,
     positions: Vec<Position>,
     reads: Reads,
+    watched: Vec<(Blob, Option<Sighting>)>,
     is_write: bool,
     /// Whether it has a write that would add more if it ran again.
     is_additive: bool,
@@ -56,22 +55,63 @@ impl Transaction {
         self.add(Step::Command(encode_request(args)));
     }
 
-    fn add(&mut self, step: Step) {
+    pub(super) fn add_program(&mut self, program: Program) {
+        self.positions.extend(program.keys.iter().map(|key| Position::of(key)));
+        self.is_write |= program.is_write;
+        self.is_additive |= program.is_write;
+        self.reads.keys.extend_from_slice(&program.keys);
+        self.add(Step::Program(program.into()));
+    }
+
+    /// The job that finds what `WATCH` keeps of a key.
+    pub(super) fn sighting(key: &Blob, session: &Session) -> Job {
+        let reads = Reads { keys: vec![key.clone()], mode: session.ahead.mode };
+        Self { steps: vec![Step::Watch(key.clone())], positions: vec![Position::of(key)], reads, ..Self::default() }
+            .into_job(false, session)
+    }
+
+    pub(super) fn add(&mut self, step: Step) {
         self.bytes += step.bytes() + size_of::<Step>();
         self.steps.push(step);
     }
 
-    fn into_job(self, resends_at: Option<Duration>) -> Job {
-        let ends_by = resends_at.filter(|_| self.is_additive);
-        let script = Script { steps: self.steps, is_transaction: true, attempt: None, reads: self.reads, ends_by };
-        job_of(script, self.positions, self.is_write)
+    fn into_job(self, is_transaction: bool, session: &Session) -> Job {
+        let Self { steps, positions, reads, watched, is_write, .. } = self;
+        let ends_by = session.resends_at().filter(|_| self.is_additive);
+        let script = Script { steps, is_transaction, attempt: None, reads, watched, ends_by };
+        Job { work: Work::Script(Box::new(script)), positions: positions.into(), is_write, goal: Goal::Run }
     }
 
     /// The same for a write with a token.
-    pub(super) fn into_attempt(self, is_transaction: bool, token: Token) -> (Attempt, Job) {
-        let script = Script { steps: self.steps, is_transaction, reads: self.reads, ..Script::default() };
+    pub(super) fn into_attempt(self, is_transaction: bool, token: Token, session: &Session) -> (Attempt, Job) {
+        let mut job = self.into_job(is_transaction, session);
+        let Work::Script(script) = &mut job.work else { unreachable!("a transaction's job is a script") };
         let attempt = Attempt { token, digest: script.digest(), ticket: None };
-        (attempt.clone(), job_of(Script { attempt: Some(attempt), ..script }, self.positions, true))
+        (script.attempt, script.ends_by) = (Some(attempt.clone()), None);
+        (attempt, job)
+    }
+
+    /// Runs it, or gives it back to be offered again. Unless it `is_transaction`, it has one step.
+    pub(super) fn start(
+        mut self,
+        session: &mut Session,
+        is_transaction: bool,
+        token: Option<Token>,
+        now: Now,
+    ) -> Result<Next, Box<Self>> {
+        // As with a single read, a token does nothing here.
+        let token = token.filter(|_| self.is_write);
+        let has_room = session.is_local(&self.positions) || session.replies.has_room_for_read();
+        if !has_room || !session.can_start(&self.positions) || (token.is_some() && !session.is_settled()) {
+            return Err(self.into());
+        }
+        self.reads.mode = session.ahead.mode;
+        Ok(match (session.read_ahead(&self.reads.names(), now), token) {
+            (Some(Next::Later), _) => return Err(self.into()),
+            (Some(refusal), _) => refusal,
+            (None, Some(token)) => once::start(session, self.into_attempt(is_transaction, token, session), now),
+            (None, None) => session.run_job(self.into_job(is_transaction, session), now),
+        })
     }
 }
 
@@ -82,15 +122,13 @@ fn is_additive(command: &Command) -> bool {
         || ["append", "json.arrappend", "json.arrinsert", "json.strappend"].contains(&command.name)
 }
 
-fn job_of(script: Script, positions: Vec<Position>, is_write: bool) -> Job {
-    Job { work: Work::Script(Box::new(script)), positions: positions.into(), is_write, goal: Goal::Run }
-}
-
 pub(super) fn multi(session: &mut Session, _: &[&[u8]], _: Now) -> Result<Next, Reply> {
     if session.transaction.is_some() {
         return Err(forbid(session, "multi"));
     }
-    session.transaction = Some(Transaction::default());
+    let watched = Vec::from_iter(std::mem::take(&mut session.watched));
+    let positions = watched.iter().map(|(key, _)| Position::of(key)).collect();
+    session.transaction = Some(Transaction { watched, positions, ..Transaction::default() });
     Ok(Reply::OK.into())
 }
 
@@ -104,31 +142,19 @@ pub(super) fn exec(session: &mut Session, _: &[&[u8]], now: Now) -> Result<Next,
 }
 
 pub(super) fn exec_with(session: &mut Session, token: Option<Token>, now: Now) -> Result<Next, Reply> {
-    let mut transaction = session.transaction.take().ok_or(error("ERR EXEC without MULTI"))?;
+    let transaction = session.transaction.take().ok_or(error("ERR EXEC without MULTI"))?;
     if transaction.is_spoiled {
         return Err(error("EXECABORT Transaction discarded because of previous errors."));
     }
-    // As with a single read, a token does nothing here.
-    let token = token.filter(|_| transaction.is_write);
     if transaction.is_additive && transaction.steps.len() > RESENT_STEPS_MAX && token.is_none() && session.resends() {
         return Err(Reply::error(format!(
             "EXECABORT this client may run a transaction of over {RESENT_STEPS_MAX} commands twice; split it, or use MESH ONCE"
         )));
     }
-    let has_room = session.is_local(&transaction.positions) || session.replies.has_room_for_read();
-    if !has_room || !session.can_start(&transaction.positions) || (token.is_some() && !session.is_settled()) {
-        session.transaction = Some(transaction);
-        return Ok(Next::Later);
-    }
-    transaction.reads.mode = session.ahead.mode;
-    if let Some(next) = session.read_ahead(&transaction.reads.names(), now) {
-        session.transaction = matches!(next, Next::Later).then_some(transaction);
-        return Ok(next);
-    }
-    Ok(match token {
-        Some(token) => once::start(session, transaction.into_attempt(true, token), now),
-        None => session.run_job(transaction.into_job(session.resends_at()), now),
-    })
+    Ok(transaction.start(session, true, token, now).unwrap_or_else(|transaction| {
+        session.transaction = Some(*transaction);
+        Next::Later
+    }))
 }
 
 pub(super) fn queue_command(session: &mut Session, command: &Command, args: &[&[u8]]) -> Reply {
@@ -142,7 +168,7 @@ pub(super) fn queue_reply(session: &mut Session, reply: &Reply) -> Reply {
     queue(session, |transaction| transaction.add(Step::Answered(encode_reply(reply, Protocol::Resp3))))
 }
 
-fn queue(session: &mut Session, add: impl FnOnce(&mut Transaction)) -> Reply {
+pub(super) fn queue(session: &mut Session, add: impl FnOnce(&mut Transaction)) -> Reply {
     let bytes_max = session.service.config.request.request_bytes_max;
     if let Some(transaction) = session.transaction.as_mut().filter(|transaction| !transaction.is_spoiled) {
         add(transaction);

@@ -3,6 +3,7 @@
 //! Commands on different ranges overlap: one that runs here does not wait for an earlier one that was forwarded.
 //! Commands on one range keep their order, because they all take the same way.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::task::Waker;
@@ -33,6 +34,7 @@ use crate::access::User;
 use crate::commands::{self, Batch, Entrance, Pass, Subscriptions, Transaction, without_token};
 use crate::directory::Listing;
 use crate::forward::{Failure, Goal, Job, Letter, Mailbox, Outcome, SessionId, Submission, Table, Ticket, Written};
+use crate::work::Sighting;
 use crate::work::Work;
 
 /// The longest time for which a command is left that nothing will wake.
@@ -75,6 +77,8 @@ pub(crate) struct Session {
     pub name: Option<Blob>,
     pub ahead: Ahead,
     pub transaction: Option<Transaction>,
+    /// The keys of `WATCH`, until a transaction takes them over.
+    pub watched: BTreeMap<Blob, Option<Sighting>>,
     pub subscriptions: Subscriptions,
     /// `MESH ONCE` writes that will be forwarded together, when another command comes or the turn ends.
     pub once_batch: Batch,
@@ -137,6 +141,7 @@ impl Session {
             name: None,
             ahead: Ahead::default(),
             transaction: None,
+            watched: BTreeMap::new(),
             subscriptions: Subscriptions::default(),
             once_batch: Batch::default(),
             replies: Replies::new(&service),
@@ -225,6 +230,7 @@ impl Session {
     pub fn buffered_bytes(&self) -> usize {
         self.replies.buffered_bytes()
             + self.transaction.as_ref().map_or(0, Transaction::bytes)
+            + self.watched.keys().map(|key| key.len()).sum::<usize>()
             + self.subscriptions.bytes()
     }
 

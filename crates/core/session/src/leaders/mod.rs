@@ -167,7 +167,8 @@ impl Leaders {
         facts.mapped_at.is_some_and(|at| now < at + LINKING_TIME) && leaders.any(|it| !facts.up.contains(it.name()))
     }
 
-    fn up(&self) -> BTreeSet<CellId> {
+    /// The core cells that are running, as far as this one knows.
+    pub fn up(&self) -> BTreeSet<CellId> {
         self.facts.lock().up.clone()
     }
 

@@ -247,5 +247,8 @@ pub(super) fn offered_spans(view: &View) -> Spans {
 
 fn events_of(delta: &KeyDelta, replica: &Replica, now: Now) -> Vec<Event> {
     let shown = || replica.execute(&[&delta.key], Access::Relay, now, |keys, _| kind_of(keys[0])).ok()?.value;
-    events(delta, shown).into_iter().map(|name| Event { key: delta.key.clone(), name: name.into() }).collect()
+    events(delta, shown)
+        .into_iter()
+        .map(|name| Event { key: delta.key.clone(), name: name.into(), is_message: false })
+        .collect()
 }

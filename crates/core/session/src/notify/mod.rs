@@ -10,8 +10,10 @@
 
 mod announcer;
 mod bells;
+mod channels;
 mod interest;
 mod lines;
+mod messages;
 mod subscribers;
 mod topic;
 mod wire;
@@ -28,9 +30,11 @@ use cellmesh_crdt::{CellId, Knowledge, Now, Tier, without};
 use cellmesh_forward::Forwarder;
 use cellmesh_mesh::View;
 use cellmesh_resp::Protocol;
+pub(crate) use channels::{Channels, Publication};
 use interest::Interest;
 pub(crate) use lines::Place;
 use subscribers::Subscribers;
+use topic::Event;
 pub(crate) use topic::Topic;
 use wire::{Ask, InterestId, Message, Outbox, Tell};
 
@@ -142,6 +146,10 @@ pub struct Notifier {
     /// The interests that are bells which have yet to ring, each with who waits for it.
     bells: BTreeMap<InterestId, Option<Waker>>,
     lines: lines::Lines,
+    messages: messages::Messages,
+    /// A message that waits for links to come up.
+    first_message: Option<Publication>,
+    has_new_wants: bool,
     post: Post,
     checks: Checks,
     driver: Option<Waker>,
@@ -171,6 +179,9 @@ impl Notifier {
             subscribers,
             bells: BTreeMap::new(),
             lines: Default::default(),
+            messages: Default::default(),
+            first_message: None,
+            has_new_wants: false,
             post,
             checks: Checks::default(),
             driver,
@@ -185,6 +196,7 @@ impl Notifier {
     pub(crate) fn subscribe(&mut self, session: SessionId, user: &Arc<User>, key @ (_, is_led, topic): &InterestKey) {
         let known = self.ids.get(key).copied();
         let id = known.unwrap_or_else(|| self.add_interest(Interest::new(topic.clone(), user.clone(), *is_led)));
+        known.is_none().then(|| self.start_hearing(id));
         self.ids.insert(key.clone(), id);
         self.subscribers.add(session, id, topic.clone());
     }
@@ -200,6 +212,7 @@ impl Notifier {
     pub(crate) fn unsubscribe(&mut self, session: SessionId, key: InterestKey) {
         let Some(id) = self.ids.get(&key).copied().filter(|id| self.subscribers.remove(session, *id)) else { return };
         self.ids.remove(&key);
+        self.stop_hearing(id);
         self.end_interest(id);
     }
 
@@ -216,7 +229,7 @@ impl Notifier {
         let Some(&id) = self.ids.get(key) else { return true };
         let (interest, is_dark) = (&self.interests[&id], !self.post.reaches_core() && self.view.map.is_some());
         let in_reach = is_dark.then(|| &own_spans(&self.view) | &interest.spans_at_neighbors(&self.view, &self.post));
-        let is_ready = is_late || interest.has_begun(in_reach.as_ref());
+        let is_ready = is_late || (interest.has_begun(in_reach.as_ref()) && !self.messages.unconfirmed.contains(&id));
         if is_ready {
             self.subscribers.confirm(session, id);
         }
@@ -240,6 +253,7 @@ impl Notifier {
     /// A link to a cell of this tier came up.
     pub fn handle_link_up(&mut self, peer: &CellId, tier: Tier) {
         self.post.links.insert(peer.clone(), (tier, Outbox::new([tier, self.post.tier])));
+        self.follow_links(None);
         self.unsettled.extend(self.interests.keys());
     }
 
@@ -251,6 +265,7 @@ impl Notifier {
         self.stalled.remove(peer);
         self.post.asks.retain(|((listener, _), _)| listener != peer);
         self.checks.forget(peer);
+        self.follow_links(Some(peer));
         self.announcer.handle_link_down(peer);
         self.ring_bells_at(peer);
         self.interests.values_mut().for_each(|interest| interest.handle_ended(peer, None, None));
@@ -265,6 +280,7 @@ impl Notifier {
         if is_stalled {
             self.ring_bells_at(peer);
             self.stalled.entry(peer.clone()).or_insert(waivers);
+            self.wake();
         } else if self.stalled.remove(peer).is_some_and(|before| before != waivers) {
             let listening = self.interests.iter().filter(|(_, interest)| interest.listens_to(peer));
             listening.for_each(|(id, _)| self.subscribers.close(*id));
@@ -307,7 +323,9 @@ impl Notifier {
             self.take_asks(waker, now);
         }
         self.take_tells(now);
-        let wanted = self.cover(waker, now);
+        let spread_at = self.spread(waker, now);
+        let has_new_wants = std::mem::take(&mut self.has_new_wants);
+        let wanted = self.cover(waker, now).or_else(|| has_new_wants.then(|| self.all_wanted()));
         if was_needed && self.announcer.is_idle() {
             replica.follow_history(false);
         }
@@ -318,7 +336,7 @@ impl Notifier {
         }
         let links = self.post.links.iter_mut();
         let messages = links.filter_map(|(peer, (_, outbox))| Some((peer.clone(), outbox.poll_transmit()?))).collect();
-        let wake_at = self.retry_at.into_iter().chain(self.announcer.wake_at()).min();
+        let wake_at = self.retry_at.into_iter().chain(self.announcer.wake_at()).chain(spread_at).min();
         NotifierOutput { messages, wanted, wake_at, follows_history: !self.announcer.is_idle() }
     }
 
@@ -328,7 +346,11 @@ impl Notifier {
         for (id, ask) in std::mem::take(&mut self.post.asks) {
             let user = match &ask {
                 _ if held_up.contains(&id.0) => Poll::Pending,
-                Ask::Listen { login: Some(login), .. } => self.checks.poll(&self.executor.users, &id.0, login, waker),
+                Ask::Listen { login: Some(login), .. }
+                | Ask::Hear { login: Some(login), .. }
+                | Ask::Publish { login: Some(login), .. } => {
+                    self.checks.poll(&self.executor.users, &id.0, login, waker)
+                }
                 _ => Poll::Ready(None),
             };
             let Poll::Ready(user) = user else {
@@ -340,6 +362,10 @@ impl Notifier {
                 Ask::Listen { topic, spans, since, .. } => (topic, spans, since),
                 Ask::Stop(spans) => {
                     self.announcer.stop(&id, &spans, &mut self.post);
+                    continue;
+                }
+                other => {
+                    self.take_message_ask(id, other, user, now);
                     continue;
                 }
             };
@@ -364,11 +390,21 @@ impl Notifier {
     fn take_tells(&mut self, now: Now) {
         let mut reached = BTreeMap::<_, Knowledge>::new();
         while let Some((source, id, tell)) = self.post.tells.pop_front() {
-            let Some(interest) = self.interests.get_mut(&id).filter(|it| it.listens_to(&source)) else { continue };
+            let is_of_messages = matches!(&tell, Tell::Hearing(_) | Tell::Event(Event { is_message: true, .. }));
+            let is_from_uplink = self.messages.uplink.as_ref() == Some(&source);
+            let is_asked_for =
+                |it: &&mut Interest| if is_of_messages { is_from_uplink } else { it.listens_to(&source) };
+            let Some(interest) = self.interests.get_mut(&id).filter(is_asked_for) else { continue };
             match tell {
+                // A field cell announces its own keys to a user whom the core does not know.
+                Tell::Hearing(is_heard) => {
+                    self.messages.unconfirmed.remove(&id);
+                    self.subscribers.handle_begun(id, is_heard || interest.topic.is_of_keys());
+                }
                 Tell::Ended { .. } | Tell::Denied if self.bells.contains_key(&id) => self.ring(id),
                 // Both channels name the key, so only those who may read it hear of it.
-                Tell::Event(event) if interest.user.check_key(&event.key, true, false).is_err() => {}
+                Tell::Event(event)
+                    if !event.is_message && interest.user.check_key(&event.key, true, false).is_err() => {}
                 Tell::Event(event) => self.subscribers.push(id, event, self.executor.config.notification_bytes_max),
                 Tell::Begun { spans, is_gapless } => {
                     interest.handle_begun(&source, &spans);
@@ -422,6 +458,10 @@ impl Notifier {
                 self.retry_at.get_or_insert(now.uptime + REFUSAL_PAUSE);
             }
         }
-        Some(self.wanted.values().flatten().cloned().collect())
+        Some(self.all_wanted())
+    }
+
+    fn all_wanted(&self) -> BTreeSet<CellId> {
+        self.wanted.values().flatten().cloned().collect()
     }
 }

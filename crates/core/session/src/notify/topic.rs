@@ -1,5 +1,7 @@
 //! What can be subscribed to, and where on the ring its keys lie.
 
+use std::collections::BTreeMap;
+
 use cellmesh_crdt::{Blob, Position, Spans};
 use cellmesh_map::Stretch;
 use cellmesh_resp::Reply;
@@ -21,21 +23,26 @@ pub(crate) struct Topic {
     pub(super) is_bell: bool,
 }
 
-/// One change to a key.
+/// One change to a key, or a message with its channel in place of the key.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Event {
     pub key: Blob,
     pub name: Blob,
+    pub is_message: bool,
 }
 
 impl Event {
-    /// The two channels that it is published on, each with its message.
+    pub fn message(channel: Blob, text: Blob) -> Self {
+        Self { key: channel, name: text, is_message: true }
+    }
+
+    /// The two channels that a change is published on, each with its message.
     pub fn publications(&self) -> [(Blob, &Blob); 2] {
         [(Blob::fused(KEYSPACE_PREFIX, &self.key), &self.name), (Blob::fused(KEYEVENT_PREFIX, &self.name), &self.key)]
     }
 
     pub fn bytes(&self) -> usize {
-        size_of::<Self>() + self.key.len()
+        size_of::<Self>() + self.key.len() + self.name.len()
     }
 }
 
@@ -57,6 +64,17 @@ impl Topic {
     /// The one key whose changes it matches, if it is such a topic.
     pub(super) fn key(&self) -> Option<&[u8]> {
         self.name.strip_prefix(KEYSPACE_PREFIX).filter(|_| !self.is_pattern)
+    }
+
+    /// Whether it names the channels of keyspace notifications, and no others.
+    pub(super) fn is_of_keys(&self) -> bool {
+        self.name.starts_with(b"__key")
+    }
+
+    /// The values of those topics that match a channel.
+    pub(super) fn matching<'a, T>(topics: &'a BTreeMap<Self, T>, channel: &[u8]) -> impl Iterator<Item = &'a T> {
+        let patterns = topics.range(Self::new(true, Blob::default())..).filter(|(topic, _)| topic.matches(channel));
+        topics.get(&Self::new(false, channel.into())).into_iter().chain(patterns.map(|(_, value)| value))
     }
 
     pub fn is_open_to(&self, user: &User) -> bool {
@@ -89,7 +107,9 @@ impl Topic {
 
     /// What a subscriber is sent for the event.
     pub(super) fn messages<'a>(&'a self, event: &'a Event) -> impl Iterator<Item = Reply> + 'a {
-        event.publications().into_iter().filter(|(channel, _)| self.matches(channel)).map(|(channel, text)| {
+        let message = event.is_message.then(|| (event.key.clone(), &event.name));
+        let changes = (!event.is_message).then(|| event.publications()).into_iter().flatten();
+        changes.chain(message).filter(|(channel, _)| self.matches(channel)).map(|(channel, text)| {
             let head = match self.is_pattern {
                 true => vec![Reply::bulk("pmessage"), self.name.clone().into()],
                 false => vec![Reply::bulk("message")],

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use cellmesh_crdt::{Knowledge, Packed, Spans, Tier};
 use serde::{Deserialize, Serialize};
 
+use super::channels::Publication;
 use super::topic::{Event, Topic};
 use crate::access::Credentials;
 
@@ -15,9 +16,24 @@ pub(super) type InterestId = u64;
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Ask {
     /// Announce the topic's changes in these spans too, starting with those that `since` does not cover.
-    Listen { topic: Topic, login: Option<Credentials>, spans: Spans, since: Option<Knowledge> },
+    Listen {
+        topic: Topic,
+        login: Option<Credentials>,
+        spans: Spans,
+        since: Option<Knowledge>,
+    },
     /// Answered by [`Tell::Ended`] for the part that was being announced.
     Stop(Spans),
+    /// From a field cell to its uplink: send the topic's messages. Answered by [`Tell::Hearing`].
+    Hear {
+        topic: Topic,
+        login: Option<Credentials>,
+    },
+    HearNoMore,
+    Publish {
+        publication: Publication,
+        login: Option<Credentials>,
+    },
 }
 
 /// From the replica.
@@ -40,6 +56,8 @@ pub(super) enum Tell {
     Denied,
     /// The events that follow may come from these writes, and none comes for the rest of them.
     Reached(#[serde(with = "Packed")] Knowledge),
+    /// Whether the topic's messages are sent from here on.
+    Hearing(bool),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

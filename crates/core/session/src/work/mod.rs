@@ -5,10 +5,12 @@ mod answered;
 mod changes;
 mod cover;
 mod executor;
+mod programs;
 mod scan;
 mod stock;
 mod tickets;
 mod tokens;
+mod trial;
 mod watch;
 
 use std::ops::RangeInclusive;
@@ -23,15 +25,18 @@ use cellmesh_resp::{Args, RequestLimits, RequestParser, write_request};
 use cellmesh_types::Command;
 pub(crate) use changes::{Changes, ChangesPage, Source};
 pub(crate) use executor::{Caller, Executor, Holding, Ran, Stop, encode_reply};
+pub(crate) use programs::Program;
 pub(crate) use scan::{CURSOR_STEP, Filter, Page, Purpose, Scan, is_at_cursor};
 use serde::{Deserialize, Serialize};
 pub(crate) use stock::is_short;
 pub(crate) use tokens::{Attempt, Recalled, Sent, Token, Tokens};
+pub(crate) use trial::Sighting;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::connection::{BEHIND_A_BACKLOG, ReadMode, Reads};
 use crate::leaders::handover::Claim;
 use crate::leaders::scans::Share;
+use crate::notify::Publication;
 
 /// The reply to the first three is RESP, ready for the client. The others name the type that their reply encodes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -83,6 +88,9 @@ pub(crate) struct Script {
     /// With a token, the reply is saved in the same record, and a repeat only returns it.
     pub attempt: Option<Attempt>,
     pub reads: Reads,
+    /// It runs only if each of these keys is as it was found.
+    #[serde(deserialize_with = "cellmesh_forward::metered_list")]
+    pub watched: Vec<(Blob, Option<Sighting>)>,
     /// The uptime at which it is undone, if it runs on its connection's thread. Nothing can be sent meanwhile.
     #[serde(skip)]
     pub ends_by: Option<Duration>,
@@ -94,6 +102,11 @@ pub(crate) enum Step {
     Command(Blob),
     /// The RESP3 reply of a command that the connection answered itself, such as `PING`.
     Answered(Blob),
+    Program(Box<Program>),
+    /// A message, with the number of its subscribers at the client's cell.
+    Publish(Box<Publication>, usize),
+    /// Its reply encodes an `Option<Sighting>` of this key.
+    Watch(Blob),
 }
 
 /// A command as its RESP request.
@@ -109,8 +122,20 @@ impl Work {
         match self {
             Self::Copy(keys, _) => keys.clone(),
             Self::Conflicts(key, _) => vec![key.clone()],
-            _ => self.commands().flat_map(|(command, args)| command.keys(&args)).map(Blob::from).collect(),
+            _ => {
+                let others = self.script().into_iter().flat_map(Script::other_keys).cloned();
+                self.commands().flat_map(|(command, args)| command.keys(&args)).map(Blob::from).chain(others).collect()
+            }
         }
+    }
+
+    pub fn script(&self) -> Option<&Script> {
+        if let Self::Script(script) = self { Some(script) } else { None }
+    }
+
+    /// Whether it may do more than its data commands say.
+    pub fn has_program(&self) -> bool {
+        self.script().is_some_and(|script| script.programs().next().is_some())
     }
 
     /// What its data commands will need from the store.
@@ -155,7 +180,21 @@ impl Work {
 }
 
 impl Script {
-    /// A hash of its data commands, whatever the case of their names.
+    pub fn programs(&self) -> impl Iterator<Item = &Program> {
+        self.steps.iter().filter_map(|step| if let Step::Program(program) = step { Some(&**program) } else { None })
+    }
+
+    fn watched_keys(&self) -> impl Iterator<Item = &Blob> {
+        let new = self.steps.iter().filter_map(|step| if let Step::Watch(key) = step { Some(key) } else { None });
+        self.watched.iter().map(|(key, _)| key).chain(new)
+    }
+
+    /// The keys that it names outside of data commands.
+    fn other_keys(&self) -> impl Iterator<Item = &Blob> {
+        self.watched_keys().chain(self.programs().flat_map(|program| &program.keys))
+    }
+
+    /// A hash of its data commands and programs, whatever the case of their names.
     pub fn digest(&self) -> u64 {
         let mut hash = Xxh3::with_seed(self.is_transaction.into());
         for (command, args) in self.steps.iter().filter_map(Step::request).filter_map(|request| parse(request)) {
@@ -164,6 +203,9 @@ impl Script {
                 hash.update(&arg.len().to_le_bytes());
                 hash.update(arg);
             }
+        }
+        for Program { source, keys, args, .. } in self.programs() {
+            hash.update(&postcard::to_stdvec(&(source, keys, args)).expect("a program is plain data"));
         }
         hash.digest()
     }
@@ -180,8 +222,11 @@ impl Step {
     }
 
     pub fn bytes(&self) -> usize {
-        let (Self::Command(bytes) | Self::Answered(bytes)) = self;
-        bytes.len()
+        match self {
+            Self::Command(bytes) | Self::Answered(bytes) | Self::Watch(bytes) => bytes.len(),
+            Self::Program(program) => program.bytes(),
+            Self::Publish(publication, _) => publication.bytes(),
+        }
     }
 }
 

@@ -24,6 +24,7 @@ pub(super) const COMMANDS: &[Command] = &[
     Command::write("hmset", -4, |entry, args| set(entry, args, "hmset").map(|_| Reply::OK)),
     Command::write("hsetnx", 4, set_if_absent),
     Command::write("hdel", -3, |entry, args| members::remove(entry, Kind::Hash, args)),
+    Command::write("hgetdel", -5, get_and_delete),
     Command::write("hincrby", 4, counters::add_to_field),
     Command::write("hincrbyfloat", 4, counters::add_float_to_field),
     Command::read("hrandfield", -2, |entry, args| {
@@ -39,6 +40,17 @@ fn get(entry: &mut Entry, field: &[u8]) -> Outcome<Option<Blob>> {
 
 fn get_many(entry: &mut Entry, fields: Args) -> Outcome {
     fields.iter().map(|field| get(entry, field).map(Reply::from)).collect::<Outcome<_>>().map(Reply::Array)
+}
+
+fn get_and_delete(entry: &mut Entry, args: Args) -> Outcome {
+    if !args[0].eq_ignore_ascii_case(b"fields") {
+        return Err(Failure::SYNTAX);
+    }
+    if usize::try_from(arguments::integer(args[1])?) != Ok(args.len() - 2) {
+        return Err(Failure::new("ERR numfields should be greater than 0 and match the provided number of fields"));
+    }
+    let take = |field: &&[u8]| get(entry, field).inspect(|_| _ = entry.remove_unit(&Kind::Hash.unit_name(field)));
+    args[2..].iter().map(take).map(|text| text.map(Reply::from)).collect::<Outcome<_>>().map(Reply::Array)
 }
 
 fn all(entry: &mut Entry) -> Outcome<impl Iterator<Item = (Reply, Reply)>> {

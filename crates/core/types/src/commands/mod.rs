@@ -10,6 +10,7 @@ mod lifetimes;
 mod lists;
 mod members;
 mod paths;
+pub(crate) mod places;
 mod portable;
 mod ranked;
 mod restore;
@@ -34,6 +35,7 @@ pub(crate) const FAMILIES: &[(&str, &[Command])] = &[
     ("sortedset", ranked::members::COMMANDS),
     ("sortedset", ranked::ranges::COMMANDS),
     ("graph", graphs::COMMANDS),
+    ("geo", places::COMMANDS),
     ("list", lists::COMMANDS),
     ("stream", streams::COMMANDS),
     ("stock", crate::stock::COMMANDS),

@@ -30,6 +30,7 @@ pub(super) const COMMANDS: &[Command] = &[
     Command::write("setrange", 4, set_range),
     Command::write_many("mset", -3, KeyLayout::Every(2), set_many),
     Command::write_many("msetnx", -3, KeyLayout::Every(2), set_many_if_absent),
+    Command::write_many("msetex", -4, KeyLayout::CountedPairs, set_many_with_life),
     Command::write("incr", 2, |entry, _| counters::add_to_string(entry, 1)),
     Command::write("decr", 2, |entry, _| counters::add_to_string(entry, -1)),
     Command::write("incrby", 3, |entry, args| counters::add_to_string(entry, integer(args[0])?)),
@@ -169,6 +170,27 @@ fn set_many(keys: &mut Keys, args: Args) -> Outcome {
         keys.with(name, |entry| replace(entry, text, Life::Endless));
     }
     Ok(Reply::OK)
+}
+
+fn set_many_with_life(keys: &mut Keys, args: Args) -> Outcome {
+    let count = arguments::count(args[0], 1, Failure::new("ERR invalid numkeys value or out of range"))?;
+    let (pairs, options) = args[1..].split_at_checked(2 * count).ok_or(Failure::SYNTAX)?;
+    let (mut must_exist, mut life, mut options) = (None, None, options.iter());
+    while let Some(option) = options.next() {
+        match (&*keyword(option), must_exist) {
+            (b"nx", None | Some(false)) => must_exist = Some(false),
+            (b"xx", None | Some(true)) => must_exist = Some(true),
+            _ => lifetimes::read_option(keyword(option), b"keepttl", &mut options, &mut life)?,
+        }
+    }
+    let life = life.map(|(option, time)| keys.with(pairs[0], |entry| Life::parse(entry, &option, time, "msetex")));
+    let life = life.unwrap_or(Ok(Life::Endless))?;
+    let pairs = pairs.as_chunks().0;
+    let is_allowed = must_exist.is_none_or(|must| pairs.iter().all(|[name, _]| keys.with(name, Entry::exists) == must));
+    for [name, text] in pairs.iter().filter(|_| is_allowed) {
+        keys.with(name, |entry| replace(entry, text, life));
+    }
+    Ok(is_allowed.into())
 }
 
 fn set_many_if_absent(keys: &mut Keys, args: Args) -> Outcome {

@@ -71,7 +71,7 @@ impl AddOptions {
     }
 }
 
-fn add(entry: &mut Entry, args: Args) -> Outcome {
+pub(crate) fn add(entry: &mut Entry, args: Args) -> Outcome {
     let (options, pairs) = AddOptions::parse(args)?;
     pairs.iter().try_for_each(|[score, _]| arguments::float(score).map(drop))?;
     entry.expect(Kind::Ranked)?;

@@ -24,7 +24,7 @@ fn reply(items: Vec<Scored>, has_scores: bool) -> Reply {
     }
 }
 
-fn store(keys: &mut Keys, destination: &[u8], items: Vec<Scored>) -> Reply {
+pub(super) fn store(keys: &mut Keys, destination: &[u8], items: Vec<Scored>) -> Reply {
     let members = items.into_iter().map(|item| (item.member, value::encode_score(item.score))).collect();
     super::keys::store(keys, destination, Kind::Ranked, members)
 }

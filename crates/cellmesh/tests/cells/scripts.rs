@@ -1,0 +1,107 @@
+//! Lua scripts, `WATCH` and `PUBLISH`.
+
+use anyhow::Result;
+use cellmesh_harness::{CellPlan, Client, Cluster, Command, PATIENCE, command, render};
+use itertools::Itertools;
+use tokio::time::timeout;
+
+use crate::{plan, start};
+
+/// Four depots, so that none holds everything, and a ship that holds `{west}`.
+pub async fn start_spread() -> Result<Cluster> {
+    let cluster = Cluster::start(plan(4, 0).with(CellPlan::field("ship", ["{west}"]))).await?;
+    cluster.wait_until_caught_up().await?;
+    Ok(cluster)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_script_runs_from_any_cell_on_the_keys_of_its_tag_and_is_undone_if_it_passes_a_limit() -> Result<()> {
+    let cluster = start_spread().await?;
+    let source = "local id = redis.call('INCR', KEYS[1]) return redis.call('INCRBY', KEYS[1] .. ':' .. id, id)";
+    for cell in cluster.names() {
+        let digest = cluster.run(&cell, command!["SCRIPT", "LOAD", source]).await?;
+        for (start, due) in [("", "1"), ("MESH ONCE t ", "2"), ("MESH ONCE t ", "2")] {
+            assert_eq!(cluster.run(&cell, format!("{start}EVALSHA {digest} 1 {{east}}{cell}")).await?, due);
+        }
+        cluster.wait_for_reply_everywhere(format!("GET {{east}}{cell}:2"), "2").await?;
+    }
+    let mut client = cluster.connect("ship").await?;
+    let endings = [
+        ("pcall(redis.call, 'GET', '{west}x')", "CROSSSLOT "),
+        ("local text = 'a' while true do text = text .. text end", "OOM "),
+        ("while true do end", "ERR the script ran for longer"),
+    ];
+    for (ending, due) in endings {
+        let reply =
+            client.show(command!["EVAL", format!("redis.call('SET', KEYS[1], 1) {ending}"), 1, "{east}k"]).await?;
+        assert!(reply.starts_with(due), "{reply}");
+        assert_eq!(client.show("EXISTS {east}k").await?, "0");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_script_has_only_its_users_rights_wherever_it_runs() -> Result<()> {
+    let cluster = start_spread().await?;
+    cluster.run("core-1", "ACL SETUSER clerk on >secret ~{east}open* +@all -del").await?;
+    for cell in cluster.names() {
+        cluster.wait_for_reply(&cell, "AUTH clerk secret", "OK").await?;
+        let mut client = cluster.connect(&cell).await?;
+        client.run("AUTH clerk secret").await?;
+        for call in ["'GET', '{east}shut'", "'DEL', KEYS[1]", "'PUBLISH', 'news', 1", "'EXISTS', '{east}open2'"] {
+            let reply = client.show(command!["EVAL", format!("return redis.call({call})"), 1, "{east}open"]).await?;
+            assert_eq!(reply.starts_with("NOPERM"), !call.contains("open2"), "{call} gives {reply} at {cell}");
+        }
+    }
+    Ok(())
+}
+
+async fn commits(client: &mut Client) -> Result<bool> {
+    Ok(render(&client.pipeline(&["MULTI", "INCR commits", "EXEC"].map(Command::from)).await?[2]) != "nil")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_watch_is_tripped_by_a_merged_write_by_one_that_was_taken_back_and_by_an_expiry() -> Result<()> {
+    let cluster = start(1, 1).await?;
+    let mut client = cluster.connect("core-1").await?;
+    client.run("WATCH k").await?;
+    cluster.run("core-1", "SET other 1").await?;
+    assert!(commits(&mut client).await?);
+    for (cell, writes, left) in [("core-1", &["SET k 1", "DEL k"][..], "nil"), ("field-1", &["SET k 2"], "2")] {
+        client.run("WATCH k").await?;
+        cluster.connect(cell).await?.pipeline(&writes.iter().copied().map(Command::from).collect_vec()).await?;
+        cluster.wait_for_reply("core-1", "GET k", left).await?;
+        assert!(!commits(&mut client).await?, "{writes:?}");
+    }
+    client.pipeline(&["PEXPIRE k 1000", "WATCH k"].map(Command::from)).await?;
+    cluster.wait_for_reply("core-1", "GET k", "nil").await?;
+    assert!(!commits(&mut client).await? && commits(&mut client).await?);
+    assert_eq!(client.show("GET commits").await?, "2");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_message_reaches_the_subscribers_at_every_cell_once_and_in_its_publishers_order() -> Result<()> {
+    const COUNT: usize = 300;
+    let cluster = start_spread().await?;
+    let mut listeners = Vec::new();
+    for cell in cluster.names() {
+        let mut listener = cluster.connect(&cell).await?;
+        listener.run("PSUBSCRIBE news:*").await?;
+        listeners.push(listener.split());
+    }
+    for cell in cluster.names() {
+        let mut calls = (0..COUNT).map(|number| Command::from(format!("PUBLISH news:{cell} {number}"))).collect_vec();
+        calls.extend(["MULTI", "PUBLISH news:never 0", "DISCARD"].map(Command::from));
+        calls.push(command!["EVAL", format!("return redis.call('PUBLISH', 'news:{cell}', {COUNT})"), 0]);
+        let replies = cluster.connect(&cell).await?.pipeline(&calls).await?;
+        assert_eq!([&replies[0], &replies[COUNT + 3]].map(render), ["1", "1"]);
+        for (_, replies) in &mut listeners {
+            for number in 0..=COUNT {
+                let message = render(&timeout(PATIENCE, replies.next()).await??);
+                assert_eq!(message, format!("[pmessage, news:*, news:{cell}, {number}]"));
+            }
+        }
+    }
+    Ok(())
+}

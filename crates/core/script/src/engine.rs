@@ -1,0 +1,179 @@
+//! One Lua state for each thread, with the scripts that it has compiled.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+
+use cellmesh_resp::{Protocol, Reply};
+use mlua::chunk::ChunkMode;
+use mlua::{Error, Function, HookTriggers, Lua, LuaOptions, LuaString, StdLib, Table, Value, Variadic, VmState};
+
+use crate::{Halt, Host, MEMORY_BYTES_MAX, bit, cjson, cmsgpack, digest, packing, patterns, replies, split_shebang};
+
+const CHUNK_NAME: &str = "@user_script";
+const INSTRUCTIONS_PER_LOOK: u32 = 200;
+/// A state that has grown beyond this, with compiled scripts or garbage, is replaced.
+const KEPT_BYTES_MAX: usize = 8 << 20;
+
+thread_local! {
+    static ENGINE: Cell<Option<Engine>> = const { Cell::new(None) };
+}
+
+/// Fails once the running script must end.
+struct Guard(Function);
+
+pub(crate) fn check_time(lua: &Lua) -> mlua::Result<()> {
+    lua.app_data_ref::<Guard>().map(|guard| guard.0.clone()).map_or(Ok(()), |guard| guard.call(()))
+}
+
+/// A source, and its function.
+type Compiled = (Box<[u8]>, Function);
+
+struct Engine {
+    lua: Lua,
+    /// What scripts see as their globals.
+    environment: Table,
+    /// The `run` of `sandbox.lua`.
+    runner: Function,
+    /// By the length and the text of their sources.
+    compiled: BTreeMap<usize, Vec<Compiled>>,
+    source_bytes: usize,
+    is_spoiled: bool,
+}
+
+/// Refuses a script that does not compile.
+pub fn check(source: &[u8]) -> Result<(), Reply> {
+    with_engine(|engine| engine.compile(source).map(drop))
+}
+
+/// Runs a script. One that fails by itself gives an error reply.
+pub fn run(source: &[u8], keys: &[&[u8]], args: &[&[u8]], host: &mut dyn Host) -> Result<Reply, Halt> {
+    with_engine(|engine| match engine.compile(source) {
+        Ok(script) => engine.run((source, script), [keys, args], host).inspect_err(|_| engine.is_spoiled = true),
+        Err(reply) => Ok(reply),
+    })
+}
+
+fn with_engine<T>(work: impl FnOnce(&mut Engine) -> T) -> T {
+    let mut engine = ENGINE.take().unwrap_or_else(|| Engine::new().expect("the sandbox is a valid program"));
+    let result = work(&mut engine);
+    let is_kept = !engine.is_spoiled && engine.lua.used_memory() + engine.source_bytes < KEPT_BYTES_MAX;
+    ENGINE.set(is_kept.then_some(engine));
+    result
+}
+
+/// What a function in Rust has failed with.
+fn cause(error: &Error) -> &Error {
+    if let Error::CallbackError { cause: inner, .. } = error { cause(inner) } else { error }
+}
+
+fn text_of(error: &Error) -> String {
+    match cause(error) {
+        Error::RuntimeError(text) | Error::SyntaxError { message: text, .. } => text.clone(),
+        Error::MemoryError(_) => "not enough memory".into(),
+        other => other.to_string(),
+    }
+}
+
+impl Engine {
+    fn new() -> mlua::Result<Self> {
+        let libraries = StdLib::TABLE | StdLib::STRING | StdLib::MATH;
+        let lua = Lua::new_with(libraries, LuaOptions::new().catch_rust_panics(false))?;
+        let native = lua.create_table()?;
+        native.set("bit", bit::library(&lua)?)?;
+        native.set("cjson", cjson::library(&lua)?)?;
+        native.set("cmsgpack", cmsgpack::library(&lua)?)?;
+        native.set("struct", packing::library(&lua)?)?;
+        native.set("find", lua.create_function(patterns::find)?)?;
+        native.set("sha1hex", lua.create_function(|_, text: LuaString| Ok(digest(&text.as_bytes())))?)?;
+        native.set("describe", lua.create_function(|_, error: Error| Ok(text_of(&error)))?)?;
+        let (environment, runner) = lua.load(include_str!("sandbox.lua")).set_name("=sandbox").call(native)?;
+        let triggers = HookTriggers::new().every_nth_instruction(INSTRUCTIONS_PER_LOOK);
+        lua.set_hook(triggers, |lua, _| check_time(lua).map(|()| VmState::Continue))?;
+        lua.set_memory_limit(MEMORY_BYTES_MAX + KEPT_BYTES_MAX)?;
+        Ok(Self { lua, environment, runner, compiled: BTreeMap::new(), source_bytes: 0, is_spoiled: false })
+    }
+
+    fn compile(&mut self, source: &[u8]) -> Result<Function, Reply> {
+        if let Some((_, script)) = self.compiled.get(&source.len()).into_iter().flatten().find(|it| *it.0 == *source) {
+            return Ok(script.clone());
+        }
+        let (shebang, body) = split_shebang(source);
+        if !shebang.is_empty() && shebang.split(u8::is_ascii_whitespace).next() != Some(b"#!lua") {
+            return Err(Reply::error("ERR Unexpected engine in script shebang"));
+        }
+        // Bytecode could break out of the sandbox.
+        let chunk = self.lua.load(body).set_name(CHUNK_NAME).set_mode(ChunkMode::Text);
+        let complaint = |error| Reply::error(format!("ERR Error compiling script (new function): {}", text_of(&error)));
+        let script = chunk.set_environment(self.environment.clone()).into_function().map_err(complaint)?;
+        let peers = self.compiled.entry(source.len()).or_default();
+        peers.push((source.into(), script.clone()));
+        self.source_bytes += source.len() * peers.len();
+        Ok(script)
+    }
+
+    fn run(
+        &mut self,
+        (source, script): (&[u8], Function),
+        lists: [&[&[u8]]; 2],
+        host: &mut dyn Host,
+    ) -> Result<Reply, Halt> {
+        let lua = &self.lua;
+        let host = RefCell::new(host);
+        let halt = Cell::new(None);
+        let end = |cause| {
+            halt.set(halt.get().or(Some(cause)));
+            Error::runtime("the script was ended")
+        };
+        let failed_line = Cell::new(None);
+        let outcome = lua.scope(|scope| {
+            let guard = scope.create_function(|_, is_out_of_memory: bool| match is_out_of_memory {
+                true => Err(end(Halt::OutOfMemory)),
+                false if halt.get().is_some() || host.borrow_mut().is_out_of_time() => Err(end(Halt::ByHost)),
+                false => Ok(()),
+            })?;
+            let invoke = scope.create_function(|lua, (is_resp3, args): (bool, Variadic<Value>)| {
+                let reply = replies::with_arguments(&args, |args| host.borrow_mut().call(args))?;
+                let reply = reply.ok_or_else(|| end(Halt::ByHost))?;
+                failed_line.set(reply.is_error().then(|| current_line(lua)).flatten());
+                replies::to_lua(lua, &reply, if is_resp3 { Protocol::Resp3 } else { Protocol::Resp2 })
+            })?;
+            let [keys, args] = lists.map(|list| lua.create_sequence_from(list.iter().map(LuaString::wrap)));
+            lua.set_app_data(Guard(guard.clone()));
+            let (has_returned, value, is_resp3, is_clean): (bool, Value, bool, bool) =
+                self.runner.call((script, invoke, guard, keys?, args?))?;
+            self.is_spoiled = !is_clean;
+            match has_returned {
+                true => replies::from_lua(&value, is_resp3),
+                false => Ok(failure(&value, source, failed_line.get())),
+            }
+        });
+        lua.remove_app_data::<Guard>();
+        match (halt.get(), outcome) {
+            (Some(halt), _) => Err(halt),
+            (None, Ok(reply)) => Ok(reply),
+            (None, Err(error)) if matches!(cause(&error), Error::MemoryError(_)) => Err(Halt::OutOfMemory),
+            (None, Err(error)) => Ok(Reply::error(format!("ERR {}", text_of(&error)))),
+        }
+    }
+}
+
+fn current_line(lua: &Lua) -> Option<usize> {
+    let line = |frame: &mlua::debug::Debug| {
+        frame.current_line().filter(|_| frame.source().source.as_deref() == Some(CHUNK_NAME))
+    };
+    (1..).map_while(|level| lua.inspect_stack(level, line)).flatten().next()
+}
+
+/// The reply of a script that has raised this value, perhaps for a command that failed on that line.
+fn failure(value: &Value, source: &[u8], failed_line: Option<usize>) -> Reply {
+    let text = match value {
+        Value::Table(table) => {
+            table.raw_get("err").map_or("ERR unknown error".into(), |it: LuaString| it.to_string_lossy())
+        }
+        Value::String(text) => format!("ERR {}", text.display()),
+        other => format!("ERR {}", other.to_string().unwrap_or_default()),
+    };
+    let named_line = || text.split_once("user_script:")?.1.split(':').next()?.parse().ok();
+    let line = named_line().or(failed_line).unwrap_or(1);
+    Reply::error(format!("{text} script: {}, on {CHUNK_NAME}:{line}.", digest(source)))
+}

@@ -1,0 +1,126 @@
+//! `EVAL` and its siblings. A script goes to its replica with its text, so only the client's own cell need have loaded it.
+
+use std::collections::{HashMap, VecDeque};
+
+use cellmesh_crdt::{Blob, Now};
+use cellmesh_resp::Reply;
+use parking_lot::RwLock;
+
+use super::{Builtin, Transaction, error, integer, keyword, transaction, unknown_subcommand};
+use crate::connection::{Next, Session};
+use crate::work::{Program, Token};
+
+const SOURCE_BYTES_MAX: usize = 4 << 20;
+const LIBRARY_BYTES_MAX: usize = 32 << 20;
+/// What a script takes in the library beside its text.
+const SHELF_BYTES: usize = 256;
+
+/// The scripts that a cell has loaded, by their digests. The oldest make room, and clients then load them again.
+#[derive(Default)]
+pub(crate) struct Library(RwLock<Shelves>);
+
+#[derive(Default)]
+struct Shelves {
+    sources: HashMap<String, Blob>,
+    oldest_first: VecDeque<String>,
+    bytes: usize,
+}
+
+impl Library {
+    fn get(&self, digest: &[u8]) -> Option<Blob> {
+        self.0.read().sources.get(&keyword(digest)).cloned()
+    }
+
+    fn load(&self, source: &[u8]) -> Result<(String, Blob), Reply> {
+        if source.len() > SOURCE_BYTES_MAX {
+            return Err(Reply::error(format!("ERR a script is longer than the limit of {SOURCE_BYTES_MAX} bytes")));
+        }
+        let digest = cellmesh_script::digest(source);
+        if let Some(known) = self.get(digest.as_bytes()) {
+            return Ok((digest, known));
+        }
+        cellmesh_script::check(source)?;
+        let Shelves { sources, oldest_first, bytes } = &mut *self.0.write();
+        if sources.insert(digest.clone(), source.into()).is_none() {
+            oldest_first.push_back(digest.clone());
+            *bytes += SHELF_BYTES + source.len();
+        }
+        while let Some(oldest) = oldest_first.pop_front_if(|_| *bytes > LIBRARY_BYTES_MAX) {
+            *bytes -= sources.remove(&oldest).map_or(0, |source| SHELF_BYTES + source.len());
+        }
+        Ok((digest, source.into()))
+    }
+}
+
+pub(super) fn script(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Next, Reply> {
+    let library = &session.service.executor.library;
+    let is_manner = |word: &&[u8]| ["sync", "async"].contains(&&*keyword(word));
+    let reply = match (&*keyword(args[0]), &args[1..]) {
+        ("load", [source]) => Reply::bulk(library.load(source)?.0),
+        ("exists", digests @ [_, ..]) => {
+            Reply::Array(digests.iter().map(|it| library.get(it).is_some().into()).collect())
+        }
+        ("show", [digest]) => library.get(digest).ok_or(NO_SCRIPT)?.into(),
+        ("flush", manner @ ([] | [_])) if manner.iter().all(is_manner) => {
+            *library.0.write() = Shelves::default();
+            Reply::OK
+        }
+        ("kill", []) => error("NOTBUSY No scripts in execution right now."),
+        _ => unknown_subcommand("SCRIPT", args[0]),
+    };
+    Ok(reply.into())
+}
+
+const NO_SCRIPT: Reply = error("NOSCRIPT No matching script. Please use EVAL.");
+
+impl Builtin {
+    pub fn runs_script(&self) -> bool {
+        self.name.starts_with("eval")
+    }
+
+    /// The keys that it names. `args` starts with its name.
+    pub fn keys<'a, 'b>(&self, args: &'a [&'b [u8]]) -> &'a [&'b [u8]] {
+        match args {
+            [_, _, count, rest @ ..] if self.runs_script() => &rest[..key_count(count, rest).unwrap_or(0)],
+            [_, keys @ ..] if self.name == "watch" => keys,
+            _ => &[],
+        }
+    }
+}
+
+fn key_count(count: &[u8], rest: &[&[u8]]) -> Result<usize, Reply> {
+    let count = usize::try_from(integer(count)?).map_err(|_| error("ERR Number of keys can't be negative"))?;
+    if count <= rest.len() { Ok(count) } else { Err(error("ERR Number of keys can't be greater than number of args")) }
+}
+
+fn program(session: &Session, name: &str, args: &[&[u8]]) -> Result<Program, Reply> {
+    let (keys, rest) = args[2..].split_at(key_count(args[1], &args[2..])?);
+    let library = &session.service.executor.library;
+    let source =
+        if name.starts_with("evalsha") { library.get(args[0]).ok_or(NO_SCRIPT)? } else { library.load(args[0])?.1 };
+    let is_write = !name.ends_with("_ro") && !cellmesh_script::is_read_only(&source);
+    let user = session.admit_keys(keys, is_write)?;
+    let [keys, args] = [keys, rest].map(|words| words.iter().map(|&word| Blob::new(word)).collect());
+    Ok(Program { source, keys, args, is_write, user: user.name.clone(), rules: user.limits() })
+}
+
+/// Runs the command with this name, or queues it in a transaction.
+pub(super) fn eval(
+    session: &mut Session,
+    name: &str,
+    args: &[&[u8]],
+    token: Option<Token>,
+    now: Now,
+) -> Result<Next, Reply> {
+    let program = program(session, name, args);
+    if session.transaction.is_some() {
+        return Ok(Next::Reply(match program {
+            Ok(program) => transaction::queue(session, |transaction| transaction.add_program(program)),
+            Err(Reply::Error(text)) if text.starts_with("NOPERM") => transaction::refuse(session, Reply::Error(text)),
+            Err(reply) => transaction::queue_reply(session, &reply),
+        }));
+    }
+    let mut alone = Transaction::default();
+    alone.add_program(program?);
+    Ok(alone.start(session, false, token, now).unwrap_or(Next::Later))
+}

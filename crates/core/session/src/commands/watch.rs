@@ -1,0 +1,48 @@
+//! `WATCH`. No replica remembers a watch: the session keeps what was found of each key, and `EXEC` compares that.
+
+use cellmesh_crdt::{Blob, Now};
+use cellmesh_resp::{Reply, parse_reply};
+use itertools::Itertools;
+
+use super::{Transaction, error};
+use crate::connection::{Ending, Next, Session};
+use crate::forward::{Failure, Outcome, decode_value};
+use crate::work::Sighting;
+
+const KEYS_MAX: usize = 10_000;
+
+fn sighting(outcome: Outcome) -> Result<Option<Sighting>, Failure> {
+    let reply = parse_reply(&outcome.into_reply()?).ok().flatten();
+    decode_value(reply.as_ref().and_then(|(reply, _)| reply.as_bytes()).unwrap_or_default())
+}
+
+pub(super) fn watch(session: &mut Session, keys: &[&[u8]], _: Now) -> Result<Next, Reply> {
+    if session.transaction.is_some() {
+        return Err(error("ERR WATCH inside MULTI is not allowed"));
+    }
+    if !session.is_settled() {
+        return Ok(Next::Later);
+    }
+    session.admit_keys(keys, false)?;
+    let keys =
+        keys.iter().unique().map(|&key| Blob::new(key)).filter(|key| !session.watched.contains_key(key)).collect_vec();
+    if session.watched.len() + keys.len() > KEYS_MAX {
+        return Err(Reply::error(format!("ERR a connection may watch {KEYS_MAX} keys at most")));
+    }
+    // A key with no sighting trips the watch, so a pipeline whose `WATCH` has failed commits nothing.
+    session.watched.extend(keys.iter().map(|key| (key.clone(), None)));
+    let jobs = keys.iter().map(|key| Transaction::sighting(key, session)).collect();
+    Ok(session.task(async move |port| {
+        let found: Vec<_> = port.run_all(jobs).await.into_iter().map(sighting).try_collect()?;
+        Ok(Ending::Change(Box::new(|session| {
+            session.watched.extend(keys.into_iter().zip(found));
+            Reply::OK
+        })))
+    }))
+}
+
+/// A transaction that is open has taken the watches over, and keeps them.
+pub(super) fn unwatch(session: &mut Session, _: &[&[u8]], _: Now) -> Result<Next, Reply> {
+    session.watched.clear();
+    Ok(Reply::OK.into())
+}

@@ -1,0 +1,183 @@
+//! Spreads what clients publish.
+//!
+//! A core cell sends each of its own messages to every other. A field cell has one core cell as its *uplink*, which does that for
+//! it, and sends it only the messages that it has subscribers for. So each message takes one way to each cell, and keeps its order.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Duration;
+
+use cellmesh_crdt::{CellId, Now, Tier};
+use itertools::Itertools;
+
+use super::announcer::FeedId;
+use super::channels::Publication;
+use super::topic::Event;
+use super::wire::{Ask, InterestId, Tell};
+use super::{Notifier, Topic};
+use crate::access::User;
+
+/// The entry of the wanted links that no interest has.
+const FOR_PUBLISHING: InterestId = 0;
+
+#[derive(Default)]
+pub(super) struct Messages {
+    /// The interests of this cell, and of the field cells whose uplink it is. The latter come with their users.
+    hearers: BTreeMap<Topic, BTreeMap<FeedId, Option<Arc<User>>>>,
+    topics: BTreeMap<FeedId, Topic>,
+    name_bytes: usize,
+    pub uplink: Option<CellId>,
+    /// The interests that the uplink has yet to confirm.
+    pub unconfirmed: BTreeSet<InterestId>,
+    /// A core cell's first message waits until then for links to the others.
+    dials_until: Option<Duration>,
+}
+
+impl Messages {
+    pub fn bytes(&self) -> usize {
+        self.name_bytes + self.topics.len() * 4 * size_of::<FeedId>()
+    }
+
+    pub fn add(&mut self, id: FeedId, topic: Topic, user: Option<Arc<User>>) {
+        self.remove(&id);
+        self.name_bytes += topic.name.len();
+        self.hearers.entry(topic.clone()).or_default().insert(id.clone(), user);
+        self.topics.insert(id, topic);
+    }
+
+    pub fn remove(&mut self, id: &FeedId) {
+        let Some(topic) = self.topics.remove(id) else { return };
+        self.name_bytes -= topic.name.len();
+        if self.hearers.get_mut(&topic).is_some_and(|ids| ids.remove(id).is_some() && ids.is_empty()) {
+            self.hearers.remove(&topic);
+        }
+    }
+
+    fn interests_of(&self, cell: &CellId) -> Vec<FeedId> {
+        self.topics.range((cell.clone(), 0)..=(cell.clone(), InterestId::MAX)).map(|(id, _)| id.clone()).collect()
+    }
+}
+
+impl Notifier {
+    pub(super) fn start_hearing(&mut self, id: InterestId) {
+        let interest = &self.interests[&id];
+        self.messages.add((self.post.cell.clone(), id), interest.topic.clone(), None);
+        if let Some(uplink) = &self.messages.uplink {
+            let login = self.post.login(uplink, &interest.user);
+            self.post.ask(uplink, id, Ask::Hear { topic: interest.topic.clone(), login });
+            self.messages.unconfirmed.extend((!interest.topic.is_of_keys()).then_some(id));
+        }
+    }
+
+    pub(super) fn stop_hearing(&mut self, id: InterestId) {
+        self.messages.remove(&(self.post.cell.clone(), id));
+        self.messages.unconfirmed.remove(&id);
+        self.messages.uplink.iter().for_each(|uplink| self.post.ask(uplink, id, Ask::HearNoMore));
+    }
+
+    /// Forgets a cell that has gone, and has a field cell choose an uplink if it lacks one.
+    pub(super) fn follow_links(&mut self, gone: Option<&CellId>) {
+        gone.iter()
+            .flat_map(|cell| self.messages.interests_of(cell))
+            .collect_vec()
+            .iter()
+            .for_each(|id| self.messages.remove(id));
+        if self.post.tier == Tier::Core || self.messages.uplink.as_ref().is_some_and(|uplink| Some(uplink) != gone) {
+            return;
+        }
+        let mut cores = self.post.links.iter().filter(|(_, (tier, _))| *tier == Tier::Core);
+        self.messages.uplink = cores.next().map(|(cell, _)| cell.clone());
+        std::mem::take(&mut self.messages.unconfirmed)
+            .into_iter()
+            .for_each(|id| self.subscribers.handle_begun(id, true));
+        self.messages.interests_of(&self.post.cell).into_iter().for_each(|(_, id)| self.start_hearing(id));
+    }
+
+    /// Takes a linked cell's ask about messages. A field cell's comes with its user, if the password was right.
+    pub(super) fn take_message_ask(&mut self, id: FeedId, ask: Ask, user: Option<Arc<User>>, now: Now) {
+        match ask {
+            Ask::Hear { topic, .. } => {
+                let has_room = self.messages.bytes() < self.executor.config.notification_bytes_max;
+                let user = user.filter(|user| has_room && topic.is_open_to(user));
+                self.post.tell(&id, Tell::Hearing(user.is_some()));
+                user.is_some().then(|| self.messages.add(id, topic, user));
+            }
+            Ask::HearNoMore => self.messages.remove(&id),
+            Ask::Publish { publication, .. } if !self.post.is_field(&id.0) => self.deliver(&publication, None),
+            Ask::Publish { publication, .. } if user.is_some_and(|user| publication.check(&user).is_ok()) => {
+                self.dial_cores(now);
+                self.deliver(&publication, Some(&id.0));
+                self.pass_on(&publication);
+            }
+            Ask::Publish { .. } | Ask::Listen { .. } | Ask::Stop(_) => {}
+        }
+    }
+
+    /// Gives a message to its subscribers here and at field cells, but not at the one that it came from.
+    pub(super) fn deliver(&mut self, publication: &Publication, from: Option<&CellId>) {
+        let event = Event::message(publication.channel.clone(), publication.text.clone());
+        let mut ended = Vec::new();
+        for (id, user) in Topic::matching(&self.messages.hearers, &publication.channel).flatten() {
+            match user {
+                None => self.subscribers.push(id.1, event.clone(), self.executor.config.notification_bytes_max),
+                Some(_) if Some(&id.0) == from => {}
+                Some(user) if self.post.has_room(&id.0) && user.may_subscribe(&publication.channel, false) => {
+                    self.post.tell(id, Tell::Event(event.clone()));
+                }
+                Some(_) => ended.push(id.clone()),
+            }
+        }
+        for id in ended {
+            self.messages.remove(&id);
+            self.post.tell(&id, Tell::Hearing(false));
+        }
+    }
+
+    /// The cells that are sent the messages which come to this one first.
+    fn next_hops(&self) -> Vec<CellId> {
+        let is_hop = |cell: &&CellId| match self.post.tier {
+            Tier::Core => !self.post.is_field(cell),
+            Tier::Field => self.messages.uplink.as_ref() == Some(cell),
+        };
+        self.post.links.keys().filter(is_hop).cloned().collect()
+    }
+
+    /// Sends on a message of this cell's client, or of a field cell. A link that is far behind loses it.
+    pub(super) fn pass_on(&mut self, publication: &Publication) {
+        let user = self.executor.users.named(&publication.user);
+        for cell in self.next_hops().iter().filter(|cell| self.post.has_room(cell)).collect_vec() {
+            let login = user.as_ref().and_then(|user| self.post.login(cell, user));
+            self.post.ask(cell, FOR_PUBLISHING, Ask::Publish { publication: publication.clone(), login });
+        }
+    }
+
+    /// Spreads this cell's clients' messages. Returns when to go on, if they wait for links to come up.
+    pub(super) fn spread(&mut self, waker: &Waker, now: Now) -> Option<Duration> {
+        let executor = self.executor.clone();
+        let hops = self.next_hops();
+        while hops.iter().all(|cell| self.post.has_room(cell) || self.stalled.contains_key(cell)) {
+            let publication = self.first_message.take().or_else(|| executor.channels.take(&executor.replica, waker))?;
+            if let Some(until) = self.dial_cores(now) {
+                self.first_message = Some(publication);
+                return Some(until);
+            }
+            self.deliver(&publication, None);
+            self.pass_on(&publication);
+        }
+        None
+    }
+
+    /// Has a core cell keep links to all others from now on. Returns until when that is worth waiting for.
+    pub(super) fn dial_cores(&mut self, now: Now) -> Option<Duration> {
+        let mut others = self.executor.leaders.up();
+        others.remove(&self.post.cell);
+        let is_linked = others.iter().all(|cell| self.post.is_linked(cell));
+        if self.wanted.get(&FOR_PUBLISHING) != Some(&others) {
+            self.wanted.insert(FOR_PUBLISHING, others);
+            self.has_new_wants = true;
+            self.messages.dials_until = Some(now.uptime + self.post.dial_wait);
+        }
+        self.messages.dials_until.filter(|until| !is_linked && now.uptime < *until)
+    }
+}
