@@ -3,12 +3,14 @@
 mod balancing;
 mod bystanders;
 mod churn;
+mod core_split;
 mod counters;
 mod gauges;
 mod homecoming;
 mod hot_counter;
 mod long_merge;
 mod size;
+mod straggler;
 
 use std::path::PathBuf;
 
@@ -80,6 +82,10 @@ enum Case {
     },
     /// A ship returns with minutes of bulk: how long other cells' reads of its small keys wait. It has a cluster of its own
     LongMerge(long_merge::LongMerge),
+    /// A third of the cells are cut off under load while the rest reshards, and all return at once. Try `--core 12 --field 24`
+    CoreSplit(core_split::CoreSplit),
+    /// A ship writes more than its short contacts carry: whether its urgent tag keeps up. It has a cluster of its own
+    Straggler(straggler::Straggler),
     /// What restarts, splits and moves do to frames and idle links. The field cells hold everything
     Churn {
         /// How many restarts, and how many splits and moves together
@@ -103,7 +109,9 @@ async fn main() -> Result<()> {
     }));
     let shapes_links = matches!(&options.case, Case::HotCounter(case) if case.shapes_links());
     ensure!(!shapes_links || options.hosts.is_empty(), "shape the links between hosts yourself");
-    let route = |cell: CellPlan| if shapes_links && cell.tier == Tier::Field { cell } else { direct(cell) };
+    let cuts_links = matches!(options.case, Case::CoreSplit(_));
+    let route =
+        |cell: CellPlan| if cuts_links || (shapes_links && cell.tier == Tier::Field) { cell } else { direct(cell) };
     plan.cells = plan.cells.into_iter().map(route).collect();
     plan.serve_arguments = ["--threads", "1", "--memory", "256MiB"].map(String::from).into();
     if let Case::Homecoming(case) = &options.case {
@@ -114,6 +122,9 @@ async fn main() -> Result<()> {
     }
     if let Case::LongMerge(_) = options.case {
         plan = long_merge::LongMerge::plan(&options.program);
+    }
+    if let Case::Straggler(_) = options.case {
+        plan = straggler::Straggler::plan(&options.program);
     }
     (plan.directory, plan.horizon) = (options.dir, options.horizon);
     let cluster = match options.password.filter(|_| !options.hosts.is_empty()) {
@@ -126,6 +137,8 @@ async fn main() -> Result<()> {
                         | Case::Homecoming(_)
                         | Case::Bystanders { .. }
                         | Case::LongMerge(_)
+                        | Case::CoreSplit(_)
+                        | Case::Straggler(_)
                 ),
                 "this case starts cells, so it cannot use --hosts"
             );
@@ -144,6 +157,8 @@ async fn main() -> Result<()> {
         Case::Homecoming(case) => case.measure(&cluster).await,
         Case::Bystanders { edits } => bystanders::measure(&cluster, edits).await,
         Case::LongMerge(case) => case.measure(&cluster).await,
+        Case::CoreSplit(case) => case.measure(&cluster, options.rate).await,
+        Case::Straggler(case) => case.measure(&cluster).await,
         Case::Cost => size::cost(&cluster, options.rate).await,
     }
 }
