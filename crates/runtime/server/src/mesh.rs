@@ -13,7 +13,7 @@ use cellmesh_crdt::{CellId, HASH_SLOTS, Knowledge, Position, Tier, Vector};
 use cellmesh_map::{CellSpec, Change, Map, Settings, Version};
 use cellmesh_mesh::{
     Config, Effect, Fleet, Identity, LinkBacklog, Loss, LostDisk, LostDisks, Mesh, Proof, ProposalError, Release,
-    RoundsConfig, Shortage, Ticket, UNSENT_WRITES_KNOWN_AFTER, View, is_routine, refusal_as_retired,
+    RoundsConfig, Shortage, Ticket, UNSENT_WRITES_KNOWN_AFTER, View, is_awaited, is_routine, refusal_as_retired,
 };
 use cellmesh_net::{Handler, Lane, Link, NetError, Network, Want};
 use cellmesh_settings::{CellFolder, CellSettings};
@@ -21,7 +21,7 @@ use cellmesh_sync::Status;
 use itertools::Itertools;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
-use tokio::time::{sleep, sleep_until};
+use tokio::time::{sleep, sleep_until, timeout_at};
 
 use crate::scheduling::run_on_thread;
 use crate::spec::spec_of;
@@ -37,11 +37,14 @@ const MESSAGE_OVERHEAD_BYTES: usize = 128;
 /// A busy replica publishes hundreds of times a second, and the mesh need not look each time.
 const REPLICA_LOOK_GAP: Duration = Duration::from_millis(4);
 
-/// A step looks at every link. With this many, the mesh rests after each step for a multiple of its time, so that
-/// messages gather and it leaves most of a core to the clients.
-const MANY_LINKS: usize = 32;
-const REST_PER_STEP: u32 = 8;
-const REST_MAX: Duration = Duration::from_millis(40);
+/// Among this many cells there is always news, and the more so the further they lag. So the mesh rests after each step for a
+/// multiple of its time, which includes any wait for a processor. It then takes less of a machine that has none to spare.
+const MANY_CELLS: usize = 32;
+const REST_PER_STEP: u32 = 50;
+const REST_MAX: Duration = Duration::from_millis(400);
+const REST_WHILE_COLLECTING_MAX: Duration = Duration::from_millis(40);
+/// News of an unsent write takes this many steps at most: its mark, two readings, two voters and the cell that asks.
+const STEPS_OF_NEWS: u32 = 6;
 
 type Outcome = Result<Version, ProposalError>;
 
@@ -70,12 +73,21 @@ struct Inputs {
     queue: mpsc::UnboundedSender<Input>,
     urgent: Notify,
     routine: Notify,
+    /// Rings too for what a client waits for, and ends a rest.
+    awaited: Notify,
 }
 
 impl Inputs {
     fn send(&self, input: Input) {
         let may_wait = matches!(&input, Input::Message(_, message, _) if is_routine(message));
+        let has_client = match &input {
+            Input::Message(_, message, _) => is_awaited(message),
+            input => matches!(input, Input::Shortage(..) | Input::Propose(..) | Input::Verdict(..)),
+        };
         self.queue.send(input).ok();
+        if has_client {
+            self.awaited.notify_one();
+        }
         if may_wait { &self.routine } else { &self.urgent }.notify_one();
     }
 }
@@ -136,7 +148,8 @@ impl MeshHandle {
             Tier::Field => None,
         };
         let (sender, queue) = mpsc::unbounded_channel();
-        let inputs = Arc::new(Inputs { queue: sender, urgent: Notify::new(), routine: Notify::new() });
+        let inputs =
+            Arc::new(Inputs { queue: sender, urgent: Notify::new(), routine: Notify::new(), awaited: Notify::new() });
         let room = Arc::new(Semaphore::new(QUEUED_BYTES_MAX));
         network.add_handler(&[Lane::Control], Arc::new(Listener { inputs: inputs.clone(), room }));
         if let Some(consensus) = &consensus {
@@ -245,7 +258,8 @@ impl MeshHandle {
     }
 
     async fn wait_for_news(&self) {
-        self.runtime.spawn(async { sleep(UNSENT_WRITES_KNOWN_AFTER).await }).await.ok();
+        let time = UNSENT_WRITES_KNOWN_AFTER + rest_max(&self.view.borrow()) * STEPS_OF_NEWS;
+        self.runtime.spawn(async move { sleep(time).await }).await.ok();
     }
 
     /// A cell that still holds anything is judged once the news of its latest writes, sent or not, has had time to come.
@@ -291,6 +305,10 @@ impl MeshHandle {
     pub fn consensus(&self) -> Option<&Arc<Consensus>> {
         self.consensus.as_ref()
     }
+}
+
+fn rest_max(view: &View) -> Duration {
+    if view.map.as_ref().is_some_and(|map| map.cells().len() > MANY_CELLS) { REST_MAX } else { Duration::ZERO }
 }
 
 fn release() -> Release {
@@ -381,6 +399,7 @@ impl Driver {
         synced.mark_changed();
         let state_of = |replica: &cellmesh_replica::Replica| (replica.health().is_ok(), replica.lost_changes());
         let (mut health, mut state) = (self.storage.watch_condition(), (true, Default::default()));
+        let mut lateness = Duration::ZERO;
         loop {
             let latest = self.clock.uptime() + cellmesh_mesh::TIME_SAVE_PERIOD;
             let wake_at = self.clock.instant_at(self.mesh.wake_at().map_or(latest, |uptime| uptime.min(latest)));
@@ -399,10 +418,21 @@ impl Driver {
             state = state_of(self.storage.replica());
             let began = Instant::now();
             self.step((0..queue.len()).map_while(|_| queue.try_recv().ok()).collect());
-            if self.links.len() >= MANY_LINKS {
-                sleep((began.elapsed() * REST_PER_STEP).min(REST_MAX)).await;
-            }
+            lateness = self.rest(began.elapsed() + lateness).await;
         }
+    }
+
+    /// Returns how long the thread waited for a processor afterwards.
+    async fn rest(&self, took: Duration) -> Duration {
+        const TIMER_SLACK: Duration = Duration::from_millis(2);
+        let most = if self.mesh.is_collecting() { REST_WHILE_COLLECTING_MAX } else { REST_MAX };
+        let rest = (took * REST_PER_STEP).min(most).min(rest_max(self.mesh.view()));
+        if rest.is_zero() || self.mesh.hands_over_stock() || !self.shortages.is_empty() {
+            return Duration::ZERO;
+        }
+        let until = Instant::now() + rest;
+        timeout_at(until.into(), self.inputs.awaited.notified()).await.ok();
+        until.elapsed().saturating_sub(TIMER_SLACK)
     }
 
     fn step(&mut self, inputs: Vec<Input>) {

@@ -19,6 +19,9 @@ const COPIED: &[u8] = b"server/copied";
 const LOOK_GAP: Duration = Duration::from_secs(1);
 /// After each look it rests this many times as long, since a look may read the journals of all that the cell holds.
 const REST_PER_LOOK: u32 = 10;
+/// Up to this long it rests far more. A look in the dark packs samples, and only a gauge depends on it.
+const CHEAP_REST_MAX: Duration = Duration::from_secs(4);
+const CHEAP_REST_PER_LOOK: u32 = 300;
 
 #[derive(Serialize, Deserialize)]
 struct Copied(#[serde(with = "Packed")] Knowledge);
@@ -70,7 +73,8 @@ impl Unsent {
             (counts, counter) = tokio::task::spawn_blocking(move || (counter.look(&seen), counter)).await.ok()?;
             // A disk that fails says so itself, and the last count stands.
             counts.into_iter().for_each(|counts| *self.counts.lock() = counts);
-            let rested = Instant::now() + started.elapsed() * REST_PER_LOOK;
+            let took = started.elapsed();
+            let rested = Instant::now() + (took * REST_PER_LOOK).max(CHEAP_REST_MAX.min(took * CHEAP_REST_PER_LOOK));
             if !counter.is_store_behind {
                 tokio::select! {
                     changed = published.changed() => changed.ok()?,

@@ -139,6 +139,10 @@ impl Collection {
         self.pace.given_up_keys
     }
 
+    pub fn is_collecting(&self) -> bool {
+        self.keepers.values().any(Keeper::is_collecting)
+    }
+
     /// Whether a roll call waits for the replica to sync or publish more.
     pub fn watches_replica(&self) -> bool {
         self.reports.is_waiting() || self.keepers.values().any(Keeper::is_covering)

@@ -99,6 +99,11 @@ impl Keeper {
         if let Step::Passing(pass) = &self.step { Some(pass) } else { self.surveys.pass.as_deref() }
     }
 
+    /// Whether it walks its range to change keys.
+    pub fn is_collecting(&self) -> bool {
+        self.pass().is_some_and(|pass| pass.work != Work::Survey)
+    }
+
     fn pass_mut(&mut self) -> Option<&mut Pass> {
         if let Step::Passing(pass) = &mut self.step { Some(pass) } else { self.surveys.pass.as_deref_mut() }
     }

@@ -49,7 +49,11 @@ impl Stock {
     }
 
     pub fn watches_replica(&self) -> bool {
-        self.prover.is_waiting() || !self.shortages.urgent.is_empty()
+        self.prover.is_waiting() || self.hands_over()
+    }
+
+    pub fn hands_over(&self) -> bool {
+        !self.shortages.urgent.is_empty()
     }
 
     /// Whether this cell must not leave the range yet, because the map does not know that its disk is a copy.
