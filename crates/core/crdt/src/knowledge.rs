@@ -156,7 +156,8 @@ impl Knowledge {
 
     /// Joins the vector into what is known over the span.
     pub fn raise(&mut self, span: &Span, vector: &Vector) {
-        if !self.covers(span, vector) {
+        let joined = |known: &Vector| (!known.covers(vector)).then(|| known.join(vector));
+        if !self.0.change_one(span, joined) && !self.covers(span, vector) {
             let (pieces, mut joins) = (self.pieces(span).into_iter(), Joins::default());
             self.0.replace(span.clone(), pieces.map(|(piece, known)| (piece, joins.of(&known, vector))));
         }
@@ -213,7 +214,9 @@ impl Knowledge {
 
     /// Replaces what is known over the span, also by less.
     pub fn set(&mut self, span: Span, vector: Vector) {
-        self.0.replace(span.clone(), [(span, vector)]);
+        if !self.0.change_one(&span, |_| Some(vector.clone())) {
+            self.0.replace(span.clone(), [(span, vector)]);
+        }
     }
 }
 

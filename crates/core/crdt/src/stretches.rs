@@ -85,6 +85,27 @@ impl Stretches {
         }
     }
 
+    /// Gives the stretch that is just this span another vector, unless it would then join a neighbour or be empty.
+    ///
+    /// Nearly every change of a calm cell is such. `change` gives none to leave it as it is. Returns whether that was all.
+    pub fn change_one(&mut self, span: &Span, change: impl FnOnce(&Vector) -> Option<Vector>) -> bool {
+        let index = self.blocks.partition_point(|block| *end_of(block) <= span.start);
+        let Some(block) = self.blocks.get(index) else { return false };
+        let place = block.partition_point(|(stretch, _)| stretch.end <= span.start);
+        let (stretch, vector) = &block[place];
+        if stretch.start.cmp(&span.start).is_ne() || stretch.end.cmp(&span.end).is_ne() {
+            return false;
+        }
+        let Some(vector) = change(vector) else { return true };
+        let before = block[..place].last().or_else(|| self.blocks[..index].last()?.last());
+        let after = block.get(place + 1).or_else(|| self.blocks.get(index + 1)?.first());
+        if vector.is_empty() || before.into_iter().chain(after).any(|(_, other)| *other == vector) {
+            return false;
+        }
+        Arc::make_mut(&mut self.blocks[index])[place].1 = vector;
+        true
+    }
+
     /// Replaces all that lies in the span by these pieces of it, which come in order.
     pub fn replace(&mut self, span: Span, pieces: impl IntoIterator<Item = Stretch>) {
         if span.is_empty() {

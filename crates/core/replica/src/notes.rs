@@ -191,7 +191,17 @@ impl Replica {
     pub(crate) fn log_notes_with(&self, make: impl FnOnce(&UnstoredNotes) -> Vec<Note>) -> Lsn {
         let mut unstored = self.notes.lock();
         let notes = make(&unstored);
-        let tail = self.log.lock_tail();
+        self.append_notes(&mut unstored, self.log.lock_tail(), notes)
+    }
+
+    /// Saves notes that go before a merge, and so can ride on a commit as that does.
+    pub(crate) fn log_riding_notes(&self, notes: Vec<Note>) {
+        let (mut unstored, mut tail) = (self.notes.lock(), self.log.lock_tail());
+        tail.let_next_ride();
+        self.append_notes(&mut unstored, tail, notes);
+    }
+
+    fn append_notes(&self, unstored: &mut UnstoredNotes, tail: crate::log::tail::LockedTail, notes: Vec<Note>) -> Lsn {
         let head = Head::Write { actor: tail.last_dot.actor, ranges: SmallVec::new(), notes: notes.clone() };
         let lsn = self.log.append_head(tail, &head).lsn;
         unstored.record(notes, lsn);

@@ -12,13 +12,14 @@ use parking_lot::{Mutex, MutexGuard};
 
 use crate::background::Inline;
 use crate::send::Respite;
-use crate::{Background, Config, Spool};
+use crate::{Arrivals, Background, Config, Spool};
 
 /// The memory for frames that wait to be sent, confirmed or merged, over all the links of one cell.
 pub struct Budget {
     bytes: usize,
     background: Arc<dyn Background>,
     spool: Arc<Spool>,
+    arrivals: Arrivals,
     busy_halves: AtomicUsize,
     /// The priority of each backlog that is filling the cell's line.
     pressing: Mutex<Vec<i64>>,
@@ -54,6 +55,7 @@ impl Budget {
             bytes,
             background,
             spool: Arc::new(spool),
+            arrivals: Arrivals::default(),
             busy_halves: AtomicUsize::new(0),
             pressing: Mutex::default(),
             outruns: Mutex::default(),
@@ -64,13 +66,23 @@ impl Budget {
         })
     }
 
+    /// What the cell's links have been shipped.
+    pub fn arrivals(&self) -> &Arrivals {
+        &self.arrivals
+    }
+
+    /// How much of one link's shipments may wait. Merge the [`Arrivals`] well before they take that much.
+    pub fn shipped_bytes_max(&self) -> usize {
+        (self.bytes / 32).clamp(256 << 10, 8 << 20).min(self.bytes)
+    }
+
     /// The link that writers have outrun for longest.
     pub(crate) fn outrun(&self) -> Option<Outrun> {
         self.outruns.lock().iter().min().copied()
     }
 
     /// Whether some link's backlog has just been merged.
-    pub(crate) fn merges_backlog(&self, now: Duration) -> bool {
+    pub fn merges_backlog(&self, now: Duration) -> bool {
         now < *self.merges_backlog_until.lock()
     }
 }
@@ -98,6 +110,10 @@ impl Share {
     /// Where a job runs. A light one is not worth the wait.
     pub fn threads_for(&self, is_heavy: bool) -> Arc<dyn Background> {
         if is_heavy { self.budget.background.clone() } else { Arc::new(Inline) }
+    }
+
+    pub fn arrivals(&self) -> &Arrivals {
+        &self.budget.arrivals
     }
 
     pub fn spool(&self) -> Arc<Spool> {

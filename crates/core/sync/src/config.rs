@@ -166,9 +166,11 @@ pub struct Pace {
     pub least: Duration,
     /// The same once windows have followed each other for a while.
     pub steady: Duration,
+    /// The time once they have for long, whatever their bytes. All of a cell's links then close theirs together.
+    pub sustained: Duration,
     /// Windows grow, up to `most`, to keep the link's bytes under this rate.
     pub frugal_bytes_per_second: u64,
-    /// The most time, on a link with no backlog.
+    /// The most time until then, on a link with no backlog.
     pub most: Duration,
     /// The time on a link with a backlog, where every repeat of a hot key delays the rest.
     pub with_backlog: Duration,
@@ -182,11 +184,14 @@ pub struct Pace {
 impl Pace {
     /// Windows that have followed each other for this long are steady.
     pub const STEADY_AFTER: Duration = Duration::from_secs(2);
+    /// And after this long they are sustained.
+    pub const SUSTAINED_AFTER: Duration = Duration::from_secs(10);
 
     /// Between core cells, where bytes are cheap and every hop delays all the cells behind it.
     pub const CORE: Self = Self {
         least: Duration::from_millis(4),
         steady: Duration::from_millis(25),
+        sustained: Duration::from_millis(25),
         frugal_bytes_per_second: 200_000,
         most: Duration::from_millis(25),
         with_backlog: Duration::from_millis(200),
@@ -197,6 +202,7 @@ impl Pace {
     pub const FIELD: Self = Self {
         least: Duration::from_millis(100),
         steady: Duration::from_millis(400),
+        sustained: Duration::from_secs(1),
         frugal_bytes_per_second: 5_000,
         most: Duration::from_millis(700),
         with_backlog: Duration::from_secs(3),
@@ -211,7 +217,7 @@ impl Pace {
         const STEADY_MAX: Duration = Duration::from_millis(75);
         let least = Self::CORE.least.max(LEAST_PER_CELL * count.min(CELLS_COUNTED_MAX) as u32);
         let steady = (3 * least).clamp(Self::CORE.steady, STEADY_MAX);
-        Self { least, steady, most: steady, ..Self::CORE }
+        Self { least, steady, sustained: steady, most: steady, ..Self::CORE }
     }
 
     /// For a driver that polls only this often, at first and when steady, and so closes each window half of that late on average.

@@ -74,6 +74,8 @@ pub(crate) struct FarEnd {
     pub answered_batches: u64,
     /// Whether this end has taken records for it that have not left yet.
     pub has_open_window: bool,
+    /// When this end will most likely send its next window. A confirmation can share its packet.
+    pub next_window_at: std::time::Duration,
     /// The spans that the peer wants.
     pub wanted: Spans,
     /// The field cells that it may pass data on to.

@@ -9,7 +9,7 @@ use crate::far_end::FarEnd;
 use crate::{Path, Step};
 
 /// How long a batch may be unconfirmed, beyond a few round trips, before its link is slow.
-const SLOW_AFTER: Duration = Duration::from_millis(500);
+const SLOW_AFTER: Duration = Duration::from_millis(750);
 /// How long a peer that is busy merging may confirm nothing. A way round it doubles its load, and looks like a backlog to the
 /// throttle, which then lets its writers go.
 const BUSY_SLOW_AFTER: Duration = Duration::from_secs(2);

@@ -1,14 +1,15 @@
 //! A link: the handle that a driver feeds and polls.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use cellmesh_crdt::{CellId, Knowledge, Now, Span, Spans, Vector};
-use cellmesh_replica::{Feed, Lsn, ReceiptFloor, Replica, Source, Taker, VoucherChecker};
+use cellmesh_replica::{Carrier, Feed, Lsn, ReceiptFloor, Replica, Source, Taker, VoucherChecker};
 use parking_lot::Mutex;
 
+use crate::arrivals::Dock;
 use crate::budget::{Outrun, Share};
 use crate::far_end::FarEnd;
 use crate::flow::{Flow, Gauge};
@@ -17,7 +18,7 @@ use crate::receive::{self, Receiver};
 use crate::send::{self, Sender};
 use crate::spans::{Priorities, without};
 use crate::wire::{self, Malformed, Message, ToReceiver, ToSender, span_set};
-use crate::{Budget, Config, Error, Pace, Status};
+use crate::{Arrivals, Budget, Config, Error, Pace, Post, Status};
 
 /// One of a link's two ordered, reliable streams.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,8 +48,10 @@ impl Half {
 pub enum Urgency {
     /// Not at all.
     None,
-    /// Within about the least time between two windows.
+    /// Within a fraction of a second.
     Low,
+    /// Within about the time between two windows.
+    Medium,
     /// At once.
     High,
 }
@@ -115,6 +118,7 @@ pub struct LinkSync {
     receiver: Mutex<Receiver>,
     gauge: Mutex<Gauge>,
     feed: Feed,
+    dock: OnceLock<Arc<Dock>>,
 }
 
 /// What history calls the frames from a cell. It outlasts a connection, so the next one echoes nothing of the last.
@@ -132,11 +136,22 @@ fn count_waiting(waiting_bytes: &mut usize, bytes: usize, bytes_max: usize) -> R
     has_room.then_some(()).ok_or(Malformed("the peer sent more than its credit"))
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum StreamChange {
+    Spans,
+    Anew,
+}
+
 #[derive(Default)]
 struct Inbox {
     spans: Spans,
     /// What the peer is sent nothing of.
     withheld: Spans,
+    /// Where the two ends ship their logs, and what the replica has yet to be told of that.
+    shipped: Spans,
+    stream_change: Option<StreamChange>,
+    /// Whether a batch has writes that are on no disk but the peer's.
+    has_sole_copy: bool,
     priorities: Vec<(Span, i64)>,
     /// What goes before any priority.
     urgent: Spans,
@@ -200,6 +215,7 @@ impl LinkSync {
             budget: budget.clone(),
             inbox: Mutex::default(),
             gauge: Mutex::default(),
+            dock: OnceLock::new(),
             source,
             config,
             peer,
@@ -217,6 +233,32 @@ impl LinkSync {
             inbox.spans_so_far.extend(spans.clone());
             inbox.spans = spans;
             inbox.tell_sender_of_spans();
+        }
+    }
+
+    /// Lets a link between core cells carry shipments. Call it before its first message.
+    pub fn set_post(&self, post: impl Post + 'static) {
+        if self.config.is_in_core {
+            self.dock.get_or_init(|| Arrivals::dock(self.source, Box::new(post), self.budget.shipped_bytes_max()));
+        }
+    }
+
+    /// Sets the spans whose homes all ship their logs to each other, these two among them. The link need not sync them.
+    pub fn set_shipped(&self, spans: Spans) {
+        let Some(dock) = self.dock.get() else { return };
+        dock.set_spans(spans.clone());
+        let mut inbox = self.inbox.lock();
+        inbox.for_sender.push(send::Event::Shipped(spans.clone()));
+        (inbox.shipped, inbox.stream_change) = (spans, inbox.stream_change.max(Some(StreamChange::Spans)));
+    }
+
+    fn change_stream(&self, replica: &Replica) {
+        let mut inbox = self.inbox.lock();
+        if let Some((change, dock)) = inbox.stream_change.take().zip(self.dock.get()) {
+            let (carrier, spans): (Arc<dyn Carrier>, _) = (dock.clone(), inbox.shipped.clone());
+            drop(inbox);
+            (change == StreamChange::Anew).then(|| replica.ship(&carrier, &Spans::new()));
+            replica.ship(&carrier, &spans);
         }
     }
 
@@ -282,10 +324,12 @@ impl LinkSync {
             Half::Send => !inbox.for_sender.is_empty() || inbox.receipts_wanted.is_some(),
             Half::Receive => inbox.for_receiver.iter().any(|event| !matches!(event, receive::Event::Batch(_))),
         };
+        let has_sole_copy = inbox.has_sole_copy;
         drop(inbox);
         match half {
             _ if has_word => Urgency::High,
             Half::Receive if self.peer.lock().is_waiting() => Urgency::High,
+            Half::Receive if has_sole_copy => Urgency::Medium,
             // Only the gauge and the count of receipts' copies follow confirmations.
             Half::Send if !self.config.is_in_core && (self.config.is_to_holder || !replica.has_receipts()) => {
                 Urgency::None
@@ -294,8 +338,8 @@ impl LinkSync {
         }
     }
 
-    /// Takes a message from either lane. Returns the half to poll.
-    pub fn handle_message(&self, bytes: &[u8]) -> Result<Half, Error> {
+    /// Takes a message from either lane. Returns the half to poll, or none if it has gone to the [`Arrivals`].
+    pub fn handle_message(&self, bytes: &[u8]) -> Result<Option<Half>, Error> {
         let event = match wire::decode(bytes)? {
             Message::ToSender(message) => {
                 let event = self.handle_answer(message)?;
@@ -304,7 +348,7 @@ impl LinkSync {
                     count_waiting(&mut inbox.answer_bytes, bytes.len(), SLACK_BYTES)?;
                     inbox.for_sender.push(event);
                 }
-                return Ok(Half::Send);
+                return Ok(Some(Half::Send));
             }
             Message::ToReceiver(message) => {
                 if let ToReceiver::Backlog(backlog) = message {
@@ -315,20 +359,36 @@ impl LinkSync {
             }
             Message::ReceiptsHad(complete) => {
                 self.inbox.lock().receipts_sent_before = complete;
-                return Ok(Half::Send);
+                return Ok(Some(Half::Send));
             }
             Message::ReceiptsWanted(floor) => {
                 self.inbox.lock().receipts_wanted = self.config.is_in_core.then_some(floor);
-                return Ok(Half::Send);
+                return Ok(Some(Half::Send));
             }
             Message::Awaited(batches) => {
                 self.peer.lock().awaited_batches = batches;
-                return Ok(Half::Receive);
+                return Ok(Some(Half::Receive));
+            }
+            Message::Shipment(shipment) => {
+                let dock = self.dock.get().ok_or(Malformed("only core cells ship their logs to each other"))?;
+                self.budget.arrivals().add(dock, shipment, bytes.len());
+                return Ok(None);
+            }
+            Message::ShipAnew => {
+                let inbox = &mut *self.inbox.lock();
+                if inbox.stream_change.replace(StreamChange::Anew).is_none() {
+                    inbox.for_sender.push(send::Event::Shipped(inbox.shipped.clone()));
+                }
+                return Ok(Some(Half::Send));
+            }
+            Message::SoleCopy => {
+                self.inbox.lock().has_sole_copy = true;
+                return Ok(Some(Half::Receive));
             }
             Message::Receipts(page) => {
                 self.count_packed(bytes.len())?;
                 self.inbox.lock().receipts.push_back(page);
-                return Ok(Half::Receive);
+                return Ok(Some(Half::Receive));
             }
             Message::Batch(delivery) => {
                 self.count_packed(delivery.memory_bytes())?;
@@ -336,7 +396,7 @@ impl LinkSync {
             }
         };
         self.inbox.lock().for_receiver.push(event);
-        Ok(Half::Receive)
+        Ok(Some(Half::Receive))
     }
 
     /// A sender starts a batch only within its credit.
@@ -403,6 +463,7 @@ impl LinkSync {
             receipts.skip(&std::mem::take(&mut inbox.receipts_sent_before));
             std::mem::take(&mut inbox.for_sender)
         };
+        self.change_stream(replica);
         let pending_changed = events
             .iter()
             .any(|event| matches!(event, send::Event::Spans(_) | send::Event::Wanted(..) | send::Event::Stopped(_)));
@@ -445,6 +506,20 @@ impl LinkSync {
     /// is put off.
     pub fn mind_history(&self, replica: &Replica) {
         self.sender.lock().read_history(replica);
+    }
+
+    /// Whether batches have come since the receiving half's last poll.
+    pub fn has_batches(&self) -> bool {
+        self.inbox.lock().for_receiver.iter().any(|event| matches!(event, receive::Event::Batch(_)))
+    }
+
+    /// The bytes that have come for the receiving half since its last poll, unless it has more to do than merge new writes.
+    pub fn calm_bytes(&self) -> Option<usize> {
+        let inbox = self.inbox.lock();
+        let is_window = |event: &_| matches!(event, receive::Event::Batch(delivery) if delivery.piece.is_none());
+        let bytes = inbox.for_receiver.iter().all(is_window).then(|| inbox.packed_bytes.0 + inbox.packed_bytes.1);
+        drop(inbox);
+        bytes.filter(|_| self.peer.lock().incoming.bytes == 0)
     }
 
     /// Does the half's step if that is brief and waits for nothing. If it returns none, the half must be polled in full.
@@ -505,6 +580,7 @@ impl LinkSync {
             return Ok(step);
         }
         inbox.packed_bytes = (0, inbox.packed_bytes.1 - packed_bytes.1);
+        inbox.has_sole_copy = false;
         let is_first = !std::mem::replace(&mut inbox.has_told_of_receipts, true);
         drop(inbox);
         let has_batch = events.iter().any(|event| matches!(event, receive::Event::Batch(_)));

@@ -29,6 +29,8 @@ pub struct Backlog {
 pub struct Counters {
     /// Frames sent from history.
     pub tail_frames_sent: u64,
+    /// Those of them that left their items to shipments.
+    pub claims_sent: u64,
     /// Frames sent from snapshots.
     pub chunks_sent: u64,
     /// Frames that the peer rejected.

@@ -1,12 +1,18 @@
 //! What the map says about a cell's sync links.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Span, Tier};
 use cellmesh_map::Map;
 use cellmesh_sync::{LinkSync, Pace};
 
 use crate::storage::Gaps;
+
+/// What is shipped is safe before it is merged, so a core cell's beats may be this many windows apart, within a limit.
+const WINDOWS_PER_BEAT: u32 = 4;
+const CORE_GAP_MAX: Duration = Duration::from_millis(250);
+const CORE_GROWING_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Default, PartialEq)]
 pub(crate) struct LinkPolicy {
@@ -36,11 +42,22 @@ impl LinkPolicy {
         Pace::among_core_cells(self.core_cells)
     }
 
-    /// The time between a cell's beats, which is no more than that between two windows on its quickest links.
+    /// The time between a cell's beats.
     pub fn gaps(&self, tier: Tier) -> Gaps {
         match tier {
-            Tier::Core => Gaps { least: self.core_pace().least, steady: self.core_pace().steady },
-            Tier::Field => Gaps { least: Pace::FIELD.least, steady: Pace::FIELD.steady / 2 },
+            Tier::Core => {
+                let Pace { least, steady, .. } = self.core_pace();
+                Gaps {
+                    least,
+                    brisk: steady,
+                    most: CORE_GAP_MAX.min(steady * WINDOWS_PER_BEAT),
+                    growing_time: CORE_GROWING_TIME,
+                }
+            }
+            Tier::Field => {
+                let most = Pace::FIELD.sustained / 2;
+                Gaps { least: Pace::FIELD.least, brisk: most, most, growing_time: Pace::SUSTAINED_AFTER }
+            }
         }
     }
 
@@ -49,8 +66,11 @@ impl LinkPolicy {
         if earlier.is_none_or(|earlier| earlier.priorities != self.priorities) {
             link.set_priorities(&self.priorities);
         }
-        let Gaps { least, steady } = self.gaps(own);
-        link.set_pace(if link.is_in_core() { self.core_pace() } else { Pace::FIELD }.on_beat(least, steady));
+        let Gaps { least, brisk, .. } = self.gaps(own);
+        link.set_pace(
+            if link.is_in_core() { self.core_pace() } else { Pace::FIELD }
+                .on_beat(least, brisk.min(2 * Pace::FIELD.least)),
+        );
         link.set_rate_limit(self.rate_limits.get(peer).copied());
         link.set_neighborhood(self.neighborhoods.get(peer).into_iter().flatten());
     }

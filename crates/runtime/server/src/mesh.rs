@@ -582,6 +582,9 @@ impl Driver {
             Effect::Withhold(cell, spans) => {
                 self.links.get(&cell).inspect(|link| self.syncer.set_withheld(link, spans));
             }
+            Effect::Ship(cell, spans) => {
+                self.links.get(&cell).inspect(|link| self.syncer.set_shipped(link, spans));
+            }
             Effect::Close(cell, reason) => {
                 self.syncing.remove(&cell);
                 self.links.remove(&cell).inspect(|link| link.close(reason));

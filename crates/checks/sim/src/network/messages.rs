@@ -107,12 +107,13 @@ impl World {
             SimLane::SyncControl | SimLane::SyncBulk => {
                 *self.network.carried.entry((peer, cell)).or_default() += bytes.len();
                 let half = end.link.handle_message(&bytes);
-                Task::of(
-                    half.unwrap_or_else(|error| panic!("cell {cell} refused a message from cell {peer}: {error}")),
-                    peer,
-                )
+                half.unwrap_or_else(|error| panic!("cell {cell} refused a message from cell {peer}: {error}"))
+                    .map_or(Task::MergeArrivals, |half| Task::of(half, peer))
             }
         };
-        self.run_soon(cell, task);
+        match task {
+            Task::MergeArrivals => self.run_within(cell, task, cellmesh_sync::Pace::CORE.steady),
+            _ => self.run_soon(cell, task),
+        }
     }
 }

@@ -4,7 +4,7 @@
 mod messages;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -33,6 +33,19 @@ pub struct LinkPlan {
     pub handshake: Duration,
 }
 
+struct Posted(mpsc::Sender<Bytes>);
+
+impl cellmesh_sync::Post for Posted {
+    fn send(&self, message: Bytes) {
+        // The end may be gone.
+        _ = self.0.send(message);
+    }
+
+    fn queued_bytes(&self) -> usize {
+        0
+    }
+}
+
 /// One cell's end of a connection.
 pub struct End {
     /// Names the connection at both ends.
@@ -41,6 +54,8 @@ pub struct End {
     carriers: Vec<(usize, u64)>,
     /// Its data link.
     pub link: Arc<LinkSync>,
+    /// What that has sent between polls.
+    pub(crate) posted: mpsc::Receiver<Bytes>,
     /// What the mesh has told that link to sync.
     pub spans: Spans,
     /// Runs the peer's forwarded requests.
@@ -259,6 +274,8 @@ impl World {
         let facts = LinkFacts { id: connection, peer: name.clone(), tier, round_trip: plan.handshake };
         let process = self.process(cell);
         let link = Arc::new(LinkSync::new(&name, plan.sync, &process.budget));
+        let (post, posted) = mpsc::channel();
+        link.set_post(Posted(post));
         process.surroundings.links.lock().insert(peer, (name.clone(), link.clone()));
         let home = Home::new(process.service.clone(), name.clone(), tier);
         process.service.handle_link_up(facts, now);
@@ -269,6 +286,7 @@ impl World {
                 connection,
                 carriers: Vec::new(),
                 link,
+                posted,
                 spans: Spans::new(),
                 home,
                 bulk_free_at: heard_at,

@@ -31,6 +31,8 @@ pub(crate) struct Merged {
 pub(crate) struct Commit {
     pub block: Block,
     pub merged: Vec<Merged>,
+    /// How many of its entries could have waited for another's commit.
+    riders: u64,
     /// The place of the last cut when it was taken.
     pub cut: Lsn,
 }
@@ -98,7 +100,7 @@ struct Written {
 impl Tail {
     pub fn new(actor: Actor, stored: Lsn) -> Self {
         Self {
-            commit: Commit { block: Block::new(stored, Vec::new()), merged: Vec::new(), cut: stored },
+            commit: Commit { block: Block::new(stored, Vec::new()), merged: Vec::new(), riders: 0, cut: stored },
             last_dot: Dot { actor, sequence: 0 },
             ended: Vec::new(),
             rises: Rises::default(),
@@ -159,6 +161,12 @@ impl Tail {
 
     pub fn keep_merged(&mut self, merged: Merged) {
         self.commit.merged.push(merged);
+        self.let_next_ride();
+    }
+
+    /// Says that the next entry need not have a commit of its own.
+    pub fn let_next_ride(&mut self) {
+        self.commit.riders += 1;
     }
 
     /// Takes back the buffer of a published block, if that is not large beside what may be unpublished.
@@ -174,7 +182,10 @@ impl Tail {
     pub fn take_commit(&mut self) -> Option<Commit> {
         (!self.commit.block.is_empty()).then(|| {
             let block = Block::new(self.lsn(), self.buffers.pop().unwrap_or_default());
-            Commit { cut: self.cut, ..replace(&mut self.commit, Commit { block, merged: Vec::new(), cut: self.cut }) }
+            Commit {
+                cut: self.cut,
+                ..replace(&mut self.commit, Commit { block, merged: Vec::new(), riders: 0, cut: self.cut })
+            }
         })
     }
 }
@@ -295,8 +306,8 @@ impl Log {
     }
 
     /// Whether a new entry makes a commit due.
-    fn needs_commit(&self, Commit { block, merged, .. }: &Commit, was_empty: bool) -> bool {
-        let may_ride = merged.len() as u64 == block.last.0 - block.after.0 && block.content().len() <= RIDING_BYTES_MAX;
+    fn needs_commit(&self, Commit { block, riders, .. }: &Commit, was_empty: bool) -> bool {
+        let may_ride = *riders == block.last.0 - block.after.0 && block.content().len() <= RIDING_BYTES_MAX;
         let Some(observer) = self.health.rider_observer.get().filter(|_| may_ride) else {
             return self.end_riding() || was_empty;
         };

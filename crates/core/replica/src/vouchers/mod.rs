@@ -153,7 +153,7 @@ impl Replica {
         let mut kept = self.vouchers.kept.lock();
         let notes = kept.take_changes();
         let bytes = notes.iter().flat_map(|note| &note.value).map(|value| value.len()).sum();
-        (!notes.is_empty()).then(|| self.log_notes(notes));
+        (!notes.is_empty()).then(|| self.log_riding_notes(notes));
         bytes
     }
 }

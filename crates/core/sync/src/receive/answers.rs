@@ -17,11 +17,19 @@ pub(super) struct Answers {
     queue: VecDeque<(Lsn, ToSender)>,
     /// Since when a request for spans has been among them.
     asking_since: Option<Duration>,
+    /// The time of the window that the first of them is to leave with.
+    rides_at: Option<Duration>,
 }
 
 impl Answers {
     pub fn push(&mut self, lsn: Lsn, answer: ToSender) {
         self.queue.push_back((lsn, answer));
+    }
+
+    /// Until when they all wait to share a window's packet, if they are only confirmations.
+    pub fn ride(&mut self, next_window_at: Duration, now: Duration) -> Option<Duration> {
+        let may_ride = !self.queue.is_empty() && !self.has_word();
+        may_ride.then(|| *self.rides_at.get_or_insert(next_window_at)).filter(|at| now < *at)
     }
 
     /// Those that may leave now.
@@ -49,6 +57,7 @@ impl Answers {
                 }
             }
         }
+        self.rides_at.take_if(|_| !ready.is_empty());
         ready
     }
 

@@ -10,6 +10,7 @@ use cellmesh_replica::{Feed, Origin, Record, Replica, Source};
 use parking_lot::Mutex;
 use rangemap::RangeMap;
 
+use super::claims::Claims;
 use super::queue::{Cutting, Queue};
 use super::traffic::Taken;
 use super::window::Window;
@@ -31,12 +32,28 @@ pub(super) struct Tail {
     pub queue: Queue,
     pub priorities: Priorities,
     pub taken: Taken,
+    pub claims: Claims,
+    /// Whether it has taken a write of this cell's that was not shipped.
+    pub has_sole_copy: bool,
 }
 
 impl Tail {
     pub fn new(source: Source, peer: Arc<Mutex<FarEnd>>, feed: Feed) -> Self {
-        let (cursors, window, cutting, queue, priorities, taken) = Default::default();
-        Self { source, peer, feed, cursors, window, cutting, is_in_transaction: false, queue, priorities, taken }
+        let (cursors, window, cutting, queue, priorities, taken, claims, has_sole_copy) = Default::default();
+        Self {
+            source,
+            peer,
+            feed,
+            cursors,
+            window,
+            cutting,
+            is_in_transaction: false,
+            queue,
+            priorities,
+            taken,
+            claims,
+            has_sole_copy,
+        }
     }
 
     pub fn weight(&self) -> usize {
@@ -113,7 +130,7 @@ impl Tail {
                         self.is_in_transaction = record.has_transaction;
                     }
                     let weight_before = self.weight();
-                    let is_followed = cursor > position || self.take(record, &span, weight_max);
+                    let is_followed = cursor > position || self.take((record, position), &span, weight_max);
                     self.taken.count(&record.origin, self.weight().saturating_sub(weight_before), is_followed);
                     if !is_followed {
                         self.abandon(&span);
@@ -137,19 +154,28 @@ impl Tail {
     }
 
     /// Takes the part of a record that lies in the span. Returns whether the span can still be followed.
-    fn take(&mut self, record: &Arc<Record>, span: &Span, weight_max: usize) -> bool {
+    fn take(&mut self, (record, position): (&Arc<Record>, u64), span: &Span, weight_max: usize) -> bool {
         let their_upto = match &record.origin {
             Origin::Frame { source, upto, .. } if *source == self.source => Some(upto),
             _ => None,
         };
         // A peer that was restored, or has dropped the span, has forgotten its own frames and needs them back.
-        let echo = their_upto.filter(|upto| self.peer.lock().confirmed.covers(span, upto));
+        let is_shipped = self.claims.is_news(record, position);
+        let echo = their_upto.filter(|upto| is_shipped || self.peer.lock().confirmed.covers(span, upto));
         if their_upto != echo {
             probe!("sync: the peer forgot its own frame");
         }
         match &record.origin {
             Origin::Drop | Origin::Retraction | Origin::Ingested => return false,
-            Origin::Local | Origin::Frame { swept: false, .. } => self.window.add(record, span, echo, weight_max / 4),
+            Origin::Local | Origin::Frame { swept: false, .. } => {
+                // A shipment would not outlast its wait for a backlog.
+                let is_trusted = || self.claims.is_trusted(span) && !self.queue.overlaps(span);
+                // The peer's own is claimed too, since only a frame or its confirmation tells this end what the peer has.
+                if !(is_shipped && (echo.is_some() || is_trusted()) && self.window.claim(span, &record.after)) {
+                    self.has_sole_copy |= record.origin == Origin::Local && !is_shipped && !record.keys.is_empty();
+                    self.window.add(record, span, echo, weight_max / 4);
+                }
+            }
             // A swept record is a window by itself, and the peer's own is an empty one.
             Origin::Frame { .. } if echo.is_some() => self.close_window_over(span),
             Origin::Frame { .. } if self.weight() >= weight_max / 2 => {

@@ -39,12 +39,21 @@ impl WindowTimer {
     }
 
     fn due(&self, tail: &Tail, is_long: bool, config: &Config, path: Path) -> Duration {
-        let is_steady = self.closed_at.is_some_and(|at| at >= self.unbroken_since + Pace::STEADY_AFTER);
-        let spacing = match is_long || tail.queue.weight() > 0 {
-            true => config.pace.with_backlog,
-            false => config.pace.after(self.sent_bytes + WINDOW_OVERHEAD_BYTES, path.round_trip, is_steady),
-        };
-        self.closed_at.filter(|_| self.hurried_to.is_none()).map_or(Duration::ZERO, |closed_at| closed_at + spacing)
+        let Some(closed_at) = self.closed_at.filter(|_| self.hurried_to.is_none()) else { return Duration::ZERO };
+        let (pace, unbroken) = (&config.pace, closed_at - self.unbroken_since);
+        if is_long || tail.queue.weight() > 0 {
+            closed_at + pace.with_backlog
+        } else if unbroken >= Pace::SUSTAINED_AFTER {
+            pace.sustained.mul_f64(closed_at.div_duration_f64(pace.sustained).floor() + 1.0)
+        } else {
+            closed_at
+                + pace.after(self.sent_bytes + WINDOW_OVERHEAD_BYTES, path.round_trip, unbroken >= Pace::STEADY_AFTER)
+        }
+    }
+
+    /// Whether windows have followed each other for so long that another is likely.
+    pub fn is_steady(&self) -> bool {
+        self.closed_at.is_some_and(|at| at >= self.unbroken_since + Pace::STEADY_AFTER)
     }
 
     /// Whether the window closes now. One that fills its part of the share does not wait.

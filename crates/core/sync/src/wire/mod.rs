@@ -65,6 +65,12 @@ pub(crate) enum Message {
     ReceiptsWanted(cellmesh_replica::ReceiptFloor),
     /// Somebody waits for you to confirm my first so many batches.
     Awaited(u64),
+    /// More of my log.
+    Shipment(cellmesh_replica::Shipment),
+    /// Your stream of shipments has broken off. Begin another.
+    ShipAnew,
+    /// My last batch has writes of my clients that no other cell has, so do not keep it long.
+    SoleCopy,
 }
 
 /// Frames, packed. Batches are numbered by their order on the bulk lane.

@@ -18,6 +18,7 @@ mod oversize;
 mod patches;
 mod receipts;
 mod recovery;
+mod shipping;
 mod storm;
 mod throttle;
 mod versions;

@@ -1,7 +1,8 @@
 //! When the replication thread takes its next turn.
 //!
 //! A turn costs much the same however little it has to do, and so does all that it wakes. So what nobody waits for is done on a
-//! *beat*, of which there is at most one in each gap. After a quiet spell that is at once.
+//! *beat*, of which there is at most one in each gap. After a quiet spell that is at once, and the gaps then grow for as long as
+//! there is work for each beat.
 
 use std::time::{Duration, Instant};
 
@@ -9,7 +10,12 @@ use cellmesh_sync::Pace;
 use parking_lot::{Condvar, Mutex};
 
 /// The gaps until a syncer tells of others.
-const FIRST_GAPS: Gaps = Gaps { least: Pace::CORE.least, steady: Pace::CORE.steady };
+const FIRST_GAPS: Gaps = Gaps {
+    least: Pace::CORE.least,
+    brisk: Pace::CORE.steady,
+    most: Pace::CORE.steady,
+    growing_time: Pace::STEADY_AFTER,
+};
 /// The time between any two turns is this many times what the first took, within limits.
 const REST_PER_TURN: u32 = 4;
 const REST_MIN: Duration = Duration::from_micros(500);
@@ -28,8 +34,11 @@ pub(crate) enum Turn {
 #[derive(Clone, Copy)]
 pub(crate) struct Gaps {
     pub least: Duration,
-    /// It holds once beats have followed each other for [`Pace::STEADY_AFTER`].
-    pub steady: Duration,
+    /// The most while this cell has writes that are on only one disk.
+    pub brisk: Duration,
+    /// It holds once beats have followed each other for the growing time.
+    pub most: Duration,
+    pub growing_time: Duration,
 }
 
 pub(crate) struct Beat {
@@ -41,8 +50,10 @@ struct State {
     gaps: Gaps,
     /// Since when there has been no pause between beats.
     unbroken_since: Instant,
-    /// The earliest that the next beat can be, and the next turn of either kind.
-    beat_from: Instant,
+    last_beat_at: Instant,
+    /// The least time from that to the next.
+    gap: Duration,
+    /// The earliest that the next turn of either kind can be.
     turn_from: Instant,
     /// The earliest time for which a beat has been asked.
     beat_asked_at: Option<Instant>,
@@ -53,8 +64,21 @@ struct State {
 }
 
 impl State {
+    fn beat_from(&self) -> Instant {
+        self.last_beat_at + self.gap
+    }
+
     fn beat_at(&self) -> Option<Instant> {
-        self.beat_asked_at.map(|at| at.max(self.beat_from).max(self.turn_from))
+        self.beat_asked_at.map(|at| at.max(self.beat_from()).max(self.turn_from))
+    }
+
+    fn begin_beat(&mut self, now: Instant) {
+        let Gaps { least, most, growing_time, .. } = self.gaps;
+        if now > self.beat_from() + most {
+            self.unbroken_since = now;
+        }
+        let grown = (now - self.unbroken_since).div_duration_f64(growing_time).min(1.0);
+        (self.beat_asked_at, self.last_beat_at, self.gap) = (None, now, most.mul_f64(grown).max(least));
     }
 
     fn next_at(&self) -> Option<Instant> {
@@ -68,7 +92,8 @@ impl Default for Beat {
         let state = State {
             gaps: FIRST_GAPS,
             unbroken_since: now,
-            beat_from: now,
+            last_beat_at: now,
+            gap: Duration::ZERO,
             turn_from: now,
             beat_asked_at: None,
             is_urgent: false,
@@ -89,6 +114,11 @@ impl Beat {
             Turn::Beat => self.ask_at(Instant::now()),
             Turn::Urgent => self.change(|state| state.is_urgent = true),
         }
+    }
+
+    /// Cuts the present gap down to the brisk one.
+    pub fn hasten(&self) {
+        self.change(|state| state.gap = state.gap.min(state.gaps.brisk));
     }
 
     /// Asks for a beat at this time. An earlier one takes its place, so ask again in each.
@@ -121,12 +151,12 @@ impl Beat {
             }
             if next_at.is_some_and(|at| now >= at) {
                 let is_beat = state.beat_at().is_some_and(|at| now >= at);
-                state.beat_asked_at.take_if(|_| is_beat);
+                is_beat.then(|| state.begin_beat(now));
                 state.is_urgent = false;
                 return Some(Some(if is_beat { Turn::Beat } else { Turn::Urgent }));
             }
             // While beats follow each other, waking for the next one by itself spares the thread being woken to hear of it.
-            let next_at = next_at.or(Some(state.beat_from).filter(|from| now < *from));
+            let next_at = next_at.or(Some(state.beat_from()).filter(|from| now < *from));
             let until = *state.sleeps_until.insert(next_at.map_or(deadline, |at| at.min(deadline)));
             self.changed.wait_until(&mut state, until);
             state.sleeps_until = None;
@@ -134,17 +164,8 @@ impl Beat {
     }
 
     /// Ends a turn that began then, and took this much processor time.
-    pub(super) fn end(&self, turn: Turn, began_at: Instant, took: Duration) {
-        let mut state = self.state.lock();
-        state.turn_from = began_at + (took * REST_PER_TURN).clamp(REST_MIN, REST_MAX);
-        if turn == Turn::Beat {
-            let Gaps { least, steady } = state.gaps;
-            if began_at > state.beat_from + steady {
-                state.unbroken_since = began_at;
-            }
-            state.beat_from =
-                began_at + if began_at < state.unbroken_since + Pace::STEADY_AFTER { least } else { steady };
-        }
+    pub(super) fn end(&self, began_at: Instant, took: Duration) {
+        self.state.lock().turn_from = began_at + (took * REST_PER_TURN).clamp(REST_MIN, REST_MAX);
     }
 }
 
@@ -153,19 +174,21 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_an_urgent_turn_comes_before_the_gap_has_passed() {
+    fn only_an_urgent_or_hastened_turn_comes_before_the_gap_has_passed() {
         let (beat, hour) = (Beat::default(), Duration::from_secs(3600));
         let soon = || Instant::now() + Duration::from_millis(20);
-        beat.set_gaps(Gaps { least: hour, steady: hour });
+        beat.set_gaps(Gaps { least: hour, brisk: Duration::ZERO, most: hour, growing_time: hour });
         beat.ask(Turn::Beat);
         assert_eq!(beat.wait(Instant::now() + hour), Some(Some(Turn::Beat)));
-        beat.end(Turn::Beat, Instant::now(), Duration::ZERO);
+        beat.end(Instant::now(), Duration::ZERO);
         beat.ask(Turn::Beat);
         assert_eq!(beat.wait(soon()), Some(None));
         std::thread::scope(|scope| {
             scope.spawn(|| beat.ask(Turn::Urgent));
             assert_eq!(beat.wait(Instant::now() + hour), Some(Some(Turn::Urgent)));
         });
+        beat.hasten();
+        assert_eq!(beat.wait(Instant::now() + hour), Some(Some(Turn::Beat)));
         beat.close();
         assert_eq!(beat.wait(soon()), None);
     }

@@ -3,6 +3,9 @@
 //! Budgets count what is in use. The kernel also counts what the allocator has not given back, the unused parts of
 //! huge pages, and buffers that grow with the clients. So the key cache gives way by what the kernel counts.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use cellmesh_replica::Replica;
@@ -50,7 +53,10 @@ pub(super) struct Governor {
 }
 
 fn resident_bytes() -> usize {
-    let sizes = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
+    static SIZES: LazyLock<Option<File>> = LazyLock::new(|| File::open("/proc/self/statm").ok());
+    let mut text = [0; 128];
+    let length = SIZES.as_ref().and_then(|file| file.read_at(&mut text, 0).ok()).unwrap_or(0);
+    let sizes = str::from_utf8(&text[..length]).unwrap_or_default();
     sizes.split(' ').nth(1).and_then(|pages| pages.parse().ok()).unwrap_or(0) * rustix::param::page_size()
 }
 

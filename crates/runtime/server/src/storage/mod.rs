@@ -5,6 +5,7 @@ mod bell;
 mod chore;
 mod memory;
 mod pace;
+mod spacing;
 mod steps;
 
 use std::path::Path;

@@ -14,6 +14,7 @@ use super::Shared;
 use super::beat::Turn;
 use super::bell::Bell;
 use super::memory::Governor;
+use super::spacing::Spacing;
 use crate::clock::processor_time;
 use crate::scheduling::Work;
 
@@ -98,6 +99,7 @@ impl Shared {
                 let is_urgent = is_awaited.is_ok() || self.replica.is_publication_due();
                 self.beat.ask(if is_urgent { Turn::Urgent } else { Turn::Beat });
             }
+            Event::SoleCopy => self.beat.hasten(),
             Event::Published => self.published.send_replace(()),
             // That thread also keeps the process within its memory.
             Event::MemoryTaken => self.beat.ask(Turn::Urgent),
@@ -141,9 +143,13 @@ impl Shared {
 
     fn write_log(&self) -> Option<()> {
         Work::Urgent.take_up();
+        let mut spacing = Spacing::new(Instant::now());
         loop {
-            let began = Instant::now();
+            let (began, before) = (Instant::now(), self.replica.synced());
             let is_full = self.replica.write_log() == Err(Refusal::DiskFull);
+            if let count @ 1.. = self.replica.synced().0 - before.0 {
+                std::thread::sleep(spacing.after_commit(began, count).saturating_duration_since(Instant::now()));
+            }
             self.pace.wait(began + BUSY_COMMIT_GAP);
             self.bells.log.wait(is_full.then_some(FULL_DISK_RETRY))?;
         }
@@ -160,7 +166,7 @@ impl Shared {
                 }
                 self.replica.publish();
                 self.follower.get().inspect(|follow| follow(turn));
-                self.beat.end(turn, began_at, processor_time() - spent);
+                self.beat.end(began_at, processor_time() - spent);
             }
             governor.look(&self.replica);
         }

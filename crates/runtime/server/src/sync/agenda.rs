@@ -35,6 +35,28 @@ pub(super) enum Due {
     Never,
 }
 
+/// How far the last beat has come. A core cell merges first, so that the same beat can confirm that and pass it on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Phase {
+    Merging,
+    Syncing(Lsn),
+    #[default]
+    Sent,
+}
+
+/// Which of the halves that wait for a beat are polled in a turn.
+#[derive(Clone, Copy)]
+pub(super) struct Scope {
+    /// Those with batches to merge.
+    pub merges: bool,
+    pub others: bool,
+}
+
+pub(super) enum Job {
+    Poll(Arc<Connection>, Half),
+    MergeArrivals,
+}
+
 #[derive(Default)]
 pub(super) struct Agenda {
     halves: BTreeMap<Key, (Arc<Connection>, State)>,
@@ -45,8 +67,11 @@ pub(super) struct Agenda {
     unread: BTreeMap<Key, Option<u64>>,
     /// Whether somebody waits for all that any link has to send.
     pub is_hurried: bool,
-    /// The halves whose poll may block, and how many workers are taking them.
-    pub queue: VecDeque<(Arc<Connection>, Half)>,
+    /// Whether somebody may wait for what the cell has been shipped.
+    pub wants_arrivals: bool,
+    pub phase: Phase,
+    /// The jobs that may block, and how many workers are taking them.
+    pub queue: VecDeque<Job>,
     pub workers: usize,
 }
 
@@ -118,18 +143,30 @@ impl Agenda {
     }
 
     /// The halves to poll in a turn. Those that have yet to read history before `old` do not wait for their window.
-    pub fn take_due(&mut self, turn: Turn, now: Duration, synced: Lsn, old: u64) -> Vec<(Arc<Connection>, Half)> {
-        let timed = self.timers.iter().take_while(|(at, _)| turn == Turn::Beat && *at <= now).map(|(_, key)| *key);
+    pub fn take_due(&mut self, scope: Scope, now: Duration, synced: Lsn, old: u64) -> Vec<(Arc<Connection>, Half)> {
+        let timed = self.timers.iter().take_while(|(at, _)| (scope.merges || scope.others) && *at <= now);
+        let timed =
+            timed.map(|(_, key)| *key).filter(|key| if self.has_batches(*key) { scope.merges } else { scope.others });
         let saved =
-            self.unsynced.iter().filter(|(_, (lsn, soon))| *lsn <= synced && *soon >= turn).map(|(key, _)| *key);
+            self.unsynced.iter().filter(|(_, (lsn, soon))| *lsn <= synced && (scope.others || *soon == Turn::Urgent));
+        let mut keys = Vec::from_iter(self.urgent.iter().copied().chain(saved.map(|(key, _)| *key)).chain(timed));
         let halves = &self.halves;
         let behind = self.unread.iter_mut().filter_map(|(key, oldest)| {
             let (connection, state) = &halves[key];
             *oldest = oldest.or_else(|| connection.link.feed().oldest());
             (matches!(state, State::Waiting { .. }) && oldest.is_some_and(|oldest| oldest < old)).then_some(*key)
         });
-        let keys = Vec::from_iter(self.urgent.iter().copied().chain(saved).chain(timed).chain(behind));
+        keys.extend(behind);
         keys.into_iter().filter_map(|key| self.take(key)).collect()
+    }
+
+    fn has_batches(&self, key: Key) -> bool {
+        key.1 == Half::Receive && self.halves[&key].0.link.has_batches()
+    }
+
+    /// Whether a beat would now find batches to merge.
+    pub fn has_merges(&self, now: Duration) -> bool {
+        self.timers.iter().take_while(|(at, _)| *at <= now).any(|(_, key)| self.has_batches(*key))
     }
 
     /// Hands a half that was polled to a task, which starts with a poll.
@@ -165,9 +202,10 @@ impl Agenda {
         timed.min(fed).min(stirred)
     }
 
-    /// Whether somebody waits for what a half will say once the log is synced to here.
+    /// Whether a turn is due at once when the log is synced to here.
     pub fn is_awaited(&self, synced: Lsn) -> bool {
-        self.unsynced.values().any(|(lsn, soon)| *lsn <= synced && *soon == Turn::Urgent)
+        matches!(self.phase, Phase::Syncing(lsn) if lsn <= synced)
+            || self.unsynced.values().any(|(lsn, soon)| *lsn <= synced && *soon == Turn::Urgent)
     }
 
     /// The links whose answers wait for the log.

@@ -1,6 +1,6 @@
 //! Polls the links' halves. Calm ones share the replication thread's turns, and one with a backlog has a task of its own.
 //!
-//! The thread itself only does what waits for no disk. The rest of a turn, such as its merges, goes to one worker, and to more
+//! The thread itself only does what is brief and unlikely to wait for the disk. The rest of a turn goes to one worker, and to more
 //! only if that has not finished by the next.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -9,12 +9,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use cellmesh_crdt::Tier;
 use cellmesh_net::Lane;
 use cellmesh_replica::Lsn;
-use cellmesh_sync::{Error, Half, MIND_EVERY, Step, SyncLane};
+use cellmesh_sync::{Error, Half, MIND_EVERY, Step};
 use tokio::sync::SemaphorePermit;
 
-use super::agenda::Due;
+use super::agenda::{Due, Job, Phase, Scope};
 use super::{Connection, NOTABLE_BACKLOG, Shared};
 use crate::storage::Turn;
 
@@ -24,6 +25,10 @@ const UNREAD_SHARE: u64 = 4;
 const BUSY_READ_GAP: Duration = Duration::from_millis(50);
 /// More workers than this would only wait for each other.
 const WORKERS_MAX: usize = 16;
+
+/// Merging a link's batches of up to this size, or shipments of up to that, takes little longer than waking a worker.
+const BRIEF_BATCH_BYTES: usize = 16 << 10;
+const BRIEF_SHIPMENT_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Copy)]
 enum Effort {
@@ -35,40 +40,80 @@ impl Shared {
     /// Follows the publication of all that is synced.
     pub(super) fn take_turn(self: &Arc<Self>, turn: Turn) {
         let replica = self.storage.replica();
-        if turn == Turn::Beat {
+        if turn == Turn::Beat && self.tier == Tier::Field {
             let last_write = replica.last_dot().sequence;
             self.has_writers.store(self.last_write.swap(last_write, Relaxed) != last_write, Relaxed);
         }
-        let mut agenda = self.agenda.lock();
-        let is_hurried = std::mem::take(&mut agenda.is_hurried);
-        let is_worker_late = !agenda.queue.is_empty();
-        drop(agenda);
-        if is_hurried {
+        if std::mem::take(&mut self.agenda.lock().is_hurried) {
             let all = Vec::from_iter(self.state.read().connections.values().cloned());
             all.iter().filter(|connection| !connection.link.is_settled()).for_each(|connection| connection.hurry());
         }
-        let history = replica.published().history;
-        let old = history.end - (history.end - history.start) / UNREAD_SHARE;
-        let due = self.agenda.lock().take_due(turn, self.clock.uptime(), replica.synced(), old);
-        let mut heavy = Vec::new();
-        for (connection, half) in due {
-            match self.poll(&connection, half, Effort::Light) {
-                Some(step) => self.put_back(connection, half, step),
-                None => heavy.push((connection, half)),
+        let (mut heavy, mut polled, mut has_merged) = (Vec::new(), Vec::new(), false);
+        let may_merge = !replica.is_disk_bound() && !self.budget.merges_backlog(self.clock.uptime());
+        for job in self.take_jobs(turn) {
+            // Frames may build on the shipments that a worker is to merge.
+            let is_brief = |bytes: Option<usize>, bytes_max| {
+                may_merge
+                    && heavy.is_empty()
+                    && bytes.is_some_and(|it| it <= bytes_max)
+                    && self.agenda.lock().workers == 0
+            };
+            match job {
+                Job::MergeArrivals if is_brief(Some(self.budget.arrivals().unread_bytes()), BRIEF_SHIPMENT_BYTES) => {
+                    self.merge_arrivals();
+                    has_merged = true;
+                }
+                Job::Poll(connection, half) if let Some(step) = self.poll(&connection, half, Effort::Light) => {
+                    polled.push((connection, half, step));
+                }
+                Job::Poll(connection, half @ Half::Receive)
+                    if is_brief(connection.link.calm_bytes(), BRIEF_BATCH_BYTES) =>
+                {
+                    let step = self.poll(&connection, half, Effort::Any).unwrap_or_default();
+                    polled.push((connection, half, step));
+                    has_merged = true;
+                }
+                job => heavy.push(job),
             }
         }
+        // Sent together, a link's messages share a packet, and all links a wake-up.
+        polled.iter_mut().for_each(|(connection, _, step)| connection.send(step));
+        polled.into_iter().for_each(|(connection, half, step)| self.put_back(connection, half, step));
         let mut agenda = self.agenda.lock();
-        let needs_worker = is_worker_late || !heavy.is_empty();
         agenda.queue.extend(heavy);
-        if needs_worker && agenda.workers < WORKERS_MAX {
+        if !agenda.queue.is_empty() && agenda.workers < WORKERS_MAX {
             agenda.workers += 1;
             let shared = self.clone();
             self.runtime.spawn_blocking(move || shared.work());
         }
-        // The next beat looks whether the worker is held up.
-        let due = if agenda.queue.is_empty() { agenda.next_timer() } else { Due::At(Duration::ZERO) };
+        // The next beat looks whether the worker or the log is held up.
+        let is_done = agenda.queue.is_empty() && agenda.phase == Phase::Sent;
+        let due = if is_done { agenda.next_timer() } else { Due::At(Duration::ZERO) };
+        let has_merged =
+            agenda.queue.is_empty() && (has_merged || (turn == Turn::Beat && agenda.phase == Phase::Merging));
         drop(agenda);
-        self.ask(due);
+        self.ask(if self.budget.arrivals().is_empty() { due } else { Due::At(Duration::ZERO) });
+        has_merged.then(|| self.end_merges());
+    }
+
+    fn take_jobs(&self, turn: Turn) -> impl Iterator<Item = Job> {
+        let (replica, now, is_beat) = (self.storage.replica(), self.clock.uptime(), turn == Turn::Beat);
+        let published = replica.published();
+        let old = published.history.end - (published.history.end - published.history.start) / UNREAD_SHARE;
+        let mut agenda = self.agenda.lock();
+        let wants_arrivals = std::mem::take(&mut agenda.wants_arrivals) || is_beat;
+        let has_arrivals = wants_arrivals && !self.budget.arrivals().is_empty();
+        let merges_first = is_beat && self.tier == Tier::Core && (has_arrivals || agenda.has_merges(now));
+        let others = match agenda.phase {
+            Phase::Sent => is_beat && !merges_first,
+            Phase::Merging => is_beat,
+            Phase::Syncing(lsn) => is_beat || lsn <= published.lsn,
+        };
+        if merges_first || others {
+            agenda.phase = if merges_first { Phase::Merging } else { Phase::Sent };
+        }
+        let halves = agenda.take_due(Scope { merges: is_beat, others }, now, replica.synced(), old).into_iter();
+        has_arrivals.then_some(Job::MergeArrivals).into_iter().chain(halves.map(|(link, half)| Job::Poll(link, half)))
     }
 
     fn work(self: Arc<Self>) {
@@ -77,13 +122,33 @@ impl Shared {
             agenda.workers -= usize::from(agenda.queue.is_empty());
             agenda.queue.pop_front()
         };
-        while let Some((connection, half)) = next() {
-            let polled = self.poll(&connection, half, Effort::Any);
-            self.put_back(connection, half, polled.unwrap_or_default());
+        while let Some(job) = next() {
+            match job {
+                Job::MergeArrivals => self.merge_arrivals(),
+                Job::Poll(connection, half) => {
+                    let step = self.poll_and_send(&connection, half);
+                    self.put_back(connection, half, step);
+                }
+            }
         }
-        // The merges would otherwise wait a beat for a commit to ride on.
+        self.end_merges();
+    }
+
+    fn merge_arrivals(&self) {
+        let again = self.budget.arrivals().merge(self.storage.replica(), self.clock.now());
+        self.ask(again.map_or(Due::Never, Due::At));
+    }
+
+    fn end_merges(&self) {
+        let replica = self.storage.replica();
+        // A field cell passes little on, so there merges ride on a client's commit if one is likely.
         if !self.has_writers.load(Relaxed) {
-            self.storage.replica().expect_sync(Lsn::MAX);
+            replica.expect_sync(Lsn::MAX);
+        }
+        if self.agenda.lock().phase == Phase::Merging {
+            let lsn = replica.appended();
+            self.agenda.lock().phase = Phase::Syncing(lsn);
+            (replica.synced() >= lsn).then(|| self.ask(Due::Urgently));
         }
     }
 
@@ -117,7 +182,7 @@ impl Shared {
         while connection.socket.is_open() {
             let turn = self.wait_for_turn(&connection, half).await;
             let (shared, polled) = (self.clone(), connection.clone());
-            let poll = move || shared.poll(&polled, half, Effort::Any).unwrap_or_default();
+            let poll = move || shared.poll_and_send(&polled, half);
             let Ok(step) = tokio::task::spawn_blocking(poll).await else { return };
             drop(turn);
             step.on_synced.inspect(|lsn| self.storage.replica().expect_sync(*lsn));
@@ -164,6 +229,12 @@ impl Shared {
         }
     }
 
+    fn poll_and_send(&self, connection: &Connection, half: Half) -> Step {
+        let mut step = self.poll(connection, half, Effort::Any).unwrap_or_default();
+        connection.send(&mut step);
+        step
+    }
+
     /// Returns none if the effort will not do. A link that fails is ended, and the others go on.
     fn poll(&self, connection: &Connection, half: Half, effort: Effort) -> Option<Step> {
         match catch_unwind(AssertUnwindSafe(|| self.try_to_poll(connection, half, effort))) {
@@ -186,9 +257,6 @@ impl Shared {
             (Half::Receive, _) => Some(link.poll_receive(replica, now).inspect(|_| self.changed.send_replace(()))?),
         };
         let Some(mut step) = step else { return Ok(None) };
-        for (lane, message) in step.messages.drain(..) {
-            socket.send(if lane == SyncLane::Bulk { Lane::SyncBulk } else { Lane::SyncControl }, message);
-        }
         step.pending_changed.then(|| self.pending_changed.notify_one());
         let is_notable = link.backlog_time() > NOTABLE_BACKLOG;
         step.flow_changed |= connection.has_notable_backlog.swap(is_notable, Relaxed) != is_notable;
