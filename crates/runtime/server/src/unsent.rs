@@ -15,8 +15,10 @@ use crate::{Storage, Syncer};
 
 /// The note with what core cells have confirmed, so that a restart in the dark keeps the count.
 const COPIED: &[u8] = b"server/copied";
-/// The least time between two looks, and so about how far the count and the note may be behind.
+/// The least time between two looks, and so about how far the count may be behind.
 const LOOK_GAP: Duration = Duration::from_secs(1);
+/// How far the note may be behind while confirmations keep coming. Each takes a commit.
+const NOTE_GAP: Duration = Duration::from_secs(10);
 /// After each look it rests this many times as long, since a look may read the journals of all that the cell holds.
 const REST_PER_LOOK: u32 = 10;
 /// Up to this long it rests far more. A look in the dark packs samples, and only a gauge depends on it.
@@ -46,13 +48,25 @@ struct Counter {
     copied: Option<Knowledge>,
     /// Whether the last look missed writes that had yet to reach the store.
     is_store_behind: bool,
+    /// When the note was last saved, and whether more has been confirmed since.
+    noted_at: Option<Instant>,
+    is_note_behind: bool,
+    /// The last view, with its dark spans.
+    dark: Option<(Arc<View>, Spans)>,
 }
 
 impl Unsent {
     pub fn start(storage: &Storage, syncer: &Syncer, view: watch::Receiver<Arc<View>>) -> Self {
         let unsent = Self { counts: Arc::default(), view };
-        let counter =
-            Counter { storage: storage.clone(), syncer: syncer.clone(), copied: None, is_store_behind: false };
+        let counter = Counter {
+            storage: storage.clone(),
+            syncer: syncer.clone(),
+            copied: None,
+            is_store_behind: false,
+            noted_at: None,
+            is_note_behind: false,
+            dark: None,
+        };
         tokio::spawn(unsent.clone().keep_up(counter));
         unsent
     }
@@ -75,7 +89,7 @@ impl Unsent {
             counts.into_iter().for_each(|counts| *self.counts.lock() = counts);
             let took = started.elapsed();
             let rested = Instant::now() + (took * REST_PER_LOOK).max(CHEAP_REST_MAX.min(took * CHEAP_REST_PER_LOOK));
-            if !counter.is_store_behind {
+            if !counter.is_store_behind && !counter.is_note_behind {
                 tokio::select! {
                     changed = published.changed() => changed.ok()?,
                     changed = confirmed.changed() => changed.ok()?,
@@ -103,11 +117,12 @@ fn dark_spans(view: &View) -> Spans {
 }
 
 impl Counter {
-    fn look(&mut self, view: &View) -> Result<Vec<(Span, u64)>, Refusal> {
+    fn look(&mut self, view: &Arc<View>) -> Result<Vec<(Span, u64)>, Refusal> {
         let (copied, replica) = (self.update_copied(view)?, self.storage.replica());
         let (known, mut counts) = (replica.published().knowledge, Vec::new());
         self.is_store_behind = false;
-        for span in dark_spans(view) {
+        self.dark.take_if(|(seen, _)| !Arc::ptr_eq(seen, view));
+        for span in self.dark.get_or_insert_with(|| (view.clone(), dark_spans(view))).1.clone() {
             let snapshot = replica.stored_snapshot(&span)?;
             self.is_store_behind |= !snapshot.knowledge().covers_all(&known.within(&span));
             let bytes = cellmesh_sync::backlog_bytes(replica, &snapshot, &span, &copied)?;
@@ -132,7 +147,10 @@ impl Counter {
         };
         let before = copied.clone();
         copied.join(&self.syncer.confirmed_by_core());
-        if copied != before {
+        let has_risen = copied != before;
+        self.is_note_behind |= has_risen;
+        if self.is_note_behind && (!has_risen || self.noted_at.is_none_or(|at| at.elapsed() >= NOTE_GAP)) {
+            (self.noted_at, self.is_note_behind) = (has_risen.then(Instant::now), false);
             let value = postcard::to_stdvec(&Copied(copied.clone())).expect("knowledge always encodes");
             // A full disk refuses it. The next start then counts a little too much.
             let _ = replica.put_notes(vec![Note { name: COPIED.into(), value: Some(value.into()) }]);
