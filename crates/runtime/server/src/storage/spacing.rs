@@ -17,18 +17,18 @@ const MEASURING_MAX: Duration = Duration::from_millis(4800);
 /// A trial that ends sooner than the first has failed. After the second, the rate is measured anew.
 const TRIAL_MIN: Duration = Duration::from_millis(300);
 const TRIAL_MAX: Duration = Duration::from_secs(4);
-/// A trial ends once this many entries are missing from this share of the rate. Chance alone seldom does that.
-const SHORTFALL_MAX: f64 = 30.0;
+/// A trial ends once so many gaps' worth of writes are missing from this share of the rate. Chance or one stall seldom does that.
+const SHORTFALL_MAX: f64 = 5.0;
 const RATE_SHARE_MIN: f64 = 0.88;
 /// After a pause of this length, the clients may be others.
 const PAUSE: Duration = Duration::from_millis(500);
 
 enum State {
-    Measuring { commits: u32, entries: u64 },
-    Spaced { entries_per_second: f64, shortfall: f64 },
+    Measuring { commits: u32, writes: u64 },
+    Spaced { writes_per_second: f64, shortfall: f64 },
 }
 
-const UNMEASURED: State = State::Measuring { commits: 0, entries: 0 };
+const UNMEASURED: State = State::Measuring { commits: 0, writes: 0 };
 
 pub(super) struct Spacing {
     state: State,
@@ -42,7 +42,7 @@ impl Spacing {
         Self { state: UNMEASURED, since: now, last_commit_at: now, measuring_time: MEASURING_MIN }
     }
 
-    /// Takes note of a commit that began then, and returns the earliest time for the next.
+    /// Takes note of a commit of so many writes that began then, and returns the earliest time for the next.
     pub fn after_commit(&mut self, began_at: Instant, count: u64) -> Instant {
         let (passed, age) = (began_at - std::mem::replace(&mut self.last_commit_at, began_at), began_at - self.since);
         let next = match &mut self.state {
@@ -50,16 +50,15 @@ impl Spacing {
                 self.measuring_time = MEASURING_MIN;
                 Some(UNMEASURED)
             }
-            State::Measuring { commits, entries } => {
-                (*commits, *entries) = (*commits + 1, *entries + count);
+            State::Measuring { commits, writes } => {
+                (*commits, *writes) = (*commits + 1, *writes + count);
                 let is_worth_it = GAP * *commits > age.mul_f64(GAIN_MIN);
-                let spaced =
-                    || State::Spaced { entries_per_second: *entries as f64 / age.as_secs_f64(), shortfall: 0.0 };
+                let spaced = || State::Spaced { writes_per_second: *writes as f64 / age.as_secs_f64(), shortfall: 0.0 };
                 (age >= self.measuring_time).then(|| if is_worth_it { spaced() } else { UNMEASURED })
             }
-            State::Spaced { entries_per_second, shortfall } => {
-                let expected = *entries_per_second * RATE_SHARE_MIN * passed.as_secs_f64();
-                *shortfall = (*shortfall + expected - count as f64).max(0.0);
+            State::Spaced { writes_per_second, shortfall } => {
+                let expected = *writes_per_second * RATE_SHARE_MIN * GAP.as_secs_f64();
+                *shortfall = (*shortfall + 1.0 - count as f64 / expected).max(-SHORTFALL_MAX);
                 (*shortfall > SHORTFALL_MAX || age >= TRIAL_MAX).then(|| {
                     self.measuring_time =
                         if age < TRIAL_MIN { MEASURING_MAX.min(2 * self.measuring_time) } else { MEASURING_MIN };
@@ -101,6 +100,16 @@ mod tests {
         let by_chance =
             |time: Duration| (0..time.as_micros() / 10).filter(|_| random.random_ratio(1, 20)).count() as u64;
         let commits = commits_per_second(by_chance);
+        assert!(commits < 500, "{commits}");
+    }
+
+    #[test]
+    fn stalls_of_the_machine_do_not_end_the_spacing() {
+        let (mut cycle, mut owed) = (0, 0);
+        let commits = commits_per_second(|time| {
+            (cycle, owed) = (cycle + 1, owed + time.as_micros() as u64 / 50);
+            if cycle % 20 < 3 { 1 } else { std::mem::take(&mut owed) }
+        });
         assert!(commits < 500, "{commits}");
     }
 
