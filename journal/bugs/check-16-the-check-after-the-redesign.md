@@ -8,9 +8,9 @@ The rounds had seeds 901 to 903, and four chosen ones had a flood, a long backlo
 | count | promise | what | cause |
 | --- | --- | --- | --- |
 | 9 | P61 | A flush ran just after `MESH FLUSH OFF` and a crash of all voters. | [flush-1](flush-1-a-crash-goes-back-one-map.md) |
-| 2 | P64 | In the trial `overload`, cells that had stood still for up to 3.4 s never said `OVERLOAD`, in three runs of three. Every reply was right. | Not traced. They did on `2656e6ce`. So that trial no longer tries a refusal inside a transaction; only the floods do. |
-| 6 | P22 | Requests at a depot got `UNCERTAIN` or `BEHIND` 17 s after it was admitted again. | Not traced. Seed 902, round 9. |
-| 1 | P22 | A forwarded read got `BEHIND` 20 s after one home's disk had become slow. | Not traced. Seed 901, round 10. It ran at the same time as the round above, so the machine's own disk may have stalled. |
+| 2 | P64 | In the trial `overload`, cells that had stood still for up to 3.4 s never said `OVERLOAD`, in three runs of three. Every reply was right. | The trial was wrong: its cells had little to do, and answered all that had waited as soon as they woke. They refused it on `2656e6ce`, probably until `0c19cd35` left such requests to their connection's clock. The trial now floods the cells as well, and each must refuse a transaction. |
+| 6 | P22 | Requests at a depot got `UNCERTAIN` or `BEHIND` 17 s after it was admitted again. | The machine's own disk had stalled (seed 902, round 9). A held write took 0.7 ms at the median at the ship on a tmpfs, and 540 and 570 ms at the two on the disk, with up to 1.8 s. Each round now prints its slowest sync, which excuses nothing. |
+| 1 | P22 | A forwarded read got `BEHIND` 20 s after one home's disk had become slow. | The judge was wrong (seed 901, round 10). The read stood in one pipeline behind a token's retry for the same key, which only the slow home could answer (X63), and a key's commands run in order. The judge now grants just that. |
 | 3 | P18 | Replies took up to 4.5 s in a flood. | [overload-3](overload-3-late-refusals.md) |
 
 21,329 violations fell under a documented limit. A lost write counts once for each read or value that lacks it.

@@ -77,5 +77,6 @@ than their exceptions. Refusals of stock commands, and of redis-py's requests, a
 | P57 | `clocks`, which shifts the wall clock with a preloaded library |
 | P59 | `whole` and `whole-or-lost` too, which also have deadlines and replaced values. |
 | P60 to P68 | `lost-payloads`, `flushing`, `undelete`, `own-writes`, `overload`, `relays`, `emptying`, `roster` and `revoking` |
+| P70, P71 | `queues`. It tries neither trims nor claims. |
 
 **Cost.** None to the cells.

@@ -24,7 +24,7 @@ from layout import CELLS, CORES, SMALL_DISKS, cluster_file
 from links import Relay
 from load import Load
 from record import Record
-from settling import cpu_ticks, settle, tidy, watch_map, watch_processors, watch_status
+from settling import cpu_ticks, settle, tidy, watch_disk, watch_map, watch_processors, watch_status
 from trial import Trial
 from trials import TRIALS
 from verdicts import CROWDING, Verdicts, explain, table
@@ -116,6 +116,7 @@ class Run:
         watchers = [asyncio.create_task(watch_map(record, cell)) for cell in CORES]
         watchers += [asyncio.create_task(watch_status(record, cell)) for cell in CELLS]
         watchers.append(asyncio.create_task(watch_processors(record)))
+        watchers.append(asyncio.create_task(watch_disk(record, self.cluster.folder / "synced")))
         before = cpu_ticks()
         self.load.start(self.totals["rounds"])
         await self.faults.run(record, options.round)
@@ -151,7 +152,8 @@ class Run:
         print(
             f"{record.name} {','.join(record.mix)}:",
             f"{len(record.ops)} requests in {record.stopped - record.start:.0f} s,",
-            f"level after {record.level_after:.1f} s, CPU {record.cpu_busy:.0%} busy: {summary or 'ok'}",
+            f"level after {record.level_after:.1f} s, CPU {record.cpu_busy:.0%} busy,",
+            f"slowest sync {record.slowest_sync:.2f} s: {summary or 'ok'}",
         )
         if failures:
             print(explain(record, failures, each=2))

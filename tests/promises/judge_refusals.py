@@ -51,7 +51,8 @@ class RefusalJudge:
             excuse = "X57"
         if not excuse and spender and not is_held and op.reply.startswith((*BEHIND, "UNCERTAIN")):
             spenders = self.excuse_for_forwarded(spender)
-            excuse = spenders * (spenders in ("X60", "X71") and op.done - op.sent < DEADLINE)
+            is_held_up = spenders in ("X60", "X71") or (spenders == "X63" and spender.key == op.key)
+            excuse = spenders * (is_held_up and op.done - op.sent < DEADLINE)
         excuse = excuse or self.excuse_for_transaction(op) or self.excuse_for_crowding(op)
         what = "a cell refuses a key that it holds" if is_held else "a request is refused, with its replicas sound"
         self.out.broken(promise, excuse, what, op)

@@ -1,4 +1,4 @@
-"""What the scripted trials share. Each runs on the cluster with no load, and with keys that no round uses."""
+"""What the scripted trials share. Each runs with no load but its own, and with keys that no round uses."""
 
 import asyncio
 import contextlib
@@ -9,17 +9,20 @@ from collections.abc import Awaitable, Callable, Iterable
 from typing import Any
 
 from faults import Faults, between
-from judge_refusals import BEHIND
+from judge_refusals import BEHIND, REFUSALS
 from layout import CELLS
-from resp import Command, ask, ask_all
-from settling import why_not_level
+from resp import BROKEN, Command, Connection, Error, ask, ask_all
+from settling import admit_all, why_not_level
 from timeline import GRACE
 from verdicts import Verdicts
+
+Client = Callable[[str, Connection], Awaitable[None]]
 
 
 class Trial:
     def __init__(self, faults: Faults, rng: random.Random) -> None:
         self.faults, self.cluster, self.rng, self.out = faults, faults.cluster, rng, Verdicts()
+        self.is_loading = False
 
     def holds(self, promise: str, is_true: object, otherwise: str) -> None:
         self.out.checked[promise] += 1
@@ -38,6 +41,39 @@ class Trial:
         while (reason := await why_not_level()) and time.monotonic() < deadline:
             await asyncio.sleep(0.2)
         self.holds("P39", not reason, f"not level after 60 s: {reason}")
+
+    async def under_faults(self, mix: str, clients: Iterable[tuple[str, Client]], seconds: float = 12) -> None:
+        """Runs each client at its cell, on one connection after another, through those faults. Ends when level."""
+
+        async def run(cell: str, client: Client) -> None:
+            while await self.rest(0.1):
+                with contextlib.suppress(*BROKEN), contextlib.closing(await Connection.open(cell)) as connection:
+                    await client(cell, connection)
+
+        self.is_loading, self.faults.record.mix = True, mix.split(",")
+        running = asyncio.gather(*(run(*each) for each in clients))
+        await self.faults.run(self.faults.record, seconds)
+        await asyncio.sleep(2)
+        self.is_loading = False
+        await running
+        await admit_all()
+        await self.level()
+
+    async def rest(self, mean_seconds: float) -> bool:
+        """False once the clients are to end."""
+        await asyncio.sleep(self.rng.uniform(0, 2 * mean_seconds))
+        return self.is_loading
+
+    def age(self) -> float:
+        return time.monotonic() - self.faults.record.start
+
+    def is_served(self, reply: object, what: str) -> bool:
+        """An error must be a refusal, and needs a fault that is no change of the map."""
+        if isinstance(reply, Error):
+            what = f"{self.age():.1f} s in, {what} gets {reply}"
+            self.holds("P19", reply.startswith(REFUSALS), what)
+            self.holds("P22", any(fault.effect != "map" for fault in self.faults.record.faults), what)
+        return not isinstance(reply, Error)
 
     async def everywhere(self, promise: str, due: object, *command: str | int) -> None:
         """A cell is level before it has dialled the homes that it only forwards to, so a cut gets its `GRACE`."""

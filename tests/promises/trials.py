@@ -22,6 +22,7 @@ from trials_ends import copied_ends
 from trials_merging import deadlines, documents
 from trials_operators import flushing, undelete
 from trials_overload import overload
+from trials_queues import queues
 from trials_relays import relays
 from trials_returns import bulk_return
 from trials_users import revoking, roster
@@ -289,6 +290,7 @@ TRIALS: dict[str, Callable[[Trial], Awaitable[None]]] = {
             roster,
             revoking,
             bulk_return,
+            queues,
         ),
     )
 }

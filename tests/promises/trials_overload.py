@@ -1,6 +1,7 @@
-"""Many clients send on without waiting for replies, while the cells stand still again and again."""
+"""Many clients send on without waiting for replies, while others flood the cells, which also stand still at times."""
 
 import asyncio
+import contextlib
 import itertools
 import signal
 import time
@@ -8,11 +9,15 @@ from collections import Counter
 from typing import Any
 
 from cluster import mesh
-from resp import BROKEN, Command, Connection, Error, ask
+from faults import FLOOD_EDGES
+from resp import BROKEN, Command, Connection, Error, ask, ask_all
 from trial import Trial, local
 from trials_apart import CORE, FIELD, level, own_cluster, start_all
 
 CONNECTIONS, SECONDS = 40, 30
+FLOODERS, FLOOD_WORK = 32, 20  # connections to each cell, and the seconds of work that they keep waiting there
+GRAPH = "{east}toil"
+SEARCH = ("EDGE.PATH", 1, GRAPH, 0, "nowhere")
 
 
 class Stream:
@@ -21,7 +26,7 @@ class Stream:
     def __init__(self, trial: Trial, cell: str, key: str) -> None:
         self.trial, self.cell, self.key = trial, cell, key
         self.sent: asyncio.Queue[list[Command]] = asyncio.Queue()
-        self.least = self.most = self.overloads = 0
+        self.least = self.most = self.overloads = self.refused_transactions = 0
 
     async def run(self, end: float) -> None:
         connection = await Connection.open(self.cell)
@@ -57,6 +62,7 @@ class Stream:
         words = [reply.partition(" ")[0] if isinstance(reply, Error) else "" for reply in replies]
         self.overloads += words.count("OVERLOAD")
         if "OVERLOAD" in words:
+            self.refused_transactions += len(request) > 1
             trial.holds("P64", set(words[words.index("OVERLOAD") :]) == {"OVERLOAD"}, what)
         trial.holds("P19", set(words) <= {"", "OVERLOAD", "BEHIND", "UNCERTAIN", "NOREPLICA"}, what)
         trial.holds("P12", all(isinstance(reply, Error) or reply in ("OK", "QUEUED") for reply in replies[:-1]), what)
@@ -69,13 +75,39 @@ class Stream:
             trial.holds("P10", self.least <= value <= self.most, f"{what}, and {self.least} to {self.most} was due")
 
 
+async def flood(trial: Trial, cell: str, depth: int, end: float) -> int:
+    """Sends pipelines of searches with no pause, and gives how many got `OVERLOAD`."""
+    overloads = 0
+    with contextlib.closing(await Connection.open(cell)) as connection:
+        try:
+            while time.monotonic() < end:
+                replies = await connection.pipeline([SEARCH] * depth)
+                words = Counter(reply and reply.partition(" ")[0] for reply in replies)
+                trial.holds("P19", set(words) <= {None, "OVERLOAD", "BEHIND"}, f"searches at {cell} get {words}")
+                overloads += words["OVERLOAD"]
+        except BROKEN as error:
+            trial.holds("P64", False, f"a pipeline of a flood at {cell} ends with {error!r}")
+    return overloads
+
+
+async def flood_depth() -> int:
+    """It goes by what a search costs, so that a faster program or machine is overloaded too."""
+    began = time.monotonic()
+    await ask_all(CORE, [SEARCH] * 100)
+    return max(2, round(FLOOD_WORK / FLOODERS * 100 / (time.monotonic() - began)))
+
+
 async def overload(trial: Trial) -> None:
     async with own_cluster(trial, cores=2) as (cluster, cells):
         await start_all(trial, cluster, cells)
+        await ask_all(CORE, [("EDGE.ADD", GRAPH, i // 2, i + 1, 1) for i in range(FLOOD_EDGES)])
+        await level(trial, cells)
+        depth, flooded = await flood_depth(), [CORE, FIELD] * FLOODERS
         places = itertools.product((CORE, FIELD), ("{east}", "{west}"), range(CONNECTIONS // 2))
         streams = [Stream(trial, cell, f"{tag}{cell}:{number}") for cell, tag, number in places]
         end = time.monotonic() + SECONDS
         running = asyncio.gather(*(stream.run(end) for stream in streams))
+        flooding = asyncio.gather(*(flood(trial, cell, depth, end) for cell in flooded))
         for paused in itertools.cycle(([FIELD], cells[:2], [CORE], cells)):
             await asyncio.sleep(trial.rng.uniform(0.3, 2))
             if time.monotonic() > end:
@@ -85,14 +117,17 @@ async def overload(trial: Trial) -> None:
                     cluster.send(cell, what)
                 await asyncio.sleep(seconds)
         await running
-        await level(trial, cells)
         seen = Counter[str]()
+        for cell, count in zip(flooded, await flooding, strict=True):
+            seen[cell] += count
+        await level(trial, cells)
         for stream in streams:
             seen[stream.cell] += stream.overloads
             value = int(await local("core-2", "GET", stream.key) or 0)
             trial.holds("P10", stream.least <= value <= stream.most, f"{stream.key} ends as {value}: {vars(stream)}")
         for cell, count in seen.items():
-            trial.holds("P64", count, f"{cell} never said OVERLOAD")
+            is_tried = any(stream.refused_transactions for stream in streams if stream.cell == cell)
+            trial.holds("P64", is_tried, f"{cell} never said OVERLOAD to a transaction")
             refusals = (await mesh(cell, "STATUS"))["refusals"]
             trial.equal("P64", f"the refusals that {cell} has counted", refusals.get("OVERLOAD"), count)
             trial.equal("P64", f"a write at {cell} afterwards", await ask(cell, "SET", "{west}after", 1), "OK")
