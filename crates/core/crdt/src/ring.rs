@@ -225,9 +225,6 @@ impl fmt::Debug for Border {
 /// A stretch of the ring. It never wraps around.
 pub type Span = Range<Border>;
 
-/// A set of stretches of the ring.
-pub type Spans = rangemap::RangeSet<Border>;
-
 /// The whole ring.
 pub static RING: std::sync::LazyLock<Span> = std::sync::LazyLock::new(|| Border::before(Position(0))..Border::End);
 
@@ -235,9 +232,4 @@ pub static RING: std::sync::LazyLock<Span> = std::sync::LazyLock::new(|| Border:
 pub fn overlap(left: &Span, right: &Span) -> Option<Span> {
     let (start, end) = ((&left.start).max(&right.start), (&left.end).min(&right.end));
     (start < end).then(|| start.clone()..end.clone())
-}
-
-/// What the first set has and the second lacks.
-pub fn without(spans: &Spans, unwanted: &Spans) -> Spans {
-    spans.iter().flat_map(|span| unwanted.gaps(span)).collect()
 }
