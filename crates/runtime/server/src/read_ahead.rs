@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::task::Waker;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cellmesh_ahead::{Config, ExpiredWord, KeysStep, LinkMessage, Neighbor, ReadAhead, WordsStep};
@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::forward::{alarm, notifying_waker};
-use crate::scheduling::{Work, run_on_thread};
+use crate::scheduling::{Watched, Work, run_on_thread};
 use crate::sync::Connection;
 use crate::{Clock, Options, Storage, Syncer};
 
@@ -22,6 +22,19 @@ const MEMORY_DIVISOR: u64 = 16;
 
 /// The messages that may wait on each lane. Most answer a fetch or ask one, so only a broken peer sends this much.
 const QUEUED_BYTES_MAX: usize = 128 << 20;
+
+/// Words take one part in this many of a processor, whatever the trouble, unless a single turn takes longer than that allows.
+const WORDS_SHARE_PARTS: u32 = 250;
+/// What they have not used for this long, they may use at once.
+const WORDS_BURST: Duration = Duration::from_secs(5);
+/// The bound of `STRICT` reads leaves no time for a longer pause.
+const WORDS_PAUSE_MAX: Duration = Duration::from_millis(700);
+
+/// After a turn of fetches that was mostly kept waiting, they rest this many times its processor time. They would otherwise starve
+/// the merges whose lateness they make up for.
+const KEYS_REST_FACTOR: u32 = 20;
+/// A fetch takes two turns at each cell on its way, all within its read's wait.
+const KEYS_REST_MAX: Duration = Duration::from_millis(200);
 
 /// One lane's messages with their links' ids, and the bytes of all that have not been handled yet.
 #[derive(Default)]
@@ -132,11 +145,18 @@ impl Driver {
     async fn run_words(self: Arc<Self>) {
         Work::Urgent.take_up();
         let mut published = self.storage.watch_published();
+        let (thread, mut used, mut paid_at) = (Watched::this_thread(), Duration::ZERO, Duration::ZERO);
         loop {
             published.mark_unchanged();
             *self.turn_since.lock() = Some(Instant::now());
             let WordsStep { again, on_history, rest_until, .. } = self.poll_words();
             *self.turn_since.lock() = None;
+            let (now, used_before) = (self.clock.now().uptime, std::mem::replace(&mut used, thread.used()));
+            paid_at =
+                (paid_at.max(now) + (used - used_before) * WORDS_SHARE_PARTS).min(now + WORDS_BURST + WORDS_PAUSE_MAX);
+            if paid_at > now + WORDS_BURST {
+                alarm(self.clock, Some(paid_at - WORDS_BURST)).await;
+            }
             let word_came = async {
                 self.word_came.notified().await;
                 alarm(self.clock, Some(rest_until)).await;
@@ -151,11 +171,17 @@ impl Driver {
     }
 
     async fn run_keys(self: Arc<Self>, woken: Arc<Notify>) {
+        let thread = Watched::this_thread();
         loop {
+            let (started_at, used_before) = (Instant::now(), thread.used());
             let KeysStep { again, on_synced, awaited, .. } = self.poll_keys();
             if let Some(lsn) = on_synced {
                 (!awaited.is_empty()).then(|| self.storage.replica().expect_sync(lsn));
                 self.storage.replica().wake_when_synced(lsn, &self.keys_waker);
+            }
+            let used = thread.used() - used_before;
+            if started_at.elapsed() > 2 * used {
+                tokio::time::sleep((used * KEYS_REST_FACTOR).min(KEYS_REST_MAX)).await;
             }
             tokio::select! {
                 () = woken.notified() => (),

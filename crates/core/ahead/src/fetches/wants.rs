@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::task::Waker;
 use std::time::Duration;
 
-use cellmesh_crdt::{Border, Vector};
+use cellmesh_crdt::{Border, Dot, Vector};
 
 use super::responder::Request;
 use super::{Ask, Claim};
@@ -44,6 +44,21 @@ struct Want {
     answered: Vec<u64>,
     /// Whether its peer has withdrawn it since the last look.
     is_withdrawn: bool,
+    resting: Option<Rest>,
+}
+
+/// After its key was asked for, a want needs no look while it lacks the same write, and no newer link offers anything there.
+#[derive(Clone, Copy)]
+struct Rest {
+    lacked: Dot,
+    newest_link: Option<u64>,
+    until: Duration,
+}
+
+impl Want {
+    fn new(waiter: Waiter, need: Need, claim: Claim, since: Duration) -> Self {
+        Self { waiter, need, claim, since, answered: Vec::new(), is_withdrawn: false, resting: None }
+    }
 }
 
 /// What follows from a look at one key.
@@ -108,7 +123,7 @@ impl Wants {
         }
         *count += 1;
         let claim = if *count == 1 { Claim::Alone(short_name) } else { Claim::Pipelined(short_name) };
-        self.add(name, Want { waiter, need, claim, since: now, answered: Vec::new(), is_withdrawn: false });
+        self.add(name, Want::new(waiter, need, claim, now));
         self.worker.take().into_iter().for_each(Waker::wake);
         true
     }
@@ -118,17 +133,7 @@ impl Wants {
         let is_other = |want: &Want| !matches!(want.waiter, Waiter::Peer(other, _) if other == link);
         self.keys.get_mut(name).into_iter().for_each(|wants| wants.retain(is_other));
         let (claim, need) = (request.claim, Need::Goal(Mode::Merged, need));
-        self.add(
-            name,
-            Want {
-                waiter: Waiter::Peer(link, request),
-                need,
-                claim,
-                since: now,
-                answered: Vec::new(),
-                is_withdrawn: false,
-            },
-        );
+        self.add(name, Want::new(Waiter::Peer(link, request), need, claim, now));
     }
 
     fn add(&mut self, name: &Name, want: Want) {
@@ -172,6 +177,7 @@ impl Wants {
 
     pub(super) fn note_answer(&mut self, name: &Name, link: u64) {
         let Some(wants) = self.keys.get_mut(name) else { return };
+        wants.iter_mut().for_each(|want| want.resting = None);
         let of_peers = wants.iter_mut().filter(|want| matches!(want.waiter, Waiter::Peer(..)));
         of_peers.for_each(|want| want.answered.push(link));
         self.note_news(name);
@@ -201,6 +207,8 @@ impl Wants {
     ) -> Progress {
         let lacks = |writes: &Vector| shown.lacks(writes);
         let (span, mut progress) = (Border::around_key(name.0, &name.1), Progress::default());
+        let in_reach = watch.in_reach().most(&span);
+        let newest_link = offers.newest_link_for(&span);
         for mut want in self.keys.remove(name).into_iter().flatten() {
             // The reads of a pipeline are polled only once before their turn, so their fetches must start from here.
             if let Need::Word(mode) = want.need
@@ -219,13 +227,24 @@ impl Wants {
             };
             progress.is_read |= from.is_none() && matches!(want.need, Need::Goal(Mode::Merged, _));
             progress.is_given_up |= std::mem::take(&mut want.is_withdrawn) || (is_gone && from.is_none());
+            // Thousands may wait, each for the writes of hundreds of cells.
+            let holds = |rest: Rest| {
+                now < rest.until
+                    && rest.newest_link == newest_link
+                    && in_reach.has(rest.lacked)
+                    && !shown.has(rest.lacked)
+            };
+            if !is_gone && want.resting.is_some_and(holds) {
+                self.keys.entry(name.clone()).or_default().push(want);
+                continue;
+            }
             let mut lacking = match &want.need {
                 Need::Word(_) => Vector::default(),
                 Need::Goal(_, writes) | Need::Seen(writes) => lacks(writes),
             };
             let mut is_passed_on = false;
             if matches!(want.need, Need::Goal(..)) && !lacking.is_empty() {
-                let in_reach = from.map_or_else(|| watch.in_reach().most(&span), |link| offers.within(&span, link));
+                let in_reach = from.map_or_else(|| in_reach.clone(), |link| offers.within(&span, link));
                 // A peer's session may have seen writes at a home beyond this one, which has not announced them yet.
                 is_passed_on = from.is_some() && now < want.since + config.tick() && !in_reach.covers(&lacking);
                 lacking = if is_passed_on { lacking } else { lacks(&lacking.meet(&in_reach)) };
@@ -246,6 +265,8 @@ impl Wants {
                 self.end(want, is_gone, &mut progress, now);
                 continue;
             }
+            let rest = (now.saturating_sub(want.since) / 2).min(config.lag());
+            want.resting = lacking.dots().next().map(|lacked| Rest { lacked, newest_link, until: now + rest });
             progress.asks.extend(asks);
             self.keys.entry(name.clone()).or_default().push(want);
         }

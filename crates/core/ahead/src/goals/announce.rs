@@ -32,6 +32,8 @@ pub(super) struct Announcer {
     doubted: DoubtsOutline,
     /// How many of the cell's losses the peer has been told of, and over which spans.
     losses: (u64, Spans),
+    /// The same for its stragglers, and those that it has been told of lately.
+    stragglers: (u64, Knowledge),
     pub told_at: Duration,
     /// Whether it said that another would follow.
     goes_on: bool,
@@ -138,6 +140,12 @@ impl Announcer {
         let slow = if told.is_empty() { Slow::default() } else { news.slow(to.id, &spans) };
         let losses = self.losses(to, &spans, &confirmed, reach);
 
+        let mut stragglers = Knowledge::default();
+        if self.stragglers.0 != reach.stragglers.count || spans != self.spans {
+            stragglers =
+                reach.stragglers.untold(&spans, &self.stragglers.1, !to.link.is_uplink() || reach.holdings.relays);
+        }
+
         // While this cell depends on the peer's announcements, its own go on: the network confirms them, so a link that works
         // is never silent.
         let depends = |source: &Source| !source.goal.is_empty() || !source.unspoken.is_empty();
@@ -149,6 +157,7 @@ impl Announcer {
         let is_news = || {
             (&shared, &spans, parked.len()) != (&self.shared, &self.spans, self.parked.len())
                 || !losses.is_empty()
+                || !stragglers.is_empty()
                 || slow != self.slow
                 || doubted != self.doubted
                 || !doubts.iter().all(Report::is_open)
@@ -156,16 +165,20 @@ impl Announcer {
                 || !parked.iter().zip(&self.parked).all(|((_, new), (_, old))| have_same_outline(&new.0, &old.0))
         };
         if !((goes_on || self.goes_on) && is_time) && !is_news() {
-            self.losses.0 = reach.losses.count;
+            (self.losses.0, self.stragglers.0) = (reach.losses.count, reach.stragglers.count);
             return None;
         }
         let all = Knowledge::joined(losses.iter().map(|(_, writes)| &writes.0).chain([&told]));
         let (mut dates, timeline) = (news.dating.dates(&all, &[&confirmed, &self.told]), &reach.timeline);
+        dates.extend(news.dating.dates(&stragglers, &[&self.stragglers.1, &timeline.dated.due]));
+        self.stragglers =
+            (reach.stragglers.count, Knowledge::joined([&self.stragglers.1.over(spans.iter()), &stragglers]));
         // A new home passes on what it has been filled with, and a peer may have forgotten an age that this cell has not.
         let new_spans = if to.link.is_in_core() { without(&spans, &self.spans) } else { Spans::new() };
         let (mut due, unknown) = (timeline.dated.due.over(new_spans.iter()), news.of_unknown_age());
         let undated = Knowledge::joined([&unknown.meet(&all), &unknown.over(new_spans.iter())]);
         let undated = Packed(undated.lacked_by(&timeline.dated.due));
+        due.join(&stragglers.meet(&timeline.dated.due));
         if now >= self.retold_at + config.round() {
             due.join(&told.meet(&timeline.dated.due));
             self.retold_at = now;
@@ -183,6 +196,7 @@ impl Announcer {
             parked,
             doubts,
             losses,
+            stragglers: Packed(stragglers),
             dates,
             undated,
             goes_on,

@@ -38,6 +38,7 @@ mod reach;
 mod severed;
 mod source;
 mod speaker;
+mod stragglers;
 mod tenure;
 mod timeline;
 mod watch;
@@ -134,6 +135,8 @@ pub(crate) struct Announcement {
     doubts: Vec<ledger::Report>,
     /// Lost writes that the last ones did not tell of, each with the end of its gap.
     losses: Vec<(Duration, Packed)>,
+    /// Writes that came late and unannounced, whether the peer has them or not.
+    stragglers: Packed,
     /// Some of its writes, with the time until they are due: at least those that the last one did not name.
     dates: Vec<timeline::Dated>,
     /// Those that may be older than their dates, since a cell on their way has restarted.

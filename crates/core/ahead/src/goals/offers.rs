@@ -65,6 +65,13 @@ impl Offers {
         self.0.values().any(|offer| offer.slow.overlaps(span))
     }
 
+    /// The last of the links that can bring any write in the span.
+    pub fn newest_link_for(&self, span: &Span) -> Option<u64> {
+        let has_any =
+            |offer: &Offer| !offer.writes.is_empty() && offer.writes.stretches_over(span.clone()).next().is_some();
+        self.0.iter().rfind(|(_, offer)| has_any(offer) && offer.spoken.contains(&span.start)).map(|(link, _)| *link)
+    }
+
     /// Those that a link's peer hears of through this cell.
     pub fn behind(&self, link: Option<u64>) -> impl Iterator<Item = (u64, &Offer)> {
         let to = link.and_then(|link| self.get(link)).map_or(&Bearing::Other, |offer| &offer.bearing);

@@ -10,7 +10,6 @@ use cellmesh_crdt::{Knowledge, Span, Spans, without};
 use cellmesh_replica::{Note, Replica};
 
 use super::Reach;
-use super::dating::Dating;
 use super::own::STRETCHES_MAX;
 use super::timeline::Dated;
 use crate::knowledge::Packed;
@@ -51,7 +50,8 @@ impl Overdue {
         let is_time = now >= self.renew_at && (self.has_note || lacks_any);
         if has_grown || has_ended || is_time || (self.has_note && !lacks_any && now >= config.silence) {
             let lacked = reach.lacked().lacked_by(known);
-            let dates = if lacked.stretch_count() <= STRETCHES_MAX { dates(&lacked, reach, now) } else { Vec::new() };
+            let dates =
+                if lacked.stretch_count() <= STRETCHES_MAX { dates([&lacked, known], reach, now) } else { Vec::new() };
             let has_note = !spans.is_empty() || !dates.is_empty();
             let encode = || postcard::to_stdvec(&(Vec::from_iter(spans.iter()), dates)).expect("dates always encode");
             let note = Note { name: NOTE.into(), value: has_note.then(|| encode().into()) };
@@ -62,14 +62,14 @@ impl Overdue {
     }
 }
 
-/// In steps of a round, each taken at its start. Writes that have come in reach within the last are left out.
-fn dates(lacked: &Knowledge, reach: &Reach, now: Duration) -> Vec<Dated> {
-    let (config, mut steps) = (&reach.config, BTreeMap::<Duration, Knowledge>::new());
-    for schedule in [&reach.timeline.dated, &reach.timeline.guessed] {
-        for (time_left, Packed(writes)) in Dating::new(schedule, config, now).dates(lacked, &[]) {
-            let step = config.round() * time_left.div_duration_f64(config.round()) as u32;
-            (step + config.round() < config.due()).then(|| steps.entry(step).or_default().join(&writes));
-        }
+/// Each stretch gets the date of its oldest write, taken at the start of a round. One that has come in reach within the last is left out.
+fn dates([lacked, known]: [&Knowledge; 2], reach: &Reach, now: Duration) -> Vec<Dated> {
+    let (config, mut steps) = (&reach.config, BTreeMap::<Duration, Packed>::new());
+    for (span, writes) in lacked.iter() {
+        let time_left = reach.timeline.time_left((span, writes), &known.least(span), now).unwrap_or(config.due());
+        let step = config.round() * time_left.div_duration_f64(config.round()) as u32;
+        (step + config.round() < config.due())
+            .then(|| steps.entry(step).or_default().0.set(span.clone(), writes.clone()));
     }
-    steps.into_iter().map(|(time_left, writes)| (time_left, Packed(writes))).collect()
+    steps.into_iter().collect()
 }

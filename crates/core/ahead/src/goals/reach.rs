@@ -14,6 +14,7 @@ use super::losses::{Gap, Losses, Outlook};
 use super::offers::Bearing;
 use super::severed::Severed;
 use super::source::Source;
+use super::stragglers::Stragglers;
 use super::timeline::{Schedule, Timeline};
 use super::words::Expiries;
 use super::{Holdings, Watch};
@@ -49,6 +50,7 @@ pub(crate) struct Reach {
     pub holdings: Arc<Holdings>,
     pub(super) ledger: Ledger,
     pub(super) losses: Losses,
+    pub(super) stragglers: Stragglers,
     /// Where a backlog was overdue before the start. Its link counts as long as one that has ended.
     recalled: Spans,
     blanks: Blanks,
@@ -110,10 +112,15 @@ impl Reach {
             source.note_lost_words(&mut self.ledger, now);
             source.note_losses(&mut self.losses, known, now);
         }
+        self.gather_stragglers(now);
         let named = Knowledge::joined(self.sources.values().map(|source| &source.writes)).lacked_by(known);
         self.losses.settle(&named, known);
-        let speaking = |peer| self.sources.values().find(|source| source.peer == peer && source.is_working());
-        self.ledger.hear_again(|peer| speaking(peer).map(|it| (it.via(), &it.spoken, it.remembers_from())), now);
+        if self.ledger.has_lost_words() {
+            let speaking = self.sources.values().filter(|source| source.is_working() && !source.spoken.is_empty());
+            let speaking =
+                BTreeMap::from_iter(speaking.map(|it| (it.peer, (it.via(), &it.spoken, it.remembers_from()))));
+            self.ledger.hear_again(|peer| speaking.get(&peer).copied(), now);
+        }
         self.timeline.advance(now);
         self.lost_words = self.ledger.lost_words(|_| true);
 
@@ -267,14 +274,32 @@ impl Reach {
 
     /// Dates writes that have just arrived from a peer whose word is late. They may be as old as that is.
     pub(super) fn date_late_arrivals(&mut self, writes: &Knowledge, neighbors: &[Neighbor], now: Duration) {
-        let config = &self.config;
-        let late_before = config.expiry_within_margin(now);
-        for (from, source) in neighbors.iter().filter_map(|from| Some((from, self.sources.get(&from.id)?))) {
-            let words = source.words.iter().chain(source.doubts.of_kind(Kind::Late).iter());
-            for (span, expiry) in Expiries::from_iter(words.filter(|(_, expiry)| *expiry < late_before)).iter() {
-                let due_at = (expiry + config.gap()).max(source.grace_until);
-                self.timeline.dated.add(due_at, &writes.within(&span).meet(&from.link.confirmed()), config);
+        for from in neighbors {
+            let Some(source) = self.sources.get_mut(&from.id).filter(|source| source.is_working()) else { continue };
+            let is_doubted = !source.doubts.of_kind(Kind::Late).is_empty();
+            source.doubted_writes = if is_doubted { from.link.confirmed() } else { Knowledge::default() };
+            let missed = std::mem::take(&mut source.missed_words);
+            for (span, due_at) in source.dates_of(&missed, now) {
+                let late = writes.within(&span).meet(&from.link.confirmed());
+                self.timeline.dated.add(due_at, &late, &self.config);
+                self.stragglers.add(&late, source.is_uplink, now);
             }
+        }
+    }
+
+    /// Takes in those that peers have told of. One whose link fails amid a doubt may have passed on any that it had.
+    fn gather_stragglers(&mut self, now: Duration) {
+        self.stragglers.expire(&self.config, now);
+        for source in self.sources.values_mut() {
+            let mut all = std::mem::take(&mut source.stragglers);
+            if !source.is_working() && !source.doubted_writes.is_empty() {
+                let writes = std::mem::take(&mut source.doubted_writes);
+                for (span, due_at) in source.dates_of(source.doubts.of_kind(Kind::Late), now) {
+                    self.timeline.dated.add(due_at, &writes.within(&span), &self.config);
+                    all.join(&writes.within(&span));
+                }
+            }
+            (!all.is_empty()).then(|| self.stragglers.add(&all, source.is_uplink, now));
         }
     }
 

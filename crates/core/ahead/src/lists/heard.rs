@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cellmesh_crdt::{Blob, Border, Dot, Knowledge, Position, Span, Spans, Vector, without};
+use cellmesh_crdt::{Blob, Border, Knowledge, Position, Span, Spans, Vector, without};
 
 use super::mark::Mark;
 use super::{NAME_BYTES_MAX, NAMES_MAX, Page};
@@ -106,13 +106,13 @@ impl List {
     }
 
     /// The writes of which a key lacks none, given that it `shows` some.
-    pub fn clears(&self, position: Position, key: &[u8], shows: impl Fn(Dot) -> bool) -> Vector {
+    pub fn clears(&self, position: Position, key: &[u8], shows: impl Fn(&Vector) -> bool) -> Vector {
         if self.listed.is_empty() {
             return Vector::default();
         }
         // A sweep may have stopped inside the key.
         let span = Border::around_key(position, key);
-        let is_shown = |step: &Arc<Step>| step.after.most(&span).dots().all(&shows);
+        let is_shown = |step: &Arc<Step>| shows(&step.after.most(&span));
         match self.marks.get(&Mark::of(position, key)) {
             _ if self.void.overlaps(&span) => Vector::default(),
             Some(Marked { first, pause, last }) if !is_shown(last) => match pause {

@@ -324,3 +324,32 @@ fn a_ship_that_still_reaches_a_depot_keeps_an_overdue_backlog_when_its_homes_lin
     }
     assert!(answers_at_once(&net, camp, &key, Mode::Merged), "it waits without end");
 }
+
+#[test]
+fn a_write_that_came_ahead_of_its_late_word_keeps_its_age_beyond_links_that_keep_up() {
+    let [key] = late();
+    let mut net = calm(&key);
+    let camp = add_camp(&mut net);
+    net.run(seconds(70));
+    net.starve(SHIP, seconds(30));
+    hold_backlog(&mut net, SHIP, HOME, 25);
+    hold_backlog(&mut net, FAR, camp, 200);
+    net.tick();
+    net.set(SHIP, &key, b"new");
+    net.run(seconds(60));
+    assert_never_old(&mut net, Mode::Merged, &[camp], &key, seconds(5));
+}
+
+#[test]
+fn other_cells_writes_keep_their_minute_while_a_ships_word_is_late() {
+    let [key] = late();
+    let mut net = calm(&key);
+    let camp = add_camp(&mut net);
+    net.run(seconds(70));
+    net.congest(SHIP, HOME, seconds(35));
+    hold_backlog(&mut net, FAR, camp, 200);
+    net.run(seconds(30));
+    net.set(HOME, &key, b"new");
+    net.run(seconds(45));
+    assert!(answers_at_once(&net, camp, &key, Mode::Merged), "it is taken to be as old as that word");
+}
