@@ -164,7 +164,7 @@ impl Replica {
     /// The payloads of a frame that could be stowed, each with its key and the hash of its item and dot.
     fn stowable<'a>(&'a self, frame: &'a Frame) -> impl Iterator<Item = (&'a KeyDelta, u64, &'a Blob)> {
         let is_large =
-            |it: &&Version| self.cache.backing.codec.belongs_apart(it) && it.full_bytes() <= PAYLOAD_BYTES_MAX;
+            |it: &&Version| self.cache.backing.codec.belongs_apart(it) && it.payload.len() <= PAYLOAD_BYTES_MAX;
         let keys = frame.keys.iter().take_while(|_| frame.swept).filter(|delta| delta.units.len() <= FEW_UNITS);
         let units = keys.flat_map(|delta| delta.units.iter().map(move |unit| (delta, unit)));
         let parts = units.flat_map(|(delta, unit)| unit.parts.iter().map(move |part| (delta, unit, part)));

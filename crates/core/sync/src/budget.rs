@@ -7,11 +7,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use cellmesh_replica::Source;
+use cellmesh_replica::{Lsn, Source};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::background::Inline;
-use crate::send::Respite;
+use crate::send::{Passing, Respite};
 use crate::{Arrivals, Background, Config, Spool};
 
 /// The memory for frames that wait to be sent, confirmed or merged, over all the links of one cell.
@@ -26,6 +26,9 @@ pub struct Budget {
     /// The links to other homes that writers outrun.
     outruns: Mutex<Vec<Outrun>>,
     respite: Mutex<Respite>,
+    /// When a lot was last stowed or merged, and the links that pass such on.
+    lot_at: Mutex<Option<Duration>>,
+    passing: Mutex<Vec<Passing>>,
     /// How many halves know of a link between homes that backlogs are to wait for.
     lagging_halves: AtomicUsize,
     /// The peers that send no backlog.
@@ -60,6 +63,8 @@ impl Budget {
             pressing: Mutex::default(),
             outruns: Mutex::default(),
             respite: Mutex::default(),
+            lot_at: Mutex::default(),
+            passing: Mutex::default(),
             lagging_halves: AtomicUsize::new(0),
             live_sources: Mutex::default(),
             merges_backlog_until: Mutex::default(),
@@ -93,13 +98,14 @@ pub(crate) struct Share {
     busy: bool,
     pressing: Option<i64>,
     outrun: Option<Outrun>,
+    passing: Option<Passing>,
     is_lagging: bool,
     live_source: Option<Source>,
 }
 
 impl Share {
     pub fn new(budget: Arc<Budget>) -> Self {
-        Self { budget, busy: false, pressing: None, outrun: None, is_lagging: false, live_source: None }
+        Self { budget, busy: false, pressing: None, outrun: None, passing: None, is_lagging: false, live_source: None }
     }
 
     /// Only halves with a backlog divide the budget.
@@ -135,6 +141,23 @@ impl Share {
 
     pub fn set_outrun(&mut self, outrun: Option<Outrun>) {
         replace_entry(&self.budget.outruns, &mut self.outrun, outrun);
+    }
+
+    pub fn note_lot(&self, now: Duration) {
+        *self.budget.lot_at.lock() = Some(now);
+    }
+
+    pub fn last_lot_at(&self) -> Option<Duration> {
+        *self.budget.lot_at.lock()
+    }
+
+    pub fn set_passing(&mut self, passing: Option<Passing>) {
+        replace_entry(&self.budget.passing, &mut self.passing, passing);
+    }
+
+    /// Whether each link that passes a backlog on has taken all up to this place in the log, and has room for more.
+    pub fn is_passed_on(&self, lsn: Lsn) -> bool {
+        self.budget.passing.lock().iter().all(|passing| matches!(passing, Passing::Ready(read) if *read >= lsn))
     }
 
     pub fn respite(&self) -> MutexGuard<'_, Respite> {
@@ -208,6 +231,7 @@ impl Drop for Share {
         self.set_busy(false);
         self.set_pressing(None);
         self.set_outrun(None);
+        self.set_passing(None);
         self.set_lagging(false);
         self.set_live_source(None);
     }

@@ -35,6 +35,7 @@ const START_BYTES: u64 = 4096;
 const BLOB_END_BYTES: u64 = 4096;
 /// Of a table of items or of ingested payloads this much is kept, or this share if that is more. It has the index and the filter.
 const ITEMS_END_BYTES_MIN: u64 = 1 << 20;
+const PAYLOADS_END_BYTES_MIN: u64 = 128 << 10;
 const ITEMS_END_SHARE: u64 = 16;
 /// One call copies about this much, so that a large store that has no spares yet does not hold up a stop.
 const STEP_BYTES: u64 = 64 << 20;
@@ -99,8 +100,10 @@ impl Spares {
         let mut wanted = Wanted::new();
         for table in database.live_files().map_err(io::Error::other)? {
             let (length, is_items) = (table.size as u64, table.column_family_name == table_name(Table::Items));
-            let end_bytes = if is_items || holds_payloads(&table) {
+            let end_bytes = if is_items {
                 ITEMS_END_BYTES_MIN.max(length / ITEMS_END_SHARE)
+            } else if holds_payloads(&table) {
+                PAYLOADS_END_BYTES_MIN.max(length / ITEMS_END_SHARE)
             } else {
                 length
             };

@@ -175,7 +175,9 @@ impl RowCodec {
 
     /// A stand-in stays in its row, where a scan sees it, and has no fingerprint that its payload would have.
     pub fn belongs_apart(&self, version: &Version) -> bool {
-        version.full_bytes() >= self.payload_apart_bytes_min && !version.is_lost()
+        // The full length lies in the payload, which is seldom in the processor's cache.
+        let is_large = |bytes: usize| bytes >= self.payload_apart_bytes_min;
+        (is_large(version.payload.len()) || is_large(version.full_bytes())) && !version.is_lost()
     }
 
     /// Whether each unread payload would keep its ordinal, so that the row can be written without reading it.

@@ -35,6 +35,9 @@ pub(super) struct Tail {
     pub claims: Claims,
     /// Whether it has taken a write of this cell's that was not shipped.
     pub has_sole_copy: bool,
+    /// Whether chunks come a lot at a time, and whether it has queued any since it was last asked.
+    pub takes_lots: bool,
+    pub has_new_chunks: bool,
 }
 
 impl Tail {
@@ -48,6 +51,8 @@ impl Tail {
             window,
             cutting,
             is_in_transaction: false,
+            takes_lots: false,
+            has_new_chunks: false,
             queue,
             priorities,
             taken,
@@ -178,13 +183,14 @@ impl Tail {
             }
             // A swept record is a window by itself, and the peer's own is an empty one.
             Origin::Frame { .. } if echo.is_some() => self.close_window_over(span),
-            Origin::Frame { .. } if self.weight() >= weight_max / 2 => {
+            Origin::Frame { .. } if self.weight() >= weight_max / 8 * if self.takes_lots { 7 } else { 4 } => {
                 // Chunks come faster than this link carries them. Sweeping them later spares the other spans.
                 probe!("sync: a chunk was left for a later sweep");
                 return false;
             }
             Origin::Frame { .. } => {
                 probe!("sync: a chunk was passed on");
+                self.has_new_chunks = true;
                 self.close_window_over(span);
                 self.queue.push(record.frame(span.clone()), Cutting::Allowed, &self.priorities);
             }
