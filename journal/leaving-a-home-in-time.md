@@ -37,6 +37,8 @@ The cell then hurries its links to other homes until they have confirmed what it
 
 ## When a home dies
 
+[A later design](leaving-a-silent-home.md) turns sooner, and holds up fewer keys.
+
 A read was refused if its session had sent any write after it, since run again it could show that write. Now only a write to the same key counts.
 And a depot's session that has waited 40 ms and two round trips for a silent link keeps its next writes back, so they can go to another home.
 

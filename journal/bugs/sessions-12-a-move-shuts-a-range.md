@@ -12,20 +12,19 @@ have shown of every key.
 The first form closed more sessions: one that the new home had answered counted as a witness of what the old one then lost. A session now remembers who answered it last in each part of the ring.
 
 **Fix, for busy ranges.** With over 16 positions in a range, such a debt would be too long to cross with each need and be walked by each check. So the whole range is owed, and the positions go with the debt.
-A stream is told the debt once. A request for an unused key then lifts the need between the nearest used positions, if the server is known to have what was shown of every key. Homes of 0.5.0 understand that.
+A stream is told the debt once. A request for an unused key says that it needs nothing, if the server is known to have what was shown of every key.
 Beyond 16,384 positions on a link everything counts as seen, and the link counts afresh after 10 s.
 
 A first form told each request the need at its own key. It was dropped, since just after a failover each request would have carried a whole vector over a thin link.
 
 To check the new path, the limit of 16 was set to 0, so that every change of server took it. `orders::` then passed 100 cases, and the simulator 400 seeds.
 
-**Cost.** A lookup for each forwarded answer while a link counts, up to 16,384 positions in memory for each link and each debt, and 1 KiB more for each session that forwards. While a debt lasts, about 20 bytes cross for each gap that is used.
+**Cost.** A lookup for each forwarded answer while a link counts, up to 16,384 positions in memory for each link and each debt, and 1 KiB more for each session that forwards.
 
 **What is open.**
 
-- A key waits that was answered for after the first report which the new server [lacks](../leaving-a-home-in-time.md#when-a-home-dies).
+- A key waits that was used, and had [changed](../leaving-a-silent-home.md) since the last report which the new server has.
 - So does every key of the range after a listing that the new server is behind, after over 16,384 keys on the link within its last 1,024 reports, and in a transaction whose ranges have different servers.
-- A request that leaves before the new server's first answer may wait for the whole debt.
 
 **Why.** If a client keeps writing a key, and nothing crosses between the homes within 2.9 s, the new home lacks the last write whenever the switch is made. So the move is put off for as long as that lasts, or a request is refused,
 or the forwarding cell carries the key, which needs a new message. Putting it off needs a leaver that goes on serving, but handovers and roll calls rest on its knowledge standing still. The map would need a state between active and leaving. Neither was built.

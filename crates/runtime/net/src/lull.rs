@@ -12,7 +12,7 @@ const BUSY_GAP: Duration = Duration::from_millis(5);
 const BUSY_BATCHES: u32 = 3;
 /// The time that a ping has, and that passes before one on a less busy link.
 const PATIENCE_MIN: Duration = Duration::from_millis(20);
-const PATIENCE_MAX: Duration = Duration::from_millis(300);
+const PATIENCE_MAX: Duration = Duration::from_secs(1);
 /// The patience that a silence has earned halves in this time.
 const HALF_LIFE: Duration = Duration::from_secs(4);
 

@@ -77,7 +77,7 @@ impl<W: Work> Request<W> {
 struct Flight {
     id: u32,
     stream: usize,
-    /// A number drawn when it began.
+    /// A number drawn when all of it was last at the servers of its routes.
     since: u64,
     unanswered_count: usize,
     peers: SmallVec<[PeerIndex; 16]>,
@@ -284,9 +284,14 @@ impl<W: Work> Session<W> {
             let stream = stream.unwrap_or(if self.flight.is_closed { self.flight.stream } else { turn });
             self.flight = Flight { id: self.next_flight_id(), stream, since: peers.next_number(), ..Flight::default() };
         } else {
+            let has_turned = || indexes.iter().any(|index| routes.list[*index].left_at >= self.flight.since);
+            let mut keeps_order = is_usual && !self.flight.has_detour && !self.flight.is_closed;
+            if keeps_order && has_turned() {
+                keeps_order = !self.has_strays(routes, peers);
+                keeps_order.then(|| self.flight.since = peers.next_number());
+            }
             let flight = &self.flight;
-            let has_same_servers = || indexes.iter().all(|index| routes.list[*index].left_at < flight.since);
-            let keeps_order = flight.peers[..] == [peer] || (is_usual && !flight.has_detour && has_same_servers());
+            keeps_order |= flight.peers[..] == [peer];
             if flight.is_closed || !keeps_order || stream.is_some_and(|stream| stream != flight.stream) {
                 return Some(request);
             }
@@ -335,6 +340,18 @@ impl<W: Work> Session<W> {
         link.tell_time_to_pass(flight.stream, passed_ms);
         link.send(request, (flight.stream, flight.id), is_spared, user, now);
         None
+    }
+
+    /// Whether one of its requests is under way at a replica that is no longer the server of its keys.
+    #[cold]
+    fn has_strays(&self, routes: &Routes, peers: &mut Destinations<W>) -> bool {
+        self.flight.peers.iter().any(|&peer| {
+            let requests = peers.any_link(peer).into_iter().flat_map(LinkForwarder::requests);
+            let is_elsewhere = |at: &Position| routes.list[routes.at(*at)].server != Some(peer);
+            let mut own = requests.filter(|it| it.session == self.id && !it.is_question());
+            // A walk names only its first position.
+            own.any(|it| it.job.work.is_walk() || it.job.positions.iter().any(is_elsewhere))
+        })
     }
 
     /// Sends a request for a named cell. Returns it if that cell is being dialed.

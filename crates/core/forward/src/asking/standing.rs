@@ -111,6 +111,11 @@ impl<W> Destinations<W> {
         !matches!(self.standing(peer), Standing::Sound | Standing::Unwritable)
     }
 
+    /// Whether both it and this cell keep being held up.
+    pub fn lag_together(&self, peer: PeerIndex) -> bool {
+        !self.condition.lag.is_zero() && (peer == HERE || self[peer].link.iter().any(|link| !link.health.lag.is_zero()))
+    }
+
     /// Whether requests can be sent to it.
     #[inline]
     pub fn takes_requests(&self, peer: PeerIndex) -> bool {

@@ -291,3 +291,18 @@ fn a_late_write_at_a_slow_home_does_not_take_its_range_back_there() {
     world.stick_disk(first, true);
     assert_eq!(world.run(client, "INCR {t}other"), "1");
 }
+
+#[test]
+fn a_route_that_turns_does_not_make_a_pipeline_wait_for_its_requests_in_other_ranges() {
+    let mut world = World::new();
+    let ([first, second], client) = (world.homes("k"), world.connect(FIELD));
+    let elsewhere = world.key_where(|key| !world.homes(key).contains(&first));
+    assert_eq!(world.run(client, &format!("DEL k; DEL {elsewhere}")), "0; 0");
+    world.muted.insert(world.homes(&elsewhere)[0]);
+    world.send(client, &format!("GET {elsewhere}; GET k"));
+    world.pass(STEP * 4);
+    world.isolate(first);
+    world.send(client, "INCR k");
+    world.pass(STEP * 10);
+    assert_eq!(world.run_at(second, "GET k"), "1");
+}

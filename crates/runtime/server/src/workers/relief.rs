@@ -24,7 +24,7 @@ const STAND_BY_TIME: Duration = Duration::from_secs(10);
 pub(super) struct Bench<T> {
     seat: Mutex<Seat<T>>,
     timer: OwnedFd,
-    /// Gives the number of a long turn to the thread that stands by, if one does.
+    /// Gives the number of a long turn to the first of the threads that stand by, if any does.
     calls: SyncSender<u64>,
     stand_by: Mutex<Receiver<u64>>,
 }
@@ -103,7 +103,9 @@ impl<T: Relieved> Bench<T> {
     pub fn serve(&self, mut waiting: Option<Box<T>>) {
         loop {
             waiting.into_iter().for_each(T::run);
-            let Some(Ok(turn)) = self.stand_by.try_lock().map(|calls| calls.recv_timeout(STAND_BY_TIME)) else {
+            let Some(Ok(turn)) =
+                self.stand_by.try_lock_for(STAND_BY_TIME).map(|calls| calls.recv_timeout(STAND_BY_TIME))
+            else {
                 return;
             };
             waiting = self.take(turn);
