@@ -13,7 +13,7 @@ that thread took a quarter of all processor time.
 | Loops write to the link's socket, and its task reads | It saves half of the changes of thread. On paper. |
 | **A busy link's connection is lent to a loop (chosen)** | One connection, with the same code for liveness and pacing. A read changes threads twice while client and link share a loop. |
 
-A link between depots is lent once it brings 80 messages of forwarding a second. Its task looks five times a second, and takes it back when it has brought few.
+A link between depots is lent once it brings 30 messages of forwarding a second. Its task looks five times a second, and takes it back when it has brought few.
 That is also what it sees if the loop is held up, so no command can silence a link for long. Links to field cells are never lent.
 
 The router is a duty of the loops too. It is still one, behind one lock, since what clients were shown is owed by the whole cell.
@@ -44,7 +44,4 @@ None was timed by itself. The shares are from profiles of the code before.
 | A new map keeps the routes that it does not change | ranking all ranges' homes anew, 4% of a ship's time there |
 | On a lent link an acknowledgement waits 3 ms for a request to travel with | a packet of its own for every 8 KiB |
 
-## Not built
-
-Holding a few busy links to a [beat](forwarding-among-many.md) would fill packets better. But a cell cannot tell clients that send on a schedule from those that wait for each reply,
-and 50 of the latter would then get 25,000 replies a second at most.
+Loops now also [run on a tick](loops-on-a-tick.md).

@@ -43,7 +43,9 @@ fn main() -> ExitCode {
     }
     let passed = match command {
         Command::Seeds { count, from } => run_seeds(from, count),
-        Command::Trace { script } => run(&script, true).is_ok(),
+        Command::Trace { script } => {
+            run(&script, true).map(|report| report.probes.keys().for_each(|probe| println!("reached {probe}"))).is_ok()
+        }
         Command::Shrink { seed } => {
             let script = shrink(Script::from_seed(seed));
             run(&script, false).inspect_err(|failure| println!("{script}\n{failure}")).is_ok()

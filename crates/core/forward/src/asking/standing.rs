@@ -43,7 +43,7 @@ pub(super) enum Standing {
     Sound,
     /// Its disk or processor holds up requests far longer than those of other cells.
     Slow,
-    /// It is in a long lull.
+    /// It is in a long lull, and those are rare.
     Quiet,
     /// It serves until the routes have left it.
     Stopping,
@@ -77,6 +77,7 @@ pub(super) struct Health {
     pub lag: Duration,
     pub is_slow: bool,
     pub lull: Lull,
+    pub is_quiet: bool,
     pub is_unwritable: bool,
     pub parting: Option<Parting>,
     /// Whether the peer has left this cell, which is stopping.
@@ -99,7 +100,7 @@ impl<W> Destinations<W> {
             Some(Health { parting: Some(Parting::Draining | Parting::Done), .. }) => Standing::Left,
             Some(Health { is_unwritable: true, .. }) => Standing::Unwritable,
             Some(Health { parting: Some(_), .. }) => Standing::Stopping,
-            Some(Health { lull: Lull::Long, .. }) => Standing::Quiet,
+            Some(Health { is_quiet: true, .. }) => Standing::Quiet,
             Some(Health { is_slow: true, .. }) => Standing::Slow,
             _ => Standing::Sound,
         }

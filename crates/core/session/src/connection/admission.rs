@@ -9,7 +9,7 @@
 //! | requests waiting | a request's wait counts from its arrival, and one that cannot start in time is refused |
 //!
 //! A refusal takes all that has arrived behind it. So no write runs without one that was sent before it, and the next
-//! requests find an empty queue.
+//! requests find an empty queue. An operator's command is refused only behind another, so an overloaded cell can still be looked into.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -24,6 +24,7 @@ use crate::{Config, Service};
 
 /// Bytes that come closer together than this share one time.
 const GRAIN: Duration = Duration::from_millis(10);
+const OPERATORS_COMMANDS: [&str; 5] = ["mesh", "info", "slowlog", "acl", "auth"];
 
 #[derive(Debug, Default)]
 pub(crate) struct Admission {
@@ -36,6 +37,8 @@ pub(crate) struct Admission {
     unread_since: Option<Duration>,
     reads_ahead: bool,
     shedding: Shedding,
+    /// Where the first request starts that was last shed for its own wait.
+    first_shed: Option<u64>,
     refused: Refused,
     /// Under overload, when the first request of this turn arrived.
     oldest_of_turn: Option<Duration>,
@@ -151,6 +154,7 @@ impl Admission {
         self.oldest_of_turn = self.next_arrived_at().filter(|_| late_crowd.is_there(now));
         if obstacle != Obstacle::Timed && self.oldest_of_turn.is_some_and(|at| now >= start_by(at, config)) {
             probe!("session: a queue is shed");
+            self.first_shed = (self.shedding == Shedding::Nothing).then_some(self.used_bytes).or(self.first_shed);
             self.shed();
             self.oldest_of_turn = None;
         }
@@ -213,7 +217,9 @@ fn start_by(arrived_at: Duration, config: &Config) -> Duration {
 impl Session {
     /// Whether the request at hand is to be refused.
     pub(super) fn must_refuse(&mut self, args: &[&[u8]]) -> bool {
-        if args.is_empty() || self.admission.sheds(self.command_offset) {
+        let is_first = self.admission.first_shed == Some(self.admission.used_bytes + self.command_offset as u64);
+        let is_spared = is_first && self.transaction.is_none() && is_one_of(args, &OPERATORS_COMMANDS);
+        if args.is_empty() || (self.admission.sheds(self.command_offset) && !is_spared) {
             return !args.is_empty();
         }
         if is_one_of(args, &["reset", "quit"]) {

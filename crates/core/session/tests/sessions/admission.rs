@@ -145,3 +145,13 @@ fn a_pipeline_that_has_only_yielded_its_turn_does_not_run_on_late() {
     }
     assert!(connections[15].output().starts_with(b"+PONG\r\n-OVERLOAD"));
 }
+
+#[test]
+fn an_operators_command_is_refused_only_behind_another_refusal() {
+    for (commands, replies) in
+        [("MESH READS LOCAL; PING", "OK -OVERLOAD"), ("PING; MESH READS LOCAL", "-OVERLOAD -OVERLOAD")]
+    {
+        let (mut world, client) = overload_until_due(&format!("PING; {commands}"));
+        assert_eq!(after_pings(&world.receive(client, 442)), format!("PONG {replies}"));
+    }
+}

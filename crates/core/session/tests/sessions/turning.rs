@@ -306,3 +306,19 @@ fn a_route_that_turns_does_not_make_a_pipeline_wait_for_its_requests_in_other_ra
     world.pass(STEP * 10);
     assert_eq!(world.run_at(second, "GET k"), "1");
 }
+
+#[test]
+fn a_depot_whose_peers_keep_falling_silent_and_coming_back_waits_for_them_a_while() {
+    for (silence_ms, reply) in [(500, "1"), (1500, "-UNCERTAIN")] {
+        let (mut world, depot, server) = freeze_a_depots_server();
+        [Lull::Long, Lull::None].repeat(6).into_iter().for_each(|step| lull(&world, depot, server, step));
+        world.muted.clear();
+        world.hold_answers(server, depot, Duration::from_millis(silence_ms));
+        let client = world.connect(depot);
+        world.send(client, "INCR {t}sent");
+        world.step();
+        lull(&world, depot, server, Lull::Long);
+        world[depot].service.handle_link_stall(&server.into(), true, world.clock(depot));
+        assert_eq!(world.receive(client, 1), reply);
+    }
+}

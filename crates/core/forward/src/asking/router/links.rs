@@ -16,6 +16,11 @@ use crate::{Failure, LinkFacts, Lull, SessionId, Work};
 
 /// A silent home's writes are waited for this many times the lag that it has announced.
 const LAGS_BORNE: u32 = 4;
+/// Each long lull that ends well adds this much to the time for which they are remembered, up to the second.
+const FALSE_ALARM_COST: Duration = Duration::from_secs(2);
+const FALSE_ALARM_MEMORY_MAX: Duration = Duration::from_secs(20);
+/// With more than this left, silence says little of any peer.
+const FALSE_ALARM_MEMORY_FEW: Duration = Duration::from_secs(8);
 
 impl<W: Work> Router<W> {
     pub fn handle_link_up(&mut self, mut facts: LinkFacts, now: Now) {
@@ -42,17 +47,29 @@ impl<W: Work> Router<W> {
     }
 
     pub fn handle_link_lull(&mut self, cell: &CellId, lull: Lull, now: Now) {
-        let peer = self.peers.index_of(cell);
+        let (peer, is_silence_common) = (self.peers.index_of(cell), self.is_silence_common(now.uptime));
         let Some(link) = self.peers.any_link(peer) else { return };
-        link.health.lull = lull;
-        self.has_news |= lull != Lull::Short && self.sessions.has_waiting();
-        if lull == Lull::Long {
+        if std::mem::replace(&mut link.health.lull, lull) == Lull::Long && lull == Lull::None {
+            let until = self.false_alarms_until.max(now.uptime) + FALSE_ALARM_COST;
+            self.false_alarms_until = until.min(now.uptime + FALSE_ALARM_MEMORY_MAX);
+        }
+        let was_quiet = link.health.is_quiet;
+        link.health.is_quiet = lull == Lull::Long && (was_quiet || !is_silence_common);
+        if lull == Lull::None {
+            self.sessions.look(&mut self.peers, now.uptime);
+        } else if link.health.is_quiet && !was_quiet {
             let positions = link.requests().filter(|it| it.is_usual).flat_map(|it| it.job.positions.clone());
             for index in BTreeSet::from_iter(positions.map(|at| self.routes.at(at))) {
                 self.routes.leave_quiet(index, &mut self.peers, now.uptime);
             }
             self.recall(now.uptime);
         }
+    }
+
+    /// Whether peers keep falling silent and coming back, as when no processor is to spare. The other homes are then far behind,
+    /// so that turning to one would cost more than waiting.
+    fn is_silence_common(&self, now: Duration) -> bool {
+        self.false_alarms_until > now + FALSE_ALARM_MEMORY_FEW
     }
 
     /// Takes back what is under way at replicas that are no longer its servers.
@@ -63,11 +80,14 @@ impl<W: Work> Router<W> {
 
     pub fn handle_link_stall(&mut self, cell: &CellId, is_stalled: bool, now: Now) {
         let peer = self.peers.index_of(cell);
-        if is_stalled {
-            if self.peers.is_linked(peer) {
-                self.peers[peer].stalled_at = now.uptime;
-                self.silent.insert(peer);
-            }
+        self.put_off.remove(&peer);
+        if is_stalled && self.peers.is_linked(peer) {
+            self.peers[peer].stalled_at = now.uptime;
+        }
+        if is_stalled && self.is_silence_common(now.uptime) {
+            self.put_off.insert(peer, now.uptime + self.peers.config.silence_borne_max);
+            self.has_news = true;
+        } else if is_stalled {
             // One that has said that it keeps being held up will likely answer yet, and its writes can go nowhere else.
             let lag = self.peers[peer].link.as_ref().map(|link| link.health.lag).filter(|lag| !lag.is_zero());
             let wait = lag.map(|lag| lag.saturating_mul(LAGS_BORNE).min(self.peers.config.silence_borne_max));
@@ -114,7 +134,7 @@ impl<W: Work> Router<W> {
     }
 
     /// Sends the peer nothing more, and expects no answer to what it was sent, but for the requests of these sessions.
-    fn give_up(&mut self, peer: PeerIndex, spared: &BTreeSet<SessionId>, now: Duration) {
+    pub(super) fn give_up(&mut self, peer: PeerIndex, spared: &BTreeSet<SessionId>, now: Duration) {
         if !self.peers.is_linked(peer) {
             return;
         }
@@ -135,6 +155,8 @@ impl<W: Work> Router<W> {
                 }
             }
         }
+        self.silent.insert(peer);
+        self.put_off.remove(&peer);
         let remote = &mut self.peers[peer];
         remote.silent_link = remote.link.take();
         self.retry_or_fail(unanswered);

@@ -49,6 +49,10 @@ pub(super) struct Router<W> {
     silent: BTreeSet<PeerIndex>,
     /// Those of them whose answers to writes are still waited for, each up to this uptime.
     borne: BTreeMap<PeerIndex, Duration>,
+    /// The stalled cells that are not given up until this uptime.
+    put_off: BTreeMap<PeerIndex, Duration>,
+    /// Until when the long lulls that have ended well are remembered.
+    false_alarms_until: Duration,
     driver: Option<Waker>,
     needs_driver: bool,
 }
@@ -75,6 +79,8 @@ impl<W: Work> Router<W> {
             stirred: BTreeSet::new(),
             silent: BTreeSet::new(),
             borne,
+            put_off: BTreeMap::new(),
+            false_alarms_until: Duration::ZERO,
             driver,
             needs_driver,
         }
@@ -430,6 +436,9 @@ impl<W: Work> Router<W> {
         for (peer, _) in Vec::from_iter(self.borne.extract_if(.., |_, until| *until <= now)) {
             self.stop_bearing(peer, now);
         }
+        for (peer, _) in Vec::from_iter(self.put_off.extract_if(.., |_, until| *until <= now)) {
+            self.give_up(peer, &BTreeSet::new(), now);
+        }
         self.peers.fences.expire(now);
         self.ask_about_doubts(now);
         self.ask_unheard();
@@ -476,6 +485,7 @@ impl<W: Work> Router<W> {
             || !self.peers.fences.is_empty()
             || !self.stopping.is_empty()
             || !self.borne.is_empty()
+            || !self.put_off.is_empty()
     }
 
     /// Takes the letters, runs the timers, and hands over what is to be sent. `waker` is woken when there is more.

@@ -1,0 +1,50 @@
+# A silent home is left at once, and given up late
+
+## Problem
+
+Among six depots at 150,000 requests a second, one froze for 10 s. 71,000 requests were refused, nearly all with `OVERLOAD`, and p99 was 3 s.
+
+Replies leave in order, so one request that waits stops its whole connection. For 0.75 s that was any request for the frozen depot. For 2.6 s more it was any
+key that had been *read* there since its last write that crossed, which takes in every hot key. The queues behind those then counted as overload.
+
+## What was built
+
+| part | what it is for |
+| --- | --- |
+| A busy link pings a depot that is 5 ms late, and the router keeps writes back meanwhile. | Only the writes of those milliseconds can become `UNCERTAIN`. |
+| After 20 ms more, routes and reads turn to another home. Writes that have left are waited for as before. | A connection with no write at that depot goes on. |
+| An answer says since when its key has not changed, and a report up to where in the log it goes. | Only keys that *changed* in the last moments wait. |
+| A request that needs none of a debt says so in one flag. | Before, each gap between used keys was an order, and cut up the home's table of needs. |
+| A connection that goes on sending is refused such a key once the home has been given up. | It would be refused after 2.6 s anyway, with all behind it. A connection that waits for its reply still [outlasts a short silence](bugs/tclients-14-a-short-silence-loses-a-pools-write.md). |
+
+The link judges silence, and not the router. It hears the other lanes and the start of a large reply too, and a home that only holds a request answers a ping.
+
+With these, a storm of the same cells at 100,000 a second and a freeze of 5 s refused 2,685 requests, none for overload. 169 were `UNCERTAIN`, and p99 in those
+seconds was 0.86 s. That is one run on a shared machine, before homes shipped each commit ahead of its replies. The parts were not timed one by one.
+
+## Turning must not make more trouble
+
+Each turn makes busy keys wait for the new server, and costs a millisecond or more to work out what is owed. Among 280 cells that were short of processors, routes went
+back and forth even in the calm, which took 7% of a depot's time. The first form of this design made that worse while slots moved: the router took 16%, and most forwarded reads ran out of time.
+
+| rule | against |
+| --- | --- |
+| A link bears with twice the longest silence that lately ended well. | one depot that keeps pausing |
+| After five false alarms in a few seconds, a depot leaves no quiet home, and gives a stalled one 1 s more. | a whole machine that is short of processors |
+| A route that was let down keeps any sound home for 1 s, and up to 16 s if that repeats. Its checks slow down with it. | going back and forth |
+| A check asks only the homes that it could choose, and field cells only if the homes lack something. An answer moves only its own route. | kilobytes from each of a tag's ships, ten times a second |
+
+## While slots move
+
+A route whose server left took the map's first choice, often a home that had just been filled and was still behind. It now takes the longest-standing home, and a check finds when a
+better one will do. Each turn also made every busy session wait for all its answers. Now only one with a request at the old server does.
+
+In the run above, p99 was 0.24 s while 132 copies moved. Most of its slow requests were on routes that owed nothing, so what is left is probably the homes' syncs.
+
+## Not built
+
+| option | why not |
+| --- | --- |
+| Routes of only a server, an epoch and a floor | A failure would hold all of a range's writes for a lease, and all of its reads for the floor. That is the stall which this design removes. |
+| Routes as a snapshot, with no lock or letters | The router is about 5 of a request's 90 µs, and most of that would be left. |
+| Refusing at the home on entry | It refuses in a request's turn, before running it. No profile showed that queue as the limit. |

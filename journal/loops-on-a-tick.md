@@ -1,0 +1,41 @@
+# Busy loops run on a tick
+
+## Problem
+
+Six depots spent about 90 µs on a request of the relief mix, and half as much flat out. No function stood out. The difference was small batches: a wake-up, and a packet each way, for nearly every request.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Always hold links to a beat | 50 clients that each wait for their reply would get 25,000 a second at most. |
+| Tick when clients send before they are answered | A library that shares one connection among a few callers does that too, and would be slowed. |
+| **The same, but only while the rate of requests does not fall (chosen)** | Clients that never overlap see no tick. Others that are slowed see it for 2% of the time. |
+
+On a tick, only another loop wakes a loop. Sockets and the log wait for the next one, and each link is written once, after all turns.
+
+## What it gains
+
+Five depots at 30,000 requests a second, four clusters side by side on a shared machine, without link-time optimisation. One run each.
+
+| build | µs a request | p50, ms |
+| --- | --- | --- |
+| before | 132 | 15 |
+| with the smaller changes below | 126 | 18 |
+| and a tick of 1 ms | 112 | 15 |
+| or of 2 ms | 119 | 13 |
+
+**That is about a tenth, and hardly above the noise.** The machine was so crowded that loops woke only about once a millisecond with no tick. No run was made on a quiet one, where both the gain and the added wait should be larger.
+
+## Smaller changes
+
+None was timed by itself.
+
+| change | what it spares |
+| --- | --- |
+| A link with under 64 requests under way uses one stream. | up to three more messages and reports in each round |
+| A forwarded read is sent at once also while its home reads ahead, unless its own key was fetched. | a wait for the log, and a report of the latest knowledge |
+| A lent socket is read with one call, into a buffer that stays. | a second call and an allocation for each packet over 4 KiB |
+| A link is lent from 30 messages a second, in place of 80. | four changes of thread for a request among 40 depots |
+| A routine message of the mesh waits up to 100 ms for a packet to travel in. | up to three packets a second on each link |
+| A depot with one thread for commands still has one for its links. | silence while its other tasks run |
