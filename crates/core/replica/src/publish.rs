@@ -400,6 +400,7 @@ impl Replica {
     /// Whether what is synced should be published without waiting for more: it is much, or keyspace notifications follow it.
     pub fn is_publication_due(&self) -> bool {
         self.log.tail.lock().unpublished_bytes > self.config.unpublished_bytes_max / 32
+            || self.has_unpublished_lot()
             || self.publisher.try_lock().is_some_and(|publisher| publisher.is_followed)
     }
 

@@ -8,7 +8,7 @@
 //! that were not adopted. See `journal/stowing-payloads.md`.
 
 use std::ops::ControlFlow;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
 use cellmesh_crdt::{Actor, Blob, Frame, KeyDelta, Position, Version, probe};
@@ -93,6 +93,8 @@ impl Lot {
 #[derive(Default)]
 pub(crate) struct Stowage {
     state: Mutex<State>,
+    /// The place of the last merge that adopted payloads. They take memory until it is published, and links wait for them.
+    pub adopted_at: AtomicU64,
     ended: Arc<Mutex<Vec<Ended>>>,
 }
 
@@ -177,6 +179,11 @@ impl Replica {
     /// How much of a frame [`Self::stow`] could keep out of the log.
     pub fn stowable_bytes(&self, frame: &Frame) -> usize {
         self.stowable(frame).map(|(.., payload)| payload.len()).sum()
+    }
+
+    pub(crate) fn has_unpublished_lot(&self) -> bool {
+        let adopted_at = self.cache.stowage.adopted_at.load(Ordering::Relaxed);
+        adopted_at > 0 && self.history.read().published.lsn.0 < adopted_at
     }
 
     /// Whether the store should compact before more is stowed.
