@@ -33,9 +33,17 @@ None was timed by itself.
 
 | change | what it spares |
 | --- | --- |
-| A link with under 64 requests under way uses one stream. | up to three more messages and reports in each round |
 | A forwarded read is sent at once also while its home reads ahead, unless its own key was fetched. | a wait for the log, and a report of the latest knowledge |
 | A lent socket is read with one call, into a buffer that stays. | a second call and an allocation for each packet over 4 KiB |
 | A link is lent from 30 messages a second, in place of 80. | four changes of thread for a request among 40 depots |
 | A routine message of the mesh waits up to 100 ms for a packet to travel in. | up to three packets a second on each link |
 | A depot with one thread for commands still has one for its links. | silence while its other tasks run |
+
+## Taken back
+
+Six depots on a crowded machine once refused half of their requests for minutes, with their loops using 0.4 of a processor each. The cause was not isolated, and these two were suspects.
+
+| change | what is wrong with it |
+| --- | --- |
+| One stream for a link with few requests under way | A busy session never runs out of unanswered requests, so it stays on that stream. One wait for the disk then holds up the whole link. |
+| A loop that ticks counts as less full | Loops that got little processor time were joined into one, which got less. A loop that never sleeps now counts as full. |

@@ -103,8 +103,8 @@ fn the_known_cases_pass_and_still_reach_what_they_were_kept_for() {
             run(&script, false).unwrap_or_else(|failure| panic!("{script}: {failure}")).probes.into_keys()
         };
         let reached: BTreeSet<_> = (script.seed..script.seed + TIMINGS).flat_map(probes_of).collect();
-        // Only one timing in eleven takes this case to its path.
-        let timings_max = if script.seed == 8016069 { TIMINGS_MAX } else { TIMINGS };
+        // Only one timing in ten to twenty takes these cases to their paths.
+        let timings_max = if [8016069, 615860].contains(&script.seed) { TIMINGS_MAX } else { TIMINGS };
         let mut later = (script.seed + TIMINGS..script.seed + timings_max).flat_map(probes_of);
         let is_reached = |probe| reached.contains(probe) || later.any(|other| other == probe);
         assert!(probe.is_none_or(is_reached), "{script} no longer reaches {probe:?}");

@@ -120,11 +120,6 @@ impl<W: Work> LinkForwarder<W> {
         self.exposure.within(&self.shown.get(), span)
     }
 
-    #[inline]
-    pub fn unanswered_count(&self) -> usize {
-        self.sent.len()
-    }
-
     /// Whether a write can be given a lease.
     #[inline]
     pub fn takes_writes(&self) -> bool {

@@ -17,13 +17,12 @@ use super::ledger::{LostPart, Stamp};
 use super::link::{LinkForwarder, Sent};
 use super::peers::{Destinations, HERE, PeerIndex};
 use super::routes::{Routes, Way};
+use super::standing::Standing;
 use crate::wire::{QUESTION_STREAM, QUICK_STREAMS, WALK_STREAM};
 use crate::{Failure, Goal, Job, Login, Lull, Mailbox, Outcome, SessionId, Ticket, Work};
 
 /// Requests that come close together share a stream, and so a message, a report and a wait for the home's log.
 const REQUESTS_PER_STREAM_TURN: u64 = 256;
-/// One thread of a home keeps up with a link that has fewer under way.
-const ONE_STREAM_REQUESTS_MAX: usize = 64;
 /// A session remembers when it was last answered in each of this many parts of the ring.
 const SECTOR_BITS: u32 = 6;
 
@@ -278,9 +277,7 @@ impl<W: Work> Session<W> {
         let stream = request.bound_stream();
         if self.flight.unanswered_count == 0 {
             // It stays behind a request that was given up.
-            let is_busy =
-                peers[peer].link.as_ref().is_some_and(|link| link.unanswered_count() >= ONE_STREAM_REQUESTS_MAX);
-            let turn = if is_busy { (request.order / REQUESTS_PER_STREAM_TURN) as usize % QUICK_STREAMS } else { 0 };
+            let turn = (request.order / REQUESTS_PER_STREAM_TURN) as usize % QUICK_STREAMS;
             let stream = stream.unwrap_or(if self.flight.is_closed { self.flight.stream } else { turn });
             self.flight = Flight { id: self.next_flight_id(), stream, since: peers.next_number(), ..Flight::default() };
         } else {
@@ -361,8 +358,10 @@ impl<W: Work> Session<W> {
         peers.want(peer, now);
         let (flight, is_dialing) = (self.next_flight_id(), peers.is_dialing(peer, now));
         let user = peers.is_field.then_some(&*self.user);
+        // A cell that has been left may show writes that it will not hand over before it stops.
+        let is_too_late = peers.standing(peer) == Standing::Left && !request.job.positions.is_empty();
         match &mut peers[peer].link {
-            Some(link) if !self.has_given_up => link.send(request, (stream, flight), false, user, now),
+            Some(link) if !self.has_given_up && !is_too_late => link.send(request, (stream, flight), false, user, now),
             None if is_dialing && !self.has_given_up => return Some(request),
             _ => self.fail(&request, Failure::NoReplica),
         }

@@ -322,3 +322,15 @@ fn a_depot_whose_peers_keep_falling_silent_and_coming_back_waits_for_them_a_whil
         assert_eq!(world.receive(client, 1), reply);
     }
 }
+
+#[test]
+fn a_repeated_token_is_shown_nothing_by_a_home_that_has_been_left() {
+    let mut world = World::new();
+    let ([first, _], client) = (world.homes("k"), world.connect(FIELD));
+    assert_eq!(world.run(client, "MESH ONCE t INCR k"), "1");
+    world[first].service.begin_stop();
+    count_while(&mut world, client, |world| !world[first].service.have_peers_parted());
+    let before = served_count(&world, first);
+    world.run(client, "MESH ONCE t INCR k");
+    assert_eq!(served_count(&world, first), before);
+}

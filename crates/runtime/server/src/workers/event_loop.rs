@@ -33,8 +33,6 @@ const EVENTS_MAX: usize = 1024;
 const AWAY_MAX: usize = 8;
 /// Clients' turns go on for this long before peers get theirs again, or for as long as those last took.
 const CLIENTS_SLICE: Duration = Duration::from_millis(1);
-/// A loop that ticks counts as this much less full, since its clients wait for the tick in any case.
-const TICKING_LOAD_SHARE: f64 = 0.75;
 
 struct Slot {
     /// The duty, unless it is taking a turn.
@@ -278,7 +276,6 @@ impl EventLoop {
     fn spread(&mut self, now: Duration) {
         let Some(load) = self.meter.read(now) else { return };
         self.crew.tempo.review(now);
-        let load = if self.tick_at.is_some() { load * TICKING_LOAD_SHARE } else { load };
         self.worker.set_load(load, now);
         let loads = self.crew.loads(now);
         let (to, keys) = match self.meter.choose(self.index, &loads, now).filter(|_| !has_stopped(&self.replica)) {

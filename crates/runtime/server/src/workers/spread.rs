@@ -12,6 +12,8 @@ use rustix::time::{ClockId, clock_gettime};
 pub(super) const WINDOW: Duration = Duration::from_millis(25);
 /// The share of a processor from which on clients that wait for each other's turns lose more than a second loop costs.
 const FULL: f64 = 0.6;
+/// A loop that is awake for this share of the time is behind with its work.
+const SLEEPLESS: f64 = 0.95;
 /// Two loops are joined if together they stay under this for `JOIN_PATIENCE`.
 const JOINED_MAX: f64 = 0.4;
 const JOIN_PATIENCE: Duration = Duration::from_secs(1);
@@ -68,7 +70,7 @@ impl Meter {
     }
 
     /// The load, once the window is over. Waiting for the disk counts, since another loop could work meanwhile. Waiting for
-    /// a processor does not, since another would wait too.
+    /// a processor does not, since another would wait too, unless the loop is behind. One thread gets only one thread's share.
     #[inline]
     pub fn read(&mut self, now: Duration) -> Option<f64> {
         let length = now.checked_sub(self.began_at).filter(|length| *length >= WINDOW)?;
@@ -77,7 +79,8 @@ impl Meter {
         let waited =
             queued.zip(std::mem::replace(&mut self.queued_before, queued)).map(|(now, then)| now.saturating_sub(then));
         let used = thread_time().saturating_sub(self.used_before);
-        Some(waited.map_or(used, |waited| used.max(awake.saturating_sub(waited))).div_duration_f64(length))
+        let busy = waited.map_or(used, |waited| used.max(awake.saturating_sub(waited)));
+        Some(if awake >= length.mul_f64(SLEEPLESS) { awake } else { busy }.div_duration_f64(length))
     }
 
     /// What the loop with the index `own` should give away.
@@ -118,6 +121,13 @@ mod tests {
         let choose = |loads: [f64; 3]| Meter::default().choose(0, &loads, Duration::ZERO);
         assert_eq!(choose([1.0, 0.5, 0.0]), Some(Move::Share { part: 0.5, to: 2 }));
         assert_eq!([[0.5, 0.0, 0.0], [1.0, 0.9, 0.8]].map(choose), [None; 2]);
+    }
+
+    #[test]
+    fn a_loop_that_never_sleeps_is_full_however_little_it_has_run() {
+        let mut meter = Meter::default();
+        meter.begin(Duration::ZERO);
+        assert_eq!(meter.read(Duration::from_secs(100)), Some(1.0));
     }
 
     #[test]
