@@ -46,4 +46,4 @@ Six depots on a crowded machine once refused half of their requests for minutes,
 | change | what is wrong with it |
 | --- | --- |
 | One stream for a link with few requests under way | A busy session never runs out of unanswered requests, so it stays on that stream. One wait for the disk then holds up the whole link. |
-| A loop that ticks counts as less full | Loops that got little processor time were joined into one, which got less. A loop that never sleeps now counts as full. |
+| A loop that ticks counts as less full | Loops that got little processor time were joined into one, which got less. A loop that never sleeps now counts as full, also if it keeps being relieved. |

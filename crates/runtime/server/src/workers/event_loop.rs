@@ -100,7 +100,7 @@ impl Relieved for EventLoop {
         let (mut now, mut synced) = (clock.now(), Lsn::default());
         bench.take_seat();
         RUNS_A_LOOP.set(true);
-        self.meter.begin(now.uptime);
+        self.meter.follow_thread(now.uptime);
         loop {
             let Some(key) = self.next_turn(&mut events, now) else {
                 self.spread(now.uptime);

@@ -52,8 +52,15 @@ pub(super) struct Meter {
 }
 
 impl Meter {
-    /// Starts anew, on the thread that runs the loop now.
-    pub fn begin(&mut self, now: Duration) {
+    /// Goes on with the thread that runs the loop now. The window stays, or a loop that is often relieved would never be measured.
+    pub fn follow_thread(&mut self, now: Duration) {
+        if self.window == 0 {
+            self.begin(now);
+        }
+        (self.used_before, self.queued_before) = (thread_time(), None);
+    }
+
+    fn begin(&mut self, now: Duration) {
         (self.window, self.began_at, self.slept) = (self.window + 1, now, Duration::ZERO);
         (self.used_before, self.queued_before) = (thread_time(), None);
     }
@@ -126,8 +133,9 @@ mod tests {
     #[test]
     fn a_loop_that_never_sleeps_is_full_however_little_it_has_run() {
         let mut meter = Meter::default();
-        meter.begin(Duration::ZERO);
-        assert_eq!(meter.read(Duration::from_secs(100)), Some(1.0));
+        [0, 99].into_iter().for_each(|seconds| meter.follow_thread(Duration::from_secs(seconds)));
+        meter.note_sleep(Duration::from_secs(1));
+        assert_eq!(meter.read(Duration::from_secs(100)), Some(0.99));
     }
 
     #[test]
