@@ -134,6 +134,19 @@ pub(super) struct Told {
     own: Doubts,
 }
 
+/// The missing words behind which what was lost may be back: all, and those of the cell's own links.
+pub(super) struct Hiding {
+    pub anywhere: Expiries,
+    pub near: Expiries,
+}
+
+impl Hiding {
+    /// The core keeps its own account of a home. So only a field cell's own links can hide the word that one owed to that cell.
+    fn of(&self, is_own: bool, via: Via) -> &Expiries {
+        if is_own && via.is_uplink { &self.near } else { &self.anywhere }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Ledger {
     config: Config,
@@ -224,9 +237,9 @@ impl Ledger {
     }
 
     /// Spends the lost doubts that no late word can be hiding, and forgets what no other cell can still need.
-    pub fn expire(&mut self, late: &Expiries, now: Duration) {
+    pub fn expire(&mut self, hiding: &Hiding, now: Duration) {
         let (life, gap) = (self.config.word_life(), self.config.gap());
-        for entries in self.entries.values_mut() {
+        for (subject, entries) in &mut self.entries {
             let is_over = |doubt: &Doubt| match doubt.state {
                 State::Open => false,
                 State::Lost(until, _) => now >= until,
@@ -237,6 +250,7 @@ impl Ledger {
                 if let State::Lost(until, _) = entry.doubt.state {
                     let spent =
                         Entry { doubt: Doubt { state: State::Spent, expiry: now + life, ..entry.doubt }, ..entry };
+                    let late = hiding.of(subject.run == self.run, entry.via);
                     entries.extend(late.before(until + life).gaps(&span).map(|span| (span, spent)));
                 } else {
                     entries.remove(span);
@@ -261,11 +275,19 @@ impl Ledger {
     }
 
     /// What a link's peer is to hear next, and what it has been told then. `feeds` says which links it hears of.
-    pub fn reports(&self, told: &Told, spans: &Spans, own: Doubts, feeds: impl Fn(Via) -> bool) -> (Vec<Report>, Told) {
+    pub fn reports(
+        &self,
+        (peer, told): (u64, &Told),
+        spans: &Spans,
+        own: Doubts,
+        feeds: impl Fn(Via) -> bool,
+    ) -> (Vec<Report>, Told) {
         let (mut reports, new_spans) = (Vec::new(), without(spans, &told.spans));
         for (subject, span, &Entry { doubt, via, changed }) in self.iter().take_while(|_| !spans.is_empty()) {
             let untold = if doubt.state == State::Open || changed > told.number { spans } else { &new_spans };
-            if doubt.state != State::Spent && !untold.is_empty() && untold.overlaps(span) && feeds(via) {
+            // A cell would never hear the end of the word that it owed itself.
+            let is_of_use = doubt.state != State::Spent && subject.topic != Topic::Owed(peer);
+            if is_of_use && !untold.is_empty() && untold.overlaps(span) && feeds(via) {
                 reports.extend(parts(span, untold).map(|span| Report { subject, span, doubt }));
             }
         }
@@ -314,10 +336,10 @@ impl Ledger {
     }
 
     /// Each lost word with the end of its gap, and the cell beyond the break.
-    fn lost(&self) -> impl Iterator<Item = (&Span, Duration, Duration, u64)> {
-        self.iter().filter_map(|(subject, span, Entry { doubt, .. })| match (subject.topic, doubt.state) {
+    fn lost(&self) -> impl Iterator<Item = (Subject, &Span, &Entry, (Duration, u64))> {
+        self.iter().filter_map(|(subject, span, entry)| match (subject.topic, entry.doubt.state) {
             (Topic::Links(Kind::Late) | Topic::Owed(_), State::Lost(until, peer)) => {
-                Some((span, doubt.expires_at(), until, peer))
+                Some((subject, span, entry, (until, peer)))
             }
             _ => None,
         })
@@ -325,13 +347,17 @@ impl Ledger {
 
     /// Those that were lost beyond some cells.
     pub fn lost_words(&self, is_one: impl Fn(u64) -> bool) -> Expiries {
-        self.lost().filter(|(.., peer)| is_one(*peer)).map(|(span, expiry, ..)| (span.clone(), expiry)).collect()
+        self.lost()
+            .filter(|(.., (_, peer))| is_one(*peer))
+            .map(|(_, span, it, _)| (span.clone(), it.doubt.expires_at()))
+            .collect()
     }
 
-    /// The lost words whose cells may be back behind these late ones.
-    pub fn hidden_words(&self, late: &Expiries) -> Expiries {
-        let hidden = self.lost().flat_map(|(span, expiry, until, _)| {
-            late.before_within(until + self.config.word_life(), span).map(move |span| (span, expiry))
+    /// The lost words whose cells may be back.
+    pub fn hidden_words(&self, hiding: &Hiding) -> Expiries {
+        let hidden = self.lost().flat_map(|(subject, span, entry, (until, _))| {
+            let late = hiding.of(subject.run == self.run, entry.via);
+            late.before_within(until + self.config.word_life(), span).map(|span| (span, entry.doubt.expires_at()))
         });
         hidden.collect()
     }

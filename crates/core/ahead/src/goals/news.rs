@@ -128,6 +128,6 @@ impl<'a> News<'a> {
                 own.raise(Kind::Unsettled, &(&faltering.synced & spans), self.now + reach.config.word_life());
             }
         }
-        reach.ledger.reports(told, spans, own, |from| self.feeds(from, to.id))
+        reach.ledger.reports((to.link.source().0, told), spans, own, |from| self.feeds(from, to.id))
     }
 }

@@ -9,7 +9,7 @@ use cellmesh_replica::Replica;
 
 use super::blanks::Blanks;
 use super::doubts::{Doubts, DoubtsOutline, Kind};
-use super::ledger::Ledger;
+use super::ledger::{Hiding, Ledger};
 use super::losses::{Gap, Losses, Outlook};
 use super::offers::Bearing;
 use super::severed::Severed;
@@ -61,8 +61,9 @@ pub(crate) struct Reach {
     pub(super) common_doubts: Doubts,
     own_doubts: Doubts,
     others_doubts: Doubts,
-    /// Every word that is missing, and those that are lost.
+    /// Every word that is missing, those of this cell's own links, and those that are lost.
     words: Expiries,
+    own_words: Expiries,
     lost_words: Expiries,
     /// Where a read of each mode cannot tell what it must show until a peer has spoken, however recent its other words are.
     unheard_merged: Spans,
@@ -128,12 +129,12 @@ impl Reach {
         self.find_unheard(accepted, now);
         let hiding = self.hiding(now);
         self.ledger.expire(&hiding, now);
-        if self.losses.expire(&hiding, &config, now) {
+        if self.losses.expire(&hiding.anywhere, &config, now) {
             self.timeline.retain(&Knowledge::joined([known, &named, &self.losses.whole()]));
         }
         self.await_recalled(accepted, &named, now);
         let mut outlook = Outlook { writes: named, words: self.words.clone() };
-        self.losses.add_hidden(&mut outlook.writes, &hiding, &config);
+        self.losses.add_hidden(&mut outlook.writes, &hiding.anywhere, &config);
         self.in_reach = outlook.writes.clone();
 
         let (lost, mut schedules) = (self.lost(), <[Schedule; 2]>::default());
@@ -159,12 +160,12 @@ impl Reach {
     }
 
     /// The words behind which what was lost may be back. While a field cell reaches any core cell, that can carry a link to its homes.
-    fn hiding(&self, now: Duration) -> Expiries {
-        let mut hiding = self.words.clone();
+    fn hiding(&self, now: Duration) -> Hiding {
+        let mut near = self.own_words.clone();
         if self.working(None).any(|source| source.is_uplink && !source.is_faltering(now)) {
-            hiding.extend(self.holdings.unplaced().map(|span| (span.clone(), now + self.config.word_life())));
+            near.extend(self.holdings.unplaced().map(|span| (span.clone(), now + self.config.word_life())));
         }
-        hiding
+        Hiding { anywhere: self.words.iter().chain(near.iter()).collect(), near }
     }
 
     /// All that has gone out of reach within a gap.
@@ -238,13 +239,9 @@ impl Reach {
         }
         self.ledger.note_raised(&self.own_doubts, now);
         self.others_doubts = self.ledger.open();
-        self.words = self.common_doubts.of_kind(Kind::Late).clone();
-        self.words.extend(
-            self.sources
-                .values()
-                .flat_map(|source| source.words.iter())
-                .chain(self.others_doubts.of_kind(Kind::Late).iter()),
-        );
+        self.own_words = self.common_doubts.of_kind(Kind::Late).clone();
+        self.own_words.extend(self.sources.values().flat_map(|source| source.words.iter()));
+        self.words = self.own_words.iter().chain(self.others_doubts.of_kind(Kind::Late).iter()).collect();
     }
 
     /// That backlog's link may be back at another cell, whose word of it has yet to come.

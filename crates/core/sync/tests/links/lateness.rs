@@ -353,3 +353,20 @@ fn other_cells_writes_keep_their_minute_while_a_ships_word_is_late() {
     net.run(seconds(45));
     assert!(answers_at_once(&net, camp, &key, Mode::Merged), "it is taken to be as old as that word");
 }
+
+#[test]
+fn a_ship_that_has_left_a_late_home_for_another_does_not_wait_for_it_because_a_camp_is_late() {
+    let [key] = late();
+    let mut net = calm(&key);
+    let camp = add_camp(&mut net);
+    net.run(seconds(70));
+    net.congest(HOME, SHIP, seconds(31));
+    net.run(seconds(30));
+    net.cut(SHIP, HOME);
+    net.connect(SHIP, FAR);
+    net.congest(camp, FAR, seconds(30));
+    for second in 0..30 {
+        net.run(seconds(1));
+        assert!(answers_at_once(&net, SHIP, &key, Mode::Merged), "after {second} s");
+    }
+}

@@ -39,7 +39,8 @@ struct Fleet {
     /// Until when each cell's bytes come without its words.
     late_until: Vec<Duration>,
     reads: usize,
-    waits: usize,
+    /// Each read that waited, with its time, its cell and the causes there so far.
+    waits: Vec<String>,
 }
 
 fn ships() -> std::ops::Range<usize> {
@@ -162,7 +163,10 @@ impl Fleet {
             // A cell that has just started serves only once it has heard its peers.
             if self.net.clock(cell).uptime >= seconds(10) {
                 self.reads += 1;
-                self.waits += usize::from(!answers_at_once(&self.net, cell, "{stock}:0", Mode::Merged));
+                if !answers_at_once(&self.net, cell, "{stock}:0", Mode::Merged) {
+                    let causes = self.net.cells[cell].ahead.totals().waits_by_cause();
+                    self.waits.push(format!("{:?} at cell {cell}: {causes:?}", self.net.now));
+                }
             }
             self.net.follow_replica(cell);
         }
@@ -219,7 +223,7 @@ fn a_mass_return_among_late_cells_holds_up_no_default_read_and_makes_no_more_wor
     for (cell, ship) in (0..STOCK_HOMES).chain(ships()).cartesian_product(ships().take(DARK_SHIPS)) {
         assert_eq!(fleet.net.payloads(cell, &dark_key(ship)), [Blob::from("new")], "at cell {cell}");
     }
-    assert_eq!(fleet.waits, 0, "of {} default reads", fleet.reads);
+    assert_eq!(fleet.waits.len(), 0, "of {} default reads, such as {:?}", fleet.reads, fleet.waits.last());
     let syncing_ends = 2 * fleet.links.values().filter(|spans| !spans.is_empty()).count();
     let words_each = (fleet.word_count() - words_before) as f64 / (syncing_ends * merge_seconds) as f64;
     assert!(words_each < 1.2, "each link carried {words_each:.1} words a second each way");
