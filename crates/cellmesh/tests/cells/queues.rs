@@ -103,7 +103,8 @@ async fn a_large_stream_and_list_keep_their_places_across_a_restart_and_a_late_m
     cluster.relay.heal();
     cluster.wait_for_reply_everywhere("XLEN log", &(COUNT + 50).to_string()).await?;
     cluster.wait_for_reply_everywhere("LINDEX jobs -30001", "30000").await?;
-    assert_eq!(cluster.run("core-1", "XTRIM log MAXLEN 39000").await?, "1000");
+    let before = [cluster.run("core-1", "XINFO STREAM log").await?, cluster.run("core-1", "XINFO GROUPS log").await?];
+    assert_eq!(cluster.run("core-1", "XTRIM log MAXLEN 39000").await?, "1000", "{before:?}");
     let reply = cluster.run("core-1", "XREADGROUP GROUP g c STREAMS log >").await?;
     let given = reply.split("[n, ").skip(1).filter_map(|rest| rest.split(']').next()).collect_vec();
     assert_eq!(given, (0..50).map(|n| format!("late{n}")).chain([(COUNT - 1).to_string()]).collect_vec());
