@@ -35,3 +35,15 @@ of damage, but only if it garbles one in each copy.
 
 **Tests.** `faults::damage_to_the_last_block_is_not_taken_for_a_torn_write` is unchanged. The replica's `commits` counts the second
 syncs, and tears blocks in reused segments.
+
+## Small blocks go past the page cache too
+
+They went through it, so that one sync gave the disk a block and its twin at once. But among 280 cells on one disk, 167 log threads were found waiting in the kernel's throttle for cached writes, and ships' p99 was 300 to 450 ms.
+A small program wrote two pages and synced, in a loop, twice each way:
+
+| commits a second | through the cache | past it |
+| --- | --- | --- |
+| one file | 2,043 and 2,077 | 2,106 and 1,776 |
+| 280 files at once | 8,746 and 9,086 | 17,760 and 20,713 |
+
+So all writes now go past it. Switching after a slow sync would keep a gain that these runs hardly show, at the price of two paths.

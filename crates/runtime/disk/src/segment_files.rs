@@ -19,8 +19,6 @@ const EXTENSION: &str = "segment";
 const PAGE_BYTES: usize = 4096;
 /// Zeros are written in pieces of this size, so that no commit waits behind much of them.
 const FILL_BYTES: usize = 256 << 10;
-/// A write of up to this size goes through the page cache, so that the sync gives the disk a block and its twin at once.
-const CACHED_BYTES_MAX: usize = 16 << 10;
 /// The most bytes in one write.
 const PIECE_BYTES: usize = 2 << 20;
 /// Writes are refused below this much free space, or a twentieth of the disk if that is less. It leaves room for
@@ -40,7 +38,6 @@ pub(crate) struct SegmentFiles {
 /// The log is read only after a restart, so caching it would cost a copy and push out pages of the store.
 struct Writer {
     file: File,
-    cached: File,
     /// Direct writes must come from memory that starts at a page.
     buffer: Vec<u8>,
 }
@@ -52,13 +49,10 @@ impl Writer {
         if rustix::param::page_size() == PAGE_BYTES {
             let _ = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT);
         }
-        Ok(Self { file, cached: OpenOptions::new().write(true).open(path)?, buffer: Vec::new() })
+        Ok(Self { file, buffer: Vec::new() })
     }
 
     fn write(&mut self, offset: usize, bytes: &[u8]) -> io::Result<()> {
-        if bytes.len() <= CACHED_BYTES_MAX {
-            return self.cached.write_all_at(bytes, offset as u64);
-        }
         for (index, piece) in bytes.chunks(PIECE_BYTES).enumerate() {
             self.buffer.resize(self.buffer.len().max(piece.len() + PAGE_BYTES), 0);
             let start = self.buffer.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
