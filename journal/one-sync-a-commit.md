@@ -23,7 +23,7 @@ the very last block, and reports no error, passes for a torn write. Without the 
 writes `progress` to the page cache. A disk that garbles the sectors that it is writing as the power fails can cause a false report
 of damage, but only if it garbles one in each copy.
 
-**Small blocks go through the page cache**, so that the sync hands the disk both copies at once.
+**Small blocks first went through the page cache**, so that the sync handed the disk both copies at once.
 
 | one commit of 4 KiB, the mean of 300 on a busy virtual disk | processor, µs | wait, µs |
 | --- | --- | --- |

@@ -17,6 +17,9 @@ News of an unsent write can meet six rests, so `MESH RETIRE` and `MESH RECOVER` 
 
 **Guessed wrong.** We expected the first three to cut the cost fivefold. But steps are also set off by surveys, which scan 10,000 units a second at each depot and take a fifth of the mesh, and by every version of the map.
 
+**The rests first stalled moves.** A cell proposes a change only in a step that finds its notes on disk. After a long rest every step had news, which changed the notes again. Half of 142 slots then took over a minute to move.
+We read that cause from the code. A rest now includes one step with no news, as soon as the notes are saved.
+
 ## Tried, and not kept
 
 | option | outcome |

@@ -423,7 +423,7 @@ impl Driver {
     }
 
     /// Returns how long the thread waited for a processor afterwards.
-    async fn rest(&self, took: Duration) -> Duration {
+    async fn rest(&mut self, took: Duration) -> Duration {
         const TIMER_SLACK: Duration = Duration::from_millis(2);
         let most = if self.mesh.is_collecting() { REST_WHILE_COLLECTING_MAX } else { REST_MAX };
         let rest = (took * REST_PER_STEP).min(most).min(rest_max(self.mesh.view()));
@@ -431,7 +431,18 @@ impl Driver {
             return Duration::ZERO;
         }
         let until = Instant::now() + rest;
-        timeout_at(until.into(), self.inputs.awaited.notified()).await.ok();
+        let (inputs, mut synced) = (self.inputs.clone(), self.storage.watch_synced());
+        // The news that gathers meanwhile would change the notes again, so that no step ever found them saved.
+        let follow_up = async {
+            if !self.mesh.has_saved_notes() && synced.wait_for(|_| self.mesh.has_saved_notes()).await.is_ok() {
+                self.step(Vec::new());
+            }
+            sleep_until(until.into()).await;
+        };
+        tokio::select! {
+            _ = timeout_at(until.into(), follow_up) => {}
+            () = inputs.awaited.notified() => {}
+        }
         until.elapsed().saturating_sub(TIMER_SLACK)
     }
 
