@@ -64,6 +64,7 @@ than their exceptions. Refusals of stock commands, and of redis-py's requests, a
 | promises | by |
 | --- | --- |
 | P1 to P25, P29, P30, P32, P33, P38 to P40, P51, P58, P59, P64 | the judges, in every round |
+| P1, P7, P20 with much data | the trials `bulk-return` and `bulk-move`, which kill cells in mid-stream |
 | P26, P28, P31 | the trials `hang-up`, `parts` and `shares` |
 | P27 | `replies`: 2,500 replies that were recorded from Valkey, at a home and forwarded. It has no JSON commands. |
 | P34 to P37 | `deadlines`, `copied-ends`, `documents` and `sums` |

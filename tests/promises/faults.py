@@ -70,8 +70,8 @@ def between(some: Iterable[str], others: Iterable[str] = CELLS) -> set[tuple[str
     return {pair for a in some for b in others if a != b for pair in ((a, b), (b, a))}
 
 
-async def are_caught_up() -> bool:
-    statuses = await asyncio.gather(*(mesh(cell, "STATUS") for cell in CELLS))
+async def are_caught_up(cells: Iterable[str] = CELLS) -> bool:
+    statuses = await asyncio.gather(*(mesh(cell, "STATUS") for cell in cells))
     return all(status and status["caught_up"] for status in statuses)
 
 

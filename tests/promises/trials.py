@@ -20,6 +20,7 @@ from trials_damage import lost_payloads
 from trials_disks import emptying, nightly
 from trials_ends import copied_ends
 from trials_merging import deadlines, documents
+from trials_moves import bulk_move
 from trials_operators import flushing, undelete
 from trials_overload import overload
 from trials_queues import queues
@@ -290,6 +291,7 @@ TRIALS: dict[str, Callable[[Trial], Awaitable[None]]] = {
             roster,
             revoking,
             bulk_return,
+            bulk_move,
             queues,
         ),
     )
