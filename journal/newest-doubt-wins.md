@@ -37,6 +37,14 @@ The changes landed in groups, so none has a measured gain by itself.
 | Any link that changed caused a whole turn. On a full machine each thread gets the same share, so words starved merges. | Words get a 250th of a processor, but at least one turn in 0.7 s. Fetches rest after a turn that had to wait. |
 | Copies of small sets of spans took 3 to 4% of the machine, a third to a half of it in words. | They are lists that copies share. |
 
+A third storm, at a load average of 900, had those changes. Reading ahead took 19% in its merge, and lost words were named in 3% of the warnings. But from 55 s on, reads waited for open doubts that were 40 to 60 s old, though hardly any cell missed its own peer's word for 38 s.
+So the time went on the way. Two causes were inferred from the code and the profile:
+
+| cause | change |
+| --- | --- |
+| Words had a tenth of a link's measured rate, which is low on a link that was never full. A large one held the next back for 5 s at each depot. | Between core cells they are never held back. |
+| A home's turn served some 24 ships before it sent anything to the next home, and its thread had no more time to get. | A home whose turns come late tells its ships only once in a round, while they are in doubt anyway. |
+
 ## Limit
 
 A link that ends while its word is late may be back behind another late word, and no cell can tell. Default reads wait while the two together are over 35 s late, and no longer.

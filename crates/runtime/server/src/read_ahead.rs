@@ -148,6 +148,7 @@ impl Driver {
         let (thread, mut used, mut paid_at) = (Watched::this_thread(), Duration::ZERO, Duration::ZERO);
         loop {
             published.mark_unchanged();
+            let next_by = self.clock.now().uptime + WORDS_PAUSE_MAX;
             *self.turn_since.lock() = Some(Instant::now());
             let WordsStep { again, on_history, rest_until, .. } = self.poll_words();
             *self.turn_since.lock() = None;
@@ -155,7 +156,7 @@ impl Driver {
             paid_at =
                 (paid_at.max(now) + (used - used_before) * WORDS_SHARE_PARTS).min(now + WORDS_BURST + WORDS_PAUSE_MAX);
             if paid_at > now + WORDS_BURST {
-                alarm(self.clock, Some(paid_at - WORDS_BURST)).await;
+                alarm(self.clock, Some(next_by.min(paid_at - WORDS_BURST))).await;
             }
             let word_came = async {
                 self.word_came.notified().await;

@@ -11,7 +11,7 @@ use super::ledger::{Report, Told};
 use super::news::News;
 use super::own::Own;
 use super::source::Source;
-use super::{Announcement, Goal, Reach};
+use super::{Announcement, Goal, Next, Reach};
 use crate::Neighbor;
 use crate::knowledge::{Packed, have_same_outline};
 use crate::share::Share;
@@ -35,8 +35,7 @@ pub(super) struct Announcer {
     /// The same for its stragglers, and those that it has been told of lately.
     stragglers: (u64, Knowledge),
     pub told_at: Duration,
-    /// Whether it said that another would follow.
-    goes_on: bool,
+    next: Next,
     /// When the peer was last told again what is due.
     retold_at: Duration,
     pub share: Share<10>,
@@ -59,7 +58,7 @@ impl Announcer {
 
     /// Whether the peer goes by this cell's clock alone.
     pub fn is_idle(&self) -> bool {
-        !self.goes_on && !self.is_outdated()
+        self.next == Next::WithNews && !self.is_outdated()
     }
 
     /// Whether the peer has been told of no write, and of all the link's spans.
@@ -120,10 +119,16 @@ impl Announcer {
     /// The next announcement, if one is due. A link that keeps up gets none, since this cell's clock says the same.
     pub fn update(&mut self, to: &Neighbor, own: &Own, news: &News, now: Duration) -> Option<Announcement> {
         let (reach, config) = (news.reach, &news.reach.config);
-        let is_time = now >= self.told_at + 2 * config.tick();
-        // Only a peer that waits for the next can tell that it is held back. Its share never makes it late by much.
-        let may_speak = self.share.has_room(now) || now >= self.told_at + config.round();
-        if self.goes_on && (!may_speak || (!is_time && !news.is_urgent)) {
+        let (is_time, went_on) = (now >= self.told_at + 2 * config.tick(), self.next != Next::WithNews);
+        let is_strained = now < own.strained_until;
+        // Links take turns, so that no turn is long.
+        let is_paused = self.next == Next::InARound
+            && is_strained
+            && !self.is_outdated()
+            && now + config.tick() * (to.id as u32 % 4) < self.told_at + config.round();
+        // Only a peer that waits for the next can tell that it is held back. Between core cells that would add up.
+        let may_speak = to.link.is_in_core() || self.share.has_room(now) || now >= self.told_at + config.round();
+        if went_on && (is_paused || !may_speak || (!is_time && !news.is_urgent)) {
             return None;
         }
         let (shared, confirmed) = (self.link_shares.clone(), to.link.confirmed());
@@ -164,7 +169,7 @@ impl Announcer {
                 || !goal.has_outline_of(&self.goal)
                 || !parked.iter().zip(&self.parked).all(|((_, new), (_, old))| have_same_outline(&new.0, &old.0))
         };
-        if !((goes_on || self.goes_on) && is_time) && !is_news() {
+        if !((goes_on || went_on) && is_time) && !is_news() {
             (self.losses.0, self.stragglers.0) = (reach.losses.count, reach.stragglers.count);
             return None;
         }
@@ -186,7 +191,15 @@ impl Announcer {
         dates.extend((!due.is_empty()).then_some((Duration::ZERO, Packed(due))));
         self.losses = (reach.losses.count, spans.clone());
         (self.shared, self.spans, self.told, self.doubts) = (shared, spans, told, doubts_told);
-        (self.goal, self.parked, self.goes_on, self.told_at) = (goal.clone(), parked.clone(), goes_on, now);
+        let may_pause = is_strained && to.link.is_to_holder() && !doubted.0[Kind::Late as usize].is_empty();
+        let next = if may_pause {
+            Next::InARound
+        } else if goes_on {
+            Next::InTwoTicks
+        } else {
+            Next::WithNews
+        };
+        (self.goal, self.parked, self.next, self.told_at) = (goal.clone(), parked.clone(), next, now);
         (self.slow, self.doubted) = (slow, doubted);
         Some(Announcement {
             at: now,
@@ -199,7 +212,7 @@ impl Announcer {
             stragglers: Packed(stragglers),
             dates,
             undated,
-            goes_on,
+            next,
         })
     }
 }

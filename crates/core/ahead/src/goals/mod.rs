@@ -141,6 +141,17 @@ pub(crate) struct Announcement {
     dates: Vec<timeline::Dated>,
     /// Those that may be older than their dates, since a cell on their way has restarted.
     undated: Packed,
-    /// Whether another follows within two ticks.
-    goes_on: bool,
+    next: Next,
+}
+
+/// When the next announcement follows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum Next {
+    /// Once there is something to say. Until then the sender's clock is its word.
+    #[default]
+    WithNews,
+    InTwoTicks,
+    /// Lateness adds up along a way, so a home that is short of processor time spends it on other homes. Its field cells lose
+    /// nothing by that while a doubt holds up their `STRICT` reads anyway.
+    InARound,
 }

@@ -29,6 +29,8 @@ pub(super) struct Own {
     looked_at: Duration,
     /// When the next look was due, if it comes late.
     held_up_since: Option<Duration>,
+    /// Until when the cell counts as short of processor time because of that.
+    pub strained_until: Duration,
 }
 
 impl Own {
@@ -46,6 +48,7 @@ impl Own {
     pub fn note_turn(&mut self, due_at: Duration, config: &Config, now: Duration) {
         if now >= due_at + 2 * config.tick() {
             self.held_up_since.get_or_insert(due_at);
+            self.strained_until = now + config.patience();
         }
     }
 

@@ -370,3 +370,24 @@ fn a_ship_that_has_left_a_late_home_for_another_does_not_wait_for_it_because_a_c
         assert!(answers_at_once(&net, SHIP, &key, Mode::Merged), "after {second} s");
     }
 }
+
+#[test]
+fn a_home_that_is_short_of_processor_time_tells_other_homes_of_a_doubt_more_often_than_its_ships() {
+    let [key] = late();
+    let mut net = calm(&key);
+    let camps = [(); 8].map(|()| add_camp(&mut net));
+    net.run(seconds(70));
+    net.congest(SHIP, HOME, seconds(70));
+    net.set(SHIP, &key, b"new");
+    net.run(seconds(5));
+    let before = net.network.messages_sent(&[SimLane::Goals]);
+    for _ in 0..15 {
+        net.starve(FAR, 380 * TICK);
+        net.run(seconds(2));
+        assert!(camps.iter().all(|camp| answers_at_once(&net, *camp, &key, Mode::Merged)));
+    }
+    let words = net.network.messages_sent(&[SimLane::Goals]) - before;
+    assert!(words < 15 * camps.len(), "{words} words were sent");
+    net.run(seconds(25));
+    assert_never_old(&mut net, Mode::Merged, &camps, &key, seconds(15));
+}
