@@ -307,3 +307,33 @@ fn a_torn_manifest_is_damage_in_a_checkpoint_but_not_after_a_first_start() -> st
     }
     Ok(())
 }
+
+/// The folder of a cell that was killed after it had merged all keys with their payloads stowed. The store has only those,
+/// unless it was flushed. The name of their file comes with it.
+fn killed_after_stowing(is_flushed: bool) -> (TempDir, String) {
+    let [ship, folder] = [(); 2].map(|()| tempfile::tempdir().expect("a folder"));
+    let (ship, home) = (open(ship.path(), 9), open(folder.path(), 1));
+    write(ship.replica(), 0..KEYS);
+    let records = ship.replica().history(1, usize::MAX).expect("history is whole");
+    let frames = Vec::from_iter(records.iter().map(|it| Frame { swept: true, ..it.frame(it.span.clone()) }));
+    let lot = home.replica().stow(&frames).expect("the disk works").expect("they are stowed");
+    let tables = files(&folder.path().join("store")).into_iter().filter(|it| it.extension() == Some("sst".as_ref()));
+    let table = tables.max_by_key(|file| file.metadata().expect("it has a size").len()).expect("they have a file");
+    for frame in &frames {
+        home.replica().accept(frame, Source(1), Now::default()).expect("the frame is merged");
+    }
+    drop(lot);
+    if is_flushed { home.replica().trim_log() } else { home.replica().settle() }.expect("the disk works");
+    (folder, table.file_name().expect("it has a name").to_string_lossy().into_owned())
+}
+
+#[test]
+fn stowed_payloads_outlive_a_kill_and_damage_costs_only_their_block() {
+    for is_flushed in [false, true] {
+        assert_eq!(lost_keys(killed_after_stowing(is_flushed).0.path()), 0);
+        let (folder, table) = killed_after_stowing(is_flushed);
+        flip(folder.path(), &table, 40);
+        let lost_count = lost_keys(folder.path());
+        assert!((1..=3).contains(&lost_count), "{lost_count} are lost");
+    }
+}
