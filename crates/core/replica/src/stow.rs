@@ -36,6 +36,8 @@ struct Payloads {
     first_number: u64,
     /// In the order of their rows and numbers.
     all: Vec<Stowed>,
+    /// Whether the store has them. Another link may bring the same versions sooner, and must then log them.
+    is_ingested: AtomicBool,
     ended: Arc<Mutex<Vec<Ended>>>,
 }
 
@@ -110,7 +112,8 @@ struct State {
 impl Stowage {
     /// Those that a merge may adopt from.
     pub fn open_lots(&self) -> Vec<Lot> {
-        self.state.lock().open.iter().filter_map(Weak::upgrade).map(Lot).collect()
+        let open = Vec::from_iter(self.state.lock().open.iter().filter_map(Weak::upgrade));
+        open.into_iter().filter(|lot| lot.is_ingested.load(Ordering::Acquire)).map(Lot).collect()
     }
 
     /// The drop may take payloads of the open lots with it, so no more are adopted from those.
@@ -143,7 +146,7 @@ impl Stowage {
         // Rows keep their numbers when a fill copies them, so those of all cells and runs must differ.
         let first_number = xxh3_64_with_seed(&state.lots_made.to_le_bytes(), seed) >> 1;
         all.iter_mut().zip(first_number..).for_each(|(stowed, number)| stowed.number = number);
-        let lot = Arc::new(Payloads { first_number, all, ended: self.ended.clone() });
+        let lot = Arc::new(Payloads { first_number, all, is_ingested: false.into(), ended: self.ended.clone() });
         state.open.retain(|lot| lot.strong_count() > 0);
         state.open.push(Arc::downgrade(&lot));
         Some(Lot(lot))
@@ -223,6 +226,7 @@ impl Replica {
             self.write_log()?;
         }
         store.ingest_payloads(files).map_err(failed)?;
+        lot.0.is_ingested.store(true, Ordering::Release);
         Ok(Some(lot))
     }
 

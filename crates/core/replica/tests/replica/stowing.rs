@@ -1,8 +1,10 @@
 //! Large payloads that reach the store ahead of their merge.
 
+use std::sync::{Arc, Once};
+
 use cellmesh_crdt::{Frame, Position, RING, Spans};
 use cellmesh_replica::memory::{Fault, MemoryDisk};
-use cellmesh_replica::{Config, Lot};
+use cellmesh_replica::{Config, Event, Lot};
 
 use crate::support::{Cell, tiny};
 
@@ -130,4 +132,23 @@ fn history_that_is_read_back_from_the_log_has_the_stowed_payloads() {
     let other = Cell::new(3);
     other.merge_all(&home.frames());
     assert_has_backlog(&other);
+}
+
+#[test]
+fn another_link_adopts_no_payload_before_the_store_has_it() {
+    let (frames, home, merged) = (backlog(), Arc::new(Cell::new(2)), Arc::new(Once::new()));
+    let (own, same_frames, once) = (Arc::downgrade(&home), frames.clone(), merged.clone());
+    // The lot's note is synced after its file is written, and before that is ingested.
+    home.observe(move |event| {
+        if let (Event::Synced(_), Some(home)) = (event, own.upgrade()) {
+            once.call_once(|| {
+                home.merge_all(&same_frames);
+                assert_has_backlog(&home);
+            });
+        }
+    });
+    drop(stow(&home, &frames));
+    assert!(merged.is_completed());
+    assert_eq!(payload_count(&home), KEYS.len());
+    assert_has_backlog(&home);
 }
