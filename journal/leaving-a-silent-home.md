@@ -41,6 +41,9 @@ better one will do. Each turn also made every busy session wait for all its answ
 
 In the run above, p99 was 0.24 s while 132 copies moved. Most of its slow requests were on routes that owed nothing, so what is left is probably the homes' syncs.
 
+A connection forwards reads only while the replies that it awaits would fit in 1 MiB. In a storm that was short of processors, that stopped four in five of the connections that
+had requests waiting. It went by the last reply's size, so each document cut it to 200. It now goes by the mean of the last few. That was not timed.
+
 ## Not built
 
 | option | why not |

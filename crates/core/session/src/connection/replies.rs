@@ -44,8 +44,10 @@ pub(crate) struct Replies {
     /// The bytes inside `awaited`.
     held_bytes: usize,
     /// How many replies may be awaited when a read is forwarded. A reply cannot be refused once it is asked for, so this
-    /// starts small, grows with each one that comes, and shrinks to suit a large one.
+    /// starts small, grows with each one that comes, and shrinks to suit large ones.
     read_window: usize,
+    /// The mean size of the last few replies.
+    reply_bytes: Option<usize>,
 }
 
 /// Holds back the bytes before `end` until the log is synced up to `lsn`.
@@ -86,6 +88,7 @@ impl Replies {
             removed_bytes: 0,
             held_bytes: 0,
             read_window: FIRST_READ_WINDOW,
+            reply_bytes: None,
         }
     }
 
@@ -160,7 +163,9 @@ impl Replies {
         let awaited = &mut self.awaited[place as usize];
         (self.lsn, awaited.basis.lsn) = (self.lsn.max(lsn), awaited.basis.lsn.max(lsn));
         let part_bytes = part.as_ref().map_or(0, |reply| reply.len());
-        self.read_window = (self.read_window + FIRST_READ_WINDOW - 1).min(self.bytes_max * 4 / (part_bytes + 1)).max(1);
+        let mean_bytes =
+            *self.reply_bytes.insert(self.reply_bytes.map_or(part_bytes, |mean| (mean * 7 + part_bytes) / 8));
+        self.read_window = (self.read_window + FIRST_READ_WINDOW - 1).min(self.bytes_max * 4 / (mean_bytes + 1)).max(1);
         awaited.parts[index] = Some(part);
         awaited.missing_count -= 1;
         awaited.held_bytes += part_bytes;
