@@ -44,6 +44,7 @@ pub enum Task {
     OwnHome,
     Session(usize),
     Notify,
+    BuildIndexes,
 }
 
 /// A half of reading ahead.
@@ -113,6 +114,10 @@ impl World {
                 Ok(true) | Err(Refusal::Busy) => self.run_at(cell, task, self.now + MERGE_STEP_TIME),
                 merged => outcome = merged.map(drop),
             },
+            Task::BuildIndexes => match replica.build_indexes() {
+                Ok(true) => self.run_at(cell, task, self.now + MERGE_STEP_TIME),
+                built => outcome = built.map(drop),
+            },
             Task::Mesh => self.poll_mesh(cell),
             Task::Send(peer) => self.poll_link(cell, peer, Half::Send),
             Task::Receive(peer) => self.poll_link(cell, peer, Half::Receive),
@@ -166,6 +171,7 @@ impl World {
                 ReplicaEvent::TrimDue => self.run_within(cell, Task::TrimLog, disk_time),
                 ReplicaEvent::MergeDue => self.run_at(cell, Task::MergeStaged, self.now + MERGE_STEP_TIME),
                 ReplicaEvent::Relieved | ReplicaEvent::MemoryTaken | ReplicaEvent::SoleCopy => {}
+                ReplicaEvent::IndexingDue => self.run_at(cell, Task::BuildIndexes, self.now + MERGE_STEP_TIME),
                 ReplicaEvent::HealthChanged => {
                     for task in [Task::WriteLog, Task::PrepareLog, Task::WriteBack, Task::MergeStaged, Task::Mesh] {
                         self.run_soon(cell, task);

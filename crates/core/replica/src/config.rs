@@ -2,6 +2,8 @@
 
 use cellmesh_crdt::Derive;
 
+use crate::MakeIndexer;
+
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
 
@@ -42,6 +44,10 @@ pub struct Config {
     pub units_cached_by_scan_max: u64,
     /// How keys with very many units are kept.
     pub large_keys: LargeKeys,
+    /// What goes in the indexes over many keys. Without it, the store's are deleted.
+    pub make_indexer: Option<MakeIndexer>,
+    /// The keys that one step of building such an index reads.
+    pub indexed_keys_max: usize,
     /// The size of the journals of changes.
     pub journal: JournalLimits,
     /// A payload of this size or more is stored apart from its dot.
@@ -105,6 +111,8 @@ impl Config {
             shared_row_bytes_max: 6 * KIB,
             units_cached_by_scan_max: 4096,
             large_keys: LargeKeys { units_min: 32_768, page_bytes_max: 2 * KIB, derive: None },
+            make_indexer: None,
+            indexed_keys_max: 2048,
             journal: JournalLimits { bytes_min: 512 * KIB, leaf_bytes_max: 256 * KIB, pages_max: 16 },
             payload_apart_bytes_min: KIB,
             raised_stretches_max: 64,

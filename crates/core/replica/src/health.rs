@@ -28,6 +28,8 @@ pub enum Event {
     TrimDue,
     /// [`Replica::merge_staged`](crate::Replica::merge_staged) has work, and commands may be waiting for it.
     MergeDue,
+    /// [`Replica::build_indexes`](crate::Replica::build_indexes) may have work.
+    IndexingDue,
     /// Writes, or the commands on one key, are no longer refused as [`Refusal::Busy`].
     Relieved,
     /// A large command or a client's buffers have taken much memory, and the cache has freed some of its own.

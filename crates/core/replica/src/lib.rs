@@ -10,7 +10,7 @@
 //! | [`Replica::write_back`] | writes the changed keys to the store, as of one place in the log |
 //! | [`Replica::trim_log`] | flushes the store, and frees the log below that place |
 //!
-//! A key that has come in pieces is merged by one more step, [`Replica::merge_staged`].
+//! A key that has come in pieces is merged by one more step, [`Replica::merge_staged`], and [`Replica::build_indexes`] is another.
 //!
 //! Locks are taken in this order: shipping, span, stage, closings, key shards, knowledge, vouchers, notes, removals, log tail, inlets, receipts.
 
@@ -29,6 +29,7 @@ mod fuzz;
 mod health;
 mod history;
 mod hold;
+mod indexes;
 mod ingest;
 mod journal;
 mod latest;
@@ -75,6 +76,7 @@ pub use fetched::FetchedWrites;
 pub use health::Event;
 pub use history::{Origin, Published, Record, Source};
 pub use hold::WriteHold;
+pub use indexes::{IndexEntry, IndexView, Indexer, MakeIndexer, Seek, TERM_BYTES_MAX};
 pub use ingest::Ingestion;
 pub use journal::{BLOCK_UNITS, Block, ChangedKeys, Difference, Excerpt, Sample};
 pub use loading::{Loading, Readers, Wanted};

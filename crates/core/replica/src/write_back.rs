@@ -159,6 +159,7 @@ impl Replica {
         let journals = (ingested.as_ref().unwrap_or(&stored.journals))
             .after(&mut batch, (removals.into(), step), &before)
             .map_err(|error| self.health.read_failed(error))?;
+        self.derive_indexes(&mut batch, &dropped).map_err(|error| self.health.read_failed(error))?;
         Ok(Some(Cut { batch, lsn, journals, has_meta: false }))
     }
 

@@ -45,6 +45,8 @@ pub struct Config {
     pub notification_bytes_max: usize,
     /// Keys that one step of a scan looks at.
     pub scan_page_keys_max: usize,
+    /// Those of queries.
+    pub query: cellmesh_query::Limits,
     /// The durations of forwarding, and the deadline of every reply.
     pub forward: cellmesh_forward::Config,
     /// How often a request is looked at that waits for the disk or for sync.
@@ -96,6 +98,7 @@ impl Default for Config {
             subscriptions_max: 10_000,
             notification_bytes_max: 32 << 20,
             scan_page_keys_max: 1000,
+            query: cellmesh_query::Limits::default(),
             forward: cellmesh_forward::Config::default(),
             tick: Duration::from_millis(2),
             horizon: cellmesh_types::Setting::HORIZON,

@@ -32,7 +32,7 @@ impl cellmesh_forward::Work for Work {
     }
 
     fn is_walk(&self) -> bool {
-        matches!(self, Self::Scan(_) | Self::Changes(_) | Self::Median(_))
+        matches!(self, Self::Scan(_) | Self::Search(_) | Self::Changes(_) | Self::Median(_))
     }
 
     fn is_sum(&self) -> bool {

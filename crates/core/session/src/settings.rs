@@ -21,6 +21,18 @@ use crate::{Pending, Service};
 const TRIES_MAX: usize = 64;
 
 const RESET_PREFIX: &str = "reset/";
+const INDEX_PREFIX: &str = "index/";
+
+/// Libraries look for just these words.
+pub(crate) const UNKNOWN_INDEX: &str = "Unknown index name";
+const INDEX_EXISTS: &str = "Index already exists";
+/// Each write-back compares every changed key with the prefixes of each.
+const INDEXES_MAX: usize = 256;
+
+/// The name and the definition of each index.
+pub(crate) fn index_definitions(settings: &Settings) -> impl Iterator<Item = (&str, &Blob)> {
+    settings.under(INDEX_PREFIX).filter_map(|(name, setting)| Some((name, setting.value.as_ref()?)))
+}
 
 /// An operator's change.
 pub(crate) enum Edit {
@@ -31,6 +43,9 @@ pub(crate) enum Edit {
     ShareUsers,
     /// Gives a user all rights and the password with this hash, unless that was ever done.
     ResetPassword(String, Blob),
+    /// Its name and its definition.
+    CreateIndex(String, Blob),
+    DropIndex(String),
     Revoke(CellId),
     /// Allows or forbids the commands that delete every key.
     Flush(bool),
@@ -80,6 +95,8 @@ impl Draft<'_> {
             accounts.get(name).map_or_else(|| Account::new(self.revision), |(_, account)| account.clone())
         };
         let (changed, reply) = match edit {
+            Edit::CreateIndex(name, definition) => return self.set_index(name, Some(definition.clone())),
+            Edit::DropIndex(name) => return self.set_index(name, None),
             Edit::Revoke(cell) => return self.revoke(cell),
             Edit::Flush(is_on) => {
                 self.edits.set_flush_switch(*is_on, self.revision);
@@ -125,6 +142,19 @@ impl Draft<'_> {
         Ok(reply)
     }
 
+    fn set_index(&mut self, name: &str, definition: Option<Blob>) -> Result<Reply, String> {
+        let name = format!("{INDEX_PREFIX}{name}");
+        match (self.seen.value(&name), &definition) {
+            (Some(_), Some(_)) => return Err(INDEX_EXISTS.into()),
+            (None, None) => return Err(UNKNOWN_INDEX.into()),
+            (None, Some(_)) if index_definitions(self.seen).count() >= INDEXES_MAX => {
+                return Err(format!("ERR a cluster has at most {INDEXES_MAX} indexes"));
+            }
+            _ => self.edits.put(name, Setting { revision: self.revision, value: definition }),
+        }
+        Ok(Reply::OK)
+    }
+
     fn revoke(&mut self, cell: &CellId) -> Result<Reply, String> {
         let fleet = self.executor.host.fleet();
         let contact = fleet.cells.get(cell).ok_or_else(|| format!("ERR {}", Refusal::NoSuchCell(cell.clone())))?;
@@ -165,6 +195,10 @@ impl Service {
     /// Follows the cluster's settings. Poll every connection afterwards, so that those of a removed user end.
     pub fn handle_settings(&self, settings: &Settings) {
         self.executor.users.follow(settings);
+        // A dropped index leaves an entry. So a cell that has yet to hear the settings keeps what its store has.
+        if settings.under(INDEX_PREFIX).next().is_some() {
+            self.executor.replica.set_indexes(index_definitions(settings).map(|(_, it)| it.clone()).collect());
+        }
     }
 
     /// Whether a client may do anything without `AUTH`.

@@ -51,6 +51,11 @@ impl Bundle {
         self.memory_bytes() + self.rows.len() * WRITE_BACK_BYTES_PER_ROW
     }
 
+    /// The keys of its head rows, deleted ones too.
+    pub fn row_keys(&self) -> impl Iterator<Item = &[u8]> {
+        self.rows.iter().map(|row| row.key)
+    }
+
     pub fn has(&self, position: Position, key: &[u8]) -> bool {
         self.positions.contains(&position) && self.rows.find_in_order(&row_key::head(position, key)).is_some()
     }

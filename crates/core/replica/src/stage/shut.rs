@@ -30,6 +30,10 @@ impl ShutKeys {
 }
 
 impl Replica {
+    pub(crate) fn shut_names(&self) -> Vec<(Position, Blob)> {
+        self.stage.shut.keys.lock().clone()
+    }
+
     /// Refuses a key that is shut. Call it with the key locked.
     #[inline]
     pub(crate) fn check_not_shut(&self, position: Position, key: &[u8]) -> Result<(), Refusal> {

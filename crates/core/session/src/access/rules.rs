@@ -173,6 +173,20 @@ impl Rules {
         self.keys.iter().any(|rule| rule.pattern == "*" && if writes { rule.writes } else { rule.reads })
     }
 
+    /// Whether one pattern plainly lets it write every key with this prefix.
+    pub fn allow_writes_under(&self, prefix: &[u8]) -> bool {
+        let is_open_ended =
+            |rule: &&KeyRule| rule.writes && rule.pattern.ends_with('*') && !rule.pattern.ends_with("\\*");
+        self.keys
+            .iter()
+            .filter(is_open_ended)
+            .any(|rule| rule.pattern == "*" || glob_matches(rule.pattern.as_bytes(), prefix))
+    }
+
+    pub fn readable_patterns(&self) -> impl Iterator<Item = &str> {
+        self.keys.iter().filter(|rule| rule.reads).map(|rule| rule.pattern.as_str())
+    }
+
     /// As in Redis, a pattern is allowed only if a rule spells it, or allows all.
     pub fn allow_channel(&self, name: &[u8], is_pattern: bool) -> bool {
         let allows = |rule: &[u8]| if is_pattern { rule == b"*" || rule == name } else { glob_matches(rule, name) };

@@ -104,7 +104,7 @@ impl User {
         self.is_removed.load(Ordering::Acquire)
     }
 
-    pub(super) fn rules(&self) -> Arc<Rules> {
+    pub fn rules(&self) -> Arc<Rules> {
         self.rules.load_full()
     }
 

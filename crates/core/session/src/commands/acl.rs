@@ -7,6 +7,7 @@ use cellmesh_resp::{Reply, parse_reply};
 use itertools::Itertools;
 
 use super::mesh::{STOPPING, current_map, settings_edit};
+use super::search::index_edit;
 use super::{Builtin, error, fields, fleet, keyword, unknown_subcommand, wrong_arity};
 use crate::Passwords;
 use crate::access::{Account, Action, DEFAULT_USER};
@@ -96,6 +97,16 @@ fn parse_edit(args: &[&[u8]]) -> Result<Edit, Reply> {
 
 /// Has the voters make a change to the settings, and answers once this cell goes by it. `args` say the same to a core cell.
 pub(super) fn change(session: &mut Session, edit: Edit, args: Vec<Blob>, now: Now) -> Result<Next, Reply> {
+    change_and(session, (edit, args), now, |_| async { Ok(()) })
+}
+
+/// The same, with more to do once the change is made.
+pub(super) fn change_and<F: Future<Output = Result<(), Failure>> + Send>(
+    session: &mut Session,
+    (edit, args): (Edit, Vec<Blob>),
+    now: Now,
+    go_on: impl FnOnce(Port) -> F + Send + 'static,
+) -> Result<Next, Reply> {
     let map = current_map(session)?;
     session.is_changing_settings = true;
     Ok(session.task(async move |port| {
@@ -110,7 +121,10 @@ pub(super) fn change(session: &mut Session, edit: Edit, args: Vec<Blob>, now: No
                 false => Ok(edit.make(executor.clone(), now).await?.1),
             }
         };
-        let made = port.until_stop(making).await.unwrap_or(Ok(STOPPING));
+        let made = match port.until_stop(making).await.unwrap_or(Ok(STOPPING)) {
+            Ok(reply) if !reply.is_error() => go_on(port.clone()).await.map(|()| reply),
+            unmade => unmade,
+        };
         Ok(Ending::Change(Box::new(|session| {
             session.is_changing_settings = false;
             made.unwrap_or_else(Reply::from)
@@ -139,6 +153,7 @@ async fn ask_core(port: &Port, core: CellId, args: Vec<Blob>) -> Result<Reply, F
 pub(crate) fn passed_edit<'a>(args: &[&'a [u8]]) -> Option<(Edit, Action<'a>)> {
     match args {
         [WORD, rest @ ..] => Some((parse_edit(rest).ok()?, Builtin::acl_action(rest[0]))),
+        [name, ..] if name.starts_with(b"ft.") => Some((index_edit(args)?.ok()?, Builtin::find(name)?.action(b""))),
         _ => Some((settings_edit(args)?, Builtin::mesh_action(args[0]))),
     }
 }

@@ -30,7 +30,7 @@ STATUS | FLEET [ALL] | SLOTS | HOTKEYS | LOCATE <key> | KEYINFO <key>
 CONFLICTS <key> | CONFLICTS [CURSOR <cursor> [HELD]]
 SCAN <cursor> [<options of SCAN>]
 CHANGES <cursor> [MATCH <pattern>] [COUNT <count>] [BLOCK <ms>]
-READS MERGED|LOCAL|STRICT
+READS MERGED|LOCAL|STRICT | QUERIES HELD|ALL
 ONCE <token> <command> [<arg> ...]
 SPLIT <slot> [<position>] | MOVE <slot> <from> <to> | RECOVER <slot> | BALANCE ON|OFF
 HOLD <cell> <what> | RELEASE <cell> <what> | PRIORITY <what> <n> | FLUSH ON|OFF
@@ -70,6 +70,14 @@ pub(super) fn mesh(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Ne
                 "local" => ReadMode::Local,
                 "strict" => ReadMode::Strict,
                 _ => return Err(error("ERR MESH READS takes MERGED, LOCAL or STRICT")),
+            };
+            Reply::OK
+        }
+        ("queries", [scope]) => {
+            session.are_queries_held = match &*keyword(scope) {
+                "held" => true,
+                "all" => false,
+                _ => return Err(error("ERR MESH QUERIES takes HELD or ALL")),
             };
             Reply::OK
         }

@@ -14,6 +14,7 @@ mod once;
 mod publish;
 mod redirect;
 mod scripts;
+mod search;
 mod server;
 mod slow_log;
 mod subscribe;
@@ -24,6 +25,7 @@ mod watch;
 use std::borrow::Cow;
 
 use cellmesh_crdt::Now;
+use cellmesh_query::Form;
 use cellmesh_resp::{Reply, parse_integer};
 use cellmesh_types::Command;
 pub use flush::FlushEvent;
@@ -75,6 +77,8 @@ const SCRIPTING: [&str; 2] = ["scripting"; 2];
 const ADMIN: [&str; 2] = ["admin", "dangerous"];
 const READ_KEYS: [&str; 2] = ["read", "keyspace"];
 const WRITE_KEYS: [&str; 2] = ["write", "dangerous"];
+const READ_INDEX: [&str; 2] = ["read", "search"];
+const WRITE_INDEX: [&str; 2] = ["write", "search"];
 
 const BUILTINS: &[Builtin] = &[
     Builtin::new("ping", -1, CONNECTION, Timing::Anytime, client::ping),
@@ -123,6 +127,12 @@ const BUILTINS: &[Builtin] = &[
     Builtin::new("keys", 2, ["read", "dangerous"], Timing::Alone, keyspace::keys),
     Builtin::new("randomkey", 1, READ_KEYS, Timing::Alone, keyspace::random_key),
     Builtin::new("dbsize", 1, READ_KEYS, Timing::Alone, keyspace::size),
+    Builtin::new("ft.create", -5, WRITE_INDEX, Timing::Alone, search::create),
+    Builtin::new("ft.dropindex", -2, WRITE_INDEX, Timing::Alone, search::drop_index),
+    Builtin::new("ft.search", -3, READ_INDEX, Timing::Alone, |it, args, _| search::query(it, args, Form::Search)),
+    Builtin::new("ft.aggregate", -3, READ_INDEX, Timing::Alone, |it, args, _| search::query(it, args, Form::Aggregate)),
+    Builtin::new("ft.info", 2, READ_INDEX, Timing::Alone, search::info),
+    Builtin::new("ft._list", 1, READ_INDEX, Timing::Alone, search::list),
     Builtin::new("flushall", -1, WRITE_KEYS, Timing::Alone, flush::flush),
     Builtin::new("flushdb", -1, WRITE_KEYS, Timing::Alone, flush::flush),
 ];
@@ -155,7 +165,7 @@ impl Builtin {
                 "mesh",
                 "status" | "fleet" | "hotkeys" | "slots" | "locate" | "conflicts" | "keyinfo" | "scan" | "changes",
             ) => ["read"; 2],
-            ("mesh", "help" | "reads" | "once") | ("acl", "whoami") => CONNECTION,
+            ("mesh", "help" | "reads" | "queries" | "once") | ("acl", "whoami") => CONNECTION,
             ("client", "list" | "kill") => ADMIN,
             _ => self.categories,
         };
@@ -164,6 +174,11 @@ impl Builtin {
 
     pub fn mesh_action(subcommand: &[u8]) -> Action<'_> {
         Self::find(b"mesh").expect("MESH is in the table").action(subcommand)
+    }
+
+    pub fn query_action(form: Form) -> Action<'static> {
+        let name: &[u8] = if form == Form::Search { b"ft.search" } else { b"ft.aggregate" };
+        Self::find(name).expect("both are in the table").action(b"")
     }
 
     pub fn acl_action(subcommand: &[u8]) -> Action<'_> {

@@ -76,6 +76,8 @@ pub(crate) struct Session {
     pub protocol: Protocol,
     pub name: Option<Blob>,
     pub ahead: Ahead,
+    /// Whether its queries cover only what a field cell holds.
+    pub are_queries_held: bool,
     pub transaction: Option<Transaction>,
     /// The keys of `WATCH`, until a transaction takes them over.
     pub watched: BTreeMap<Blob, Option<Sighting>>,
@@ -140,6 +142,7 @@ impl Session {
             protocol: Protocol::default(),
             name: None,
             ahead: Ahead::default(),
+            are_queries_held: false,
             transaction: None,
             watched: BTreeMap::new(),
             subscriptions: Subscriptions::default(),

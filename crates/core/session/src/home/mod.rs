@@ -239,11 +239,12 @@ impl Home {
     /// is refused. The peer then asks all replicas, and comes back only if it has no better one.
     #[inline]
     fn turns_away(&mut self, work: &Work) -> bool {
-        let stretch = match work {
-            Work::Scan(scan) if !self.is_own => scan.stretch,
-            Work::Changes(step) if !self.is_own => step.stretch,
-            _ => return false,
-        };
+        let stretches =
+            if let Work::Changes(step) = work { std::slice::from_ref(&step.stretch) } else { work.scanned() };
+        !self.is_own && stretches.iter().filter(|stretch| self.turns_away_from(**stretch)).count() > 0
+    }
+
+    fn turns_away_from(&mut self, stretch: Stretch) -> bool {
         let (executor, view) = (&self.service.executor, self.service.executor.view.load());
         let Some(range) = view.map.as_ref().filter(|_| view.is_unwritable).map(|map| map.range_at(stretch.start))
         else {
@@ -372,7 +373,7 @@ impl Home {
                 let ran = executor.run(work, caller, protocol, now)?;
                 let batch = self.outbox.batch_for(batches, run.session, None);
                 batch.shows_more = true;
-                batch.has_walked |= matches!(work, Work::Scan(_));
+                batch.has_walked |= !work.scanned().is_empty();
                 add(executor, (batch, run.number), (ran, None), |reply, message| message.extend_from_slice(reply))
             }
         };

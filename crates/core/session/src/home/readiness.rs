@@ -2,8 +2,9 @@
 
 use std::task::{Poll, Waker};
 
-use cellmesh_crdt::{Blob, CellId, Dot, Knowledge, Now, Position, Vector};
+use cellmesh_crdt::{Blob, Border, CellId, Dot, Knowledge, Now, Position, Span, Vector};
 use cellmesh_forward::{Asked, Inbox, Run, Work as _, is_one_key};
+use cellmesh_map::Stretch;
 
 use crate::work::{Executor, Stop, Work};
 
@@ -20,10 +21,7 @@ pub(super) enum Readiness {
 
 /// Where the request's keys lie, for holding back those behind it.
 pub(super) fn positions(work: &Work) -> Vec<Position> {
-    match work {
-        Work::Scan(scan) => vec![scan.stretch.start],
-        _ => work.keys().iter().map(|key| Position::of(key)).collect(),
-    }
+    work.keys().iter().map(|key| Position::of(key)).chain(work.scanned().iter().map(|stretch| stretch.start)).collect()
 }
 
 #[inline]
@@ -42,25 +40,35 @@ pub(super) fn check(
     }
     let keys = run.work.keys();
     let positions = Vec::from_iter(keys.iter().map(|key| Position::of(key)));
-    let scanned = if let Work::Scan(scan) = &run.work { Some(executor.table.load().clip(scan.stretch)) } else { None };
+    let scanned = Vec::from_iter(run.work.scanned().iter().map(|stretch| executor.table.load().clip(*stretch)));
     // A cell that has given up a range hears no more of it, and the request would wait in vain.
     let view = executor.view.load();
-    if !positions.iter().copied().chain(scanned.map(|stretch| stretch.start)).all(|position| view.serves(position)) {
+    if !positions
+        .iter()
+        .copied()
+        .chain(scanned.iter().map(|stretch| stretch.start))
+        .all(|position| view.serves(position))
+    {
         return Readiness::Never(Stop::NotServed);
     }
     let freshness = run.work.reads().poll(executor, (reader, asked.arrived_at), waker, now);
-    let lacks = |need: &Knowledge| match scanned {
-        // A listing does not wait for a backlog, so not for keys that were read ahead of one, nor for the asking cell's own.
-        Some(stretch) => {
-            let (known, need) = (executor.replica.latest(&stretch.span()).0, need.within(&stretch.span()));
-            let is_backlog = |dot: Dot| {
-                run.is_spared && !matches!(&run.work, Work::Scan(scan) if scan.is_strict) && dot.actor.is_of(peer)
-            };
-            let matters =
-                |(span, has, needs): (_, &Vector, &Vector)| !is_one_key(&span) && !needs.beyond(has).all(is_backlog);
-            known.gains(&need).any(matters)
-        }
-        None => keys.iter().filter(|key| !executor.poll_cover(key, need, reader, waker, now)).count() > 0,
+    let is_strict =
+        matches!(&run.work, Work::Scan(it) if it.is_strict) || matches!(&run.work, Work::Search(it) if it.is_strict);
+    let is_backlog = |dot: Dot| run.is_spared && !is_strict && dot.actor.is_of(peer);
+    let lacks_key = |key: &[u8], need: &Knowledge| !executor.poll_cover(key, need, reader, waker, now);
+    // A listing does not wait for a backlog, so not for keys that were read ahead of one, nor for the asking cell's own.
+    let lacks_in = |stretch: &Stretch, need: &Knowledge| {
+        let (known, need) = (executor.replica.latest(&stretch.span()).0, need.within(&stretch.span()));
+        let matters = |(span, has, needs): &(Span, &Vector, &Vector)| match &span.start {
+            // A query shows values, though, and none may be older than its session has read.
+            Border::At { key, .. } if is_one_key(span) => matches!(run.work, Work::Search(_)) && lacks_key(key, &need),
+            _ => !needs.beyond(has).all(is_backlog),
+        };
+        known.gains(&need).filter(matters).count() > 0
+    };
+    let lacks = |need: &Knowledge| {
+        scanned.iter().any(|stretch| lacks_in(stretch, need))
+            || keys.iter().filter(|key| lacks_key(key, need)).count() > 0
     };
     match freshness {
         _ if need.is_some_and(lacks) => Readiness::Lacks,

@@ -7,6 +7,7 @@ mod cover;
 mod executor;
 mod programs;
 mod scan;
+mod search;
 mod stock;
 mod tickets;
 mod tokens;
@@ -27,6 +28,7 @@ pub(crate) use changes::{Changes, ChangesPage, Source};
 pub(crate) use executor::{Caller, Executor, Holding, Ran, Stop, encode_reply};
 pub(crate) use programs::Program;
 pub(crate) use scan::{CURSOR_STEP, Filter, Page, Purpose, Scan, is_at_cursor};
+pub(crate) use search::{Found, Patterns, Scope, Search, positions_of, stretches_of, too_large, too_slow};
 use serde::{Deserialize, Serialize};
 pub(crate) use stock::is_short;
 pub(crate) use tokens::{Attempt, Recalled, Sent, Token, Tokens};
@@ -76,6 +78,8 @@ pub(crate) enum Work {
     Leads(#[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<Claim>),
     /// Has it list these hash slots to cluster clients that scan: a `()`.
     Share(Share),
+    /// A [`Found`].
+    Search(Box<Search>),
 }
 
 /// Commands that run with all their keys locked, and are saved as one record.
@@ -136,6 +140,15 @@ impl Work {
     /// Whether it may do more than its data commands say.
     pub fn has_program(&self) -> bool {
         self.script().is_some_and(|script| script.programs().next().is_some())
+    }
+
+    /// Where it goes over all keys, as far as the first range of each stretch reaches.
+    pub fn scanned(&self) -> &[Stretch] {
+        match self {
+            Self::Scan(scan) => std::slice::from_ref(&scan.stretch),
+            Self::Search(search) => &search.stretches,
+            _ => &[],
+        }
     }
 
     /// What its data commands will need from the store.

@@ -6,6 +6,7 @@
 
 mod arrays;
 mod canonical;
+mod chosen;
 mod conflicts;
 mod counts;
 mod edit;
@@ -28,6 +29,7 @@ mod write;
 
 use cellmesh_crdt::{Blob, Closing, Part, Unit};
 
+pub(crate) use self::chosen::DocumentPaths;
 pub(crate) use self::conflicts::conflicts;
 pub(crate) use self::counts::Counts;
 pub(crate) use self::finished::Finished;

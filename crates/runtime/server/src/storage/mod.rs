@@ -66,6 +66,7 @@ impl Storage {
         let scalable_bytes = memory::scalable_bytes(memory_bytes);
         let mut config = Config::for_memory(scalable_bytes / 2);
         config.large_keys.derive = Some(cellmesh_types::derive);
+        config.make_indexer = Some(cellmesh_query::indexer);
         let store_config = StoreConfig {
             memory_bytes: scalable_bytes / 6,
             background_jobs: (threads / 2).clamp(2, 8),

@@ -8,7 +8,7 @@ use std::thread::Builder;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
-use cellmesh_replica::{Event, Lsn, Refusal};
+use cellmesh_replica::{Event, Lsn, Refusal, Replica};
 
 use super::Shared;
 use super::beat::Turn;
@@ -59,11 +59,20 @@ pub(super) enum Rare {
     Reclaim,
     Backfill,
     MergeStaged,
+    Indexing,
 }
 
 impl Rare {
-    pub const ALL: [Self; 7] =
-        [Self::Spare, Self::Trim, Self::Flush, Self::StoreSpares, Self::Reclaim, Self::Backfill, Self::MergeStaged];
+    pub const ALL: [Self; 8] = [
+        Self::Spare,
+        Self::Trim,
+        Self::Flush,
+        Self::StoreSpares,
+        Self::Reclaim,
+        Self::Backfill,
+        Self::MergeStaged,
+        Self::Indexing,
+    ];
 }
 
 impl Shared {
@@ -108,6 +117,7 @@ impl Shared {
             Event::SpareNeeded => self.request(Rare::Spare),
             Event::TrimDue => self.request(Rare::Trim),
             Event::MergeDue => self.request(Rare::MergeStaged),
+            Event::IndexingDue => self.request(Rare::Indexing),
             Event::Relieved => {
                 self.tell_listeners();
                 self.writable.send_replace(());
@@ -118,6 +128,7 @@ impl Shared {
                         tracing::info!("the disk has room again");
                         self.request(Rare::Backfill);
                         self.request(Rare::MergeStaged);
+                        self.request(Rare::Indexing);
                     }
                     Err(refusal) => tracing::error!("{refusal}"),
                 }
@@ -244,12 +255,13 @@ impl Shared {
                 }
                 _ => {}
             },
-            Rare::Backfill => {
+            Rare::Backfill | Rare::Indexing => {
                 let began = Instant::now();
-                if self.replica.backfill() == Ok(true) {
+                let work = if matches!(step, Rare::Backfill) { Replica::backfill } else { Replica::build_indexes };
+                if work(&self.replica) == Ok(true) {
                     // Half of the store's time is left to clients' writes.
                     std::thread::sleep(began.elapsed());
-                    self.request(Rare::Backfill);
+                    self.request(step);
                 }
             }
         });

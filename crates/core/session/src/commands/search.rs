@@ -1,0 +1,186 @@
+//! The `FT` commands: indexes, which belong to the cluster's settings, and queries.
+
+mod answer;
+mod gathering;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use answer::Asking;
+use cellmesh_crdt::{Blob, Now, Position};
+use cellmesh_query::{Form, Positions, Schema};
+use cellmesh_resp::Reply;
+use gathering::Gathering;
+use itertools::Itertools;
+
+use super::{SYNTAX, acl, error, keyword};
+use crate::access::User;
+use crate::connection::{Next, Port, Session};
+use crate::forward::{Failure, Job};
+use crate::settings::{Edit, UNKNOWN_INDEX, index_definitions};
+use crate::work::{Scope, Search, Work, encode_request, stretches_of};
+
+const CREATE: &[u8] = b"ft.create";
+const DROP: &[u8] = b"ft.dropindex";
+const NAME_BYTES_MAX: usize = 512;
+/// How long `FT.INFO` goes on counting an index's keys.
+const COUNTING_TIME_MAX: Duration = Duration::from_secs(1);
+const DELETIONS_AT_ONCE: usize = 256;
+
+fn schema_of(session: &Session, name: &[u8]) -> Result<Arc<Schema>, Reply> {
+    let settings = session.service.executor.users.settings();
+    let found = index_definitions(&settings).find(|(known, _)| known.as_bytes() == name);
+    Schema::from_definition(found.ok_or(error(UNKNOWN_INDEX))?.1).map(Arc::new).map_err(Reply::error)
+}
+
+pub(super) fn query(session: &mut Session, args: &[&[u8]], form: Form) -> Result<Next, Reply> {
+    let asking = Asking::new(session, schema_of(session, args[0])?, form, &args[1..])?;
+    Ok(session.task(async |port| Ok(asking.answer(port).await?.into())))
+}
+
+pub(super) fn list(session: &mut Session, _: &[&[u8]], _: Now) -> Result<Next, Reply> {
+    let settings = session.service.executor.users.settings();
+    Ok(Reply::Set(index_definitions(&settings).map(|(name, _)| Reply::bulk(name)).collect()).into())
+}
+
+/// The change to the settings that a request makes, if it is `FT.CREATE` or `FT.DROPINDEX` with its name in lower case.
+pub(super) fn index_edit(request: &[&[u8]]) -> Option<Result<Edit, String>> {
+    let name = |name: &[u8]| {
+        let name = str::from_utf8(name).ok().filter(|name| (1..=NAME_BYTES_MAX).contains(&name.len()));
+        name.map(String::from).ok_or_else(|| format!("ERR an index's name is 1 to {NAME_BYTES_MAX} bytes of UTF-8"))
+    };
+    match request {
+        [CREATE, index, words @ ..] => Some(
+            Schema::parse(words).and_then(|schema| Ok(Edit::CreateIndex(name(index)?, schema.definition().clone()))),
+        ),
+        [DROP, index] => Some(name(index).map(Edit::DropIndex)),
+        _ => None,
+    }
+}
+
+/// An index costs every writer of its keys, and its loss every reader.
+fn check_owner(user: Option<&User>, schema: &Schema) -> Result<(), Reply> {
+    let owns = |prefix: &Blob| user.is_some_and(|user| user.rules().allow_writes_under(prefix));
+    let refusal = error("NOPERM No permissions to access all keys of the index");
+    schema.prefixes().iter().all(owns).then_some(()).ok_or(refusal)
+}
+
+fn change(session: &mut Session, request: &[&[u8]], doomed: Option<Asking>, now: Now) -> Result<Next, Reply> {
+    let edit = index_edit(request).ok_or(SYNTAX)?.map_err(Reply::error)?;
+    let request = request.iter().copied().map(Blob::from).collect();
+    acl::change_and(session, (edit, request), now, async move |port| match doomed {
+        Some(asking) => delete_keys(&port, asking).await.map_err(|failure| {
+            format!("UNCERTAIN the index is dropped, but some of its keys may be left: {failure}").into()
+        }),
+        None => Ok(()),
+    })
+}
+
+pub(super) fn create(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Next, Reply> {
+    check_owner(session.user.as_deref(), &Schema::parse(&args[1..]).map_err(Reply::error)?)?;
+    change(session, &[&[CREATE], args].concat(), None, now)
+}
+
+pub(super) fn drop_index(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Next, Reply> {
+    let schema = schema_of(session, args[0])?;
+    check_owner(session.user.as_deref(), &schema)?;
+    let doomed = match args {
+        [_] => None,
+        [_, option] if keyword(option) == "dd" => {
+            session.service.executor.check_flush(0).map_err(|_| {
+                error("ERR FT.DROPINDEX with DD is off, since it deletes keys of every cell; see MESH FLUSH ON")
+            })?;
+            let delete = cellmesh_types::Command::find(b"del").expect("DEL is a data command");
+            session
+                .user
+                .iter()
+                .try_for_each(|user| user.check(crate::access::Action::of(delete)))
+                .map_err(Reply::error)?;
+            let asking = Asking::new(session, schema.clone(), Form::Aggregate, &[b"*"])?;
+            Some(Asking { positions: schema.positions(), ..asking })
+        }
+        _ => return Err(SYNTAX),
+    };
+    change(session, &[DROP, args[0]], doomed, now)
+}
+
+async fn delete_keys(port: &Port, Asking { search, positions, .. }: Asking) -> Result<(), Failure> {
+    port.renew_deadline();
+    let mut gathering = Gathering::new(port, Search { scope: Scope::All, is_strict: false, ..search }, positions);
+    while !gathering.is_done() {
+        let keys =
+            gathering.round().await?.into_iter().flat_map(|table| table.into_rows()).map(|row| row.key).collect_vec();
+        for keys in keys.chunks(DELETIONS_AT_ONCE) {
+            let job = |key: &Blob| Job {
+                is_write: true,
+                ..Job::read(Work::Command(encode_request(&[b"del", key])), Position::of(key))
+            };
+            for outcome in port.run_all(keys.iter().map(job).collect()).await {
+                if let Some(reason) = outcome.into_reply()?.strip_prefix(b"-") {
+                    return Err(String::from_utf8_lossy(reason.trim_ascii()).into_owned().into());
+                }
+            }
+            port.renew_deadline();
+        }
+    }
+    Ok(())
+}
+
+/// Libraries ask only to learn whether the index exists, so it answers also if some of its ranges are out of reach.
+pub(super) fn info(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Next, Reply> {
+    let (schema, name) = (schema_of(session, args[0])?, String::from_utf8_lossy(args[0]).into_owned());
+    let count = |words: &[&[u8]]| Asking::new(session, schema.clone(), Form::Search, words);
+    let (whole, held) = (count(&[b"*", b"LIMIT", b"0", b"0"])?, count(&[b"*", b"LIMIT", b"0", b"0", b"HELD"])?);
+    Ok(session.task(async move |port| {
+        let is_narrower = held.positions != whole.positions;
+        let state = match survey(&port, whole).await {
+            Err(_) if is_narrower => survey(&port, held).await,
+            state => state,
+        };
+        let State { key_count, indexed_share, behind_seconds } = state.unwrap_or_else(|partial| partial);
+        let fields = [
+            ("num_docs", key_count.map_or(Reply::Null, |count| Reply::count(count as usize))),
+            ("indexing", (indexed_share < 1.0).into()),
+            ("percent_indexed", Reply::Double(indexed_share)),
+            ("behind_seconds", Reply::count(behind_seconds as usize)),
+            ("hash_indexing_failures", Reply::count(0)),
+        ];
+        Ok(schema.describe(&name, fields).into())
+    }))
+}
+
+/// That of an index at the replicas that would answer a query.
+struct State {
+    /// Unless counting takes too long.
+    key_count: Option<u64>,
+    indexed_share: f64,
+    behind_seconds: u64,
+}
+
+/// The error has what this cell can say by itself.
+async fn survey(port: &Port, Asking { search, positions, .. }: Asking) -> Result<State, State> {
+    port.renew_deadline();
+    let (began, own_unindexed) = (port.now().uptime, port.service.executor.replica.unindexed(&search.definition));
+    let indexed_share = |unindexed: &Positions| {
+        let share = |positions: &Positions| stretches_of(positions).map(|stretch| stretch.share()).sum::<f64>();
+        let lacking = share(&(unindexed & &positions));
+        // A small tag is a part of the ring that no float could tell from none.
+        if lacking > 0.0 { (1.0 - lacking / share(&positions)).clamp(0.0, 0.99) } else { 1.0 }
+    };
+    let search = Search { is_strict: false, asks_how_far_behind: true, ..search };
+    let (mut gathering, mut key_count) = (Gathering::new(port, search, positions.clone()), 0_u64);
+    let mut has_failed = false;
+    while !gathering.is_done() && !has_failed && port.now().uptime < began + COUNTING_TIME_MAX {
+        match gathering.round().await {
+            Ok(tables) => key_count = tables.iter().fold(key_count, |sum, table| sum.saturating_add(table.count)),
+            Err(_) => has_failed = true,
+        }
+    }
+    gathering.unindexed.extend(own_unindexed.into_iter().flatten());
+    let state = State {
+        key_count: (gathering.is_done() && !has_failed).then_some(key_count),
+        indexed_share: indexed_share(&gathering.unindexed),
+        behind_seconds: gathering.behind_seconds,
+    };
+    if has_failed { Err(state) } else { Ok(state) }
+}

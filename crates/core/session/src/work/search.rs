@@ -1,0 +1,220 @@
+//! One step of a query, over all the ranges that its cell asks this replica for.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cellmesh_crdt::{Blob, Key, Knowledge, Now, Packed, Position};
+use cellmesh_map::Stretch;
+use cellmesh_query::{Form, Pace, Positions, Query, Schema, Site, Step, Table};
+use cellmesh_replica::{Access, Lsn, Refusal};
+use cellmesh_types::glob_matches;
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use super::{Caller, Executor, Ran, Stop};
+use crate::access::User;
+use crate::commands::Builtin;
+
+/// The clock is read once for so much work.
+const WORK_PER_LOOK: usize = 1024;
+
+/// What is asked. The query comes as the client's words, so one parser checks it everywhere.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Search {
+    pub definition: Blob,
+    pub form: Form,
+    /// The arguments after the index's name, as a RESP request.
+    pub words: Blob,
+    /// Each lies in one range, by the asking cell's map.
+    #[serde(deserialize_with = "cellmesh_forward::metered_list")]
+    pub stretches: Vec<Stretch>,
+    pub scope: Scope,
+    /// The patterns of the keys that the client's user may read, unless those are all.
+    pub readable: Option<Patterns>,
+    /// Rows come with their content if they are so many at most.
+    pub shown_max: usize,
+    /// The step pauses once its rows take this much.
+    pub pause_bytes: usize,
+    /// Whether it must wait while a backlog lies in the stretches.
+    pub is_strict: bool,
+    pub asks_how_far_behind: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Patterns(#[serde(deserialize_with = "cellmesh_forward::metered_list")] pub Vec<Blob>);
+
+/// Which keys of the stretches a step judges.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Scope {
+    /// It hands back what is unindexed, unless that is little.
+    Indexed,
+    /// The same, in place of a replica that knew this much.
+    InPlaceOf(#[serde(with = "Packed")] Knowledge),
+    /// It reads every key where it has no index.
+    All,
+    Keys(#[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<Blob>),
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Found {
+    pub table: Table,
+    /// Where it has judged every key.
+    pub judged: Vec<Stretch>,
+    /// Where it has no index, whether it has judged the keys there or not.
+    pub unindexed: Vec<Stretch>,
+    /// If it hands those back: about how many bytes it has there, and what it knows of them.
+    pub handed_back: Option<(u64, KnowledgeThere)>,
+    /// Whether the step was not taken, because the replica lacks writes.
+    pub is_put_off: bool,
+    pub behind_seconds: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct KnowledgeThere(#[serde(with = "Packed")] pub Knowledge);
+
+pub(crate) fn positions_of<'a>(stretches: impl IntoIterator<Item = &'a Stretch>) -> Positions {
+    stretches.into_iter().map(|stretch| stretch.start.0..=stretch.end.0).collect()
+}
+
+pub(crate) fn stretches_of(positions: &Positions) -> impl Iterator<Item = Stretch> {
+    positions.iter().map(|range| Stretch { start: Position(*range.start()), end: Position(*range.end()) })
+}
+
+pub(crate) fn too_slow(time_max: Duration) -> String {
+    format!("ERR the query has passed its time limit of {time_max:?}; narrow it")
+}
+
+pub(crate) fn too_large(bytes_max: usize) -> String {
+    format!("ERR the query needs more than its limit of {bytes_max} bytes; ask for fewer rows or groups")
+}
+
+/// This cell, for one step.
+struct Here<'a> {
+    executor: &'a Executor,
+    search: &'a Search,
+    /// A field cell is not believed about its user's rights.
+    user: Option<&'a User>,
+    now: Now,
+    began: Duration,
+    work: usize,
+    look_at_work: usize,
+    pace: Pace,
+    lsn: Lsn,
+}
+
+impl Site for Here<'_> {
+    #[inline]
+    fn may_read(&self, key: &[u8]) -> bool {
+        self.search.readable.as_ref().is_none_or(|patterns| patterns.0.iter().any(|pattern| glob_matches(pattern, key)))
+            && self.user.is_none_or(|user| user.may_read(key))
+    }
+
+    fn read(&mut self, key: &[u8], look: &mut dyn FnMut(&mut dyn Key)) -> Result<(), Refusal> {
+        let executed = self.executor.ahead.execute(&[key], Access::Browse, self.now, |locked, _| look(locked[0]))?;
+        self.lsn = self.lsn.max(executed.lsn);
+        Ok(())
+    }
+
+    #[inline]
+    fn pace(&mut self, work: usize, bytes: usize) -> Pace {
+        let limits = &self.executor.config.query;
+        self.work += work;
+        if self.work >= self.look_at_work {
+            self.look_at_work = self.work + WORK_PER_LOOK;
+            self.pace = match self.executor.host.uptime(self.now).saturating_sub(self.began) {
+                taken if taken > limits.step_time_max => Pace::GiveUp,
+                taken if taken > limits.step_time => Pace::Pause,
+                _ => Pace::GoOn,
+            };
+        }
+        let is_enough = self.work > limits.step_work || bytes > self.search.pause_bytes;
+        if is_enough && self.pace == Pace::GoOn { Pace::Pause } else { self.pace }
+    }
+}
+
+impl Executor {
+    pub(super) fn search(&self, search: &Search, caller: Caller, now: Now) -> Result<Ran, Stop> {
+        let table = self.table.load();
+        let stretches = search.stretches.iter().map(|stretch| table.clip(*stretch)).collect_vec();
+        let starts = stretches.iter().map(|stretch| stretch.start).collect_vec();
+        let mut ends = stretches.iter().flat_map(|stretch| [stretch.start, stretch.end]);
+        self.permit(caller, Some(&mut ends), |user| user.check(Builtin::query_action(search.form)))?;
+        let is_served = || stretches.iter().all(|it| self.view.load().served.gaps(&it.span()).next().is_none());
+        if !is_served() {
+            return Err(Stop::NotServed);
+        }
+        let has_backlog = || !stretches.iter().all(|stretch| self.ahead.is_complete(&stretch.span()));
+        let lacks_writes = match &search.scope {
+            Scope::InPlaceOf(known) => !self.knowledge_in(stretches.iter().copied()).covers_all(known),
+            _ => false,
+        };
+        if lacks_writes || (search.is_strict && has_backlog()) {
+            return Ok(Ran::value(&Found { is_put_off: true, ..Found::default() }, Lsn::default(), &[]));
+        }
+        let behind_seconds = if search.asks_how_far_behind && has_backlog() { self.backlog_seconds() } else { 0 };
+        let user = caller.user.filter(|user| !caller.is_trusted && !user.may_use_all_keys(false));
+        let (began, pace, lsn) = (self.host.uptime(now), Pace::GoOn, Lsn::default());
+        let mut here =
+            Here { executor: self, search, user, now, began, work: 0, look_at_work: WORK_PER_LOOK, pace, lsn };
+        let limits = &self.config.query;
+        let found =
+            self.take_step(&parse(search)?, positions_of(&stretches), &mut here).map_err(|stop| match stop {
+                cellmesh_query::Stop::Refused(refusal) => Stop::from(refusal),
+                cellmesh_query::Stop::TooSlow => too_slow(limits.step_time_max).into(),
+                cellmesh_query::Stop::TooLarge => too_large(limits.bytes_max).into(),
+            })?;
+        // A range that was dropped meanwhile must not pass for an empty one.
+        if !is_served() {
+            return Err(Stop::NotServed);
+        }
+        Ok(Ran::value(&Found { behind_seconds, ..found }, here.lsn, &starts))
+    }
+
+    fn take_step(&self, query: &Query, mut asked: Positions, here: &mut Here) -> Result<Found, cellmesh_query::Stop> {
+        let (search, clock_ms, mut found) = (here.search, here.now.unix_ms, Found::default());
+        let mut step = Step::new(query, here, clock_ms, self.config.query.bytes_max);
+        if let Scope::Keys(keys) = &search.scope {
+            step.judge_keys(keys.iter().unique().filter(|key| asked.contains(&Position::of(key).0)))?;
+            return Ok(Found {
+                table: step.finish(None, usize::MAX)?,
+                judged: stretches_of(&asked).collect(),
+                ..found
+            });
+        }
+        // These first, since a key leaves them once the replica has it.
+        let fetched = stretches_of(&asked).flat_map(|stretch| self.ahead.keys(stretch.positions(), usize::MAX));
+        let view = step.view(&self.replica, &asked, fetched.collect())?;
+        found.unindexed = stretches_of(&(&asked & &view.unindexed)).collect();
+        let unindexed_bytes = found.unindexed.iter().map(|stretch| self.replica.bytes_in(stretch.positions())).sum();
+        if unindexed_bytes > self.config.query.unindexed_bytes_usual && !matches!(search.scope, Scope::All) {
+            found.unindexed.iter().for_each(|stretch| asked.remove(stretch.start.0..=stretch.end.0));
+            found.handed_back =
+                Some((unindexed_bytes, KnowledgeThere(self.knowledge_in(found.unindexed.iter().copied()))));
+        }
+        step.judge(&view, &asked)?.into_iter().for_each(|rest| asked.remove(rest));
+        Ok(Found {
+            table: step.finish(Some(&view), search.shown_max)?,
+            judged: stretches_of(&asked).collect(),
+            ..found
+        })
+    }
+
+    fn knowledge_in(&self, stretches: impl Iterator<Item = Stretch>) -> Knowledge {
+        let mut known = Knowledge::default();
+        stretches.for_each(|stretch| known.join(&self.knowledge_shown(&stretch.span()).within(&stretch.span())));
+        known
+    }
+
+    /// About how long its slowest link still needs, given that there is a backlog.
+    fn backlog_seconds(&self) -> u64 {
+        let status = self.host.status();
+        let links = status.get("links").and_then(|links| links.as_array()).into_iter().flatten();
+        links.filter_map(|link| link["backlog_seconds"].as_u64()).fold(1, u64::max)
+    }
+}
+
+fn parse(search: &Search) -> Result<Query, String> {
+    let request = cellmesh_resp::RequestParser::parse_first(Default::default(), &search.words);
+    let words = request.ok_or("ERR a forwarded query is malformed")?.args;
+    Query::parse(Arc::new(Schema::from_definition(&search.definition)?), search.form, &words)
+}
