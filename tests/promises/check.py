@@ -129,6 +129,7 @@ class Run:
         for watcher in watchers:
             watcher.cancel()
         self.cluster.notice_exits()
+        self.cluster.notice_missing_payloads()
         record.exits += self.cluster.exits
         record.peak_bytes = self.cluster.peak_bytes()
         record.links_up = [link for link in self.cluster.links_up() if link[0] > record.start]

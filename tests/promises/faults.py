@@ -452,6 +452,7 @@ class Faults:
                 content = bytearray(file.read_bytes())
                 at = self.rng.randrange(len(content.rstrip(b"\0")))
                 content[at] ^= 0x10
+                self.cluster.damaged.add(cell)
                 file.write_bytes(content)
                 fault.note = f"{file.name} at {at}"
                 await self.cluster.start(cell)

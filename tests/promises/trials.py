@@ -25,7 +25,7 @@ from trials_operators import flushing, undelete
 from trials_overload import overload
 from trials_queues import queues
 from trials_relays import relays
-from trials_returns import bulk_return
+from trials_returns import bulk_return, convoy
 from trials_users import revoking, roster
 from trials_whole import whole, whole_or_lost
 
@@ -291,6 +291,7 @@ TRIALS: dict[str, Callable[[Trial], Awaitable[None]]] = {
             roster,
             revoking,
             bulk_return,
+            convoy,
             bulk_move,
             queues,
         ),

@@ -42,7 +42,8 @@ async def own_cluster(
     try:
         yield cluster, names
         cluster.notice_exits()
-        trial.equal("P38", "the cells that ended by themselves", cluster.exits, [])
+        cluster.notice_missing_payloads()
+        trial.equal("P38", "the cells that failed by themselves", cluster.exits, [])
     finally:
         await cluster.close()
         shutil.rmtree(folder)
@@ -127,6 +128,7 @@ async def damage(trial: Trial) -> None:
         await cluster.stop(FIELD)
         tables = list(cluster.data(FIELD).glob("store/*.sst"))
         trial.holds("P49", tables, "the store has no table to damage")
+        cluster.damaged.add(FIELD)
         for table in tables:
             content = bytearray(table.read_bytes())
             content[len(content) // 2] ^= 0x10

@@ -74,6 +74,7 @@ async def lost_payloads(trial: Trial) -> None:
             due = dict(zip(reads, await ask_all(FIELD, reads), strict=True))
             await asyncio.sleep(12)  # until the store has been flushed
             await cluster.stop(FIELD)
+            cluster.damaged.add(FIELD)
             trial.holds("P60", damage_values(cluster.data(FIELD) / "store", trial.rng), "no file has large values")
             await cluster.start(FIELD)
             for _ in range(20):  # The cell restarts when it finds the damage.

@@ -6,11 +6,12 @@ import json
 import random
 from collections import Counter
 
-from resp import BROKEN, Command, Connection, Error, ask_all
+from cluster import mesh
+from resp import BROKEN, Command, Connection, Error, ask, ask_all
 from trial import Trial, served
 from trials_apart import CORE, FIELD, level, own_cluster, start_all
 
-OLD, NEW = 10_000, 30_000
+OLD, NEW, CONVOY = 10_000, 30_000, 80_000
 WORDS = [f"{word}{i}" for word in ("pallet", "berth", "rice", "crane") for i in range(200)]
 
 
@@ -100,3 +101,29 @@ async def bulk_return(trial: Trial) -> None:
             trial.holds("P1", is_right, f"{name(number)} ends as {reply!s:.80}, with {least} due")
         for cell in cells:
             trial.equal("P25", f"DBSIZE at {cell}", await served(cell, "DBSIZE"), OLD + NEW - len(deleted))
+
+
+async def convoy(trial: Trial) -> None:
+    """After a restart, several ships bring documents to all homes of a range at once, while that moves."""
+    async with own_cluster(trial, cores=5, fields=4) as (cluster, cells):
+        cores, ships = cells[:5], cells[5:]
+        await start_all(trial, cluster, cells)
+        await served(CORE, "MESH", "BALANCE", "OFF")
+        await asyncio.gather(*map(cluster.stop, cores))
+        creations = [create(number) for number in range(CONVOY)]
+        await asyncio.gather(*(send(ship, creations[i :: len(ships)]) for i, ship in enumerate(ships)))
+        await asyncio.gather(*map(cluster.stop, ships))
+        await start_all(trial, cluster, cores)
+        for core in cores:
+            cluster.lag_knob(core).write_bytes(bytes(trial.rng.choice((0, 20, 60))))
+        await asyncio.gather(*map(cluster.start, ships))
+        for _ in range(20):
+            if place := await mesh(CORE, "LOCATE", name(0)):
+                await ask(CORE, "MESH", "MOVE", place["slot"], *trial.rng.sample(cores, 2))
+            await asyncio.sleep(0.3)
+        await level(trial, cells)
+        for cell in (await mesh(CORE, "LOCATE", name(0)))["replicas"]:
+            replies = await send(cell, [("JSON.GET", command[1]) for command in creations])
+            for command, reply in zip(creations, replies, strict=True):
+                is_right = str(reply).startswith("{") and json.loads(str(reply)) == json.loads(str(command[3]))
+                trial.holds("P1", is_right, f"{command[1]} ends as {reply!s:.80} at {cell}")
