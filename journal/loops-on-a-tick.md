@@ -27,6 +27,9 @@ Five depots at 30,000 requests a second, four clusters side by side on a shared 
 
 **That is about a tenth, and hardly above the noise.** The machine was so crowded that loops woke only about once a millisecond with no tick. No run was made on a quiet one, where both the gain and the added wait should be larger.
 
+In the calm of a storm at 150,000 a second, the six depots went from 12.2 processors to 9.3 to 10.2, but p50 from 3.7 ms to 9 to 14. That build also shipped and spaced its commits,
+and compilers filled the machine, so neither change can be put down to the tick alone.
+
 ## Smaller changes
 
 None was timed by itself.
@@ -41,7 +44,7 @@ None was timed by itself.
 
 ## Taken back
 
-Six depots on a crowded machine once refused half of their requests for minutes, with their loops using 0.4 of a processor each. The cause was not isolated, and these two were suspects.
+Six depots on a crowded machine once refused half of their requests for minutes, with their loops using 0.4 of a processor each. The cause was not isolated, and these two were suspects. A later run, on a machine as full, still refused as many.
 
 | change | what is wrong with it |
 | --- | --- |

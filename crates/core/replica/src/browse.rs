@@ -97,8 +97,10 @@ impl Replica {
     }
 
     /// Counts a command that another cell runs, so that its key can stand out here too. The balancer does not see it.
+    ///
+    /// A figure is not worth waiting for a merge, so a busy shard goes without.
     pub fn count_forwarded(&self, position: Position, key: &[u8], now: Now) {
-        self.cache.lock(position).ledger.hot.count_named_use(position, key, now.uptime.as_secs() as u32);
+        self.cache.count_named_use(position, key, now.uptime.as_secs() as u32);
     }
 
     /// The keys that stood out in the last whole second, the most used first, each with at least how often it was used.

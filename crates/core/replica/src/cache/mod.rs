@@ -232,6 +232,12 @@ impl Cache {
         })
     }
 
+    pub fn count_named_use(&self, position: Position, key: &[u8], second: u32) {
+        if let Some(mut shard) = self.shards[self.index(position)].try_lock() {
+            shard.ledger.hot.count_named_use(position, key, second);
+        }
+    }
+
     pub fn use_count(&self) -> u64 {
         for (index, shard) in self.shards_at_hand() {
             self.use_counts[index].store(shard.ledger.use_count, Ordering::Relaxed);
