@@ -42,11 +42,7 @@ counts. The parts were not timed one by one, and the later build also has other 
 
 | option | why not |
 | --- | --- |
-| Each writer sends to all homes directly | It makes no fewer merges. Ten homes would use 45 links for 9, each with its own windows, and a frame would have to wait for the others that it builds on. |
-| Shipping the log's bytes | Publishing, sending and unpacking are now 8% of the six cells' time together, and this could spare only a part of that. It would need a second way to merge, and would send a hot key once for each write. |
 | One encoding of a window for all links | Each link's stream names actors, vectors and parts by what it has already carried, which is what keeps a ship's bytes low. Records are shared until then. |
-| Spacing commits out | A trial of 2 ms saved 2% of the time, and every write would wait for it. |
 | A return whose bytes do not follow the number of holds | A ship with 300 tags sends 33 kB and gets 29 kB, against 2 kB each way with one. The mesh, sync and reading ahead each name all spans, and each would need digests. |
 
-**The price.** A home that dies takes up to 75 ms of unsent writes with it, where it took 50, or 25 ms against 4 to 25 among a few
-depots. A link counts as slow after 0.5 s in place of 0.3, since a confirmation may wait for three beats.
+[Shipping the log](shipping-the-log.md) and [spacing commits](spacing-commits.md) came later, and have the present gaps and their price.

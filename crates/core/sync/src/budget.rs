@@ -78,7 +78,7 @@ impl Budget {
 
     /// How much of one link's shipments may wait. Merge the [`Arrivals`] well before they take that much.
     pub fn shipped_bytes_max(&self) -> usize {
-        (self.bytes / 32).clamp(256 << 10, 8 << 20).min(self.bytes)
+        (self.bytes / 16).clamp(256 << 10, 16 << 20).min(self.bytes)
     }
 
     /// The link that writers have outrun for longest.

@@ -26,6 +26,7 @@ pub(super) fn cursors(
     let published = replica.published();
     let (mut current, mut search) = (RangeMap::new(), Search::default());
     let mut blank = Spans::new();
+    search.is_in_core = config.is_in_core;
     search.units = config.keeps_transactions_whole.then(HashSet::new);
     for (piece, mine, theirs) in overlay(&published.knowledge, theirs, span) {
         if theirs.covers(&mine) {
@@ -79,6 +80,7 @@ struct Search {
     units: Option<HashSet<(Position, Blob)>>,
     repeated_bytes: usize,
     has_transaction: bool,
+    is_in_core: bool,
 }
 
 impl Search {
@@ -90,6 +92,13 @@ impl Search {
                     continue;
                 }
                 Origin::Frame { source, upto, .. } if *source == peer && theirs.covers(upto) => (),
+                // A home that has missed one stream has the others. A sweep to spare those would burden two busy homes.
+                _ if self.is_in_core
+                    && record.is_shipped
+                    && record.after.beyond(&record.before).all(|dot| theirs.has(dot)) =>
+                {
+                    ()
+                }
                 _ => KeyDelta::all_within(&record.keys, &piece).for_each(|delta| self.weigh(&delta, &theirs)),
             }
             self.has_transaction |= record.has_transaction && self.units.is_some();

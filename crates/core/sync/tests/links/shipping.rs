@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cellmesh_crdt::Spans;
-use cellmesh_sim::TaskKind;
+use cellmesh_sim::{SimLane, TaskKind};
 use cellmesh_sync::{Budget, Counters};
 
 use crate::costs::LONG_HISTORY;
@@ -89,4 +89,14 @@ fn a_stream_that_overflowed_begins_again() {
     net.catch_up();
     assert!(total(&net, |it| it.claims_sent) > claims);
     assert_eq!(total(&net, |it| it.frames_rejected), rejected);
+}
+
+#[test]
+fn a_shipment_that_is_a_little_late_costs_no_rejection() {
+    let mut net = homes(64 << 20);
+    let until = net.now + Duration::from_millis(150);
+    net.hold_back(1, 2, &[SimLane::SyncControl], until);
+    contend(&mut net, 100);
+    net.catch_up();
+    assert_eq!(total(&net, |it| it.frames_rejected), 0);
 }
