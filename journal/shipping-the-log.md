@@ -49,6 +49,8 @@ had a saturated machine, and did not tell whether that was chance. The changes f
 
 - A home that got a peer's write by shipment before their link started never learned that the peer had it. It now claims the peer's own writes too. Seed 109 found it.
 - On a starved machine a claim can overtake a third home's shipment. It now waits 0.3 s, and what the peer was shipped does not count towards choosing a sweep.
+- A window that the peer mostly had already was given up for a sweep, as suits a courier. Beside shipments that is true of nearly every window with items, and depots swept each other in a calm storm.
+- Claims weigh nothing, so a starved home slowed no writer, and lacked nine tenths of the writes. A link now claims only half of what its peer can keep, and sends whole frames beyond that.
 
 **The price.** Under steady writes, another home shows a write up to 0.1 s later, or 0.25 s among many depots, unless a request waits for it. A field link adds up to 1.5 s, where it added 0.9.
 Each home squeezes a document for itself. A link counts as slow after 0.75 s.

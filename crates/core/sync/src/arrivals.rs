@@ -56,10 +56,16 @@ struct Unread {
 #[derive(Default)]
 struct Unmerged {
     follower: Option<Follower>,
-    /// Each with when it was made.
-    frames: VecDeque<(Frame, Duration)>,
+    frames: VecDeque<Waiting>,
     reopen_at: Option<Duration>,
     back_off: BackOff,
+}
+
+struct Waiting {
+    frame: Frame,
+    made_at: Duration,
+    /// It is weighed when it first has to wait.
+    weight: Option<usize>,
 }
 
 impl Carrier for Dock {
@@ -181,7 +187,11 @@ impl Arrivals {
             }
         }
         let is_taken = |frame: &Frame| spans.gaps(&frame.span).next().is_none();
-        frames.extend(follower.take_frames().into_iter().filter(is_taken).map(|frame| (frame, now)));
+        frames.extend(follower.take_frames().into_iter().filter(is_taken).map(|frame| Waiting {
+            frame,
+            made_at: now,
+            weight: None,
+        }));
         if reopen_at.take_if(|at| *at <= now).is_some() {
             dock.post.send(wire::encode(&Message::ShipAnew));
         }
@@ -189,14 +199,9 @@ impl Arrivals {
 }
 
 /// Returns whether any was merged. Those that must wait stay, for a while.
-fn merge_frames(
-    dock: &Dock,
-    frames: &mut VecDeque<(Frame, Duration)>,
-    replica: &Replica,
-    now: Now,
-) -> Result<bool, Refusal> {
+fn merge_frames(dock: &Dock, frames: &mut VecDeque<Waiting>, replica: &Replica, now: Now) -> Result<bool, Refusal> {
     let (mut blocked, mut kept_weight, mut outcome) = (Spans::new(), 0, Ok(false));
-    frames.retain(|(frame, made_at)| {
+    frames.retain_mut(|Waiting { frame, made_at, weight }| {
         if outcome.is_ok() && !blocked.overlaps(&frame.span) {
             match replica.accept_by(Course::Shipped, frame, dock.source, now) {
                 Ok(Verdict::Accepted(_) | Verdict::Staged { .. }) => {
@@ -212,7 +217,7 @@ fn merge_frames(
                 Err(refusal) => outcome = Err(refusal),
             }
         }
-        kept_weight += weight::of_frame(frame);
+        kept_weight += *weight.get_or_insert_with(|| weight::of_frame(frame));
         kept_weight <= WEIGHT_PER_BYTE * dock.bytes_max && now.uptime < *made_at + WAIT_MAX
     });
     outcome

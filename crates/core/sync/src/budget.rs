@@ -122,6 +122,10 @@ impl Share {
         &self.budget.arrivals
     }
 
+    pub fn shipped_bytes_max(&self) -> usize {
+        self.budget.shipped_bytes_max()
+    }
+
     pub fn spool(&self) -> Arc<Spool> {
         self.budget.spool.clone()
     }

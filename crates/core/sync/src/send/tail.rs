@@ -174,7 +174,7 @@ impl Tail {
             Origin::Drop | Origin::Retraction | Origin::Ingested => return false,
             Origin::Local | Origin::Frame { swept: false, .. } => {
                 // A shipment would not outlast its wait for a backlog.
-                let is_trusted = || self.claims.is_trusted(span) && !self.queue.overlaps(span);
+                let mut is_trusted = || !self.queue.overlaps(span) && self.claims.admit(record, span);
                 // The peer's own is claimed too, since only a frame or its confirmation tells this end what the peer has.
                 if !(is_shipped && (echo.is_some() || is_trusted()) && self.window.claim(span, &record.after)) {
                     self.has_sole_copy |= record.origin == Origin::Local && !is_shipped && !record.keys.is_empty();

@@ -71,18 +71,20 @@ fn a_saved_write_reaches_both_other_homes_though_its_cell_does_nothing_more() {
 fn writes_that_one_home_was_not_shipped_reach_it_in_frames() {
     let mut net = homes(64 << 20);
     net.cut(1, 2);
-    contend(&mut net, 400);
+    contend(&mut net, 150);
+    let rejected = total(&net, |it| it.frames_rejected);
+    contend(&mut net, 250);
     assert!(net.catch_up() < Duration::from_secs(1));
-    assert!((1..40).contains(&total(&net, |it| it.frames_rejected)));
+    assert!(rejected > 0 && total(&net, |it| it.frames_rejected) == rejected);
 }
 
 #[test]
-fn a_stream_that_overflowed_begins_again() {
+fn a_stream_that_overflowed_costs_no_rejection_and_begins_again() {
     let mut net = homes(1 << 20);
     (0..40).for_each(|key| net.set(1, &format!("large-{key}"), &[key; 30_000]));
     net.catch_up();
     let rejected = total(&net, |it| it.frames_rejected);
-    assert!(rejected > 0);
+    assert_eq!(rejected, 0);
     net.run(Duration::from_secs(4));
     let claims = total(&net, |it| it.claims_sent);
     contend(&mut net, 100);
@@ -99,4 +101,18 @@ fn a_shipment_that_is_a_little_late_costs_no_rejection() {
     contend(&mut net, 100);
     net.catch_up();
     assert_eq!(total(&net, |it| it.frames_rejected), 0);
+}
+
+#[test]
+fn homes_do_not_sweep_each_other_because_windows_repeat_shipments() {
+    let mut net = homes(64 << 20);
+    let chunks = total(&net, |it| it.chunks_sent);
+    for tick in 0..200_u8 {
+        (tick % 20 == 0).then(|| net.cells[0].replica.raise_own_entry());
+        (0..30).for_each(|key| net.set(key % 3, &format!("{tick}-{key}"), &[tick; 2_000]));
+        (tick % 20 == 10).then(|| net.set(0, "too large to ship", &[tick; 132_000]));
+        net.tick();
+    }
+    net.catch_up();
+    assert_eq!(total(&net, |it| it.chunks_sent), chunks);
 }

@@ -154,11 +154,11 @@ impl Shared {
 
     fn write_log(&self) -> Option<()> {
         Work::Urgent.take_up();
-        let mut spacing = Spacing::new(Instant::now());
+        let (mut spacing, mut last_write) = (Spacing::new(Instant::now()), 0);
         loop {
-            let (began, before) = (Instant::now(), self.replica.synced());
+            let (began, write) = (Instant::now(), self.replica.last_dot().sequence);
             let is_full = self.replica.write_log() == Err(Refusal::DiskFull);
-            if let count @ 1.. = self.replica.synced().0 - before.0 {
+            if let count @ 1.. = write.saturating_sub(std::mem::replace(&mut last_write, write)) {
                 std::thread::sleep(spacing.after_commit(began, count).saturating_duration_since(Instant::now()));
             }
             self.pace.wait(began + BUSY_COMMIT_GAP);
