@@ -179,7 +179,8 @@ impl World {
                 }
             }
         }
-        let ends = self.process(cell).ends.iter();
+        let may_send = !self.is_held(cell, TaskKind::Send);
+        let ends = self.process(cell).ends.iter().filter(|_| may_send);
         let posted = ends.flat_map(|(&peer, end)| end.posted.try_iter().map(move |message| (peer, message)));
         posted.collect_vec().into_iter().for_each(|(peer, it)| self.send(cell, peer, SimLane::SyncControl, it));
         for task in self.process(cell).woken.try_iter().collect_vec() {

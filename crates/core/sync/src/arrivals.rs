@@ -23,8 +23,8 @@ use crate::wire::{self, Message};
 const WAIT_MAX: Duration = Duration::from_secs(5);
 /// How soon it is tried again.
 const RETRY: Duration = Duration::from_millis(100);
-/// How long after a stream has broken off the peer is asked for a new one.
-const REOPEN_AFTER: Duration = Duration::from_secs(2);
+/// How long after a stream has broken off the peer is asked for a new one. It is of no use until frames have filled the gap.
+pub(crate) const REOPEN_AFTER: Duration = Duration::from_secs(8);
 
 /// How a link's shipments leave. They wait for no poll, so that they are out before the replies to their writes.
 pub trait Post: Send + Sync {

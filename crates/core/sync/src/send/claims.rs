@@ -8,6 +8,7 @@ use std::time::Duration;
 use cellmesh_crdt::{Span, Spans, probe};
 use cellmesh_replica::Record;
 
+use crate::arrivals::REOPEN_AFTER;
 use crate::back_off::BackOff;
 use crate::far_end::FarEnd;
 
@@ -50,7 +51,7 @@ impl Claims {
         if self.unconfirmed_bytes > self.bytes_max {
             probe!("sync: the peer fell behind with shipments");
             self.trusted.clear();
-            self.doubted_until = Some(self.back_off.fail(DOUBT_TIME, now));
+            self.doubted_until = Some(self.back_off.fail(REOPEN_AFTER + DOUBT_TIME, now));
         }
         while let Some((_, bytes)) = self.unconfirmed.pop_front_if(|(sent, _)| *sent < peer.batches_confirmed()) {
             self.unconfirmed_bytes -= bytes;

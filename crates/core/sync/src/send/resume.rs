@@ -95,10 +95,7 @@ impl Search {
                 // A home that has missed one stream has the others. A sweep to spare those would burden two busy homes.
                 _ if self.is_in_core
                     && record.is_shipped
-                    && record.after.beyond(&record.before).all(|dot| theirs.has(dot)) =>
-                {
-                    ()
-                }
+                    && record.after.beyond(&record.before).all(|dot| theirs.has(dot)) => {}
                 _ => KeyDelta::all_within(&record.keys, &piece).for_each(|delta| self.weigh(&delta, &theirs)),
             }
             self.has_transaction |= record.has_transaction && self.units.is_some();

@@ -59,9 +59,9 @@ fn calm_homes_send_each_other_no_item_in_a_frame() {
 }
 
 #[test]
-fn a_saved_write_reaches_both_other_homes_though_its_cell_does_nothing_more() {
+fn a_saved_write_reaches_both_other_homes_though_its_cell_makes_no_frame() {
     let mut net = homes(64 << 20);
-    [TaskKind::Publish, TaskKind::Send].into_iter().for_each(|kind| net.hold(1, kind, true));
+    net.hold(1, TaskKind::Publish, true);
     net.set(1, "last", b"words");
     net.run(20 * TICK);
     assert_eq!([0, 2].map(|cell| net.payloads(cell, "last")), [(); 2].map(|()| net.payloads(1, "last")));
@@ -85,7 +85,7 @@ fn a_stream_that_overflowed_costs_no_rejection_and_begins_again() {
     net.catch_up();
     let rejected = total(&net, |it| it.frames_rejected);
     assert_eq!(rejected, 0);
-    net.run(Duration::from_secs(4));
+    net.run(Duration::from_secs(12));
     let claims = total(&net, |it| it.claims_sent);
     contend(&mut net, 100);
     net.catch_up();
