@@ -178,7 +178,7 @@ compresses lightly, except for the thinnest links, in batches up to three times 
 
 ### Wire format
 
-Every message starts with the format's version. A batch of frames is laid out in columns, with keys in byte order, vectors
+Every message starts with the format's version. A batch of frames is laid out in columns, with keys in byte order unless the link has room for ring order, vectors
 as differences from the link's last ones or from what the receiver first said it knew, and actors as small numbers. A field's
 or member's name takes one byte if it is among the link's last 255.
 

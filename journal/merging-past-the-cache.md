@@ -3,13 +3,13 @@
 **Problem.** Every merged key became a decoded cache entry. One thread then found each again, encoded it, and found it once more to evict it, with none of it in the processor's cache.
 That took 2.4 µs a key, so no home could merge more than about 400,000 keys a second, however many cores it had. And a piece held up to 256 locks for all of its merge.
 
-**Decision.** A sweep's keys that are small and not cached are merged on the stack and encoded at once, with no key locked. Their rows are kept as one *bundle* for each piece, until the epoch's batch takes it as it is.
+**Decision.** A sweep's keys that are small and not cached are [spliced](splicing-rows.md) into their rows at once, with no key locked. Their rows are kept as one *bundle* for each piece, until the epoch's batch takes it as it is.
 The piece then locks its keys only to check that none was cached or stored meanwhile, and to log itself. If one was, the piece goes through the cache. A command that opens such a key takes it from its bundle.
 
 | option | result |
 | --- | --- |
 | Write the rows straight to RocksDB | It tripled the rate in a trial, but the store would no longer stand for one place in the log. Snapshots would have rows that their knowledge lacks, and the journals would miss them. |
-| Sorted files that are ingested, and no log | Leaving merges out of the log saved two thirds of the disk's bytes in a trial, but no processor time. A client's write that builds on such a merge could then be logged before it, so a crash would need a second kind of recovery. Not built. |
+| Sorted files that are ingested, and no log | Leaving merges out of the log saved two thirds of the disk's bytes in a trial, but no processor time. A client's write that builds on such a merge could then be logged before it, so a crash would need a second kind of recovery. Only [large payloads](stowing-payloads.md) go so. |
 | Bundles (chosen) | The log, the epochs, the journals and recovery are as they were. |
 
 Large keys, and the windows of a live link, still go through the cache. Their keys are likely to be used or changed again.
