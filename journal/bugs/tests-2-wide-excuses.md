@@ -64,7 +64,7 @@ than their exceptions. Refusals of stock commands, and of redis-py's requests, a
 | promises | by |
 | --- | --- |
 | P1 to P25, P29, P30, P32, P33, P38 to P40, P51, P58, P59, P64 | the judges, in every round |
-| P1, P7, P20 with much data | the trials `bulk-return` and `bulk-move`, which kill cells in mid-stream |
+| P1, P7, P20 with much data | the trials `bulk-return` and `bulk-move`, which kill cells in mid-stream, and `convoy`. That missed [merges-17](merges-17-a-payload-is-adopted-before-it-is-stored.md) in two runs of two. |
 | P26, P28, P31 | the trials `hang-up`, `parts` and `shares` |
 | P27 | `replies`: 2,500 replies that were recorded from Valkey, at a home and forwarded. It has no JSON commands. |
 | P34 to P37 | `deadlines`, `copied-ends`, `documents` and `sums` |
@@ -79,5 +79,6 @@ than their exceptions. Refusals of stock commands, and of redis-py's requests, a
 | P59 | `whole` and `whole-or-lost` too, which also have deadlines and replaced values. |
 | P60 to P68 | `lost-payloads`, `flushing`, `undelete`, `own-writes`, `overload`, `relays`, `emptying`, `roster` and `revoking` |
 | P70, P71 | `queues`. It tries neither trims nor claims. |
+| P72 | `queries`, on tags and numbers. It tries neither text, places, rights nor `STRICT`. |
 
 **Cost.** None to the cells.

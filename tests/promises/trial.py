@@ -71,7 +71,7 @@ class Trial:
         """An error must be a refusal, and needs a fault that is no change of the map."""
         if isinstance(reply, Error):
             what = f"{self.age():.1f} s in, {what} gets {reply}"
-            self.holds("P19", reply.startswith(REFUSALS), what)
+            self.holds("P19", reply.startswith((*REFUSALS, "ERR the query has passed its time limit")), what)
             self.holds("P22", any(fault.effect != "map" for fault in self.faults.record.faults), what)
         return not isinstance(reply, Error)
 

@@ -23,6 +23,7 @@ from trials_merging import deadlines, documents
 from trials_moves import bulk_move
 from trials_operators import flushing, undelete
 from trials_overload import overload
+from trials_queries import queries
 from trials_queues import queues
 from trials_relays import relays
 from trials_returns import bulk_return, convoy
@@ -294,6 +295,7 @@ TRIALS: dict[str, Callable[[Trial], Awaitable[None]]] = {
             convoy,
             bulk_move,
             queues,
+            queries,
         ),
     )
 }

@@ -20,7 +20,7 @@ class Moving:
     def __init__(self, trial: Trial, cluster: Cluster, cores: list[str]) -> None:
         self.trial, self.rng, self.cluster, self.cores = trial, trial.rng, cluster, cores
         self.saved, self.unsure, self.deleted = Counter[int](), Counter[int](), set[int]()
-        self.is_over = False
+        self.deleting, self.is_over = set[int](), False
 
     async def use(self, cell: str, mine: range) -> None:
         """Only it increments those documents."""
@@ -76,7 +76,8 @@ class Moving:
     async def delete(self, numbers: range) -> None:
         replies = await send(CORE, [("DEL", name(number)) for number in numbers])
         self.trial.equal("P22", "the replies to deletions", set(replies), {1})
-        self.deleted.update(numbers)
+        self.deleted.update(number for number, reply in zip(numbers, replies, strict=True) if reply == 1)
+        self.deleting.update(numbers)
 
 
 async def bulk_move(trial: Trial) -> None:
@@ -110,7 +111,7 @@ async def bulk_move(trial: Trial) -> None:
                 document = json.loads(str(reply)) if reply and not isinstance(reply, Error) else {}
                 is_right = document.get("text") == text(number, 0)
                 is_right = is_right and 0 <= document["n"] - moving.saved[number] <= moving.unsure[number]
-                is_right = reply is None if number in moving.deleted else is_right
+                is_right = number in moving.deleting if reply is None else is_right and number not in moving.deleted
                 trial.holds("P1", is_right, f"{name(number)} ends as {reply!s:.80} at {cell}")
             trial.equal("P35", f"a deadline at {cell}", await served(cell, "EXPIRETIME", "{east}ends"), 4_000_000_000)
             trial.equal("P25", f"DBSIZE at {cell}", await served(cell, "DBSIZE"), DOCUMENTS + 2 - len(moving.deleted))
