@@ -26,6 +26,13 @@ pub struct Config {
     pub link_idle_max: Duration,
 }
 
+impl Config {
+    /// How long deciding work waits for its leader, before another home runs it. That leaves the time to do so.
+    pub fn leader_wait(&self) -> Duration {
+        self.wait_max / 2
+    }
+}
+
 impl Default for Config {
     fn default() -> Self {
         Self {

@@ -30,6 +30,12 @@ pub trait Work: Serialize + DeserializeOwned {
     /// Whether its replica may have to ask other cells before it can start.
     fn is_slow_to_start(&self) -> bool;
 
+    /// The key whose leader must run it, if any.
+    fn decided_at(&self) -> Option<Position>;
+
+    /// Lets any replica run it.
+    fn waive_leader(&mut self);
+
     /// Whether these bytes can be its reply.
     fn fits(&self, reply: &[u8]) -> bool;
 }

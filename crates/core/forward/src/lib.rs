@@ -23,6 +23,7 @@ mod config;
 mod job;
 mod lists;
 mod serving;
+mod succession;
 mod table;
 mod wire;
 
@@ -33,5 +34,6 @@ pub use config::Config;
 pub use job::{Failure, Goal, Job, Login, Outcome, Ticket, Work, Written, decode_value};
 pub use lists::{decode_metered, metered_list};
 pub use serving::{Asked, Batch, Batches, Inbox, Outbox};
+pub use succession::{succession_at, successions};
 pub use table::Table;
 pub use wire::{Answer, Ask, Direction, Run, STREAMS, Sight, WireError, greeting, limit_requests};

@@ -1,6 +1,6 @@
 //! Forwarding, for this crate's kinds of work.
 
-use cellmesh_crdt::Blob;
+use cellmesh_crdt::{Blob, Position};
 pub(crate) use cellmesh_forward::{
     Failure, Goal, Mailbox, Outcome, SessionId, Submission, Table, Ticket, Written, decode_value,
 };
@@ -59,6 +59,17 @@ impl cellmesh_forward::Work for Work {
         let may_name_stock = |request: &Blob| request.windows(6).take(24).any(|it| it.eq_ignore_ascii_case(b"stock."));
         !matches!(self, Self::Command(request) if !may_name_stock(request))
             && self.commands().any(|(command, _)| command.is_of_stock())
+    }
+
+    #[inline]
+    fn decided_at(&self) -> Option<Position> {
+        self.script()?.decided_at
+    }
+
+    fn waive_leader(&mut self) {
+        if let Self::Script(script) = self {
+            script.decided_at = None;
+        }
     }
 
     fn fits(&self, reply: &[u8]) -> bool {

@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 
 use crate::arguments::{self, Args};
 use crate::commands::streams::reading::Request;
+use crate::deciding::Decides;
 use crate::entry::Entry;
 use crate::failure::{Failure, Outcome};
 use crate::kind::Kind;
@@ -97,6 +98,7 @@ pub struct Command {
     pub only_removes: bool,
     /// Filled in from the table of families.
     group: &'static str,
+    pub(crate) decides: Decides,
     handler: Handler,
 }
 
@@ -140,20 +142,24 @@ pub(crate) enum KeyLayout {
 }
 
 impl Command {
+    const fn new(name: &'static str, arity: i32, is_write: bool, handler: Handler) -> Self {
+        Self { name, arity, is_write, only_removes: false, group: "", decides: Decides::Never, handler }
+    }
+
     pub(crate) const fn read(name: &'static str, arity: i32, handler: OneKeyHandler) -> Self {
-        Self { name, arity, is_write: false, only_removes: false, group: "", handler: Handler::One(handler) }
+        Self::new(name, arity, false, Handler::One(handler))
     }
 
     pub(crate) const fn write(name: &'static str, arity: i32, handler: OneKeyHandler) -> Self {
-        Self { name, arity, is_write: true, only_removes: false, group: "", handler: Handler::One(handler) }
+        Self::new(name, arity, true, Handler::One(handler))
     }
 
     pub(crate) const fn read_many(name: &'static str, arity: i32, keys: KeyLayout, handler: ManyKeysHandler) -> Self {
-        Self { name, arity, is_write: false, only_removes: false, group: "", handler: Handler::Many(keys, handler) }
+        Self::new(name, arity, false, Handler::Many(keys, handler))
     }
 
     pub(crate) const fn write_many(name: &'static str, arity: i32, keys: KeyLayout, handler: ManyKeysHandler) -> Self {
-        Self { name, arity, is_write: true, only_removes: false, group: "", handler: Handler::Many(keys, handler) }
+        Self::new(name, arity, true, Handler::Many(keys, handler))
     }
 
     /// Every data command.
@@ -162,6 +168,7 @@ impl Command {
             let grouped = |&(group, family): &(_, &'static [Command])| {
                 family.iter().map(move |command| Command {
                     group,
+                    decides: Decides::of(command, group),
                     only_removes: REMOVALS.contains(&command.name),
                     ..*command
                 })

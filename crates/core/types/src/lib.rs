@@ -9,6 +9,7 @@ pub mod collect;
 mod command;
 mod commands;
 mod copy;
+mod deciding;
 mod edge;
 mod entry;
 mod erasure;

@@ -6,6 +6,7 @@ mod check;
 mod debt;
 mod exposure;
 mod fences;
+mod leader;
 mod lease;
 mod ledger;
 mod link;

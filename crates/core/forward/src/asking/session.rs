@@ -204,7 +204,8 @@ impl<W: Work> Session<W> {
             return None;
         }
         let indexes = routes.of(&request.job.positions);
-        let (peer, is_usual) = match routes.way(&request.job.positions, &indexes, peers, now) {
+        let way = routes.way(&request.job.positions, &indexes, peers, now);
+        let (peer, is_usual) = match routes.way_to_leader(&mut request, (way, &indexes), peers, now) {
             Way::Usual(peer) => (peer, true),
             Way::Detour(peer) => (peer, false),
             Way::Awaited(_) if request.may_wait => return Some(request),

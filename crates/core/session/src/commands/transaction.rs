@@ -21,6 +21,8 @@ pub(crate) struct Transaction {
     reads: Reads,
     watched: Vec<(Blob, Option<Sighting>)>,
     is_write: bool,
+    /// The first key of its first watch or deciding step.
+    decided_at: Option<Position>,
     /// Whether it has a write that would add more if it ran again.
     is_additive: bool,
     bytes: usize,
@@ -49,14 +51,20 @@ impl Transaction {
 
     pub(super) fn add_command(&mut self, command: &Command, args: &[&[u8]], keys: &[&[u8]]) {
         self.positions.extend(keys.iter().map(|key| Position::of(key)));
+        self.decide_at(keys.first().copied().filter(|_| command.decides(args)));
         self.is_write |= command.is_write;
         self.is_additive |= is_additive(command);
         self.reads.keys.extend(keys.iter().filter(|_| !command.is_write).map(|&key| Blob::from(key)));
         self.add(Step::Command(encode_request(args)));
     }
 
+    fn decide_at(&mut self, key: Option<&[u8]>) {
+        self.decided_at = self.decided_at.or_else(|| key.map(Position::of));
+    }
+
     pub(super) fn add_program(&mut self, program: Program) {
         self.positions.extend(program.keys.iter().map(|key| Position::of(key)));
+        self.decide_at(program.keys.first().map(Blob::as_ref).filter(|_| program.is_write));
         self.is_write |= program.is_write;
         self.is_additive |= program.is_write;
         self.reads.keys.extend_from_slice(&program.keys);
@@ -66,8 +74,14 @@ impl Transaction {
     /// The job that finds what `WATCH` keeps of a key.
     pub(super) fn sighting(key: &Blob, session: &Session) -> Job {
         let reads = Reads { keys: vec![key.clone()], mode: session.ahead.mode };
-        Self { steps: vec![Step::Watch(key.clone())], positions: vec![Position::of(key)], reads, ..Self::default() }
-            .into_job(false, session)
+        Self {
+            steps: vec![Step::Watch(key.clone())],
+            positions: vec![Position::of(key)],
+            decided_at: Some(Position::of(key)),
+            reads,
+            ..Self::default()
+        }
+        .into_job(false, session)
     }
 
     pub(super) fn add(&mut self, step: Step) {
@@ -78,7 +92,8 @@ impl Transaction {
     fn into_job(self, is_transaction: bool, session: &Session) -> Job {
         let Self { steps, positions, reads, watched, is_write, .. } = self;
         let ends_by = session.resends_at().filter(|_| self.is_additive);
-        let script = Script { steps, is_transaction, attempt: None, reads, watched, ends_by };
+        let decided_at = session.service.executor.decided_at(self.decided_at.as_slice(), session.ahead.mode);
+        let script = Script { steps, is_transaction, attempt: None, reads, decided_at, watched, ends_by };
         Job { work: Work::Script(Box::new(script)), positions: positions.into(), is_write, goal: Goal::Run }
     }
 
@@ -128,7 +143,8 @@ pub(super) fn multi(session: &mut Session, _: &[&[u8]], _: Now) -> Result<Next, 
     }
     let watched = Vec::from_iter(std::mem::take(&mut session.watched));
     let positions = watched.iter().map(|(key, _)| Position::of(key)).collect();
-    session.transaction = Some(Transaction { watched, positions, ..Transaction::default() });
+    let decided_at = watched.first().map(|(key, _)| Position::of(key));
+    session.transaction = Some(Transaction { watched, positions, decided_at, ..Transaction::default() });
     Ok(Reply::OK.into())
 }
 

@@ -13,6 +13,8 @@ use cellmesh_crdt::{Blob, Position};
 use cellmesh_replica::Lsn;
 use cellmesh_resp::Reply;
 use cellmesh_types::{Blocking, Command, Look};
+use itertools::Itertools;
+use smallvec::SmallVec;
 
 use super::{Ending, Next, Port, ReadMode, Session};
 use crate::access::User;
@@ -45,8 +47,11 @@ impl Search {
         let mut found = Vec::new();
         for look in looks {
             let args = look.args();
-            let positions = command.keys(&args).iter().map(|key| Position::of(key)).collect();
-            let work = Work::of_command(command, encode_request(&args), mode);
+            let positions: SmallVec<_> = command.keys(&args).iter().map(|key| Position::of(key)).collect();
+            let work = match port.service.executor.decided_at(&positions, mode).filter(|_| command.is_write) {
+                Some(at) => Work::deciding(command, &args, at, mode),
+                None => Work::of_command(command, encode_request(&args), mode),
+            };
             let job = Job { work, positions, is_write: command.is_write, goal: Goal::Run };
             match port.run(job).await.into_reply() {
                 Ok(reply) if look.has_found_nothing(&reply) => {}
@@ -132,8 +137,8 @@ impl Session {
     /// Starts a command that may wait, or whose keys must be asked for one by one. It leaves any other alone.
     #[inline]
     pub(super) fn run_search(&mut self, command: &'static Command, args: &[&[u8]], at: &[Position]) -> Option<Next> {
-        let is_apart = at.len() > 1 && !self.is_one_range(at) && !self.is_local(at);
-        let each = is_apart.then(|| command.look_at_each_key(args)).flatten();
+        let each = (at.len() > 1).then(|| command.look_at_each_key(args)).flatten();
+        let each = each.filter(|_| !self.has_one_replica_for(at, command.is_write));
         let blocking = command.blocking(args);
         (each.is_some() || blocking.is_some()).then(|| {
             let looks = each.unwrap_or_else(|| vec![command.look(args)]);
@@ -141,7 +146,18 @@ impl Session {
         })
     }
 
-    /// The same for a command that waits under a token.
+    /// Whether one job can be for all these keys, which it must lead if it decides.
+    fn has_one_replica_for(&self, positions: &[Position], decides: bool) -> bool {
+        let executor = &self.service.executor;
+        let view = executor.view.load();
+        let leader = |at: &Position| {
+            let at = executor.decided_at(&[*at], self.ahead.mode).filter(|_| decides)?;
+            cellmesh_forward::succession_at(view.map.as_ref()?, at).first().copied()
+        };
+        (self.is_one_range(positions) || self.is_local(positions)) && positions.iter().map(leader).all_equal()
+    }
+
+    /// [`Self::run_search`] for a command that waits under a token.
     pub fn wait_with_token(&mut self, command: &'static Command, args: &[&[u8]], write: (Attempt, Job)) -> Next {
         self.search(command, args, Search::WithToken(write.into()), command.blocking(args))
     }

@@ -18,6 +18,7 @@ use cellmesh_types::Command;
 use super::admission::Admission;
 use super::ahead::Ahead;
 use super::deadline::Deadline;
+use super::deciding::Deciding;
 use super::holding::Holding;
 use super::keepalive;
 use super::own_writes::OwnWrites;
@@ -96,6 +97,7 @@ pub(crate) struct Session {
     pub(super) awaits_fences: bool,
     pub written_here: Sectors,
     pub own_writes: OwnWrites,
+    pub(super) deciding: Deciding,
     pub(super) streak: Streak,
     pub(super) stopwatch: Stopwatch,
     pub(super) deadline: Deadline,
@@ -154,6 +156,7 @@ impl Session {
             awaits_fences: false,
             written_here: Sectors::default(),
             own_writes: OwnWrites::default(),
+            deciding: Deciding::default(),
             streak: Streak::default(),
             stopwatch: Stopwatch::default(),
             deadline: Deadline::new(service.config.forward.wait_max),
@@ -256,7 +259,8 @@ impl Session {
     pub(super) fn can_take_command(&self) -> bool {
         let is_full = self.replies.is_full() || self.replies.awaited_count() >= self.service.config.awaited_replies_max;
         // A session that went on following a diverted command might never come back.
-        let follows_diverted = self.is_diverted && (self.awaits_fences || !self.is_settled());
+        let follows_diverted =
+            self.is_diverted && (self.awaits_fences || !(self.is_settled() || self.deciding.is_opening));
         !(self.is_closing || (self.task.is_some() && !self.may_pass_task()) || follows_diverted || is_full)
     }
 
@@ -265,9 +269,8 @@ impl Session {
         self.check_presence(now);
         self.ahead.begin_turn(self.service.executor.ahead.is_active(), waker);
         self.waited_since = self.deadline.begin_turn(now.uptime);
-        for (ticket, outcome) in self.mailbox.as_ref().map(|mailbox| mailbox.collect(waker)).unwrap_or_default() {
-            self.deliver(ticket, outcome);
-        }
+        let outcomes = self.mailbox.as_ref().map(|mailbox| mailbox.collect(waker)).unwrap_or_default();
+        self.deliver_all(outcomes, waker, now);
         self.check_deadline(now);
         if self.has_missed_table() {
             self.latest_table = self.service.executor.table.load_full();
@@ -314,7 +317,7 @@ impl Session {
             self.service.forwarder.post(Letter::Jobs(submission));
         }
         self.replies.end_batch(self.waited_since);
-        self.wake_at
+        self.wake_at.into_iter().chain(self.result_due_at()).min()
     }
 
     /// Runs or starts one command. Returns false if it has to be offered again.
@@ -498,6 +501,7 @@ impl Session {
         }
         let is_too_late = (job.is_write && (self.presence == Presence::HasGivenUp || self.is_too_late_to_write(now)))
             || (is_remote && self.deadline.has_given_up(now.uptime));
+        let mut diverts = false;
         match &job.goal {
             _ if is_too_late => {
                 return self.deliver(ticket, Outcome::Failed(Failure::Behind));
@@ -506,14 +510,16 @@ impl Session {
             // The router will turn it back, and later jobs on its keys must not run here before it.
             Goal::RunAt(cell) if *cell != executor.cell => {
                 is_local.then(|| probe!("session: a token is bound to a cell that has handed over its key"));
-                self.is_diverted |= is_local;
+                diverts = is_local;
             }
             Goal::Run | Goal::RunAt(_) if is_local => match self.run_here(&job, now) {
                 Ok(outcome) => return self.deliver(ticket, outcome),
-                Err(_) => self.is_diverted = true,
+                Err(_) => diverts = true,
             },
             _ => {}
         }
+        self.note_routed(&job);
+        self.is_diverted |= diverts;
         if matches!((&job.work, &job.goal), (Work::Script(_), Goal::Run | Goal::RunAt(_))) {
             self.count_forwarded(job.work.keys().iter().map(|key| (&**key, Position::of(key))), now);
         }
@@ -523,7 +529,7 @@ impl Session {
         self.outbox.push((ticket, job, self.may_wait(now)));
     }
 
-    fn deliver(&mut self, ticket: Ticket, outcome: Outcome) {
+    pub(super) fn deliver(&mut self, ticket: Ticket, outcome: Outcome) {
         if ticket == Ticket::GivenUp {
             self.awaits_fences = false;
             return;

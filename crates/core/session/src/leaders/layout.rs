@@ -5,9 +5,11 @@ use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use cellmesh_crdt::{CellId, HASH_SLOTS, Position, Spans, overlap};
+use cellmesh_crdt::{CellId, Position, Spans, overlap};
+use cellmesh_forward::successions;
 use cellmesh_map::{Cell, Map, Slot, Stretch};
 use itertools::Itertools;
+use parking_lot::Mutex;
 
 use super::debt::Debt;
 
@@ -33,6 +35,8 @@ pub(crate) struct Lead {
     pub debt: Debt,
     /// In milliseconds of uptime, or 0 before the handover. For this cell's own lead, it is the end of its lease.
     confirmed_until: AtomicU64,
+    /// Since when deciding work has kept waiting for that, and when it last did.
+    awaited: Mutex<Option<[Duration; 2]>>,
 }
 
 impl Lead {
@@ -44,6 +48,14 @@ impl Lead {
     #[inline]
     pub fn is_confirmed(&self, now: Duration) -> bool {
         (now.as_millis() as u64) < self.confirmed_until_ms()
+    }
+
+    /// Notes that deciding work waits for the lead, and returns for how long some has.
+    pub fn note_wait(&self, now: Duration) -> Duration {
+        let mut awaited = self.awaited.lock();
+        let since = awaited.filter(|[_, last]| now < *last + super::lease::LEASE).map_or(now, |[since, _]| since);
+        *awaited = Some([since, now]);
+        now.saturating_sub(since)
     }
 
     pub fn confirm_until(&self, end: Duration) {
@@ -93,8 +105,8 @@ impl Layout {
         let runs = shares.chunk_by(|first, next| first.1 == next.1);
         let joined = runs.map(|run| (*run[0].0.start()..=*run[run.len() - 1].0.end(), run[0].1.clone()));
         let lead = |(hash_slots, leader)| {
-            let (former, named_at, bound_until, debt, confirmed_until) = Default::default();
-            Lead { hash_slots, leader, former, named_at, bound_until, debt, confirmed_until }
+            let (former, named_at, bound_until, debt, confirmed_until, awaited) = Default::default();
+            Lead { hash_slots, leader, former, named_at, bound_until, debt, confirmed_until, awaited }
         };
         Self { leads: joined.map(lead).collect(), number: 0 }
     }
@@ -155,29 +167,18 @@ impl Layout {
     }
 }
 
-/// Gives each home an equal part of the hash slots that begin in a slot, as the balancer assumes. A home that cannot lead
-/// is `None`, and the others share its part.
+/// The leaders of the hash slots that begin in a slot. A home that cannot lead is `None`.
 fn share_out(slot: &Slot, homes: &[Option<Node>], spares: &[Node]) -> Vec<(RangeInclusive<u16>, Node)> {
-    let first_from = |position: Position| {
-        let is_border = *Position::of_hash_slots(position.hash_slot()..=position.hash_slot()).start() == position;
-        usize::from(position.hash_slot()) + usize::from(!is_border)
-    };
-    let (start, end) = (first_from(slot.stretch.start), slot.stretch.next().map_or(HASH_SLOTS.into(), first_from));
-    let (turn, heir_count) = (slot.id as usize, homes.len().saturating_sub(1).max(1));
-    let piece_count = homes.len().max(1) * heir_count;
-    let border = |piece: usize| (start + (end - start) * piece / piece_count) as u16;
-    let share = |piece: usize| {
-        let (own, heir) = (turn + piece / heir_count, piece % heir_count);
-        let mut order = [own].into_iter().chain((0..heir_count).map(|next| own + 1 + (heir + next) % heir_count));
-        let home = order.find_map(|index| homes.get(index % homes.len().max(1))?.as_ref());
-        let leader = home.or(spares.get(turn % spares.len().max(1)))?;
-        (border(piece) < border(piece + 1)).then(|| (border(piece)..=border(piece + 1) - 1, leader.clone()))
-    };
-    (0..piece_count).filter_map(share).collect()
+    let spare = spares.get(slot.id as usize % spares.len().max(1));
+    let pieces = successions(slot, homes.len()).filter_map(|(hash_slots, mut order)| {
+        Some((hash_slots, order.find_map(|index| homes[index].as_ref()).or(spare)?.clone()))
+    });
+    pieces.collect()
 }
 
 #[cfg(test)]
 mod tests {
+    use cellmesh_crdt::HASH_SLOTS;
     use cellmesh_crdt::Tier;
     use cellmesh_map::{CellSpec, Change, ClusterId, DiskId, first_voters};
 

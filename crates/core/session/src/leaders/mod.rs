@@ -1,10 +1,11 @@
-//! The one core cell that answers cluster clients for each hash slot.
+//! The one core cell that answers cluster clients for each hash slot, and runs its [`deciding`] commands.
 //!
 //! Such a client changes cells without a word, so its session cannot travel with it. Instead a slot passes from one
 //! leader to the next by a [`handover`], and a leader keeps it by a [`lease`]. It runs commands like any cell, and forwards those that it must.
 
 mod copies;
 mod debt;
+mod deciding;
 pub(crate) mod handover;
 mod layout;
 mod lease;
@@ -105,6 +106,12 @@ impl Leaders {
     pub fn watch(&self, waker: &Waker) -> Arc<Layout> {
         self.facts.lock().watcher = Some(waker.clone());
         self.layout.load_full()
+    }
+
+    /// Whether this is the layout that goes with that map.
+    fn is_latest(&self, layout: &Arc<Layout>, map: &Map) -> bool {
+        let facts = self.facts.lock();
+        facts.map.as_ref().is_some_and(|own| own.version() == map.version()) && Arc::ptr_eq(layout, &self.layout.load())
     }
 
     fn note_led(&self, lead: &Lead) {

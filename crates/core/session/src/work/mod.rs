@@ -92,6 +92,8 @@ pub(crate) struct Script {
     /// With a token, the reply is saved in the same record, and a repeat only returns it.
     pub attempt: Option<Attempt>,
     pub reads: Reads,
+    /// The key that the cell must lead to run it.
+    pub decided_at: Option<Position>,
     /// It runs only if each of these keys is as it was found.
     #[serde(deserialize_with = "cellmesh_forward::metered_list")]
     pub watched: Vec<(Blob, Option<Sighting>)>,
@@ -131,6 +133,15 @@ impl Work {
                 self.commands().flat_map(|(command, args)| command.keys(&args)).map(Blob::from).chain(others).collect()
             }
         }
+    }
+
+    /// A data command for the leader of that key.
+    pub fn deciding(command: &Command, args: &[&[u8]], position: Position, mode: ReadMode) -> Self {
+        let keys = command.keys(args).into_iter().filter(|_| !command.is_write).map(Blob::from).collect();
+        let steps = vec![Step::Command(encode_request(args))];
+        Self::Script(
+            Script { steps, reads: Reads { keys, mode }, decided_at: Some(position), ..Script::default() }.into(),
+        )
     }
 
     pub fn script(&self) -> Option<&Script> {

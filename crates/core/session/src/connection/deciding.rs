@@ -1,0 +1,96 @@
+//! A session's deciding commands: they go to their key's leader, and a home that sends one has the result on its disk before it replies.
+
+use std::collections::VecDeque;
+use std::task::Waker;
+use std::time::Duration;
+
+use cellmesh_crdt::{Blob, Border, Now, Position, Vector};
+use cellmesh_forward::{Work as _, succession_at};
+use cellmesh_replica::Lsn;
+use cellmesh_types::Command;
+
+use super::Session;
+use crate::forward::{Job, Outcome, Ticket, Written};
+
+/// A leader that has answered, and then sends nothing for this long, is not waited for.
+const RESULT_WAIT: Duration = Duration::from_millis(800);
+
+#[derive(Default)]
+pub(super) struct Deciding {
+    /// Whether such a job has gone to the router since the session was last settled.
+    is_under_way: bool,
+    /// Whether the first of them went in this turn. The rest of its pipeline then follows it without waiting.
+    pub is_opening: bool,
+    /// Outcomes that wait for this cell's replica, each until an uptime.
+    results: VecDeque<(Ticket, Outcome, Duration)>,
+}
+
+impl Session {
+    /// The key whose leader must run the command, if any must.
+    #[inline]
+    pub fn decided_at(&self, command: &Command, args: &[&[u8]], positions: &[Position]) -> Option<Position> {
+        let is_watched = || command.keys(args).iter().all(|&key| self.watched.contains_key(&Blob::new(key)));
+        let reads_watched =
+            !self.watched.is_empty() && !command.is_write && is_watched() && self.is_one_range(positions);
+        (command.decides(args) || reads_watched)
+            .then(|| self.service.executor.decided_at(positions, self.ahead.mode))?
+    }
+
+    /// Call it for each job that goes to the router, before the session counts as diverted for it.
+    #[inline]
+    pub(super) fn note_routed(&mut self, job: &Job) {
+        let Some(position) = job.work.decided_at() else { return };
+        let executor = &self.service.executor;
+        let view = executor.view.load();
+        if let Some(map) = view.map.as_ref().filter(|_| view.serves(position)) {
+            self.deciding.is_opening |= !self.is_diverted;
+            self.deciding.is_under_way = true;
+            // The leader waits for what this cell has written.
+            succession_at(map, position).first().inspect(|leader| executor.host.hurry_to(leader));
+        }
+    }
+
+    /// Delivers the router's outcomes in their order, as far as they may be.
+    #[inline]
+    pub(super) fn deliver_all(&mut self, outcomes: Vec<(Ticket, Outcome)>, waker: &Waker, now: Now) {
+        self.deciding.is_opening = false;
+        if !self.deciding.is_under_way {
+            return outcomes.into_iter().for_each(|(ticket, outcome)| self.deliver(ticket, outcome));
+        }
+        let until = self.due_at(now).min(now.uptime + RESULT_WAIT);
+        self.deciding.results.extend(outcomes.into_iter().map(|(ticket, outcome)| (ticket, outcome, until)));
+        if !self.deciding.results.is_empty() {
+            self.service.executor.replica.wake_when_published(waker);
+        }
+        while let Some((ticket, mut outcome, until)) = self.deciding.results.pop_front() {
+            if let Outcome::Done { lsn, written: Some(written), .. } = &mut outcome {
+                match self.merged_at(written) {
+                    Some(merged_at) => *lsn = merged_at.max(*lsn),
+                    None if now.uptime < until => return self.deciding.results.push_front((ticket, outcome, until)),
+                    None => {}
+                }
+            }
+            self.deliver(ticket, outcome);
+        }
+        self.deciding.is_under_way = !self.is_settled();
+    }
+
+    /// The uptime at which a result is waited for no longer.
+    #[inline]
+    pub(super) fn result_due_at(&self) -> Option<Duration> {
+        self.deciding.results.front().map(|(.., until)| *until)
+    }
+
+    /// The place in the log from which on this cell's replica has the write, wherever it serves its keys.
+    fn merged_at(&self, Written { dots, positions }: &Written) -> Option<Lsn> {
+        let executor = &self.service.executor;
+        let writes = Vector::from_iter(dots.iter().map(|(_, dot)| *dot));
+        let Some(&position) = positions.iter().find(|at| executor.view.load().serves(**at)) else {
+            return Some(Lsn::default());
+        };
+        let span = Border::around(position..=position);
+        let (known, lsn) = executor.replica.latest(&span);
+        // A write to several ranges raises the knowledge of only those that it has changed.
+        (known.covers(&span, &writes) || !self.is_one_range(positions)).then_some(lsn)
+    }
+}
