@@ -80,5 +80,6 @@ than their exceptions. Refusals of stock commands, and of redis-py's requests, a
 | P60 to P68 | `lost-payloads`, `flushing`, `undelete`, `own-writes`, `overload`, `relays`, `emptying`, `roster` and `revoking` |
 | P70, P71 | `queues`. It tries neither trims nor claims. |
 | P72 | `queries`, on tags and numbers. It tries neither text, places, rights nor `STRICT`. |
+| P73 | `deciding` |
 
 **Cost.** None to the cells.

@@ -68,11 +68,11 @@ class Trial:
         return time.monotonic() - self.faults.record.start
 
     def is_served(self, reply: object, what: str) -> bool:
-        """An error must be a refusal, and needs a fault that is no change of the map."""
+        """An error must be a refusal, and needs a fault that is no change of the map or restart by the runbook."""
         if isinstance(reply, Error):
             what = f"{self.age():.1f} s in, {what} gets {reply}"
             self.holds("P19", reply.startswith((*REFUSALS, "ERR the query has passed its time limit")), what)
-            self.holds("P22", any(fault.effect != "map" for fault in self.faults.record.faults), what)
+            self.holds("P22", any(f.effect != "map" and f.kind != "restart" for f in self.faults.record.faults), what)
         return not isinstance(reply, Error)
 
     async def everywhere(self, promise: str, due: object, *command: str | int) -> None:

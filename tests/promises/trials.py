@@ -17,6 +17,7 @@ from resp import Command, Connection, Error, ask, ask_all
 from trial import Trial, eventually, local, served
 from trials_apart import clocks, crowd, damage, horizon, own_writes, releases, replies, stolen, users
 from trials_damage import lost_payloads
+from trials_deciding import deciding
 from trials_disks import emptying, nightly
 from trials_ends import copied_ends
 from trials_merging import deadlines, documents
@@ -296,6 +297,7 @@ TRIALS: dict[str, Callable[[Trial], Awaitable[None]]] = {
             bulk_move,
             queues,
             queries,
+            deciding,
         ),
     )
 }
