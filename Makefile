@@ -57,6 +57,7 @@ clients: build $(VENV)/ready
 example: build $(VENV)/ready
 	$(VENV)/bin/python examples/blackout.py
 	$(VENV)/bin/python examples/relief.py
+	$(VENV)/bin/python examples/logistics.py
 
 $(VENV)/ready: tests/clients/requirements.txt
 	@python3 -c 'import ensurepip' 2>/dev/null || $(call install,python3-venv)

@@ -1,5 +1,7 @@
 """Queries by field, on a dark ship and at the depot right after the merge."""
 
+from typing import Any
+
 import redis
 from local_cluster import LocalCluster, wait_until
 from redis.commands.search import reducers
@@ -29,7 +31,13 @@ def main() -> None:
         for definition in (SHIPMENTS, TRUCKS):
             depot.execute_command(*definition.split())
         for number, commodity in enumerate(["rice", "tents", "rice"]):
-            shipment = {"port": "Lamu", "status": "planned", "commodity": commodity, "kg": 100, "due": 9 - number}
+            shipment: dict[str, Any] = {
+                "port": "Lamu",
+                "status": "planned",
+                "commodity": commodity,
+                "kg": 100,
+                "due": 9 - number,
+            }
             depot.json().set(f"shipment:{{coast}}:{number}", "$", shipment)
         depot.hset("truck:{coast}:1", "at", "39.67,-4.05")
         depot.wait(2, 0)

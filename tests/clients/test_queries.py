@@ -53,6 +53,7 @@ def condition(draw: random.Random, depth: int = 2) -> Condition:
         (f"@kg:[({low} +inf]", lambda it: low < float(it.get("kg", "nan"))),
         (f"@at:[40 -3 {radius} km]", lambda it: "at" in it and kilometres_from_the_depot(it["at"]) <= radius),
         (word, has(rf"\b{word}\b")),
+        (f"(@note:'{word} {other}')", has(rf"^(?=.*\b{word}\b).*\b{other}\b")),
         (f"@note:{word[:3]}*", has(rf"\b{word[:3]}")),
         (f'"{word} {other}"', has(rf"\b{word} {other}\b")),
     ]
@@ -108,7 +109,9 @@ class Queries(unittest.TestCase):
         self.draw = random.Random(1)
 
     def connect(self, cell: str) -> redis.Redis:
-        return self.enterContext(redis.Redis.from_url(self.cluster.url(cell), protocol=2, decode_responses=True))
+        client = redis.Redis.from_url(self.cluster.url(cell), protocol=2, decode_responses=True)
+        self.addCleanup(client.close)
+        return client
 
     def check(self, cell: str, is_held: bool = False) -> None:
         """A round counts only if no key has changed during it, by a merge or by expiry."""
@@ -120,7 +123,7 @@ class Queries(unittest.TestCase):
         forms = [("FT.SEARCH", ["NOCONTENT", "LIMIT", 0, 10**6]), ("FT.SEARCH", page), ("FT.AGGREGATE", totals)]
         before, after = None, read_all(client, pattern)
         while before != after:
-            run = client.execute_command
+            run: Callable[..., Any] = client.execute_command
             answers = [[run(form, index, text, "DIALECT", 2, *it) for form, it in forms] for index, text, _ in asked]
             before, after = after, read_all(client, pattern)
         for (index, text, wants), (names, paged, grouped) in zip(asked, answers, strict=True):
@@ -215,7 +218,7 @@ class Queries(unittest.TestCase):
 
     def test_rights_parameters_bad_queries_and_dropping(self) -> None:
         ship = self.connect("ship")
-        run = ship.execute_command
+        run: Callable[..., Any] = ship.execute_command
         run("FT.CREATE", "i", "PREFIX", 1, "s:", "SCHEMA", *" ".join(map(" ".join, SCHEMA)).split())
         for key, port in (("s:1", "Lamu"), ("s:2", "a} | @kg:[0 9]"), ("other", "Lamu")):
             ship.hset(key, mapping={"port": port, "kg": 1})

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use cellmesh_crdt::planted::{self, Bug};
 use cellmesh_sim::{
-    Action, FIRST_STORY_SEED, FIRST_WATCHED_SEED, KNOWN_CASES, KnownCase, QUEUE_SEEDS, Script, Step, run,
+    Action, FIRST_STORY_SEED, FIRST_WATCHED_SEED, KNOWN_CASES, KnownCase, QUERY_SEEDS, QUEUE_SEEDS, Script, Step, run,
 };
 use rayon::prelude::*;
 
@@ -147,6 +147,16 @@ fn a_seed_replays_exactly_from_its_text() {
         let parsed: Script = script.to_string().parse().unwrap();
         assert_eq!(run(&parsed, false), run(&script, false), "seed {seed}");
     }
+}
+
+#[test]
+fn indexes_give_what_reading_every_key_gives() {
+    let uses_an_index = |seed| match run(&Script::from_seed(seed), false) {
+        Ok(report) => report.probes.contains_key("sim: an index alone finds keys"),
+        Err(failure) => panic!("seed {seed}: {failure}"),
+    };
+    let seeds = (QUERY_SEEDS.start..QUERY_SEEDS.start + WATCHED_SEEDS).into_par_iter();
+    assert!(seeds.filter(|seed| uses_an_index(*seed)).count() > 0);
 }
 
 #[test]

@@ -102,9 +102,7 @@ impl<'a> Parser<'a> {
     fn next_sign(&mut self) -> Option<u8> {
         loop {
             let byte = self.peek()?;
-            let is_in_word = self.at > 0 && is_word_byte(self.text[self.at - 1]);
-            let is_quote = byte == b'\'' && self.context.dialect > 1 && !is_in_word;
-            if is_word_byte(byte) || SIGNS.contains(char::from(byte)) || is_quote {
+            if is_word_byte(byte) || SIGNS.contains(char::from(byte)) {
                 return Some(byte);
             }
             self.at += 1;
@@ -173,7 +171,7 @@ impl<'a> Parser<'a> {
             _ if self.accept("-") => Ok(Filter::Not(self.one(fields)?.into())),
             _ if self.accept("(") => self.any(fields, false).and_then(|inner| self.expect(")").map(|()| inner)),
             _ if self.accept("@") => self.of_fields(),
-            Some(quote @ (b'"' | b'\'')) => self.phrase(quote, fields),
+            _ if self.accept("\"") => self.phrase(fields),
             Some(b'%') => Err(self.complaint("ERR fuzzy matches are not supported,", "")),
             Some(b'~' | b'=') => Err(self.complaint("ERR ranks, attributes and vectors are not supported,", "")),
             _ => self.word(fields),
@@ -182,10 +180,9 @@ impl<'a> Parser<'a> {
         filter
     }
 
-    fn phrase(&mut self, quote: u8, fields: &[usize]) -> Parsed {
-        self.at += 1;
-        let text = self.take_while(|byte| byte != quote)?;
-        self.expect(&char::from(quote).to_string())?;
+    fn phrase(&mut self, fields: &[usize]) -> Parsed {
+        let text = self.take_while(|byte| byte != b'"')?;
+        self.expect("\"")?;
         self.words_in(fields, &Pattern { text, ..Pattern::default() })
     }
 
@@ -247,8 +244,10 @@ impl<'a> Parser<'a> {
         let test = match (of_type(&fields[0]), self.peek()) {
             (FieldType::Text, Some(b'{' | b'[')) => return Err(self.expected("words, since the field is TEXT")),
             (FieldType::Text, Some(b'(' | b'-')) => return self.one(&fields),
-            // In the first dialect, a field's name holds for all the words that follow it.
-            (FieldType::Text, _) if self.context.dialect == 1 => return self.any(&fields, true),
+            // In the first dialect, a field's name holds for all the words that follow it. redis-om puts those in single quotes.
+            (FieldType::Text, next) if self.context.dialect == 1 || next == Some(b'\'') => {
+                return self.any(&fields, true);
+            }
             (FieldType::Text, _) => return self.one(&fields),
             (FieldType::Tag, Some(b'{')) => self.tags(fields[0])?,
             (FieldType::Tag, _) => return Err(self.expected("'{', since the field is a TAG")),
