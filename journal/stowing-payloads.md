@@ -16,7 +16,7 @@ It writes those to one sorted file, each under its row's key and a number of its
 
 | hazard | answer |
 | --- | --- |
-| A crash before the store has the merge | The replay reads the payload by its number. If damage has taken it, it is a lost value, which other cells are asked for. |
+| A crash before the store has the merge | The replay reads the payload by its number, and writes back by the bytes that it has so read. Going by those of the log, it took 325 MiB of 256. If damage has taken it, it is a lost value, which other cells are asked for. |
 | A payload that is never adopted, since its key was cached or its link was cut | The next batch deletes it. After a crash, the lot's note says where to look. |
 | A dropped range | It ends adoption from all open lots. None is begun until the drop is flushed, since its replay would delete the payloads. |
 | Another link with the same versions | It adopts [only once the file is in](bugs/merges-17-a-payload-is-adopted-before-it-is-stored.md). |

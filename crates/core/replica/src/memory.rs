@@ -55,6 +55,7 @@ struct State {
     /// A later one, which a loss of power takes.
     noted_progress: Option<Lsn>,
     fault: Fault,
+    largest_batch_bytes: usize,
     first_unreadable_segment: Option<u64>,
 }
 
@@ -99,6 +100,11 @@ impl MemoryDisk {
         let rows = Arc::make_mut(&mut state.flushed.0[Table::Meta as usize]);
         let row = rows.get_mut(crate::store::meta::ROW_KEY).expect("it has been flushed");
         *row = [&[3], &row[1..]].concat().into();
+    }
+
+    /// The most that the values of one batch have taken.
+    pub fn largest_batch_bytes(&self) -> usize {
+        self.state.lock().largest_batch_bytes
     }
 
     /// How many payloads the store has apart from their rows.
@@ -252,7 +258,9 @@ impl Rows for MemoryDisk {
 
 impl Store for MemoryDisk {
     fn write(&self, batch: &Batch) -> Result<(), StorageError> {
-        self.with_room()?.tables.write(batch);
+        let (state, values) = (&mut *self.with_room()?, batch.changes().filter_map(|change| change.value));
+        state.largest_batch_bytes = state.largest_batch_bytes.max(values.map(<[u8]>::len).sum());
+        state.tables.write(batch);
         Ok(())
     }
 

@@ -152,3 +152,24 @@ fn another_link_adopts_no_payload_before_the_store_has_it() {
     assert_eq!(payload_count(&home), KEYS.len());
     assert_has_backlog(&home);
 }
+
+#[test]
+fn the_replay_of_a_short_log_keeps_no_more_stowed_payloads_in_memory_than_may_be_unwritten() {
+    const UNWRITTEN_BYTES: usize = 200_000;
+    let config = Config { unwritten_bytes_max: UNWRITTEN_BYTES, bundled_keys_min: 1, ..Config::default() };
+    let (ship, mut home) = (Cell::new(1), Cell::open(MemoryDisk::default(), config, 2));
+    let value = |index: usize| format!("{index:05}").repeat(10_000);
+    for index in 0..40 {
+        ship.put(&index.to_string(), "", &value(index));
+        let frames = [Frame { swept: true, ..ship.frames().pop().unwrap() }];
+        let _lot = stow(&home, &frames);
+        home.merge_all(&frames);
+        home.settle().unwrap();
+    }
+    for seed in 0..4 {
+        home.crash(seed, 3 + seed);
+        assert!(home.disk.largest_batch_bytes() <= UNWRITTEN_BYTES);
+        (0..40).for_each(|index| assert_eq!(home.show(&index.to_string()), [format!("={}", value(index))]));
+        assert_eq!(home.disk.payload_count(), 40);
+    }
+}
