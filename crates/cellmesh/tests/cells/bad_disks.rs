@@ -8,7 +8,7 @@ use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use cellmesh_harness::{Cluster, ClusterPlan, Cut, Reply, ReplyExt, command, may_fail, render};
+use cellmesh_harness::{Cluster, ClusterPlan, Cut, Reply, ReplyExt, command, render};
 use itertools::Itertools;
 use serde_json::Value;
 use tokio::io::AsyncReadExt;
@@ -479,9 +479,6 @@ async fn the_balancer_empties_a_disk_that_is_smaller_than_its_share() -> Result<
         ensure!(status["writable"] == true && status["caught_up"] == true && status["moving_slots"] == 0, "{status}");
         Ok(())
     };
-    // A known bug: see `journal/bugs/disks-1-merges-take-a-small-reserve.md`.
-    if let stalled @ Err(_) = cluster.wait_for("its slots to fit", has_room).await {
-        return may_fail("its slots to fit", stalled);
-    }
+    cluster.wait_for("its slots to fit", has_room).await?;
     cluster.wait_for_reply_everywhere("DBSIZE", "3000").await
 }

@@ -12,6 +12,8 @@ use crate::{Event, Refusal, Replica};
 const COPIES: u64 = 3;
 /// Smaller frames fill a disk too slowly to be worth a look at it each.
 const WATCHED_FRAME_BYTES_MIN: usize = 8 << 10;
+/// On a nearly full disk, frames are merged in pieces of this part of the reserve.
+const PIECES_PER_RESERVE: u64 = 64;
 
 /// How much room a disk has.
 #[derive(Clone, Copy, Debug)]
@@ -83,7 +85,22 @@ impl Replica {
     pub(crate) fn check_open_for_frame(&self, frame: &Frame) -> Result<(), Refusal> {
         self.check_open_for(Use::of(frame))?;
         let bytes: usize = frame.keys.iter().map(KeyDelta::content_bytes).sum();
-        if bytes >= WATCHED_FRAME_BYTES_MIN && self.health().is_ok() && self.owes_more_than_fits() {
+        if bytes >= WATCHED_FRAME_BYTES_MIN { self.check_room_for_piece(frame) } else { Ok(()) }
+    }
+
+    /// How much of a frame may be merged before the next look at the disk, if that is so full that it needs one.
+    ///
+    /// A whole frame, written three times, can be half of a small disk's reserve.
+    pub(crate) fn tight_piece_bytes(&self, frame_bytes: usize) -> Option<usize> {
+        let Space { free_bytes, reserve_bytes } = (frame_bytes >= WATCHED_FRAME_BYTES_MIN).then(|| self.space())??;
+        (free_bytes < 2 * reserve_bytes + COPIES * frame_bytes as u64)
+            .then_some((reserve_bytes / PIECES_PER_RESERVE) as usize)
+    }
+
+    /// Why the next such piece must wait, if it must.
+    pub(crate) fn check_room_for_piece(&self, frame: &Frame) -> Result<(), Refusal> {
+        self.check_reserve(Use::of(frame))?;
+        if self.health().is_ok() && (self.owes_more_than_fits() || !self.log.segments.device.has_room(0)) {
             self.health.announce(Event::SpareNeeded);
             return Err(Refusal::Busy);
         }
