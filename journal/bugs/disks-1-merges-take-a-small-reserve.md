@@ -13,6 +13,8 @@ A frame of 8 KiB or more now waits while what has yet to be flushed could take f
 | with the fix | 2 of 32 |
 | also refusing a frame whose own size would take the last quarter of the reserve (not kept) | 5 of 24, and the other tests of full disks no longer ended in time |
 
-**Still open.** In the one later stall that was looked at, the slots had moved, but the disk was full to its end and the dropped data was still stored. The open segment had grown to 3.6 MB.
-The likely cause is that a frame is let into the reserve without regard to its own size, which can be a third of so small a reserve before it is written three times. That is not proven.
-A disk of 5 GB or more has a reserve of 256 MiB, and was not tried. The test's wait may fail.
+**Second cause, fixed.** In a later stall the slots had moved, but the disk was full to its end, and the open segment had grown to 3.6 MB.
+A frame was let into the reserve without regard to its own size. One of 1 MiB is written three times, which is half of so small a reserve.
+
+Refusing such a frame only stalls its link, as the last row shows. So on a disk with less than two reserves free, a frame is merged in pieces
+of a 64th of the reserve, and the room is looked at before each. A single value is still one piece, whatever its size.
