@@ -20,8 +20,8 @@ key that had been *read* there since its last write that crossed, which takes in
 The link judges silence, and not the router. It hears the other lanes and the start of a large reply too, and a home that only holds a request answers a ping.
 
 With these, a storm of the same cells at 100,000 a second and a freeze of 5 s refused 2,685 requests, none for overload. 169 were `UNCERTAIN`, and p99 in those
-seconds was 0.86 s. That is one run on a shared machine, before homes shipped each commit ahead of its replies. The parts were not timed one by one. Two later storms at 150,000, on a machine with no idle processor, were
-overloaded through all of the merge, and refused 0.8 and 0.4 million requests during the freeze.
+seconds was 0.86 s. That is one run on a shared machine, before homes shipped each commit ahead of its replies. The parts were not timed one by one. Three later storms at 150,000, with a freeze of 10 s, refused 304, 4,029 and 6,579
+in those seconds, with a p99 of 0.6, 2.3 and 0.9 s. Of those, 52 to 126 were `UNCERTAIN`. Reads still fail.
 
 ## Turning must not make more trouble
 

@@ -44,7 +44,7 @@ None was timed by itself.
 
 ## Taken back
 
-Six depots on a crowded machine once refused half of their requests for minutes, with their loops using 0.4 of a processor each. The cause was not isolated, and these two were suspects. A later run, on a machine as full, still refused as many.
+Six depots on a crowded machine once refused half of their requests for minutes, with their loops using 0.4 of a processor each. That ended when homes stopped sweeping for commits that they had shipped. These two were suspects first, and neither was shown to matter.
 
 | change | what is wrong with it |
 | --- | --- |
