@@ -75,7 +75,8 @@ fn writes_that_one_home_was_not_shipped_reach_it_in_frames() {
     let rejected = total(&net, |it| it.frames_rejected);
     contend(&mut net, 250);
     assert!(net.catch_up() < Duration::from_secs(1));
-    assert!(rejected > 0 && total(&net, |it| it.frames_rejected) == rejected);
+    // Two links claim two ranges every 10 ms, for the 0.3 s that a claim waits and some round trips.
+    assert!((1..160).contains(&rejected) && total(&net, |it| it.frames_rejected) == rejected);
 }
 
 #[test]
