@@ -45,6 +45,9 @@ So the time went on the way. Two causes were inferred from the code and the prof
 | Words had a tenth of a link's measured rate, which is low on a link that was never full. A large one held the next back for 5 s at each depot. | Between core cells they are never held back. |
 | A home's turn served some 24 ships before it sent anything to the next home, and its thread had no more time to get. | A home whose turns come late tells its ships only once in a round, while they are in doubt anyway. |
 
+In the storm of a tenth, keys that were fetched and then written cut goals into many stretches, and words again expired. Dating each stretch was 41% of their time. Dates now take such a run as one stretch.
+The goals themselves are still cut up ([shortcuts-3](bugs/shortcuts-3-stranded-keys-overrun-memory.md)).
+
 ## Limit
 
 A link that ends while its word is late may be back behind another late word, and no cell can tell. Default reads wait while the two together are over 35 s late, and no longer.

@@ -2,6 +2,8 @@
 
 **This is open. Found by** the storm of [280 cells on one machine](../280-cells-on-one-machine.md).
 
-**Cause.** On a full machine, the words that tell a cell how fresh it is come over 38 s late, and reads wait. Waiting and lateness make more words. [Cheap words](../cheap-words.md) has the logs' evidence, and the next steps.
+**Cause.** Doubts that left a link became lost words, which nothing could end, and the work of words and fetches grew with the lateness. [Both are mended](../newest-doubt-wins.md).
 
-**Test.** Only that storm shows it, and it needs 32 cores for 12 minutes.
+**Still open.** Lateness adds up along a way. On a machine with 28 runnable threads for each processor it still passed 38 s, and reads waited. The changes made for that have yet to be shown in a storm.
+
+**Test.** The links' `storm::` shows the first cause. Only the storm itself shows the rest, and it needs 32 cores for 12 minutes.

@@ -21,7 +21,6 @@ pub(crate) fn have_same_outline(one: &Knowledge, other: &Knowledge) -> bool {
 ///
 /// A key that is merged ahead of its backlog cuts a stretch in three. Each goal and date would otherwise carry those cuts.
 pub(crate) fn smoothed(known: Knowledge, in_reach: &Knowledge) -> Knowledge {
-    let is_in_key = |border: &Border| matches!(border, Border::At { key, .. } if !key.is_empty());
     if in_reach.is_empty() || !known.iter().any(|(span, _)| is_in_key(&span.start)) {
         return known;
     }
@@ -41,6 +40,26 @@ pub(crate) fn smoothed(known: Knowledge, in_reach: &Knowledge) -> Knowledge {
     smooth
 }
 
+/// The writes for a date. If there are many stretches, those that meet inside a key become one, which can only make a write due sooner.
+pub(crate) fn coarsened(writes: &Knowledge) -> Knowledge {
+    const EXACT_STRETCHES_MAX: usize = 64;
+    if writes.stretch_count() <= EXACT_STRETCHES_MAX {
+        return writes.clone();
+    }
+    let mut runs = Vec::<(Span, Vector)>::new();
+    for (span, vector) in writes.iter() {
+        match runs.last_mut().filter(|(run, _)| run.end == span.start && is_in_key(&span.start)) {
+            Some((run, all)) => (run.end, *all) = (span.end.clone(), all.join(vector)),
+            None => runs.push((span.clone(), vector.clone())),
+        }
+    }
+    runs.into()
+}
+
+fn is_in_key(border: &Border) -> bool {
+    matches!(border, Border::At { key, .. } if !key.is_empty())
+}
+
 /// Where many keys were merged by themselves: from the first to the last of each run.
 pub(crate) fn cut_up_spans(knowledge: &Knowledge) -> Spans {
     const RUN_STRETCHES_MIN: usize = 2048;
@@ -57,4 +76,23 @@ pub(crate) fn cut_up_spans(knowledge: &Knowledge) -> Spans {
         follows_key = !key.is_empty();
     }
     runs.into_iter().filter(|(_, count)| *count >= RUN_STRETCHES_MIN).map(|(run, _)| run).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use cellmesh_crdt::{Actor, Dot, Position, RING};
+
+    use super::*;
+
+    #[test]
+    fn a_backlog_that_merged_keys_have_cut_up_is_dated_as_one_stretch_with_all_its_writes() {
+        let vector = |actor, sequence| Vector::from_iter([Dot { actor: Actor(actor), sequence }]);
+        let mut writes = Knowledge::from(vec![(RING.clone(), vector(1, 5))]);
+        for number in 1..100_u64 {
+            let key = number.to_string().into_bytes();
+            writes.raise(&Border::around_key(Position::of(&key), &key), &vector(2, number));
+        }
+        let coarse = coarsened(&writes);
+        assert!(coarse.stretch_count() == 1 && coarse.covers_all(&writes), "{coarse:?}");
+    }
 }

@@ -8,7 +8,7 @@ use cellmesh_crdt::{Actor, Border, Dot, Knowledge, Span, Vector};
 
 use super::timeline::{Dated, Schedule};
 use crate::Config;
-use crate::knowledge::Packed;
+use crate::knowledge::{Packed, coarsened};
 
 /// One step of a schedule, in a piece of a stretch or all over it.
 struct Step {
@@ -72,7 +72,7 @@ impl<'a> Dating<'a> {
     /// The time until each of these writes is due, but for those that one of `dated` covers.
     pub fn dates(&self, writes: &Knowledge, dated: &[&Knowledge]) -> Vec<Dated> {
         let (mut dates, mut stretches) = (BTreeMap::<Duration, Packed>::new(), self.stretches.borrow_mut());
-        for (span, wanted) in writes.iter() {
+        for (span, wanted) in coarsened(writes).iter() {
             let floors = Vec::from_iter(dated.iter().map(|dated| dated.least(span)));
             let floor = |actor| floors.iter().map(|floor| floor.get(actor)).max().unwrap_or(0);
             let undated = wanted.dots().map(|dot| (dot, floor(dot.actor)));
