@@ -1,5 +1,6 @@
 //! Power that fails under a cell or a tool, and leaves little more than what was synced.
 
+mod fills;
 mod machine;
 
 use std::collections::BTreeMap;

@@ -79,6 +79,8 @@ pub struct Process {
     pub outcomes: BTreeMap<Ticket, Result<Version, ProposalError>>,
     /// What its new links share.
     pub budget: Arc<Budget>,
+    /// What its links share of its fills.
+    pub fills: Arc<cellmesh_fill::Fills>,
     /// Its links, by the index of the peer.
     pub ends: BTreeMap<usize, End>,
     /// By peer: since when nothing has come that it said, though its link still brings bytes.
@@ -246,6 +248,7 @@ impl World {
             own_home: OwnHome::new(service.clone()),
             service,
             ahead,
+            fills: cellmesh_fill::Fills::new(self.limits.fill),
             fetch_messages: Vec::new(),
             words: Vec::new(),
             words_await_history: false,

@@ -37,6 +37,7 @@ pub enum Task {
     Send(usize),
     Receive(usize),
     MergeArrivals,
+    Fill(usize, cellmesh_fill::Role),
     Dial(usize),
     Route,
     Ahead(AheadHalf),
@@ -126,6 +127,7 @@ impl World {
                 let again = self.process(cell).budget.arrivals().merge(&replica, now);
                 self.run_again(cell, task, again);
             }
+            Task::Fill(peer, role) => self.poll_fill(cell, peer, role),
             Task::Dial(peer) => self.dial(cell, peer),
             Task::Ahead(AheadHalf::Words) => self.poll_words(cell),
             Task::Ahead(AheadHalf::Keys) => self.poll_keys(cell),
@@ -268,6 +270,7 @@ impl World {
                     self.wake_link(cell, peer);
                 }
             }
+            Effect::Fill(name, spans) => self.offer_fill(cell, self.index_of(&name), spans),
             Effect::Close(name, _) => self.close_end(cell, self.index_of(&name)),
             Effect::Propose(ticket, change) => self.propose(cell, ticket, change),
             Effect::Outcome(ticket, outcome) => _ = self.process(cell).outcomes.insert(ticket, outcome),

@@ -15,6 +15,7 @@ mod catch_up;
 mod clock;
 mod config;
 mod detours;
+mod fills;
 mod fleet;
 mod gossip;
 mod handover;

@@ -24,6 +24,7 @@ mod error;
 mod execute;
 mod feed;
 mod fetched;
+mod fill;
 #[cfg(test)]
 mod fuzz;
 mod health;
@@ -73,6 +74,7 @@ pub use error::{Refusal, StorageError};
 pub use execute::{Access, Executed};
 pub use feed::Feed;
 pub use fetched::FetchedWrites;
+pub use fill::{RowChunk, RowSink, RowSource, SinkError, whole_positions_in};
 pub use health::Event;
 pub use history::{Origin, Published, Record, Source};
 pub use hold::WriteHold;

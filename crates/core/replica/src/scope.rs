@@ -120,14 +120,17 @@ impl Replica {
         change_layout(&mut self.cache.lock_all(), |layout| layout.held_back.clear());
     }
 
-    /// Sets the spans that frames are accepted for. At first there are none.
+    /// Sets the spans that frames are accepted for, once they are not [reserved](Self::reserved). At first there are none.
     ///
     /// It waits for the merges under way, so once it returns no merge lands outside them.
     pub fn set_accepted(&self, spans: Spans) {
-        if *self.accepted.read() != spans {
-            let _merges_paused = self.span_lock.lock(&RING);
-            *self.accepted.write() = spans;
+        self.release_reserved(&without(&self.reserved(), &spans));
+        for span in without(&self.accepted(), &spans) {
+            let _merges_paused = self.span_lock.lock(&span);
+            self.accepted.write().remove(span);
         }
+        let reserved = self.reserved.lock();
+        *self.accepted.write() = without(&spans, &reserved);
     }
 
     /// The spans that frames are accepted for.

@@ -13,6 +13,7 @@ mod reclaim;
 mod rocks;
 mod salvage;
 mod segment_files;
+mod sizes;
 mod sorted_files;
 mod spares;
 mod waits;

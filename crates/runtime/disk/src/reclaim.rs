@@ -14,7 +14,7 @@ use rocksdb::{BottommostLevelCompaction, CompactOptions};
 
 use crate::aside::names_in;
 use crate::options::table_name;
-use crate::rocks::{RocksStore, Written, family, storage_error};
+use crate::rocks::{RocksStore, Written, family, holds_payloads, storage_error};
 use crate::segment_files::{free_bytes, has_room_for};
 
 /// Blob files are emptied once this many hundredths of them are garbage, or on a disk with little room at least this many.
@@ -86,7 +86,8 @@ impl Reclaimer {
         let allowed_bytes =
             (free_bytes / 2).clamp(all_bytes / 100 * GARBAGE_PERCENT_MIN, all_bytes / 100 * GARBAGE_PERCENT_MAX);
         self.is_emptying = garbage_bytes > if self.is_emptying { allowed_bytes / 2 } else { allowed_bytes };
-        let unknown_bytes = self.payloads.rows * (all_bytes / rows.max(1));
+        let table_bytes = store.property(Table::Payloads, "rocksdb.live-sst-files-size");
+        let unknown_bytes = self.payloads.rows * ((all_bytes + table_bytes) / rows.max(1));
         let is_look_due =
             unknown_bytes > allowed_bytes / 4 || (unknown_bytes > 0 && (is_full || Instant::now() >= self.rests_until));
         let sweep = |table, last_emptied| Sweep { table, from: Vec::new(), last_emptied, took: Duration::ZERO };
@@ -128,10 +129,13 @@ impl Reclaimer {
         let (database, is_of_items) = (store.database(), sweep.table == Table::Items);
         let files = database.live_files().map_err(storage_error)?.into_iter();
         let files = files.filter(|file| file.column_family_name == table_name(sweep.table));
-        let mut ends = Vec::from_iter(files.filter_map(|file| file.end_key).filter(|end| *end >= sweep.from));
+        let mut ends = Vec::from_iter(files.filter_map(|file| Some((file.end_key.clone()?, holds_payloads(&file)))));
+        ends.retain(|(end, _)| *end >= sweep.from);
         ends.sort_unstable();
         let count = if is_of_items { ITEM_TABLES_PER_STEP } else { PAYLOAD_TABLES_PER_STEP };
-        let Some(last) = ends[..count.min(ends.len())].last() else { return Ok(false) };
+        // A table that was ingested is as large as a blob file.
+        let count = ends.iter().position(|(_, is_large)| *is_large).map_or(count, |index| count.min(index + 1));
+        let Some((last, _)) = ends[..count.min(ends.len())].last() else { return Ok(false) };
 
         let (family, mut options) = (family(database, sweep.table), CompactOptions::default());
         let set = |options: &[(&str, &str)]| database.set_options_cf(family, options).map_err(storage_error);

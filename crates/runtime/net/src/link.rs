@@ -40,13 +40,15 @@ pub enum Lane {
     Fetch,
     /// Frames. They are paced to the link's measured rate, so that they fill no buffer on the way.
     SyncBulk,
+    /// Stored rows for a new home.
+    Fill,
     /// Records of a courier file, on their way from one core cell to a home.
     Courier,
 }
 
 impl Lane {
     /// Every lane, the most urgent first.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Control,
         Self::Raft,
         Self::Goals,
@@ -55,6 +57,7 @@ impl Lane {
         Self::Notify,
         Self::Fetch,
         Self::SyncBulk,
+        Self::Fill,
         Self::Courier,
     ];
 

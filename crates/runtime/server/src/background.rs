@@ -53,6 +53,14 @@ impl NiceThreads {
         Some(pool.clone())
     }
 
+    /// Runs a job, and gives its result unless it has panicked.
+    pub async fn spawn<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> Option<T> {
+        let Some(pool) = self.pool() else { return tokio::task::spawn_blocking(job).await.ok() };
+        let (tell, told) = tokio::sync::oneshot::channel();
+        pool.spawn_fifo(move || _ = tell.send(std::panic::catch_unwind(std::panic::AssertUnwindSafe(job))));
+        told.await.ok()?.ok()
+    }
+
     /// Counts time in which jobs could not even be asked for, since others had all the turns.
     pub fn note_waiting(&self, time: Duration) {
         self.recent.lock().1 += time;

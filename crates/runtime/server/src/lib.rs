@@ -8,6 +8,7 @@ mod clients;
 mod clock;
 mod consensus;
 mod control;
+mod fill;
 mod forward;
 mod http;
 mod huge_pages;

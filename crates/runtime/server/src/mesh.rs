@@ -23,6 +23,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 use tokio::time::{sleep, sleep_until, timeout_at};
 
+use crate::fill::Filler;
 use crate::scheduling::run_on_thread;
 use crate::spec::spec_of;
 use crate::sync::{Connection, NOTABLE_BACKLOG};
@@ -115,7 +116,7 @@ impl MeshHandle {
         folder: &CellFolder,
         network: &Network,
         storage: &Storage,
-        syncer: &Syncer,
+        (syncer, filler): (&Syncer, &Filler),
         clock: Clock,
     ) -> Result<Self> {
         let cores = settings.cluster.cells.iter().filter(|cell| cell.tier == Tier::Core);
@@ -167,6 +168,7 @@ impl MeshHandle {
             network: network.clone(),
             storage: storage.clone(),
             syncer: syncer.clone(),
+            filler: filler.clone(),
             clock,
             runtime: Handle::current(),
             links: BTreeMap::new(),
@@ -380,6 +382,7 @@ struct Driver {
     network: Network,
     storage: Storage,
     syncer: Syncer,
+    filler: Filler,
     clock: Clock,
     /// For the tasks that a step starts. The driver's own thread is blocked while a step waits for merges under way.
     runtime: Handle,
@@ -595,6 +598,9 @@ impl Driver {
             }
             Effect::Ship(cell, spans) => {
                 self.links.get(&cell).inspect(|link| self.syncer.set_shipped(link, spans));
+            }
+            Effect::Fill(cell, spans) => {
+                self.links.get(&cell).inspect(|link| self.filler.set_offered(link, spans));
             }
             Effect::Close(cell, reason) => {
                 self.syncing.remove(&cell);

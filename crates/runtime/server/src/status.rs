@@ -22,6 +22,7 @@ pub(crate) struct CellHost {
     pub network: Network,
     pub mesh: MeshHandle,
     pub syncer: Syncer,
+    pub filler: crate::fill::Filler,
     pub unsent: Unsent,
     pub ahead: Arc<ReadAhead>,
     pub runtime: tokio::runtime::Handle,
@@ -120,7 +121,7 @@ impl Host for CellHost {
         // The writes may have stopped just now, and whoever asks may look for them elsewhere next.
         (caught_up && !is_level).then(|| self.syncer.hurry());
         let of_links = syncs.values().map(|sync| sync.outgoing.bytes + sync.incoming.bytes);
-        let backlog_bytes = of_links.sum::<u64>() + self.unsent.bytes();
+        let backlog_bytes = of_links.sum::<u64>() + self.unsent.bytes() + self.filler.fills().bytes_left();
         let map = &view.map;
         let is_retired =
             |name: &CellId| map.as_ref().and_then(|map| map.cell(name)).is_some_and(|cell| cell.is_retired());
@@ -141,6 +142,7 @@ impl Host for CellHost {
             ("time_guess_lag_ms", json!(view.time_guess_lag_ms)),
             ("given_up_keys", json!(view.given_up_keys)),
             ("backlog_bytes", json!(backlog_bytes)),
+            ("filled_bytes", json!(self.filler.fills().bytes_taken())),
             ("last_backup_time", json!(crate::control::last_backup_ms(self.storage.replica()))),
             ("link_bytes_sent", json!(self.network.bytes_sent())),
             ("link_bytes_received", json!(self.network.bytes_received())),

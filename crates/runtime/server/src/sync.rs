@@ -71,7 +71,7 @@ struct State {
 pub(crate) struct Connection {
     pub socket: cellmesh_net::Link,
     pub link: LinkSync,
-    transactions: Mutex<TransactionNotes>,
+    pub transactions: Mutex<TransactionNotes>,
     shared: Weak<Shared>,
     has_notable_backlog: AtomicBool,
     /// These wake the task of a half with a backlog: for any cause, and for a record in the link's feed.

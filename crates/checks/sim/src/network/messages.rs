@@ -23,6 +23,8 @@ pub enum SimLane {
     Fetch,
     /// Batches.
     SyncBulk,
+    /// Stored rows for a new home.
+    Fill,
     /// Notifications.
     Notify,
     /// The first stream of forwarded requests, if the limits part it from the others.
@@ -39,7 +41,7 @@ impl World {
         };
         let (connection, rate) = (near.connection, self.limits.bytes_per_second as f64);
         let free_at = match lane {
-            SimLane::SyncBulk => Some(&mut near.bulk_free_at),
+            SimLane::SyncBulk | SimLane::Fill => Some(&mut near.bulk_free_at),
             SimLane::Goals | SimLane::Fetch => Some(&mut near.fetches_free_at),
             _ => None,
         };
@@ -83,6 +85,9 @@ impl World {
             SimLane::Control => {
                 process.mesh().handle_message(&name, &bytes, now);
                 Task::Mesh
+            }
+            SimLane::Fill => {
+                Task::Fill(peer, end.fill.handle_message(&bytes).expect("core cells keep to the protocol"))
             }
             SimLane::Notify => {
                 let handled = process.service.notifier().handle_message(&name, &bytes);

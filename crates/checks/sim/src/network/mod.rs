@@ -54,6 +54,7 @@ pub struct End {
     carriers: Vec<(usize, u64)>,
     /// Its data link.
     pub link: Arc<LinkSync>,
+    pub(crate) fill: cellmesh_fill::FillLink,
     /// What that has sent between polls.
     pub(crate) posted: mpsc::Receiver<Bytes>,
     /// What the mesh has told that link to sync.
@@ -273,6 +274,7 @@ impl World {
         let heard_at = self.now;
         let facts = LinkFacts { id: connection, peer: name.clone(), tier, round_trip: plan.handshake };
         let process = self.process(cell);
+        let fill = cellmesh_fill::FillLink::new(&process.fills, process.replica.clone());
         let link = Arc::new(LinkSync::new(&name, plan.sync, &process.budget));
         let (post, posted) = mpsc::channel();
         link.set_post(Posted(post));
@@ -286,6 +288,7 @@ impl World {
                 connection,
                 carriers: Vec::new(),
                 link,
+                fill,
                 posted,
                 spans: Spans::new(),
                 home,

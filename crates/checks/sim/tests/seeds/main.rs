@@ -18,7 +18,10 @@ const TIMINGS: u64 = 16;
 const TIMINGS_MAX: u64 = 160;
 
 /// Rare paths that the slice must reach, or it has stopped testing them.
-const PROBES: [&str; 14] = [
+const PROBES: [&str; 17] = [
+    "a piece is filled",
+    "fill: a giver loses its task",
+    "fill: receipts come ahead of rows",
     "an expired key started anew",
     "a longer life kept what had lapsed",
     "sim: a read was current though its replica was not",

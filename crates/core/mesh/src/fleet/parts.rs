@@ -29,6 +29,7 @@ pub struct TransactionNotes {
 impl TransactionNotes {
     /// Saves how far the peer has said that its transactions go. Call it before the link's next message is handled.
     pub fn save(&mut self, replica: &Replica, peer: &CellId, transactions: Knowledge) -> Result<(), Refusal> {
+        let transactions = Knowledge::joined([&self.saved, &transactions]);
         let told = if self.next == 0 { transactions.clone() } else { transactions.beyond(&self.saved) };
         write(replica, &format!("{NOTES}{peer}/{}", self.next), &Told(peer.clone(), told))?;
         *self = Self { saved: transactions, next: (self.next + 1) % NOTES_PER_PEER };
