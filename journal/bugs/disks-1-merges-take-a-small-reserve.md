@@ -18,3 +18,6 @@ A frame was let into the reserve without regard to its own size. One of 1 MiB is
 
 Refusing such a frame only stalls its link, as the last row shows. So on a disk with less than two reserves free, a frame is merged in pieces
 of a 64th of the reserve, and the room is looked at before each. A single value is still one piece, whatever its size.
+
+**Not settled.** The test's wait must pass again. With eight copies at once on four cores, none stalled, but two failed earlier: a write of the load
+got the full home's `MISCONF`. With six copies beside a storm, 8 of 18 failed, and their errors were not kept. So the stall is not proven gone.
