@@ -65,3 +65,9 @@ We built "refuse" for a while, with the other commands that do not fit. A hash o
 taken without complaint, could then not be deleted there, and a program that worked with 0.2.0 got `OOM`. So a deletion now takes
 what it needs, and the cache gives way: that `DEL` peaks at 362 MiB. The rest of the command or transaction is still counted and
 can be refused. This is a known overrun, until "hide the key" is built.
+
+## Where a small cell's peak comes from
+
+`growth::commands_that_would_not_fit_in_memory_are_refused_and_change_nothing` has passed 256 MiB on busy machines. Its steps were run three times by a script that took the peak of each apart.
+The refused `RENAME` and `COPY` reached only 158 to 172 MiB. The peak of 204 to 211 MiB came with the test's own set-up, 400,000 counters and 200 MB of large values, or with the `MGET` right after it.
+About 42 MiB of that is code. The peak is where the cell starts to give pages back, so an overrun is probably freed pages that gather between two of its looks. None was seen in those runs, so that is not proven.
