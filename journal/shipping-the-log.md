@@ -33,6 +33,16 @@ So by itself it gains little at this rate. What the codecs and the beats give up
 gains are that a frozen home strands next to nothing, and that the cost of a range is paid ten times a second and not forty. The p99 of those two runs was 31 and 108 ms. Later pairs
 had a saturated machine, and did not tell whether that was chance. The changes for field links were not timed by themselves.
 
+**In a storm it showed no gain.** This is one run each of one build, with 6 core and 24 field cells at 150,000 requests a second, to 40 s into the merge.
+
+| | frames | shipments |
+| --- | --- | --- |
+| the depots' cores in the calm | 9.05 | 9.7 |
+| requests refused | 6,600 | 87,000 |
+| p50 once the killed depot is back, ms | 22 to 123 | 127 to 541 |
+
+The cause was not traced. A likely one is that a range with a backlog or an unshipped write gets its writes twice. Homes ship only where `shipped_spans` in the mesh says so, and work as before without it.
+
 ## Options
 
 | option | why not |
