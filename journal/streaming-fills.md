@@ -19,8 +19,9 @@ An ingestion costs a flush and several syncs, so ranges under 1 MiB stay with fr
 | one run each; four cells on 4 cores of a busy machine, no link-time optimisation | time | CPU of all cells | clients' p99 |
 | --- | --- | --- | --- |
 | 400 MB of documents | 1.4 s | 5.5 s a GB | 9 ms |
+| the same, from stores that are not in the page cache, beside other tests | 3.4 s | 12 s a GB | 10 ms |
 | a million counters | 1.9 s | 2.9 µs a key | 12 ms |
 | the same, while a storm of other cells took all processors | 15.4 s | 6.5 µs a key | 11 s |
 
 The times include the changes to the map and the handover, and the CPU includes the clients' requests. Later compactions are not counted.
-Cold stores and larger moves were not timed.
+Larger moves were not timed.
