@@ -46,4 +46,4 @@ A small program wrote two pages and synced, in a loop, twice each way:
 | one file | 2,043 and 2,077 | 2,106 and 1,776 |
 | 280 files at once | 8,746 and 9,086 | 17,760 and 20,713 |
 
-So all writes now go past it. Switching after a slow sync would keep a gain that these runs hardly show, at the price of two paths.
+So all writes now go past it. A lone commit may lose up to the 0.3 ms of the table above, though these runs hardly show that. Switching only after a slow sync would keep it, at the price of two paths.
