@@ -44,4 +44,4 @@ None was timed by itself. The shares are from profiles of the code before.
 | A new map keeps the routes that it does not change | ranking all ranges' homes anew, 4% of a ship's time there |
 | On a lent link an acknowledgement waits 3 ms for a request to travel with | a packet of its own for every 8 KiB |
 
-Loops now also [run on a tick](loops-on-a-tick.md).
+Running the loops [on a tick](loops-on-a-tick.md) was tried, and taken out.

@@ -1,4 +1,4 @@
-# Busy loops run on a tick
+# A tick for busy loops, which was taken out
 
 ## Problem
 
@@ -10,7 +10,7 @@ Six depots spent about 90 µs on a request of the relief mix, and half as much f
 | --- | --- |
 | Always hold links to a beat | 50 clients that each wait for their reply would get 25,000 a second at most. |
 | Tick when clients send before they are answered | A library that shares one connection among a few callers does that too, and would be slowed. |
-| **The same, but only while the rate of requests does not fall (chosen)** | Clients that never overlap see no tick. Others that are slowed see it for 2% of the time. |
+| **The same, but only while the rate of requests does not fall (built)** | Clients that never overlap see no tick. Others that are slowed see it for 2% of the time. |
 
 On a tick, only another loop wakes a loop. Sockets and the log wait for the next one, and each link is written once, after all turns.
 
@@ -29,6 +29,17 @@ Five depots at 30,000 requests a second, four clusters side by side on a shared 
 
 In the calm of a storm at 150,000 a second, the six depots went from 12.2 processors to 9.3 to 10.2, but p50 from 3.7 ms to 9 to 14. That build also shipped and spaced its commits,
 and compilers filled the machine, so neither change can be put down to the tick alone.
+
+## Why it was taken out
+
+One build ran the tenth-size storm up to 40 s into the merge, once with the tick and once without, on a shared machine.
+
+| | depots' processors in the calm | calm p50, ms | p50 in the first 10 s of moves, ms | refused |
+| --- | --- | --- | --- | --- |
+| with | 9.7 | 8.5 | 526 | 87,280 |
+| without | 9.9 | 5.9 | 219 | 304 |
+
+So it saved nothing that shows at this load, and made every wait longer. [The patch](alternatives/loops-on-a-tick.patch) puts it back.
 
 ## Smaller changes
 

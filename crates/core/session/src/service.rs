@@ -210,11 +210,6 @@ impl Service {
         self.counts.parting_steps.load(Ordering::Relaxed)
     }
 
-    /// How many commands its clients have sent.
-    pub fn command_count(&self) -> u64 {
-        self.counts.commands.load(Ordering::Relaxed)
-    }
-
     /// Its keyspace notifications.
     pub fn notifier(&self) -> MutexGuard<'_, Notifier> {
         self.notifier.lock()

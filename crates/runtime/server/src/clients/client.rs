@@ -2,7 +2,6 @@
 
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsRawFd, RawFd};
-use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
@@ -11,7 +10,7 @@ use cellmesh_session::Connection;
 use mio::event::Event;
 
 use super::socket::Socket;
-use crate::workers::{Duty, Rank, Tempo, Wait};
+use crate::workers::{Duty, Rank, Wait};
 
 /// Closing a socket with unread bytes resets it, and the client may lose the error that says why. So after the last
 /// reply its input is thrown away for this long, unless it closes first.
@@ -35,9 +34,6 @@ pub(super) struct Client {
     closes_at: Option<Duration>,
     /// When it was last sent anything.
     answered_at: Duration,
-    /// Whether it has sent anything since.
-    is_unanswered: bool,
-    tempo: Arc<Tempo>,
 }
 
 impl Duty for Client {
@@ -75,9 +71,6 @@ impl Duty for Client {
                 break;
             }
         }
-        if count > 0 && std::mem::replace(&mut self.is_unanswered, true) {
-            self.tempo.note_overlap();
-        }
         self.connection.note_socket(self.is_readable, now);
         // The deadline moves later with each request, and an early turn costs less than moving the timer each time.
         let pending = self.wake_at.filter(|at| *at > now.uptime);
@@ -109,7 +102,7 @@ impl Drop for Client {
 }
 
 impl Client {
-    pub fn new(socket: Socket, connection: Connection, tempo: Arc<Tempo>) -> Self {
+    pub fn new(socket: Socket, connection: Connection) -> Self {
         let (is_readable, is_writable, has_hung_up, has_just_hung_up, wake_at, closes_at, answered_at) =
             Default::default();
         Self {
@@ -122,8 +115,6 @@ impl Client {
             wake_at,
             closes_at,
             answered_at,
-            is_unanswered: false,
-            tempo,
         }
     }
 
@@ -173,7 +164,7 @@ impl Client {
                 Some(0) if !output.is_empty() => return Err(ErrorKind::WriteZero.into()),
                 Some(count) => {
                     must_poll |= self.connection.sent(count);
-                    (self.answered_at, self.is_unanswered) = (now.uptime, false);
+                    self.answered_at = now.uptime;
                 }
                 None => self.is_writable = false,
             }

@@ -52,8 +52,6 @@ pub(crate) fn start(
     for home in OwnHome::pair(service) {
         workers.adopt(Box::new(OwnStream::new(home))).expect("a cell that starts can start one thread");
     }
-    let counted = service.clone();
-    workers.tempo().follow(move || counted.command_count());
     let forwarding = Arc::new(Forwarding {
         service: service.clone(),
         workers,

@@ -5,8 +5,6 @@
 //!
 //! A round gives each client that has something to do one turn. [Peers](Rank::Peer) get theirs before and after it, and
 //! between slices of a long one. So neither kind gets less than half of a full loop.
-//!
-//! A loop that [ticks](super::Tempo) looks at its sockets and the log only once in each tick.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
@@ -23,8 +21,7 @@ use slab::Slab;
 
 use super::relief::{Bench, Relieved, start_thread};
 use super::spread::{Meter, Move};
-use super::tempo::TICK;
-use super::worker::{ALL, Hired, Mail, NO_LSN, RUNS_A_LOOP, Turned, Worker, has_stopped};
+use super::worker::{ALL, Hired, Mail, NO_LSN, Turned, Worker, has_stopped};
 use super::{Crew, Rank, Wait};
 
 const READ_BYTES: usize = 128 << 10;
@@ -79,11 +76,8 @@ pub(super) struct EventLoop {
     due: [Vec<usize>; 2],
     /// The duties whose output waits for the log, each with the first place that it waited for.
     unsynced: Vec<(usize, Lsn)>,
-    /// The uptime of the next tick, if the loop ticks.
-    tick_at: Option<Duration>,
     /// The duties that need a flush, and the uptime at which they get it although others have work left.
     unflushed: Vec<usize>,
-    flush_by: Duration,
     timers: BTreeSet<(Duration, usize)>,
     mail: Mail,
     meter: Meter,
@@ -99,18 +93,14 @@ impl Relieved for EventLoop {
         let (worker, bench, clock) = (self.worker.clone(), self.bench.clone(), self.crew.clock);
         let (mut now, mut synced) = (clock.now(), Lsn::default());
         bench.take_seat();
-        RUNS_A_LOOP.set(true);
         self.meter.follow_thread(now.uptime);
         loop {
             let Some(key) = self.next_turn(&mut events, now) else {
                 self.spread(now.uptime);
-                now = self.end_tick(now);
-                if self.tick_at.is_none_or(|at| at <= now.uptime) {
-                    now = self.wait(&mut events, now);
-                    self.tick_at = self.crew.tempo.tick_after(now.uptime);
-                    self.gather(Some(&events), now);
-                    synced = self.release_synced(now);
-                }
+                self.flush(now);
+                now = self.wait(&mut events, now);
+                self.gather(Some(&events), now);
+                synced = self.release_synced(now);
                 self.begin_round(now);
                 continue;
             };
@@ -122,14 +112,9 @@ impl Relieved for EventLoop {
             self.end_turn((key, hired, outcome), now);
             let began = std::mem::replace(&mut now, clock.now());
             self.charge(key, now.uptime.saturating_sub(began.uptime));
-            if now.uptime >= self.flush_by {
-                self.flush(now);
-            }
+            self.flush(now);
             // Clients that are answered now send their next writes in time for the next sync.
-            if self.tick_at.is_none_or(|at| at <= now.uptime)
-                && !self.unsynced.is_empty()
-                && self.replica.synced() > synced
-            {
+            if !self.unsynced.is_empty() && self.replica.synced() > synced {
                 synced = self.release_synced(now);
             }
         }
@@ -156,9 +141,7 @@ impl EventLoop {
             round,
             due,
             unsynced,
-            tick_at: None,
             unflushed: Vec::new(),
-            flush_by: Duration::ZERO,
             timers,
             mail,
             meter,
@@ -222,9 +205,6 @@ impl EventLoop {
         let slot = &mut self.slots[key];
         slot.missed.drain(..).for_each(|event| hired.duty.handle_event(&event));
         if hired.duty.gathers_output() && !std::mem::replace(&mut slot.is_unflushed, true) {
-            if self.unflushed.is_empty() {
-                self.flush_by = self.tick_at.map_or(Duration::ZERO, |_| now.uptime + TICK);
-            }
             self.unflushed.push(key);
         }
         slot.present = Some(hired);
@@ -242,29 +222,6 @@ impl EventLoop {
         }
     }
 
-    /// If the loop ticks and has run all that came, it sends the output and rests. Returns the time afterwards.
-    fn end_tick(&mut self, now: Now) -> Now {
-        let Some(tick_at) = self.tick_at else {
-            self.flush(now);
-            return now;
-        };
-        self.gather(None, now);
-        if self.due.iter().any(|due| !due.is_empty()) {
-            return now;
-        }
-        self.flush(now);
-        let began_at = self.crew.clock.uptime();
-        if began_at < tick_at && self.due.iter().all(Vec::is_empty) {
-            self.crew.storage.pace().note_idle();
-            self.worker.rest(tick_at - began_at);
-            self.crew.storage.pace().note_busy();
-        }
-        let later = self.crew.clock.now();
-        self.meter.note_sleep(later.uptime - began_at);
-        self.gather(None, later);
-        later
-    }
-
     fn charge(&mut self, key: usize, time: Duration) {
         if let Some(Slot { spent: (window, spent), .. }) = self.slots.get_mut(key) {
             *spent = time + if *window == self.meter.window { *spent } else { Duration::ZERO };
@@ -275,7 +232,6 @@ impl EventLoop {
     /// Gives duties to another loop, if this one is full or need not run.
     fn spread(&mut self, now: Duration) {
         let Some(load) = self.meter.read(now) else { return };
-        self.crew.tempo.review(now);
         self.worker.set_load(load, now);
         let loads = self.crew.loads(now);
         let (to, keys) = match self.meter.choose(self.index, &loads, now).filter(|_| !has_stopped(&self.replica)) {

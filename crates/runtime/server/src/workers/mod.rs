@@ -6,7 +6,6 @@
 mod event_loop;
 mod relief;
 mod spread;
-mod tempo;
 mod worker;
 
 use std::io;
@@ -21,7 +20,6 @@ use cellmesh_replica::Lsn;
 use event_loop::EventLoop;
 use mio::event::Event;
 use parking_lot::Mutex;
-pub(crate) use tempo::Tempo;
 use worker::{ALL, Hired, Worker};
 
 use crate::{Clock, Storage};
@@ -56,7 +54,7 @@ pub(crate) trait Duty: Send {
         false
     }
 
-    /// Sends that. On a [tick](Tempo), this waits until the other duties have had their turns.
+    /// Sends that.
     fn flush(&mut self, _: &Waker, _: Now) {}
 
     /// The log that it waits for has failed. An error ends it.
@@ -85,7 +83,6 @@ struct Crew {
     clock: Clock,
     workers: Box<[OnceLock<Arc<Worker>>]>,
     starting: Mutex<()>,
-    tempo: Arc<Tempo>,
 }
 
 impl Crew {
@@ -109,11 +106,7 @@ impl Crew {
 impl Workers {
     pub fn new(storage: Storage, clock: Clock, threads_max: usize) -> Self {
         let workers = (0..threads_max).map(|_| OnceLock::new()).collect();
-        Self(Arc::new(Crew { storage, clock, workers, starting: Mutex::default(), tempo: Arc::default() }))
-    }
-
-    pub fn tempo(&self) -> &Arc<Tempo> {
-        &self.0.tempo
+        Self(Arc::new(Crew { storage, clock, workers, starting: Mutex::default() }))
     }
 
     /// Gives every duty a turn.

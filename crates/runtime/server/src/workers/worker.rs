@@ -1,6 +1,5 @@
 //! What other threads see of an event loop, and how they wake its duties.
 
-use std::cell::Cell;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -10,7 +9,7 @@ use std::time::Duration;
 
 use cellmesh_replica::{Lsn, Refusal, Replica};
 use mio::{Registry, Token};
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 
 use super::Duty;
 use super::spread::WINDOW;
@@ -19,11 +18,6 @@ const BELL: Token = Token(usize::MAX);
 /// Stands for the keys of all duties.
 pub(super) const ALL: usize = usize::MAX;
 pub(super) const NO_LSN: Lsn = Lsn(u64::MAX);
-
-thread_local! {
-    /// Whether this thread runs a loop. What that hands to another must not wait for a tick.
-    pub(super) static RUNS_A_LOOP: Cell<bool> = const { Cell::new(false) };
-}
 
 /// A duty with what goes with it from loop to loop.
 pub(super) struct Hired {
@@ -62,8 +56,6 @@ pub(super) struct Mail {
     pub woken: Vec<usize>,
     /// The duties whose long turns have ended.
     pub returns: Vec<Turned>,
-    /// Whether any of it is from a loop.
-    pub is_pressing: bool,
 }
 
 pub(super) struct Worker {
@@ -74,7 +66,6 @@ pub(super) struct Worker {
     pub has_told_of_failure: AtomicBool,
     mail: Mutex<Mail>,
     has_mail: AtomicBool,
-    pressed: Condvar,
     /// The share of a processor that it uses, and when that was measured.
     load: Mutex<(f64, Duration)>,
 }
@@ -88,32 +79,23 @@ impl Worker {
             has_told_of_failure: false.into(),
             mail: Mutex::default(),
             has_mail: false.into(),
-            pressed: Condvar::new(),
             load: Mutex::default(),
         })
     }
 
     /// Leaves something for the loop. That takes a system call only if it sleeps.
     pub fn post(&self, add: impl FnOnce(&mut Mail)) {
-        let (is_pressing, mut mail) = (RUNS_A_LOOP.get(), self.mail.lock());
+        let mut mail = self.mail.lock();
         add(&mut mail);
-        mail.is_pressing |= is_pressing;
         self.has_mail.store(true, SeqCst);
         drop(mail);
-        is_pressing.then(|| self.pressed.notify_one());
         self.ring();
-    }
-
-    /// Sleeps for this long, or until there is mail from a loop.
-    pub fn rest(&self, time: Duration) {
-        self.pressed.wait_while_for(&mut self.mail.lock(), |mail| !mail.is_pressing, time);
     }
 
     /// Swaps the mail for an empty one, if there is any.
     #[inline]
     pub fn take_mail(&self, empty: &mut Mail) {
         if self.has_mail.load(Relaxed) && self.has_mail.swap(false, SeqCst) {
-            empty.is_pressing = false;
             std::mem::swap(&mut *self.mail.lock(), empty);
         }
     }
