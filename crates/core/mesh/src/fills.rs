@@ -27,7 +27,10 @@ pub(crate) fn plan(unserved: &Spans, map: Option<&Map>, told: &mut Offers, local
         if local.notebook.state.filled.contains_key(&range.span().start) {
             continue;
         }
-        for home in range.active_homes().filter(|home| is_unlimited(home)) {
+        // A piece waits for the home that began it, and a slot often leaves a home because that one is slow.
+        let stays = |home: &CellId| map.is_some_and(|map| map.slot_at(range.stretch.start).homes.contains(home));
+        let has_staying_giver = range.active_homes().any(|home| stays(home) && offers.contains_key(home));
+        for home in range.active_homes().filter(|home| is_unlimited(home) && (stays(home) || !has_staying_giver)) {
             let is_offered = offers.get_mut(home).map(|offered| offered.insert(range.span())).is_some();
             if is_offered || local.is_worth_waiting_for(home, 4 * local.config.dial_stagger) {
                 reserved.insert(range.span());
