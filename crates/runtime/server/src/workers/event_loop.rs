@@ -76,7 +76,7 @@ pub(super) struct EventLoop {
     due: [Vec<usize>; 2],
     /// The duties whose output waits for the log, each with the first place that it waited for.
     unsynced: Vec<(usize, Lsn)>,
-    /// The duties that need a flush, and the uptime at which they get it although others have work left.
+    /// The duties that need a flush.
     unflushed: Vec<usize>,
     timers: BTreeSet<(Duration, usize)>,
     mail: Mail,
