@@ -117,6 +117,16 @@ impl LostValue {
         })
     }
 
+    /// The versions of a change that have stand-ins.
+    pub(crate) fn stand_ins_of(delta: &KeyDelta) -> impl Iterator<Item = Self> {
+        delta.units.iter().flat_map(|unit| Self::all_in(&delta.key, unit, Version::is_lost))
+    }
+
+    /// The note that lists it.
+    pub(crate) fn note(&self) -> Note {
+        Note::encoding(&self.note_name(), self)
+    }
+
     fn version_in<'a>(&self, unit: Option<&'a Unit>) -> Option<&'a Version> {
         unit?.versions(&self.part).iter().find(|version| version.dot == self.dot)
     }
@@ -237,15 +247,9 @@ impl Replica {
 
     /// Lists the stand-ins in a change that is about to be logged. Its keys must be locked.
     pub(crate) fn list_lost(&self, deltas: &[KeyDelta]) {
-        self.list_lost_by(deltas, |notes| _ = self.log_notes(notes));
-    }
-
-    /// The same, with another way to save the notes.
-    pub(crate) fn list_lost_by(&self, deltas: &[KeyDelta], save: impl FnOnce(Vec<Note>)) {
-        let units = deltas.iter().flat_map(|delta| delta.units.iter().map(move |unit| (&delta.key, unit)));
-        let lost = Vec::from_iter(units.flat_map(|(key, unit)| LostValue::all_in(key, unit, Version::is_lost)));
+        let lost = Vec::from_iter(deltas.iter().flat_map(LostValue::stand_ins_of));
         if !lost.is_empty() {
-            save(lost.iter().map(|value| Note::encoding(&value.note_name(), value)).collect());
+            self.log_notes(lost.iter().map(LostValue::note).collect());
             self.lost.change(|positions| positions.extend(lost.iter().map(LostValue::position)));
             self.lost.listed.fetch_add(1, Ordering::Release);
         }
