@@ -6,6 +6,8 @@ use cellmesh_crdt::{Frame, KeyDelta, Part, Unit, Vector, Version};
 
 /// What a key or a part takes besides its bytes.
 pub(crate) const OVERHEAD_BYTES: usize = 96;
+/// What a frame with nothing in it takes.
+pub(crate) const EMPTY_FRAME_BYTES: usize = 4 * OVERHEAD_BYTES;
 
 pub(crate) fn of_part(part: &Part) -> usize {
     OVERHEAD_BYTES + part.name.len() + part.versions.iter().map(Version::full_bytes).sum::<usize>()
@@ -26,5 +28,5 @@ pub(crate) fn known(delta: &KeyDelta, theirs: &Vector) -> usize {
 }
 
 pub(crate) fn of_frame(frame: &Frame) -> usize {
-    4 * OVERHEAD_BYTES + frame.keys.iter().map(of_key).sum::<usize>() + frame.removals.memory_bytes()
+    EMPTY_FRAME_BYTES + frame.keys.iter().map(of_key).sum::<usize>() + frame.removals.memory_bytes()
 }
