@@ -27,7 +27,8 @@ impl World {
         Role::BOTH.into_iter().for_each(|role| self.run_at(cell, Task::Fill(peer, role), self.now));
     }
 
-    pub(crate) fn poll_fill(&mut self, cell: usize, peer: usize, role: Role) {
+    /// Lets one role of a cell's link do one message's work.
+    pub fn poll_fill(&mut self, cell: usize, peer: usize, role: Role) {
         let Some(end) = self.cells[cell].ends.get(&peer) else { return };
         let queued_bytes = self.limits.path(end.bulk_free_at.saturating_sub(self.now)).queued_bytes;
         let step = end.fill.poll(role, queued_bytes, self.clock(cell)).expect("core cells keep to the protocol");

@@ -5,6 +5,7 @@ use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Knowledge, Now, Position, RING, Spans, Tier, Vector};
+use cellmesh_fill::Role;
 use cellmesh_map::{CellSpec, Change, DiskId, Map, Member, Range, RoundStep, Status, Stretch};
 use cellmesh_mesh::{Config, Effect, ProposalError, RoundsConfig, Ticket};
 use cellmesh_replica::memory::MemoryDisk;
@@ -210,6 +211,7 @@ impl Stage {
         let awaited = |stage: &Self, (from, to): (usize, usize)| stage.cells[to].ends[&from].awaited(SimLane::Control);
         loop {
             [one, other].into_iter().for_each(|cell| self.poll(cell));
+            ways.into_iter().for_each(|(giver, taker)| self.fill(giver, taker));
             if ways.iter().all(|way| awaited(self, *way) == 0) {
                 return;
             }
@@ -218,6 +220,26 @@ impl Stage {
                     self.now += MOMENT;
                     self.receive(to, from, SimLane::Control);
                 }
+            }
+        }
+    }
+
+    /// A new home asks a linked one for the ranges that it has reserved, and takes no frames for them until it is answered.
+    /// These are too small to stream, so the giver declines, and data still crosses only on wires.
+    fn fill(&mut self, giver: usize, taker: usize) {
+        for turn in 0.. {
+            assert!(turn < 1_000, "a fill never ends");
+            let mut is_quiet = true;
+            for (from, to, role) in [(taker, giver, Role::Take), (giver, taker, Role::Give)] {
+                // One poll takes an answer, and the next asks again.
+                (0..2).for_each(|_| self.poll_fill(from, to, role));
+                while self.cells[to].ends.get(&from).is_some_and(|end| end.awaited(SimLane::Fill) > 0) {
+                    self.receive(to, from, SimLane::Fill);
+                    is_quiet = false;
+                }
+            }
+            if is_quiet {
+                return;
             }
         }
     }
@@ -305,6 +327,7 @@ impl Stage {
 
     /// One cell gives another all that it has, over a new link.
     pub fn sync(&mut self, from: usize, to: usize, spans: &Spans) {
+        self.fill(from, to);
         let mut wire = self.wire(from, to, spans);
         self.drain(&mut wire);
         self.poll(to);
