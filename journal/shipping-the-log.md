@@ -66,3 +66,8 @@ The cause was not traced. A likely one is that a range with a backlog or an unsh
 Each home squeezes a document for itself. A link counts as slow after 0.75 s.
 
 **Tests.** `shipping::` in `links`, and every seed of the simulator with several homes.
+
+## Why it is off
+
+`slow_homes::writers_are_slowed…` failed again on a busy machine, with 52% of the writes lacking at the starved home. With no gain in processor time to set against that, `shipping_homes_max` is now 0.
+The code stays, and half of the simulator's seeds run it, for the one gain that it may have: in single storms a frozen depot cost 304 refusals with it, and 6,579 without. Those two also differed in the loops' tick.
