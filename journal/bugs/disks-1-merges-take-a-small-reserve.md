@@ -21,3 +21,6 @@ of a 64th of the reserve, and the room is looked at before each. A single value 
 
 **Not settled.** The test's wait must pass again. With eight copies at once on four cores, none stalled, but two failed earlier: a write of the load
 got the full home's `MISCONF`. With six copies beside a storm, 8 of 18 failed, and their errors were not kept. So the stall is not proven gone.
+
+**The test's load was wrong.** It took any `MISCONF` for a failure, though it overfills a disk on purpose, and a cell leaves a full home only at that home's first refusal. It now requires that such a write was not applied, and that one more try is taken.
+Sending it on to another home unasked would need that home to send back the session's later requests too, or a `DEL` could overtake it.

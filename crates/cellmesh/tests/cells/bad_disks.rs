@@ -471,8 +471,23 @@ async fn the_balancer_empties_a_disk_that_is_smaller_than_its_share() -> Result<
     fs::write(filler, vec![0; 90 << 20])?;
     cluster.serve_all().await?;
     // Its share is two thirds of that, and it has about 30 MiB.
-    let photos = (0..3000).map(|index| command!["SET", format!("photo:{index}"), noise(index, 20_000)]);
-    crate::data::run_all(&cluster, "core-1", photos).await?;
+    let mut client = cluster.connect("core-1").await?;
+    let save = |index: usize| command!["SET", format!("photo:{index}"), noise(index, 20_000)];
+    let mut refused = Vec::new();
+    for page in Vec::from_iter(0..3000).chunks(crate::data::PIPELINE) {
+        let replies = client.pipeline(&Vec::from_iter(page.iter().copied().map(save))).await?;
+        for (index, reply) in page.iter().zip(replies) {
+            match reply.error_code() {
+                Some("MISCONF") => refused.push(*index),
+                _ => drop(reply.accepted()?),
+            }
+        }
+    }
+    // Writes that were on their way to a home as it filled are refused. None may be applied, and another home must take each.
+    for index in refused {
+        assert_eq!(client.show(command!["EXISTS", format!("photo:{index}")]).await?, "0");
+        client.run(save(index)).await?;
+    }
     let has_room = || async {
         let status: Value = cluster.connect("core-3").await?.run("MESH STATUS").await?.json()?;
         ensure!(status["balancer"].as_str().is_some_and(|it| it.contains("core-3, whose disk was")), "{status}");

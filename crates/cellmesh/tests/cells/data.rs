@@ -8,7 +8,7 @@ use rand::{RngExt, SeedableRng};
 
 use crate::plan;
 
-const PIPELINE: usize = 2000;
+pub const PIPELINE: usize = 2000;
 
 /// What a bulk writer is told if an overloaded machine stalls the store for seconds. It is a known bug: see
 /// `journal/bugs/guards-15-a-held-write-is-too-far-behind.md`.
