@@ -80,7 +80,7 @@ class Clients(unittest.TestCase):
         self.assertIn("errors: 0, replies: 2", cli("--pipe", typed="ZADD cli:z 1.5 m\r\nINCR cli:n\r\n"))
         self.assertEqual(cli("-3", "--no-raw", "ZSCORE", "cli:z", "m"), "(double) 1.5")
         self.assertEqual(sorted(cli("--scan", "--pattern", "cli:*").split()), ["cli:a", "cli:n", "cli:z"])
-        self.assertIn("unknown command", cli("LPUSH", "cli:list", "x"))
+        self.assertIn("unknown command", cli("PFADD", "cli:sketch", "x"))
 
 
 class Example(unittest.TestCase):
