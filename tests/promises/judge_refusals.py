@@ -18,6 +18,11 @@ LEFT_AFTER = 10  # by when the others have left a home with a slow disk
 AFTERMATH = 16  # for how long reads may wait after a link's trouble, by docs/reading-ahead.md
 
 
+def goes_to_a_leader(op: Op) -> bool:
+    """`GETDEL` is the rounds' only deciding command."""
+    return op.verb == "clear" and keys.kind_of(op.key) == "tally" and op.cell in CORES and op.mode != "LOCAL"
+
+
 class RefusalJudge:
     def __init__(self, time: Timeline, out: Verdicts, tries: dict[str, list[Op]]) -> None:
         self.time, self.out, self.tries = time, out, tries
@@ -33,7 +38,7 @@ class RefusalJudge:
         if op.verb not in (*WRITES, "read"):
             return
         first = self.tries[op.token][0] if op.is_repeat and op.token else op
-        is_held = self.time.has_held(op.cell, op.key, op.done)
+        is_held = self.time.has_held(op.cell, op.key, op.done) and not goes_to_a_leader(op)
         if op.is_repeat:
             is_kept = not self.time.may_be_forgotten([first, op])
             is_held &= first is not op and self.time.keepers(first) == {op.cell} and is_kept
@@ -109,7 +114,7 @@ class RefusalJudge:
         if losses := time.refilling(cells, op.sent, op.done):
             return "X54" if losses[0].kind == "wipe" else "X56"
         if trouble and all(f.kind == "dead-home" and f.start < op.sent - GRACE and op.done < f.end for f in trouble):
-            return ""
+            return "X53" * self.follows_an_uncertain_write(op)
         if len(trouble) == 1 and trouble[0].kind in ONE_HOME and op.cell not in trouble[0].cells:
             if self.may_need(op, trouble[0]) or time.is_moving(op.sent - GRACE, op.done):
                 return "X71"
@@ -119,6 +124,13 @@ class RefusalJudge:
         if trouble and not (is_steady and self.has_home_in_reach(op)):
             return "X60" if all(f.effect == "disk" for f in trouble) else "X71"
         return self.excuse_for_waiting(op) if op.verb in ("read", "clear") else ""
+
+    def follows_an_uncertain_write(self, op: Op) -> bool:
+        """Whether it is a write, and its session has an earlier one to that key whose answer was lost."""
+        history = self.time.histories.get(op.key)
+        writes = itertools.chain(*history.adds.values(), *history.removals.values()) if history else ()
+        is_in_doubt = any(w.session == op.session and w.seq < op.seq and w.outcome == "unknown" for w in writes)
+        return op.verb in WRITES and op.reply.startswith(BEHIND) and is_in_doubt
 
     def may_be_in_doubt(self, repeat: Op, trouble: list[Fault]) -> bool:
         """Whether a home that may alone know of an earlier try is out of reach, or has lost that with its disk."""
