@@ -15,8 +15,10 @@ need = @command -v $(1) >/dev/null || $(call install,$(2))
 # For each of two runs. Old disks need a horizon longer than their age, and frequent folds a short one.
 FAULTS_DURATION ?= 15m
 PROMISES ?= --seconds 600
+# A test of real cells runs several servers, and their limits on time hold only with processors to spare.
+TEST_THREADS ?= $(shell threads=$$(($$(nproc) / 4)); echo $$((threads < 2 ? 2 : threads)))
 
-.PHONY: clients example build cross-build drill faults promises test lint dist packages
+.PHONY: archives clients example build cross-build drill faults promises test samples lint dist packages
 
 build: packages
 	cargo build --release --locked
@@ -34,7 +36,16 @@ promises: build $(VENV)/ready
 
 test: packages
 	$(call need,chromium,chromium)
-	cargo test --release --locked --workspace --all-features --no-fail-fast
+	cargo test --release --locked --workspace --all-features --no-fail-fast -- --test-threads $(TEST_THREADS)
+
+# Writes this release's folders, backup and courier file, which later releases must open.
+archives: build
+	cp target/release/cellmesh target/released
+	CELLMESH=$(CURDIR)/target/released cargo test --release --locked --workspace --all-features --test cells -- --ignored write_a_releases
+
+# Saves the samples of a new protocol. Those of a release never change: see docs/upgrades.md.
+samples: packages
+	CELLMESH_SAVE_SAMPLES=1 cargo test --release --locked --workspace --all-features --lib --test types saved_samples
 
 lint: packages
 	cargo fmt --all --check
@@ -61,7 +72,9 @@ example: build $(VENV)/ready
 
 $(VENV)/ready: tests/clients/requirements.txt
 	@python3 -c 'import ensurepip' 2>/dev/null || $(call install,python3-venv)
-	python3 -m venv $(VENV) && $(VENV)/bin/pip install --quiet -r $< && touch $@
+	python3 -m venv $(VENV) && $(VENV)/bin/pip install --quiet -r $<
+	@# redis-om brings old stubs, which would hide redis-py's own types.
+	$(VENV)/bin/pip uninstall --quiet --yes types-redis && touch $@
 
 ifeq ($(ARCH),$(shell uname -m))
 PROGRAM := target/release/cellmesh

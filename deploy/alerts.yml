@@ -82,6 +82,12 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.peer }} needs over 12 hours to catch up." }
 
+      - alert: FieldCellAtItsLimit
+        expr: max by (peer) (cellmesh_fleet_at_limit) == 1
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "A quota holds back the writes of {{ $labels.peer }}. See at_limit in MESH FLEET." }
+
       - alert: DrainTakesOverADay
         expr: min by (peer) (cellmesh_fleet_draining) == 1
         for: 24h

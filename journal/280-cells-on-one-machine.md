@@ -25,9 +25,8 @@ The machine sends 118,000 TCP segments a second for 17,000 requests, and 280 pro
 
 ## What is left
 
-Heavy merges take two to three times their floor, and p99 is over a second in the merge. At five times the load, field cells take 14 cores in the calm, and the machine is full. That run was not profiled.
+Heavy merges take two to three times their floor, and p99 is over a second in the merge. At five times the load, field cells take 14 cores in the calm, and the machine is full. [What a ship costs](a-quiet-cell.md) has its profile.
 
 Not built:
 
-- Each version of the map has every ship hash the whole map and plan all holders' homes again. Ships could hear less often of versions that do not concern them.
 - An operator's moves all start at once. Only the balancer's are limited.

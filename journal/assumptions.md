@@ -22,9 +22,12 @@ Check each row then, and run the tests of `disk`. The files are in `crates/runti
 | --- | --- | --- |
 | `manifest.rs` | `CURRENT` holds a manifest's name and a line end, and manifests are numbered in order. A manifest is blocks of 32 KiB, with 7-byte headers, masked CRC-32C, and kinds 1 and 4 at a record's end. | It cuts a torn end off a manifest, and writes `CURRENT` anew. |
 | `spares.rs` | Files are only appended to. A blob file's header and footer lie in its first and last 4 KiB. A table's index and filter lie in its last MiB or sixteenth. A file's number may be used again after an opening. RocksDB leaves a folder of ours within its own alone. | It writes a spare's bytes back into a damaged table, blob file or manifest. |
+| `parity.rs` | A finished table is never written again. | It writes a table's bad pages anew. |
 | `salvage.rs` | A checkpoint shares files by hard links. A compaction reports its failure only to the next write. | It moves or deletes the tables of the damaged store. |
 | `reclaim.rs` | Blob files are named `<number>.blob`, the oldest first, and `blob_garbage_collection_age_cutoff` is a share of their count. The names of three properties, of which a wrong one reads as 0. | |
-| `rocks.rs` | The texts of errors, which tell a full disk, a lost file and a bad sector from other failures. | |
+| `rocks.rs` | The texts of errors, which tell a full disk, a lost file and a bad sector from other failures. The names of properties for sizes and for the files of the first level. | |
+| `sizes.rs` | RocksDB's estimate of a range leaves out blob files. `current-super-version-number` changes when the tables do. | |
+| `ingest.rs` | Ingestion deletes only the name that it is given, so a second hard link can be ingested again after a crash. | |
 | `server/src/archive.rs` | `.sst` and `.blob` files are never written again, so a backup can be opened through links to them. | |
 
 ## Limits that remain

@@ -8,3 +8,5 @@
   It now connects again, and counts what was on the way as uncertain.
 - **The straggler's ship seemed to leak 25 MB at each contact**, up to 442 MB after 16. With `--memory 192MiB` it stayed at about 90 MB for 24, so that was caches and the allocator's slack under a large budget.
 - **A depot's knowledge is not quite flat.** It grew by about 22 bytes a contact, to 610 after 24. That fits a sweep which stops further along the ring each time, and leaves a stretch behind. We did not run until one had gone round.
+
+`cellmesh storm --features` adds two indexes and a stream for each region. It is off by default, since it takes half as much CPU again, and the aims are for a cluster without them.

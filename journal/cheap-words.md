@@ -15,7 +15,7 @@ Behind a long backlog, other cells' p99 on 2,000 small counters was a round trip
 | option | outcome |
 | --- | --- |
 | Offers that die after 15 s, and one timer in each cell | It would delete most of `goals`. But in its model a line that stalls for 20 s gave 13,641 old values in 105,600 reads, and it needs reads that answer when their wait runs out. Not built. |
-| `STRICT` reads ask, so that no doubt is ever sent | A calm `STRICT` read would cost a round trip for each link, against the interface. On paper. |
+| `STRICT` reads ask, so that no doubt is ever sent | A calm `STRICT` read would cost a round trip for each link, against the contract. On paper. |
 | Keep the goals, under that rule, and make them cheap | Chosen. The notes and timers for restarts stay, since each answers a test of an old value. So the module has not shrunk. |
 
 ## What was changed
@@ -76,7 +76,7 @@ A fetched key that no client has seen is dropped when its source goes. So these 
 The first version still made about 1% of reads wait. A new mark undid all that the list had said of its key since the last fetch, so other keys' writes fell due for it at once. A mark now keeps its last long pause.
 Keeping only the mark before the last did not help, since a relay passes each mark on twice.
 
-[The figures](../docs/performance/merge.md#small-keys-behind-a-long-backlog) are in the manual.
+[The figures](figures-before-0.6.0.md#small-keys-behind-a-long-backlog) are in the manual.
 
 ## Not done
 

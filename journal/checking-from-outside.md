@@ -51,7 +51,7 @@ What went wrong on the way:
 
 The first real run found a fault that no test of one part could: a core cell that had fallen back to forwarding to a
 field cell stayed with it after the homes returned, so depot writes lived only on a ship's disk. The checker saw them
-vanish when that disk was replaced. The interface allowed this, and the checker's rule could have been loosened; the
+vanish when that disk was replaced. The contract allowed this, and the checker's rule could have been loosened; the
 router was changed instead.
 
 Each new kind of request was worth more than more running time. Over 25 minutes of faults on adds and removals found

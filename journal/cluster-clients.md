@@ -59,7 +59,7 @@ where standalone clients use all its homes, and a tag that is split over slots i
 
 ## What it gains
 
-[The figures](../docs/performance/cluster-clients.md) are for the same build and cells, by the ordinary port and by the cluster port.
+[The figures](figures-before-0.6.0.md#cluster-clients) are for the same build and cells, by the ordinary port and by the cluster port.
 On seven machines a pipelined `GET` fell from 20 to 3.1 µs, and an unpipelined `SET`, which pays for a sync and three copies either way, from 317 to 175 µs.
 A pipeline gains most, probably because forwarding cuts it into a message for each home, and its replies then wait for the slowest.
 

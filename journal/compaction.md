@@ -34,9 +34,21 @@ For small keys the plan was to write less by compacting later. It does write les
 | universal, at 8 files | 338 | 0.9 | 8.5 | 12.2 |
 
 A write must know what it replaces, so each new key asks the filter of every sorted run, at about half a microsecond
-each. Those lookups, not compaction, are most of what a new key costs in a large store. Only payloads, which are never
-asked for an absent row, wait for 8 files.
+each. Those lookups, not compaction, are most of what a new key costs in a large store. So large flushes are compacted at 4 files.
 
 Two more changes made no difference that we could measure, and were dropped: RocksDB's
 [clock cache](alternatives/clock-cache.patch) (10.0 against 10.2 µs a key), and a lower priority for the store's threads
-(a probe's p99 under the relief mix was 1.6 ms before and 1.5 ms after, on the one machine that was steady).
+(a probe's p99 under the relief mix was 1.6 ms before and 1.5 ms after, on the one machine that was steady). That came back [for machines that are full](cost-behind-the-command.md).
+
+## Small flushes and dropped ranges
+
+Under the relief mix a flush comes by the clock, every 10 s, and adds about 10 MB to a first level of hundreds. Each ingestion of a fill forces one more. And each dropped range was
+compacted at once, which takes every flushed file along, and so all of the first level. In a storm of six depots, compaction took 7.6% of their time in the calm, and 24% while slots moved.
+
+| change | gain | price |
+| --- | --- | --- |
+| Flushes of few rows, and under a twentieth of the store, are compacted at 10 files | The level is rewritten 0.4 times as often. | A cold read asks three more filters on average: 0.4% of a cell's time. |
+| A busy cell with room compacts its dropped ranges together, after 5 minutes | One rewrite for all the moves of that time | Their space comes back that much later, unless writes stop or the free space is under a quarter of the store. |
+
+These did not help, in one pair of runs each: the clock cache again (1.3% of the time either way), interpolation search in the indexes (1.3% against 1.2%),
+and making a flush wait for each megabyte. A commit's p99 was 8.0 ms with no flush under way, 8.3 during one, and 8.6 with that wait, on a disk that other work shared.

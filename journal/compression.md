@@ -133,3 +133,23 @@ turn on a 50 Mbit/s line then took its trickle for its rate, and began its turn 
 
 At 2 Mbit/s the merge took 37.5 s for a floor of 30.6. The download's line lost 5.5 s before it was full: two handshakes, the first uploads, and
 slow start at 600 ms. It lost 2 s more to repairs, and the last window took 1.5 s.
+
+## A starved home took its trickle for a slow link
+
+**Problem.** Among 280 cells on a full machine, backlogs at 14 Mbit/s took 25 to 38 s for a floor of 10. One region on four processors showed why, with each batch printed. A home's link got a turn every 0.4 s and stood dry between them.
+Its batches were sized by the measured rate, which was only what it had been given. That rate times the slowdown still called for lazy2, at eight times the cost of level 1, and the effort fell by one step in 2 s.
+Links between homes looked full while their readers waited for a processor, and so expanded payloads that the peer squeezed again.
+
+**Decision.** A cell whose jobs take over three times their processor time is *short*. If a link then runs dry twice, it packs lightly at once and makes larger batches. A short cell keeps zstd's harder efforts for links four times slower,
+and sends squeezed payloads over any link that has proved fast. The model stays, since it saves five times as much of a link's time for each processor second. Links to field cells also got more turns.
+
+| one region of six ships on four processors, floor 10.5 s | merges, s | link bytes over the floor's |
+| --- | --- | --- |
+| before, three runs | 13.1 to 18.2 | 1.05 |
+| the efforts and batches | 14.1 to 15.9 | 1.05 |
+| and more turns | 12.8 to 14.4 | 1.05 |
+
+On separate machines the same trap had a second form. Ships short of processors took 130 to 175 s for a floor of 32, and spent a fifth of their time in the model's decoder. Their handshakes had begun in the dark, so links started at the strongest effort
+for a round trip of seconds, and the decoder's own pace then passed for a thin link's. A sender whose credit is used up now drops the model, for twice as long each time.
+
+Sharing one packed batch among a region's ships was not built. At level 1 all packing is under a tenth of the machine.

@@ -17,4 +17,3 @@ wait. So a deciding command waits half of its time for the lease, and then runs 
 
 - A home that asks owes the answer until its replica has it. Its other requests on that range pass the router meanwhile.
 - A request that the receiver does not lead is sent back at once, and may go to and fro until the two maps agree.
-- Leases are for whole hash slots, so the later part of one that a border cuts may be led without.

@@ -66,6 +66,44 @@ looked up that chunk and the list of all chunks. Among 280 cells that was 6% of 
 
 Sending a vector whole, as a link does once, still costs by all its actors.
 
+## Vectors of live actors
+
+Once links lagged in the storm of 280 cells, vectors took 22% of all cells' time. Goals, words and dates are vectors of some 200 live actors, each made anew. Every one was looked up chunk by chunk in
+the shared table, had all its entries still, and then met vectors in which the same entries were moving. So no operation took the quick way above.
+
+| option | why not |
+| --- | --- |
+| Flat vectors up to 1,024 entries | A home keeps one in history for each frame and stretch, and each would be 4.5 kB of its own. |
+| A shared list of actors, and plain numbers | Goals name different subsets. Not built. |
+| **No still layer up to 1,024 entries, and one pass for any two that have the same still layer** | Chosen. Copies still share chunks, but two that were read apart no longer do. |
+
+| µs, with 200 live actors among so many; a `quick` build | 280: before | after | 14,500: before | after |
+| --- | --- | --- | --- | --- |
+| whether the knowledge covers a goal | 5.2 | 0.8 | 111 | 0.4 |
+| what it lacks of one | 10 | 2.4 | 116 | 3.2 |
+| join of two goals | 10 | 1.5 | 11 | 1.4 |
+| join of the knowledge and a goal | 9.9 | 2.0 | 118 | 3.7 |
+| their meet | 9.9 | 1.6 | 1,386 | 2.6 |
+
+## A year of restarts in a running cluster
+
+Those were single operations. We then ran the storm's calm on 3 depots and 48 ships, and had the depots add 14,500 made-up actors to the knowledge of the shared tag. That is 52 runs of each of 280 cells.
+Their shares of counters were left out, as if rounds had folded them. A cluster without them ran beside it, on the same processors.
+
+| processor time, aged over new | a ship | a depot |
+| --- | --- | --- |
+| before | 1.50 | 1.29 |
+| after | 1.04 | 1.01 |
+
+Each row is one pair of `quick` builds over 8 s. The changes were timed together, and the shares are from a profile before them.
+
+| what still followed all actors | share | now |
+| --- | --- | --- |
+| Each window's voucher named the whole vector. Its home packed and signed that, and the ship packed and logged it: 160 kB a second. | 11% of a depot; 8% of a ship, and the log's writes | A link's first voucher for a stretch is whole. Later ones name what has risen since, until that is half of the vector. A ship keeps two. |
+| Each batch of the store had the knowledge and the table of actors. | 6% of a ship, and its flushes | From 1,024 actors on, a batch has only what it adds to a *foundation*. That is written again after a start or a drop, or once the additions are half its size. |
+| The note of what the core has confirmed, every 10 s | 2% of a ship | Beyond 16 KiB it is written less often: every five minutes here. A courier file of changes may repeat that much more. |
+| Comparing, joining or meeting a short vector with a long one walked the long one, and so did finding a cell's own entries. | not told apart | They seek. |
+
 ## Metadata of the relief mix
 
 It stood at 2.3% after 105 MB and 2.8% after 47 MB, against a target of 2%.

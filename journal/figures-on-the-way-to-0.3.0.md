@@ -10,7 +10,7 @@ packets, with a queue of 100 ms. "0.3.0" below means the candidate.
 
 Six field cells return to six core cells, under 4,000 requests a second. Release builds of 0.2.0 and of a candidate for 0.3.0 ran in turn,
 three times each, under the drill of 0.3.0 (`--cells` chooses the cells' program). Both links and a
-[light return](../docs/performance/merge.md#a-few-changes-among-many-keys) ran side by side on 32 cores. No run had a wrong answer or a refusal.
+[light return](figures-before-0.6.0.md#a-few-changes-among-many-keys) ran side by side on 32 cores. No run had a wrong answer or a refusal.
 
 | link | floor | aim | release | merge time | over the floor | bytes over the floor's |
 | --- | --- | --- | --- | --- | --- | --- |

@@ -44,4 +44,17 @@ None was timed by itself. The shares are from profiles of the code before.
 | A new map keeps the routes that it does not change | ranking all ranges' homes anew, 4% of a ship's time there |
 | On a lent link an acknowledgement waits 3 ms for a request to travel with | a packet of its own for every 8 KiB |
 
+## Links that carry little
+
+Among many depots each link carries few requests, so what a message costs by itself counts most. All figures are from a machine with no idle time.
+
+| change | effect |
+| --- | --- |
+| An answer asks for no ping, timers wake a loop only when they are due, and a round sends once, at its end | 14 lightly loaded depots: 983 to 836 µs a request, and 4.1 to 3.2 packets |
+| A busy loop gives away clients first, so that links stay with the router | a quarter fewer sleeps, and a lower p99 in five pairs of five; the same processor time |
+| Tried: waking other loops only at the end of a round | 65 to 73 µs either way; taken out |
+| Tried: keeping all forwarding on one loop until that is 85% busy | the same; taken out |
+
+**The aim of 45 µs is missed.** The relief mix costs 78 to 90. The profile is flat, and about 35% of it is the kernel's.
+
 Running the loops [on a tick](loops-on-a-tick.md) was tried, and taken out.

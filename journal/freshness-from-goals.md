@@ -19,7 +19,7 @@ third mechanism, which only worked for a client that asked every 2 s.
 | the writes themselves, as knowledge | Chosen. The test is then `covers`, any link may satisfy it, and a session's need is the same kind of value. |
 
 A goal names only what has waited unconfirmed for 2.5 s, so a link that keeps up carries none, and an idle one stays silent.
-Asking the peer at each `STRICT` read would need no such trust in silence, but the interface says that a calm read answers at once.
+Asking the peer at each `STRICT` read would need no such trust in silence, but the contract says that a calm read answers at once.
 
 ## Age belongs to writes, and reach to links
 

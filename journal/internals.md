@@ -54,7 +54,7 @@ The rest is shared out as follows.
 
 A key with more than 32 units, or with more than 4 that take over 6 KiB, is stored as one row for each unit and cached
 unit by unit. The in-memory indexes of a key with over 16,384 units stay for a minute after their last use, even if
-that takes the cache to twice its share. A key with 32,768 units or more keeps those that do not fit decoded as packed rows.
+that takes the cache to twice its share. A key that is [large enough for an index](large-keys.md) keeps those that do not fit decoded as packed rows.
 
 From about seven eighths of the budget on, a cell gives free pages back, does without huge pages, and shrinks the decoded keys to as little
 as a quarter of their share.
@@ -175,6 +175,8 @@ A backlog is scanned, packed and unpacked on threads at nice 4, which hold no lo
 merge cannot run ahead of them. On Linux 6.12 or later, the threads that answer clients also interrupt a merging thread at
 once. Neither needs any right. On a machine with no idle time a merge slows down, and never stops: it then
 compresses lightly, except for the thinnest links, in batches up to three times as long.
+
+In a cell with more than two command threads, all syncing runs at nice 4. At a home of 240 ships it took 35% of the processors, and commands got 19% while they wanted three times that.
 
 ### Wire format
 

@@ -16,7 +16,7 @@ RocksDB: 50,000 a second, 20 to 30 times the pipelined cost at 1,000 members.
 | a row for each entry, and a row with the count of each 128 (chosen) | Entries are written blind. Memory holds the counts, and reads a bucket when a rank falls in it. |
 
 The replica still knows no types. It is given one function from a unit to some tally bits and byte strings, and keeps
-their sums and order, in merges and replays too. Only keys of 32,768 units pay. Building the index as a key crosses that
+their sums and order, in merges and replays too. Only keys of 32,768 units pay, or [down to 4,096](bugs/moves-3-a-depot-stalls-while-slots-arrive.md) with a cache of under 32 MiB. Building the index as a key crosses that
 size takes some tens of milliseconds, and a threshold of a million would have made it a second. The rows lie beyond the
 ring in the same table, so sweeps and salvage never see them, and a key without them simply gets them again.
 

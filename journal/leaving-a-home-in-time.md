@@ -20,6 +20,9 @@ Each figure is one run. Those of a slow disk before the change are of release 0.
 | The home's log times its commits | It misses a process that keeps being paused. On paper. |
 | **The home samples what a write would wait for, and announces the median (chosen)** | One gauge covers disk and processor, needs no requests, and says when the home is sound again. |
 
+Time for which the store holds up forwarded writes counts too, since the log can be quick meanwhile. So does the time that other depots' requests stand in its queues:
+in the full storm, ten homes kept them for seconds while their timers and disks were prompt. That is the median over at least three depots, so that no single long pipeline makes a home slow.
+
 The figure is rounded to a power of two and falls only after 10 s, so routes do not flap. An asker avoids a home only if that lags four times as much as the
 median of the cells that it sees. In a storm all lag, and moving routes would only add work.
 

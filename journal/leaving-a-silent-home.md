@@ -31,16 +31,20 @@ back and forth even in the calm, which took 7% of a depot's time. The first form
 | rule | against |
 | --- | --- |
 | A link bears with twice the longest silence that lately ended well. | one depot that keeps pausing |
-| After five false alarms in a few seconds, a depot leaves no quiet home, and gives a stalled one 1 s more. | a whole machine that is short of processors |
+| A home is left after twice the *usual* silence, and given up four times that after its stall. The usual one is the fourth longest on any link that ended well in the last 5 to 10 s. | a whole machine that is short of processors |
+| While silences are frequent, writes are kept back only after half the usual one. | sessions that wait for one late link after another |
 | A route that was let down keeps any sound home for 1 s, and up to 16 s if that repeats. Its checks slow down with it. | going back and forth |
 | A check asks only the homes that it could choose, and field cells only if the homes lack something. An answer moves only its own route. | kilobytes from each of a tag's ships, ten times a second |
+
+The rule before those two was a switch: after five false alarms no home was left, and a stalled one got 1 s more. Pauses of 50 ms set it, and reads then stayed 1.75 s at a home that had
+really frozen. Keeping writes back at every late link stopped a session for an eighth of its time, in a storm on a crowded machine.
 
 ## While slots move
 
 A route whose server left took the map's first choice, often a home that had just been filled and was still behind. It now takes the longest-standing home, and a check finds when a
 better one will do. Each turn also made every busy session wait for all its answers. Now only one with a request at the old server does.
 
-In the run above, p99 was 0.24 s while 132 copies moved. Most of its slow requests were on routes that owed nothing, so what is left is probably the homes' syncs.
+Most slow requests were then on routes that owed nothing. The guess was the homes' syncs, but it was [a walk over the cache](bugs/moves-1-a-drop-stops-the-cell.md).
 
 A connection forwards reads only while the replies that it awaits would fit in 1 MiB. In a storm that was short of processors, that stopped four in five of the connections that
 had requests waiting. It went by the last reply's size, so each document cut it to 200. It now goes by the mean of the last few. That was not timed.

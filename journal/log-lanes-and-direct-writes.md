@@ -34,6 +34,10 @@ Microseconds of wall time / processor time for one write and its sync, on ext4 i
 So segments are filled with zeros ahead, reused, and written directly. `O_DSYNC` gains nothing, and would hide whether the
 write or the sync failed. With no spare at hand the open segment grows, so a commit never waits for zeros.
 
+A log that takes a backlog doubles its segments and keeps one ahead, so it wrote more zeros than data. Where 280 cells merged on one disk, that took 845 MB/s, and most logs waited for it.
+So while syncs have over 128 KiB on average and the disk has room, a new segment is left as a hole. Small commits that follow in that segment cost as much as appends.
+The merge's refusals then fell from 3,700 to 370, in one run each. That was not timed apart from the change that stopped sweeps from spreading, and the first ten seconds still wrote 970 MB/s.
+
 One block is in flight at a time, and clients that do not pipeline wait for one and a half syncs on average. With a second
 in flight they would wait for one and a quarter. But two writers of 8 KiB took 201 to 239 µs for each sync, where one took 130
 to 183, so the wait would be no shorter. Recovery also tells damage from a torn end by knowing that every earlier block was

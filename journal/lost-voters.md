@@ -12,7 +12,7 @@ field cell is cut off shows it. The root is that a cluster's first start and its
 | --- | --- |
 | Always wait for every cell | Safe, but 240 field cells are never all in reach, so no cluster would ever form. |
 | Always wait for an operator | Safe, but `provision` and `serve` would no longer be enough to start. |
-| Write "has run" beside `data/` | Works, but the interface says that a cell stores only under `data/`. |
+| Write "has run" beside `data/` | Works, but the contract says that a cell stores only under `data/`. |
 | `provision` puts a ticket in `data/` | An empty disk mounted there hides it, and a link named `data` can no longer be made. |
 | `provision` puts a ticket beside `data/`, which the cell deletes (chosen) | The cell stores nothing outside, and folders of 0.1.0, which have none, count as having run. |
 

@@ -71,3 +71,27 @@ can be refused. This is a known overrun, until "hide the key" is built.
 `growth::commands_that_would_not_fit_in_memory_are_refused_and_change_nothing` has passed 256 MiB on busy machines. Its steps were run three times by a script that took the peak of each apart.
 The refused `RENAME` and `COPY` reached only 158 to 172 MiB. The peak of 204 to 211 MiB came with the test's own set-up, 400,000 counters and 200 MB of large values, or with the `MGET` right after it.
 About 42 MiB of that is code. The peak is where the cell starts to give pages back, so an overrun is probably freed pages that gather between two of its looks. None was seen in those runs, so that is not proven.
+
+Mapping the code in huge pages then made 15 MiB more of it resident. With four of that test at once on five cores, the depot's peaks were:
+
+| | runs | mean, MiB | worst |
+| --- | --- | --- | --- |
+| before | 4 | 265 | 309 |
+| up to 24 MiB less for the caches, and a look that expects more growth | 8 | 242 | 280 |
+| and a command that takes much memory gives pages back itself | 12 | 230 | 260 |
+
+So one run in twelve still overran. Values of 2 MB reach 236 to 247 MiB even if every freed page goes back at once, so the rest is memory in use.
+
+A heap profile at the peak showed the link to the ship with up to 81 MiB, where its share is 26. Its tail and its oversize frames each took a whole share,
+and each frame's buffer had doubled to make room for its header. The log's spare buffers held 8 MiB or more. Four at once on five cores again, on a machine whose other load varied:
+
+| | runs | mean, MiB | worst |
+| --- | --- | --- | --- |
+| oversize frames get half of the share and the tail the rest, and their buffers fit | 4 | 228 | 234 |
+| the same, on cores so busy that a run took up to three times as long | 16 | 232 | 252 |
+| and the log's spare buffers are bounded together | 12 | 223 | 233 |
+| and for a second after a large value, a cell keeps no freed pages within three margins of its budget | 8 | 216 | 227 |
+
+What these cost in speed under large values was not measured. Giving back only freed pieces of 1 MiB or more gained nothing at the depot (224 in 12 runs), nor did three other options of the allocator.
+
+A redis-py pipeline of such values is read on until a quarter of the budget is buffered, and that buffer may then double. The test's client does not take that path, and it is unchanged.

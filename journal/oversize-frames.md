@@ -55,3 +55,8 @@ The simulator shrinks batches to one byte, and pieces followed. A 200-byte frame
 | 2 Mbit/s, cut every 6 s | before | after |
 | --- | --- | --- |
 | 2 MB and 1,000 small keys | nothing in 10 spells | all in 2 spells, 1.0 times the value's bytes |
+
+## Many small items
+
+At half the peak among 280 cells, the stock tag's homes sent about a third of their calm windows in pieces, going by their profiles. That tag has only counters. Each item weighs 96 bytes more than it holds, so 1,200 changed or removed shares made a counter oversize,
+though they take a few kilobytes on a link. Such a key then trailed the rest of its tag, and its link counted as having a backlog. Beyond the first 64, small items and removals now count for an eighth. The cause is inferred, and the gain is not measured.

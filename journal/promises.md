@@ -1,6 +1,6 @@
 # What is promised, and what checks it
 
-The list was drawn up afresh for 0.3.0 from the requirements, the interface and the docs, without reading the product's
+The list was drawn up afresh for 0.3.0 from the requirements, the contract and the docs, without reading the product's
 code, and then compared with the fault suite. *Suite* means a check of every recorded request under load and faults. Bold
 marks what the suite did not check before 0.3.0. A name with `::` is a test on real cells, which tries one case.
 
@@ -25,7 +25,7 @@ marks what the suite did not check before 0.3.0. A name with `::` is a test on r
 | A refused write is not applied, and an uncertain one at most once | suite `refused_means_not_applied` |
 | `NOREPLICA` and `UNCERTAIN` are said only when something was lost or out of reach, **and a move refuses nothing** | suite `errors_are_truthful`, `moves_refuse_nothing` |
 | **Each `MERGED` read shows what has been in reach for 60 s, and each `STRICT` one for 5 s a link**, or it is `BEHIND` | suite `reads_are_fresh` |
-| Every request is answered with a reply that the interface allows, **within 4 s** | suite `requests_are_answered`, `replies_make_sense`, `replies_come_in_time` |
+| Every request is answered with a reply that the manual allows, **within 4 s** | suite `requests_are_answered`, `replies_make_sense`, `replies_come_in_time` |
 | A write that waits when its client hangs up never starts | `deadlines::` |
 | **Two seconds after a home dies, pools are served again** | suite `pools_outlive_a_home` |
 | An empty or old disk catches up before it answers, and never says "no such key" for want of data | suite: each read owes all that replicas last agreed on; `disks::` |
@@ -70,7 +70,7 @@ These checks were wrong at first, and were changed:
 ## What the runs for 0.3.0 found
 
 Most runs shared a machine with five times more work than cores, which hid the causes of late replies. Runs on machines of
-their own told those apart. The [results](../docs/performance/faults.md) list what is still open.
+their own told those apart. The [results](figures-before-0.6.0.md#the-fault-suite) list what is still open.
 
 | finding | outcome |
 | --- | --- |
@@ -94,7 +94,7 @@ address and the systemd steps were not tried.
 | change | verdict |
 | --- | --- |
 | An old disk behind an 800 ms link was first shown that link | Weaker, and it hid old answers. The wait was lengthened, and the test put back. |
-| Other connections' writes to a held key waited for a recalled token or a returning home | Weaker, and against the interface. Both tests demand an answer at once again. |
+| Other connections' writes to a held key waited for a recalled token or a returning home | Weaker, and against the contract. Both tests demand an answer at once again. |
 | `reads_ahead_show_just_what_was_fetched` got a strict bound six times as long | Not accepted, since it had seemed to hang with the old one. It was only slow, and has its old timing again. |
 | Tests of the old reading ahead were replaced by tests of the bounds | As strict for the new contract. The cases of a ship between two homes went from ten to one, and that is where stale reads remain. |
 | `caught_up` may stay true for 2 s after a last write that has not left | Weaker, by design. `level` is the exact test, and the harness uses it. |
@@ -164,7 +164,7 @@ The ten runbooks passed behind 2 Mbit/s and 100 ms, with `ACCEPTLOSS` after a ne
 
 ## The last runs
 
-They were of ed74d7e, the last commit that changes a cell, and are in [the docs](../docs/performance/faults.md). Three of their four failures had
+They were of ed74d7e, the last commit that changes a cell, and are in [the docs](figures-before-0.6.0.md#the-fault-suite). Three of their four failures had
 not shown in 60 earlier runs, so more rare ones are likely. The known failures there also list G, H, and what the authors' own runs left open.
 
 | beside the suite | result |

@@ -15,3 +15,14 @@ its own from its merged values, and none is sent. As RocksDB rows, 64 durable up
 | Content follows in a second round, if there are many hits. | Forty cells would each send a page over a ship's link. If a key has changed by then, the query runs again with content. | Always one round. |
 
 The alternatives were reasoned out, and not built.
+
+## What measuring changed
+
+| finding | change | gain by itself |
+| --- | --- | --- |
+| Runs of 300,000 documents timed out. The script gave a build 60 s, and polled `FT.INFO`, which read unindexed keys for a second at each call. The builder rests as long as a step takes, so it slowed twice over. | `FT.INFO` stops counting at the first large unindexed range. | Not timed alone. Its first calls in a build now take 1 to 50 ms. |
+| Each path of an index passed over the document's text again: 23% of a fast merge's time. | One pass for each index. | The merge costs 1.9 times that with no index, from 2.4. |
+| A range of numbers put every hit in a set, in case the key had two numbers. Lengths went through a general decoder. The asked cell took its own step before the others'. | A key with one number skips the set, lengths have a short way, and the steps run side by side. | Together, p50 of 100,000 hits from 52 to 28 ms for a range, and from 39 to 27 ms for a tag, in unpaired runs. |
+
+What is left of a query is mostly RocksDB's iterator. The asked cell answers for all that it holds, which on six cells is half of the ring, so it is the slowest step.
+With little memory, compaction of the indexes' rows was 40% of a load of new documents. A table of their own might lower that, and was not tried.

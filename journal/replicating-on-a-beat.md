@@ -45,4 +45,4 @@ counts. The parts were not timed one by one, and the later build also has other 
 | One encoding of a window for all links | Each link's stream names actors, vectors and parts by what it has already carried, which is what keeps a ship's bytes low. Records are shared until then. |
 | A return whose bytes do not follow the number of holds | A ship with 300 tags sends 33 kB and gets 29 kB, against 2 kB each way with one. The mesh, sync and reading ahead each name all spans, and each would need digests. |
 
-[Shipping the log](shipping-the-log.md) and [spacing commits](spacing-commits.md) came later, and have the present gaps and their price.
+[Shipping the log](shipping-the-log.md) and [spacing commits](spacing-commits.md) came later. The first was taken out, but for its slower field links.

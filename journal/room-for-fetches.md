@@ -10,7 +10,7 @@ line's rate, so that it notices a faster line. The line's queue is then always f
 
 ## Options
 
-The method is in [the figures](../docs/performance/merge.md#reads-behind-a-long-backlog). These are the depot's, at 2 Mbit/s, from one or two
+The method is in [the figures](figures-before-0.6.0.md#reads-behind-a-long-backlog). These are the depot's, at 2 Mbit/s, from one or two
 runs each. The aim is a p90 of 1.3 s, and a read is refused at 2.6 s.
 
 | while a read waits for a fetch | p90 | refused, of 213 | line used |

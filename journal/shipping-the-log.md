@@ -1,4 +1,4 @@
-# Homes ship their logs, and merge seldom
+# Shipping the log between homes, which was taken out
 
 **Problem.** Between homes a write was decoded, folded, packed into columns for each link, unpacked and merged, and the first home did it all
 again for the third. Each frame of a 25 ms window had a few keys, so the fixed costs of frames and beats were most of that. Longer windows
@@ -11,6 +11,9 @@ would have been cheaper, but a home that freezes or dies strands all the answere
 - The reader keeps the bytes, and merges them on its beat. That can now be slow, since it no longer decides what a failure strands.
 - Windows still go along the tree of homes, but leave out what was shipped. A frame with nothing left is a *claim*. It is confirmed or rejected like any frame.
   So `WAIT`, handovers and the search for slow links did not change, and any shipment may be dropped at any time.
+
+These came with it, and stay:
+
 - A core cell's beat merges, syncs and then sends, so a hop takes one beat and not two. Small merges run on the beat's own thread.
 - After 10 s of writes, all of a cell's field links close a window together once a second, and confirmations leave with those. Vouchers ride on a commit as their merges do.
 
@@ -41,7 +44,7 @@ had a saturated machine, and did not tell whether that was chance. The changes f
 | requests refused | 6,600 | 87,000 |
 | p50 once the killed depot is back, ms | 22 to 123 | 127 to 541 |
 
-The cause was not traced. A likely one is that a range with a backlog or an unshipped write gets its writes twice. Homes ship only where `shipped_spans` in the mesh says so, and work as before without it.
+The cause was not traced. A likely one is that a range with a backlog or an unshipped write gets its writes twice.
 
 ## Options
 
@@ -62,12 +65,10 @@ The cause was not traced. A likely one is that a range with a backlog or an unsh
 - A window that the peer mostly had already was given up for a sweep, as suits a courier. Beside shipments that is true of nearly every window with items, and depots swept each other in a calm storm.
 - Claims weigh nothing, so a starved home slowed no writer, and lacked nine tenths of the writes. A link now claims only half of what its peer can keep, and sends whole frames beyond that.
 
-**The price.** Under steady writes, another home shows a write up to 0.1 s later, or 0.25 s among many depots, unless a request waits for it. A field link adds up to 1.5 s, where it added 0.9.
-Each home squeezes a document for itself. A link counts as slow after 0.75 s.
+**The price of what stays.** A field link adds up to 1.5 s, where it added 0.9. A link counts as slow after 0.75 s.
 
-**Tests.** `shipping::` in `links`, and every seed of the simulator with several homes.
+## Why it was taken out
 
-## Why it is off
-
-`slow_homes::writers_are_slowed…` failed again on a busy machine, with 52% of the writes lacking at the starved home. With no gain in processor time to set against that, `shipping_homes_max` is now 0.
-The code stays, and half of the simulator's seeds run it, for the one gain that it may have: in single storms a frozen depot cost 304 refusals with it, and 6,579 without. Those two also differed in the loops' tick.
+Frames between homes cost about 14 of a request's 88 µs, and most of that is merging, which shipments need too. So no tuning could gain much, and every write would keep two ways to its homes.
+A starved home also lacked 52% of the writes without slowing their writers. The one gain that may be lost: in single storms a frozen depot cost 304 refusals with it, and 6,579 without.
+Those two also differed in the loops' tick. [The patch](alternatives/shipping-the-log.patch) puts it back.

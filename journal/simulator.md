@@ -48,7 +48,7 @@ are a smoke test, and a change to merging or moves needs 100,000.
 
 - It demanded silence 30 s after the last write, but a range may be owed a round then. A spell with a round in it is now
   skipped, at most three times, and the byte limit is the same.
-- It demanded that a session see other connections' writes when the only cell that had one was retired. The interface
+- It demanded that a session see other connections' writes when the only cell that had one was retired. The contract
   excepts cells out of reach.
 
 ## Seeds whose links are too thin

@@ -10,7 +10,7 @@ The codec builds items where they stay, and knows the latest name without hashin
 **Gain by itself.** Single runs on a busy machine, with three homes of `--memory 256MiB`. Splicing took the merging thread from 2.3 to 1.5 µs a counter, and the ship, which shares its reader of rows, from 1.9 to 1.5.
 The codec's part was not timed alone.
 
-**Not kept.** With eight ships and a home of 4 GiB, the one thread that writes back is the limit: 1.3 µs a counter, much of it in page faults of fresh buffers.
-[Ending an epoch after 65,536 bundled rows](alternatives/early-write-back-of-bundles.patch) gave 3.6 to 7.0 µs a counter against 4.8 to 7.7, in three pairs of runs that the machine's load swamped. It needs a quiet machine.
+**The thread that writes back** is the limit with eight ships and a home of 4 GiB: 1.3 µs a counter, much of it in page faults of fresh buffers. So a bundle's rows go to the store with no sort, the journal's buffers are made at their size,
+and an epoch that is mostly bundles ends at 16 MiB of them. Merges of different links share key locks, so each encodes its log entry before it takes them.
 
 **Left.** Marks for the journal could be made by the merging threads, and large sorted batches ingested. Members of large keys still go through the cache.

@@ -19,7 +19,7 @@ would both reset, and show no overdraft.
 
 | option | verdict |
 | --- | --- |
-| One issuing home, replaced through the map | A take must reach a majority before its reply, or the successor issues it again. The interface says that a take within the share waits for no link. |
+| One issuing home, replaced through the map | A take must reach a majority before its reply, or the successor issues it again. The contract says that a take within the share waits for no link. |
 | A purse for each home, by name | A home that leaves cannot hand its purse over: it has no index of stock keys, and a ship's gift may arrive days later. |
 | Seats that the map passes from leaver to joiner | Clean, but it changes the stored map. |
 | A purse for each listing, and the oldest home inherits ended ones (chosen) | Nothing is stored for it. The price is that a dead home's part is out of use until it returns or is removed. |

@@ -22,6 +22,7 @@ It writes those to one sorted file, each under its row's key and a number of its
 | Another link with the same versions | It adopts [only once the file is in](bugs/merges-17-a-payload-is-adopted-before-it-is-stored.md). |
 
 Payloads still go by the log if they come at less than 25 MB/s and none queue, if they are over 512 KiB, or if their key is cached or large.
+So does a lot among whose keys the store has unflushed payloads. RocksDB would flush all tables for it, and at a busy depot those small files piled up until it stalled all writes.
 
 **Passing on.** A home passes the merged frames on with the same payload bytes, and codes only their names and dots anew. A lot is nearly all that a small cell's history holds, so the next home's link fell out of it and swept 44 to 70% of the backlog.
 Those sweeps came out of order, which made files overlap and be compacted. That link now reads history at once while lots come, and the next lot waits for it, though never so long that the backlog falls under 25 MB/s.
@@ -38,4 +39,9 @@ CPU time varied twofold with the machine's load. In the one pair of runs in a ro
 
 **Guessed wrong.** Adopting merges take so little of the log that their publication waited for a beat. It is now due at once.
 
-**Left.** A lot takes about seven syncs, and a link does nothing else meanwhile. Each hop copies a payload four times. A sender spends nearly half of its time in RocksDB's reads of single blobs.
+**Overlapping.** A lot takes about seven syncs, which were 45% of a receiving link's time. Its file is now written on another thread, while the link merges the lot before it and unpacks the next.
+A home of 256 MiB peaks at 5 to 15 MiB more. The gain by itself is not known. Two pairs on a busy disk gave 225 and 111 MB/s against 96, and 140 against 96.
+On an idle machine it was only 323 against 307, but that build also had [long gaps between commits](spacing-commits.md), for which each lot waited.
+Batches three times as large saved about 5% of the CPU time for 12 MiB more, and were not kept.
+
+**Left.** Each hop copies a payload four times. Among documents that a small home already holds, each lot is compacted by itself, which takes a sixth of that home's time for the relief mix. A sender spends nearly half of its time in RocksDB's reads of single blobs.

@@ -31,16 +31,25 @@ That pass also ties together the deliveries of one entry, since an acknowledgeme
 ## Trims
 
 The rule needs to know that an entry *reached this cell* after a higher one. No merge writes anything, and a note in memory would not outlive a restart. So each entry names the highest id that its writer had
-seen. That errs towards sparing: entries of two sites that were concurrent each count as late at the other site.
+seen. That errs towards sparing: of two concurrent entries the lower counts as late, [at every cell](bugs/queues-1-a-trim-took-late-entries.md).
 
 ## Lists
 
 An element is named by the rank of a document's array, which stays at 25 bytes in a queue. `LSET` writes a second part, or it would bring back a popped element.
 
+## Large queues
+
+At ten million elements `LPOP` ran at 5,000 a second, against 53,000 at ten. Each time that the index's first bucket emptied, it was joined to an unread one and read anew, with all removals
+since the last write-back applied one by one. The neighbour is now read before the join, changes are merged in one pass, and a few pages always stay. Together that gave 42,000 a second.
+What is left is compaction, and splits of the bucket of pending entries, which pass over all its unwritten changes.
+
 ## Waiting
 
 A replica keeps no queue of other cells' clients, since that would have to move with its slot. A client sets a bell on its key and runs its command again when that rings. Only the first in line has a bell, so a push
 wakes one client of each cell.
+
+A bell rings only after the sync, so a pipeline of a push and a pop robbed a client that had been waiting, and Valkey's test of that hung. A pop or read at a key with a line
+now has the first in line look at once, and waits for that. Holding back the pusher instead would have slowed every producer.
 
 ## Left open
 

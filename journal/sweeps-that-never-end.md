@@ -50,3 +50,8 @@ which a link begins a sweep, and each rejection. On five cores it failed at the 
   Each such batch made every link sweep, and their chunks did the same to the peers. History now holds at least 3 MiB.
 
 With both changes the same run never lost its place in history. They were not measured apart on real cells.
+
+## Samples of a tag that every ship writes
+
+At the full size, ships that trailed the stock tag fell into sweeps, and sampling those took 7 to 14% of each of its homes. A sample there reads rows of 240 parts, and marks of 240 writers for each. A link now rests a thousand times as long as
+its last sample took, and longer in a cell that is short of processors, up to two minutes. Its backlog's size is that much older. Another 2 to 5% went on walking all of history for such a ship, so the oldest records are looked at first.

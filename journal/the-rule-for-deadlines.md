@@ -52,5 +52,5 @@ wrong: a write under a time that only another write still has shares that write'
 20,000 merged keys that 0.3.0's rules had written were read by the new one. At the time of the merge 84 showed less and 104 more. Those that were looked
 at in the first group had data that a timed life had brought back for good, which now ends with that life.
 
-A tester found that the upgrade could bring an expired increment back. A lapse of 0.3.0 sets apart the writes under its last life, and they were spared
+A trial found that the upgrade could bring an expired increment back. A lapse of 0.3.0 sets apart the writes under its last life, and they were spared
 by the very life that had seen them end. `longer_lives::a_stored_life_spares_no_write_that_its_cell_saw_end` shows it.

@@ -2,19 +2,26 @@
 
 **Problem.** Cells linked only if one number was equal, and four of the first five upgrades changed it. Every ship was then cut off until someone visited it, and looked merely dark.
 
-**Handshake.** Each message begins with the earliest protocol that its sender speaks, where 0.5 had its only one, and its body with the latest. Cells link if the two ranges overlap. Fields may be
-added at the end of a message.
+**Handshake.** Each message begins with the earliest protocol that its sender speaks, where 0.5 had its only one, and its body with the latest. A link has the latest that both speak.
+Once an upgrade is finished, a cell names the new protocol as its earliest, so one that `FORCE` left behind is `outdated`.
 
-**What is sent** does not depend on the link. A field cell speaks before it has heard the core's answer, frames are passed on, and courier files meet no handshake at all. So the choice is
-one for the whole cluster: `MESH UPGRADE FINISH` writes the protocol into the [settings](users.md), which neighbours and couriers carry and no cell goes back on.
+**The link's protocol is not enough.** A field cell speaks before it has heard the core's answer, frames are passed on, and courier files meet no handshake at all. So what may be kept or passed on is
+one choice for the whole cluster: `MESH UPGRADE FINISH` writes the protocol into the [settings](users.md), which neighbours and couriers carry and no cell goes back on. A new cluster's first map has it.
 
-**For the release that next raises `PROTOCOL`:**
+**Who is old.** Each cell tells its release on its links, and the core keeps that with the fleet's other facts. A cell that has run and has never told it counts as old. One that has never run does not.
 
-- Keep `OLDEST_PROTOCOL` at this release's, and send and store nothing new while `Settings::finished_protocol` is lower than its own. If there is none, it is 6.
-- Once it is finished, name the new protocol as the earliest, so that a cell that was left behind by `FORCE` is `outdated`.
-- Write the setting when a cluster is founded.
+## The second build
 
-Nothing reads the setting in this release, since it has no earlier protocol to keep to. No fleet of two builds was run, and the wire has no saved samples yet.
+| option | cost in CI | why not |
+| --- | --- | --- |
+| A patch, applied to a copy of the source | a second build of nearly all crates | It breaks with each edit near it. |
+| A Cargo feature | the same | `--all-features` would turn it on in every test. |
+| **Planted in the test build, as the checkers' bugs are** | none | Chosen. A release build has none of it. |
 
-**Who is old.** Each cell tells its release on its links, and the core keeps that with the fleet's other facts. A cell that has run and has never told it counts as old. One that has never run does not,
-so a new cluster is finished.
+It shows that the gates work, and that this release bears a later one. It cannot show that a real next release uses them. For that the drill takes any two programs.
+
+## Samples
+
+Hand-written samples of some 90 messages would miss each new one. So a deserializer invents a value for every variant of every enum that a message can hold, and writes down each type's shape on the way.
+Bytes alone would not show two fields of one type changing places. serde-reflection does much the same, but tells types apart by name, and a dozen of ours are called `Message`.
+A rename fails the check too, though it breaks nothing. Formats with coders of their own, such as frames, have samples that are written by hand.

@@ -42,3 +42,10 @@ None but the chosen one was built.
 ## Cost
 
 Each change sends the whole table to each field cell: about 120 bytes for a user with one password and short rules, and 550 for the signature. A removed user leaves its name and 8 bytes for good.
+
+## A depot that returns
+
+It forwarded by its old users until the map had come, which is a round trip at least, and longer where its only peers are no voters. Holding its requests until then would have
+delayed every new link between depots. Instead a depot names the user and the revision of its account, once on each stream. A home that has a later revision checks the rights
+again by that, as it does for a field cell. A home with an earlier one trusts the depot, so a new right holds at once. A request grows by one byte.
+`access::a_depot_with_old_users_forwards_nothing_for_one_that_its_homes_know_as_removed` shows it.

@@ -15,7 +15,7 @@ A *voucher* is some knowledge, which is actors, numbers and spans, signed by a c
 | frames from | vouchers with them |
 | --- | --- |
 | core to core | none |
-| core to field | One new signature for a batch with news. It covers the frames' whole vectors, so it outdates the last. |
+| core to field | One new signature for a batch with news. It covers the frames' whole vectors, so it outdates the last. Of a long vector it [names only what has risen](ended-actors.md#a-year-of-restarts-in-a-running-cluster) since the link's last whole one. |
 | field to core | None for the sender's own writes, or for what the home is known to have. For the rest, those that it has kept. |
 | field to field | The same, and one new signature for the sender's own writes. |
 

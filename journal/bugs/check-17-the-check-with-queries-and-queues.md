@@ -1,6 +1,6 @@
 # check-17: what the check of the promises found on `c4af8b9b`
 
-**Open. Found by** the check of the promises, on a release build and a machine that ran its parts side by side: 42 trials, and 30 rounds with 4,258,693 requests, 203 faults and 1,147 changes of the map.
+**Narrowed to [check-18](check-18-the-check-with-messages-and-leaders.md). Found by** the check of the promises, on a release build and a machine that ran its parts side by side: 42 trials, and 30 rounds with 4,258,693 requests, 203 faults and 1,147 changes of the map.
 The rounds had seeds 1001 to 1003, and seven chosen ones had restarts, floods, a long backlog and slow disks. Each part ran once.
 Every trial passed. No write was lost, counted twice or read stale outside a [documented limit](../promise-list.md#exceptions), and no cell crashed.
 
@@ -8,7 +8,7 @@ Every trial passed. No write was lost, counted twice or read stale outside a [do
 
 | count | promise | what | cause |
 | --- | --- | --- | --- |
-| 30, and 4 on busy processors | P22, P9 | Reads got `BEHIND` during restarts by the runbook, with three moves or splits asked for each second. Most of those that were looked at were `STRICT`. In one round the cells were often not all caught up 30 s after a restart. | Not traced. Seed 1002, round 3, and seed 1004, round 2. `03b8f140` gave 14 refusals in one of two rounds of `--copies 2 --gap 0.3 --faults upgrade,move,split`. |
+| 30, and 4 on busy processors | P22, P9 | Reads got `BEHIND` during restarts by the runbook, with three moves or splits asked for each second. Most of those that were looked at were `STRICT`. In one round the cells were often not all caught up 30 s after a restart. | [moves-2](moves-2-an-inventory-never-settles.md), since fixed. Seed 1002, round 3, and seed 1004, round 2. `03b8f140` gave 14 refusals in one of two rounds of `--copies 2 --gap 0.3 --faults upgrade,move,split`. |
 | 3 | P9 | `GETDEL` at a home got `UNCERTAIN` while links between depots flapped or were congested. | The judge was out of date: that command now [goes to the key's leader](../../docs/deciding.md). It is judged as forwarded since this check. |
 | 1 | P22 | A write got `BEHIND` 6 s after a home had died, and its connection was closed. | That session's last write to the key had been `UNCERTAIN` (X53). The judge grants just that case since this check. |
 | 129, 14 | P64, P18 | Replies in floods came late, some after over 5 s. [check-16](check-16-the-check-after-the-redesign.md) had 3. | [overload-3](overload-3-late-refusals.md) |

@@ -1,6 +1,6 @@
 # check-3: a repeat is told that its reply was lost while its range moves back
 
-**Found by.** The tester who checked recorded histories against the promises. The fix of [T2](tokens-T2-a-receipt-without-its-write.md) caused it.
+**Found by.** Checking recorded histories against the promises. The fix of [T2](tokens-T2-a-receipt-without-its-write.md) caused it.
 
 **How it showed.** A depot ran a token, and its slot moved away and back. One repeat in about 650 got `UNCERTAIN`, though no disk was lost.
 

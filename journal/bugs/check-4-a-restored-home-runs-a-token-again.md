@@ -1,6 +1,6 @@
 # check-4: a restored home says that it never ran a forwarded token
 
-**Found by.** The tester who checked recorded histories against the promises. Release 0.3.0 has it too.
+**Found by.** Checking recorded histories against the promises. Release 0.3.0 has it too.
 
 **How it showed.** A ship forwarded `MESH ONCE t APPEND k b` and got 2. Its home was restored from an older backup. The repeat ran again and got 1.
 

@@ -24,7 +24,7 @@ changes links, and a read that passed the second would be stale.
 beyond 0.5 s, and at most as before (`goals/expected.rs`). Within that time nothing becomes due: what was announced earlier stays parked at the old home, and the rest is at most 3.5 s old. A new link, and a cell that has just
 started, get the whole wait.
 
-**Test.** `words::nor_does_it_refuse_one_in_that_range`. The check ran `split,move,hold,drain` on seed 2501 with three more `STRICT` readers at each cell, four rounds on each build side by side, at 43 to 62% of the processors:
+**Test.** `words::a_ship_that_keeps_changing_homes_for_a_range_has_no_strict_read_of_it_refused`. The check ran `split,move,hold,drain` on seed 2501 with three more `STRICT` readers at each cell, four rounds on each build side by side, at 43 to 62% of the processors:
 
 | `STRICT` reads | all | waited over 1 s | longest | refused |
 | --- | --- | --- | --- | --- |

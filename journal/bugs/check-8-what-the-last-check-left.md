@@ -19,5 +19,5 @@ The records were not kept. Their note says that only a wiped depot and a dark sh
 Three such rounds on 0.5.1 had 39 violations with no excuse, over 11 writes. The wiped depot had answered each while it was cut off. Of the nine that add a mark, no depot showed any until the ships were back,
 a dark ship showed eight, and all nine were in the final values. No read that began after the ships' return lacked one.
 
-The interface allows that: another connection's write may be missing while the only cell that has it is out of reach. The judge reckoned with other homes there, and not with field cells. It now counts a field cell
+The contract allows that: another connection's write may be missing while the only cell that has it is out of reach. The judge reckoned with other homes there, and not with field cells. It now counts a field cell
 that was linked to the lost disk between the write and the loss. `selftest.py` has that case, and two just outside it.

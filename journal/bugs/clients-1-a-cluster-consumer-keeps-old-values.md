@@ -1,6 +1,6 @@
 # clients-1: a cluster client that follows changes keeps old values
 
-Found by the tester of stock clients.
+Found by testing stock clients.
 
 **How it showed.** With no fault, a consumer of `MESH CHANGES` kept old values for up to 76 of 300 keys, and a subscriber for up to 195.
 

@@ -1,6 +1,6 @@
 # clients-10: a subscriber's closing error is taken for the reply to a write
 
-Found by the tester of stock clients.
+Found by testing stock clients.
 
 **How it showed.** A RESP3 connection had a subscription and a `MESH ONCE` write under way when its link came back. It got `ERR` in that reply's place, and the write ran.
 

@@ -1,6 +1,6 @@
 # clients-11: `MGET` shows half of a transaction at the cell that runs it
 
-Found by the tester of stock clients.
+Found by testing stock clients.
 
 **How it showed.** Eight counters that only a `MULTI` raised had two values in one `MGET`, just after a cluster client's first command.
 

@@ -1,6 +1,6 @@
 # clients-12: one cluster client makes a depot forward writes to held keys
 
-Found by the tester of stock clients. The first fix of [sessions-4](sessions-4-a-cluster-client-goes-back-after-a-move.md) caused it, and no release had it.
+Found by testing stock clients. The first fix of [sessions-4](sessions-4-a-cluster-client-goes-back-after-a-move.md) caused it, and no release had it.
 
 **How it showed.** A depot was behind another's backlog. After one read by a cluster client it forwarded its ordinary clients' writes, and closed their connections when the link dropped.
 

@@ -1,6 +1,6 @@
 # clients-2: redis-py runs a large pipeline many times over a thin link
 
-Found by the tester of stock clients.
+Found by testing stock clients.
 
 **How it showed.** A pipeline of 14 MB at a ship with 512 kbit/s timed out while it was being *sent*, and ran again every 5 s.
 

@@ -1,6 +1,6 @@
 # clients-3: the manual's `once` for cluster clients takes an unsaved write for done
 
-Found by the tester of stock clients.
+Found by testing stock clients.
 
 **How it showed.** The leader's disk stalled, the sample returned as after a success, and a kill then lost the write.
 

@@ -1,6 +1,6 @@
 # clients-4: a pipeline of forwarded writes over a working link gets `UNCERTAIN`
 
-Found by the tester of stock clients.
+Found by testing stock clients.
 
 **How it showed.** Of 200 values of 10 kB over 1 Mbit/s, none got `OK`.
 

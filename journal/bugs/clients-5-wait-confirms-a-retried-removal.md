@@ -1,6 +1,6 @@
 # clients-5: `WAIT` confirms a removal that was sent again after `UNCERTAIN`
 
-Found by the tester of stock clients.
+Found by testing stock clients.
 
 **How it showed.** A forwarded `SREM` lost its answer, and its second try gave 0. `WAIT 2` then gave 2, though one disk alone had the removal.
 

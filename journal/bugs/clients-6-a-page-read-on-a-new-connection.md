@@ -1,6 +1,6 @@
 # clients-6: the manual's consumer keeps old values after a silent reconnect
 
-**Found by.** The tester of clients.
+**Found by.** Testing clients.
 
 **How it showed.** A ship lost a home between a page and its reads. redis-py connected again by itself and read older values at another home, and 6 of
 8 keys stayed old for good.

@@ -1,6 +1,6 @@
 # clients-7: an `UNCERTAIN` write outlives its session's later removal
 
-Found by the tester of stock clients, in trying to break the fix of [sessions-1](sessions-1-a-given-up-write-runs-late.md).
+Found by testing stock clients, in trying to break the fix of [sessions-1](sessions-1-a-given-up-write-runs-late.md).
 
 **How it showed.** A forwarded `SADD` ran and lost its answer. A second later the same connection's `SREM` ran at another home, which lacked the member, so it stayed for good. So too for `SET` then `DEL`, and `INCRBY` then `SET`.
 

@@ -1,6 +1,6 @@
 # clients-8: a clean stop cuts a pipeline in the middle
 
-Found by the tester of stock clients.
+Found by testing stock clients.
 
 **How it showed.** A depot got SIGTERM under pipelines of 3,000 increments. redis-py sent them again, and thousands counted twice.
 

@@ -1,6 +1,6 @@
 # clients-9: a shared token that changed nothing runs again at the next leader
 
-**Found by.** The tester of clients.
+**Found by.** Testing clients.
 
 **How it showed.** `MESH ONCE t DEL order` gave 0, the key was then set, and its slot moved. The same token then deleted it.
 

@@ -17,4 +17,4 @@ And that the cell matches keys by their tag: a position has 24 bits of the key's
 **Cost.** None. The check that such a session then ends still looks only at later requests on the same key.
 
 **A second false alarm.** The check took a broken connection for a closed session, but not one that was first told "no cell in reach has all that this session has seen". It now does, if that session then ends
-and had been opened before the failover. A second reader found that to be the same excuse as before.
+and had been opened before the failover. A second reading found that to be the same excuse as before.

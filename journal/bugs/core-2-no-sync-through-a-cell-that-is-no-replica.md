@@ -1,6 +1,6 @@
 # core-2: writes do not cross a core cell that is no replica
 
-Found by the tester of the core.
+Found by testing the core.
 
 **How it showed.** A ship was cut from all three homes of its tag, and kept a link to another depot that reached them. After 70 s, reads at both ends still gave old values, also under `STRICT`.
 
@@ -10,10 +10,10 @@ Found by the tester of the core.
 (`mesh/src/detours.rs`). The replica then dials through one of them, which passes bytes on (`net/src/detour.rs`). TLS runs from end to end, so every protocol above sees an ordinary link. The dialer keeps
 trying the direct way, and changes to it. Two homes that are cut apart are joined in the same way.
 
-The tester of sync broke the first version (tsync-1). A ship let its unused link to the carrier end, and after a home's restart it sought only through another home, which it could not dial either. A carrier now stays
+A later trial broke the first version (tsync-1). A ship let its unused link to the carrier end, and after a home's restart it sought only through another home, which it could not dial either. A carrier now stays
 dialed, and a cell whose own link is carried is never asked to carry. `relays::a_field_cell_keeps_its_carrier_for_when_a_home_restarts` shows it.
 
-The same tester found that a restored ship answered from its old disk for a second, until its link was carried (tsync-3). An old disk or a copy that reaches no home now waits 4 s from its first link to a core cell.
+The same trials found that a restored ship answered from its old disk for a second, until its link was carried (tsync-3). An old disk or a copy that reaches no home now waits 4 s from its first link to a core cell.
 `old_disks::an_old_field_cell_waits_for_a_link_that_another_core_cell_carries` shows it.
 
 Making the depot a replica was rejected: it needs the voters, and copies the whole range. Refusing reads would shut the range at every replica for as long as one ship has a poor route.
@@ -34,7 +34,7 @@ A field cell with a `sync_limit` carries nothing, since carried bytes would pass
 **Tests.** In the mesh's `relays`: `two_homes_sync_through_a_chain_of_other_core_cells`, `a_field_cell_syncs_through_neighbours_that_do_not_hold_its_range`,
 `a_neighbour_carries_no_link_if_its_line_is_rationed_or_it_can_relay_the_range` and `the_search_for_a_home_that_is_down_ends_when_nobody_needs_it`. On real sockets, `a_neighbour_and_a_core_cell_carry_a_link_in_turn`.
 
-The tester of sync found two holes in the first version. A neighbour with no `peer` address offered a route that nobody could dial, and that hid a working one (usync-1). A neighbour that was leaving the range
+A later trial found two holes in the first version. A neighbour with no `peer` address offered a route that nobody could dial, and that hid a working one (usync-1). A neighbour that was leaving the range
 neither relayed nor carried it (usync-2). `a_neighbour_that_cannot_be_dialed_hides_no_other_way` and `a_neighbour_that_is_leaving_the_range_carries_its_link` show them.
 
 **Cost.** A cell's standing changed. While a home is down for over 6 s, every core cell dials it. A neighbour's line can carry ranges that it does not hold.

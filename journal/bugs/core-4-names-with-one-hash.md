@@ -1,6 +1,6 @@
 # core-4: two cells whose names share 20 bits of hash take each other's writes for their own
 
-**Found by** the tester of the core.
+**Found by** testing the core.
 
 **How it showed.** After a clean restart `ship-245` was listed as restored and its stock was held back, because `ship-584` had written. `MESH CONFLICTS` named the wrong one. About 4% of fleets of 280 cells have such a pair.
 

@@ -1,6 +1,6 @@
 # core-5: after a restart behind a backlog, reads of a held range wait for the link
 
-Found by the tester of the core.
+Found by testing the core.
 
 **How it showed.** A ship had once forwarded a write to a tag and restarted soon after. At every later start, even `LOCAL` reads of that tag waited for a fetch.
 

@@ -1,6 +1,6 @@
 # disk-2: storage-12 was fixed only on tmpfs
 
-**Found by** the tester of the storage fixes.
+**Found by** testing the storage fixes.
 
 **How it showed.** On a full ext4 the second start still failed.
 

@@ -1,6 +1,6 @@
 # disk-3: `backup` copies a damaged table and reports success
 
-**Found by** the tester of the storage fixes.
+**Found by** testing the storage fixes.
 
 **How it showed.** The backup restored none of 20 keys, while the cell mended itself from a spare.
 

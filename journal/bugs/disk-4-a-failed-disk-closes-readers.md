@@ -1,6 +1,6 @@
 # disk-4: after a failed sync, reads close their connections
 
-**Found by** the tester of the storage fixes.
+**Found by** testing the storage fixes.
 
 **How it showed.** Each read of the key whose write had failed closed its connection, and redis-py sent an `INCR` behind it six times.
 

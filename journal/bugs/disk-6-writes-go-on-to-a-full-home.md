@@ -1,6 +1,6 @@
 # disk-6: healthy cells go on forwarding writes to a home whose disk is full
 
-Found by the tester of disks.
+Found by testing disks.
 
 **How it showed.** With one depot's disk full, 74 of 180 writes at the other cells got `MISCONF`, for as long as that lasted. Every key had a healthy home.
 

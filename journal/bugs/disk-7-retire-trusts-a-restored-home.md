@@ -1,6 +1,6 @@
 # disk-7: `RETIRE` takes the only copy if the other home was since restored or damaged
 
-**Found by** the tester of the storage fixes.
+**Found by** testing the storage fixes.
 
 **How it showed.** A write that `WAIT` had confirmed was gone after a dark home's retirement without `FORCE`.
 

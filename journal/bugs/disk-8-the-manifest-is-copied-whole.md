@@ -1,6 +1,6 @@
 # disk-8: a quiet cell copies an ever growing manifest every 10 s
 
-**Found by** the tester of the storage fixes.
+**Found by** testing the storage fixes.
 
 **How it showed.** With the manifest at its size after five days, 80 increments wrote 60 to 80 MB.
 

@@ -1,6 +1,6 @@
 # disk-9: a disk that fails during a bulk load hands none of it over
 
-**Found by** the tester of the storage fixes.
+**Found by** testing the storage fixes.
 
 **How it showed.** A dark ship saved 60 MB within 2 s, and its sync then failed. Neither link nor courier carried that, though `courier pack` said so.
 

@@ -19,8 +19,10 @@ A frame was let into the reserve without regard to its own size. One of 1 MiB is
 Refusing such a frame only stalls its link, as the last row shows. So on a disk with less than two reserves free, a frame is merged in pieces
 of a 64th of the reserve, and the room is looked at before each. A single value is still one piece, whatever its size.
 
-**Not settled.** The test's wait must pass again. With eight copies at once on four cores, none stalled, but two failed earlier: a write of the load
-got the full home's `MISCONF`. With six copies beside a storm, 8 of 18 failed, and their errors were not kept. So the stall is not proven gone.
+**Third cause, fixed.** With eight copies at once on four cores, none stalled, but in two a write of the load got the full home's `MISCONF`. A cell left such a home only at its first refusal, and so all writes on their way were refused.
+A request now says whether its cell takes the disk to be writable. If so, a full home sends it back with the session's later requests, so that no `DEL` overtakes it, and the cell tries another home.
+Sending every such write back would have cost a pipeline a round trip for each write once all homes are full.
 
-**The test's load was wrong.** It took any `MISCONF` for a failure, though it overfills a disk on purpose, and a cell leaves a full home only at that home's first refusal. It now requires that such a write was not applied, and that one more try is taken.
-Sending it on to another home unasked would need that home to send back the session's later requests too, or a `DEL` could overtake it.
+**Tests.** That test takes any `MISCONF` for a failure. `detours::a_home_whose_disk_is_full_is_left_for_one_that_takes_writes` in `sessions` shows the third cause.
+
+**Not settled.** With six copies beside a storm, 8 of 18 once failed, and their errors were not kept. So the stall is not proven gone.

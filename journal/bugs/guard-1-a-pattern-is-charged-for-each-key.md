@@ -1,6 +1,6 @@
 # guard-1: `JSON.MGET` of 20 tiny documents gets `OOM`
 
-**Found by** the tester of the guards.
+**Found by** testing the guards.
 
 **How it showed.** Its filter had the pattern `^\w{1,30}@`.
 

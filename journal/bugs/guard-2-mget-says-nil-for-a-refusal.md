@@ -1,6 +1,6 @@
 # guard-2: `JSON.MGET` gives nil where a path passes the bound on work
 
-**Found by** the tester of the guards.
+**Found by** testing the guards.
 
 **How it showed.** A document of 690 kB read as missing.
 

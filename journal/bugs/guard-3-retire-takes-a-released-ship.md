@@ -1,6 +1,6 @@
 # guard-3: `RETIRE` takes a linked ship that is handing over a released range
 
-**Found by** the tester of the guards.
+**Found by** testing the guards.
 
 **How it showed.** The ship was released in the dark, and returned on a thin link. The core was left with 77 of 400 keys.
 

@@ -1,6 +1,6 @@
 # guard-4: on a busy cell with little memory, a second large `DEL` gets `BEHIND`
 
-**Found by** the tester of the guards.
+**Found by** testing the guards.
 
 **How it showed.** With 256 MiB and no CPU to spare, one or two of three deletions of 150,000 counters were refused, and `FLUSHALL` said `UNCERTAIN` half way.
 

@@ -11,18 +11,27 @@
 A list inside one ask, such as a transaction's steps, decoded to about 25 times its bytes. The lists of one message now share room of seven times its size, just above the densest honest transaction
 (`forward/src/lists.rs`). A cap on each list would have broken the link under a large honest one, and a message can hold many.
 
-**Test.** `limits::a_home_takes_no_flood_of_tiny_asks`, `a_home_takes_no_ask_that_is_many_times_its_size_in_memory`, `the_densest_transaction_can_be_forwarded` and `notify::wire::tests::a_peer_may_fill_its_window_and_no_more`.
+**Test.** `limits::a_home_takes_no_flood_of_tiny_asks`, `a_home_takes_no_ask_that_is_many_times_its_size_in_memory`, `the_densest_transaction_can_be_forwarded` and `notify::outbox::tests::a_peer_may_fill_its_window_and_no_more`.
 
 **Cost.** None for an honest peer.
 
-**Still open.** Knowledge has no bound. A home keeps each of 20,000 actors that a thief makes up, so `trust::a_thief_cannot_pile_up_knowledge_at_a_home` is expected to fail. By the code, what a link keeps of `Want` and
-`Transactions` grows likewise.
+## Knowledge
 
-**Failed attempt.** A cap of 16,384 entries in a field cell's vector stopped the thief. It also ended the sync of an honest ship that had had 20,000 runs in the dark, so that its saved write never arrived.
-`trust::a_ship_that_has_had_very_many_runs_in_the_dark_hands_over` guards against that.
+**How it showed.** A home kept each of 20,000 actors that a thief made up, and passed them on to every replica. Vectors never lose an entry.
 
-**A quota, on paper.** A home could pause a field cell's link beyond so many new actors, until an operator raises that. But a thief can make up actors of the form that releases up to 0.5.1 made, which name no
-cell and need no [voucher](../vouchers.md). Counted against no cell they escape the quota, and counted against all they let a thief pause honest ships. They can be refused once no cell can still have unsent writes of those releases.
+**Failed attempt.** A cap of 16,384 entries in a field cell's vector stopped the thief. It also ended for good the sync of an honest ship that had had 20,000 runs in the dark, whose frames have the same form.
 
-**Why no bound will do.** That ship's frame has the same form as the thief's: many new actors, whose writes were all replaced. A home must take it or lose saved writes. Stretches are no different, since keys
-that were merged one by one cut up honest knowledge too. A bound needs a way to collect the entries of ended runs, which vectors do not have. `Want` and `Transactions` carry the same knowledge, so the same holds for them.
+**Fix.** A quota that only delays (`replica/vouchers/quota.rs`). A field cell's frame is put off if it would take one cell's entries beyond 131,072. `MESH FLEET` shows that, and `MESH LIMIT` raises it.
+An entry counts again in each stretch that has it otherwise than the one before, so one figure bounds actors and stretches. The default is above the 98,000 stretches that clients can cause ahead of a backlog.
+
+| option | why not |
+| --- | --- |
+| Count what each link has ever brought | It needs a note on disk, and honest sweeps cut stretches that close again. Weighing the knowledge itself needs neither a note nor refunds. |
+| One account for all of a range | A thief would stop every honest ship there. |
+
+Actors of the form of 0.5.1 prove no cell, so they share one account. That and other cells' accounts may be filled to eight times the quota, so a neighbour that carries a thief's entries goes on syncing.
+The knowledge is weighed once for each eighth of the quota that a link brings, and frames that are not merged yet are not in it. So the quota can be passed by an eighth, and by one link's credit.
+
+**Test.** `trust::a_thief_cannot_pile_up_knowledge_at_a_home` and the four after it.
+
+**Limit.** What a link keeps of the peer's own word, such as `Want` and `Transactions`, has no quota ([limits-1](limits-1-a-link-keeps-all-that-its-peer-claims.md)). It reaches no disk and no other cell, and goes with the link.

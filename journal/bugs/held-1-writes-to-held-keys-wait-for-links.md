@@ -1,8 +1,8 @@
-# held-1: writes to held keys wait for links in more cases than the interface allows
+# held-1: writes to held keys wait for links in more cases than the contract allows
 
 **This is open.** It costs time and refusals, and no data or wrong answer.
 
-**Found by** comparing the waits that the fixes record with the interface. That allows a `MULTI` that reads, a `STOCK.TAKE` beyond the share, and an old disk that is catching up.
+**Found by** comparing the waits that the fixes record with the contract. That allows a `MULTI` that reads, a `STOCK.TAKE` beyond the share, and an old disk that is catching up.
 
 **How it shows.** [Guarantee 5](../../docs/guarantees.md#5-a-dark-cell-takes-writes-and-drops-none) lists the other waits.
 

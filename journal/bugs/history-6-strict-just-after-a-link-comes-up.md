@@ -20,6 +20,6 @@ On a busy machine the list's reproduction still failed now and then: in 1 of 4 r
 
 **Fix.** The network's own call marks the link as new, and `STRICT` reads wait until that task has had its turn (`ReadAhead::note_link`). The reproduction then passed in 8 of 8 runs.
 
-**Test.** `words::so_they_do_while_reading_ahead_has_yet_to_get_a_turn`.
+**Test.** `words::strict_reads_wait_for_a_linked_ship_while_reading_ahead_has_yet_to_get_a_turn`.
 
 **Cost.** After any link has come up, a cell's `STRICT` reads wait for one turn of that task.

@@ -19,7 +19,7 @@ Keeping the goal for longer would hold reads past the promised 4 s whenever a sh
 also *unsettles* its ranges at every replica on this side of it, by a mark that travels with the doubts. Each of those then needs the word of any other linked replica. The simulator had excused reads while
 either end of a link had a dead link that it had not noticed, and no longer does.
 
-**Tests.** In `words`: `a_linked_home_must_speak_first_when_the_link_that_synced_its_range_ends_or_falls_silent` and `so_it_must_when_that_link_was_idle_and_has_missed_a_ping`.
+**Tests.** In `words`: `a_linked_home_must_speak_first_when_the_link_that_synced_its_range_ends_or_falls_silent` and `a_linked_home_must_speak_first_when_the_idle_link_that_synced_its_range_misses_a_ping`.
 `a_backlog_stays_in_reach_while_its_ship_has_yet_to_find_that_its_home_is_gone` shows the fourth.
 
 **Cost.** A new message. `STRICT` reads wait for up to 8 s while a range changes links, also when the other linked cell turns out not to hold it. A cell with no working link does not wait.

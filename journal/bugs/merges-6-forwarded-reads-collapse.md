@@ -8,7 +8,7 @@
 withdrawals are read at once. Sessions whose reply may come too late go last, the youngest first, so that overload refuses some and serves the rest.
 
 Pacing the lane alone changed nothing. The first version of the turns asked whether the lane was crowded just after waiting until it was not, and so took none. Putting sessions last after half of their time
-refused some in each first burst. With a fixed three quarters, a tester of reads still got the collapse over a round trip of 0.6 s, since each request was served just too late. So the time
+refused some in each first burst. With a fixed three quarters, a later trial still got the collapse over a round trip of 0.6 s, since each request was served just too late. So the time
 on the way now counts.
 
 **Test.** `forwarding::readers_that_ask_for_more_than_a_link_carries_share_it`. On 0.3.0 the readers get 38 of 240 values. For the far link,

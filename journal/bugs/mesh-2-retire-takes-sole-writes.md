@@ -21,4 +21,4 @@ A cell that goes on taking writes can still acknowledge some between the check a
 **Cost.** One more field in a message between core cells, and a comparison of knowledge each second while writes arrive. A depot that dies while it is behind needs
 `FORCE` even if a ship has since sent the same writes again.
 
-Testers found five holes in this: see [tools-1](tools-1-retire-forgets-sole-writes.md).
+Trials found five holes in this: see [tools-1](tools-1-retire-forgets-sole-writes.md).

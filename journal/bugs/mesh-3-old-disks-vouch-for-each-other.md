@@ -10,7 +10,7 @@ only if no home was in reach. A disk could be found old only once in a run.
 links the adviser has itself caught up. It is sent again when that changes, and a disk serves at a depth of four. If no home was beyond doubt, the
 inquiry stays open for the run, and a replica that links later with more shuts the range again, once.
 
-A tester of the tools found a sixth way. A backup from when a depot was alone founded a later map, and went on serving while the real homes handed over to it. Such a home now asks each core cell that is listed later.
+A later trial found a sixth way. A backup from when a depot was alone founded a later map, and went on serving while the real homes handed over to it. Such a home now asks each core cell that is listed later.
 
 Three other designs were rejected. Passing on the goals that a cell is chasing lets two old homes hold each other to the goal of a cell that has gone.
 Waiting until the adviser serves locks two old homes. `STRICT` reads allow 5 s for each link, and would let `INCR` answer from the old disk.

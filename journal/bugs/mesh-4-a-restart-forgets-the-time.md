@@ -13,7 +13,7 @@ floor. A link to a core cell counts as new until its time has come. A roll call 
 a field cell's own clock.
 
 After a reboot, a clock that was slow and is now past the floor may have been set right, or may be as slow as before. The first fix took a lag of under a day to
-last. A tester showed that a ship whose clock was set right then ran an hour fast, and its `EXPIRE` replaced a live key. Now only a lag of under a minute
+last. A trial showed that a ship whose clock was set right then ran an hour fast, and its `EXPIRE` replaced a live key. Now only a lag of under a minute
 is taken to last, so the error is at most a minute or the time that the machine was down.
 
 **What cannot be known.** A cell whose machine restarts alone in the dark with a new wrong clock has only the floor. A lone core cell is believed about

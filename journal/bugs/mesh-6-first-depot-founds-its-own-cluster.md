@@ -12,7 +12,7 @@ unheard" was true at once. That was taken as proof that there was no cluster to 
 either: a restart in the dark could have kept the group and lost the map. A voter that has a map but no vote, or that runs on a copy and knows of no other
 voter, gives other cells 3 s to dial in. A copy that is a range's only home waits for them too before it serves.
 
-Rewriting the other cells' settings in `provision` was rejected, since the interface says that it leaves them alone. Making a group that a copy has
+Rewriting the other cells' settings in `provision` was rejected, since the contract says that it leaves them alone. Making a group that a copy has
 founded lose to a running one was considered and not built: maps are ordered by version alone, everywhere. So a restored lone depot that reaches nobody
 still goes on from its old map, as any old disk does in the dark. After the heal the others take that map, hand their data over and have their operators' decisions recalled.
 
@@ -24,7 +24,7 @@ that they do not.
 
 ## Two more cases
 
-The tester of the tools found both.
+A later trial found both.
 
 | how it showed | cause | fix | test in the mesh's `old_disks` |
 | --- | --- | --- | --- |

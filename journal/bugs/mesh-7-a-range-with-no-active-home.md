@@ -9,7 +9,7 @@ destroyed, and `RECOVER` was refused because the map still called them active.
 so the only whole disk cannot leave first. `RECOVER` becomes `RecoverAt`, with the homes that are out of reach and an heir that is in reach. The heir catches up with the
 linked holders before it serves. The first try judged reach at once, and was refused just after the homes had died, so it now waits 3.5 s for the news.
 
-A tester of the core found a fourth way: a slot whose homes never started stayed down after they were retired. A range that was never served is now founded by any running home that it is given.
+A later trial found a fourth way: a slot whose homes never started stayed down after they were retired. A range that was never served is now founded by any running home that it is given.
 
 The simulator's ending sends `RECOVER` only for a range that no disk has whole.
 

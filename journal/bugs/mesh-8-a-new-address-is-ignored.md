@@ -1,7 +1,7 @@
 # mesh-8: a new address leaves the cells unlinked
 
-**How it showed.** It came from the list of known bugs of 0.3.0. Every cell had the new file and had restarted, and after 70 s none had linked. A tester of the tools
-then found the same for a ship whose only depot was replaced by another while it was dark.
+**How it showed.** It came from the list of known bugs of 0.3.0. Every cell had the new file and had restarted, and after 70 s none had linked. A later trial
+found the same for a ship whose only depot was replaced by another while it was dark.
 
 **Cause.** The saved map overruled the settings, and only a link could change the map. That went for a cell's address, and for which core cells there are.
 

@@ -17,3 +17,5 @@ A cell cannot tell a process that will answer in a second from one that never wi
 but the sessions with a write there wait for the answer, for four times that lag and at most 1 s. Waiting until their own time ran out was tried first. When a lagging home then froze, all that stood behind the write failed too: 5,550 reads and 1,447 writes at 12,000 requests a second. A first pause of over 0.75 s still gives `UNCERTAIN`, as a death does.
 
 **Tests.** In `sessions`, `overload::a_forwarded_write_outwaits_a_short_silence_of_a_home_that_keeps_being_held_up`, and for the other case `overload::a_write_to_a_home_that_falls_silent_without_warning_…`.
+
+`overload::a_forwarded_write_outwaits_a_first_pause_of_one_second` in `sessions` is expected to fail.

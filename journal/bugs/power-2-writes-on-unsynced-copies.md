@@ -6,7 +6,7 @@
 
 **Cause.** A start synced only two folders and the log.
 
-**Fix.** A start syncs all that is in the cell's folder, through `cellmesh_durable::sync_tree`. A tester found that a link to the folder itself then stopped the start, so loops are skipped.
+**Fix.** A start syncs all that is in the cell's folder, through `cellmesh_durable::sync_tree`. A trial found that a link to the folder itself then stopped the start, so loops are skipped.
 
 **Test.** The tests in `power_loss.rs`, whose ship starts on a folder in which nothing is synced.
 

@@ -1,12 +1,26 @@
-# queues-1: a trim may have taken late entries
+# queues-1: a trim took late entries
 
-**This is open, and its cause is unknown.** If the cell was at fault, a group lost 50 entries that `XTRIM` should have spared.
+**Fixed.** A trim that ran at a ship took the ship's own late entries, though a group had not been given them.
 
-**How it showed.** Once, under load, `queues::a_large_stream_and_list_keep_their_places_across_a_restart_and_a_late_merge` trimmed 1,050 entries and not 1,000. Ten later runs passed. The test now prints the stream and its group if that recurs.
+**How it showed.** Once, under load, `queues::a_large_stream_and_list_keep_their_places_across_a_restart_and_a_late_merge` trimmed 1,050 entries and not 1,000.
 
-**What reading showed.** The relay passes nothing after a cut, so the group had not been given the ship's entries. `Judge::spare` has two witnesses for them, the group's last id and the depot's first entry, so losing the group's progress would not do it.
+**Cause.** `Judge::spare` asked for no witness if the entry was the running cell's own, since there it had not come late. The test sends its trim to a depot that has
+just restarted. While such a depot checks its disk, it forwards to whoever serves the range, and a ship is the last resort. So the trim ran at the ship. A ship that
+adds with `MAXLEN` did the same with no fault at all, as soon as it had merged the depot's entries after a blackout.
 
-Two explanations are left:
+The run that failed left no trace of where its trim ran. The new test holds a depot in that state, and gets the same wrong count each time without the fix.
 
-- The ship's ids were not among the lowest 1,050, and the trim was right. Its clock would have had to be ahead by more than a pipeline of 2,000 commands takes. `first-entry` would then not be `late0`.
-- The stored index lacked the group or the ship's lane, after a restart and a merge into a key that was not cached. `Trim::run` finds both only through that index. `XINFO GROUPS` would then be empty, or its `lag` 1 and not 51.
+**What was guessed wrong.**
+
+- That the ship's ids were not the lowest. Both cells read one machine's clock, and the ship had answered before the depot was asked.
+- That the stored index lacked the ship's lane or the group. Without the lane the trim takes 1,000. The group's row is written in one batch with its unit.
+
+| option | verdict |
+| --- | --- |
+| Forward no trim to a field cell | It leaves the ship's own trims, and costs availability. |
+| **Judge an entry by the stream alone, whichever cell runs the trim** | Chosen. |
+
+The price is that more entries are spared while two sites add at once and a group is not read. Each run of them had its own reprieve, which every later trim
+had to pass. A reprieve now grows for a 32nd of the horizon, so a lane has about 32.
+
+**Tests.** `queues::a_trim_that_a_loading_depot_forwards_to_a_ship` on real cells, and `a_trim_at_the_ship_spares_its_own_late_entries` in `crates/core/types`.

@@ -1,6 +1,6 @@
 # reads-1: across a ship that joins a split core, reads find no key
 
-Found by the tester of reads, in an attempt to break the fix of [merges-8](merges-8-a-working-link-that-syncs-nothing.md).
+Found by testing reads, in an attempt to break the fix of [merges-8](merges-8-a-working-link-that-syncs-nothing.md).
 
 **How it showed.** Two depots had no link, and a ship synced with both. Behind 15 MB from one, default and `STRICT` reads at the other found no key after 70 s.
 

@@ -1,6 +1,6 @@
 # reads-2: dark neighbours that start together refuse default reads for 8 s
 
-Found by the tester of reads. The fix of [merges-9](merges-9-restarts-start-the-minute-again.md) caused it.
+Found by testing reads. The fix of [merges-9](merges-9-restarts-start-the-minute-again.md) caused it.
 
 **How it showed.** Four ships that neighbour each other over links of 0.3 s are restarted together in the dark. Default reads get `BEHIND` for about 8 s. Writes and `LOCAL` reads do not wait for it.
 
@@ -22,6 +22,6 @@ the first words and one more link, about 3.5 s over links of 0.3 s. So only a re
 
 The name travels as one more entry among the doubts, which 0.5.0 passes on and ignores. Neighbours that still run it add none, and their doubts go round as before.
 
-**Tests.** `words::so_they_do_after_they_were_switched_off_for_long` and `a_doubt_reaches_every_neighbour_of_a_ring_for_as_long_as_it_lasts_and_then_soon_ends`.
+**Tests.** `words::neighbours_in_a_cycle_that_were_switched_off_for_long_soon_answer_again` and `a_doubt_reaches_every_neighbour_of_a_ring_for_as_long_as_it_lasts_and_then_soon_ends`.
 
 **Cost.** About 10 bytes for each such peer, in announcements between neighbours that have a doubt.

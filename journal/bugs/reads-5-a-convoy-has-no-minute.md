@@ -1,6 +1,6 @@
 # reads-5: a ship that was dark beside a neighbour, and restarts as it returns, makes its depot refuse reads
 
-Found by the tester of reads. The first fix of [merges-9](merges-9-restarts-start-the-minute-again.md) caused it.
+Found by testing reads. The first fix of [merges-9](merges-9-restarts-start-the-minute-again.md) caused it.
 
 **How it showed.** From 6 s after the return, default reads of the ship's large keys at the depot got `BEHIND`.
 

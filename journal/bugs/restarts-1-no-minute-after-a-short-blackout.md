@@ -18,7 +18,7 @@ counts where that is more. A wrong clock alone can only take grace away. With th
 The first version gave that grace to the ship's own reads too, and `disks::a_snapshot_that_nothing_gives_away_answers_no_read_with_an_old_value` failed: a snapshot has a young note, and lacks what came next. So those reads
 have it only if the note also says that the ship's writes had gone unanswered for a second. `words::a_ships_own_reads_have_grace_only_if_it_had_ceased_to_receive` shows both cases.
 
-**Tests.** In `words`: `a_young_backlog_keeps_its_minute_though_every_cell_restarts`, `so_it_does_if_they_restart_before_the_ship_has_missed_a_ping` and `a_ship_that_had_no_backlog_has_grace_though_every_cell_restarts_in_a_short_blackout`.
-The other side is held by `a_ship_that_had_an_old_backlog_has_none`, `restarts_in_a_row_do_not_keep_a_backlog_young` and `nor_does_a_note_that_a_failed_disk_could_not_renew`.
+**Tests.** In `words`: `a_young_backlog_keeps_its_minute_though_every_cell_restarts`, `a_young_backlog_keeps_its_minute_if_cells_restart_before_the_ship_has_missed_a_ping` and `a_ship_that_had_no_backlog_has_grace_though_every_cell_restarts_in_a_short_blackout`.
+The other side is held by `a_ship_that_had_an_old_backlog_has_none`, `restarts_in_a_row_do_not_keep_a_backlog_young` and `a_note_that_a_failed_disk_could_not_renew_keeps_no_backlog_young`.
 
 **Cost.** Two more values of the note `dark`, and a small write every 5 s at a field cell that is not idle. Such a ship has 36 s and not 54, since a restart must not start the minute again.

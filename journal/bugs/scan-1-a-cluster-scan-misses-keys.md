@@ -9,7 +9,7 @@ Found by the review of the promises' exceptions, as X45.
 **Fix.** Before a first page, the cell tells each core cell its share of the ring. A cell keeps its share on its disk, and lists all of it.
 While a scan goes on anywhere that is repeated every 15 s. A share is dropped only when a walk begins after 75 s without any.
 
-At first a cell listed its whole share from its own replica. The tester of sessions found that this showed keys which their leader had just deleted (usess-1). Each step now goes to the present leader, and fails if that cannot answer.
+At first a cell listed its whole share from its own replica. A later trial found that this showed keys which their leader had just deleted (usess-1). Each step now goes to the present leader, and fails if that cannot answer.
 A cell also took the share of a leader that did not answer. Every scan then failed while one link between depots was cut (usess-5), so it no longer does.
 That left a share from before a change of leaders, which got `NOREPLICA`. Listing it locally could show deleted keys, and leaving it out could miss keys.
 

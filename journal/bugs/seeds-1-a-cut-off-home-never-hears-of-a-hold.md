@@ -10,12 +10,12 @@ voters whether they had lost it, and then threw it away.
 
 **Fix.** A core cell that reaches no majority of the voters asks a field cell for a later map, and takes it under the core's seal (`may_use_map_of` in `mesh/src/local.rs`). It asks again for each later one.
 
-The tester of sync broke the first version (vsync-2). A later map may also move a range away from that cell, which then stopped serving it though it reached no new home. Such a map is now declined. If the cell has a link
+A later trial broke the first version (vsync-2). A later map may also move a range away from that cell, which then stopped serving it though it reached no new home. Such a map is now declined. If the cell has a link
 to another core cell, which would get the map from it, it declines one that takes a range from any core cell.
 
 Refusing reads while such a ship is linked was the other choice. It would have shut the range at the home for the whole cut, and still passed no writes.
 
-**Test.** The mesh's `relays::a_home_that_is_cut_off_from_the_voters_syncs_what_a_field_cell_has_come_to_hold_since` and `it_takes_no_map_from_that_cell_under_which_it_or_a_home_beside_it_would_stop_serving`.
+**Test.** The mesh's `relays::a_home_that_is_cut_off_from_the_voters_syncs_what_a_field_cell_has_come_to_hold_since` and `a_cut_off_home_takes_no_ships_map_under_which_it_or_a_home_beside_it_would_stop_serving`.
 
 **Cost.** During such a cut, the whole map crosses one field cell's link for each version. A restored core cell that meets a field cell before the voters may take its map at once, as it would another core cell's.
 

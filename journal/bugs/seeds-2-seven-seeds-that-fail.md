@@ -3,7 +3,7 @@
 **Found by** `cellmesh-sim seeds 20000 --from 1000000` on 0.5.1. The seven had five causes in the cells, and one in the simulator.
 
 Any change to the cells shifts a seed, so a seed that passes proves little. Each cause in the cells has a test of its own, which failed before its fix.
-The simulator's `seven_seeds_that_once_failed_pass` and `so_do_their_shrunk_scripts` run the seeds too. Shrinking 1018579 did not end in 50 minutes.
+The simulator's `seven_seeds_that_once_failed_pass` and `the_shrunk_scripts_of_seeds_that_once_failed_pass` run the seeds too. Shrinking 1018579 did not end in 50 minutes.
 
 ## A doubt ended before its word had come (1004555, 1018779)
 
@@ -64,4 +64,4 @@ Neighbours that synced with each other and with a depot formed a cycle. In it th
 **Cause.** A token holds for 7 days of the cell's running time, and [two runs that are further apart are separate uses](../../docs/clients.md#writing-exactly-once). The simulator's clients repeated tokens of any age.
 
 **Fix.** They no longer repeat a token that is over 7 days old if a disk was lost since it was first sent. Every reply is checked as before. The same script with 6 days is kept beside the shrunk one.
-The first version spared old tokens after any lost disk, even an earlier one. The tester of sync showed that this was less strict, with a script that is kept too.
+The first version spared old tokens after any lost disk, even an earlier one. A later trial showed that this was less strict, with a script that is kept too.

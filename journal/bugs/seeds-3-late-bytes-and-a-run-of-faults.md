@@ -15,7 +15,7 @@ But that would miss writes that were never announced, and those of a neighbour.
 **Test.** The links' `doubts::a_ships_writes_stay_in_reach_while_a_full_buffer_still_brings_it_the_bytes_of_a_dead_home`.
 
 **Cost.** While a home's word is 2.5 s late at a ship that is also linked to another replica, `STRICT` reads of its ranges wait at every replica. Before, they waited only at the ship.
-A tester of sync saw them refused for up to 6 s, in 4 of 5 runs (zsync-3).
+A later trial saw them refused for up to 6 s, in 4 of 5 runs (zsync-3).
 
 ## An honest neighbour was disconnected
 

@@ -5,7 +5,7 @@
 **How it showed.** The replicas of one range still knew different things 60 s after the faults had ended. One depot lacked up to five writes of one run.
 
 **Cause.** The seed draws batches and credit of 1 byte, delays of up to 150 ms and a horizon of 2.3 s. All replicas had the same values and every saved write
-from 42 s on. The missing writes were the keeper's, in a round that closed at 55 s, and they had spread by 88 s. The brief's minute is for values, and begins when
+from 42 s on. The missing writes were the keeper's, in a round that closed at 55 s, and they had spread by 88 s. The promised minute is for values, and begins when
 writes stop. The check asked for equal knowledge while the cells themselves were still writing. The same frames then spoiled a spell that was taken for idle.
 
 The first guess was wcore-2's fix, which had changed where frames end. That was wrong: with a horizon of 10 days the seed is level at 27 s.
@@ -21,6 +21,6 @@ The first guess was wcore-2's fix, which had changed where frames end. That was 
 `caught_up` gets those 60 s too, since a link does not tell whose writes it is behind on.
 
 A spell that begins with the replicas apart no longer counts as idle, if a round or the map has taken a step since the spell before. The first form of this lacked
-that condition, and a second reader found that it let a link stay behind for six minutes with no cause.
+that condition, and a second reading found that it let a link stay behind for six minutes with no cause.
 
 **Test.** The shrunk script is in `seeds/shrunk.txt`.

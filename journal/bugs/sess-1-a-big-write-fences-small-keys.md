@@ -1,6 +1,6 @@
 # sess-1: after a home's death, small keys are refused for 20 s per megabyte on the link
 
-Found by the tester of sessions. The fix of [sessions-1](sessions-1-a-given-up-write-runs-late.md) caused it.
+Found by testing sessions. The fix of [sessions-1](sessions-1-a-given-up-write-runs-late.md) caused it.
 
 **How it showed.** A home died while one connection forwarded 2 MB and another a `SET` of one byte. That key was refused for 41 s, also on new connections.
 

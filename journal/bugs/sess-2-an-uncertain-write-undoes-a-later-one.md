@@ -1,6 +1,6 @@
 # sess-2: an `UNCERTAIN` write undoes its session's later increment
 
-Found by the tester of sessions, in trying to break the fix of [clients-7](clients-7-an-uncertain-write-outlives-a-later-removal.md).
+Found by testing sessions, in trying to break the fix of [clients-7](clients-7-an-uncertain-write-outlives-a-later-removal.md).
 
 **How it showed.** A forwarded `SET k abc` ran and lost its answer. The session's `INCR` then ran at a home that lagged and was confirmed, and the key ended as `abc`. So too for `EXPIRE` then `INCR`,
 `SET` then `HSET` or `APPEND`, and a change of a document then `JSON.NUMINCRBY`.

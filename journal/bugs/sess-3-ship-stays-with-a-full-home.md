@@ -1,6 +1,6 @@
 # sess-3: a ship stays with a full home although a healthy one is there
 
-Found by the tester of sessions.
+Found by testing sessions.
 
 **How it showed.** All forwarded writes got `MISCONF` at a ship that had no link to the other home, or that had once seen that one full too.
 

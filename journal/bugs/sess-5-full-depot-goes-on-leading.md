@@ -1,6 +1,6 @@
 # sess-5: a depot with a full disk goes on leading
 
-Found by the tester of sessions.
+Found by testing sessions.
 
 **How it showed.** With one of three depots full, a cluster client got `MISCONF` for a third of its keys, though each had two healthy homes.
 

@@ -1,6 +1,6 @@
 # sess-6: `WAIT` counts a copy too many after a second try at another home
 
-Found by the tester of sessions. It is the rest of clients-5.
+Found by testing sessions. It is the rest of clients-5.
 
 **How it showed.** A forwarded `SREM` ran at one depot and lost its answer. Its second try ran at another, and gave 0. `WAIT 2` gave 2, though only one other cell had the removal.
 

@@ -1,6 +1,6 @@
 # sess-7: after one `MISCONF` a ship refuses reads that only the full home can answer
 
-Found by the tester of sessions. The fix of disk-6 caused it.
+Found by testing sessions. The fix of disk-6 caused it.
 
 **How it showed.** Two depots were cut off from each other, and the one that alone had a write filled its disk. After one `MISCONF`, every `GET` of that key at the ship got `BEHIND`.
 

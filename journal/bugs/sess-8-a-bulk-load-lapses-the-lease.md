@@ -1,6 +1,6 @@
 # sess-8: a bulk load on thin links between depots makes leaders refuse cluster clients
 
-Found by the tester of sessions. The fix of [sessions-3](sessions-3-an-old-leader-answers.md) caused it.
+Found by testing sessions. The fix of [sessions-3](sessions-3-an-old-leader-answers.md) caused it.
 
 **How it showed.** With 1 Mbit/s between depots and one client loading in bulk, a `GET` on a cluster port got `BEHIND` for over half of the time.
 
@@ -17,7 +17,7 @@ A home that has just started assumes that it consented to the longest. A lease o
 A takeover that is unanswered after half of its term is now asked again at once, for the longest. `leaders::a_leader_whose_homes_answer_slowly_serves_its_first_client` shows that.
 Asking sooner would make failovers slow after any takeover on a busy machine.
 
-**Open.** The tester's bulk load still had one read of about 500 refused in two of three runs on a busy machine, as in one of two with 0.4.0. That was not traced.
+**Open.** The reproducing bulk load still had one read of about 500 refused in two of three runs on a busy machine, as in one of two with 0.4.0. That was not traced.
 At round trips of over 2.1 s the second question is too late. From 2.6 s on no fix is possible, since a takeover needs one round trip, and that is a request's whole wait.
 `leaders::a_leader_whose_homes_need_nearly_a_requests_wait_serves_its_first_client` is expected to fail. A lease that it has does not lapse at steady round trips of up to 3 s, as had been thought: three real cells answered 1,451 reads of 1,451 at once, at 2, 2.5 and 3 s.
 Starting from the handshake's round trip was not tried, since a slow handshake would bring back [closing-2](closing-2-a-slow-takeover.md).

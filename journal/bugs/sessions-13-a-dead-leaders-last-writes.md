@@ -14,7 +14,7 @@ Waiting for all that the cell had written in the range would have needed no tabl
 A dead leader also took with it what it had read ahead of a ship's backlog. So a leader that takes over from a silent cell owes its clients every backlog that comes in reach within 5 s, key by key.
 
 **What no fix can mend.** A write that was answered while no home confirmed promptly is on one disk. If that is out of reach, the next leader cannot know of it, and could only refuse all its keys for as long,
-though a dark cell must take writes. The leader could only have withheld its reply, though a write must not wait on a dark link. The interface excepts a write that only a cell out of reach has.
+though a dark cell must take writes. The leader could only have withheld its reply, though a write must not wait on a dark link. The contract excepts a write that only a cell out of reach has.
 
 **Tests.** In the `sessions` tests, `leaders::what_a_leader_has_shown_outlives_it`, `a_new_leader_shows_what_a_dead_one_had_read_ahead_of_a_backlog` and `leaders::homes_that_confirm_nothing_hold_up_one_reply_for_a_moment_and_no_other`.
 `leaders::a_write_that_only_its_dead_leader_has_is_missing_until_that_is_back` shows what is left, and shows the limit.

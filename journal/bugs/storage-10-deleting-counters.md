@@ -18,7 +18,7 @@ A command whose changes would take over 2 GiB of the log is undone.
 | deleting in several entries | A crash or a move leaves half a deletion, and a transaction cannot do it. |
 | an erasure with no pledges | A merge can replace a run before it is swept. `DEL` ‖ `INCRBY 3` on 10 then gives 13. |
 
-The tester of values found that each try first removed as much as it had room for, and undid that. The next try then waited for the store, so a small cell refused for 10 s.
+A later trial found that each try first removed as much as it had room for, and undid that. The next try then waited for the store, so a small cell refused for 10 s.
 The command now counts before it removes: `searches::a_deletion_is_put_off_before_it_has_removed_anything`.
 
 **Tests.** `growth::deleting_very_many_counters_stays_within_memory` now passes, and `deleting_another_cells_counters_stays_within_memory_and_merges_exactly` has a dark ship, a kill and a concurrent increment. `growth::a_key_can_be_deleted_however_many_counters_it_has`
@@ -39,5 +39,5 @@ The first `DEL` of `deleting_another_cells_counters_stays_within_memory_and_merg
 | 400,000 | 256 MiB | `UNCERTAIN` after 12.8 s | 5 refusals of at most 1.5 s, then `1` in 0.7 s |
 | 2 million | 1 GiB | `1` after 45.4 s | 14 such refusals, then `1` in 4.0 s |
 
-A tester of disks then found two faults. If another cell added to 70,000 of 200,000 counters between tries, all 20 tries were refused, where the first had succeeded (zdisks-2). And after one refused `DEL`, a transaction that
+A later trial then found two faults. If another cell added to 70,000 of 200,000 counters between tries, all 20 tries were refused, where the first had succeeded (zdisks-2). And after one refused `DEL`, a transaction that
 touched that key and deleted a tiny one was refused for 14 s (zdisks-1). A deletion that never ends is worse than a late one.

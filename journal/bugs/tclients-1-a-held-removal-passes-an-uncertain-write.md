@@ -1,6 +1,6 @@
 # tclients-1 and tcore-3: an `UNCERTAIN` write outlives a later removal once the cell holds its key
 
-Found by the testers of stock clients and of the core.
+Found by testing stock clients and the core.
 
 **How it showed.** `SADD` got `UNCERTAIN`, the key came to that cell by a hold or a move, and the same session's `SREM` said 0. The member came back with its home.
 

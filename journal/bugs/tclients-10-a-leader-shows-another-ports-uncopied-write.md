@@ -1,6 +1,6 @@
 # tclients-10 and tcore-4: a cluster client reads back after its leader's death, if another kind of client wrote
 
-Found by the testers of stock clients and of the core.
+Found by testing stock clients and the core.
 
 **How it showed.** It read 285, and then 280 at the next leader.
 

@@ -1,6 +1,6 @@
 # tclients-11: a cluster client's consumer keeps old values after a leader's crash
 
-**Found by** the tester of clients, who was trying to break the fixes of [clients-1](clients-1-a-cluster-consumer-keeps-old-values.md) and [clients-6](clients-6-a-page-read-on-a-new-connection.md).
+**Found by** testing clients, in trying to break the fixes of [clients-1](clients-1-a-cluster-consumer-keeps-old-values.md) and [clients-6](clients-6-a-page-read-on-a-new-connection.md).
 
 **How it showed.** A page listed keys that only their leader had. It was killed, the reads at the next leader gave nil, and those keys were never listed again.
 

@@ -1,6 +1,6 @@
 # tclients-12: after a silence at a home, a subscriber keeps an old value for good
 
-Found by the tester of stock clients.
+Found by testing stock clients.
 
 **How it showed.** A subscriber at a forwarding ship heard of a write, and the home then fell silent for 1.5 s. The read gave `old`, and neither an event nor an error followed.
 

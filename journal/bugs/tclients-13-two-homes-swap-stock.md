@@ -1,6 +1,6 @@
 # tclients-13: two takes at two homes are both `SHORT`
 
-**Found by** the tester of clients.
+**Found by** testing clients.
 
 **How it showed.** Two homes with 50 each were asked for 60 at once. Neither issued any, also when a third had 40 more.
 

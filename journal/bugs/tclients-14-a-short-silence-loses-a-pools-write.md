@@ -1,11 +1,11 @@
 # tclients-14: a short silence at a home closes sessions, and a pool then reads without its own write
 
-Found by the tester of stock clients.
+Found by testing stock clients.
 
 **How it showed.** A ship forwarded `SET k new`, and the home's links were silent for 1.5 s. The session was closed, and redis-py read `old` on its next connection.
 
 **Cause.** A link counts as stalled after 0.15 to 0.75 s, so that requests can go elsewhere. The router also took that for the home being out of reach, and gave up what only it had.
-By the interface, a link is down only after a request's whole wait.
+By the contract, a link is down only after a request's whole wait.
 
 **Fix.** Requests still turn to another home at a stall. What only the silent home may have stays owed until the stall has lasted `wait_max`, or the link has ended.
 

@@ -1,6 +1,6 @@
 # tclients-15: a cluster client's token is told `SHORT`, and its stock was taken
 
-**Found by** the tester of clients.
+**Found by** testing clients.
 
 **How it showed.** A leader saved a take of 7, and was killed before it replied. The retry got `SHORT`, the total ended at 93, and nothing listed that.
 

@@ -1,6 +1,6 @@
 # tclients-2: a clean stop cuts a small pipeline that needs over 3.5 s of a link
 
-Found by the tester of stock clients.
+Found by testing stock clients.
 
 **How it showed.** Behind 600 ms, SIGTERM during 26 commands made redis-py run them twice.
 

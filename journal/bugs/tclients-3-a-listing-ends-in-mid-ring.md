@@ -1,6 +1,6 @@
 # tclients-3: `MESH CHANGES` says that no more follows, and lacks a change
 
-**Found by** the tester of clients.
+**Found by** testing clients.
 
 **How it showed.** A consumer paged until `more` was false. Its next listing had one of two changed keys.
 

@@ -1,6 +1,6 @@
 # tclients-4: redis-py sends a large pipeline again if a `WAIT` in it has to wait
 
-Found by the tester of stock clients.
+Found by testing stock clients.
 
 **How it showed.** An increment before a `WAIT` and 8 MB of writes counted once more every 5 s.
 

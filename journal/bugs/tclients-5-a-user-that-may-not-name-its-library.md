@@ -1,6 +1,6 @@
 # tclients-5: the guards against resends are off for a user without `+@connection`
 
-Found by the tester of stock clients.
+Found by testing stock clients.
 
 **How it showed.** A held counter reached 6 for one `INCR` in a long pipeline.
 

@@ -1,6 +1,6 @@
 # tclients-6: a refusal ends the wrong transaction, or leaves one open
 
-Found by the tester of stock clients.
+Found by testing stock clients.
 
 **How it showed.** On a cluster port, a refused `HSET crew role exec` ended its `MULTI`, and the rest ran at once. And after a refused `MESH ONCE … EXEC`, later commands were queued.
 

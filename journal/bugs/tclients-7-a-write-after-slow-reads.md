@@ -1,6 +1,6 @@
 # tclients-7: a small pipeline whose write follows its reads outlasts go-redis' 3 s
 
-Found by the tester of stock clients.
+Found by testing stock clients.
 
 **How it showed.** 400 forwarded reads and an `INCR`, at round trips of 720 ms, ran the write and were answered too late.
 

@@ -1,6 +1,6 @@
 # tclients-9: a transaction of 700,000 increments outlasts redis-py's 5 s and runs twice
 
-Found by the tester of stock clients.
+Found by testing stock clients.
 
 **How it showed.** Every counter was 2, at a lone depot with no fault.
 

@@ -1,6 +1,6 @@
 # tcore-1 and tclients-8: a restart forgets unanswered writes, and one undoes a later write
 
-Found by the testers of the core and of stock clients.
+Found by testing the core and stock clients.
 
 **How it showed.** A ship was killed with a forwarded `SET` unanswered. After its restart, a confirmed `DEL` or `SET` at another home was undone by it.
 

@@ -1,6 +1,6 @@
 # tcore-2: a read shows half of a `MULTI` if it also names a key of another cell
 
-Found by the tester of the core.
+Found by testing the core.
 
 **How it showed.** `MGET` and `SUNION` were torn in 1 of 50 to 300 reads, at the cell that ran the transaction.
 

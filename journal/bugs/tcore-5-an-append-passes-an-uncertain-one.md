@@ -1,6 +1,6 @@
 # tcore-5: of two confirmed `APPEND`s of one session, the first is lost
 
-Found by the tester of the core.
+Found by testing the core.
 
 **How it showed.** An `APPEND` with a token got `UNCERTAIN`, the next one ran at another home, and the token's retry confirmed the first. The value had only the second.
 

@@ -1,6 +1,6 @@
 # tcore-6: a move drops the keys that were read ahead of a ship that has gone dark
 
-Found by the tester of the core.
+Found by testing the core.
 
 **How it showed.** A client at a home read ten keys ahead of a ship's backlog. The ship went dark, and the slot moved. The session was closed, a new one read nil, and its `DEL` missed keys that the cell had shown.
 
@@ -25,7 +25,7 @@ not have kept the other homes from answering without the keys meanwhile.
 **Test.** `backlogs::a_full_disk_hands_over_the_keys_that_were_read_ahead_in_a_move_or_when_their_ship_has_gone`.
 
 The first version sent all of a key's receipts, and a counter with 30,000 tokens had too many, so its cell never left (usync-4). Only those that the home lacks go now.
-`backlogs::so_it_does_a_counter_that_has_more_receipts_than_a_message_holds` shows it. If even those pass 1 MiB, a leaver waits for room or for the backlog.
+`backlogs::a_full_disk_hands_over_a_counter_that_has_more_receipts_than_a_message_holds` shows it. If even those pass 1 MiB, a leaver waits for room or for the backlog.
 
 It also sent whole keys back to the home that they had come from, after a full ship's gap of 20 s, and reads waited behind them (usync-7). A key that the home has confirmed now counts as given, and any other goes
 without the payloads that the home has. `ahead::a_full_ship_gives_its_home_nothing_back_that_it_has_fetched_there` in `links` shows it.

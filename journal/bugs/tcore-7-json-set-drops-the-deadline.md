@@ -1,6 +1,6 @@
 # `JSON.SET $` dropped the deadline of a document that had started anew
 
-**Found** by the tester of the core. 0.3.0 has it too.
+**Found** by testing the core. 0.3.0 has it too.
 
 **How it showed.** On one cell, a key expires. After `JSON.MERGE`, `EXPIRE 500` and `JSON.SET $`, its `TTL` was -1.
 

@@ -33,10 +33,12 @@ that must get no excuse. It also fails if a promise is neither judged nor tried.
 | X71, too | A forwarded request is refused behind a forwarded write of its pipeline, which waited all 2.6 s for a home in trouble. |
 | X71, if one home is down | A write was sent within 4 s of that, or the key was written just then, so that the home may alone have it. No other read is excused. |
 | X71, if one home's disk is slow | It has been so for under 10 s. |
-| X63, too | An earlier try that was not refused met that trouble, or may be lost with a disk; or the reply is `UNCERTAIN`, and a home that may have run it is stopped. |
+| X63, too | An earlier try that was not refused met that trouble, or may be lost with a disk; or the reply is `UNCERTAIN`, and a home that may have run it is stopped or was removed. |
+| X60, too | A full disk excuses `MISCONF` only at its own cell, at a cluster port, or beside other trouble. |
+| X80 | One of the two wins came within 4 s of a fault's start or end. |
 | X66 | The asked cell's own disk is slow. |
 | X79 | The reply is `OVERLOAD` or `BEHIND`, and the asked cell or a home was flooded in the last 5 s. |
-| X9, X11, X12 | The machine had no CPU to spare during that request, or for X11 the asked cell was flooded. These still fail the run. |
+| X9, X11, X12 | The machine had no CPU to spare during that request. These still fail the run. |
 
 A restart by the runbook excuses nothing but X63: all cells had caught up, and no other trouble came within 4 s of it.
 
@@ -65,6 +67,8 @@ than their exceptions. Refusals of stock commands, and of redis-py's requests, a
 | --- | --- |
 | P1 to P25, P29, P30, P32, P33, P38 to P40, P51, P58, P59, P64 | the judges, in every round |
 | P1, P7, P20 with much data | the trials `bulk-return` and `bulk-move`, which kill cells in mid-stream, and `convoy`. That missed [merges-17](merges-17-a-payload-is-adopted-before-it-is-stored.md) in two runs of two. |
+| P1, P6 with commands of every type | `mirrored`, and `runbooks`, which also tries P15, P42, P44, P46 and P47 by destroying disks. Neither excuses anything. With the operator's wait taken out, `runbooks`' load reported the lost writes. |
+| P3, P5, P7 with many writers | `scramble` and `throng` |
 | P26, P28, P31 | the trials `hang-up`, `parts` and `shares` |
 | P27 | `replies`: 2,500 replies that were recorded from Valkey, at a home and forwarded. It has no JSON commands. |
 | P34 to P37 | `deadlines`, `copied-ends`, `documents` and `sums` |
@@ -78,8 +82,10 @@ than their exceptions. Refusals of stock commands, and of redis-py's requests, a
 | P57 | `clocks`, which shifts the wall clock with a preloaded library |
 | P59 | `whole` and `whole-or-lost` too, which also have deadlines and replaced values. |
 | P60 to P68 | `lost-payloads`, `flushing`, `undelete`, `own-writes`, `overload`, `relays`, `emptying`, `roster` and `revoking` |
-| P70, P71 | `queues`. It tries neither trims nor claims. |
-| P72 | `queries`, on tags and numbers. It tries neither text, places, rights nor `STRICT`. |
-| P73 | `deciding` |
+| P70, P71 | `queues`, `trims` and `late-trims`. What a trim spares is checked only with a long horizon, as with `--seed 5`. |
+| P72 | `queries` and `strict-queries`. They do not try rights. |
+| P73 | `deciding`, `absent-leaders`, `failing-leaders` |
+| P74 | `messages` |
+| P75 | `scripts` |
 
 **Cost.** None to the cells.

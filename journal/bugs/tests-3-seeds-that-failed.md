@@ -48,7 +48,7 @@ With that fix, 1,000 fresh seeds with backlogs still had four failures. Those se
 | seed | cause | fix | test |
 | --- | --- | --- | --- |
 | 502495 and 503359, disconnections | A link to a full or failed disk never spoke for a new range. By the code, a page of receipts that the disk refused held up all that the link's receiver does. | It goes on asking for ranges. | `receipts::a_cell_whose_disk_takes_no_receipts_still_asks_for_a_new_span` |
-| 503207, a stale `MERGED` read | A ship with a full disk could not replace its note that it was dark, and restarted into a new minute. It looked at its disk's health before any write had shown that. | That note goes into the reserve, and the health counts as of the first link. | `words::nor_does_a_note_of_darkness_on_a_disk_that_was_full_when_the_link_came_back` |
+| 503207, a stale `MERGED` read | A ship with a full disk could not replace its note that it was dark, and restarted into a new minute. It looked at its disk's health before any write had shown that. | That note goes into the reserve, and the health counts as of the first link. | `words::a_note_of_darkness_on_a_disk_that_was_full_when_the_link_came_back_keeps_no_backlog_young` |
 | 502827, no agreement in 60 s | A ship's refill ended after 59 s, and three writes had yet to follow. Its link may just have been too thin. | not traced further | |
 
 The first version of the request also broke the scenario `a_sweep_keeps_to_the_receivers_snapshot`, whose frames come before they are asked for. Requests now leave before any batch is unpacked.

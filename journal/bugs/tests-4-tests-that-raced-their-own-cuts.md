@@ -10,7 +10,7 @@
 | --- | --- | --- |
 | the one above | the ship's noticing of the cut | waits for that |
 | `a_token_is_not_applied_again_after_the_disk_that_had_it_is_lost` | the end of forwarding after a start | waits for that, and checks each reply |
-| `an_upload_that_ends_after_a_crash_leaves_no_loss_when_the_disk_is_replaced_later` | the homes' periodic word of which writes have arrived | tries once more after that one refusal |
+| `an_upload_that_ends_after_a_crash_leaves_no_loss_when_the_disk_is_replaced_later` | the homes' periodic word of which writes have arrived | tries once more after that one refusal; see also [retire-2](retire-2-a-replaced-disk-kept-its-unsent-writes.md) |
 
 Since [core-2](core-2-no-sync-through-a-cell-that-is-no-replica.md), a third depot carries a link that a test has cut. Four tests need the writes to stay apart, so they also bar the dials that it would take.
 

@@ -1,6 +1,6 @@
 # tlast-1, tlast-2: reads wait after a return that brings no backlog
 
-Found by the tester of the last fixes of 0.4.0. The fixes of tsync-2 and tsync-4 caused them.
+Found by testing the last fixes of 0.4.0. The fixes of tsync-2 and tsync-4 caused them.
 
 **How it showed.** After all depots restarted together beside idle ships, default reads at the homes waited in two spells of 3 to 4 s, and some got `BEHIND`. After an idle ship's restart or a cut of 2 s,
 `STRICT` reads at its homes did so for about 3.7 s. Nothing was stale or lost.

@@ -1,6 +1,6 @@
 # tlast-3: a restarted lone depot misses an old backlog
 
-Found by the tester of the last fixes of 0.4.0.
+Found by testing the last fixes of 0.4.0.
 
 **How it showed.** One depot has two ships on one range, and one of them has a backlog that is over 60 s old. After the depot restarted, default reads at the depot and at the other ship lacked that backlog
 for about 2 s after its link was up.
@@ -13,12 +13,12 @@ A ship with nothing old to bring causes the doubt only until its [inventory](tla
 
 **Test.** `words::the_field_cells_of_a_lone_home_that_restarts_wait_with_it_for_a_ships_first_word`. The reproduction had stale reads in 5 of 9 restarts before, and in none of 18 after.
 
-**Behind a relay.** The tester of sync found the same for a backlog that comes through a neighbour, if that restarts with the homes and links to them first (usync-6). Neighbours now tell each other their inventories too,
+**Behind a relay.** A later trial found the same for a backlog that comes through a neighbour, if that restarts with the homes and links to them first (usync-6). Neighbours now tell each other their inventories too,
 and a relay that has just started raises the doubt for one that has old writes. `words::homes_that_restart_with_a_relay_wait_for_the_first_word_of_the_neighbour_behind_it` shows it.
 The reproduction went from stale reads for 2 s in 11 of 14 rounds to one such read in each of 2 rounds of 7, both sent within about 0.1 s of the link.
 
 **Just after the link is up.** The other replicas had forgotten the backlog, and could not know that its link was back until they were told. Each cell now notes on disk where an overdue backlog is in reach (`goals/overdue.rs`).
-For 4 s after a start, as long as an ended link still counts, reads there wait until that backlog is named again. A cell with no link answers at once. `words::so_they_do_from_the_moment_that_its_link_is_up` shows it.
+For 4 s after a start, as long as an ended link still counts, reads there wait until that backlog is named again. A cell with no link answers at once. `words::homes_that_restart_with_a_relay_wait_for_its_neighbour_from_the_moment_that_its_link_is_up` shows it.
 The reproduction then had stale reads in none of 14 rounds, with one home or two.
 
 **A limit.** That moment remains if the link comes back over 4 s after the start, and within 10 s of its end. A relay also raises no doubt before the inventory has come.

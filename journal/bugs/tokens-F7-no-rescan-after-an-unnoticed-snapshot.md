@@ -10,7 +10,7 @@ Reading the code showed a second way, with one cell: the write was on the last p
 **Fix.** A cursor keeps the writes that it goes back before, until they come again (`changes/awaited.rs`). Their own cell asks for a rescan at once if it lacks them. Any other replica
 does so once it has lacked them for 30 s, in which their cell was not known to be dark or merging. A rescan at every cut would come with most changes of replica in plain use.
 
-**Tests.** In the session's `changes`: `so_is_one_that_only_the_lost_write_had_put_on_the_last_page`, `so_is_one_whose_consumer_goes_on_at_another_home` and `so_it_is_once_if_the_consumer_stays_there` fail without the fix.
+**Tests.** In the session's `changes`: `a_key_that_only_a_lost_write_had_put_on_the_last_page_is_listed_or_rescanned`, `a_consumer_that_goes_on_at_another_home_is_told_of_a_lost_write` and `a_consumer_that_stays_at_another_home_is_told_of_a_lost_write_once` fail without the fix.
 `a_consumer_that_changes_cells_needs_no_rescan_for_writes_that_are_only_late_or_dark` shows the other side.
 
 **Cost.** One byte of a cursor, and more while writes are awaited. A consumer that goes from a dark ship to another ship gets one rescan, since field cells do not know who is dark.
@@ -21,7 +21,7 @@ A replica that does not answer is asked once more after 30 s, and then its pages
 
 Writing the test showed a case with one cell: the write was read after an earlier page of a long listing, and a restart brings back only the last.
 
-`so_it_is_if_the_consumer_read_a_write_that_was_newer_than_its_last_page`, `a_lost_write_that_was_read_after_an_earlier_page_of_a_listing_is_given_up` and `the_last_page_comes_again_once_if_its_replica_stays_out_of_reach`
+`a_consumer_is_told_of_a_lost_write_that_it_read_after_its_last_page`, `a_lost_write_that_was_read_after_an_earlier_page_of_a_listing_is_given_up` and `the_last_page_comes_again_once_if_its_replica_stays_out_of_reach`
 fail without it. It costs one more request after each page with keys, which crosses a link if the cell does not hold them.
 
 It asks only the replica that gave the page. A cell that turns to another home between a page and its reads, for a move or a failure, may show that home's writes, which nothing then awaits.

@@ -1,6 +1,6 @@
 # tokens-S8: takes get `SHORT` though the cells in reach have enough
 
-**Found by** a test that failed on a busy machine ([tests-5](tests-5-failures-on-an-overloaded-machine.md)), and by the last tester of 0.4.0.
+**Found by** a test that failed on a busy machine ([tests-5](tests-5-failures-on-an-overloaded-machine.md)), and in the last tests of 0.4.0.
 
 **How it showed.** A ship's pipeline of six takes that each had to ask took 70 ms or 520 ms, and on a busy machine ran out of time. And of takes that competed
 for one stock, none got any in 3 of 120 runs.
@@ -18,7 +18,7 @@ It counts as short until the writes that hand stock over have come.
 
 Reserving each offer was not chosen. A cell at a dead end never hears that an errand has failed, so hopeless takes would keep stock from others.
 
-**Tests.** In `mesh`, each fails without the fix: `stock::the_home_that_a_ship_syncs_with_hurries_another_homes_stock_to_it`, `stock::nor_do_two_ships_that_reach_each_other_only_through_a_home` and
+**Tests.** In `mesh`, each fails without the fix: `stock::the_home_that_a_ship_syncs_with_hurries_another_homes_stock_to_it`, `stock::two_short_ships_swap_no_stock_through_a_home` and
 `stock::a_cell_whose_stock_is_on_its_way_does_not_swap_what_it_has`. On real cells the pipeline then took at most 126 ms in 8 runs, and some take succeeded in each of 360 contests.
 
 **Cost.** An errand may take one more hop between depots.

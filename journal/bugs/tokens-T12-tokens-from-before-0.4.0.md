@@ -6,10 +6,10 @@
 It ends when those tokens have had their 7 days of running time.
 
 **Fix, for bindings.** A home that has run for 7 days no longer says that it never ran a try with no ticket, so the retry gets `UNCERTAIN`.
-`once::nor_if_the_binding_is_of_0_3_0_and_has_no_ticket` in `sessions` fails without that.
+`once::a_home_that_has_let_a_reply_expire_does_not_deny_a_write_that_0_3_0_bound_with_no_ticket` in `sessions` fails without that.
 
 **Fix, for floors.** A field cell that opens a store of 0.3.0 or earlier assumes a floor over all writes that must have come by way of the core: those of every cell but itself and its neighbours. A note that is written with the store's new version keeps that due across a crash.
-`once::a_ship_that_0_3_0_may_have_spared_gets_a_floor_over_the_writes_of_the_core` and `once::so_does_one_over_the_writes_of_another_ship` show the floor.
+`once::a_ship_that_0_3_0_may_have_spared_gets_a_floor_over_the_writes_of_the_core` and `once::a_ship_that_0_3_0_may_have_spared_gets_a_floor_over_the_writes_of_another_ship` show the floor.
 
 **Still open.**
 

@@ -1,6 +1,6 @@
 # tools-1, core-1 and half of core-2: holes in the fix of mesh-2
 
-**Found by** the testers of the operator's tools and of the core.
+**Found by** testing the operator's tools and the core.
 
 **How it showed.** `RETIRE` without `FORCE` still took the only copy of a write: of a ship that had gone dark, after the other depots restarted, of two homes in turn or at once, and of a ship that was linked to none of its homes.
 

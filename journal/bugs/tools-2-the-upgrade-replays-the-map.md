@@ -1,6 +1,6 @@
 # tools-2: an upgrade runs the voters' old log under new rules
 
-**Found by** the tester of the operator's tools.
+**Found by** testing the operator's tools.
 
 **How it showed.** A ship had once had a new disk. After the upgrade its stock was held back, and while it was dark `STOCK.RECLAIM` let 90 units be issued twice.
 

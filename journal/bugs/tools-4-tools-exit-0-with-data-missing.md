@@ -1,6 +1,6 @@
 # tools-4: `export` and `courier` exit with 0 though data is missing
 
-**Found by** the tester of the operator's tools.
+**Found by** testing the operator's tools.
 
 **How it showed.** An export just after a linked ship's writes had 1 of 400. `unpack` silently dropped keys outside the ship's holds on a restored map. `pack` and `backup` at a depot that was being refilled had a tenth of the keys.
 

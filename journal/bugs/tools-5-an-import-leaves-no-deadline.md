@@ -1,12 +1,12 @@
 # tools-5 and tools-10: an import that is cut off and run again leaves a key with no deadline
 
-**Found by** the tester of the operator's tools.
+**Found by** testing the operator's tools.
 
 **How it showed.** In 4 of 8 cuts a hash had `TTL` -1 afterwards.
 
 **Cause.** The fix of data-10. The second run found the key, and `PEXPIREAT … GT` does nothing to a key with no deadline.
 
-**A failed attempt.** A collection with no deadline and no members but the file's was given the file's deadline. The same tester showed that this is the usual state of a key
+**A failed attempt.** A collection with no deadline and no members but the file's was given the file's deadline. The same trials showed that this is the usual state of a key
 after `PERSIST`, which was then deleted (tools-10).
 
 **Fix.** A new collection's first member and its deadline go in one `MULTI`.

@@ -1,6 +1,6 @@
 # tools-7: a depot that was away at `RESTOREVOTERS` never votes again
 
-**Found by** the tester of the operator's tools.
+**Found by** testing the operator's tools.
 
 **How it showed.** With two of three depots running, the map had no majority.
 

@@ -1,6 +1,6 @@
 # tools-8: a home that has lost confirmed writes accepts a `--changes` file
 
-**Found by** the tester of the operator's tools.
+**Found by** testing the operator's tools.
 
 **How it showed.** A depot was restored from before 50 of a ship's writes. `unpack` of the ship's changes exited with 0, and the depot had 1 of 51 keys.
 

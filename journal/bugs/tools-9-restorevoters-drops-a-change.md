@@ -1,6 +1,6 @@
 # tools-9: `RESTOREVOTERS` drops a confirmed `RETIRE`
 
-**Found by** the tester of the operator's tools.
+**Found by** testing the operator's tools.
 
 **How it showed.** The leader answered `OK` and was lost at once. Another voter restarted, so the operator restored the voters. The retired ship was linked again.
 

@@ -1,6 +1,6 @@
 # tops-3: a new owner or mode during the upgrade holds all stock back
 
-**Found by** the tester of operations.
+**Found by** testing operations.
 
 **How it showed.** After `chown -R` between the stop of 0.3.0 and the first start of 0.4.0, each cell counted as restored, and every take was `SHORT`.
 

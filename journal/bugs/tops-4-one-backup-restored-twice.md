@@ -1,6 +1,6 @@
 # tops-4: depots that are restored twice from the same backups issue stock twice
 
-**Found by** the tester of operations.
+**Found by** testing operations.
 
 **How it showed.** Every depot was restored, added 40, and took them. One ship had heard of the addition, and another of the take too. With both dark, the depots were restored from the same backups again.
 The first ship returned, a depot issued its 40 again, and the total ended at -40, in 6 of 23 runs. With backups from after the first restore, it was held back in 7 of 7.

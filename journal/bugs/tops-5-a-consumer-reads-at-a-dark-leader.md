@@ -1,6 +1,6 @@
 # tops-5: a cluster client's consumer keeps an old value that it read at a dark leader
 
-**Found by** the tester of operations. It is a gap in the fix of [tclients-11](tclients-11-a-page-of-a-leader-that-crashed.md).
+**Found by** testing operations. It is a gap in the fix of [tclients-11](tclients-11-a-page-of-a-leader-that-crashed.md).
 
 **How it showed.** A key's leader was cut from the other depots, but not from clients. The key was written at another depot, which listed it. redis-py read it at the dark one, got the old value, and was never told of it again.
 

@@ -1,6 +1,6 @@
 # tsess-1: after a hold and a restart, writes to held keys wait for the home's backlog
 
-Found by the tester of sessions. The fix of [tcore-1](tcore-1-a-restart-forgets-unanswered-writes.md) caused it.
+Found by testing sessions. The fix of [tcore-1](tcore-1-a-restart-forgets-unanswered-writes.md) caused it.
 
 **How it showed.** Each first write to a newly held key took 1 s, or got `BEHIND`, though the ship had never forwarded a write to that tag.
 

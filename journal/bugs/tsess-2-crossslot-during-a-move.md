@@ -1,6 +1,6 @@
 # tsess-2: `MGET`, `EXISTS` and `SUNION` get `CROSSSLOT` while a slot moves
 
-Found by the tester of sessions. The fix of [clients-11](clients-11-mget-shows-half-of-a-transaction.md) caused it, and that of [tcore-2](tcore-2-a-third-key-tears-a-transaction.md) widened it.
+Found by testing sessions. The fix of [clients-11](clients-11-mget-shows-half-of-a-transaction.md) caused it, and that of [tcore-2](tcore-2-a-third-key-tears-a-transaction.md) widened it.
 
 **How it showed.** 3 or 4 errors in 190 moves, with no fault.
 

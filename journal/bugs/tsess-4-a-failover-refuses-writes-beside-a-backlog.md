@@ -2,7 +2,7 @@
 
 **This is open.** It costs refusals, and no data or wrong answer.
 
-**Found by** the tester of sessions. The fix of [sessions-13](sessions-13-a-dead-leaders-last-writes.md) caused it.
+**Found by** testing sessions. The fix of [sessions-13](sessions-13-a-dead-leaders-last-writes.md) caused it.
 
 **How it showed.** A ship returned at 256 kbit/s with 400 kB of one hash in its backlog, and the leader was killed. Each `HSET` of that hash on the cluster port got `BEHIND` for 20 s. Nobody had read the key.
 

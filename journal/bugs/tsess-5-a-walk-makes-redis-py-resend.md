@@ -1,6 +1,6 @@
 # tsess-5: `INCR` and `KEYS` in one pipeline of redis-py count 11 times
 
-Found by the tester of sessions.
+Found by testing sessions.
 
 **How it showed.** A walk of 18 s at a ship made redis-py time out, and send its pipeline again and again.
 

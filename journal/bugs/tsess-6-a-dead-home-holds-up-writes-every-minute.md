@@ -1,6 +1,6 @@
 # tsess-6: with a depot down, a restarted ship holds up the first write after every quiet minute
 
-Found by the tester of sessions. The fix of [tcore-1](tcore-1-a-restart-forgets-unanswered-writes.md) caused it.
+Found by testing sessions. The fix of [tcore-1](tcore-1-a-restart-forgets-unanswered-writes.md) caused it.
 
 **How it showed.** Those writes got `BEHIND` on a far link, also for held keys.
 

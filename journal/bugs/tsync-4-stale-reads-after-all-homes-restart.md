@@ -1,6 +1,6 @@
 # tsync-4: after all homes restart, default reads lack a ship's old backlog until its first word comes
 
-Found by the tester of sync, with real processes. It is a rest of [merges-9](merges-9-restarts-start-the-minute-again.md).
+Found by testing sync, with real processes. It is a rest of [merges-9](merges-9-restarts-start-the-minute-again.md).
 
 **How it showed.** A ship had been sending a backlog for 66 s at 20 kB/s. Both homes were killed and started again. For up to 2 s after the ship's link was up, default reads at both found no key.
 

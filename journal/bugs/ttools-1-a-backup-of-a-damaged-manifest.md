@@ -1,6 +1,6 @@
 # ttools-1: `backup` of a running cell copies a damaged manifest, and reports success
 
-**Found by** the tester of the operator's tools, who was trying to break the fix of [disk-3](disk-3-a-backup-of-a-flipped-bit.md).
+**Found by** testing the operator's tools, in trying to break the fix of [disk-3](disk-3-a-backup-of-a-flipped-bit.md).
 
 **How it showed.** After one flipped bit, the backup had 100 of 300 keys. `backup`, `export --backup` and `restore` all exited 0.
 

@@ -1,6 +1,6 @@
 # The upgrade from 0.3.0 brought expired writes back
 
-**Found** by the tester of the tools, who compared 5,800 histories on both releases and on an upgraded cell.
+**Found** by testing the tools, in a comparison of 5,800 histories on both releases and on an upgraded cell.
 
 **How it showed.** Under 0.3.0, `SET n 200 EX 9999` ‖ an `INCR` under the old deadline gave 200 once that had passed. After the upgrade it gave 201.
 

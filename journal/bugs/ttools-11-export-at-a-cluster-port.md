@@ -1,6 +1,6 @@
 # ttools-11: `export` at a cluster port exits 0 with a third of the keys
 
-**Found by** the tester of the operator's tools.
+**Found by** testing the operator's tools.
 
 **How it showed.** It exported 103 of 300 keys.
 

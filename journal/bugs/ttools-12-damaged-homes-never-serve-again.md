@@ -1,6 +1,6 @@
 # ttools-12: a range whose homes are all damaged never serves again
 
-**Found by** the tester of the operator's tools.
+**Found by** testing the operator's tools.
 
 **How it showed.** A lone depot with one bad bit stayed shut beside a ship that had everything. So did two homes that were damaged in different values. Such a depot also kept a processor half busy.
 

@@ -1,6 +1,6 @@
 # ttools-2: a collection that expires during an import stays for ever
 
-**Found by** the tester of the operator's tools.
+**Found by** testing the operator's tools.
 
 **How it showed.** Of 20,000 hashes with deadlines within a minute, three had `TTL` -1 after an import.
 

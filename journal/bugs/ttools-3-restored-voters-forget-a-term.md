@@ -1,6 +1,6 @@
 # ttools-3: restored voters forget a ship's term
 
-**Found by** the tester of the operator's tools.
+**Found by** testing the operator's tools.
 
 **How it showed.** A ship was restored, and then the only depot, from an earlier backup. The ship issued 80 of 40. If its share had been reclaimed and given back, it could be neither taken nor reclaimed.
 

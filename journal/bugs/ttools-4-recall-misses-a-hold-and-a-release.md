@@ -1,6 +1,6 @@
 # ttools-4: restored voters do not repeat a `HOLD` or `RELEASE` around a retirement
 
-**Found by** the tester of the operator's tools, who was trying to break the fix of [mesh-14](mesh-14-a-lost-hold-of-a-retired-ship.md).
+**Found by** testing the operator's tools, in trying to break the fix of [mesh-14](mesh-14-a-lost-hold-of-a-retired-ship.md).
 
 **How it showed.** A ship that was retired in the backup got a released tag back. One that was retired in the lost history lacked a tag that it had been given again.
 

@@ -1,6 +1,6 @@
 # A restored core deleted a key that a dark ship had made permanent
 
-**Found** by the tester of the tools.
+**Found** by testing the tools.
 
 **How it showed.** The depots were backed up, and a ship was then given a hold, went dark and ran `PERSIST`. The depots were restored, and the old deadline
 passed. When the ship returned, the key was gone everywhere, and nothing listed it.

@@ -1,6 +1,6 @@
 # ttools-6: a start with `--accept-data-loss` issues stock again
 
-**Found by** the tester of the operator's tools.
+**Found by** testing the operator's tools.
 
 **How it showed.** A dark ship's log was damaged, and the start that found this had the flag. The ship issued its 40 a second time.
 

@@ -1,6 +1,6 @@
 # ttools-7: after two imports have met, two homes issue stock twice
 
-**Found by** the tester of the operator's tools.
+**Found by** testing the operator's tools.
 
 **How it showed.** Two depots that were cut apart issued 140 of 90.
 

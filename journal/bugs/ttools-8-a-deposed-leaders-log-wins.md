@@ -1,6 +1,6 @@
 # ttools-8: `RESTOREVOTERS` takes a deposed leader's log
 
-**Found by** the tester of the operator's tools, who was trying to break the fix of [tools-9](tools-9-restorevoters-drops-a-change.md).
+**Found by** testing the operator's tools, in trying to break the fix of [tools-9](tools-9-restorevoters-drops-a-change.md).
 
 **How it showed.** A confirmed `RETIRE` was lost to a change that an earlier leader had never answered.
 

@@ -1,6 +1,6 @@
 # ttools-9: after a home's eighth restore, `RETIRE` trusts it again
 
-**Found by** the tester of the operator's tools, who was trying to break the fix of [disk-7](disk-7-retire-trusts-a-restored-home.md).
+**Found by** testing the operator's tools, in trying to break the fix of [disk-7](disk-7-retire-trusts-a-restored-home.md).
 
 **How it showed.** `RETIRE` without `FORCE` took a write's only copy.
 

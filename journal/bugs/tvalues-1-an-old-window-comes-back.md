@@ -1,6 +1,6 @@
 # A rate limit's old window came back at a merge
 
-**Found** by the tester of values. It came with the fix of [values-3](values-3-longer-life-loses-when-made-apart.md).
+**Found** by testing values. It came with the fix of [values-3](values-3-longer-life-loses-when-made-apart.md).
 
 **How it showed.** A dark ship counted 100 in a window that then ended. Long after, the depot began a window with 1. After the merge it showed 101.
 

@@ -1,6 +1,6 @@
 # A life that overlaps several windows keeps those before it too
 
-**A limit, with a notice. Found** by the tester of values. 0.3.0 has it too, and it returned with the fix of [values-3](values-3-longer-life-loses-when-made-apart.md).
+**A limit, with a notice. Found** by testing values. 0.3.0 has it too, and it returned with the fix of [values-3](values-3-longer-life-loses-when-made-apart.md).
 
 **How it shows.** A dark ship runs ten windows of 1,000. The depot then sets a long life, and the ship runs three windows of 1. The merge gives 10,003, and not 3.
 
@@ -11,7 +11,7 @@ for windows of 1 s in 72 hours. With a bounded record a merge keeps too much or 
 to keep, so it keeps too much.
 
 **Why no bounded record is exact.** Let the ship count c₁ to cₙ in n windows. A life that began in window i must give the sum from cᵢ on, and the ship cannot know i. Those n sums give
-back every cᵢ, so the ship must store them all. A rate limit would then grow with the blackout, which is the brief's metadata blowup.
+back every cᵢ, so the ship must store them all. A rate limit would then grow with the blackout, which is metadata that outgrows its data.
 
 **Tried, and undone.** A life with a time kept only the last of a counter's lapsed windows. The count from before the life went, but so did each overlapping window before the last, which no other
 test noticed. That trades counts that had expired for increments that the merge table promises to keep.

@@ -1,6 +1,6 @@
 # tvalues-4: `data/` that rsync has put back passes for the original
 
-**Found by** the tester of values. With a `chown -R` after it, the fix of [values-4](values-4-a-moved-folder-holds-its-share-back.md) had widened it.
+**Found by** testing values. With a `chown -R` after it, the fix of [values-4](values-4-a-moved-folder-holds-its-share-back.md) had widened it.
 
 **How it showed.** A dark ship issued its 40 again.
 

@@ -1,6 +1,6 @@
 # tvalues-5: an upgrade takes every disk for a copy
 
-**Found by** the tester of values. The fix of [values-4](values-4-a-moved-folder-holds-its-share-back.md) caused it.
+**Found by** testing values. The fix of [values-4](values-4-a-moved-folder-holds-its-share-back.md) caused it.
 
 **How it showed.** After an upgrade from 0.3.0, all stock was held back.
 

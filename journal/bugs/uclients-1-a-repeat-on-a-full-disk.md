@@ -1,6 +1,6 @@
 # uclients-1: a token's repeat gets `MISCONF` though its write has run
 
-**Found by** the tester of clients.
+**Found by** testing clients.
 
 **How it showed.** An order ran and its reply was lost. The disk then filled, and the repeat got `MISCONF`, which says that nothing was written. The samples take that as final.
 

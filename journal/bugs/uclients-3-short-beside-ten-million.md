@@ -1,6 +1,6 @@
 # uclients-3: takes get `SHORT` with ten million in reach, and no fault
 
-**Found by** the tester of clients. The fourth cause came out while its script was run again.
+**Found by** testing clients. The fourth cause came out while its script was run again.
 
 **How it showed.** At a linked ship with no share, 13 of 4,791 takes with tokens got `SHORT` at once. At a round trip of 600 ms, so did 5 of a transaction's 8 articles, and 16 takes of a pipeline of 20.
 

@@ -1,6 +1,6 @@
 # uclients-4: a cluster client that starts before its depot has a map stays on the ordinary port
 
-Found by the tester of stock clients.
+Found by testing stock clients.
 
 **How it showed.** Its reads lacked other cluster clients' confirmed writes. After a restart its tokens ran again at the cluster ports, and 30 increments counted as 48.
 

@@ -1,6 +1,6 @@
 # uclients-5: many modest commands make redis-py send an increment again
 
-Found by the tester of stock clients.
+Found by testing stock clients.
 
 **How it showed.** With no fault, an `INCR` before 200 `EDGE.PATH` in one pipeline counted 11 times. A transaction of 8 s counted up to 8 times, or got `BEHIND` though it had run.
 

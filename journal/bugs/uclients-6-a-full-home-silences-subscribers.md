@@ -1,6 +1,6 @@
 # uclients-6 and uclients-9: a full home silences subscribers and listings
 
-**Found by** the tester of clients.
+**Found by** testing clients.
 
 **How it showed.** One depot of three was full. For as long as that lasted, a ship that forwards to it heard no events, and its `MESH CHANGES` and `KEYS` lacked what the others had taken. `GET` had it.
 
@@ -13,7 +13,7 @@
 **Fix, for listings and the feed at other cells.** A cell left a full home only after a write was refused there. A full home that lacks writes in reach now also turns away the first walk of each range on each link, as one that it
 does not serve. The asking cell then asks all replicas, and prefers one that takes writes. Later walks are answered, so a cell that reaches no other home is not refused. No message changes.
 
-**Tests.** `notifications::a_listing_has_what_a_sound_home_took_while_the_other_has_a_full_disk` and `notifications::so_have_the_feed_and_a_listing_of_the_whole_ring` fail without that.
+**Tests.** `notifications::a_listing_has_what_a_sound_home_took_while_the_other_has_a_full_disk` and `notifications::the_feed_and_a_listing_of_the_ring_have_what_a_sound_home_took_beside_a_full_one` fail without that.
 
 **What stays, at the full cell itself.** It is like a replica behind a backlog. Its listings and its feed have what it has merged, a `STRICT` listing gets `BEHIND`, and its subscribers and cursors get every change once the disk has room.
 `notifications::a_full_homes_own_clients_miss_nothing_once_it_has_room` shows that. Its subscribers cannot listen to another home as they are, since their reads would not wait for what it announces.
@@ -31,3 +31,5 @@ A field cell asks another only in an open cluster, and sends it no password.
 **Tests.** `notifications::a_dark_cells_subscriber_hears_the_neighbor_that_it_reads_at_and_then_the_core` in `cells` and `notifications::a_subscriber_hears_a_ship_while_no_home_is_in_reach` in `sessions` fail without the fix.
 
 **Cost.** A dark ship's `SUBSCRIBE` waits for such a neighbour's answer, and its subscriber is closed when that link begins anew.
+
+`notifications::a_listing_at_a_home_with_a_full_disk_has_what_the_other_took` in `sessions` is expected to fail, for the full home's own clients.

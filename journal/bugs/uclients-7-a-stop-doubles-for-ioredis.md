@@ -1,6 +1,6 @@
 # uclients-7: a clean stop makes a busy ioredis client count twice
 
-Found by the tester of stock clients.
+Found by testing stock clients.
 
 **How it showed.** An app that worked for 100 ms between its turns counted 23,703 for 23,600 increments across eight restarts.
 

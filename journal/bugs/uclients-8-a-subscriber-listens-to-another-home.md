@@ -1,6 +1,6 @@
 # uclients-8: a new subscriber keeps old values for good
 
-**Found by** the tester of clients.
+**Found by** testing clients.
 
 **How it showed.** Some time after a depot's restart, a ship's client subscribed and then read its keys. It got old values, and never an event for them, in 5 of 16 tries on loopback.
 

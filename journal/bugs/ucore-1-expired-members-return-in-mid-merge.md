@@ -1,6 +1,6 @@
 # Expired members came back while their removal merged
 
-**Found** by the tester of the core. It needed no fault.
+**Found** by testing the core. It needed no fault.
 
 **How it showed.** A hash of 20,000 fields had expired. When the keeper deleted it, a session at another depot read a field again for 0.1 s, with `TTL` -1. A ship whose
 link dropped at that point showed 19,600 of them until its return, and a `COPY` there kept them for good.

@@ -1,6 +1,6 @@
 # `EXPIRE` on a key that was still arriving took members that its cell had never seen
 
-**Found** by the tester of the core.
+**Found** by testing the core.
 
 **How it showed.** A ship had merged 300 of a set's 20,000 members when its link dropped, and ran `EXPIRE k 2`. After its return nearly all the others were gone too.
 

@@ -1,6 +1,6 @@
 # A disk that was lost in the middle of a large key stopped collection in its range
 
-**Found** by the tester of the core.
+**Found** by testing the core.
 
 **How it showed.** A ship was retired when a part of a large set had crossed. From the next round on nothing in that range was folded, and no expired key was deleted.
 

@@ -1,6 +1,6 @@
 # ucore-4: `STRICT` is stale between a home's silent link and its carried one
 
-Found by the tester of the core, first with the check of the promises. It is a rest of [merges-11](merges-11-strict-beside-a-silent-link.md).
+Found by testing the core, first with the check of the promises. It is a rest of [merges-11](merges-11-strict-beside-a-silent-link.md).
 
 **How it showed.** A congested home had a backlog, and its links to the other homes fell silent. A fourth depot still reached it. For 1 to 4 s, `STRICT` reads at the other replicas lacked keys that were 20 s old.
 
@@ -11,7 +11,7 @@ no replica has its word (`goals/severed.rs`). Default reads wait only if writes 
 
 The first version ended the doubt as soon as a third home was linked to it. The reproduction then still failed in 1 of 6 runs, until that link had spoken.
 
-**Tests.** In the links' `words`: `reads_wait_for_a_home_that_only_a_core_cell_which_is_no_replica_still_hears` and `they_go_on_waiting_while_a_third_home_is_linked_to_it_and_has_no_word_yet`.
+**Tests.** In the links' `words`: `reads_wait_for_a_home_that_only_a_core_cell_which_is_no_replica_still_hears` and `reads_go_on_waiting_for_a_home_while_a_third_is_linked_to_it_and_has_no_word_yet`.
 
 **Cost.** A field in a core cell's holdings, which it now tells again whenever a link in the core begins or ends. After a cut between two homes that no third joins, `STRICT` reads wait for the carried link, 1 s or more.
 An idle core cell looks at its links a few times in 4 s.

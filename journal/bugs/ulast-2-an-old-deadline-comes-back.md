@@ -1,6 +1,6 @@
 # ulast-2: two cells shorten a deadline, and the old one comes back
 
-**Found by** the tester of the last fixes. The fix of [ucore-2](ucore-2-a-deadline-takes-members-still-to-come.md) caused it.
+**Found by** testing the last fixes. The fix of [ucore-2](ucore-2-a-deadline-takes-members-still-to-come.md) caused it.
 
 **How it showed.** A set of 6,000 had a day to live. A ship that had merged a part of it ran `EXPIRE k 4`, and so did the depot, which had all of it. Afterwards about 5,800 members lived on for the day,
 also at the depot, which had shown the key as gone. It repeated 6 times of 6, and a slow link was enough.
@@ -11,7 +11,7 @@ also at the depot, which had shown the key as gone. It repeated 6 times of 6, an
 It need not name the life that it stands in for: the cell's own `EXPIRE` has replaced that one, whoever else had seen it.
 
 A fallback is told by the slot in its name, so 0.5.0 reads it as the claim that it would have written. Until it is upgraded, such a replica still shows the old deadline, and so do claims that it has stored.
-The tester of values showed that beside a keeper of 0.5.0 the members were gone at an upgraded ship for 54 s, and then came back. By the code, that keeper writes the claim again as an ordinary one.
+A later trial showed that beside a keeper of 0.5.0 the members were gone at an upgraded ship for 54 s, and then came back. By the code, that keeper writes the claim again as an ordinary one.
 No new cell can prevent that, and no test in CI runs an old one. The changelog says to upgrade the core first.
 
 A key now [shows only whole](../whole-keys.md), and a part of one takes no shorter deadline.

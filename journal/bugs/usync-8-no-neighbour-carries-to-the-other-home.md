@@ -1,6 +1,6 @@
 # usync-8: a field cell that reaches one of two split homes asks no neighbour for the other
 
-Found by the tester of sync. It is a rest of [core-2](core-2-no-sync-through-a-cell-that-is-no-replica.md).
+Found by testing sync. It is a rest of [core-2](core-2-no-sync-through-a-cell-that-is-no-replica.md).
 
 **How it showed.** Two homes were cut apart. A ship reached only the first, and its neighbour, which held another range, only the second. A write at the second was still missing at the ship after 80 s.
 

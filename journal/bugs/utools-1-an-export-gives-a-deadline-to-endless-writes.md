@@ -1,6 +1,6 @@
 # An export gave a deadline to writes that had none
 
-**Found** by the tester of the tools.
+**Found** by testing the tools.
 
 **How it showed.** A depot ran `EXPIRE` while a dark ship added members and increments. After the deadline the source had the ship's writes, and
 every copy that an export had made had nothing. Importing the file into the source lost them there too.

@@ -1,6 +1,6 @@
 # An export lacked a ship's writes, and said nothing, if its link dropped meanwhile
 
-**Found** by the tester of the tools.
+**Found** by testing the tools.
 
 **How it showed.** A ship returned with a backlog, and its link dropped for 5 s while an export waited for that. The file had old values for up to 310 of its 2,000
 keys. The ship was linked before and after, so it was not named.

@@ -1,6 +1,6 @@
 # After a restore the keeper deleted keys that the lost disk had made permanent
 
-**Found** by the tester of the tools.
+**Found** by testing the tools.
 
 **How it showed.** A dark ship ran `PERSIST` and packed a courier file. It was then restored from a backup, and linked. When the file came three minutes later, the keys were gone.
 

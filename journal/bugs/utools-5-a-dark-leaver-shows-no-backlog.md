@@ -1,6 +1,6 @@
 # utools-5: a dark cell that is leaving a range shows no backlog
 
-**Found by** the tester of the operator's tools.
+**Found by** testing the operator's tools.
 
 **How it showed.** A ship heard of its `MESH RELEASE` and went dark again with 1.8 MB unsent. Its `backlog_bytes` was 0.
 

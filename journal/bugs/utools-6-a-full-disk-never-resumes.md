@@ -1,6 +1,6 @@
 # utools-6: a disk that has room again stays full
 
-**Found by** the tester of the operator's tools, and by `bad_disks::a_home_that_fills_up_while_merging…` once the log wrote [each block twice](storage-6-a-bad-log-block.md).
+**Found by** testing the operator's tools, and by `bad_disks::a_home_that_fills_up_while_merging…` once the log wrote [each block twice](storage-6-a-bad-log-block.md).
 
 **How it showed.** Another program filled a disk to its last byte for 22 s. With 3.9 GiB free again, the cell refused writes until it was restarted, in 8 of 10 runs. And a small disk
 stayed full of log, beside a store that had no room to take it.

@@ -1,6 +1,6 @@
 # utools-7: two replaced disks that return together stop the map
 
-**Fixed. Found by** the tester of the operator's tools.
+**Fixed. Found by** testing the operator's tools.
 
 **How it showed.** Two of three depots ran on empty disks, one after the other, and then both got their old disks back. Every change of the map was `UNCERTAIN` from then on, and `WAIT` gave 0, until `MESH RESTOREVOTERS`.
 

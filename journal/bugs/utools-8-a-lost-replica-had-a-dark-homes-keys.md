@@ -1,6 +1,6 @@
 # `RETIRE` and `ADMIT` lost permanent keys that the ship had from a dark depot
 
-**Found** by the tester of the tools.
+**Found** by testing the tools.
 
 **How it showed.** A depot and a ship were cut off together. The ship got the depot's keys, ran `PERSIST` and was retired. The depot returned, and its expired keys were deleted before the ship was admitted.
 

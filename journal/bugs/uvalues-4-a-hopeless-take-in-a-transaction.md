@@ -1,6 +1,6 @@
 # uvalues-4: in a transaction, a hopeless take makes a small take of the same key `SHORT`
 
-**Found by** the tester of values.
+**Found by** testing values.
 
 **How it showed.** The core had 100. At a ship with no share, `MULTI; STOCK.TAKE a 2; STOCK.TAKE a 500; EXEC` gave `SHORT` to both.
 
@@ -10,12 +10,12 @@
 homes and linked cells have. No further errand begins with less than twice the time left that the last one took.
 
 **vvalues-2: the first version** asked for the whole sum first, and then dropped one take for each errand. At round trips of 0.5 s the stock came after the 2 s, so the takes were `SHORT` and other shares were emptied all the same.
-`stock::a_transaction_gets_the_takes_that_fit_without_a_dark_ships_share` holds the limit after a failure. The rule of time was checked only with the tester's script.
+`stock::a_transaction_gets_the_takes_that_fit_without_a_dark_ships_share` holds the limit after a failure. The rule of time was checked only with the reproducing script.
 
 **vvalues-5: the second version** asked first for the takes that fit the total that the cell saw. Just after a delivery at the core that left out a take which could be covered, and over a slow link no time was left for it.
 That was undone, so the first errand asks for all, as it always did.
 
-**wclients-1: the stock was at another ship.** The tester of clients found that a take which only another ship's share covered was still `SHORT`, since the limit counts only cells that are linked to the asker.
+**wclients-1: the stock was at another ship.** A later trial found that a take which only another ship's share covered was still `SHORT`, since the limit counts only cells that are linked to the asker.
 A ship cannot tell which other ships are dark. So once it has what the near cells give, one more errand asks for the takes that fit all shares.
 `stock::a_hopeless_take_leaves_a_small_one_the_stock_of_another_ship` fails without that.
 

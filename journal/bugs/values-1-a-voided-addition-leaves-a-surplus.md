@@ -1,6 +1,6 @@
 # values-1: a voided `STOCK.ADD` leaves a surplus that is issued twice
 
-**Found by.** The tester of values, who was trying to break the fix of [T10](tokens-T10-stock-added-twice.md).
+**Found by.** Testing values, in trying to break the fix of [T10](tokens-T10-stock-added-twice.md).
 
 **How it showed.** A cluster client repeated an addition of 100 at the next leader, and issued it there once. That run was voided, which left purses of 100 and -100.
 Later two homes that were cut apart each issued the same 50.

@@ -1,6 +1,6 @@
 # Random histories that ended against the rule for lives
 
-**Found** by `rule_of_lives` in 2 of 200,000 histories, and by the tester of values in 1 of 2,000 keys.
+**Found** by `rule_of_lives` in 2 of 200,000 histories, and by a later trial in 1 of 2,000 keys.
 
 ## A write under two lives, of which one had ended
 

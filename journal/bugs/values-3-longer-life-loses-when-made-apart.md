@@ -1,6 +1,6 @@
 # The longer life lost for keys that two cells made apart
 
-**Found** by the tester of values. It came with the first fix of [data-16](data-16-the-merge-depended-on-the-keeper.md). A bounded rest is a limit of any such store.
+**Found** by testing values. It came with the first fix of [data-16](data-16-the-merge-depended-on-the-keeper.md). A bounded rest is a limit of any such store.
 
 **How it showed.** On a key that neither cell had:
 

@@ -1,6 +1,6 @@
 # values-4: a folder that is moved holds its cell's stock back
 
-**Found by.** The tester of values, who was trying to break the fix of [S4](tokens-S4-a-restored-ship-takes-again.md).
+**Found by.** Testing values, in trying to break the fix of [S4](tokens-S4-a-restored-ship-takes-again.md).
 
 **How it showed.** After `cp -a` or `chown -R` of a stopped ship's folder, its share was `SHORT` until an operator reclaimed it and gave it back. Nothing was lost or issued twice.
 

@@ -1,6 +1,6 @@
 # A deadline made each write read the whole key
 
-**Found** by the tester of values. It came with [the rule for deadlines](../the-rule-for-deadlines.md).
+**Found** by testing values. It came with [the rule for deadlines](../the-rule-for-deadlines.md).
 
 **How it showed.** Where a deadline covered only a score that had lost, each `ZADD` to 100,000 members took 32 ms. `EXPIRE` on a document with 2,000 edits
 took 4 to 5 ms, against 0.2 ms in 0.3.0.

@@ -1,6 +1,6 @@
 # An `EXPIRE` in the past was final if its transaction wrote the key again
 
-**Found** by the tester of values. 0.3.0 has it too.
+**Found** by testing values. 0.3.0 has it too.
 
 **How it showed.** Both cells have `SADD k old`. `PERSIST k` ‖ `MULTI`, `EXPIRE k 0`, `SADD k new`, `EXEC` ended as `[new]`. Without the transaction it ends as
 `[new, old]`, which is what the longer life promises.

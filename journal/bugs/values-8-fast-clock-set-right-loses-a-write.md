@@ -1,6 +1,6 @@
 # A fast clock that is set right while the machine is off leaves the cell behind
 
-**A limit, with a notice. Found** by the tester of values. 0.3.0 has it too.
+**A limit, with a notice. Found** by testing values. 0.3.0 has it too.
 
 **How it shows.** A ship's clock is 20 s fast while it is linked. The machine is off for 25 s, and starts in the dark with a right clock. The cell still
 takes 20 s off, so its `SET k v EX 18` has expired when it reaches the depot.

@@ -1,6 +1,6 @@
 # A document's expired edit shows on a concurrent `JSON.SET $`
 
-**Defined behaviour.** The merge table gives "the new document, with that write on top", and an edit ends only with its text. **Found** by the tester of the tools, in about 67 of 5,600 histories that 0.3.0 ends otherwise. It came with the fix of [data-8](data-8-deadline-undoes-edits.md).
+**Defined behaviour.** The merge table gives "the new document, with that write on top", and an edit ends only with its text. **Found** by testing the tools, in about 67 of 5,600 histories that 0.3.0 ends otherwise. It came with the fix of [data-8](data-8-deadline-undoes-edits.md).
 
 **How it shows.** `EXPIRE k 5`, `JSON.SET k $.m 2` ‖ `JSON.SET k $ {"n":3}` still has `m` after the deadline. Nothing is lost.
 

@@ -1,6 +1,6 @@
 # vclients-2: `RENAME` and `COPY` gave a deadline to writes that had none
 
-**Found by** the tester of clients. It is [utools-1](utools-1-an-export-gives-a-deadline-to-endless-writes.md) in two commands.
+**Found by** testing clients. It is [utools-1](utools-1-an-export-gives-a-deadline-to-endless-writes.md) in two commands.
 
 **How it showed.** `EXPIRE p 8` ‖ `HSET p new 1`, and after the merge `RENAME p q`. After 8 s `new` was gone.
 

@@ -1,6 +1,6 @@
 # vclients-3: a cursor that began with `$` misses removals, and gets no rescan
 
-**Found by** the tester of clients.
+**Found by** testing clients.
 
 **How it showed.** A cache at a dark ship took `$`. Of 60,000 removals the feed then listed 11,000, and asked for no rescan.
 

@@ -1,6 +1,6 @@
 # vclients-4: a cluster client with an old list of cells lists and flushes only a part of the keys
 
-**No whole fix is possible, and Redis Cluster does the same, so the manual defines it.** Found by the tester of clients.
+**No whole fix is possible, and Redis Cluster does the same, so the manual defines it.** Found by testing clients.
 
 **How it showed.** redis-py learnt its list while a depot was down. When that led again, `DBSIZE`, `KEYS` and `SCAN` gave 219 of 300 keys, and `FLUSHALL` left 81, all with no error.
 

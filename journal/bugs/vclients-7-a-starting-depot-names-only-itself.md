@@ -1,6 +1,6 @@
 # vclients-7: a depot that has just started names only itself
 
-Found by the tester of clients.
+Found by testing clients.
 
 **How it showed.** A new redis-py cluster client connected to a depot as soon as that had restarted. It was given one cell, and its scans gave 103 of 300 keys with no error.
 

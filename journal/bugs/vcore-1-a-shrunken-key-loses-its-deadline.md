@@ -1,6 +1,6 @@
 # vcore-1: a key that had shrunk lost its deadline in mid-merge
 
-**Found by** the tester of the core.
+**Found by** testing the core.
 
 **How it showed.** A set of 150,000 had a deadline. The depot emptied it by `SPOP` while a ship was dark, and it expired at the ship. On its return the ship showed 149,164
 members with `TTL` -1, until their removals had come.

@@ -1,6 +1,6 @@
 # vcore-3: erased counters came back when the end of their key merged first
 
-**Found by** the tester of the core. It came with the fix of [storage-10](storage-10-deleting-counters.md).
+**Found by** testing the core. It came with the fix of [storage-10](storage-10-deleting-counters.md).
 
 **How it showed.** A ship had seen the `DEL` of 60,000 counters. Its link dropped inside that key, the keeper swept the erasure, and on the ship's return all 60,000 showed again for 3 s.
 If the link dropped then, they stayed, and `HINCRBY 1` on a deleted 5 gave 6.

@@ -1,6 +1,6 @@
 # vcore-4: a range's only home stays shut though all that it lost has come back
 
-**Found by** the tester of the core.
+**Found by** testing the core.
 
 **How it showed.** A lone depot dropped one damaged key, and a ship sent it again. The slot stayed shut if `MESH ACCEPTLOSS` had come first, or if the depot had once had a damaged log.
 

@@ -1,11 +1,11 @@
 # vcore-6: a large key shows a later write without earlier ones
 
-**Found by** the tester of the core.
+**Found by** testing the core.
 
 **How it showed.** A depot's session wrote 2,000 fields of a hash, and then the field `done`. A ship that returned at 50 kB/s showed `done` with 132 of them, and still did after its link had dropped again.
 
-**Is it a bug?** Yes, by [P8](../promise-list.md): no read shows a session's second write of a key without its first. The specification orders only a session's own writes at its own cell, which
-holds. The interface frees the order of writes to different keys, and the parts of a `MULTI`, and says nothing of this. The check of P8 uses keys that are too small to meet it.
+**Is it a bug?** Yes, by [P8](../promise-list.md): no read shows a session's second write of a key without its first. The contract orders only a session's own writes at its own cell, which
+holds. The contract frees the order of writes to different keys, and the parts of a `MULTI`, and says nothing of this. The check of P8 uses keys that are too small to meet it.
 
 **Cause.** A large key is cut into frames, and those into pieces, in byte order of its members. Each piece is merged in place.
 

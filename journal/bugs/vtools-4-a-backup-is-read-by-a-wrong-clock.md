@@ -1,6 +1,6 @@
 # vtools-4: `export --backup` goes by a clock that the cell had corrected
 
-**Found by** the tester of the tools.
+**Found by** testing the tools.
 
 **How it showed.** A ship's machine was a day fast. The export of its backup left out 100 keys that had ten hours to live.
 

@@ -1,6 +1,6 @@
 # vtools-5: the advice to start again from 0 leaves deleted keys in a copy
 
-**Found by** the tester of the tools.
+**Found by** testing the tools.
 
 **How it showed.** After 40,000 removals `export --since` said to start again from 0. The copy then kept 28,944 deleted keys.
 

@@ -1,6 +1,6 @@
 # vtools-6: damage to one member costs all of its key's unsent writes
 
-**Found by** the testers of the tools and of the core ([vcore-5](vcore-5-a-salvage-drops-sound-writes.md)).
+**Found by** testing the tools and the core ([vcore-5](vcore-5-a-salvage-drops-sound-writes.md)).
 
 **How it showed.** One bit of an old field of a hash flipped at a dark ship. Its 2,000 unsent fields, in sound files, were lost.
 
@@ -28,7 +28,26 @@ That fix left out a small key, which is one row. It also lost the unsent edits o
 
 **Fix.** A value of 1 KiB or more is stored apart from its row, so the row is sound and names every dot. It [stays, as a version without its payload](../damage.md#a-lost-payload-is-a-version).
 
-**Tests.** `damage::a_damaged_payload_costs_no_other_member_of_its_key` and `and_that_key_stays_whole` in `disk`, `damaged_files::damage_to_values_that_another_cell_has_costs_no_unsent_write_and_leaves_no_home_shut` and
+**Tests.** `damage::a_damaged_payload_costs_no_other_member_of_its_key` and `a_key_with_a_damaged_payload_stays_whole` in `disk`, `damaged_files::damage_to_values_that_another_cell_has_costs_no_unsent_write_and_leaves_no_home_shut` and
 `damage_to_unsent_values_costs_only_those_and_brings_back_no_older_ones`.
 
-**What is left.** A damaged block of a table has no rows left to read, so it still makes a hole, with the first cost above.
+## Blocks of tables
+
+A damaged block of a table has no rows left to read, so it makes a hole. That cost two things, of which only the first is a limit:
+
+- Writes whose only copy lay in the block. No store can give those back.
+- Later writes to the keys in the hole, though they lay in sound tables. So one flipped bit among old rows, which the homes had, lost unsent writes.
+
+| option | why not, or why |
+| --- | --- |
+| Keep the rows of the hole that later tables have | RocksDB's C interface lists no deletions, so unsent ones would still be undone. Each kept row would cut every replica's knowledge twice, for good. Not built. |
+| Find those rows by the journal | It is thinned when the backlog is large, which is when it matters. Not built. |
+| **Give each large table a parity, so that there is no hole** | Chosen. It saves the block's own writes too. |
+
+A parity has a hash of each page, and the XOR of the table's stripes, of which there are up to 32 (`disk/src/parity.rs`). It takes 3.3% of a table of keys, or 132 KiB if that is more, and one more read of each new one.
+Large values have none, since damage there costs only their own bytes.
+
+**Tests.** `large_keys::a_damaged_block_of_a_large_table_is_mended_from_its_parity` in `disk`, and `parity::tests`.
+
+**Still open.** If the parity is missing or damaged too, or two bad pages share a place in their stripes, the hole is made as before, with both costs and the uneven key above.
+`large_keys::a_block_that_is_lost_with_its_parity_costs_no_write_in_a_sound_table` is expected to fail.

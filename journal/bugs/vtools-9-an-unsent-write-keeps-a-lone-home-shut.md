@@ -2,7 +2,7 @@
 
 **Fixed where a value of 1 KiB or more is damaged. For a block of a table no fix is possible with what the store keeps.** It is an outage, and no answer is wrong.
 
-**Found by** the tester of the tools, twice. The second time (wtools-2) no client had written: the keeper's roll call for an expired key had taken a dot while the ship was dark.
+**Found by** testing the tools, twice. The second time (wtools-2) no client had written: the keeper's roll call for an expired key had taken a dot while the ship was dark.
 
 **How it showed.** A lone depot took a write while its ship was dark, and then dropped another key as damaged. The ship sent that key again, and the slot stayed shut.
 

@@ -10,6 +10,7 @@ Found by the review of the promises' exceptions, as X40.
 disk until the core has listed that one. A replaced disk is listed also if it held no range, since it had the record of forwarded writes.
 
 **Test.** `confirming::wait_confirms_nothing_on_a_new_or_restored_disk_until_an_operator_accepts_that` in `sessions`. It asks at every step from the start on. The check of the promises no longer excuses the case.
+`confirming::wait_confirms_on_a_new_disk_if_the_old_one_had_no_write` is expected to fail, for the cost below.
 
 **Cost.** After a new disk, a restore or a copy of a folder, `WAIT` at that cell gives 0 until `MESH ACCEPTLOSS`. After any start it waits for the check, which takes up to 4 s in the dark.
 

@@ -1,6 +1,6 @@
 # wcore-1: a small key that is deleted and refilled shows its expired members
 
-**Found by** the tester of the core. It needs no fault.
+**Found by** testing the core. It needs no fault.
 
 **How it showed.** A set of 3 expired while a ship was dark. A depot deleted it and added 20,000 members. All through that merge the ship showed the old three, with `TTL` -1.
 
@@ -8,7 +8,7 @@
 
 `SET` over a large collection with a deadline, and then `DEL`, left none either.
 
-**The attempt** gave a shroud to every collection whose deadlines were removed. That mended this and [vcore-1](vcore-1-a-shrunken-key-loses-its-deadline.md), but two testers of values found four faults in it. No release has them.
+**The attempt** gave a shroud to every collection whose deadlines were removed. That mended this and [vcore-1](vcore-1-a-shrunken-key-loses-its-deadline.md), but two rounds of trials found four faults in it. No release has them.
 
 | find | what happened | result |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # wtools-1: a backup finds damage that nothing repairs
 
-**Fixed. Found by** the tester of the tools.
+**Fixed. Found by** testing the tools.
 
 **How it showed.** After one flipped bit in the index of a large ranked list, every `cellmesh backup` of that cell failed. The remedy that it named, a restart and `cellmesh verify`, passed and repaired nothing.
 
@@ -12,6 +12,6 @@
 
 **Cost.** A failed backup reads the store once more, and the cell then starts again.
 
-**The fix had a bug (xdisks-5),** which the tester of disks found. A backup that was retried at once took the folder while the cell was starting again, and the cell exited.
-A cell that starts again now waits for its folder: `bad_disks::even_if_another_backup_takes_its_folder_while_it_starts_again`.
-A first version waited, let go and locked again, and lost that race in 1 of 6 runs of the tester's script.
+**The fix had a bug (xdisks-5),** which a later trial found. A backup that was retried at once took the folder while the cell was starting again, and the cell exited.
+A cell that starts again now waits for its folder: `bad_disks::damage_is_repaired_though_another_backup_takes_the_folder_during_the_restart`.
+A first version waited, let go and locked again, and lost that race in 1 of 6 runs of the reproducing script.

@@ -1,6 +1,6 @@
 # wtools-3: a backup that waited for its turn is read by a wrong clock
 
-**Fixed. Found by** the tester of the tools. The fix of [vtools-4](vtools-4-a-backup-is-read-by-a-wrong-clock.md) fell short.
+**Fixed. Found by** testing the tools. The fix of [vtools-4](vtools-4-a-backup-is-read-by-a-wrong-clock.md) fell short.
 
 **How it showed.** A ship's machine was a day fast, and its backup waited 70 s behind another. The export of that backup had 0 of 100 live keys, and exited 0.
 

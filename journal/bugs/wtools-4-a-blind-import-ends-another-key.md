@@ -1,6 +1,6 @@
 # wtools-4: an import by a user who may not run `TYPE` ends a key of another type
 
-**Found by** the tester of the tools.
+**Found by** testing the tools.
 
 **How it showed.** A document's row was refused, since a hash had its key. The hash got the row's deadline, and was lost.
 

@@ -1,6 +1,6 @@
 # xdisks-1: damage costs all of a small key that the log has grown
 
-**Found by** the tester of disks, in the fix for [vtools-6](vtools-6-damage-costs-a-whole-key.md).
+**Found by** testing disks, in the fix for [vtools-6](vtools-6-damage-costs-a-whole-key.md).
 
 **How it showed.** A dark ship added 2,000 fields to a hash of two, and was killed. One bit of an old, sent field flipped. All 2,000 were lost, while 900 were kept.
 

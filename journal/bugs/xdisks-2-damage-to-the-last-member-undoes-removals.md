@@ -1,6 +1,6 @@
 # xdisks-2: damage to a collection's only member undoes the removal of its others
 
-**Found by** the tester of disks, in the fix for [vtools-6](vtools-6-damage-costs-a-whole-key.md).
+**Found by** testing disks, in the fix for [vtools-6](vtools-6-damage-costs-a-whole-key.md).
 
 **How it showed.** A dark ship added a large field to a hash and removed the two others. One bit of the new field flipped. Once linked, both cells had the removed fields again. The range was listed in `lost_writes`.
 

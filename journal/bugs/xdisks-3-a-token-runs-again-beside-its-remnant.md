@@ -1,6 +1,6 @@
 # xdisks-3: a token runs again while its write waits in a remnant
 
-**Found by** the tester of disks, in the fix for [vtools-6](vtools-6-damage-costs-a-whole-key.md).
+**Found by** testing disks, in the fix for [vtools-6](vtools-6-damage-costs-a-whole-key.md).
 
 **How it showed.** A dark ship appended to a document with `MESH ONCE`. The document's text was then damaged, and the ship was started with `--accept-data-loss`. The client made the document anew and repeated the token.
 Once linked, both cells had the append twice. Without the new document the repeat got `ERR`, and so did every later one, though the first write came back.

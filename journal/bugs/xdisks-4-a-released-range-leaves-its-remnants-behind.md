@@ -1,6 +1,6 @@
 # xdisks-4: a released range leaves its remnants behind
 
-**Found by** the tester of disks, in the fix for [vtools-6](vtools-6-damage-costs-a-whole-key.md).
+**Found by** testing disks, in the fix for [vtools-6](vtools-6-damage-costs-a-whole-key.md).
 
 **How it showed.** A dark ship edited a document, whose text was then damaged. Its range was released before it linked again. The depot had the text, but never got the edit. The range was listed in `lost_writes`.
 The edit arrived after `MESH HOLD`. A move loses it in the same way.

@@ -1,6 +1,6 @@
 # xsync-1: a depot's backlog gets no minute if it returns just after another's restart
 
-**Fixed.** **Found by** the tester of sync. A fix of [seeds-2](seeds-2-seven-seeds-that-fail.md#a-restarted-home-took-a-new-minute-1009967) caused it.
+**Fixed.** **Found by** testing sync. A fix of [seeds-2](seeds-2-seven-seeds-that-fail.md#a-restarted-home-took-a-new-minute-1009967) caused it.
 
 **How it showed.** A depot with a ship of its own was cut off for 65 s and took 9 MB. It returned over 30 kB/s, 3 s after another depot's restart. About 85% of default reads of those keys got `BEHIND` for the 45 s that were watched,
 also at depots and ships that had not restarted. No read was stale.
@@ -16,4 +16,4 @@ Its note of what it lacked cannot stand in for them, since it cannot tell that n
 **Fix.** The two histories do not look alike to the depot that returns. Each field cell tells its homes whether it syncs any range over two links. If none did, or was late, in the gap before a depot came back to the core,
 that depot says so in its greeting, and gets its minute. Otherwise the restarted one still takes its dates as they are.
 
-**Test.** The links' `doubts::so_it_has_at_a_home_that_has_just_restarted`.
+**Test.** The links' `doubts::a_backlog_from_across_a_long_split_has_its_minute_at_a_home_that_has_just_restarted`.

@@ -1,6 +1,6 @@
 # xsync-2: a depot's backlog gets no minute after a split if ships reach the other side too
 
-**Found by** the tester of sync. 0.5.0 has it too.
+**Found by** testing sync. 0.5.0 has it too.
 
 **How it showed.** A depot and its ship were cut from the others for 65 s, and took 9 MB. All links then returned at 30 kB/s. Within 1 to 8 s, about 85% of default reads of those keys got `BEHIND` on the other side. No read was stale.
 

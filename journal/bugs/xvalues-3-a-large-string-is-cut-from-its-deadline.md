@@ -1,6 +1,6 @@
 # xvalues-3: a large string was cut from its deadline
 
-**Found by** the tester of values, in an attack on [wcore-2](wcore-2-a-sweep-cuts-small-keys.md). 0.5.0 has it too.
+**Found by** testing values, in an attack on [wcore-2](wcore-2-a-sweep-cuts-small-keys.md). 0.5.0 has it too.
 
 **How it showed.** A depot gave an expired string a new value of 40 kB. A returning ship showed the old value with `TTL` -1 until that had come.
 

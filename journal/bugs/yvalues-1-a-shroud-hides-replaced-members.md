@@ -1,6 +1,6 @@
 # yvalues-1: a shroud hides members that a write has replaced
 
-**Found by** a tester of values. It needs no fault, and 0.5.0 has it too.
+**Found by** testing values. It needs no fault, and 0.5.0 has it too.
 
 **How it showed.** A set of 3,001 members had an hour to live. `RENAME` replaced it by a larger one with the same members. A ship on a slow link lacked one of them for 2 s, and for its whole blackout if the link dropped then.
 `MULTI; DEL; SADD; EXEC` and `SUNIONSTORE` did the same.

@@ -1,6 +1,6 @@
 # zsync-1: a depot that restarts as its backlog's source dies gives old values
 
-**Found by** a tester of sync, in 9 of 9 runs on 0.5.1.
+**Found by** testing sync, in 9 of 9 runs on 0.5.1.
 
 **How it showed.** A depot's backlog had been crossing to another for 65 s. A ship that had returned 17 s before had all of it. The first depot was killed and the second restarted. Default reads there gave old values for 25 s.
 With no restart, or no kill, they did not.
@@ -12,4 +12,4 @@ The note only ever makes a write due sooner. So a snapshot's note gives no old v
 
 **Limit.** A failed disk takes no note, and knowledge of over 1,024 stretches is not noted. The cell then goes by its peers' dates, as before.
 
-**Tests.** In the links' `doubts`: `nor_from_a_ship_that_has_lately_returned_and_is_left_as_the_only_source`, which was the expected failure, and `nor_for_writes_that_were_not_due_yet`.
+**Tests.** In the links' `doubts`: `a_restarted_home_gets_no_new_minute_from_a_lately_returned_ship_that_is_the_only_source`, which was the expected failure, and `a_restarted_home_gets_no_new_minute_for_writes_that_were_not_due_yet`.

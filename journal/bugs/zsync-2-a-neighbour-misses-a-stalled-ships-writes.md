@@ -1,6 +1,6 @@
 # zsync-2: a neighbour's `STRICT` read misses the writes of a ship whose homes have stalled
 
-**Found by** a tester of sync, in 10 of 16 runs on 0.5.1.
+**Found by** testing sync, in 10 of 16 runs on 0.5.1.
 
 **How it showed.** Four ships formed a ring, with two depots, at 60 kB/s and a round trip of 200 ms. One ship wrote five times a second. It restarted, and 3 s later its lines to both depots stalled for 9 s.
 `STRICT` reads at the neighbour that it dials waited from 2 s into the stall. At 7.1 s, just as the ship's second link to a home ended, they briefly gave a value from before it.

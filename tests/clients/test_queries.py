@@ -216,6 +216,22 @@ class Queries(unittest.TestCase):
             for client in clients:
                 self.assertEqual(client.execute_command(*query), [1, ["kg", total]])
 
+    def test_an_index_of_one_tag_needs_only_that_tag_and_no_query_runs_in_a_transaction_or_script(self) -> None:
+        run: Callable[..., Any] = self.connect("ship").execute_command
+        run("FT.CREATE", "sea", "PREFIX", 1, "{sea}", "SCHEMA", "kg", "NUMERIC")
+        run("HSET", "{sea}1", "kg", 1)
+        self.cluster.wait_until_caught_up()
+        for cell in CORE:
+            cluster_port = redis.Redis(port=self.cluster.ports[cell] + 1000, protocol=2)
+            self.assertEqual(cluster_port.execute_command("FT.SEARCH", "sea", "*", "NOCONTENT"), [1, b"{sea}1"])
+        for cell in CORE:
+            self.cluster.kill(cell)
+        self.assertEqual(run("FT.SEARCH", "sea", "@kg:[1 1]", "NOCONTENT"), [1, "{sea}1"])
+        self.assertRaises(redis.ResponseError, run, "EVAL", "return redis.call('FT.SEARCH', 'sea', '*')", 0)
+        transaction = self.connect("ship").pipeline()
+        transaction.execute_command("FT.SEARCH", "sea", "*")
+        self.assertRaisesRegex(redis.ResponseError, "not allowed", transaction.execute)
+
     def test_rights_parameters_bad_queries_and_dropping(self) -> None:
         ship = self.connect("ship")
         run: Callable[..., Any] = ship.execute_command

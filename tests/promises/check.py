@@ -42,11 +42,12 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--copies", type=int, help="2 or 3 by the seed")
     parser.add_argument("--horizon", type=float, help="in seconds; 3 or ten days by the seed")
     parser.add_argument(
-        "--keep", type=Path, default=Path("target/promises"), help="for failing rounds' records and logs"
+        "--keep", type=Path, default=Path("target/promises"), help="for the records and logs of what fails"
     )
     # It gains the records of passing rounds, and is off because they fill the disk; turn it on to check the judge.
     # Not measured; no journal entry.
     parser.add_argument("--keep-all", action="store_true", help="keep the passing rounds too")
+    parser.add_argument("--each", type=int, default=3, help="how many violations of each kind to show")
     parser.add_argument("--trials", default="all", help=f"run first: some of {','.join(TRIALS)}; `all`; or `none`")
     options = parser.parse_args()
     options.trials = {"all": list(TRIALS), "none": []}.get(options.trials, sorted(set(options.trials.split(","))))
@@ -96,14 +97,16 @@ class Run:
     async def one_trial(self, name: str) -> None:
         self.totals["trials"] += 1
         self.faults.record = Record(name, [], self.options.copies, self.options.horizon, time.monotonic())
-        trial = Trial(self.faults, self.rng)
+        trial, log_sizes = Trial(self.faults, self.rng), self.log_sizes()
         await TRIALS[name](trial)
         await tidy([])
         self.checked += trial.out.checked
         self.counts += trial.out.counts()
-        print(f"trial {name}: {len(trial.out.violations)} of {trial.out.checked.total()} checks failed")
+        failed, checked = len(trial.out.violations), trial.out.checked.total()
+        print(f"trial {name}: {failed} of {checked} checks failed, in {trial.age():.0f} s")
         if trial.out.violations:
-            print(explain(self.faults.record, trial.out.violations, each=3))
+            print(explain(self.faults.record, trial.out.violations, self.options.each))
+            self.keep_logs(self.faults.record, log_sizes)
 
     async def one_round(self, mix: list[str], last: Record | None) -> Record:
         options = self.options
@@ -112,7 +115,7 @@ class Run:
         record = Record(name, mix, options.copies, options.horizon, time.monotonic())
         if last:
             record.base, record.ignored = agreed(last), last.ignored | spoiled(last)
-        log_sizes = {cell: self.cluster.log(cell).stat().st_size for cell in CELLS}
+        log_sizes = self.log_sizes()
         watchers = [asyncio.create_task(watch_map(record, cell)) for cell in CORES]
         watchers += [asyncio.create_task(watch_status(record, cell)) for cell in CELLS]
         watchers.append(asyncio.create_task(watch_processors(record)))
@@ -157,15 +160,23 @@ class Run:
             f"slowest sync {record.slowest_sync:.2f} s: {summary or 'ok'}",
         )
         if failures:
-            print(explain(record, failures, each=2))
+            print(explain(record, failures, self.options.each))
         if failures or self.options.keep_all:
-            kept = self.options.keep / record.name
-            kept.mkdir(parents=True, exist_ok=True)
-            save(record, kept / "record.gz")
-            began = datetime.now(UTC) - timedelta(seconds=time.monotonic() - record.start)
-            (kept / "began").write_text(f"{began.isoformat()}\n")
-            for cell, size in log_sizes.items():
-                (kept / f"{cell}.log").write_bytes(self.cluster.log(cell).read_bytes()[size:])
+            save(record, self.keep_logs(record, log_sizes) / "record.gz")
+
+    def log_sizes(self) -> dict[str, int]:
+        return {cell: self.cluster.log(cell).stat().st_size for cell in CELLS}
+
+    def keep_logs(self, record: Record, since: dict[str, int]) -> Path:
+        kept: Path = self.options.keep / record.name
+        kept.mkdir(parents=True, exist_ok=True)
+        began = datetime.now(UTC) - timedelta(seconds=time.monotonic() - record.start)
+        (kept / "began").write_text(f"{began.isoformat()}\n")
+        for cell, size in since.items():
+            (kept / f"{cell}.log").write_bytes(self.cluster.log(cell).read_bytes()[size:])
+        for story in self.cluster.folder.glob("*.story"):
+            shutil.move(story, kept / story.name)
+        return kept
 
 
 def main() -> None:

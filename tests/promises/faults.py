@@ -19,9 +19,9 @@ from resp import Error, ask, ask_all
 from sessions import Session, Site
 
 REPEATED = "kill term kill-all pause isolate partition cut one-way slow flap retire split move hold drain courier"
-REPEATED += " restart-and-pause congest rolling-restart blink"
+REPEATED += " restart-and-pause congest rolling-restart blink strand quota ration"
 ONCE = "wipe restore snapshot dark-restore dim-restore dead-home backlog long-backlog removal"  # one in a round
-ONCE += " full-disk failed-disk slow-disk damage two-losses flood upgrade"
+ONCE += " full-disk failed-disk slow-disk damage two-losses flood upgrade maintenance frozen-home"
 NAMES = (*REPEATED.split(), *ONCE.split(), "latency")
 MIXES = (
     "restore,kill-all",
@@ -60,6 +60,8 @@ MIXES = (
     "long-backlog,rolling-restart",
     "courier,isolate,kill,move",
     "courier,restore,retire",
+    "strand,partition,courier",
+    "quota,ration,move",
     *["any"] * 5,
 )
 BALLAST_BYTES, BALLAST_KEYS = 10_000, 1500  # hexadecimal, so it halves on a link
@@ -82,6 +84,7 @@ class Faults:
         self.layers: list[Shapes] = []
         self.extra_holders: set[str] = set()
         self.ballast: list[str] = []
+        self.aim = ""  # the tag whose slots are split and moved, if not any
 
     def draw_mix(self, mix: str) -> list[str]:
         names = [name for name in mix.split(",") if name not in ("any", "none")]
@@ -123,6 +126,12 @@ class Faults:
         self.record.faults.append(fault)
         yield fault
         fault.end = time.monotonic()
+
+    @contextlib.contextmanager
+    def aimed_at(self, tag: str) -> Iterator[None]:
+        self.aim = tag
+        yield
+        self.aim = ""
 
     @contextlib.asynccontextmanager
     async def having(self, *cells: str) -> AsyncIterator[None]:
@@ -172,7 +181,7 @@ class Faults:
     async def slot_in_use(self, tag: str = "") -> tuple[dict[str, Any], str] | None:
         key = self.lanes.some_key(self.lanes.pick(self.rng), self.rng)
         cell = self.rng.choice([c for c in CORES if c not in self.taken] or CORES)
-        place, slots = await mesh(cell, "LOCATE", tag + key), await mesh(cell, "SLOTS")
+        place, slots = await mesh(cell, "LOCATE", (tag or self.aim) + key), await mesh(cell, "SLOTS")
         return next(((s, place["position"]) for s in slots or [] if place and s["id"] == place["slot"]), None)
 
     async def write_ballast(self, cell: str, tag: str) -> None:
@@ -222,9 +231,9 @@ class Faults:
             await self.linger(3)
             await asyncio.sleep(1)
 
-    async def upgrade(self) -> None:
+    async def upgrade(self, cells: Iterable[str] = (), seconds_down: float = 0) -> None:
         """The runbook: each cell in turn, once all have caught up."""
-        for cell in self.rng.sample(CELLS, len(CELLS)):
+        for cell in cells or self.rng.sample(CELLS, len(CELLS)):
             await asyncio.sleep(self.rng.uniform(0.5, 2))
             deadline = time.monotonic() + 30
             while not (is_ready := await are_caught_up()) and time.monotonic() < deadline:
@@ -232,8 +241,13 @@ class Faults:
             async with self.having(cell):
                 with self.noted("restart" if is_ready else "term", "down", cell):
                     await self.cluster.stop(cell, signal.SIGTERM)
+                    await asyncio.sleep(seconds_down)
                     await self.linger(2)
                     await self.cluster.start(cell)
+
+    async def maintenance(self) -> None:
+        """The same for some depots, each of which stays down until the others have given up waiting for it."""
+        await self.upgrade(self.rng.sample(CORES, 3), seconds_down=8)
 
     async def flood(self) -> None:
         """Many connections at one cell ask for more than it can do, or than the homes of one key can."""
@@ -279,6 +293,10 @@ class Faults:
                 await self.cluster.stop(cell)
                 await asyncio.sleep(self.seconds - 2)
                 await self.cluster.start(cell)
+
+    async def frozen_home(self) -> None:
+        await asyncio.sleep(2)
+        await self.pause(self.rng.choice(CORES), self.seconds - 2)
 
     # Links
 
@@ -356,6 +374,17 @@ class Faults:
                 "MOVE", str(found[0]["id"]), self.rng.choice(found[0]["homes"]), self.rng.choice(free)
             )
 
+    async def strand(self) -> None:
+        """A slot moves from a home that reaches only ships. That is then cut off wholly, and may be killed."""
+        if (found := await self.slot_in_use()) and (free := [c for c in CORES if c not in found[0]["homes"]]):
+            cell = self.rng.choice(found[0]["homes"])
+            with self.severed("cut", CORES, between([cell], CORES)):
+                await self.linger(2)
+                await self.change_map("MOVE", str(found[0]["id"]), cell, self.rng.choice(free), but=cell)
+                await self.linger(4)
+                with self.severed("isolate", [cell], between([cell])):
+                    await (self.kill(cell=cell) if self.rng.random() < 0.5 else self.linger(4))
+
     async def hold(self) -> None:
         ship = self.rng.choice(SHIPS)
         if await self.change_map("RELEASE" if ship in self.extra_holders else "HOLD", ship, SOMETIMES_HELD):
@@ -375,6 +404,24 @@ class Faults:
             await self.change_map("RETIRE", cell, "FORCE", but=cell)
             await self.linger(6)
             await self.change_map("ADMIT", cell, but=cell, tries=30)
+
+    async def limit(self, kind: str, effect: str, *words: str) -> None:
+        ship = self.rng.choice(SHIPS)
+        if any(f.note.startswith("LIMIT") and ship in f.cells and f.end > time.monotonic() for f in self.record.faults):
+            return
+        with self.noted(kind, effect, ship, pairs=frozenset(between([ship], CORES)), note=" ".join(("LIMIT", *words))):
+            if not await self.change_map("LIMIT", ship, *words, tries=30):
+                self.cluster.exits.append(f"no depot took MESH LIMIT {ship} {words}")
+            await self.linger(12)
+            await self.change_map("LIMIT", ship, "OFF", tries=30)
+
+    async def quota(self) -> None:
+        """A ship has used up its day's bytes, so it is dark for all ranges, or for those of low priority."""
+        await self.change_map("PRIORITY", self.rng.choice(TAGS), self.rng.choice(("0", "10")))
+        await self.limit("quota", "cut", "DAILY", "10kB", *self.rng.choice(([], ["MINPRIORITY", "10"])))
+
+    async def ration(self) -> None:
+        await self.limit("slow", "slow", "RATE", self.rng.choice(("20kB", "50kB", "250kB")))
 
     async def courier(self) -> None:
         ship, file = self.rng.choice(SHIPS), self.cluster.folder / f"courier-{time.monotonic()}"

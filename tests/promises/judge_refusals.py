@@ -133,14 +133,15 @@ class RefusalJudge:
         return op.verb in WRITES and op.reply.startswith(BEHIND) and is_in_doubt
 
     def may_be_in_doubt(self, repeat: Op, trouble: list[Fault]) -> bool:
-        """Whether a home that may alone know of an earlier try is out of reach, or has lost that with its disk."""
+        """Whether a home that may alone know of an earlier try is out of reach or removed, or has lost its disk."""
         time = self.time
         earlier = [op for op in self.tries[repeat.token] if op is not repeat and op.sent <= repeat.sent]
         ran = [op for op in earlier if op.outcome != "refused"]
 
         def is_reply_lost(op: Op) -> bool:
             losses = time.faults(time.keepers(op) | {op.cell}, op.sent, repeat.done, ("loss",))
-            return any(op.done > loss.copied or op.outcome != "ok" for loss in losses)
+            is_retired = any(op.sent < f.end for f in time.had("removed", cells=time.keepers(op), before=repeat.done))
+            return is_retired or any(op.done > loss.copied or op.outcome != "ok" for loss in losses)
 
         if repeat.reply.startswith("UNCERTAIN") and any(map(is_reply_lost, ran)):
             return True

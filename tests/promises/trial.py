@@ -56,6 +56,8 @@ class Trial:
         await asyncio.sleep(2)
         self.is_loading = False
         await running
+        self.faults.layers = []
+        self.faults.push_layers()
         await admit_all()
         await self.level()
 
@@ -67,12 +69,16 @@ class Trial:
     def age(self) -> float:
         return time.monotonic() - self.faults.record.start
 
+    def had_a_fault(self, since: float = 0) -> bool:
+        record = self.faults.record
+        return any(not fault.is_routine and fault.end > record.start + since for fault in record.faults)
+
     def is_served(self, reply: object, what: str) -> bool:
-        """An error must be a refusal, and needs a fault that is no change of the map or restart by the runbook."""
+        """An error must be a refusal, and needs a fault."""
         if isinstance(reply, Error):
             what = f"{self.age():.1f} s in, {what} gets {reply}"
             self.holds("P19", reply.startswith((*REFUSALS, "ERR the query has passed its time limit")), what)
-            self.holds("P22", any(f.effect != "map" and f.kind != "restart" for f in self.faults.record.faults), what)
+            self.holds("P22", self.had_a_fault(), what)
         return not isinstance(reply, Error)
 
     async def everywhere(self, promise: str, due: object, *command: str | int) -> None:

@@ -17,17 +17,25 @@ from resp import Command, Connection, Error, ask, ask_all
 from trial import Trial, eventually, local, served
 from trials_apart import clocks, crowd, damage, horizon, own_writes, releases, replies, stolen, users
 from trials_damage import lost_payloads
-from trials_deciding import deciding
+from trials_deciding import absent_leaders, deciding, failing_leaders
 from trials_disks import emptying, nightly
 from trials_ends import copied_ends
+from trials_following import following, rescans
 from trials_merging import deadlines, documents
+from trials_messages import messages
 from trials_moves import bulk_move
 from trials_operators import flushing, undelete
 from trials_overload import overload
-from trials_queries import queries
+from trials_queries import queries, strict_queries
 from trials_queues import queues
 from trials_relays import relays
+from trials_restarts import moves, restarts
+from trials_retiring import retiring
 from trials_returns import bulk_return, convoy
+from trials_runbooks import mirrored, runbooks
+from trials_scripts import scripts
+from trials_shared import scramble, throng
+from trials_trims import late_trims, trims
 from trials_users import revoking, roster
 from trials_whole import whole, whole_or_lost
 
@@ -131,24 +139,6 @@ async def lasting_map(trial: Trial) -> None:
     for cell in CORES:
         starts = {slot["start"] for slot in await mesh(cell, "SLOTS")}
         trial.equal("P41", f"the splits that {cell} lacks", borders - starts, set())
-
-
-async def retiring(trial: Trial) -> None:
-    """A ship's backlog is known to the core, and stays on a thin link."""
-    names = [f"{{b}}unsent:{i}" for i in range(100)]
-    with trial.faults.capped("slow", "ship-2", 2e4, 0.02):
-        await ask_all("ship-2", [("SET", key, os.urandom(5000).hex()) for key in names])
-        await asyncio.sleep(6)
-        status = await mesh("ship-2", "STATUS")
-        trial.holds("P44", status["backlog_bytes"] and not status["caught_up"], f"behind a backlog: {status}")
-        reply = await ask(CORES[0], "MESH", "RETIRE", "ship-2", patience=20)
-        trial.holds("P42", isinstance(reply, Error), f"RETIRE of a ship with unsent writes gets {reply}")
-        trial.equal("P42", "FORCE", await ask(CORES[0], "MESH", "RETIRE", "ship-2", "FORCE", patience=20), "OK")
-        await asyncio.sleep(1)
-        trial.equal("P42", "ADMIT", await ask(CORES[0], "MESH", "ADMIT", "ship-2", patience=20), "OK")
-    await trial.level()
-    await trial.everywhere("P44", len(names), "EXISTS", *names)
-    await ask("ship-2", "DEL", *names)
 
 
 async def darkness(trial: Trial) -> None:
@@ -298,6 +288,21 @@ TRIALS: dict[str, Callable[[Trial], Awaitable[None]]] = {
             queues,
             queries,
             deciding,
+            absent_leaders,
+            failing_leaders,
+            scripts,
+            messages,
+            trims,
+            late_trims,
+            strict_queries,
+            following,
+            rescans,
+            moves,
+            restarts,
+            mirrored,
+            runbooks,
+            scramble,
+            throng,
         ),
     )
 }

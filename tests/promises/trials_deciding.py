@@ -1,51 +1,92 @@
-"""Depots race for locks, watched values and elements while the map changes, and then while they restart in turn."""
+"""Cells race for locks, watched values and elements while the map changes, and while leaders restart, die or freeze."""
 
+import asyncio
 import time
-from collections import Counter
+from functools import partial
 
-from layout import CORES, TAGS
+from layout import CELLS, CORES, HOLDS, SOMETIMES_HELD, TAGS
 from resp import Command, Connection, ask_all
 from sessions import unique
+from timeline import GRACE
 from trial import Trial, served
 
 SCRIPT = "local n = (tonumber(redis.call('GET', KEYS[1])) or 0) + 1; redis.call('SET', KEYS[1], n); return n"
-ELEMENTS = 3000
+ELEMENTS, WAYS = 10_000, ("lock", "list", "script", "watched")
+
+
+class Race:
+    def __init__(self, trial: Trial) -> None:
+        self.trial, self.name = trial, unique()
+        self.won: dict[tuple[str, object], tuple[str, float]] = {}
+
+    async def attempt(self, cell: str, connection: Connection, way: str, key: str) -> object:
+        async def call(*command: str | int) -> object:
+            reply = await connection.call(*command)
+            return reply if self.trial.is_served(reply, f"{command[0]} of {key} at {cell}") else None
+
+        if way == "lock":
+            return await call("SET", key, cell, "NX", "EX", 300)
+        if way == "list":
+            return await call("LPOP", key)
+        if way == "script":
+            return await call("EVAL", SCRIPT, 1, key)
+        replies = await connection.pipeline([("WATCH", key), ("GET", key)])
+        if not all(self.trial.is_served(reply, f"a watched read of {key} at {cell}") for reply in replies):
+            raise ConnectionError
+        value = int(replies[1] or 0) + 1
+        await connection.pipeline([("MULTI",), ("SET", key, value)])
+        return await call("EXEC") and value
+
+    def is_near_a_fault(self, since: float, until: float) -> bool:
+        """While a depot just stays dead or frozen, all others reach the same heir."""
+        faults = (f for f in self.trial.faults.record.faults if not f.is_routine)
+        return any(since - GRACE < edge < until + 1 for f in faults for edge in (f.start, f.firm[1], f.end))
+
+    async def contend(self, tag: str, ways: tuple[str, ...], cell: str, connection: Connection) -> None:
+        trial = self.trial
+        while await trial.rest(0.03):
+            sent = time.monotonic()
+            way = ways[(moment := int(sent * 10)) % len(ways)]  # so that all want the same thing at once
+            # A counter lasts a second, since one that a merge has set back would give all its values again.
+            key = f"{tag}{self.name}:{way}:{ {'lock': moment, 'list': 0}.get(way, int(sent)) }"
+            if prize := await self.attempt(cell, connection, way, key):
+                trial.out.checked["P73"] += 1
+                if first := self.won.get((key, prize)):
+                    spells = ((first[1], first[1]), (sent, now := time.monotonic()))
+                    what = (
+                        f"{trial.age():.2f} s in, {cell} wins {prize} of {key}, {now - first[1]:.2f} s after {first[0]}"
+                    )
+                    trial.out.broken("P73", "X80" * any(self.is_near_a_fault(*each) for each in spells), what)
+                self.won[key, prize] = (cell, time.monotonic())
+
+    async def run(self, *mixes: str) -> None:
+        for tag in TAGS:
+            await served(CORES[0], "RPUSH", f"{tag}{self.name}:list:0", *range(ELEMENTS))
+        await self.trial.level()
+        for mix in mixes:
+            clients = [
+                (cell, partial(self.contend, tag, ways))
+                for tag in TAGS
+                for cell in CELLS
+                if cell in CORES or tag not in (*HOLDS[cell], SOMETIMES_HELD)
+                for ways in (WAYS[:1], WAYS[1:])
+            ]
+            await self.trial.under_faults(mix, clients)
+            await asyncio.sleep(1)
+        ways = {key.split(":")[1] for key, _ in self.won}
+        self.trial.equal("P73", "the ways in which somebody won", ways, set(WAYS))
+        deletions: list[Command] = [("DEL", key) for key in await served(CORES[0], "KEYS", f"*{self.name}:*")]
+        await ask_all(CORES[0], deletions)
 
 
 async def deciding(trial: Trial) -> None:
-    won, race = Counter[tuple[str, object]](), unique()
+    await Race(trial).run("split,move,hold,drain", "upgrade")
 
-    async def contend(cell: str, connection: Connection) -> None:
-        async def call(*command: str | int) -> object:
-            reply = await connection.call(*command)
-            return reply if trial.is_served(reply, f"{command[0]} at {cell}") else None
 
-        while await trial.rest(0.01):
-            moment = int(time.monotonic() * 20)  # so that all want the same thing at once
-            way = ("lock", "list", "script", "watched")[moment % 4]
-            key = f"{TAGS[moment % len(TAGS)]}{race}:{way}"
-            if way == "lock":
-                prize: object = await call("SET", f"{key}:{moment}", cell, "NX", "EX", 300) and moment
-            elif way == "list":
-                prize = await call("LPOP", key)
-            elif way == "script":
-                prize = await call("EVAL", SCRIPT, 1, key)
-            else:
-                replies = await connection.pipeline([("WATCH", key), ("GET", key)])
-                if not all(trial.is_served(reply, f"a watched read at {cell}") for reply in replies):
-                    return
-                value = int(replies[1] or 0) + 1
-                await connection.pipeline([("MULTI",), ("SET", key, value)])
-                prize = await call("EXEC") and value
-            if prize:
-                won[key, prize] += 1
-                trial.holds("P73", won[key, prize] == 1, f"{trial.age():.1f} s in, {cell} too wins {prize} of {key}")
+async def absent_leaders(trial: Trial) -> None:
+    """The links have different delays, so a leader that returns is heard by one cell after another."""
+    await Race(trial).run("maintenance,latency")
 
-    for tag in TAGS:
-        await served(CORES[0], "RPUSH", f"{tag}{race}:list", *range(ELEMENTS))
-    await trial.level()
-    for mix in ("split,move,hold,drain", "upgrade"):
-        await trial.under_faults(mix, [(cell, contend) for cell in CORES * 2])
-    trial.equal("P73", "the ways in which somebody won", len({key.split(":")[1] for key, _ in won}), 4)
-    deletions: list[Command] = [("DEL", key) for key in await served(CORES[0], "KEYS", f"*{race}:*")]
-    await ask_all(CORES[0], deletions)
+
+async def failing_leaders(trial: Trial) -> None:
+    await Race(trial).run("dead-home", "frozen-home", "kill,blink,move")

@@ -2,20 +2,33 @@
 
 import asyncio
 import binascii
+import contextlib
 import json
 from collections import Counter
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
 
+from cluster import mesh
 from layout import CELLS, CORES, HOLDS, SOMETIMES_HELD, TAGS
-from resp import Command, Connection, Error, ask, ask_all
+from resp import BROKEN, Command, Connection, Error, ask, ask_all
 from sessions import unique
+from timeline import GRACE
 from trial import Trial, served
 
 MIXES = ("split,move,hold,drain", "kill,pause,isolate,cut,move", "kill-all,term,flap,courier,retire", "two-losses,move")
 COLOURS, NUMBERS = ("red", "green", "blue"), 100
 RESTING, SHARED = 1500, 100  # documents that nobody writes again, and that all write
 Document = dict[str, Any]
+WORDS, PLACES = ("clean", "Water", "waterproof", "rice"), ("40.9,-2.3", "41.1,-2.2", "39.7,-4.1")
+CONDITIONS: dict[str, Callable[[str, str], bool]] = {  # each with a test of a document's words and its place
+    "": lambda note, at: True,
+    "@note:water": lambda note, at: " water " in note,
+    "wat* -rice": lambda note, at: " wat" in note and " rice " not in note,
+    '"clean water"': lambda note, at: " clean water " in note,
+    "@at:[40.9 -2.3 50 km]": lambda note, at: at in PLACES[:2],
+    "(rice | @at:[39.7 -4.1 1 km])": lambda note, at: " rice " in note or at == PLACES[2],
+}
 
 
 def hash_slot(key: str) -> int:
@@ -28,9 +41,11 @@ class Filter:
     low: int = -(10**9)
     high: int = 10**9
     but: str = "none"
+    also: str = ""
 
     def __str__(self) -> str:
-        return f"@owner:{{{self.owner}}} " * bool(self.owner) + f"@n:[{self.low} ({self.high}] -@colour:{{{self.but}}}"
+        owner = f"@owner:{{{self.owner}}} " * bool(self.owner)
+        return f"{owner}@n:[{self.low} ({self.high}] -@colour:{{{self.but}}} {self.also}"
 
     def of(self, documents: dict[str, Document]) -> dict[str, Document]:
         return {
@@ -38,6 +53,7 @@ class Filter:
             for key, it in documents.items()
             if self.owner in ("", it.get("owner")) and it.get("colour") != self.but
             if "n" in it and self.low <= it["n"] < self.high
+            if CONDITIONS[self.also](f" {it.get('note', '').lower()} ", it.get("at", ""))
         }
 
 
@@ -52,11 +68,12 @@ class Index:
         return self.rng.choice(self.prefixes) + name
 
     def draw(self, owner: str) -> Document:
-        return {"owner": owner, "n": self.rng.randrange(NUMBERS), "colour": self.rng.choice(COLOURS)}
+        more = {"note": " ".join(self.rng.choices(WORDS, k=3)), "at": self.rng.choice(PLACES)}
+        return {"owner": owner, "n": self.rng.randrange(NUMBERS), "colour": self.rng.choice(COLOURS), **more}
 
     def filter(self, owner: str) -> Filter:
         low, high = sorted(self.rng.sample(range(NUMBERS), 2))
-        return Filter(owner, low, high, self.rng.choice((*COLOURS, "none")))
+        return Filter(owner, low, high, self.rng.choice((*COLOURS, "none")), self.rng.choice(["", *CONDITIONS]))
 
     def write(self, key: str, document: Document) -> Command:
         if self.kind == "JSON":
@@ -86,7 +103,7 @@ class Index:
         """Half of the documents are there before the index."""
         writes = [self.write(*each) for each in self.resting.items()]
         await ask_all(CORES[0], writes[::2])
-        fields = (("owner", "TAG"), ("n", "NUMERIC"), ("colour", "TAG"))
+        fields = (("owner", "TAG"), ("n", "NUMERIC"), ("colour", "TAG"), ("note", "TEXT"), ("at", "GEO"))
         schema = [word for name, kind in fields for word in ("$." * (self.kind == "JSON") + name, "AS", name, kind)]
         words: Command = (self.name, "ON", self.kind, "PREFIX", len(self.prefixes), *self.prefixes, "SCHEMA", *schema)
         self.trial.equal("P72", "FT.CREATE", await ask(CORES[1], "FT.CREATE", *words, patience=20), "OK")
@@ -129,6 +146,13 @@ class Index:
         pairs = zip(names, replies, strict=True)
         return {key: self.parse(["$", reply] if self.kind == "JSON" else reply) for key, reply in pairs if reply}
 
+    def judge_holds(self, ship: str, every: set[str], located: set[str]) -> None:
+        """The map's word is taken only for `SOMETIMES_HELD`, and for a key without a tag in a held tag's hash slot."""
+        slots = {hash_slot(tag) for tag in (*HOLDS[ship], SOMETIMES_HELD)}
+        wrong = {key for key in every - located if key.startswith(HOLDS[ship])}
+        wrong |= {key for key in located if hash_slot(key) not in slots}
+        self.trial.equal("P72", f"the keys that the map misplaces for {ship}", wrong, set())
+
     async def judge(self) -> None:
         documents = await self.read_all()
         sums = Counter[str]()
@@ -141,11 +165,12 @@ class Index:
             reply = await served(cell, "FT.AGGREGATE", self.name, *summing)
             due = [["owner", owner, "sum", str(total)] for owner, total in sums.items()]
             self.trial.equal("P72", f"a sum at {cell}", reply[1:], due)
+        places = await ask_all(CORES[0], [("MESH", "LOCATE", key) for key in documents])
+        replicas = {key: json.loads(place)["replicas"] for key, place in zip(documents, places, strict=True)}
         with self.trial.dark(*HOLDS):
-            for ship, tags in HOLDS.items():
-                located = json.loads(await ask(ship, "MESH", "LOCATE", SOMETIMES_HELD))
-                held = (*tags, *[SOMETIMES_HELD] * (ship in located["replicas"]))
-                its = {key: it for key, it in documents.items() if hash_slot(key) in map(hash_slot, held)}
+            for ship in HOLDS:
+                its = {key: it for key, it in documents.items() if ship in replicas[key]}
+                self.judge_holds(ship, {*documents}, {*its})
                 self.compare(f"dark {ship}", Filter(), await served(ship, *self.search(Filter()), "HELD"), its)
         await self.trial.level()
 
@@ -165,3 +190,45 @@ async def queries(trial: Trial) -> None:
             await index.judge()
     for index in indexes:
         await ask_all(CORES[0], [*(("DEL", key) for key in await index.read_all()), ("FT.DROPINDEX", index.name)])
+
+
+async def strict_queries(trial: Trial) -> None:
+    """A ship returns over a slow link, with edits that lie among its ballast."""
+    index, ship = Index(trial, trial.rng.choice(("HASH", "JSON")), ("{b}",)), "ship-2"
+    await index.create()
+    await trial.level()
+    names = list(index.resting)
+    homes = (await mesh(ship, "LOCATE", names[0]))["replicas"]
+
+    async def query(cell: str, connection: Connection, since: float) -> None:
+        await connection.call("MESH", "READS", "STRICT")
+        await asyncio.sleep(GRACE + 5 * (0 if cell == ship else 1 if cell in homes else 3))
+        while trial.age() < since + 40:
+            if trial.is_served(reply := await connection.call(*index.search(wanted := index.filter(""))), "FT.SEARCH"):
+                index.compare(f"{cell}, STRICT", wanted, reply, index.resting)
+            key = trial.rng.choice(names)
+            if trial.is_served(await connection.call("EXISTS", key), "EXISTS"):
+                asking = (*index.search(Filter()), "INKEYS", 1, key)
+                reply = (await connection.pipeline([("MESH", "READS", "MERGED"), asking, ("MESH", "READS", "STRICT")]))[
+                    1
+                ]
+                if trial.is_served(reply, "FT.SEARCH"):
+                    index.compare(f"{cell}, after a STRICT read", Filter(), reply, {key: index.resting[key]})
+
+    async def query_at(cell: str) -> None:
+        with contextlib.suppress(*BROKEN), contextlib.closing(await Connection.open(cell)) as connection:
+            await query(cell, connection, trial.age())
+
+    with trial.faults.capped("slow", ship, 25e4, 0.05):
+        with trial.dark(ship):
+            for cell, its in ((ship, names[::2]), (CORES[0], names[1::2])):
+                index.resting |= {key: index.draw("resting") if trial.rng.random() < 0.8 else {} for key in its}
+                edits = [index.write(key, index.resting[key]) if index.resting[key] else ("DEL", key) for key in its]
+                await trial.faults.write_ballast(cell, "{b}")
+                refusals = [reply for reply in await ask_all(cell, edits) if isinstance(reply, Error)]
+                trial.equal("P9", f"the refused edits at {cell}", refusals, [])
+        await asyncio.gather(*map(query_at, CELLS))
+    await trial.level()
+    for cell in CELLS:
+        index.compare(cell, Filter(), await served(cell, *index.search(Filter())), index.resting)
+    await ask_all(CORES[0], [*(("DEL", key) for key in (*names, *trial.faults.ballast)), ("FT.DROPINDEX", index.name)])

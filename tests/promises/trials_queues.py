@@ -31,7 +31,7 @@ class Queue:
     def __init__(self, trial: Trial, key: str, takers: tuple[str, ...], gives_once: bool) -> None:
         self.trial, self.key, self.takers, self.gives_once = trial, key, takers, gives_once
         self.sent, self.saved, self.given = set[str](), set[str](), Counter[str]()
-        self.unanswered_takes = 0
+        self.unanswered_takes, self.replies = 0, dict[str, object]()
 
     def addition(self, element: str) -> Command:
         raise NotImplementedError
@@ -49,6 +49,7 @@ class Queue:
             reply = await connection.call(*self.addition(element))
             if self.trial.is_served(reply, f"adding to {self.key}"):
                 self.saved.add(element)
+                self.replies[element] = reply
             elif reply.startswith("UNCERTAIN"):
                 return
             else:
@@ -145,13 +146,11 @@ class List(Queue):
         self.trial.holds("P71", unasked.total() <= self.unanswered_takes, f"nobody took {unasked} from {self.key}")
 
 
-async def work(trial: Trial, mix: str) -> list[Queue]:
+async def work(trial: Trial, mix: str, kinds: tuple[type[Queue], ...] = (Stream, List)) -> list[Queue]:
     ship = trial.rng.choice(list(HOLDS))
     places = [(tag, CELLS, False) for tag in TAGS] + [(HOLDS[ship][0], (ship,), "retire" not in mix)]
-    every: list[Queue] = [
-        kind(trial, f"{tag}queue:{unique()}", at, once) for tag, at, once in places for kind in (Stream, List)
-    ]
-    for stream in every[::2]:
+    every: list[Queue] = [kind(trial, f"{tag}queue:{unique()}", at, once) for tag, at, once in places for kind in kinds]
+    for stream in (queue for queue in every if isinstance(queue, Stream)):
         reply = await served(CORES[0], "XGROUP", "CREATE", stream.key, "g", "$", "MKSTREAM")
         trial.holds("P70", not isinstance(reply, Error), f"XGROUP CREATE gets {reply}")
     await trial.level()

@@ -106,7 +106,7 @@ pub fn status(arguments: &Arguments) -> Result<()> {
             let counts = cells.iter().filter_map(|cell| cell["state"].as_str()).counts().into_iter().sorted();
             let summary = counts.map(|(state, count)| format!("{count} {state}")).join(", ");
             status["fleet"] = summary.clone().into();
-            cells.retain(|cell| cell["state"] != "linked" && cell["state"] != "retired");
+            cells.retain(|cell| !is_settled(cell));
             let mut cells = for_people(cells);
             if cells.len() > ATTENTION_ROWS_MAX {
                 status["fleet"] = format!("{summary}; `cellmesh fleet` lists them all").into();
@@ -127,13 +127,16 @@ fn list_cells(client: &mut Client) -> Result<Vec<Value>> {
     Ok(serde_json::from_value(client.json(&["MESH", "FLEET"])?)?)
 }
 
+fn is_settled(cell: &Value) -> bool {
+    (cell["state"] == "linked" && cell["at_limit"].is_null()) || cell["state"] == "retired"
+}
+
 /// Puts the most urgent first, and leaves what a core cell holds to `cellmesh slots`.
 fn for_people(mut cells: Vec<Value>) -> Vec<Value> {
     cells.sort_by_key(|cell| {
-        let is_settled = cell["state"] == "linked" || cell["state"] == "retired";
         let (backlog_bytes, heard_ms) = (cell["backlog_bytes"].as_u64(), cell["last_heard"].as_u64());
         let is_linked = cell["state"] != "dark" && cell["state"] != "outdated";
-        (is_settled, heard_ms.is_none(), cell["tier"] != "core", is_linked, Reverse(backlog_bytes))
+        (is_settled(cell), heard_ms.is_none(), cell["tier"] != "core", is_linked, Reverse(backlog_bytes))
     });
     cells.iter_mut().filter(|cell| cell["tier"] == "core").for_each(|cell| cell["holds"] = Value::Null);
     cells

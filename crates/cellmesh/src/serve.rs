@@ -30,6 +30,8 @@ const SPARE_BLOCKING_THREADS: usize = 3;
 const MEMORY_MIN: ByteSize = ByteSize::mib(64);
 /// Each busy thread has partly used pages of every size, so a small budget bears few.
 const MEMORY_PER_THREAD: ByteSize = ByteSize::mib(30);
+/// A smaller budget has no room for all of the program's code.
+const HUGE_CODE_MEMORY_MIN: ByteSize = ByteSize::mib(192);
 /// The variable that a cell sets for the process that replaces it.
 const STARTED_AGAIN: &str = "CELLMESH_STARTED_AGAIN";
 
@@ -75,6 +77,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
     stop_on_panic();
     check_machine()?;
     raise_open_file_limit()?;
+    if arguments.memory >= HUGE_CODE_MEMORY_MIN {
+        cellmesh_server::map_code_in_huge_pages();
+    }
 
     let affordable =
         (arguments.memory.as_u64().saturating_sub(MEMORY_MIN.as_u64()) / MEMORY_PER_THREAD.as_u64()).max(1);
@@ -111,6 +116,10 @@ fn runtime(threads: usize) -> io::Result<Runtime> {
     builder.worker_threads(threads.min(4).max(threads / 8));
     // Unbounded, the pool would grow by two threads for each link that has work.
     let for_links = if threads == 1 { 1 } else { threads.max(4) };
+    // With hundreds of links these are all busy, and outnumber the command loops. A small cell's rivals are other programs.
+    if threads > 2 {
+        builder.on_thread_start(cellmesh_server::give_way_to_commands);
+    }
     builder
         .max_blocking_threads(for_links + SPARE_BLOCKING_THREADS)
         .thread_keep_alive(POOL_IDLE_TIME)

@@ -70,6 +70,10 @@ fn text(name: &str, value: &Value) -> String {
         (Value::String(text), _) => text.replace(char::is_control, "\u{fffd}"),
         (Value::Array(items), _) if items.is_empty() => "none".into(),
         (Value::Array(items), _) => items.iter().map(|item| text(name, item)).join(", "),
+        (Value::Object(fields), _) => {
+            let set = fields.iter().filter(|(_, value)| !value.is_null());
+            set.map(|(name, value)| format!("{} {}", label(name), text(name, value))).join(", ")
+        }
         (other, _) => other.to_string(),
     }
 }

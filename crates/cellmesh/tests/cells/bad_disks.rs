@@ -268,6 +268,9 @@ async fn damage_is_repaired_on_a_disk_with_no_room_for_a_copy() -> Result<()> {
         cluster.stop("core-1").await?;
         damage_largest(&cluster, "core-1", extension)?;
         let data = cluster.folder("core-1").join("data");
+        // Otherwise the table would be mended in place, and nothing copied.
+        let mut parities = files_under(&data)?.into_iter().filter(|file| file.to_string_lossy().ends_with("@parity"));
+        parities.try_for_each(fs::remove_file)?;
         let store_bytes: u64 = files_under(&data.join("store"))?.iter().flat_map(fs::metadata).map(|it| it.len()).sum();
         let disk = rustix::fs::statvfs(&data)?;
         fs::write(ballast, vec![0; (disk.f_bavail * disk.f_frsize - store_bytes * 2 / 3) as usize])?;
@@ -364,7 +367,7 @@ async fn a_running_cell_repairs_the_damage_that_its_backup_finds() -> Result<()>
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn even_if_another_backup_takes_its_folder_while_it_starts_again() -> Result<()> {
+async fn damage_is_repaired_though_another_backup_takes_the_folder_during_the_restart() -> Result<()> {
     repair_after_a_backup(true).await
 }
 
@@ -473,20 +476,8 @@ async fn the_balancer_empties_a_disk_that_is_smaller_than_its_share() -> Result<
     // Its share is two thirds of that, and it has about 30 MiB.
     let mut client = cluster.connect("core-1").await?;
     let save = |index: usize| command!["SET", format!("photo:{index}"), noise(index, 20_000)];
-    let mut refused = Vec::new();
-    for page in Vec::from_iter(0..3000).chunks(crate::data::PIPELINE) {
-        let replies = client.pipeline(&Vec::from_iter(page.iter().copied().map(save))).await?;
-        for (index, reply) in page.iter().zip(replies) {
-            match reply.error_code() {
-                Some("MISCONF") => refused.push(*index),
-                _ => drop(reply.accepted()?),
-            }
-        }
-    }
-    // Writes that were on their way to a home as it filled are refused. None may be applied, and another home must take each.
-    for index in refused {
-        assert_eq!(client.show(command!["EXISTS", format!("photo:{index}")]).await?, "0");
-        client.run(save(index)).await?;
+    for page in Vec::from_iter((0..3000).map(save)).chunks(crate::data::PIPELINE) {
+        client.pipeline(page).await?.into_iter().try_for_each(|reply| reply.accepted().map(drop))?;
     }
     let has_room = || async {
         let status: Value = cluster.connect("core-3").await?.run("MESH STATUS").await?.json()?;

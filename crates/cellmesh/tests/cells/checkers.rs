@@ -73,6 +73,15 @@ async fn the_storm_passes_with_a_command_for_each_host() -> Result<()> {
 }
 
 #[tokio::test]
+async fn the_storm_passes_with_indexes_and_streams() -> Result<()> {
+    let report = storm("--steps storm --features", "").await?;
+    let notes = report["notes"].to_string();
+    assert!(report["passed"] == true && notes.contains("hits were checked"), "{report:#}");
+    assert!(!notes.contains("took 0 entries") && !notes.contains("; 0 hits"), "{notes}");
+    Ok(())
+}
+
+#[tokio::test]
 async fn the_storm_catches_a_doubled_increment() -> Result<()> {
     let report = storm("--steps storm --patience 5s", "doubled-increment").await?;
     assert!(report["passed"] == false && report["wrong_answers"]["count"].as_u64() > Some(0), "{report:#}");

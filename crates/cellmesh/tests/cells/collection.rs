@@ -1,6 +1,6 @@
 //! Collection on real cells, with a short horizon. The ignored tests are the same at full size, and print figures.
 
-use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -59,23 +59,22 @@ async fn count_through_rounds(field_count: usize, pause: Duration, folds: usize)
     };
     let writers = cluster.names().len() as u64;
     let watch = async {
-        let mut most = 0;
+        let most = &AtomicU64::new(0);
+        // A run takes 14 to 20 bytes. A round gives each writer a second one, and its fold leaves one.
+        let (unfolded, folded) = (writers * 28..=u64::MAX, 0..=writers * 20 + 30);
         for _ in 0..folds {
-            for has_folded in [false, true] {
+            for expected in [&unfolded, &folded] {
                 let sample = || async {
                     let bytes = metadata_bytes(cluster, "core-1", COUNTER).await?;
-                    // A run takes more than 11 bytes, and a fold leaves one for each writer.
-                    ensure!(
-                        if has_folded { bytes * 4 < most * 3 + 150 } else { bytes > writers * 22 },
-                        "it has {bytes}"
-                    );
-                    Ok(bytes)
+                    most.fetch_max(bytes, Ordering::Relaxed);
+                    ensure!(expected.contains(&bytes), "it has {bytes} bytes, and not {expected:?}");
+                    Ok(())
                 };
-                most = most.max(cluster.wait_for("a round to go on", sample).await?);
+                cluster.wait_for("a round to go on", sample).await?;
             }
         }
         is_done.store(true, Ordering::Relaxed);
-        Ok(most)
+        Ok(most.load(Ordering::Relaxed))
     };
     let (_, most) = tokio::try_join!(try_join_all(cluster.names().into_iter().map(write)), watch)?;
     let stopped = Instant::now();

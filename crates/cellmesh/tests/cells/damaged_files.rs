@@ -33,7 +33,7 @@ const KINDS: [(&str, Range<usize>); 8] = [
 ];
 
 #[derive(Clone, Copy, Debug)]
-enum Harm {
+pub enum Harm {
     Flip,
     Cut,
     Remove,
@@ -63,7 +63,7 @@ async fn kill_once_spared(cluster: &Cluster, ship: &str) -> Result<()> {
 }
 
 /// Harms the file of this kind that holds the most.
-fn harm(data: &Path, kind: &str, harm: Harm, random: &mut StdRng) -> Result<()> {
+pub fn harm(data: &Path, kind: &str, harm: Harm, random: &mut StdRng) -> Result<()> {
     let is_of_kind = |path: &str| path.contains(kind) && path.contains("spares/") == (kind == "spares/");
     let within = |path: &Path| path.strip_prefix(data).unwrap_or(path).display().to_string();
     let files = WalkDir::new(data).into_iter().flatten().filter(|file| file.file_type().is_file());

@@ -111,3 +111,40 @@ async fn a_home_that_is_cut_off_has_its_results_and_decides_by_itself_in_time() 
     }
     Ok(())
 }
+
+/// Until the others have given the leader up, a try may fail, but none may hang or win a lock that is taken.
+async fn locks_outlive_a_leader_that(fails: impl AsyncFnOnce(&Cluster) -> Result<()>) -> Result<()> {
+    let cluster = start_spread().await?;
+    let others = cluster.names().into_iter().filter(|cell| cell != "core-2").collect_vec();
+    let (mut clients, tags) = (connect_all(&cluster, &others).await?, (0..24).map(|number| format!("{{{number}}}")));
+    for tag in tags.clone() {
+        race(&mut clients, &tag, 0).await?;
+    }
+    cluster.wait_until_caught_up().await?;
+    fails(&cluster).await?;
+    let tries = clients.iter_mut().map(async |client| {
+        for tag in tags.clone() {
+            let reply = client.show(format!("SET {tag}0 2 NX")).await?;
+            ensure!(["nil", "UNCERTAIN", "BEHIND"].iter().any(|word| reply.starts_with(word)), "{tag}0: {reply}");
+        }
+        Ok(())
+    });
+    try_join_all(tries).await?;
+    for cell in others.iter().filter(|cell| *cell != "ship") {
+        crate::forwarding::wait_until_cut_off(&cluster, cell, &["core-2".into()]).await?;
+    }
+    for tag in tags {
+        ensure!(race(&mut clients, &tag, 1).await?.iter().all_unique(), "a job of {tag} was given twice");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_cell_wins_each_lock_after_a_leader_is_killed() -> Result<()> {
+    locks_outlive_a_leader_that(async |cluster| cluster.kill("core-2").await).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_cell_wins_each_lock_after_a_leader_freezes() -> Result<()> {
+    locks_outlive_a_leader_that(async |cluster| cluster.pause("core-2")).await
+}

@@ -202,6 +202,25 @@ async fn a_transaction_on_one_tag_runs_after_the_tag_was_split_and_moved() -> Re
     Ok(())
 }
 
+#[tokio::test]
+async fn a_script_reaches_undeclared_keys_after_their_tag_was_split_and_moved() -> Result<()> {
+    let cluster = start_unbalanced(3, 0, 1).await?;
+    let keys = ["{stock}:water", "{stock}:tents"].map(String::from);
+    let places = cluster.connect("core-1").await?.locate_all(&keys).await?;
+    let last = places.into_iter().map(|place| place.position).max().context("no keys")?;
+    for (round, cell) in (1..).zip(cluster.names()) {
+        let (slot, homes, others) = placement(&cluster, &keys[0]).await?;
+        cluster.change_map("core-1", command!["MESH", "SPLIT", slot, last]).await?;
+        cluster.move_slot("core-1", slot, &homes[0], &others[0]).await?;
+        cluster.wait_until_caught_up().await?;
+        let call = command!["EVAL", "return redis.call('INCR', ARGV[1])", 1, keys[0], keys[1]];
+        assert_eq!(cluster.run(&cell, call).await?, round.to_string());
+        assert_eq!(cluster.run(&cell, command!["GET", keys[1]]).await?, round.to_string());
+        cluster.wait_until_caught_up().await?;
+    }
+    Ok(())
+}
+
 /// Such a transaction asks the map to make its tag whole, which takes 15 s to fail without a majority.
 #[tokio::test]
 async fn a_transaction_on_a_split_tag_holds_up_nothing_while_the_map_has_no_majority() -> Result<()> {

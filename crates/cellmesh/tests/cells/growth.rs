@@ -5,9 +5,10 @@ use std::ops::Range;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use cellmesh_harness::{CellPlan, Cluster, ClusterPlan, Cut, Reply, command, may_fail};
+use futures_util::future::try_join_all;
 use tokio::process::Command;
 
-use crate::data::{noise, run_all};
+use crate::data::{noise, run_all, start_unbalanced};
 use crate::{output_of, plan, start};
 
 /// The processor time that a cell has used, in ticks. Unlike elapsed time, it hardly depends on how busy the machine is.
@@ -409,4 +410,40 @@ async fn clients_that_wait_for_a_long_transaction_hold_up_no_others() -> Result<
     assert!(reply.starts_with("EXECABORT"), "{reply:.200}");
     assert_eq!(count().await?, "30000");
     Ok(())
+}
+
+#[tokio::test]
+async fn a_large_cells_syncing_gives_way_to_its_commands_links_and_log() -> Result<()> {
+    let cluster = Cluster::start(ClusterPlan { serve_arguments: vec!["--threads=3".into()], ..plan(1, 0) }).await?;
+    let process = cluster.process_id("core-1").context("it is not running")?;
+    let niceness = |stat: &str| stat.rsplit_once(") ")?.1.split(' ').nth(16)?.parse::<i32>().ok();
+    let own = niceness(&fs::read_to_string(format!("/proc/{process}/stat"))?).context("no niceness")?;
+    for thread in fs::read_dir(format!("/proc/{process}/task"))? {
+        let stat = fs::read_to_string(thread?.path().join("stat")).unwrap_or_default();
+        if stat.contains("(tokio") {
+            assert_eq!(niceness(&stat), Some((own + 4).min(19)), "{stat}");
+        } else if ["(commands)", "(links)", "(log)"].iter().any(|name| stat.contains(name)) {
+            assert_eq!(niceness(&stat), Some(own), "{stat}");
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_home_whose_queues_keep_several_depots_waiting_says_that_it_is_slow() -> Result<()> {
+    let cluster = start_unbalanced(5, 0, 1).await?;
+    let home = cluster.slot_of("core-1", "log").await?.homes.remove(0);
+    run_all(&cluster, &home, (0..10_000).map(|entry| command!["SADD", "log", entry])).await?;
+    let toil = async |cell: String| -> Result<()> {
+        let mut client = cluster.connect(&cell).await?;
+        loop {
+            client.call(command!["SINTERCARD", 2, "log", "log"]).await?;
+        }
+    };
+    let others = cluster.names().into_iter().filter(|cell| *cell != home);
+    let is_slow = || cluster.log(&home).is_ok_and(|log| log.contains("this cell is slow"));
+    tokio::select! {
+        failed = try_join_all(others.cycle().take(400).map(toil)) => failed.map(drop),
+        result = cluster.wait_until("the home says that it is slow", is_slow) => result,
+    }
 }

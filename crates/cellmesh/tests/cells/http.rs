@@ -2,8 +2,8 @@
 
 use std::fs;
 
-use anyhow::{Context, Result};
-use cellmesh_harness::PATIENCE;
+use anyhow::{Context, Result, ensure};
+use cellmesh_harness::{PATIENCE, wait_for};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -37,7 +37,13 @@ async fn the_http_port_follows_the_clients_access_rules() -> Result<()> {
     let clerk = "[[user]]\nname = 'clerk'\npassword = 'ledger'\nrules = '~* +get'";
     fs::write(&file, format!("password = 'sesame'\n{}\n{clerk}", fs::read_to_string(&file)?))?;
     let up = Up::start(dir.path(), &[]).await?;
-    assert_eq!(get(&up, "/health", "Host: depot").await?, (200, "ok\n".into()));
+    // A cell that started on a busy machine says for some seconds that it is slow.
+    let health = || async {
+        let health = get(&up, "/health", "Host: depot").await?;
+        ensure!(!health.1.starts_with("this cell is slow"), "{health:?}");
+        Ok(health)
+    };
+    assert_eq!(wait_for("the cell to keep up", PATIENCE, health).await?, (200, "ok\n".into()));
     for path in ["/", "/status.json", "/conflicts.json?cursor=0", "/metrics"] {
         for (headers, code) in [("Host: localhost", 401), (WRONG, 401), (CLERK, 403), (ADMIN, 200)] {
             assert_eq!(get(&up, path, headers).await?.0, code, "{path} with {headers}");

@@ -55,7 +55,7 @@ async fn a_value_resumes_after_cuts_either_way_and_small_writes_pass_it() -> Res
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn so_does_a_document_of_many_edits() -> Result<()> {
+async fn a_document_of_many_edits_resumes_after_cuts() -> Result<()> {
     let edit = |index| command!["JSON.SET", "log", format!("$.day{index}"), format!("\"{}\"", noise(index, 30_000))];
     let writes = || std::iter::once("JSON.SET log $ {}".into()).chain((0..100).map(edit)).collect();
     let cross = |from, to| cross_in_spells(from, to, writes(), "JSON.GET log".into());
@@ -121,7 +121,7 @@ async fn a_byte_appended_in_the_dark_costs_little_after_restarts_and_through_hom
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn so_do_documents_that_are_saved_whole_with_two_fields_changed() -> Result<()> {
+async fn documents_that_are_saved_whole_with_two_fields_changed_cost_little() -> Result<()> {
     const DOCUMENTS: usize = 2000;
     let keys = || (0..DOCUMENTS).map(|index| format!("shipment:{index}"));
     let save_all = |status: &'static str| {

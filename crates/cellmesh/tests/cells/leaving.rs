@@ -167,6 +167,22 @@ async fn a_ship_with_unsent_writes_is_retired_only_by_force_and_the_loss_ends_wi
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_linked_ship_that_does_not_answer_is_not_retired() -> Result<()> {
+    let cluster = start(3, 1).await?;
+    let is_linked = || async {
+        let fleet: serde_json::Value = serde_json::from_str(&cluster.run("core-2", "MESH FLEET").await?)?;
+        ensure!(fleet[3]["name"] == "field-1" && fleet[3]["state"] != "dark", "{fleet}");
+        Ok(())
+    };
+    cluster.wait_for("the depot to hear of the ship's link", is_linked).await?;
+    cluster.relay.isolate("field-1", Cut::Stall);
+    let retire = async { cluster.connect("core-2").await?.show("MESH RETIRE field-1").await };
+    let (_, reply) = tokio::try_join!(cluster.run("field-1", "SET crate 1"), retire)?;
+    assert!(reply.starts_with("ERR field-1 is linked, but has not said what it has saved"), "{reply}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_disk_that_is_lost_in_mid_upload_is_reported_everywhere_and_across_restarts() -> Result<()> {
     let cluster = start(3, 1).await?;
     kill_in_mid_upload(&cluster, "field-1", "{bank}").await?;
@@ -217,7 +233,7 @@ async fn an_upload_that_ends_after_a_crash_leaves_no_loss_when_the_disk_is_repla
     if reply.contains("has saved writes that no other cell has") {
         reply = cluster.connect("core-1").await?.show("MESH RETIRE field-1").await?;
     }
-    assert_eq!(reply, "OK");
+    assert_eq!(reply, "OK", "{}", cluster.run("core-1", "MESH FLEET").await?);
     for cell in ["core-1", "core-2", "core-3"] {
         assert!(lost_writes(&cluster, cell).await?.is_empty() && !cluster.log(cell)?.contains("lost writes"));
     }

@@ -175,7 +175,7 @@ async fn a_damaged_backup_is_refused_and_leaves_the_folder_empty() -> Result<()>
     Ok(())
 }
 
-async fn courier(cluster: &Cluster, cell: &str, arguments: &[&str]) -> Result<String> {
+pub async fn courier(cluster: &Cluster, cell: &str, arguments: &[&str]) -> Result<String> {
     output_of(&[&["courier"], arguments, &["--dir", &text(cluster.folder(cell))]].concat()).await
 }
 

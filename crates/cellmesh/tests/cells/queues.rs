@@ -1,11 +1,11 @@
 //! Streams, lists and the commands that wait for them.
 
 use anyhow::{Result, ensure};
-use cellmesh_harness::{CellPlan, Cluster, Command, Cut, PATIENCE, Replies, ReplyExt, Requests, render};
+use cellmesh_harness::{CellPlan, Cluster, Command, Cut, PATIENCE, Replies, ReplyExt, Requests, Shape, render};
 use itertools::Itertools;
 use tokio::time::timeout;
 
-use crate::data::run_all;
+use crate::data::{Crates, run_all, run_when_ready};
 use crate::{plan, start};
 
 /// A client in a command that waits.
@@ -88,6 +88,28 @@ async fn clients_at_every_cell_wait_across_a_move_and_wake_for_a_returning_ships
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_later_command_does_not_get_ahead_of_a_waiting_client() -> Result<()> {
+    let cluster = start(1, 0).await?;
+    let mover = Blocked::start(&cluster, "core-1", "BLMOVE a b LEFT LEFT 0", 1).await?;
+    let taker = Blocked::start(&cluster, "core-1", "BLPOP b 0", 2).await?;
+    let calls = ["RPUSH a 1 2", "LPOP a", "LLEN b"].map(Command::from);
+    let replies = cluster.connect("core-1").await?.pipeline(&calls).await?;
+    assert_eq!(replies.iter().map(render).collect_vec(), ["2", "2", "0"]);
+    assert_eq!([mover.reply().await?, taker.reply().await?], ["1", "[b, 1]"]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_of_another_type_does_not_end_a_wait() -> Result<()> {
+    let cluster = start(1, 0).await?;
+    let reader = Blocked::start(&cluster, "core-1", "XREAD BLOCK 0 STREAMS a log $ $", 1).await?;
+    let taker = Blocked::start(&cluster, "core-1", "BLPOP a jobs 0", 2).await?;
+    run_all(&cluster, "core-1", ["SET a 1", "XADD log 1 n 1", "RPUSH jobs 1"].map(Command::from)).await?;
+    assert_eq!([reader.reply().await?, taker.reply().await?], ["[[log, [[1-0, [n, 1]]]]]", "[jobs, 1]"]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_large_stream_and_list_keep_their_places_across_a_restart_and_a_late_merge() -> Result<()> {
     const COUNT: usize = 40_000;
     let cluster = start(1, 1).await?;
@@ -112,4 +134,27 @@ async fn a_large_stream_and_list_keep_their_places_across_a_restart_and_a_late_m
     assert_eq!(summary.elements()?[0].number()?, COUNT as i64 + 50);
     assert_eq!(cluster.run("field-1", "RPOP jobs 2").await?, "[0, 1]");
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_trim_that_a_loading_depot_forwards_to_a_ship_spares_the_ships_late_entries() -> Result<()> {
+    let cluster = start(1, 1).await?;
+    cluster.wait_until_caught_up().await?;
+    cluster.relay.isolate("field-1", Cut::Reset);
+    let adds =
+        |ids: std::ops::RangeInclusive<usize>| ids.map(|id| Command::from(format!("XADD {{crates}}log {id} n 1")));
+    run_all(&cluster, "field-1", adds(1..=50)).await?;
+    Crates { count: 100, size_bytes: 100_000 }.write(&cluster, "field-1").await?;
+    run_all(&cluster, "core-1", adds(101..=200)).await?;
+    cluster.run("core-1", "XGROUP CREATE {crates}log g $").await?;
+    cluster.relay.heal();
+    cluster.wait_until_caught_up().await?;
+    // The slow line keeps the depot from serving the range for minutes.
+    cluster.stop("core-1").await?;
+    cluster.wipe("core-1")?;
+    cluster.relay.shape("field-1", Shape { bytes_per_second: Some(50_000.0), ..Shape::default() });
+    cluster.serve("core-1").await?;
+    assert_eq!(run_when_ready(&cluster, "core-1", "XLEN {crates}log").await?, "150");
+    assert_eq!(run_when_ready(&cluster, "core-1", "XTRIM {crates}log MAXLEN 90").await?, "10");
+    cluster.wait_for_reply("field-1", "XLEN {crates}log", "140").await
 }

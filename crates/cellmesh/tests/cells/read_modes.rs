@@ -9,7 +9,7 @@ use cellmesh_harness::{Client, Cluster, Command, Cut, Shape, command, render};
 use crate::data::{Crates, placement, run_all, start_unbalanced};
 
 /// A field cell that is back with these writes, behind ten minutes of crates that go first.
-async fn behind_a_backlog(before: &[&str], dark: &[&str]) -> Result<Cluster> {
+pub async fn behind_a_backlog(before: &[&str], dark: &[&str]) -> Result<Cluster> {
     let cluster = start_unbalanced(2, 1, 1).await?;
     cluster.change_map("core-1", "MESH PRIORITY {crates} 1").await?;
     run_all(&cluster, "core-1", before.iter().map(|&write| write.into())).await?;
@@ -30,7 +30,7 @@ async fn behind_a_backlog(before: &[&str], dark: &[&str]) -> Result<Cluster> {
     Ok(cluster)
 }
 
-async fn strict(cluster: &Cluster, cell: &str) -> Result<Client> {
+pub async fn strict(cluster: &Cluster, cell: &str) -> Result<Client> {
     let mut client = cluster.connect(cell).await?;
     client.run("MESH READS STRICT").await?;
     Ok(client)
@@ -166,5 +166,19 @@ async fn a_write_after_a_fetch_ends_as_if_the_backlog_had_come_first() -> Result
         assert_eq!(cluster.connect_local("field-1").await?.show(read.as_str()).await?, *reply, "{read}");
     }
     assert_eq!(client.show("MESH CONFLICTS {crates}:case:8").await?, "[]");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_idle_field_cell_refuses_no_strict_read() -> Result<()> {
+    let cluster = start_unbalanced(2, 1, 1).await?;
+    cluster.run("field-1", "SET {crates}:a 1").await?;
+    cluster.wait_until_caught_up().await?;
+    let mut client = strict(&cluster, "field-1").await?;
+    // Only pings cross its links, several of them.
+    for _ in 0..20 {
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        assert_eq!(client.show("GET {crates}:a").await?, "1");
+    }
     Ok(())
 }

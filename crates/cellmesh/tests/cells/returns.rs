@@ -89,7 +89,8 @@ async fn check_backlog(held: impl Iterator<Item = Command>, dark: impl Iterator<
     let sent = || cluster.relay.traffic("ship").sent_bytes - before;
     cluster.relay.shape("ship", Shape { bytes_per_second: Some(foreseen as f64 / 10.0), ..Shape::default() });
     cluster.relay.heal();
-    cluster.wait_until("a third of the backlog", || sent() > foreseen / 3).await?;
+    let has_sent_a_third = cluster.wait_until("a third of the backlog", || sent() > foreseen / 3).await;
+    has_sent_a_third.with_context(|| format!("{} bytes were foreseen as {foreseen}", sent()))?;
     let foreseen_meanwhile = backlog().await? + sent();
     cluster.relay.shape("ship", Shape::default());
     cluster.wait_until_caught_up().await?;

@@ -105,3 +105,15 @@ async fn each_message_reaches_the_subscribers_at_every_cell_once_and_in_its_publ
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cell_warns_of_its_first_transaction_over_several_tags() -> Result<()> {
+    let cluster = start(1, 0).await?;
+    for (keys, count) in [("{a}1 1 {a}2 2", 0), ("{a}1 1 {b}1 2", 1), ("c 1 d 2", 1)] {
+        let calls = ["MULTI".into(), format!("MSET {keys}"), "EXEC".into(), "MSET e 1 f 2".into()];
+        crate::data::run_all(&cluster, "core-1", calls.map(Command::from)).await?;
+        let has_warned = || cluster.log("core-1").is_ok_and(|log| log.matches("CROSSSLOT").count() == count);
+        cluster.wait_until("the warning", has_warned).await?;
+    }
+    Ok(())
+}

@@ -80,7 +80,7 @@ async fn a_lost_depots_transaction_whose_half_reached_only_a_ship_is_listed() ->
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn so_it_is_if_the_ship_crashes_before_its_link_has_ended() -> Result<()> {
+async fn half_a_transaction_is_listed_though_its_ship_crashes_before_the_link_ends() -> Result<()> {
     let cluster = lose_all_but_a_ships_half(ShipFault::Crash).await?;
     wait_until_listed(&cluster, "core-2", "{b}x").await
 }

@@ -397,7 +397,7 @@ async fn an_import_that_is_cut_off_at_any_line_leaves_no_collection_without_its_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn nor_a_string_or_a_document() -> Result<()> {
+async fn an_import_that_is_cut_off_leaves_no_string_or_document_without_its_deadline() -> Result<()> {
     tokio::try_join!(cut_off_at_each_line("string,,ana"), cut_off_at_each_line("json,,7")).map(drop)
 }
 

@@ -36,7 +36,6 @@ pub enum Task {
     Mesh,
     Send(usize),
     Receive(usize),
-    MergeArrivals,
     Fill(usize, cellmesh_fill::Role),
     Dial(usize),
     Route,
@@ -122,11 +121,6 @@ impl World {
             Task::Mesh => self.poll_mesh(cell),
             Task::Send(peer) => self.poll_link(cell, peer, Half::Send),
             Task::Receive(peer) => self.poll_link(cell, peer, Half::Receive),
-            Task::MergeArrivals => {
-                let now = self.clock(cell);
-                let again = self.process(cell).budget.arrivals().merge(&replica, now);
-                self.run_again(cell, task, again);
-            }
             Task::Fill(peer, role) => self.poll_fill(cell, peer, role),
             Task::Dial(peer) => self.dial(cell, peer),
             Task::Ahead(AheadHalf::Words) => self.poll_words(cell),
@@ -137,7 +131,7 @@ impl World {
             Task::Notify => self.poll_notifier(cell),
             Task::Session(session) => self.poll_session(cell, session),
         }
-        if matches!(task, Task::Receive(_) | Task::MergeArrivals | Task::MergeStaged | Task::KEYS | Task::PrepareLog) {
+        if matches!(task, Task::Receive(_) | Task::MergeStaged | Task::KEYS | Task::PrepareLog) {
             self.check_keys_are_whole(cell);
         }
         if outcome == Err(Refusal::DiskFull) {
@@ -172,7 +166,7 @@ impl World {
                 ReplicaEvent::SpareNeeded => self.run_within(cell, Task::PrepareLog, disk_time),
                 ReplicaEvent::TrimDue => self.run_within(cell, Task::TrimLog, disk_time),
                 ReplicaEvent::MergeDue => self.run_at(cell, Task::MergeStaged, self.now + MERGE_STEP_TIME),
-                ReplicaEvent::Relieved | ReplicaEvent::MemoryTaken | ReplicaEvent::SoleCopy => {}
+                ReplicaEvent::Relieved | ReplicaEvent::MemoryTaken => {}
                 ReplicaEvent::IndexingDue => self.run_at(cell, Task::BuildIndexes, self.now + MERGE_STEP_TIME),
                 ReplicaEvent::HealthChanged => {
                     for task in [Task::WriteLog, Task::PrepareLog, Task::WriteBack, Task::MergeStaged, Task::Mesh] {
@@ -181,10 +175,6 @@ impl World {
                 }
             }
         }
-        let may_send = !self.is_held(cell, TaskKind::Send);
-        let ends = self.process(cell).ends.iter().filter(|_| may_send);
-        let posted = ends.flat_map(|(&peer, end)| end.posted.try_iter().map(move |message| (peer, message)));
-        posted.collect_vec().into_iter().for_each(|(peer, it)| self.send(cell, peer, SimLane::SyncControl, it));
         for task in self.process(cell).woken.try_iter().collect_vec() {
             self.run_soon(cell, task);
         }
@@ -260,13 +250,6 @@ impl World {
                 let peer = self.index_of(&name);
                 if let Some(end) = self.process(cell).ends.get_mut(&peer) {
                     end.link.set_withheld(spans);
-                    self.wake_link(cell, peer);
-                }
-            }
-            Effect::Ship(name, spans) => {
-                let peer = self.index_of(&name);
-                if let Some(end) = self.process(cell).ends.get_mut(&peer) {
-                    end.link.set_shipped(spans);
                     self.wake_link(cell, peer);
                 }
             }

@@ -257,6 +257,7 @@ impl World {
         let (name, now) = (self.cells[peer].spec.name.clone(), self.cells[cell].now(self.now));
         let process = self.process(cell);
         let handled = Direction::of(message).and_then(|direction| match direction {
+            Direction::ShortenedAnswers => unreachable!("no simulated link is thin enough"),
             Direction::Answers => process.service.handle_answers(&name, message, now),
             Direction::Asks(_) => process.ends.get_mut(&peer).expect("the end is open").home.handle_asks(message, now),
         });

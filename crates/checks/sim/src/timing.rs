@@ -72,9 +72,6 @@ impl World {
 
     /// Gives these tasks of a cell a turn only this often, or with `None` whenever they ask. It outlasts restarts.
     pub fn slow(&mut self, cell: usize, kind: TaskKind, gap: Option<Duration>) {
-        if kind == TaskKind::Receive {
-            self.slow(cell, TaskKind::MergeArrivals, gap);
-        }
         let gaps = &mut self.cells[cell].gaps;
         let before = if let Some(gap) = gap { gaps.insert(kind, gap) } else { gaps.remove(&kind) };
         if let Some(process) = self.cells[cell].process.as_mut().filter(|_| before != gap) {
@@ -83,11 +80,7 @@ impl World {
         }
     }
 
-    pub(crate) fn is_held(&self, cell: usize, kind: TaskKind) -> bool {
-        self.cells[cell].gaps.get(&kind) == Some(&NEVER)
-    }
-
-    /// Keeps these tasks of a cell from running, or lets them go on. Sending and receiving include shipments.
+    /// Keeps these tasks of a cell from running, or lets them go on.
     pub fn hold(&mut self, cell: usize, kind: TaskKind, is_held: bool) {
         self.slow(cell, kind, is_held.then_some(NEVER));
     }

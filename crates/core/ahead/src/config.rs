@@ -102,9 +102,14 @@ impl Config {
         self.tick() * time.div_duration_f64(self.tick()) as u32
     }
 
-    /// How long before a write is due its key is fetched unasked. A key that keeps changing is renewed as often.
-    pub(crate) fn foresight(&self) -> Duration {
+    /// A key that is being read and keeps changing is fetched this often.
+    pub(crate) fn renewal(&self) -> Duration {
         self.due() / 2
+    }
+
+    /// For how long after a read its key is kept ahead of what falls due.
+    pub(crate) fn interest(&self) -> Duration {
+        10 * self.merged
     }
 
     /// How often lists are brought up to date.

@@ -2,11 +2,8 @@
 
 use cellmesh_crdt::{Border, Knowledge, Span, Spans, Vector};
 use itertools::Itertools;
-use serde::{Deserialize, Serialize};
 
-/// Knowledge in a message.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Packed(#[serde(with = "cellmesh_crdt::Packed")] pub Knowledge);
+pub(crate) use crate::wire::Packed;
 
 /// Whether two goals name writes in the same places, and of the same actors.
 pub(crate) fn have_same_outline(one: &Knowledge, other: &Knowledge) -> bool {
@@ -40,10 +37,9 @@ pub(crate) fn smoothed(known: Knowledge, in_reach: &Knowledge) -> Knowledge {
     smooth
 }
 
-/// The writes for a date. If there are many stretches, those that meet inside a key become one, which can only make a write due sooner.
+/// The writes for a date. Stretches that meet inside a key become one, which can only make a write due sooner.
 pub(crate) fn coarsened(writes: &Knowledge) -> Knowledge {
-    const EXACT_STRETCHES_MAX: usize = 64;
-    if writes.stretch_count() <= EXACT_STRETCHES_MAX {
+    if !writes.iter().any(|(span, _)| is_in_key(&span.start)) {
         return writes.clone();
     }
     let mut runs = Vec::<(Span, Vector)>::new();

@@ -9,15 +9,15 @@ use cellmesh_crdt::{Blob, Border, Frame, Now, RING, Spans, Vector};
 use cellmesh_replica::Lsn;
 use cellmesh_sync::fetch::{Carried, Stream};
 use cellmesh_sync::{Error, Malformed};
-use serde::{Deserialize, Serialize};
 
 use crate::fetches::{Ask, Claim, Fetcher, Foresight, Note, Progress, Said};
-use crate::goals::Offers;
-use crate::lists::{List, Lister, Page, Rounds};
+use crate::goals::{Lead, Offers};
+use crate::lists::{List, Lister, Rounds};
 use crate::overlay::Room;
 use crate::reads::Shown;
 use crate::share::bytes_per_second;
-use crate::{KeysStep, LinkMessage, Name, Neighbor, ReadAhead, name_of};
+use crate::wire::Message;
+use crate::{KeysStep, LinkMessage, Name, Neighbor, ReadAhead};
 
 /// A fetch that comes later waits behind what is queued, so that is what the link carries in a tenth of a second, within this.
 const QUEUED_BYTES: std::ops::RangeInclusive<usize> = 16 << 10..=1 << 20;
@@ -27,14 +27,6 @@ const KEYS_PER_TURN: usize = 1024;
 
 /// The steps in which one tick tidies the overlay.
 const TIDY_STEPS: usize = 16;
-
-/// A message on the lane for fetches.
-#[derive(Serialize, Deserialize)]
-enum Message {
-    Page(Box<Page>),
-    /// One for each of the message's frames.
-    Keys(Vec<Note>),
-}
 
 /// What one turn goes by.
 type Context<'a> = (&'a ReadAhead, &'a Offers);
@@ -64,7 +56,9 @@ impl Channel {
 
     fn send_synced_keys(&mut self, to: &Neighbor, ahead: &ReadAhead) {
         if let Some((_, keys)) = self.unsynced.take_if(|(lsn, _)| *lsn <= ahead.overlay.replica.synced()) {
+            let reckoned_bytes = keys.iter().map(Said::wire_bytes).sum();
             self.send_keys(keys, to, ahead);
+            self.fetcher.note_packed(reckoned_bytes, self.unsent.last().map_or(0, Bytes::len));
         }
     }
 
@@ -94,6 +88,8 @@ pub(crate) struct Worker {
     foresight: Foresight,
     tick_at: Duration,
     looked_at: Duration,
+    /// The link that last had a page of its list, and when.
+    listed: (u64, Duration),
     /// The offers of the last turn.
     offers: Arc<Offers>,
 }
@@ -125,9 +121,14 @@ impl Worker {
         }
         self.review_wants((ahead, offers), has_heard, now);
         let keys_each = self.keys_each(|channel| channel.fetcher.is_busy());
-        let cut_short = neighbors.iter().filter(|to| self.send((ahead, offers), to, keys_each, &mut step, now)).count();
+        let cut_short = neighbors.iter().filter(|to| self.send(ahead, to, keys_each, &mut step, now)).count();
+        let has_listed = self.send_page((ahead, offers), neighbors, &mut step, uptime);
         step.again = self.next_turn((ahead, offers), neighbors, uptime);
-        if cut_short > 0 || self.channels.values().any(Channel::has_unread) || ahead.wants.lock().has_news() {
+        if cut_short > 0
+            || has_listed
+            || self.channels.values().any(Channel::has_unread)
+            || ahead.wants.lock().has_news()
+        {
             step.again = Some(uptime);
         } else if step.again.is_none() {
             self.channels.values_mut().for_each(|channel| channel.stream.rest());
@@ -206,7 +207,8 @@ impl Worker {
         let published = replica.published().knowledge;
         let (links, known) =
             (Vec::from_iter(ahead.lists.read().keys().copied()), self.rounds.known().unwrap_or(&published));
-        for link in links {
+        let is_crowded = ahead.lists.read().values().map(List::memory_bytes).sum::<usize>() > config.memory_bytes / 4;
+        for link in links.into_iter().filter(|_| is_new_round || is_crowded || !offers.name_any()) {
             ahead.lists.write().get_mut(&link).into_iter().for_each(|list| list.tidy(known));
         }
         let is_of_use = |link: &u64| self.channels.contains_key(link) || offers.get(*link).is_some();
@@ -214,50 +216,36 @@ impl Worker {
         let is_behind = !ahead.watch.read().behind.is_empty();
         ahead.evidence.lock().tidy(is_behind, config, uptime);
         (0..TIDY_STEPS).take_while(|_| ahead.tidy_overlay(now)).for_each(drop);
-        ahead.wishes.pursue(|key, reads| self.renew((ahead, offers), key, reads, uptime));
-        let mut foresight = std::mem::take(&mut self.foresight);
-        foresight.follow(&ahead.lists.read(), config, uptime);
-        foresight.pursue(|key| self.foresee((ahead, offers), key, uptime));
-        self.foresight = foresight;
+        if !ahead.is_resting(uptime) {
+            ahead.wishes.pursue(|name, reads| self.renew((ahead, offers), name, reads, uptime));
+            let (mut foresight, slow) = (std::mem::take(&mut self.foresight), ahead.watch.read().slow.clone());
+            foresight.follow(&ahead.lists.read(), &slow, config, uptime);
+            foresight.pursue(|name| self.foresee((ahead, offers), name));
+            self.foresight = foresight;
+        }
     }
 
-    /// Fetches a key that was read. Returns false if that is put off, or the links or the overlay have no room for it now.
-    fn renew(&mut self, (ahead, offers): Context, key: &Blob, reads: u16, now: Duration) -> bool {
-        let name = name_of(key);
-        let shown = ahead.shown(&name);
-        let (span, watch) = (Border::around_key(name.0, key), ahead.watch.read());
-        let in_reach = watch.in_reach().most(&span);
-        let soon = watch.due_of(in_reach.clone(), &span, now + ahead.config.patience());
-        // Links that only trail are short of time already, and will bring the key about as soon as a fetch would.
-        if !offers.are_slow(&span) && soon.dots().all(|dot| shown.has(dot)) {
-            return in_reach.dots().all(|dot| shown.has(dot));
-        }
-        self.foresight.note_read(&name, watch.in_reach(), now);
+    /// Fetches a key that was read. Returns false if the links or the overlay have no room for it now.
+    fn renew(&mut self, (ahead, offers): Context, name @ (position, key): &Name, reads: u16, now: Duration) -> bool {
+        let (shown, watch) = (ahead.shown(name), ahead.watch.read());
+        self.foresight.note_read(name, &watch.slow, now);
+        let lacking = shown.lacks(&watch.in_reach().most(&Border::around_key(*position, key)));
         drop(watch);
-        let lacking = shown.lacks(&in_reach);
-        // A key is renewed well before what it lacks is due, and at once for a cell that has only just come back.
-        let is_fresh = now < shown.checked.at + ahead.config.due() / 3;
-        if lacking.dots().all(|dot| is_fresh && shown.checked.writes.get(dot.actor) > 0) {
-            return true;
-        }
         let reads = reads.saturating_add(self.channels.values().any(|channel| channel.fetcher.has_asked(key)).into());
-        self.fetch_in_background((ahead, offers), (&name, &shown), &lacking, reads)
+        lacking.is_empty() || self.fetch_in_background((ahead, offers), (name, &shown), &lacking, reads)
     }
 
-    /// The same for a key that nobody has read, if it lacks a write that will soon be due.
-    fn foresee(&mut self, (ahead, offers): Context, key: &Blob, now: Duration) -> bool {
-        let name = name_of(key);
-        let (span, shown) = (Border::around_key(name.0, key), ahead.shown(&name));
-        let watch = ahead.watch.read();
+    /// The same for a key that may be read, if it lacks a write that will soon be due.
+    fn foresee(&mut self, (ahead, offers): Context, name @ (position, key): &Name) -> bool {
+        let (span, watch) = (Border::around_key(*position, key), ahead.watch.read());
+        let [early, soon] = [Lead::Early, Lead::Backlog].map(|lead| watch.arrears.soon(&span, lead));
         let in_reach = watch.in_reach().most(&span);
-        let soon = watch.due_of(in_reach.clone(), &span, now + ahead.config.foresight());
         drop(watch);
-        if soon.dots().all(|dot| shown.has(dot)) {
-            return true;
-        }
+        let is_time = |shown: &Shown| !shown.has_all(if shown.checked.writes.is_empty() { &early } else { &soon });
+        let shown = (!early.is_empty()).then(|| ahead.shown(name)).filter(is_time);
         // One that finds no room is passed over, since those that have some must be renewed.
-        !ahead.overlay.has_room_for(key, Room::Half)
-            || self.fetch_in_background((ahead, offers), (&name, &shown), &shown.lacks(&in_reach), 0)
+        let shown = shown.filter(|_| ahead.overlay.has_room_for(key, Room::Half));
+        shown.is_none_or(|shown| self.fetch_in_background((ahead, offers), (name, &shown), &shown.lacks(&in_reach), 0))
     }
 
     fn fetch_in_background(
@@ -291,13 +279,13 @@ impl Worker {
                 let (shown, watch) = (ahead.shown(&name), ahead.watch.read());
                 ahead.wants.lock().review((&name, &shown), (offers, &watch), &ahead.config, now.uptime)
             };
-            is_read.then(|| self.foresight.note_read(&name, ahead.watch.read().in_reach(), now.uptime));
+            is_read.then(|| self.foresight.note_read(&name, &ahead.watch.read().slow, now.uptime));
             if strict_until.is_some() {
                 ahead.evidence.lock().add(&name, &Vector::default(), strict_until, now.uptime);
             }
             if is_given_up {
                 self.channels.values_mut().for_each(|channel| channel.fetcher.withdraw(&name.1));
-                ahead.wishes.note_read(&name.1);
+                ahead.wishes.note_read(&name);
             }
             wakers.into_iter().for_each(std::task::Waker::wake);
             asks.into_iter().for_each(|(link, ask)| _ = self.ask(ahead, link, &name.1, ask));
@@ -308,14 +296,7 @@ impl Worker {
     }
 
     /// Returns whether it stopped only because its keys for this turn were used up.
-    fn send(
-        &mut self,
-        (ahead, offers): Context,
-        to: &Neighbor,
-        keys_max: usize,
-        step: &mut KeysStep,
-        now: Now,
-    ) -> bool {
+    fn send(&mut self, ahead: &ReadAhead, to: &Neighbor, keys_max: usize, step: &mut KeysStep, now: Now) -> bool {
         let mut keys_left = keys_max;
         let channel = self.channels.get_mut(&to.id).expect("every link has a channel");
         channel.send_synced_keys(to, ahead);
@@ -330,16 +311,40 @@ impl Worker {
             channel.unsynced = (!keys.is_empty()).then(|| (ahead.overlay.replica.appended(), keys));
             channel.send_synced_keys(to, ahead);
         }
-        if channel.lister.is_listing
-            && channel.room_bytes(to) > 0
-            && let Some(page) = channel.lister.next_page(to, &self.rounds, (offers, &ahead.lists.read()), now.uptime)
-        {
-            let bytes = channel.send(&Message::Page(page.into()), Vec::new(), ahead);
-            channel.lister.share.pay(bytes, to.path, now.uptime);
-        }
         step.messages.extend(channel.unsent.drain(..).map(|message| (to.id, message)));
         step.on_synced = step.on_synced.into_iter().chain(channel.unsynced.as_ref().map(|(lsn, _)| *lsn)).min();
         keys_left <= keys_max / 8 && channel.unsynced.is_none()
+    }
+
+    /// Makes the next page for one link, and returns whether there was one. A page can take a tenth of a second, and nothing
+    /// leaves before the turn ends. So a turn has one at most, and few that reads wait for have any.
+    fn send_page(
+        &mut self,
+        (ahead, offers): Context,
+        neighbors: &[Neighbor],
+        step: &mut KeysStep,
+        now: Duration,
+    ) -> bool {
+        let (last_link, listed_at) = self.listed;
+        let is_next = |to: &&Neighbor| {
+            let channel @ Channel { lister, .. } = &self.channels[&to.id];
+            lister.share.has_room(now) && channel.room_bytes(to) > 0 && lister.has_work(to, &self.rounds)
+        };
+        let may_list = step.awaited.is_empty() || now >= listed_at + ahead.config.tick() / 2;
+        let Some(to) =
+            neighbors.iter().filter(|_| may_list).filter(is_next).min_by_key(|to| (to.id <= last_link, to.id))
+        else {
+            return false;
+        };
+        self.listed = (to.id, now);
+        let channel = self.channels.get_mut(&to.id).expect("every link has a channel");
+        let Some(page) = channel.lister.next_page(to, &self.rounds, (offers, &ahead.lists.read())) else {
+            return false;
+        };
+        let bytes = channel.send(&Message::Page(page.into()), Vec::new(), ahead);
+        channel.lister.share.pay(bytes, to.path, now);
+        step.messages.extend(channel.unsent.drain(..).map(|message| (to.id, message)));
+        true
     }
 
     fn next_turn(&self, (ahead, offers): Context, neighbors: &[Neighbor], now: Duration) -> Option<Duration> {

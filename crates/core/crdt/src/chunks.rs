@@ -30,6 +30,16 @@ fn is_shared<C: Chunk>(one: &C, other: &C) -> bool {
     std::ptr::eq::<[Dot]>(&**one, &**other)
 }
 
+/// How many come before the first that fails the test. The fewer they are, the less it costs.
+#[inline]
+pub(crate) fn gallop<T>(sorted: &[T], is_before: impl Fn(&T) -> bool) -> usize {
+    let (mut at, mut stride) = (0, 1);
+    while sorted.get(at + stride - 1).is_some_and(&is_before) {
+        (at, stride) = (at + stride, stride * 2);
+    }
+    at + sorted[at..sorted.len().min(at + stride - 1)].partition_point(is_before)
+}
+
 /// Appends the dots with these changes made. A change to 0 removes an entry.
 pub(crate) fn merge(mut dots: &[Dot], changes: &[Dot], merged: &mut Vec<Dot>) {
     merged.reserve(dots.len() + changes.len());
@@ -68,20 +78,78 @@ pub(crate) fn changed<C: Chunk>(chunks: &[C], mut changes: &[Dot]) -> Vec<C> {
     changed
 }
 
-/// Picks each actor's entry from the two, if they have the same actors. It shares each chunk that either has already.
-pub(crate) fn combined<C: Chunk>(mine: &[C], theirs: &[C], pick: impl Fn(u64, u64) -> u64) -> Option<Vec<C>> {
-    let mut picked = Vec::new();
-    let combine = |(mine, theirs): (&C, &C)| {
-        if is_shared(mine, theirs) {
-            return Some(mine.clone());
+/// Picks each actor's entry from the two, where an absent one is 0. It shares each chunk that either has already.
+pub(crate) fn combined<'a, C: Chunk>(mut mine: &'a [C], mut theirs: &'a [C], pick: impl Fn(u64, u64) -> u64) -> Vec<C> {
+    let (mut combined, mut picked) = (Vec::with_capacity(mine.len().max(theirs.len()) + 1), Vec::new());
+    let (mut left, mut right) = (Reader::of(mine), Reader::of(theirs));
+    loop {
+        while let ([], [], [one, ones @ ..], [other, others @ ..]) = (left.dots, right.dots, left.chunks, right.chunks)
+            && picked.is_empty()
+            && let Some(chunk) = combined_if_alike(one, other, &pick, &mut picked)
+        {
+            combined.push(chunk);
+            picked.clear();
+            (left.chunks, right.chunks) = (ones, others);
         }
-        let pairs = || mine.iter().zip(theirs.iter());
-        (mine.len() == theirs.len() && pairs().all(|(mine, theirs)| mine.actor == theirs.actor)).then_some(())?;
-        picked.clear();
-        picked.extend(pairs().map(|(mine, theirs)| Dot { sequence: pick(mine.sequence, theirs.sequence), ..*mine }));
-        Some([theirs, mine].into_iter().find(|chunk| ***chunk == *picked).cloned().unwrap_or_else(|| C::from(&picked)))
-    };
-    (mine.len() == theirs.len()).then(|| mine.iter().zip(theirs).map(combine).collect())?
+        let is_over = left.peek().or(right.peek()).is_none();
+        pick_until_either_ends(&mut left.dots, &mut right.dots, &pick, &mut picked);
+        if let Some(last) = picked.last().filter(|last| is_over || ends_chunk(last)) {
+            let alike = [&mut theirs, &mut mine].into_iter().find_map(|chunks| {
+                *chunks = &chunks[gallop(chunks, |chunk| last_actor(chunk) < last.actor)..];
+                chunks.first().filter(|chunk| ***chunk == *picked).cloned()
+            });
+            combined.push(alike.unwrap_or_else(|| C::from(&picked)));
+            picked.clear();
+        }
+        if is_over {
+            return combined;
+        }
+    }
+}
+
+/// The same for two chunks, if they name the same actors, as nearly all do.
+#[inline]
+fn combined_if_alike<C: Chunk>(one: &C, other: &C, pick: impl Fn(u64, u64) -> u64, picked: &mut Vec<Dot>) -> Option<C> {
+    if is_shared(one, other) {
+        return Some(one.clone());
+    }
+    let pairs = || one.iter().zip(other.iter());
+    let (mut are_alike, mut is_one, mut is_other) = (one.len() == other.len(), true, true);
+    for (mine, theirs) in pairs() {
+        let sequence = pick(mine.sequence, theirs.sequence);
+        are_alike &= mine.actor == theirs.actor;
+        (is_one, is_other) = (is_one & (sequence == mine.sequence), is_other & (sequence == theirs.sequence));
+    }
+    if !are_alike || is_one || is_other {
+        return are_alike.then(|| if is_other { other } else { one }.clone());
+    }
+    picked.extend(pairs().map(|(mine, theirs)| Dot { sequence: pick(mine.sequence, theirs.sequence), ..*mine }));
+    Some(C::from(picked))
+}
+
+/// A list that is empty from the start has no more dots at all.
+#[inline]
+fn pick_until_either_ends<'a>(
+    left: &mut &'a [Dot],
+    right: &mut &'a [Dot],
+    pick: impl Fn(u64, u64) -> u64,
+    picked: &mut Vec<Dot>,
+) {
+    picked.reserve((left.len() + right.len()).max(4 * CHUNK_DOTS_MEAN as usize));
+    let mut push = |actor, sequence| (sequence > 0).then(|| picked.push(Dot { actor, sequence }));
+    let (mut ones, mut others) = (*left, *right);
+    if ones.is_empty() || others.is_empty() {
+        ones.iter().chain(others).for_each(|dot| _ = push(dot.actor, pick(dot.sequence, 0)));
+        (ones, others) = (&[], &[]);
+    }
+    while let ([one, ..], [other, ..]) = (ones, others) {
+        let actor = one.actor.min(other.actor);
+        let [(mine, my_count), (theirs, their_count)] =
+            [one, other].map(|dot| if dot.actor == actor { (dot.sequence, 1) } else { (0, 0) });
+        push(actor, pick(mine, theirs));
+        (ones, others) = (&ones[my_count..], &others[their_count..]);
+    }
+    (*left, *right) = (ones, others);
 }
 
 /// The dots that are still to be read: some of one chunk, and the chunks after it.
@@ -109,6 +177,24 @@ impl<'a, C: Chunk> Reader<'a, C> {
     pub fn get(&self, actor: Actor) -> Option<u64> {
         let (_, dots) = self.around(actor);
         dots.binary_search_by_key(&actor, |dot| dot.actor).ok().map(|index| dots[index].sequence)
+    }
+
+    /// Reads up to the actor and its entry, if it has one.
+    #[inline]
+    pub fn seek(&mut self, actor: Actor) -> Option<u64> {
+        if self.dots.first().is_none_or(|first| first.actor < actor) {
+            self.skip_to(actor);
+        }
+        Some(self.take_entry(actor)).filter(|sequence| *sequence > 0)
+    }
+
+    /// Passes all that come before the actor.
+    pub fn skip_to(&mut self, actor: Actor) {
+        if self.dots.last().is_none_or(|last| last.actor < actor) {
+            self.chunks = &self.chunks[gallop(self.chunks, |chunk| last_actor(chunk) < actor)..];
+            self.dots = self.chunks.split_off_first().map_or(&[], |chunk| chunk);
+        }
+        self.dots = &self.dots[gallop(self.dots, |dot| dot.actor < actor)..];
     }
 
     pub fn rank(&self, actor: Actor) -> usize {
@@ -180,20 +266,29 @@ impl<'a, C: Chunk> Reader<'a, C> {
         }
     }
 
-    /// Whether no entry of the others is higher than here.
-    pub fn covers(mut self, mut other: Self) -> bool {
-        while let Some((_, mine, theirs)) = self.next_difference(&mut other) {
-            if mine < theirs {
-                return false;
-            }
+    /// Reads up to the next of these dots that the others lack.
+    #[inline]
+    pub fn next_beyond(&mut self, other: &mut Self) -> Option<Dot> {
+        loop {
             let is_covered =
-                |(mine, theirs): &(&Dot, &Dot)| mine.actor == theirs.actor && mine.sequence >= theirs.sequence;
+                |(mine, theirs): &(&Dot, &Dot)| mine.actor == theirs.actor && mine.sequence <= theirs.sequence;
             let covered = self.dots.iter().zip(other.dots).take_while(is_covered).count();
             (self.dots, other.dots) = (&self.dots[covered..], &other.dots[covered..]);
+            if let Some(mine) = self.dots.split_off_first() {
+                if other.seek(mine.actor) < Some(mine.sequence) {
+                    return Some(*mine);
+                }
+                continue;
+            }
+            let chunk = self.chunks.split_off_first()?;
+            match other.chunks {
+                [theirs, rest @ ..] if is_shared(chunk, theirs) => *other = Self::of(rest),
+                _ => self.dots = chunk,
+            }
         }
-        true
     }
 
+    #[inline]
     fn take_entry(&mut self, actor: Actor) -> u64 {
         match self.dots {
             [first, rest @ ..] if first.actor == actor => {

@@ -93,8 +93,30 @@ impl Frame {
         touched
     }
 
+    /// What [`Self::merge_unit`] makes of a unit whose key it touches whole. Only what survives is copied.
+    pub fn merged_whole(&self, known: &Vector, mine: &Unit, listed: &Unit) -> Unit {
+        let mut merged = Unit::named(mine.name.clone());
+        merged.parts.reserve(mine.parts.len().max(listed.parts.len()));
+        for pair in mine.parts.iter().merge_join_by(&listed.parts, |mine, theirs| mine.name.cmp(&theirs.name)) {
+            let (own, theirs) = pair.clone().map_any(|own| &own.versions[..], |it| &it.versions[..]).or_default();
+            let versions = self.merge_versions(known, own, theirs);
+            if !versions.is_empty() {
+                merged.parts.push(Part { name: pair.into_left().name.clone(), versions });
+            }
+        }
+        merged
+    }
+
     /// A version survives if both sides have it, or if the side that lacks it has never seen it.
     fn merge_versions(&self, known: &Vector, mine: &[Version], listed: &[Version]) -> Versions {
+        if let ([own], [theirs]) = (mine, listed) {
+            if own.dot == theirs.dot {
+                return [own.clone()].into();
+            }
+            if self.upto.has(own.dot) && !known.has(theirs.dot) {
+                return [theirs.clone()].into();
+            }
+        }
         let pairs = mine.iter().merge_join_by(listed, |mine, theirs| mine.dot.cmp(&theirs.dot));
         let survivors = pairs.filter_map(|pair| match pair {
             EitherOrBoth::Both(mine, _) => Some(mine),

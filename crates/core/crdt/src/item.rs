@@ -6,6 +6,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::chunks::gallop;
 use crate::{Blob, Border, Dot, Position, Span, overlap};
 
 /// The byte order of two names. The commonest name is empty, and glibc's `memcmp` for AVX-512 is very slow on that.
@@ -42,12 +43,7 @@ type NewParts = SmallVec<[(usize, Part); 1]>;
 
 /// Moves an index on to where a part is or belongs among sorted ones. The nearer that is, the less it costs.
 pub(crate) fn seek<'a>(parts: &'a [Part], at: &mut usize, name: &[u8]) -> Option<&'a Part> {
-    let is_before = |part: &Part| compare_names(&part.name, name).is_lt();
-    let mut stride = 1;
-    while parts.get(*at + stride - 1).is_some_and(is_before) {
-        (*at, stride) = (*at + stride, stride * 2);
-    }
-    *at += parts[*at..parts.len().min(*at + stride - 1)].partition_point(is_before);
+    *at += gallop(&parts[*at..], |part| compare_names(&part.name, name).is_lt());
     parts.get(*at).filter(|part| compare_names(&part.name, name).is_eq())
 }
 

@@ -204,8 +204,12 @@ impl Knowledge {
         for (stretch, mine) in self.iter() {
             let mut entries = Vector::default();
             while let Some((_, theirs, _)) = gains.next_if(|(span, ..)| span.end <= stretch.end) {
-                // A vector is built anew for each change, so all the entries go in as one.
-                entries = entries.changed(mine.beyond(theirs).filter(|dot| !entries.has(*dot)));
+                if entries.is_empty() {
+                    entries = mine.lacked_by(theirs);
+                } else if entries != *mine {
+                    // A vector is built anew for each change, so all the entries go in as one.
+                    entries = entries.changed(mine.beyond(theirs).filter(|dot| !entries.has(*dot)));
+                }
             }
             (!entries.is_empty()).then(|| lacked.set(stretch.clone(), entries));
         }

@@ -1,6 +1,6 @@
 //! Planted bugs, which show that the checkers can fail, and probes, which show that rare paths ran.
 //!
-//! Without the `planted` feature both compile to nothing.
+//! A test can also plant the next release. Without the `planted` feature all of it compiles to nothing.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -61,6 +61,13 @@ thread_local! {
 #[inline]
 pub fn on(bug: Bug) -> bool {
     ENABLED && IN_THREAD.get().or(*IN_PROCESS) == Some(bug)
+}
+
+/// Whether this process stands in for the next release: one with a new protocol, message, field, command and stored form.
+pub fn is_next_release() -> bool {
+    static IS_PLANTED: LazyLock<bool> =
+        LazyLock::new(|| std::env::var("CELLMESH_PLANT").is_ok_and(|it| it == "next-release"));
+    ENABLED && *IS_PLANTED
 }
 
 /// Switches a bug on, or off, for the calling thread.

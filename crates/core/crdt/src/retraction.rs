@@ -43,7 +43,7 @@ impl Dot {
 
 impl Vector {
     fn retractions_beyond<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = (u64, u64)> + 'a {
-        self.beyond(other).filter(|dot| other.get(dot.actor) == 0).filter_map(Dot::retracted)
+        self.beyond(other).filter(|dot| dot.is_retraction() && other.get(dot.actor) == 0).filter_map(Dot::retracted)
     }
 
     /// Whether this has a retraction that the other lacks.

@@ -4,7 +4,7 @@ mod layers;
 
 use std::fmt;
 
-use itertools::{Either, Itertools};
+use itertools::Itertools;
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Serialize, Serializer};
 use smallvec::SmallVec;
@@ -146,9 +146,22 @@ impl Vector {
         self.0.reader()
     }
 
+    /// Those whose actors are [of this cell](Actor::is_of). No other is read.
+    pub fn dots_of(&self, cell: &CellId) -> impl Iterator<Item = Dot> + use<'_> {
+        let first = Actor(hash_of(cell) & !Actor::LATE_BIT).first_of_cell();
+        [first, Actor(first.0 | Actor::LATE_BIT)]
+            .into_iter()
+            .flat_map(|first| self.0.reader().skip_to(first).take_while(move |dot| dot.actor.first_of_cell() == first))
+    }
+
+    /// How many actors it names.
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
     /// Whether nothing has been seen.
     pub fn is_empty(&self) -> bool {
-        self.dots().next().is_none()
+        self.len() == 0
     }
 
     /// The actor's entry, or 0.
@@ -161,6 +174,21 @@ impl Vector {
         self.0.rank(actor)
     }
 
+    /// The same for actors that come in order, at about the cost of one.
+    pub fn ranks(&self) -> impl FnMut(Actor) -> usize {
+        let (mut unread, mut rank) = (self.0.reader(), 0);
+        move |actor| {
+            rank += unread.count_to(actor);
+            rank
+        }
+    }
+
+    /// Its entries for the actors that the other names.
+    #[must_use]
+    pub fn for_actors_of(&self, other: &Self) -> Self {
+        other.0.sought_in(&self.0).map(|(dot, sequence)| Dot { sequence, ..dot }).collect()
+    }
+
     /// Whether this write has been seen.
     pub fn has(&self, dot: Dot) -> bool {
         self.get(dot.actor) >= dot.sequence
@@ -168,16 +196,20 @@ impl Vector {
 
     /// Whether this vector has every dot of the other.
     pub fn covers(&self, other: &Self) -> bool {
-        self.0.is(&other.0) || self.0.covers(&other.0).unwrap_or_else(|| other.beyond(self).next().is_none())
+        self.0.is(&other.0) || (self.len() >= other.len() && other.beyond(self).next().is_none())
     }
 
     /// The entries that the other does not cover, in order of actor.
+    #[inline]
     pub fn beyond<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = Dot> + 'a {
-        if self.0.is_far_shorter_than(&other.0) {
-            return Either::Left(self.dots().filter(|dot| !other.has(*dot)));
-        }
-        let higher = self.differences(other).filter(|(_, mine, theirs)| mine > theirs);
-        Either::Right(higher.map(|(actor, sequence, _)| Dot { actor, sequence }))
+        self.0.beyond(&other.0)
+    }
+
+    /// The same as a vector. If that is all of this one, the two share their memory.
+    #[must_use]
+    pub fn lacked_by(&self, other: &Self) -> Self {
+        let lacked = SmallVec::<[Dot; 32]>::from_iter(self.beyond(other));
+        if lacked.len() == self.0.len() { self.clone() } else { Self(Dots::new(&lacked)) }
     }
 
     /// The dots that either has.
@@ -186,7 +218,8 @@ impl Vector {
         if let Some((higher, _)) = [(other, self), (self, other)].into_iter().find(|(one, other)| one.covers(other)) {
             return higher.clone();
         }
-        self.0.combined(&other.0, u64::max).map_or_else(|| self.changed(other.beyond(self)), Self)
+        let (short, long) = if self.0.is_far_shorter_than(&other.0) { (self, other) } else { (other, self) };
+        self.0.combined(&other.0, u64::max).map_or_else(|| long.changed(short.beyond(long)), Self)
     }
 
     /// The dots that both have.
@@ -195,9 +228,16 @@ impl Vector {
         if let Some((lower, _)) = [(self, other), (other, self)].into_iter().find(|(one, other)| other.covers(one)) {
             return lower.clone();
         }
+        if let Some(dots) = self.0.combined(&other.0, u64::min) {
+            return Self(dots);
+        }
+        let orders = [(self, other), (other, self)];
+        if let Some((short, long)) = orders.into_iter().find(|(one, other)| one.0.is_far_shorter_than(&other.0)) {
+            let lower = short.0.sought_in(&long.0).filter(|(dot, theirs)| dot.sequence > *theirs);
+            return short.changed(lower.map(|(dot, sequence)| Dot { sequence, ..dot }));
+        }
         let lower = self.differences(other).filter(|(_, mine, theirs)| mine > theirs);
-        let lowered = || self.changed(lower.map(|(actor, _, sequence)| Dot { actor, sequence }));
-        self.0.combined(&other.0, u64::min).map_or_else(lowered, Self)
+        self.changed(lower.map(|(actor, _, sequence)| Dot { actor, sequence }))
     }
 
     /// This vector, raised to cover one more dot.
@@ -223,11 +263,19 @@ impl Vector {
 
     /// The first of these vectors that differs from this one in the fewest entries, with its place among them.
     pub fn closest<'a>(&self, others: impl IntoIterator<Item = &'a Self>) -> (usize, &'a Self) {
-        let (mut closest, mut fewest) = (None, usize::MAX);
-        for (index, other) in others.into_iter().enumerate() {
-            let count = self.differences(other).take(fewest).count();
-            if count < fewest {
-                (closest, fewest) = (Some((index, other)), count);
+        // Two vectors differ in no fewer entries than their lengths do.
+        let bounded =
+            others.into_iter().enumerate().map(|(index, other)| ((self.len().abs_diff(other.len()), index), other));
+        let mut bounded = SmallVec::<[_; 8]>::from_iter(bounded);
+        bounded.sort_unstable_by_key(|(bound, _)| *bound);
+        let (mut closest, mut fewest) = (None, (usize::MAX - 1, 0));
+        for (bound @ (_, index), other) in bounded {
+            if bound >= fewest {
+                break;
+            }
+            let count = self.differences(other).take(fewest.0 + usize::from(index < fewest.1)).count();
+            if (count, index) < fewest {
+                (closest, fewest) = (Some((index, other)), (count, index));
             }
         }
         closest.expect("there is a vector to compare with")
@@ -255,9 +303,11 @@ impl Serialize for Vector {
 impl From<Vec<Dot>> for Vector {
     /// The least vector that has all these dots, in whatever order they come.
     fn from(mut dots: Vec<Dot>) -> Self {
+        if !dots.is_sorted_by(|one, next| one.actor < next.actor) {
+            dots.sort_unstable_by_key(|dot| (dot.actor, std::cmp::Reverse(dot.sequence)));
+            dots.dedup_by_key(|dot| dot.actor);
+        }
         dots.retain(|dot| dot.sequence > 0);
-        dots.sort_unstable_by_key(|dot| (dot.actor, std::cmp::Reverse(dot.sequence)));
-        dots.dedup_by_key(|dot| dot.actor);
         Self(Dots::new(&dots))
     }
 }

@@ -23,6 +23,8 @@ pub struct Config {
     pub credit_bytes: usize,
     /// A giver that sends nothing for this long loses its piece to another, and is not asked for as long again.
     pub patience: Duration,
+    /// A piece that has taken this long, and needs as long again, may go to an idle giver that is much faster.
+    pub takeover_time: Duration,
     /// How soon to look again when the store is behind, or other givers have all the turns.
     pub retry: Duration,
 }
@@ -39,6 +41,7 @@ impl Default for Config {
             pieces_at_once: 3,
             credit_bytes: 8 << 20,
             patience: Duration::from_secs(10),
+            takeover_time: Duration::from_secs(2),
             retry: Duration::from_millis(50),
         }
     }

@@ -53,8 +53,10 @@ impl Giver {
         replica: &Replica,
         now: Duration,
     ) -> Result<Step, Malformed> {
-        if let Some((job, request)) = request {
-            self.answer = Some(self.begin(job, request, replica, now)?);
+        match request {
+            Some((_, ToGiver::Stop)) => self.answer = None,
+            Some((job, request)) => self.answer = Some(self.begin(job, request, replica, now)?),
+            None => {}
         }
         let mut step = Step::default();
         let Some(answer) = &mut self.answer else { return Ok(step) };

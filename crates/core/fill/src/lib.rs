@@ -11,6 +11,8 @@ mod config;
 mod giver;
 mod link;
 mod plan;
+#[cfg(test)]
+mod samples;
 mod taker;
 mod wire;
 

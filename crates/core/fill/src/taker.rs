@@ -6,7 +6,7 @@ use std::time::Duration;
 use cellmesh_crdt::{Border, Now, Spans, probe};
 use cellmesh_replica::{Positions, Refusal, Replica, RowSink, SinkError};
 
-use crate::plan::{Piece, Surveyed, Task, Ticket, Turn};
+use crate::plan::{Pace, Piece, State, Surveyed, Task, Ticket, Turn};
 use crate::wire::{self, Ending, Job, Message, ToGiver, ToTaker};
 use crate::{Fills, Malformed, Step};
 
@@ -14,6 +14,11 @@ pub(crate) struct Taker {
     fills: Arc<Fills>,
     job: Job,
     work: Option<(Ticket, Work)>,
+    /// When that was begun, and how much has come of it.
+    began_at: Duration,
+    come_bytes: u64,
+    /// That of the giver's latest piece.
+    pace: Pace,
     heard_at: Duration,
     rests_until: Duration,
 }
@@ -59,7 +64,8 @@ fn malformed(what: &str) -> Failure {
 
 impl Taker {
     pub fn new(fills: Arc<Fills>) -> Self {
-        Self { fills, job: 0, work: None, heard_at: Duration::ZERO, rests_until: Duration::ZERO }
+        let (began_at, pace, heard_at, rests_until) = Default::default();
+        Self { fills, job: 0, work: None, began_at, come_bytes: 0, pace, heard_at, rests_until }
     }
 
     pub fn give_back(&mut self, replica: &Replica) {
@@ -77,6 +83,7 @@ impl Taker {
         if offered.is_empty() {
             self.give_back(replica);
         }
+        self.note_progress(now.uptime, &mut step);
         let has_answer = answer.is_some();
         let answer = answer.filter(|(job, ..)| *job == self.job);
         if let Some((ticket, work)) = self.work.take_if(|(_, it)| answer.is_some() || matches!(it, Work::Ingesting(..)))
@@ -85,6 +92,7 @@ impl Taker {
             let progress = advance(work, answer, replica, now, &mut step);
             let mut plan = self.fills.plan.lock();
             plan.bytes_taken += bytes.unwrap_or(0) as u64;
+            self.come_bytes += bytes.unwrap_or(0) as u64;
             self.heard_at = Duration::MAX;
             step.has_released = !matches!(progress, Ok(Progress::GoesOn(_)));
             match progress {
@@ -117,10 +125,24 @@ impl Taker {
         Ok(step)
     }
 
+    /// Tells the plan how far a piece is, and gives up one that has been taken over. It comes before each ingestion.
+    fn note_progress(&mut self, now: Duration, step: &mut Step) {
+        let (ticket, state) = match self.work {
+            None | Some((_, Work::Surveying(_))) => return,
+            Some((ticket, Work::Ingesting(..))) => (ticket, State::Whole),
+            Some((ticket, _)) => (ticket, State::Coming { since: self.began_at, bytes: self.come_bytes }),
+        };
+        self.pace = Pace { bytes: self.come_bytes, time: now.saturating_sub(self.began_at) };
+        if self.fills.plan.lock().state_of(ticket).map(|planned| *planned = state).is_none() {
+            (self.job, self.work) = (self.job + 1, None);
+            step.messages.push(self.request(ToGiver::Stop));
+        }
+    }
+
     /// Returns when to poll again.
     fn take_up(&mut self, offered: &Spans, replica: &Replica, now: Duration, step: &mut Step) -> Option<Duration> {
         let config = self.fills.config;
-        let (ticket, task) = match self.fills.plan.lock().take_up(offered, &config, replica) {
+        let (ticket, task) = match self.fills.plan.lock().take_up(offered, self.pace, &config, replica, now) {
             Turn::Now(ticket, task) => (ticket, task),
             Turn::Later => return Some(now + config.retry),
             Turn::Never => return None,
@@ -141,6 +163,7 @@ impl Taker {
             }
         };
         (self.job, self.work, self.heard_at) = (self.job + 1, Some((ticket, work)), now);
+        (self.began_at, self.come_bytes) = (now, 0);
         step.messages.push(self.request(request));
         Some(now + config.patience)
     }

@@ -36,6 +36,8 @@ pub(crate) enum ToGiver {
     },
     /// You may send this much more.
     Credit(usize),
+    /// Another giver has taken the piece over.
+    Stop,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -33,14 +33,14 @@ pub trait Work: Serialize + DeserializeOwned {
     /// The key whose leader must run it, if any.
     fn decided_at(&self) -> Option<Position>;
 
-    /// Lets any replica run it.
+    /// Lets another replica stand in for that leader.
     fn waive_leader(&mut self);
 
     /// Whether these bytes can be its reply.
     fn fits(&self, reply: &[u8]) -> bool;
 }
 
-/// A user, as a field cell shows one to the core.
+/// A user, as a cell shows one to a core cell.
 pub trait Login: Send + Sync {
     /// Tells it from the cell's other users.
     fn index(&self) -> u16;
@@ -52,6 +52,11 @@ pub trait Login: Send + Sync {
 
     /// What proves it.
     fn credentials(&self) -> Blob;
+
+    /// What a core cell shows in its place, if anything. That needs no proof.
+    fn as_vouched(&self) -> Option<&dyn Login> {
+        None
+    }
 }
 
 /// Says which of a connection's jobs an outcome belongs to.

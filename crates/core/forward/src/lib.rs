@@ -22,6 +22,9 @@ mod asking;
 mod config;
 mod job;
 mod lists;
+mod repeats;
+#[cfg(test)]
+mod samples;
 mod serving;
 mod succession;
 mod table;
@@ -33,6 +36,7 @@ pub use asking::{
 pub use config::Config;
 pub use job::{Failure, Goal, Job, Login, Outcome, Ticket, Work, Written, decode_value};
 pub use lists::{decode_metered, metered_list};
+pub use repeats::{KeptChunks, SentChunks};
 pub use serving::{Asked, Batch, Batches, Inbox, Outbox};
 pub use succession::{succession_at, successions};
 pub use table::Table;

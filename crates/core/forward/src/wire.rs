@@ -43,6 +43,8 @@ pub enum Direction {
     Asks(usize),
     /// Answers to this cell's requests.
     Answers,
+    /// The same, to be [restored](crate::KeptChunks) first.
+    ShortenedAnswers,
 }
 
 /// A peer broke the protocol. The link must be closed.
@@ -74,6 +76,7 @@ impl Direction {
         match message {
             [VERSION, 0, stream, ..] if usize::from(*stream) < STREAMS => Ok(Self::Asks(usize::from(*stream))),
             [VERSION, 1, 0, ..] => Ok(Self::Answers),
+            [VERSION, 2, 0, ..] => Ok(Self::ShortenedAnswers),
             _ => Err(WireError::Header),
         }
     }
@@ -118,6 +121,8 @@ pub struct Run<W> {
     pub(crate) flight: u32,
     /// Whether it may be held, or is refused unless it can run at once.
     pub may_wait: bool,
+    /// Whether its cell takes the replica's disk to be writable, and so has looked for no other.
+    pub expects_writable: bool,
     /// For a write, how many milliseconds longer than its message's lease it may take to start.
     pub(crate) grace_ms: Option<u16>,
     /// For how many milliseconds after it has arrived its answer is still of use.
@@ -199,6 +204,8 @@ pub enum Answer {
     Overloaded,
     /// The answer to a probe.
     Probed(Sight),
+    /// It did not run, because the disk takes no writes, and may be sent again.
+    Unwritable,
 }
 
 /// A replica's state for one range.
@@ -212,6 +219,28 @@ pub struct Sight {
     pub known: Knowledge,
     /// What it lacks, and can fetch for any one key.
     pub fetchable: Knowledge,
+}
+
+/// An item of a shortened message.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Part<'a> {
+    /// The chunks before this number will not be named again.
+    ForgetBefore(u64),
+    /// A chunk, which gets the next number.
+    New(&'a [u8]),
+    Kept {
+        first: u64,
+        count: u64,
+    },
+    Unkept(&'a [u8]),
+}
+
+pub(crate) fn shortened(parts: &[Part]) -> Vec<u8> {
+    postcard::to_extend(parts, vec![VERSION, 2, 0]).expect("a vector takes any bytes")
+}
+
+pub(crate) fn read_parts(message: &[u8]) -> Result<Vec<Part<'_>>, WireError> {
+    Ok(postcard::from_bytes(message.get(HEADER_BYTES..).ok_or(WireError::Header)?)?)
 }
 
 /// Makes it a message of asks, if it is still empty.

@@ -60,8 +60,7 @@ impl Map {
             Change::Admit(cell) => self.admit_and_list(cell)?,
             Change::RecoverAt { slot, heir, gone } => self.recover_at(*slot, heir, gone)?,
             Change::Recover(slot) => self.recover(*slot)?,
-            Change::Priority(stretch, 0) => self.policy_mut().priorities.remove(stretch.span()),
-            Change::Priority(stretch, priority) => self.policy_mut().priorities.insert(stretch.span(), *priority),
+            Change::Priority(stretch, priority) => self.set_priority(*stretch, *priority),
             Change::Balance(on) => self.policy_mut().balancing = *on,
             Change::Outlive(seen) => self.outlive(*seen),
             Change::Each(changes) => {

@@ -86,7 +86,7 @@ pub struct Range {
     pub rounds: Rounds,
     pub(crate) history: History,
     /// The version that last changed anything here.
-    pub(crate) changed: Version,
+    pub changed: Version,
     /// The version that last changed its borders or removed a member: older cells need the whole list.
     pub(crate) rebuilt: Version,
     pub(crate) members: Members,

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cellmesh_crdt::{Blob, CellId};
+use cellmesh_crdt::{Blob, CellId, protocol};
 use serde::{Deserialize, Serialize};
 
 use crate::{Map, Refusal, Version};
@@ -103,9 +103,14 @@ impl Settings {
         self.put(format!("{OLDEST_KEY_PREFIX}{cell}"), Setting { revision, value: Some(issued.to_be_bytes().into()) });
     }
 
-    /// The latest link protocol that an operator has finished an upgrade to. No cell may use what a later one brings.
+    /// The protocol that the cluster began with, or has finished an upgrade to. There is none after an upgrade from 0.5.
     pub fn finished_protocol(&self) -> Option<u8> {
         self.value(FINISHED_PROTOCOL)?.first().copied()
+    }
+
+    /// The protocol that cells keep to. None may store or pass on what a later one brings.
+    pub fn protocol_in_force(&self) -> u8 {
+        self.finished_protocol().unwrap_or(0).clamp(protocol::OLDEST, protocol::latest())
     }
 
     /// Finishes an upgrade.
@@ -143,6 +148,15 @@ impl Map {
     pub fn settings(&self) -> Settings {
         let entries = self.policy.settings.iter().map(|(name, (_, setting))| (name.clone(), setting.clone()));
         Settings(Arc::new(entries.collect()))
+    }
+
+    /// Makes it the first map of a new cluster, which has no upgrade to finish.
+    #[must_use]
+    pub fn finished(mut self) -> Self {
+        let mut settings = Settings::default();
+        settings.set_finished_protocol(protocol::latest(), 0);
+        self.join_settings(&settings);
+        self
     }
 
     pub(crate) fn edit_settings(&mut self, seen: &Settings, edits: &Settings) -> Result<(), Refusal> {

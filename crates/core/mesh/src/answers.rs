@@ -24,6 +24,9 @@ pub(crate) fn answer_questions(catch_up: &CatchUp, marks: &Marks, local: &mut Lo
         let mut questions = std::mem::take(&mut local.peer_mut(&cell).questions);
         let (mut goals, mut confirmed) = (Bundle::default(), Knowledge::default());
         questions.retain(|_, (question, told)| {
+            if local.is_paused_with(&cell, &question.claim.stretch.span()) {
+                return true;
+            }
             let Some(footing) = footing(question, &cell, &map, saved_version, catch_up, local) else { return true };
             if told.replace(footing.clone()).as_ref() != Some(&footing) {
                 let span = question.claim.stretch.span();
@@ -33,6 +36,12 @@ pub(crate) fn answer_questions(catch_up: &CatchUp, marks: &Marks, local: &mut Lo
             (footing.depth, footing.vouches) != (Footing::SOUND, question.needs_vouch)
         });
         local.peer_mut(&cell).questions = questions;
+        if !local.is_core() {
+            local
+                .peer_mut(&cell)
+                .answered
+                .extend(goals.items.iter().map(|(question, _)| question.claim.stretch.span()));
+        }
         if !goals.items.is_empty() {
             // Whether a word vouches depends on the map.
             let is_to_core = local.peers[&cell].tier == Tier::Core;

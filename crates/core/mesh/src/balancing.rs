@@ -93,7 +93,7 @@ impl Balancing {
         self.missing = absent.map(|cell| (cell.clone(), self.missing.get(cell).copied().unwrap_or(now))).collect();
         let lost = self.missing.iter().filter(|(_, since)| now >= **since + local.config.lost_after);
         let lost = lost.map(|(cell, _)| cell.clone()).collect();
-        let merging = fleet.cells.iter().filter(|(_, contact)| contact.is_merging);
+        let merging = fleet.cells.iter().filter(|(_, contact)| contact.is_merging && !contact.is_at_quota());
         let merging = merging.map(|(cell, _)| cell.clone()).collect();
         let dark = fleet.cells.iter().filter(|(_, contact)| !contact.is_linked).filter_map(|(cell, contact)| {
             Some((cell.clone(), Duration::from_millis(local.now.unix_ms.saturating_sub(contact.heard_ms?))))

@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Now, Tier, probe};
 use itertools::Itertools;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use crate::kept_time::KeptTime;
 use crate::local::Local;
 use crate::message::Message;
+pub(crate) use crate::wire::parts::Reading;
 
 /// A clock that is off by less is trusted. An answer that took longer is asked for again, so it errs by half at most.
 const TOLERANCE_MS: u64 = 4000;
@@ -23,14 +24,6 @@ const EARLIEST_UNIX_MS: Origin = 1_767_225_600_000;
 
 /// A clock's reading less this cell's uptime. It stays the same while both run on.
 pub(crate) type Origin = i64;
-
-/// What a core cell says of the time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Reading {
-    own_ms: u64,
-    /// The time that it goes by, unless too few core cells have confirmed that.
-    agreed_ms: Option<u64>,
-}
 
 /// What a cell's time rests on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]

@@ -24,12 +24,6 @@ pub struct Config {
     pub core_catch_up: Duration,
     /// The same for a field cell, whose backlog may take hours and whose clients have no other cell.
     pub field_catch_up: Duration,
-    /// Ranges with up to this many homes have their commits shipped between those. Beyond five, windows cost less.
-    ///
-    /// Shipping gains that a frozen home strands fewer writes: one storm refused 304 requests with it, and 6,579 without. It is off
-    /// because it saved no processor time, and a starved home then falls behind without slowing its writers. Turn it on once
-    /// writers stop shipping to a home that is behind. See journal/shipping-the-log.md.
-    pub shipping_homes_max: usize,
     /// The least time between two marks of a disk's progress.
     pub mark_period: Duration,
     /// While only data flows, how often the mesh looks at all its duties.
@@ -74,7 +68,6 @@ impl Default for Config {
             return_delay: Duration::from_secs(5),
             core_catch_up: Duration::from_secs(10),
             field_catch_up: Duration::from_secs(2),
-            shipping_homes_max: 0,
             mark_period: Duration::from_secs(1),
             review_period: Duration::from_secs(1),
             push_gap_per_cell: Duration::from_millis(2),

@@ -9,12 +9,13 @@ use std::time::Duration;
 use cellmesh_crdt::{CellId, Tier};
 use cellmesh_map::{Map, Range};
 use itertools::Itertools;
-use serde::{Deserialize, Serialize};
 
 use crate::Effect;
 use crate::local::Local;
 use crate::peers::Peer;
 use crate::relays::Apart;
+use crate::wire::parts::Route;
+pub(crate) use crate::wire::parts::Search;
 
 /// Most homes that are missing have answered a dial by then.
 const SEEK_AFTER: Duration = Duration::from_secs(1);
@@ -24,23 +25,8 @@ const WIDEN_AFTER: Duration = Duration::from_secs(5);
 
 const CARRIERS_MAX: usize = 4;
 
-/// The cells that carry a link, from its dialer on.
-type Route = Vec<CellId>;
-
 /// For each neighbour, the homes of the ranges that it does not keep, and that no other neighbour brings.
 pub(crate) type Stranded = BTreeMap<CellId, BTreeSet<CellId>>;
-
-/// What a cell tells one peer.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Search {
-    /// The homes that it seeks, each with the number of carriers that come before the peer.
-    sought: BTreeMap<CellId, usize>,
-    /// Of those that the peer seeks: the rest of the route to each that it has found, and the others that it has failed to dial.
-    found: BTreeMap<CellId, Route>,
-    missed: BTreeSet<CellId>,
-    /// Whether this link is carried itself, which only its dialer can tell.
-    is_carried: bool,
-}
 
 #[derive(Default)]
 pub(crate) struct Detours {
@@ -152,8 +138,8 @@ pub(crate) fn may_find_home(range: &Range, local: &Local) -> bool {
 ///
 /// A field cell carries only for its neighbours, and not if its own line is rationed.
 fn asked_of(map: &Map, local: &Local) -> BTreeMap<CellId, usize> {
-    let carries_for =
-        |peer: &Peer| local.is_core() || (peer.tier == Tier::Field && local.identity.spec.sync_limit.is_none());
+    let is_rationed = local.identity.spec.sync_limit.is_some() || local.limits.is_metered();
+    let carries_for = |peer: &Peer| local.is_core() || (peer.tier == Tier::Field && !is_rationed);
     let askers = local.peers.iter().filter(|(cell, peer)| carries_for(peer) && local.may_sync(map, cell));
     let is_in_core = |home: &CellId| map.cell(home).is_some_and(|cell| cell.is_core() && !cell.is_retired());
     let sought = askers.flat_map(|(_, peer)| &peer.relay.heard.search.sought);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use cellmesh_crdt::{CellId, Spans, Tier};
+use cellmesh_crdt::{CellId, Spans, Tier, without};
 use cellmesh_map::Map;
 
 use crate::Effect;
@@ -37,8 +37,12 @@ pub(crate) fn plan(unserved: &Spans, map: Option<&Map>, told: &mut Offers, local
             }
         }
     }
+    let before = local.replica.reserved();
     local.replica.reserve_for_fills(&reserved);
-    let changed = local.peers.keys().filter(|cell| told.get(*cell) != offers.get(*cell));
+    // A link that has found nothing reserved looks again only when it is told.
+    let fresh = without(&local.replica.reserved(), &before);
+    let has_work = |cell: &CellId| offers.get(cell).is_some_and(|offered| fresh.iter().any(|it| offered.overlaps(it)));
+    let changed = local.peers.keys().filter(|cell| told.get(*cell) != offers.get(*cell) || has_work(cell));
     local.effects.extend(changed.map(|cell| Effect::Fill(cell.clone(), offers.get(cell).cloned())));
     *told = offers;
 }

@@ -16,18 +16,7 @@ use crate::local::Local;
 use crate::message::{Footing, Question};
 use crate::peers::Peer;
 use crate::reach::Reach;
-
-/// What a disk may lack, from least to most.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Doubt {
-    /// Only what came while the cell was down. It waits a short time at most.
-    #[default]
-    Stopped,
-    /// Anything, since it is a copy or is being filled.
-    Unproven,
-    /// What this cell once had, which may survive on a field cell alone.
-    Lost,
-}
+pub(crate) use crate::wire::parts::Doubt;
 
 /// How far an inquiry has come.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -250,7 +239,7 @@ impl Inquiry {
     pub fn may_yet_reach_adviser(&self, range: &Range, own: &Member, reach: &Reach, local: &mut Local) -> bool {
         let (patience, silence) = reach.dial_times(local);
         let has_home = range.active_homes().any(|home| self.asks(home));
-        if has_home && !own.home {
+        if (has_home && !own.home) || local.paused.overlaps(&range.span()) {
             return false;
         }
         if !has_home && (is_meeting_core(local) || reach.may_yet_meet_core(local)) {
@@ -322,7 +311,9 @@ impl Inquiry {
     /// already asks whoever else syncs the range with it, and a home that is not asks every replica.
     pub fn whom_to_ask(&self, map: &Map, range: &Range, own: &Member, tree: &Tree, local: &Local) -> Vec<CellId> {
         let (start, parent) = (range.span().start, tree.parents.get(&range.stretch.start));
-        let linked = || range.members().iter().filter(|member| local.is_trusted(map, &member.cell));
+        let is_linked =
+            |it: &&Member| local.is_trusted(map, &it.cell) && !local.is_paused_with(&it.cell, &range.span());
+        let linked = || range.members().iter().filter(is_linked);
         let is_guide = |member: &Member| member.is_active_home() && (own.home || parent == Some(&member.cell));
         let (has_guide, has_no_home) = (linked().any(is_guide), range.active_homes().next().is_none());
         let is_asked = |member: &&Member| {

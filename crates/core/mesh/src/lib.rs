@@ -6,6 +6,7 @@
 //! Each duty is a module with its own state. `mesh.rs` runs them in order and hands each the others that it needs, and
 //! `local.rs` has what they all work with.
 
+mod allowance;
 mod answers;
 mod attach;
 mod awaited;
@@ -37,18 +38,21 @@ mod reach;
 mod relays;
 mod retired;
 mod rounds;
+#[cfg(test)]
+mod samples;
 mod seal;
 mod settings;
 mod spread;
 mod stock;
 mod view;
 mod warrants;
+mod wire;
 
 pub use clock::TimeSource;
 pub use config::Config;
 pub use fleet::{
     Contact, Fate, Finding, Fleet, LinkBacklog, Loss, LostDisk, LostDisks, Objection, Program, Release, Row,
-    TransactionNotes, UNSENT_WRITES_KNOWN_AFTER, Versions,
+    TransactionNotes, UNSENT_WRITES_KNOWN_AFTER, Usage, Versions,
 };
 pub use kept_time::{Boot, TIME_SAVE_PERIOD, corrected_time_ms};
 pub use mesh::{Effect, Identity, Mesh};

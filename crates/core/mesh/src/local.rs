@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::{Actor, CellId, Now, Tier};
-use cellmesh_map::{Cell, Map, Member, Range, Status, Stretch, Version, generation_of};
+use cellmesh_crdt::{Actor, CellId, Now, Span, Spans, Tier};
+use cellmesh_map::{Cell, Limits, Map, Member, Range, Status, Stretch, Version, generation_of};
 use cellmesh_replica::{Replica, Signature};
 use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -43,6 +43,9 @@ pub(crate) struct Local {
     pub hearing: BTreeSet<CellId>,
     /// Whether any link has a backlog.
     pub has_backlog: bool,
+    /// What an operator has set for this cell, and the ranges that its links to the core do not carry for that.
+    pub limits: Limits,
+    pub paused: Spans,
     pub started_at: Duration,
     pub now: Now,
     pub wake_at: Option<Duration>,
@@ -69,6 +72,8 @@ impl Local {
             dials: Dials::default(),
             hearing: BTreeSet::new(),
             has_backlog: false,
+            limits: Limits::default(),
+            paused: Spans::new(),
             started_at: now.uptime,
             now,
             wake_at: Some(now.uptime),
@@ -82,6 +87,11 @@ impl Local {
     /// Whether the first dial to this cell has neither failed nor outlasted the patience.
     pub fn is_worth_waiting_for(&mut self, cell: &CellId, patience: Duration) -> bool {
         self.dials.deadline(cell, patience, self.now.uptime).is_some_and(|deadline| !self.has_passed(deadline))
+    }
+
+    /// Whether this cell's daily quota keeps some of the span off its link to that one.
+    pub fn is_paused_with(&self, cell: &CellId, span: &Span) -> bool {
+        self.paused.overlaps(span) && self.peers.get(cell).is_some_and(|peer| peer.tier == Tier::Core)
     }
 
     /// The linked cells that are a step nearer to the voters, or are voters.

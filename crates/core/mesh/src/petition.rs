@@ -3,26 +3,14 @@
 //! A petition names no cell, and holds no other change, so it cannot speak for another or nest without end.
 
 use cellmesh_crdt::{CellId, HASH_SLOTS, Position, Tier};
-use cellmesh_map::{CellSpec, Change, Claim, DiskId, Map, Stretch, Version};
+use cellmesh_map::{CellSpec, Change, Claim, Map, Stretch};
 use itertools::Itertools;
-use serde::{Deserialize, Serialize};
 
 use crate::Proof;
+pub(crate) use crate::wire::parts::Petition;
 
 /// Room for a cell's zone, address and a few hundred neighbours. Every cell keeps a copy.
 const SPEC_BYTES_MAX: usize = 8 << 10;
-
-/// Each variant stands for the [`Change`] of the same name.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Petition {
-    Announce { spec: CellSpec, disk: DiskId, replaces: Version, permit: Vec<u8> },
-    Activate(Vec<Claim>),
-    Rejoin(Vec<Claim>),
-    Remove(Vec<Claim>),
-    Relist(Vec<Claim>),
-    Pin(Vec<u16>),
-    Restored(Vec<Claim>),
-}
 
 impl Petition {
     /// The change for the cell with this certificate, cut down to what concerns that cell, unless it is far too long.

@@ -4,21 +4,21 @@
 
 mod tree;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use cellmesh_crdt::{CellId, Spans, Tier};
+use cellmesh_crdt::{CellId, Tier};
 use cellmesh_map::{Map, Member, Range, Status, generation_of};
 use cellmesh_replica::Lsn;
 use cellmesh_sync::Flow;
 use itertools::Itertools;
-use serde::{Deserialize, Serialize};
 
 pub(crate) use self::tree::HomeTree;
-use crate::detours::{Detours, Search};
+use crate::detours::Detours;
 use crate::handover::strays;
 use crate::local::Local;
 use crate::message::Message;
+pub(crate) use crate::wire::parts::{Apart, Standing};
 
 /// A slow link counts as such for this much longer, since trouble comes in waves.
 const CALM_AFTER: Duration = Duration::from_secs(2);
@@ -30,23 +30,8 @@ const SYNC_TIME_MAX: Duration = Duration::from_secs(4);
 const TRIAL: Duration = Duration::from_secs(6);
 const REST: Duration = Duration::from_secs(30);
 
-/// The homes that a cell exchanges no writes with, each with the ranges where that is so.
-pub(crate) type Apart = BTreeMap<CellId, Spans>;
-
-/// What keeps a cell from passing writes on.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Standing {
-    /// Whether its disk takes no merges.
-    pub is_blocked: bool,
-    /// For core cells: those of its links to other homes that are not sound. One that is missing is stuck.
-    flows: BTreeMap<CellId, Flow>,
-    /// For field cells.
-    apart: Apart,
-    /// The [detours](crate::detours) that it needs, and those that it can offer.
-    pub search: Search,
-    /// For core cells: where it may have data that the peer's map does not list it for.
-    pub unlisted: Spans,
-}
+/// A home with this many slow links is most likely short of time itself, and one more would only add to its work.
+const SLOW_LINKS_MAX: usize = 2;
 
 impl Standing {
     pub fn is_apart(&self, home: &CellId, range: &Range) -> bool {
@@ -136,19 +121,26 @@ impl Relays {
     /// That home is in turn joined to each of them, by the same rule. So no two homes that are linked stay apart.
     pub fn is_relayed<'a>(
         &self,
-        mut hubs: impl Iterator<Item = &'a Member>,
-        own: &Member,
-        other: &Member,
+        hubs: impl Iterator<Item = &'a Member>,
+        [own, other]: [&Member; 2],
+        range: &Range,
         local: &Local,
     ) -> bool {
+        let mut best = Flow::Stuck;
+        for hub in hubs.filter(|hub| self.standing(&hub.cell, local).is_some_and(|standing| !standing.is_blocked)) {
+            best = best.min(self.flow(&hub.cell, &own.cell, local).max(self.flow(&hub.cell, &other.cell, local)));
+            if best == Flow::Sound {
+                return true;
+            }
+        }
         // A home that is being filled, or is handing over, is slow over any link.
         let minds_slowness = own.status == Status::Active && other.status == Status::Active;
         let is_resting = local.now.uptime < local.peers[&other.cell].relay.rests_until;
-        let worst = if minds_slowness && !is_resting { Flow::Sound } else { Flow::Slow };
-        hubs.any(|hub| {
-            self.standing(&hub.cell, local).is_some_and(|standing| !standing.is_blocked)
-                && [own, other].iter().all(|end| self.flow(&hub.cell, &end.cell, local) <= worst)
-        })
+        let is_slow_itself = |end: &Member| {
+            let thirds = range.active_homes().filter(|home| ![&own.cell, &other.cell].contains(home));
+            thirds.filter(|home| self.flow(&end.cell, home, local) == Flow::Slow).count() >= SLOW_LINKS_MAX
+        };
+        best == Flow::Slow && (!minds_slowness || is_resting || is_slow_itself(own) || is_slow_itself(other))
     }
 
     /// The active homes that this one's writes do not reach, even through others.

@@ -8,7 +8,8 @@ use std::fmt;
 use cellmesh_map::{CellSpec, Map};
 use ring::hmac;
 use ring::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
-use serde::{Deserialize, Serialize};
+
+pub(crate) use crate::wire::parts::Seal;
 
 /// What a cell's folder gives it to convince other cells.
 #[derive(Clone)]
@@ -23,13 +24,6 @@ impl fmt::Debug for Proof {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("..")
     }
-}
-
-/// The core's signature of one map.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Seal {
-    key: Vec<u8>,
-    signature: Vec<u8>,
 }
 
 impl Proof {

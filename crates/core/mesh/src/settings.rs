@@ -7,25 +7,18 @@ use std::collections::BTreeMap;
 
 use cellmesh_crdt::{CellId, Tier, probe};
 use cellmesh_map::{Change, Map, Revision, Settings, Version};
-use cellmesh_replica::{Keys, Lsn, Note, Replica, Signature};
-use serde::{Deserialize, Serialize};
+use cellmesh_replica::{Keys, Lsn, Note, Replica};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::local::Local;
 use crate::notebook::{encode, read};
+pub(crate) use crate::wire::settings::{Message, Signed, Summary};
 use crate::{NotebookError, message};
 
 const NOTE: &str = "mesh/settings";
 
 /// Keeps these signatures apart from all else that a cell's key signs.
 const PURPOSE: &str = "cellmesh settings 1";
-
-/// A whole table, with the signature of a core cell that had it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Signed {
-    settings: Settings,
-    signature: Signature,
-}
 
 impl Signed {
     pub fn settings(&self) -> &Settings {
@@ -43,25 +36,11 @@ impl Signed {
     }
 }
 
-/// Tells tables apart.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Summary {
-    revision: Revision,
-    digest: u64,
-}
-
 impl Summary {
     fn of(settings: &Settings) -> Self {
         let digest = if settings.is_empty() { 0 } else { xxh3_64(&encode(settings)) };
         Self { revision: settings.revision(), digest }
     }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Message {
-    /// The sender can show this table. Until it says so, it has none.
-    Have(Summary),
-    Show(Signed),
 }
 
 /// What has been said on one link.
@@ -109,6 +88,7 @@ pub(crate) struct KnownSettings {
 impl KnownSettings {
     pub fn open(replica: &Replica) -> Result<Self, NotebookError> {
         let (joined, signed): (Settings, _) = read(replica, NOTE)?.unwrap_or_default();
+        set_quotas(&joined, replica);
         Ok(Self { in_force: joined.clone(), revision: joined.revision(), joined, signed, ..Self::default() })
     }
 
@@ -232,7 +212,10 @@ impl KnownSettings {
             Saving::Logged(_) if replica.health().is_ok() => return,
             Saving::Logged(_) | Saving::Due | Saving::Refused => Saving::Refused,
         };
-        (self.in_force, self.revision) = (self.joined.clone(), self.joined.revision());
+        if std::mem::replace(&mut self.in_force, self.joined.clone()) != self.joined {
+            self.revision = self.joined.revision();
+            set_quotas(&self.joined, replica);
+        }
     }
 
     pub fn watches_replica(&self) -> bool {
@@ -244,4 +227,9 @@ impl KnownSettings {
         (self.is_beyond_map && !map.settings().covers(&self.joined))
             .then(|| Change::RecallSettings(self.joined.clone()))
     }
+}
+
+fn set_quotas(settings: &Settings, replica: &Replica) {
+    let settings = settings.clone();
+    replica.set_knowledge_quotas(Box::new(move |cell| settings.limits(cell).knowledge_entries));
 }

@@ -9,10 +9,11 @@ use std::collections::BTreeMap;
 
 use cellmesh_crdt::{CellId, Position};
 use cellmesh_map::{LARGE_TAG_HOLDERS_MAX, MERGE_COST, Map, Range, Stretch, Version};
+use itertools::Itertools;
 
 use crate::relays::HomeTree;
 
-use crate::view::{is_far, ranked_homes};
+use crate::view::{affinity, is_far, ranked_homes};
 
 /// A cell changes home only if its old one would still have this many times the work of the new one. So few change
 /// when the map changes.
@@ -54,6 +55,7 @@ struct Seat<'a> {
 
 fn plan(map: &Map) -> Vec<Seat<'_>> {
     let (mut work, mut seats) = (BTreeMap::<&CellId, f64>::new(), Vec::new());
+    let has_zones = map.cells().any(|cell| cell.spec.zone.is_some());
     for range in map.ranges() {
         let holders = Vec::from_iter(range.members().iter().filter(|member| !member.home).map(|member| &member.cell));
         let tag = Stretch::from(range.stretch.start.tag_range());
@@ -68,10 +70,8 @@ fn plan(map: &Map) -> Vec<Seat<'_>> {
             *work.entry(&home.cell).or_default() += writes * (MERGE_COST + relayed);
         }
         for holder in holders.iter().copied() {
-            let Some(hashed) = ranked_homes(map, range, holder).into_iter().next() else { continue };
-            let is_as_near = |home: &&CellId| is_far(map, holder, home) == is_far(map, holder, &hashed);
-            let choices = Vec::from_iter(range.active_homes().filter(is_as_near));
-            let home = *choices.iter().find(|home| ***home == hashed).expect("a home is as near as itself");
+            let choices = range.active_homes().min_set_by_key(|home| has_zones && is_far(map, holder, home));
+            let Some(&home) = choices.iter().min_by_key(|home| affinity(holder, home)) else { continue };
             *work.entry(home).or_default() += writes;
             // A sole holder downloads little, so its move would not be worth a new link.
             if holders.len() > 1 {

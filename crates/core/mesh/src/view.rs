@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cellmesh_crdt::{Border, CellId, Position, Spans};
-use cellmesh_map::{Map, Range, Refusal, Settings};
+use cellmesh_map::{Map, Range, Settings};
 use itertools::Itertools;
-use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{LostDisks, Objection, Proofs, RoundStatus, TimeSource};
+pub use crate::wire::parts::ProposalError;
+use crate::{LostDisks, Proofs, RoundStatus, TimeSource};
 
 /// The routing view. A new one is published whenever any part of it changes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -25,6 +25,12 @@ pub struct View {
     /// What it has data for, and will serve once the check at start has passed. That takes seconds at most, unless
     /// its disk proves to be an old one.
     pub loading: Spans,
+    /// What its links to the core do not carry, since it has reached its daily quota. Always whole map ranges.
+    pub paused: Spans,
+    /// Whether it has reached that.
+    pub is_at_quota: bool,
+    /// Added to what those links have carried in this run, it gives what they have today.
+    pub day_offset_bytes: i64,
     /// The cells of this cluster that it has a link to.
     pub linked: BTreeSet<CellId>,
     /// Whether it serves all that it holds, the map knows so, and all of it is linked to another home.
@@ -63,6 +69,9 @@ impl View {
             settings: Settings::default(),
             served,
             loading,
+            paused: Spans::new(),
+            is_at_quota: false,
+            day_offset_bytes: 0,
             linked,
             attached: false,
             is_retired: false,
@@ -82,6 +91,11 @@ impl View {
     /// Whether this cell answers for the position from its own disk.
     pub fn serves(&self, position: Position) -> bool {
         self.served.contains(&Border::before(position))
+    }
+
+    /// Whether published messages stay off its links to the core. They count as a range of priority 0.
+    pub fn pauses_messages(&self) -> bool {
+        self.is_at_quota && self.settings.limits(&self.cell).min_priority.is_none_or(|least| least > 0)
     }
 
     /// The other cells that the position can be forwarded to, best first, linked or not.
@@ -127,18 +141,4 @@ pub(crate) fn is_far(map: &Map, cell: &CellId, other: &CellId) -> bool {
 /// A fixed random order of the other cells, different for each cell.
 pub(crate) fn affinity(cell: &CellId, other: &CellId) -> u64 {
     xxh3_64_with_seed(other.as_str().as_bytes(), xxh3_64(cell.as_str().as_bytes()))
-}
-
-/// Why a proposed change is not known to be in the map.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum ProposalError {
-    /// The map refused it.
-    #[error(transparent)]
-    Refused(#[from] Refusal),
-    /// It would lose saved writes, and was not proposed.
-    #[error(transparent)]
-    Unsafe(#[from] Objection),
-    /// No answer came in time. The change may still take effect.
-    #[error("no majority of the map's voters answered; the change may or may not take effect")]
-    NoMajority,
 }

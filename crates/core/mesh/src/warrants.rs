@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Tier, probe};
 use cellmesh_map::{Cell, Version};
-use cellmesh_replica::{Replica, Signature};
-use serde::{Deserialize, Serialize};
+use cellmesh_replica::Replica;
 
 use crate::local::Local;
 use crate::message;
 use crate::notebook::{NotebookError, encode, read, write};
+pub(crate) use crate::wire::warrants::{Message, Warrant};
 
 const NOTE: &str = "mesh/warrants";
 
@@ -23,23 +23,8 @@ const PURPOSE: &str = "cellmesh warrant 1";
 /// A cell keeps those of several signers, since whoever asks may know a signer as retired too.
 const KEPT_MAX: usize = 5;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Warrant {
-    version: Version,
-    signature: Signature,
-}
-
 fn signed_bytes(cell: &CellId, version: Version) -> Vec<u8> {
     encode(&(PURPOSE, cell, version))
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Message {
-    /// For the receiver to keep.
-    Give(Warrant),
-    /// The sender knows the receiver as retired.
-    Ask,
-    Show(Vec<Warrant>),
 }
 
 #[derive(Default)]

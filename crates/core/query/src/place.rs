@@ -2,10 +2,10 @@
 
 use std::ops::RangeInclusive;
 
+use cellmesh_types::globe::{RADIUS_METRES, metres_between, metres_per};
+
 use crate::value::parse_number;
 
-/// The radius that Redis reckons with.
-const EARTH_METRES: f64 = 6_372_797.560_856;
 /// More than rounding can move the edge of a circle.
 const MARGIN_DEGREES: f64 = 1e-5;
 
@@ -29,10 +29,7 @@ impl Place {
     }
 
     fn metres_to(self, other: Self) -> f64 {
-        let haversine = |degrees: f64| (degrees.to_radians() / 2.0).sin().powi(2);
-        let narrowing = self.latitude.to_radians().cos() * other.latitude.to_radians().cos();
-        let share = haversine(other.latitude - self.latitude) + narrowing * haversine(other.longitude - self.longitude);
-        2.0 * EARTH_METRES * share.min(1.0).sqrt().asin()
+        metres_between([self, other].map(|place| [place.longitude, place.latitude]))
     }
 }
 
@@ -48,13 +45,7 @@ impl Circle {
         let centre = parse_number(longitude).zip(parse_number(latitude)).and_then(|(lon, lat)| Place::new(lon, lat));
         let centre = centre.ok_or("a longitude within 180 degrees and a latitude within 90")?;
         let radius = parse_number(radius).filter(|radius| *radius >= 0.0).ok_or("a radius that is not negative")?;
-        let unit_metres = match &*unit.to_ascii_lowercase() {
-            b"m" => 1.0,
-            b"km" => 1000.0,
-            b"mi" => 1609.34,
-            b"ft" => 0.3048,
-            _ => return Err("m, km, mi or ft as the unit"),
-        };
+        let unit_metres = metres_per(unit).ok_or("m, km, mi or ft as the unit")?;
         Ok(Self { centre, metres: radius * unit_metres })
     }
 
@@ -63,7 +54,7 @@ impl Circle {
     }
 
     fn degrees(&self) -> f64 {
-        (self.metres / EARTH_METRES).to_degrees() + MARGIN_DEGREES
+        (self.metres / RADIUS_METRES).to_degrees() + MARGIN_DEGREES
     }
 
     /// Those that it reaches.

@@ -67,6 +67,12 @@ fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
     Some(value)
 }
 
+/// [`take`], and quicker for the usual short length. A query reads several for each entry.
+#[inline]
+fn take_length(bytes: &mut &[u8]) -> Option<usize> {
+    if *bytes.first()? < 0x80 { bytes.split_off_first().map(|length| usize::from(*length)) } else { take(bytes) }
+}
+
 /// Appends a hash's field or a JSON string, unless it is of the wrong kind.
 fn put_text(of_type: FieldType, text: &[u8], values: &mut Vec<u8>) {
     match of_type {
@@ -122,7 +128,10 @@ impl<'a> Record<'a> {
     /// There is none in an entry that carries no summary.
     #[inline]
     pub fn parse(mut bytes: &'a [u8]) -> Option<Self> {
-        Some(Self { standing: take(&mut bytes)?, fields: bytes })
+        match bytes {
+            [0, fields @ ..] => Some(Self { standing: Standing::Lasting, fields }),
+            _ => Some(Self { standing: take(&mut bytes)?, fields: bytes }),
+        }
     }
 
     /// The values of each field, unless it is left out.
@@ -130,13 +139,17 @@ impl<'a> Record<'a> {
     pub fn fields(self) -> impl Iterator<Item = Option<Values<'a>>> {
         let mut rest = self.fields;
         std::iter::from_fn(move || {
-            Some(take::<usize>(&mut rest)?.checked_sub(1).and_then(|it| rest.split_off(..it)).map(Values))
+            Some(take_length(&mut rest)?.checked_sub(1).and_then(|it| rest.split_off(..it)).map(Values))
         })
     }
 
     #[inline]
     pub fn field(self, at: usize) -> Option<Values<'a>> {
-        self.fields().nth(at).flatten()
+        let mut fields = self.fields();
+        for _ in 0..at {
+            fields.next()?;
+        }
+        fields.next()?
     }
 
     /// Sortable fields have the first claim on its room, and other texts have none.
@@ -166,11 +179,11 @@ pub(crate) struct Values<'a>(&'a [u8]);
 
 impl<'a> Values<'a> {
     pub fn texts(mut self) -> impl Iterator<Item = &'a [u8]> {
-        std::iter::from_fn(move || take(&mut self.0))
+        std::iter::from_fn(move || take_length(&mut self.0).and_then(|length| self.0.split_off(..length)))
     }
 
-    pub fn numbers(mut self) -> impl Iterator<Item = f64> {
-        std::iter::from_fn(move || take(&mut self.0))
+    pub fn numbers(self) -> impl ExactSizeIterator<Item = f64> {
+        self.0.as_chunks().0.iter().map(|bytes| f64::from_le_bytes(*bytes))
     }
 
     pub fn places(mut self) -> impl Iterator<Item = Place> {

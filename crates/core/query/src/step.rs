@@ -11,7 +11,7 @@ use cellmesh_types::with_units;
 use foldhash::HashSet;
 use rangemap::RangeInclusiveSet;
 
-use crate::filter::Filter;
+use crate::filter::{Filter, Test};
 use crate::plan::{Lookup, Planner, Spread};
 use crate::query::{Query, Source, shown};
 use crate::record::{Record, Standing};
@@ -79,6 +79,8 @@ pub struct Step<'a, S> {
     table: Table,
     /// The keys that may be under several of the terms at hand.
     met: HashSet<Blob>,
+    /// Whether all entries come from one lookup.
+    has_one_lookup: bool,
     /// Room for one row's values.
     values: Vec<Value>,
     /// What judging one key takes.
@@ -101,6 +103,7 @@ impl<'a, S: Site> Step<'a, S> {
             bytes_max,
             table,
             met,
+            has_one_lookup: false,
             values,
             filter_work: query.filter.size().div_ceil(8),
             should_pause,
@@ -204,6 +207,7 @@ impl<'a, S: Site> Step<'a, S> {
         }
         let planner = Planner { schema: &self.query.schema, view, buckets: buckets.iter().map(|it| it.0).collect() };
         let (lookups, all) = (planner.plan(&self.query.filter)?, Vec::from_iter(indexed.iter().cloned()));
+        self.has_one_lookup = lookups.len() == 1;
         if let [lookup @ Lookup { spread: Spread::OneTerm, .. }] = &lookups[..] {
             return self.judge_in_order(view, lookup, &all);
         }
@@ -288,7 +292,11 @@ impl<'a, S: Site> Step<'a, S> {
         passed: Option<&Filter>,
         may_recur: bool,
     ) -> Result<(), Stop> {
-        let mut verdict = Record::parse(entry.value).and_then(|summary| self.verdict(entry.key, summary, passed));
+        let summary = Record::parse(entry.value);
+        let has_one_number = |field| summary.and_then(|it| it.field(field)).is_some_and(|it| it.numbers().len() == 1);
+        let is_only_entry = || matches!(passed, Some(Filter::Test(field, Test::Numbers(_))) if has_one_number(*field));
+        let may_recur = may_recur && !(self.has_one_lookup && is_only_entry());
+        let mut verdict = summary.and_then(|summary| self.verdict(entry.key, summary, passed));
         if verdict.is_none() && !(may_recur && self.met.contains(entry.key)) {
             self.count(RECORD_WORK)?;
             let record = view.record(entry.position, entry.key)?;

@@ -78,12 +78,13 @@ impl Replica {
 
     /// The size of the stored knowledge, with its table of actors. The closings of rounds are not counted.
     pub fn knowledge_bytes(&self) -> usize {
-        self.cache.backing.store.get(Table::Meta, meta::ROW_KEY).ok().flatten().map_or(0, |row| row.len())
+        let rows = [meta::ROW_KEY, meta::FOUNDATION_ROW_KEY].map(|key| self.cache.backing.store.get(Table::Meta, key));
+        rows.into_iter().flatten().flatten().map(|row| row.len()).sum()
     }
 
     /// How many actors the store has named, whether they have ended or not.
     pub fn actor_count(&self) -> usize {
-        self.cache.backing.codec.actors.all().len()
+        self.cache.backing.codec.actors.count()
     }
 
     /// How many keys commands have used since the start, whichever cell their clients were at.

@@ -90,9 +90,12 @@ impl Config {
     pub fn for_memory(bytes: usize) -> Self {
         // Each commit takes two pages of log however little it holds, so a small cell's log would be most of its disk.
         let log_trim_bytes = (bytes / 2).clamp(6 * MIB, 192 * MIB);
+        let cache_bytes = bytes / 16 * 9;
+        // A smaller key's order is kept in the cache. If a few did not fit, each read would make one again, under its shard's lock.
+        let units_min = (cache_bytes / KIB).clamp(4096, 32_768) as u64;
         Self {
             shards: 1024,
-            cache_bytes: bytes / 16 * 9,
+            cache_bytes,
             room_bytes: (bytes / 2 * 3).max(32 * MIB),
             deletion_bytes_max: (bytes / 2).clamp(8 * MIB, 128 * MIB),
             entry_bytes_max: 2048 * MIB,
@@ -110,7 +113,7 @@ impl Config {
             units_per_row_max: 32,
             shared_row_bytes_max: 6 * KIB,
             units_cached_by_scan_max: 4096,
-            large_keys: LargeKeys { units_min: 32_768, page_bytes_max: 2 * KIB, derive: None },
+            large_keys: LargeKeys { units_min, page_bytes_max: 2 * KIB, derive: None },
             make_indexer: None,
             indexed_keys_max: 2048,
             journal: JournalLimits { bytes_min: 512 * KIB, leaf_bytes_max: 256 * KIB, pages_max: 16 },

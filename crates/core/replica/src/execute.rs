@@ -255,7 +255,7 @@ impl Replica {
         numbers: &EarlyNumbers,
     ) -> Result<(Appended<'_>, Option<Dot>), Refusal> {
         let has_notes = !notes.is_empty();
-        let lock = || (has_notes.then(|| self.notes.lock()), self.log.lock_tail());
+        let lock = || (has_notes.then(|| self.lock_notes()), self.log.lock_tail());
         // Keys that are encoded can no longer be undone, so the numbers must be certain first.
         let mut locked = numbers.are_taken().then(lock);
         if locked.as_mut().is_some_and(|(_, tail)| !numbers.skip(tail)) {

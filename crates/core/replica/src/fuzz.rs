@@ -89,9 +89,9 @@ proptest! {
 
     #[test]
     fn the_meta_row(bytes in bytes_like(
-        Meta::encode(Lsn(1), &Knowledge::from(vec![(RING.clone(), Vector::from_iter([DOT]))]), &codec().actors)
+        Meta::encode(cellmesh_crdt::protocol::OLDEST, Lsn(1), &Knowledge::from(vec![(RING.clone(), Vector::from_iter([DOT]))]), &codec().actors)
     )) {
-        let _ = Meta::decode(&bytes);
+        let _ = Meta::decode(&bytes, Some(&bytes));
     }
 
     #[test]

@@ -14,8 +14,6 @@ pub enum Event {
     LogPending,
     /// The log is synced up to here, and [`Replica::publish`](crate::Replica::publish) has work.
     Synced(Lsn),
-    /// The last commit may have a client's write that no other cell was shipped, so frames should not wait long.
-    SoleCopy,
     /// There is more history or published knowledge.
     Published,
     /// [`Replica::write_back`](crate::Replica::write_back) has work, which may wait a while so that hot keys are written once.

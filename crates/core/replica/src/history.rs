@@ -55,8 +55,6 @@ pub struct Record {
     pub has_transaction: bool,
     /// Whether the next record may have more of such a write.
     pub is_continued: bool,
-    /// Whether the other homes were shipped all of it, if they take shipments of this span.
-    pub is_shipped: bool,
     /// Which of the change's writes removed from which items.
     pub removals: Removals,
 }
@@ -146,7 +144,8 @@ impl History {
 impl Replica {
     /// The published knowledge, and how far history reaches.
     pub fn published(&self) -> Published {
-        self.history.read().published.clone()
+        // Commands ask this, and must not queue behind a publication that waits for a slow reader of records.
+        self.history.read_recursive().published.clone()
     }
 
     /// From now on the feed lists the records that touch these spans. Read it to its end first, or that must read all records.

@@ -47,7 +47,11 @@ impl Replica {
         };
         let journals = stored.journals.after(&mut batch, (marks, None), &before);
         let journals = journals.map_err(|error| self.health.read_failed(error))?;
-        batch.set(Table::Meta, meta::ROW_KEY, Some(&Meta::encode(stored.lsn, &next_knowledge, &backing.codec.actors)));
+        batch.set(
+            Table::Meta,
+            meta::ROW_KEY,
+            Some(&Meta::encode(self.format_version(), stored.lsn, &next_knowledge, &backing.codec.actors)),
+        );
         self.note_ingestion(&gain.spans(), &mut batch).map_err(|error| self.health.read_failed(error))?;
         backing.store.ingest(&batch, files, &gain.spans()).map_err(|error| self.health.write_failed(error))?;
         // Snapshots stay as they are until the next write-back, since none may be ahead of what is published.

@@ -5,14 +5,14 @@
 //!
 //! | step | what it does |
 //! | --- | --- |
-//! | [`Replica::write_log`] | writes and syncs all that is pending as one block and ships it, after which replies may leave |
+//! | [`Replica::write_log`] | writes and syncs all that is pending as one block, after which replies may leave |
 //! | [`Replica::publish`] | turns synced blocks into history and published knowledge, after which frames may leave |
 //! | [`Replica::write_back`] | writes the changed keys to the store, as of one place in the log |
 //! | [`Replica::trim_log`] | flushes the store, and frees the log below that place |
 //!
 //! A key that has come in pieces is merged by one more step, [`Replica::merge_staged`], and [`Replica::build_indexes`] is another.
 //!
-//! Locks are taken in this order: shipping, span, stage, closings, key shards, knowledge, vouchers, notes, removals, log tail, inlets, receipts.
+//! Locks are taken in this order: span, stage, closings, key shards, knowledge, vouchers, notes, removals, log tail, inlets, receipts.
 
 mod accept;
 mod browse;
@@ -82,11 +82,9 @@ pub use indexes::{IndexEntry, IndexView, Indexer, MakeIndexer, Seek, TERM_BYTES_
 pub use ingest::Ingestion;
 pub use journal::{BLOCK_UNITS, Block, ChangedKeys, Difference, Excerpt, Sample};
 pub use loading::{Loading, Readers, Wanted};
-pub use log::shipping::{Carrier, Course, Shipment};
 pub use log::{LogDevice, Lsn};
 pub use lost::{Kept, LostChanges, LostCursor, LostValue};
 pub use notes::{Note, Notes};
-pub use publish::Follower;
 pub use receipts::{Effect, Receipt, ReceiptFloor, Settle, Taker, TokenId, TokenWrite, UnreadReceipts};
 pub use replica::Replica;
 pub use reserve::Space;

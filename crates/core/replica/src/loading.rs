@@ -19,6 +19,9 @@ pub trait Readers: Send + Sync {
     /// Starts a read, and does not wait for it.
     fn spawn(&self, read: Box<dyn FnOnce() + Send>);
 
+    /// Starts writing a file, on a thread that no read needs, and does not wait for it.
+    fn spawn_write(&self, write: Box<dyn FnOnce() + Send>);
+
     /// Calls `read` with each index below `count`, many at once, and returns when all are done.
     fn for_each(&self, count: usize, read: &(dyn Fn(usize) + Sync));
 }

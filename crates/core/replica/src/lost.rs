@@ -239,7 +239,7 @@ impl Replica {
         Head::Merge { span, gain: Vector::default(), removals: Removals::default() }.encode([&delta], &mut body);
         let origin = Origin::Frame { source: Source(u64::MAX), upto: Vector::default(), swept: false };
         let mut tail = self.log.lock_tail();
-        tail.keep_merged(Merged { origin, keys: Vec::new(), course: crate::Course::Framed });
+        tail.keep_merged(Merged { origin, keys: Vec::new() });
         entry.lsn = self.log.append(tail, &body, take(&mut entry.dirtied_bytes)).lsn;
         ledger.account(entry);
         Ok(Some(entry.lsn))

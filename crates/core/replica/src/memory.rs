@@ -210,7 +210,7 @@ impl Tables {
         for (table, keys) in &batch.cleared {
             Arc::make_mut(&mut tables[*table as usize]).retain(|key, _| !keys.contains(key));
         }
-        batch.for_each_in_order(|change| {
+        batch.for_each_in_runs(|change| {
             let rows = Arc::make_mut(&mut tables[change.table as usize]);
             match change.value {
                 Some(value) => rows.insert(change.key.to_vec(), value.into()),
@@ -288,6 +288,10 @@ impl Store for MemoryDisk {
         Ok(())
     }
 
+    fn has_unflushed_payloads(&self, _: Range<&[u8]>) -> bool {
+        false
+    }
+
     fn is_behind(&self) -> bool {
         false
     }
@@ -346,6 +350,10 @@ impl Readers for MemoryDisk {
 
     fn spawn(&self, read: Read) {
         self.held_reads.lock().get_or_insert_default().push(read);
+    }
+
+    fn spawn_write(&self, write: Read) {
+        if self.is_disk_bound() { self.spawn(write) } else { write() }
     }
 
     fn for_each(&self, count: usize, read: &(dyn Fn(usize) + Sync)) {

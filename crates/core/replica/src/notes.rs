@@ -1,15 +1,19 @@
 //! Notes: small named values that are saved through the log, in order with the data, and never replicated.
 
-use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::ops::{Bound, ControlFlow};
+use std::sync::Arc;
 
 use cellmesh_crdt::Blob;
-use itertools::{EitherOrBoth, Itertools};
+use hashbrown::HashTable;
+use itertools::Itertools;
+use parking_lot::{Mutex, MutexGuard};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::log::entry::Head;
 use crate::store::{Batch, Table, put};
@@ -30,20 +34,73 @@ pub struct Note {
 impl Note {
     /// One of the replica's own notes.
     pub(crate) fn encoding(name: &[u8], value: &impl Serialize) -> Self {
-        let mut bytes = Vec::new();
+        let mut bytes = Vec::with_capacity(128);
         put(&mut bytes, value);
         Self { name: name.into(), value: Some(bytes.into()) }
     }
 }
 
+/// Names that differ within so many bytes are of different kinds.
+const KIND_BYTES: usize = 10;
+
 type Values = BTreeMap<Blob, Option<Blob>>;
 
-/// The notes that the store does not have yet.
+/// The notes that have changed in one epoch.
 #[derive(Default)]
+pub(crate) struct Changed {
+    /// Each with the hash of its name.
+    notes: HashTable<(u64, Note)>,
+    order: Mutex<Order>,
+}
+
+/// Most kinds of notes are seldom read in order, so their names are sorted only when they are.
+#[derive(Default)]
+struct Order {
+    sorted: BTreeSet<Blob>,
+    unsorted: BTreeMap<[u8; KIND_BYTES], Vec<Blob>>,
+}
+
+/// A later name never has an earlier kind.
+fn kind_of(name: &[u8]) -> [u8; KIND_BYTES] {
+    std::array::from_fn(|at| name.get(at).copied().unwrap_or(0))
+}
+
+impl Order {
+    fn between(&mut self, from: &[u8], until: &[u8]) -> impl Iterator<Item = &Blob> + use<'_> {
+        let kinds = self.unsorted.range_mut(kind_of(from)..=kind_of(until));
+        self.sorted.extend(kinds.flat_map(|(_, names)| take(names)));
+        self.sorted.range::<[u8], _>((Bound::Included(from), Bound::Excluded(until)))
+    }
+}
+
+impl Changed {
+    fn insert(&mut self, hash: u64, note: Note) {
+        if let Some((_, earlier)) = self.notes.find_mut(hash, |(other, it)| *other == hash && it.name == note.name) {
+            earlier.value = note.value;
+        } else {
+            self.order.get_mut().unsorted.entry(kind_of(&note.name)).or_default().push(note.name.clone());
+            self.notes.insert_unique(hash, (hash, note), |(hash, _)| *hash);
+        }
+    }
+
+    fn get(&self, name: &[u8], hash: u64) -> Option<&Option<Blob>> {
+        self.notes.find(hash, |(other, it)| *other == hash && *it.name == *name).map(|(_, note)| &note.value)
+    }
+
+    pub fn write(&self, batch: &mut Batch) {
+        for (_, Note { name, value }) in &self.notes {
+            batch.set(Table::Meta, &row_key(name), value.as_deref());
+        }
+    }
+}
+
+/// The notes that the store does not have yet.
 pub(crate) struct UnstoredNotes {
-    changed: Values,
-    /// Those from before the last cut.
-    cut: Values,
+    /// Keeps clients from choosing tokens that collide.
+    hash_seed: u64,
+    changed: Changed,
+    /// Those from before the last cut. They are written and freed with no lock held.
+    pub cut: Arc<Changed>,
     /// The record of the last change to any note.
     lsn: Lsn,
     /// How many cuts have gone to the store. What was read there before the last may be out of date.
@@ -51,46 +108,45 @@ pub(crate) struct UnstoredNotes {
 }
 
 impl UnstoredNotes {
+    pub fn new(hash_seed: u64) -> Self {
+        let (changed, cut, lsn, stored_cuts) = Default::default();
+        Self { hash_seed, changed, cut, lsn, stored_cuts }
+    }
+
     pub fn record(&mut self, notes: Vec<Note>, lsn: Lsn) {
-        self.changed.extend(notes.into_iter().map(|note| (note.name, note.value)));
+        notes.into_iter().for_each(|note| self.changed.insert(xxh3_64_with_seed(&note.name, self.hash_seed), note));
         self.lsn = lsn;
     }
 
     /// A note's value, if it has changed.
     pub fn get(&self, name: &[u8]) -> Option<Option<Blob>> {
-        self.changed.get(name).or_else(|| self.cut.get(name)).cloned()
+        let hash = xxh3_64_with_seed(name, self.hash_seed);
+        self.changed.get(name, hash).or_else(|| self.cut.get(name, hash)).cloned()
     }
 
     /// The changes between two names, as far as it takes to find so many that are not deletions.
     fn first(&self, from: &[u8], until: &[u8], count_max: usize) -> Values {
-        let bounds = (Bound::Included(from), Bound::Excluded(until));
-        let [newer, older] = [&self.changed, &self.cut].map(|values| values.range::<[u8], _>(bounds));
+        let [mut newer, mut older] = [&self.changed, &self.cut].map(|it| it.order.lock());
         let (mut first, mut count) = (Values::new(), 0);
-        for (name, value) in
-            newer.merge_join_by(older, |newer, older| newer.0.cmp(older.0)).map(EitherOrBoth::into_left)
-        {
+        for name in newer.between(from, until).merge(older.between(from, until)).dedup() {
             if count == count_max {
                 break;
             }
+            let value = self.get(name).flatten();
             count += usize::from(value.is_some());
-            first.insert(name.clone(), value.clone());
+            first.insert(name.clone(), value);
         }
         first
     }
 
     pub fn cut(&mut self) {
-        self.cut = take(&mut self.changed);
+        self.cut = Arc::new(take(&mut self.changed));
     }
 
-    pub fn write_cut(&self, batch: &mut Batch) {
-        for (name, value) in &self.cut {
-            batch.set(Table::Meta, &row_key(name), value.as_deref());
-        }
-    }
-
-    pub fn cut_is_stored(&mut self) {
-        self.stored_cuts += u64::from(!self.cut.is_empty());
-        self.cut.clear();
+    /// Returns what is to be freed.
+    pub fn cut_is_stored(&mut self) -> Arc<Changed> {
+        self.stored_cuts += u64::from(!self.cut.notes.is_empty());
+        take(&mut self.cut)
     }
 }
 
@@ -105,11 +161,13 @@ pub struct Notes<'a> {
     pub(crate) receipt: Option<(TokenId, Vec<Effect>)>,
     /// The record that what was read depends on.
     pub(crate) read_lsn: Cell<Lsn>,
+    /// The last name that the store lacked, with its count of cuts by then.
+    last_absent: RefCell<(SmallVec<[u8; 32]>, Option<u64>)>,
 }
 
 impl<'a> Notes<'a> {
     pub(crate) fn new(replica: &'a Replica) -> Self {
-        Self { replica, written: Vec::new(), receipt: None, read_lsn: Cell::default() }
+        Self { replica, written: Vec::new(), receipt: None, read_lsn: Cell::default(), last_absent: RefCell::default() }
     }
 
     /// A note's value. If the store cannot be read, the whole command is refused.
@@ -117,9 +175,15 @@ impl<'a> Notes<'a> {
         if let Some(note) = self.written.iter().rfind(|note| *note.name == *name) {
             return note.value.clone();
         }
-        let value = self.replica.note(name).ok().flatten();
-        self.read_lsn.set(self.replica.notes.lock().lsn);
-        value
+        let unstored = self.replica.lock_notes();
+        let (changed, asked) = (unstored.get(name), (SmallVec::from_slice(name), Some(unstored.stored_cuts)));
+        self.read_lsn.set(unstored.lsn);
+        drop(unstored);
+        changed.unwrap_or_else(|| {
+            let stored = (*self.last_absent.borrow() != asked).then(|| self.replica.stored_note(name).ok())??;
+            stored.is_none().then(|| self.last_absent.replace(asked));
+            stored
+        })
     }
 
     /// Saves a note, or deletes it.
@@ -129,11 +193,21 @@ impl<'a> Notes<'a> {
 }
 
 impl Replica {
+    /// A write under a token holds them for less time than a sleep would take.
+    pub(crate) fn lock_notes(&self) -> MutexGuard<'_, UnstoredNotes> {
+        const TRIES: usize = 400;
+        crate::cache::spin_for(&self.notes, TRIES).unwrap_or_else(|| self.notes.lock())
+    }
+
     /// A note's latest value, synced or not.
     pub fn note(&self, name: &[u8]) -> Result<Option<Blob>, Refusal> {
-        if let Some(value) = self.notes.lock().get(name) {
+        if let Some(value) = self.lock_notes().get(name) {
             return Ok(value);
         }
+        self.stored_note(name)
+    }
+
+    fn stored_note(&self, name: &[u8]) -> Result<Option<Blob>, Refusal> {
         self.cache.backing.store.get(Table::Meta, &row_key(name)).map_err(|error| self.health.read_failed(error))
     }
 
@@ -206,5 +280,31 @@ impl Replica {
         let lsn = self.log.append_head(tail, &head).lsn;
         unstored.record(notes, lsn);
         lsn
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn no_note_is_missed_in_a_listing_whichever_kinds_were_sorted_before(
+            steps in prop::collection::vec(("a{8}[\0ab]{0,4}", "a{8}[\0ab]{0,4}", any::<bool>()), 1..40),
+        ) {
+            let (mut notes, mut model) = (UnstoredNotes::new(7), Values::new());
+            for (index, (name, other, is_kept)) in steps.iter().enumerate() {
+                (index == steps.len() / 2).then(|| notes.cut());
+                let note = Note { name: name.as_bytes().into(), value: is_kept.then(|| other.as_bytes().into()) };
+                model.insert(note.name.clone(), note.value.clone());
+                notes.record(vec![note], Lsn::default());
+                let (from, until) = (name.min(other).as_bytes(), name.max(other).as_bytes());
+                let mut expected = model.clone();
+                expected.retain(|name, _| (from..until).contains(&&**name));
+                prop_assert_eq!(notes.first(from, until, usize::MAX), expected);
+            }
+        }
     }
 }

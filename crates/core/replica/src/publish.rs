@@ -1,7 +1,5 @@
 //! Turning synced blocks into history and published knowledge.
 
-mod follower;
-
 use std::collections::BTreeMap;
 use std::mem::take;
 use std::sync::Arc;
@@ -12,12 +10,11 @@ use cellmesh_crdt::{
 };
 use itertools::Itertools;
 
-pub use self::follower::Follower;
 use crate::history::{History, Published};
 use crate::log::entry::{Entry, Head, WrittenRange};
 use crate::log::tail::{Commit, Merged};
 use crate::snapshot::Stored;
-use crate::{Config, Course, Event, Origin, Record, Refusal, Replica, Source, StorageError};
+use crate::{Config, Event, Origin, Record, Refusal, Replica, Source, StorageError};
 
 /// A record with a transaction ends at about this size, so that a slow link can carry it in one piece.
 const TRANSACTIONS_BYTES_MAX: usize = 16 << 10;
@@ -31,16 +28,7 @@ struct Writes {
     keys: Vec<KeyDelta>,
     bytes: usize,
     has_transaction: bool,
-    are_shipped: bool,
     removals: Vec<Removal>,
-}
-
-/// What a step of the knowledge did to items.
-#[derive(Default)]
-struct Change {
-    keys: Vec<KeyDelta>,
-    removals: Removals,
-    is_shipped: bool,
 }
 
 #[derive(Default)]
@@ -99,7 +87,6 @@ impl Publisher {
                     swept: !removals.forgotten.is_empty(),
                 },
                 keys: entry.keys().try_collect()?,
-                course: Course::Framed,
             }),
             _ => None,
         };
@@ -107,7 +94,7 @@ impl Publisher {
     }
 
     fn read_entry(&mut self, entry: Entry, merged: impl FnOnce() -> Option<Merged>) -> Result<(), StorageError> {
-        let (mut keys, is_plain) = (entry.keys(), entry.is_plain_write());
+        let mut keys = entry.keys();
         match entry.head {
             Head::Write { actor, ranges, .. } => {
                 let is_transaction = ranges.len() > 1;
@@ -122,7 +109,6 @@ impl Publisher {
                     let writes = self.writes_to(range, dot);
                     writes.removals.extend(delta.iter().flat_map(|delta| Removal::of_write(delta, dot)));
                     writes.has_transaction |= is_transaction;
-                    writes.are_shipped &= is_plain;
                     let bytes = delta.as_ref().map_or(0, |delta| size_of::<KeyDelta>() + delta.content_bytes());
                     writes.bytes += bytes;
                     writes.keys.extend(delta);
@@ -134,8 +120,9 @@ impl Publisher {
                 let merged = merged().expect("each merge entry has its keys beside the block");
                 self.end_writes(&span);
                 let Origin::Frame { upto, .. } = &merged.origin else { unreachable!("a merge comes from a frame") };
-                let change = Change { keys: merged.keys, removals, is_shipped: merged.course != Course::Framed };
-                self.record(self.knowledge.pieces(&span), &merged.origin, change, |before| before.join(upto));
+                self.record(self.knowledge.pieces(&span), &merged.origin, (merged.keys, removals), |before| {
+                    before.join(upto)
+                });
             }
             Head::Raise { span, dot } => {
                 self.end_writes(&span);
@@ -177,15 +164,7 @@ impl Publisher {
         if self.writes.get(&first).is_none_or(|writes| writes.last != last || writes.dot.actor != dot.actor) {
             self.end_writes(&range.span());
         }
-        let empty = || Writes {
-            last,
-            dot,
-            keys: Vec::new(),
-            removals: Vec::new(),
-            bytes: 0,
-            has_transaction: false,
-            are_shipped: true,
-        };
+        let empty = || Writes { last, dot, keys: Vec::new(), removals: Vec::new(), bytes: 0, has_transaction: false };
         let writes = self.writes.entry(first).or_insert_with(empty);
         writes.dot = dot;
         writes
@@ -201,7 +180,7 @@ impl Publisher {
         let are_joined = !overlapping.is_empty() && self.joined_bytes.take().is_some();
         let mut ending = if are_joined { self.writes.keys().copied().collect() } else { overlapping }.into_iter();
         while let Some(first) = ending.next() {
-            let Writes { last, dot, keys, removals, has_transaction, are_shipped, .. } =
+            let Writes { last, dot, keys, removals, has_transaction, .. } =
                 self.writes.remove(&first).expect("it was just found");
             let (range, keys) = (WrittenRange { first, last }, coalesce(keys));
             // Keys that were merged one by one can leave thousands of stretches. A record for each of them, every
@@ -219,8 +198,9 @@ impl Publisher {
                 self.knowledge.pieces(&range.span())
             };
             let first_new = self.records.len();
-            let change = Change { keys, removals: Removals::new(removals, Vector::default()), is_shipped: are_shipped };
-            self.record(pieces, &Origin::Local, change, |before| before.with(dot));
+            self.record(pieces, &Origin::Local, (keys, Removals::new(removals, Vector::default())), |before| {
+                before.with(dot)
+            });
             if has_transaction {
                 for known in [&mut self.transactions].into_iter().chain(are_joined.then_some(&mut self.crossings)) {
                     Arc::make_mut(known).raise(&range.span(), &Vector::from_iter([dot]));
@@ -250,7 +230,7 @@ impl Publisher {
         &mut self,
         pieces: Vec<(Span, Vector)>,
         origin: &Origin,
-        Change { mut keys, mut removals, is_shipped }: Change,
+        (mut keys, mut removals): (Vec<KeyDelta>, Removals),
         step: impl Fn(&Vector) -> Vector,
     ) {
         let is_uniform = pieces.len() == 1;
@@ -271,7 +251,6 @@ impl Publisher {
                 removals,
                 has_transaction: false,
                 is_continued: false,
-                is_shipped,
             };
             match self.records[self.sealed..].last_mut() {
                 Some(last) if continues(last, &record) => {
@@ -287,11 +266,13 @@ impl Publisher {
 
 /// Whether two records are pieces of one frame that can be one record again.
 fn continues(earlier: &Record, later: &Record) -> bool {
-    matches!(&later.span.start, Border::At { unit, .. } if unit.is_empty())
+    /// A fast backlog's pieces would otherwise be copied into one record of many megabytes, again and again.
+    const KEYS_MAX: usize = 2048;
+    (earlier.keys.len() < KEYS_MAX || !matches!(later.origin, Origin::Frame { swept: true, .. }))
+        && matches!(&later.span.start, Border::At { unit, .. } if unit.is_empty())
         && matches!(later.origin, Origin::Frame { .. })
         && earlier.removals.forgotten == later.removals.forgotten
         && earlier.span.end == later.span.start
-        && earlier.is_shipped == later.is_shipped
         && (&earlier.origin, &earlier.before, &earlier.after) == (&later.origin, &later.before, &later.after)
 }
 

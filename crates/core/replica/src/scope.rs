@@ -231,6 +231,7 @@ impl Replica {
         let span = Border::around(positions.clone());
         let _merges_paused = self.span_lock.lock(&span);
         notes.extend(self.unstage(&span));
+        self.cache.sift(&positions);
         let mut shards = self.cache.lock_all();
         assert!(shards[0].ledger.layout.rounds_over(&span).next().is_none(), "a served range is dropped");
         self.forget(&mut shards, &positions);
@@ -254,7 +255,7 @@ impl Replica {
         self.cache.lock(Position(0)).ledger.layout.dropped.iter().any(is_unstored)
     }
 
-    /// Takes a range's keys out of the cache, and hides its rows until the next batch has deleted them.
+    /// Takes a sifted range's keys out of the cache, and hides its rows until the next batch has deleted them.
     pub(crate) fn forget(&self, shards: &mut [MutexGuard<Shard>], positions: &Positions) {
         let (epoch, stored) = (shards[0].ledger.epoch, self.cache.stored_epoch());
         change_layout(shards, |layout| {
@@ -283,5 +284,20 @@ mod tests {
             assert!(runs(b"old", Access::Read) && runs(b"new", Access::Upkeep) && !runs(b"new", Access::Read));
         });
         assert!(runs(b"new", Access::Read));
+    }
+
+    #[test]
+    fn a_range_leaves_the_cache_before_all_keys_are_locked_and_latecomers_follow() {
+        let replica = MemoryDisk::default().open(Config::default(), Actor(1)).unwrap();
+        let (cache, at) = (&replica.cache, Position::of(b"key"));
+        let load = |key: &[u8]| drop(cache.lock(Position::of(key)).open(cache, Position::of(key), key, None));
+        let is_cached = |key: &[u8]| cache.lock(Position::of(key)).has_position(Position::of(key));
+        [b"key", b"far"].iter().for_each(|key| load(*key));
+        cache.sift(&(at..=at));
+        assert!(!is_cached(b"key") && is_cached(b"far"));
+        load(b"key");
+        assert!(is_cached(b"key"));
+        cache.forget(&mut cache.lock_all(), &(at..=at));
+        assert!(!is_cached(b"key") && is_cached(b"far"));
     }
 }

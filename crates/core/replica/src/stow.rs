@@ -9,7 +9,7 @@
 
 use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use cellmesh_crdt::{Actor, Blob, Frame, KeyDelta, Position, Version, probe};
 use parking_lot::Mutex;
@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::cache::Epoch;
 use crate::cache::entry::FEW_UNITS;
 use crate::store::row::{Fingerprint, Place};
-use crate::store::{Batch, Change, Table, row_key, take};
+use crate::store::{Batch, Change, Store, Table, row_key, take};
 use crate::{Note, Refusal, Replica, StorageError, notes};
 
 /// The number of a lot's first payload follows. The note has the position of each.
@@ -32,12 +32,18 @@ const PAUSED_LOTS: usize = 8;
 #[derive(Clone)]
 pub struct Lot(Arc<Payloads>);
 
+impl PartialEq for Lot {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
 struct Payloads {
     first_number: u64,
     /// In the order of their rows and numbers.
     all: Vec<Stowed>,
-    /// Whether the store has them. Another link may bring the same versions sooner, and must then log them.
-    is_ingested: AtomicBool,
+    /// Whether the store has them, once that is settled. Another link may bring the same versions sooner, and must then log them.
+    is_ingested: OnceLock<bool>,
     ended: Arc<Mutex<Vec<Ended>>>,
 }
 
@@ -84,6 +90,19 @@ impl Stowed {
 }
 
 impl Lot {
+    /// Whether its file is still on its way into the store. A merge would have to log the payloads meanwhile.
+    pub fn is_being_written(&self) -> bool {
+        self.0.is_ingested.get().is_none()
+    }
+
+    fn write(&self, payloads: &[Blob], store: &dyn Store) -> Result<(), StorageError> {
+        let mut writer = store.sorted_writer();
+        for (stowed, payload) in self.0.all.iter().zip(payloads) {
+            writer.add(Change { table: Table::Payloads, key: &stowed.row_key(), value: Some(payload) })?;
+        }
+        store.ingest_payloads(writer.finish()?)
+    }
+
     /// The payload of a version in this row, if it is here and free. The caller holds the lock of its span.
     pub(crate) fn find(&self, head: &[u8], hash: u64) -> Option<&Stowed> {
         let of_row = self.0.all[self.0.all.partition_point(|it| *it.head < *head)..].iter();
@@ -97,6 +116,8 @@ pub(crate) struct Stowage {
     state: Mutex<State>,
     /// The place of the last merge that adopted payloads. They take memory until it is published, and links wait for them.
     pub adopted_at: AtomicU64,
+    /// Each lot that is being written has a clone.
+    writers: Arc<()>,
     ended: Arc<Mutex<Vec<Ended>>>,
 }
 
@@ -113,7 +134,7 @@ impl Stowage {
     /// Those that a merge may adopt from.
     pub fn open_lots(&self) -> Vec<Lot> {
         let open = Vec::from_iter(self.state.lock().open.iter().filter_map(Weak::upgrade));
-        open.into_iter().filter(|lot| lot.is_ingested.load(Ordering::Acquire)).map(Lot).collect()
+        open.into_iter().filter(|lot| lot.is_ingested.get() == Some(&true)).map(Lot).collect()
     }
 
     /// The drop may take payloads of the open lots with it, so no more are adopted from those.
@@ -146,7 +167,7 @@ impl Stowage {
         // Rows keep their numbers when a fill copies them, so those of all cells and runs must differ.
         let first_number = xxh3_64_with_seed(&state.lots_made.to_le_bytes(), seed) >> 1;
         all.iter_mut().zip(first_number..).for_each(|(stowed, number)| stowed.number = number);
-        let lot = Arc::new(Payloads { first_number, all, is_ingested: false.into(), ended: self.ended.clone() });
+        let lot = Arc::new(Payloads { first_number, all, is_ingested: OnceLock::new(), ended: self.ended.clone() });
         state.open.retain(|lot| lot.strong_count() > 0);
         state.open.push(Arc::downgrade(&lot));
         Some(Lot(lot))
@@ -186,7 +207,12 @@ impl Replica {
 
     pub(crate) fn has_unpublished_lot(&self) -> bool {
         let adopted_at = self.cache.stowage.adopted_at.load(Ordering::Relaxed);
-        adopted_at > 0 && self.history.read().published.lsn.0 < adopted_at
+        adopted_at > 0 && self.published().lsn.0 < adopted_at
+    }
+
+    /// Whether any lot is being written. The process must not end meanwhile.
+    pub fn is_stowing(&self) -> bool {
+        Arc::strong_count(&self.cache.stowage.writers) > 1
     }
 
     /// Whether the store should compact before more is stowed.
@@ -194,39 +220,44 @@ impl Replica {
         self.cache.backing.store.is_behind()
     }
 
-    /// Stows the large payloads of frames that are about to be merged, unless they had better go by the log.
+    /// Begins to stow the large payloads of frames that are about to be merged, unless they had better go by the log.
     ///
-    /// It takes several syncs, so it is worth it only for some megabytes. It holds no lock that a command needs meanwhile.
+    /// That takes several syncs on another thread, so it is worth it only for some megabytes.
     pub fn stow<'a>(&self, frames: impl IntoIterator<Item = &'a Frame>) -> Result<Option<Lot>, Refusal> {
         let mut found = Vec::new();
         for (KeyDelta { position, key, .. }, hash, payload) in frames.into_iter().flat_map(|it| self.stowable(it)) {
             if self.cache.lock(*position).find(*position, key).is_none() {
                 let head = row_key::head(*position, key);
-                found.push((Stowed { head, hash, number: 0, is_adopted: false.into() }, (*position, payload)));
+                found.push((Stowed { head, hash, number: 0, is_adopted: false.into() }, (*position, payload.clone())));
             }
         }
         found.sort_by(|(left, _), (right, _)| left.head.cmp(&right.head));
         let (all, (positions, payloads)): (Vec<_>, (Vec<_>, Vec<_>)) = found.into_iter().unzip();
         // A compaction may copy them.
         let has_room = self.log.segments.device.has_room(2 * payloads.iter().map(|it| it.len()).sum::<usize>());
-        if all.is_empty() || !has_room || self.health().is_err() || self.owes_more_than_fits() {
+        // A flush for each lot would leave a busy store more small files than it can compact.
+        let needs_no_flush = |(first, last): (&Stowed, &Stowed)| {
+            !self.cache.backing.store.has_unflushed_payloads(&first.head[..]..&last.head[..])
+        };
+        if !all.first().zip(all.last()).is_some_and(needs_no_flush)
+            || !has_room
+            || self.health().is_err()
+            || self.owes_more_than_fits()
+        {
             return Ok(None);
         }
         let Some(lot) = self.cache.stowage.open(all, self.cache.backing.hash_seed) else { return Ok(None) };
         let noted = self.log_notes(vec![Note::encoding(&note_name(lot.0.first_number), &positions)]);
-        let (store, failed) = (&self.cache.backing.store, |error| self.health.write_failed(error));
-        let mut writer = store.sorted_writer();
-        for (stowed, payload) in lot.0.all.iter().zip(payloads) {
-            writer
-                .add(Change { table: Table::Payloads, key: &stowed.row_key(), value: Some(payload) })
-                .map_err(failed)?;
-        }
-        let files = writer.finish().map_err(failed)?;
         if self.synced() < noted {
             self.write_log()?;
         }
-        store.ingest_payloads(files).map_err(failed)?;
-        lot.0.is_ingested.store(true, Ordering::Release);
+        let (backing, writer) = (&self.cache.backing, self.cache.stowage.writers.clone());
+        let (written, store, health) = (lot.clone(), backing.store.clone(), self.health.clone());
+        backing.readers.spawn_write(Box::new(move || {
+            let outcome = written.write(&payloads, &*store).map_err(|error| health.write_failed(error));
+            written.0.is_ingested.get_or_init(|| outcome.is_ok());
+            drop((written, store, writer));
+        }));
         Ok(Some(lot))
     }
 

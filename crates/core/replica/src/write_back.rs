@@ -11,8 +11,8 @@ use crate::journal::{Audit, BackfillStep, Before, Journals};
 use crate::log::entry::Head;
 use crate::log::tail::LockedTail;
 use crate::snapshot::Stored;
-use crate::store::meta::{self, Meta};
-use crate::store::{Batch, Table, row_key};
+use crate::store::meta::Foundation;
+use crate::store::{Batch, row_key};
 use crate::{Lsn, Refusal, Replica, StorageError};
 
 /// An ended epoch, encoded.
@@ -35,12 +35,13 @@ pub(crate) struct WriteBacks {
     /// Whether the store was flushed since its last batch.
     pub was_flushed: AtomicBool,
     pub audit: Audit,
+    foundation: Mutex<Foundation>,
 }
 
 impl WriteBacks {
     pub fn new(actor: Actor) -> Self {
-        let (unstored_cut, ingested_journals, trimming, was_flushed) = Default::default();
-        Self { unstored_cut, ingested_journals, trimming, was_flushed, audit: Audit::new(actor) }
+        let (unstored_cut, ingested_journals, trimming, was_flushed, foundation) = Default::default();
+        Self { unstored_cut, ingested_journals, trimming, was_flushed, audit: Audit::new(actor), foundation }
     }
 }
 
@@ -138,7 +139,8 @@ impl Replica {
         drop((tail, notes, knowledge, shards));
 
         let mut batch = self.cache.write_cut();
-        self.notes.lock().write_cut(&mut batch);
+        let notes = self.notes.lock().cut.clone();
+        notes.write(&mut batch);
         ended_lots.into_iter().for_each(|lot| lot.write(&mut batch));
         let dropped = layout.dropped.iter().filter(|(_, deleted_in)| *deleted_in == epoch);
         let dropped = Vec::from_iter(dropped.map(|(positions, _)| Border::around(positions.clone())));
@@ -173,17 +175,17 @@ impl Replica {
         let backing = &self.cache.backing;
         // After a full disk the batch is written again, and has this row already.
         if !std::mem::replace(&mut cut.has_meta, true) {
-            let meta = Meta::encode(cut.lsn, &knowledge, &backing.codec.actors);
-            cut.batch.set(Table::Meta, meta::ROW_KEY, Some(&meta));
+            let (version, actors) = (self.format_version(), &backing.codec.actors);
+            self.write_backs.foundation.lock().add_rows(&mut cut.batch, version, cut.lsn, &knowledge, actors);
         }
-        backing.store.write(&cut.batch)?;
+        backing.store.write(&cut.batch).inspect_err(|_| *self.write_backs.foundation.lock() = Foundation::default())?;
         let history_position = history_position.into();
         let (journals, open_leaves) = (take(&mut cut.journals), Default::default());
         let stored =
             Stored { rows: backing.store.snapshot(), knowledge, lsn: cut.lsn, history_position, journals, open_leaves };
         *self.stored.lock() = Arc::new(stored);
         self.history.write().is_kept_whole = false;
-        self.notes.lock().cut_is_stored();
+        let _notes = self.notes.lock().cut_is_stored();
         self.cache.cut_is_stored();
         let mut tail = self.log.tail.lock();
         tail.cut_bytes = 0;

@@ -7,6 +7,7 @@ use cellmesh_resp::{Protocol, Reply};
 use mlua::chunk::ChunkMode;
 use mlua::{Error, Function, HookTriggers, Lua, LuaOptions, LuaString, StdLib, Table, Value, Variadic, VmState};
 
+use crate::guard::{Guard, check_time};
 use crate::{Halt, Host, MEMORY_BYTES_MAX, bit, cjson, cmsgpack, digest, packing, patterns, replies, split_shebang};
 
 const CHUNK_NAME: &str = "@user_script";
@@ -16,13 +17,6 @@ const KEPT_BYTES_MAX: usize = 8 << 20;
 
 thread_local! {
     static ENGINE: Cell<Option<Engine>> = const { Cell::new(None) };
-}
-
-/// Fails once the running script must end.
-struct Guard(Function);
-
-pub(crate) fn check_time(lua: &Lua) -> mlua::Result<()> {
-    lua.app_data_ref::<Guard>().map(|guard| guard.0.clone()).map_or(Ok(()), |guard| guard.call(()))
 }
 
 /// A source, and its function.

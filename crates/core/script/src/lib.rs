@@ -4,6 +4,7 @@ mod bit;
 mod cjson;
 mod cmsgpack;
 mod engine;
+mod guard;
 mod packing;
 mod patterns;
 mod replies;

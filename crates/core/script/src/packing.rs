@@ -105,6 +105,17 @@ fn unpack(lua: &Lua, (format, data, from): (LuaString, LuaString, Option<usize>)
     Ok(values)
 }
 
+fn size(_: &Lua, format: LuaString) -> Result<usize> {
+    fields(&format.as_bytes())?.iter().try_fold(0, |at: usize, field| match field.size {
+        0 => Err(Error::runtime("options 'c0' - 's' have undefined sizes")),
+        size => Ok(at.next_multiple_of(field.alignment) + size),
+    })
+}
+
 pub(crate) fn library(lua: &Lua) -> Result<Table> {
-    lua.create_table_from([("pack", lua.create_function(pack)?), ("unpack", lua.create_function(unpack)?)])
+    lua.create_table_from([
+        ("pack", lua.create_function(pack)?),
+        ("unpack", lua.create_function(unpack)?),
+        ("size", lua.create_function(size)?),
+    ])
 }

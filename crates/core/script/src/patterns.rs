@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use mlua::{Error, Lua, LuaString, MultiValue, Result, Value};
 
-use crate::engine::check_time;
+use crate::guard::check_time;
 
 const DEPTH_MAX: usize = 200;
 const CAPTURES_MAX: usize = 32;

@@ -9,6 +9,7 @@ use cellmesh_types::Command;
 use itertools::Itertools;
 
 use crate::access::User;
+use crate::notify::Publication;
 use crate::work::Work;
 
 const SUMS: [&str; 9] =
@@ -68,11 +69,13 @@ impl cellmesh_forward::Work for Work {
 
     fn waive_leader(&mut self) {
         if let Self::Script(script) = self {
-            script.decided_at = None;
+            script.is_leader_waived = true;
         }
     }
 
     fn fits(&self, reply: &[u8]) -> bool {
+        let attached = self.script().filter(|script| script.returns_messages).and_then(|_| Publication::detach(reply));
+        let reply = attached.map_or(reply, |(length, _)| &reply[..length]);
         !matches!(self, Self::Command(_) | Self::Read(..) | Self::Script(_) | Self::Change(_)) || is_one_reply(reply)
     }
 }
@@ -89,5 +92,9 @@ impl cellmesh_forward::Login for User {
 
     fn credentials(&self) -> Blob {
         postcard::to_stdvec(&self.credentials()).expect("credentials are plain data").into()
+    }
+
+    fn as_vouched(&self) -> Option<&dyn cellmesh_forward::Login> {
+        Some(&self.vouched)
     }
 }

@@ -63,6 +63,9 @@ pub trait Host: Send + Sync {
     /// Says that `MULTI` has run here on a key with a hash tag, which the balancer must then keep whole.
     fn note_transaction(&self, position: Position);
 
+    /// Says that a transaction or a script has run here on these keys, which more core cells might not hold together.
+    fn note_mixed_tags(&self, _keys: [&[u8]; 2]) {}
+
     /// Asks the cells in reach for stock, and ends with the writes that hand it over. Unless the host does that, none do.
     fn fetch_stock(&self, _shortage: Shortage) -> Pending<Option<Vector>> {
         Box::pin(async { None })

@@ -24,13 +24,18 @@ mod leaders;
 mod loan;
 mod notify;
 mod refusals;
+#[cfg(test)]
+mod samples;
 mod service;
 mod settings;
 mod stats;
+mod wire;
 mod work;
 
 pub use access::{FirstUser, Passwords, RulesError, Secret, Users, UsersSetup, check_rules};
-pub use cellmesh_forward::{Direction, LinkFacts, Lull, STREAMS, Transmits, WireError, greeting, limit_requests};
+pub use cellmesh_forward::{
+    Direction, KeptChunks, LinkFacts, Lull, STREAMS, SentChunks, Transmits, WireError, greeting, limit_requests,
+};
 pub use commands::{Entrance, FlushEvent, stretch_of_pattern};
 pub use config::Config;
 pub use connection::Connection;

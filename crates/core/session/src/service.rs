@@ -16,8 +16,9 @@ use serde_json::{Map, Value, json};
 use crate::connection::Joins;
 use crate::crowd::Crowd;
 use crate::directory::Directory;
+use crate::home::waits::QueueWaits;
 use crate::leaders::Leases;
-use crate::notify::Notifier;
+use crate::notify::{Lines, Notifier};
 use crate::refusals::ErrorCounts;
 use crate::stats::{Latencies, Stats};
 use crate::work::{Executor, Work};
@@ -47,6 +48,7 @@ pub struct Service {
     pub(crate) executor: Arc<Executor>,
     pub(crate) forwarder: Arc<Forwarder<Work>>,
     pub(crate) joins: Joins,
+    pub(crate) lines: Lines,
     notifier: Mutex<Notifier>,
     leases: Mutex<Leases>,
     pub(crate) counts: Counts,
@@ -57,6 +59,9 @@ pub struct Service {
     /// Those whose requests are known to have waited long.
     pub(crate) late_crowd: Crowd,
     pub(crate) is_stopping: AtomicBool,
+    /// The uptime at which another cell's write was last found to wait for the store, in milliseconds.
+    pub(crate) store_awaited_at_ms: AtomicU64,
+    pub(crate) queue_waits: QueueWaits,
     pub(crate) directory: Arc<Directory>,
 }
 
@@ -94,6 +99,7 @@ impl Service {
             executor,
             forwarder,
             joins: Joins::default(),
+            lines: Lines::default(),
             leases: Mutex::default(),
             counts: Counts::default(),
             errors: Arc::default(),
@@ -101,6 +107,8 @@ impl Service {
             unread_crowd: Crowd::default(),
             late_crowd: Crowd::default(),
             is_stopping: AtomicBool::new(false),
+            store_awaited_at_ms: AtomicU64::new(0),
+            queue_waits: QueueWaits::default(),
             directory: Arc::default(),
         }))
     }
@@ -112,7 +120,9 @@ impl Service {
         if version(&old) != version(&view) {
             self.executor.leaders.handle_map(view.map.clone(), now.uptime);
         }
-        if (version(&old), &old.served, &old.loading) != (version(&view), &view.served, &view.loading) {
+        if (version(&old), &old.served, &old.loading) != (version(&view), &view.served, &view.loading)
+            || old.paused != view.paused
+        {
             self.forwarder.handle_view(&view, now);
         }
     }
@@ -165,6 +175,9 @@ impl Service {
     pub fn poll(&self, waker: &Waker, now: Now) -> Transmits {
         let leases_at = if self.executor.is_field() { None } else { self.leases.lock().poll(self, waker, now) };
         let mut transmits = self.forwarder.poll(waker, now);
+        for cell in transmits.stopping.iter().chain(self.is_stopping().then_some(&self.executor.cell)) {
+            self.executor.leaders.handle_stop(cell, now.uptime);
+        }
         if transmits.has_new_table && self.executor.is_field() {
             self.bound_answered();
             self.executor.answered.close_held(&self.executor.cell, &self.executor.table.load());
@@ -195,7 +208,19 @@ impl Service {
         self.forwarder.announce_lag(lag);
     }
 
-    /// Whether that is so long that operators and load balancers should know.
+    /// Whether other cells' writes wait because the store is behind. A hold for another home's sake would be no shorter elsewhere.
+    pub fn is_store_awaited(&self, now: Now) -> bool {
+        let (replica, at_ms) = (&self.executor.replica, self.store_awaited_at_ms.load(Ordering::Relaxed));
+        let is_recent = at_ms > 0 && now.uptime < Duration::from_millis(at_ms) + self.config.forward.write_lease;
+        is_recent && replica.makes_writes_wait() && !replica.holds_writes()
+    }
+
+    /// How long most depots' requests have waited for their turn here, since the last call.
+    pub fn take_queue_wait(&self) -> Duration {
+        self.queue_waits.take_usual()
+    }
+
+    /// Whether its lag is so long that operators and load balancers should know.
     pub fn is_slow(&self) -> bool {
         self.forwarder.is_slow()
     }

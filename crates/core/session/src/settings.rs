@@ -6,14 +6,14 @@
 use std::future::poll_fn;
 use std::sync::Arc;
 
-use cellmesh_crdt::{Blob, CellId, Now};
-use cellmesh_map::{Change, Refusal, Revision, Setting, Settings};
+use cellmesh_crdt::{Blob, CellId, Now, protocol};
+use cellmesh_map::{Change, Map, Refusal, Revision, Setting, Settings};
 use cellmesh_mesh::ProposalError;
 use cellmesh_resp::Reply;
 use itertools::Itertools;
 
 use crate::access::{Account, Accounts, DEFAULT_USER, put_account};
-use crate::commands::refusal_of;
+use crate::commands::{limit, refusal_of};
 use crate::work::Executor;
 use crate::{Pending, Service};
 
@@ -34,6 +34,21 @@ pub(crate) fn index_definitions(settings: &Settings) -> impl Iterator<Item = (&s
     settings.under(INDEX_PREFIX).filter_map(|(name, setting)| Some((name, setting.value.as_ref()?)))
 }
 
+/// The error is a reply's text.
+pub(crate) fn check_field_cell(name: &CellId, map: &Map) -> Result<(), String> {
+    match map.cell(name) {
+        None => Err(format!("ERR {}", Refusal::NoSuchCell(name.clone()))),
+        Some(cell) if cell.is_core() => Err(format!("ERR {name} is a core cell, and only field cells have limits")),
+        Some(_) => Ok(()),
+    }
+}
+
+/// Refuses a command that stores or sends what this protocol has brought, until the upgrade to it is finished.
+pub(crate) fn require_protocol(protocol: u8, executor: &Executor) -> Result<(), Reply> {
+    let is_in_force = executor.view.load().settings.protocol_in_force() >= protocol;
+    is_in_force.then_some(()).ok_or_else(|| Reply::error("ERR this command works only after MESH UPGRADE FINISH"))
+}
+
 /// An operator's change.
 pub(crate) enum Edit {
     /// The user, and the words of `ACL SETUSER`.
@@ -47,6 +62,8 @@ pub(crate) enum Edit {
     CreateIndex(String, Blob),
     DropIndex(String),
     Revoke(CellId),
+    /// The cell, and the words of `MESH LIMIT`.
+    Limit(CellId, Vec<Blob>),
     /// Allows or forbids the commands that delete every key.
     Flush(bool),
     FinishUpgrade {
@@ -98,6 +115,7 @@ impl Draft<'_> {
             Edit::CreateIndex(name, definition) => return self.set_index(name, Some(definition.clone())),
             Edit::DropIndex(name) => return self.set_index(name, None),
             Edit::Revoke(cell) => return self.revoke(cell),
+            Edit::Limit(cell, words) => return self.limit(cell, words),
             Edit::Flush(is_on) => {
                 self.edits.set_flush_switch(*is_on, self.revision);
                 return Ok(Reply::OK);
@@ -168,22 +186,36 @@ impl Draft<'_> {
         Ok(Reply::OK)
     }
 
+    fn limit(&mut self, cell: &CellId, words: &[Blob]) -> Result<Reply, String> {
+        let limits = limit::parse(&words.iter().map(Blob::as_ref).collect_vec())?;
+        self.executor.view.load().map.iter().try_for_each(|map| check_field_cell(cell, map))?;
+        limits.into_iter().rev().unique_by(|(limit, _)| limit.word()).for_each(|(limit, value)| {
+            self.edits.set_limit(cell, limit, value, self.revision);
+        });
+        Ok(Reply::OK)
+    }
+
     fn finish_upgrade(&mut self, is_forced: bool) -> Result<Reply, String> {
         let (fleet, view) = (self.executor.host.fleet(), self.executor.view.load());
-        let own = fleet.cells.get(&self.executor.cell).and_then(|own| own.versions.program.release());
-        let (map, own) = view.map.as_ref().zip(own).ok_or("NOTREADY this cell does not know the fleet yet")?;
-        if self.seen.finished_protocol() >= Some(own.protocol) {
+        let has_fleet = |_: &&Arc<Map>| fleet.cells.contains_key(&self.executor.cell);
+        let map = view.map.as_ref().filter(has_fleet).ok_or("NOTREADY this cell does not know the fleet yet")?;
+        // A stolen field cell could claim any release.
+        let cores = map.cells().filter(|cell| cell.is_core() && !cell.is_retired());
+        let releases = cores.filter_map(|cell| fleet.cells.get(cell.name())?.versions.program.release());
+        let latest = releases.map(|release| release.protocol).fold(protocol::latest(), u8::max);
+        if self.seen.finished_protocol() >= Some(latest) {
             return Ok(Reply::OK);
         }
-        let old = fleet.cells_before(own.protocol, map);
-        if !is_forced && !old.is_empty() {
-            return Err(format!(
-                "ERR these cells are not known to be upgraded: {}; upgrade them first, or add FORCE to leave them dark until they are",
-                old.iter().join(" ")
-            ));
-        }
-        self.edits.set_finished_protocol(own.protocol, self.revision);
-        Ok(Reply::OK)
+        let old = fleet.cells_before(latest, map).iter().join(" ");
+        let advice = match is_forced {
+            _ if latest > protocol::latest() => "send this to a core cell that is upgraded",
+            false if !old.is_empty() => "add FORCE to leave them dark until they are",
+            _ => {
+                self.edits.set_finished_protocol(latest, self.revision);
+                return Ok(Reply::OK);
+            }
+        };
+        Err(format!("ERR these cells are not known to be upgraded: {old}; upgrade them first, or {advice}"))
     }
 
     fn put(&mut self, name: String, value: Blob) {

@@ -12,14 +12,13 @@ use parking_lot::{Mutex, MutexGuard};
 
 use crate::background::Inline;
 use crate::send::{Passing, Respite};
-use crate::{Arrivals, Background, Config, Spool};
+use crate::{Background, Config, Spool};
 
 /// The memory for frames that wait to be sent, confirmed or merged, over all the links of one cell.
 pub struct Budget {
     bytes: usize,
     background: Arc<dyn Background>,
     spool: Arc<Spool>,
-    arrivals: Arrivals,
     busy_halves: AtomicUsize,
     /// The priority of each backlog that is filling the cell's line.
     pressing: Mutex<Vec<i64>>,
@@ -35,6 +34,28 @@ pub struct Budget {
     live_sources: Mutex<Vec<Source>>,
     /// Until when the cell counts as merging one.
     merges_backlog_until: Mutex<Duration>,
+    fan_out: Mutex<FanOut>,
+}
+
+/// The weight of the windows that a home has lately closed for field cells.
+#[derive(Default)]
+pub(crate) struct FanOut {
+    per_second: f64,
+    noted_at: Duration,
+}
+
+impl FanOut {
+    /// About how long a window counts.
+    const MEMORY: Duration = Duration::from_secs(5);
+
+    pub fn note(&mut self, weight: usize, now: Duration) {
+        self.per_second = self.per_second(now) + weight as f64 / Self::MEMORY.as_secs_f64();
+        self.noted_at = self.noted_at.max(now);
+    }
+
+    pub fn per_second(&self, now: Duration) -> f64 {
+        self.per_second * (-now.saturating_sub(self.noted_at).div_duration_f64(Self::MEMORY)).exp()
+    }
 }
 
 /// Writers outrun a link to another home.
@@ -58,7 +79,6 @@ impl Budget {
             bytes,
             background,
             spool: Arc::new(spool),
-            arrivals: Arrivals::default(),
             busy_halves: AtomicUsize::new(0),
             pressing: Mutex::default(),
             outruns: Mutex::default(),
@@ -68,17 +88,8 @@ impl Budget {
             lagging_halves: AtomicUsize::new(0),
             live_sources: Mutex::default(),
             merges_backlog_until: Mutex::default(),
+            fan_out: Mutex::default(),
         })
-    }
-
-    /// What the cell's links have been shipped.
-    pub fn arrivals(&self) -> &Arrivals {
-        &self.arrivals
-    }
-
-    /// How much of one link's shipments may wait. Merge the [`Arrivals`] well before they take that much.
-    pub fn shipped_bytes_max(&self) -> usize {
-        (self.bytes / 16).clamp(256 << 10, 16 << 20).min(self.bytes)
     }
 
     /// The link that writers have outrun for longest.
@@ -116,14 +127,6 @@ impl Share {
     /// Where a job runs. A light one is not worth the wait.
     pub fn threads_for(&self, is_heavy: bool) -> Arc<dyn Background> {
         if is_heavy { self.budget.background.clone() } else { Arc::new(Inline) }
-    }
-
-    pub fn arrivals(&self) -> &Arrivals {
-        &self.budget.arrivals
-    }
-
-    pub fn shipped_bytes_max(&self) -> usize {
-        self.budget.shipped_bytes_max()
     }
 
     pub fn spool(&self) -> Arc<Spool> {
@@ -166,6 +169,10 @@ impl Share {
 
     pub fn respite(&self) -> MutexGuard<'_, Respite> {
         self.budget.respite.lock()
+    }
+
+    pub fn fan_out(&self) -> MutexGuard<'_, FanOut> {
+        self.budget.fan_out.lock()
     }
 
     pub fn set_lagging(&mut self, is_lagging: bool) {

@@ -23,6 +23,9 @@ pub struct Config {
     // needs them all; `between` turns it on from a core cell to a field cell. See journal/token-receipts.md.
     /// Whether this link leads from a core cell to a field cell, which may be spared receipts.
     pub is_to_holder: bool,
+    /// While the windows that a home sends to all its field cells weigh more than this in a second, the heavy ones stay
+    /// open for twice as long.
+    pub fan_out_bytes_per_second: usize,
     /// Whether the peer is a field cell, which may be stolen.
     pub is_from_field: bool,
     /// How many receipts of other cells' clients such a field cell is sent at once, after a quiet spell.
@@ -85,6 +88,7 @@ impl Default for Config {
             pace: Pace::CORE,
             shares_line: false,
             is_to_holder: false,
+            fan_out_bytes_per_second: 12 << 20,
             is_in_core: false,
             is_from_field: false,
             keeps_transactions_whole: false,
@@ -187,6 +191,9 @@ impl Pace {
     /// And after this long they are sustained.
     pub const SUSTAINED_AFTER: Duration = Duration::from_secs(10);
 
+    /// The longest steady window between core cells.
+    pub const CORE_STEADY_MAX: Duration = Duration::from_millis(75);
+
     /// Between core cells, where bytes are cheap and every hop delays all the cells behind it.
     pub const CORE: Self = Self {
         least: Duration::from_millis(4),
@@ -214,9 +221,8 @@ impl Pace {
     pub fn among_core_cells(count: usize) -> Self {
         const LEAST_PER_CELL: Duration = Duration::from_micros(1250);
         const CELLS_COUNTED_MAX: usize = 40;
-        const STEADY_MAX: Duration = Duration::from_millis(75);
         let least = Self::CORE.least.max(LEAST_PER_CELL * count.min(CELLS_COUNTED_MAX) as u32);
-        let steady = (3 * least).clamp(Self::CORE.steady, STEADY_MAX);
+        let steady = (3 * least).clamp(Self::CORE.steady, Self::CORE_STEADY_MAX);
         Self { least, steady, sustained: steady, most: steady, ..Self::CORE }
     }
 

@@ -7,8 +7,9 @@
 use std::io::{self, Read, Seek, SeekFrom, Write};
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+pub(crate) use crate::wire::parts::{Run, Signature};
 
 /// A stored value starts with a header that changes with each write, which would spoil a whole block.
 const HEAD_BYTES: u64 = 24;
@@ -86,13 +87,6 @@ impl Hasher {
     }
 }
 
-/// The hashes of a basis.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Signature {
-    basis_bytes: u64,
-    hashes: Bytes,
-}
-
 impl Signature {
     pub fn of(basis: &mut (impl Read + Seek + ?Sized), seed: u32) -> io::Result<Self> {
         let basis_bytes = basis.seek(SeekFrom::End(0))?;
@@ -111,14 +105,6 @@ impl Signature {
         }
         Ok(Self { basis_bytes, hashes: hashes.into() })
     }
-}
-
-/// One stretch of the new bytes: some that are given, and then some blocks of the basis.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Run {
-    given_bytes: u32,
-    first_block: u32,
-    blocks: u32,
 }
 
 /// Walks the new bytes from their start, and says them in runs.

@@ -1,5 +1,7 @@
 //! About how many bytes a link will take for what a peer lacks, from a sample of it that is packed as a batch would be.
 
+use std::time::Duration;
+
 use cellmesh_crdt::{Border, Frame, KeyDelta, Knowledge, Part, RING, Removals, Span, Vector};
 use cellmesh_replica::{Refusal, Replica, Snapshot};
 
@@ -9,25 +11,32 @@ use crate::wire::{Effort, FirstKnown, Packer};
 
 /// A unit of more weight is mostly payload, and packs quite unlike the others.
 const LIGHT_WEIGHT_MAX: usize = 1 << 10;
-/// No more than this is read of the heavy ones.
+/// This much of each kind shows how well it packs. One large unit may take that up to the second limit.
+const READ_WEIGHT_ENOUGH: usize = 128 << 10;
 const READ_WEIGHT_MAX: usize = 512 << 10;
 /// About what it takes for each unit that is held, to find many removals that the journal has forgotten.
 const COMPARED_BYTES: f64 = 1.25;
+/// About what a sample takes for each byte of the journals, and for each item of the rows that it reads.
+const JOURNAL_BYTE_NANOSECONDS: usize = 10;
+const PART_NANOSECONDS: usize = 200;
 
 /// About the bytes on a link for all that a cell that knows `theirs` lacks of a snapshot, within the span.
 pub fn backlog_bytes(replica: &Replica, snapshot: &Snapshot, span: &Span, theirs: &Knowledge) -> Result<u64, Refusal> {
-    Ok(sizes(replica, snapshot, span, theirs, Effort::Strong)?.iter().map(|(_, bytes)| bytes).sum())
+    Ok(sizes(replica, snapshot, span, theirs, Effort::Strong)?.0.iter().map(|(_, bytes)| bytes).sum())
 }
 
-/// The same at this effort, shared out among some places.
+/// The same at this effort, shared out among some places, with about the processor time that finding it took.
 pub(crate) fn sizes(
     replica: &Replica,
     snapshot: &Snapshot,
     span: &Span,
     theirs: &Knowledge,
     effort: Effort,
-) -> Result<Vec<(Border, u64)>, Refusal> {
+) -> Result<(Vec<(Border, u64)>, Duration), Refusal> {
     let mut sample = replica.sample(snapshot, span, theirs)?;
+    let parts: usize = sample.written.iter().chain(&sample.compared).map(|(stored, _)| stored.unit.parts.len()).sum();
+    let cost =
+        Duration::from_nanos((sample.journal_bytes * JOURNAL_BYTE_NANOSECONDS + parts * PART_NANOSECONDS) as u64);
     sample.written.sort_by_cached_key(|(stored, _)| stored.border());
     sample.written.dedup_by_key(|(stored, _)| stored.border());
     let [mut light, mut heavy, mut removed] = [(); 3].map(|()| Kind::default());
@@ -38,7 +47,7 @@ pub(crate) fn sizes(
         let weight = weight::OVERHEAD_BYTES + stored.key.len() + parts_weight + stored.bytes_of(is_new);
         let kind = if weight > LIGHT_WEIGHT_MAX { &mut heavy } else { &mut light };
         kind.weights.push((stored.border(), weight as f64 * times));
-        if kind.read_weight + weight <= READ_WEIGHT_MAX {
+        if kind.read_weight < READ_WEIGHT_ENOUGH && kind.read_weight + weight <= READ_WEIGHT_MAX {
             kind.read_weight += weight;
             push_unit(&mut kind.keys, stored.position, &stored.key, snapshot.load(stored, is_new)?);
         }
@@ -49,7 +58,7 @@ pub(crate) fn sizes(
         Removals::new(sample.removed.into_iter().map(|(removal, _)| removal).collect(), Vector::default());
     let compared =
         sample.compared.iter().map(|(stored, times)| (stored.border(), (times * COMPARED_BYTES).round() as u64));
-    Ok([light, heavy, removed].into_iter().flat_map(|kind| kind.sizes(effort)).chain(compared).collect())
+    Ok(([light, heavy, removed].into_iter().flat_map(|kind| kind.sizes(effort)).chain(compared).collect(), cost))
 }
 
 /// Sampled changes that pack alike.

@@ -76,8 +76,6 @@ pub(crate) struct FarEnd {
     pub has_open_window: bool,
     /// When this end will most likely send its next window. A confirmation can share its packet.
     pub next_window_at: std::time::Duration,
-    /// Until when its claims wait for shipments that are missing, or last did.
-    pub patient_until: Option<std::time::Duration>,
     /// The spans that the peer wants.
     pub wanted: Spans,
     /// The field cells that it may pass data on to.

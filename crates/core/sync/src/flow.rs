@@ -3,9 +3,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
 use crate::far_end::FarEnd;
+pub use crate::wire::parts::Flow;
 use crate::{Path, Step};
 
 /// How long a batch may be unconfirmed, beyond a few round trips, before its link is slow.
@@ -22,18 +21,6 @@ const HEAVY_FOR: Duration = Duration::from_secs(10);
 const ROUND_TRIPS: u32 = 4;
 /// A longer backlog makes a link slow, unless it is the peer's merging that holds it back.
 const BACKLOG_MS_MAX: u64 = 1000;
-
-/// How writes cross a link, from best to worst.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Flow {
-    /// They are confirmed at once, or there are none.
-    #[default]
-    Sound,
-    /// They wait.
-    Slow,
-    /// None has been confirmed for seconds.
-    Stuck,
-}
 
 #[derive(Default)]
 pub(crate) struct Gauge {

@@ -4,11 +4,7 @@
 //! of them. The sending half then tails the replica's history where that reaches back far enough, and sweeps a
 //! snapshot elsewhere. Nothing here does IO or reads a clock, and nothing is stored: the replicas' knowledge is the
 //! only record of progress, so a new link carries on where any other left off.
-//!
-//! Homes also ship their logs to each other, and merge those [`Arrivals`]. Their frames then leave out what was shipped.
 
-mod arrivals;
-mod back_off;
 mod background;
 mod budget;
 mod config;
@@ -30,7 +26,6 @@ mod status;
 mod weight;
 mod wire;
 
-pub use arrivals::{Arrivals, Post};
 pub use background::{Background, MIND_EVERY};
 pub use budget::Budget;
 pub use config::{Config, Pace};

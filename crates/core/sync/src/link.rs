@@ -1,15 +1,14 @@
 //! A link: the handle that a driver feeds and polls.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use cellmesh_crdt::{CellId, Knowledge, Now, Span, Spans, Vector};
-use cellmesh_replica::{Carrier, Feed, Lsn, ReceiptFloor, Replica, Source, Taker, VoucherChecker};
+use cellmesh_replica::{Feed, Lsn, ReceiptFloor, Replica, Source, Taker, VoucherChecker};
 use parking_lot::Mutex;
 
-use crate::arrivals::Dock;
 use crate::budget::{Outrun, Share};
 use crate::far_end::FarEnd;
 use crate::flow::{Flow, Gauge};
@@ -18,7 +17,7 @@ use crate::receive::{self, Receiver};
 use crate::send::{self, Sender};
 use crate::spans::{Priorities, without};
 use crate::wire::{self, Malformed, Message, ToReceiver, ToSender, span_set};
-use crate::{Arrivals, Budget, Config, Error, Pace, Post, Status};
+use crate::{Budget, Config, Error, Pace, Status};
 
 /// One of a link's two ordered, reliable streams.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,10 +47,8 @@ impl Half {
 pub enum Urgency {
     /// Not at all.
     None,
-    /// Within a fraction of a second.
+    /// Within about the least time between two windows.
     Low,
-    /// Within about the time between two windows.
-    Medium,
     /// At once.
     High,
 }
@@ -118,7 +115,6 @@ pub struct LinkSync {
     receiver: Mutex<Receiver>,
     gauge: Mutex<Gauge>,
     feed: Feed,
-    dock: OnceLock<Arc<Dock>>,
 }
 
 /// What history calls the frames from a cell. It outlasts a connection, so the next one echoes nothing of the last.
@@ -136,22 +132,11 @@ fn count_waiting(waiting_bytes: &mut usize, bytes: usize, bytes_max: usize) -> R
     has_room.then_some(()).ok_or(Malformed("the peer sent more than its credit"))
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum StreamChange {
-    Spans,
-    Anew,
-}
-
 #[derive(Default)]
 struct Inbox {
     spans: Spans,
     /// What the peer is sent nothing of.
     withheld: Spans,
-    /// Where the two ends ship their logs, and what the replica has yet to be told of that.
-    shipped: Spans,
-    stream_change: Option<StreamChange>,
-    /// Whether a batch has writes that are on no disk but the peer's.
-    has_sole_copy: bool,
     priorities: Vec<(Span, i64)>,
     /// What goes before any priority.
     urgent: Spans,
@@ -215,7 +200,6 @@ impl LinkSync {
             budget: budget.clone(),
             inbox: Mutex::default(),
             gauge: Mutex::default(),
-            dock: OnceLock::new(),
             source,
             config,
             peer,
@@ -233,32 +217,6 @@ impl LinkSync {
             inbox.spans_so_far.extend(spans.clone());
             inbox.spans = spans;
             inbox.tell_sender_of_spans();
-        }
-    }
-
-    /// Lets a link between core cells carry shipments. Call it before its first message.
-    pub fn set_post(&self, post: impl Post + 'static) {
-        if self.config.is_in_core {
-            self.dock.get_or_init(|| Arrivals::dock(self.source, Box::new(post), self.budget.shipped_bytes_max()));
-        }
-    }
-
-    /// Sets the spans whose homes all ship their logs to each other, these two among them. The link need not sync them.
-    pub fn set_shipped(&self, spans: Spans) {
-        let Some(dock) = self.dock.get() else { return };
-        dock.set_spans(spans.clone());
-        let mut inbox = self.inbox.lock();
-        inbox.for_sender.push(send::Event::Shipped(spans.clone()));
-        (inbox.shipped, inbox.stream_change) = (spans, inbox.stream_change.max(Some(StreamChange::Spans)));
-    }
-
-    fn change_stream(&self, replica: &Replica) {
-        let mut inbox = self.inbox.lock();
-        if let Some((change, dock)) = inbox.stream_change.take().zip(self.dock.get()) {
-            let (carrier, spans): (Arc<dyn Carrier>, _) = (dock.clone(), inbox.shipped.clone());
-            drop(inbox);
-            (change == StreamChange::Anew).then(|| replica.ship(&carrier, &Spans::new()));
-            replica.ship(&carrier, &spans);
         }
     }
 
@@ -324,12 +282,10 @@ impl LinkSync {
             Half::Send => !inbox.for_sender.is_empty() || inbox.receipts_wanted.is_some(),
             Half::Receive => inbox.for_receiver.iter().any(|event| !matches!(event, receive::Event::Batch(_))),
         };
-        let has_sole_copy = inbox.has_sole_copy;
         drop(inbox);
         match half {
             _ if has_word => Urgency::High,
             Half::Receive if self.peer.lock().is_waiting() => Urgency::High,
-            Half::Receive if has_sole_copy => Urgency::Medium,
             // Only the gauge and the count of receipts' copies follow confirmations.
             Half::Send if !self.config.is_in_core && (self.config.is_to_holder || !replica.has_receipts()) => {
                 Urgency::None
@@ -338,8 +294,8 @@ impl LinkSync {
         }
     }
 
-    /// Takes a message from either lane. Returns the half to poll, or none if it has gone to the [`Arrivals`].
-    pub fn handle_message(&self, bytes: &[u8]) -> Result<Option<Half>, Error> {
+    /// Takes a message from either lane. Returns the half to poll.
+    pub fn handle_message(&self, bytes: &[u8]) -> Result<Half, Error> {
         let event = match wire::decode(bytes)? {
             Message::ToSender(message) => {
                 let event = self.handle_answer(message)?;
@@ -348,7 +304,7 @@ impl LinkSync {
                     count_waiting(&mut inbox.answer_bytes, bytes.len(), SLACK_BYTES)?;
                     inbox.for_sender.push(event);
                 }
-                return Ok(Some(Half::Send));
+                return Ok(Half::Send);
             }
             Message::ToReceiver(message) => {
                 if let ToReceiver::Backlog(backlog) = message {
@@ -359,36 +315,20 @@ impl LinkSync {
             }
             Message::ReceiptsHad(complete) => {
                 self.inbox.lock().receipts_sent_before = complete;
-                return Ok(Some(Half::Send));
+                return Ok(Half::Send);
             }
             Message::ReceiptsWanted(floor) => {
                 self.inbox.lock().receipts_wanted = self.config.is_in_core.then_some(floor);
-                return Ok(Some(Half::Send));
+                return Ok(Half::Send);
             }
             Message::Awaited(batches) => {
                 self.peer.lock().awaited_batches = batches;
-                return Ok(Some(Half::Receive));
-            }
-            Message::Shipment(shipment) => {
-                let dock = self.dock.get().ok_or(Malformed("only core cells ship their logs to each other"))?;
-                self.budget.arrivals().add(dock, shipment, bytes.len());
-                return Ok(None);
-            }
-            Message::ShipAnew => {
-                let inbox = &mut *self.inbox.lock();
-                if inbox.stream_change.replace(StreamChange::Anew).is_none() {
-                    inbox.for_sender.push(send::Event::Shipped(inbox.shipped.clone()));
-                }
-                return Ok(Some(Half::Send));
-            }
-            Message::SoleCopy => {
-                self.inbox.lock().has_sole_copy = true;
-                return Ok(Some(Half::Receive));
+                return Ok(Half::Receive);
             }
             Message::Receipts(page) => {
                 self.count_packed(bytes.len())?;
                 self.inbox.lock().receipts.push_back(page);
-                return Ok(Some(Half::Receive));
+                return Ok(Half::Receive);
             }
             Message::Batch(delivery) => {
                 self.count_packed(delivery.memory_bytes())?;
@@ -396,7 +336,7 @@ impl LinkSync {
             }
         };
         self.inbox.lock().for_receiver.push(event);
-        Ok(Some(Half::Receive))
+        Ok(Half::Receive)
     }
 
     /// A sender starts a batch only within its credit.
@@ -463,7 +403,6 @@ impl LinkSync {
             receipts.skip(&std::mem::take(&mut inbox.receipts_sent_before));
             std::mem::take(&mut inbox.for_sender)
         };
-        self.change_stream(replica);
         let pending_changed = events
             .iter()
             .any(|event| matches!(event, send::Event::Spans(_) | send::Event::Wanted(..) | send::Event::Stopped(_)));
@@ -580,7 +519,6 @@ impl LinkSync {
             return Ok(step);
         }
         inbox.packed_bytes = (0, inbox.packed_bytes.1 - packed_bytes.1);
-        inbox.has_sole_copy = false;
         let is_first = !std::mem::replace(&mut inbox.has_told_of_receipts, true);
         drop(inbox);
         let has_batch = events.iter().any(|event| matches!(event, receive::Event::Batch(_)));
@@ -692,5 +630,28 @@ impl LinkSync {
         outgoing.bytes += peer.wire_bytes_in_flight() as u64;
         let caught_up = peer.incoming.bytes == 0 && peer.wanted == spans && spans.iter().all(level);
         Status { caught_up, outgoing, incoming: peer.incoming, counters: peer.counters }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cellmesh_crdt::{Actor, Dot, RING};
+
+    use super::*;
+
+    /// A known bug: see `journal/bugs/limits-1-a-link-keeps-all-that-its-peer-claims.md`.
+    #[test]
+    #[should_panic(expected = "the link keeps all that the thief claims")]
+    fn a_link_keeps_only_so_much_of_what_its_peer_claims() {
+        let thief = CellId::from("thief");
+        let link = LinkSync::new(&thief, Config::default(), &Budget::new(1 << 20));
+        let is_refused = (0..4).any(|lot| {
+            let actors = (lot << 17..(lot + 1) << 17).map(|number| Actor::of_cell(&thief, number));
+            let mut claim = Knowledge::default();
+            claim.raise(&RING, &actors.map(|actor| Dot { actor, sequence: 1 }).collect());
+            link.handle_answer(ToSender::Transactions(claim)).is_err()
+        });
+        let kept = link.transactions().most(&RING).dots().count();
+        assert!(is_refused || kept < 400_000, "the link keeps all that the thief claims");
     }
 }

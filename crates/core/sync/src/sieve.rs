@@ -4,16 +4,11 @@
 //! a sparse row of cells. What the receiver has in an empty cell, the sender lacks. The receiver answers with the full
 //! cells that it has nothing in, and the sender leaves those out. Only differences that share a cell are left.
 
-use serde::{Deserialize, Serialize};
-
 use crate::sketch::{BYTES_PER_DIFFERENCE, FINGERPRINT_BYTES};
 use crate::wire::Malformed;
+pub(crate) use crate::wire::parts::{Bits, Sieve};
 
 const CELLS_PER_MEMBER: std::ops::RangeInclusive<usize> = 4..=64;
-
-/// A row of bits, compressed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Bits(Vec<u8>);
 
 impl Bits {
     fn pack(count: usize, set: impl Iterator<Item = usize>) -> Self {
@@ -33,12 +28,6 @@ impl Bits {
             |(at, byte): (usize, u8)| (0..8).filter(move |bit| byte >> bit & 1 == 1).map(move |bit| at * 8 + bit);
         Ok(bytes.into_iter().enumerate().filter(|(_, byte)| *byte != 0).flat_map(of_byte).collect())
     }
-}
-
-/// The size of a sieve.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Sieve {
-    cells: usize,
 }
 
 /// What a receiver learns from a sieve.

@@ -6,31 +6,18 @@
 
 use std::ops::Range;
 
-use cellmesh_crdt::{Span, Vector};
-use serde::{Deserialize, Serialize};
-
-use crate::sieve::{Bits, Sieve};
+pub(crate) use crate::wire::parts::{Evidence, FINGERPRINT_BYTES, Need, Summary, Supply, Symbol};
 
 /// The number of tallies in a summary. They estimate the size of a difference to about 18%.
 const TALLIES: usize = 64;
 
 const SYMBOL_BYTES: usize = 12;
-pub(crate) const FINGERPRINT_BYTES: usize = 8;
 /// What the symbols for one difference take, as they are asked for.
 pub(crate) const BYTES_PER_DIFFERENCE: usize = SYMBOL_BYTES * 7 / 4;
 
 /// The symbols to ask for. A round trip costs more than a few too many.
 pub(crate) fn symbols_for(differences: usize) -> usize {
     differences * BYTES_PER_DIFFERENCE / SYMBOL_BYTES + 8
-}
-
-/// The exclusive-or of some fingerprints, and of their checksums.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Symbol {
-    #[serde(with = "postcard::fixint::le")]
-    sum: u64,
-    #[serde(with = "postcard::fixint::le")]
-    checksum: u32,
 }
 
 impl Symbol {
@@ -46,56 +33,6 @@ impl Symbol {
     fn holds_just_one(self) -> bool {
         self == Self::of(self.sum)
     }
-}
-
-/// What a sender says of its set.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Evidence {
-    /// The symbols that follow those already sent.
-    Symbols(Vec<Symbol>),
-    /// The whole set, where that is shorter.
-    List(Vec<[u8; FINGERPRINT_BYTES]>),
-}
-
-/// What a receiver asks for next.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Need {
-    Symbols(Range<usize>),
-    List,
-    /// The full cells of this sieve.
-    Sieve(Sieve),
-    /// So many symbols of what is left without the unmatched cells. That is the set from now on.
-    Rest {
-        sieve: Sieve,
-        unmatched: Bits,
-        symbols: usize,
-    },
-    /// After blocks were compared, a summary of the items in these spans. They are the set from now on.
-    Items {
-        #[serde(deserialize_with = "crate::wire::short_list")]
-        spans: Vec<Span>,
-        symbols: usize,
-    },
-}
-
-/// The answer to a [`Need`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Supply {
-    Evidence(Evidence),
-    Sieve(Bits),
-    Items(Summary),
-}
-
-/// The first thing that a sender says of its set.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Summary {
-    /// The size of the set.
-    pub count: usize,
-    /// Empty beside a list.
-    pub tallies: Vec<i8>,
-    pub evidence: Evidence,
-    /// If the set is of [blocks](cellmesh_replica::Block): what the receiver must have known when it made its own.
-    pub of_blocks: Option<Vector>,
 }
 
 impl Summary {

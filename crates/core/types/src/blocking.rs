@@ -76,6 +76,19 @@ impl Command {
         matches!(self.name.as_bytes(), [b'b', b'l' | b'r' | b'z', ..] | b"xread" | b"xreadgroup")
     }
 
+    /// Whether it goes on waiting for a key that gets another type. A move's error may be about its target.
+    pub fn outwaits_other_types(&self) -> bool {
+        !matches!(self.name, "xreadgroup" | "blmove" | "brpoplpush")
+    }
+
+    /// Whether it takes or shows elements that a waiting client may be about to take.
+    pub fn sees_awaited_elements(&self) -> bool {
+        match self.group() {
+            "list" | "sortedset" => !matches!(self.name, "lpush" | "rpush" | "zadd" | "zincrby"),
+            _ => matches!(self.name, "xreadgroup" | "xpending" | "exists" | "del"),
+        }
+    }
+
     fn read_blocking(&self, args: &[&[u8]]) -> Option<Blocking> {
         let mut keys = Vec::from_iter(self.keys(args).into_iter().map(Blob::new));
         let (time_ms, takes) = match self.name {

@@ -210,3 +210,6 @@ impl Tags {
         [Kind::Stock].into_iter().chain(others).filter(move |kind| self.has(*kind))
     }
 }
+
+/// The one unit of a string.
+pub(crate) const STRING_UNIT: &[u8] = &[Kind::String.tag()];

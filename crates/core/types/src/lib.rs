@@ -18,6 +18,7 @@ mod expiry;
 mod failure;
 mod fields;
 mod glob;
+pub mod globe;
 mod index;
 mod inspect;
 mod json;

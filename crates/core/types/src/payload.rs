@@ -8,7 +8,10 @@ use smallvec::SmallVec;
 pub(crate) type Buffer = SmallVec<[u8; 64]>;
 
 pub(crate) fn encode(value: &impl Serialize) -> Blob {
-    Blob::new(&postcard::to_io(value, Buffer::new()).expect("payloads are plain data, and memory takes any write"))
+    match postcard::to_slice(value, &mut [0; 128]) {
+        Ok(short) => Blob::new(short),
+        Err(_) => Blob::new(&postcard::to_stdvec(value).expect("payloads are plain data")),
+    }
 }
 
 /// A payload that does not decode reads as absent, and does so at every cell.

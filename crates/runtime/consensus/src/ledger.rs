@@ -15,13 +15,10 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::types::{Group, MapState, Types, VoterId};
+use crate::types::{Group, MapState, Stamps, Types, VoterId};
 
 /// Raise it whenever a change to the map comes to have another effect, since a stored log is run again at each start.
 const FORMAT: u8 = 2;
-
-/// For each disk, the number of writes that it is known to have made.
-pub type Stamps = BTreeMap<VoterId, u64>;
 
 /// The file's content.
 #[derive(Clone, Serialize, Deserialize)]

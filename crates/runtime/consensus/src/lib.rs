@@ -13,6 +13,8 @@ mod node;
 mod pace;
 mod propose;
 mod remote_voter;
+#[cfg(test)]
+mod samples;
 mod types;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -10,7 +10,9 @@ use openraft::{EntryPayload, RaftSnapshotBuilder, Snapshot, StoredMembership};
 use tokio::sync::watch;
 
 use crate::ledger::{Ledger, Saved};
-use crate::types::{Command, Group, MapState, Outcome, Types};
+use crate::types::{Command, LogEnd, MapState, Outcome, Types};
+
+pub type Raft = openraft::Raft<Types, Machine>;
 
 fn version(map: &MapState) -> u64 {
     map.as_ref().map_or(0, |map| map.version())
@@ -26,9 +28,6 @@ fn run(command: Command, state: &mut MapState) -> Outcome {
     }
     Ok(version(state))
 }
-
-/// Where a log ends. Of two logs, the one with the later end has every committed entry of the other.
-pub type LogEnd = (Option<Group>, Option<LogIdOf<Types>>);
 
 /// The map that a disk's whole log leads to, with the entries that it does not know to be committed.
 pub fn logged_map(saved: &Saved) -> (LogEnd, MapState) {

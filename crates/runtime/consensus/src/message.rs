@@ -8,9 +8,7 @@ use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, SnapshotRe
 use openraft::type_config::alias::{LogIdOf, SnapshotMetaOf, VoteOf};
 use serde::{Deserialize, Serialize};
 
-use crate::ledger::Stamps;
-use crate::machine::LogEnd;
-use crate::types::{Command, Group, MapState, Outcome, Types, VoterId};
+use crate::types::{Command, Group, LogEnd, MapState, Outcome, Stamps, Types, VoterId};
 
 /// Every request and answer says who sends it, what that cell has heard of everyone's disks, and its newest map.
 #[derive(Serialize, Deserialize)]

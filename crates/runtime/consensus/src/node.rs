@@ -17,13 +17,13 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::{Notify, watch};
 
-use crate::ledger::{Ledger, Saved, Stamps, join_stamps};
+use crate::ledger::{Ledger, Saved, join_stamps};
 use crate::log::Log;
-use crate::machine::{Machine, log_end, logged_map};
+use crate::machine::{Machine, Raft, log_end, logged_map};
 use crate::message::{Answer, Envelope, Greeting, RaftRequest, Request};
 use crate::pace::{ANSWER_TIME_MAX, Pace, Wait};
 use crate::remote_voter::RemoteVoters;
-use crate::types::{MapState, Raft, Types, VoterId};
+use crate::types::{MapState, Stamps, Types, VoterId};
 use crate::{Options, Transport};
 
 /// How long a message waits for a Raft node that is starting.

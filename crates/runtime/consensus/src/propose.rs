@@ -11,10 +11,11 @@ use openraft::{RaftMetrics, ServerState};
 use tokio::time::{sleep, timeout};
 
 use crate::ProposeError;
+use crate::machine::Raft;
 use crate::message::{Answer, Request};
 use crate::node::Node;
 use crate::pace::Wait;
-use crate::types::{Command, Outcome, Raft, Types};
+use crate::types::{Command, Outcome, Types};
 
 /// Room to find the leader silent, elect another, and write.
 pub const SUBMIT_WAIT: Wait = Wait(Duration::from_secs(8), 8);

@@ -1,13 +1,13 @@
 //! What Raft orders, and who takes part.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
 use cellmesh_crdt::CellId;
 use cellmesh_map::{Change, Map, Refusal};
+use openraft::type_config::alias::LogIdOf;
 use serde::{Deserialize, Serialize};
-
-use crate::machine::Machine;
 
 /// One disk of one cell. An empty or old disk takes a new id, so Raft meets it as a stranger with no promises.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -60,7 +60,11 @@ openraft::declare_raft_types!(
     pub Types: D = Command, R = Outcome, NodeId = VoterId, Node = openraft::EmptyNode
 );
 
-pub type Raft = openraft::Raft<Types, Machine>;
-
 /// The state machine's whole state, which is also its snapshot.
 pub type MapState = Option<Arc<Map>>;
+
+/// For each disk, the number of writes that it is known to have made.
+pub type Stamps = BTreeMap<VoterId, u64>;
+
+/// Where a log ends. Of two logs, the one with the later end has every committed entry of the other.
+pub type LogEnd = (Option<Group>, Option<LogIdOf<Types>>);

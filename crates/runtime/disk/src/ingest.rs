@@ -6,6 +6,7 @@
 
 use std::fs;
 use std::sync::atomic::Ordering;
+use std::time::Instant;
 
 use cellmesh_crdt::Spans;
 use cellmesh_replica::{Batch, Rows, SortedFiles, StorageError, Store, Table, mark_unreadable};
@@ -74,6 +75,7 @@ impl RocksStore {
 
     fn link_in_with(&self, files: &Files, mut options: IngestExternalFileOptions) -> Result<(), StorageError> {
         options.set_move_files(true);
+        *self.ingested_at.lock() = Some(Instant::now());
         // A row must never show before its payloads.
         for table in Table::ALL.into_iter().rev() {
             let mut links = Vec::new();
@@ -148,6 +150,17 @@ mod tests {
 
     fn rows_in(store: &RocksStore) -> usize {
         ROWS.iter().filter(|(table, key)| store.get(*table, key).unwrap().is_some()).count()
+    }
+
+    #[test]
+    fn only_payloads_in_the_range_that_are_not_flushed_stand_in_the_way_of_a_file() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = open(folder.path());
+        let found = || [[1, 3], [3, 5]].map(|[start, end]| store.has_unflushed_payloads(&[start][..]..&[end][..]));
+        store.database().put_cf(family(store.database(), Table::Payloads), [2], b"value").unwrap();
+        assert_eq!(found(), [true, false]);
+        store.flush().unwrap();
+        assert_eq!(found(), [false, false]);
     }
 
     #[test]

@@ -7,6 +7,7 @@ mod folder;
 mod ingest;
 mod manifest;
 mod options;
+mod parity;
 mod progress;
 mod readers;
 mod reclaim;

@@ -1,6 +1,7 @@
 //! How RocksDB is tuned for each table.
 
 use std::path::Path;
+use std::time::Duration;
 
 use cellmesh_replica::Table;
 use rocksdb::{
@@ -9,11 +10,24 @@ use rocksdb::{
 };
 use rustix::process::{Resource, getrlimit};
 
+use crate::rocks::Written;
 use crate::segment_files::reserve_bytes;
 use crate::sorted_files::Dock;
 
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
+
+/// A table's flushed files are sorted into its levels once there are this many, or once they are as large as the first level.
+///
+/// Each time, all of that level is rewritten, so files that add little to it wait longer. But each new key asks every file.
+const LARGE_FILES_DUE: i32 = 4;
+const SMALL_FILES_DUE: i32 = 10;
+/// A flush is large if it has a row for each so many bytes of a memtable, or may have made garbage of this part of the store.
+const LARGE_FLUSH_BYTES_PER_ROW: usize = 256;
+const LARGE_FLUSH_SHARE: u64 = 20;
+/// With this many, backlogs wait for the store. RocksDB slows all batches at the second.
+pub(crate) const UNSORTED_FILES_MAX: i32 = 18;
+const UNSORTED_FILES_SLOWING: i32 = 48;
 
 /// What the store may use.
 #[derive(Clone, Debug)]
@@ -24,12 +38,21 @@ pub struct StoreConfig {
     pub background_jobs: usize,
     /// The most reads that wait for the disk at once, beside those of commands.
     pub reader_threads_max: usize,
+    /// How long a busy store with room leaves emptied ranges as they are. Compacting any of them rewrites all of the first level.
+    pub cleared_patience: Duration,
 }
 
 impl Default for StoreConfig {
     fn default() -> Self {
-        Self { memory_bytes: 256 * MIB, background_jobs: 2, reader_threads_max: 8 }
+        Self { memory_bytes: 256 * MIB, background_jobs: 2, reader_threads_max: 8, cleared_patience: Duration::ZERO }
     }
+}
+
+/// The size of the first level of items, and how many flushed files are sorted into it at a time.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct FirstLevel {
+    pub bytes: u64,
+    pub files_due: i32,
 }
 
 impl StoreConfig {
@@ -41,8 +64,18 @@ impl StoreConfig {
     /// The size of the first level of items while payloads fill the memtables, and while items do.
     ///
     /// Every few flushes rewrite that whole level, so it should be about as large as what they add to it.
-    pub(crate) fn first_level_bytes(&self) -> [u64; 2] {
+    fn first_level_bytes(&self) -> [u64; 2] {
         [self.memtable_bytes().max(4 * MIB), (4 * self.memtable_bytes()).max(32 * MIB)].map(|bytes| bytes as u64)
+    }
+
+    /// What suits flushes like this one, in a store of this size.
+    pub(crate) fn first_level(&self, items: Written, payloads: Written, stored_bytes: u64) -> FirstLevel {
+        let is_large = items.rows as usize >= self.memtable_bytes() / LARGE_FLUSH_BYTES_PER_ROW
+            || items.bytes >= stored_bytes / LARGE_FLUSH_SHARE;
+        FirstLevel {
+            bytes: self.first_level_bytes()[usize::from(payloads.bytes <= 4 * items.bytes)],
+            files_due: if is_large { LARGE_FILES_DUE } else { SMALL_FILES_DUE },
+        }
     }
 
     /// The options of the database and of its tables.
@@ -95,11 +128,14 @@ fn database(config: &StoreConfig) -> Options {
     // A flush that syncs as it goes does not stall the log's syncs with one large one at its end.
     options.set_bytes_per_sync(MIB as u64);
     // A file beyond this is opened anew for each read. A quarter of them are reached without a lock.
+    // Each flush makes a blob file, so a small cell has many, and a sweep reads them all in turn.
     let files_max = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize / 2);
-    options.set_max_open_files((config.memory_bytes / (32 * KIB)).clamp(512, 1 << 20).min(files_max) as i32);
+    options.set_max_open_files((config.memory_bytes / (4 * KIB)).clamp(1024, 1 << 20).min(files_max) as i32);
     // The default starts sixteen threads for each table, and aborts the process if it cannot.
     options.set_max_file_opening_threads(1);
     options.set_avoid_unnecessary_blocking_io(true);
+    // A sweep or a fill reads each blob file from front to back. The kernel reads ahead only where it sees that.
+    options.set_advise_random_on_open(false);
     // An idle cell stays small and quiet.
     options.set_manifest_preallocation_size(64 * KIB);
     // Each flush adds to the manifest, and copies it to its spare. RocksDB raises this for a store that needs more.
@@ -138,26 +174,25 @@ fn table_options(config: &StoreConfig, cache: &Cache, table: Table, blob_file_by
     let [small_level_bytes, large_level_bytes] = config.first_level_bytes();
     options.set_max_bytes_for_level_base(large_level_bytes);
     options.set_target_file_size_base((large_level_bytes / 4).min(64 * MIB as u64));
+    options.set_level_zero_file_num_compaction_trigger(LARGE_FILES_DUE);
+    options.set_level_zero_slowdown_writes_trigger(UNSORTED_FILES_SLOWING);
+    options.set_level_zero_stop_writes_trigger(UNSORTED_FILES_SLOWING + 16);
     // Files that are mostly removals are compacted soon, so that their space comes back.
     options.add_compact_on_deletion_collector_factory(4096, 2048, 0.3);
-    match table {
-        Table::Meta | Table::Items => {
-            // A write to a new key, or under a new token, first asks whether it exists.
-            options.set_memtable_whole_key_filtering(true);
-            options.set_memtable_prefix_bloom_ratio(0.02);
-        }
-        Table::Payloads => {
-            options.set_enable_blob_files(true);
-            options.set_blob_file_size(blob_file_bytes);
-            // They come squeezed.
-            options.set_blob_compression_type(DBCompressionType::None);
-            // The sorted files hold only keys here. Small ones make each compaction move few blobs.
-            options.set_target_file_size_base(MIB as u64);
-            options.set_max_bytes_for_level_base(small_level_bytes / 4);
-            options.set_compression_per_level(&[DBCompressionType::None]);
-            // Nothing looks here for a row that is absent, so more files cost little.
-            options.set_level_zero_file_num_compaction_trigger(8);
-        }
+    // A write to a new key, or under a new token, first asks whether it exists.
+    options.set_memtable_whole_key_filtering(true);
+    options.set_memtable_prefix_bloom_ratio(if table == Table::Payloads { 0.002 } else { 0.02 });
+    if table == Table::Payloads {
+        options.set_enable_blob_files(true);
+        options.set_blob_file_size(blob_file_bytes);
+        // They come squeezed.
+        options.set_blob_compression_type(DBCompressionType::None);
+        // The sorted files hold only keys here. Small ones make each compaction move few blobs.
+        options.set_target_file_size_base(MIB as u64);
+        options.set_max_bytes_for_level_base(small_level_bytes / 4);
+        options.set_compression_per_level(&[DBCompressionType::None]);
+        // Nothing looks here for a row that is absent, so more files cost little.
+        options.set_level_zero_file_num_compaction_trigger(8);
     }
     options
 }

@@ -14,12 +14,15 @@ use crate::waits::{Waits, read_bytes};
 
 /// How long a thread waits for another read before it ends.
 const THREAD_IDLE_TIME: Duration = Duration::from_secs(1);
+/// So many files are written at once. More would only lengthen the log's syncs.
+const WRITES_MAX: usize = 3;
 
 type Read = Box<dyn FnOnce() + Send>;
 
 pub(crate) struct ReaderPool {
     in_memory: Box<dyn Rows>,
     queue: Arc<Queue>,
+    writes: Arc<Queue>,
     waits: Arc<Waits>,
 }
 
@@ -71,7 +74,7 @@ fn reader_thread() -> Builder {
 
 impl ReaderPool {
     pub fn new(in_memory: Box<dyn Rows>, waits: Arc<Waits>, threads_max: usize) -> Self {
-        Self { in_memory, queue: Queue::new(threads_max), waits }
+        Self { in_memory, queue: Queue::new(threads_max), writes: Queue::new(WRITES_MAX), waits }
     }
 }
 
@@ -86,6 +89,10 @@ impl Readers for ReaderPool {
 
     fn spawn(&self, read: Read) {
         self.queue.spawn(read);
+    }
+
+    fn spawn_write(&self, write: Read) {
+        self.writes.spawn(write);
     }
 
     fn for_each(&self, count: usize, read: &(dyn Fn(usize) + Sync)) {

@@ -25,6 +25,8 @@ const FILES_SHARE: u64 = 8;
 const ROOM_SHARE: u64 = 2;
 /// A few changes may have replaced large payloads. Sweeps that only look for such take this part of the time.
 const TIME_SHARE: u32 = 100;
+/// Nor does one begin so soon after a backlog or a fill has brought a table. It would copy them all while more come.
+const INGESTION_REST: Duration = Duration::from_secs(3);
 /// How many files of tables one step compacts, of payloads and of items.
 const PAYLOAD_TABLES_PER_STEP: usize = 16;
 const ITEM_TABLES_PER_STEP: usize = 1;
@@ -83,13 +85,17 @@ impl Reclaimer {
         let [all_bytes, garbage_bytes, rows] =
             ["rocksdb.live-blob-file-size", "rocksdb.live-blob-file-garbage-size", "rocksdb.estimate-num-keys"]
                 .map(|name| store.property(Table::Payloads, name));
-        let allowed_bytes =
-            (free_bytes / 2).clamp(all_bytes / 100 * GARBAGE_PERCENT_MIN, all_bytes / 100 * GARBAGE_PERCENT_MAX);
+        let allowed_of =
+            |bytes| (free_bytes / 2).clamp(bytes / 100 * GARBAGE_PERCENT_MIN, bytes / 100 * GARBAGE_PERCENT_MAX);
+        let allowed_bytes = allowed_of(all_bytes);
         self.is_emptying = garbage_bytes > if self.is_emptying { allowed_bytes / 2 } else { allowed_bytes };
+        let rests_until =
+            store.ingested_at.lock().map_or(self.rests_until, |at| self.rests_until.max(at + INGESTION_REST));
         let table_bytes = store.property(Table::Payloads, "rocksdb.live-sst-files-size");
         let unknown_bytes = self.payloads.rows * ((all_bytes + table_bytes) / rows.max(1));
-        let is_look_due =
-            unknown_bytes > allowed_bytes / 4 || (unknown_bytes > 0 && (is_full || Instant::now() >= self.rests_until));
+        // A look rewrites ingested tables, so those count as what it may hide in.
+        let is_look_due = unknown_bytes > allowed_of(all_bytes + table_bytes) / 4
+            || (unknown_bytes > 0 && (is_full || Instant::now() >= rests_until));
         let sweep = |table, last_emptied| Sweep { table, from: Vec::new(), last_emptied, took: Duration::ZERO };
         let room_bytes = free_bytes / ROOM_SHARE;
         let last_emptied = if self.is_emptying { self.oldest(all_bytes / FILES_SHARE, room_bytes)? } else { None };

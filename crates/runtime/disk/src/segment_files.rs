@@ -4,6 +4,7 @@ use std::fs::{self, File, OpenOptions};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use cellmesh_durable::{sync, sync_name};
 use cellmesh_replica::{LogDevice, Lsn, Space, StorageError};
@@ -19,18 +20,26 @@ const EXTENSION: &str = "segment";
 const PAGE_BYTES: usize = 4096;
 /// Zeros are written in pieces of this size, so that no commit waits behind much of them.
 const FILL_BYTES: usize = 256 << 10;
+/// While a sync has this many bytes on average, a new segment stays a hole. Its zeros would cost the disk more than they save.
+const BULK_SYNC_BYTES_MIN: usize = 128 << 10;
 /// The most bytes in one write.
 const PIECE_BYTES: usize = 2 << 20;
 /// Writes are refused below this much free space, or a twentieth of the disk if that is less. It leaves room for
 /// the writes that are under way, for the store to flush them, and for deleting.
 const RESERVE_BYTES: u64 = 256 << 20;
+/// Merges ask for the free space several times for each frame. While there is this much, an answer holds for this long.
+const AMPLE_BYTES: u64 = 4 << 30;
+const AMPLE_TIME: Duration = Duration::from_millis(100);
 
 /// A replica's log device.
 pub(crate) struct SegmentFiles {
     folder: PathBuf,
     /// The segment that was last written.
     open: Mutex<Option<(u64, Writer)>>,
+    /// The bytes and the syncs since a segment was last made or reused.
+    traffic: Mutex<(usize, usize)>,
     progress: Progress,
+    ample_space: Mutex<Option<(Instant, Space)>>,
 }
 
 /// A segment that is open for writing, past the page cache where the file system allows it.
@@ -105,7 +114,13 @@ impl SegmentFiles {
     pub fn open(data_folder: &Path) -> Result<Self, StorageError> {
         let folder = data_folder.join(FOLDER);
         fs::create_dir_all(&folder)?;
-        Ok(Self { folder, open: Mutex::default(), progress: Progress::open(data_folder)? })
+        Ok(Self {
+            folder,
+            open: Mutex::default(),
+            traffic: Mutex::default(),
+            progress: Progress::open(data_folder)?,
+            ample_space: Mutex::default(),
+        })
     }
 
     fn path(&self, segment: u64) -> PathBuf {
@@ -122,8 +137,14 @@ impl SegmentFiles {
     fn fill(&self, segment: u64, bytes: usize) -> io::Result<()> {
         let mut writer = Writer::open(&self.path(segment), true)?;
         let (zeros, bytes) = (vec![0; FILL_BYTES], bytes.next_multiple_of(PAGE_BYTES));
-        for offset in (0..bytes).step_by(FILL_BYTES) {
-            writer.write(offset, &zeros[..FILL_BYTES.min(bytes - offset)])?;
+        let (written_bytes, syncs) = std::mem::take(&mut *self.traffic.lock());
+        // On a disk that is nearly full, the zeros also keep the room.
+        if written_bytes > syncs * BULK_SYNC_BYTES_MIN && self.space().is_some_and(|it| it.free_bytes >= AMPLE_BYTES) {
+            writer.file.set_len(bytes as u64)?;
+        } else {
+            for offset in (0..bytes).step_by(FILL_BYTES) {
+                writer.write(offset, &zeros[..FILL_BYTES.min(bytes - offset)])?;
+            }
         }
         writer.file.sync_data()?;
         sync(&self.folder)
@@ -155,6 +176,7 @@ impl LogDevice for SegmentFiles {
     }
 
     fn renumber(&self, segment: u64, new_number: u64) -> Result<(), StorageError> {
+        *self.traffic.lock() = (0, 0);
         fs::rename(self.path(segment), self.path(new_number))?;
         Ok(sync(&self.folder)?)
     }
@@ -179,10 +201,12 @@ impl LogDevice for SegmentFiles {
     }
 
     fn write(&self, segment: u64, offset: usize, bytes: &[u8]) -> Result<(), StorageError> {
+        self.traffic.lock().0 += bytes.len();
         Ok(self.with_writer(segment, |writer| writer.write(offset, bytes))?)
     }
 
     fn sync(&self, segment: u64) -> Result<(), StorageError> {
+        self.traffic.lock().1 += 1;
         Ok(self.with_writer(segment, |writer| writer.file.sync_data())?)
     }
 
@@ -197,7 +221,13 @@ impl LogDevice for SegmentFiles {
     }
 
     fn space(&self) -> Option<Space> {
-        Some(Space { free_bytes: free_bytes(&self.folder).ok()?, reserve_bytes: reserve_bytes(&self.folder) })
+        let known = self.ample_space.lock().filter(|(at, _)| at.elapsed() < AMPLE_TIME);
+        known.map(|(_, space)| space).or_else(|| {
+            let space =
+                Space { free_bytes: free_bytes(&self.folder).ok()?, reserve_bytes: reserve_bytes(&self.folder) };
+            *self.ample_space.lock() = (space.free_bytes >= AMPLE_BYTES).then(|| (Instant::now(), space));
+            Some(space)
+        })
     }
 
     fn note_progress(&self, synced: Lsn) {

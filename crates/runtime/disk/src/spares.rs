@@ -4,9 +4,10 @@
 //! tables. A small table's one block spans the ring. The same goes for a table's index, for the notes and the manifest.
 //!
 //! RocksDB only ever appends to a file. A spare is named `<file>@<length>`, and has the start and the end of the file's
-//! first so many bytes, then the format's version (1) and an xxh3 of all that (8).
+//! first so many bytes, then the format's version (1) and an xxh3 of all that (8). A table of items that its spare does not
+//! hold whole also has a [parity](crate::parity), named `<file>@parity`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::ops::Range;
@@ -21,12 +22,14 @@ use xxhash_rust::xxh3::Xxh3;
 use crate::aside::names_in;
 use crate::manifest;
 use crate::options::table_name;
+use crate::parity::{Pages, parity_bytes};
 use crate::rocks::{file_name, holds_payloads};
-use crate::segment_files::has_room_for;
+use crate::segment_files::{has_room_for, read_past_bad_sectors};
 
 /// The folder within the store's, so that the spares never outlast their store.
 pub const SPARES: &str = "spares";
 const UNFINISHED: &str = "unfinished";
+const PARITY: &str = "parity";
 const FORMAT_VERSION: u8 = 1;
 const TRAILER_BYTES: u64 = 9;
 /// It has a blob file's header.
@@ -37,7 +40,7 @@ const BLOB_END_BYTES: u64 = 4096;
 const ITEMS_END_BYTES_MIN: u64 = 1 << 20;
 const PAYLOADS_END_BYTES_MIN: u64 = 128 << 10;
 const ITEMS_END_SHARE: u64 = 16;
-/// One call copies about this much, so that a large store that has no spares yet does not hold up a stop.
+/// One call reads about this much, so that a large store that has no spares yet does not hold up a stop.
 const STEP_BYTES: u64 = 64 << 20;
 const PIECE_BYTES: u64 = 256 << 10;
 
@@ -46,20 +49,30 @@ pub(crate) struct Spares {
     store: PathBuf,
     /// For each file, the length that it had.
     lengths: BTreeMap<String, u64>,
+    /// The files that have a parity.
+    parities: BTreeSet<String>,
 }
 
-/// A file's length, and how much of its end is worth a spare.
-type Wanted = BTreeMap<String, (u64, u64)>;
+/// What is worth keeping of a file.
+struct Worth {
+    length: u64,
+    end_bytes: u64,
+    has_parity: bool,
+}
+
+type Wanted = BTreeMap<String, Worth>;
 
 impl Spares {
     pub fn of(store: &Path) -> io::Result<Self> {
-        let mut lengths = BTreeMap::new();
+        let (mut lengths, mut parities) = (BTreeMap::new(), BTreeSet::new());
         for name in names_in(&store.join(SPARES))? {
-            if let Some((file, Ok(length))) = name.split_once('@').map(|(file, length)| (file, length.parse::<u64>())) {
+            let Some((file, kind)) = name.split_once('@') else { continue };
+            parities.extend((kind == PARITY).then(|| file.to_owned()));
+            if let Ok(length) = kind.parse::<u64>() {
                 lengths.entry(file.to_owned()).and_modify(|other| *other = length.max(*other)).or_insert(length);
             }
         }
-        Ok(Self { store: store.to_owned(), lengths })
+        Ok(Self { store: store.to_owned(), lengths, parities })
     }
 
     /// The files that have one.
@@ -67,25 +80,32 @@ impl Spares {
         self.lengths.keys()
     }
 
-    fn path(&self, file: &str, length: u64) -> PathBuf {
-        self.store.join(SPARES).join(format!("{file}@{length}"))
+    fn path(&self, file: &str, kind: impl std::fmt::Display) -> PathBuf {
+        self.store.join(SPARES).join(format!("{file}@{kind}"))
     }
 
     /// Makes those that are due, the latest files first, and deletes the rest. Returns whether more are due.
     pub fn keep(mut self, database: &DB) -> io::Result<bool> {
-        let (wanted, mut copied_bytes) = (self.wanted(database)?, 0);
+        let (wanted, mut read_bytes) = (self.wanted(database)?, 0);
         self.forget_all_but(&wanted)?;
-        for (file, &(length, end_bytes)) in wanted.iter().rev() {
-            if self.lengths.get(file) >= Some(&length) || !has_room_for(&self.store, end_bytes.min(length)) {
+        for (file, &Worth { length, end_bytes, has_parity }) in wanted.iter().rev() {
+            let has_room = |bytes| has_room_for(&self.store, bytes);
+            let is_spare_due = self.lengths.get(file) < Some(&length) && has_room(end_bytes.min(length));
+            let is_parity_due =
+                has_parity && !self.parities.contains(file) && has_room(end_bytes + parity_bytes(length));
+            if !is_spare_due && !is_parity_due {
                 continue;
             }
-            if copied_bytes >= STEP_BYTES {
+            if read_bytes >= STEP_BYTES {
                 return Ok(true);
             }
             // A compaction may have deleted the file, and one that cannot be read must not cost the others their spares.
-            match self.make(file, length, end_bytes) {
-                Ok(bytes) => copied_bytes += bytes,
-                Err(error) => tracing::debug!(%error, file, "cannot make a spare"),
+            let parity = is_parity_due.then(|| self.make_parity(file, length));
+            for made in parity.into_iter().chain(is_spare_due.then(|| self.make(file, length, end_bytes))) {
+                match made {
+                    Ok(bytes) => read_bytes += bytes,
+                    Err(error) => tracing::debug!(%error, file, "cannot make a spare"),
+                }
             }
         }
         Ok(false)
@@ -107,24 +127,30 @@ impl Spares {
             } else {
                 length
             };
-            wanted.insert(file_name(&table), (length, end_bytes));
+            wanted.insert(
+                file_name(&table),
+                Worth { length, end_bytes, has_parity: is_items && length > START_BYTES + end_bytes },
+            );
         }
         for blob in names_in(&self.store)?.into_iter().filter(|name| name.ends_with(".blob")) {
-            wanted.extend(fs::metadata(self.store.join(&blob)).map(|file| (blob, (file.len(), BLOB_END_BYTES))));
+            let worth = |length| Worth { length, end_bytes: BLOB_END_BYTES, has_parity: false };
+            wanted.extend(fs::metadata(self.store.join(&blob)).map(|file| (blob, worth(file.len()))));
         }
         if let Some(name) = manifest::current(&self.store)? {
             let length = manifest::sound_bytes(&self.store, &name)?;
-            wanted.insert(name, (length, length));
+            wanted.insert(name, Worth { length, end_bytes: length, has_parity: false });
         }
         Ok(wanted)
     }
 
     fn forget_all_but(&mut self, wanted: &Wanted) -> io::Result<()> {
         self.lengths.retain(|file, _| wanted.contains_key(file));
+        self.parities.retain(|file| wanted.contains_key(file));
         let folder = self.store.join(SPARES);
-        let is_kept = |name: &String| {
-            let parts = name.split_once('@');
-            parts.is_some_and(|(file, length)| self.lengths.get(file).is_some_and(|kept| length.parse() == Ok(*kept)))
+        let is_kept = |name: &String| match name.split_once('@') {
+            Some((file, PARITY)) => self.parities.contains(file),
+            Some((file, length)) => self.lengths.get(file).is_some_and(|kept| length.parse() == Ok(*kept)),
+            None => false,
         };
         let stale = Vec::from_iter(names_in(&folder)?.into_iter().filter(|name| !is_kept(name)));
         stale.iter().try_for_each(|name| fs::remove_file(folder.join(name)))?;
@@ -133,26 +159,54 @@ impl Spares {
 
     /// Returns the spare's size.
     fn make(&self, file: &str, length: u64, end_bytes: u64) -> io::Result<u64> {
-        let (folder, kept_bytes) = (self.store.join(SPARES), length.min(START_BYTES + end_bytes));
-        fs::create_dir_all(&folder)?;
-        let (source, mut spare) = (File::open(self.store.join(file))?, File::create(folder.join(UNFINISHED))?);
-        let mut hash = Xxh3::new();
-        for piece in pieces(length, kept_bytes) {
-            let bytes = read(&source, piece)?;
-            hash.update(&bytes);
-            spare.write_all(&bytes)?;
-        }
-        spare.write_all(&trailer(hash))?;
-        spare.sync_data()?;
-        fs::rename(folder.join(UNFINISHED), self.path(file, length))?;
-        sync(&folder)?;
-        self.lengths.get(file).map_or(Ok(()), |earlier| fs::remove_file(self.path(file, *earlier)))?;
+        let (source, kept_bytes) = (File::open(self.store.join(file))?, length.min(START_BYTES + end_bytes));
+        self.save(&self.path(file, length), |spare| {
+            let mut hash = Xxh3::new();
+            for piece in pieces(length, kept_bytes) {
+                let bytes = read(&source, piece)?;
+                hash.update(&bytes);
+                spare.write_all(&bytes)?;
+            }
+            spare.write_all(&trailer(hash))
+        })?;
+        self.lengths.get(file).map_or(Ok(()), |earlier| fs::remove_file(self.path(file, earlier)))?;
         Ok(kept_bytes)
     }
 
-    /// Mends every file as far as its spare goes. Returns those that needed it.
+    /// Returns how much it has read.
+    fn make_parity(&self, file: &str, length: u64) -> io::Result<u64> {
+        let table = &File::open(self.store.join(file))?;
+        self.save(&self.path(file, PARITY), |parity| Pages { table, length }.write_parity(parity)).map(|()| length)
+    }
+
+    fn save(&self, path: &Path, write: impl FnOnce(&mut File) -> io::Result<()>) -> io::Result<()> {
+        let folder = self.store.join(SPARES);
+        fs::create_dir_all(&folder)?;
+        let mut unfinished = File::create(folder.join(UNFINISHED))?;
+        write(&mut unfinished)?;
+        unfinished.sync_data()?;
+        fs::rename(folder.join(UNFINISHED), path)?;
+        sync(&folder)
+    }
+
+    /// Mends every file as far as its spare goes. If none needed it, the parities are tried, which reads their tables whole.
+    /// Returns the files that were mended.
     pub fn mend_all(&self) -> io::Result<Vec<&String>> {
-        self.files().filter_map(|file| self.mend(file).map(|is_mended| is_mended.then_some(file)).transpose()).collect()
+        let by = |mend: fn(&Self, &str) -> io::Result<bool>| -> io::Result<Vec<&String>> {
+            self.files()
+                .filter_map(|file| mend(self, file).map(|is_mended| is_mended.then_some(file)).transpose())
+                .collect()
+        };
+        by(Self::mend).and_then(|mended| if mended.is_empty() { by(Self::mend_by_parity) } else { Ok(mended) })
+    }
+
+    fn mend_by_parity(&self, file: &str) -> io::Result<bool> {
+        let path = self.store.join(file);
+        if !self.parities.contains(file) || !path.exists() {
+            return Ok(false);
+        }
+        let parity = read_past_bad_sectors(&File::open(self.path(file, PARITY))?)?;
+        Pages { table: &File::options().read(true).write(true).open(path)?, length: self.lengths[file] }.mend(parity)
     }
 
     /// Writes a sound spare over its file where the two differ. Returns whether they did, and no longer do.

@@ -11,7 +11,7 @@ use tokio::time::{Instant, timeout};
 use crate::connection::{Connection, Role};
 use crate::dial::{Attempts, Backoff, dial};
 use crate::handshake::{Answer, Hello, Secured, Stamp};
-use crate::link::Carrier;
+use crate::lane::Carrier;
 use crate::network::Shared;
 use crate::second::Second;
 use crate::{Link, NetError};
@@ -179,6 +179,12 @@ impl Connector {
         let (buffers, pulse) = (self.network.buffers.clone(), self.network.pulse.clone());
         let link = Link::new(self.network.next_link_id(), secured.peer, secured.round_trip, buffers, pulse);
         link.state().is_in_core = (self.network.tier, link.peer_tier()) == (Tier::Core, Tier::Core);
+        link.state().protocol = secured.protocol;
+        link.state().meter = match (self.network.tier, link.peer_tier()) {
+            (Tier::Field, Tier::Core) => Some(self.network.meter.clone()),
+            (Tier::Core, Tier::Field) => Some(Arc::default()),
+            _ => None,
+        };
         link.state().carried_by = secured.route.first().cloned();
         let handlers = self.network.link_up(&link);
         let connection = Connection::new(

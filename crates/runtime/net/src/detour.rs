@@ -36,7 +36,8 @@ pub(crate) async fn connect(network: Arc<Shared>, peer: CellId, route: Route) ->
         secured.read::<Answer>().await?.welcome()?;
         secured = secure(&network, leave(secured.stream), next, &format!("{carrier}'s address for {next}")).await?;
     }
-    Ok(Secured { route, ..secured })
+    secured.route = route;
+    Ok(secured)
 }
 
 /// Joins the dialer to a cell that this one is linked to. A core cell carries only to the core, and a field cell only from the field.

@@ -145,7 +145,7 @@ pub(crate) async fn secure(network: &Shared, socket: Socket, peer: &CellId, plac
         return Err(NetError::Refused(format!("the cell at {place} is {}", identity.name)));
     }
     network.admit(&identity).map_err(NetError::Refused)?;
-    Ok(Secured { stream, peer: identity, round_trip: started.elapsed(), route: Route::new() })
+    Ok(Secured::new(stream, identity, started.elapsed(), network.oldest_protocol()))
 }
 
 /// A name server that is out of reach holds a lookup for many seconds, which the runtime's few blocking threads cannot spare.

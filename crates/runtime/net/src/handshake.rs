@@ -2,11 +2,13 @@
 //!
 //! The dialer may have several connections under way, and sends its [`Hello`] on one. The acceptor's [`Answer`] settles
 //! whether that one becomes the link. A field cell that expects a welcome from a core cell does not wait for it.
+//!
+//! Each message names the protocols that its sender speaks, and the link has the latest that both do.
 
 use std::time::Duration;
 
 use bytes::BytesMut;
-use cellmesh_crdt::CellId;
+use cellmesh_crdt::{CellId, planted, protocol};
 use cellmesh_settings::Identity;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -16,11 +18,8 @@ use crate::NetError;
 use crate::detour::Route;
 use crate::tls::Stream;
 
-/// The latest link protocol that this release speaks. Two cells link if they have one in common. See `journal/upgrades.md`.
-pub const PROTOCOL: u8 = 6;
-/// The earliest. It leads each handshake message, so any release can read it, and the latest leads the rest.
-const OLDEST_PROTOCOL: u8 = 6;
-/// The earliest protocol, and the length of the rest.
+/// The earliest protocol that the sender still speaks, where any release can read it, and the length of the rest.
+/// The sender's latest protocol leads that.
 const HEADER_BYTES: usize = 3;
 /// The releases before this protocol spoke only one, and did not name a latest.
 const FIRST_WITH_RANGE: u8 = 6;
@@ -65,18 +64,34 @@ pub(crate) struct Secured {
     pub(crate) round_trip: Duration,
     /// The cells that this one dialed it through.
     pub(crate) route: Route,
+    /// The earliest protocol that this cell speaks.
+    oldest: u8,
+    /// The one that is agreed, or the earliest until the peer has been heard.
+    pub(crate) protocol: u8,
 }
 
 impl Secured {
+    pub(crate) fn new(stream: Stream, peer: Identity, round_trip: Duration, oldest: u8) -> Self {
+        Self { stream, peer, round_trip, route: Route::new(), oldest, protocol: oldest }
+    }
+
     pub(crate) async fn write(&mut self, message: &impl Serialize) -> Result<(), NetError> {
-        let body = postcard::to_extend(message, vec![PROTOCOL]).expect("handshake messages always encode");
+        let mut body =
+            postcard::to_extend(message, vec![protocol::latest()]).expect("handshake messages always encode");
+        body.extend(planted::is_next_release().then_some(b"a new field").into_iter().flatten());
         let length = u16::try_from(body.len()).expect("handshake messages are short");
-        self.stream.write_all(&[&[OLDEST_PROTOCOL], &length.to_be_bytes()[..], &body].concat()).await?;
+        self.stream.write_all(&[&[self.oldest], &length.to_be_bytes()[..], &body].concat()).await?;
         Ok(self.stream.flush().await?)
     }
 
     pub(crate) async fn read<T: DeserializeOwned>(&mut self) -> Result<T, NetError> {
-        self.read_envelope().await?.open(&self.peer.name)
+        let envelope = self.read_envelope().await?;
+        self.open(&envelope)
+    }
+
+    pub(crate) fn open<T: DeserializeOwned>(&mut self, envelope: &Envelope) -> Result<T, NetError> {
+        self.protocol = envelope.agree(self.oldest, &self.peer.name)?;
+        envelope.open()
     }
 
     pub(crate) async fn read_envelope(&mut self) -> Result<Envelope, NetError> {
@@ -96,15 +111,6 @@ impl Secured {
 }
 
 impl Answer {
-    /// Takes it from the front of a link's input, once it is whole.
-    pub(crate) fn take(input: &mut BytesMut, peer: &CellId) -> Result<Option<Self>, NetError> {
-        let Some(header) = input.first_chunk() else { return Ok(None) };
-        let (oldest, bytes) = (header[0], HEADER_BYTES + body_bytes(*header));
-        (input.len() >= bytes)
-            .then(|| Envelope { oldest, body: input.split_to(bytes)[HEADER_BYTES..].into() }.open(peer))
-            .transpose()
-    }
-
     pub(crate) fn welcome(self) -> Result<Stamp, NetError> {
         match self {
             Self::Welcome(stamp) => Ok(stamp),
@@ -129,23 +135,38 @@ impl Envelope {
         self.body.first().copied().filter(|_| self.oldest >= FIRST_WITH_RANGE).unwrap_or(self.oldest)
     }
 
-    pub(crate) fn is_outdated(&self) -> bool {
-        self.latest() < OLDEST_PROTOCOL
+    /// Takes it from the front of a link's input, once it is whole.
+    pub(crate) fn take(input: &mut BytesMut) -> Option<Self> {
+        let header = *input.first_chunk()?;
+        let bytes = HEADER_BYTES + body_bytes(header);
+        (input.len() >= bytes).then(|| Self { oldest: header[0], body: input.split_to(bytes)[HEADER_BYTES..].into() })
+    }
+
+    /// Whether its sender speaks only protocols before this one.
+    pub(crate) fn is_before(&self, protocol: u8) -> bool {
+        self.latest() < protocol
+    }
+
+    /// The latest protocol that both cells speak.
+    pub(crate) fn agree(&self, own_oldest: u8, peer: &CellId) -> Result<u8, NetError> {
+        let (oldest, latest, own_latest) = (self.oldest, self.latest(), protocol::latest());
+        if self.is_before(own_oldest) {
+            Err(NetError::Refused(format!(
+                "{peer} speaks link protocol {latest}, and needs an upgrade to {own_oldest}"
+            )))
+        } else if oldest > own_latest {
+            Err(NetError::Refused(format!(
+                "{peer} needs link protocol {oldest}, so its peer, which speaks {own_latest}, needs an upgrade"
+            )))
+        } else {
+            Ok(latest.min(own_latest))
+        }
     }
 
     /// A later release may add fields at the end.
-    pub(crate) fn open<T: DeserializeOwned>(&self, peer: &CellId) -> Result<T, NetError> {
-        let (oldest, latest) = (self.oldest, self.latest());
-        if self.is_outdated() {
-            Err(NetError::Refused(format!(
-                "{peer} speaks link protocol {latest}, and needs an upgrade to {OLDEST_PROTOCOL}"
-            )))
-        } else if oldest > PROTOCOL {
-            Err(NetError::Refused(format!("{peer} needs link protocol {oldest}, and its peer speaks {PROTOCOL}")))
-        } else {
-            postcard::from_bytes(self.body.get(1..).unwrap_or_default())
-                .or(Err(NetError::Protocol("a malformed handshake")))
-        }
+    pub(crate) fn open<T: DeserializeOwned>(&self) -> Result<T, NetError> {
+        postcard::from_bytes(self.body.get(1..).unwrap_or_default())
+            .or(Err(NetError::Protocol("a malformed handshake")))
     }
 }
 
@@ -156,12 +177,14 @@ mod tests {
     #[test]
     fn cells_link_if_they_have_a_protocol_in_common_whatever_a_later_release_adds() {
         const CROSSED: u8 = 1;
+        let own = protocol::latest();
         let judge = |oldest, body: &[u8]| {
             let envelope = Envelope { oldest, body: body.into() };
-            (matches!(envelope.open(&"ship".into()), Ok(Answer::Crossed)), envelope.is_outdated())
+            assert!(matches!(envelope.open(), Ok(Answer::Crossed)));
+            (envelope.agree(own, &"ship".into()).ok(), envelope.is_before(own))
         };
-        assert_eq!(judge(PROTOCOL, &[PROTOCOL + 1, CROSSED, 42, 42]), (true, false));
-        assert_eq!(judge(PROTOCOL + 1, &[PROTOCOL + 2, CROSSED]), (false, false));
-        assert_eq!(judge(5, &[PROTOCOL, CROSSED]), (false, true));
+        assert_eq!(judge(own, &[own + 1, CROSSED, 42, 42]), (Some(own), false));
+        assert_eq!(judge(own + 1, &[own + 2, CROSSED]), (None, false));
+        assert_eq!(judge(5, &[own, CROSSED]), (None, true));
     }
 }

@@ -13,64 +13,15 @@ use tokio::sync::Notify;
 
 use crate::buffers::{Account, Buffers};
 use crate::flow::{PING_INTERVAL, PING_SLACK};
+use crate::lane::{Carrier, Lane};
 use crate::loan::Loan;
+use crate::meter::Meter;
 use crate::order::Order;
 use crate::outbox::Outbox;
 use crate::pulse::Pulse;
 
 /// A silence counts as this long while there is an excuse for the rest. That is less than any that makes a link count as down.
 const EXCUSED_SILENCE: Duration = Duration::from_secs(3);
-
-/// An ordered stream of messages within a link. An earlier lane overtakes a later one, also in mid-message.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Lane {
-    /// The map, attachments and handovers.
-    Control,
-    /// Consensus on the map.
-    Raft,
-    /// Which writes are in reach. Reads wait while these are late, so no load may hold them up.
-    Goals,
-    /// Client requests and their replies. Somebody waits on these, so silence soon marks the link as stalled.
-    Forward,
-    /// The sync protocol's small messages.
-    SyncControl,
-    /// Keyspace notifications for another cell's subscribers.
-    Notify,
-    /// Keys that are read ahead of a backlog. They are paced like frames, and go before them.
-    Fetch,
-    /// Frames. They are paced to the link's measured rate, so that they fill no buffer on the way.
-    SyncBulk,
-    /// Stored rows for a new home.
-    Fill,
-    /// Records of a courier file, on their way from one core cell to a home.
-    Courier,
-}
-
-impl Lane {
-    /// Every lane, the most urgent first.
-    pub const ALL: [Self; 10] = [
-        Self::Control,
-        Self::Raft,
-        Self::Goals,
-        Self::Forward,
-        Self::SyncControl,
-        Self::Notify,
-        Self::Fetch,
-        Self::SyncBulk,
-        Self::Fill,
-        Self::Courier,
-    ];
-
-    /// The lanes that a lossy link moves to a connection of their own.
-    pub const URGENT: [Self; 3] = [Self::Goals, Self::Forward, Self::Fetch];
-}
-
-/// One of a link's connections.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Carrier {
-    First,
-    Second,
-}
 
 /// Names one connection. Ids rise, and are never reused within a process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -176,10 +127,15 @@ pub(crate) struct LinkState {
     pub(crate) contacts: [Contact; 2],
     /// Whether a client waits for the next `Control` message.
     pub(crate) is_awaited: bool,
+    /// Whether the `Forward` lane may hold any message but [answers](Link::answer).
+    pub(crate) has_requests: bool,
     /// Whether both ends are core cells.
     pub(crate) is_in_core: bool,
+    pub(crate) protocol: u8,
     pub(crate) carried_by: Option<CellId>,
     pub(crate) is_replaced: bool,
+    /// Only a link between the tiers has one.
+    pub(crate) meter: Option<Arc<Meter>>,
     pub(crate) heard_at: Instant,
     pub(crate) delay: Duration,
     /// The further silence that the peer has asked this cell to bear with.
@@ -216,9 +172,12 @@ impl Link {
             close_reason: None,
             contacts: Default::default(),
             is_awaited: false,
+            has_requests: false,
             is_in_core: false,
+            protocol: cellmesh_crdt::protocol::OLDEST,
             carried_by: None,
             is_replaced: false,
+            meter: None,
             heard_at: Instant::now(),
             delay: Duration::ZERO,
             grace: Duration::ZERO,
@@ -265,16 +224,22 @@ impl Link {
 
     /// Queues a message without blocking. Returns false if the link is closed: the peer then surely never gets it.
     pub fn send(&self, lane: Lane, message: impl Into<Bytes>) -> bool {
-        self.queue(lane, message.into(), None)
+        let mut state = self.state();
+        state.has_requests |= lane == Lane::Forward;
+        self.queue(state, lane, message.into(), None)
+    }
+
+    /// The same for a `Forward` message that gets no reply. Silence after it is usual, and calls for no ping.
+    pub fn answer(&self, message: impl Into<Bytes>) -> bool {
+        self.queue(self.state(), Lane::Forward, message.into(), None)
     }
 
     /// The same for a message that needs no packet of its own. It leaves with the link's next one, or else within this time.
     pub fn send_within(&self, lane: Lane, message: impl Into<Bytes>, time: Duration) -> bool {
-        self.queue(lane, message.into(), Some(self.0.pulse.next_multiple_of(time)))
+        self.queue(self.state(), lane, message.into(), Some(self.0.pulse.next_multiple_of(time)))
     }
 
-    fn queue(&self, lane: Lane, message: Bytes, leaves_by: Option<Instant>) -> bool {
-        let mut state = self.state();
+    fn queue(&self, mut state: MutexGuard<LinkState>, lane: Lane, message: Bytes, leaves_by: Option<Instant>) -> bool {
         let rests_until = if state.outbox.is_empty() { leaves_by } else { leaves_by.min(state.rests_until) };
         let is_known = std::mem::replace(&mut state.rests_until, rests_until) == rests_until && rests_until.is_some();
         let bytes_max = if lane == Lane::Forward { Self::QUEUED_FORWARD_BYTES_MAX } else { Self::QUEUED_BYTES_MAX };
@@ -296,6 +261,11 @@ impl Link {
         self.state().outbox.queued_bytes(lane)
     }
 
+    /// The latest protocol that both ends are known to speak. A field cell learns it a round trip after the link has begun.
+    pub fn protocol(&self) -> u8 {
+        self.state().protocol
+    }
+
     /// The cell that this one dialed it through, if any.
     pub fn carried_by(&self) -> Option<CellId> {
         self.state().carried_by.clone()
@@ -314,7 +284,8 @@ impl Link {
     /// The highest rate at which the peer lately confirmed bytes. A link that was never full shows less than it can
     /// carry.
     pub fn rate_bytes_per_second(&self) -> u64 {
-        self.state().rate_bytes_per_second
+        let state = self.state();
+        state.rate_bytes_per_second.min(state.meter.as_ref().and_then(|meter| meter.rate()).unwrap_or(u64::MAX))
     }
 
     /// Whether the peer has been silent for 0.75 s and a few round trips since a `Forward` message went out, or a core

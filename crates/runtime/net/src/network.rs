@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use cellmesh_crdt::{CellId, Tier};
+use cellmesh_crdt::{CellId, Tier, protocol};
 use cellmesh_settings::{Address, Credentials, Identity};
 use parking_lot::{Mutex, RwLock};
 use tokio::net::{TcpListener, TcpStream};
@@ -20,6 +20,7 @@ use crate::connector::{Connector, Incoming};
 use crate::detour::{CARRIED_PER_PEER_MAX, Route, carry};
 use crate::dial::HANDSHAKE_TIME_MAX;
 use crate::handshake::{Hello, Secured, Stamp};
+use crate::meter::Meter;
 use crate::pulse::Pulse;
 use crate::socket::{Socket, Traffic};
 use crate::tls::Tls;
@@ -99,12 +100,14 @@ pub(crate) struct Shared {
     pub(crate) name: CellId,
     pub(crate) tier: Tier,
     pub(crate) traffic: Arc<Traffic>,
+    pub(crate) meter: Arc<Meter>,
     pub(crate) beat: Arc<Beat>,
     pub(crate) pulse: Arc<Pulse>,
     pub(crate) buffers: Arc<Buffers>,
     runtime: Handle,
     process: u64,
     sequence: AtomicU64,
+    oldest_protocol: AtomicU8,
     tls: RwLock<Tls>,
     via: BTreeMap<CellId, Address>,
     addresses: RwLock<BTreeMap<CellId, String>>,
@@ -131,12 +134,14 @@ impl Network {
             name: tls.identity.name.clone(),
             tier: tls.identity.tier,
             traffic: Arc::default(),
+            meter: Arc::default(),
             beat: Beat::new(Instant::now()),
             pulse: Pulse::new(Instant::now()),
             buffers: Arc::default(),
             runtime: Handle::current(),
             process: rand::random(),
             sequence: AtomicU64::new(1),
+            oldest_protocol: AtomicU8::new(protocol::OLDEST),
             tls: RwLock::new(tls),
             via,
             addresses: RwLock::default(),
@@ -221,6 +226,12 @@ impl Network {
         self.links().iter().for_each(|link| self.0.enforce_admission(link));
     }
 
+    /// Links from now on only to cells that speak this protocol, as far as this release does itself.
+    pub fn require_protocol(&self, protocol: u8) {
+        self.0.oldest_protocol.fetch_max(protocol.min(protocol::latest()), Ordering::Relaxed);
+        self.links().iter().for_each(|link| self.0.enforce_admission(link));
+    }
+
     /// Has only the handler of the control lane hear of these cells' links. Those of cells that join or leave the set are closed.
     pub fn set_doubted(&self, cells: BTreeSet<CellId>) {
         let changed = &std::mem::replace(&mut *self.0.doubted.write(), cells.clone()) ^ &cells;
@@ -266,6 +277,21 @@ impl Network {
             failure: entry.failure.clone(),
         };
         self.0.peers.read().iter().map(status).collect()
+    }
+
+    /// Limits what a field cell's links to the core carry each way, all together. Only requests and later lanes wait for that.
+    pub fn limit_rate(&self, bytes_per_second: Option<u64>) {
+        self.0.meter.set_rate(bytes_per_second, Instant::now());
+    }
+
+    /// TCP payload that those links have carried since the start, both ways.
+    pub fn metered_bytes(&self) -> u64 {
+        self.0.meter.bytes()
+    }
+
+    /// Ends once that is at least this much. Only one task may wait for it.
+    pub async fn metered_bytes_reach(&self, bytes: u64) {
+        self.0.meter.reach(bytes).await;
     }
 
     /// TCP payload sent on all links since the start, TLS included.
@@ -331,9 +357,15 @@ impl Shared {
         self.admission.read()(peer)
     }
 
+    pub(crate) fn oldest_protocol(&self) -> u8 {
+        self.oldest_protocol.load(Ordering::Relaxed)
+    }
+
     fn enforce_admission(&self, link: &Link) {
         if let Err(reason) = self.admit(link.identity()) {
             link.close(reason);
+        } else if link.protocol() < self.oldest_protocol() {
+            link.close("the upgrade is finished, and the link has an earlier protocol");
         }
     }
 
@@ -447,12 +479,12 @@ impl Shared {
     async fn accept(self: Arc<Self>, stream: TcpStream) -> Result<(), NetError> {
         let started = Instant::now();
         let (stream, peer) = self.tls().accept(Socket::new(stream, self.traffic.clone())?).await?;
-        let mut secured = Secured { stream, peer, round_trip: started.elapsed(), route: Route::new() };
+        let mut secured = Secured::new(stream, peer, started.elapsed(), self.oldest_protocol());
         let envelope = secured.read_envelope().await?;
-        if envelope.is_outdated() && self.admit(&secured.peer).is_ok() {
+        if envelope.is_before(secured.protocol) && self.admit(&secured.peer).is_ok() {
             self.handlers.read().all().for_each(|handler| handler.outdated(&secured.peer.name));
         }
-        let admitted = envelope.open(&secured.peer.name).and_then(|hello: Hello| {
+        let admitted = secured.open(&envelope).and_then(|hello: Hello| {
             self.admit(&secured.peer).map_err(NetError::Refused)?;
             Ok(hello)
         });

@@ -17,7 +17,7 @@ use crate::connector::Incoming;
 use crate::detour::Route;
 use crate::dial::{HANDSHAKE_TIME_MAX, attempt};
 use crate::handshake::{Answer, Hello, Secured, Stamp};
-use crate::link::Carrier;
+use crate::lane::Carrier;
 use crate::network::{Handlers, Shared};
 use crate::{Link, NetError};
 

@@ -42,6 +42,8 @@ pub(crate) struct Socket {
     /// The segments that had come when [`Self::is_repairing`] last looked.
     received_segments: u32,
     traffic: Arc<Traffic>,
+    /// What it has sent and received since they were last taken.
+    pub(crate) unmetered_bytes: (u64, u64),
     unsent_bytes_max: usize,
     /// What was read ahead. It exists while the socket is lent, and from a read that filled its buffer until the socket is empty.
     flood: Option<BytesMut>,
@@ -61,6 +63,7 @@ impl Socket {
             is_end_to_end: OnceLock::new(),
             received_segments: 0,
             traffic,
+            unmetered_bytes: (0, 0),
             unsent_bytes_max: UNSENT_BYTES_MAX,
             flood: None,
             progressed: false,
@@ -137,6 +140,7 @@ impl Socket {
         }
         let written = ready!(self.stream.poll_write(context, slices))?;
         self.traffic.sent_bytes.fetch_add(written as u64, Ordering::Relaxed);
+        self.unmetered_bytes.0 += written as u64;
         Poll::Ready(Ok(written))
     }
 }
@@ -152,7 +156,9 @@ impl AsyncRead for Socket {
             ready!(self.stream.poll_read(context, buffer))?;
             self.flood = (buffer.remaining() == 0).then(BytesMut::new);
         }
-        self.traffic.received_bytes.fetch_add((buffer.filled().len() - before) as u64, Ordering::Relaxed);
+        let read_bytes = (buffer.filled().len() - before) as u64;
+        self.traffic.received_bytes.fetch_add(read_bytes, Ordering::Relaxed);
+        self.unmetered_bytes.1 += read_bytes;
         self.progressed = true;
         Poll::Ready(Ok(()))
     }

@@ -24,6 +24,7 @@ const RELEASE: u8 = 0x82;
 const LOSSY: u8 = 0x83;
 const CLOCK: u8 = 0x84;
 const GRACE: u8 = 0x85;
+const RATE: u8 = 0x86;
 const ACK_BYTES: u16 = 20;
 /// Milliseconds, for 34 years.
 const CLOCK_BYTES: u16 = 5;
@@ -59,6 +60,8 @@ pub(crate) enum Piece {
     Clock(Duration),
     /// The sender keeps being held up, and may be silent for this much longer than usual. It is not acknowledged either.
     Grace(Duration),
+    /// A field cell wants at most this many bytes a second on this link. Nor is this acknowledged.
+    Rate(Option<u64>),
 }
 
 pub(crate) fn put_data(out: &mut BytesMut, lane: Lane, last: bool, payload: &[u8]) {
@@ -84,6 +87,11 @@ pub(crate) fn put_clock(out: &mut BytesMut, reading: Duration) {
 
 pub(crate) fn put_grace(out: &mut BytesMut, seconds: u8) {
     out.put_slice(&[GRACE, 0, 1, seconds]);
+}
+
+pub(crate) fn put_rate(out: &mut BytesMut, bytes_per_second: Option<u64>) {
+    out.put_slice(&[RATE, 0, 8]);
+    out.put_u64(bytes_per_second.unwrap_or(0));
 }
 
 pub(crate) fn put_number(out: &mut BytesMut, lane: Lane, number: u64) {
@@ -123,6 +131,7 @@ impl Decoder {
             (LOSSY, 0) => Piece::Lossy,
             (CLOCK, CLOCK_BYTES) => Piece::Clock(Duration::from_millis(payload.get_uint(CLOCK_BYTES.into()))),
             (GRACE, 1) => Piece::Grace(Duration::from_secs(payload.get_u8().into())),
+            (RATE, 8) => Piece::Rate(Some(payload.get_u64()).filter(|rate| *rate > 0)),
             (NUMBER..PING, 8) => {
                 let lane = lane_of(kind & !NUMBER)?;
                 self.numbers[lane as usize] = payload.get_u64();

@@ -53,7 +53,10 @@ pub fn start(
         place,
         founders: founders.clone(),
         unix_seconds: Box::new(|| std::time::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_secs())),
-        first_map: Box::new(move || Map::first(cluster, copies, &specs, &founders)),
+        first_map: Box::new(move || {
+            let map = Map::first(cluster, copies, &specs, &founders);
+            if is_first_start { map.finished() } else { map }
+        }),
         cells: cells.iter().map(|cell| (cell.name.clone(), cell.tier)).collect(),
         is_first_start,
         canvassed,

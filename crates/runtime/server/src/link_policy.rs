@@ -9,10 +9,8 @@ use cellmesh_sync::{LinkSync, Pace};
 
 use crate::storage::Gaps;
 
-/// What is shipped is safe before it is merged, so a core cell's beats may be this many windows apart, within a limit.
-const WINDOWS_PER_BEAT: u32 = 4;
-const CORE_GAP_MAX: Duration = Duration::from_millis(250);
-const CORE_GROWING_TIME: Duration = Duration::from_secs(1);
+/// How long a core cell's beats take to grow to the time between steady windows.
+const CORE_GROWING_TIME: Duration = Duration::from_millis(250);
 
 #[derive(Default, PartialEq)]
 pub(crate) struct LinkPolicy {
@@ -47,16 +45,11 @@ impl LinkPolicy {
         match tier {
             Tier::Core => {
                 let Pace { least, steady, .. } = self.core_pace();
-                Gaps {
-                    least,
-                    brisk: steady,
-                    most: CORE_GAP_MAX.min(steady * WINDOWS_PER_BEAT),
-                    growing_time: CORE_GROWING_TIME,
-                }
+                Gaps { least, most: steady, loaded: Pace::CORE_STEADY_MAX, growing_time: CORE_GROWING_TIME }
             }
             Tier::Field => {
                 let most = Pace::FIELD.sustained / 2;
-                Gaps { least: Pace::FIELD.least, brisk: most, most, growing_time: Pace::SUSTAINED_AFTER }
+                Gaps { least: Pace::FIELD.least, most, loaded: most, growing_time: Pace::SUSTAINED_AFTER }
             }
         }
     }
@@ -66,10 +59,10 @@ impl LinkPolicy {
         if earlier.is_none_or(|earlier| earlier.priorities != self.priorities) {
             link.set_priorities(&self.priorities);
         }
-        let Gaps { least, brisk, .. } = self.gaps(own);
+        let Gaps { least, most, .. } = self.gaps(own);
         link.set_pace(
             if link.is_in_core() { self.core_pace() } else { Pace::FIELD }
-                .on_beat(least, brisk.min(2 * Pace::FIELD.least)),
+                .on_beat(least, most.min(2 * Pace::FIELD.least)),
         );
         link.set_rate_limit(self.rate_limits.get(peer).copied());
         link.set_neighborhood(self.neighborhoods.get(peer).into_iter().flatten());

@@ -1,6 +1,8 @@
 //! Drives the mesh: carries its messages on the control lane, keeps the links that it wants, and hands its
 //! proposals to Raft.
 
+pub(crate) mod upgrade;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -12,7 +14,7 @@ use cellmesh_consensus::{Consensus, ProposeError};
 use cellmesh_crdt::{CellId, HASH_SLOTS, Knowledge, Position, Tier, Vector};
 use cellmesh_map::{CellSpec, Change, Map, Settings, Version};
 use cellmesh_mesh::{
-    Config, Effect, Fleet, Identity, LinkBacklog, Loss, LostDisk, LostDisks, Mesh, Proof, ProposalError, Release,
+    Config, Effect, Fleet, Identity, LinkBacklog, Loss, LostDisk, LostDisks, Mesh, Objection, Proof, ProposalError,
     RoundsConfig, Shortage, Ticket, UNSENT_WRITES_KNOWN_AFTER, View, is_awaited, is_routine, refusal_as_retired,
 };
 use cellmesh_net::{Handler, Lane, Link, NetError, Network, Want};
@@ -21,8 +23,9 @@ use cellmesh_sync::Status;
 use itertools::Itertools;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
-use tokio::time::{sleep, sleep_until, timeout_at};
+use tokio::time::{sleep, sleep_until, timeout, timeout_at};
 
+use self::upgrade::next_release;
 use crate::fill::Filler;
 use crate::scheduling::run_on_thread;
 use crate::spec::spec_of;
@@ -46,6 +49,10 @@ const REST_MAX: Duration = Duration::from_millis(400);
 const REST_WHILE_COLLECTING_MAX: Duration = Duration::from_millis(40);
 /// News of an unsent write takes this many steps at most: its mark, two readings, two voters and the cell that asks.
 const STEPS_OF_NEWS: u32 = 6;
+/// A cell that was stopped just before it is retired counts as dark after this.
+const STOP_KNOWN_AFTER: Duration = Duration::from_millis(1500);
+/// How long a linked cell that is to be retired has to say what it has saved.
+const CALL_TIMEOUT: Duration = Duration::from_secs(8);
 
 type Outcome = Result<Version, ProposalError>;
 
@@ -66,6 +73,7 @@ enum Input {
     Slow(bool),
     AcceptedLoss(CellId),
     Transactions(CellId, Knowledge),
+    Call(CellId, oneshot::Sender<()>),
     Shortage(Shortage, oneshot::Sender<Option<Vector>>),
 }
 
@@ -129,7 +137,7 @@ impl MeshHandle {
         let spec = CellSpec { cluster_address, ..spec_of(settings.cell())? };
         let identity = Identity { spec, seeds, proof, place, boot: clock.boot(), entropy: rand::random() };
         let config = Config {
-            release: release(),
+            release: upgrade::release(),
             rounds: RoundsConfig::for_horizon(settings.cluster.horizon),
             ..Config::default()
         };
@@ -177,6 +185,7 @@ impl MeshHandle {
             doubted: BTreeSet::new(),
             callers: BTreeMap::new(),
             shortages: BTreeMap::new(),
+            calls: Vec::new(),
         };
         // The first client then finds the disk's map, and learns which ranges are still loading.
         driver.step(Vec::new());
@@ -249,7 +258,7 @@ impl MeshHandle {
     pub async fn propose(&self, change: Change) -> Outcome {
         if let Change::Recover(_) = change {
             // It goes by which homes are in reach.
-            self.wait_for_news().await;
+            self.wait(self.time_for_news()).await;
         }
         let change = if let Change::Retire(cell) = change { self.check_retirement(cell).await? } else { change };
         let (caller, outcome) = oneshot::channel();
@@ -259,17 +268,43 @@ impl MeshHandle {
         Ok(version)
     }
 
-    async fn wait_for_news(&self) {
-        let time = UNSENT_WRITES_KNOWN_AFTER + rest_max(&self.view.borrow()) * STEPS_OF_NEWS;
+    fn time_for_news(&self) -> Duration {
+        UNSENT_WRITES_KNOWN_AFTER + rest_max(&self.view.borrow()) * STEPS_OF_NEWS
+    }
+
+    /// Has a linked cell say what it has saved, and gives the homes time to say that they have it. Returns whether it answered.
+    async fn call(&self, cell: CellId) -> bool {
+        let (caller, answer) = oneshot::channel();
+        self.inputs.send(Input::Call(cell.clone(), caller));
+        let (mut fleet, time_for_news) = (self.fleet.clone(), self.time_for_news());
+        let call = async move {
+            timeout(CALL_TIMEOUT, answer).await.ok()?.ok()?;
+            let have_arrived = fleet.wait_for(|fleet| fleet.cells.get(&cell).is_none_or(|it| !it.has_unsent_writes));
+            timeout(time_for_news, have_arrived).await.ok();
+            Some(())
+        };
+        matches!(self.runtime.spawn(call).await, Ok(Some(())))
+    }
+
+    async fn wait(&self, time: Duration) {
         self.runtime.spawn(async move { sleep(time).await }).await.ok();
     }
 
     /// A cell that still holds anything is judged once the news of its latest writes, sent or not, has had time to come.
+    /// That news may be held up, so a linked cell is asked as well.
     async fn check_retirement(&self, cell: CellId) -> Result<Change, ProposalError> {
         let map = || self.view.borrow().map.clone().filter(|map| map.ranges_of(&cell).next().is_some());
         let Some(before) = map() else { return Ok(Change::Retire(cell)) };
-        self.wait_for_news().await;
-        if let Some(objection) = map().and_then(|map| self.fleet().objection_to_retiring(&map, &cell)) {
+        let is_linked = || self.fleet().cells.get(&cell).is_some_and(|contact| contact.is_linked);
+        self.wait(STOP_KNOWN_AFTER).await;
+        let was_linked = is_linked();
+        self.wait(self.time_for_news() - STOP_KNOWN_AFTER).await;
+        let objection = || map().and_then(|map| self.fleet().objection_to_retiring(&map, &cell));
+        let is_other = self.view.borrow().cell != cell;
+        if is_other && (was_linked || is_linked()) && objection().is_none() && !self.call(cell.clone()).await {
+            return Err(Objection::NoAnswer(cell).into());
+        }
+        if let Some(objection) = objection() {
             return Err(objection.into());
         }
         let homes = before.ranges_of(&cell).filter(|(_, own)| own.home).flat_map(|(range, _)| range.members());
@@ -313,11 +348,6 @@ fn rest_max(view: &View) -> Duration {
     if view.map.as_ref().is_some_and(|map| map.cells().len() > MANY_CELLS) { REST_MAX } else { Duration::ZERO }
 }
 
-fn release() -> Release {
-    let parts = [env!("CARGO_PKG_VERSION_MAJOR"), env!("CARGO_PKG_VERSION_MINOR"), env!("CARGO_PKG_VERSION_PATCH")];
-    Release { number: parts.map(|part| part.parse().expect("they are small")), protocol: cellmesh_net::PROTOCOL }
-}
-
 fn log_lost_disks(earlier: &Arc<LostDisks>, later: &Arc<LostDisks>) {
     let is_new = |disk: &LostDisk| !Arc::ptr_eq(earlier, later) && earlier.iter().all(|(known, _)| known != disk);
     for (LostDisk { cell, fate }, _) in later.unaccepted().filter(|(disk, _)| is_new(disk)) {
@@ -341,10 +371,14 @@ struct Listener {
 
 impl Handler for Listener {
     fn link_up(&self, link: &Link) {
+        next_release::greet(link);
         self.inputs.send(Input::LinkUp(link.clone()));
     }
 
     fn message(&self, link: &Link, _: Lane, message: Bytes) {
+        if next_release::take_greeting(link, &message) {
+            return;
+        }
         let cost = (message.len() + MESSAGE_OVERHEAD_BYTES).min(QUEUED_BYTES_MAX) as u32;
         match self.room.clone().try_acquire_many_owned(cost) {
             Ok(permit) => self.inputs.send(Input::Message(link.clone(), message, permit)),
@@ -393,6 +427,8 @@ struct Driver {
     wants: BTreeMap<CellId, Want>,
     doubted: BTreeSet<CellId>,
     callers: BTreeMap<Ticket, oneshot::Sender<Outcome>>,
+    /// Who waits for the answer of which cell.
+    calls: Vec<(CellId, oneshot::Sender<()>)>,
     shortages: BTreeMap<u64, oneshot::Sender<Option<Vector>>>,
 }
 
@@ -413,6 +449,7 @@ impl Driver {
             tokio::select! {
                 () = self.syncer.flow_changed() => {}
                 _ = health.wait_for(|_| state_of(self.storage.replica()) != state) => {}
+                () = self.network.metered_bytes_reach(self.mesh.wake_at_metered_bytes()) => {}
                 () = self.inputs.urgent.notified() => {}
                 () = self.inputs.routine.notified(), if !self.mesh.is_on_beat() => {}
                 () = sleep_until(wake_at.into()) => {}
@@ -435,6 +472,7 @@ impl Driver {
         }
         let until = Instant::now() + rest;
         let (inputs, mut synced) = (self.inputs.clone(), self.storage.watch_synced());
+        let (network, step_bytes) = (self.network.clone(), self.mesh.wake_at_metered_bytes());
         // The news that gathers meanwhile would change the notes again, so that no step ever found them saved.
         let follow_up = async {
             if !self.mesh.has_saved_notes() && synced.wait_for(|_| self.mesh.has_saved_notes()).await.is_ok() {
@@ -445,6 +483,7 @@ impl Driver {
         tokio::select! {
             _ = timeout_at(until.into(), follow_up) => {}
             () = inputs.awaited.notified() => {}
+            () = network.metered_bytes_reach(step_bytes) => {}
         }
         until.elapsed().saturating_sub(TIMER_SLACK)
     }
@@ -488,6 +527,11 @@ impl Driver {
                 Input::Shortage(shortage, caller) => {
                     self.shortages.insert(self.mesh.handle_shortage(shortage), caller);
                 }
+                Input::Call(cell, caller) => {
+                    self.mesh.call(cell.clone());
+                    self.calls.retain(|(_, caller)| !caller.is_closed());
+                    self.calls.push((cell, caller));
+                }
                 Input::Slow(is_slow) => self.mesh.handle_slow(is_slow),
                 Input::CarriedSettings(signed, caller) => drop(caller.send(self.mesh.handle_carried_settings(&signed))),
                 Input::SettingsToCarry(caller) => drop(caller.send(self.mesh.settings_to_carry())),
@@ -500,6 +544,7 @@ impl Driver {
         self.note_refusals(&failed);
         self.mesh.handle_backlog(self.syncer.backlog_time() > NOTABLE_BACKLOG);
         self.syncing.iter().for_each(|(cell, connection)| self.mesh.handle_flow(cell, connection.link.flow(), now));
+        self.mesh.handle_metered_bytes(self.network.metered_bytes());
         if self.network.bytes_received() > 0 {
             self.mesh.handle_bytes_heard();
         }
@@ -524,6 +569,8 @@ impl Driver {
             self.syncer.hurry();
         }
         self.publish_fleet();
+        let answered = self.mesh.take_answered_calls();
+        self.calls.extract_if(.., |(cell, _)| answered.contains(cell)).for_each(|(_, caller)| _ = caller.send(()));
         // Raft must have the map before it hears that no cell has a later one.
         self.canvassed.send_replace(self.mesh.canvassed());
     }
@@ -596,9 +643,6 @@ impl Driver {
             Effect::Withhold(cell, spans) => {
                 self.links.get(&cell).inspect(|link| self.syncer.set_withheld(link, spans));
             }
-            Effect::Ship(cell, spans) => {
-                self.links.get(&cell).inspect(|link| self.syncer.set_shipped(link, spans));
-            }
             Effect::Fill(cell, spans) => {
                 self.links.get(&cell).inspect(|link| self.filler.set_offered(link, spans));
             }
@@ -654,7 +698,15 @@ impl Driver {
         {
             self.adopt(map);
         }
+        match (earlier.is_at_quota, view.is_at_quota) {
+            (false, true) => {
+                tracing::warn!("the daily quota is reached, so ranges below MINPRIORITY are as in the dark")
+            }
+            (true, false) => tracing::info!("the daily quota no longer holds anything back"),
+            _ => {}
+        }
         if view.settings != earlier.settings {
+            self.network.limit_rate(view.settings.limits(&view.cell).bytes_per_second);
             self.set_admission();
         }
     }

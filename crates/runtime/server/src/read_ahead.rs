@@ -29,12 +29,17 @@ const WORDS_SHARE_PARTS: u32 = 250;
 const WORDS_BURST: Duration = Duration::from_secs(5);
 /// The bound of `STRICT` reads leaves no time for a longer pause.
 const WORDS_PAUSE_MAX: Duration = Duration::from_millis(700);
+/// A turn is too dear if it takes the first of these processor times and waits as long for a processor, or takes the second.
+const DEAR_TURN_IN_A_CROWD: Duration = Duration::from_millis(10);
+const DEAR_TURN: Duration = Duration::from_millis(150);
 
-/// After a turn of fetches that was mostly kept waiting, they rest this many times its processor time. They would otherwise starve
-/// the merges whose lateness they make up for.
-const KEYS_REST_FACTOR: u32 = 20;
-/// A fetch takes two turns at each cell on its way, all within its read's wait.
-const KEYS_REST_MAX: Duration = Duration::from_millis(200);
+/// After a turn of fetches that was mostly kept waiting, those that no read waits for rest this many times as long as it took. They
+/// would otherwise starve the merges whose lateness they make up for.
+const KEYS_REST_FACTOR: u32 = 3;
+const KEYS_REST_MAX: Duration = Duration::from_secs(1);
+/// All others pause for this many times its processor time. A fetch takes two turns at each cell on its way, all within its read's wait.
+const KEYS_PAUSE_FACTOR: u32 = 4;
+const KEYS_PAUSE_MAX: Duration = Duration::from_millis(60);
 
 /// One lane's messages with their links' ids, and the bytes of all that have not been handled yet.
 #[derive(Default)]
@@ -148,15 +153,18 @@ impl Driver {
         let (thread, mut used, mut paid_at) = (Watched::this_thread(), Duration::ZERO, Duration::ZERO);
         loop {
             published.mark_unchanged();
-            let next_by = self.clock.now().uptime + WORDS_PAUSE_MAX;
+            let began_at = self.clock.now().uptime;
             *self.turn_since.lock() = Some(Instant::now());
             let WordsStep { again, on_history, rest_until, .. } = self.poll_words();
             *self.turn_since.lock() = None;
             let (now, used_before) = (self.clock.now().uptime, std::mem::replace(&mut used, thread.used()));
-            paid_at =
-                (paid_at.max(now) + (used - used_before) * WORDS_SHARE_PARTS).min(now + WORDS_BURST + WORDS_PAUSE_MAX);
+            let cost = used - used_before;
+            if cost > if now - began_at > 2 * cost { DEAR_TURN_IN_A_CROWD } else { DEAR_TURN } {
+                self.ahead.note_dear_words(now);
+            }
+            paid_at = (paid_at.max(now) + cost * WORDS_SHARE_PARTS).min(now + WORDS_BURST + WORDS_PAUSE_MAX);
             if paid_at > now + WORDS_BURST {
-                alarm(self.clock, Some(next_by.min(paid_at - WORDS_BURST))).await;
+                alarm(self.clock, Some((began_at + WORDS_PAUSE_MAX).min(paid_at - WORDS_BURST))).await;
             }
             let word_came = async {
                 self.word_came.notified().await;
@@ -174,15 +182,18 @@ impl Driver {
     async fn run_keys(self: Arc<Self>, woken: Arc<Notify>) {
         let thread = Watched::this_thread();
         loop {
-            let (started_at, used_before) = (Instant::now(), thread.used());
+            let (started_at, used_before) = (self.clock.now().uptime, thread.used());
             let KeysStep { again, on_synced, awaited, .. } = self.poll_keys();
             if let Some(lsn) = on_synced {
                 (!awaited.is_empty()).then(|| self.storage.replica().expect_sync(lsn));
                 self.storage.replica().wake_when_synced(lsn, &self.keys_waker);
             }
-            let used = thread.used() - used_before;
-            if started_at.elapsed() > 2 * used {
-                tokio::time::sleep((used * KEYS_REST_FACTOR).min(KEYS_REST_MAX)).await;
+            let (now, used) = (self.clock.now().uptime, thread.used() - used_before);
+            if now - started_at > 2 * used {
+                if !self.ahead.is_resting(started_at) {
+                    self.ahead.rest_until(now + ((now - started_at) * KEYS_REST_FACTOR).min(KEYS_REST_MAX));
+                }
+                tokio::time::sleep((used * KEYS_PAUSE_FACTOR).min(KEYS_PAUSE_MAX)).await;
             }
             tokio::select! {
                 () = woken.notified() => (),
@@ -229,11 +240,16 @@ impl Links {
     }
 
     fn neighbors(&self) -> Vec<Neighbor<'_>> {
-        Vec::from_iter(self.0.iter().map(|connection| {
+        let mut neighbors = Vec::from_iter(self.0.iter().map(|connection| {
             let (socket, Hearing { silence, delay }) = (&connection.socket, connection.socket.hearing());
             let (link, path) = (&connection.link, connection.path(Lane::Fetch));
             Neighbor { id: socket.id().0, link, path, silence, pause_max: socket.pause_max(), delay }
-        }))
+        }));
+        // A field cell's links to the core share one line, and one that has yielded it to another shows little of its rate.
+        let is_uplink = |neighbor: &Neighbor| neighbor.link.is_uplink();
+        let rate = neighbors.iter().filter(|it| is_uplink(it)).map(|it| it.path.bytes_per_second).max().unwrap_or(0);
+        neighbors.iter_mut().filter(|it| is_uplink(it)).for_each(|it| it.path.bytes_per_second = rate);
+        neighbors
     }
 
     fn send(&self, lane: Lane, messages: impl Iterator<Item = LinkMessage>, failures: &[(u64, Error)]) {

@@ -5,30 +5,35 @@
 
 use std::time::Duration;
 
+use rustix::process::{getpid, getpriority_process};
+
 /// What a thread's work is like.
 #[derive(Clone, Copy)]
 pub(crate) enum Work {
     /// Brief, and on the way of a client's reply.
     Urgent,
+    /// What no reply waits for as a rule, such as syncing.
+    Chore,
     /// Long, and on the way of a backlog.
     Bulk,
 }
 
 impl Work {
-    /// The kernel's own lies between these.
+    /// The kernel's own lies between these, and zero stands for it.
     fn slice(self) -> Duration {
         match self {
             Self::Urgent => Duration::from_micros(300),
+            Self::Chore => Duration::ZERO,
             Self::Bulk => Duration::from_millis(6),
         }
     }
 
-    /// Bulk work gets two fifths of a normal thread's share. Less lengthens a merge on a busy machine, and gains
+    /// All but urgent work gets two fifths of a normal thread's share. Less lengthens a merge on a busy machine, and gains
     /// clients little.
     fn added_niceness(self) -> i32 {
         match self {
             Self::Urgent => 0,
-            Self::Bulk => 4,
+            Self::Chore | Self::Bulk => 4,
         }
     }
 
@@ -40,7 +45,8 @@ impl Work {
             sched_policy: libc::SCHED_OTHER as u32,
             // Threads that this one starts do other work.
             sched_flags: libc::SCHED_FLAG_RESET_ON_FORK as u64,
-            sched_nice: rustix::process::getpriority_process(None).unwrap_or(0) + self.added_niceness(),
+            // That of the first thread, since this one may have been started by one that is nice already.
+            sched_nice: getpriority_process(Some(getpid())).unwrap_or(0) + self.added_niceness(),
             sched_priority: 0,
             sched_runtime: self.slice().as_nanos() as u64,
             sched_deadline: 0,
@@ -49,6 +55,11 @@ impl Work {
         // SAFETY: the kernel only reads `size` bytes at the pointer, and only during the call.
         unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
     }
+}
+
+/// Has the calling thread give way to commands while processors are short.
+pub fn give_way_to_commands() {
+    Work::Chore.take_up();
 }
 
 /// Gives the task a thread, which ends with the calling runtime. It has timers of its own, since a busy runtime's are late.

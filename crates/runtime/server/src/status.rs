@@ -135,6 +135,8 @@ impl Host for CellHost {
             .filter(|peer| !is_retired(&peer.name));
         let fields = [
             ("retired", json!(view.is_retired)),
+            ("release", json!(crate::mesh::upgrade::release().to_string())),
+            ("upgrade_finished", json!(view.settings.finished_protocol() == Some(cellmesh_crdt::protocol::latest()))),
             ("caught_up", json!(caught_up)),
             ("level", json!(caught_up && is_level)),
             ("homes_apart", json!(view.homes_apart)),
@@ -146,6 +148,8 @@ impl Host for CellHost {
             ("last_backup_time", json!(crate::control::last_backup_ms(self.storage.replica()))),
             ("link_bytes_sent", json!(self.network.bytes_sent())),
             ("link_bytes_received", json!(self.network.bytes_received())),
+            ("bytes_today", json!(self.network.metered_bytes().saturating_add_signed(view.day_offset_bytes))),
+            ("at_quota", json!(view.is_at_quota)),
             ("uptime_seconds", json!(self.clock.now().uptime.as_millis() as f64 / 1000.0)),
             ("key_uses", json!(self.storage.replica().use_count())),
             ("moving_slots", json!(moving_slots)),
@@ -179,6 +183,16 @@ impl Host for CellHost {
 
     fn note_transaction(&self, position: Position) {
         self.mesh.note_transaction(position);
+    }
+
+    fn note_mixed_tags(&self, keys: [&[u8]; 2]) {
+        let [key, other_key] = keys.map(|key| format!("{:.100}", key.escape_ascii().to_string()));
+        tracing::warn!(
+            key,
+            other_key,
+            "a transaction or script has used keys with no common hash tag. It can get CROSSSLOT once there are more \
+             core cells than copies, so give its keys one tag. This is said only once"
+        );
     }
 
     fn fetch_stock(&self, shortage: Shortage) -> Pending<Option<Vector>> {

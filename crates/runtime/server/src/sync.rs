@@ -15,7 +15,7 @@ use cellmesh_map::Map;
 use cellmesh_mesh::TransactionNotes;
 use cellmesh_net::{Handler, Lane, Network};
 use cellmesh_replica::Lsn;
-use cellmesh_sync::{Budget, Config, Error, Half, LinkSync, Path, Post, Status, Step, SyncLane, Urgency};
+use cellmesh_sync::{Budget, Config, Error, Half, LinkSync, Path, Status, Step, SyncLane, Urgency};
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, watch};
@@ -44,6 +44,7 @@ struct Shared {
     /// Halves with a backlog queue for these in turn, so that a storm leaves cores for clients and for calm links.
     /// Receiving has its own, since a receiver often holds its turn while it waits for the disk. Each tier of peers has its
     /// own too: a link to another home carries what many field cells bring, and others wait for it there.
+    /// Links to field cells have more, since they spend them waiting for the background threads, and cannot make up for lost time.
     receiving_turns: [Semaphore; 2],
     sending_turns: [Semaphore; 2],
     agenda: Mutex<Agenda>,
@@ -95,18 +96,6 @@ impl Wake for FeedWaker {
     }
 }
 
-struct ControlLane(cellmesh_net::Link);
-
-impl Post for ControlLane {
-    fn send(&self, message: Bytes) {
-        self.0.send(Lane::SyncControl, message);
-    }
-
-    fn queued_bytes(&self) -> usize {
-        self.0.queued_bytes(Lane::SyncControl)
-    }
-}
-
 impl Syncer {
     /// Starts syncing over the network's links, for the spans that it is later given.
     pub fn start(network: &Network, storage: Storage, clock: Clock, options: &Options) -> Self {
@@ -122,8 +111,8 @@ impl Syncer {
             tier,
             budget: Budget::with(link_bytes(options.memory_bytes as usize), background.clone(), spool::open(options)),
             background,
-            receiving_turns: [(); 2].map(|()| Semaphore::new(turns)),
-            sending_turns: [(); 2].map(|()| Semaphore::new(turns)),
+            receiving_turns: [turns, 2 * turns].map(Semaphore::new),
+            sending_turns: [turns, 4 * turns].map(Semaphore::new),
             agenda: Mutex::default(),
             last_write: AtomicU64::new(0),
             has_writers: AtomicBool::new(false),
@@ -160,14 +149,6 @@ impl Syncer {
         }
     }
 
-    /// Sets the spans in which this cell and a link's peer ship their logs to each other.
-    pub fn set_shipped(&self, socket: &cellmesh_net::Link, spans: Spans) {
-        if let Some(connection) = self.0.connect(socket) {
-            connection.link.set_shipped(spans);
-            connection.wake(Half::Send);
-        }
-    }
-
     /// Sets the links' priorities, paces and limits as the map says.
     pub fn adopt(&self, map: &Map) {
         let (policy, mut state) = (LinkPolicy::of(map, &self.0.cell), self.0.state.write());
@@ -181,16 +162,15 @@ impl Syncer {
         }
     }
 
-    /// Sends all that is synced so far without waiting for windows to close, and merges what has been shipped, since somebody waits.
+    /// Sends all that is synced so far without waiting for windows to close, since somebody waits on it.
     pub fn hurry(&self) {
         self.0.storage.replica().expect_sync(Lsn::MAX);
         self.0.agenda.lock().is_hurried = true;
-        self.0.hurry_arrivals();
+        self.0.storage.beat().ask(Turn::Urgent);
     }
 
     /// The same for the link to one peer.
     pub fn hurry_to(&self, peer: &CellId) {
-        self.0.agenda.lock().wants_arrivals = true;
         self.0.state.read().connections.get(peer).inspect(|connection| connection.hurry());
     }
 
@@ -259,18 +239,10 @@ impl Handler for Syncer {
     fn message(&self, socket: &cellmesh_net::Link, _: Lane, message: Bytes) {
         let Some(connection) = self.0.connection(socket) else { return };
         match connection.link.handle_message(&message) {
-            Ok(None) if self.0.budget.arrivals().unread_bytes() > self.0.budget.shipped_bytes_max() / 4 => {
-                return self.0.hurry_arrivals();
-            }
-            Ok(None) => return self.0.storage.beat().ask(Turn::Beat),
-            Ok(Some(half)) => {
+            Ok(half) => {
                 let turn = match connection.link.urgency(half, self.0.storage.replica()) {
                     Urgency::None => None,
                     Urgency::Low => Some(Turn::Beat),
-                    Urgency::Medium => {
-                        self.0.storage.beat().hasten();
-                        Some(Turn::Beat)
-                    }
                     Urgency::High => Some(Turn::Urgent),
                 };
                 let due = self.0.agenda.lock().stir((connection.id(), half), turn);
@@ -297,7 +269,6 @@ impl Handler for Syncer {
                 state.once_confirmed.join(&connection.link.confirmed());
             }
             self.0.agenda.lock().remove(&connection);
-            self.0.hurry_arrivals();
         }
         self.0.pending_changed.notify_one();
         self.0.changed.send_replace(());
@@ -316,7 +287,6 @@ impl Shared {
         }
         let link =
             LinkSync::new(peer, Config::between(self.tier, socket.peer_tier(), state.policy.core_pace()), &self.budget);
-        link.set_post(ControlLane(socket.clone()));
         state.policy.apply(&link, peer, self.tier, None);
         let (shared, (transactions, has_notable_backlog, send_due, receive_due, fed)) =
             (Arc::downgrade(self), Default::default());
@@ -341,11 +311,6 @@ impl Shared {
 
     fn connection(&self, socket: &cellmesh_net::Link) -> Option<Arc<Connection>> {
         self.state.read().connections.get(socket.peer()).cloned()
-    }
-
-    fn hurry_arrivals(&self) {
-        self.agenda.lock().wants_arrivals = true;
-        self.storage.beat().ask(Turn::Urgent);
     }
 
     /// Follows each sync of the log, and each change of the disk's health.

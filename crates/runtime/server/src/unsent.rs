@@ -19,6 +19,9 @@ const COPIED: &[u8] = b"server/copied";
 const LOOK_GAP: Duration = Duration::from_secs(1);
 /// How far the note may be behind while confirmations keep coming. Each takes a commit.
 const NOTE_GAP: Duration = Duration::from_secs(10);
+/// A note of over so many bytes, as after many restarts, is followed by no other for this long for each further one.
+const FREE_NOTE_BYTES: usize = 16 << 10;
+const REST_PER_NOTE_BYTE: Duration = Duration::from_millis(2);
 /// After each look it rests this many times as long, since a look may read the journals of all that the cell holds.
 const REST_PER_LOOK: u32 = 10;
 /// Up to this long it rests far more. A look in the dark packs samples, and only a gauge depends on it.
@@ -51,6 +54,7 @@ struct Counter {
     /// When the note was last saved, and whether more has been confirmed since.
     noted_at: Option<Instant>,
     is_note_behind: bool,
+    note_from: Instant,
     /// The last view, with its dark spans.
     dark: Option<(Arc<View>, Spans)>,
 }
@@ -65,6 +69,7 @@ impl Unsent {
             is_store_behind: false,
             noted_at: None,
             is_note_behind: false,
+            note_from: Instant::now(),
             dark: None,
         };
         tokio::spawn(unsent.clone().keep_up(counter));
@@ -103,7 +108,7 @@ impl Unsent {
     }
 }
 
-/// What the cell holds or is leaving, and other homes keep too, none of which it has a link to.
+/// What the cell holds or is leaving, and other homes keep too, to none of which a link carries it.
 fn dark_spans(view: &View) -> Spans {
     let Some(map) = &view.map else { return Spans::new() };
     let is_dark = |(range, own): &(&Range, &Member)| {
@@ -111,24 +116,35 @@ fn dark_spans(view: &View) -> Spans {
         let counts =
             |it: &&Member| it.is_staying_home() && it.cell != view.cell && (is_leaving || it.status == Status::Active);
         let mut homes = range.members().iter().filter(counts).peekable();
-        homes.peek().is_some() && !homes.any(|home| view.linked.contains(&home.cell))
+        view.paused.overlaps(&range.span())
+            || (homes.peek().is_some() && !homes.any(|home| view.linked.contains(&home.cell)))
     };
     map.ranges_of(&view.cell).filter(is_dark).map(|(range, _)| range.span()).collect()
 }
 
 impl Counter {
     fn look(&mut self, view: &Arc<View>) -> Result<Vec<(Span, u64)>, Refusal> {
+        let dark = self.update_dark(view);
         let (copied, replica) = (self.update_copied(view)?, self.storage.replica());
         let (known, mut counts) = (replica.published().knowledge, Vec::new());
         self.is_store_behind = false;
-        self.dark.take_if(|(seen, _)| !Arc::ptr_eq(seen, view));
-        for span in self.dark.get_or_insert_with(|| (view.clone(), dark_spans(view))).1.clone() {
+        for span in dark {
             let snapshot = replica.stored_snapshot(&span)?;
             self.is_store_behind |= !snapshot.knowledge().covers_all(&known.within(&span));
             let bytes = cellmesh_sync::backlog_bytes(replica, &snapshot, &span, &copied)?;
             counts.push((span, bytes));
         }
         Ok(counts)
+    }
+
+    fn update_dark(&mut self, view: &Arc<View>) -> Spans {
+        let earlier = self.dark.take_if(|(seen, _)| !Arc::ptr_eq(seen, view));
+        let (_, dark) = self.dark.get_or_insert_with(|| (view.clone(), dark_spans(view)));
+        // A count that was shown in the dark must not jump after a restart, so its note does not wait.
+        if earlier.is_some_and(|(_, earlier)| earlier != *dark) {
+            self.noted_at = None;
+        }
+        dark.clone()
     }
 
     fn update_copied(&mut self, view: &View) -> Result<Knowledge, Refusal> {
@@ -149,9 +165,11 @@ impl Counter {
         copied.join(&self.syncer.confirmed_by_core());
         let has_risen = copied != before;
         self.is_note_behind |= has_risen;
-        if self.is_note_behind && (!has_risen || self.noted_at.is_none_or(|at| at.elapsed() >= NOTE_GAP)) {
+        let is_due = !has_risen || self.noted_at.is_none_or(|at| at.elapsed() >= NOTE_GAP);
+        if self.is_note_behind && is_due && Instant::now() >= self.note_from {
             (self.noted_at, self.is_note_behind) = (has_risen.then(Instant::now), false);
             let value = postcard::to_stdvec(&Copied(copied.clone())).expect("knowledge always encodes");
+            self.note_from = Instant::now() + REST_PER_NOTE_BYTE * value.len().saturating_sub(FREE_NOTE_BYTES) as u32;
             // A full disk refuses it. The next start then counts a little too much.
             let _ = replica.put_notes(vec![Note { name: COPIED.into(), value: Some(value.into()) }]);
         }

@@ -12,17 +12,16 @@ mod folder;
 mod identity;
 mod place;
 mod provision;
-mod rate;
 mod reset;
 mod user;
 mod validate;
 
 pub use address::Address;
+pub use cellmesh_map::Rate;
 pub use cluster::{CellEntry, ClusterFile, Secret};
 pub use error::SettingsError;
 pub use folder::{CellFolder, CellSettings, Credentials, FolderLock};
 pub use identity::{Identity, SERVER_NAME};
 pub use provision::{Provisioned, provision, renew, update};
-pub use rate::Rate;
 pub use reset::PasswordReset;
 pub use user::{PasswordHash, User, UserEntry};

@@ -7,7 +7,6 @@ use cellmesh_map::Stretch;
 
 use crate::{Address, CellEntry, CellSettings, ClusterFile, Rate, UserEntry};
 
-const SYNC_LIMIT_MIN: Rate = Rate(1000);
 const NAME_LENGTH_MAX: usize = 63;
 
 /// Returns the first broken rule, in words for the operator.
@@ -95,7 +94,7 @@ fn entry(cluster: &ClusterFile, cell: &CellEntry, has_password: bool) -> Result<
     if cell.cluster_client.is_some() && cell.tier == Tier::Field {
         return Err("`cluster_client` is for core cells; a field cell serves cluster clients at `client`".into());
     }
-    if cell.sync_limit.is_some_and(|limit| limit < SYNC_LIMIT_MIN) {
+    if cell.sync_limit.is_some_and(|limit| limit < Rate::LIMIT_MIN) {
         return Err("`sync_limit` is a rate such as \"400kbit\" or \"50kB\", and at least 1kB a second".into());
     }
     for hold in &cell.holds {

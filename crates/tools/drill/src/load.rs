@@ -31,6 +31,8 @@ const BATCH_MAX: usize = 128;
 const CHECKED_WRITES_MAX: usize = 256;
 /// The promise: this long after the links are back, a default read shows every earlier write or is refused.
 pub const FRESH_AFTER: Duration = Duration::from_secs(60);
+/// The first words of the errors that a fault may cause.
+pub const REFUSALS: [&str; 5] = ["BEHIND", "OVERLOAD", "NOTREADY", "NOREPLICA", "UNCERTAIN"];
 
 /// A read that lacks a write, though [`FRESH_AFTER`] has passed.
 #[derive(Debug, thiserror::Error)]
@@ -265,7 +267,7 @@ impl Load {
             _ if found_nothing => {}
             Some(code) => {
                 let is_late = matches!(code, "BEHIND" | "OVERLOAD");
-                let is_refusal = is_late || matches!(code, "NOTREADY" | "NOREPLICA" | "UNCERTAIN");
+                let is_refusal = REFUSALS.contains(&code);
                 let is_allowed = is_refusal && (!self.holds_its_keys || (is_late && may_be_behind));
                 let findings = if is_allowed { &mut tally.refusals } else { &mut tally.forbidden_refusals };
                 findings.add_for(code, format_args!("{:?} at {}: {}", operation.command(), self.name, render(reply)));

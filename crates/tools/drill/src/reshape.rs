@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use anyhow::Result;
 use cellmesh_harness::command;
 use futures_util::future::join_all;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::Itertools;
 
 use crate::cells::Cells;
@@ -67,5 +67,7 @@ pub async fn split_and_move(cells: &Cells, tags: &BTreeSet<Tag>) -> Result<Vec<R
     split_at_all(cells, middles).await?;
     let locations = client.locate_all(tags.iter().copied().flat_map(sample).collect_vec()).await?;
     let slots: BTreeSet<_> = locations.iter().map(|location| location.slot).collect();
-    Ok(join_all(slots.into_iter().map(|slot| cells.cluster.move_to_other_homes(cells.name(0), slot))).await)
+    // The balancer may move a copy first. It leaves a slot alone once that has been moved by hand.
+    let attempt = |slot| cells.cluster.move_to_other_homes(cells.name(0), slot);
+    Ok(join_all(slots.into_iter().map(|slot| attempt(slot).or_else(move |_| attempt(slot)))).await)
 }

@@ -4,16 +4,18 @@ use std::iter;
 use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use anyhow::Result;
-use cellmesh_harness::Command;
+use cellmesh_harness::{Client, Command};
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::error::Elapsed;
+use tokio::time::sleep;
 
 use crate::cells::Cells;
-use crate::load::{Load, Routing, Tally};
+use crate::load::{Load, REFUSALS, Routing, Tally};
 use crate::mix::{Mix, Operation, READS_PER_WRITE, Tag};
 
 const SESSIONS_PER_CELL: usize = 4;
@@ -38,6 +40,11 @@ impl Clients {
     pub fn routed(&self, routing: Routing) -> Self {
         Self { load: Load { routing, ..self.load.clone() }, ..self.clone() }
     }
+}
+
+/// Requests of which the oracle knows nothing.
+pub trait Errand: Send + Sync + 'static {
+    fn run(&self, client: &mut Client) -> impl Future<Output = Result<()>> + Send;
 }
 
 /// Load that is under way.
@@ -85,6 +92,29 @@ impl Running {
             Some((operation, command))
         });
         self.spawn(clients.routed(Routing::Sessions), requests, None);
+    }
+
+    /// Runs an errand at a cell until it is stopped, with pauses. Only its failures are counted.
+    pub fn repeat(&mut self, cells: &Arc<Cells>, cell: u16, errand: impl Errand, pause: Duration) {
+        let (cells, stop, tally) = (Arc::clone(cells), Arc::clone(&self.stop), Arc::<Mutex<Tally>>::default());
+        self.tallies.push((cell, Arc::clone(&tally)));
+        self.tasks.spawn(async move {
+            let mut client = cells.connect(cell).await?;
+            while !stop.load(Relaxed) {
+                if let Err(fault) = errand.run(&mut client).await {
+                    let (text, cause) = (format!("at {}: {fault:#}", cells.name(cell)), fault.root_cause().to_string());
+                    let is_closed = client.call("PING").await.is_err();
+                    let code = REFUSALS.into_iter().find(|code| cause.contains(code)).or(is_closed.then_some("closed"));
+                    match code.filter(|_| !cells.fields.contains(&cell)) {
+                        Some(code) => tally.lock().refusals.add_for(code, text),
+                        None => tally.lock().forbidden_refusals.add(text),
+                    }
+                    client = cells.connect(cell).await?;
+                }
+                sleep(pause).await;
+            }
+            Ok(())
+        });
     }
 
     fn spawn(

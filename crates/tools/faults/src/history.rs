@@ -56,7 +56,7 @@ pub enum Outcome {
     Uncertain,
     /// No reply came in time.
     Silence,
-    /// A reply that the interface does not allow.
+    /// A reply that the manual does not allow.
     Nonsense(Box<str>),
 }
 

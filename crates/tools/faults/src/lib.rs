@@ -15,6 +15,7 @@ mod listings;
 mod nemesis;
 mod options;
 mod parcel;
+mod queries;
 mod queues;
 mod report;
 mod rounds;

@@ -26,6 +26,7 @@ use crate::followers::Mirror;
 use crate::history::{Cell, Conditions, Event, Reads, Time, close};
 use crate::keys::{ELEMENTS_MAX, Element, Key, Model, NUMBERS_PER_RUN, Tag};
 use crate::nemesis::{Nemesis, Weather};
+use crate::queries::Lots;
 use crate::queues::Queue;
 use crate::session::{Habits, Session, Token, Waiting};
 use crate::settle::Breach;
@@ -124,6 +125,7 @@ impl Suite {
         let mut report = Report::default();
         let mut breaches = Vec::new();
         let first_number = self.supply.lock().first_number;
+        self.create_index().await?;
         self.preload_large_collections(first_number).await?;
         let _subscribers: JoinSet<_> =
             (0..self.cells.len()).map(|cell| Arc::clone(&self).keep_subscribed(cell)).collect();
@@ -136,7 +138,9 @@ impl Suite {
             let takers = self.take_stock(&stocks).map(Ok);
             let queues = Queue::for_round();
             let workers = self.work_queues(&queues).map(Ok);
-            tokio::try_join!(self.load(report.rounds, nemesis.as_ref()), takers, workers)?;
+            let lots = Lots::for_round();
+            let askers = self.query_lots(&lots).map(Ok);
+            tokio::try_join!(self.load(report.rounds, nemesis.as_ref()), takers, workers, askers)?;
             cluster.map_or(Ok(()), Cluster::check_alive)?;
             report.rounds += 1;
             let stopped = self.now();
@@ -151,6 +155,9 @@ impl Suite {
             }
             if breaches.is_empty() {
                 breaches = self.check_queues(&queues, began, stopped + self.options.patience).await;
+            }
+            if breaches.is_empty() {
+                breaches = self.check_lots(&lots, stopped + self.options.patience).await;
             }
             close(&mut self.conditions.lock().new_disks, None, self.now());
             if breaches.is_empty() && self.conditions.lock().new_disks.last().is_some_and(|(_, new)| new.end > began) {

@@ -24,13 +24,17 @@ pub(crate) struct Darkness {
     blindness: Option<String>,
 }
 
+fn is_unlinked(cell: &Value) -> bool {
+    cell["state"] == "dark" || cell["state"] == "outdated"
+}
+
 impl Darkness {
     /// Adds the cells that are dark now. To a cell that is cut off itself, all others are.
     ///
     /// Returns how many other cells are in reach, if the cell can tell.
     pub fn look(&mut self, connection: &mut dyn Connection) -> Result<Option<usize>> {
         let fleet = ask_mesh(connection, "FLEET ALL")?;
-        let is_in_reach = |cell: &&Value| cell["state"] != "dark" && cell["state"] != "retired";
+        let is_in_reach = |cell: &&Value| !is_unlinked(cell) && cell["state"] != "retired";
         let cells = fleet.as_ref().ok().and_then(Value::as_array);
         let others = cells.map(|cells| cells.iter().filter(is_in_reach).count().saturating_sub(1));
         let is_level =
@@ -38,7 +42,7 @@ impl Darkness {
         let behind = cells.into_iter().flatten().filter(|cell| !is_level(cell) && cell["state"] != "retired");
         self.behind = behind.filter_map(|cell| cell["name"].as_str()).map(str::to_owned).collect();
         match fleet {
-            Ok(fleet) => self.add(&fleet, "name", |cell| cell["state"] == "dark"),
+            Ok(fleet) => self.add(&fleet, "name", |cell| is_unlinked(cell) || cell["at_limit"].is_string()),
             Err(refusal) => self.blindness = Some(format!("MESH FLEET failed: {refusal}")),
         }
         let status = ask_mesh(connection, "STATUS")?.unwrap_or_default();

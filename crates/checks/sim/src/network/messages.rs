@@ -112,13 +112,12 @@ impl World {
             SimLane::SyncControl | SimLane::SyncBulk => {
                 *self.network.carried.entry((peer, cell)).or_default() += bytes.len();
                 let half = end.link.handle_message(&bytes);
-                half.unwrap_or_else(|error| panic!("cell {cell} refused a message from cell {peer}: {error}"))
-                    .map_or(Task::MergeArrivals, |half| Task::of(half, peer))
+                Task::of(
+                    half.unwrap_or_else(|error| panic!("cell {cell} refused a message from cell {peer}: {error}")),
+                    peer,
+                )
             }
         };
-        match task {
-            Task::MergeArrivals => self.run_within(cell, task, cellmesh_sync::Pace::CORE.steady),
-            _ => self.run_soon(cell, task),
-        }
+        self.run_soon(cell, task);
     }
 }

@@ -4,7 +4,7 @@
 mod messages;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -33,19 +33,6 @@ pub struct LinkPlan {
     pub handshake: Duration,
 }
 
-struct Posted(mpsc::Sender<Bytes>);
-
-impl cellmesh_sync::Post for Posted {
-    fn send(&self, message: Bytes) {
-        // The end may be gone.
-        _ = self.0.send(message);
-    }
-
-    fn queued_bytes(&self) -> usize {
-        0
-    }
-}
-
 /// One cell's end of a connection.
 pub struct End {
     /// Names the connection at both ends.
@@ -55,8 +42,6 @@ pub struct End {
     /// Its data link.
     pub link: Arc<LinkSync>,
     pub(crate) fill: cellmesh_fill::FillLink,
-    /// What that has sent between polls.
-    pub(crate) posted: mpsc::Receiver<Bytes>,
     /// What the mesh has told that link to sync.
     pub spans: Spans,
     /// Runs the peer's forwarded requests.
@@ -276,8 +261,6 @@ impl World {
         let process = self.process(cell);
         let fill = cellmesh_fill::FillLink::new(&process.fills, process.replica.clone());
         let link = Arc::new(LinkSync::new(&name, plan.sync, &process.budget));
-        let (post, posted) = mpsc::channel();
-        link.set_post(Posted(post));
         process.surroundings.links.lock().insert(peer, (name.clone(), link.clone()));
         let home = Home::new(process.service.clone(), name.clone(), tier);
         process.service.handle_link_up(facts, now);
@@ -289,7 +272,6 @@ impl World {
                 carriers: Vec::new(),
                 link,
                 fill,
-                posted,
                 spans: Spans::new(),
                 home,
                 bulk_free_at: heard_at,

@@ -79,7 +79,16 @@ impl World {
                 continue;
             }
             for cell in self.all() {
-                self.run_stock(home, &format!("STOCK.RECLAIM {name} {}", self.cells[cell].spec.name));
+                let reclaim = format!("STOCK.RECLAIM {name} {}", self.cells[cell].spec.name);
+                // A replica whose log is behind refuses it, and a session would wait.
+                let has_run = (0..PATIENCE_SECONDS).any(|_| {
+                    let has_run = self.run_stock(self.home_of(&name), &reclaim).is_some();
+                    if !has_run {
+                        self.run_for(Duration::from_secs(1));
+                    }
+                    has_run
+                });
+                assert!(has_run, "{reclaim} is always refused");
             }
             let is_whole = (0..PATIENCE_SECONDS).any(|_| {
                 self.run_for(Duration::from_secs(1));

@@ -178,9 +178,22 @@ fn seven_seeds_that_once_failed_pass() {
     });
 }
 
+#[test]
+fn the_check_of_stock_sends_a_refused_reclaim_again() {
+    run(&Script::from_seed(1_211_000_086), false).unwrap();
+}
+
+#[test]
+#[ignore = "open: see journal/bugs/seeds-6-fresh-seeds-that-fail.md"]
+fn seeds_that_still_fail_pass() {
+    let seeds = [312_002_784, 1_312_000_598, 312_002_531, 1_512_000_689, 1_512_001_184];
+    let failed = Vec::from_iter(seeds.into_iter().filter(|seed| run(&Script::from_seed(*seed), false).is_err()));
+    assert!(failed.is_empty(), "{failed:?}");
+}
+
 /// They are kept apart from the known cases, since each new one of those changes the script of every third seed.
 #[test]
-fn so_do_their_shrunk_scripts() {
+fn the_shrunk_scripts_of_seeds_that_once_failed_pass() {
     Vec::from_iter(include_str!("shrunk.txt").split("\n\n")).into_par_iter().for_each(|case| {
         let script: Script = case.split_once('\n').expect("a comment comes first").1.parse().unwrap();
         run(&script, false).unwrap_or_else(|failure| panic!("{script}: {failure}"));

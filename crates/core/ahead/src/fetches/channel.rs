@@ -4,6 +4,8 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use cellmesh_crdt::{Blob, Border, Frame, Now, Position, Vector, probe};
 use cellmesh_sync::fetch::{self, Carried};
@@ -21,6 +23,11 @@ use crate::{Neighbor, ReadAhead, name_of};
 /// The most fetches under way on one link, and of those that nobody waits for. Hot keys get as many again.
 const FETCHES_MAX: usize = 1 << 14;
 const BACKGROUND_MAX: usize = 256;
+
+/// All of a backlog falls due at once, so fetches that nobody waits for may spend ahead what they will earn in the rest of it, within this.
+const ADVANCE: RangeInclusive<Duration> = Duration::from_secs(50)..=Duration::from_secs(200);
+/// They leave this much of the link's queue to others.
+const ROOM_KEPT_BYTES: usize = 8 << 10;
 
 pub(crate) struct Ask {
     pub need: Vector,
@@ -50,7 +57,9 @@ pub(crate) struct Fetcher {
     background_asks: VecDeque<Blob>,
     /// With the bytes once they are known.
     background_answers: BTreeMap<Turn, (Request, Option<usize>)>,
-    background_share: Share<20>,
+    background_share: Share<25>,
+    /// What the last answers were reckoned to take, and what they took.
+    answer_bytes: [usize; 2],
     responder: Responder,
     pub gifts: Gifts,
 }
@@ -69,6 +78,12 @@ impl Fetcher {
 
     pub fn is_awaited(&self) -> bool {
         !self.waited_for.is_empty()
+    }
+
+    /// Keys differ tenfold in how well they compress, and in the vectors that go with them.
+    pub fn note_packed(&mut self, reckoned_bytes: usize, packed_bytes: usize) {
+        let [reckoned, packed] = self.answer_bytes.map(|bytes| bytes - bytes / 8);
+        self.answer_bytes = [reckoned + reckoned_bytes, packed + packed_bytes];
     }
 
     pub fn tick(&mut self, to: &Neighbor, is_behind: bool) {
@@ -274,15 +289,20 @@ impl Fetcher {
             room_bytes = room_bytes.saturating_sub(bytes);
         }
         self.waited_for = waited_for;
+        self.background_share.follow(to.path, now.uptime);
+        let is_resting = ahead.is_resting(now.uptime);
         while *keys_left > 0
+            && !is_resting
             && let Some(key) = self.background_asks.pop_front()
         {
             *keys_left -= 1;
             keys.extend(self.make_ask(key, ahead, now));
         }
-        while room_bytes > 0
+        let earned_by = now.uptime + to.link.backlog_time().clamp(*ADVANCE.start(), *ADVANCE.end());
+        while room_bytes > ROOM_KEPT_BYTES
             && *keys_left > 0
-            && self.background_share.has_room(now.uptime)
+            && !is_resting
+            && self.background_share.has_room(earned_by)
             && let Some((_, (request, known_bytes))) = self.background_answers.pop_first()
         {
             *keys_left -= 1;
@@ -292,7 +312,8 @@ impl Fetcher {
                 self.queue_background(request, Some(bytes));
                 continue;
             }
-            self.background_share.pay(bytes, to.path, now.uptime);
+            let [reckoned, packed] = self.answer_bytes.map(|bytes| bytes + KEY_WIRE_BYTES);
+            self.background_share.pay(bytes * packed / reckoned, to.path, now.uptime);
             room_bytes = room_bytes.saturating_sub(bytes);
             keys.push(answer);
         }

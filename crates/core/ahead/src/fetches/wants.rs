@@ -9,7 +9,7 @@ use cellmesh_crdt::{Border, Dot, Vector};
 
 use super::responder::Request;
 use super::{Ask, Claim};
-use crate::goals::{Offers, Watch};
+use crate::goals::{Lead, Offers, Watch};
 use crate::reads::Shown;
 use crate::{Config, Mode, Name};
 
@@ -212,9 +212,10 @@ impl Wants {
         for mut want in self.keys.remove(name).into_iter().flatten() {
             // The reads of a pipeline are polled only once before their turn, so their fetches must start from here.
             if let Need::Word(mode) = want.need
-                && let Ok(demand) = watch.demand(mode, &span, false, now)
+                && !watch.holds_up(mode, &span, now)
+                && watch.check_words(mode, &span, false, now).is_ok()
             {
-                want.need = Need::Goal(mode, demand.dots().collect());
+                want.need = Need::Goal(mode, watch.demand(mode, &span, false, now));
             }
             let (from, is_gone) = match &want.waiter {
                 Waiter::Peer(link, _) => (Some(*link), false),
@@ -242,9 +243,12 @@ impl Wants {
                 Need::Word(_) => Vector::default(),
                 Need::Goal(_, writes) | Need::Seen(writes) => lacks(writes),
             };
+            if matches!(want.claim, Claim::Background(_)) && !lacking.is_empty() {
+                lacking = shown.worth_asking_for([&lacking, &watch.arrears.soon(&span, Lead::Early)], config, now);
+            }
             let mut is_passed_on = false;
             if matches!(want.need, Need::Goal(..)) && !lacking.is_empty() {
-                let in_reach = from.map_or_else(|| in_reach.clone(), |link| offers.within(&span, link));
+                let in_reach = from.map_or_else(|| in_reach.clone(), |link| offers.within(&lacking, &span, link));
                 // A peer's session may have seen writes at a home beyond this one, which has not announced them yet.
                 is_passed_on = from.is_some() && now < want.since + config.tick() && !in_reach.covers(&lacking);
                 lacking = if is_passed_on { lacking } else { lacks(&lacking.meet(&in_reach)) };

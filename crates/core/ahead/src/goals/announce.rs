@@ -12,9 +12,9 @@ use super::news::News;
 use super::own::Own;
 use super::source::Source;
 use super::{Announcement, Goal, Next, Reach};
-use crate::Neighbor;
 use crate::knowledge::{Packed, have_same_outline};
 use crate::share::Share;
+use crate::{Config, Neighbor};
 
 #[derive(Default)]
 pub(super) struct Announcer {
@@ -81,7 +81,7 @@ impl Announcer {
         if to.link.is_uplink() {
             let homes = reach.sources.iter().filter(|(id, source)| **id != to.id && source.is_working());
             let taken_over = homes.flat_map(|(_, source)| &source.spoken & &source.synced).collect();
-            named.extend(without(&(&self.told.spans() & &own.accepted), &taken_over));
+            named.extend(without(&without(&(&self.told.spans() & &own.accepted), &taken_over), &reach.paused));
         }
         named
     }
@@ -116,16 +116,25 @@ impl Announcer {
         untold.filter(|(_, writes)| !writes.0.is_empty()).collect()
     }
 
+    /// The least time between two announcements of a cell that is short of processor time.
+    fn pause_under_strain(&self, to: &Neighbor, config: &Config) -> Duration {
+        let is_awaited = self.spans != self.shared || !self.doubted.0[Kind::Unheard as usize].is_empty();
+        match self.next {
+            _ if self.is_outdated() => Duration::ZERO,
+            // Links take turns, so that no turn is long.
+            Next::InARound => config.round() - config.tick() * (to.id as u32 % 4),
+            _ if is_awaited => Duration::ZERO,
+            // The turn after that still comes before the last word is late.
+            _ => config.lag() - config.tick() * 3 / 2,
+        }
+    }
+
     /// The next announcement, if one is due. A link that keeps up gets none, since this cell's clock says the same.
     pub fn update(&mut self, to: &Neighbor, own: &Own, news: &News, now: Duration) -> Option<Announcement> {
         let (reach, config) = (news.reach, &news.reach.config);
         let (is_time, went_on) = (now >= self.told_at + 2 * config.tick(), self.next != Next::WithNews);
         let is_strained = now < own.strained_until;
-        // Links take turns, so that no turn is long.
-        let is_paused = self.next == Next::InARound
-            && is_strained
-            && !self.is_outdated()
-            && now + config.tick() * (to.id as u32 % 4) < self.told_at + config.round();
+        let is_paused = is_strained && now < self.told_at + self.pause_under_strain(to, config);
         // Only a peer that waits for the next can tell that it is held back. Between core cells that would add up.
         let may_speak = to.link.is_in_core() || self.share.has_room(now) || now >= self.told_at + config.round();
         if went_on && (is_paused || !may_speak || (!is_time && !news.is_urgent)) {
@@ -174,8 +183,8 @@ impl Announcer {
             return None;
         }
         let all = Knowledge::joined(losses.iter().map(|(_, writes)| &writes.0).chain([&told]));
-        let (mut dates, timeline) = (news.dating.dates(&all, &[&confirmed, &self.told]), &reach.timeline);
-        dates.extend(news.dating.dates(&stragglers, &[&self.stragglers.1, &timeline.dated.due]));
+        let (mut dates, timeline) = (news.dating.dates(&all, [&confirmed, &self.told]), &reach.timeline);
+        dates.extend(news.dating.dates(&stragglers, [&self.stragglers.1, &timeline.dated.due]));
         self.stragglers =
             (reach.stragglers.count, Knowledge::joined([&self.stragglers.1.over(spans.iter()), &stragglers]));
         // A new home passes on what it has been filled with, and a peer may have forgotten an age that this cell has not.

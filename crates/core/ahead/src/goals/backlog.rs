@@ -4,19 +4,15 @@
 
 use std::time::Duration;
 
-use cellmesh_crdt::{Knowledge, Span, Spans, without};
-use serde::{Deserialize, Serialize};
+use cellmesh_crdt::{Knowledge, Spans, without};
 
 use super::HOPS_MAX;
 use crate::Config;
-
-/// Where backlogs lie, by the number of links to the nearest. So the news of one that has ended dies in a cycle of links.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Slow(Vec<Vec<Span>>);
+pub(super) use crate::wire::Slow;
 
 impl Slow {
     /// Those of some links and behind them, as far as they lie in these spans.
-    pub fn gather<'a>(links: impl Iterator<Item = (&'a Backlog, &'a Self)>, within: &Spans) -> Self {
+    pub(super) fn gather<'a>(links: impl Iterator<Item = (&'a Backlog, &'a Self)>, within: &Spans) -> Self {
         let mut by_hops = Vec::<Spans>::new();
         for (own, behind) in links {
             by_hops.resize_with(HOPS_MAX, Spans::new);

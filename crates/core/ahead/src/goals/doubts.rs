@@ -3,20 +3,9 @@
 use std::time::Duration;
 
 use cellmesh_crdt::{Span, Spans};
-use serde::{Deserialize, Serialize};
 
 use super::words::Expiries;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) enum Kind {
-    /// A link's word is late. `STRICT` reads wait for it, and `MERGED` ones once it has expired.
-    Late,
-    /// It is late at a cell that has heard no other. So that cell's own word is of no use to one that is as new to the span.
-    Unheard,
-    /// A link on the way may be about to end, so a replica beyond it must speak over any other link that it has. This holds
-    /// up no read by itself.
-    Unsettled,
-}
+pub(super) use crate::wire::Kind;
 
 impl Kind {
     pub const ALL: [Self; 3] = [Self::Late, Self::Unheard, Self::Unsettled];

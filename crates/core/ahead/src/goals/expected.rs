@@ -7,22 +7,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cellmesh_crdt::{RING, Span, Spans, without};
-use serde::{Deserialize, Serialize};
 
 use crate::Config;
-
-/// What a cell holds, and the part of that which is not placed. It replaces the last.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Holdings {
-    held: Vec<Span>,
-    unplaced: Vec<Span>,
-    /// Whether a failing link still has spans, which go to another only when it has ended.
-    is_unsettled: bool,
-    /// For a core cell: the others that it has a sound link to, each with whether its word has come.
-    hears: BTreeMap<u64, bool>,
-    /// For a field cell: whether it syncs any span over two links.
-    pub(super) relays: bool,
-}
+pub(crate) use crate::wire::Holdings;
 
 impl Holdings {
     pub fn new(held: &Spans, placed: &Spans, is_unsettled: bool, hears: BTreeMap<u64, bool>) -> Self {
@@ -33,6 +20,12 @@ impl Holdings {
             hears,
             relays: false,
         }
+    }
+
+    /// The same, as if the cell did not hold these spans.
+    pub(super) fn without(&self, spans: &Spans) -> Self {
+        let rest = |all: &[Span]| all.iter().flat_map(|span| spans.gaps(span)).collect();
+        Self { held: rest(&self.held), unplaced: rest(&self.unplaced), ..self.clone() }
     }
 
     pub(super) fn unplaced(&self) -> impl Iterator<Item = &Span> {
@@ -53,8 +46,8 @@ pub(super) struct Expected {
     placing: Vec<(Spans, Duration)>,
     /// Since when it has had spans that are not placed, unless that is since it began to hold any.
     unplaced_since: Option<Duration>,
-    /// When it last said that it had placed something. That may be the first thing that it says.
-    placed_at: Duration,
+    /// The same, also for the first thing that it says, with when a word that is still on its way will be late at that home.
+    newly_placed: Vec<(Spans, Duration)>,
     /// All that the link may come to sync, and until when. By then the two cells have agreed that it does not.
     open: (Spans, Duration),
 }
@@ -74,7 +67,7 @@ impl Expected {
             self.unplaced_since = (!self.held.is_empty()).then_some(now);
         }
         let placed = without(&std::mem::replace(&mut self.unplaced, unplaced), &self.unplaced);
-        self.placed_at = if placed.is_empty() { self.placed_at } else { now };
+        self.newly_placed.extend((!placed.is_empty()).then(|| (placed.clone(), now + config.lag())));
         if std::mem::replace(&mut self.has_heard, true) && !placed.is_empty() {
             // A brief change of homes needs no wait. What was announced before it is parked, and the rest is not due yet.
             let spell = self.unplaced_since.map_or(Duration::MAX, |since| now - since);
@@ -96,7 +89,8 @@ impl Expected {
 
     /// When the next of the spans that the peer has just placed needs its word no longer.
     pub fn next_placed(&self) -> Option<Duration> {
-        self.placing.iter().map(|(_, until)| *until).min()
+        let awaited = self.newly_placed.iter().filter(|_| !self.spans.is_empty());
+        self.placing.iter().chain(awaited).map(|(_, until)| *until).min()
     }
 
     /// Takes in what this cell holds and has not placed, what the peer speaks for, and where it has writes that this cell has not
@@ -113,9 +107,9 @@ impl Expected {
         unplaced.extend(self.placing.iter().flat_map(|(spans, _)| spans.clone()));
         // A returning field cell's word may be behind the first burst of its backlog. One that takes longer raises a doubt
         // at its home.
-        if now < self.placed_at + config.lag() {
-            unplaced.extend(owed & &self.held);
-        }
+        self.newly_placed.retain(|(_, until)| now < *until);
+        let owed = owed & &self.held;
+        unplaced.extend(self.newly_placed.iter().flat_map(|(spans, _)| spans & &owed));
         let open = &without(&unplaced, spoken) & held;
         // What they agreed on no longer holds once the peer's own way there is failing.
         let is_moving = self.is_unsettled && self.unplaced.iter().any(|span| open.overlaps(span));

@@ -5,21 +5,13 @@
 
 use std::time::Duration;
 
-use cellmesh_crdt::{Knowledge, RING, Spans};
+use cellmesh_crdt::{Knowledge, RING, Spans, without};
 use cellmesh_replica::Replica;
-use serde::{Deserialize, Serialize};
 
 use super::own::STRETCHES_MAX;
 use super::{Reach, Source};
 use crate::knowledge::Packed;
-
-/// The writes of a field cell, and of the neighbours behind it.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Inventory {
-    /// Those that are due, soon will be, or have no known age.
-    old: Packed,
-    recent: Packed,
-}
+pub(crate) use crate::wire::Inventory;
 
 impl Inventory {
     /// None while a neighbour other than this link's has yet to say what it has, or if it would be too large.
@@ -29,6 +21,8 @@ impl Inventory {
             return None;
         }
         let all = Knowledge::joined([&replica.latest(&RING).0, &reach.in_reach]);
+        let all =
+            if reach.sources[&link].is_uplink { all.over(without(&all.spans(), &reach.paused).iter()) } else { all };
         let old =
             all.meet(&Knowledge::joined([&reach.timeline.due_by(now + reach.config.gap()), &reach.timeline.undated]));
         (all.stretch_count() <= STRETCHES_MAX).then(|| Self { recent: Packed(all.lacked_by(&old)), old: Packed(old) })
@@ -52,9 +46,11 @@ impl Owed {
         self.0.is_some()
     }
 
+    /// A cell may be a home of only a part of what the peer holds, so each part is settled by itself, unless they are single keys.
     pub fn settle(&mut self, heard: &Knowledge) {
         for Packed(writes) in self.0.iter_mut().flat_map(|it| [&mut it.old, &mut it.recent]) {
-            *writes = writes.lacked_by(heard);
+            *writes =
+                if heard.stretch_count() > STRETCHES_MAX { writes.lacked_by(heard) } else { writes.beyond(heard) };
         }
     }
 

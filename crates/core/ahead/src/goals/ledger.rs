@@ -13,49 +13,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cellmesh_crdt::{Border, Span, Spans, overlap, without};
+use itertools::Itertools;
 use rangemap::RangeMap;
-use serde::{Deserialize, Serialize};
 
 use super::doubts::{Doubts, Kind};
 use super::words::Expiries;
+pub(super) use crate::wire::Report;
+use crate::wire::{Doubt, State, Subject, Topic};
 use crate::{Config, ExpiredWord};
-
-/// Whose doubt it is, and of what.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Subject {
-    /// One run of a cell. The next has forgotten its doubts, and so cannot end them.
-    #[serde(with = "postcard::fixint::le")]
-    run: u64,
-    topic: Topic,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-enum Topic {
-    /// The worst of all the cell's links.
-    Links(Kind),
-    /// The word that this peer owed when its link stopped speaking for the span. It is lost from the start.
-    Owed(u64),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-enum State {
-    Open,
-    /// With the end of the gap, and the cell beyond the break.
-    Lost(Duration, u64),
-    /// It was lost, and no longer counts. Only its number is kept.
-    Spent,
-    Ended,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Doubt {
-    number: u64,
-    state: State,
-    /// That of the missing word. One that is spent or has ended is forgotten a gap after this.
-    expiry: Duration,
-    /// Nothing beyond a young link is due, however late it is there. So it expires no sooner than this.
-    young_until: Duration,
-}
 
 impl Doubt {
     fn expires_at(&self) -> Duration {
@@ -67,14 +32,6 @@ impl Doubt {
     }
 }
 
-/// One doubt on the wire. An open one is in every announcement, and any other only in one.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Report {
-    subject: Subject,
-    span: Span,
-    doubt: Doubt,
-}
-
 impl Report {
     /// As this cell has it from a peer that speaks for these spans. `own_time` turns the peer's times into this cell's.
     pub fn heard(
@@ -82,16 +39,15 @@ impl Report {
         (spoken, young_until): (&Spans, Duration),
         own_time: impl Fn(Duration, Duration) -> Duration,
         config: &Config,
-    ) -> Vec<Self> {
-        let Self { subject, span, doubt } = self;
+    ) -> Self {
+        let Self { subject, spans, doubt } = self;
         let state = match doubt.state {
             State::Lost(until, peer) => State::Lost(own_time(until, config.gap()), peer),
             other => other,
         };
         let [expiry, told_young_until] = [doubt.expiry, doubt.young_until].map(|at| own_time(at, config.word_life()));
         let doubt = Doubt { state, expiry, young_until: told_young_until.max(young_until), ..doubt };
-        let pieces = (!span.is_empty()).then(|| parts(&span, spoken)).into_iter().flatten();
-        pieces.map(|span| Self { subject, span, doubt }).collect()
+        Self { subject, spans: spans.iter().flat_map(|span| parts(span, spoken)).collect(), doubt }
     }
 
     pub fn is_open(&self) -> bool {
@@ -99,11 +55,11 @@ impl Report {
     }
 
     /// What the open ones among these amount to.
-    pub fn worst(all: &[Self]) -> Doubts {
+    pub(super) fn worst(all: &[Self]) -> Doubts {
         let mut worst = Doubts::default();
-        for Self { subject, span, doubt } in all.iter().filter(|report| report.is_open()) {
+        for Self { subject, spans, doubt } in all.iter().filter(|report| report.is_open()) {
             if let Topic::Links(kind) = subject.topic {
-                worst.raise_each(kind, [(span.clone(), doubt.expires_at())]);
+                worst.raise_each(kind, spans.iter().map(|span| (span.clone(), doubt.expires_at())));
             }
         }
         worst
@@ -169,7 +125,8 @@ impl Ledger {
     pub fn hear(&mut self, via: Via, reports: &[Report], until: Duration, now: Duration) {
         reports.iter().for_each(|report| self.take(via, report));
         let open = reports.iter().filter(|report| report.is_open());
-        let open = Vec::from_iter(open.map(|report| (report.subject, report.span.clone())));
+        let open =
+            Vec::from_iter(open.flat_map(|report| report.spans.iter().map(|span| (report.subject, span.clone()))));
         if let Some(before) = self.heard.remove(&via.link).filter(|before| *before != open) {
             let mut kept = BTreeMap::<Subject, Spans>::new();
             open.iter().for_each(|(subject, span)| kept.entry(*subject).or_default().insert(span.clone()));
@@ -180,12 +137,12 @@ impl Ledger {
         self.heard.extend((!open.is_empty()).then_some((via.link, open)));
     }
 
-    fn take(&mut self, via: Via, &Report { subject, ref span, doubt }: &Report) {
+    fn take(&mut self, via: Via, &Report { subject, ref spans, doubt }: &Report) {
         if subject.run == self.run && matches!(subject.topic, Topic::Links(_)) {
             return;
         }
         let changed = self.number;
-        self.change(subject, span, |known| {
+        let newest = |known: Option<Entry>| {
             let Some(known) = known else { return Some(Entry { doubt, via, changed }) };
             // Of two ways, the one that has stood for longer counts.
             let other_way = if known.doubt.counts() { known.doubt.young_until } else { Duration::MAX };
@@ -196,7 +153,8 @@ impl Ledger {
             }
             let is_older_way = known.doubt.counts() && young_until.max(known.doubt.expiry) < other_way;
             is_older_way.then_some(Entry { doubt: Doubt { young_until, ..known.doubt }, ..known })
-        });
+        };
+        spans.iter().for_each(|span| self.change(subject, span, newest));
     }
 
     fn lose(&mut self, subject: Subject, span: &Span, via: Via, until: Duration, now: Duration) {
@@ -231,9 +189,9 @@ impl Ledger {
             let (via, spoken, _) = speaking(peer).filter(|(.., remembers_from)| doubt.expiry >= *remembers_from)?;
             let (number, expiry) = (doubt.number.saturating_add(1), now + self.config.word_life());
             let doubt = Doubt { number, state: State::Ended, expiry, ..*doubt };
-            Some((via, Vec::from_iter(parts(span, spoken).map(|span| Report { subject, span, doubt }))))
+            Some((via, Report { subject, spans: parts(span, spoken).collect(), doubt }))
         }));
-        ends.into_iter().for_each(|(via, reports)| reports.iter().for_each(|report| self.take(via, report)));
+        ends.into_iter().for_each(|(via, report)| self.take(via, &report));
     }
 
     /// Spends the lost doubts that no late word can be hiding, and forgets what no other cell can still need.
@@ -288,14 +246,14 @@ impl Ledger {
             // A cell would never hear the end of the word that it owed itself.
             let is_of_use = doubt.state != State::Spent && subject.topic != Topic::Owed(peer);
             if is_of_use && !untold.is_empty() && untold.overlaps(span) && feeds(via) {
-                reports.extend(parts(span, untold).map(|span| Report { subject, span, doubt }));
+                reports.extend(parts(span, untold).map(|span| ((subject, doubt), span)));
             }
         }
         for (kind, raised) in Kind::ALL.into_iter().zip(&self.raised) {
             let subject = Subject { run: self.run, topic: Topic::Links(kind) };
             let report = |state, span, expiry| {
                 let doubt = Doubt { number: self.number, state, expiry, young_until: Duration::ZERO };
-                Report { subject, span, doubt }
+                ((subject, doubt), span)
             };
             reports.extend(own.of_kind(kind).iter().map(|(span, expiry)| report(State::Open, span, expiry)));
             let (before, open) = (told.own.of_kind(kind).within(spans), own.of_kind(kind));
@@ -305,7 +263,13 @@ impl Ledger {
                 reports.extend(parts(span, &ended).map(|span| report(State::Ended, span, *expiry)));
             }
         }
-        (reports, Told { number: self.number, spans: spans.clone(), own })
+        let alike = reports.into_iter().chunk_by(|(head, _)| *head);
+        let reports = alike.into_iter().map(|((subject, doubt), all)| Report {
+            subject,
+            spans: all.map(|(_, span)| span).collect(),
+            doubt,
+        });
+        (reports.collect(), Told { number: self.number, spans: spans.clone(), own })
     }
 
     /// The doubts that other cells have.

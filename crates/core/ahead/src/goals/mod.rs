@@ -21,6 +21,7 @@
 //! - A goal that leaves a link is *parked* for the length of a gap. It is passed on with its end, so no later move renews it.
 
 mod announce;
+mod arrears;
 mod backlog;
 mod blanks;
 mod darkness;
@@ -44,11 +45,9 @@ mod timeline;
 mod watch;
 mod words;
 
-use std::time::Duration;
+use cellmesh_crdt::{Knowledge, Spans};
 
-use cellmesh_crdt::{Knowledge, Span, Spans};
-use serde::{Deserialize, Serialize};
-
+pub(crate) use self::arrears::Lead;
 use self::expected::Holdings;
 pub(crate) use self::offers::Offers;
 use self::reach::Reach;
@@ -57,13 +56,10 @@ pub(crate) use self::speaker::Speaker;
 use self::tenure::{Ages, Tenure, Tenures};
 pub(crate) use self::watch::Watch;
 use crate::knowledge::{Packed, have_same_outline};
+pub(crate) use crate::wire::{Announcement, Goal, Next};
 
 /// Links form a tree, but may hold a cycle. A goal whose writes have gone out of reach dies after this many links.
 const HOPS_MAX: usize = 10;
-
-/// The writes in reach through one cell, by the number of links that lie between it and the nearest that has them.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Goal(Vec<Packed>);
 
 impl Goal {
     /// A cell's own writes and the goals that it passes on, each over some spans and from at most so many links away,
@@ -118,40 +114,4 @@ impl Goal {
     fn all(&self) -> Knowledge {
         Knowledge::joined(self.by_hops())
     }
-}
-
-/// A goal on the wire. It replaces the last.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Announcement {
-    /// The sender's uptime. Its other times count from the same start, but for those of `dates`.
-    at: Duration,
-    /// The spans that it speaks for. What the goal names elsewhere is stray.
-    spans: Vec<Span>,
-    goal: Goal,
-    /// Where that waits for a slow link behind the sender.
-    slow: backlog::Slow,
-    /// Goals that are parked, each with its end.
-    parked: Vec<(Duration, Packed)>,
-    doubts: Vec<ledger::Report>,
-    /// Lost writes that the last ones did not tell of, each with the end of its gap.
-    losses: Vec<(Duration, Packed)>,
-    /// Writes that came late and unannounced, whether the peer has them or not.
-    stragglers: Packed,
-    /// Some of its writes, with the time until they are due: at least those that the last one did not name.
-    dates: Vec<timeline::Dated>,
-    /// Those that may be older than their dates, since a cell on their way has restarted.
-    undated: Packed,
-    next: Next,
-}
-
-/// When the next announcement follows.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-enum Next {
-    /// Once there is something to say. Until then the sender's clock is its word.
-    #[default]
-    WithNews,
-    InTwoTicks,
-    /// Lateness adds up along a way, so a home that is short of processor time spends it on other homes. Its field cells lose
-    /// nothing by that while a doubt holds up their `STRICT` reads anyway.
-    InARound,
 }

@@ -32,8 +32,6 @@ pub(crate) struct Offer {
     pub ever_synced: Spans,
     /// What it has last said that it can bring.
     pub writes: Knowledge,
-    /// Where that is a backlog, and does not only trail the writes by seconds.
-    pub(super) slow: Spans,
     /// What counts as in reach through it, parked goals included.
     pub(super) counted: Knowledge,
     /// What this cell has last said that it can bring to the peer.
@@ -60,11 +58,6 @@ impl Offers {
         self.0.values().any(|offer| !offer.counted.is_empty() || !offer.told.is_empty())
     }
 
-    /// Whether a backlog lies in the span that will not arrive within seconds.
-    pub fn are_slow(&self, span: &Span) -> bool {
-        self.0.values().any(|offer| offer.slow.overlaps(span))
-    }
-
     /// The last of the links that can bring any write in the span.
     pub fn newest_link_for(&self, span: &Span) -> Option<u64> {
         let has_any =
@@ -79,9 +72,15 @@ impl Offers {
         offers.filter(move |(id, offer)| Some(*id) != link && offer.bearing.feeds(to))
     }
 
-    /// What is in reach in the span for a link's peer, beyond this cell.
-    pub fn within(&self, span: &Span, link: u64) -> Vector {
-        let counted = self.behind(Some(link)).filter(|(_, offer)| !offer.counted.is_empty());
-        counted.fold(Vector::default(), |all, (_, offer)| all.join(&offer.counted.most(span)))
+    /// Those of these writes that are in reach in the span for a link's peer, beyond this cell.
+    pub fn within(&self, writes: &Vector, span: &Span, link: u64) -> Vector {
+        let mut all = Vector::default();
+        for (_, offer) in self.behind(Some(link)).filter(|(_, offer)| !offer.counted.is_empty()) {
+            all = all.join(&offer.counted.most(span).meet(writes));
+            if all == *writes {
+                break;
+            }
+        }
+        all
     }
 }

@@ -23,6 +23,8 @@ pub(crate) struct Overdue {
     has_note: bool,
     /// A backlog shrinks all the time, so the note follows it only now and then.
     renew_at: Duration,
+    /// A note of the last run stays until its links can be back. One of this run goes with its backlog.
+    kept_until: Duration,
 }
 
 impl Overdue {
@@ -37,7 +39,8 @@ impl Overdue {
         let dates = postcard::from_bytes::<Vec<Dated>>(rest).unwrap_or_default().into_iter();
         reach
             .recall(noted.clone(), dates.map(|(time_left, Packed(writes))| (time_left.saturating_sub(passed), writes)));
-        Self { noted, has_note: note.is_some(), renew_at: reach.config.silence }
+        let kept_until = if note.is_some() { reach.config.silence } else { Duration::ZERO };
+        Self { noted, has_note: note.is_some(), renew_at: reach.config.silence, kept_until }
     }
 
     /// What the disk refuses is tried again at the next call.
@@ -48,7 +51,7 @@ impl Overdue {
         // A link that trails far has overdue writes at one look and none at the next, so the note does not follow that at once.
         let has_ended = spans.is_empty() && !self.noted.is_empty() && now >= self.renew_at;
         let is_time = now >= self.renew_at && (self.has_note || lacks_any);
-        if has_grown || has_ended || is_time || (self.has_note && !lacks_any && now >= config.silence) {
+        if has_grown || has_ended || is_time || (self.has_note && !lacks_any && now >= self.kept_until) {
             let lacked = reach.lacked().lacked_by(known);
             let dates =
                 if lacked.stretch_count() <= STRETCHES_MAX { dates([&lacked, known], reach, now) } else { Vec::new() };

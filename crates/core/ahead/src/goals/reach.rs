@@ -7,6 +7,7 @@ use std::time::Duration;
 use cellmesh_crdt::{Knowledge, RING, Spans, without};
 use cellmesh_replica::Replica;
 
+use super::arrears::Arrears;
 use super::blanks::Blanks;
 use super::doubts::{Doubts, DoubtsOutline, Kind};
 use super::ledger::{Hiding, Ledger};
@@ -15,7 +16,7 @@ use super::offers::Bearing;
 use super::severed::Severed;
 use super::source::Source;
 use super::stragglers::Stragglers;
-use super::timeline::{Schedule, Timeline};
+use super::timeline::Timeline;
 use super::words::Expiries;
 use super::{Holdings, Watch};
 use crate::knowledge::have_same_outline;
@@ -57,6 +58,8 @@ pub(crate) struct Reach {
     /// The spans of this cell's failing links, and until when they count. Other links take them up only once those have ended.
     pub(super) failing: (Spans, Duration),
     severed: Severed,
+    /// What its uplinks will not take up, for its daily quota.
+    pub(super) paused: Spans,
     /// The doubts that this cell raises towards all its peers, and those together with each link's lateness.
     pub(super) common_doubts: Doubts,
     own_doubts: Doubts,
@@ -91,7 +94,8 @@ impl Reach {
 
     /// Works out what follows from all that was heard.
     pub fn update(&mut self, neighbors: &[Neighbor], replica: &Replica, now: Duration) -> Watch {
-        let (config, known, accepted) = (self.config, &*replica.published().knowledge, &replica.accepted());
+        let (config, known, accepted) = (self.config, &replica.published().knowledge, &replica.accepted());
+        self.paused = replica.paused();
         // Neither a long pause of this cell's own nor its disk's trouble is held against its peers.
         if now >= self.updated_at + config.patience() || replica.health().is_err() {
             self.sources.values_mut().for_each(|source| source.excused_until = now);
@@ -130,17 +134,16 @@ impl Reach {
         let hiding = self.hiding(now);
         self.ledger.expire(&hiding, now);
         if self.losses.expire(&hiding.anywhere, &config, now) {
-            self.timeline.retain(&Knowledge::joined([known, &named, &self.losses.whole()]));
+            self.timeline.retain(&Knowledge::joined([&**known, &named, &self.losses.whole()]));
         }
         self.await_recalled(accepted, &named, now);
         let mut outlook = Outlook { writes: named, words: self.words.clone() };
         self.losses.add_hidden(&mut outlook.writes, &hiding.anywhere, &config);
         self.in_reach = outlook.writes.clone();
 
-        let (lost, mut schedules) = (self.lost(), <[Schedule; 2]>::default());
-        if !self.in_reach.is_empty() || !lost.writes.is_empty() {
-            schedules = [self.timeline.dated.clone(), self.timeline.guessed.clone()];
-        }
+        let (lost, schedules) = (self.lost(), [&self.timeline.dated, &self.timeline.guessed]);
+        let arrears =
+            Arrears::new(&Knowledge::joined([&self.in_reach, &lost.writes]), schedules, known.clone(), config, now);
         let announced_at = self.working(None).filter_map(|source| source.announced_at);
         let announced_by = announced_at.map(|at| at + config.strict - config.lag());
         let pinged_by = self.sources.values().filter(|it| it.is_core && !it.has_ended).map(|source| source.pinged_by);
@@ -155,7 +158,8 @@ impl Reach {
             outlook: Outlook { words: outlook.words.over(accepted), ..outlook },
             hidden: self.ledger.hidden_words(&hiding).over(accepted).later_by(config.lost_word_grace()),
             lost: Outlook { words: lost.words.later_by(config.lost_word_grace()), ..lost },
-            schedules,
+            slow: self.slow(),
+            arrears,
         }
     }
 
@@ -163,9 +167,18 @@ impl Reach {
     fn hiding(&self, now: Duration) -> Hiding {
         let mut near = self.own_words.clone();
         if self.working(None).any(|source| source.is_uplink && !source.is_faltering(now)) {
-            near.extend(self.holdings.unplaced().map(|span| (span.clone(), now + self.config.word_life())));
+            near.extend(
+                self.holdings
+                    .unplaced()
+                    .flat_map(|span| self.paused.gaps(span))
+                    .map(|span| (span, now + self.config.word_life())),
+            );
         }
         Hiding { anywhere: self.words.iter().chain(near.iter()).collect(), near }
+    }
+
+    fn slow(&self) -> Spans {
+        self.sources.values().flat_map(Source::slow).collect()
     }
 
     /// All that has gone out of reach within a gap.
@@ -195,8 +208,9 @@ impl Reach {
         let lost = &self.timeline.overdue(&lost, known, now) | &words.before(now + config.patience());
         let unplaced = without(accepted, &placed);
         self.settle_inventories(known);
+        let unpaused = without(accepted, &self.paused);
         for source in self.sources.values_mut() {
-            source.expect(accepted, &unplaced, is_unsettled, now);
+            source.expect(if source.is_uplink { &unpaused } else { accepted }, &unplaced, is_unsettled, now);
             source.judge_lateness([&lost, &unsettled], now);
         }
         let hears = self.sources.values().filter(|source| source.is_sound_in_core(now));
@@ -374,9 +388,8 @@ impl Reach {
     pub(super) fn outline(&self) -> Outline {
         let strays = self.sources.values().flat_map(|source| source.stray.clone()).collect();
         let (unheard, failing) = (self.unheard_merged.clone(), self.failing.0.clone());
-        let slow = self.sources.values().flat_map(Source::slow).collect();
         let (spans, doubts) = (
-            [strays, slow, unheard, failing],
+            [strays, self.slow(), unheard, failing],
             [&self.own_doubts, &self.others_doubts].map(|doubts| doubts.outline(self.updated_at)),
         );
         Outline { in_reach: self.in_reach.clone(), spans, doubts, loss_count: self.losses.count }
@@ -399,9 +412,9 @@ impl Reach {
         offering.map(|source| source.heard_at + self.config.silence).chain(placed).min()
     }
 
-    /// When other core cells must be told that one has missed its ping, unless it has come by then.
+    /// When a core cell has missed its ping, unless that has come by then. `STRICT` reads wait until the cell has looked.
     pub fn next_missed_ping(&self, now: Duration) -> Option<Duration> {
-        let sound = self.sources.values().filter(|source| source.is_sound_in_core(now));
+        let sound = self.sources.values().filter(|it| it.is_core && !it.has_ended && !it.is_faltering(now));
         sound.map(|source| source.pinged_by).min().filter(|at| *at < now + self.config.gap())
     }
 

@@ -6,11 +6,10 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellmesh_crdt::{Knowledge, Now, without};
+use cellmesh_crdt::{Knowledge, Now, Spans, without};
 use cellmesh_replica::Replica;
 use cellmesh_sync::fetch::Stream;
 use cellmesh_sync::{Error, Malformed};
-use serde::{Deserialize, Serialize};
 
 use super::announce::Announcer;
 use super::darkness::{Darkness, Standing};
@@ -19,21 +18,14 @@ use super::news::News;
 use super::overdue::Overdue;
 use super::own::Own;
 use super::reach::Outline;
-use super::{Announcement, Holdings, Offers, Reach, Source, Tenure, Tenures};
+use super::{Holdings, Offers, Reach, Source, Tenures};
+use crate::wire::Word;
 use crate::{Config, LinkMessage, Neighbor, ReadAhead, WordsStep};
-
-/// A message on the lane for goals.
-#[derive(Serialize, Deserialize)]
-enum Word {
-    /// What a cell says first.
-    Greeting(Tenure),
-    Holdings(Holdings),
-    Inventory(Inventory),
-    Announcement(Announcement),
-}
 
 /// A link's first words go as they are. A compressor takes megabytes to open, and pays only under a lasting backlog.
 const PLAIN_BYTES_MAX: usize = 32 << 10;
+/// It also pays at a field cell that holds more spans than this, since each of its first words names them all.
+const PLAIN_SPANS_MAX: usize = 32;
 
 /// A stolen field cell could make up any number of cells that have doubts.
 const SUBJECTS_MAX: usize = 1 << 15;
@@ -185,6 +177,10 @@ impl Speaker {
         step
     }
 
+    pub fn strain_until(&mut self, uptime: Duration) {
+        self.own.strained_until = uptime;
+    }
+
     /// Greets new links, and returns whether there were any.
     fn follow_links(&mut self, ahead: &ReadAhead, neighbors: &[Neighbor], now: Duration) -> bool {
         let (old, new): (Vec<_>, Vec<_>) =
@@ -213,7 +209,8 @@ impl Speaker {
             Word::Announcement(said)
                 if !from.link.is_in_core()
                     && !from.link.is_uplink()
-                    && said.doubts.len() > SUBJECTS_MAX.saturating_sub(ledger.subject_count()) =>
+                    && said.doubts.iter().map(|it| it.spans.len()).sum::<usize>()
+                        > SUBJECTS_MAX.saturating_sub(ledger.subject_count()) =>
             {
                 return Err(Malformed::new("a field cell tells of more doubts than a cluster can have").into());
             }
@@ -268,7 +265,11 @@ impl Speaker {
         for to in neighbors.iter().filter(|to| !to.link.is_to_holder()) {
             let channel = channel(&mut self.channels, to);
             if channel.holdings.replace(holdings.clone()).is_none_or(|told| !Arc::ptr_eq(&told, holdings)) {
-                channel.send(&Word::Holdings(Holdings::clone(holdings)), replica);
+                let paused = if to.link.is_uplink() { &self.reach.paused } else { &Spans::new() };
+                if holdings.held.len() > PLAIN_SPANS_MAX && !to.link.is_in_core() {
+                    channel.plain_bytes_left = 0;
+                }
+                channel.send(&Word::Holdings(holdings.without(paused)), replica);
             }
             if !to.link.is_in_core()
                 && !channel.has_told_inventory

@@ -8,22 +8,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use crate::wire::Tenure;
 use crate::{Config, Neighbor};
-
-/// One end's account.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Tenure {
-    /// A cell that changes homes stays joined to the core, which counts as one.
-    with_core: Duration,
-    /// The same across short gaps, for a peer that has lost its timeline.
-    across_gaps: Duration,
-    /// How old a backlog can be by this end's note, whatever the tenure.
-    pub age: Duration,
-    /// Whether this end may just have lost its own.
-    pub has_forgotten: bool,
-    /// Whether field cells may have joined it to the core before its own links did.
-    pub was_relayed: bool,
-}
 
 impl Tenure {
     /// The same end, if it had been joined for long.

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use cellmesh_crdt::{Dot, Knowledge, Span, Spans, Vector};
+use cellmesh_crdt::{Knowledge, Span, Spans, Vector};
 
+use super::arrears::{Arrears, Lead};
 use super::losses::Outlook;
-use super::timeline::Schedule;
 use super::words::Expiries;
 use crate::{Mode, Wait};
 
@@ -29,7 +29,9 @@ pub(crate) struct Watch {
     pub(super) hidden: Expiries,
     /// What has gone out of reach. It counts while this is out of date.
     pub(super) lost: Outlook,
-    pub(super) schedules: [Schedule; 2],
+    /// Where a backlog lies that will not arrive within seconds.
+    pub slow: Spans,
+    pub arrears: Arrears,
 }
 
 impl Watch {
@@ -40,51 +42,48 @@ impl Watch {
 
     /// Whether reads wait until it is worked out again.
     pub fn holds_up_reads(&self, now: Duration) -> bool {
-        !self.unexamined.is_empty() || !self.new_links.is_empty() || self.strict_until.is_some_and(|at| now >= at)
+        !self.unexamined.is_empty() || self.is_outdated(now)
+    }
+
+    /// The same for one read.
+    pub fn holds_up(&self, mode: Mode, span: &Span, now: Duration) -> bool {
+        self.unexamined.overlaps(span) || (mode == Mode::Strict && self.is_outdated(now))
+    }
+
+    fn is_outdated(&self, now: Duration) -> bool {
+        !self.new_links.is_empty() || self.strict_until.is_some_and(|at| now >= at)
     }
 
     pub fn is_late(&self, span: &Span) -> bool {
         self.late.overlaps(span)
     }
 
-    /// The writes that a read of this mode must show now, unless a peer has still to say which those are.
-    pub fn demand(&self, mode: Mode, span: &Span, is_outdated: bool, now: Duration) -> Result<Demand, Wait> {
-        if mode == Mode::Strict {
-            return (!self.is_late(span))
-                .then(|| Demand { writes: self.outlook.writes.most(span), due: None })
-                .ok_or(Wait::Doubt);
-        }
+    /// Says whose word a read of this mode must wait for, if any.
+    pub fn check_words(&self, mode: Mode, span: &Span, is_outdated: bool, now: Duration) -> Result<(), Wait> {
         let has_expired = |words: &Expiries| words.earliest(span).is_some_and(|expiry| now >= expiry);
-        if self.unheard.overlaps(span) {
-            return Err(Wait::FirstWord);
-        } else if has_expired(&self.outlook.words) {
-            return Err(Wait::LateWord);
-        } else if has_expired(&self.hidden) || (is_outdated && has_expired(&self.lost.words)) {
-            return Err(Wait::LostWord);
+        match mode {
+            Mode::Strict if self.is_late(span) => Err(Wait::Doubt),
+            Mode::Merged if self.unheard.overlaps(span) => Err(Wait::FirstWord),
+            Mode::Merged if has_expired(&self.outlook.words) => Err(Wait::LateWord),
+            Mode::Merged if has_expired(&self.hidden) || (is_outdated && has_expired(&self.lost.words)) => {
+                Err(Wait::LostWord)
+            }
+            _ => Ok(()),
         }
-        let lost = if is_outdated { self.lost.writes.most(span) } else { Vector::default() };
-        Ok(self.due_of(self.outlook.writes.most(span).join(&lost), span, now))
     }
 
-    /// Those of the span's writes that are due at this time.
-    pub fn due_of(&self, writes: Vector, span: &Span, time: Duration) -> Demand {
-        let due = self.schedules.iter().filter(|_| !writes.is_empty()).flat_map(|it| it.due_at(span, time));
-        Demand { due: Some(due.collect()), writes }
+    /// The writes that it must show now, if none.
+    pub fn demand(&self, mode: Mode, span: &Span, is_outdated: bool, now: Duration) -> Vector {
+        let writes = self.outlook.writes.most(span);
+        if mode == Mode::Strict {
+            return writes;
+        }
+        let writes = if is_outdated { writes.join(&self.lost.writes.most(span)) } else { writes };
+        if writes.is_empty() { writes } else { self.arrears.due(span, now).meet(&writes) }
     }
-}
 
-/// Some writes, as far as they are due. Most reads only walk them, so no vector is built.
-pub(crate) struct Demand {
-    writes: Vector,
-    /// None if all are.
-    due: Option<Vec<Vector>>,
-}
-
-impl Demand {
-    pub fn dots(&self) -> impl Iterator<Item = Dot> {
-        self.writes.dots().map(|dot| {
-            let due = self.due.as_ref().map(|parts| parts.iter().map(|due| due.get(dot.actor)).max().unwrap_or(0));
-            Dot { sequence: due.map_or(dot.sequence, |due| due.min(dot.sequence)), ..dot }
-        })
+    /// That of a key which is being read.
+    pub fn lead(&self, span: &Span) -> Lead {
+        if self.slow.overlaps(span) { Lead::Backlog } else { Lead::Trailing }
     }
 }

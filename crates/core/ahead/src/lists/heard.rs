@@ -7,6 +7,7 @@ use cellmesh_crdt::{Blob, Border, Knowledge, Position, Span, Spans, Vector, with
 
 use super::mark::Mark;
 use super::{NAME_BYTES_MAX, NAMES_MAX, Page};
+use crate::Name;
 
 /// The memory of a mark in a list, and of a name.
 const MARK_BYTES: usize = 64;
@@ -33,6 +34,15 @@ struct Marked {
     last: Arc<Step>,
 }
 
+/// What a list says of one key.
+#[derive(Default)]
+pub(crate) struct Listing {
+    /// The key lacks none of these.
+    pub cleared: Vector,
+    /// Whether it lacks a later one.
+    pub is_marked: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct List {
     marks: BTreeMap<Mark, Marked>,
@@ -55,11 +65,9 @@ impl List {
         self.marks.len() * MARK_BYTES + self.names.len() * NAME_BYTES
     }
 
-    /// The small keys that it names in the span.
-    pub fn names(&self, span: &Span) -> impl Iterator<Item = &Blob> {
-        let first = Mark::any_at(*span.start.position().unwrap_or(Position(u64::MAX)).tag_range().start());
-        let names = self.names.range(first..).take_while(|(mark, _)| Border::before(mark.position()) < span.end);
-        names.map(|(_, name)| name)
+    /// The keys that it names in these spans, and perhaps a few beside them.
+    pub fn names<'a>(&'a self, spans: &'a Spans) -> impl Iterator<Item = &'a Blob> {
+        self.names.iter().filter(|(mark, _)| spans.overlaps(&mark.span())).map(|(_, name)| name)
     }
 
     pub(super) fn name_of(&self, mark: Mark) -> Option<&Blob> {
@@ -105,21 +113,20 @@ impl List {
         self.names.extend(names.filter(|(mark, _)| self.marks.contains_key(mark)));
     }
 
-    /// The writes of which a key lacks none, given that it `shows` some.
-    pub fn clears(&self, position: Position, key: &[u8], shows: impl Fn(&Vector) -> bool) -> Vector {
-        if self.listed.is_empty() {
-            return Vector::default();
-        }
+    /// What it says of the key with this span, given that the key `shows` some writes.
+    pub fn look_up(&self, (position, key): &Name, span: &Span, shows: impl Fn(&Vector) -> bool) -> Listing {
         // A sweep may have stopped inside the key.
-        let span = Border::around_key(position, key);
-        let is_shown = |step: &Arc<Step>| shows(&step.after.most(&span));
-        match self.marks.get(&Mark::of(position, key)) {
-            _ if self.void.overlaps(&span) => Vector::default(),
-            Some(Marked { first, pause, last }) if !is_shown(last) => match pause {
-                Some([earlier, later]) if is_shown(earlier) => later.before.least(&span),
-                _ => first.before.least(&span),
-            },
-            _ => self.listed.least(&span),
+        let listed = self.listed.least(span);
+        if listed.is_empty() || self.void.overlaps(span) {
+            return Listing::default();
+        }
+        let is_shown = |step: &Arc<Step>| shows(&step.after.most(span));
+        match self.marks.get(&Mark::of(*position, key)) {
+            Some(Marked { first, pause, last }) if !is_shown(last) => {
+                let unshown = pause.as_ref().filter(|[earlier, _]| is_shown(earlier)).map_or(first, |[_, later]| later);
+                Listing { cleared: unshown.before.least(span), is_marked: true }
+            }
+            _ => Listing { cleared: listed, is_marked: false },
         }
     }
 

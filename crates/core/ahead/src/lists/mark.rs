@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use cellmesh_crdt::{Border, Position, Span, hash_tag};
-use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
+
+pub(crate) use crate::wire::PackedMarks;
 
 /// The bits of a position that tell the keys of one hash tag apart.
 const KEY_BITS: u32 = 24;
@@ -44,14 +45,6 @@ impl Mark {
     pub fn span(self) -> Span {
         Border::around(self.positions())
     }
-}
-
-/// Marks on the wire.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct PackedMarks {
-    /// The gaps between their positions. The last bit says that a gap's low zeros and its mark's byte are left out.
-    gaps: Vec<u128>,
-    bytes: Vec<u8>,
 }
 
 impl PackedMarks {

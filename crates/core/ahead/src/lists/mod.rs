@@ -4,20 +4,19 @@
 //! which writes the list is now complete there. Later rounds add what was written since, and what other peers have listed.
 //! A list never becomes wrong: it only falls behind the goal.
 //!
-//! Keys are listed by short marks. The first small ones also come by name, so that they can be fetched before they are read.
+//! Keys are listed by short marks. The first small or shared ones also come by name, so that they can be fetched before they are read.
 
 mod heard;
 mod mark;
 mod pages;
 
-use cellmesh_crdt::{Blob, Knowledge, Span, Spans, without};
+use cellmesh_crdt::{Knowledge, Spans, without};
 use cellmesh_replica::Replica;
-use serde::{Deserialize, Serialize};
 
 pub(crate) use self::heard::List;
-use self::mark::PackedMarks;
 pub(crate) use self::pages::{Lister, Rounds};
 use crate::knowledge::Packed;
+pub(crate) use crate::wire::Page;
 
 /// The most keys that one list names, and the longest name.
 const NAMES_MAX: usize = 1 << 14;
@@ -25,18 +24,6 @@ const NAME_BYTES_MAX: usize = 96;
 
 /// What each link's peer has listed.
 pub(crate) type Lists = std::collections::BTreeMap<u64, List>;
-
-/// A part of a list on the wire.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Page {
-    span: Span,
-    marks: PackedMarks,
-    /// Small keys among those that are marked. A link names each once.
-    names: Vec<Blob>,
-    /// The writes from `base` up to `listed` touch only the marked keys.
-    base: Packed,
-    listed: Packed,
-}
 
 impl Page {
     /// Keeps what it lists only in these spans, and only where it joins on to the list or to the replica's knowledge.

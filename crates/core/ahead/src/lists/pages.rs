@@ -15,6 +15,7 @@ use super::mark::{Mark, PackedMarks};
 use super::{List, Lists, NAME_BYTES_MAX, NAMES_MAX, Page};
 use crate::goals::Offers;
 use crate::knowledge::Packed;
+use crate::overlay::{UNITS_MAX, versions};
 use crate::share::Share;
 use crate::{Config, Neighbor, ReadAhead};
 
@@ -23,6 +24,8 @@ const PAGE_MARKS: usize = 1024;
 
 /// A key is small if its content takes no more.
 const SMALL_BYTES_MAX: usize = 512;
+/// One that several cells have written is named up to this size.
+const SHARED_BYTES_MAX: usize = 40 << 10;
 
 /// The states of this cell that lists are made from. One serves all links, since it may cost a write to the store.
 #[derive(Default)]
@@ -83,10 +86,8 @@ pub(crate) struct Lister {
     pub is_listing: bool,
     /// Where this cell no longer knows all that it has removed.
     forgotten: Spans,
-    /// The writes of this cell's own that are listed.
+    /// The writes that are listed. Those of a list that was passed on need not be listed again when they arrive here.
     listed: Knowledge,
-    /// The same with those that were passed on.
-    all_listed: Knowledge,
     /// The keys that the peer has been told by name.
     named: BTreeSet<Mark>,
     /// The round in which each span was last listed.
@@ -137,14 +138,8 @@ impl Lister {
         self.is_listing && rounds.ready.as_ref().is_some_and(|(round, _)| self.next_span(to, *round).is_some())
     }
 
-    pub fn next_page(
-        &mut self,
-        to: &Neighbor,
-        rounds: &Rounds,
-        (offers, lists): (&Offers, &Lists),
-        now: Duration,
-    ) -> Option<Page> {
-        let (round, snapshot) = rounds.ready.as_ref().filter(|_| self.is_listing && self.share.has_room(now))?;
+    pub fn next_page(&mut self, to: &Neighbor, rounds: &Rounds, (offers, lists): (&Offers, &Lists)) -> Option<Page> {
+        let (round, snapshot) = rounds.ready.as_ref()?;
         let (mut span, last_round) = self.next_span(to, *round)?;
         let confirmed = to.link.confirmed().within(&span);
         // A cell that is being filled serves no reads yet.
@@ -176,7 +171,7 @@ impl Lister {
             let mark = Mark::of(position, &key);
             marks.insert(mark);
             let may_be_named = self.named.len() < NAMES_MAX && !self.named.contains(&mark);
-            small.extend((may_be_named && is_small(position, &key, snapshot)).then_some((mark, key)));
+            small.extend((may_be_named && is_worth_naming(position, &key, snapshot)).then_some((mark, key)));
         }
         self.forgotten.extend(forgotten.iter().map(whole_positions));
         span.end = end.position().map_or(Border::End, Border::before).max(span.start.clone());
@@ -188,14 +183,13 @@ impl Lister {
         let complete = Vec::from_iter(self.forgotten.gaps(&span));
         marks.retain(|mark| complete.iter().any(|span| overlap(span, &mark.span()).is_some()));
         let mut listed = snapshot.knowledge().over(&complete);
-        self.listed.join(&listed);
         for list in passed_on(to, offers, lists) {
             listed.join(&list.listed_before((rounds.number - round) as usize, &span).over(&complete));
         }
         self.rounds.extend(complete.into_iter().map(|span| (span, *round)));
         let listed = listed.lacked_by(&confirmed);
-        let base = listed.meet(&Knowledge::joined([&confirmed, &self.all_listed.within(&span)]));
-        self.all_listed.join(&listed);
+        let base = listed.meet(&theirs);
+        self.listed.join(&listed);
         small.retain(|(mark, _)| marks.contains(mark) && self.named.len() < NAMES_MAX && self.named.insert(*mark));
         // Names that are alike then lie together, and compress well.
         let names = small.into_iter().map(|(_, name)| name).sorted_unstable().collect();
@@ -203,14 +197,17 @@ impl Lister {
     }
 }
 
-/// One that has been removed is. A failed read is in the replica's health.
-fn is_small(position: Position, key: &[u8], snapshot: &Snapshot) -> bool {
-    let mut bytes = 0;
+/// A backlog's bulk is mostly large keys that one cell has written. Those that are small or that several share are cheap to fetch, or
+/// likely to be read. One that has been removed is small. A failed read is in the replica's health.
+fn is_worth_naming(position: Position, key: &[u8], snapshot: &Snapshot) -> bool {
+    let (mut bytes, mut units, mut writers) = (0, 0, BTreeSet::new());
+    let fits = |bytes, units| bytes <= SHARED_BYTES_MAX && units <= UNITS_MAX;
     let read = snapshot.scan(&Border::around_key(position, key), |stored| {
-        bytes += stored.content_bytes();
-        if bytes <= SMALL_BYTES_MAX { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        (bytes, units) = (bytes + stored.content_bytes(), units + 1);
+        writers.extend(versions(std::slice::from_ref(&stored.unit)).map(|version| version.dot.actor.name_bits()));
+        if fits(bytes, units) { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     });
-    read.is_ok() && bytes <= SMALL_BYTES_MAX && key.len() <= NAME_BYTES_MAX
+    read.is_ok() && key.len() <= NAME_BYTES_MAX && fits(bytes, units) && (bytes <= SMALL_BYTES_MAX || writers.len() > 1)
 }
 
 /// The lists that are passed on to this peer.

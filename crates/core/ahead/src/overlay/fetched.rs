@@ -10,7 +10,7 @@ use cellmesh_replica::Replica;
 use cellmesh_sync::fetch;
 
 /// An answer names every member of its key, so a larger key comes as frames, which bring only what differs.
-const UNITS_MAX: usize = 256;
+pub(crate) const UNITS_MAX: usize = 256;
 
 /// All of one key as of some knowledge, as a frame that touches it whole.
 #[derive(Clone, Debug)]

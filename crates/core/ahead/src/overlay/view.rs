@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use cellmesh_crdt::{Actor, Blob, Border, Closings, Dot, Gathered, Key, KeyDelta, Knowledge, Memo, NAME_BYTES, Step};
-use cellmesh_crdt::{Part, Reach, Unit, Vector, Version};
+use cellmesh_crdt::{Part, Unit, Vector, Version};
 
 use super::Fetched;
 
@@ -36,13 +36,12 @@ pub(super) struct Merger<'a> {
 }
 
 impl Merger<'_> {
-    fn merge(&self, mut mine: Unit) -> Unit {
+    fn merge(&self, mine: &Unit) -> Unit {
         let KeyDelta { position, key, units, .. } = self.fetched.delta();
         let unlisted = Unit::named(mine.name.clone());
         let listed = units.binary_search_by(|unit| unit.name.cmp(&mine.name)).map_or(&unlisted, |index| &units[index]);
         let known = self.known.at(&Border::At { position: *position, key: key.clone(), unit: mine.name.clone() });
-        self.fetched.frame.merge_unit(&known, &mut mine, listed, Reach::Whole);
-        mine
+        self.fetched.frame.merged_whole(&known, mine, listed)
     }
 }
 
@@ -96,9 +95,10 @@ impl<'a> View<'a> {
 
     fn load(&mut self, name: &[u8]) {
         if !self.draft.units.contains_key(name) {
-            let mine = self.under.unit(name).filter(|_| !self.draft.is_cleared).cloned();
-            let mine = mine.unwrap_or_else(|| Unit::named(name.into()));
-            self.draft.units.insert(name.into(), self.merger.iter().fold(mine, |mine, merger| merger.merge(mine)));
+            let absent = Unit::named(name.into());
+            let mine = self.under.unit(name).filter(|_| !self.draft.is_cleared).unwrap_or(&absent);
+            let unit = self.merger.as_ref().map_or_else(|| mine.clone(), |merger| merger.merge(mine));
+            self.draft.units.insert(name.into(), unit);
         }
     }
 
@@ -147,7 +147,7 @@ impl Key for View<'_> {
                 flow = std::iter::from_fn(|| changed.next_if(|first| first.name < unit.name)).try_for_each(&mut show);
                 flow?;
                 flow = match (changed.next_if(|first| first.name == unit.name), &self.merger) {
-                    (None, Some(merger)) => show(&merger.merge(unit.clone())),
+                    (None, Some(merger)) => show(&merger.merge(unit)),
                     (changed, _) => show(changed.unwrap_or(unit)),
                 };
                 flow

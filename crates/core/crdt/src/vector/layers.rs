@@ -4,6 +4,9 @@
 //! entries are those of ended actors, and the same. So a long vector has two layers. The *still* one is kept once in the
 //! process, and an entry leaves it for the *moving* one when it first changes. Vectors that follow the same writes thus
 //! come to have one still layer, and their work follows the live actors alone. The layers change no meaning.
+//!
+//! A vector with no more entries than a cluster may have live actors has no still layer. Looking its chunks up, and moving
+//! its entries, would cost far more than any operation on it.
 
 use std::sync::Arc;
 
@@ -14,6 +17,8 @@ use crate::{Actor, Dot};
 
 /// Up to this many entries are cheaper to copy than to look up.
 const FLAT_DOTS_MAX: usize = 32;
+/// Up to this many all start in the moving layer.
+const LIVE_DOTS_MAX: usize = 1024;
 /// A new actor usually means that another has ended. All entries count as still again once one in this many is new.
 const MOVING_PER_NEWCOMER: usize = 4;
 /// The same if far more entries have changed than a cluster has cells.
@@ -31,10 +36,12 @@ pub(crate) enum Dots {
 }
 
 pub(crate) struct Layers {
-    still: ArcIntern<Vec<StillChunk>>,
+    still: Option<ArcIntern<Vec<StillChunk>>>,
     moving: Vec<MovingChunk>,
     /// How many actors have been added since no entry was moving.
     newcomers: usize,
+    /// The entries in both layers.
+    count: usize,
 }
 
 impl Default for Dots {
@@ -45,58 +52,101 @@ impl Default for Dots {
 
 impl Layers {
     fn all_still(chunks: Vec<StillChunk>) -> Self {
-        Self { still: ArcIntern::new(chunks), moving: Vec::new(), newcomers: 0 }
+        Self { count: Reader::of(&chunks).len(), still: Some(chunks.into()), moving: Vec::new(), newcomers: 0 }
+    }
+
+    #[inline]
+    fn still(&self) -> &[StillChunk] {
+        self.still.as_ref().map_or(&[], |chunks| chunks)
     }
 
     fn changed(&self, changes: &[Dot]) -> Self {
-        let (still, moving) = (Reader::of(&self.still), Reader::of(&self.moving));
-        let (mut leavers, mut newcomers) = (Vec::new(), self.newcomers);
+        let (mut still, moving) = (Reader::of(self.still()), Reader::of(&self.moving));
+        let (mut leavers, mut newcomers, mut all_count) = (Vec::new(), self.newcomers, self.count);
         let mut unread = moving.clone();
-        let mut is_moving = |change: &Dot| {
-            unread.pass(usize::MAX, Some(change.actor));
-            unread.peek().is_some_and(|dot| dot.actor == change.actor)
-        };
-        for change in changes.iter().filter(|change| !is_moving(change)) {
-            match still.get(change.actor) {
-                Some(_) => leavers.push(Dot { sequence: 0, ..*change }),
-                None => newcomers += usize::from(change.sequence > 0),
+        for change in changes {
+            let is_moving = unread.seek(change.actor).is_some();
+            let is_still = !is_moving && still.seek(change.actor).is_some();
+            leavers.extend(is_still.then_some(Dot { sequence: 0, ..*change }));
+            match (is_moving || is_still, change.sequence) {
+                (true, 0) => all_count -= 1,
+                (false, 1..) => (all_count, newcomers) = (all_count + 1, newcomers + 1),
+                _ => {}
             }
         }
         let count = moving.len() + leavers.len();
         let moving = chunks::changed(&self.moving, changes);
-        let still = if leavers.is_empty() { self.still.clone() } else { chunks::changed(&self.still, &leavers).into() };
-        if newcomers > FLAT_DOTS_MAX.max(count / MOVING_PER_NEWCOMER) || count > MOVING_DOTS_MAX {
-            return Self::all_still(chunks::changed(&still, &moving.concat()));
+        let still =
+            if leavers.is_empty() { self.still.clone() } else { Some(chunks::changed(self.still(), &leavers).into()) };
+        let changed = Self { still, moving, newcomers, count: all_count };
+        let have_ended = newcomers > FLAT_DOTS_MAX.max(count / MOVING_PER_NEWCOMER) || count > MOVING_DOTS_MAX;
+        match have_ended && all_count > LIVE_DOTS_MAX {
+            true => Self::all_still(chunks::changed(changed.still(), &changed.moving.concat())),
+            false => changed,
         }
-        Self { still, moving, newcomers }
     }
 }
 
 impl Dots {
     /// They must be in order of actor.
     pub fn new(dots: &[Dot]) -> Self {
-        match dots.len() <= FLAT_DOTS_MAX {
-            true => Self::Flat(dots.into()),
-            false => Self::Layered(Arc::new(Layers::all_still(cut(dots).collect()))),
-        }
+        let layers = match dots.len() {
+            ..=FLAT_DOTS_MAX => return Self::Flat(dots.into()),
+            count if count <= LIVE_DOTS_MAX => Layers { still: None, moving: cut(dots).collect(), newcomers: 0, count },
+            _ => Layers::all_still(cut(dots).collect()),
+        };
+        Self::Layered(Arc::new(layers))
     }
 
     #[inline]
     pub fn reader(&self) -> Readers<'_> {
         match self {
             Self::Flat(dots) => Readers { still: Reader::of(&[]), moving: Reader { dots, chunks: &[] } },
-            Self::Layered(layers) => Readers { still: Reader::of(&layers.still), moving: Reader::of(&layers.moving) },
+            Self::Layered(layers) => Readers { still: Reader::of(layers.still()), moving: Reader::of(&layers.moving) },
         }
     }
 
     pub fn len(&self) -> usize {
-        let Readers { still, moving } = self.reader();
-        still.len() + moving.len()
+        match self {
+            Self::Flat(dots) => dots.len(),
+            Self::Layered(layers) => layers.count,
+        }
     }
 
-    /// Whether it is faster to look each of these up among the others than to walk both.
     pub fn is_far_shorter_than(&self, other: &Self) -> bool {
-        matches!(self, Self::Flat(dots) if dots.len() <= 1 || matches!(other, Self::Layered(_)))
+        self.len() * 2 < other.len()
+    }
+
+    /// Those that the others lack, in order of actor.
+    #[inline]
+    pub fn beyond<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = Dot> + 'a {
+        let (mut mine, mut theirs) = (self.reader(), other.reader());
+        let have_one_still_layer = self.still() == other.still();
+        let mut layer_by_layer = (!have_one_still_layer).then(|| self.beyond_by_layers(other));
+        std::iter::from_fn(move || match &mut layer_by_layer {
+            None => mine.moving.next_beyond(&mut theirs.moving),
+            Some(dots) => dots.next(),
+        })
+    }
+
+    fn beyond_by_layers<'a>(&'a self, other: &'a Self) -> Box<dyn Iterator<Item = Dot> + Send + 'a> {
+        if self.is_far_shorter_than(other) {
+            return Box::new(self.sought_in(other).filter_map(|(dot, theirs)| (dot.sequence > theirs).then_some(dot)));
+        }
+        let higher = self.differences(other).filter(|(_, mine, theirs)| mine > theirs);
+        Box::new(higher.map(|(actor, sequence, _)| Dot { actor, sequence }))
+    }
+
+    #[inline]
+    fn still(&self) -> Option<&ArcIntern<Vec<StillChunk>>> {
+        if let Self::Layered(layers) = self { layers.still.as_ref() } else { None }
+    }
+
+    /// Each of these, with the others' entry for its actor.
+    #[inline]
+    pub fn sought_in<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = (Dot, u64)> + 'a {
+        let mut theirs = other.reader();
+        self.reader().map(move |dot| (dot, theirs.seek(dot.actor)))
     }
 
     /// Whether both are the same memory.
@@ -139,16 +189,18 @@ impl Dots {
         }
     }
 
-    /// Whether no entry of the others is higher than here, if that is quick to tell.
-    pub fn covers(&self, other: &Self) -> Option<bool> {
-        self.alike(other).map(|(mine, theirs)| Reader::of(&mine.moving).covers(Reader::of(&theirs.moving)))
-    }
-
     /// Picks each actor's entry from the two, if that is quick to do.
     pub fn combined(&self, other: &Self, pick: impl Fn(u64, u64) -> u64) -> Option<Self> {
         let (mine, theirs) = self.alike(other)?;
-        let (still, moving) = (mine.still.clone(), chunks::combined(&mine.moving, &theirs.moving, pick)?);
-        Some(Self::Layered(Arc::new(Layers { still, moving, newcomers: mine.newcomers.max(theirs.newcomers) })))
+        let (still, moving) = (mine.still.clone(), chunks::combined(&mine.moving, &theirs.moving, pick));
+        let count = mine.count + Reader::of(&moving).len() - Reader::of(&mine.moving).len();
+        let newcomers = |one: &Layers| one.newcomers + count.saturating_sub(one.count);
+        Some(Self::Layered(Arc::new(Layers {
+            still,
+            moving,
+            newcomers: newcomers(mine).max(newcomers(theirs)),
+            count,
+        })))
     }
 
     /// Every actor whose entries differ, in order, with its entry here and in the other.
@@ -186,7 +238,7 @@ impl PartialEq for Dots {
         match (self, other) {
             _ if self.is(other) => true,
             (Self::Flat(mine), Self::Flat(theirs)) => mine == theirs,
-            _ => self.differences(other).next().is_none(),
+            _ => self.len() == other.len() && self.differences(other).next().is_none(),
         }
     }
 }
@@ -198,6 +250,25 @@ impl Eq for Dots {}
 pub(crate) struct Readers<'a> {
     still: Reader<'a, StillChunk>,
     moving: Reader<'a, MovingChunk>,
+}
+
+impl Readers<'_> {
+    /// The actor's entry, or 0. Actors must be sought in order, and nothing else read.
+    #[inline]
+    fn seek(&mut self, actor: Actor) -> u64 {
+        self.moving.seek(actor).or_else(|| self.still.seek(actor)).unwrap_or(0)
+    }
+
+    pub fn skip_to(mut self, actor: Actor) -> Self {
+        self.still.skip_to(actor);
+        self.moving.skip_to(actor);
+        self
+    }
+
+    /// Passes the dots that come before the actor, and returns how many that was.
+    pub fn count_to(&mut self, actor: Actor) -> usize {
+        self.still.pass(usize::MAX, Some(actor)) + self.moving.pass(usize::MAX, Some(actor))
+    }
 }
 
 impl Iterator for Readers<'_> {

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use cellmesh_crdt::{Actor, Border, Dot, Knowledge, Packed, Position, Vector};
+use cellmesh_crdt::{Actor, Border, CellId, Dot, Knowledge, Packed, Position, Vector};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
-const ACTORS: u64 = 300;
+const ACTORS: u64 = 1_400;
 
 /// Every actor's entry, 0 included.
 type Naive = BTreeMap<Actor, u64>;
@@ -22,7 +22,7 @@ fn vector(naive: &Naive) -> Vector {
 /// Each edit gives a run of actors one entry. So vectors have any length, and much in common.
 fn naive() -> impl Strategy<Value = Naive> {
     let edits = vec((0..ACTORS, prop_oneof![1..3_u64, 1..ACTORS], 0..3_u64), 0..8);
-    (prop_oneof![Just(ACTORS), 0..60_u64], edits).prop_map(|(known, edits)| {
+    (prop_oneof![Just(ACTORS), Just(300), 0..60_u64], edits).prop_map(|(known, edits)| {
         let mut naive = Naive::from_iter((0..ACTORS).map(|actor| (Actor(actor), u64::from(actor < known))));
         for (first, length, sequence) in edits {
             naive.range_mut(Actor(first)..Actor(first + length)).for_each(|(_, entry)| *entry = sequence);
@@ -81,6 +81,35 @@ proptest! {
         prop_assert!(mine.dots().step_by(place as usize + 1).eq(plain.into_iter().step_by(place as usize + 1)));
         prop_assert!(mine.differences(&theirs).eq(vector(&left).differences(&vector(&right))));
         prop_assert_eq!((mine == vector(&left), mine == theirs), (true, left == right));
+        let picks: [fn(u64, u64) -> u64; 3] = [u64::max, u64::min, |mine, theirs| mine * theirs.min(1)];
+        for (made, pick) in [mine.join(&theirs), mine.meet(&theirs), mine.for_actors_of(&theirs)].into_iter().zip(picks) {
+            let expected = dots(&each(&left, &right, pick));
+            prop_assert_eq!((made.len(), Vec::from_iter(made.dots())), (expected.len(), expected));
+        }
+        let beyond = dots(&each(&left, &right, |mine, theirs| if mine > theirs { mine } else { 0 }));
+        prop_assert_eq!((theirs.covers(&mine), Vec::from_iter(mine.beyond(&theirs))), (beyond.is_empty(), beyond));
+        let actors = || theirs.dots().map(|dot| dot.actor);
+        prop_assert!(actors().map(mine.ranks()).eq(actors().map(|actor| mine.rank(actor))));
+    }
+
+    #[test]
+    fn the_closest_is_the_first_with_the_fewest_differences(own in naive(), others in vec(naive(), 1..8)) {
+        let (own, others) = (vector(&own), Vec::from_iter(others.iter().map(vector)));
+        let first = (0..others.len()).min_by_key(|index| own.differences(&others[*index]).count());
+        prop_assert_eq!(Some(own.closest(&others).0), first);
+    }
+
+    #[test]
+    fn a_cells_own_entries_are_found_among_all(actors in vec((0..9_u8, any::<bool>(), any::<u64>()), 0..400)) {
+        let cell = |number: u8| CellId::from(&*format!("ship-{number}"));
+        let dot = |&(number, is_early, bits): &(u8, bool, u64)| {
+            Dot { actor: if is_early { Actor::early_of_cell } else { Actor::of_cell }(&cell(number), bits), sequence: 1 }
+        };
+        let live = actors.iter().step_by(5).map(|actor| Dot { sequence: 2, ..dot(actor) });
+        let all = Vector::from_iter(actors.iter().map(dot)).changed(live);
+        for cell in (0..10).map(cell) {
+            prop_assert!(all.dots_of(&cell).eq(all.dots().filter(|dot| dot.actor.is_of(&cell))));
+        }
     }
 
     #[test]

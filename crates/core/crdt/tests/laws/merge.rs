@@ -36,6 +36,7 @@ impl State {
         };
         let mut unit = self.unit.clone();
         frame.merge_unit(&self.known, &mut unit, &other.unit, reach);
+        assert!(reach != Reach::Whole || unit == frame.merged_whole(&self.known, &self.unit, &other.unit));
         let (added, tombstones) = (&self.added | &other.added, &self.tombstones | &other.tombstones);
         Self { known: self.known.join(&other.known), unit, added, tombstones }
     }

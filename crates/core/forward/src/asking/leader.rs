@@ -9,6 +9,9 @@ use super::session::Request;
 use super::standing::Standing;
 use crate::{Failure, Work, succession_at};
 
+/// The least time between two tries of deciding work that a home keeps sending back.
+const RESEND_PAUSE: Duration = Duration::from_millis(5);
+
 impl Routes {
     /// The way of a request that would otherwise take this one.
     #[inline]
@@ -23,6 +26,10 @@ impl Routes {
         let (Some(position), Some(map), Way::Usual(_) | Way::Detour(_)) = (work.decided_at(), &self.map, &way) else {
             return way;
         };
+        if request.has_come_back && now < request.led_at + RESEND_PAUSE {
+            return Way::Awaited(Failure::Behind);
+        }
+        request.led_at = now;
         let routes = || indexes.iter().map(|index| &self.list[*index]);
         let patience = peers.config.leader_wait();
         let is_patient = request.may_wait && now < request.made_at + patience;
@@ -35,6 +42,11 @@ impl Routes {
             });
             if !has_all || peers.standing(peer) == Standing::Unwritable {
                 work.waive_leader();
+                continue;
+            }
+            if matches!(peers.standing(peer), Standing::Stopping | Standing::Left)
+                || (peer == HERE && peers.condition.is_stopping)
+            {
                 continue;
             }
             peers.want(peer, now);

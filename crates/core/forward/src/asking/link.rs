@@ -151,7 +151,7 @@ impl<W: Work> LinkForwarder<W> {
         })
     }
 
-    /// Queues a request, on behalf of `user` if the peer has to check that for itself.
+    /// Queues a request, on behalf of `user` if the peer may have to check that for itself.
     #[inline]
     pub fn send(
         &mut self,
@@ -162,7 +162,7 @@ impl<W: Work> LinkForwarder<W> {
         now: Duration,
     ) {
         // Field cells get stolen, so passwords go to the core alone.
-        let user = user.filter(|_| self.facts.tier == Tier::Core);
+        let user = user.filter(|_| self.facts.tier == Tier::Core && self.facts.id != OWN_LINK);
         if let Some(user) = user
             && let edition = user.edition()
             && self.streams[stream].logins.insert(user.index(), edition) != Some(edition)
@@ -175,6 +175,7 @@ impl<W: Work> LinkForwarder<W> {
             session: request.session,
             flight,
             may_wait: request.may_wait,
+            expects_writable: !self.health.is_unwritable && self.facts.id != OWN_LINK && !request.is_question(),
             grace_ms: request.job.is_write.then_some(request.grace.as_millis() as u16),
             // This cell's own replica is not given up for lateness, since a pause of the whole cell may be all that was wrong.
             patience_ms: u16::try_from(patience.as_millis())

@@ -17,6 +17,7 @@ mod router;
 mod routes;
 mod session;
 mod sessions;
+mod silence;
 mod standing;
 mod tally;
 mod targets;
@@ -38,7 +39,7 @@ pub use mailbox::{Letter, Mailbox, Submission};
 use parking_lot::Mutex;
 use router::Router;
 pub use session::Sectors;
-pub use standing::Lull;
+pub use silence::Lull;
 use targets::Suspects;
 pub use targets::Targets;
 
@@ -74,6 +75,8 @@ pub struct Transmits {
     pub wanted: Option<BTreeSet<CellId>>,
     /// Whether a table has been published since the last poll.
     pub has_new_table: bool,
+    /// The linked cells that have said since then that they stop.
+    pub stopping: Vec<CellId>,
     /// The uptime at which to poll again, at the latest.
     pub wake_at: Option<Duration>,
 }

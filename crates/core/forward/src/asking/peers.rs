@@ -17,6 +17,7 @@ use super::lease;
 use super::ledger::{Reports, Stamp};
 use super::link::{LinkForwarder, OWN_LINK, Sent};
 use super::session::Request;
+use super::silence::{FalseAlarms, Silence, Stage};
 use super::tally::Report;
 use super::targets::Targets;
 use crate::wire::Condition;
@@ -37,8 +38,7 @@ pub(super) struct Remote<W> {
     pub link: Option<LinkForwarder<W>>,
     /// The link, while it is up but given up for its silence.
     pub silent_link: Option<LinkForwarder<W>>,
-    /// When it was last given up so.
-    pub stalled_at: Duration,
+    pub silence: Option<Silence>,
     pub want: Option<Want>,
     pub reports: Reports,
     /// Whether a write that was sent to it has been given up since the last poll.
@@ -62,6 +62,7 @@ pub(super) struct Destinations<W> {
     /// The stamp of the last report.
     pub stamp: Stamp,
     pub fences: Fences,
+    pub false_alarms: FalseAlarms,
     pub targets: Targets,
     list: Vec<Remote<W>>,
     indexes: BTreeMap<CellId, PeerIndex>,
@@ -101,6 +102,7 @@ impl<W: Work> Destinations<W> {
             condition,
             stamp,
             fences,
+            false_alarms: FalseAlarms::default(),
             targets,
             list,
             indexes,
@@ -118,13 +120,13 @@ impl<W: Work> Destinations<W> {
 
     pub fn index_of(&mut self, name: &CellId) -> PeerIndex {
         *self.indexes.entry(name.clone()).or_insert_with(|| {
-            let (link, silent_link, stalled_at, want, reports, has_unanswered_writes, is_touched) = Default::default();
+            let (link, silent_link, silence, want, reports, has_unanswered_writes, is_touched) = Default::default();
             let name = name.clone();
             self.list.push(Remote {
                 name,
                 link,
                 silent_link,
-                stalled_at,
+                silence,
                 want,
                 reports,
                 has_unanswered_writes,
@@ -171,7 +173,8 @@ impl<W: Work> Destinations<W> {
 
     /// Whether its link is silent, but not yet for so long that what it has is out of reach.
     pub fn is_briefly_silent(&self, peer: PeerIndex, now: Duration) -> bool {
-        self[peer].silent_link.is_some() && now < self[peer].stalled_at + self.config.wait_max
+        let stalled_at = self[peer].silence.filter(|it| it.stage > Stage::Quiet).and_then(|it| it.stalled_at);
+        stalled_at.is_some_and(|at| now < at + self.config.wait_max)
     }
 
     pub fn is_dialing(&self, peer: PeerIndex, now: Duration) -> bool {

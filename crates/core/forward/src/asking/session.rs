@@ -19,7 +19,7 @@ use super::peers::{Destinations, HERE, PeerIndex};
 use super::routes::{Routes, Way};
 use super::standing::Standing;
 use crate::wire::{QUESTION_STREAM, QUICK_STREAMS, WALK_STREAM};
-use crate::{Failure, Goal, Job, Login, Lull, Mailbox, Outcome, SessionId, Ticket, Work};
+use crate::{Failure, Goal, Job, Login, Mailbox, Outcome, SessionId, Ticket, Work};
 
 /// Requests that come close together share a stream, and so a message, a report and a wait for the home's log.
 const REQUESTS_PER_STREAM_TURN: u64 = 256;
@@ -48,6 +48,8 @@ pub(super) struct Request<W> {
     pub lease: Lease,
     pub grace: Duration,
     pub has_come_back: bool,
+    /// When a leader was last chosen for it, if it decides.
+    pub led_at: Duration,
 }
 
 impl<W: Work> Request<W> {
@@ -205,7 +207,14 @@ impl<W: Work> Session<W> {
         }
         let indexes = routes.of(&request.job.positions);
         let way = routes.way(&request.job.positions, &indexes, peers, now);
+        let may_stay = self.flight.unanswered_count == 0 && indexes.iter().any(|it| routes.list[*it].is_own_behind);
+        let mut stays_here = false;
         let (peer, is_usual) = match routes.way_to_leader(&mut request, (way, &indexes), peers, now) {
+            Way::Usual(peer) if peer != HERE && may_stay && routes.can_write_here(&request.job, peer, peers) => {
+                probe!("session: a home that lags takes a write itself");
+                stays_here = true;
+                (HERE, false)
+            }
             Way::Usual(peer) => (peer, true),
             Way::Detour(peer) => (peer, false),
             Way::Awaited(_) if request.may_wait => return Some(request),
@@ -256,7 +265,8 @@ impl<W: Work> Session<W> {
             // The target is saved while the write waits.
             let is_noted = indexes.iter().map(admit).try_fold(true, |all, one| one.map(|one| all && one));
             // A write that stays here is not uncertain, should its home have stopped.
-            let must_stay = |link: &LinkForwarder<W>| !link.takes_writes() || link.health.lull != Lull::None;
+            let is_kept = peers[peer].silence.is_some_and(|silence| silence.keeps_writes(&peers.false_alarms, now));
+            let must_stay = |link: &LinkForwarder<W>| !link.takes_writes() || is_kept;
             if is_fenced || (request.may_wait && peers[peer].link.as_ref().is_some_and(must_stay)) {
                 is_fenced.then(|| probe!("session: a write waits for one that was given up"));
                 return Some(request);
@@ -324,15 +334,15 @@ impl<W: Work> Session<W> {
         };
         let is_spared = is_spared
             || (peers.is_field && peer != HERE && !request.job.is_write && request.job.work.is_walk() && is_newcomer());
-        request.is_free =
-            indexes.iter().any(|it| routes.list[*it].debt.has_usage()) && routes.is_free(&request.job, peer);
+        request.is_free = stays_here
+            || (indexes.iter().any(|it| routes.list[*it].debt.has_usage()) && routes.is_free(&request.job, peer));
         if !request.is_free {
             indexes.iter().for_each(|index| routes.tell_need(*index, (peer, flight.stream), peers, now));
             request.may_wait &=
                 now >= self.shared_until || !indexes.iter().any(|it| routes.list[*it].is_stranded(peers));
         }
         peers.want(peer, now);
-        let user = peers.is_field.then_some(&*self.user);
+        let user = if peers.is_field { Some(&*self.user) } else { self.user.as_vouched() };
         let passed_ms = peers.fences.passed_ms;
         let link = peers[peer].link.as_mut().expect("a way has a link");
         link.tell_time_to_pass(flight.stream, passed_ms);
@@ -358,7 +368,7 @@ impl<W: Work> Session<W> {
         let (peer, stream) = (peers.index_of(cell), request.bound_stream().unwrap_or(QUESTION_STREAM));
         peers.want(peer, now);
         let (flight, is_dialing) = (self.next_flight_id(), peers.is_dialing(peer, now));
-        let user = peers.is_field.then_some(&*self.user);
+        let user = if peers.is_field { Some(&*self.user) } else { self.user.as_vouched() };
         // A cell that has been left may show writes that it will not hand over before it stops.
         let is_too_late = peers.standing(peer) == Standing::Left && !request.job.positions.is_empty();
         match &mut peers[peer].link {
@@ -434,10 +444,14 @@ impl<W: Work> Session<W> {
     }
 
     /// Takes a request that its replica had no time for. One that was only late in a pipeline that moves is sent again.
-    /// Otherwise it is refused, with all behind it that has not started.
+    /// Otherwise it is refused, with all behind it that has not started, unless its wait has run out anyway. What is behind
+    /// it may then be its client's next pipeline.
     pub fn handle_overload(&mut self, request: Request<W>, peers: &mut Destinations<W>) {
+        if !request.may_wait {
+            return self.fail(&request, Failure::Behind);
+        }
         let is_renewed = self.answered_at + peers.config.wait_max > request.due_at + peers.config.ask_interval;
-        if is_renewed && request.may_wait && !request.is_question() {
+        if is_renewed && !request.is_question() {
             return self.put_back(request);
         }
         probe!("session: a home has no time for a request");

@@ -3,7 +3,7 @@
 //! Each cell tells its links its [`Condition`]. A route leaves a server that is slow or stopping as it turns to any better
 //! one: once a check has found that the other has caught up. So no request waits for the change.
 //!
-//! A depot that has [fallen silent](Lull) can say nothing. Its routes turn with their next request, and with no check.
+//! A depot that has [fallen silent](super::silence) can say nothing. Its routes turn with their next request, and with no check.
 //!
 //! | the cell that stops | each linked cell |
 //! | --- | --- |
@@ -16,6 +16,7 @@ use std::time::Duration;
 use cellmesh_crdt::Tier;
 
 use super::peers::{Destinations, HERE, PeerIndex};
+use super::silence::Stage;
 use crate::Work;
 use crate::wire::{Condition, Item};
 
@@ -24,18 +25,6 @@ const SLOW_FACTOR: u32 = 4;
 /// With this lag a cell shows as slow, whatever the others have.
 const SLOW_ANYWHERE: Duration = Duration::from_millis(350);
 
-/// For how long a depot that owes answers has sent nothing, as its link judges that.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Lull {
-    /// No longer than usual.
-    #[default]
-    None,
-    /// Some milliseconds. Writes are kept back, so that they can go to another home if it has stopped.
-    Short,
-    /// Tens of milliseconds. Reads and new requests go to another home, while the writes that it has are waited for.
-    Long,
-}
-
 /// The fitter, the lower.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Standing {
@@ -43,7 +32,7 @@ pub(super) enum Standing {
     Sound,
     /// Its disk or processor holds up requests far longer than those of other cells.
     Slow,
-    /// It is in a long lull, and those are rare.
+    /// It has been silent for far longer than is usual.
     Quiet,
     /// It serves until the routes have left it.
     Stopping,
@@ -76,8 +65,6 @@ pub(super) enum Parting {
 pub(super) struct Health {
     pub lag: Duration,
     pub is_slow: bool,
-    pub lull: Lull,
-    pub is_quiet: bool,
     pub is_unwritable: bool,
     pub parting: Option<Parting>,
     /// Whether the peer has left this cell, which is stopping.
@@ -100,7 +87,7 @@ impl<W> Destinations<W> {
             Some(Health { parting: Some(Parting::Draining | Parting::Done), .. }) => Standing::Left,
             Some(Health { is_unwritable: true, .. }) => Standing::Unwritable,
             Some(Health { parting: Some(_), .. }) => Standing::Stopping,
-            Some(Health { is_quiet: true, .. }) => Standing::Quiet,
+            Some(_) if self[peer].silence.is_some_and(|it| it.stage >= Stage::Quiet) => Standing::Quiet,
             Some(Health { is_slow: true, .. }) => Standing::Slow,
             _ => Standing::Sound,
         }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use cellmesh_crdt::{Knowledge, Now, Position};
 
 use crate::wire::{self, FlightId, Order};
-use crate::{Ask, Run, STREAMS, WireError, Work};
+use crate::{Answer, Ask, Run, STREAMS, WireError, Work};
 
 /// With this many held, no other request has a turn until some have ended.
 const HELD_MAX: usize = 4096;
@@ -24,6 +24,8 @@ const REFUSED_FLIGHTS_MAX: usize = 4096;
 /// A request that has queued for this long, and has less than the margin left, is not started.
 const QUEUE_TIME_FREE: Duration = Duration::from_millis(100);
 const ANSWER_MARGIN: Duration = Duration::from_millis(200);
+/// How often a queue that stands is searched for such requests.
+const SWEEP_GAP: Duration = Duration::from_millis(50);
 
 /// An ask, and how it came.
 #[derive(Debug)]
@@ -58,6 +60,7 @@ pub struct Inbox<W> {
     held_keys: BTreeSet<(FlightId, Position)>,
     holds_token: bool,
     rewound_at: Duration,
+    swept_at: Duration,
     /// What each stream's requests need.
     needs: [Knowledge; STREAMS],
     refused_flights: BTreeSet<FlightId>,
@@ -90,6 +93,7 @@ impl<W: Work> Inbox<W> {
             held_keys,
             holds_token,
             rewound_at,
+            swept_at: Duration::ZERO,
             needs,
             refused_flights,
             refusals,
@@ -207,6 +211,12 @@ impl<W: Work> Inbox<W> {
         Some(asked)
     }
 
+    /// How long the next ask has waited, unless that was for anything but other work.
+    #[inline]
+    pub fn queue_wait(&self, now: Now) -> Option<Duration> {
+        self.queue.front().filter(|next| !next.was_held).map(|next| now.uptime.saturating_sub(next.arrived_at))
+    }
+
     /// What a stream's requests need, unless that is nothing.
     #[inline]
     pub fn need(&self, stream: usize) -> Option<&Knowledge> {
@@ -218,6 +228,29 @@ impl<W: Work> Inbox<W> {
     pub fn is_overloaded(&self, asked: &Asked<W>, run: &Run<W>, now: Now) -> bool {
         let time_max = Duration::from_millis(run.patience_ms.into()).saturating_sub(ANSWER_MARGIN).max(QUEUE_TIME_FREE);
         now.uptime >= asked.arrived_at + time_max && !asked.was_held && !self.refused_flights.contains(&run.flight())
+    }
+
+    /// Answers those requests ahead of their turn, and sends back what follows them. Others may have more time left.
+    #[inline]
+    pub fn shed(&mut self, answers: &mut Vec<(u64, Answer)>, now: Now) {
+        let stands = self.queue.front().is_some_and(|first| now.uptime >= first.arrived_at + QUEUE_TIME_FREE);
+        if !stands || now.uptime < self.swept_at + SWEEP_GAP {
+            return;
+        }
+        let mut queue = std::mem::take(&mut self.queue);
+        queue.retain(|asked| {
+            let Ask::Run(run) = &asked.ask else { return true };
+            if self.is_overloaded(asked, run, now) {
+                self.refuse(run);
+                answers.push((run.number, Answer::Overloaded));
+            } else if self.refused_flights.contains(&run.flight()) {
+                answers.push((run.number, Answer::SentBack));
+            } else {
+                return true;
+            }
+            false
+        });
+        (self.queue, self.swept_at) = (queue, now.uptime);
     }
 
     /// Whether a request is too old to start, or follows one that was sent back. Then it is to be sent back too.

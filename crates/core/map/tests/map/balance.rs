@@ -226,7 +226,7 @@ fn copies_spread_to_a_new_zone() {
 }
 
 #[test]
-fn it_does_nothing_when_it_is_off() {
+fn the_balancer_does_nothing_when_it_is_off() {
     let mut map = formed(3, (0..4).map(core));
     announce(&mut map, &core(4), 1);
     map.apply(&Change::Balance(false)).unwrap();

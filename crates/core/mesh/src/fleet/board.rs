@@ -5,14 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use cellmesh_crdt::{CellId, Spans};
 use cellmesh_map::{Cell, Map, Range, Status, Stretch};
 use itertools::Itertools;
-use serde::{Deserialize, Serialize};
 
-use super::links::{LinkBacklog, LinkState, Parting, Sighting, Sightings};
+use super::links::{LinkState, Parting, Sightings};
 use super::report::{Contact, Loss};
-use super::sole::{Testimonies, Testimony};
+use super::sole::Testimonies;
 use super::table::{Fact, Table};
-use super::unsent::{Awaited, Run, Unsent};
+use super::unsent::{Run, Unsent};
 use super::{LostDisks, Versions};
+pub(crate) use crate::wire::fleet::Facts;
 
 /// A time further ahead comes from a wrong clock, and would hide all later ones.
 const CLOCK_LEAD_MAX_MS: u64 = 60_000;
@@ -25,17 +25,6 @@ pub(super) struct Board {
     pub tags: Table<String, ()>,
     pub testimonies: Testimonies,
     pub versions: Table<CellId, Versions>,
-}
-
-/// Some rows of a board.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Facts {
-    pub sightings: Vec<((CellId, CellId), Sighting)>,
-    pub partings: Vec<(CellId, Parting)>,
-    pub unsent: Vec<(Run, Awaited)>,
-    pub tags: Vec<(String, ())>,
-    pub testimonies: Vec<((CellId, CellId), Testimony)>,
-    pub versions: Vec<(CellId, Versions)>,
 }
 
 impl Fact for () {
@@ -120,8 +109,7 @@ impl Board {
     ) -> BTreeMap<CellId, Contact> {
         let mut contacts: BTreeMap<_, _> = cells.map(|cell| (cell.name().clone(), Contact::default())).collect();
         let is_core = |name: &CellId| map.cell(name).is_some_and(Cell::is_core);
-        let busy =
-            self.sightings.links().filter(|(.., link)| link.is_merging || link.backlog != LinkBacklog::default());
+        let busy = self.sightings.links().filter(|(.., link)| *link != LinkState::default());
         for (observer, other, link) in busy.filter(|(observer, ..)| linked.contains(observer)) {
             // A link is the field cell's business if it has one, and otherwise counts at the end that tells of it.
             let concerned = if is_core(observer) && !is_core(other) { other } else { observer };
@@ -149,7 +137,7 @@ impl Board {
                     has_sole_writes,
                     is_unwritable: self.sightings.links_of(name).any(|(_, link)| link.is_unwritable),
                     is_slow: self.sightings.links_of(name).any(|(_, link)| link.is_slow),
-                    lacks_a_home: !is_core(name) && homeless.contains(name),
+                    lacks_a_home: !is_core(name) && (homeless.contains(name) || contact.is_at_quota()),
                     ..*contact
                 },
                 false => Contact {
@@ -202,8 +190,11 @@ impl Board {
     }
 }
 
-fn add(contact: &mut Contact, LinkState { is_merging, backlog, .. }: LinkState) {
-    contact.is_merging |= is_merging;
+fn add(contact: &mut Contact, LinkState { is_merging, backlog, is_put_off, usage, .. }: LinkState) {
+    contact.usage = contact.usage.max(usage);
+    contact.is_put_off |= is_put_off;
+    // No link shows the backlog of a paused range.
+    contact.is_merging |= is_merging || contact.is_at_quota();
     contact.backlog_bytes =
         contact.backlog_bytes.saturating_add(backlog.incoming_bytes).saturating_add(backlog.outgoing_bytes);
     contact.seconds_left = contact.seconds_left.max(backlog.seconds);

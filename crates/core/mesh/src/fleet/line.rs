@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cellmesh_crdt::{CellId, Knowledge};
 use cellmesh_map::{Revision, Version};
 
-use super::links::{LinkBacklog, LinkState};
+use super::links::{LinkBacklog, LinkState, Usage};
 use super::telling::Told;
 use super::unsent::{Unsent, own_writes_beyond};
 use super::{Program, Surroundings};
@@ -21,12 +21,14 @@ pub(super) struct Line {
     pub relayed: BTreeSet<CellId>,
     /// What the peer has told of its own settings and program, and of those of the cells behind it.
     pub versions: BTreeMap<CellId, (Revision, Program)>,
+    pub usage: Option<Usage>,
     pub told: Told,
     readings: u32,
     /// The peer's own writes that it has told of since the last reading, and those that were missing then.
     fresh: Knowledge,
     waiting: Knowledge,
     is_overdue: bool,
+    is_put_off: bool,
     /// A backlog's size may come before the peer has said which of its writes are in it, if any. Shown that early, it
     /// would vanish if the link ended.
     is_incoming_known: bool,
@@ -40,11 +42,12 @@ impl Line {
     pub fn link(&self) -> LinkState {
         let is_merging = self.readings < 2 || self.announced.is_none() || self.is_overdue || self.backlog.seconds > 0;
         let incoming_bytes = if self.is_incoming_known { self.backlog.incoming_bytes } else { 0 };
-        LinkState { is_merging, backlog: LinkBacklog { incoming_bytes, ..self.backlog }, ..LinkState::default() }
+        let backlog = LinkBacklog { incoming_bytes, ..self.backlog };
+        LinkState { is_merging, backlog, is_put_off: self.is_put_off, usage: self.usage, ..LinkState::default() }
     }
 
     pub fn needs_reading(&self) -> bool {
-        self.link().is_merging || self.fresh.stretch_count() + self.waiting.stretch_count() > 0
+        self.link().is_merging || self.is_put_off || self.fresh.stretch_count() + self.waiting.stretch_count() > 0
     }
 
     /// The peer has this on its disk.
@@ -57,6 +60,7 @@ impl Line {
     pub fn take_reading(&mut self, peer: &CellId, unsent: &mut Unsent, around: &Surroundings) {
         self.readings = self.readings.saturating_add(1);
         self.announced = around.announced(peer).or(self.announced);
+        self.is_put_off = around.replica.has_put_off(peer);
         let overdue = self.note_missing(peer, unsent, around);
         self.is_overdue = overdue.stretch_count() > 0;
         self.waiting = std::mem::take(&mut self.fresh);

@@ -6,56 +6,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cellmesh_crdt::CellId;
-use serde::{Deserialize, Serialize};
 
 use super::table::{Fact, Table};
-
-/// What has still to cross a link, as the cell at one end sees it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct LinkBacklog {
-    /// From the other end.
-    pub incoming_bytes: u64,
-    /// To the other end.
-    pub outgoing_bytes: u64,
-    /// The time that both will take at the recent rate.
-    pub seconds: u64,
-}
-
-/// One link while it is up.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct LinkState {
-    pub is_merging: bool,
-    pub backlog: LinkBacklog,
-    /// Whether the disk of the cell that tells is full or has failed.
-    pub is_unwritable: bool,
-    /// Whether that cell's disk or processor keeps holding up requests.
-    pub is_slow: bool,
-}
+pub use crate::wire::fleet::{LinkBacklog, Usage};
+pub(crate) use crate::wire::fleet::{LinkState, Parting, Sighting};
 
 impl LinkState {
     /// A merge moves on all the time, and is told in steps of a fiftieth.
     fn says_the_same(self, other: Self) -> bool {
         let is_near = |one: u64, other: u64| one.abs_diff(other) <= one / 50;
-        (self.is_merging, self.is_unwritable, self.is_slow) == (other.is_merging, other.is_unwritable, other.is_slow)
+        self == Self { backlog: self.backlog, ..other }
             && is_near(self.backlog.incoming_bytes, other.backlog.incoming_bytes)
             && is_near(self.backlog.outgoing_bytes, other.backlog.outgoing_bytes)
             && is_near(self.backlog.seconds / 5, other.backlog.seconds / 5)
     }
-}
-
-/// What one cell says of its link to another. Only that cell changes it, each time to a higher version.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Sighting {
-    version: u64,
-    link: Option<LinkState>,
-}
-
-/// The latest end of a link to a cell.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Parting {
-    pub at_ms: u64,
-    /// What the cell still had to send.
-    pub unsent_bytes: u64,
 }
 
 impl Fact for Sighting {

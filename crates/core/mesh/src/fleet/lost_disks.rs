@@ -3,37 +3,14 @@
 //! No other cell can know what that was, so each of them may have taken writes with it. Such events are rare, and every
 //! cell keeps them all and passes them on to each peer.
 
-use std::collections::BTreeMap;
-
 use cellmesh_crdt::{Actor, CellId, RING, Spans};
-use cellmesh_map::{Map, Version};
+use cellmesh_map::Map;
 use itertools::Itertools;
-use serde::{Deserialize, Serialize};
+
+pub use crate::wire::fleet::{Fate, Finding, LostDisk, LostDisks};
 
 /// A stolen cell could make up any number.
 const KEPT_PER_CELL: usize = 8;
-
-/// One disk that a cell has lost.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct LostDisk {
-    /// The cell.
-    pub cell: CellId,
-    /// What became of it. This also tells one cell's losses apart.
-    pub fate: Fate,
-}
-
-/// What became of a lost disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Fate {
-    /// This version of the map announced another.
-    Replaced(Version),
-    /// Its cell was retired without a drain. This version had announced it.
-    Retired(Version),
-    /// This run found itself on a copy.
-    Restored(Actor),
-    /// This run found a part of it unreadable.
-    Damaged(Actor),
-}
 
 impl Fate {
     /// As operators see it.
@@ -51,23 +28,6 @@ impl Fate {
         matches!(self, Self::Restored(_) | Self::Damaged(_))
     }
 }
-
-/// What is known of a lost disk.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Finding {
-    /// Where it may have had writes.
-    pub spans: Spans,
-    /// When it was found to be lost.
-    pub found_ms: u64,
-    /// When its cell was last heard before that, if ever.
-    pub heard_ms: Option<u64>,
-    /// Whether an operator has given up the writes that went with it, or it has turned up with them all.
-    pub is_accepted: bool,
-}
-
-/// Every lost disk that one cell has heard of.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LostDisks(BTreeMap<LostDisk, Finding>);
 
 impl FromIterator<(LostDisk, Finding)> for LostDisks {
     fn from_iter<I: IntoIterator<Item = (LostDisk, Finding)>>(disks: I) -> Self {

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use cellmesh_crdt::CellId;
 use cellmesh_map::{Cell, Map, Slot, Standing, Stretch};
-use serde::{Deserialize, Serialize};
 
-use super::{Program, Versions};
+use super::{Program, Usage, Versions};
+pub use crate::wire::fleet::{Loss, Objection};
 
 /// What is known of every cell. Linked core cells agree on it. A field cell knows only the cells that it dials.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -44,31 +44,17 @@ pub struct Contact {
     pub is_unwritable: bool,
     /// Whether it is a linked core cell whose disk or processor keeps holding up requests.
     pub is_slow: bool,
+    /// Whether it is a linked field cell whose writes wait for a higher quota of knowledge.
+    pub is_put_off: bool,
+    /// If it is a linked field cell with a daily quota.
+    pub usage: Option<Usage>,
 }
 
-/// A stretch that lacks writes which a cell had saved, on a disk that is gone. Transactions there may be torn.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Loss {
-    /// The cell that had them.
-    pub cell: CellId,
-    /// When its disk was found to be gone.
-    pub time_ms: u64,
-    /// Whole map ranges.
-    pub stretch: Stretch,
-}
-
-/// Why retiring a cell may lose saved writes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[expect(missing_docs, reason = "each message says what its variant means")]
-pub enum Objection {
-    #[error("{0} has saved writes that no other cell has; let it send them first, or add FORCE to give them up")]
-    UnsentWrites(CellId),
-    #[error("{0} has not handed over all its slots; keep it running until it has, or add FORCE if its disk is lost")]
-    StillDraining(CellId),
-    #[error(
-        "{0} is linked, but not to the homes of all that it holds; let it reach them first, or add FORCE to give up its writes"
-    )]
-    LacksAHome(CellId),
+impl Contact {
+    /// Whether it has reached that.
+    pub fn is_at_quota(&self) -> bool {
+        self.usage.is_some_and(|usage| usage.is_at_quota)
+    }
 }
 
 impl Fleet {

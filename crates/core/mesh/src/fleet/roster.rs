@@ -10,8 +10,9 @@ use cellmesh_replica::Replica;
 use itertools::Itertools;
 
 use super::board::{Board, Facts};
+use super::calls::Calls;
 use super::line::Line;
-use super::links::{LinkState, Parting};
+use super::links::{LinkState, Parting, Usage};
 use super::lost_disks::dropped_between;
 use super::retired_disks::RetiredDisks;
 use super::sole::SoleWrites;
@@ -60,6 +61,7 @@ pub(crate) struct Roster {
     /// What a core cell has told this field cell.
     told_losses: Vec<Loss>,
     sole_writes: SoleWrites,
+    pub calls: Calls,
     /// What the disk had at the last reading.
     reviewed: Arc<Knowledge>,
     is_changed: bool,
@@ -67,6 +69,7 @@ pub(crate) struct Roster {
     revision: Revision,
     is_unwritable: bool,
     is_slow: bool,
+    usage: Option<Usage>,
     /// The map at the last poll.
     map: Option<Arc<Map>>,
     /// Whether this run began on an old disk or a copy.
@@ -132,6 +135,10 @@ impl Roster {
             self.board.tags.learn(tag.into(), (), None);
             self.is_changed = true;
         }
+    }
+
+    pub fn note_usage(&mut self, usage: Option<Usage>) {
+        self.usage = usage;
     }
 
     pub fn note_slow(&mut self, is_slow: bool) {
@@ -252,6 +259,16 @@ impl Roster {
             Message::Facts(_) | Message::Losses(_) | Message::Expected(_) => {}
             Message::Saved(saved) => self.note_known(from, &saved, around),
             Message::Own(writes) => self.note_saved(from, &backlog_elsewhere(from, &writes, around), around),
+            Message::Call(call) if call.may_come_from(from, around) => {
+                self.outbox.extend(call.pass_on(&self.lines, &self.board.sightings, around));
+            }
+            Message::Answer(call, writes) if call.may_be_answered_by(from, around) => {
+                if call.way.is_empty() && self.calls.note_answer(&call) {
+                    self.note_saved(&call.cell, &call.writes_among(&writes, around).lacked_by(&around.known), around);
+                }
+                self.outbox.extend(call.pass_back(writes).filter(|(to, _)| self.lines.contains_key(to)));
+            }
+            Message::Call(_) | Message::Answer(..) => {}
             Message::Hearsay(mut hearsay) => {
                 let near = map.neighborhood(from);
                 let is_believed = |run: &Run| near.contains(&run.cell) || (run.is_of_core(map) && run.is_gone(map));
@@ -280,6 +297,7 @@ impl Roster {
                 }
                 self.lines.get_mut(from).into_iter().for_each(|line| line.versions.clone_from(&versions));
             }
+            Message::Usage(usage) => self.lines.get_mut(from).into_iter().for_each(|line| line.usage = usage),
             Message::Tags(tags) => {
                 // Many names have one position, and only the first is kept.
                 let mut named = self.board.named_tags();
@@ -306,8 +324,15 @@ impl Roster {
         self.publish_lost_disks(around);
         self.note_dropped(around);
         for (cell, line) in &mut self.lines {
-            let urgent = [line.told.own_writes(cell, around), line.told.lost_disks(cell, &self.lost_disks, around)];
+            let urgent = [
+                line.told.own_writes(cell, around),
+                line.told.usage(cell, self.usage, around),
+                line.told.lost_disks(cell, &self.lost_disks, around),
+            ];
             self.outbox.extend(urgent.into_iter().flatten().map(|message| (cell.clone(), message)));
+        }
+        for call in self.calls.take_due() {
+            self.outbox.extend(call.pass_on(&self.lines, &self.board.sightings, around));
         }
         if self.is_reading_due(uptime) {
             self.read_at = uptime + READING_PERIOD;
@@ -415,6 +440,7 @@ impl Roster {
             (self.linked, self.save_at, self.is_fleet_current) = (linked, Duration::ZERO, false);
         }
         self.publish(around);
+        self.calls.note_published();
         self.strike_returned_disks(around);
         self.outbox.extend(telling::messages(&mut self.lines, &self.board, &self.fleet, around));
         if self.board.has_lasting_news() {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use cellmesh_crdt::{CellId, Position, Spans, Tier};
-use cellmesh_map::{Cell, Map, Standing, Status, Stretch};
+use cellmesh_map::{Cell, Limit, Limits, Map, Standing, Status, Stretch};
 use serde::Serialize;
 
 use super::{Contact, Fleet, Program};
@@ -24,6 +24,11 @@ pub struct Row<'a> {
     zone: Option<&'a str>,
     release: Option<String>,
     users_version: u64,
+    /// What `MESH LIMIT` has set, if anything.
+    limits: Option<Limits>,
+    bytes_today: Option<u64>,
+    /// The limit that it has reached.
+    at_limit: Option<&'static str>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -59,6 +64,7 @@ impl Fleet {
                     .extend((member.status != Status::Leaving).then(|| range.span()));
             }
         }
+        let settings = map.settings();
         let row = |cell: &'a Cell| {
             let (contact, held) = (self.cells.get(cell.name())?, listed.get(cell.name()));
             let stretches = held.into_iter().flat_map(Spans::iter).filter_map(Stretch::around);
@@ -75,6 +81,13 @@ impl Fleet {
                 zone: cell.spec.zone.as_deref(),
                 release: contact.versions.program.release().map(|release| release.to_string()),
                 users_version: contact.versions.settings,
+                limits: Some(settings.limits(cell.name())).filter(|limits| *limits != Limits::default()),
+                bytes_today: contact.usage.map(|usage| usage.bytes),
+                at_limit: contact
+                    .is_put_off
+                    .then_some(Limit::Knowledge)
+                    .or(contact.is_at_quota().then_some(Limit::Daily))
+                    .map(Limit::word),
             })
         };
         map.cells().filter_map(row).collect()

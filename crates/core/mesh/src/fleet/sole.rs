@@ -5,31 +5,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cellmesh_crdt::{CellId, Knowledge};
-use cellmesh_map::{Map, Member, Range, Version};
-use serde::{Deserialize, Serialize};
+use cellmesh_map::{Map, Member, Range};
 
 use super::table::{Fact, Table};
 use super::{LostDisks, Surroundings};
-
-/// The version that announced a cell's disk, and the sum of the runs in which that cell found a disk restored or damaged.
-/// Only the latest of those are kept, so their count would stand still.
-type Life = (Version, u64);
-
-/// For each part of a cell's data, the other homes that have it.
-type Copies = BTreeSet<Homes>;
-type Homes = BTreeSet<(CellId, Life)>;
+pub(crate) use crate::wire::fleet::Testimony;
+use crate::wire::fleet::{Copies, Homes, Life};
 
 /// A retired cell has none.
 fn life_of(cell: &CellId, map: &Map, lost: &LostDisks) -> Option<Life> {
     let setbacks = lost.setbacks_of(cell).fold(0, |sum, run| run.0.wrapping_add(sum));
     map.cell(cell).filter(|cell| !cell.is_retired()).map(|cell| (cell.announced, setbacks))
-}
-
-/// What a core cell says of itself or of a field cell. Only it changes that, each time to a higher version.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Testimony {
-    version: u64,
-    copies: Copies,
 }
 
 impl Fact for Testimony {
@@ -99,6 +85,10 @@ impl SoleWrites {
             let (is_linked, now) = (around.peers.contains_key(cell), life_of(cell, map, lost));
             // A cell finds its disk restored or damaged at a start, so a link that is up has confirmed what it has since.
             life.1 = now.filter(|_| is_linked).map_or(life.1, |(_, setbacks)| setbacks);
+            // Its new disk may sync with another home, and then confirms nothing here that would correct this.
+            if !is_core(cell) && now.is_some_and(|(announced, _)| announced > life.0) {
+                testimonies.tell((cell.clone(), own.clone()), Copies::default());
+            }
             now == Some(*life) && (is_core(cell) || is_linked || self.lacked.contains_key(cell))
         });
         let lacked_before = std::mem::take(&mut self.lacked);

@@ -10,7 +10,7 @@ use itertools::Itertools;
 use super::board::{Board, Facts};
 use super::line::Line;
 use super::unsent::{Hearsay, own_writes};
-use super::{Fleet, Loss, LostDisks, Message, Program, Surroundings};
+use super::{Fleet, Loss, LostDisks, Message, Program, Surroundings, Usage};
 use crate::view::affinity;
 
 /// What one peer has been told on the present link.
@@ -23,6 +23,7 @@ pub(super) struct Told {
     expected: BTreeSet<Actor>,
     relayed: BTreeSet<CellId>,
     versions: BTreeMap<CellId, (Revision, Program)>,
+    usage: Option<Usage>,
     losses: Vec<Loss>,
     lost_disks: Arc<LostDisks>,
 }
@@ -60,6 +61,11 @@ impl Told {
         let writes =
             (!std::mem::replace(&mut self.has_own_writes, true) && !is_to_holder).then(|| own_writes(around))?;
         (writes.stretch_count() > 0).then_some(Message::Own(writes))
+    }
+
+    pub fn usage(&mut self, peer: &CellId, usage: Option<Usage>, around: &Surroundings) -> Option<Message> {
+        let is_news = std::mem::replace(&mut self.usage, usage) != usage;
+        (is_news && around.peers[peer].tier == Tier::Core).then_some(Message::Usage(usage))
     }
 
     fn hearsay(&mut self, peer: &CellId, board: &Board, around: &Surroundings) -> Option<Message> {

@@ -9,32 +9,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cellmesh_crdt::{Actor, CellId, Dot, Knowledge, Packed, Span, Spans, Vector};
+use cellmesh_crdt::{Actor, CellId, Dot, Knowledge, Span, Spans, Vector};
 use cellmesh_map::{Map, Range, Version};
 use cellmesh_types::collect::CONFLICT_KEPT_MS;
-use serde::{Deserialize, Serialize};
 
 use super::Surroundings;
 use super::table::{Fact, Table};
+pub(crate) use crate::wire::fleet::{Awaited, Hearsay, Run};
 
 /// Far longer than news takes to spread. A cell that tells of these writes later still has a home settle them again.
 const ARRIVED_KEPT: Duration = Duration::from_secs(600);
 
 /// The most runs of one cell that are followed, since a stolen cell could make up any number.
 const RUNS_MAX: usize = 256;
-
-/// The awaited writes of one run of a cell.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Awaited {
-    /// When some were last heard of, or arrived.
-    changed_ms: u64,
-    #[serde(with = "Packed")]
-    saved: Knowledge,
-    #[serde(with = "Packed")]
-    arrived: Knowledge,
-    /// When their disk was found to be gone, or to have gone back.
-    pub lost_ms: Option<u64>,
-}
 
 impl Fact for Awaited {
     fn join(&mut self, other: &Self) {
@@ -69,12 +56,16 @@ pub(super) fn own_writes_lacked(
     around: &Surroundings,
     is_chosen: impl Fn(&Range) -> bool,
 ) -> Knowledge {
-    let (known, is_own) = (&around.known, |dot: &Dot| dot.actor.is_of(peer));
-    let gains = known.gains(theirs).filter(|(_, known, theirs)| theirs.beyond(known).any(|dot| is_own(&dot)));
+    let known = &around.known;
+    let gains = known.gains(theirs).filter(|(_, known, theirs)| theirs.dots_of(peer).any(|dot| !known.has(dot)));
     let gains: Spans = gains.map(|(span, ..)| span).collect();
     let is_shared = |range: &&Range| range.member(peer).is_some() && is_chosen(range);
+    let least_own = |knowledge: &Knowledge, span: &Span| {
+        let own = knowledge.pieces(span).into_iter().map(|(_, vector)| Vector::from_iter(vector.dots_of(peer)));
+        own.reduce(|least, own| least.meet(&own)).unwrap_or_default()
+    };
     let beyond = |span| {
-        let dots = Vector::from_iter(theirs.least(&span).beyond(&known.least(&span)).filter(is_own).take(RUNS_MAX));
+        let dots = Vector::from_iter(least_own(theirs, &span).beyond(&least_own(known, &span)).take(RUNS_MAX));
         (span, dots)
     };
     Vec::from_iter(around.map.ranges_over(&gains).filter(is_shared).map(Range::span).map(beyond)).into()
@@ -83,7 +74,7 @@ pub(super) fn own_writes_lacked(
 /// How far this cell's own runs have come in the ranges that list it.
 pub(super) fn own_writes(around: &Surroundings) -> Knowledge {
     let name = around.own.name();
-    let own = |span| Vector::from_iter(around.known.least(&span).dots().filter(|dot| dot.actor.is_of(name)));
+    let own = |span| Vector::from_iter(around.known.least(&span).dots_of(name));
     Vec::from_iter(around.map.ranges_of(name).map(|(range, _)| (range.span(), own(range.span())))).into()
 }
 
@@ -94,18 +85,6 @@ pub(super) fn backlog_elsewhere(peer: &CellId, theirs: &Knowledge, around: &Surr
     let of_runs = |vector: &Vector| vector.dots().filter(|dot| runs.contains(&dot.actor)).collect();
     let elsewhere = own_writes_lacked(peer, theirs, around, |range| !around.is_home_of(range));
     Vec::from_iter(elsewhere.iter().map(|(span, vector)| (span.clone(), of_runs(vector)))).into()
-}
-
-/// The writes that a field cell passes on the news of, and whether they are lost.
-pub(crate) type Hearsay = Vec<(Run, Knowledge, bool)>;
-
-/// One run of a cell, on one disk.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Run {
-    pub cell: CellId,
-    actor: Actor,
-    /// The version that announced the disk. A cell that is retired and admitted again runs on under a later one.
-    announced: Version,
 }
 
 impl Run {
@@ -223,7 +202,7 @@ impl Unsent {
     /// Notes this cell's own among the writes that damage has taken from its disk.
     pub fn note_dropped(&mut self, dropped: &Knowledge, around: &Surroundings) {
         let (name, spans) = (around.own.name(), dropped.iter().map(|(span, _)| span.clone()).collect());
-        let own = |span| Vector::from_iter(dropped.most(&span).dots().filter(|dot| dot.actor.is_of(name)));
+        let own = |span| Vector::from_iter(dropped.most(&span).dots_of(name));
         let writes = Vec::from_iter(around.map.ranges_over(&spans).map(|range| (range.span(), own(range.span()))));
         let runs = Vec::from_iter(writes.iter().flat_map(|(_, own)| own.dots()).map(|dot| dot.actor));
         self.note_saved(name, around.own.announced, &writes.into(), around.now.unix_ms);

@@ -4,18 +4,9 @@ use std::fmt;
 
 use cellmesh_crdt::CellId;
 use cellmesh_map::Revision;
-use serde::{Deserialize, Serialize};
 
 use super::table::{Fact, Table};
-
-/// A release of the program.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Release {
-    /// Major, minor and patch.
-    pub number: [u16; 3],
-    /// The latest link protocol that it speaks.
-    pub protocol: u8,
-}
+pub use crate::wire::fleet::{Program, Release, Versions};
 
 impl fmt::Display for Release {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -24,35 +15,11 @@ impl fmt::Display for Release {
     }
 }
 
-/// What a cell was last found to run.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Program {
-    /// It has not been heard since releases were first told.
-    #[default]
-    Unknown,
-    /// It has dialed, and was too old to link.
-    Outdated,
-    /// It has said so.
-    Of(Release),
-}
-
 impl Program {
     /// Its release, if that is known.
     pub fn release(self) -> Option<Release> {
         if let Self::Of(release) = self { Some(release) } else { None }
     }
-}
-
-/// Of one cell.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Versions {
-    /// The revision of the settings that it goes by.
-    pub settings: Revision,
-    /// When the latest of its certificates that a core cell has met was issued.
-    pub key: u64,
-    /// A cell may go back to an earlier release, so this is the one with the higher count.
-    pub program: Program,
-    program_count: u64,
 }
 
 impl Fact for Versions {

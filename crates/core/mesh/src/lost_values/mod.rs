@@ -13,12 +13,12 @@ use cellmesh_crdt::{Blob, CellId, Position, Tier, probe};
 use cellmesh_map::{Map, Stretch, Version};
 use cellmesh_replica::{Kept, LostChanges, LostCursor, LostValue, Lsn, Refusal};
 use itertools::Itertools;
-use serde::{Deserialize, Serialize};
 
 use self::giving_up::GivingUp;
 use crate::fleet::Roster;
 use crate::local::Local;
 use crate::message;
+pub(crate) use crate::wire::lost_values::{Answer, Message};
 
 /// A question names no more values than this. Each may cost its answerer a read of the disk.
 const ASKED_MAX: usize = 64;
@@ -29,28 +29,6 @@ const CORE_ANSWER_BYTES_MAX: usize = 1 << 20;
 const FIELD_ANSWER_BYTES_MAX: usize = 32 << 10;
 /// No cell takes a larger value.
 const PAYLOAD_BYTES_MAX: usize = 512 << 20;
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Message {
-    /// Send me these payloads. I have this many bytes of the first.
-    Ask(Vec<LostValue>, usize),
-    /// To the first of those, at least.
-    Answers(Vec<Answer>),
-    /// I have got back some payload since I told you that I had lost one too.
-    Restored,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Answer {
-    /// The payload's last bytes.
-    End(Blob),
-    /// Its next bytes. No other answer follows.
-    Piece(Blob),
-    /// I have lost it too, or it has been replaced.
-    Lacking,
-    /// I cannot tell yet, as when its write has not come.
-    NotYet,
-}
 
 #[derive(Default)]
 pub(crate) struct LostValues {

@@ -7,7 +7,8 @@ use std::iter::successors;
 /// How many other homes each syncs with at most, while all is well and none is joining or leaving.
 const PARTNERS_MAX: usize = 4;
 
-/// The active homes form a tree below the first. The others come after them, and hang on the first.
+/// The active homes form a tree below the first. The others come after them, and hang on the first. Where the homes are many, so
+/// can the others be, and they take the active ones in turn from the last.
 #[derive(Clone, Copy)]
 pub(crate) struct HomeTree {
     pub active_count: usize,
@@ -17,6 +18,9 @@ impl HomeTree {
     fn parent(self, place: usize) -> Option<usize> {
         match place {
             0 => None,
+            _ if place >= self.active_count && self.active_count > PARTNERS_MAX => {
+                Some(self.active_count - 1 - (place - self.active_count) % (self.active_count - 1))
+            }
             _ if place <= PARTNERS_MAX || place >= self.active_count => Some(0),
             _ => Some((place - PARTNERS_MAX - 1) / (PARTNERS_MAX - 1) + 1),
         }
@@ -41,5 +45,21 @@ impl HomeTree {
         let rank = self.rank(one, other);
         let third = (0..self.active_count.max(one.min(other))).filter(move |hub| ![one, other].contains(hub));
         third.filter(move |hub| self.rank(*hub, one) < rank && self.rank(*hub, other) < rank)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use itertools::Itertools;
+
+    use super::*;
+
+    #[test]
+    fn no_home_of_a_wide_slot_feeds_all_that_join_and_leave() {
+        let (tree, count) = (HomeTree { active_count: 5 }, 17);
+        let direct = (0..count).tuple_combinations().filter(|(one, other)| tree.hubs(*one, *other).next().is_none());
+        let ends = direct.flat_map(<[usize; 2]>::from).counts();
+        assert_eq!((ends.len(), ends.values().sum::<usize>()), (count, 2 * (count - 1)));
+        assert!(ends.values().all(|links| *links <= PARTNERS_MAX), "{ends:?}");
     }
 }

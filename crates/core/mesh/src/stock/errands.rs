@@ -10,16 +10,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Border, CellId, Dot, Key, Position, Span, Vector, probe};
+use cellmesh_crdt::{Blob, Border, CellId, Key, Position, Span, Vector, probe};
 use cellmesh_map::{Map, Member, Range};
 use cellmesh_replica::{Access, Executed};
 use cellmesh_types::stock::{self, Holder, Need, Site, Standing};
-use serde::{Deserialize, Serialize};
 
 use super::site::{heir, holder};
 use super::{Message, send_stock};
 use crate::local::Local;
 use crate::stock::proofs::Prover;
+pub(crate) use crate::wire::stock::Errand;
 
 /// A client's wait for stock.
 #[derive(Clone, Debug)]
@@ -30,18 +30,6 @@ pub struct Shortage {
     pub need: Need,
     /// The uptime at which to give up.
     pub until: Duration,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Errand {
-    id: u64,
-    key: Blob,
-    recipient: Holder,
-    wanted: u64,
-    /// Each cell that it has come to, in order, with that cell's offer. The first is the one that is short.
-    way: Vec<(CellId, u64)>,
-    /// The writes that have handed stock over.
-    grants: Vec<Dot>,
 }
 
 enum Stage {
@@ -175,7 +163,8 @@ impl Shortages {
     pub fn seek(&mut self, map: &Map, mut errand: Errand, local: &mut Local) {
         let (name, standing) = (local.name().clone(), standing(&errand.key, Need::Amount(0), local));
         let is_new = !errand.way.is_empty() && !errand.has_been_at(&name);
-        let may_offer = is_new && !self.comes_first(&errand, local);
+        let is_paused = errand.way.last().is_some_and(|(from, _)| local.is_paused_with(from, &errand.span()));
+        let may_offer = is_new && !is_paused && !self.comes_first(&errand, local);
         errand.way.push((name.clone(), if may_offer { standing.spendable.min(errand.lacking()) } else { 0 }));
         if errand.lacking() == 0 { self.bring_back(errand, local) } else { self.pass_on(map, errand, &standing, local) }
     }
@@ -257,7 +246,8 @@ impl Shortages {
         let stops =
             range.members().iter().filter(|it| !errand.has_been_at(&it.cell) && local.is_trusted(map, &it.cell));
         let stops = stops.filter(|it| amounts.contains_key(&it.cell) || may_lead(it));
-        let stops = stops.filter(|it| !self.stalled.contains(&it.cell));
+        let stops =
+            stops.filter(|it| !self.stalled.contains(&it.cell) && !local.is_paused_with(&it.cell, &errand.span()));
         // Only the cells on the way send the stock on at once, so it should come back over the link that syncs its key.
         let place = Border::before(Position::of(&errand.key));
         let syncs = |it: &Member| !local.is_core() && local.peers[&it.cell].synced.contains(&place);
@@ -279,10 +269,7 @@ impl Shortages {
             errand.grants.extend(grant);
         }
         if !errand.way.is_empty() {
-            let (span, until) = (
-                Border::around_key(Position::of(&errand.key), &errand.key),
-                local.now.uptime + local.config.reach_patience,
-            );
+            let (span, until) = (errand.span(), local.now.uptime + local.config.reach_patience);
             self.urgent.push((span, errand.grants.clone().into(), until));
         }
         match errand.way.last().map(|(cell, _)| cell.clone()) {
@@ -298,6 +285,10 @@ impl Shortages {
 }
 
 impl Errand {
+    fn span(&self) -> cellmesh_crdt::Span {
+        Border::around_key(Position::of(&self.key), &self.key)
+    }
+
     fn has_been_at(&self, cell: &CellId) -> bool {
         self.way.iter().any(|(visited, _)| visited == cell)
     }

@@ -8,31 +8,19 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cellmesh_crdt::{CellId, Vector};
-use cellmesh_map::{Change, Claim, Map, Range};
+use cellmesh_map::{Change, Map, Range};
 use cellmesh_replica::Replica;
-use serde::{Deserialize, Serialize};
 
 pub use self::errands::Shortage;
-use self::errands::{Errand, Shortages, may_run_errand};
+use self::errands::{Shortages, may_run_errand};
 pub use self::proofs::Proofs;
 use self::proofs::{Prover, tell_known};
 use crate::NotebookError;
 use crate::catch_up::CatchUp;
 use crate::local::Local;
-use crate::message::{self, Bundle};
+use crate::message::{self};
 use crate::proposals::{Origin, Proposals};
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Message {
-    /// What do you know of these ranges? You have a map of at least these versions.
-    Ask(Vec<Claim>),
-    /// The answer.
-    Known(Bundle<Claim>),
-    /// Say what you could spare, and pass this on.
-    Seek(Errand),
-    /// Hand over what you offered, and pass this back.
-    Bring(Errand),
-}
+pub(crate) use crate::wire::stock::Message;
 
 pub(crate) struct Stock {
     prover: Prover,

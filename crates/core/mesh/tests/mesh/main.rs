@@ -2,10 +2,12 @@
 
 #![cfg(test)]
 
+mod calls;
 mod clocks;
 mod comebacks;
 mod disks;
 mod expiry;
+mod gossip;
 mod lost_values;
 mod made_apart;
 mod moves;

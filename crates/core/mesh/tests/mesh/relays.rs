@@ -60,6 +60,39 @@ fn none_of_many_homes_relays_for_all_the_others_and_the_loss_of_any_parts_none()
 }
 
 #[test]
+fn ten_homes_that_are_all_short_of_time_do_not_come_to_sync_each_with_each() {
+    const TURN: Duration = Duration::from_millis(500);
+    let names = Vec::from_iter((0..10).map(|number| format!("c{number}")));
+    let mut world = World::new(names.len(), names.len(), &[]);
+    world.settle();
+    for turn in 0..30 {
+        for pair in (0..names.len()).permutations(2).filter(|pair| (turn + pair[1]) % 6 == 0) {
+            let until = world.now + TURN * 6 - TURN / 5;
+            world.hold_back(pair[0], pair[1], &[SimLane::SyncBulk], until);
+        }
+        assert!(names.iter().all(|name| world.write(name, KEY)));
+        world.run_for(TURN);
+        assert!(link_count(&world) < 2 * names.len(), "{} links", link_count(&world));
+    }
+    world.run_until(|world| link_count(world) == names.len() - 1);
+}
+
+#[test]
+fn nine_homes_go_round_a_tenth_that_is_congested() {
+    let mut world = World::new(10, 10, &[]);
+    world.settle();
+    world.run_for(A_WHILE);
+    let homes = world.homes(KEY);
+    let (slow, until) = (world.index(&homes[0]), world.now + A_WHILE);
+    for home in &homes[1..] {
+        let home = world.index(home);
+        world.hold_back(home, slow, &[SimLane::SyncBulk], until);
+    }
+    let took = exchange(&mut world, &Vec::from_iter(homes[1..].iter().map(String::as_str)));
+    assert!(took < Duration::from_secs(4), "{took:?}");
+}
+
+#[test]
 fn a_home_whose_disk_is_full_failed_or_stalled_holds_up_no_other_replica() {
     for (bad, fault) in ["c0", "c1", "c2"].into_iter().cartesian_product([Fault::Full, Fault::FailingSync, Fault::None])
     {
@@ -248,7 +281,7 @@ fn a_home_that_is_cut_off_from_the_voters_syncs_what_a_field_cell_has_come_to_ho
 }
 
 #[test]
-fn it_takes_no_map_from_that_cell_under_which_it_or_a_home_beside_it_would_stop_serving() {
+fn a_cut_off_home_takes_no_ships_map_under_which_it_or_a_home_beside_it_would_stop_serving() {
     for cut_off in [&["c0"][..], &["c4"], &["c0", "c4"], &["c4", "c0"]] {
         let mut world = World::new(5, 3, &[field("ship", &["*"])]);
         let others = ["c0", "c1", "c2", "c3", "c4"].into_iter().filter(|cell| !cut_off.contains(cell)).collect_vec();

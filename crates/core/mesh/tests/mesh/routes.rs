@@ -44,6 +44,28 @@ fn a_field_cell_fails_over_and_goes_back_when_it_has_no_backlog() {
 }
 
 #[test]
+fn a_returning_field_cell_waits_a_moment_for_the_home_that_it_prefers() {
+    for answers in [true, false] {
+        let mut world = World::new(3, 3, &[field("ship", &["{east}"])]);
+        world.run_for(A_WHILE);
+        let preferred = world.partners("ship", KEY)[0].to_owned();
+        world.dark.insert("ship".into());
+        world.cut.insert(("ship".into(), preferred.as_str().into()));
+        world.run_for(A_WHILE);
+        world.dark.clear();
+        world.run_until(|world| !world.cells[world.index("ship")].ends.is_empty());
+        let stagger = cellmesh_mesh::Config::default().dial_stagger;
+        world.run_for(stagger / 10);
+        if answers {
+            world.cut.clear();
+        }
+        let took = world.run_until(|world| !world.partners("ship", KEY).is_empty());
+        assert_eq!(world.partners("ship", KEY) == [&preferred], answers, "after {took:?}");
+        assert!(took <= stagger, "it waited for {took:?}");
+    }
+}
+
+#[test]
 fn a_field_cell_with_a_backlog_leaves_a_home_that_is_being_drained() {
     for reaches_others in [true, false] {
         let mut world = World::new(4, 3, &[field("ship", &["{east}"])]);

@@ -320,7 +320,7 @@ fn two_homes_that_are_short_at_once_do_not_swap_their_stock() {
 }
 
 #[test]
-fn nor_do_they_if_a_third_has_enough_for_both() {
+fn two_short_homes_swap_no_stock_if_a_third_has_enough_for_both() {
     for third in [20, 40, 50, 70] {
         let mut world = World::new(3, 3, &[]);
         for (home, amount) in [("c0", 50), ("c1", 50), ("c2", third)] {
@@ -335,7 +335,7 @@ fn nor_do_they_if_a_third_has_enough_for_both() {
 }
 
 #[test]
-fn nor_do_two_ships_that_reach_each_other_only_through_a_home() {
+fn two_short_ships_swap_no_stock_through_a_home() {
     let mut world = World::new(1, 1, &[field("barge", &["{east}"]), field("ship", &["{east}"])]);
     ["barge", "ship"].into_iter().for_each(|ship| _ = world.run(ship, "STOCK.ADD K 50"));
     world.heal();

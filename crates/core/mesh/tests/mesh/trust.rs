@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cellmesh_crdt::{Actor, Closing, Dot, Frame, Key, Now, Position, RING, Tier, Unit, Vector};
-use cellmesh_map::{CellSpec, Change, Stretch};
+use cellmesh_map::{CellSpec, Change, Limit, Settings, Stretch};
 use cellmesh_mesh::{Proof, RoundsConfig};
 use cellmesh_replica::memory::MemoryDisk;
-use cellmesh_replica::{Access, Note, Notes, Source};
+use cellmesh_replica::{Access, Note, Notes, Source, VoucherChecker};
 use cellmesh_sim::TaskKind;
 use cellmesh_types::Command;
 use itertools::Itertools;
@@ -447,25 +447,83 @@ fn collection_goes_on_whatever_round_a_thief_has_named() {
     }
 }
 
-/// A known bug: see `journal/bugs/guards-8-floods-on-two-lanes.md`.
+fn set_quota(world: &mut World, cell: &str, entries: i64) {
+    let (seen, mut edits) = (world.map.settings(), Settings::default());
+    edits.set_limit(&cell.into(), Limit::Knowledge, Some(entries), seen.next_revision(0));
+    world.propose("c0", Change::EditSettings { seen, edits }).unwrap();
+    world.settle();
+}
+
 #[test]
-#[should_panic(expected = "the home keeps every made-up actor")]
 fn a_thief_cannot_pile_up_knowledge_at_a_home() {
-    const ACTORS: usize = 20_000;
+    let of_no_cell = |number: u64| Actor(1 << 32 | number);
+    let of_thief = |number: u64| Actor::of_cell(&"thief".into(), number);
+    for (quota, count, actor) in [(Some(2_000), 20_000, of_no_cell as fn(_) -> _), (None, 140_000, of_thief)] {
+        let mut world = World::new(1, 1, &[field("thief", &["{east}"]), field("ship", &["{east}"])]);
+        quota.inspect(|quota| set_quota(&mut world, "thief", *quota));
+        claim(&mut world, (0..count).map(|it| Dot { actor: actor(it), sequence: 1 }).collect());
+        let known = world.cell("c0").replica.published().knowledge.most(&RING);
+        assert!(known.dots().count() < 100, "the home keeps the made-up actors");
+        assert!(world.write("ship", KEY));
+        world.run_for(A_WHILE);
+        assert!(has_key(&mut world, "c0"), "the thief has stopped another ship");
+    }
+}
+
+#[test]
+fn the_default_quota_bounds_actors_of_no_cell_too() {
     let mut world = World::new(1, 1, &[field("thief", &["{east}"])]);
-    claim(&mut world, (0..ACTORS as u64).map(|it| Dot { actor: Actor(1 << 32 | it), sequence: 1 }).collect());
-    let known = world.cell("c0").replica.published().knowledge.most(&RING);
-    assert!(known.dots().count() < ACTORS, "the home keeps every made-up actor");
+    let upto = (0..1_100_000).map(|number| Dot { actor: Actor(1 << 32 | number), sequence: 1 }).collect();
+    let frame = Frame::rise(RING.clone(), Vector::default(), upto);
+    assert!(!VoucherChecker::new("thief".into(), Tier::Field).allows((&frame).into(), &world.cell("c0").replica));
+    assert!(world.cell("c0").replica.has_put_off(&"thief".into()));
+}
+
+#[test]
+fn a_thief_cannot_cut_up_a_homes_knowledge_a_little_at_a_time() {
+    let mut world = World::new(1, 1, &[field("thief", &["{east}"])]);
+    set_quota(&mut world, "thief", 100);
+    let (start, actor) = ("{east}".parse::<Stretch>().unwrap().start.0, Actor::of_cell(&"thief".into(), 1));
+    for sequence in 1..=600 {
+        let span = Stretch { start: Position(start + sequence), end: Position(start + sequence) }.span();
+        let frame = Frame::rise(span, Vector::default(), Vector::from_iter([Dot { actor, sequence }]));
+        let now = world.clock("thief");
+        world.cell("thief").replica.accept(&frame, Source(1), now).unwrap();
+        if sequence % 60 == 0 {
+            world.run_for(A_WHILE);
+            world.restart("c0");
+        }
+    }
+    let stretches = world.cell("c0").replica.published().knowledge.stretch_count();
+    assert!((60..200).contains(&stretches), "the home keeps {stretches} stretches");
+}
+
+#[test]
+fn a_ship_beyond_its_quota_of_knowledge_shows_in_the_fleet_and_hands_over_once_that_is_raised() {
+    let mut world = World::new(1, 1, &[field("ship", &["{east}"])]);
+    set_quota(&mut world, "ship", 100);
+    return_after_runs(&mut world, 500);
+    let state =
+        |world: &mut World| (has_key(world, "c0"), world.cell("c0").mesh().fleet().cells[&"ship".into()].is_put_off);
+    assert_eq!(state(&mut world), (false, true));
+    set_quota(&mut world, "ship", 1_000);
+    world.run_for(A_WHILE);
+    assert_eq!(state(&mut world), (true, false));
 }
 
 /// A home cannot tell its frames from those of the thief above.
 #[test]
 fn a_ship_that_has_had_very_many_runs_in_the_dark_hands_over() {
     let mut world = World::new(1, 1, &[field("ship", &["{east}"])]);
+    return_after_runs(&mut world, 20_000);
+    assert!(has_key(&mut world, "c0"));
+}
+
+fn return_after_runs(world: &mut World, runs: u64) {
     world.dark.insert("ship".into());
     world.tick();
     let replica = world.cell("ship").replica.clone();
-    for run in 0..20_000 {
+    for run in 0..runs {
         replica.renew_actor(replica.actor().successor(run));
         let write = |keys: &mut [&mut dyn Key], _: &mut Notes| keys[0].put(b"unit", &[0], 0, "ship".into());
         replica.execute(&[KEY.as_bytes()], Access::Write, Now::default(), write).unwrap();
@@ -474,7 +532,6 @@ fn a_ship_that_has_had_very_many_runs_in_the_dark_hands_over() {
     world.restart("ship");
     world.dark.clear();
     world.run_for(A_WHILE);
-    assert!(has_key(&mut world, "c0"));
 }
 
 #[test]

@@ -5,10 +5,10 @@ use std::task::Waker;
 use std::time::Duration;
 
 use cellmesh_ahead::{Mode, Read};
-use cellmesh_crdt::{Actor, Blob, Dot, Knowledge, Span, Tier, Vector, planted};
+use cellmesh_crdt::{Actor, Blob, Dot, Frame, Knowledge, Span, Tier, Vector, planted};
 use cellmesh_map::{CellSpec, Change, Stretch};
 use cellmesh_replica::memory::{Fault, MemoryDisk};
-use cellmesh_replica::{Claim, Note, Voucher, VoucherGiver};
+use cellmesh_replica::{Claim, Note, Source, Voucher, VoucherGiver};
 use cellmesh_sim::{SimKeys, TaskKind};
 
 use crate::trust::{A_WHILE, KEY, change, claim, claim_future_writes, content, put};
@@ -329,4 +329,26 @@ fn a_cell_keeps_few_vouchers_however_many_it_was_sent() {
         }
     }
     assert!((1..=4).contains(&notes(&mut world, "truck").len()), "{:?}", vouchers(&mut world, "truck"));
+}
+
+#[test]
+fn ended_actors_are_vouched_for_once_and_still_reach_a_neighbour() {
+    let east = ["{east}"];
+    let mut world = World::new(1, 1, &[field("ship", &east), beside("truck", "ship", &east)]);
+    darken(&mut world, &["truck"]);
+    let ended =
+        Vector::from_iter((1..=2_000).map(|run| Dot { actor: Actor::of_cell(&"gone".into(), run), sequence: 9 }));
+    let (frame, now) = (Frame::rise(span("{east}"), Vector::default(), ended.clone()), world.clock("c0"));
+    world.cell("c0").replica.accept(&frame, Source(1), now).unwrap();
+    for _ in 0..5 {
+        put(&mut world, "c0", KEY, "new");
+        world.run_for(Duration::from_secs(2));
+    }
+    let mut lengths = Vec::from_iter(vouchers(&mut world, "ship").iter().map(|it| it.writes.most(&frame.span).len()));
+    lengths.sort_unstable();
+    assert!(matches!(lengths[..], [1..5, 2_000..2_005]), "{lengths:?}");
+
+    darken(&mut world, &["ship", "truck"]);
+    assert_eq!(content(&mut world, "truck", KEY), ["new by c0"]);
+    assert!(world.cell("truck").replica.published().knowledge.covers(&frame.span, &ended));
 }

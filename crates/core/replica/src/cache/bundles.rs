@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use cellmesh_crdt::{Position, Version};
 use parking_lot::RwLock;
@@ -21,10 +21,15 @@ use crate::{Lsn, Positions, StorageError};
 const LAYERS_MAX: usize = 16;
 /// What a write-back takes for each row, for its mark and to sort it.
 const WRITE_BACK_BYTES_PER_ROW: usize = 128;
+const KEYS_PER_SIEVE_WORD: usize = 4;
+/// Bundled rows do not change again, so a longer epoch than one with this much of them would only need larger buffers.
+const DUE_BYTES: usize = 16 << 20;
 
 pub(crate) struct Bundle {
     /// Those of its first and its last key.
     positions: Positions,
+    /// One bit for each key, by its position. Where bundles overlap, it spares most searches.
+    sieve: Box<[u64]>,
     /// Head rows, in order.
     rows: Arc<Changes>,
     /// The changes to their large payloads.
@@ -34,16 +39,25 @@ pub(crate) struct Bundle {
     epoch: Epoch,
 }
 
+/// A position's word and bit in a sieve of so many words, which is a power of two. Its low bits are a hash of the key.
+fn in_sieve(position: Position, words: usize) -> (usize, u64) {
+    ((position.0 / 64) as usize & (words - 1), 1 << (position.0 % 64))
+}
+
 impl Bundle {
     /// The rows must be those of small keys, in order.
     pub fn new(positions: Positions, mut rows: Changes, payloads: Vec<PayloadChange>) -> Self {
         rows.shrink_to_fit();
-        Self { positions, rows: Arc::new(rows), payloads, lsn: Lsn::default(), epoch: 0 }
+        let words = (rows.len() / KEYS_PER_SIEVE_WORD).next_power_of_two();
+        let mut sieve = vec![0; words].into_boxed_slice();
+        let keys = rows.iter().filter_map(|row| row_key::glance(row.key));
+        keys.map(|(position, _)| in_sieve(position, words)).for_each(|(word, bit)| sieve[word] |= bit);
+        Self { positions, sieve, rows: Arc::new(rows), payloads, lsn: Lsn::default(), epoch: 0 }
     }
 
     pub fn memory_bytes(&self) -> usize {
         let payloads = self.payloads.iter().map(|(row, it)| row.len() + it.as_ref().map_or(0, |it| it.payload.len()));
-        self.rows.memory_bytes() + size_of_val(&self.payloads[..]) + payloads.sum::<usize>()
+        size_of_val(&*self.sieve) + self.rows.memory_bytes() + size_of_val(&self.payloads[..]) + payloads.sum::<usize>()
     }
 
     /// What it adds to the store's next batch.
@@ -57,7 +71,10 @@ impl Bundle {
     }
 
     pub fn has(&self, position: Position, key: &[u8]) -> bool {
-        self.positions.contains(&position) && self.rows.find_in_order(&row_key::head(position, key)).is_some()
+        let (word, bit) = in_sieve(position, self.sieve.len());
+        self.sieve[word] & bit != 0
+            && self.positions.contains(&position)
+            && self.rows.find_in_order(&row_key::head(position, key)).is_some()
     }
 
     /// The value of one of its head rows, unless it deletes that.
@@ -79,7 +96,7 @@ impl Bundle {
         let mut rows = Changes::default();
         self.rows.iter().filter(|row| stays(row.key)).for_each(|row| rows.set(Table::Items, row.key, row.value));
         let payloads = self.payloads.iter().filter(|(row, _)| stays(row)).cloned().collect();
-        Self { positions: self.positions.clone(), rows: Arc::new(rows), payloads, ..*self }
+        Self { positions: self.positions.clone(), sieve: self.sieve.clone(), rows: Arc::new(rows), payloads, ..*self }
     }
 }
 
@@ -93,6 +110,8 @@ fn meeting<'a>(layer: &'a Layer, positions: &'a Positions) -> impl Iterator<Item
 #[derive(Default)]
 pub(crate) struct Bundles {
     has_any: AtomicBool,
+    /// About what those of this epoch add to its batch.
+    dirtied_bytes: AtomicUsize,
     /// No other lock is taken under this one.
     layers: RwLock<Vec<Layer>>,
 }
@@ -109,7 +128,8 @@ impl Bundles {
     /// The one that has this key.
     #[inline]
     pub fn find(&self, position: Position, key: &[u8]) -> Option<Arc<Bundle>> {
-        self.over(&(position..=position)).into_iter().find(|bundle| bundle.has(position, key))
+        let (layers, only) = (self.has_any.load(Ordering::Acquire).then(|| self.layers.read())?, position..=position);
+        layers.iter().flat_map(|layer| meeting(layer, &only)).find(|bundle| bundle.has(position, key)).cloned()
     }
 
     /// Whether one more may lie over the range.
@@ -120,6 +140,7 @@ impl Bundles {
 
     /// Its keys must be locked.
     pub fn add(&self, bundle: Bundle, lsn: Lsn, epoch: Epoch) {
+        self.dirtied_bytes.fetch_add(bundle.dirtied_bytes(), Ordering::Relaxed);
         let mut layers = self.layers.write();
         let free = layers.iter().position(|layer| meeting(layer, &bundle.positions).next().is_none());
         let layer = if let Some(free) = free { &mut layers[free] } else { layers.push_mut(Layer::new()) };
@@ -127,8 +148,17 @@ impl Bundles {
         self.has_any.store(true, Ordering::Release);
     }
 
+    /// Whether they are many, and most of an epoch that has so much in all. Clients' keys gain from long epochs.
+    ///
+    /// It says so once.
+    pub fn take_due(&self, dirty_bytes: usize) -> bool {
+        let restart = |bytes| (bytes >= DUE_BYTES.max(dirty_bytes / 4 * 3)).then_some(0);
+        self.dirtied_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, restart).is_ok()
+    }
+
     /// The changes of an epoch that has ended. Those of cached keys come after them.
     pub fn batch_of(&self, epoch: Epoch) -> Batch {
+        self.dirtied_bytes.store(0, Ordering::Relaxed);
         let mut batch = Batch::default();
         for bundle in self.layers.read().iter().flat_map(Layer::values).filter(|bundle| bundle.epoch == epoch) {
             batch.add_shared(bundle.rows.clone(), &bundle.payloads);

@@ -242,6 +242,7 @@ impl Entry {
             Body::Split(overlay) => overlay.memory_bytes(),
         };
         size_of::<Self>()
+            + size_of::<Position>()
             + ALLOCATION_BYTES
             + self.key.len()
             + units

@@ -336,7 +336,15 @@ impl Cache {
         self.bundles.add(bundle, lsn, epoch);
     }
 
-    /// Forgets every key in the range, changed or not. These must be all the shards.
+    /// Does the long part of forgetting a range, which is a walk over the whole cache, with one shard locked at a time.
+    pub fn sift(&self, positions: &Positions) {
+        for shard in &self.shards {
+            // They are freed once the shard is unlocked.
+            let _evicted = shard.lock().sift(self, positions);
+        }
+    }
+
+    /// Forgets every key in a range that has just been [sifted](Self::sift), changed or not. These must be all the shards.
     pub fn forget(&self, shards: &mut [MutexGuard<Shard>], positions: &Positions) {
         self.stowage.note_drop(shards[0].ledger.epoch);
         self.adjust_bytes(self.bundles.forget(positions, shards[0].ledger.epoch), 0);
@@ -371,9 +379,9 @@ impl Cache {
 }
 
 #[inline]
-fn spin_for(shard: &Mutex<Shard>, tries: usize) -> Option<MutexGuard<'_, Shard>> {
+pub(crate) fn spin_for<T>(mutex: &Mutex<T>, tries: usize) -> Option<MutexGuard<'_, T>> {
     (0..tries).find_map(|_| {
-        shard.try_lock().or_else(|| {
+        mutex.try_lock().or_else(|| {
             std::hint::spin_loop();
             None
         })

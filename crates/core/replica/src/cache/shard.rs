@@ -1,6 +1,7 @@
 //! The cached keys under one lock.
 
 use std::mem::{replace, take};
+use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
 use cellmesh_crdt::{Blob, Now, Position, probe};
@@ -118,8 +119,42 @@ pub(crate) struct StoredHead {
     pub row: Option<Blob>,
 }
 
+/// An entry in the table. Its position is there too, so that a walk over the table reads no entry's memory.
+pub(super) struct Listed {
+    position: Position,
+    entry: Box<Entry>,
+}
+
+impl Deref for Listed {
+    type Target = Entry;
+
+    fn deref(&self) -> &Entry {
+        &self.entry
+    }
+}
+
+impl DerefMut for Listed {
+    fn deref_mut(&mut self) -> &mut Entry {
+        &mut self.entry
+    }
+}
+
+/// The ranges that are about to be forgotten, each with the only positions where it may have entries.
+#[derive(Default)]
+struct Sifted(Vec<(Positions, Vec<Position>)>);
+
+impl Sifted {
+    /// Every entry must pass this on its way into the table.
+    fn list(&mut self, entry: Box<Entry>) -> Listed {
+        let position = entry.position;
+        self.0.iter_mut().filter(|(range, _)| range.contains(&position)).for_each(|(_, left)| left.push(position));
+        Listed { position, entry }
+    }
+}
+
 pub(crate) struct Shard {
-    entries: HashTable<Box<Entry>>,
+    entries: HashTable<Listed>,
+    sifted: Sifted,
     pub ledger: Ledger,
     hand: usize,
 }
@@ -148,7 +183,7 @@ impl Shard {
             batch,
             orders,
         };
-        Self { entries: HashTable::new(), ledger, hand: 0 }
+        Self { entries: HashTable::new(), sifted: Sifted::default(), ledger, hand: 0 }
     }
 
     pub fn hot_keys(&self, second: u32) -> Vec<(Blob, u32)> {
@@ -172,7 +207,7 @@ impl Shard {
     /// Moves the keys at a position to a later shard, so that a walk over the shards in order cannot miss them.
     pub fn hand_over(&mut self, position: Position, to: &mut Self) {
         while let Ok(found) = self.entries.find_entry(hash(position), |entry| entry.position == position) {
-            let entry = found.remove().0;
+            let entry = to.sifted.list(found.remove().0.entry);
             self.ledger.bytes -= entry.usage.charged_bytes;
             to.ledger.bytes += entry.usage.charged_bytes;
             to.entries.insert_unique(hash(position), entry, |entry| hash(entry.position));
@@ -202,8 +237,8 @@ impl Shard {
         key: &[u8],
         head: Option<StoredHead>,
     ) -> Result<(&mut Entry, &mut Ledger), StorageError> {
-        let is_it = |entry: &Entry| entry.position == position && *entry.key == *key;
-        let entry = match self.entries.entry(hash(position), |entry| is_it(entry), |entry| hash(entry.position)) {
+        let is_it = |entry: &Listed| entry.position == position && *entry.key == *key;
+        let entry = match self.entries.entry(hash(position), is_it, |entry| hash(entry.position)) {
             hash_table::Entry::Occupied(occupied) => {
                 let entry = occupied.into_mut();
                 self.ledger.write_if_cut(entry, &cache.backing);
@@ -219,7 +254,7 @@ impl Shard {
                     (_, Some(head)) => head.row.iter().try_for_each(|row| entry.take_head(&cache.backing, row))?,
                     _ => entry.load_raw(&cache.backing)?,
                 }
-                vacant.insert(entry).into_mut()
+                vacant.insert(self.sifted.list(entry)).into_mut()
             }
         };
         if entry.is_split() {
@@ -239,7 +274,7 @@ impl Shard {
     pub fn take(&mut self, cache: &Cache, position: Position, key: &[u8]) -> Result<Box<Entry>, StorageError> {
         let opened = std::ptr::from_ref(self.open(cache, position, key, None)?.0);
         let found = self.entries.find_entry(hash(position), |entry| std::ptr::eq(&**entry, opened));
-        Ok(found.ok().expect("the key was just opened").remove().0)
+        Ok(found.ok().expect("the key was just opened").remove().0.entry)
     }
 
     /// Notes the place of a change that was made to an open key.
@@ -250,7 +285,7 @@ impl Shard {
 
     pub fn put_back(&mut self, mut entry: Box<Entry>) {
         self.ledger.account(&mut entry);
-        self.entries.insert_unique(hash(entry.position), entry, |entry| hash(entry.position));
+        self.entries.insert_unique(hash(entry.position), self.sifted.list(entry), |entry| hash(entry.position));
     }
 
     /// Brings the cache's total up to date, once this shard's share of it is noticeably off. Returns the rise.
@@ -284,11 +319,29 @@ impl Shard {
         self.report(cache);
     }
 
-    /// Forgets every key in the range, changed or not.
+    /// Takes out the range's keys that the store has, and keeps track of its others until they are [forgotten](Self::forget).
+    pub(super) fn sift(&mut self, cache: &Cache, positions: &Positions) -> Vec<Listed> {
+        let (stored, mut left) = (cache.stored_epoch(), Vec::new());
+        let mut may_go = |entry: &Listed| {
+            left.extend((entry.changed_in > stored).then_some(entry.position));
+            entry.changed_in <= stored
+        };
+        let gone = Vec::from_iter(self.entries.extract_if(|it| positions.contains(&it.position) && may_go(it)));
+        self.ledger.bytes -= gone.iter().map(|entry| entry.usage.charged_bytes).sum::<usize>();
+        self.sifted.0.push((positions.clone(), left));
+        self.report(cache);
+        gone
+    }
+
+    /// Forgets every key in a range that has been sifted, changed or not.
     pub fn forget(&mut self, backing: &Backing, positions: &Positions) {
-        for mut entry in self.entries.extract_if(|entry| positions.contains(&entry.position)) {
-            self.ledger.write_if_cut(&mut entry, backing);
-            self.ledger.bytes -= entry.usage.charged_bytes;
+        let index = self.sifted.0.iter().position(|(range, _)| range == positions).expect("the range was sifted");
+        for position in self.sifted.0.swap_remove(index).1 {
+            while let Ok(found) = self.entries.find_entry(hash(position), |entry| entry.position == position) {
+                let mut entry = found.remove().0;
+                self.ledger.write_if_cut(&mut entry, backing);
+                self.ledger.bytes -= entry.usage.charged_bytes;
+            }
         }
     }
 

@@ -112,6 +112,7 @@ impl Replica {
         self.pass_time(time_ms, now);
         let lsn = self.ingest(Ingestion { files, gain, marks })?;
         // The cell's own upkeep may have found keys absent.
+        self.cache.sift(&positions);
         self.cache.forget(&mut self.cache.lock_all(), &positions);
         Ok(lsn)
     }

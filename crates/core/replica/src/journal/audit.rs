@@ -60,7 +60,7 @@ fn check(snapshot: &Snapshot, next: &mut Border) -> Result<bool, Refusal> {
         ControlFlow::Continue(())
     })?;
     let found = snapshot.stored.journals.written.find(&snapshot.stored, &span, (&Vector::default(), &upto), usize::MAX);
-    let Found { end, marks, floor } = found.map_err(|error| snapshot.health.read_failed(error))?;
+    let Found { end, marks, floor, .. } = found.map_err(|error| snapshot.health.read_failed(error))?;
     span.end = end;
     let mut marked = BTreeMap::<(Position, Actor), Vec<Mark>>::new();
     marks.into_iter().for_each(|mark| marked.entry((mark.position, mark.dot.actor)).or_default().push(mark));

@@ -65,6 +65,8 @@ pub(super) struct Found {
     pub marks: Vec<Mark>,
     /// The part of the floor that the other cell lacks. If there is any, marks are missing.
     pub floor: Vector,
+    /// How much of the journal was decoded for this.
+    pub read_bytes: usize,
 }
 
 impl Journal {
@@ -78,7 +80,12 @@ impl Journal {
     ) -> Result<Found, StorageError> {
         let index = self.leaf_at(&span.start);
         let Some(leaf) = self.leaves.get(index) else {
-            return Ok(Found { end: span.end.clone(), marks: Vec::new(), floor: upto.beyond(base).collect() });
+            return Ok(Found {
+                end: span.end.clone(),
+                marks: Vec::new(),
+                floor: upto.beyond(base).collect(),
+                read_bytes: 0,
+            });
         };
         let mut span = span.start.clone()..span.end.clone().min(self.span_of(index).end);
         let leaf = stored.open_leaves.get(leaf, &*stored.rows)?;
@@ -88,8 +95,9 @@ impl Journal {
         let (first_end, floor) = pieces.next().unwrap_or((span.end.clone(), Vector::default()));
         span.end = pieces.take_while(|(_, next)| *next == floor).last().map_or(first_end, |(end, _)| end);
 
-        let mut marks = Vec::<Mark>::new();
-        for mut sections in leaf.pages(&span, base) {
+        let (mut marks, mut read_bytes) = (Vec::<Mark>::new(), 0);
+        for sections in leaf.pages(&span, base) {
+            let mut sections = sections.inspect(|section| read_bytes += section.0.len());
             let (mut run, mut last_count, wanted) = (0, 0, span.clone());
             let mut visit = |mark: Mark| {
                 run = if marks.last().is_some_and(|last| last.dot.actor == mark.dot.actor) {
@@ -112,7 +120,7 @@ impl Journal {
             };
             sections.try_for_each(|section| section.visit(&wanted, base, &mut visit))?;
         }
-        Ok(Found { end: span.end, marks, floor })
+        Ok(Found { end: span.end, marks, floor, read_bytes })
     }
 
     /// The same, but it ends inside a key only after about `uncut_marks` of that key's marks, or several leaves.

@@ -1,5 +1,6 @@
 //! A few of the changes that a peer lacks, which stand for all of them. They show how large a backlog is.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
@@ -30,6 +31,8 @@ pub struct Sample {
     pub removed: Vec<(Removal, f64)>,
     /// Where the journal has forgotten some, the units that must be compared to find them.
     pub compared: Vec<(StoredUnit, f64)>,
+    /// How much of the journals was decoded.
+    pub journal_bytes: usize,
 }
 
 /// Draws things with chances in proportion to their sizes, in one pass (priority sampling: Duffield, Lund and Thorup, 2007).
@@ -97,10 +100,11 @@ impl Journal {
 impl Replica {
     /// Samples what a cell that knows `theirs` lacks of a snapshot, within the span.
     pub fn sample(&self, snapshot: &Snapshot, span: &Span, theirs: &Knowledge) -> Result<Sample, Refusal> {
-        let journals = &snapshot.stored.journals;
+        let (journals, journal_bytes) = (&snapshot.stored.journals, Cell::new(0));
         let find = |journal: &Journal, Piece { span, base, upto, .. }: &Piece| {
             let found = journal.find(&snapshot.stored, span, (base, upto), usize::MAX);
             let mut found = found.map_err(|error| self.health.read_failed(error))?;
+            journal_bytes.update(|bytes| bytes + found.read_bytes);
             found.marks.sort_by(|left, right| (left.position, &left.name).cmp(&(right.position, &right.name)));
             found.marks.dedup_by(|later, earlier| (later.position, &later.name) == (earlier.position, &earlier.name));
             Ok::<_, Refusal>(found)
@@ -135,6 +139,7 @@ impl Replica {
             written: units.finish().collect(),
             removed: removals.finish().collect(),
             compared: compared.finish().collect(),
+            journal_bytes: journal_bytes.get(),
         };
         for (mark, times) in marks.finish() {
             let Some(place) = overlap(&mark.span(), span) else { continue };

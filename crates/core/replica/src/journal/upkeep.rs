@@ -268,8 +268,17 @@ fn share_out(journal: &Journal, marks: Vec<Mark>) -> Vec<Vec<Mark>> {
         return vec![marks];
     }
     let firsts = (0..journal.leaves.len()).map(|leaf| positions(&journal.span_of(leaf)).0).collect_vec();
-    let mut shares = vec![Vec::new(); firsts.len()];
-    let mut last = 0;
+    let leaf_of = |mark: &Mark, likely: usize| match firsts[likely..] {
+        [first, next, ..] if (first..next).contains(&mark.position) => likely,
+        _ => firsts.partition_point(|first| *first <= mark.position).saturating_sub(1),
+    };
+    // Shares that grew would be copied, into memory that is new to the process.
+    let (mut counts, mut last) = (vec![0; firsts.len()], 0);
+    for mark in marks.iter().filter(|mark| !mark.is_of_unit()) {
+        last = leaf_of(mark, last);
+        counts[last] += 1;
+    }
+    let mut shares = counts.into_iter().map(Vec::with_capacity).collect_vec();
     for mark in marks {
         // A large key's marks come in order, and comparing their names with many borders is most of what they would cost.
         let is_before = |next: &Leaf| !mark.follows(&next.start);
@@ -280,7 +289,7 @@ fn share_out(journal: &Journal, marks: Vec<Mark>) -> Vec<Vec<Mark>> {
             shares[last].push(mark);
             continue;
         }
-        let mut leaf = firsts.partition_point(|first| *first <= mark.position).saturating_sub(1);
+        let mut leaf = leaf_of(&mark, last);
         if firsts[leaf] == mark.position && mark.is_of_unit() {
             leaf = journal.leaves[..=leaf].partition_point(|leaf| mark.follows(&leaf.start)).saturating_sub(1);
         } else if firsts[leaf] == mark.position {

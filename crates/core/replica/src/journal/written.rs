@@ -57,7 +57,7 @@ pub(super) fn marks(batch: &Batch, before: &Before, known: &Knowledge) -> Result
         let ((first, _), span, vector) = stretches.get(stretches.partition_point(|((_, end), ..)| *end <= position))?;
         (*first < position || span.start == Border::before(position)).then_some(vector)
     };
-    let (mut marks, mut sizes, mut unsized_bytes) = (Vec::new(), Sizes::new(), 0);
+    let (mut marks, mut sizes, mut unsized_bytes) = (Vec::with_capacity(batch.row_count()), Sizes::new(), 0);
     let (actors, mut dots) = (before.codec.actors.all(), SmallVec::<[Dot; 8]>::new());
     let mut add = |(row, value): (&[u8], &[u8]), position: Position, member: Option<(&Blob, &[u8], &Vector)>| {
         dots.clear();

@@ -37,8 +37,6 @@ pub(crate) enum Head {
     /// A piece of an accepted frame, with the entries by which it raises the knowledge.
     Merge { span: Span, gain: Vector, removals: Removals },
     /// A rise in knowledge whose rows came in sorted files. The store had both durably before this was logged.
-    ///
-    /// In a shipment it stands for any entry whose keys are left out.
     Ingested { span: Span, gain: Vector },
 }
 
@@ -101,13 +99,6 @@ impl<'a> Entry<'a> {
 
     pub fn has_keys(&self) -> bool {
         !self.keys.is_empty()
-    }
-
-    /// Whether it is a write that can be shipped. Notes and transactions need messages of their own, and a large value would hold up a link.
-    pub fn is_plain_write(&self) -> bool {
-        const BYTES_MAX: usize = 128 << 10;
-        matches!(&self.head, Head::Write { ranges, notes, .. } if ranges.len() == 1 && notes.is_empty())
-            && (1..=BYTES_MAX).contains(&self.keys.len())
     }
 
     /// The position of the one key that it has, whose items are not decoded.

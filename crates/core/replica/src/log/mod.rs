@@ -9,7 +9,6 @@ mod lanes;
 pub(crate) mod recap;
 pub(crate) mod sectors;
 pub(crate) mod segments;
-pub(crate) mod shipping;
 pub(crate) mod tail;
 
 use std::sync::Arc;
@@ -27,7 +26,6 @@ use self::headroom::Headroom;
 use self::inlets::Inlets;
 use self::recap::Recap;
 use self::segments::Segments;
-use self::shipping::Shipping;
 use self::tail::{Commit, Tail};
 use crate::health::Health;
 use crate::latest::Saved;
@@ -42,7 +40,6 @@ pub(crate) struct Log {
     pub tail: CachePadded<Mutex<Tail>>,
     writer: Mutex<LogWriter>,
     pub segments: Segments,
-    shipping: Mutex<Shipping>,
     synced: AtomicU64,
     /// The place of the first pending entry, if all are merges and no commit has been asked for. Otherwise the last there is.
     riders_from: AtomicU64,
@@ -55,23 +52,10 @@ pub(crate) struct Log {
 impl Log {
     /// A log that this actor goes on with after the store's place.
     pub fn new(config: Config, health: Arc<Health>, segments: Segments, actor: Actor, stored: Lsn) -> Self {
-        let (inlets, writer, shipping, synced_commits, headroom) = Default::default();
+        let (inlets, writer, synced_commits, headroom) = Default::default();
         let (tail, synced) = (Mutex::new(Tail::new(actor, stored)).into(), stored.0.into());
         let (riders_from, saved) = (u64::MAX.into(), Mutex::default());
-        Self {
-            config,
-            health,
-            inlets,
-            tail,
-            writer,
-            segments,
-            shipping,
-            synced,
-            riders_from,
-            saved,
-            synced_commits,
-            headroom,
-        }
+        Self { config, health, inlets, tail, writer, segments, synced, riders_from, saved, synced_commits, headroom }
     }
 
     /// Goes on after the entries that were recovered, of which the last are in this recap.

@@ -12,7 +12,7 @@ use super::entry::{Head, PREFIX_BYTES};
 use super::inlets::{Held, Place, Taken};
 use super::{Log, Lsn};
 use crate::health::Health;
-use crate::{Course, Event, Origin, Positions};
+use crate::{Event, Origin, Positions, Replica};
 
 /// A buffer above this size is freed after use instead of being filled again.
 const REUSED_BUFFER_BYTES_MAX: usize = 2 << 20;
@@ -24,7 +24,6 @@ const RIDING_BYTES_MAX: usize = 256 << 10;
 pub(crate) struct Merged {
     pub origin: Origin,
     pub keys: Vec<KeyDelta>,
-    pub course: Course,
 }
 
 /// A block with what history needs of its merge entries, in their order.
@@ -82,6 +81,8 @@ pub(crate) struct Tail {
     /// How much changed before the last cut and is not in the store yet.
     pub cut_bytes: usize,
     pub unpublished_bytes: usize,
+    /// The place of the last merge of a backlog's keys.
+    pub backlog_merged_at: Lsn,
     written: Written,
     /// How much they have added since the disk fell behind.
     spell_bytes: usize,
@@ -108,6 +109,7 @@ impl Tail {
             dirty_bytes: 0,
             cut_bytes: 0,
             unpublished_bytes: 0,
+            backlog_merged_at: Lsn::default(),
             written: Written::default(),
             spell_bytes: 0,
             buffers: Vec::new(),
@@ -160,6 +162,9 @@ impl Tail {
     }
 
     pub fn keep_merged(&mut self, merged: Merged) {
+        if matches!(merged.origin, Origin::Frame { swept: true, .. }) && !merged.keys.is_empty() {
+            self.backlog_merged_at = Lsn(self.lsn().0 + 1);
+        }
         self.commit.merged.push(merged);
         self.let_next_ride();
     }
@@ -169,12 +174,16 @@ impl Tail {
         self.commit.riders += 1;
     }
 
-    /// Takes back the buffer of a published block, if that is not large beside what may be unpublished.
+    /// Takes back the buffer of a published block, if neither it nor all that are kept are large beside what may be unpublished.
     pub fn recycle(&mut self, block: Block, unpublished_bytes_max: usize) {
         self.unpublished_bytes -= block.content().len();
         let buffer = block.into_buffer();
         let bytes_max = REUSED_BUFFER_BYTES_MAX.min(unpublished_bytes_max / 2);
-        if self.buffers.len() < REUSED_BUFFERS_MAX && buffer.capacity() <= bytes_max {
+        let kept_bytes = self.buffers.iter().map(Vec::capacity).sum::<usize>();
+        if self.buffers.len() < REUSED_BUFFERS_MAX
+            && buffer.capacity() <= bytes_max
+            && kept_bytes <= unpublished_bytes_max / 2
+        {
             self.buffers.push(buffer);
         }
     }
@@ -227,6 +236,13 @@ pub(crate) struct Appended<'a> {
 impl Drop for Appended<'_> {
     fn drop(&mut self) {
         self.due.into_iter().flatten().for_each(|event| self.health.announce(event));
+    }
+}
+
+impl Replica {
+    /// The place in the log of the last merge of a backlog's keys.
+    pub fn backlog_merged_at(&self) -> Lsn {
+        self.log.tail.lock().backlog_merged_at
     }
 }
 

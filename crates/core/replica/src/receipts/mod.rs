@@ -139,10 +139,12 @@ impl Notes<'_> {
             let index = self.replica.receipts.read();
             (index.seconds, !index.is_clock_checked)
         };
-        let mut effects = effects.into_iter().into_group_map_by(|effect| Position::of(&effect.key));
+        let mut by_position = BTreeMap::from_iter(changed.map(|position| (position, Vec::new())));
+        for effect in effects {
+            by_position.entry(Position::of(&effect.key)).and_modify(|effects| effects.push(effect));
+        }
         let mut notes = Vec::new();
-        for position in changed.unique() {
-            let effects = effects.remove(&position).unwrap_or_default();
+        for (position, effects) in by_position {
             if effects.iter().map(Effect::bytes).sum::<usize>() > EFFECT_BYTES_MAX {
                 return Err(Refusal::ReceiptTooLarge(EFFECT_BYTES_MAX));
             }

@@ -123,7 +123,7 @@ impl Use {
     }
 
     pub fn note(self, dots: &[Dot]) -> Note {
-        let mut value = Vec::new();
+        let mut value = Vec::with_capacity(size_of_val(dots));
         dots.iter().for_each(|dot| put(&mut value, dot));
         Note { name: self.note_name(BY_TOKEN), value: Some(value.into()) }
     }
@@ -169,7 +169,7 @@ impl Cursor {
 }
 
 pub(super) fn name_under<const N: usize>(prefix: &[u8], words: [u64; N]) -> Blob {
-    [prefix, words.map(u64::to_be_bytes).as_flattened()].concat().into()
+    Blob::fused(prefix, words.map(u64::to_be_bytes).as_flattened())
 }
 
 /// The words that a name ends with.

@@ -42,8 +42,17 @@ impl ActorTable {
         Self(ArcSwap::from_pointee(Known::new(in_order)))
     }
 
+    pub fn count(&self) -> usize {
+        self.0.load().in_order.len()
+    }
+
     pub fn all(&self) -> Vec<Actor> {
-        self.0.load().in_order.clone()
+        self.after(0)
+    }
+
+    /// All but the first so many, in order of index.
+    pub fn after(&self, count: usize) -> Vec<Actor> {
+        self.0.load().in_order[count..].to_vec()
     }
 
     #[inline]
@@ -58,6 +67,17 @@ impl ActorTable {
     /// The actor's index, which it is given if it has none.
     pub fn index(&self, actor: Actor) -> usize {
         self.index_by(&mut self.now(), actor)
+    }
+
+    /// The same for many that all differ. The table is copied once for all that are new.
+    pub fn indexes(&self, actors: &[Actor]) -> Vec<usize> {
+        self.0.rcu(|known| {
+            let is_new = |actor: &&Actor| known.indexes.binary_search_by_key(*actor, |(actor, _)| *actor).is_err();
+            let new = Vec::from_iter(actors.iter().filter(is_new).copied());
+            if new.is_empty() { known.clone() } else { Arc::new(Known::new([&known.in_order[..], &new].concat())) }
+        });
+        let mut now = self.now();
+        actors.iter().map(|actor| self.index_by(&mut now, *actor)).collect()
     }
 
     /// The same by a table that is at hand, and that is brought up to date if it lacks the actor.

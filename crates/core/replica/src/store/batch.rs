@@ -33,6 +33,10 @@ pub(crate) struct Changes {
 }
 
 impl Changes {
+    pub fn with_capacity(rows: usize, bytes: usize) -> Self {
+        Self { bytes: Vec::with_capacity(bytes), rows: Vec::with_capacity(rows) }
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = Change<'_>> {
         (0..self.len()).map(|index| self.get(index))
     }
@@ -66,6 +70,7 @@ impl Changes {
 
     pub fn shrink_to_fit(&mut self) {
         self.bytes.shrink_to_fit();
+        self.rows.shrink_to_fit();
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -98,6 +103,8 @@ pub struct Batch {
     /// Ranges of row keys to empty.
     pub cleared: Vec<(Table, Range<Vec<u8>>)>,
     own: Changes,
+    /// Each is in order already, and older than all other rows.
+    runs: Vec<Arc<Changes>>,
     appended: Vec<Arc<Changes>>,
     /// Large payloads to write or delete, which are shared with the cache instead of being copied.
     payloads: Vec<PayloadChange>,
@@ -108,6 +115,15 @@ pub struct Batch {
 impl Batch {
     /// The rows to write or delete, in no order. Of two with one key, the later counts.
     pub fn changes(&self) -> impl Iterator<Item = Change<'_>> {
+        self.runs.iter().flat_map(|run| run.iter()).chain(self.unsorted())
+    }
+
+    /// How many rows it writes or deletes, but for large payloads.
+    pub(crate) fn row_count(&self) -> usize {
+        self.runs.iter().chain(&self.appended).map(|rows| rows.len()).sum::<usize>() + self.own.len()
+    }
+
+    fn unsorted(&self) -> impl Iterator<Item = Change<'_>> {
         let rows = self.appended.iter().map(|changes| &**changes).chain([&self.own]).flat_map(Changes::iter);
         rows.chain(self.payloads.iter().map(|(key, it)| Change {
             table: Table::Payloads,
@@ -116,10 +132,11 @@ impl Batch {
         }))
     }
 
-    /// Visits those that count, in the order of their tables and keys.
-    pub fn for_each_in_order(&self, mut visit: impl FnMut(Change)) {
+    /// Visits them in long runs that are in the order of their keys. Of two with one key, the later counts.
+    pub fn for_each_in_runs(&self, mut visit: impl FnMut(Change)) {
+        self.runs.iter().for_each(|run| run.iter().for_each(&mut visit));
         let mut tables = Table::ALL.map(|_| Vec::new());
-        self.changes().for_each(|change| tables[change.table as usize].push(change));
+        self.unsorted().for_each(|change| tables[change.table as usize].push(change));
         for changes in tables {
             // Gathered in a loop of their own, their cache misses overlap.
             let sorted =
@@ -144,9 +161,9 @@ impl Batch {
         self.appended.push_mut(Arc::new(changes)).clone()
     }
 
-    /// The same for rows and payloads that are shared already.
+    /// The same for payloads and sorted rows that are shared already.
     pub(crate) fn add_shared(&mut self, rows: Arc<Changes>, payloads: &[PayloadChange]) {
-        self.appended.push(rows);
+        self.runs.push(rows);
         self.payloads.extend_from_slice(payloads);
     }
 
@@ -183,6 +200,7 @@ impl Batch {
     }
 
     pub(crate) fn append(&mut self, other: Self) {
+        self.runs.extend(other.runs);
         self.garbage.extend(other.garbage);
         self.cleared.extend(other.cleared);
         self.payloads.extend(other.payloads);

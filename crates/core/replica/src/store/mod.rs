@@ -101,6 +101,9 @@ pub trait Store: Rows {
     /// Batches may be written meanwhile, and a crash or a failure may leave some of the files in.
     fn ingest_payloads(&self, files: SortedFiles) -> Result<(), StorageError>;
 
+    /// Whether payloads in this range are not flushed yet. It could take in a file there only after a flush of all tables.
+    fn has_unflushed_payloads(&self, keys: Range<&[u8]>) -> bool;
+
     /// Whether it has so much to compact that more files would hold up batches.
     fn is_behind(&self) -> bool;
 

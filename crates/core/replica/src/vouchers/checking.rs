@@ -2,6 +2,7 @@
 
 use cellmesh_crdt::{CellId, Dot, Knowledge, RING, Tier, Vector, probe};
 
+use super::quota::Scales;
 use super::{Claim, Voucher, is_own};
 use crate::Replica;
 
@@ -10,12 +11,13 @@ pub struct VoucherChecker {
     from: CellId,
     tier: Tier,
     proved: Knowledge,
+    scales: Scales,
 }
 
 impl VoucherChecker {
     /// For frames from this cell.
     pub fn new(from: CellId, tier: Tier) -> Self {
-        Self { from, tier, proved: Knowledge::default() }
+        Self { from, tier, proved: Knowledge::default(), scales: Scales::default() }
     }
 
     /// Takes the vouchers that are genuine. A field cell also keeps them.
@@ -32,9 +34,12 @@ impl VoucherChecker {
     }
 
     /// Whether the frame may be merged.
-    ///
+    pub fn allows(&mut self, claim: Claim, replica: &Replica) -> bool {
+        self.is_vouched(claim, replica) && (self.tier == Tier::Core || self.scales.allow(&self.from, claim, replica))
+    }
+
     /// A field cell wants vouchers even where it believes the sender, since it may have to pass the writes on.
-    pub fn allows(&self, Claim { span, base, upto }: Claim, replica: &Replica) -> bool {
+    fn is_vouched(&self, Claim { span, base, upto }: Claim, replica: &Replica) -> bool {
         let Some(me) = replica.vouchers.signer.get() else { return true };
         if (me.tier == Tier::Core && self.tier == Tier::Core) || self.proved.covers(span, upto) {
             return true;

@@ -5,6 +5,9 @@ use cellmesh_crdt::{Actor, Dot, Knowledge, Span, Tier, Vector, probe};
 use super::{Claim, Signer, Voucher, is_own};
 use crate::Replica;
 
+/// A vector of up to this many entries is always vouched for whole.
+const WHOLE_ENTRIES_MAX: usize = 64;
+
 /// The sending end of one ordered stream of frames, or of one file. It gives no voucher twice.
 pub struct VoucherGiver {
     to: Tier,
@@ -12,13 +15,16 @@ pub struct VoucherGiver {
     given: Knowledge,
     /// The same for those that this field cell has signed itself.
     signed: Knowledge,
+    /// The long vectors that this core cell has last vouched for whole.
+    whole: Knowledge,
     has_fallen_short: bool,
 }
 
 impl VoucherGiver {
     /// For frames to a cell of this tier.
     pub fn new(to: Tier) -> Self {
-        Self { to, given: Knowledge::default(), signed: Knowledge::default(), has_fallen_short: false }
+        let (given, signed, whole) = Default::default();
+        Self { to, given, signed, whole, has_fallen_short: false }
     }
 
     /// Whether it has lacked a voucher, so that a frame may have been refused for that.
@@ -53,9 +59,25 @@ impl VoucherGiver {
             }
         }
         let mut vouchers = self.find(to_find, replica);
-        vouchers.extend((!to_sign.is_empty()).then(|| me.vouch_for(to_sign)));
         vouchers.iter().for_each(|voucher| self.given.join(&voucher.writes));
+        self.given.join(&to_sign);
+        let to_sign = if me.tier == Tier::Core { self.without_still_entries(to_sign) } else { to_sign };
+        vouchers.extend((!to_sign.is_empty()).then(|| me.vouch_for(to_sign)));
         vouchers
+    }
+
+    /// Most entries of a long vector are those of ended actors. Its receiver keeps one voucher with them all, and one with those
+    /// that have risen since.
+    fn without_still_entries(&mut self, writes: Knowledge) -> Knowledge {
+        let mut rest = writes.clone();
+        for (span, all) in writes.iter().filter(|(_, all)| all.len() > WHOLE_ENTRIES_MAX) {
+            let risen = Vec::from_iter(all.beyond(&self.whole.least(span)).take(all.len() / 2));
+            match risen.len() < all.len() / 2 {
+                true => rest.set(span.clone(), Vector::from_iter(risen)),
+                false => self.whole.set(span.clone(), all.clone()),
+            }
+        }
+        rest
     }
 
     /// A voucher names whole vectors and reaches over a whole stretch, so that it outdates the last one there.
@@ -72,7 +94,7 @@ impl VoucherGiver {
         match me.tier {
             Tier::Core => add(upto, &replica.published().knowledge),
             Tier::Field => {
-                let own = upto.dots().filter(|dot| is_own(*dot, &me.name)).collect();
+                let own = upto.dots_of(&me.name).filter(|dot| is_own(*dot, &me.name)).collect();
                 self.signed.raise(span, &own);
                 add(&own, &self.signed);
             }

@@ -45,11 +45,12 @@ impl Kept {
 
     fn prune(&mut self) {
         let mut later = Knowledge::default();
-        for (name, voucher) in std::mem::take(&mut self.vouchers).into_iter().rev() {
+        for (index, (name, voucher)) in std::mem::take(&mut self.vouchers).into_iter().enumerate().rev() {
             if later.covers_all(&voucher.writes) {
                 self.outdated.extend(name);
             } else {
-                later.join(&voucher.writes);
+                // The oldest mostly has all the ended actors, and nothing is left to compare with it.
+                (index > 0).then(|| later.join(&voucher.writes));
                 self.vouchers.push((name, voucher));
             }
         }

@@ -7,6 +7,7 @@
 mod checking;
 mod giving;
 mod kept;
+mod quota;
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock, OnceLock};
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 pub use self::checking::VoucherChecker;
 pub use self::giving::VoucherGiver;
 use self::kept::Kept;
+use self::quota::Quotas;
 use crate::{Refusal, Replica};
 
 /// A cell's own key, and its means to check any other cell's signature.
@@ -115,6 +117,7 @@ pub(crate) struct Vouchers {
     /// The [name bits](Actor::name_bits) that releases up to 0.5.1 gave the actors of the cells on the map.
     early_names: RwLock<BTreeSet<u32>>,
     kept: Mutex<Kept>,
+    quotas: RwLock<Quotas>,
 }
 
 impl Vouchers {

@@ -144,6 +144,22 @@ fn only_another_large_deletion_waits_until_the_store_has_a_large_deletion() {
 }
 
 #[test]
+fn a_key_whose_order_would_crowd_a_small_cache_gets_an_index() {
+    let has_index = [8 << 20, 512 << 20].map(|bytes| {
+        let config = Config::for_memory(bytes);
+        let derive = |_: &Unit| Derived { tallies: 0, entries: Default::default() };
+        let large_keys = LargeKeys { derive: Some(derive), ..config.large_keys };
+        let cell = Cell::open(MemoryDisk::default(), Config { large_keys, ..config }, 1);
+        for unit in 0..6000 {
+            cell.put("k", &unit.to_string(), "v");
+            (unit % 500 == 499).then(|| cell.write_back().unwrap());
+        }
+        cell.write("k", |key| key.index().is_some()).value
+    });
+    assert_eq!(has_index, [true, false]);
+}
+
+#[test]
 fn a_large_key_gets_its_first_index_within_memory() {
     let config = Config { room_bytes: 1 << 20, ..Config::for_memory(8 << 20) };
     let cell = Cell::open(MemoryDisk::default(), config.clone(), 1);

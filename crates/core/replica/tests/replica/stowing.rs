@@ -71,6 +71,18 @@ fn a_lot_that_is_never_merged_shows_nothing_and_leaves_nothing() {
 }
 
 #[test]
+fn a_lot_that_is_given_up_while_it_is_written_leaves_nothing() {
+    let (frames, mut home) = (backlog(), Cell::new(2));
+    home.disk.hold_reads();
+    assert!(stow(&home, &frames).is_being_written());
+    home.merge_all(&frames);
+    assert_eq!((payload_count(&home), home.disk.hold_reads()), (KEYS.len(), 1));
+    assert_eq!((home.disk.payload_count(), payload_count(&home)), (2 * KEYS.len(), KEYS.len()));
+    home.crash(1, 3);
+    assert_has_backlog(&home);
+}
+
+#[test]
 fn a_lot_hides_no_write_that_is_made_before_its_merge() {
     let (frames, mut home) = (backlog(), Cell::new(2));
     let lot = stow(&home, &frames);

@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use cellmesh_crdt::{Actor, Frame, Key, RING, Unit};
+use cellmesh_crdt::{Actor, Frame, Key, Position, RING, Unit};
 
 use crate::support::{Cell, NOW, frame_of};
 
@@ -123,6 +123,19 @@ fn a_long_command_holds_up_only_its_own_key() {
         ended.recv_timeout(std::time::Duration::from_secs(3)).is_ok()
     });
     assert!(has_ended.value, "another key waited for the long command");
+}
+
+/// A known bug: see `journal/bugs/moves-3-a-depot-stalls-while-slots-arrive.md`.
+#[test]
+#[should_panic(expected = "the view waited for the long command")]
+fn a_long_command_holds_up_no_view_of_other_keys() {
+    let cell = std::sync::Arc::new(Cell::new(1));
+    let has_ended = cell.write("k", |_| {
+        let ((sender, ended), viewed, at) = (std::sync::mpsc::channel(), cell.clone(), Position::of(b"other"));
+        std::thread::spawn(move || sender.send(viewed.index_view(b"", at..=at, |_, _| true).is_ok()));
+        ended.recv_timeout(std::time::Duration::from_secs(3)).is_ok()
+    });
+    assert!(has_ended.value, "the view waited for the long command");
 }
 
 #[test]

@@ -37,6 +37,7 @@ fn libraries_give_what_those_of_redis_do() {
         ("cmsgpack.pack({1, 'a', {b = -300}}, 0.5)", r"\x93\x01\xa1a\x81\xa1b\xd1\xfe\xd4\xca?\x00\x00\x00"),
         ("cmsgpack.unpack(cmsgpack.pack({n = {7}})).n[1]", "7"),
         ("struct.pack('>Hc0s', 258, 'ab', 'c'), struct.unpack('<hBc0', '\\254\\255\\1xy')", r"\x01\x02abc\x00,-2,x,5"),
+        ("struct.size('bi'), struct.size('!4bic3'), tostring((pcall(struct.size, 's')))", "5,11,false"),
         ("bit.band(7, 13, -1), bit.rshift(-1, 28), bit.tohex(255, -4)", "5,15,00FF"),
         ("string.find('a.b', '.', 1, true), ('key:12'):match('^(%a+):()(%d-)$')", "2,key,5,12"),
         ("('f(a(b)) x'):match('%b()'), ('THE (quick) fox'):find('%f[%l]%a+')", "(a(b)),6,10"),

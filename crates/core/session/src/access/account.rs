@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cellmesh_crdt::Blob;
 use cellmesh_map::{Revision, Setting, Settings};
-use serde::{Deserialize, Serialize};
 
 use super::rules::{BadRule, Rules};
 use super::{DEFAULT_USER, Passwords, RulesError, Secret};
 use crate::commands::Builtin;
+pub(crate) use crate::wire::Account;
 
 const PREFIX: &str = "user/";
 
@@ -33,15 +33,6 @@ pub fn check_rules(user: &str, text: &str) -> Result<(), RulesError> {
         rules.add(word).is_err() || rules.needs_no_password
     };
     text.split_whitespace().find(is_bad).map_or(Ok(()), |word| Err(RulesError { user: user.into(), word: word.into() }))
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Account {
-    /// The revision that made it. One that was removed and made again is another user.
-    pub made: Revision,
-    rules: String,
-    /// Their hashes, the latest last.
-    pub passwords: Vec<Blob>,
 }
 
 /// By name, each with the revision of its last change.
@@ -71,6 +62,14 @@ pub(super) fn accounts_in(settings: &Settings) -> Option<Accounts> {
 /// The users that an operator has ever changed or removed.
 pub(super) fn changed_in(settings: &Settings) -> BTreeSet<&str> {
     settings.under(PREFIX).filter(|(_, it)| it.revision > Settings::FIRST_REVISION).map(|(name, _)| name).collect()
+}
+
+/// Whether the user was changed or removed after this revision.
+pub(super) fn has_changed_since(name: &str, revision: Revision, settings: &Settings) -> bool {
+    settings
+        .under(&format!("{PREFIX}{name}"))
+        .next()
+        .is_some_and(|(rest, it)| rest.is_empty() && it.revision > revision)
 }
 
 /// Sets or removes an account.

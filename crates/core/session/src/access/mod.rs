@@ -201,6 +201,15 @@ impl Users {
         self.list.load().users.get(name).cloned()
     }
 
+    /// The user as this cell has it, if that is later than this revision of its account. A removed one may do nothing.
+    pub(crate) fn later_than(&self, name: &str, revision: Revision) -> Option<Arc<User>> {
+        let list = self.list.load();
+        account::has_changed_since(name, revision, &list.settings).then(|| {
+            let present = list.users.get(name).filter(|user| user.made <= revision).cloned();
+            present.unwrap_or_else(|| Arc::new(User::new(0, name.into(), revision)))
+        })
+    }
+
     pub(crate) fn authenticate(&self, source: &str, given: Credentials) -> Pending<Option<Arc<User>>> {
         let list = self.list.load();
         let named = str::from_utf8(&given.name).ok().and_then(|name| list.users.get(name));

@@ -6,23 +6,15 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use arc_swap::ArcSwap;
 use cellmesh_crdt::Blob;
+use cellmesh_forward::Login;
 use cellmesh_map::Revision;
 use cellmesh_types::{Command, KeyUse};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::account::Account;
 use super::rules::{Action, Rules};
-
-/// What a client gave to `AUTH`.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Credentials {
-    pub name: Blob,
-    pub password: Blob,
-    /// That of the account by which the cell that passes them on has found them right.
-    pub revision: Revision,
-}
+pub(crate) use crate::wire::Credentials;
 
 impl fmt::Debug for Credentials {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -40,6 +32,28 @@ struct Proof {
     credentials: Credentials,
 }
 
+/// What a core cell shows to another when it acts for the user: the account that it has checked the rights by.
+pub(crate) struct Vouched {
+    index: u16,
+    name: Blob,
+    revision: AtomicU64,
+}
+
+impl Login for Vouched {
+    fn index(&self) -> u16 {
+        self.index
+    }
+
+    fn edition(&self) -> u64 {
+        self.revision.load(Ordering::Acquire)
+    }
+
+    fn credentials(&self) -> Blob {
+        let named = Credentials { name: self.name.clone(), password: Blob::default(), revision: self.edition() };
+        postcard::to_stdvec(&named).expect("credentials are plain data").into()
+    }
+}
+
 pub(crate) struct User {
     /// Tells it from the cell's other users.
     pub index: u16,
@@ -51,6 +65,7 @@ pub(crate) struct User {
     proof: Mutex<Proof>,
     /// A digest of the credentials.
     edition: AtomicU64,
+    pub vouched: Vouched,
 }
 
 impl fmt::Debug for User {
@@ -63,7 +78,8 @@ impl User {
     /// It may do nothing until it follows an account.
     pub(super) fn new(index: u16, name: String, made: Revision) -> Self {
         let (rules, is_unlimited, is_removed, proof, edition) = Default::default();
-        Self { index, name, made, rules, is_unlimited, is_removed, proof, edition }
+        let vouched = Vouched { index, name: name.as_bytes().into(), revision: AtomicU64::new(made) };
+        Self { index, name, made, rules, is_unlimited, is_removed, proof, edition, vouched }
     }
 
     /// Stands for a user of another cell, whose [`Self::limits`] these are.
@@ -82,6 +98,7 @@ impl User {
     /// `stand_in` is shown in place of a password, if the account needs none.
     pub(super) fn follow(&self, revision: Revision, account: &Account, stand_in: &Blob) {
         self.set_rules(account.rules());
+        self.vouched.revision.store(revision, Ordering::Release);
         let mut proof = self.proof.lock();
         let given = |hash: &Blob| proof.passwords.iter().find(|(known, _)| known == hash)?.1.clone();
         let mut passwords = Vec::from_iter(account.passwords.iter().map(|hash| (hash.clone(), given(hash))));

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cellmesh_crdt::{Blob, CellId, Now, Position};
+use cellmesh_crdt::{Blob, CellId, Now, Position, planted, protocol};
 use cellmesh_map::{Change, Map, Refusal, SlotId, Stretch};
 use cellmesh_mesh::ProposalError;
 use cellmesh_replica::{Access, Lsn};
@@ -16,7 +16,7 @@ use super::{acl, changes, error, fleet, keyword, once, quoted, transaction};
 use crate::Host;
 use crate::connection::{Ending, Next, Port, ReadMode, Session};
 use crate::forward::{Failure, Job};
-use crate::settings::Edit;
+use crate::settings::{Edit, check_field_cell, require_protocol};
 use crate::work::Work;
 
 pub(super) const STOPPING: Reply = error("UNCERTAIN the cell is stopping, and the map may or may not change");
@@ -35,6 +35,7 @@ ONCE <token> <command> [<arg> ...]
 SPLIT <slot> [<position>] | MOVE <slot> <from> <to> | RECOVER <slot> | BALANCE ON|OFF
 HOLD <cell> <what> | RELEASE <cell> <what> | PRIORITY <what> <n> | FLUSH ON|OFF
 DRAIN <cell> | RETIRE <cell> [FORCE] | ADMIT <cell> | REVOKE <cell> | ACCEPTLOSS <cell> | RESTOREVOTERS
+LIMIT <cell> [RATE <rate>] [DAILY <bytes>] [MINPRIORITY <n>] [KNOWLEDGE <entries>] | LIMIT <cell> OFF
 UPGRADE FINISH [FORCE]";
 
 pub(super) fn mesh(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Next, Reply> {
@@ -61,6 +62,14 @@ pub(super) fn mesh(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Ne
             return Ok(session.task(|port| fleet::all_cells(port, map)));
         }
         ("acceptloss", [cell]) => return fleet::accept_loss(session, CellId::from(&*quoted(cell))),
+        ("limit", [cell]) => {
+            let cell = CellId::from(&*quoted(cell));
+            check_field_cell(&cell, &*current_map(session)?).map_err(Reply::error)?;
+            as_json(json!(session.service.executor.users.settings().limits(&cell)))
+        }
+        ("next", []) if planted::is_next_release() => {
+            require_protocol(protocol::latest(), &session.service.executor).map(|()| Reply::OK)?
+        }
         ("hotkeys", []) => as_json(hot_keys(session, now)),
         ("locate", [key]) => as_json(locate(&*current_map(session)?, key)),
         ("keyinfo", [key]) => measure(session, key, now)?,
@@ -120,6 +129,9 @@ pub(super) fn settings_edit(args: &[&[u8]]) -> Option<Edit> {
     let is = |word: &[u8], name: &str| keyword(word) == name;
     match args {
         [revoke, cell] if is(revoke, "revoke") => Some(Edit::Revoke(CellId::from(&*quoted(cell)))),
+        [limit, cell, words @ ..] if is(limit, "limit") && !words.is_empty() => {
+            Some(Edit::Limit(CellId::from(&*quoted(cell)), words.iter().map(|&word| word.into()).collect()))
+        }
         [flush, word] if is(flush, "flush") && (is(word, "on") || is(word, "off")) => Some(Edit::Flush(is(word, "on"))),
         [upgrade, finish, options @ ..] if is(upgrade, "upgrade") && is(finish, "finish") => match options {
             [] => Some(Edit::FinishUpgrade { is_forced: false }),

@@ -1,4 +1,8 @@
 //! `PUBLISH` and `PUBSUB`. Both count only this cell's subscribers.
+//!
+//! All of a connection's messages leave from its own cell, also those of scripts that ran elsewhere. That keeps their order.
+
+use std::collections::VecDeque;
 
 use cellmesh_crdt::Now;
 use cellmesh_replica::Lsn;
@@ -7,13 +11,66 @@ use cellmesh_types::{check_pattern, glob_matches};
 
 use super::{NOT_AUTHENTICATED, error, keyword, transaction, unknown_subcommand};
 use crate::connection::{Next, Session};
+use crate::forward::{Job, Outcome, Ticket};
 use crate::notify::{Publication, Topic};
-use crate::work::Step;
+use crate::work::{Step, Work};
+
+/// A connection's jobs that may publish, in their order, until their messages have been sent.
+#[derive(Default)]
+pub(crate) struct Publishers(VecDeque<Publisher>);
+
+enum Publisher {
+    Running(Ticket),
+    /// With the place in the log that its messages wait for.
+    Ended(Vec<Publication>, Lsn),
+}
+
+impl Publishers {
+    /// Call it for each job that starts.
+    #[inline]
+    pub fn note(&mut self, ticket: Ticket, job: &mut Job) {
+        if let Work::Script(script) = &mut job.work
+            && script.may_publish()
+        {
+            script.returns_messages = true;
+            self.0.push_back(Publisher::Running(ticket));
+        }
+    }
+}
+
+impl Session {
+    /// Takes the messages out of a job's outcome.
+    #[inline]
+    pub(crate) fn take_messages(&mut self, ticket: Ticket, outcome: &mut Outcome) {
+        let is_it = |it: &&mut Publisher| matches!(it, Publisher::Running(its) if *its == ticket);
+        let Some(publisher) = self.publishers.0.iter_mut().find(is_it) else { return };
+        *publisher = Publisher::Ended(Vec::new(), Lsn::default());
+        if let Outcome::Done { reply, lsn, .. } = outcome
+            && let Some((length, mut messages)) = Publication::detach(reply)
+        {
+            // The cell that ran it may be a field cell.
+            messages.retain(|it| self.user.as_ref().is_some_and(|user| user.name == it.user && it.check(user).is_ok()));
+            (*reply, *publisher) = (reply.slice(..length), Publisher::Ended(messages, *lsn));
+        }
+        self.send_messages();
+    }
+
+    /// Sends those that no earlier job holds up. Once the session is settled, a job that has not ended was given up.
+    #[inline]
+    pub(crate) fn send_messages(&mut self) {
+        while self.publishers.0.front().is_some_and(|first| matches!(first, Publisher::Ended(..)) || self.is_settled())
+        {
+            if let Some(Publisher::Ended(messages, lsn)) = self.publishers.0.pop_front() {
+                self.service.executor.channels.post(messages, lsn);
+            }
+        }
+    }
+}
 
 pub(super) fn publish(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Next, Reply> {
     let user = session.user.clone().ok_or(NOT_AUTHENTICATED)?;
-    let admitted =
-        Publication::new(args[0], args[1], &user.name).and_then(|it| it.check(&user).map_err(Reply::error).and(Ok(it)));
+    let admitted = Publication::new(args[0], args[1], &user.name, &session.service.executor.users)
+        .and_then(|it| it.check(&user).map_err(Reply::error).and(Ok(it)));
     let publication = admitted.map_err(|reply| transaction::refuse(session, reply))?;
     let channels = &session.service.executor.channels;
     let count = channels.listener_count(args[0]);

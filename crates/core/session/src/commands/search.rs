@@ -27,10 +27,19 @@ const NAME_BYTES_MAX: usize = 512;
 const COUNTING_TIME_MAX: Duration = Duration::from_secs(1);
 const DELETIONS_AT_ONCE: usize = 256;
 
+/// A cell on an empty disk must not take the cluster for one with no indexes.
+fn check_has_heard(session: &Session) -> Result<(), Reply> {
+    let view = session.service.executor.view.load();
+    let is_settled = view.attached || !view.served.is_empty() || !view.loading.is_empty();
+    let has_heard = is_settled || !session.service.executor.users.settings().is_empty();
+    has_heard.then_some(()).ok_or(error("NOTREADY this cell has not heard which indexes there are yet"))
+}
+
 fn schema_of(session: &Session, name: &[u8]) -> Result<Arc<Schema>, Reply> {
     let settings = session.service.executor.users.settings();
     let found = index_definitions(&settings).find(|(known, _)| known.as_bytes() == name);
-    Schema::from_definition(found.ok_or(error(UNKNOWN_INDEX))?.1).map(Arc::new).map_err(Reply::error)
+    let (_, definition) = found.ok_or_else(|| check_has_heard(session).err().unwrap_or(error(UNKNOWN_INDEX)))?;
+    Schema::from_definition(definition).map(Arc::new).map_err(Reply::error)
 }
 
 pub(super) fn query(session: &mut Session, args: &[&[u8]], form: Form) -> Result<Next, Reply> {
@@ -39,6 +48,7 @@ pub(super) fn query(session: &mut Session, args: &[&[u8]], form: Form) -> Result
 }
 
 pub(super) fn list(session: &mut Session, _: &[&[u8]], _: Now) -> Result<Next, Reply> {
+    check_has_heard(session)?;
     let settings = session.service.executor.users.settings();
     Ok(Reply::Set(index_definitions(&settings).map(|(name, _)| Reply::bulk(name)).collect()).into())
 }
@@ -174,6 +184,10 @@ async fn survey(port: &Port, Asking { search, positions, .. }: Asking) -> Result
         match gathering.round().await {
             Ok(tables) => key_count = tables.iter().fold(key_count, |sum, table| sum.saturating_add(table.count)),
             Err(_) => has_failed = true,
+        }
+        // Clients ask again and again while an index is built. Reading its keys for them would starve the builder.
+        if gathering.lacks_much_of_index() {
+            break;
         }
     }
     gathering.unindexed.extend(own_unindexed.into_iter().flatten());

@@ -1,6 +1,6 @@
 //! `MULTI` and `EXEC`: commands are collected, and then run by one replica with all their keys locked.
 
-use cellmesh_crdt::{Blob, Now, Position};
+use cellmesh_crdt::{Blob, Now, Position, hash_tag};
 use cellmesh_resp::{Protocol, Reply};
 use cellmesh_types::Command;
 
@@ -93,7 +93,7 @@ impl Transaction {
         let Self { steps, positions, reads, watched, is_write, .. } = self;
         let ends_by = session.resends_at().filter(|_| self.is_additive);
         let decided_at = session.service.executor.decided_at(self.decided_at.as_slice(), session.ahead.mode);
-        let script = Script { steps, is_transaction, attempt: None, reads, decided_at, watched, ends_by };
+        let script = Script { steps, is_transaction, reads, decided_at, watched, ends_by, ..Script::default() };
         Job { work: Work::Script(Box::new(script)), positions: positions.into(), is_write, goal: Goal::Run }
     }
 
@@ -106,6 +106,22 @@ impl Transaction {
         (attempt, job)
     }
 
+    /// A program may use any key of its keys' tags. So it needs every slot of those, and that has the map join them.
+    fn cover_split_tags(&mut self, session: &Session) {
+        for step in &self.steps {
+            let Step::Program(program) = step else { continue };
+            let view = session.service.executor.view.load();
+            let Some(map) = &view.map else { return };
+            for key in program.keys.iter().filter(|key| hash_tag(key).is_some()) {
+                let tag = Position::of(key).tag_range();
+                let next = |at: &Position| map.slot_at(*at).stretch.next().filter(|next| tag.contains(next));
+                if next(tag.start()).is_some() && !self.positions.contains(tag.start()) {
+                    self.positions.extend(std::iter::successors(Some(*tag.start()), next));
+                }
+            }
+        }
+    }
+
     /// Runs it, or gives it back to be offered again. Unless it `is_transaction`, it has one step.
     pub(super) fn start(
         mut self,
@@ -116,6 +132,7 @@ impl Transaction {
     ) -> Result<Next, Box<Self>> {
         // As with a single read, a token does nothing here.
         let token = token.filter(|_| self.is_write);
+        self.cover_split_tags(session);
         let has_room = session.is_local(&self.positions) || session.replies.has_room_for_read();
         if !has_room || !session.can_start(&self.positions) || (token.is_some() && !session.is_settled()) {
             return Err(self.into());

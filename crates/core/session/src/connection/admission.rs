@@ -36,6 +36,9 @@ pub(crate) struct Admission {
     /// Since when the socket has not been empty. Reading ahead starts that anew.
     unread_since: Option<Duration>,
     reads_ahead: bool,
+    /// When it last had a turn, and the end of the last pause of the whole cell in which a request came.
+    looked_at: Duration,
+    resumed_at: Duration,
     shedding: Shedding,
     /// Where the first request starts that was last shed for its own wait.
     first_shed: Option<u64>,
@@ -141,7 +144,12 @@ impl Admission {
         if obstacle == Obstacle::Client {
             self.excuse(now);
         }
-        let late = too_long(self.next_arrived_at());
+        let resumed_at = late_crowd.note_turn(config.queue_time_max, now);
+        let looked_at = std::mem::replace(&mut self.looked_at, now);
+        if self.next_arrived_at().is_some_and(|at| looked_at < at && at + config.queue_time_max < resumed_at) {
+            self.resumed_at = resumed_at;
+        }
+        let late = too_long(self.next_arrived_at().map(|at| at.max(self.resumed_at)));
         if let Some(spell) = late.clone().or_else(|| too_long(self.unread_since)) {
             unread_crowd.count((id, &mut self.as_unread), config.crowd_connections, spell);
         }

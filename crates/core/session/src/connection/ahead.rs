@@ -10,9 +10,9 @@ use cellmesh_crdt::{Blob, Now, Position};
 use cellmesh_resp::{Reply, RequestParser};
 use cellmesh_types::Command;
 use itertools::Itertools;
-use serde::{Deserialize, Serialize};
 
 use super::{Next, Session};
+pub(crate) use crate::wire::Reads;
 use crate::work::{Executor, Work};
 
 /// The reply to a read that would break the promise of its mode.
@@ -31,14 +31,6 @@ impl Work {
     pub(super) fn of_command(command: &Command, request: Blob, mode: ReadMode) -> Self {
         if command.is_write || mode == ReadMode::Local { Self::Command(request) } else { Self::Read(request, mode) }
     }
-}
-
-/// The keys that some work reads.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Reads {
-    #[serde(deserialize_with = "cellmesh_forward::metered_list")]
-    pub keys: Vec<Blob>,
-    pub mode: ReadMode,
 }
 
 impl Reads {

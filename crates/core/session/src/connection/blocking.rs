@@ -16,15 +16,18 @@ use cellmesh_types::{Blocking, Command, Look};
 use itertools::Itertools;
 use smallvec::SmallVec;
 
+use super::task::Task;
 use super::{Ending, Next, Port, ReadMode, Session};
 use crate::access::User;
 use crate::commands::{Batch, NOT_AUTHENTICATED};
 use crate::forward::{Failure, Goal, Job};
-use crate::notify::{Bell, BellState, Place};
+use crate::notify::{Bell, BellState, Place, Yield};
 use crate::work::{Attempt, Work, encode_request};
 
 /// While no replica has taken a bell, as when none is in reach, the client looks this often, and so gets the error.
 const UNSET_BELL_PAUSE: Duration = Duration::from_secs(1);
+/// A client in line may be waiting for a leader that is out of reach.
+const YIELD_TIME_MAX: Duration = Duration::from_millis(100);
 
 /// How a command asks for its keys.
 enum Search {
@@ -35,8 +38,8 @@ enum Search {
 }
 
 impl Search {
-    /// The reply, unless there was nothing.
-    async fn run(&mut self, command: &Command, port: &Port) -> Result<Option<Ending>, Failure> {
+    /// The reply, unless there was nothing. A client that `has_waited` passes over a key that has got another type.
+    async fn run(&mut self, command: &Command, port: &Port, has_waited: bool) -> Result<Option<Ending>, Failure> {
         let (looks, mode) = match self {
             Self::Plain(looks, mode) => (looks, *mode),
             Self::WithToken(write) => {
@@ -44,8 +47,9 @@ impl Search {
                 return Ok(Some(ending).filter(|it| !matches!(it, Ending::Encoded(reply, _) if Look::is_nil(reply))));
             }
         };
-        let mut found = Vec::new();
-        for look in looks {
+        let (mut found, mut next) = (Vec::new(), 0);
+        while let Some(look) = looks.get_mut(next) {
+            next += 1;
             let args = look.args();
             let positions: SmallVec<_> = command.keys(&args).iter().map(|key| Position::of(key)).collect();
             let work = match port.service.executor.decided_at(&positions, mode).filter(|_| command.is_write) {
@@ -55,6 +59,11 @@ impl Search {
             let job = Job { work, positions, is_write: command.is_write, goal: Goal::Run };
             match port.run(job).await.into_reply() {
                 Ok(reply) if look.has_found_nothing(&reply) => {}
+                Ok(reply) if has_waited && command.outwaits_other_types() && reply.starts_with(b"-WRONGTYPE") => {
+                    if let Some(each) = command.look_at_each_key(&look.args()) {
+                        (*looks, next) = (each, 0);
+                    }
+                }
                 Ok(reply) if command.group() == "stream" && !reply.starts_with(b"-") => found.push(reply),
                 // An error would say that no entry was given.
                 _ if command.is_write && !found.is_empty() => break,
@@ -92,18 +101,19 @@ impl Waiting {
     fn has_news(&mut self, port: &Port, waker: &Waker) -> bool {
         let mut has_news = false;
         for Awaited { key, place, bell } in &mut self.keys {
-            if bell.is_some() || place.as_ref().is_none_or(|place| place.is_first(waker)) {
+            if let Some(is_yielded_to) = place.as_ref().map_or(Some(false), |place| place.turn(waker)) {
                 let new =
                     || (Bell::of_key(port.service.clone(), self.user.clone(), self.is_led, key), BellState::Asked);
                 let (bell, before) = bell.get_or_insert_with(new);
-                has_news |= bell.watch(waker) != *before;
+                has_news |= bell.watch(waker) != *before || is_yielded_to;
             }
         }
         has_news
     }
 
     fn begin_look(&mut self) {
-        for Awaited { bell, .. } in &mut self.keys {
+        for Awaited { bell, place, .. } in &mut self.keys {
+            place.iter_mut().for_each(Place::begin_look);
             bell.iter_mut().for_each(|(bell, before)| *before = bell.state());
             bell.take_if(|(_, before)| *before == BellState::Rung);
         }
@@ -137,6 +147,12 @@ impl Session {
     /// Starts a command that may wait, or whose keys must be asked for one by one. It leaves any other alone.
     #[inline]
     pub(super) fn run_search(&mut self, command: &'static Command, args: &[&[u8]], at: &[Position]) -> Option<Next> {
+        if !std::mem::take(&mut self.has_yielded)
+            && !self.service.lines.is_empty()
+            && let Some(next) = self.yield_to_lines(command, args, at)
+        {
+            return Some(next);
+        }
         let each = (at.len() > 1).then(|| command.look_at_each_key(args)).flatten();
         let each = each.filter(|_| !self.has_one_replica_for(at, command.is_write));
         let blocking = command.blocking(args);
@@ -144,6 +160,22 @@ impl Session {
             let looks = each.unwrap_or_else(|| vec![command.look(args)]);
             self.search(command, args, Search::Plain(looks, self.ahead.mode), blocking)
         })
+    }
+
+    /// Lets this cell's waiting clients take what has come for them before the command sees it, as they do in Redis.
+    fn yield_to_lines(&mut self, command: &Command, args: &[&[u8]], at: &[Position]) -> Option<Next> {
+        let keys = (command.sees_awaited_elements() && self.is_local(at)).then(|| command.keys(args))?;
+        keys.iter().find(|key| self.service.lines.has_any_at(key))?;
+        if !self.is_settled() || self.has_task() {
+            return Some(Next::Later);
+        }
+        self.has_yielded = true;
+        let wait = Yield::begin(self.service.clone(), keys.into_iter().map(Blob::new).collect());
+        Some(Next::Prelude(Task::new(self.service.clone(), self.protocol, async move |port| {
+            let mut time_out = pin!(port.sleep(YIELD_TIME_MAX));
+            poll_fn(|cx| if wait.is_over(cx.waker()) { Poll::Ready(()) } else { time_out.as_mut().poll(cx) }).await;
+            Ok(Ending::Nothing)
+        })))
     }
 
     /// Whether one job can be for all these keys, which it must lead if it decides.
@@ -177,7 +209,7 @@ impl Session {
         let is_led = self.is_on_cluster_port();
         self.task(async move |port| {
             let began_at = port.now().uptime;
-            let found = search.run(command, &port).await?;
+            let found = search.run(command, &port, false).await?;
             let (None, Some(Blocking { timeout, keys, takes })) = (&found, blocking) else {
                 return Ok(found.unwrap_or(Reply::NullArray.into()));
             };
@@ -196,9 +228,10 @@ impl Session {
                 }
                 waiting.user.check_command(command, &whole.args())?;
                 waiting.begin_look();
-                if let Some(ending) = search.run(command, &port).await? {
+                if let Some(ending) = search.run(command, &port, true).await? {
                     return Ok(ending);
                 }
+                waiting.keys.iter().flat_map(|awaited| &awaited.place).for_each(Place::end_look);
             }
         })
     }

@@ -32,7 +32,7 @@ use super::timekeeping::Presence;
 use super::unsaved::Basis;
 use crate::Service;
 use crate::access::User;
-use crate::commands::{self, Batch, Entrance, Pass, Subscriptions, Transaction, without_token};
+use crate::commands::{self, Batch, Entrance, Pass, Publishers, Subscriptions, Transaction, without_token};
 use crate::directory::Listing;
 use crate::forward::{Failure, Goal, Job, Letter, Mailbox, Outcome, SessionId, Submission, Table, Ticket, Written};
 use crate::work::Sighting;
@@ -83,6 +83,7 @@ pub(crate) struct Session {
     /// The keys of `WATCH`, until a transaction takes them over.
     pub watched: BTreeMap<Blob, Option<Sighting>>,
     pub subscriptions: Subscriptions,
+    pub publishers: Publishers,
     /// `MESH ONCE` writes that will be forwarded together, when another command comes or the turn ends.
     pub once_batch: Batch,
     pub replies: Replies,
@@ -110,6 +111,8 @@ pub(crate) struct Session {
     pub(super) is_waiting_here: bool,
     /// Whether this turn leaves a write that the replica is too busy for.
     pub(super) awaits_disk: bool,
+    /// Whether the command at hand has let waiting clients go first.
+    pub(super) has_yielded: bool,
     pub(super) presence: Presence,
     /// When a task was first found to go on after its client had hung up.
     pub(super) hung_up_at: Option<Duration>,
@@ -148,6 +151,7 @@ impl Session {
             transaction: None,
             watched: BTreeMap::new(),
             subscriptions: Subscriptions::default(),
+            publishers: Publishers::default(),
             once_batch: Batch::default(),
             replies: Replies::new(&service),
             table: table.clone(),
@@ -165,6 +169,7 @@ impl Session {
             waited_since: Duration::ZERO,
             is_waiting_here: false,
             awaits_disk: false,
+            has_yielded: false,
             presence: Presence::There,
             hung_up_at: None,
             wake_at: None,
@@ -272,6 +277,7 @@ impl Session {
         let outcomes = self.mailbox.as_ref().map(|mailbox| mailbox.collect(waker)).unwrap_or_default();
         self.deliver_all(outcomes, waker, now);
         self.check_deadline(now);
+        self.send_messages();
         if self.has_missed_table() {
             self.latest_table = self.service.executor.table.load_full();
             self.table = Arc::new(self.latest_table.narrowed(&self.table));
@@ -491,7 +497,8 @@ impl Session {
         Next::Queued
     }
 
-    fn start(&mut self, ticket: Ticket, job: Job, now: Now) {
+    fn start(&mut self, ticket: Ticket, mut job: Job, now: Now) {
+        self.publishers.note(ticket, &mut job);
         let executor = &self.service.executor;
         let is_local = self.is_local(&job.positions);
         let is_remote = !is_local || matches!(job.goal, Goal::Ask(_));
@@ -512,6 +519,8 @@ impl Session {
                 is_local.then(|| probe!("session: a token is bound to a cell that has handed over its key"));
                 diverts = is_local;
             }
+            // The other cells' steps of its query would not leave until it had ended.
+            Goal::Run if matches!(job.work, Work::Search(_)) && !self.outbox.is_empty() => {}
             Goal::Run | Goal::RunAt(_) if is_local => match self.run_here(&job, now) {
                 Ok(outcome) => return self.deliver(ticket, outcome),
                 Err(_) => diverts = true,
@@ -529,7 +538,8 @@ impl Session {
         self.outbox.push((ticket, job, self.may_wait(now)));
     }
 
-    pub(super) fn deliver(&mut self, ticket: Ticket, outcome: Outcome) {
+    pub(super) fn deliver(&mut self, ticket: Ticket, mut outcome: Outcome) {
+        self.take_messages(ticket, &mut outcome);
         if ticket == Ticket::GivenUp {
             self.awaits_fences = false;
             return;
@@ -546,7 +556,11 @@ impl Session {
             }
             Outcome::Failed(failure) => {
                 self.note_obstacle();
-                if *failure == Failure::Overload && ticket != Ticket::Nobody {
+                let is_awaited = match ticket {
+                    Ticket::Task(step, _) => step == self.task_step && self.has_task(),
+                    _ => ticket != Ticket::Nobody,
+                };
+                if *failure == Failure::Overload && is_awaited {
                     self.admission.shed();
                 }
             }

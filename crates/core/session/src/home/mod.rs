@@ -5,6 +5,7 @@ mod own;
 mod preload;
 mod readiness;
 mod stock;
+pub(crate) mod waits;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -122,24 +123,43 @@ impl Home {
         if self.peer_tier == Tier::Field && !self.is_own {
             self.anonymous = service.executor.users.anonymous();
         }
+        self.logins.follow(&service.executor.users);
         let (executor, rewound) = (&service.executor, self.inbox.rewind(now.uptime));
         let mut batches = self.outbox.start(self.inbox.upcoming().len(), &executor.replica);
         batches.prompt.answers.extend(self.inbox.take_withdrawn().into_iter().map(|number| (number, Answer::SentBack)));
+        self.inbox.shed(&mut batches.prompt.answers, now);
         self.preload.note_put_back(rewound.unwrap_or(0));
         let is_disk_bound = self.inbox.upcoming().len() > 0 && executor.replica.is_disk_bound();
         if rewound.is_ok() {
             self.awaited = Awaited::Nothing;
         }
+        if self.peer_tier == Tier::Core
+            && !self.is_own
+            && let Some(wait) = self.inbox.queue_wait(now)
+            && self.outbox.has_room()
+        {
+            service.queue_waits.note(self.peer_hash, wait);
+        }
+        let mut yielded_at = None;
         while self.outbox.has_room()
+            && yielded_at.is_none()
             && !batches.is_full()
             && !(is_disk_bound && self.preload.must_wait(self.inbox.upcoming(), executor, waker))
-            && self.logins.is_ready_for(self.inbox.upcoming().next(), &executor.users, &self.peer, waker)
+            && self.logins.is_ready_for(
+                self.inbox.upcoming().next(),
+                &executor.users,
+                (&self.peer, self.peer_tier),
+                waker,
+            )
             && let Some(asked) = self.inbox.pop()
         {
             self.preload.note_taken();
             self.take(asked, &mut batches, waker, now);
+            // Answers leave only between turns, and the next requests must be judged by the time as it is then.
+            yielded_at = Some(executor.host.uptime(now)).filter(|at| *at >= now.uptime + service.config.turn_time_max);
         }
-        let has_more = batches.is_full() && self.inbox.upcoming().len() > 0;
+        let more_at =
+            yielded_at.or(batches.is_full().then_some(now.uptime)).filter(|_| self.inbox.upcoming().len() > 0);
         self.changes.retain_mut(|(number, change)| match change.as_mut().poll(&mut Context::from_waker(waker)) {
             Poll::Ready(reply) => {
                 batches.saved.reply(*number, (None, None), |message| reply.write(Protocol::Resp2, message));
@@ -161,7 +181,7 @@ impl Home {
             Awaited::Moment => Some(now.uptime + service.config.tick),
         };
         let held_at = rewound.map_or_else(Some, |_| look_at.into_iter().chain(self.inbox.spoils_at()).min());
-        [has_more.then_some(now.uptime), held_at, overdue_at].into_iter().flatten().min()
+        [more_at, held_at, overdue_at].into_iter().flatten().min()
     }
 
     /// The next message for the forwarding lane, if the log is synced far enough. Poll again after taking any.
@@ -222,10 +242,18 @@ impl Home {
             Err(Stop::Busy) if run.may_wait || (self.is_own && self.peer_tier == Tier::Field) => {
                 let replica = &self.service.executor.replica;
                 let is_woken = replica.wake_when_relieved(waker);
+                if is_woken && !self.is_own {
+                    self.service.store_awaited_at_ms.store(now.uptime.as_millis() as u64, Ordering::Relaxed);
+                }
                 replica.wake_when_published(waker);
                 return self.hold(asked, if is_woken { Awaited::Event } else { Awaited::Moment });
             }
             Err(Stop::Busy) => Answer::Failed(Failure::Busy.to_string()),
+            // The session's later requests go back too, or a deletion could overtake it.
+            Err(Stop::Failed(reason)) if run.expects_writable && reason.starts_with("MISCONF") => {
+                self.inbox.refuse(run);
+                Answer::Unwritable
+            }
             Err(Stop::Failed(reason)) => Answer::Failed(reason),
             Err(stop @ (Stop::NotServed | Stop::Late)) => {
                 self.inbox.refuse(run);
@@ -296,8 +324,9 @@ impl Home {
         (reader, waker): (u64, &Waker),
         now: Now,
     ) -> Result<(), Stop> {
-        let (executor, is_trusted) = (&self.service.executor, self.peer_tier == Tier::Core || self.is_own);
+        let (executor, is_from_core) = (&self.service.executor, self.peer_tier == Tier::Core);
         let signed_in = run.login.and_then(|login| self.logins.user(login));
+        let is_trusted = self.is_own || (is_from_core && (signed_in.is_none() || is_among_leaders(&run.work)));
         let user = signed_in.or(self.anonymous.as_deref());
         let caller = Caller { cell: &self.peer, is_trusted, user, writer: reader, starts_by, awaits_stock: false };
         let protocol = if run.resp3 { Protocol::Resp3 } else { Protocol::Resp2 };
@@ -398,6 +427,12 @@ impl Home {
         self.changes.push((number, start().map_err(|failure| failure.to_string())?));
         Ok(())
     }
+}
+
+/// Whether core cells ask it of each other for their own ends, whichever client gave them cause.
+fn is_among_leaders(work: &Work) -> bool {
+    matches!(work, Work::Agrees(_) | Work::Leads(_) | Work::Share(_))
+        || matches!(work, Work::Change(args) if relay::is_asked(args))
 }
 
 #[inline]

@@ -2,7 +2,7 @@
 //!
 //! A home's consent holds for the term that the leader asks for, from when it *asked*, by its own clock. It needs that of most homes,
 //! or of all that are not [dark](super::silence). A lease that has lapsed is not renewed: the leader takes over anew.
-//! Only a cell that has had cluster clients lately asks.
+//! Only a cell that has had use for an office lately asks for it.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -17,7 +17,7 @@ use itertools::Itertools;
 
 use super::handover::{self, Claim, Consent, Word};
 use super::silence::Silence;
-use super::{Layout, Lead};
+use super::{Layout, Lead, Office};
 use crate::Service;
 use crate::forward::{Failure, Job, Letter, Mailbox, Outcome, SessionId, Submission, Ticket};
 use crate::work::Work;
@@ -34,9 +34,15 @@ const RETRY: Duration = Duration::from_millis(25);
 const IDLE_TIME: Duration = Duration::from_secs(60);
 
 /// Keeps the leases of all that this cell leads.
-#[derive(Default)]
 pub(crate) struct Leases {
     pub silence: Silence,
+    tenures: [Tenure; 2],
+}
+
+/// The leases of one office.
+#[derive(Default)]
+struct Tenure {
+    office: Office,
     /// Its session with the router.
     line: Option<(SessionId, Arc<Mailbox>)>,
     rounds: BTreeMap<u64, Round>,
@@ -80,18 +86,31 @@ impl Login for NoUser {
     }
 }
 
+impl Default for Leases {
+    fn default() -> Self {
+        let tenures = [Office::Clients, Office::Deciding].map(|office| Tenure { office, ..Tenure::default() });
+        Self { silence: Silence::default(), tenures }
+    }
+}
+
 impl Leases {
     /// Takes the answers and asks again. Returns the uptime at which to call it next.
     pub fn poll(&mut self, service: &Service, waker: &Waker, now: Now) -> Option<Duration> {
+        let counts_at = self.silence.count(now.uptime);
+        self.tenures.iter_mut().filter_map(|it| it.poll(&self.silence, service, waker, now)).min().or(counts_at)
+    }
+}
+
+impl Tenure {
+    fn poll(&mut self, silence: &Silence, service: &Service, waker: &Waker, now: Now) -> Option<Duration> {
         let (executor, leaders) = (&service.executor, &service.executor.leaders);
-        let (is_used, is_awaited) = leaders.take_use(waker);
+        let (is_used, is_awaited) = leaders.take_use(self.office, waker);
         self.used_at = is_used.then_some(now.uptime).or(self.used_at.filter(|at| now.uptime < *at + IDLE_TIME));
         self.is_awaited |= is_awaited;
-        let counts_at = self.silence.count(now.uptime);
         let outcomes = self.line.as_ref().map(|(_, mailbox)| mailbox.collect(waker)).unwrap_or_default();
         if self.used_at.is_none() {
             self.rounds.clear();
-            return counts_at;
+            return None;
         }
         let mut has_news = !outcomes.is_empty();
         outcomes.into_iter().for_each(|(ticket, outcome)| self.hear(ticket, outcome));
@@ -101,7 +120,7 @@ impl Leases {
         }
         if has_news {
             // The cell may have been paused since the turn began.
-            self.judge(service, Now { uptime: executor.host.uptime(now), ..now });
+            self.judge(silence, service, Now { uptime: executor.host.uptime(now), ..now });
         }
         Some(self.next_round_at())
     }
@@ -126,13 +145,13 @@ impl Leases {
 
     fn ask(&mut self, service: &Service, waker: &Waker, now: Now) {
         (self.asked_at, self.is_awaited) = (Some(now.uptime), false);
-        let (executor, layout) = (&service.executor, service.executor.leaders.layout.load_full());
+        let (executor, layout) = (&service.executor, service.executor.leaders.layout_of(self.office).load_full());
         let Some(map) = executor.view.load().map.clone() else { return };
         self.rounds.retain(|_, round| round.layout.as_ptr() == Arc::as_ptr(&layout));
         let (mut bids, mut questions) = (BTreeMap::new(), BTreeMap::<CellId, Vec<usize>>::new());
         let mut is_repeat = false;
         for (index, lead) in layout.leads.iter().enumerate().filter(|(_, lead)| lead.leader.cell == executor.cell) {
-            lead.debt.is_owed().then(|| lead.debt.pay(&lead.stretch().span(), executor, now.uptime));
+            lead.debt.is_owed().then(|| lead.debt.pay(&lead.stretch.span(), executor, now.uptime));
             // The answers to a takeover may be large. But one that is slow may outlast its term, so a longer one follows it.
             let is_under_way = |round: &Round| {
                 round.takes_over(index) && (round.term == LEASE_MAX || now.uptime < round.asked_at + round.term / 2)
@@ -152,7 +171,8 @@ impl Leases {
         self.round_count += 1;
         let term = if is_repeat { LEASE_MAX } else { (self.delay.0 * 3).clamp(LEASE, LEASE_MAX) };
         let claim = |index: &usize| Claim {
-            hash_slots: layout.leads[*index].hash_slots.clone(),
+            office: self.office,
+            stretch: layout.leads[*index].stretch,
             is_takeover: bids[index].is_takeover,
             term,
         };
@@ -181,8 +201,10 @@ impl Leases {
     }
 
     /// Gives leases to the bids that have enough consent, and forgets those that are decided.
-    fn judge(&mut self, service: &Service, now: Now) {
-        let own = &service.executor.cell;
+    fn judge(&mut self, silence: &Silence, service: &Service, now: Now) {
+        let (own, leaders) = (&service.executor.cell, &service.executor.leaders);
+        let is_away =
+            |home: &CellId| silence.is_dark(home) || (self.office == Office::Deciding && leaders.has_stopped(home));
         self.rounds.retain(|_, round| {
             let Some(layout) = round.layout.upgrade() else { return false };
             let (ends_at, delay) = (round.asked_at + round.term, now.uptime.saturating_sub(round.asked_at));
@@ -190,7 +212,7 @@ impl Leases {
                 self.delay = (delay, now.uptime);
             }
             round.bids.retain(|index, bid| {
-                let (lead, is_carried) = (&layout.leads[*index], bid.is_carried(own, &self.silence));
+                let (lead, is_carried) = (&layout.leads[*index], bid.is_carried(own, is_away));
                 let is_open = bid.words.values().any(|word| matches!(word, Word::Awaited));
                 let may_take_over = bid.is_takeover && !is_open;
                 if is_carried
@@ -215,16 +237,16 @@ impl Round {
 }
 
 impl Bid {
-    fn is_carried(&self, own: &CellId, silence: &Silence) -> bool {
+    fn is_carried(&self, own: &CellId, is_away: impl Fn(&CellId) -> bool) -> bool {
         let consents = |home: &&CellId| *home == own || matches!(self.words.get(*home), Some(Word::Yes(_)));
         self.homes.iter().all(|homes| {
             homes.iter().filter(consents).count() * 2 > homes.len()
-                || homes.iter().all(|home| consents(&home) || silence.is_dark(home))
+                || homes.iter().all(|home| consents(&home) || is_away(home))
         })
     }
 }
 
 fn homes_of(lead: &Lead, map: &Map) -> Vec<Vec<CellId>> {
-    let members = map.ranges_in(lead.stretch()).map(|range| range.members().iter().filter(|member| member.home));
+    let members = map.ranges_in(lead.stretch).map(|range| range.members().iter().filter(|member| member.home));
     members.map(|homes| homes.map(|home| home.cell.clone()).collect_vec()).dedup().collect()
 }

@@ -9,11 +9,11 @@ use cellmesh_crdt::{CellId, Spans};
 use cellmesh_map::Stretch;
 use cellmesh_replica::{Lsn, Note, Refusal, Replica, StorageError};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
 use super::relay;
 use crate::connection::Port;
 use crate::forward::Job;
+pub(crate) use crate::wire::Share;
 use crate::work::Work;
 
 const NOTE: &[u8] = b"scan-share1";
@@ -23,15 +23,6 @@ const PAUSE: Duration = Duration::from_secs(75);
 const RENEWAL: Duration = Duration::from_secs(15);
 /// A leader that needs longer to answer learns its share from the next cell that the scan comes to.
 const ANSWER_TIME: Duration = Duration::from_millis(1500);
-
-/// What one cell is to list, for a scan at another.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Share {
-    #[serde(deserialize_with = "cellmesh_forward::metered_list")]
-    stretches: Vec<Stretch>,
-    /// Whether a walk begins there.
-    is_new: bool,
-}
 
 pub(crate) struct Scans(Mutex<State>);
 

@@ -175,6 +175,10 @@ impl Announcer {
             if is_swept && heard.any(|(_, heard)| !record.before.covers(&heard.meet(&record.after))) {
                 return None;
             }
+            // A fill names no key at all.
+            if record.origin == Origin::Ingested && !news.is_empty() {
+                return None;
+            }
             news.iter().for_each(|piece| earlier.set(piece.clone(), record.before.clone()));
             found.extend((!news.is_empty()).then_some(record));
         }

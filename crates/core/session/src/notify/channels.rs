@@ -4,32 +4,27 @@ use std::collections::{BTreeMap, VecDeque};
 use std::task::Waker;
 
 use cellmesh_crdt::Blob;
+use cellmesh_forward::Login;
 use cellmesh_replica::{Lsn, Replica};
 use cellmesh_resp::Reply;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
-use serde::{Deserialize, Serialize};
 
 use super::Topic;
-use crate::access::User;
+use crate::access::{User, Users};
 use crate::commands::Builtin;
+pub(crate) use crate::notify::wire::Publication;
 
 const MESSAGE_BYTES_MAX: usize = 8 << 20;
 /// Publishers wait while this much has yet to be sent.
 const QUEUED_BYTES_MAX: usize = 1 << 20;
 
-/// One message.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Publication {
-    pub channel: Blob,
-    pub text: Blob,
-    /// The name of its publisher.
-    pub user: String,
-}
+const ATTACHED: u8 = 0;
 
 impl Publication {
-    pub fn new(channel: &[u8], text: &[u8], user: &str) -> Result<Self, Reply> {
+    pub fn new(channel: &[u8], text: &[u8], user: &str, users: &Users) -> Result<Self, Reply> {
         Self::check_size(channel.len() + text.len())?;
-        Ok(Self { channel: channel.into(), text: text.into(), user: user.into() })
+        let revision = users.named(user).map_or(0, |user| user.vouched.edition());
+        Ok(Self { channel: channel.into(), text: text.into(), user: user.into(), revision })
     }
 
     pub fn check_size(bytes: usize) -> Result<(), Reply> {
@@ -45,8 +40,24 @@ impl Publication {
             .ok_or_else(|| "NOPERM No permissions to access a channel".into())
     }
 
+    /// A RESP reply followed by the messages of its script, its own length, and a byte that no reply ends with.
+    pub fn attach(publications: &[Self], reply: &[u8]) -> Blob {
+        let mut bytes = postcard::to_extend(publications, reply.to_vec()).expect("a vector takes any message");
+        bytes.extend((reply.len() as u32).to_le_bytes().into_iter().chain([ATTACHED]));
+        bytes.into()
+    }
+
+    /// Undoes that, and gives the reply's length, if any are attached.
+    pub fn detach(bytes: &[u8]) -> Option<(usize, Vec<Self>)> {
+        let (rest, length) = bytes.strip_suffix(&[ATTACHED])?.split_last_chunk()?;
+        let (reply, attached) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+        let (count, _) = postcard::take_from_bytes::<usize>(attached).ok()?;
+        Self::check_size(count.saturating_mul(size_of::<Self>()).max(attached.len())).ok()?;
+        Some((reply.len(), postcard::from_bytes(attached).ok()?))
+    }
+
     pub fn bytes(&self) -> usize {
-        size_of::<Self>() + self.channel.len() + self.text.len()
+        size_of::<Self>() + self.user.len() + self.channel.len() + self.text.len()
     }
 }
 

@@ -71,6 +71,9 @@ impl Interest {
                     misplaced.extend(spans & &Spans::from_iter([range.span()]));
                 }
             }
+            if *source != view.cell && !post.is_field(source) {
+                misplaced.extend(spans & &view.paused);
+            }
             if !misplaced.is_empty() {
                 post.ask(source, id, Ask::Stop(misplaced));
             }
@@ -84,6 +87,7 @@ impl Interest {
                 wanted.insert(reader.clone());
             }
         }
+        let elsewhere = without(&elsewhere, &view.paused);
         for range in view.map.iter().flat_map(|map| map.ranges_over(&elsewhere)) {
             let homes = view.homes(range.stretch.start);
             let mut source = homes.iter().find(|home| post.is_linked(home) && !self.refusing.contains(home));

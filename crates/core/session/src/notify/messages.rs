@@ -2,17 +2,19 @@
 //!
 //! A core cell sends each of its own messages to every other. A field cell has one core cell as its *uplink*, which does that for
 //! it, and sends it only the messages that it has subscribers for. So each message takes one way to each cell, and keeps its order.
+//! When the uplink changes, both ends send again what is [recent](super::recent).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
-use cellmesh_crdt::{CellId, Now, Tier};
+use cellmesh_crdt::{CellId, Dot, Now, Tier, Vector};
 use itertools::Itertools;
 
 use super::announcer::FeedId;
 use super::channels::Publication;
+use super::recent::{Heard, Recent};
 use super::topic::Event;
 use super::wire::{Ask, InterestId, Tell};
 use super::{Notifier, Topic};
@@ -20,6 +22,11 @@ use crate::access::User;
 
 /// The entry of the wanted links that no interest has.
 const FOR_PUBLISHING: InterestId = 0;
+
+/// A field cell keeps only its own messages, and sends them all again.
+fn recent_bytes_max(tier: Tier) -> usize {
+    if tier == Tier::Field { 128 << 10 } else { 4 << 20 }
+}
 
 #[derive(Default)]
 pub(super) struct Messages {
@@ -30,6 +37,11 @@ pub(super) struct Messages {
     pub uplink: Option<CellId>,
     /// The interests that the uplink has yet to confirm.
     pub unconfirmed: BTreeSet<InterestId>,
+    /// How far uplinks have come with each of this cell's interests.
+    heard: BTreeMap<InterestId, Heard>,
+    recent: Recent,
+    /// That of the last message of this cell's clients.
+    last_stamp: Option<Dot>,
     /// A core cell's first message waits until then for links to the others.
     dials_until: Option<Duration>,
 }
@@ -54,6 +66,20 @@ impl Messages {
         }
     }
 
+    /// Takes the uplink's answer to [`Ask::Hear`].
+    pub fn confirm(&mut self, id: InterestId, after: Option<Vector>, now: Now) {
+        self.unconfirmed.remove(&id);
+        if let Some(after) = after {
+            let heard = self.heard.entry(id).or_default();
+            after.dots().for_each(|stamp| _ = heard.note(stamp, now.uptime));
+        }
+    }
+
+    /// Notes a message from the uplink.
+    pub fn is_new(&mut self, id: InterestId, stamp: Dot, now: Now) -> bool {
+        self.heard.get_mut(&id).is_some_and(|heard| heard.note(stamp, now.uptime))
+    }
+
     fn interests_of(&self, cell: &CellId) -> Vec<FeedId> {
         self.topics.range((cell.clone(), 0)..=(cell.clone(), InterestId::MAX)).map(|(id, _)| id.clone()).collect()
     }
@@ -65,7 +91,8 @@ impl Notifier {
         self.messages.add((self.post.cell.clone(), id), interest.topic.clone(), None);
         if let Some(uplink) = &self.messages.uplink {
             let login = self.post.login(uplink, &interest.user);
-            self.post.ask(uplink, id, Ask::Hear { topic: interest.topic.clone(), login });
+            let heard = self.messages.heard.get(&id).map(Heard::stamps);
+            self.post.ask(uplink, id, Ask::Hear { topic: interest.topic.clone(), login, heard });
             self.messages.unconfirmed.extend((!interest.topic.is_of_keys()).then_some(id));
         }
     }
@@ -73,6 +100,7 @@ impl Notifier {
     pub(super) fn stop_hearing(&mut self, id: InterestId) {
         self.messages.remove(&(self.post.cell.clone(), id));
         self.messages.unconfirmed.remove(&id);
+        self.messages.heard.remove(&id);
         self.messages.uplink.iter().for_each(|uplink| self.post.ask(uplink, id, Ask::HearNoMore));
     }
 
@@ -87,50 +115,91 @@ impl Notifier {
             return;
         }
         let mut cores = self.post.links.iter().filter(|(_, (tier, _))| *tier == Tier::Core);
-        self.messages.uplink = cores.next().map(|(cell, _)| cell.clone());
+        self.messages.uplink = cores.next().filter(|_| !self.view.pauses_messages()).map(|(cell, _)| cell.clone());
         std::mem::take(&mut self.messages.unconfirmed)
             .into_iter()
             .for_each(|id| self.subscribers.handle_begun(id, true));
         self.messages.interests_of(&self.post.cell).into_iter().for_each(|(_, id)| self.start_hearing(id));
+        for (stamp, publication) in self.messages.recent.among(|_| true, self.polled_at.uptime) {
+            self.pass_on(stamp, &publication);
+        }
+    }
+
+    /// Has a field cell give up its uplink at its daily quota, and choose one again afterwards.
+    pub(super) fn follow_quota(&mut self) {
+        match self.messages.uplink.clone() {
+            Some(uplink) if self.view.pauses_messages() => {
+                let own = self.messages.interests_of(&self.post.cell);
+                own.into_iter().for_each(|(_, id)| self.post.ask(&uplink, id, Ask::HearNoMore));
+                self.follow_links(Some(&uplink));
+            }
+            None if !self.view.pauses_messages() && self.post.reaches_core() => self.follow_links(None),
+            _ => {}
+        }
     }
 
     /// Takes a linked cell's ask about messages. A field cell's comes with its user, if the password was right.
     pub(super) fn take_message_ask(&mut self, id: FeedId, ask: Ask, user: Option<Arc<User>>, now: Now) {
         match ask {
-            Ask::Hear { topic, .. } => {
+            Ask::Hear { topic, heard, .. } => {
                 let has_room = self.messages.bytes() < self.executor.config.notification_bytes_max;
-                let user = user.filter(|user| has_room && topic.is_open_to(user));
-                self.post.tell(&id, Tell::Hearing(user.is_some()));
-                user.is_some().then(|| self.messages.add(id, topic, user));
+                let Some(user) = user.filter(|user| has_room && topic.is_open_to(user)) else {
+                    return self.post.tell(&id, Tell::Hearing(None));
+                };
+                self.messages.add(id.clone(), topic, Some(user));
+                let missed = heard.map(|heard| self.messages.recent.among(|stamp| !heard.has(stamp), now.uptime));
+                for (stamp, publication) in missed.into_iter().flatten() {
+                    self.deliver(stamp, &publication, Some(&id));
+                }
+                if self.messages.topics.contains_key(&id) {
+                    self.post.tell(&id, Tell::Hearing(Some(self.messages.recent.heard.stamps())));
+                }
             }
             Ask::HearNoMore => self.messages.remove(&id),
-            Ask::Publish { publication, .. } if !self.post.is_field(&id.0) => self.deliver(&publication, None),
-            Ask::Publish { publication, .. } if user.is_some_and(|user| publication.check(&user).is_ok()) => {
+            Ask::Publish { stamp, publication, .. } if !self.post.is_field(&id.0) => {
+                // A depot that returns has old users for a moment.
+                let later = self.executor.users.later_than(&publication.user, publication.revision);
+                if later.is_none_or(|user| publication.check(&user).is_ok()) {
+                    self.take_in(stamp, &publication, now);
+                }
+            }
+            Ask::Publish { stamp, publication, .. }
+                if stamp.actor.is_of(&id.0) && user.is_some_and(|user| publication.check(&user).is_ok()) =>
+            {
                 self.dial_cores(now);
-                self.deliver(&publication, Some(&id.0));
-                self.pass_on(&publication);
+                self.take_in(stamp, &publication, now);
+                // The last uplink may have reached only some cells.
+                self.pass_on(stamp, &publication);
             }
             Ask::Publish { .. } | Ask::Listen { .. } | Ask::Stop(_) => {}
         }
     }
 
-    /// Gives a message to its subscribers here and at field cells, but not at the one that it came from.
-    pub(super) fn deliver(&mut self, publication: &Publication, from: Option<&CellId>) {
+    /// Delivers a message, unless it is a repeat.
+    fn take_in(&mut self, stamp: Dot, publication: &Publication, now: Now) {
+        if self.messages.recent.add(stamp, publication, recent_bytes_max(self.post.tier), now.uptime) {
+            self.deliver(stamp, publication, None);
+        }
+    }
+
+    /// Gives a message to one interest, or to all here and at field cells but the one that it came from.
+    fn deliver(&mut self, stamp: Dot, publication: &Publication, only: Option<&FeedId>) {
         let event = Event::message(publication.channel.clone(), publication.text.clone());
         let mut ended = Vec::new();
         for (id, user) in Topic::matching(&self.messages.hearers, &publication.channel).flatten() {
             match user {
+                _ if only.is_some_and(|only| only != id) => {}
                 None => self.subscribers.push(id.1, event.clone(), self.executor.config.notification_bytes_max),
-                Some(_) if Some(&id.0) == from => {}
+                Some(_) if stamp.actor.is_of(&id.0) => {}
                 Some(user) if self.post.has_room(&id.0) && user.may_subscribe(&publication.channel, false) => {
-                    self.post.tell(id, Tell::Event(event.clone()));
+                    self.post.tell(id, Tell::Published(stamp, event.clone()));
                 }
                 Some(_) => ended.push(id.clone()),
             }
         }
         for id in ended {
             self.messages.remove(&id);
-            self.post.tell(&id, Tell::Hearing(false));
+            self.post.tell(&id, Tell::Hearing(None));
         }
     }
 
@@ -144,11 +213,11 @@ impl Notifier {
     }
 
     /// Sends on a message of this cell's client, or of a field cell. A link that is far behind loses it.
-    pub(super) fn pass_on(&mut self, publication: &Publication) {
+    fn pass_on(&mut self, stamp: Dot, publication: &Publication) {
         let user = self.executor.users.named(&publication.user);
         for cell in self.next_hops().iter().filter(|cell| self.post.has_room(cell)).collect_vec() {
             let login = user.as_ref().and_then(|user| self.post.login(cell, user));
-            self.post.ask(cell, FOR_PUBLISHING, Ask::Publish { publication: publication.clone(), login });
+            self.post.ask(cell, FOR_PUBLISHING, Ask::Publish { stamp, publication: publication.clone(), login });
         }
     }
 
@@ -162,8 +231,11 @@ impl Notifier {
                 self.first_message = Some(publication);
                 return Some(until);
             }
-            self.deliver(&publication, None);
-            self.pass_on(&publication);
+            let last = self.messages.last_stamp.get_or_insert(Dot { actor: executor.replica.actor(), sequence: 0 });
+            last.sequence += 1;
+            let stamp = *last;
+            self.take_in(stamp, &publication, now);
+            self.pass_on(stamp, &publication);
         }
         None
     }

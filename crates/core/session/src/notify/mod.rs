@@ -14,9 +14,11 @@ mod channels;
 mod interest;
 mod lines;
 mod messages;
+mod outbox;
+mod recent;
 mod subscribers;
 mod topic;
-mod wire;
+pub(crate) mod wire;
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -32,11 +34,11 @@ use cellmesh_mesh::View;
 use cellmesh_resp::Protocol;
 pub(crate) use channels::{Channels, Publication};
 use interest::Interest;
-pub(crate) use lines::Place;
+pub(crate) use lines::{Lines, Place, Yield};
+use outbox::Outbox;
 use subscribers::Subscribers;
-use topic::Event;
 pub(crate) use topic::Topic;
-use wire::{Ask, InterestId, Message, Outbox, Tell};
+use wire::{Ask, InterestId, Message, Tell};
 
 use crate::access::{Checks, Credentials, User};
 use crate::forward::SessionId;
@@ -145,7 +147,6 @@ pub struct Notifier {
     subscribers: Subscribers,
     /// The interests that are bells which have yet to ring, each with who waits for it.
     bells: BTreeMap<InterestId, Option<Waker>>,
-    lines: lines::Lines,
     messages: messages::Messages,
     /// A message that waits for links to come up.
     first_message: Option<Publication>,
@@ -178,7 +179,6 @@ impl Notifier {
             stalled: BTreeMap::new(),
             subscribers,
             bells: BTreeMap::new(),
-            lines: Default::default(),
             messages: Default::default(),
             first_message: None,
             has_new_wants: false,
@@ -319,6 +319,7 @@ impl Notifier {
                 self.announcer.follow_view(view, &mut self.post);
                 self.unsettled.extend(self.interests.keys());
                 self.view = view.clone();
+                self.follow_quota();
             }
             self.take_asks(waker, now);
         }
@@ -390,21 +391,26 @@ impl Notifier {
     fn take_tells(&mut self, now: Now) {
         let mut reached = BTreeMap::<_, Knowledge>::new();
         while let Some((source, id, tell)) = self.post.tells.pop_front() {
-            let is_of_messages = matches!(&tell, Tell::Hearing(_) | Tell::Event(Event { is_message: true, .. }));
+            let is_of_messages = matches!(&tell, Tell::Hearing(_) | Tell::Published(..));
             let is_from_uplink = self.messages.uplink.as_ref() == Some(&source);
             let is_asked_for =
                 |it: &&mut Interest| if is_of_messages { is_from_uplink } else { it.listens_to(&source) };
             let Some(interest) = self.interests.get_mut(&id).filter(is_asked_for) else { continue };
             match tell {
                 // A field cell announces its own keys to a user whom the core does not know.
-                Tell::Hearing(is_heard) => {
-                    self.messages.unconfirmed.remove(&id);
-                    self.subscribers.handle_begun(id, is_heard || interest.topic.is_of_keys());
+                Tell::Hearing(after) => {
+                    self.subscribers.handle_begun(id, after.is_some() || interest.topic.is_of_keys());
+                    self.messages.confirm(id, after, now);
+                }
+                Tell::Published(stamp, event) => {
+                    if event.is_message && self.messages.is_new(id, stamp, now) {
+                        self.subscribers.push(id, event, self.executor.config.notification_bytes_max);
+                    }
                 }
                 Tell::Ended { .. } | Tell::Denied if self.bells.contains_key(&id) => self.ring(id),
                 // Both channels name the key, so only those who may read it hear of it.
-                Tell::Event(event)
-                    if !event.is_message && interest.user.check_key(&event.key, true, false).is_err() => {}
+                Tell::Event(event) if event.is_message || interest.user.check_key(&event.key, true, false).is_err() => {
+                }
                 Tell::Event(event) => self.subscribers.push(id, event, self.executor.config.notification_bytes_max),
                 Tell::Begun { spans, is_gapless } => {
                     interest.handle_begun(&source, &spans);

@@ -6,30 +6,14 @@ use cellmesh_crdt::{Blob, Position, Spans};
 use cellmesh_map::Stretch;
 use cellmesh_resp::Reply;
 use cellmesh_types::glob_matches;
-use serde::{Deserialize, Serialize};
 
 use crate::access::User;
 use crate::commands::{Builtin, stretch_of_pattern};
+pub(super) use crate::notify::wire::Event;
+pub(crate) use crate::notify::wire::Topic;
 
 const KEYSPACE_PREFIX: &[u8] = b"__keyspace@0__:";
 const KEYEVENT_PREFIX: &[u8] = b"__keyevent@0__:";
-
-/// A channel, or a pattern of channels.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Topic {
-    pub is_pattern: bool,
-    pub name: Blob,
-    /// Whether it is for a [bell](super::bells), which hears only that a change has come.
-    pub(super) is_bell: bool,
-}
-
-/// One change to a key, or a message with its channel in place of the key.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Event {
-    pub key: Blob,
-    pub name: Blob,
-    pub is_message: bool,
-}
 
 impl Event {
     pub fn message(channel: Blob, text: Blob) -> Self {

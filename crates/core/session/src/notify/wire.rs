@@ -1,20 +1,16 @@
-//! What a cell with subscribers and a replica of their keys say to each other, and the queue that paces it.
+//! What a cell with subscribers and a replica of their keys say to each other.
 
-use std::collections::VecDeque;
-
-use cellmesh_crdt::{Knowledge, Packed, Spans, Tier};
+use cellmesh_crdt::{Blob, Dot, Knowledge, Packed, Spans, Vector};
 use serde::{Deserialize, Serialize};
 
-use super::channels::Publication;
-use super::topic::{Event, Topic};
-use crate::access::Credentials;
+use crate::wire::Credentials;
 
 /// Names one user's topic at the cell that has its subscribers. It is never reused there.
 pub(super) type InterestId = u64;
 
 /// From the cell with the subscribers.
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) enum Ask {
+pub(crate) enum Ask {
     /// Announce the topic's changes in these spans too, starting with those that `since` does not cover.
     Listen {
         topic: Topic,
@@ -28,9 +24,12 @@ pub(super) enum Ask {
     Hear {
         topic: Topic,
         login: Option<Credentials>,
+        /// How far an earlier uplink had come. The [recent](super::recent) messages beyond that are sent first.
+        heard: Option<Vector>,
     },
     HearNoMore,
     Publish {
+        stamp: Dot,
         publication: Publication,
         login: Option<Credentials>,
     },
@@ -38,7 +37,7 @@ pub(super) enum Ask {
 
 /// From the replica.
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) enum Tell {
+pub(crate) enum Tell {
     /// Changes in the spans are announced from here on. If `is_gapless`, so were all after `since`.
     Begun {
         spans: Spans,
@@ -56,101 +55,43 @@ pub(super) enum Tell {
     Denied,
     /// The events that follow may come from these writes, and none comes for the rest of them.
     Reached(#[serde(with = "Packed")] Knowledge),
-    /// Whether the topic's messages are sent from here on.
-    Hearing(bool),
+    /// The stamps after which the topic's messages are sent, unless they are not.
+    Hearing(Option<Vector>),
+    /// A message, with its stamp.
+    Published(Dot, Event),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) enum Message {
+pub(crate) enum Message {
     Ask(InterestId, Ask),
     Tell(InterestId, Tell),
     /// This many bytes of batches have been taken in.
     Taken(usize),
 }
 
-/// Messages overtake a backlog, so only this much may be under way. It leaves a backlog most of a satellite link.
-fn window_bytes(tiers: [Tier; 2]) -> usize {
-    if tiers.contains(&Tier::Field) { 32 << 10 } else { 256 << 10 }
+/// One message.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Publication {
+    pub channel: Blob,
+    pub text: Blob,
+    /// The name of its publisher, and the revision of the account that allowed it.
+    pub user: String,
+    pub revision: u64,
 }
 
-/// The windows' worth of events that may wait, before their subscribers count as having fallen behind.
-const QUEUED_WINDOWS_MAX: usize = 32;
-/// More than those windows have room for.
-const QUEUED_MESSAGES_MAX: usize = 1 << 20;
-
-/// The messages for one link.
-pub(super) struct Outbox {
-    window_bytes: usize,
-    queue: VecDeque<Vec<u8>>,
-    queued_bytes: usize,
-    in_flight_bytes: usize,
-    taken_bytes: usize,
+/// A channel, or a pattern of channels.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Topic {
+    pub is_pattern: bool,
+    pub name: Blob,
+    /// Whether it is for a [bell](super::bells), which hears only that a change has come.
+    pub is_bell: bool,
 }
 
-impl Outbox {
-    pub fn new(tiers: [Tier; 2]) -> Self {
-        let (queue, queued_bytes, in_flight_bytes, taken_bytes) = Default::default();
-        Self { window_bytes: window_bytes(tiers), queue, queued_bytes, in_flight_bytes, taken_bytes }
-    }
-
-    pub fn push(&mut self, message: &Message) {
-        let encoded = encode(message);
-        self.queued_bytes += encoded.len();
-        self.queue.push_back(encoded);
-    }
-
-    pub fn is_full(&self) -> bool {
-        self.queued_bytes > self.window_bytes * QUEUED_WINDOWS_MAX
-    }
-
-    /// Decodes a batch from the peer, and keeps the accounts of both directions.
-    pub fn receive(&mut self, mut batch: &[u8]) -> Result<Vec<Message>, postcard::Error> {
-        let mut messages = Vec::new();
-        while !batch.is_empty() {
-            let (message, rest) = postcard::take_from_bytes(batch)?;
-            if let Message::Taken(bytes) = message {
-                self.in_flight_bytes = self.in_flight_bytes.saturating_sub(bytes);
-            } else if self.taken_bytes >= self.window_bytes || self.queue.len() > QUEUED_MESSAGES_MAX {
-                // The peer has passed its window, or asks on and takes no answers.
-                return Err(postcard::Error::DeserializeBadEncoding);
-            } else {
-                self.taken_bytes += batch.len() - rest.len();
-                messages.push(message);
-            }
-            batch = rest;
-        }
-        Ok(messages)
-    }
-
-    pub fn poll_transmit(&mut self) -> Option<Vec<u8>> {
-        let mut batch = Vec::new();
-        if self.taken_bytes >= self.window_bytes / 4 {
-            batch = encode(&Message::Taken(std::mem::take(&mut self.taken_bytes)));
-        }
-        while self.in_flight_bytes < self.window_bytes
-            && let Some(message) = self.queue.pop_front()
-        {
-            self.queued_bytes -= message.len();
-            self.in_flight_bytes += message.len();
-            batch.extend(message);
-        }
-        Some(batch).filter(|batch| !batch.is_empty())
-    }
-}
-
-fn encode(message: &Message) -> Vec<u8> {
-    postcard::to_stdvec(message).expect("a vector takes any message")
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_peer_may_fill_its_window_and_no_more() {
-        let [mut sender, mut receiver] = [(); 2].map(|()| Outbox::new([Tier::Core, Tier::Field]));
-        (0..100_000).for_each(|id| sender.push(&Message::Ask(id, Ask::Stop(Spans::new()))));
-        let batch = sender.poll_transmit().unwrap();
-        assert!(receiver.receive(&batch).is_ok() && receiver.receive(&batch).is_err());
-    }
+/// One change to a key, or a message with its channel in place of the key.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Event {
+    pub key: Blob,
+    pub name: Blob,
+    pub is_message: bool,
 }

@@ -46,7 +46,7 @@ impl Absences {
         let others = map.cells().filter(|cell| !cell.is_retired() && *cell.name() != view.cell);
         let since = others.filter(|cell| is_core || cell.is_core()).filter_map(|cell| {
             let (contact, earlier) = (fleet.cells.get(cell.name())?, self.0.get(cell.name()).copied());
-            let since_ms = match (contact.is_linked, contact.is_merging) {
+            let since_ms = match (contact.is_linked, contact.is_merging || view.is_at_quota) {
                 (true, false) => now.unix_ms,
                 (true, true) => earlier.unwrap_or(now.unix_ms),
                 (false, _) => contact.heard_ms?.min(earlier.unwrap_or(u64::MAX)),

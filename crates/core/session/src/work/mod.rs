@@ -14,12 +14,9 @@ mod tokens;
 mod trial;
 mod watch;
 
-use std::ops::RangeInclusive;
-use std::time::Duration;
-
 pub(crate) use answered::{Answered, Disks, Writes};
 use cellmesh_ahead::Freshness;
-use cellmesh_crdt::{Blob, Dot, Position};
+use cellmesh_crdt::{Blob, Position};
 use cellmesh_map::Stretch;
 use cellmesh_replica::Wanted;
 use cellmesh_resp::{Args, RequestLimits, RequestParser, write_request};
@@ -29,91 +26,13 @@ pub(crate) use executor::{Caller, Executor, Holding, Ran, Stop, encode_reply};
 pub(crate) use programs::Program;
 pub(crate) use scan::{CURSOR_STEP, Filter, Page, Purpose, Scan, is_at_cursor};
 pub(crate) use search::{Found, Patterns, Scope, Search, positions_of, stretches_of, too_large, too_slow};
-use serde::{Deserialize, Serialize};
 pub(crate) use stock::is_short;
 pub(crate) use tokens::{Attempt, Recalled, Sent, Token, Tokens};
 pub(crate) use trial::Sighting;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::connection::{BEHIND_A_BACKLOG, ReadMode, Reads};
-use crate::leaders::handover::Claim;
-use crate::leaders::scans::Share;
-use crate::notify::Publication;
-
-/// The reply to the first three is RESP, ready for the client. The others name the type that their reply encodes.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Work {
-    /// One data command, as its RESP request.
-    Command(Blob),
-    /// The same for a read that may wait for a fetch.
-    Read(Blob, ReadMode),
-    Script(Box<Script>),
-    /// Looks for the reply that was saved under a token, served here or not: a [`Recalled`].
-    Recall {
-        attempt: Box<Attempt>,
-        #[serde(deserialize_with = "cellmesh_forward::metered_list")]
-        positions: Vec<Position>,
-    },
-    /// A [`Page`].
-    Scan(Box<Scan>),
-    /// A [`ChangesPage`].
-    Changes(Box<Changes>),
-    /// All of these keys at one moment, so that a read over keys of several cells can run at one: a `Vec<KeyCopy>`.
-    Copy(#[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<Blob>, ReadMode),
-    /// The JSON text for `MESH CONFLICTS`: a `String`.
-    Conflicts(Blob, ReadMode),
-    /// The position that halves a slot's data: an `Option<Position>`.
-    Median(Stretch),
-    /// Who has one actor's writes up to this one, in each of these stretches: a `Vec<Holding>`.
-    Holdings(#[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<(Stretch, Dot)>),
-    /// The JSON text for `MESH FLEET`: a `String`.
-    Fleet,
-    /// The arguments of a `MESH` command that changes the map, or questions to [pass on](crate::leaders::relay). Its reply is RESP.
-    Change(#[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<Blob>),
-    /// Has the map put all of this key's hash tag in one slot. Its reply is RESP.
-    Join(Blob),
-    /// Whether the cell takes itself for the leader of these hash slots: a `bool`.
-    Agrees(RangeInclusive<u16>),
-    /// Whether it takes the asking cell for the leader of each of these: a `Vec<Option<Consent>>`.
-    Leads(#[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<Claim>),
-    /// Has it list these hash slots to cluster clients that scan: a `()`.
-    Share(Share),
-    /// A [`Found`].
-    Search(Box<Search>),
-}
-
-/// Commands that run with all their keys locked, and are saved as one record.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Script {
-    #[serde(deserialize_with = "cellmesh_forward::metered_list")]
-    pub steps: Vec<Step>,
-    /// Whether the reply is the array of all replies, or that of the only step.
-    pub is_transaction: bool,
-    /// With a token, the reply is saved in the same record, and a repeat only returns it.
-    pub attempt: Option<Attempt>,
-    pub reads: Reads,
-    /// The key that the cell must lead to run it.
-    pub decided_at: Option<Position>,
-    /// It runs only if each of these keys is as it was found.
-    #[serde(deserialize_with = "cellmesh_forward::metered_list")]
-    pub watched: Vec<(Blob, Option<Sighting>)>,
-    /// The uptime at which it is undone, if it runs on its connection's thread. Nothing can be sent meanwhile.
-    #[serde(skip)]
-    pub ends_by: Option<Duration>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Step {
-    /// A data command, as its RESP request.
-    Command(Blob),
-    /// The RESP3 reply of a command that the connection answered itself, such as `PING`.
-    Answered(Blob),
-    Program(Box<Program>),
-    /// A message, with the number of its subscribers at the client's cell.
-    Publish(Box<Publication>, usize),
-    /// Its reply encodes an `Option<Sighting>` of this key.
-    Watch(Blob),
-}
+pub(crate) use crate::wire::{Script, Step, Work};
 
 /// A command as its RESP request.
 pub(crate) fn encode_request(args: &[&[u8]]) -> Blob {
@@ -206,6 +125,10 @@ impl Work {
 impl Script {
     pub fn programs(&self) -> impl Iterator<Item = &Program> {
         self.steps.iter().filter_map(|step| if let Step::Program(program) = step { Some(&**program) } else { None })
+    }
+
+    pub fn may_publish(&self) -> bool {
+        self.steps.iter().any(|step| matches!(step, Step::Program(_) | Step::Publish(..)))
     }
 
     fn watched_keys(&self) -> impl Iterator<Item = &Blob> {

@@ -12,7 +12,6 @@ use cellmesh_resp::Reply;
 use cellmesh_script::{Halt, Host, MEMORY_BYTES_MAX};
 use cellmesh_types::Command;
 use itertools::Itertools;
-use serde::{Deserialize, Serialize};
 
 use super::executor::{Call, Locked};
 use super::trial::Trial;
@@ -20,25 +19,13 @@ use super::{Caller, Executor};
 use crate::access::User;
 use crate::commands::{Builtin, time_reply};
 use crate::notify::Publication;
+pub(crate) use crate::wire::Program;
 
 /// For how long a program goes on after it has met a key that is not locked, to find more of them.
 const SEARCH_TIME: Duration = Duration::from_millis(50);
 
-pub(super) const FOREIGN_KEY: &str =
+const FOREIGN_KEY: &str =
     "CROSSSLOT the script used a key that it did not declare, and was undone; give it the hash tag of a declared key";
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Program {
-    pub source: Blob,
-    #[serde(deserialize_with = "cellmesh_forward::metered_list")]
-    pub keys: Vec<Blob>,
-    #[serde(deserialize_with = "cellmesh_forward::metered_list")]
-    pub args: Vec<Blob>,
-    pub is_write: bool,
-    pub user: String,
-    /// What that user may do, unless it is everything.
-    pub rules: Option<String>,
-}
 
 struct Surroundings<'a, 'b, 'c> {
     executor: &'a Executor,
@@ -161,7 +148,7 @@ impl Surroundings<'_, '_, '_> {
             ("select", [b"0"]) => Reply::OK,
             ("time", []) => time_reply(self.now),
             ("publish", [channel, text]) => {
-                let publication = Publication::new(channel, text, &self.program.user)?;
+                let publication = Publication::new(channel, text, &self.program.user, &self.executor.users)?;
                 self.permit(None, |user| publication.check(user))?;
                 self.trial.publish(publication)?;
                 Reply::count(self.executor.channels.listener_count(channel))

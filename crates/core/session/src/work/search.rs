@@ -3,74 +3,20 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Key, Knowledge, Now, Packed, Position};
+use cellmesh_crdt::{Key, Knowledge, Now, Position};
 use cellmesh_map::Stretch;
-use cellmesh_query::{Form, Pace, Positions, Query, Schema, Site, Step, Table};
+use cellmesh_query::{Pace, Positions, Query, Schema, Site, Step};
 use cellmesh_replica::{Access, Lsn, Refusal};
 use cellmesh_types::glob_matches;
 use itertools::Itertools;
-use serde::{Deserialize, Serialize};
 
 use super::{Caller, Executor, Ran, Stop};
 use crate::access::User;
 use crate::commands::Builtin;
+pub(crate) use crate::wire::{Found, KnowledgeThere, Patterns, Scope, Search};
 
 /// The clock is read once for so much work.
 const WORK_PER_LOOK: usize = 1024;
-
-/// What is asked. The query comes as the client's words, so one parser checks it everywhere.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Search {
-    pub definition: Blob,
-    pub form: Form,
-    /// The arguments after the index's name, as a RESP request.
-    pub words: Blob,
-    /// Each lies in one range, by the asking cell's map.
-    #[serde(deserialize_with = "cellmesh_forward::metered_list")]
-    pub stretches: Vec<Stretch>,
-    pub scope: Scope,
-    /// The patterns of the keys that the client's user may read, unless those are all.
-    pub readable: Option<Patterns>,
-    /// Rows come with their content if they are so many at most.
-    pub shown_max: usize,
-    /// The step pauses once its rows take this much.
-    pub pause_bytes: usize,
-    /// Whether it must wait while a backlog lies in the stretches.
-    pub is_strict: bool,
-    pub asks_how_far_behind: bool,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Patterns(#[serde(deserialize_with = "cellmesh_forward::metered_list")] pub Vec<Blob>);
-
-/// Which keys of the stretches a step judges.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Scope {
-    /// It hands back what is unindexed, unless that is little.
-    Indexed,
-    /// The same, in place of a replica that knew this much.
-    InPlaceOf(#[serde(with = "Packed")] Knowledge),
-    /// It reads every key where it has no index.
-    All,
-    Keys(#[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<Blob>),
-}
-
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Found {
-    pub table: Table,
-    /// Where it has judged every key.
-    pub judged: Vec<Stretch>,
-    /// Where it has no index, whether it has judged the keys there or not.
-    pub unindexed: Vec<Stretch>,
-    /// If it hands those back: about how many bytes it has there, and what it knows of them.
-    pub handed_back: Option<(u64, KnowledgeThere)>,
-    /// Whether the step was not taken, because the replica lacks writes.
-    pub is_put_off: bool,
-    pub behind_seconds: u64,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct KnowledgeThere(#[serde(with = "Packed")] pub Knowledge);
 
 pub(crate) fn positions_of<'a>(stretches: impl IntoIterator<Item = &'a Stretch>) -> Positions {
     stretches.into_iter().map(|stretch| stretch.start.0..=stretch.end.0).collect()
@@ -95,7 +41,8 @@ struct Here<'a> {
     /// A field cell is not believed about its user's rights.
     user: Option<&'a User>,
     now: Now,
-    began: Duration,
+    /// When its work began. Before that it may have waited for a write-back, which says nothing of the query.
+    began: Option<Duration>,
     work: usize,
     look_at_work: usize,
     pace: Pace,
@@ -121,7 +68,8 @@ impl Site for Here<'_> {
         self.work += work;
         if self.work >= self.look_at_work {
             self.look_at_work = self.work + WORK_PER_LOOK;
-            self.pace = match self.executor.host.uptime(self.now).saturating_sub(self.began) {
+            let uptime = self.executor.host.uptime(self.now);
+            self.pace = match uptime.saturating_sub(*self.began.get_or_insert(uptime)) {
                 taken if taken > limits.step_time_max => Pace::GiveUp,
                 taken if taken > limits.step_time => Pace::Pause,
                 _ => Pace::GoOn,
@@ -153,9 +101,8 @@ impl Executor {
         }
         let behind_seconds = if search.asks_how_far_behind && has_backlog() { self.backlog_seconds() } else { 0 };
         let user = caller.user.filter(|user| !caller.is_trusted && !user.may_use_all_keys(false));
-        let (began, pace, lsn) = (self.host.uptime(now), Pace::GoOn, Lsn::default());
-        let mut here =
-            Here { executor: self, search, user, now, began, work: 0, look_at_work: WORK_PER_LOOK, pace, lsn };
+        let (began, pace, lsn) = (None, Pace::GoOn, Lsn::default());
+        let mut here = Here { executor: self, search, user, now, began, work: 0, look_at_work: 0, pace, lsn };
         let limits = &self.config.query;
         let found =
             self.take_step(&parse(search)?, positions_of(&stretches), &mut here).map_err(|stop| match stop {
@@ -167,7 +114,8 @@ impl Executor {
         if !is_served() {
             return Err(Stop::NotServed);
         }
-        Ok(Ran::value(&Found { behind_seconds, ..found }, here.lsn, &starts))
+        let time = here.began.map_or(Duration::ZERO, |began| self.host.uptime(now).saturating_sub(began));
+        Ok(Ran::value(&Found { behind_seconds, time, ..found }, here.lsn, &starts))
     }
 
     fn take_step(&self, query: &Query, mut asked: Positions, here: &mut Here) -> Result<Found, cellmesh_query::Stop> {

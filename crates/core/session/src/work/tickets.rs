@@ -4,22 +4,14 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use cellmesh_crdt::CellId;
-use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+pub(crate) use crate::wire::Ticket;
 
 /// Far longer than a request may wait at its replica.
 const BARRED_FOR: Duration = Duration::from_secs(600);
 /// A stolen cell could ask about any number.
 const BARRED_MAX: usize = 1 << 18;
-
-/// One try.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Ticket {
-    /// Stands for one run of the cell that took the token.
-    pub run: u64,
-    /// It rises within the run, from 1.
-    pub number: u64,
-}
 
 impl Ticket {
     /// As a replica keeps it. No cell can then speak of another's.

@@ -2,27 +2,17 @@
 
 use std::time::Duration;
 
-use cellmesh_crdt::{Actor, Blob, Key, Now, Position, probe};
+use cellmesh_crdt::{Blob, Key, Now, Position, probe};
 use cellmesh_replica::{Access, Lsn};
 use cellmesh_resp::{Protocol, Reply, parse_reply};
 use cellmesh_types::fingerprint;
+use itertools::Itertools;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
 use super::executor::Locked;
-use super::programs::FOREIGN_KEY;
-use super::{Caller, Executor, Ran, Script, Step, Stop};
+use super::{Caller, Executor, Ran, Script, Step, Stop, Work};
 use crate::notify::Publication;
-
-/// What `WATCH` has found of a key.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Sighting {
-    /// Who would have written, which names the cell and its run.
-    actor: Actor,
-    fingerprint: u64,
-    /// The key's last change, as far as the cache remembers. It shows one that was taken back.
-    changed_at: u64,
-}
+pub(crate) use crate::wire::Sighting;
 
 /// Programs that must be tried again take turns within a hash slot. Otherwise one could change the other's next key each time.
 #[derive(Default)]
@@ -100,13 +90,15 @@ impl Executor {
             let publications = std::mem::take(&mut trial.publications);
             match (result, trial.failure.take(), trial.undeclared.first()) {
                 (Ok(ran), ..) => {
-                    self.channels.post(publications, ran.lsn);
-                    return Ok(ran);
+                    self.warn_of_mixed_tags(script, &trial, &ran);
+                    return Ok(self.send_messages(script, publications, ran));
                 }
                 (_, Some(reason), _) => return Err(reason.into()),
                 (Err(Stop::NotServed), _, Some(key)) if self.serves_only_declared(script, &trial) => {
                     self.host.note_transaction(Position::of(key));
-                    return Err(Stop::Failed(FOREIGN_KEY.into()));
+                    return Err(Stop::Failed(
+                        "BEHIND the script was undone, since its hash tag has just been split".into(),
+                    ));
                 }
                 (_, _, Some(key)) if trial.undeclared.len() > locked_count => {
                     probe!("session: a script is tried again with more keys");
@@ -118,6 +110,29 @@ impl Executor {
                 (Err(stop), ..) => return Err(stop),
             }
         }
+    }
+
+    fn warn_of_mixed_tags(&self, script: &Script, trial: &Trial, ran: &Ran) {
+        let is_atomic = script.is_transaction || script.programs().next().is_some();
+        if is_atomic && !ran.positions.iter().map(|position| position.tag_range()).all_equal() {
+            self.warning_of_mixed_tags.call_once(|| {
+                let keys = [Work::Script(script.clone().into()).keys(), trial.undeclared.clone()].concat();
+                let apart = keys.iter().map(|key| &**key).unique_by(|key| Position::of(key).tag_range()).next_array();
+                apart.into_iter().for_each(|keys| self.host.note_mixed_tags(keys));
+            });
+        }
+    }
+
+    fn send_messages(&self, script: &Script, publications: Vec<Publication>, ran: Ran) -> Ran {
+        if script.returns_messages
+            && !publications.is_empty()
+            && let reply = Publication::attach(&publications, &ran.reply)
+            && reply.len() <= self.config.reply_bytes_max
+        {
+            return Ran { reply, ..ran };
+        }
+        self.channels.post(publications, ran.lsn);
+        ran
     }
 
     /// Whether a tag is split between the keys that a program has declared and those that it has found.

@@ -3,9 +3,10 @@
 use std::task::Waker;
 use std::time::Duration;
 
+use cellmesh_map::{Setting, Settings};
 use cellmesh_session::Config;
 
-use crate::world::{FIELD, UserPlan, World, planned_users};
+use crate::world::{FIELD, UserPlan, World, core_besides, planned_users};
 
 const ADMIN: UserPlan = ("default", "secret", "~* &* +@all");
 const CLERK: UserPlan =
@@ -172,4 +173,17 @@ fn with_no_password_a_field_cell_behind_a_tunnel_cannot_change_the_map() {
 fn with_no_password_a_field_cell_on_another_host_uses_only_its_own_keys() {
     let mut world = World::with(Config { has_remote_peers: true, ..Config::default() }, &[]);
     assert_ne!(world.run_at(FIELD, "SET {far}k v"), "OK", "it wrote outside its ranges");
+}
+
+#[test]
+fn a_depot_with_old_users_forwards_nothing_for_one_that_its_homes_know_as_removed() {
+    let mut world = World::with(Config::default(), &[ADMIN, CLERK]);
+    let homes = world.homes("stock:1");
+    let [clerk, admin] = [core_besides(homes); 2].map(|depot| world.connect(depot));
+    assert_eq!(world.run(clerk, "AUTH clerk pen; INCR stock:1"), "OK; 1");
+    let mut later = Settings::default();
+    later.put("user/clerk".into(), Setting { revision: 7, value: None });
+    homes.into_iter().for_each(|home| world[home].service.handle_settings(&later));
+    assert_eq!(world.run(clerk, "INCR stock:1; GET stock:1"), "-NOPERM; -NOPERM");
+    assert_eq!(world.run(admin, "AUTH secret; INCR stock:1"), "OK; 2");
 }

@@ -4,6 +4,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use cellmesh_session::{Config, Connection};
+use cellmesh_sim::TaskKind;
 use itertools::Itertools;
 
 use crate::world::{CORES, Client, FIELD, STEP, World};
@@ -104,6 +105,19 @@ fn connections_whose_turns_are_far_apart_make_a_crowd_too() {
 }
 
 #[test]
+fn a_cell_that_was_paused_does_not_take_the_requests_that_it_finds_for_overload() {
+    let mut world = World::new();
+    let connections = (0..40).map(|_| world.connection(FIELD)).collect_vec();
+    let sent_at = world.clock(FIELD).uptime;
+    world.sleep(Duration::from_millis(2500));
+    for mut connection in connections {
+        connection.note_arrival(sent_at);
+        connection.poll(b"PING\n", Waker::noop(), world.clock(FIELD));
+        assert!(connection.output().starts_with(b"+PONG"));
+    }
+}
+
+#[test]
 fn lone_requests_that_wait_for_the_disk_get_all_their_time_however_many_they_are() {
     let (mut world, clients) = slow_world(20);
     let hold = world[FIELD].replica.hold_writes();
@@ -144,6 +158,54 @@ fn a_pipeline_that_has_only_yielded_its_turn_does_not_run_on_late() {
         world.sleep(Duration::from_secs(3));
     }
     assert!(connections[15].output().starts_with(b"+PONG\r\n-OVERLOAD"));
+}
+
+#[test]
+fn a_glance_runs_nothing_and_refuses_what_is_too_late() {
+    let mut world = World::new();
+    let mut connections = (0..16).map(|_| world.connection(FIELD)).collect_vec();
+    for input in [&b"INCR {own}\n"[..], b"", b""] {
+        assert!(connections.iter_mut().all(|connection| connection.output().is_empty()));
+        connections.iter_mut().for_each(|it| _ = it.glance(input, Waker::noop(), world.clock(FIELD)));
+        world.sleep(Duration::from_millis(1150));
+    }
+    assert!(connections.iter_mut().all(|connection| connection.output().starts_with(b"-OVERLOAD")));
+    assert_eq!(world.run_at(FIELD, "GET {own}"), "nil");
+}
+
+#[test]
+fn a_home_with_costly_requests_sends_its_first_answers_before_it_runs_the_rest() {
+    let mut world = World::new();
+    let ([home, _], client) = (world.homes("k"), world.connect(FIELD));
+    assert_eq!(world.run(client, "INCR k"), "1");
+    world.hold(home, TaskKind::Home, true);
+    world.send(client, &repeated("INCR k", 100));
+    world.pass(STEP * 4);
+    let mut requests = world.take_requests(home, FIELD);
+    world[home].surroundings.turn_clock.lock().0 = Duration::from_millis(5);
+    let again_at = requests.poll(Waker::noop(), world.clock(home));
+    world[home].surroundings.turn_clock.lock().0 = Duration::ZERO;
+    assert!(again_at.is_some_and(|at| at < world.clock(home).uptime + Duration::from_millis(50)));
+    assert_eq!(world.run_at(home, "GET k"), "2");
+}
+
+#[test]
+fn a_store_that_holds_up_other_cells_writes_counts_as_lag_and_a_hold_does_not() {
+    let mut world = World::new();
+    world.set_unwritten_bytes_max(4096);
+    let ([home, _], client) = (world.homes("{t}"), world.connect(FIELD));
+    world.restart(home);
+    let is_awaited = |world: &World| world[home].service.is_store_awaited(world.clock(home));
+    let hold = world[home].replica.hold_writes();
+    world.send(client, "INCR {t}");
+    world.pass(STEP * 40);
+    assert!(!is_awaited(&world));
+    drop(hold);
+    assert_eq!(world.receive(client, 1), "1");
+    world.stick_disk(home, true);
+    world.send(client, &(0..100).map(|key| format!("SET {{t}}{key} {key:0>500}")).join(";"));
+    world.pass(STEP * 40);
+    assert!(is_awaited(&world));
 }
 
 #[test]

@@ -246,7 +246,7 @@ fn a_full_disk_hands_over_the_keys_that_were_read_ahead_in_a_move_or_when_their_
 }
 
 #[test]
-fn so_it_does_a_counter_that_has_more_receipts_than_a_message_holds() {
+fn a_full_disk_hands_over_a_counter_that_has_more_receipts_than_a_message_holds() {
     let mut world = World::meshed(2);
     let [old, other] = world.homes("{own}k");
     for thousand in 0..30 {

@@ -260,3 +260,14 @@ fn wait_own_confirms_new_writes_on_a_new_disk_whose_loss_no_operator_has_accepte
     assert_eq!(world.run(client, "SET {own}k 1; WAIT 1 1000"), "OK; 0");
     assert_ne!(world.run(client, "WAIT 1 1000 OWN"), "0");
 }
+
+/// A known bug: see `journal/bugs/wait-1-a-new-disk-confirms-lost-writes.md`.
+#[test]
+#[should_panic(expected = "it waits for an operator")]
+fn wait_confirms_on_a_new_disk_if_the_old_one_had_no_write() {
+    let mut world = World::meshed(3);
+    world.reboot_on(FIELD, MemoryDisk::default());
+    world.pass(STEP * 6000);
+    assert_eq!(world.run_at(FIELD, "SET {own}k 1"), "OK");
+    assert_ne!(world.run_at(FIELD, "WAIT 1 5000"), "0", "it waits for an operator");
+}

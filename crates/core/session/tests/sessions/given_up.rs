@@ -30,7 +30,7 @@ fn resume(world: &mut World, [first, second]: [&'static str; 2]) -> String {
 }
 
 #[test]
-fn it_does_not_run_after_the_next_write_of_any_connection() {
+fn a_given_up_write_does_not_run_after_the_next_write_of_any_connection() {
     let writes = ["SET {t}k late", "APPEND {t}k late", "MULTI; SET {t}k late; EXEC", "MESH ONCE t SET {t}k late"];
     for (write, is_same_session) in writes.into_iter().flat_map(|write| [(write, true), (write, false)]) {
         let mut world = World::new();
@@ -43,7 +43,7 @@ fn it_does_not_run_after_the_next_write_of_any_connection() {
 }
 
 #[test]
-fn it_holds_up_no_other_key_and_no_read() {
+fn a_given_up_write_holds_up_no_other_key_and_no_read() {
     let mut world = World::new();
     let client = world.connect(FIELD);
     give_up(&mut world, client, "SET {t}k late");
@@ -53,7 +53,7 @@ fn it_holds_up_no_other_key_and_no_read() {
 }
 
 #[test]
-fn it_does_not_run_after_a_write_at_the_cell_that_has_come_to_hold_its_key() {
+fn a_given_up_write_does_not_run_after_one_at_the_cell_that_has_come_to_hold_its_key() {
     let mut world = World::new();
     let client = world.connect(FIELD);
     let [first, second] = give_up(&mut world, client, "SET {t}k late");

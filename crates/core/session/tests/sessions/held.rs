@@ -342,7 +342,7 @@ fn a_write_to_a_newly_held_key_does_not_wait_for_one_that_was_forwarded() {
 /// A known bug: see `journal/bugs/held-1-writes-to-held-keys-wait-for-links.md`.
 #[test]
 #[should_panic(expected = "the write waited for the home's link")]
-fn nor_after_a_restart_does_a_write_to_another_key_of_its_range() {
+fn after_a_restart_no_write_to_a_newly_held_range_waits_for_one_that_was_forwarded() {
     let mut world = World::new();
     assert_eq!(world.run_at(FIELD, "INCR {new}k"), "1");
     hold(&mut world, "{new}");

@@ -279,14 +279,14 @@ fn a_home_takes_no_flood_of_tiny_asks() {
 fn a_home_takes_no_ask_that_is_many_times_its_size_in_memory() {
     let world = World::new();
     // A run of a change to the map, with 2^21 empty arguments.
-    let run = [0, 0, 1, 1, 0, 1, 0, 0, 0, 0, 0, 0, 11, 0x80, 0x80, 0x80, 1];
+    let run = [0, 0, 1, 0, 1, 0, 1, 0, 0, 0, 0, 0, 0, 11, 0x80, 0x80, 0x80, 1];
     let version = cellmesh_session::greeting(world.clock("a"))[0];
     let message = [&[version, 0, 0][..], &[0; 8], &run, &vec![0; 1 << 21]].concat();
     let mut home = cellmesh_session::Home::new(world["a"].service.clone(), FIELD.into(), cellmesh_crdt::Tier::Field);
     assert!(home.handle_asks(&message, world.clock("a")).is_err(), "a list of empty items was decoded");
 
     // Lists that would each fit share their message's room.
-    let run = [&run[..13], &[0x80, 0x10], &[0; 1 << 11]].concat();
+    let run = [&run[..14], &[0x80, 0x10], &[0; 1 << 11]].concat();
     let message = |count| [&[version, 0, 0][..], &[0; 8], &run.repeat(count)].concat();
     let mut home = cellmesh_session::Home::new(world["a"].service.clone(), FIELD.into(), cellmesh_crdt::Tier::Field);
     assert_eq!(home.handle_asks(&message(1), world.clock("a")), Ok(()));

@@ -124,6 +124,34 @@ fn each_change_is_heard_once_while_its_slot_moves_in_or_away() {
 }
 
 #[test]
+fn a_subscriber_is_closed_if_a_change_that_it_has_not_heard_came_to_its_next_home_in_a_fill() {
+    let mut world = World::new();
+    let homes = world.homes("k");
+    let heir = core_besides(homes);
+    let listener = world.connect(heir);
+    world.run(listener, WATCH);
+    world.run_at(homes[1], "SET k 1");
+    let (giver, leaver) = if heard(&mut world, listener).is_empty() { (homes[1], homes[0]) } else { homes.into() };
+    world.run_at(giver, "SET k 2");
+    world.map.apply(&Change::Move { slot: world.slot_of("k"), from: leaver.into(), to: heir.into() }).unwrap();
+
+    let (positions, [from, to]) = (Position::of(b"k").tag_range(), [giver, heir].map(|it| world[it].replica.clone()));
+    let span = Border::around(positions.clone());
+    to.set_accepted(Default::default());
+    to.reserve_for_fills(&[span.clone()].into_iter().collect());
+    from.write_back().unwrap();
+    let mut rows = from.row_source(positions.clone()).unwrap().unwrap();
+    let (mut sink, chunk) = (to.row_sink(positions, rows.actors()), rows.read(1 << 20, 1 << 20).unwrap().unwrap());
+    sink.write(&chunk.rows, &[]).unwrap();
+    to.fill(sink, rows.knowledge().within(&span), &rows.marks().unwrap(), world.clock(heir)).unwrap();
+    to.settle().unwrap();
+
+    world.activate_all();
+    [giver, leaver, heir].into_iter().for_each(|cell| world.tell_map(cell));
+    assert_eq!((&*heard(&mut world, listener), world.is_closed(listener)), ("-ERR", true));
+}
+
+#[test]
 fn a_subscriber_whose_home_is_lost_is_closed() {
     let mut world = World::new();
     let (homes, listener) = (world.homes("k"), world.connect(FIELD));
@@ -285,7 +313,7 @@ fn a_listing_has_what_a_sound_home_took_while_the_other_has_a_full_disk() {
 }
 
 #[test]
-fn so_have_the_feed_and_a_listing_of_the_whole_ring() {
+fn the_feed_and_a_listing_of_the_ring_have_what_a_sound_home_took_beside_a_full_one() {
     for (full, walk) in CORES.into_iter().cartesian_product(["KEYS *", "MESH CHANGES 0"]) {
         let mut world = World::meshed(2);
         world.run_at(FIELD, walk);
@@ -350,4 +378,16 @@ fn a_subscriber_hears_a_ship_while_no_home_is_in_reach() {
     world.run_at(FIELD, "SET {own}k 1");
     assert_eq!(world.run_at(depot, "GET {own}k"), "1");
     assert_eq!(world.receive(listener, 1), "[message __keyspace@0__:{own}k set]");
+}
+
+/// A known bug: see `journal/bugs/uclients-6-a-full-home-silences-subscribers.md`.
+#[test]
+#[should_panic(expected = "the full home's own listing lacks it")]
+fn a_listing_at_a_home_with_a_full_disk_has_what_the_other_took() {
+    let mut world = World::meshed(2);
+    let [full, sound] = world.homes("{t}k");
+    world.fill_disk(full);
+    assert_eq!(world.run_at(sound, "SET {t}k 1"), "OK");
+    world.pass(Duration::from_secs(10));
+    assert_eq!(world.run_at(full, "KEYS {t}*"), "[{t}k]", "the full home's own listing lacks it");
 }

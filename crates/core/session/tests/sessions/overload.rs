@@ -89,6 +89,19 @@ fn a_home_refuses_what_has_queued_until_it_is_late_and_all_behind_it() {
 }
 
 #[test]
+fn a_homes_refusal_after_a_requests_wait_has_run_out_is_no_overload() {
+    let mut world = World::new();
+    let ([first, _], client) = (world.homes("k"), world.connect(FIELD));
+    assert_eq!(world.run(client, "INCR k"), "1");
+    world.delay(FIELD, first, Duration::from_millis(50));
+    world.hold(first, TaskKind::Home, true);
+    world.send(client, "MULTI; GET k; EXEC; MULTI; INCR {own}k; EXEC");
+    world.pass(Duration::from_millis(2610));
+    world.hold(first, TaskKind::Home, false);
+    assert_eq!(world.receive(client, 6), "OK; QUEUED; -BEHIND; OK; QUEUED; [1]");
+}
+
+#[test]
 fn a_home_runs_a_request_that_has_queued_but_is_still_in_time() {
     let mut world = World::new();
     let ([first, _], client) = (world.homes("k"), world.connect(FIELD));
@@ -112,4 +125,15 @@ fn a_lagging_home_that_freezes_fails_only_the_write_that_was_on_its_way() {
     stall(&mut world, first, true);
     world.send(client, "INCR {t}later; GET {t}later");
     assert_eq!(world.receive(client, 4), "-UNCERTAIN; nil; 1; 1");
+}
+
+/// A known bug: see `journal/bugs/overload-2-uncertain-with-no-link-lost.md`.
+#[test]
+#[should_panic(expected = "the home was given up")]
+fn a_forwarded_write_outwaits_a_first_pause_of_one_second() {
+    let mut world = World::meshed(2);
+    let ([first, _], client) = (world.homes("k"), world.connect(FIELD));
+    assert_eq!(world.run(client, "INCR k"), "1");
+    world.pause(first, Duration::from_secs(1));
+    assert_eq!(world.run(client, "INCR k"), "2", "the home was given up");
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cellmesh_session::Lull;
 
-use crate::world::{Client, FIELD, STEP, World};
+use crate::world::{CORES, Client, FIELD, STEP, World};
 
 /// Has a client increment and read `k` without pause, while the first home's writes reach the second.
 fn count_while(world: &mut World, client: Client, mut goes_on: impl FnMut(&World) -> bool) -> usize {
@@ -50,6 +50,32 @@ fn a_home_that_stops_serves_until_another_has_caught_up() {
     world.pass(Duration::from_secs(1));
     assert!(!world[first].service.have_peers_parted());
     assert_eq!(world.run(client, "INCR k"), "2");
+}
+
+#[test]
+fn a_route_does_not_turn_back_to_a_home_that_stops() {
+    let mut world = World::new();
+    let is_always_first = |home: &&str| (0..100).all(|number| world.homes(&format!("k{number}"))[1] != *home);
+    let first = CORES.into_iter().find(is_always_first).unwrap();
+    let key = world.key_where(|key| world.homes(key)[0] == first);
+    let ([_, second], client, increment) = (world.homes(&key), world.connect(FIELD), format!("INCR {key}"));
+    // This key's other home never catches up, so the first goes on serving.
+    let other = world.key_where(|key| world.homes(key) == [first, crate::world::core_besides([first, second])]);
+    assert_eq!(world.run(client, &format!("{increment}; INCR {other}")), "1; 1");
+    world.replicate(first, second);
+    world[first].service.begin_stop();
+    world.pass(STEP * 6);
+    // The check has its goal by now, so the route turns although the second home lacks this.
+    assert_eq!(world.run(client, &increment), "2");
+    world.pass(Duration::from_millis(800));
+    world.send(client, &increment);
+    world.pass(STEP * 20);
+    assert!(!world[first].service.have_peers_parted());
+    assert_eq!(world.take(client), "", "it ran at the first home, so the second lacks still more");
+    world.replicate(first, second);
+    assert_eq!(world.receive(client, 1), "3");
+    world.crash(first);
+    assert_eq!(world.run(client, &format!("GET {key}")), "3");
 }
 
 #[test]
@@ -307,12 +333,45 @@ fn a_route_that_turns_does_not_make_a_pipeline_wait_for_its_requests_in_other_ra
     assert_eq!(world.run_at(second, "GET k"), "1");
 }
 
+fn raise_false_alarms(world: &mut World, depot: &str, server: &str, length: Duration) {
+    for _ in 0..6 {
+        lull(world, depot, server, Lull::Long);
+        world.sleep(length);
+        lull(world, depot, server, Lull::None);
+    }
+}
+
+#[test]
+fn brief_false_alarms_do_not_keep_reads_at_a_home_that_has_frozen() {
+    let (mut world, depot, server) = freeze_a_depots_server();
+    raise_false_alarms(&mut world, depot, server, Duration::from_millis(50));
+    let client = world.connect(depot);
+    world.send(client, "GET {t}old");
+    lull(&world, depot, server, Lull::Long);
+    world.pass(Duration::from_millis(80));
+    assert_eq!(world.take(client), "");
+    world.pass(Duration::from_millis(100));
+    assert_eq!(world.take(client), "1");
+}
+
+#[test]
+fn a_write_is_not_kept_back_for_a_silence_that_is_usual() {
+    let (mut world, depot, server) = freeze_a_depots_server();
+    world.muted.clear();
+    raise_false_alarms(&mut world, depot, server, Duration::from_millis(100));
+    let client = world.connect(depot);
+    lull(&world, depot, server, Lull::Short);
+    world.send(client, "INCR {t}last");
+    world.pass(STEP * 4);
+    assert_eq!(world.take(client), "2");
+}
+
 #[test]
 fn a_depot_whose_peers_keep_falling_silent_and_coming_back_waits_for_them_a_while() {
     for (silence_ms, reply) in [(500, "1"), (1500, "-UNCERTAIN")] {
         let (mut world, depot, server) = freeze_a_depots_server();
-        [Lull::Long, Lull::None].repeat(6).into_iter().for_each(|step| lull(&world, depot, server, step));
         world.muted.clear();
+        raise_false_alarms(&mut world, depot, server, Duration::from_millis(300));
         world.hold_answers(server, depot, Duration::from_millis(silence_ms));
         let client = world.connect(depot);
         world.send(client, "INCR {t}sent");

@@ -42,7 +42,7 @@ pub fn core_besides(homes: [&str; 2]) -> &'static str {
 pub struct Client(usize);
 
 pub struct World {
-    sim: cellmesh_sim::World,
+    pub sim: cellmesh_sim::World,
     pub config: Config,
     /// What [`World::tell_map`] hands out.
     pub map: Map,
@@ -261,6 +261,11 @@ impl World {
         self.sim.limits.session = config;
     }
 
+    /// Lets the cells that start from now on build indexes.
+    pub fn allow_indexes(&mut self) {
+        self.sim.limits.replica.make_indexer = Some(cellmesh_query::indexer);
+    }
+
     /// Sets how far the stores of cells that start from now on may fall behind.
     pub fn set_unwritten_bytes_max(&mut self, bytes: usize) {
         self.sim.limits.replica.unwritten_bytes_max = bytes;
@@ -287,9 +292,14 @@ impl World {
 
     /// Starts a cell of a meshed world that was killed, and lets it catch up.
     pub fn start_meshed(&mut self, name: &str) {
-        self.sim.start(self.number(name));
-        self.cut(name, &[]);
+        self.start_meshed_apart(name, &[]);
         self.pass(Duration::from_secs(15));
+    }
+
+    /// Starts a cell of a meshed world that was killed, and lets it link to all but these.
+    pub fn start_meshed_apart(&mut self, name: &str, others: &[&str]) {
+        self.sim.start(self.number(name));
+        self.cut(name, others);
     }
 
     /// Restarts a cell of a meshed world on what it takes for a copy of its disk.

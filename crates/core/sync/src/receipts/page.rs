@@ -1,50 +1,18 @@
 //! The bytes of some receipts on a link. Like fields lie together, so little is left but each token's fingerprint.
 
-use bytes::Bytes;
-use cellmesh_crdt::{Actor, Dot, Knowledge, Packed, Position};
-use cellmesh_replica::{Effect, Receipt, ReceiptFloor, Taker, TokenId};
+use cellmesh_crdt::{Dot, Position};
+use cellmesh_replica::{Receipt, TokenId};
 use itertools::Itertools;
-use serde::{Deserialize, Serialize};
 
 use crate::wire::Malformed;
+use crate::wire::parts::Columns;
+pub(crate) use crate::wire::parts::{Claims, Page};
 
 /// Compressing less saves too little.
 const COMPRESSED_BYTES_MIN: usize = 256;
 /// More than a replica reads at once, with the largest receipt.
 const PLAIN_BYTES_MAX: usize = 2 << 20;
 const MALFORMED: Malformed = Malformed("a page of receipts is malformed");
-
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Page {
-    Plain(Bytes),
-    Compressed(Bytes),
-}
-
-/// What a page says beside its receipts.
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Claims {
-    /// Writes that may follow without their receipts.
-    #[serde(with = "Packed")]
-    pub floor: Knowledge,
-    /// What the peer has been sent or spared the receipts of, once it has this page.
-    #[serde(with = "Packed")]
-    pub complete: Knowledge,
-    /// A part of the peer's floor, of which it then has every receipt.
-    pub filled: Option<ReceiptFloor>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct Columns {
-    claims: Claims,
-    fingerprints: Vec<[u8; 8]>,
-    /// Each with how many receipts in a row have it.
-    actors: Vec<(usize, Actor)>,
-    takers: Vec<(usize, Taker)>,
-    sequence_steps: Vec<u64>,
-    /// Only of the receipts that name no key.
-    positions: Vec<Position>,
-    effects: Vec<Vec<Effect>>,
-}
 
 impl Page {
     pub fn pack(receipts: Vec<Receipt>, claims: Claims) -> Self {

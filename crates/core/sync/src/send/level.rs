@@ -1,12 +1,15 @@
 //! Picks how hard to compress by what holds a backlog back: the link or the CPU.
 //!
 //! Each byte saved shortens the merge, so the effort rises until packing takes half the time, with its waits for a
-//! processor. It falls when the link has room though the sender never rests, as on a slow machine.
+//! processor. It falls when the link has room though the sender never rests, and at once if the cell is short of processors.
+//!
+//! The model takes as long to unpack as to pack, so it is not used while the receiver is the limit.
 //!
 //! It goes by the bytes that really left. The network's own figure is the best burst, which a shaper lets through.
 
 use std::time::Duration;
 
+use crate::Path;
 use crate::wire::Effort;
 
 /// A change of effort starts the stream anew, so it is judged over some time and some batches.
@@ -18,13 +21,23 @@ const PERIOD_MAX: Duration = Duration::from_secs(2);
 const FIRST_GROWTH: f64 = 4.0;
 /// About what a new connection carries in a round trip while its first period lasts.
 const FIRST_BYTES_PER_ROUND_TRIP: f64 = 128e3;
+/// A longer round trip is that of a handshake which began in the dark, or of a starved peer.
+const ROUND_TRIP_MAX: Duration = Duration::from_secs(2);
 /// An effort is kept until the rate passes its limit by this factor.
 const HYSTERESIS: f64 = 1.5;
 /// How long the effort does not rise after the link was found with room. It doubles each time.
 const HOLD_MIN: Duration = Duration::from_secs(1);
 const HOLD_MAX: Duration = Duration::from_secs(60);
+/// The same for the model after the receiver was found behind.
+const MODEL_HOLD_MIN: Duration = Duration::from_secs(2);
 /// A link that has had no backlog for this long forgets the last.
 const CALM_AFTER: Duration = Duration::from_secs(10);
+/// A cell whose heavy work is slowed more than this is short of processors. Waking threads alone can double the time.
+const SLOWDOWN_SHORT: f32 = 3.0;
+/// zstd's harder efforts save a tenth of the bytes for five times the time, so such a cell keeps them for far slower links.
+const SHORT_RATE_FACTOR: f64 = 4.0;
+/// The first batch of any backlog finds the link dry.
+const DRY_BATCHES_MAX: u32 = 1;
 /// The strongest effort takes this much more memory than the others.
 const STRONGEST_BYTES: usize = 4 << 20;
 
@@ -51,8 +64,15 @@ pub(super) struct Level {
     last_period: Option<(Duration, f64)>,
     hold: Duration,
     held_until: Duration,
+    model_hold: Duration,
+    model_held_until: Duration,
     /// Since when the sender has had nothing that it may do.
     resting_since: Option<Duration>,
+    /// Whether nothing waited in the network when it was last looked at, and how many batches in a row were begun so.
+    is_dry: bool,
+    dry_batches: u32,
+    /// The network's own figure.
+    best_rate: f64,
 }
 
 #[derive(Default)]
@@ -75,10 +95,18 @@ pub(super) struct Means {
 }
 
 impl Means {
+    fn is_short(self) -> bool {
+        self.slowdown > SLOWDOWN_SHORT
+    }
+
     /// The strongest effort that keeps up with this rate.
     fn effort_for(self, bytes_per_second: f64) -> Effort {
-        let affordable = if self.bytes < STRONGEST_BYTES { Effort::Strong } else { Effort::Strongest };
-        strongest_for(bytes_per_second * f64::from(self.slowdown)).clamp(Effort::Light, affordable)
+        let rate = bytes_per_second * f64::from(self.slowdown);
+        match strongest_for(rate) {
+            Effort::Strongest if self.bytes >= STRONGEST_BYTES => Effort::Strongest,
+            _ if self.is_short() => strongest_for(rate * SHORT_RATE_FACTOR).clamp(Effort::Light, Effort::Strong),
+            effort => effort.clamp(Effort::Light, Effort::Strong),
+        }
     }
 }
 
@@ -86,8 +114,28 @@ impl Level {
     pub fn new(bytes_are_dear: bool) -> Self {
         let effort = if bytes_are_dear { Effort::Usual } else { Effort::Lightest };
         let (round_trip, period, unseen_bytes, last_period, held_until, resting_since) = Default::default();
-        let hold = HOLD_MIN;
-        Self { bytes_are_dear, effort, round_trip, period, unseen_bytes, last_period, hold, held_until, resting_since }
+        let (hold, is_dry, dry_batches, best_rate) = (HOLD_MIN, false, 0, 0.0);
+        Self {
+            bytes_are_dear,
+            effort,
+            round_trip,
+            period,
+            unseen_bytes,
+            last_period,
+            hold,
+            held_until,
+            model_hold: MODEL_HOLD_MIN,
+            model_held_until: Duration::ZERO,
+            resting_since,
+            is_dry,
+            dry_batches,
+            best_rate,
+        }
+    }
+
+    /// Whether the link keeps running dry while the cell is short of processors.
+    pub fn is_starved(&self, means: Means) -> bool {
+        means.is_short() && self.is_dry && self.dry_batches > DRY_BATCHES_MAX
     }
 
     pub fn get(&self) -> Effort {
@@ -95,8 +143,8 @@ impl Level {
     }
 
     /// Notes what waits in the network. Right after a batch, only what is older shows that the link was still busy.
-    pub fn note_path(&mut self, queued_bytes: usize, round_trip: Duration, now: Duration) {
-        self.round_trip = round_trip;
+    pub fn note_path(&mut self, Path { queued_bytes, round_trip, bytes_per_second }: Path, now: Duration) {
+        (self.round_trip, self.is_dry, self.best_rate) = (round_trip, queued_bytes == 0, bytes_per_second as f64);
         if let Some((since, period)) = self.resting_since.take().zip(self.period.as_mut()) {
             period.rested += now.saturating_sub(since);
         }
@@ -110,8 +158,28 @@ impl Level {
         self.resting_since = Some(now);
     }
 
+    /// Notes that the receiver's credit is used up. The rate is then its own, and says nothing of the link.
+    pub fn note_peer_behind(&mut self, now: Duration) {
+        if self.effort == Effort::Strongest {
+            (self.effort, self.model_hold) = (Effort::Strong, (2 * self.model_hold).min(HOLD_MAX));
+        }
+        self.model_held_until = now + self.model_hold;
+    }
+
     /// Notes a batch, and the means if a backlog waits behind it. Only then does a link show what it can carry.
     pub fn note_batch(&mut self, wire_bytes: usize, backlog: Option<Means>, now: Duration) {
+        self.dry_batches = if self.is_dry && backlog.is_some() { self.dry_batches.saturating_add(1) } else { 0 };
+        self.judge(wire_bytes, backlog, now);
+        if now < self.model_held_until {
+            self.effort = self.effort.min(Effort::Strong);
+        }
+        // Its rate is then low for want of processors, and must not be taken for that of a slow link.
+        if backlog.is_some_and(|means| self.is_starved(means)) {
+            self.effort = self.effort.min(if self.bytes_are_dear { Effort::Light } else { Effort::Lightest });
+        }
+    }
+
+    fn judge(&mut self, wire_bytes: usize, backlog: Option<Means>, now: Duration) {
         let Some((period, means)) = self.period.as_mut().zip(backlog) else {
             if self.last_period.is_some_and(|(ended, _)| now >= ended + CALM_AFTER) {
                 *self = Self { round_trip: self.round_trip, ..Self::new(self.bytes_are_dear) };
@@ -147,10 +215,16 @@ impl Level {
     /// A long link is slow at first whatever its rate. One that drops often would never get past those first periods.
     fn for_new_backlog(&self, means: Means) -> Effort {
         let first = means.effort_for(FIRST_BYTES_PER_ROUND_TRIP / self.round_trip.as_secs_f64());
-        if self.bytes_are_dear && self.last_period.is_none() { first.max(self.effort) } else { self.effort }
+        let is_telling = self.last_period.is_none() && self.round_trip <= ROUND_TRIP_MAX;
+        if self.bytes_are_dear && is_telling { first.max(self.effort) } else { self.effort }
     }
 
     fn for_full_link(&self, rate: f64, means: Means, now: Duration) -> Effort {
+        // A fast link looks full while its reader waits for a processor, and would have that squeeze all payloads again.
+        let best_effort = strongest_for(self.best_rate * f64::from(means.slowdown));
+        if !self.bytes_are_dear && means.is_short() && best_effort == Effort::Lightest {
+            return Effort::Lightest;
+        }
         // A new connection's rate doubles with each round trip, and a slow compressor would stop that.
         let growth = self.last_period.map_or(FIRST_GROWTH, |(_, earlier)| (rate / earlier).clamp(1.0, FIRST_GROWTH));
         let rising = if now < self.held_until { Effort::Light } else { means.effort_for(rate * growth) };
@@ -197,8 +271,10 @@ mod tests {
                 now += STEP;
                 let bytes = bytes_per_second / 100;
                 level.note_batch(bytes, Some(means), now);
+                (limit == Limit::Receiver).then(|| level.note_peer_behind(now));
                 (limit != Limit::Sender).then(|| level.note_rest(now));
-                level.note_path(if limit == Limit::LinkSync { 2 * bytes } else { bytes }, Duration::ZERO, now + STEP);
+                let queued_bytes = if limit == Limit::LinkSync { 2 * bytes } else { bytes };
+                level.note_path(Path { queued_bytes, ..Path::default() }, now + STEP);
             }
             level.get()
         })
@@ -216,12 +292,13 @@ mod tests {
     fn a_long_link_starts_hard() {
         let first = |round_trip_ms, means| {
             let mut level = Level::new(true);
-            level.note_path(0, Duration::from_millis(round_trip_ms), STEP);
+            level.note_path(Path { round_trip: Duration::from_millis(round_trip_ms), ..Path::default() }, STEP);
             level.note_batch(8000, Some(means), STEP);
             level.get()
         };
         assert_eq!([0, 70, 600].map(|ms| first(ms, AMPLE)), [Effort::Usual, Effort::Strong, Effort::Strongest]);
-        assert_eq!(first(600, Means { slowdown: 5.0, ..AMPLE }), Effort::Strong);
+        assert_eq!(first(7000, AMPLE), Effort::Usual);
+        assert_eq!(first(600, Means { slowdown: 5.0, ..AMPLE }), Effort::Firm);
     }
 
     #[test]
@@ -241,10 +318,28 @@ mod tests {
     }
 
     #[test]
+    fn a_receiver_that_is_behind_is_spared_the_model() {
+        let phases = [(1, Limit::LinkSync), (9, Limit::Receiver), (1, Limit::LinkSync), (9, Limit::LinkSync)];
+        let efforts = efforts(AMPLE, phases.map(|(seconds, limit)| (seconds, 250_000, limit)));
+        assert_eq!(efforts, [Effort::Strongest, Effort::Strong, Effort::Strong, Effort::Strongest]);
+    }
+
+    #[test]
     fn the_busier_a_cell_the_lighter_it_compresses() {
         let effort = |slowdown, rate| efforts(Means { slowdown, ..AMPLE }, [(1, rate, Limit::LinkSync)])[0];
-        let at_14_mbit = [1.8, 4.0, 12.0].map(|slowdown| effort(slowdown, 1_750_000));
+        let at_14_mbit = [1.8, 2.5, 4.0].map(|slowdown| effort(slowdown, 1_750_000));
         assert_eq!(at_14_mbit, [Effort::Strong, Effort::Firm, Effort::Light]);
-        assert_eq!([3.0, 12.0].map(|slowdown| effort(slowdown, 250_000)), [Effort::Strongest, Effort::Strong]);
+        assert_eq!([3.0, 12.0].map(|slowdown| effort(slowdown, 250_000)), [Effort::Strongest, Effort::Usual]);
+    }
+
+    #[test]
+    fn a_starved_sender_does_not_take_its_own_trickle_for_a_slow_link() {
+        let mut level = Level::new(true);
+        let efforts = [1.0, 12.0].map(|slowdown| {
+            level.note_path(Path { round_trip: Duration::from_millis(70), ..Path::default() }, STEP);
+            level.note_batch(30_000, Some(Means { slowdown, ..AMPLE }), STEP);
+            level.get()
+        });
+        assert_eq!(efforts, [Effort::Strong, Effort::Light]);
     }
 }

@@ -17,6 +17,11 @@ const QUEUED_BYTES_MIN: usize = 64 << 10;
 /// and all later frames wait behind them if it has nothing.
 const PATCH_GAIN_MAX: usize = 16;
 
+/// How many times as long a batch may be when the cell is short of processors.
+const STRETCH_MAX: f64 = 3.0;
+/// And how many times that on a link that stands dry, whose measured rate is only what it was given.
+const STARVED_STRETCH: f64 = 4.0;
+
 /// The frames of the next batch.
 #[derive(Default)]
 pub(super) struct Load {
@@ -120,6 +125,8 @@ pub(super) struct Outlet {
     pub packer: Packer,
     level: Level,
     last_batch_at: Duration,
+    /// Those of the last batch, if a backlog waited behind it.
+    means: Option<Means>,
     /// Sums over recent batches, of their weight and of their bytes on the wire.
     recent: (f64, f64),
     pub bytes_per_second_max: Option<u64>,
@@ -133,6 +140,7 @@ impl Outlet {
             packer: Packer::default(),
             level: Level::new(config.pace.bytes_are_dear),
             last_batch_at: Duration::ZERO,
+            means: None,
             recent: (2.0, 1.0),
             bytes_per_second_max: None,
             paid_at: Duration::ZERO,
@@ -151,8 +159,17 @@ impl Outlet {
         self.bytes_per_second(path) as f64 * config.batch_time.as_secs_f64()
     }
 
+    /// Batches must last until the link's next turn, and each costs both ends a frame, a sync and many wake-ups.
+    fn stretch(&self) -> f64 {
+        self.means.map_or(1.0, |means| f64::from(means.slowdown - 1.0).clamp(1.0, STRETCH_MAX))
+    }
+
     /// The weight to fill a batch to. Several must fit in the credit, or the link would stop and go.
     pub fn batch_weight(&self, config: &Config, path: Path, credit_bytes: usize) -> usize {
+        let is_starved = self.means.is_some_and(|means| self.level.is_starved(means));
+        let stretch = self.stretch() * if is_starved { STARVED_STRETCH } else { 1.0 };
+        // A rate limit is paid for after each batch, so there they stay short.
+        let path = Path { bytes_per_second: (path.bytes_per_second as f64 * stretch) as u64, ..path };
         let weight = (self.batch_wire_bytes(config, path) / self.wire_bytes_per_weight()) as usize;
         weight.min(config.batch_bytes_max).min(credit_bytes / 2).max(config.batch_bytes_min)
     }
@@ -164,7 +181,7 @@ impl Outlet {
 
     /// When to look again, if no batch may be made now. One that is made late is made from fresher data.
     pub fn blocked_until(&self, config: &Config, path: Path, now: Duration) -> Option<Duration> {
-        let enough_bytes = (self.batch_wire_bytes(config, path) as usize).max(QUEUED_BYTES_MIN);
+        let enough_bytes = ((self.batch_wire_bytes(config, path) * self.stretch()) as usize).max(QUEUED_BYTES_MIN);
         let sent_in = Duration::from_secs_f64(path.queued_bytes as f64 / path.bytes_per_second.max(1) as f64);
         let pause = (sent_in / 4).min(config.retry).max(Duration::from_millis(1));
         let queued_until = (path.queued_bytes >= enough_bytes).then(|| now + pause);
@@ -174,12 +191,17 @@ impl Outlet {
     /// Takes note of the network's queue at the start of a poll. Under a rate limit the link counts as full.
     pub fn note_path(&mut self, path: Path, now: Duration) {
         let queued_bytes = if self.bytes_per_second_max.is_some() { usize::MAX } else { path.queued_bytes };
-        self.level.note_path(queued_bytes, path.round_trip, now);
+        self.level.note_path(Path { queued_bytes, ..path }, now);
     }
 
     /// Takes note that the sender waits for something other than a processor.
     pub fn note_rest(&mut self, now: Duration) {
         self.level.note_rest(now);
+    }
+
+    /// Takes note that a backlog waits for the peer's credit.
+    pub fn note_peer_behind(&mut self, now: Duration) {
+        self.level.note_peer_behind(now);
     }
 
     pub fn effort(&self) -> Effort {
@@ -198,7 +220,7 @@ impl Outlet {
         const KEPT: f64 = 0.8;
         let expected_bytes = wire_bytes.max(saved_bytes / PATCH_GAIN_MAX);
         self.recent = (self.recent.0 * KEPT + weight as f64 + 1.0, self.recent.1 * KEPT + expected_bytes as f64);
-        self.last_batch_at = now;
+        (self.last_batch_at, self.means) = (now, backlog);
         if let Some(rate) = self.bytes_per_second_max {
             self.paid_at = self.paid_at.max(now) + Duration::from_secs_f64(wire_bytes as f64 / rate.max(1) as f64);
         }

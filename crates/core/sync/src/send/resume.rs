@@ -4,6 +4,7 @@ use std::collections::HashSet;
 
 use cellmesh_crdt::{Blob, Border, KeyDelta, Knowledge, Position, Span, Spans, Vector, probe};
 use cellmesh_replica::{Origin, Record, Replica, Source};
+use itertools::Itertools;
 use rangemap::RangeMap;
 
 use crate::spans::{overlay, within};
@@ -26,7 +27,6 @@ pub(super) fn cursors(
     let published = replica.published();
     let (mut current, mut search) = (RangeMap::new(), Search::default());
     let mut blank = Spans::new();
-    search.is_in_core = config.is_in_core;
     search.units = config.keeps_transactions_whole.then(HashSet::new);
     for (piece, mine, theirs) in overlay(&published.knowledge, theirs, span) {
         if theirs.covers(&mine) {
@@ -37,6 +37,11 @@ pub(super) fn cursors(
             search.open.insert(piece.clone());
             blank.insert(piece);
         }
+    }
+    // A peer that is behind the oldest records is behind them all, and the walk would read the whole of history in vain.
+    if !config.keeps_transactions_whole && !search.open.is_empty() {
+        let oldest = replica.history(replica.published().history.start, config.records_per_read);
+        oldest.iter().flatten().for_each(|record| search.give_up_behind(record, theirs));
     }
     let mut end = published.history.end;
     while !search.open.is_empty() && end > published.history.start {
@@ -71,19 +76,28 @@ pub(super) fn cursors(
 struct Search {
     /// Where the peer covers none of the states passed so far.
     open: Spans,
+    /// Where the oldest record has been looked at.
+    looked_at: Spans,
     found: RangeMap<Border, u64>,
     /// The weight of the records passed.
     all_bytes: usize,
-    /// The weight in them of items that the peer has.
+    /// The weight in them of items that the peer has, and that cannot be [left out](super::repeats).
     known_bytes: usize,
     /// The units passed, if the link keeps transactions whole, and the weight of those that came again.
     units: Option<HashSet<(Position, Blob)>>,
     repeated_bytes: usize,
     has_transaction: bool,
-    is_in_core: bool,
 }
 
 impl Search {
+    fn give_up_behind(&mut self, oldest: &Record, theirs: &Knowledge) {
+        for open in self.looked_at.gaps(&oldest.span).flat_map(|gap| within(&self.open, &gap)).collect_vec() {
+            let behind = theirs.pieces(&open).into_iter().filter(|(_, theirs)| !theirs.covers(&oldest.before));
+            behind.for_each(|(piece, _)| self.open.remove(piece));
+            self.looked_at.insert(open);
+        }
+    }
+
     fn step_back(&mut self, record: &Record, position: u64, peer: Source, theirs: &Knowledge) {
         for (piece, theirs) in within(&self.open, &record.span).iter().flat_map(|open| theirs.pieces(open)) {
             match &record.origin {
@@ -92,10 +106,6 @@ impl Search {
                     continue;
                 }
                 Origin::Frame { source, upto, .. } if *source == peer && theirs.covers(upto) => (),
-                // A home that has missed one stream has the others. A sweep to spare those would burden two busy homes.
-                _ if self.is_in_core
-                    && record.is_shipped
-                    && record.after.beyond(&record.before).all(|dot| theirs.has(dot)) => {}
                 _ => KeyDelta::all_within(&record.keys, &piece).for_each(|delta| self.weigh(&delta, &theirs)),
             }
             self.has_transaction |= record.has_transaction && self.units.is_some();
@@ -108,7 +118,7 @@ impl Search {
 
     fn weigh(&mut self, delta: &KeyDelta, theirs: &Vector) {
         self.all_bytes += weight::of_key(delta);
-        self.known_bytes += weight::known(delta, theirs);
+        self.known_bytes += if delta.whole { weight::known(delta, theirs) } else { 0 };
         if let Some(units) = &mut self.units {
             let repeated = delta.units.iter().filter(|unit| !units.insert((delta.position, unit.name.clone())));
             self.repeated_bytes += repeated.map(|unit| weight::OVERHEAD_BYTES + weight::of_unit(unit)).sum::<usize>();

@@ -10,8 +10,6 @@ use cellmesh_replica::Record;
 
 pub(super) struct Run {
     pub span: Span,
-    /// What the peer has without them.
-    pub base: Vector,
     /// Each record, with what its frame reached if that came from the peer itself. The first did not.
     pub records: Vec<(Arc<Record>, Option<Vector>)>,
     /// The weight of those that did not, and of all.
@@ -20,15 +18,11 @@ pub(super) struct Run {
 }
 
 impl Run {
-    pub fn new(span: &Span, base: &Vector) -> Self {
-        Self { span: span.clone(), base: base.clone(), records: Vec::new(), weight: 0, kept_weight: 0 }
-    }
-
     /// The frame that a window would make if it listed their items one by one.
     pub fn into_frame(self) -> Frame {
-        let upto = self.records.last().map_or(&self.base, |(last, _)| &last.after).clone();
+        let (first, last) = (&self.records[0].0, &self.records[self.records.len() - 1].0);
         let echoes = self.records.iter().filter_map(|(_, echo)| echo.as_ref());
-        let base = echoes.fold(self.base, |base, echo| base.join(echo));
+        let (base, upto) = (echoes.fold(first.before.clone(), |base, echo| base.join(echo)), last.after.clone());
         let sent = self.records.iter().filter(|(_, echo)| echo.is_none());
         let named = sent.flat_map(|(record, _)| &record.removals.named);
         let named = named.filter_map(|removal| removal.clone().between(&base, &upto)).collect();

@@ -4,11 +4,11 @@ use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use cellmesh_crdt::{Border, Frame, Knowledge, Removals, Span, Spans, Vector};
+use cellmesh_crdt::{Border, Frame, Knowledge, Removals, Span, Spans, Vector, overlap};
 use cellmesh_replica::{Refusal, Replica};
 
 use super::chunk;
-use crate::spans::{Priorities, overlay, within, without};
+use crate::spans::{Priorities, overlay, without};
 use crate::wire::Effort;
 use crate::{Config, estimate};
 
@@ -17,8 +17,11 @@ const FILLING_REMOVALS_FREE: usize = 16;
 const FILLING_UNITS_PER_REMOVAL: usize = 16;
 
 /// A sample costs as much as several batches. A home that passes on what it is still receiving begins sweeps all the time,
-/// so one that is short of processors leaves this long between the samples of a link.
+/// so one that is short of processors leaves this long between the samples of a link, and longer the shorter it is.
 const SAMPLE_GAP: Duration = Duration::from_secs(5);
+/// Keys that hundreds of cells write cost far more, so any link also rests this many times as long as its sample took.
+const REST_PER_SAMPLE: u32 = 1000;
+const SAMPLE_GAP_MAX: Duration = Duration::from_secs(120);
 /// Up to this slowdown the cell has time to spare.
 const SLOWDOWN_SPARE: f32 = 1.5;
 
@@ -31,10 +34,10 @@ pub(super) struct Sweep {
     sampled: Spans,
     /// About the bytes on the wire that belong to places here and there.
     sizes: Vec<(Border, u64)>,
-    /// When a sample was last taken, the present time, and whether the cell is short of processors.
-    sampled_at: Option<Duration>,
+    /// When the last sample was taken and what it cost, the present time, and how short of processors the cell is.
+    last_sample: Option<(Duration, Duration)>,
     now: Duration,
-    is_frugal: bool,
+    slowdown: f32,
     /// The units and the removals that were sent where the peer had nothing.
     filled: (usize, usize),
     batches_this_turn: u32,
@@ -93,7 +96,7 @@ impl Sweep {
     /// The span to walk next of those with a priority up to a ceiling, and that priority.
     pub fn next(&self, ceiling: i64) -> Option<(Span, i64)> {
         let mut legs = self.plan.range(self.plan.partition_point(|leg| leg.priority > ceiling)..);
-        legs.find_map(|leg| Some((within(&self.unswept, &leg.span).into_iter().next()?, leg.priority)))
+        legs.find_map(|leg| Some((overlap(self.unswept.overlapping(&leg.span).next()?, &leg.span)?, leg.priority)))
     }
 
     /// Forgets the first legs, as far as they are walked.
@@ -146,14 +149,27 @@ impl Sweep {
     }
 
     pub fn note_means(&mut self, slowdown: f32, now: Duration) {
-        (self.is_frugal, self.now) = (slowdown > SLOWDOWN_SPARE, now);
+        (self.slowdown, self.now) = (slowdown, now);
+    }
+
+    fn is_frugal(&self) -> bool {
+        self.slowdown > SLOWDOWN_SPARE
+    }
+
+    /// How long a link rests after a sample of this cost. A cheap one needs no rest where there is time to spare.
+    fn gap_after(&self, cost: Duration) -> Duration {
+        let gap = match cost * REST_PER_SAMPLE {
+            gap if self.is_frugal() => gap.max(SAMPLE_GAP).mul_f32(self.slowdown / SLOWDOWN_SPARE),
+            gap => gap.saturating_sub(SAMPLE_GAP),
+        };
+        gap.min(SAMPLE_GAP_MAX)
     }
 
     /// About what is still to be sent. What has not been sampled since it became unswept is sampled now, if the cell can afford it.
     pub fn size_left(&mut self, replica: &Replica, theirs: impl Fn(&Span) -> Knowledge) -> Result<u64, Refusal> {
-        let is_rationed = self.is_frugal && self.sampled_at.is_some_and(|at| self.now < at + SAMPLE_GAP);
+        let is_rationed = self.last_sample.is_some_and(|(at, cost)| self.now < at + self.gap_after(cost));
         // A frugal cell's batches are packed lightly too.
-        let effort = if self.is_frugal { Effort::Light } else { Effort::Strong };
+        let effort = if self.is_frugal() { Effort::Light } else { Effort::Strong };
         let unsampled = without(&self.unswept, &self.sampled);
         if let Some((first, last)) = unsampled.first().zip(unsampled.last()).filter(|_| !is_rationed) {
             // There may be hundreds of spans, so one sample is taken of all. The peer counts as level between them.
@@ -162,10 +178,10 @@ impl Sweep {
             let mut known = theirs(&around);
             known.join(&snapshot.knowledge().over(&Vec::from_iter(unsampled.gaps(&around))));
             self.sizes.retain(|(border, _)| !unsampled.contains(border));
-            let sizes = estimate::sizes(replica, &snapshot, &around, &known, effort)?;
+            let (sizes, cost) = estimate::sizes(replica, &snapshot, &around, &known, effort)?;
             self.sizes.extend(sizes.into_iter().filter(|(border, _)| unsampled.contains(border)));
             self.sampled.extend(unsampled);
-            self.sampled_at = Some(self.now);
+            self.last_sample = Some((self.now, cost));
         }
         self.sizes.retain(|(border, _)| self.unswept.contains(border));
         Ok(self.sizes.iter().map(|(_, bytes)| bytes).sum())
@@ -174,4 +190,16 @@ impl Sweep {
 
 fn writes_beyond(mine: &Vector, theirs: &Vector) -> u64 {
     mine.differences(theirs).fold(0, |sum, (_, mine, theirs)| sum.saturating_add(mine.saturating_sub(theirs)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn costly_samples_are_rare_and_rarer_in_a_busy_cell() {
+        let gap =
+            |(slowdown, ms)| Sweep { slowdown, ..Sweep::default() }.gap_after(Duration::from_millis(ms)).as_secs();
+        assert_eq!([(1.0, 2), (1.0, 50), (3.0, 2), (9.0, 50)].map(gap), [0, 45, 10, 120]);
+    }
 }

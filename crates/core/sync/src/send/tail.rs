@@ -10,8 +10,8 @@ use cellmesh_replica::{Feed, Origin, Record, Replica, Source};
 use parking_lot::Mutex;
 use rangemap::RangeMap;
 
-use super::claims::Claims;
 use super::queue::{Cutting, Queue};
+use super::swept::{Bulk, Forgotten};
 use super::traffic::Taken;
 use super::window::Window;
 use crate::far_end::FarEnd;
@@ -25,6 +25,8 @@ pub(super) struct Tail {
     /// For each span that is followed, the position of the next record to take.
     cursors: RangeMap<Border, u64>,
     pub window: Window,
+    forgotten: Forgotten,
+    bulk: Bulk,
     /// That of the open window's frames.
     cutting: Cutting,
     /// Whether the next record may have the rest of a transaction, so that the window must stay open for it.
@@ -32,9 +34,6 @@ pub(super) struct Tail {
     pub queue: Queue,
     pub priorities: Priorities,
     pub taken: Taken,
-    pub claims: Claims,
-    /// Whether it has taken a write of this cell's that was not shipped.
-    pub has_sole_copy: bool,
     /// Whether chunks come a lot at a time, and whether it has queued any since it was last asked.
     pub takes_lots: bool,
     pub has_new_chunks: bool,
@@ -42,13 +41,15 @@ pub(super) struct Tail {
 
 impl Tail {
     pub fn new(source: Source, peer: Arc<Mutex<FarEnd>>, feed: Feed) -> Self {
-        let (cursors, window, cutting, queue, priorities, taken, claims, has_sole_copy) = Default::default();
+        let (cursors, window, cutting, queue, priorities, taken) = Default::default();
         Self {
             source,
             peer,
             feed,
             cursors,
             window,
+            forgotten: Forgotten::default(),
+            bulk: Bulk::default(),
             cutting,
             is_in_transaction: false,
             takes_lots: false,
@@ -56,8 +57,6 @@ impl Tail {
             queue,
             priorities,
             taken,
-            claims,
-            has_sole_copy,
         }
     }
 
@@ -79,6 +78,7 @@ impl Tail {
     pub fn abandon(&mut self, span: &Span) {
         self.cursors.remove(span.clone());
         self.window.take(span);
+        self.forgotten.mark(span, Vec::new());
         self.queue.discard(span);
     }
 
@@ -93,7 +93,8 @@ impl Tail {
     }
 
     fn close_window_over(&mut self, span: &Span) {
-        self.queue.push_window(self.window.take(span), self.cutting, &self.priorities);
+        let frames = self.forgotten.mark(span, self.window.take(span));
+        self.queue.push_window(frames, self.cutting, &self.priorities);
         if self.window.is_empty() {
             self.cutting = Cutting::Allowed;
         }
@@ -129,13 +130,14 @@ impl Tail {
                     reached = position;
                     break;
                 }
+                let is_bulk = self.bulk.takes(record, config.batch_bytes_min);
                 for (span, cursor) in entries_within(&self.cursors, &record.span) {
                     if cursor <= position && config.keeps_transactions_whole {
                         self.keep_transactions_whole(record, config);
                         self.is_in_transaction = record.has_transaction;
                     }
                     let weight_before = self.weight();
-                    let is_followed = cursor > position || self.take((record, position), &span, weight_max);
+                    let is_followed = cursor > position || self.take(record, &span, is_bulk, weight_max);
                     self.taken.count(&record.origin, self.weight().saturating_sub(weight_before), is_followed);
                     if !is_followed {
                         self.abandon(&span);
@@ -159,29 +161,28 @@ impl Tail {
     }
 
     /// Takes the part of a record that lies in the span. Returns whether the span can still be followed.
-    fn take(&mut self, (record, position): (&Arc<Record>, u64), span: &Span, weight_max: usize) -> bool {
+    fn take(&mut self, record: &Arc<Record>, span: &Span, is_bulk: bool, weight_max: usize) -> bool {
         let their_upto = match &record.origin {
             Origin::Frame { source, upto, .. } if *source == self.source => Some(upto),
             _ => None,
         };
         // A peer that was restored, or has dropped the span, has forgotten its own frames and needs them back.
-        let is_shipped = self.claims.is_news(record, position);
-        let echo = their_upto.filter(|upto| is_shipped || self.peer.lock().confirmed.covers(span, upto));
+        let echo = their_upto.filter(|upto| self.peer.lock().confirmed.covers(span, upto));
         if their_upto != echo {
             probe!("sync: the peer forgot its own frame");
         }
         match &record.origin {
             Origin::Drop | Origin::Retraction | Origin::Ingested => return false,
-            Origin::Local | Origin::Frame { swept: false, .. } => {
-                // A shipment would not outlast its wait for a backlog.
-                let mut is_trusted = || !self.queue.overlaps(span) && self.claims.admit(record, span);
-                // The peer's own is claimed too, since only a frame or its confirmation tells this end what the peer has.
-                if !(is_shipped && (echo.is_some() || is_trusted()) && self.window.claim(span, &record.after)) {
-                    self.has_sole_copy |= record.origin == Origin::Local && !is_shipped && !record.keys.is_empty();
-                    self.window.add(record, span, echo, weight_max / 4);
+            Origin::Local => self.window.add(record, span, None, weight_max / 4),
+            Origin::Frame { .. } if !is_bulk => {
+                match echo {
+                    // An echo raises the base, and the peer looks for unnamed removals only above that.
+                    Some(_) => self.forgotten.within(span).iter().for_each(|span| self.close_window_over(span)),
+                    None => self.forgotten.add(record, span),
                 }
+                self.window.add(record, span, echo, weight_max / 4);
             }
-            // A swept record is a window by itself, and the peer's own is an empty one.
+            // A backlog's chunk is a window by itself, and the peer's own is an empty one.
             Origin::Frame { .. } if echo.is_some() => self.close_window_over(span),
             Origin::Frame { .. } if self.weight() >= weight_max / 8 * if self.takes_lots { 7 } else { 4 } => {
                 // Chunks come faster than this link carries them. Sweeping them later spares the other spans.

@@ -38,11 +38,13 @@ impl WindowTimer {
         self.sent_bytes += wire_bytes;
     }
 
-    fn due(&self, tail: &Tail, is_long: bool, config: &Config, path: Path) -> Duration {
+    fn due(&self, tail: &Tail, long_gap: Option<Duration>, config: &Config, path: Path) -> Duration {
         let Some(closed_at) = self.closed_at.filter(|_| self.hurried_to.is_none()) else { return Duration::ZERO };
         let (pace, unbroken) = (&config.pace, closed_at - self.unbroken_since);
-        if is_long || tail.queue.weight() > 0 {
+        if tail.queue.weight() > 0 {
             closed_at + pace.with_backlog
+        } else if let Some(gap) = long_gap {
+            closed_at + gap
         } else if unbroken >= Pace::SUSTAINED_AFTER {
             pace.sustained.mul_f64(closed_at.div_duration_f64(pace.sustained).floor() + 1.0)
         } else {
@@ -60,14 +62,14 @@ impl WindowTimer {
     pub fn closes(
         &mut self,
         tail: &Tail,
-        is_long: bool,
+        long_gap: Option<Duration>,
         share_bytes: usize,
         config: &Config,
         path: Path,
         now: Duration,
     ) -> bool {
         let full = tail.window.weight() >= share_bytes / 2;
-        let closes = !tail.window.is_empty() && (full || now >= self.due(tail, is_long, config, path));
+        let closes = !tail.window.is_empty() && (full || now >= self.due(tail, long_gap, config, path));
         if closes {
             if self.closed_at.is_none_or(|closed_at| now > closed_at + 3 * config.pace.most) {
                 self.unbroken_since = now;
@@ -78,8 +80,8 @@ impl WindowTimer {
     }
 
     /// Says what to wait for.
-    pub fn wait(&self, tail: &Tail, is_long: bool, config: &Config, path: Path, step: &mut Step) {
-        let due = self.due(tail, is_long, config, path);
+    pub fn wait(&self, tail: &Tail, long_gap: Option<Duration>, config: &Config, path: Path, step: &mut Step) {
+        let due = self.due(tail, long_gap, config, path);
         if !tail.window.is_empty() {
             step.again_at(due);
         }

@@ -22,6 +22,8 @@ const SAVING_VALUES: f64 = 48.0;
 /// Otherwise so many values are asked about, in one of so many batches.
 const SAMPLE_UNITS: usize = 16;
 const BATCHES_PER_SAMPLE: u64 = 4;
+/// A window that weighs more than so many times its large values is not held up for them.
+const WEIGHT_PER_VALUE_BYTE_MAX: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Unpacked {
@@ -147,6 +149,13 @@ impl Unpacked {
         };
         self.is_waiting_worth_it = Some(self.saving >= saving_min);
     }
+}
+
+/// Whether differences could save enough to hold up a link that keeps up. While a batch waits, both ends count it as a backlog.
+pub(super) fn is_rich_in_values(batch: &Sealed, config: &Config) -> bool {
+    let bytes = || values(&batch.parcels, config.patched_bytes_min).iter().map(|it| it.version.full_bytes()).sum();
+    let bytes_min = config.batch_bytes_min.max(batch.weight / WEIGHT_PER_VALUE_BYTE_MAX);
+    bytes_min <= batch.weight && bytes_min <= bytes()
 }
 
 /// The values of at least this size, in the order of the batch.

@@ -50,45 +50,28 @@ impl Window {
         self.weight + self.run_weight
     }
 
-    /// Takes the peer to know this much of the span, unless the window has something for it there. Returns whether it did.
-    pub fn claim(&mut self, span: &Span, known: &Vector) -> bool {
-        if self.raise_claim(span, known) {
-            return true;
-        }
-        let may_run = self.may_run(span);
-        may_run.then(|| self.runs.insert(span.start.clone(), Run::new(span, known)));
-        may_run
-    }
-
-    fn raise_claim(&mut self, span: &Span, known: &Vector) -> bool {
-        let claim = self.runs.get_mut(&span.start).filter(|run| run.span == *span && run.records.is_empty());
-        claim.map(|claim| claim.base = known.clone()).is_some()
-    }
-
-    fn may_run(&self, span: &Span) -> bool {
-        let cuts_a_key = is_inside_key(&span.start) || is_inside_key(&span.end);
-        !cuts_a_key && !self.ends.overlaps(span) && self.runs_over(span).is_empty() && !planted::on(Bug::RevivedRemoval)
-    }
-
     /// Adds the part of a record that lies in the span. `echo` is what its frame reached, if that came from the peer itself.
     ///
     /// A run counts an item each time that it is touched, so runs keep no more than `kept_weight_max` in all.
     pub fn add(&mut self, record: &Arc<Record>, span: &Span, echo: Option<&Vector>, kept_weight_max: usize) {
-        if echo.is_some() && self.raise_claim(span, &record.after) {
-            return;
-        }
         let has_run = self.runs.get(&span.start).is_some_and(|run| run.span == *span);
         if echo.is_some() && !has_run && self.runs_over(span).is_empty() {
             return self.list_record(record, span, echo);
         }
         let weight = record.keys.iter().map(weight::of_key).sum::<usize>() + record.removals.memory_bytes();
+        let may_run = || {
+            let cuts_a_key = is_inside_key(&span.start) || is_inside_key(&span.end);
+            !cuts_a_key
+                && !self.ends.overlaps(span)
+                && self.runs_over(span).is_empty()
+                && !planted::on(Bug::RevivedRemoval)
+        };
         let kept_weight = weight + size_of::<Record>();
-        if record.span != *span || self.kept_weight + kept_weight > kept_weight_max || !(has_run || self.may_run(span))
-        {
+        if record.span != *span || self.kept_weight + kept_weight > kept_weight_max || !(has_run || may_run()) {
             self.runs_over(span).iter().for_each(|start| self.list_run(start));
             return self.list_record(record, span, echo);
         }
-        let new = || Run::new(span, &record.before);
+        let new = || Run { span: span.clone(), records: Vec::new(), weight: 0, kept_weight: 0 };
         let (run, weight) = (self.runs.entry(span.start.clone()).or_insert_with(new), echo.map_or(weight, |_| 0));
         run.records.push((record.clone(), echo.cloned()));
         (run.weight, run.kept_weight) = (run.weight + weight, run.kept_weight + kept_weight);
@@ -108,8 +91,7 @@ impl Window {
     }
 
     fn list_run(&mut self, start: &Border) {
-        let Run { span, base, records, .. } = self.take_run(start);
-        self.ends.insert(span.clone(), Ends { base: base.clone(), upto: base });
+        let Run { span, records, .. } = self.take_run(start);
         records.iter().for_each(|(record, echo)| self.list_record(record, &span, echo.as_ref()));
     }
 
@@ -273,11 +255,6 @@ impl Window {
     }
 }
 
-/// Whether a frame only says what its receiver should have.
-pub(super) fn is_claim(frame: &Frame) -> bool {
-    frame.keys.is_empty() && frame.base == frame.upto
-}
-
 /// Makes one frame of each run of neighbours that touch nothing and raise the same entries alike.
 ///
 /// Keys that were merged by themselves cut the knowledge into thousands of stretches, and each write raises them all.
@@ -288,7 +265,7 @@ fn join_rises(frames: Vec<Frame>) -> Vec<Frame> {
         frame.base.differences(&frame.upto)
     }
     let continues = |one: &Frame, next: &Frame| {
-        [one, next].iter().all(|frame| frame.keys.is_empty() && frame.removals.is_empty() && !is_claim(frame))
+        [one, next].iter().all(|frame| frame.keys.is_empty() && frame.removals.is_empty())
             && one.span.end == next.span.start
             && rises(one).eq(rises(next))
     };

@@ -9,10 +9,10 @@ use super::Malformed;
 use super::column::{Column, Cursor};
 use super::items::{self, COLUMNS, Memory};
 use super::meter::Meter;
+use super::parts::Summary;
 use super::removals;
 use super::vectors::{Actors, get_span, get_vector, put_span, put_vector};
 use super::vouchers::VoucherCodec;
-use crate::sketch::Summary;
 
 const SWEPT: u8 = 1;
 const HAS_REMOVALS: u8 = 2;

@@ -11,6 +11,7 @@ mod items;
 mod meter;
 mod model;
 mod oversize;
+pub(crate) mod parts;
 mod patches;
 mod recent;
 mod removals;
@@ -20,22 +21,21 @@ mod vectors;
 mod vouchers;
 
 use bytes::Bytes;
-use cellmesh_crdt::{Blob, Knowledge, Packed, Span, Spans, probe};
+use cellmesh_crdt::{Blob, Knowledge, Packed, PackedSpans, Span, Spans, probe};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use cellmesh_crdt::short_list;
 use column::{Column, Cursor};
 pub(crate) use compress::{Compressor, Decompressor, Packing};
 pub(crate) use effort::Effort;
 pub(crate) use frames::{FirstKnown, FrameCodec, Parcel};
-pub(crate) use meter::short_list;
 use model::{Modelled, Modeller, Unmodeller};
 pub(crate) use oversize::{OFFERS_MAX, Offer, Piece, Response, Then};
 pub(crate) use patches::{ASKED_NAME_BYTES_MAX, ASKED_UNITS_MAX, Answer, Patches, Question, diff};
 
-use crate::receipts::Page;
-use crate::sketch::{Need, Supply};
-use crate::{Backlog, Error};
+use self::parts::{Backlog, Need, Page, Supply};
+use crate::Error;
 
 /// The version of this format.
 pub(crate) const VERSION: u8 = 1;
@@ -65,12 +65,6 @@ pub(crate) enum Message {
     ReceiptsWanted(cellmesh_replica::ReceiptFloor),
     /// Somebody waits for you to confirm my first so many batches.
     Awaited(u64),
-    /// More of my log.
-    Shipment(cellmesh_replica::Shipment),
-    /// Your stream of shipments has broken off. Begin another.
-    ShipAnew,
-    /// My last batch has writes of my clients that no other cell has, so do not keep it long.
-    SoleCopy,
 }
 
 /// Frames, packed. Batches are numbered by their order on the bulk lane.
@@ -225,7 +219,7 @@ impl Unpacker {
 pub(crate) enum ToSender {
     /// Send me these spans. I durably know this much of them, and you may go on from any staged part that you cover.
     Want {
-        #[serde(deserialize_with = "short_list")]
+        #[serde(with = "PackedSpans")]
         spans: Vec<Span>,
         #[serde(with = "Packed")]
         knowledge: Knowledge,
@@ -234,7 +228,7 @@ pub(crate) enum ToSender {
     },
     /// Send me these spans no more. I may drop them, so forget what my first `batches_sent` batches showed of them.
     Stop {
-        #[serde(deserialize_with = "short_list")]
+        #[serde(with = "PackedSpans")]
         spans: Vec<Span>,
         batches_sent: u64,
     },

@@ -7,8 +7,8 @@
 use cellmesh_crdt::{Blob, Dot};
 use serde::{Deserialize, Serialize};
 
+use super::parts::{Run, Signature};
 use super::{FrameCodec, Malformed, Parcel};
-use crate::difference::{Run, Signature};
 
 /// How many oversize frames may be under way on a link.
 pub(crate) const OFFERS_MAX: usize = 16;
@@ -55,8 +55,12 @@ impl Parcel {
         let mut columns = FrameCodec::default().encode(std::slice::from_ref(self));
         // The last columns hold the payloads, which are not copied again.
         let [squeezed, mut bytes] = [(); 2].map(|()| columns.pop().unwrap_or_default().0);
+        let head = Vec::from_iter(columns.into_iter().flat_map(|column| column.0));
+        // The bytes are kept until they have crossed, and count by their length. So the buffer must not double.
+        bytes.reserve_exact(head.len() + squeezed.len());
         bytes.extend(squeezed);
-        bytes.splice(..0, Vec::from_iter(columns.into_iter().flat_map(|column| column.0)));
+        bytes.splice(..0, head);
+        bytes.shrink_to_fit();
         bytes
     }
 

@@ -10,7 +10,8 @@ use cellmesh_crdt::{Blob, Version};
 use serde::{Deserialize, Serialize};
 
 use super::column::{Column, Cursor};
-use super::meter::{UNPACKED_BYTES_MAX, short_list};
+use super::meter::UNPACKED_BYTES_MAX;
+use super::short_list;
 use super::{Malformed, Parcel};
 use crate::difference::{self, Matcher, Run, Signature};
 

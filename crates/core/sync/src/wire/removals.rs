@@ -1,6 +1,7 @@
 //! A frame's removals. Each names an item that the frame lists too, so it is mostly told by its place among those.
 
 use cellmesh_crdt::{Blob, Dot, Frame, KeyDelta, Position, Removal, Removals, Vector};
+use foldhash::HashMap;
 
 use super::Malformed;
 use super::column::{Column, Cursor, after_step, step};
@@ -15,13 +16,18 @@ const SPELLED_OUT: usize = 0;
 const WHOLE: usize = 1;
 const FIRST_UNIT: usize = 2;
 
+/// So many removers are sought in a frame's vector one by one, before all of it is read.
+const SOUGHT_ACTORS_MAX: usize = 64;
+
 pub(super) fn encode(frame: &Frame, [places, dots]: &mut [Column; COLUMNS]) {
     let Frame { keys, upto, removals: Removals { named, forgotten }, .. } = frame;
-    let mut put_dot = |dot: Dot, places: &mut Column| {
-        places.count(upto.rank(dot.actor));
-        dots.put(&upto.get(dot.actor).saturating_sub(dot.sequence));
+    let mut entries = HashMap::default();
+    let mut put_dot = |Dot { actor, sequence }, places: &mut Column| {
+        let (rank, highest) = *entries.entry(actor).or_insert_with(|| (upto.rank(actor), upto.get(actor)));
+        places.count(rank);
+        dots.number(highest.saturating_sub(sequence));
     };
-    places.count(forgotten.dots().count());
+    places.count(forgotten.len());
     forgotten.dots().for_each(|dot| put_dot(dot, places));
     places.count(named.len());
     let (mut last_key, mut last_unit) = (0, 0);
@@ -59,10 +65,15 @@ pub(super) fn decode(
     meter: &mut Meter,
 ) -> Result<Removals, Malformed> {
     const UNLISTED: Malformed = Malformed("a removal names something that its frame lacks");
-    let mut highest = None;
+    let mut highest = HashMap::default();
     let mut get_dot = |places: &mut Cursor| {
-        let highest = highest.get_or_insert_with(|| Vec::from_iter(frame.upto.dots()));
-        let dot = *highest.get(places.get::<usize>()?).ok_or(UNLISTED)?;
+        let rank = places.count()?;
+        match highest.len() {
+            _ if highest.contains_key(&rank) => {}
+            ..SOUGHT_ACTORS_MAX => highest.extend(frame.upto.dots().nth(rank).map(|dot| (rank, dot))),
+            _ => highest.extend(frame.upto.dots().enumerate()),
+        }
+        let dot: Dot = *highest.get(&rank).ok_or(UNLISTED)?;
         Ok(Dot { sequence: dot.sequence.checked_sub(dots.get()?).ok_or(UNLISTED)?, ..dot })
     };
     let forgotten: Vector = (0..places.count()?).map(|_| get_dot(places)).collect::<Result<_, Malformed>>()?;

@@ -228,3 +228,39 @@ fn the_lightest_effort_is_spared_while_it_saves_little() {
     assert_eq!(plain_among_32(&[0; 200_000], Effort::Lightest), 15);
     assert_eq!(plain_among_32(&[0; 200_000], Effort::Lightest), 0);
 }
+
+#[test]
+fn the_wire_agrees_with_its_saved_samples() {
+    use proptest::strategy::ValueTree;
+
+    let mut runner = proptest::test_runner::TestRunner::deterministic();
+    let batch = |effort| {
+        let mut parcels = vec(parcel(), 6).new_tree(&mut runner).unwrap().current();
+        let keys = parcels.iter_mut().flat_map(|parcel| &mut parcel.frame.keys);
+        let parts = keys.flat_map(|key| &mut key.units).flat_map(|unit| &mut unit.parts);
+        let document = (0..2000).map(|item| format!("\"crate {}\"", item * item % 97)).join(", ");
+        parts.flat_map(|part| &mut part.versions).take(1).for_each(|it| it.payload = document.as_bytes().into());
+        let Parcel { frame, closings, vouchers, .. } = &mut parcels[0];
+        let (dot, known) = (Dot { actor: Actor(1), sequence: 2 }, frame.upto.clone());
+        frame.upto = known.with(dot).with(Dot { actor: Actor::ROUND, sequence: 3 });
+        let signature = cellmesh_replica::Signature { certificate: "certificate".into(), bytes: "signature".into() };
+        vouchers.push(cellmesh_replica::Voucher { writes: vec![(RING.clone(), known.with(dot))].into(), signature });
+        closings.push((frame.span.clone(), Closing { round: 3, dot, known }));
+        Packer::default().pack(&parcels, &FirstKnown::default(), effort).into()
+    };
+    let read = |bytes: &[u8]| {
+        let Message::Batch(delivery) = decode(bytes).ok()? else { return None };
+        let meaning = |Parcel { frame, summary, closings, vouchers }: Parcel| {
+            let Frame { span, base, upto, swept, keys, removals } = frame;
+            (span, base, upto, swept, keys, removals, summary, closings, vouchers)
+        };
+        let parcels = Unpacker::default().unpack(&delivery.batch, &FirstKnown::default()).ok()?;
+        postcard::to_stdvec(&parcels.into_iter().map(meaning).collect_vec()).ok()
+    };
+    cellmesh_samples::Samples::default()
+        .message::<Message>("message")
+        .message::<parts::Columns>("receipts")
+        .message::<Patches>("patches")
+        .coded("batch", EFFORTS.map(batch).into(), read)
+        .check("sync");
+}

@@ -1,8 +1,7 @@
 //! Actors as small numbers, and vectors as differences, so that a frame's header does not grow with the cluster.
 
-use std::collections::HashMap;
-
 use cellmesh_crdt::{Actor, Dot, Span, Vector};
+use foldhash::HashMap;
 
 use super::Malformed;
 use super::column::{Column, Cursor, after_step, step};
@@ -46,19 +45,20 @@ impl Actors {
 /// Writes a vector as its differences from the closest of some that both ends have.
 pub(crate) fn put_vector(vector: &Vector, references: &[&Vector], actors: &mut Actors, out: &mut Column) {
     let (choice, reference) = vector.closest(references.iter().copied());
-    out.count(reference.differences(vector).count() * references.len() + choice);
+    let differences = Vec::from_iter(reference.differences(vector));
+    out.count(differences.len() * references.len() + choice);
     // Entries are named by the gap since the last changed one, so a run of changes is a run of zeros.
-    let (mut next, mut steps) = (0, Column::default());
-    for (actor, old, new) in reference.differences(vector) {
+    let (mut next, mut steps, mut rank_of) = (0, Column::default(), reference.ranks());
+    for (actor, old, new) in differences {
         if old == 0 {
             let mut id = Column::default();
             out.count(actors.number(actor, &mut id) << 1 | 1);
             out.bytes(&id.0);
         } else {
-            let rank = reference.rank(actor);
+            let rank = rank_of(actor);
             out.count((rank - std::mem::replace(&mut next, rank + 1)) << 1);
         }
-        steps.put(&step(old, new));
+        steps.number(step(old, new));
     }
     out.bytes(&steps.0);
 }
@@ -82,7 +82,7 @@ pub(crate) fn get_vector(
         });
     }
     for dot in &mut changed {
-        dot.sequence = after_step(dot.sequence, input.get()?);
+        dot.sequence = after_step(dot.sequence, input.number()?);
     }
     let vector = reference.changed(changed);
     meter.charge(vector.memory_bytes_beside(reference).saturating_sub(changes * size_of::<Dot>()))?;

@@ -132,12 +132,12 @@ fn a_home_that_restarts_gets_no_new_minute_from_one_that_only_a_ship_had_joined_
 }
 
 #[test]
-fn nor_from_a_ship_that_has_lately_returned_and_is_left_as_the_only_source() {
+fn a_restarted_home_gets_no_new_minute_from_a_lately_returned_ship_that_is_the_only_source() {
     restart_beside_a_lately_returned_ship(65);
 }
 
 #[test]
-fn nor_for_writes_that_were_not_due_yet() {
+fn a_restarted_home_gets_no_new_minute_for_writes_that_were_not_due_yet() {
     [30, 50].into_iter().for_each(restart_beside_a_lately_returned_ship);
 }
 
@@ -282,7 +282,7 @@ fn a_ships_backlog_from_across_a_long_split_is_due_a_minute_after_its_link() {
 }
 
 #[test]
-fn so_it_has_at_a_home_that_has_just_restarted() {
+fn a_backlog_from_across_a_long_split_has_its_minute_at_a_home_that_has_just_restarted() {
     let [key] = late();
     let mut net = long_split(&key);
     // A home that was dark when it stopped has nothing to forget.

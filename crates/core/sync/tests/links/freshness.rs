@@ -110,7 +110,7 @@ fn a_current_read_shows_all_that_is_overdue() {
 }
 
 #[test]
-fn so_it_does_between_core_cells() {
+fn a_current_read_shows_all_that_is_overdue_between_core_cells() {
     check_seeds(true);
 }
 

@@ -94,7 +94,7 @@ fn reads_wait_for_as_long_as_congestion_keeps_the_ship_from_speaking_at_its_new_
 }
 
 #[test]
-fn so_they_do_while_the_new_home_has_not_heard_of_the_ship_and_the_old_one_has_left() {
+fn reads_wait_while_the_new_home_has_not_heard_of_the_ship_and_the_old_one_has_left() {
     let [key] = late();
     let mut net = overdue(std::slice::from_ref(&key));
     leave_home(&mut net);
@@ -106,7 +106,7 @@ fn so_they_do_while_the_new_home_has_not_heard_of_the_ship_and_the_old_one_has_l
 }
 
 #[test]
-fn so_they_do_while_the_new_home_has_no_cpu() {
+fn reads_wait_while_the_new_home_has_no_cpu() {
     let [key] = late();
     let mut net = overdue(std::slice::from_ref(&key));
     net.starve(NEW, LONG);
@@ -117,7 +117,7 @@ fn so_they_do_while_the_new_home_has_no_cpu() {
 }
 
 #[test]
-fn so_they_do_at_the_ship_while_its_new_home_cannot_be_heard() {
+fn reads_wait_at_the_ship_while_its_new_home_cannot_be_heard() {
     let [key] = late();
     let mut net = overdue_at_the_ship(&key);
     net.congest(NEW, SHIP, LONG);
@@ -128,7 +128,7 @@ fn so_they_do_at_the_ship_while_its_new_home_cannot_be_heard() {
 }
 
 #[test]
-fn so_they_do_when_its_old_home_drops_the_span_before_that_leaves_the_link() {
+fn reads_wait_when_its_old_home_drops_the_span_before_that_leaves_the_link() {
     let [key] = late();
     let mut net = overdue_at_the_ship(&key);
     let old_home = &net.cells[HOME].replica;
@@ -155,7 +155,7 @@ fn pass_between_unheard_homes(net: &mut Net, key: &str, stay: Duration) {
 }
 
 #[test]
-fn so_they_do_when_the_span_moves_on_before_its_new_home_was_heard() {
+fn reads_wait_when_the_span_moves_on_before_its_new_home_was_heard() {
     for stay in [seconds(7), seconds(25)] {
         let [key] = late();
         pass_between_unheard_homes(&mut overdue_at_the_ship(&key), &key, stay);
@@ -163,7 +163,7 @@ fn so_they_do_when_the_span_moves_on_before_its_new_home_was_heard() {
 }
 
 #[test]
-fn so_they_do_when_no_home_has_been_heard_since_the_return() {
+fn reads_wait_when_no_home_has_been_heard_since_the_return() {
     let ([key], mut net) = (late(), overdue(&[]));
     [HOME, NEW].into_iter().for_each(|home| net.cut(SHIP, home));
     net.set(FAR, &key, b"new");
@@ -178,7 +178,7 @@ fn so_they_do_when_no_home_has_been_heard_since_the_return() {
 }
 
 #[test]
-fn so_they_do_when_the_ship_is_back_from_a_short_gap_and_slow_to_speak() {
+fn reads_wait_when_the_ship_is_back_from_a_short_gap_and_slow_to_speak() {
     let [key] = late();
     let mut net = overdue(std::slice::from_ref(&key));
     net.cut(SHIP, HOME);

@@ -43,7 +43,7 @@ fn a_backlog_that_is_back_from_a_short_gap_counts_beyond_a_link_that_is_late_wit
 }
 
 #[test]
-fn so_it_does_at_a_cell_that_has_joined_in_that_gap() {
+fn a_backlog_that_is_back_from_a_short_gap_counts_at_a_cell_that_joined_in_the_gap() {
     let (mut net, [key]) = overdue();
     net.cut(SHIP, HOME);
     net.run(seconds(5));
@@ -126,7 +126,7 @@ fn a_link_that_takes_half_a_minute_to_speak_holds_up_no_default_read() {
 }
 
 #[test]
-fn nor_do_ships_of_which_one_is_always_late() {
+fn ships_of_which_one_is_always_late_hold_up_no_default_read() {
     let [key] = late();
     let mut net = calm(&key);
     let ships = [(SHIP, HOME), (add_camp(&mut net), FAR)];
@@ -180,7 +180,7 @@ fn a_field_cell_is_not_shut_out_for_lateness_that_it_only_passes_on() {
 }
 
 #[test]
-fn nor_for_a_word_that_goes_on_coming_however_long_it_is_late() {
+fn a_field_cell_is_not_shut_out_for_a_word_that_goes_on_coming_however_late() {
     let [key] = late();
     let mut net = calm(&key);
     net.may_withhold = true;

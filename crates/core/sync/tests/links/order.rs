@@ -68,12 +68,12 @@ fn a_sweep_of_many_removals_cuts_no_small_key() {
 }
 
 #[test]
-fn nor_does_one_that_must_compare_their_items() {
+fn a_sweep_that_must_compare_items_cuts_no_small_key() {
     [2, 5].into_iter().for_each(|removed_count| sweep_small_keys(removed_count, 256 << 10, |net| upgrade(net, 0)));
 }
 
 #[test]
-fn nor_does_one_that_compares_blocks() {
+fn a_sweep_that_compares_blocks_cuts_no_small_key() {
     sweep_small_keys(2, 256 << 10, |net| {
         for cell in [0, 1] {
             upgrade(net, cell);

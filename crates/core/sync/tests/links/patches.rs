@@ -53,7 +53,7 @@ fn documents_saved_many_times_cross_as_differences_also_through_a_home() {
 }
 
 #[test]
-fn so_they_do_when_both_ends_have_replaced_the_version_that_they_shared() {
+fn documents_cross_as_differences_when_both_ends_have_replaced_the_version_that_they_shared() {
     let mut net = apart(2, 1);
     (0..2).for_each(|cell| save_all(&mut net, cell, 0..DOCUMENTS, cell + 1));
     let (share, _) = merge(&mut net);
@@ -86,6 +86,23 @@ fn new_documents_and_wholly_new_versions_lose_next_to_nothing() {
         });
         assert!(asking.0 < whole.0 * 1.005 && asking.1 < whole.1.mul_f64(1.005), "{asking:?} against {whole:?}");
     }
+}
+
+#[test]
+fn a_window_of_small_writes_does_not_wait_for_one_document() {
+    let [whole, asking] = [usize::MAX, 512].map(|patched_bytes_min| {
+        let mut net = apart(2, HISTORIES[0]);
+        (net.config.patched_bytes_min, net.bytes_per_second) = (patched_bytes_min, 5_000_000);
+        merge(&mut net);
+        let mut time = Duration::ZERO;
+        for round in 0..10 {
+            (0..500).for_each(|index| net.set(0, &format!("small:{index}"), &[round as u8]));
+            save_all(&mut net, 0, round..round + 1, 1);
+            time += net.catch_up();
+        }
+        time
+    });
+    assert!(asking < whole.mul_f64(1.02), "{asking:?} against {whole:?}");
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! A fleet in the shape of the storm: a tag that every ship holds, moves in the dark, a restart of all, a mass return and a
 //! frozen depot, on a machine where every cell is slow and some are very late.
 
+mod region;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 

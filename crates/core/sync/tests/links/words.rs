@@ -228,7 +228,7 @@ fn homes_that_restart_with_a_relay_wait_for_the_first_word_of_the_neighbour_behi
 }
 
 #[test]
-fn so_they_do_from_the_moment_that_its_link_is_up() {
+fn homes_that_restart_with_a_relay_wait_for_its_neighbour_from_the_moment_that_its_link_is_up() {
     restart_homes_with_a_relay(seconds(2), TICK);
 }
 
@@ -275,15 +275,17 @@ fn homes_that_restart_together_do_not_wait_for_a_ship_that_has_nothing_old_for_t
 
 #[test]
 fn a_returning_ships_other_home_waits_no_longer_than_its_word_takes() {
-    for has_backlog in [false, true] {
-        let [key] = late();
-        let mut net = calm(&key);
+    // The other home may have only a part of what the ship holds.
+    for (has_backlog, far_spans) in [(false, everything()), (true, everything()), (true, [tag("part")].into())] {
+        let key = "{part}key";
+        let mut net = calm(key);
+        sync(&mut net, (HOME, FAR), far_spans);
         net.cut(SHIP, HOME);
-        has_backlog.then(|| net.set(SHIP, &key, b"new"));
+        has_backlog.then(|| net.set(SHIP, key, b"new"));
         net.run(seconds(2));
         let linked_at = net.now;
         link_to_both_homes(&mut net);
-        read_in(Mode::Strict, &mut net, FAR, &key);
+        read_in(Mode::Strict, &mut net, FAR, key);
         assert!(net.now < linked_at + seconds(3), "it took {:?}", net.now - linked_at);
     }
 }
@@ -305,7 +307,7 @@ fn a_ship_that_keeps_changing_homes_for_one_range_holds_up_no_strict_read_in_ano
 }
 
 #[test]
-fn nor_does_it_refuse_one_in_that_range() {
+fn a_ship_that_keeps_changing_homes_for_a_range_has_no_strict_read_of_it_refused() {
     let [key] = late();
     let mut net = calm(&key);
     net.connect(SHIP, FAR);
@@ -352,7 +354,7 @@ fn a_young_backlog_keeps_its_minute_though_every_cell_restarts() {
 }
 
 #[test]
-fn so_it_does_if_they_restart_before_the_ship_has_missed_a_ping() {
+fn a_young_backlog_keeps_its_minute_if_cells_restart_before_the_ship_has_missed_a_ping() {
     let [key] = late();
     let mut net = calm(&key);
     let until = net.now + seconds(100);
@@ -410,7 +412,7 @@ fn restarts_in_a_row_do_not_keep_a_backlog_young() {
 }
 
 #[test]
-fn nor_does_a_note_that_a_failed_disk_could_not_renew() {
+fn a_note_that_a_failed_disk_could_not_renew_keeps_no_backlog_young() {
     let [key] = late();
     let mut net = ship_just_linked(Config::default(), |net| net.set(SHIP, &key, b"new"));
     net.run(seconds(2));
@@ -427,7 +429,7 @@ fn nor_does_a_note_that_a_failed_disk_could_not_renew() {
 }
 
 #[test]
-fn nor_does_a_note_of_darkness_on_a_disk_that_was_full_when_the_link_came_back() {
+fn a_note_of_darkness_on_a_disk_that_was_full_when_the_link_came_back_keeps_no_backlog_young() {
     // With no reserve the note stays, and the disk is still full after the restart.
     for has_reserve in [true, false] {
         let [key] = late();
@@ -469,7 +471,7 @@ fn a_slow_link_between_restarted_homes_holds_up_no_read_in_a_ships_first_minute(
 }
 
 #[test]
-fn nor_does_a_young_write_that_only_one_of_them_has() {
+fn a_young_write_that_only_one_of_two_restarted_homes_has_holds_up_no_read() {
     let [key] = late();
     let mut net = calm(&key);
     net.cut(HOME, FAR);
@@ -607,7 +609,7 @@ fn a_returning_ships_other_home_waits_for_its_word_to_come_by_way_of_the_first()
 }
 
 #[test]
-fn so_does_one_that_the_ship_links_to_only_after_the_first_has_spoken() {
+fn a_home_that_a_ship_links_to_only_after_the_first_has_spoken_waits_for_its_word() {
     let [key] = late();
     let mut net = calm(&key);
     net.cut(SHIP, HOME);
@@ -687,7 +689,7 @@ fn neighbours_in_a_cycle_that_restart_together_soon_answer_again() {
 }
 
 #[test]
-fn so_they_do_after_they_were_switched_off_for_long() {
+fn neighbours_in_a_cycle_that_were_switched_off_for_long_soon_answer_again() {
     restart_neighbours_in_a_cycle(seconds(3600));
 }
 
@@ -782,7 +784,7 @@ fn a_linked_home_must_speak_first_when_the_link_that_synced_its_range_ends_or_fa
 }
 
 #[test]
-fn so_it_must_when_that_link_was_idle_and_has_missed_a_ping() {
+fn a_linked_home_must_speak_first_when_the_idle_link_that_synced_its_range_misses_a_ping() {
     let [key] = late();
     let mut net = calm(&key);
     net.connect(SHIP, FAR);
@@ -836,7 +838,7 @@ fn reads_wait_for_a_home_that_only_a_core_cell_which_is_no_replica_still_hears()
 }
 
 #[test]
-fn they_go_on_waiting_while_a_third_home_is_linked_to_it_and_has_no_word_yet() {
+fn reads_go_on_waiting_for_a_home_while_a_third_is_linked_to_it_and_has_no_word_yet() {
     let [key] = late();
     let mut net = calm(&key);
     let third_home = net.add_cell();
@@ -875,7 +877,7 @@ fn strict_reads_wait_for_a_ship_from_the_moment_that_it_is_linked_again() {
 }
 
 #[test]
-fn so_they_do_while_reading_ahead_has_yet_to_get_a_turn() {
+fn strict_reads_wait_for_a_linked_ship_while_reading_ahead_has_yet_to_get_a_turn() {
     let [key] = late();
     let mut net = calm(&key);
     net.cut(SHIP, HOME);

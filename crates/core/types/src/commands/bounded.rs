@@ -5,11 +5,10 @@ use cellmesh_resp::{Reply, parse_integer};
 
 use super::counters::{self, add_to_string};
 use super::lifetimes::{self, Life};
-use super::strings::STRING_UNIT;
 use crate::arguments::{Args, keyword, value_of};
 use crate::entry::Entry;
 use crate::failure::{Failure, Outcome};
-use crate::kind::Kind;
+use crate::kind::{Kind, STRING_UNIT};
 use crate::number::LongDouble;
 use crate::payload::Buffer;
 use crate::value::{self, Text};

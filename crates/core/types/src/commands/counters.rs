@@ -4,12 +4,11 @@ use cellmesh_crdt::{Blob, Key};
 use cellmesh_resp::{Reply, parse_integer};
 use itertools::Itertools;
 
-use super::strings::STRING_UNIT;
 use crate::arguments::{Args, integer};
 use crate::entry::Entry;
 use crate::failure::{Failure, Outcome};
 use crate::index;
-use crate::kind::Kind;
+use crate::kind::{Kind, STRING_UNIT};
 use crate::number::{self, Amount, LongDouble, WHOLE_UNIT};
 use crate::value::{self, Text};
 
@@ -89,16 +88,33 @@ pub(super) fn bring_to(entry: &mut Entry, unit_name: &[u8], old_text: &[u8], new
 
 /// A string or a field. A counter with many writers is not added up again until it changes.
 fn read(entry: &mut Entry, unit_name: &[u8]) -> Option<Text> {
-    let counter = index::existing(entry.shown()).and_then(|indexes| indexes.counter.as_deref());
-    match counter.filter(|(name, _)| **name == *unit_name) {
-        Some((_, amount)) => Some(Text::Counter(amount.clone())),
-        None => entry.read(unit_name, Text::read),
-    }
+    remembered(entry, unit_name).map(Text::Counter).or_else(|| entry.read(unit_name, Text::read))
+}
+
+/// The same for a command that only reads, and so must remember the sum itself.
+pub(super) fn text(entry: &mut Entry, unit_name: &[u8]) -> Option<Blob> {
+    let text = remembered(entry, unit_name).map(Text::Counter).or_else(|| {
+        let text = entry.read(unit_name, Text::read)?;
+        if let Text::Counter(amount) = &text {
+            remember(entry, unit_name, amount.clone());
+        }
+        Some(text)
+    });
+    text.map(Text::into_bytes)
+}
+
+fn remembered(entry: &mut Entry, unit_name: &[u8]) -> Option<Amount> {
+    let (name, amount) = index::existing(entry.shown())?.counter.as_deref()?;
+    (**name == *unit_name).then(|| amount.clone())
 }
 
 fn add(entry: &mut Entry, unit_name: &[u8], step: &Amount, new: Amount) {
     number::increment(entry, unit_name, WHOLE_UNIT, step);
+    remember(entry, unit_name, new);
+}
+
+fn remember(entry: &mut Entry, unit_name: &[u8], amount: Amount) {
     if !entry.has_expired_data() && entry.unit(unit_name).is_some_and(|unit| unit.parts.len() > UNCACHED_PARTS_MAX) {
-        index::of(entry.shown()).counter = Some(Box::new((unit_name.into(), new)));
+        index::of(entry.shown()).counter = Some(Box::new((unit_name.into(), amount)));
     }
 }

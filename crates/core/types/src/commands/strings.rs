@@ -9,7 +9,7 @@ use crate::arguments::{self, Args, integer, keyword, value_of};
 use crate::command::{Command, KeyLayout, Keys};
 use crate::entry::Entry;
 use crate::failure::{Failure, Outcome};
-use crate::kind::Kind;
+use crate::kind::{Kind, STRING_UNIT};
 use crate::value;
 
 pub(super) const COMMANDS: &[Command] = &[
@@ -39,8 +39,6 @@ pub(super) const COMMANDS: &[Command] = &[
     Command::write("incrbyfloat", 3, counters::add_float_to_string),
 ];
 
-pub(super) const STRING_UNIT: &[u8] = &[Kind::String.tag()];
-
 /// A string may grow as long as one argument may be.
 const STRING_BYTES_MAX: usize = 128 << 20;
 
@@ -48,7 +46,7 @@ const TOO_LONG: Failure = Failure::new("ERR string exceeds maximum allowed size 
 
 fn get(entry: &mut Entry) -> Outcome<Option<Blob>> {
     entry.expect(Kind::String)?;
-    Ok(entry.read(STRING_UNIT, value::text))
+    Ok(counters::text(entry, STRING_UNIT))
 }
 
 fn replace(entry: &mut Entry, text: &[u8], life: Life) {

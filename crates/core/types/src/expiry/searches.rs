@@ -74,6 +74,13 @@ fn loses_to(unit: &Unit, closings: &[Closing], values: Values, writes: &Stretche
     let mut plain_parts = unit.parts.iter().filter(|part| !number::is_number_part(part));
     let ties = Ties::read(unit);
     let is_chosen = |dot| writes.has(ties.fate(dot));
+    // A plain counter is by far the commonest number, and one reading of it mostly tells.
+    if Kind::of(unit) == Some(Kind::String)
+        && unit.parts.last().is_some_and(number::is_number_part)
+        && Number::read(unit, b"", closings).counted().any(|(version, _)| is_chosen(version.dot))
+    {
+        return true;
+    }
     value::is_visible(unit, closings)
         && Kind::of(unit) != Some(Kind::Stock)
         && (plain_parts.any(|part| match values {

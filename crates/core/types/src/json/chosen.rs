@@ -1,10 +1,10 @@
 //! Paths that are read again and again, in many documents.
 
 use cellmesh_crdt::{Blob, Part, Unit};
-use itertools::Itertools;
 use smallvec::SmallVec;
 
 use super::UNIT;
+use super::node::Node;
 use super::path::{Path, Segment, Selector};
 use super::place::Step;
 use super::select::select;
@@ -16,7 +16,8 @@ use crate::number::{Item, is_number_part};
 
 #[derive(Debug)]
 pub struct DocumentPaths {
-    sources: Vec<Blob>,
+    /// Each with the number of its segments. A parsed path cannot be shared between threads.
+    sources: Vec<(Blob, usize)>,
     /// The members of the root that the paths lie under, unless one may lead anywhere.
     members: Option<Vec<Vec<u8>>>,
     /// Whether what one finds may depend on other values.
@@ -37,6 +38,7 @@ impl DocumentPaths {
             _ => None,
         };
         let members = paths.iter().map(member).collect();
+        let sources = sources.iter().cloned().zip(paths.iter().map(|path| path.segments.len())).collect();
         Ok(Self { sources, members, has_filter })
     }
 
@@ -44,15 +46,15 @@ impl DocumentPaths {
     pub fn read(&self, entry: &mut Entry) -> Option<Found> {
         let found = with_root(entry, |root, _| {
             let Some(root) = root else { return Ok(None) };
-            let matches = |source: &Blob| {
-                let (path, mut matches) = (Path::parse(source).expect("it was parsed before"), SmallVec::new());
-                let selected = select(&root, &path.segments, &mut |node| {
-                    let json = Blob::new(&node.json());
-                    node.meter().hold(size_of::<Blob>() + json.len()).map(|()| matches.push(json))
-                });
-                selected.map(|()| matches).unwrap_or_default()
+            let Some(members) = &self.members else {
+                return Ok(Some(self.sources.iter().map(|(source, _)| matches(&root, &segments(source))).collect()));
             };
-            Ok(Some(self.sources.iter().map(matches).collect_vec()))
+            let under = |(member, (source, length)): (Option<Node>, &(Blob, usize))| match member {
+                Some(member) if *length == 1 => matches(&member, &[]),
+                Some(member) => matches(&member, &segments(source)[1..]),
+                None => SmallVec::new(),
+            };
+            Ok(Some(root.members_named(members).zip(&self.sources).map(under).collect()))
         });
         found.ok().flatten()
     }
@@ -67,4 +69,17 @@ impl DocumentPaths {
             member.zip(self.members.as_ref()).is_none_or(|(member, chosen)| chosen.iter().any(|it| it == member))
         }))
     }
+}
+
+fn segments(source: &[u8]) -> Vec<Segment> {
+    Path::parse(source).expect("it was parsed before").segments
+}
+
+fn matches(start: &Node, segments: &[Segment]) -> SmallVec<[Blob; 1]> {
+    let mut matches = SmallVec::new();
+    let selected = select(start, segments, &mut |node| {
+        let json = Blob::new(&node.json());
+        node.meter().hold(size_of::<Blob>() + json.len()).map(|()| matches.push(json))
+    });
+    selected.map(|()| matches).unwrap_or_default()
 }

@@ -135,9 +135,10 @@ impl Block {
     }
 
     /// Where this byte is.
+    #[inline]
     fn find(&self, byte: u8) -> u64 {
-        let lanes = self.0.iter().map(|lane| u64::from(lane.simd_eq(u8x16::splat(byte)).to_bitmask()));
-        lanes.rev().fold(0, |bits, lane| bits << LANE_BYTES | lane)
+        let lane = |at: usize| u64::from(self.0[at].simd_eq(u8x16::splat(byte)).to_bitmask()) << (at * LANE_BYTES);
+        lane(0) | lane(1) | lane(2) | lane(3)
     }
 }
 

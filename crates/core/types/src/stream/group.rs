@@ -43,6 +43,8 @@ pub(crate) struct Progress {
     /// The last write of each earlier reader that it has seen, unless none of that one's deliveries was left.
     readers: BTreeMap<Actor, u64>,
     pub last_id: Id,
+    /// Up to this id, it may have been given entries that have gone and that no mark covers any more.
+    forgotten: Id,
     /// If the group was set beyond the stream's end, the ids between the two. The first is not included.
     skipped: Option<(Id, Id)>,
     pub read_count: Option<u64>,
@@ -69,6 +71,7 @@ pub(crate) struct Group<'a> {
 /// What one of several concurrent versions of the progress knows.
 struct Side {
     given: Marks,
+    forgotten: Id,
     readers: BTreeMap<Actor, u64>,
 }
 
@@ -114,8 +117,9 @@ impl<'a> Group<'a> {
         let last = Summary::read(entry.shown()).last;
         self.birth.start = Marks::up_to(entry.shown(), id);
         let marks = self.birth.start.clone();
-        self.progress =
-            Progress { marks, last_id: id, skipped: (last < id).then_some((last, id)), read_count, ..self.progress };
+        let (forgotten, skipped) =
+            (self.progress.forgotten.max(self.progress.last_id), (last < id).then_some((last, id)));
+        self.progress = Progress { marks, last_id: id, forgotten, skipped, read_count, ..self.progress };
         self.is_changed = true;
         layout::write(entry, &Role::Birth.name(self.name), &self.birth);
         self.save(entry);
@@ -175,7 +179,8 @@ impl<'a> Group<'a> {
     #[cold]
     fn rulings(&self, key: &mut dyn Key, sides: Vec<Progress>) -> Vec<Ruling> {
         probe!("a group was read at two cells apart");
-        let side = |Progress { marks, readers, .. }| Side { given: marks.with_followed(key), readers };
+        let side =
+            |Progress { marks, forgotten, readers, .. }| Side { given: marks.with_followed(key), forgotten, readers };
         let sides = sides.into_iter().map(side).collect_vec();
         let passed = self.birth.start.with_followed(key);
         // For each entry that some side lacks a delivery of, or that needs a ruling anyway.
@@ -191,7 +196,9 @@ impl<'a> Group<'a> {
             // Marks forget the entries that have gone.
             let is_gone = key.unit(&entry_name(id)).is_none();
             let stays = |(ticket, dots): &(Ticket, Vec<Dot>)| {
-                let was_given = |side: &Side| is_gone || (side.given.covers(*ticket) && !passed.covers(*ticket));
+                let was_given = |side: &Side| {
+                    (is_gone && id <= side.forgotten) || (side.given.covers(*ticket) && !passed.covers(*ticket))
+                };
                 sides.iter().all(|side| !was_given(side) || dots.iter().any(|dot| side.has_seen(*dot)))
             };
             let staying = tickets.into_iter().filter(stays).map(|(_, dots)| dots).collect_vec();
@@ -207,9 +214,12 @@ impl<'a> Group<'a> {
 
     /// Takes up to so many entries that the group has not been given. It must then be saved.
     pub fn take(&mut self, key: &mut dyn Key, count: usize) -> Vec<Listed> {
-        let Progress { marks, last_id, skipped, read_count, .. } = &mut self.progress;
+        let Progress { marks, last_id, forgotten, skipped, read_count, .. } = &mut self.progress;
         let is_wanted = |id| skipped.is_none_or(|(after, last)| id <= after || last < id);
         let (taken, raised) = Backlog::with(key, self.name, marks, |backlog, key| backlog.take(key, count, is_wanted));
+        if marks.tickets().chain(taken.iter().map(|it| it.ticket)).any(|ticket| !raised.covers(ticket)) {
+            *forgotten = taken.iter().map(|it| it.id).fold(Id::max(*forgotten, *last_id), Id::max);
+        }
         self.is_changed |= std::mem::replace(marks, raised) != *marks || !taken.is_empty();
         let summary = if taken.is_empty() { return taken } else { Summary::read(key) };
         for Listed { id, .. } in &taken {
@@ -286,6 +296,11 @@ impl<'a> Group<'a> {
 }
 
 impl Progress {
+    /// The highest id that the stream had reached when the group passed it.
+    pub fn last_passed(&self) -> Id {
+        self.skipped.filter(|(_, set_at)| *set_at == self.last_id).map_or(self.last_id, |(end, _)| end)
+    }
+
     fn joined(birth: &Birth, sides: &[Self]) -> Self {
         let mut all = Self { births: birth.names.clone(), marks: birth.start.clone(), ..Self::default() };
         for side in sides {
@@ -294,6 +309,7 @@ impl Progress {
                 all.readers.entry(*reader).and_modify(|known| *known = *last.max(known)).or_insert(*last);
             }
             all.last_id = all.last_id.max(side.last_id);
+            all.forgotten = all.forgotten.max(side.forgotten);
             all.skipped = all.skipped.max(side.skipped);
             all.read_count = all.read_count.max(side.read_count);
         }

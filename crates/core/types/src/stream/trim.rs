@@ -2,6 +2,7 @@
 //!
 //! No cell notes when an entry arrives. But each entry names the highest id that its cell had seen, so a higher one can be a
 //! *witness* that it came first. The first trim that meets a run of late entries gives it a *reprieve*, which lasts for the horizon.
+//! A trim may be forwarded to any replica, so it spares the same entries wherever it runs, also at the cell that added them.
 
 use cellmesh_crdt::{Actor, Key, probe};
 use serde::{Deserialize, Serialize};
@@ -18,6 +19,8 @@ use crate::value::ASSIGNMENT;
 
 /// A trim with `~` takes whole blocks of this many entries, as Redis does.
 const BLOCK: usize = 100;
+/// A reprieve grows for this part of the horizon. So a lane has few for a trim to pass, even if a group is never read.
+const REPRIEVES_PER_HORIZON: u64 = 32;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Threshold {
@@ -50,8 +53,11 @@ impl Trim {
             Threshold::Length(length) => all.len().saturating_sub(length),
             Threshold::Id(first) => all.len() - entries::ranks(key, first, Id::MAX).len(),
         };
-        let in_blocks =
-            |count: usize| if self.is_approximate && count < all.len() { count - count % BLOCK } else { count };
+        let removed = (self.is_approximate && excess > 0).then(|| Header::read(key).removed_count as usize % BLOCK);
+        let in_blocks = |count: usize| match removed {
+            Some(removed) if count < all.len() => count.saturating_sub((removed + count) % BLOCK),
+            _ => count,
+        };
         let limit = in_blocks(self.limit);
         let Some(last) = in_blocks(excess).checked_sub(1).and_then(|at| entries::id_at(key, all.start + at)) else {
             return 0;
@@ -109,7 +115,7 @@ impl Judge {
             let marks = Backlog::with(key, &name, &progress.marks, |backlog, _| {
                 Vec::from_iter(heads.iter().map(|head| backlog.given.get(head.ticket.lane)))
             });
-            groups.push((progress.last_id, marks));
+            groups.push((progress.last_passed(), marks));
         }
         let least = |lane: usize| groups.iter().map(|(_, marks)| marks[lane]).min().unwrap_or(u64::MAX);
         Self { horizon_ms, given: (0..heads.len()).map(least).collect(), heads, groups }
@@ -133,7 +139,6 @@ impl Judge {
     /// The last number of the reprieve that an entry is under, or gets now.
     fn spare(&self, entry: &mut Entry, listed @ Listed { ticket, .. }: Listed, lane: usize) -> Option<u64> {
         let clock_ms = entry.clock_ms();
-        let is_own = ticket.lane.name_bits() == entry.actor().name_bits();
         let key = entry.shown();
         if let Some(name) = sorted(key).first_from(&Role::Reprieve.name(&ticket.bytes()), &reprieves_of(ticket.lane))
             && let Some(reprieve) = layout::read::<Reprieve>(key, &name).into_iter().min()
@@ -143,12 +148,22 @@ impl Judge {
             return is_running.then(|| Ticket::starting(layout::rest_of(&name)).number);
         }
         let had_seen = Some(Stamp::read(key, listed.id)?.previous).filter(|id| *id > listed.id);
-        let witness = had_seen.max(if is_own { None } else { self.witness(key, listed, lane) })?;
+        let witness = had_seen.max(self.witness(key, listed, lane))?;
         probe!("a trim spares late entries");
         let last = lanes::last_up_to(key, ticket.lane, witness)?.ticket;
-        let reprieve = Reprieve { first_number: ticket.number, since_ms: clock_ms };
+        let reprieve =
+            self.take_recent(entry, ticket).unwrap_or(Reprieve { first_number: ticket.number, since_ms: clock_ms });
         layout::write(entry, &Role::Reprieve.name(&last.bytes()), &reprieve);
         Some(last.number)
+    }
+
+    /// Removes the last reprieve before this ticket, if it may still grow.
+    fn take_recent(&self, entry: &mut Entry, ticket: Ticket) -> Option<Reprieve> {
+        let name =
+            sorted(entry.shown()).last_up_to(&Role::Reprieve.name(&ticket.bytes()), &reprieves_of(ticket.lane))?;
+        let reprieve = layout::read::<Reprieve>(entry.shown(), &name).into_iter().min()?;
+        let is_recent = entry.clock_ms().abs_diff(reprieve.since_ms) < self.horizon_ms / REPRIEVES_PER_HORIZON;
+        is_recent.then(|| entry.remove(&name, ASSIGNMENT)).map(|_| reprieve)
     }
 
     /// A higher id that was there before this entry: one that was trimmed, given or added without it.

@@ -56,7 +56,7 @@ fn a_key_that_ends_whole_has_no_ends_of_its_own() {
 }
 
 #[test]
-fn nor_has_one_that_replaced_counters_of_another_type() {
+fn a_key_that_replaced_counters_of_another_type_has_no_ends_of_its_own() {
     for counting in ["HINCRBY k f 1", "ZINCRBY k 1 m"] {
         let [mut cell, ..] = play(&format!("a: {counting}; a: SET k v PXAT {END}"));
         assert_eq!(cell.run("KEY.READ k 0 WITHENDS"), format!("[string, {END}, v, []]"), "{counting}");

@@ -103,6 +103,38 @@ fn trims_spare_late_entries_until_each_group_has_been_given_them() {
 }
 
 #[test]
+fn a_trim_at_the_ship_spares_its_own_late_entries() {
+    let [mut depot, mut ship] = after_a_blackout();
+    ship.hear(&depot);
+    assert_eq!(ship.run("XTRIM s MAXLEN 1"), "2");
+    depot.hear(&ship);
+    assert_eq!(read_all(&mut depot), "ship1 ship2 ship3");
+}
+
+#[test]
+fn a_group_that_is_set_beyond_the_end_makes_no_entry_late() {
+    let [mut cell] = sites();
+    cell.run("XGROUP CREATE s g 100 MKSTREAM");
+    (1..=3).for_each(|id| _ = cell.run(&format!("XADD s {id} n 1")));
+    assert_eq!(cell.run("XTRIM s MAXLEN 1"), "2");
+}
+
+#[test]
+fn reprieves_do_not_pile_up_while_a_group_is_not_read() {
+    let mut cells = sites::<2>();
+    cells[0].run("XGROUP CREATE s g $ MKSTREAM");
+    for _ in 0..200 {
+        merge_all(&mut cells);
+        for cell in &mut cells {
+            cell.clock_ms += 100;
+            cell.run("XADD s MAXLEN 10 * n 1");
+        }
+    }
+    let length: usize = cells[0].run("XLEN s").parse().unwrap();
+    assert!(length > 100 && cells[0].units("s").len() < length + 10);
+}
+
+#[test]
 fn trims_spare_late_entries_for_no_longer_than_the_horizon() {
     let [mut depot, _] = after_a_blackout();
     assert_eq!(depot.run("XTRIM s MAXLEN 0"), "3");
@@ -160,6 +192,21 @@ fn a_group_that_passed_over_an_entry_has_not_acknowledged_it() {
     assert_eq!(read_all(&mut cells[1]), "a");
     merge_all(&mut cells);
     assert_eq!(cells[0].run("XACK s g 1"), "1");
+}
+
+#[test]
+fn entries_that_were_read_apart_and_then_trimmed_stay_pending() {
+    let mut cells = sites::<2>();
+    cells[0].run("XGROUP CREATE s g $ MKSTREAM");
+    merge_all(&mut cells);
+    for cell in &mut cells {
+        let [first, _] = [(); 2].map(|()| cell.run("XADD s * n 1"));
+        read_all(cell);
+        cell.run(&format!("XACK s g {first}"));
+    }
+    merge_all(&mut cells);
+    assert_eq!(cells[0].run("XTRIM s MAXLEN 0"), "4");
+    assert!(cells[0].run("XPENDING s g").starts_with("[2, "));
 }
 
 #[test]

@@ -23,7 +23,7 @@ fn a_restored_key_loses_to_an_earlier_write_that_it_had_not_seen() {
 }
 
 #[test]
-fn it_changes_nothing_that_exists() {
+fn restoring_changes_nothing_that_exists() {
     play("a: SET k live; a: KEY.RESTORE k NX string -1 old = 0; a: KEY.RESTORE k XX set -1 m = 0; a: GET k = live");
     play("a: HSET k f live; a: KEY.RESTORE k XX hash -1 f old g old = 1; a: HGETALL k = [f, live, g, old]");
     play("a: KEY.RESTORE k XX set -1 m = 0; a: KEY.RESTORE k NX set 1 m = 0; a: EXISTS k = 0");

@@ -87,7 +87,7 @@ fn a_damaged_payload_costs_one_key() {
 }
 
 #[test]
-fn so_it_does_if_much_of_its_file_is_garbage() {
+fn a_damaged_payload_costs_one_key_if_much_of_its_file_is_garbage() {
     let folder = tempfile::tempdir().expect("a folder");
     let disk = open(folder.path(), 1);
     write(disk.replica(), 0..KEYS);
@@ -134,7 +134,7 @@ fn a_damaged_payload_costs_no_other_member_of_its_key() {
 }
 
 #[test]
-fn and_that_key_stays_whole() {
+fn a_key_with_a_damaged_payload_stays_whole() {
     let folder = folder_with_a_damaged_member();
     let disk = open(folder.path(), 2);
     let replica = disk.replica();
@@ -317,6 +317,9 @@ fn killed_after_stowing(is_flushed: bool) -> (TempDir, String) {
     let records = ship.replica().history(1, usize::MAX).expect("history is whole");
     let frames = Vec::from_iter(records.iter().map(|it| Frame { swept: true, ..it.frame(it.span.clone()) }));
     let lot = home.replica().stow(&frames).expect("the disk works").expect("they are stowed");
+    while home.replica().is_stowing() {
+        std::thread::yield_now();
+    }
     let tables = files(&folder.path().join("store")).into_iter().filter(|it| it.extension() == Some("sst".as_ref()));
     let table = tables.max_by_key(|file| file.metadata().expect("it has a size").len()).expect("they have a file");
     for frame in &frames {

@@ -56,7 +56,8 @@ fn flip(folder: &Path, wanted: &[u8]) {
         let bytes = fs::read(&file).expect("the file is read");
         bytes.windows(wanted.len()).position(|found| found == wanted).map(|at| (file, bytes, at))
     };
-    let (file, mut bytes, at) = files(&folder.join("store")).into_iter().find_map(find).expect("the value is stored");
+    let mut stored = files(&folder.join("store")).into_iter().filter(|file| !file.to_string_lossy().contains('@'));
+    let (file, mut bytes, at) = stored.find_map(find).expect("the value is stored");
     bytes[at] ^= 1;
     fs::write(file, bytes).expect("the file is written");
 }
@@ -106,4 +107,45 @@ fn a_damaged_block_costs_only_the_members_in_it() {
         let lost = lost_members(victim);
         assert!(lost.contains(&victim) && lost.len() < 300, "{} members are lost", lost.len());
     }
+}
+
+/// How many members are wrong after this harm to a large table of old ones, beside a sound table of later writes among them.
+fn wrong_beside_later_writes(harm: impl Fn(&Path)) -> (usize, usize) {
+    let folder = tempfile::tempdir().expect("a folder");
+    let disk = open(folder.path(), 1);
+    let old = |member: u32| Blob::from_iter((1..9).flat_map(|word| value(10 * (MEMBERS + member) + word).to_vec()));
+    let (replica, is_later) = (disk.replica(), |member: &u32| member % 2 == 1);
+    with_key(replica, Access::Write, |key| (0..MEMBERS).for_each(|member| key.put(&name(member), b"", 0, old(member))));
+    replica.settle().and_then(|()| replica.trim_log()).expect("the log is trimmed");
+    let later = (0..MEMBERS).filter(is_later);
+    with_key(replica, Access::Write, |key| later.for_each(|member| key.put(&name(member), b"", 0, value(member))));
+    replica.settle().and_then(|()| replica.shrink_log()).expect("the log shrinks");
+    while disk.keep_spares() {}
+    disk.flag_damage("a flipped bit").expect("the flag is written");
+    drop(disk);
+    flip(folder.path(), &old(0)[20..40]);
+    harm(folder.path());
+
+    let disk = open(folder.path(), 2);
+    let is_wrong = |member: &u32| {
+        let read = |key: &mut dyn Key| key.unit(&name(*member)).map(|unit| unit.parts[0].versions[0].payload.clone());
+        with_key(disk.replica(), Access::Read, read)
+            != Some(if is_later(member) { value(*member) } else { old(*member) })
+    };
+    let (later, old): (Vec<u32>, Vec<u32>) = (0..MEMBERS).filter(is_wrong).partition(is_later);
+    assert_eq!(disk.replica().damaged().is_empty(), old.is_empty(), "a loss must be reported, and only a loss");
+    (old.len(), later.len())
+}
+
+#[test]
+fn a_damaged_block_of_a_large_table_is_mended_from_its_parity() {
+    assert_eq!(wrong_beside_later_writes(|_| ()), (0, 0));
+}
+
+/// A known bug: see `journal/bugs/vtools-6-damage-costs-a-whole-key.md`.
+#[test]
+#[should_panic(expected = "writes in a sound table are lost")]
+fn a_block_that_is_lost_with_its_parity_costs_no_write_in_a_sound_table() {
+    let remove_spares = |folder: &Path| fs::remove_dir_all(folder.join("store/spares")).expect("there are spares");
+    assert_eq!(wrong_beside_later_writes(remove_spares).1, 0, "writes in a sound table are lost");
 }

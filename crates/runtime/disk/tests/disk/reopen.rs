@@ -66,6 +66,24 @@ fn a_dropped_range_gives_its_space_back() {
 }
 
 #[test]
+fn a_dropped_range_that_may_wait_gives_its_space_back_once_writes_have_stopped() {
+    let folder = tempfile::tempdir().unwrap();
+    let patient = cellmesh_disk::StoreConfig { cleared_patience: std::time::Duration::MAX, ..Default::default() };
+    write(open(folder.path(), 1).replica(), 0..50_000);
+    let disk =
+        cellmesh_disk::Disk::open(folder.path(), &Default::default(), &patient, cellmesh_crdt::Actor(2)).unwrap();
+    disk.replica().trim_log().unwrap();
+    disk.replica().drop_range(EVERYWHERE, Vec::new()).unwrap();
+    disk.replica().shrink_log().unwrap();
+    disk.reclaim();
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    disk.replica().shrink_log().unwrap();
+    disk.reclaim();
+    drop(disk);
+    assert!(bytes_of(folder.path(), &["sst", "blob"]) < 50_000);
+}
+
+#[test]
 fn a_large_key_is_cleared_and_filled_again_in_one_batch() {
     let folder = tempfile::tempdir().unwrap();
     for (actor, members) in [(1, 10_000u32), (2, 100), (3, 50), (4, 0)] {

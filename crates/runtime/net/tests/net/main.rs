@@ -88,6 +88,17 @@ async fn a_restarted_cell_replaces_its_old_link() {
 }
 
 #[tokio::test]
+async fn silence_after_an_answer_is_no_stall() {
+    let cluster = Cluster::new();
+    let (mut a, b, relay) = (cluster.start("a").await, cluster.start("b").await, Relay::default());
+    a.network.set_address(&b.name, relay.route("a", "b", b.address).unwrap());
+    let link = a.network.connect(&b.name).await;
+    relay.isolate("a", Cut::Stall);
+    link.answer("reply");
+    assert_eq!([a.next().await, a.next().await], [Event::Up(link.id()), Event::Down(link.id())]);
+}
+
+#[tokio::test]
 async fn a_silent_link_stalls_then_ends_and_is_dialed_again() {
     let cluster = Cluster::new();
     let (mut ship, mut a) = (cluster.start("ship").await, cluster.start("a").await);

@@ -10,7 +10,7 @@ use cellmesh_session::Connection;
 use mio::event::Event;
 
 use super::socket::Socket;
-use crate::workers::{Duty, Rank, Wait};
+use crate::workers::{Duty, Rank, Timer, Wait};
 
 /// Closing a socket with unread bytes resets it, and the client may lose the error that says why. So after the last
 /// reply its input is thrown away for this long, unless it closes first.
@@ -19,6 +19,8 @@ const CLOSING_TIME: Duration = Duration::from_secs(2);
 const NOTABLE_WAIT: Duration = Duration::from_millis(20);
 /// The most reads of one turn, while the cell reads ahead. They must bring more than a turn can run.
 const READS_AHEAD_MAX: usize = 32;
+
+type Turn = fn(&mut Connection, &[u8], &Waker, Now) -> Option<Duration>;
 
 pub(super) struct Client {
     socket: Socket,
@@ -29,7 +31,7 @@ pub(super) struct Client {
     /// Once the client has closed its side, only a read that returns nothing shows that all has come.
     has_hung_up: bool,
     has_just_hung_up: bool,
-    wake_at: Option<Duration>,
+    timer: Timer,
     /// Set once the last reply has gone.
     closes_at: Option<Duration>,
     /// When it was last sent anything.
@@ -52,8 +54,56 @@ impl Duty for Client {
         self.is_writable |= event.is_writable() || event.is_error();
     }
 
-    /// Reads, and runs what has come.
     fn take_turn(&mut self, buffer: &mut [u8], waker: &Waker, now: Now) -> io::Result<()> {
+        self.serve(Connection::poll, buffer, waker, now)
+    }
+
+    fn glance(&mut self, buffer: &mut [u8], waker: &Waker, now: Now) -> io::Result<()> {
+        self.serve(Connection::glance, buffer, waker, now)
+    }
+
+    /// A stock client would answer a broken connection by sending the write again.
+    fn handle_failed_log(&mut self) -> io::Result<()> {
+        self.connection.handle_failed_log();
+        self.timer.at = Some(Duration::ZERO);
+        Ok(())
+    }
+
+    fn send(&mut self, now: Now) -> Option<Wait> {
+        let must_poll = self.write(now).ok()?;
+        if self.connection.is_finished() && self.finish(now) {
+            return None;
+        }
+        let is_due = must_poll || (self.is_readable && self.connection.wants_input());
+        Some(Wait { turn_at: is_due.then_some(now.uptime).or(self.timer.at), synced: self.connection.awaited_lsn() })
+    }
+}
+
+impl Drop for Client {
+    fn drop(&mut self) {
+        self.socket.end_output();
+    }
+}
+
+impl Client {
+    pub fn new(socket: Socket, connection: Connection) -> Self {
+        let (is_readable, is_writable, has_hung_up, has_just_hung_up, timer, closes_at, answered_at) =
+            Default::default();
+        Self {
+            socket,
+            connection,
+            is_readable,
+            is_writable,
+            has_hung_up,
+            has_just_hung_up,
+            timer,
+            closes_at,
+            answered_at,
+        }
+    }
+
+    /// Reads, and hands on what has come.
+    fn serve(&mut self, turn: Turn, buffer: &mut [u8], waker: &Waker, now: Now) -> io::Result<()> {
         let mut count = 0;
         if std::mem::take(&mut self.has_just_hung_up) {
             // The kernel has the times, also if the cell was paused and only now finds both the request and the end.
@@ -72,50 +122,8 @@ impl Duty for Client {
             }
         }
         self.connection.note_socket(self.is_readable, now);
-        // The deadline moves later with each request, and an early turn costs less than moving the timer each time.
-        let pending = self.wake_at.filter(|at| *at > now.uptime);
-        self.wake_at = self.connection.poll(&buffer[..count], waker, now).into_iter().chain(pending).min();
+        self.timer.set(turn(&mut self.connection, &buffer[..count], waker, now), now.uptime);
         Ok(())
-    }
-
-    /// A stock client would answer a broken connection by sending the write again.
-    fn handle_failed_log(&mut self) -> io::Result<()> {
-        self.connection.handle_failed_log();
-        self.wake_at = Some(Duration::ZERO);
-        Ok(())
-    }
-
-    fn send(&mut self, now: Now) -> Option<Wait> {
-        let must_poll = self.write(now).ok()?;
-        if self.connection.is_finished() && self.finish(now) {
-            return None;
-        }
-        let is_due = must_poll || (self.is_readable && self.connection.wants_input());
-        Some(Wait { turn_at: is_due.then_some(now.uptime).or(self.wake_at), synced: self.connection.awaited_lsn() })
-    }
-}
-
-impl Drop for Client {
-    fn drop(&mut self) {
-        self.socket.end_output();
-    }
-}
-
-impl Client {
-    pub fn new(socket: Socket, connection: Connection) -> Self {
-        let (is_readable, is_writable, has_hung_up, has_just_hung_up, wake_at, closes_at, answered_at) =
-            Default::default();
-        Self {
-            socket,
-            connection,
-            is_readable,
-            is_writable,
-            has_hung_up,
-            has_just_hung_up,
-            wake_at,
-            closes_at,
-            answered_at,
-        }
     }
 
     fn read(&mut self, buffer: &mut [u8], now: Now) -> io::Result<usize> {
@@ -145,7 +153,7 @@ impl Client {
     /// Ends a finished connection. Returns whether its socket can be closed.
     fn finish(&mut self, now: Now) -> bool {
         let closes_at = *self.closes_at.get_or_insert(now.uptime + CLOSING_TIME);
-        self.wake_at = Some(closes_at);
+        self.timer.at = Some(closes_at);
         if !self.socket.has_unsent() {
             self.socket.end_output();
         }

@@ -5,28 +5,14 @@ use std::io;
 use std::os::fd::{AsFd, AsRawFd, RawFd};
 use std::sync::Arc;
 use std::task::Waker;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use cellmesh_crdt::{CellId, Now};
 use cellmesh_net::{Lane, Loan, Network, Want};
 use mio::event::Event;
 
 use super::Forwarding;
-use crate::workers::{Duty, Wait};
-
-/// The time of a duty's next turn. It mostly moves later, and an early turn costs less than moving a timer each time.
-#[derive(Default)]
-struct Timer(Option<Duration>);
-
-impl Timer {
-    fn set(&mut self, due_at: Option<Duration>, now: Duration) {
-        self.0 = self.0.filter(|at| *at > now).into_iter().chain(due_at).min();
-    }
-
-    fn wait(&self) -> Wait {
-        Wait { turn_at: self.0, synced: None }
-    }
-}
+use crate::workers::{Duty, Group, Timer, Wait};
 
 /// Routes this cell's requests, and hands them to the links.
 pub(super) struct Dispatch {
@@ -43,6 +29,10 @@ impl Dispatch {
 }
 
 impl Duty for Dispatch {
+    fn group(&self) -> Group {
+        Group::Routing
+    }
+
     fn take_turn(&mut self, _: &mut [u8], waker: &Waker, now: Now) -> io::Result<()> {
         let transmits = self.forwarding.service.poll(waker, now);
         let links = self.forwarding.links.read();
@@ -61,7 +51,7 @@ impl Duty for Dispatch {
     }
 
     fn send(&mut self, _: Now) -> Option<Wait> {
-        Some(self.timer.wait())
+        Some(Wait { turn_at: self.timer.at, synced: None })
     }
 }
 
@@ -90,6 +80,10 @@ impl Pump {
 }
 
 impl Duty for Pump {
+    fn group(&self) -> Group {
+        Group::Routing
+    }
+
     fn socket(&self) -> Option<RawFd> {
         Some(self.loan.as_fd().as_raw_fd())
     }
@@ -118,7 +112,7 @@ impl Duty for Pump {
     }
 
     fn send(&mut self, now: Now) -> Option<Wait> {
-        self.is_unflushed.then(|| self.timer.set(None, now.uptime));
-        (!self.has_ended).then(|| self.timer.wait())
+        self.timer.at.take_if(|at| self.is_unflushed && *at <= now.uptime);
+        (!self.has_ended).then_some(Wait { turn_at: self.timer.at, synced: None })
     }
 }

@@ -1,7 +1,7 @@
 //! Finds out whether this cell keeps holding up requests, for want of a quick disk or of a processor.
 //!
-//! A few times a second it does what a write does: it waits for its turn, and then for the log. Other cells are told a
-//! figure that changes seldom, since their routes follow it.
+//! A few times a second it does what a write does: it waits for its turn, for the store and then for the log. What forwarded
+//! requests have waited for a command loop counts too. Other cells are told a figure that changes seldom, since their routes follow it.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -19,6 +19,7 @@ const SAMPLES: usize = 5;
 /// A disk that has not answered after this many looks counts at once. A pause of the process uses up only one.
 const STUCK_LOOKS: u32 = 4;
 const LOOK_GAP: Duration = Duration::from_millis(250);
+const STORE_LOOK_GAP: Duration = Duration::from_millis(20);
 /// Less is not told.
 const LAG_MIN_MS: u64 = 48;
 /// A lag is taken back once it has been lower for this long.
@@ -75,12 +76,18 @@ pub(super) async fn watch(service: Arc<Service>, storage: Storage, clock: Clock,
         let due_at = clock.uptime() + gap;
         sleep(gap).await;
         let (lsn, mut looks) = (storage.replica().appended(), 0);
-        while timeout(LOOK_GAP, storage.synced(lsn)).await.is_err() {
+        let save = async || {
+            while service.is_store_awaited(clock.now()) {
+                sleep(STORE_LOOK_GAP).await;
+            }
+            storage.synced(lsn).await
+        };
+        while timeout(LOOK_GAP, save()).await.is_err() {
             looks += 1;
             (looks >= STUCK_LOOKS).then(|| tell(gauge.note(LOOK_GAP * looks, clock.uptime()), &gauge));
         }
         let now = clock.uptime();
-        tell(gauge.add(now.saturating_sub(due_at), now), &gauge);
+        tell(gauge.add(now.saturating_sub(due_at).max(service.take_queue_wait()), now), &gauge);
     }
 }
 

@@ -35,6 +35,7 @@ struct Forwarding {
     service: Arc<Service>,
     workers: Arc<Workers>,
     clock: Clock,
+    tier: Tier,
     /// What one request of a field cell may take of the links' buffers. The rest is for all other messages.
     request_bytes_max: usize,
     links: RwLock<BTreeMap<u64, Streams>>,
@@ -56,6 +57,7 @@ pub(crate) fn start(
         service: service.clone(),
         workers,
         clock,
+        tier: network.identity().tier,
         request_bytes_max: network.buffer_bytes() / 8 * 7,
         links: RwLock::default(),
     });
@@ -137,8 +139,15 @@ pub(crate) async fn alarm(clock: Clock, wake_at: Option<Duration>) {
 
 impl Forwarding {
     fn take(&self, link: &Link, message: Bytes) -> anyhow::Result<()> {
-        let Direction::Asks(stream) = Direction::of(&message)? else {
-            return Ok(self.service.handle_answers(link.peer(), &message, self.clock.now())?);
+        let answer = |message: &[u8]| Ok(self.service.handle_answers(link.peer(), message, self.clock.now())?);
+        let stream = match Direction::of(&message)? {
+            Direction::Asks(stream) => stream,
+            Direction::Answers => return answer(&message),
+            Direction::ShortenedAnswers => {
+                anyhow::ensure!(link.peer_tier() == Tier::Core, "only a core cell shortens its answers");
+                let restored = self.links.read().get(&link.id().0).map(|it| it.kept_chunks.lock().restore(&message));
+                return restored.map_or(Ok(()), |message| answer(&message?));
+            }
         };
         let links = self.links.read();
         links.get(&link.id().0).map_or(Ok(()), |streams| {
@@ -150,7 +159,7 @@ impl Forwarding {
 impl Handler for Forwarding {
     fn link_up(&self, link: &Link) {
         let id = link.id().0;
-        self.links.write().insert(id, Streams::new(link.clone()));
+        self.links.write().insert(id, Streams::new(link.clone(), self.tier));
         let facts = LinkFacts { id, peer: link.peer().clone(), tier: link.peer_tier(), round_trip: link.round_trip() };
         self.service.handle_link_up(facts, self.clock.now());
         link.send(Lane::Forward, greeting(self.clock.now()));

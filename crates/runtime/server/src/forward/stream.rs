@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use cellmesh_crdt::Now;
+use cellmesh_crdt::{Now, Tier};
 use cellmesh_net::{Lane, Link};
-use cellmesh_session::{Home, OwnHome, STREAMS, Service, WireError};
+use cellmesh_session::{Home, KeptChunks, OwnHome, STREAMS, SentChunks, Service, WireError};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -28,6 +28,9 @@ const EARLY_BYTES_MAX: usize = 16 << 10;
 pub(super) struct Streams {
     pub link: Link,
     room: Arc<Semaphore>,
+    /// Only a link to a field cell is that thin.
+    sent_chunks: Option<Arc<Mutex<SentChunks>>>,
+    pub kept_chunks: Mutex<KeptChunks>,
     inboxes: [OnceLock<Arc<Inbox>>; STREAMS],
 }
 
@@ -46,8 +49,16 @@ impl Inbox {
 }
 
 impl Streams {
-    pub fn new(link: Link) -> Self {
-        Self { link, room: Arc::new(Semaphore::new(QUEUED_BYTES_MAX)), inboxes: Default::default() }
+    pub fn new(link: Link, own: Tier) -> Self {
+        let is_to_field = (own, link.peer_tier()) == (Tier::Core, Tier::Field);
+        let sent_chunks = is_to_field.then(|| Arc::new(Mutex::new(SentChunks::new(rand::random()))));
+        Self {
+            link,
+            sent_chunks,
+            kept_chunks: Mutex::default(),
+            room: Arc::new(Semaphore::new(QUEUED_BYTES_MAX)),
+            inboxes: Default::default(),
+        }
     }
 
     /// Queues a message of asks. After an error the link must be closed.
@@ -67,7 +78,8 @@ impl Streams {
         if is_new {
             let home = Home::new(service.clone(), self.link.peer().clone(), self.link.peer_tier());
             let (link, pace) = (self.link.clone(), Pace::default());
-            let stream = Stream { home, link, pace, inbox: inbox.clone(), wake_at: None };
+            let stream =
+                Stream { home, link, pace, sent_chunks: self.sent_chunks.clone(), inbox: inbox.clone(), wake_at: None };
             workers.adopt(Box::new(stream)).context("cannot start a thread for forwarded requests")?;
         }
         Ok(())
@@ -83,6 +95,7 @@ struct Stream {
     home: Home,
     link: Link,
     pace: Pace,
+    sent_chunks: Option<Arc<Mutex<SentChunks>>>,
     inbox: Arc<Inbox>,
     wake_at: Option<Duration>,
 }
@@ -93,7 +106,7 @@ impl Stream {
     }
 
     fn take_messages(&mut self, now: Now) -> Result<(), WireError> {
-        if self.home.wants_input() {
+        if self.home.wants_input() || self.pace.transit.is_none() {
             let next = || self.inbox.messages.lock().pop_front();
             while (self.home.wants_input() || self.home.takes_early_input())
                 && let Some((message, arrived_at, _)) = next()
@@ -105,7 +118,6 @@ impl Stream {
         }
         let next = || self.inbox.messages.lock().pop_front_if(|(message, ..)| message.len() <= EARLY_BYTES_MAX);
         while self.home.takes_early_input()
-            && self.pace.transit.is_some()
             && let Some((message, ..)) = next()
         {
             self.home.handle_asks(&message, now)?;
@@ -117,7 +129,12 @@ impl Stream {
         while self.has_room()
             && let Some(message) = self.home.poll_transmit()
         {
-            self.link.send(Lane::Forward, message);
+            match self.sent_chunks.as_ref().map(|chunks| chunks.lock()) {
+                Some(mut chunks) => {
+                    self.link.answer(chunks.shorten(message, self.link.rate_bytes_per_second(), now.uptime))
+                }
+                None => self.link.answer(message),
+            };
             self.pace.note_sent(&self.link, now.uptime);
             if !self.home.wants_input() {
                 self.wake_at = Some(Duration::ZERO);

@@ -85,13 +85,15 @@ const OF_LOSSES: [Metric; 3] = [
     ("last_lost_writes_timestamp_seconds", "latest_ms", Gauge, "When the latest of those was found, or 0."),
 ];
 
-const OF_FLEET: [Metric; 7] = [
+const OF_FLEET: [Metric; 9] = [
     ("fleet_dark", "dark", Gauge, "1 while no working links lead to the peer."),
     ("fleet_merging", "merging", Gauge, "1 while the peer is catching up."),
     ("fleet_draining", "draining", Gauge, "1 while the peer is drained and has slots to hand over."),
     ("fleet_last_heard_timestamp_seconds", "last_heard_ms", Gauge, "When the peer was last heard, if ever."),
     ("fleet_backlog_bytes", "backlog_bytes", Gauge, "What has still to cross its links, or what it went dark with."),
     ("fleet_backlog_seconds", "seconds_left", Gauge, "The time that its merge will take at the recent rate."),
+    ("fleet_bytes_today", "bytes_today", Gauge, "What a linked peer with a daily quota has used of it."),
+    ("fleet_at_limit", "is_at_limit", Gauge, "1 while a quota of MESH LIMIT holds back the peer's writes."),
     ("fleet_unsent_writes", "unsent_writes", Gauge, "1 while the peer is known to have writes that no home has."),
 ];
 
@@ -119,6 +121,7 @@ pub(super) async fn scrape(State(site): State<Arc<Site>>, mut visitor: Visitor) 
 
 fn with_flags(mut row: Value) -> Value {
     row["dark"] = (row["state"] == "dark" || row["state"] == "outdated").into();
+    row["is_at_limit"] = row["at_limit"].is_string().into();
     row["merging"] = (row["state"] == "merging").into();
     row["draining"] = (row["drain"] == "under way").into();
     row["last_heard_ms"] = row["last_heard"].take();

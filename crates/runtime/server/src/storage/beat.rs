@@ -12,10 +12,14 @@ use parking_lot::{Condvar, Mutex};
 /// The gaps until a syncer tells of others.
 const FIRST_GAPS: Gaps = Gaps {
     least: Pace::CORE.least,
-    brisk: Pace::CORE.steady,
     most: Pace::CORE.steady,
+    loaded: Pace::CORE.steady,
     growing_time: Pace::STEADY_AFTER,
 };
+/// A shorter wait for a beat is no quiet spell, but a lack of processors.
+const PAUSE_MIN: Duration = Duration::from_millis(250);
+/// Under load, a gap is this many times what the turns of the last one took.
+const GAP_PER_WORK: u32 = 50;
 /// The time between any two turns is this many times what the first took, within limits.
 const REST_PER_TURN: u32 = 4;
 const REST_MIN: Duration = Duration::from_micros(500);
@@ -34,10 +38,10 @@ pub(crate) enum Turn {
 #[derive(Clone, Copy)]
 pub(crate) struct Gaps {
     pub least: Duration,
-    /// The most while this cell has writes that are on only one disk.
-    pub brisk: Duration,
     /// It holds once beats have followed each other for the growing time.
     pub most: Duration,
+    /// It grows on to this while beats take much processor time.
+    pub loaded: Duration,
     pub growing_time: Duration,
 }
 
@@ -53,6 +57,8 @@ struct State {
     last_beat_at: Instant,
     /// The least time from that to the next.
     gap: Duration,
+    /// The processor time of the turns since.
+    work: Duration,
     /// The earliest that the next turn of either kind can be.
     turn_from: Instant,
     /// The earliest time for which a beat has been asked.
@@ -73,10 +79,13 @@ impl State {
     }
 
     fn begin_beat(&mut self, now: Instant) {
-        let Gaps { least, most, growing_time, .. } = self.gaps;
-        if now > self.beat_from() + most {
+        let Gaps { least, most, loaded, growing_time } = self.gaps;
+        if now > self.beat_from() + most.max(PAUSE_MIN) {
             self.unbroken_since = now;
         }
+        let work = std::mem::take(&mut self.work);
+        let is_steady = now >= self.unbroken_since + Pace::STEADY_AFTER;
+        let most = if is_steady { (work * GAP_PER_WORK).clamp(most, loaded) } else { most };
         let grown = (now - self.unbroken_since).div_duration_f64(growing_time).min(1.0);
         (self.beat_asked_at, self.last_beat_at, self.gap) = (None, now, most.mul_f64(grown).max(least));
     }
@@ -94,6 +103,7 @@ impl Default for Beat {
             unbroken_since: now,
             last_beat_at: now,
             gap: Duration::ZERO,
+            work: Duration::ZERO,
             turn_from: now,
             beat_asked_at: None,
             is_urgent: false,
@@ -114,11 +124,6 @@ impl Beat {
             Turn::Beat => self.ask_at(Instant::now()),
             Turn::Urgent => self.change(|state| state.is_urgent = true),
         }
-    }
-
-    /// Cuts the present gap down to the brisk one.
-    pub fn hasten(&self) {
-        self.change(|state| state.gap = state.gap.min(state.gaps.brisk));
     }
 
     /// Asks for a beat at this time. An earlier one takes its place, so ask again in each.
@@ -165,7 +170,9 @@ impl Beat {
 
     /// Ends a turn that began then, and took this much processor time.
     pub(super) fn end(&self, began_at: Instant, took: Duration) {
-        self.state.lock().turn_from = began_at + (took * REST_PER_TURN).clamp(REST_MIN, REST_MAX);
+        let mut state = self.state.lock();
+        state.work += took;
+        state.turn_from = began_at + (took * REST_PER_TURN).clamp(REST_MIN, REST_MAX);
     }
 }
 
@@ -174,10 +181,25 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_an_urgent_or_hastened_turn_comes_before_the_gap_has_passed() {
+    fn gaps_are_long_only_while_steady_beats_have_much_work() {
+        let (beat, [least, most, loaded]) = (Beat::default(), [4, 25, 75].map(Duration::from_millis));
+        beat.set_gaps(Gaps { least, most, loaded, growing_time: most });
+        let gap_after = |count: usize, work_us: u64| {
+            for _ in 0..count {
+                let at = beat.state.lock().beat_from();
+                beat.state.lock().begin_beat(at);
+                beat.end(at, Duration::from_micros(work_us));
+            }
+            beat.state.lock().gap
+        };
+        assert_eq!([gap_after(20, 2000), gap_after(100, 2000), gap_after(2, 100)], [most, loaded, most]);
+    }
+
+    #[test]
+    fn only_an_urgent_turn_comes_before_the_gap_has_passed() {
         let (beat, hour) = (Beat::default(), Duration::from_secs(3600));
         let soon = || Instant::now() + Duration::from_millis(20);
-        beat.set_gaps(Gaps { least: hour, brisk: Duration::ZERO, most: hour, growing_time: hour });
+        beat.set_gaps(Gaps { least: hour, most: hour, loaded: hour, growing_time: hour });
         beat.ask(Turn::Beat);
         assert_eq!(beat.wait(Instant::now() + hour), Some(Some(Turn::Beat)));
         beat.end(Instant::now(), Duration::ZERO);
@@ -187,8 +209,6 @@ mod tests {
             scope.spawn(|| beat.ask(Turn::Urgent));
             assert_eq!(beat.wait(Instant::now() + hour), Some(Some(Turn::Urgent)));
         });
-        beat.hasten();
-        assert_eq!(beat.wait(Instant::now() + hour), Some(Some(Turn::Beat)));
         beat.close();
         assert_eq!(beat.wait(soon()), None);
     }

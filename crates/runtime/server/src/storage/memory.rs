@@ -9,7 +9,7 @@ use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use cellmesh_replica::Replica;
-use mimalloc::sys::mi_option_purge_delay;
+use mimalloc::sys::{mi_option_arena_purge_immediate_size, mi_option_purge_delay, mi_option_remap_threshold};
 
 use crate::allow_huge_pages;
 
@@ -22,8 +22,8 @@ const LOOK_GAP: Duration = Duration::from_millis(10);
 const LOOK_GAP_MAX: Duration = Duration::from_millis(500);
 /// Most pages that are given back are soon needed again, so this is the gap unless the budget is nearly used up.
 const GIVE_BACK_GAP: Duration = Duration::from_millis(250);
-/// How long the allocator keeps freed pages by default.
-const PURGE_DELAY_MS: std::ffi::c_long = 1000;
+/// A cell counts as handling large values for this long after it has lent much. A look may fall between two of them.
+const LENDING_TIME: Duration = Duration::from_secs(1);
 const FREE_BYTES_MIN: usize = 24 * MIB;
 /// The least share of its budget that the key cache keeps, and how much of it comes or goes in a second.
 const CACHE_SHARE_MIN: f64 = 0.25;
@@ -32,12 +32,37 @@ const CACHE_SHARE_RISE: f64 = 0.05;
 
 /// What is left of a budget for caches, links and the allocator's slack, after code, stacks, heaps and buffers.
 pub(super) fn scalable_bytes(budget_bytes: usize) -> usize {
-    budget_bytes.saturating_sub((20 * MIB + budget_bytes / 16 * 9).min(128 * MIB))
+    budget_bytes.saturating_sub((20 * MIB + budget_bytes / 16 * 9).min(152 * MIB))
 }
 
 /// What links may fill with frames. Most of a small budget goes to what does not shrink with it.
 pub(crate) fn link_bytes(budget_bytes: usize) -> usize {
     (budget_bytes / 8).min(scalable_bytes(budget_bytes) / 4)
+}
+
+/// For how long the allocator keeps the pages that are freed.
+#[derive(Clone, Copy)]
+enum Keeping {
+    /// Large buffers come and go faster than the looks do, so near the budget their pages go back as they are freed.
+    Never,
+    /// The allocator's default.
+    Briefly,
+    /// A busy cell frees its batches and memtables every few seconds. With room to spare it need not fault those pages in again.
+    Long,
+}
+
+impl Keeping {
+    fn apply(self) {
+        // The allocator waits four times the delay, but not at all for a piece of this size.
+        let (delay_ms, unkept_kib) = match self {
+            Self::Never => (0, 32 << 10),
+            Self::Briefly => (1000, 32 << 10),
+            Self::Long => (15_000, 1 << 20),
+        };
+        mimalloc::option_set(mi_option_purge_delay, delay_ms);
+        mimalloc::option_set(mi_option_arena_purge_immediate_size, unkept_kib);
+        mimalloc::option_set(mi_option_remap_threshold, unkept_kib);
+    }
 }
 
 pub(super) struct Governor {
@@ -48,6 +73,7 @@ pub(super) struct Governor {
     gave_back_at: Instant,
     /// Whether the process was near its budget even after that.
     is_over: bool,
+    lends_until: Instant,
     cache_share: f64,
     has_huge_pages: bool,
 }
@@ -60,6 +86,19 @@ fn resident_bytes() -> usize {
     sizes.split(' ').nth(1).and_then(|pages| pages.parse().ok()).unwrap_or(0) * rustix::param::page_size()
 }
 
+/// What a batch of the store may take between two looks is kept free.
+fn margin_bytes(budget_bytes: usize) -> usize {
+    (budget_bytes / 8 + 8 * MIB).min(512 * MIB)
+}
+
+/// Near the budget, a command that takes much memory gives free pages back itself. The next look may come too late.
+pub(super) fn make_room(budget_bytes: usize) {
+    if resident_bytes() + margin_bytes(budget_bytes) > budget_bytes {
+        Keeping::Never.apply();
+        mimalloc::collect(true);
+    }
+}
+
 impl Governor {
     pub fn new(budget_bytes: usize) -> Self {
         Self {
@@ -69,6 +108,7 @@ impl Governor {
             patience: LOOK_GAP,
             gave_back_at: Instant::now(),
             is_over: false,
+            lends_until: Instant::now(),
             cache_share: 1.0,
             has_huge_pages: false,
         }
@@ -88,7 +128,7 @@ impl Governor {
         let earlier_bytes = std::mem::replace(&mut self.resident_bytes, resident_bytes());
         let has_grown = self.resident_bytes > earlier_bytes + MIB / 4;
         self.patience = if has_grown { LOOK_GAP } else { (self.patience * 2).min(LOOK_GAP_MAX) };
-        self.give_back_pages(replica.lent_bytes());
+        self.give_back_pages(replica.lent_bytes(), self.resident_bytes.saturating_sub(earlier_bytes));
         let rate = if self.is_over { -CACHE_SHARE_FALL } else { CACHE_SHARE_RISE };
         let share = (self.cache_share + rate * gap.as_secs_f64().min(0.1)).clamp(CACHE_SHARE_MIN, 1.0);
         if std::mem::replace(&mut self.cache_share, share) != share {
@@ -103,14 +143,24 @@ impl Governor {
         self.looked_at = Instant::now();
     }
 
-    fn give_back_pages(&mut self, lent_bytes: usize) {
-        // What a batch of the store may take between two looks is kept free.
-        let margin_bytes = (self.budget_bytes / 8 + 8 * MIB).min(512 * MIB);
+    fn give_back_pages(&mut self, lent_bytes: usize, grown_bytes: usize) {
+        let margin_bytes = margin_bytes(self.budget_bytes);
         // What is lent may double by then, and its thread cannot use the pages that others have freed.
-        let free_bytes = self.budget_bytes.saturating_sub(self.resident_bytes + 2 * lent_bytes);
-        // Large buffers come and go faster than the looks do, so near the budget their pages go back as they are freed.
-        let is_tight = free_bytes < if lent_bytes >= MIB { 2 * margin_bytes } else { margin_bytes / 2 };
-        mimalloc::option_set(mi_option_purge_delay, if is_tight { 0 } else { PURGE_DELAY_MS });
+        // Nor is the next look likely to find less growth than this one.
+        let free_bytes = self.budget_bytes.saturating_sub(self.resident_bytes + 2 * (lent_bytes + grown_bytes));
+        if lent_bytes >= MIB {
+            self.lends_until = Instant::now() + LENDING_TIME;
+        }
+        // Pages that it kept meanwhile would still be there when a large command comes.
+        let has_large_values = !self.has_huge_pages && Instant::now() < self.lends_until;
+        let is_tight = free_bytes < if lent_bytes >= MIB { 2 * margin_bytes } else { margin_bytes / 2 }
+            || (has_large_values && free_bytes < 3 * margin_bytes);
+        match self.has_huge_pages && free_bytes >= 2 * margin_bytes {
+            _ if is_tight => Keeping::Never,
+            true => Keeping::Long,
+            false => Keeping::Briefly,
+        }
+        .apply();
         if free_bytes >= margin_bytes {
             self.is_over = false;
         } else if free_bytes < FREE_BYTES_MIN.max(margin_bytes / 2) || self.gave_back_at.elapsed() >= GIVE_BACK_GAP {

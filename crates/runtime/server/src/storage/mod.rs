@@ -3,6 +3,7 @@
 mod beat;
 mod bell;
 mod chore;
+mod compactions;
 mod memory;
 mod pace;
 mod spacing;
@@ -12,7 +13,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::thread::JoinHandle;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use cellmesh_crdt::{Actor, CellId};
@@ -69,11 +70,15 @@ impl Storage {
         config.make_indexer = Some(cellmesh_query::indexer);
         let store_config = StoreConfig {
             memory_bytes: scalable_bytes / 6,
-            background_jobs: (threads / 2).clamp(2, 8),
+            // RocksDB runs more than one compaction only while files pile up. Behind a long one they would soon stall all writes.
+            // Each has buffers of some megabytes.
+            background_jobs: threads.min(memory_bytes / compactions::MEMORY_BYTES_PER_JOB).clamp(2, 8),
             reader_threads_max: (threads * 8).min(64),
+            cleared_patience: Duration::from_secs(300),
         };
         let disk = Disk::open(folder, &config, &store_config, Actor::of_cell(cell, rand::random()))
             .with_context(|| format!("cannot open the data in {}", folder.display()))?;
+        compactions::make_way_for_clients();
         let replica = disk.replica().clone();
         if let keys @ 1.. = replica.lost_key_count() {
             tracing::warn!(keys, "damage took values of some keys; other cells are asked for them");
@@ -208,6 +213,9 @@ impl Storage {
     /// Ends the threads and flushes the store, so that the next start has no log to replay. It blocks.
     pub fn stop(&self) -> Result<()> {
         self.0.end_threads()?;
+        while self.replica().is_stowing() {
+            std::thread::sleep(std::time::Duration::from_millis(1));
+        }
         self.replica().shrink_log()?;
         self.0.disk.keep_spares();
         Ok(())

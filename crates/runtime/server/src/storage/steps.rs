@@ -108,10 +108,12 @@ impl Shared {
                 let is_urgent = is_awaited.is_ok() || self.replica.is_publication_due();
                 self.beat.ask(if is_urgent { Turn::Urgent } else { Turn::Beat });
             }
-            Event::SoleCopy => self.beat.hasten(),
             Event::Published => self.published.send_replace(()),
-            // That thread also keeps the process within its memory.
-            Event::MemoryTaken => self.beat.ask(Turn::Urgent),
+            Event::MemoryTaken => {
+                super::memory::make_room(self.memory_bytes);
+                // That thread also keeps the process within its memory.
+                self.beat.ask(Turn::Urgent);
+            }
             Event::Changed => self.bells.changed.ring(),
             Event::WriteBackDue => self.bells.write_back_due.ring(),
             Event::SpareNeeded => self.request(Rare::Spare),
@@ -154,12 +156,16 @@ impl Shared {
 
     fn write_log(&self) -> Option<()> {
         Work::Urgent.take_up();
-        let (mut spacing, mut last_write) = (Spacing::new(Instant::now()), 0);
+        let (mut spacing, mut last_write, mut last_backlog) = (Spacing::new(Instant::now()), 0, Lsn::default());
         loop {
             let (began, write) = (Instant::now(), self.replica.last_dot().sequence);
             let is_full = self.replica.write_log() == Err(Refusal::DiskFull);
+            if std::mem::replace(&mut last_backlog, self.replica.backlog_merged_at()) != last_backlog {
+                spacing.note_backlog(began);
+            }
             if let count @ 1.. = write.saturating_sub(std::mem::replace(&mut last_write, write)) {
-                std::thread::sleep(spacing.after_commit(began, count).saturating_duration_since(Instant::now()));
+                let next_at = spacing.after_commit(began, began.elapsed(), count);
+                std::thread::sleep(next_at.saturating_duration_since(Instant::now()));
             }
             self.pace.wait(began + BUSY_COMMIT_GAP);
             self.bells.log.wait(is_full.then_some(FULL_DISK_RETRY))?;

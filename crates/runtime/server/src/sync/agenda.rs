@@ -52,11 +52,6 @@ pub(super) struct Scope {
     pub others: bool,
 }
 
-pub(super) enum Job {
-    Poll(Arc<Connection>, Half),
-    MergeArrivals,
-}
-
 #[derive(Default)]
 pub(super) struct Agenda {
     halves: BTreeMap<Key, (Arc<Connection>, State)>,
@@ -67,11 +62,9 @@ pub(super) struct Agenda {
     unread: BTreeMap<Key, Option<u64>>,
     /// Whether somebody waits for all that any link has to send.
     pub is_hurried: bool,
-    /// Whether somebody may wait for what the cell has been shipped.
-    pub wants_arrivals: bool,
     pub phase: Phase,
-    /// The jobs that may block, and how many workers are taking them.
-    pub queue: VecDeque<Job>,
+    /// The halves whose poll may block, and how many workers are taking them.
+    pub queue: VecDeque<(Arc<Connection>, Half)>,
     pub workers: usize,
 }
 

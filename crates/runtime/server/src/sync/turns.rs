@@ -15,7 +15,7 @@ use cellmesh_replica::Lsn;
 use cellmesh_sync::{Error, Half, MIND_EVERY, Step};
 use tokio::sync::SemaphorePermit;
 
-use super::agenda::{Due, Job, Phase, Scope};
+use super::agenda::{Due, Phase, Scope};
 use super::{Connection, NOTABLE_BACKLOG, Shared};
 use crate::storage::Turn;
 
@@ -26,9 +26,8 @@ const BUSY_READ_GAP: Duration = Duration::from_millis(50);
 /// More workers than this would only wait for each other.
 const WORKERS_MAX: usize = 16;
 
-/// Merging a link's batches of up to this size, or shipments of up to that, takes little longer than waking a worker.
+/// Merging a link's batches of up to this size takes little longer than waking a worker.
 const BRIEF_BATCH_BYTES: usize = 16 << 10;
-const BRIEF_SHIPMENT_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Copy)]
 enum Effort {
@@ -50,30 +49,19 @@ impl Shared {
         }
         let (mut heavy, mut polled, mut has_merged) = (Vec::new(), Vec::new(), false);
         let may_merge = !replica.is_disk_bound() && !self.budget.merges_backlog(self.clock.uptime());
-        for job in self.take_jobs(turn) {
-            // Frames may build on the shipments that a worker is to merge.
-            let is_brief = |bytes: Option<usize>, bytes_max| {
-                may_merge
-                    && heavy.is_empty()
-                    && bytes.is_some_and(|it| it <= bytes_max)
+        for (connection, half) in self.take_due(turn) {
+            let is_brief = || {
+                connection.link.calm_bytes().is_some_and(|bytes| bytes <= BRIEF_BATCH_BYTES)
                     && self.agenda.lock().workers == 0
             };
-            match job {
-                Job::MergeArrivals if is_brief(Some(self.budget.arrivals().unread_bytes()), BRIEF_SHIPMENT_BYTES) => {
-                    self.merge_arrivals();
-                    has_merged = true;
-                }
-                Job::Poll(connection, half) if let Some(step) = self.poll(&connection, half, Effort::Light) => {
-                    polled.push((connection, half, step));
-                }
-                Job::Poll(connection, half @ Half::Receive)
-                    if is_brief(connection.link.calm_bytes(), BRIEF_BATCH_BYTES) =>
-                {
-                    let step = self.poll(&connection, half, Effort::Any).unwrap_or_default();
-                    polled.push((connection, half, step));
-                    has_merged = true;
-                }
-                job => heavy.push(job),
+            if let Some(step) = self.poll(&connection, half, Effort::Light) {
+                polled.push((connection, half, step));
+            } else if half == Half::Receive && may_merge && heavy.is_empty() && is_brief() {
+                let step = self.poll(&connection, half, Effort::Any).unwrap_or_default();
+                polled.push((connection, half, step));
+                has_merged = true;
+            } else {
+                heavy.push((connection, half));
             }
         }
         // Sent together, a link's messages share a packet, and all links a wake-up.
@@ -92,18 +80,16 @@ impl Shared {
         let has_merged =
             agenda.queue.is_empty() && (has_merged || (turn == Turn::Beat && agenda.phase == Phase::Merging));
         drop(agenda);
-        self.ask(if self.budget.arrivals().is_empty() { due } else { Due::At(Duration::ZERO) });
+        self.ask(due);
         has_merged.then(|| self.end_merges());
     }
 
-    fn take_jobs(&self, turn: Turn) -> impl Iterator<Item = Job> {
+    fn take_due(&self, turn: Turn) -> Vec<(Arc<Connection>, Half)> {
         let (replica, now, is_beat) = (self.storage.replica(), self.clock.uptime(), turn == Turn::Beat);
         let published = replica.published();
         let old = published.history.end - (published.history.end - published.history.start) / UNREAD_SHARE;
         let mut agenda = self.agenda.lock();
-        let wants_arrivals = std::mem::take(&mut agenda.wants_arrivals) || is_beat;
-        let has_arrivals = wants_arrivals && !self.budget.arrivals().is_empty();
-        let merges_first = is_beat && self.tier == Tier::Core && (has_arrivals || agenda.has_merges(now));
+        let merges_first = is_beat && self.tier == Tier::Core && agenda.has_merges(now);
         let others = match agenda.phase {
             Phase::Sent => is_beat && !merges_first,
             Phase::Merging => is_beat,
@@ -112,8 +98,7 @@ impl Shared {
         if merges_first || others {
             agenda.phase = if merges_first { Phase::Merging } else { Phase::Sent };
         }
-        let halves = agenda.take_due(Scope { merges: is_beat, others }, now, replica.synced(), old).into_iter();
-        has_arrivals.then_some(Job::MergeArrivals).into_iter().chain(halves.map(|(link, half)| Job::Poll(link, half)))
+        agenda.take_due(Scope { merges: is_beat, others }, now, replica.synced(), old)
     }
 
     fn work(self: Arc<Self>) {
@@ -122,21 +107,11 @@ impl Shared {
             agenda.workers -= usize::from(agenda.queue.is_empty());
             agenda.queue.pop_front()
         };
-        while let Some(job) = next() {
-            match job {
-                Job::MergeArrivals => self.merge_arrivals(),
-                Job::Poll(connection, half) => {
-                    let step = self.poll_and_send(&connection, half);
-                    self.put_back(connection, half, step);
-                }
-            }
+        while let Some((connection, half)) = next() {
+            let step = self.poll_and_send(&connection, half);
+            self.put_back(connection, half, step);
         }
         self.end_merges();
-    }
-
-    fn merge_arrivals(&self) {
-        let again = self.budget.arrivals().merge(self.storage.replica(), self.clock.now());
-        self.ask(again.map_or(Due::Never, Due::At));
     }
 
     fn end_merges(&self) {

@@ -4,7 +4,8 @@
 //! however many of its clients wait for it, and not at all while the thread is busy.
 //!
 //! A round gives each client that has something to do one turn. [Peers](Rank::Peer) get theirs before and after it, and
-//! between slices of a long one. So neither kind gets less than half of a full loop.
+//! between slices of a long one. So neither kind gets less than half of a full loop. In a very long one, the clients that wait
+//! get [glances](super::Duty::glance) too, so that no refusal is late.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
@@ -14,6 +15,7 @@ use std::time::Duration;
 
 use cellmesh_crdt::Now;
 use cellmesh_replica::{Lsn, Replica};
+use itertools::Itertools;
 use mio::event::Event;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
@@ -22,7 +24,7 @@ use slab::Slab;
 use super::relief::{Bench, Relieved, start_thread};
 use super::spread::{Meter, Move};
 use super::worker::{ALL, Hired, Mail, NO_LSN, Turned, Worker, has_stopped};
-use super::{Crew, Rank, Wait};
+use super::{Crew, Group, Rank, Wait};
 
 const READ_BYTES: usize = 128 << 10;
 const EVENTS_MAX: usize = 1024;
@@ -30,6 +32,9 @@ const EVENTS_MAX: usize = 1024;
 const AWAY_MAX: usize = 8;
 /// Clients' turns go on for this long before peers get theirs again, or for as long as those last took.
 const CLIENTS_SLICE: Duration = Duration::from_millis(1);
+/// The time from a round's start to its first glances, and between them: this, and that for each client.
+const GLANCE_GAP: Duration = Duration::from_millis(100);
+const GLANCE_GAP_PER_CLIENT: Duration = Duration::from_micros(50);
 
 struct Slot {
     /// The duty, unless it is taking a turn.
@@ -45,6 +50,12 @@ struct Slot {
     spent: (u64, Duration),
 }
 
+#[derive(Clone, Copy)]
+enum Turn {
+    Full,
+    Glance,
+}
+
 /// The part of a round whose turns are being taken.
 #[derive(Clone, Copy)]
 enum Stage {
@@ -56,6 +67,8 @@ enum Stage {
         until: Duration,
     },
     /// Peers send on what the clients' turns have made.
+    Sending,
+    /// Links write that.
     Last,
 }
 
@@ -74,6 +87,9 @@ pub(super) struct EventLoop {
     /// By rank, the duties that have yet to get their turn in this stage or round, and those for the next.
     round: [VecDeque<usize>; 2],
     due: [Vec<usize>; 2],
+    /// The clients that have yet to get a glance, and the uptime at which the round began or the last got one.
+    unglanced: Vec<usize>,
+    glanced_at: Duration,
     /// The duties whose output waits for the log, each with the first place that it waited for.
     unsynced: Vec<(usize, Lsn)>,
     /// The duties that need a flush.
@@ -95,7 +111,8 @@ impl Relieved for EventLoop {
         bench.take_seat();
         self.meter.follow_thread(now.uptime);
         loop {
-            let Some(key) = self.next_turn(&mut events, now) else {
+            let glance = self.unglanced.pop().map(|key| (key, Turn::Glance));
+            let Some((key, turn)) = glance.or_else(|| Some((self.next_turn(&mut events, now)?, Turn::Full))) else {
                 self.spread(now.uptime);
                 self.flush(now);
                 now = self.wait(&mut events, now);
@@ -104,9 +121,12 @@ impl Relieved for EventLoop {
                 self.begin_round(now);
                 continue;
             };
-            let Some(mut hired) = self.begin_turn(key) else { continue };
-            let (outcome, kept) =
-                bench.during(self, now.uptime, || hired.duty.take_turn(&mut buffer, &hired.waker, now));
+            let Some(mut hired) = self.begin_turn(key, turn, now) else { continue };
+            let take = || match turn {
+                Turn::Full => hired.duty.take_turn(&mut buffer, &hired.waker, now),
+                Turn::Glance => hired.duty.glance(&mut buffer, &hired.waker, now),
+            };
+            let (outcome, kept) = bench.during(self, now.uptime, take);
             let Some(kept) = kept else { return worker.post(|mail| mail.returns.push((key, hired, outcome))) };
             self = kept;
             self.end_turn((key, hired, outcome), now);
@@ -141,6 +161,8 @@ impl EventLoop {
             round,
             due,
             unsynced,
+            unglanced: Vec::new(),
+            glanced_at: Duration::ZERO,
             unflushed: Vec::new(),
             timers,
             mail,
@@ -158,7 +180,15 @@ impl EventLoop {
     fn begin_round(&mut self, now: Now) {
         self.line_up(Rank::Client);
         self.line_up(Rank::Peer);
-        self.stage = Stage::Peers { since: now.uptime };
+        (self.stage, self.glanced_at) = (Stage::Peers { since: now.uptime }, now.uptime);
+    }
+
+    /// Lines up the glances of a round that has gone on for long.
+    fn plan_glances(&mut self, now: Now) {
+        let (round, due) = (&self.round[Rank::Client as usize], &self.due[Rank::Client as usize]);
+        if now.uptime >= self.glanced_at + GLANCE_GAP + GLANCE_GAP_PER_CLIENT * (round.len() + due.len()) as u32 {
+            self.unglanced.extend(round.iter().chain(due));
+        }
     }
 
     fn line_up(&mut self, rank: Rank) {
@@ -170,7 +200,9 @@ impl EventLoop {
         loop {
             let has_clients = !self.round[Rank::Client as usize].is_empty();
             self.stage = match self.stage {
-                Stage::Peers { .. } | Stage::Last if let Some(key) = self.round[Rank::Peer as usize].pop_front() => {
+                Stage::Peers { .. } | Stage::Sending | Stage::Last
+                    if let Some(key) = self.round[Rank::Peer as usize].pop_front() =>
+                {
                     return Some(key);
                 }
                 Stage::Peers { since } => {
@@ -187,17 +219,26 @@ impl EventLoop {
                 Stage::Clients { .. } => {
                     let events = has_clients.then(|| self.look(events, Some(Duration::ZERO))).map(|_| &*events);
                     self.gather(events, now);
+                    has_clients.then(|| self.plan_glances(now));
                     self.line_up(Rank::Peer);
-                    if has_clients { Stage::Peers { since: now.uptime } } else { Stage::Last }
+                    if has_clients { Stage::Peers { since: now.uptime } } else { Stage::Sending }
+                }
+                Stage::Sending => {
+                    self.gather(None, now);
+                    self.line_up(Rank::Peer);
+                    Stage::Last
                 }
                 Stage::Last => return None,
             };
         }
     }
 
-    fn begin_turn(&mut self, key: usize) -> Option<Hired> {
+    fn begin_turn(&mut self, key: usize, turn: Turn, now: Now) -> Option<Hired> {
         let slot = self.slots.get_mut(key)?;
-        slot.is_due = false;
+        match turn {
+            Turn::Full => slot.is_due = false,
+            Turn::Glance => self.glanced_at = now.uptime,
+        }
         slot.present.take().inspect(|_| self.away_count += 1)
     }
 
@@ -272,7 +313,12 @@ impl EventLoop {
             // One that is nearly all the work would only fill the other loop.
             (spent < left.mul_f64(1.5)).then(|| left = left.saturating_sub(spent)).is_some()
         };
-        self.movable().filter(goes).map(|(key, _)| key).collect()
+        let group = |key: usize| self.slots[key].present.as_ref().map(|hired| hired.duty.group());
+        let up_to = |last| self.movable().filter(move |(key, _)| group(*key) <= Some(last));
+        // Half of the part will do, if more would mean breaking up another group.
+        let will_do = |last: &Group| up_to(*last).map(|(_, spent)| spent).sum::<Duration>() > all.mul_f64(part / 2.0);
+        let last = [Group::Clients, Group::Streams].into_iter().find(will_do).unwrap_or(Group::Routing);
+        up_to(last).sorted_by_key(|(key, _)| group(*key)).filter(goes).map(|(key, _)| key).collect()
     }
 
     /// Waits for events unless there is work, and returns the time afterwards.

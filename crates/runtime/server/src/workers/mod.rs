@@ -33,10 +33,24 @@ pub(crate) enum Rank {
     Peer,
 }
 
+/// Duties that do best on one thread. A full loop gives them away in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Group {
+    Clients,
+    /// They run other cells' requests.
+    Streams,
+    /// They share the router, and wake each other for every request.
+    Routing,
+}
+
 /// Something that a loop looks after until it ends. It may go to another loop between two turns, and keeps its waker.
 pub(crate) trait Duty: Send {
     fn rank(&self) -> Rank {
         Rank::Peer
+    }
+
+    fn group(&self) -> Group {
+        if self.rank() == Rank::Client { Group::Clients } else { Group::Streams }
     }
 
     /// The socket whose events give it a turn. It must stay open until the duty is dropped.
@@ -48,6 +62,11 @@ pub(crate) trait Duty: Send {
 
     /// Takes input, with `buffer` as scratch space, and runs what has come. `waker` gives it another turn.
     fn take_turn(&mut self, buffer: &mut [u8], waker: &Waker, now: Now) -> io::Result<()>;
+
+    /// The same for a client whose turn is still far off. It runs nothing, and refuses what can wait no longer.
+    fn glance(&mut self, _: &mut [u8], _: &Waker, _: Now) -> io::Result<()> {
+        Ok(())
+    }
 
     /// Whether it sends what other duties make, and so needs a [`Self::flush`] after each turn.
     fn gathers_output(&self) -> bool {
@@ -72,6 +91,29 @@ pub(crate) struct Wait {
     pub turn_at: Option<Duration>,
     /// The place in the log from which on it has more to send.
     pub synced: Option<Lsn>,
+}
+
+/// The time of a duty's next turn. It mostly moves later. While turns are frequent, an early one costs less than moving the timer
+/// each time. Otherwise that would wake the thread for nothing after each request.
+#[derive(Default)]
+pub(crate) struct Timer {
+    pub at: Option<Duration>,
+    set_at: Duration,
+    /// How often in a row it has been set soon after the time before.
+    streak: u32,
+}
+
+impl Timer {
+    const SOON: Duration = Duration::from_millis(5);
+    /// One request takes fewer turns.
+    const STREAK_MIN: u32 = 8;
+
+    #[inline]
+    pub fn set(&mut self, due_at: Option<Duration>, now: Duration) {
+        let is_soon = now < std::mem::replace(&mut self.set_at, now) + Self::SOON;
+        self.streak = if is_soon { self.streak.saturating_add(1) } else { 0 };
+        self.at = self.at.filter(|at| *at > now && self.streak >= Self::STREAK_MIN).into_iter().chain(due_at).min();
+    }
 }
 
 /// At most so many threads, beside those that are held up in a long turn. Each starts with its first duty.

@@ -105,7 +105,7 @@ struct Measured {
     latency: Percentiles,
     /// From these, the percentiles of several runs together follow.
     latency_counts: Vec<(f64, u64)>,
-    /// Errors that the interface allows, such as `BEHIND` under overload. They count among the requests.
+    /// Errors that the manual allows, such as `BEHIND` under overload. They count among the requests.
     refusals: Findings,
     wrong_answers: Findings,
 }

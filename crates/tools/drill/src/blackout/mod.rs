@@ -6,6 +6,7 @@ mod merge;
 mod options;
 mod report;
 mod traffic;
+mod upgrade;
 
 use std::ops::Range;
 use std::path::PathBuf;
@@ -93,10 +94,19 @@ impl Drill {
 
         self.announce("Restarting every cell");
         self.restart_cells().await?;
+        let mut upgrading = Vec::new();
+        if let Some(next) = &self.options.upgrade_to {
+            upgrading.extend(self.roll_depots(next).await?);
+        }
 
         self.announce("The links are back: merging under load");
         let before = self.dark_statuses().await?;
         let merge = self.merge(dark_ns).await?;
+
+        let reading_ahead = self.reading_ahead(&merge, &before).await?;
+        if let Some(next) = self.options.upgrade_to.as_ref().filter(|_| merge.seconds.is_some()) {
+            upgrading.extend(self.finish_upgrade(next).await?);
+        }
 
         let outcome = merge.seconds.map_or("never ended".into(), |(ended, _)| format!("took {ended:.1} s"));
         self.announce(&format!("The merge {outcome}. Checking every key at every replica"));
@@ -105,7 +115,6 @@ impl Drill {
         checked
             .wrong
             .absorb(held::check_at_fields(&self.cells, self.options.dark_cells(), self.options.held_keys()).await?);
-        let reading_ahead = self.reading_ahead(&merge, &before).await?;
 
         self.announce("Working out the floor, which needs no cell");
         let links = self.links(&merge).await?;
@@ -116,7 +125,11 @@ impl Drill {
         let busiest_bytes = links.iter().map(|link| link.floor.sent_bytes.max(link.floor.received_bytes)).max();
         let (calm_latency, merging_latency) = (Tiers::of(&calm), Tiers::of(&merge.foreground));
         let mut total = Tally { wrong: checked.wrong, ..Tally::default() };
-        [seeding, calm, backlog, linked, merge.foreground].into_iter().flatten().for_each(|tally| total.absorb(tally));
+        [seeding, calm, backlog, linked, merge.foreground]
+            .into_iter()
+            .flatten()
+            .chain(upgrading)
+            .for_each(|tally| total.absorb(tally));
         Ok(Report {
             passed: merge.seconds.is_some() && total.wrong.count + total.forbidden_refusals.count == 0,
             wrong_answers: total.wrong.count,

@@ -83,6 +83,9 @@ pub struct Options {
     /// The program that runs the cells, such as another release [default: this one]
     #[arg(long)]
     pub program: Option<PathBuf>,
+    /// Also upgrade the cells to this program, which has the next protocol
+    #[arg(long, value_name = "PROGRAM", conflicts_with = "hosts")]
+    pub upgrade_to: Option<PathBuf>,
     /// Threads for each cell
     #[arg(long, default_value_t = 2)]
     pub threads: usize,

@@ -16,7 +16,7 @@ pub struct Report {
     pub passed: bool,
     pub(super) wrong_answers: u64,
     pub(super) wrong_examples: Vec<String>,
-    /// Errors that the interface allows, such as `BEHIND` at a core cell.
+    /// Errors that the manual allows, such as `BEHIND` at a core cell.
     pub(super) refusals: Findings,
     /// Other errors, such as `BEHIND` at a dark cell.
     pub(super) forbidden_refusals: Findings,

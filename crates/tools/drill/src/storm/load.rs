@@ -68,6 +68,9 @@ impl Host {
                 }
             }
         }
+        if layout.options.features {
+            self.use_features(&mut running, demand.spares);
+        }
         Ok(running)
     }
 

@@ -4,6 +4,7 @@
 //! load and checks its answers. The first host also adds up the figures, and gives the report.
 
 mod blackout;
+mod features;
 mod layout;
 mod load;
 mod meeting;
@@ -13,6 +14,7 @@ mod report;
 mod shelves;
 mod stock;
 
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::fs;
 use std::io::Write;
@@ -29,6 +31,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use self::features::Log;
 use self::layout::Layout;
 use self::load::{Demand, PEAK};
 use self::meeting::Meeting;
@@ -63,7 +66,9 @@ pub async fn run(program: PathBuf, options: Options) -> Result<Option<Report>> {
     let core = layout.own_core().map(|cell| Part::core(&cells, &layout, run, cell));
     let parts =
         core.into_iter().chain(layout.own_regions().map(|region| Part::region(&cells, &layout, run, region))).collect();
+    let logs = layout.own_regions().map(|region| (region, Arc::new(Log::new(region, run)))).collect();
     let host = Host {
+        logs,
         layout,
         meeting,
         cells,
@@ -94,6 +99,8 @@ struct Host {
     meeting: Meeting,
     cells: Arc<Cells>,
     parts: Vec<Part>,
+    /// By region.
+    logs: BTreeMap<u16, Arc<Log>>,
     /// Keeps this run's keys apart from those of earlier runs.
     run: u32,
     start: Instant,
@@ -113,6 +120,9 @@ impl Host {
             return Ok(());
         }
         self.seed().await?;
+        if self.layout.options.features {
+            self.set_up_features().await?;
+        }
         let first_map = self.map_version().await?;
         if has(Step::Calm) {
             self.try_load("calm", PEAK, CALM_PERIODS).await?;
@@ -131,6 +141,9 @@ impl Host {
         // The checks are no load that is worth moving slots for.
         self.balance("OFF").await?;
         self.check_keys().await?;
+        if self.layout.options.features {
+            self.check_features().await?;
+        }
         if has(Step::Audit) {
             self.audit().await?;
         }

@@ -65,6 +65,11 @@ pub struct Options {
     /// Leave it to the balancer alone to move the dark cells' slots
     #[arg(long)]
     pub no_moves: bool,
+    // It gains a test of queries and streams through the blackout. It is off because indexes cost CPU, and the storm's aims
+    // are for a cluster without them; turn it on if yours has them. See journal/beyond-the-storm.md.
+    /// Keep two indexes of all documents, and a stream with a group for each region
+    #[arg(long)]
+    pub features: bool,
     /// How long replicas may stay wrong with no progress
     #[arg(long, default_value = "60s", value_parser = parse_duration)]
     pub patience: Duration,

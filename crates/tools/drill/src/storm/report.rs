@@ -26,7 +26,7 @@ pub struct Report {
     pub(super) notes: Vec<String>,
     pub(super) reads_checked: u64,
     pub(super) copies_checked: u64,
-    /// Errors that the interface allows, such as `BEHIND` at a core cell.
+    /// Errors that the manual allows, such as `BEHIND` at a core cell.
     pub(super) refusals: Findings,
     /// Other errors, such as `BEHIND` at a field cell before any backlog has returned.
     pub(super) forbidden_refusals: Findings,

@@ -46,6 +46,7 @@ pub enum Promise {
     FollowersEndEqual,
     StockIsIssuedOnce,
     QueuesKeepTheirJobs,
+    QueriesMatchReads,
     RepliesComeInTime,
     PoolsOutliveAHome,
     StoppingAndSlowHomesFailNothing,

@@ -35,6 +35,7 @@ pub struct Cluster {
     file: Mutex<ClusterFile>,
     processes: Mutex<Processes>,
     remote: Option<Remote>,
+    listings: reshape::Listings,
     directory: PathBuf,
     // Declared after the processes, so that they are gone before their folders go.
     _temporary: Option<TempDir>,
@@ -67,6 +68,7 @@ impl Cluster {
         };
         let cluster = Self {
             relay: Relay::default(),
+            listings: Default::default(),
             file: Mutex::new(ClusterFile {
                 copies: plan.copies,
                 horizon: plan.horizon.clone(),
@@ -253,9 +255,13 @@ impl Cluster {
     /// Fails, with the end of its log, if a cell has ended by itself.
     pub fn check_alive(&self) -> Result<()> {
         let Some((cell, status)) = self.processes.lock().find_ended() else { return Ok(()) };
-        let log = self.log(&cell)?;
+        bail!("{cell} ended with {status}:\n{}", self.log_tail(&cell)?)
+    }
+
+    fn log_tail(&self, cell: &str) -> Result<String> {
+        let log = self.log(cell)?;
         let lines: Vec<_> = log.lines().collect();
-        bail!("{cell} ended with {status}:\n{}", lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n"))
+        Ok(lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n"))
     }
 
     /// All that `cell` has printed, over all its runs.
@@ -334,6 +340,14 @@ impl Cluster {
         self.wipe(cell)?;
         copy_folder(copy, &self.folder(cell).join("data")).await?;
         self.serve(cell).await
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        for cell in self.names().iter().filter(|_| self.plan.prints_logs) {
+            self.log_tail(cell).into_iter().for_each(|tail| println!("the log of {cell} ends:\n{tail}"));
+        }
     }
 }
 

@@ -67,6 +67,8 @@ pub struct ClusterPlan {
     pub environment: Vec<(String, String)>,
     /// Where to keep the cells' folders and logs. Without it they go in a temporary folder, removed at the end.
     pub directory: Option<PathBuf>,
+    /// Whether to print the end of each cell's log when the cluster is dropped. A test shows that only if it fails.
+    pub prints_logs: bool,
 }
 
 impl ClusterPlan {
@@ -83,6 +85,7 @@ impl ClusterPlan {
             serve_arguments: vec!["--threads".to_owned(), "2".to_owned()],
             environment: Vec::new(),
             directory: None,
+            prints_logs: false,
         }
     }
 

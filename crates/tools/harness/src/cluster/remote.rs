@@ -74,6 +74,7 @@ impl Cluster {
         let reach = |entry: RemoteEntry| Ok(Entry::unrouted(entry.plan.clone(), resolve(&entry.client)?));
         let cells = remote.entries(&plan)?.into_iter().map(reach).collect::<Result<_>>()?;
         Ok(Self {
+            listings: Default::default(),
             relay: Relay::default(),
             file: Mutex::new(ClusterFile { copies: plan.copies, horizon: None, password: None, cells }),
             processes: Mutex::new(Processes::new()?),

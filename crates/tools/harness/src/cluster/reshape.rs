@@ -1,10 +1,20 @@
 //! Changes to the map, waited for until they are complete.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
+use tokio::sync::Mutex;
+use tokio::time::Instant;
 
 use super::{Cluster, Tier};
-use crate::{Client, Command, Reply, ReplyExt, Slot, command};
+use crate::{Command, Reply, ReplyExt, Slot, command};
+
+const LISTING_GAP: Duration = Duration::from_millis(50);
+
+/// Each cell's last list of the slots, and when that was asked for.
+pub(super) type Listings = Mutex<BTreeMap<String, (Instant, Vec<Slot>)>>;
 
 impl Cluster {
     /// Sends a change of the map through `cell`, again while the answer is that it should be tried again.
@@ -32,7 +42,7 @@ impl Cluster {
     pub async fn move_slot(&self, cell: &str, slot: u64, from: &str, to: &str) -> Result<()> {
         self.change_map(cell, command!["MESH", "MOVE", slot, from, to]).await?;
         self.wait_for(&format!("slot {slot} to move from {from} to {to}"), || async {
-            let slot = find_slot(&mut self.connect(cell).await?, slot).await?;
+            let slot = self.find_slot(cell, slot).await?;
             let is_home = |name| slot.homes.iter().any(|home| home == name);
             ensure!(!slot.moving && is_home(to) && !is_home(from), "it is {slot:?}");
             Ok(())
@@ -42,7 +52,7 @@ impl Cluster {
 
     /// Moves as many copies of a slot as there are core cells without one, and returns how many that was.
     pub async fn move_to_other_homes(&self, cell: &str, slot: u64) -> Result<usize> {
-        let homes = find_slot(&mut self.connect(cell).await?, slot).await?.homes;
+        let homes = self.find_slot(cell, slot).await?.homes;
         let mut others = self.names_in(Tier::Core);
         others.retain(|core| !homes.contains(core));
         // Each slot starts at another cell, so that they do not all go to the same few.
@@ -54,8 +64,15 @@ impl Cluster {
         }
         Ok(homes.len().min(others.len()))
     }
-}
 
-async fn find_slot(client: &mut Client, id: u64) -> Result<Slot> {
-    client.slots().await?.into_iter().find(|slot| slot.id == id).with_context(|| format!("there is no slot {id}"))
+    /// Hundreds of moves may be waited for at once. They share each list, or asking would be most of that cell's work.
+    async fn find_slot(&self, cell: &str, id: u64) -> Result<Slot> {
+        let (wanted_at, mut listings) = (Instant::now(), self.listings.lock().await);
+        let last_at = listings.get(cell).map(|(asked_at, _)| *asked_at);
+        if last_at.is_none_or(|at| at < wanted_at) {
+            tokio::time::sleep_until(last_at.map_or(wanted_at, |at| at + LISTING_GAP)).await;
+            listings.insert(cell.to_owned(), (Instant::now(), self.connect(cell).await?.slots().await?));
+        }
+        listings[cell].1.iter().find(|slot| slot.id == id).cloned().with_context(|| format!("there is no slot {id}"))
+    }
 }

@@ -10,17 +10,13 @@ use super::Router;
 use crate::asking::link::{LinkForwarder, Sent};
 use crate::asking::peers::{HERE, PeerIndex};
 use crate::asking::session::Request;
+use crate::asking::silence::{Silence, Stage};
 use crate::asking::standing::{Parting, Standing};
 use crate::wire::{Condition, Item};
 use crate::{Failure, LinkFacts, Lull, SessionId, Work};
 
 /// A silent home's writes are waited for this many times the lag that it has announced.
 const LAGS_BORNE: u32 = 4;
-/// Each long lull that ends well adds this much to the time for which they are remembered, up to the second.
-const FALSE_ALARM_COST: Duration = Duration::from_secs(2);
-const FALSE_ALARM_MEMORY_MAX: Duration = Duration::from_secs(20);
-/// With more than this left, silence says little of any peer.
-const FALSE_ALARM_MEMORY_FEW: Duration = Duration::from_secs(8);
 
 impl<W: Work> Router<W> {
     pub fn handle_link_up(&mut self, mut facts: LinkFacts, now: Now) {
@@ -35,7 +31,7 @@ impl<W: Work> Router<W> {
         let peer = self.peers.index_of(cell);
         self.give_up(peer, &BTreeSet::new(), now.uptime);
         self.stop_bearing(peer, now.uptime);
-        self.peers[peer].silent_link = None;
+        (self.peers[peer].silent_link, self.peers[peer].silence) = (None, None);
         self.silent.remove(&peer);
         self.stopping.remove(&peer);
     }
@@ -47,29 +43,73 @@ impl<W: Work> Router<W> {
     }
 
     pub fn handle_link_lull(&mut self, cell: &CellId, lull: Lull, now: Now) {
-        let (peer, is_silence_common) = (self.peers.index_of(cell), self.is_silence_common(now.uptime));
-        let Some(link) = self.peers.any_link(peer) else { return };
-        if std::mem::replace(&mut link.health.lull, lull) == Lull::Long && lull == Lull::None {
-            let until = self.false_alarms_until.max(now.uptime) + FALSE_ALARM_COST;
-            self.false_alarms_until = until.min(now.uptime + FALSE_ALARM_MEMORY_MAX);
-        }
-        let was_quiet = link.health.is_quiet;
-        link.health.is_quiet = lull == Lull::Long && (was_quiet || !is_silence_common);
-        if lull == Lull::None {
-            self.sessions.look(&mut self.peers, now.uptime);
-        } else if link.health.is_quiet && !was_quiet {
-            let positions = link.requests().filter(|it| it.is_usual).flat_map(|it| it.job.positions.clone());
-            for index in BTreeSet::from_iter(positions.map(|at| self.routes.at(at))) {
-                self.routes.leave_quiet(index, &mut self.peers, now.uptime);
-            }
-            self.recall(now.uptime);
+        let peer = self.peers.index_of(cell);
+        match lull {
+            Lull::None if self.peers[peer].silence.is_some_and(|it| it.stalled_at.is_some()) => {}
+            Lull::None => self.end_silence(peer, now.uptime),
+            Lull::Short => self.note_silence(peer, now.uptime, |_| ()),
+            Lull::Long => self.note_silence(peer, now.uptime, |it| it.stage = it.stage.max(Stage::Unanswered)),
         }
     }
 
-    /// Whether peers keep falling silent and coming back, as when no processor is to spare. The other homes are then far behind,
-    /// so that turning to one would cost more than waiting.
-    fn is_silence_common(&self, now: Duration) -> bool {
-        self.false_alarms_until > now + FALSE_ALARM_MEMORY_FEW
+    pub fn handle_link_stall(&mut self, cell: &CellId, is_stalled: bool, now: Now) {
+        let peer = self.peers.index_of(cell);
+        match is_stalled {
+            true => self.note_silence(peer, now.uptime, |it| _ = it.stalled_at.get_or_insert(now.uptime)),
+            false => self.end_silence(peer, now.uptime),
+        }
+    }
+
+    fn note_silence(&mut self, peer: PeerIndex, now: Duration, change: impl FnOnce(&mut Silence)) {
+        if self.peers.any_link(peer).is_some() {
+            change(self.peers[peer].silence.get_or_insert(Silence::new(now)));
+            self.silent.insert(peer);
+            self.advance_silence(peer, now);
+            self.has_news |= self.peers[peer].silence.is_some_and(|it| it.is_timed());
+        }
+    }
+
+    /// Takes the step that is due, if any is.
+    pub(super) fn advance_silence(&mut self, peer: PeerIndex, now: Duration) {
+        let (Some(silence), wait_max) = (self.peers[peer].silence, self.peers.config.silence_borne_max) else { return };
+        let at = |stage| Some(Silence { stage, ..silence });
+        if silence.is_due_to_give_up(&self.peers.false_alarms, wait_max, now) {
+            // One that has said that it keeps being held up will likely answer yet, and its writes can go nowhere else.
+            let lag = self.peers.any_link(peer).map_or(Duration::ZERO, |link| link.health.lag);
+            let until = silence.stalled_at.map(|at| at + lag.saturating_mul(LAGS_BORNE).min(wait_max));
+            let until = until.filter(|until| now < *until);
+            let spared = if until.is_some() { self.writers_at(peer) } else { BTreeSet::new() };
+            self.peers[peer].silence = at(until.map_or(Stage::GivenUp, |until| Stage::Borne { until }));
+            self.give_up(peer, &spared, now);
+        } else if silence.is_due_to_leave(&self.peers.false_alarms, now) {
+            self.peers[peer].silence = at(Stage::Quiet);
+            let requests = self.peers.any_link(peer).into_iter().flat_map(LinkForwarder::requests);
+            let positions = requests.filter(|it| it.is_usual).flat_map(|it| it.job.positions.clone());
+            for index in BTreeSet::from_iter(positions.map(|at| self.routes.at(at))) {
+                self.routes.leave_quiet(index, &mut self.peers, now);
+            }
+            self.recall(now);
+            self.has_news = true;
+        } else if matches!(silence.stage, Stage::Borne { until } if until <= now) {
+            self.peers[peer].silence = at(Stage::GivenUp);
+            self.stop_bearing(peer, now);
+        }
+    }
+
+    fn end_silence(&mut self, peer: PeerIndex, now: Duration) {
+        let Some(silence) = self.peers[peer].silence.take() else { return };
+        self.silent.remove(&peer);
+        self.peers.false_alarms.add(silence, now);
+        if let Some(link) = self.peers[peer].silent_link.take() {
+            // It will not report again what was taken for lost meanwhile.
+            self.peers.record(peer, link.shown.get().clone());
+            self.start_using(peer, link, now);
+        }
+        self.sessions.look(&mut self.peers, now);
+    }
+
+    pub(super) fn silences(&self) -> impl Iterator<Item = Silence> {
+        self.silent.iter().filter_map(|peer| self.peers[*peer].silence)
     }
 
     /// Takes back what is under way at replicas that are no longer its servers.
@@ -78,33 +118,8 @@ impl<W: Work> Router<W> {
         self.take_reads_from_late_homes(now);
     }
 
-    pub fn handle_link_stall(&mut self, cell: &CellId, is_stalled: bool, now: Now) {
-        let peer = self.peers.index_of(cell);
-        self.put_off.remove(&peer);
-        if is_stalled && self.peers.is_linked(peer) {
-            self.peers[peer].stalled_at = now.uptime;
-        }
-        if is_stalled && self.is_silence_common(now.uptime) {
-            self.put_off.insert(peer, now.uptime + self.peers.config.silence_borne_max);
-            self.has_news = true;
-        } else if is_stalled {
-            // One that has said that it keeps being held up will likely answer yet, and its writes can go nowhere else.
-            let lag = self.peers[peer].link.as_ref().map(|link| link.health.lag).filter(|lag| !lag.is_zero());
-            let wait = lag.map(|lag| lag.saturating_mul(LAGS_BORNE).min(self.peers.config.silence_borne_max));
-            self.borne.extend(wait.map(|wait| (peer, now.uptime + wait)));
-            let spared = if wait.is_some() { self.writers_at(peer) } else { BTreeSet::new() };
-            self.give_up(peer, &spared, now.uptime);
-        } else if let Some(link) = self.peers[peer].silent_link.take() {
-            // It will not report again what was taken for lost meanwhile.
-            self.peers.record(peer, link.shown.get().clone());
-            self.start_using(peer, link, now.uptime);
-        }
-    }
-
     fn start_using(&mut self, peer: PeerIndex, link: LinkForwarder<W>, now: Duration) {
         self.peers[peer].link = Some(link);
-        self.silent.remove(&peer);
-        self.borne.remove(&peer);
         self.has_new_lags = true;
         for index in 0..self.routes.list.len() {
             let route = &mut self.routes.list[index];
@@ -127,14 +142,13 @@ impl<W: Work> Router<W> {
     }
 
     /// Gives up the requests that were spared when the peer fell silent.
-    pub(super) fn stop_bearing(&mut self, peer: PeerIndex, now: Duration) {
-        self.borne.remove(&peer);
+    fn stop_bearing(&mut self, peer: PeerIndex, now: Duration) {
         let spared = self.peers.abandon(peer, |_| true, now);
         self.retry_or_fail(spared);
     }
 
     /// Sends the peer nothing more, and expects no answer to what it was sent, but for the requests of these sessions.
-    pub(super) fn give_up(&mut self, peer: PeerIndex, spared: &BTreeSet<SessionId>, now: Duration) {
+    fn give_up(&mut self, peer: PeerIndex, spared: &BTreeSet<SessionId>, now: Duration) {
         if !self.peers.is_linked(peer) {
             return;
         }
@@ -155,8 +169,6 @@ impl<W: Work> Router<W> {
                 }
             }
         }
-        self.silent.insert(peer);
-        self.put_off.remove(&peer);
         let remote = &mut self.peers[peer];
         remote.silent_link = remote.link.take();
         self.retry_or_fail(unanswered);
@@ -201,6 +213,7 @@ impl<W: Work> Router<W> {
         if condition.is_stopping && link.health.parting.is_none() {
             link.health.parting = Some(Parting::Looking(now + time));
             self.stopping.insert(peer);
+            self.newly_stopping.push(self.peers[peer].name.clone());
             for index in self.routes.served_by(peer).into_iter().filter(|_| is_in_use) {
                 self.routes.check(index, &self.peers, now);
             }

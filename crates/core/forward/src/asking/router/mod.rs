@@ -19,6 +19,7 @@ use super::peers::{Destinations, PeerIndex};
 use super::routes::{Routes, around};
 use super::session::Request;
 use super::sessions::{Delivery, Sessions};
+use super::silence::Stage;
 use super::tally::Report;
 use super::targets::Targets;
 use crate::wire::Item;
@@ -45,14 +46,10 @@ pub(super) struct Router<W> {
     has_new_lags: bool,
     /// The cells that stop, and have yet to be left.
     stopping: BTreeSet<PeerIndex>,
-    /// The cells whose links are up, but given up for their silence.
+    /// Those that the driver has yet to be told of.
+    newly_stopping: Vec<CellId>,
+    /// The linked cells that have fallen silent.
     silent: BTreeSet<PeerIndex>,
-    /// Those of them whose answers to writes are still waited for, each up to this uptime.
-    borne: BTreeMap<PeerIndex, Duration>,
-    /// The stalled cells that are not given up until this uptime.
-    put_off: BTreeMap<PeerIndex, Duration>,
-    /// Until when the long lulls that have ended well are remembered.
-    false_alarms_until: Duration,
     driver: Option<Waker>,
     needs_driver: bool,
 }
@@ -65,7 +62,7 @@ impl<W: Work> Router<W> {
         peers.census.suspects.store(Arc::new(peers.targets.suspects.clone()));
         let routes = Routes::new(setup, &mut peers);
         let (writes, has_news, next_look, driver, needs_driver) = Default::default();
-        let (sessions, has_new_lags, stopping, borne) = (Sessions::new(), false, BTreeSet::new(), BTreeMap::new());
+        let (sessions, has_new_lags, stopping) = (Sessions::new(), false, BTreeSet::new());
         Self {
             peers,
             routes,
@@ -76,11 +73,9 @@ impl<W: Work> Router<W> {
             next_look,
             has_new_lags,
             stopping,
+            newly_stopping: Vec::new(),
             stirred: BTreeSet::new(),
             silent: BTreeSet::new(),
-            borne,
-            put_off: BTreeMap::new(),
-            false_alarms_until: Duration::ZERO,
             driver,
             needs_driver,
         }
@@ -295,6 +290,7 @@ impl<W: Work> Router<W> {
     }
 
     fn follow_targets(&mut self, transmits: &mut Transmits) {
+        transmits.stopping = std::mem::take(&mut self.newly_stopping);
         transmits.has_new_table = std::mem::take(&mut self.routes.has_new_table);
         if transmits.has_new_table {
             // After a restart, writes to held keys would wait for them.
@@ -358,7 +354,7 @@ impl<W: Work> Router<W> {
             }
             self.has_news = true;
         }
-        if matches!(&answer, Answer::Failed(reason) if reason.starts_with("MISCONF")) {
+        if matches!(answer, Answer::Unwritable) {
             self.leave_unwritable(peer, now);
         }
         let Some(session) = self.sessions.land(&request) else { return Ok(None) };
@@ -378,7 +374,7 @@ impl<W: Work> Router<W> {
             _ if session.is_shed(&request) => session.fail(&request, Failure::Overload),
             _ if request.is_question() => session.fail(&request, Failure::Loading),
             _ if request.is_overdue => session.fail(&request, Failure::Behind),
-            Answer::NotServed | Answer::SentBack => session.put_back(request),
+            Answer::NotServed | Answer::SentBack | Answer::Unwritable => session.put_back(request),
         }
         Ok(None)
     }
@@ -433,12 +429,7 @@ impl<W: Work> Router<W> {
 
     /// Takes the surveys and the waiting requests as far as they can go now.
     fn look(&mut self, now: Duration) {
-        for (peer, _) in Vec::from_iter(self.borne.extract_if(.., |_, until| *until <= now)) {
-            self.stop_bearing(peer, now);
-        }
-        for (peer, _) in Vec::from_iter(self.put_off.extract_if(.., |_, until| *until <= now)) {
-            self.give_up(peer, &BTreeSet::new(), now);
-        }
+        self.silent.clone().into_iter().for_each(|peer| self.advance_silence(peer, now));
         self.peers.fences.expire(now);
         self.ask_about_doubts(now);
         self.ask_unheard();
@@ -447,7 +438,7 @@ impl<W: Work> Router<W> {
         }
         self.stirred.clone_from(&self.routes.checked);
         self.advance_stirred(now);
-        if !self.silent.is_empty() {
+        if self.silences().any(|silence| silence.stage > Stage::Quiet) {
             self.sessions.relieve_shared(&self.routes, &mut self.peers, now);
         }
         (self.has_news, self.next_look) = (false, now + self.peers.config.ask_interval / 4);
@@ -484,8 +475,7 @@ impl<W: Work> Router<W> {
             || self.sessions.has_waiting()
             || !self.peers.fences.is_empty()
             || !self.stopping.is_empty()
-            || !self.borne.is_empty()
-            || !self.put_off.is_empty()
+            || self.silences().any(|silence| silence.is_timed())
     }
 
     /// Takes the letters, runs the timers, and hands over what is to be sent. `waker` is woken when there is more.

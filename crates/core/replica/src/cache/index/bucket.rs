@@ -1,5 +1,7 @@
 //! One stretch of an index's entries. It takes changes without being read.
 
+use std::collections::BTreeMap;
+
 use cellmesh_crdt::{Blob, probe};
 
 use super::super::owner::Owner;
@@ -49,13 +51,18 @@ impl Bucket {
     /// Reads its entries, which lie from one border up to another or to the last.
     pub fn load(&mut self, owner: &Owner, borders: (&[u8], Option<&[u8]>)) -> Result<(), StorageError> {
         probe!("a bucket of an index is read");
+        // A queue's first bucket has the removals of all that it has absorbed, so they are merged in one pass.
+        let latest = BTreeMap::from_iter(self.changes.iter().map(|change| (&*change.entry, change.is_there)));
+        let mut added = latest.iter().filter(|(_, is_there)| **is_there).map(|(entry, _)| *entry).peekable();
         let mut draft = Draft::default();
         owner.scan_index(ENTRY_ROW, borders, |entry, _| {
-            draft.push(entry, &[]);
+            let earlier = std::iter::from_fn(|| added.next_if(|added| *added < entry));
+            earlier.for_each(|added| draft.push(added, &[]));
+            (!latest.contains_key(entry)).then(|| draft.push(entry, &[]));
             Ok(())
         })?;
-        let page = self.page.insert(draft.page());
-        self.changes.iter().for_each(|change| page.set(&change.entry, change.is_there.then_some(&[])));
+        added.for_each(|added| draft.push(added, &[]));
+        self.page = Some(draft.page());
         Ok(())
     }
 

@@ -17,6 +17,8 @@ use crate::store::{self, Batch, Table, row_key};
 
 /// A bucket has as many entries as fill a page if they are of this size.
 const TYPICAL_ENTRY_BYTES: usize = 12;
+/// These few take less than the borders do. They let a queue keep its ends, and spare the hand a long search for the last.
+const BUCKETS_PER_KEPT_PAGE: usize = 32;
 
 pub(crate) struct Order {
     /// Each border is above all earlier entries, and not above any of its bucket's. The first is empty.
@@ -125,7 +127,7 @@ impl Order {
                 self.split(at);
             }
         } else if !is_there && count <= self.entries_max / 8 {
-            self.join_neighbour(at);
+            self.join_neighbour(owner, at);
         }
     }
 
@@ -137,12 +139,16 @@ impl Order {
     }
 
     /// Makes one of this bucket and its neighbour, if it is empty or both are nearly so.
-    fn join_neighbour(&mut self, at: At) {
+    fn join_neighbour(&mut self, owner: &Owner, at: At) {
         let low = self.buckets.before(at).unwrap_or(at);
         let Some(high) = self.buckets.after(low) else { return };
         let count = self.buckets.count(low) + self.buckets.count(high);
         if self.buckets.count(at) == 0 || count <= self.entries_max / 2 {
             probe!("buckets of an index are joined");
+            if self.buckets.item(at).page.is_some() {
+                // Reading the joined bucket would pass over all that a queue has lost at this end. After an error it does.
+                _ = self.page(owner, if at == low { high } else { low });
+            }
             let next = self.with(high, take);
             let (border, emptied) = self.buckets.remove(high);
             self.bytes -= emptied.memory_bytes();
@@ -217,7 +223,7 @@ impl Order {
     /// Drops some buckets' entries, if they are little used or the pressure is high.
     pub(super) fn shed(&mut self, need: Need) {
         let kept = self.pages - self.demand.pages_to_drop(self.pages, need);
-        while self.pages > kept {
+        while self.pages > kept.max(self.buckets.len() / BUCKETS_PER_KEPT_PAGE) {
             self.hand = self.buckets.after(self.hand).unwrap_or_default();
             self.with(self.hand, |bucket| bucket.page = None);
         }

@@ -67,6 +67,7 @@ impl Asking {
             query: &self.query,
             began: port.now().uptime,
             time_max,
+            worked: Duration::ZERO,
             loan: Loan::new(port.service.clone()),
         };
         let (mut count, mut rows) =
@@ -85,6 +86,8 @@ struct Course<'a> {
     query: &'a Query,
     began: Duration,
     time_max: Duration,
+    /// The part of its time that steps have taken. The rest went on waiting.
+    worked: Duration,
     loan: Loan,
 }
 
@@ -94,9 +97,10 @@ impl Course<'_> {
         let bytes_max = self.port.service.config.query.bytes_max;
         while !gathering.is_done() {
             if self.port.now().uptime > self.began + self.time_max {
-                return Err(if gathering.awaits_index() { NOT_INDEXED.into() } else { too_slow(self.time_max) }.into());
+                return Err(self.lateness(&gathering));
             }
             gathering.round().await?.into_iter().for_each(|table| all.join(self.query, table));
+            self.worked = self.worked.saturating_add(gathering.step_time);
             if all.memory_bytes() > bytes_max {
                 return Err(too_large(bytes_max).into());
             }
@@ -105,6 +109,16 @@ impl Course<'_> {
             }
         }
         Ok(all)
+    }
+
+    /// Why its time has run out. Only a query that has mostly waited is worth sending again.
+    fn lateness(&self, gathering: &Gathering) -> Failure {
+        let waited = (self.port.now().uptime - self.began).saturating_sub(self.worked);
+        match gathering.awaits_index() {
+            true => NOT_INDEXED.to_owned().into(),
+            false if waited > self.worked.max(self.port.service.config.query.step_time) => Failure::Behind,
+            false => too_slow(self.time_max).into(),
+        }
     }
 
     /// Judges the keys on the page again that came without content, and takes their new rows. Returns whether the page holds.

@@ -4,6 +4,7 @@
 //! every key there.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Knowledge, Position, probe};
 use cellmesh_map::Stretch;
@@ -50,13 +51,15 @@ pub(super) struct Gathering<'a> {
     /// Where the usual replicas have no index.
     pub unindexed: Positions,
     pub behind_seconds: u64,
+    /// How long the slowest step of the last round took at its cell.
+    pub step_time: Duration,
 }
 
 impl<'a> Gathering<'a> {
     /// The search's limits are shared out among the jobs of a round.
     pub fn new(port: &'a Port, search: Search, unasked: Positions) -> Self {
-        let (to_read, handed_back, reroutings, unindexed, behind_seconds) = Default::default();
-        Self { port, search, unasked, to_read, handed_back, reroutings, unindexed, behind_seconds }
+        let (to_read, handed_back, reroutings, unindexed, behind_seconds, step_time) = Default::default();
+        Self { port, search, unasked, to_read, handed_back, reroutings, unindexed, behind_seconds, step_time }
     }
 
     pub fn is_done(&self) -> bool {
@@ -65,9 +68,12 @@ impl<'a> Gathering<'a> {
 
     /// Whether some of what is left has not been indexed.
     pub fn awaits_index(&self) -> bool {
-        !self.to_read.is_empty()
-            || !self.handed_back.is_empty()
-            || self.unasked.intersection(&self.unindexed).next().is_some()
+        self.lacks_much_of_index() || self.unasked.intersection(&self.unindexed).next().is_some()
+    }
+
+    /// Whether that is more than a replica reads unasked.
+    pub fn lacks_much_of_index(&self) -> bool {
+        !self.to_read.is_empty() || !self.handed_back.is_empty()
     }
 
     /// Takes one round, and gives what it has found.
@@ -77,8 +83,11 @@ impl<'a> Gathering<'a> {
             let by_cell = by_cell(self.port, &std::mem::take(positions)).await?;
             parts.extend(by_cell.into_iter().map(|(cell, stretches)| Part::Usual(cell, stretches, scope.clone())));
         }
+        // This cell's own part goes last, and so runs beside the others.
+        parts.sort_by_key(|part| matches!(part, Part::Usual(cell, ..) if *cell == self.port.service.executor.cell));
         let outcomes = self.port.run_all(parts.iter().map(|part| self.job(part, parts.len())).collect()).await;
         let (mut tables, mut must_wait, mut lost_route) = (Vec::new(), false, None);
+        self.step_time = Duration::ZERO;
         for (part, outcome) in parts.into_iter().zip(outcomes) {
             let mut found = match (outcome.into_value::<Found>(), &part) {
                 (Ok(found), _) => found,
@@ -95,6 +104,7 @@ impl<'a> Gathering<'a> {
             must_wait |= found.is_put_off;
             tables.extend((!found.judged.is_empty()).then(|| std::mem::take(&mut found.table)));
             self.behind_seconds = self.behind_seconds.max(found.behind_seconds);
+            self.step_time = self.step_time.max(found.time);
             self.note(part, found)?;
         }
         if let Some(failure) = lost_route {

@@ -3,16 +3,22 @@
 use std::ops::Range;
 
 use cellmesh_resp::Reply;
+use itertools::Itertools;
 
 use crate::arguments::float;
 use crate::failure::Outcome;
+use crate::globe::{RADIUS_METRES, metres_between};
 
-const RADIUS_METRES: f64 = 6_372_797.560_856;
 const HALF_EQUATOR_METRES: f64 = 20_037_726.37;
 /// How far the grid reaches from zero, in degrees of longitude and of latitude.
 const REACH: [f64; 2] = [180.0, 85.051_128_78];
 /// The bits that a score has of each.
 const BITS: u32 = 26;
+
+/// `f64::hypot` alone would make the program need glibc 2.35, which RHEL 9 lacks.
+fn length([x, y]: [f64; 2]) -> f64 {
+    (x * x + y * y).sqrt()
+}
 
 /// A longitude and a latitude.
 #[derive(Clone, Copy, Default)]
@@ -78,12 +84,23 @@ impl Point {
     }
 
     pub fn metres_to(self, other: Self) -> f64 {
-        let [[from_east, from_north], [to_east, to_north]] = [self, other].map(|point| point.0.map(f64::to_radians));
-        let [across, along] = [to_east - from_east, to_north - from_north].map(|angle| (angle / 2.0).sin());
-        if across == 0.0 {
-            return RADIUS_METRES * (to_north - from_north).abs();
-        }
-        2.0 * RADIUS_METRES * (along * along + from_north.cos() * to_north.cos() * across * across).sqrt().asin()
+        metres_between([self.0, other.0])
+    }
+
+    /// The point above their centre of mass.
+    pub fn amid(points: &[Self]) -> Self {
+        let [x, y, z] = points.iter().fold([0.0; 3], |[x, y, z]: [f64; 3], point| {
+            let [east, north] = point.0.map(f64::to_radians);
+            [x + north.cos() * east.cos(), y + north.cos() * east.sin(), z + north.sin()]
+        });
+        Self([y.atan2(x).to_degrees(), z.atan2(length([x, y])).to_degrees().clamp(-REACH[1], REACH[1])])
+    }
+
+    /// Whether going east from here crosses the edge between those two.
+    fn is_west_of(self, Self(from): Self, Self(to): Self) -> bool {
+        let [east, north] = self.0;
+        (from[1] > north) != (to[1] > north)
+            && east < from[0] + (to[0] - from[0]) * (north - from[1]) / (to[1] - from[1])
     }
 
     pub fn reply(self) -> Reply {
@@ -96,38 +113,57 @@ impl Point {
 }
 
 /// An area around a point, in metres.
-#[derive(Clone, Copy)]
 pub(super) enum Shape {
     Circle(f64),
     /// Half of its width, and half of its height.
     Box([f64; 2]),
+    /// Its corners. The edges are straight on a map of longitudes and latitudes.
+    Polygon(Vec<Point>),
 }
 
 impl Shape {
     /// The point's distance from the centre, if it lies within.
-    pub fn distance(self, centre: Point, point: Point) -> Option<f64> {
+    pub fn distance(&self, centre: Point, point: Point) -> Option<f64> {
         let corner = Point([centre.0[0], point.0[1]]);
         Some(centre.metres_to(point)).filter(|metres| match self {
-            Self::Circle(radius) => *metres <= radius,
-            Self::Box([across, along]) => point.metres_to(corner) <= across && corner.metres_to(centre) <= along,
+            Self::Circle(radius) => metres <= radius,
+            Self::Box([across, along]) => point.metres_to(corner) <= *across && corner.metres_to(centre) <= *along,
+            Self::Polygon(corners) => {
+                let edges = corners.iter().circular_tuple_windows();
+                edges.filter(|(from, to)| point.is_west_of(**from, **to)).count() % 2 == 1
+            }
         })
     }
 
-    /// The scores of up to nine squares that cover it, in the order in which Redis lists their members.
-    pub fn scores(self, centre: Point) -> Vec<Range<u64>> {
-        const STEPS: [[i32; 2]; 9] = [[0, 0], [0, 1], [0, -1], [1, 0], [-1, 0], [1, 1], [-1, 1], [1, -1], [-1, -1]];
+    /// How far it reaches from the centre: in metres, and in degrees down and up each axis.
+    fn reach(&self, centre: Point) -> (f64, [[f64; 2]; 2]) {
         let (radius, metres) = match self {
-            Self::Circle(radius) => (radius, [radius; 2]),
-            Self::Box(halves) => (halves[0].hypot(halves[1]), halves),
+            Self::Circle(radius) => (*radius, [*radius; 2]),
+            Self::Box(halves) => (length(*halves), *halves),
+            Self::Polygon(corners) => {
+                let bounds = [0, 1].map(|axis| {
+                    let along = corners.iter().map(|corner| corner.0[axis]);
+                    along.fold([centre.0[axis]; 2], |[low, high], it| [it.min(low), it.max(high)])
+                });
+                let outermost = bounds[0].into_iter().cartesian_product(bounds[1]);
+                let radius = outermost.map(|corner| centre.metres_to(Point(corner.into()))).fold(0.0, f64::max);
+                return (radius, [0, 1].map(|axis| bounds[axis].map(|bound| (bound - centre.0[axis]).abs())));
+            }
         };
-        let latitude = centre.0[1].abs();
         let along = (metres[1] / RADIUS_METRES).to_degrees();
         // The widest that it can be, which is all around if it comes near a pole.
-        let sine = (metres[0] / RADIUS_METRES / 2.0).min(1.5).sin() / (latitude + along).min(90.0).to_radians().cos();
-        let reach = [2.0 * sine.min(1.0).asin().to_degrees(), along];
+        let narrowing = (centre.0[1].abs() + along).min(90.0).to_radians().cos();
+        let sine = (metres[0] / RADIUS_METRES / 2.0).min(1.5).sin() / narrowing;
+        (radius, [[2.0 * sine.min(1.0).asin().to_degrees(); 2], [along; 2]])
+    }
+
+    /// The scores of up to nine squares that cover it, in the order in which Redis lists their members.
+    pub fn scores(&self, centre: Point) -> Vec<Range<u64>> {
+        const STEPS: [[i32; 2]; 9] = [[0, 0], [0, 1], [0, -1], [1, 0], [-1, 0], [1, 1], [-1, 1], [1, -1], [-1, -1]];
+        let ((radius, reach), latitude) = (self.reach(centre), centre.0[1].abs());
         let lacks = |square: Square, axis: usize, step: i32| {
-            let Range { start, end } = square.extent(axis);
-            reach[axis] - if step < 0 { centre.0[axis] - start } else { end - centre.0[axis] }
+            let (Range { start, end }, [down, up]) = (square.extent(axis), reach[axis]);
+            if step < 0 { down - (centre.0[axis] - start) } else { up - (end - centre.0[axis]) }
         };
         let is_enough = |square: &Square| {
             let width = |axis| square.extent(axis).end - square.extent(axis).start;

@@ -61,13 +61,7 @@ fn each(entry: &mut Entry, members: Args, reply: fn(Option<Point>) -> Reply) -> 
 }
 
 fn metres_per(unit: &[u8]) -> Outcome<f64> {
-    match &*keyword(unit) {
-        b"m" => Ok(1.0),
-        b"km" => Ok(1000.0),
-        b"ft" => Ok(0.3048),
-        b"mi" => Ok(1609.34),
-        _ => Err(Failure::new("ERR unsupported unit provided. please use M, KM, FT, MI")),
-    }
+    crate::globe::metres_per(unit).ok_or(Failure::new("ERR unsupported unit provided. please use M, KM, FT, MI"))
 }
 
 fn distance_reply(distance: f64) -> Reply {

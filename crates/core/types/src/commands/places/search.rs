@@ -1,7 +1,8 @@
-//! Finding the places within a circle or a box.
+//! Finding the places within a circle, a box or a polygon.
 
 use cellmesh_crdt::Key;
 use cellmesh_resp::Reply;
+use itertools::Itertools;
 
 use super::earth::{Point, Shape};
 use super::{distance_reply, locate, metres_per};
@@ -54,6 +55,21 @@ fn rectangle(width: &[u8], height: &[u8], unit: &[u8]) -> Outcome<(Shape, f64)> 
     metres_per(unit).map(|unit| (Shape::Box(sides.map(|side| side * unit / 2.0)), unit))
 }
 
+/// Takes a count, and so many corners.
+fn corners(words: &mut Args) -> Outcome<Vec<Point>> {
+    /// Each place in reach is compared with every edge.
+    const CORNERS_MAX: usize = 10_000;
+    let count = integer(words[0]).map_err(|_| Failure::new("ERR invalid number of vertices"))?;
+    let count = usize::try_from(count).ok().filter(|count| (3..=(words.len() - 1) / 2).contains(count));
+    let count = count.ok_or(Failure::new("ERR GEOSEARCH BYPOLYGON must have at least 3 vertices"))?;
+    if count > CORNERS_MAX {
+        return Err(format!("ERR a polygon has at most {CORNERS_MAX} vertices").into());
+    }
+    let degrees;
+    (degrees, *words) = words[1..].split_at(2 * count);
+    degrees.chunks(2).map(|pair| Point::parse(pair[0], pair[1])).try_collect()
+}
+
 /// Any point will do in a key that does not exist.
 fn centre_at(entry: &mut Entry, member: &[u8]) -> Outcome<Point> {
     let unknown = || format!("ERR member {} does not exist", member.escape_ascii()).into();
@@ -96,6 +112,10 @@ impl<'a> Query<'a> {
                 (b"bybox", [width, height, unit, rest @ ..]) if query.shape.is_none() => {
                     (query.shape, words) = (Some(rectangle(width, height, unit)?), rest);
                 }
+                (b"bypolygon", [_, _, ..]) if query.shape.is_none() && query.centre.is_none() => {
+                    let corners = corners(&mut words)?;
+                    (query.centre, query.shape) = (Some(Point::amid(&corners)), Some((Shape::Polygon(corners), 1.0)));
+                }
                 _ => return Err(Failure::SYNTAX),
             }
         }
@@ -111,7 +131,7 @@ impl<'a> Query<'a> {
         const STEP: usize = 1024;
         let needs = |options: &str| Failure::from(format!("ERR exactly one of {options} can be specified for {name}"));
         let centre = self.centre.ok_or_else(|| needs("FROMMEMBER or FROMLONLAT"))?;
-        let (shape, unit) = self.shape.ok_or_else(|| needs("BYRADIUS and BYBOX"))?;
+        let (shape, unit) = self.shape.as_ref().ok_or_else(|| needs("BYRADIUS, BYBOX and BYPOLYGON"))?;
         let enough = if self.takes_any { self.count } else { Some(usize::MAX) };
         let enough = enough.ok_or(Failure::new("ERR the ANY argument requires COUNT argument"))?;
         let mut found = Vec::new();

@@ -175,3 +175,14 @@ impl Handler for Exchange {
         self.asked.lock().remove(&link.id());
     }
 }
+
+#[cfg(test)]
+mod samples {
+    use super::*;
+
+    #[test]
+    fn the_wire_agrees_with_its_saved_samples() {
+        let passing = cellmesh_samples::Samples::default().message::<Message>("passing").message::<Share>("share");
+        passing.message::<cellmesh_courier::Label>("label").message::<Record>("record").check("courier");
+    }
+}

@@ -21,7 +21,8 @@ function describe(cell, nowMs) {
   } else if (cell.backlog_bytes > 0) {
     facts.push(`${bytes(cell.backlog_bytes)} to go, about ${duration(cell.seconds_left)}`);
   }
-  return [...facts, drain].filter(Boolean).join(" · ");
+  const limit = { daily: "at its daily quota", knowledge: "at its quota of knowledge" }[cell.at_limit];
+  return [...facts, drain, limit].filter(Boolean).join(" · ");
 }
 
 function holdings({ tier, holds }) {
@@ -126,8 +127,9 @@ export function showFleet(answer) {
   const scope =
     status.tier === "core" ? [] : [element("span", "quiet", "A field cell knows only the cells that it dials.")];
   fill("counts", ...counts, ...scope);
-  const urgent = states.filter((state) => !["linked", "retired"].includes(state));
-  const groups = urgent.map((state) => attentionGroup(state, inState(state).sort(byUrgency), answer));
+  const urgentIn = (state) => inState(state).filter((cell) => cell.at_limit || !["linked", "retired"].includes(state));
+  const urgent = states.filter((state) => urgentIn(state).length > 0);
+  const groups = urgent.map((state) => attentionGroup(state, urgentIn(state).sort(byUrgency), answer));
   const hasLosses = status.lost_writes.length + status.lost_disks.length > 0;
   const calm = hasLosses ? [] : [element("p", "good", "Nothing. Every cell is linked.")];
   fill("attention", ...(groups.length > 0 ? groups : calm));

@@ -1,0 +1,128 @@
+//! What the archives hold. A release that stores something new adds a part.
+
+/// What the archives of one release and of all later ones hold. Commands stand one to a line.
+pub struct Part {
+    since: [u32; 2],
+    /// Run at the depot, and synced before the cells part.
+    pub shared: &'static str,
+    /// These two run twice in the dark, with 1 and then 2 for `{step}`.
+    pub at_ship: &'static str,
+    pub at_depot: &'static str,
+    /// A read, its reply at the ship in the dark, and its reply at both cells after the merge.
+    pub reads: &'static [(&'static str, &'static str, &'static str)],
+}
+
+pub fn parts_of(release: &str) -> impl Iterator<Item = &'static Part> {
+    let numbers: Vec<u32> = release.split('.').flat_map(str::parse).collect();
+    [&FIRST, &STOCK, &QUEUES_AND_SETTINGS].into_iter().filter(move |part| part.since[..] <= numbers[..])
+}
+
+const FIRST: Part = Part {
+    since: [0, 1],
+    shared: r#"MSET fuel 100 left x reset 10 permit x
+        MSET ship-removes:1 x ship-removes:2 x depot-removes:1 x depot-removes:2 x
+        SADD crew ana gone-1 gone-2
+        HSET bays free 5
+        ZADD urgent 2 water
+        JSON.SET shipment $ {"count":1,"stops":["port"]}
+        ZADD queue {members}"#,
+    at_ship: "INCRBY fuel {step}0
+        DEL reset ship-removes:{step}
+        MSET note:{step} ship photo:{step} {photo}
+        SREM crew gone-{step}
+        SADD crew ship-{step}
+        HINCRBY bays free 1
+        ZINCRBY urgent 1 water
+        EDGE.ADD routes port camp-{step} {step}
+        JSON.NUMINCRBY shipment $.count 1
+        JSON.ARRAPPEND shipment $.stops {step}
+        EXPIREAT permit 900000000{step}
+        ZREM queue 0000{step}
+        MESH ONCE order-{step} INCRBY orders 5",
+    at_depot: "INCRBY fuel {step}000
+        INCRBY reset {step}
+        DEL depot-removes:{step}
+        SET depot:{step} depot
+        SADD crew depot-{step}
+        HINCRBY bays free 10
+        ZINCRBY urgent 10 water
+        JSON.NUMINCRBY shipment $.count 10
+        ZREM queue 0010{step}",
+    reads: &[
+        ("GET fuel", "130", "3130"),
+        ("GET reset", "nil", "3"),
+        ("MGET note:1 note:2", "[ship, ship]", "[ship, ship]"),
+        ("MGET depot:1 depot:2", "[nil, nil]", "[depot, depot]"),
+        ("EXISTS ship-removes:1 ship-removes:2", "0", "0"),
+        ("EXISTS depot-removes:1 depot-removes:2", "2", "0"),
+        ("SMEMBERS crew", "[ana, ship-1, ship-2]", "[ana, depot-1, depot-2, ship-1, ship-2]"),
+        ("HGETALL bays", "[free, 7]", "[free, 27]"),
+        ("ZRANGE urgent 0 -1 WITHSCORES", "[water, 4]", "[water, 24]"),
+        ("EDGE.OUT routes port", "[[camp-1, 1], [camp-2, 2]]", "[[camp-1, 1], [camp-2, 2]]"),
+        ("JSON.GET shipment", r#"{"count":3,"stops":["port",1,2]}"#, r#"{"count":23,"stops":["port",1,2]}"#),
+        ("EXPIRETIME permit", "9000000002", "9000000002"),
+        ("ZCARD queue", "32998", "32996"),
+        ("ZRANK queue 20000", "19998", "19996"),
+        ("MESH ONCE order-1 INCRBY orders 5", "5", "5"),
+        ("MESH ONCE order-2 INCRBY orders 5", "10", "10"),
+        ("GET orders", "10", "10"),
+        ("MGET carried left", "[yes, nil]", "[yes, nil]"),
+    ],
+};
+
+const STOCK: Part = Part {
+    since: [0, 3],
+    shared: "STOCK.ADD blankets 100
+        STOCK.GIVE blankets field-1 40",
+    at_ship: "STOCK.TAKE blankets 5",
+    at_depot: "",
+    reads: &[("STOCK.SHARES blankets", "[*, 60, field-1, 30]", "[*, 60, field-1, 30]")],
+};
+
+/// The `report`s are mostly zeros, so they are stored squeezed.
+const QUEUES_AND_SETTINGS: Part = Part {
+    since: [0, 6],
+    shared: "ACL SETUSER clerk on >ledger ~fuel +@read
+        ACL SETUSER leaver on >ledger
+        ACL DELUSER leaver
+        MESH FLUSH OFF
+        MESH PRIORITY {stock} 10
+        MESH LIMIT field-1 DAILY 500MB MINPRIORITY 10
+        FT.CREATE crates ON HASH PREFIX 1 crate: SCHEMA site TAG weight NUMERIC SORTABLE note TEXT place GEO
+        FT.CREATE shipments ON JSON PREFIX 1 shipment SCHEMA $.count AS count NUMERIC
+        HSET crate:0 site port weight 5 note tents place 39.6,-4
+        XADD events 10-0 from port
+        XADD events 20-0 from port
+        XADD events 30-0 from port
+        XGROUP CREATE events clerks 0
+        XREADGROUP GROUP clerks ana STREAMS events >
+        RPUSH jobs taken-1 taken-2 load",
+    at_ship: "HSET crate:{step} site ship weight {step} note water place 41,-4
+        XADD events 4{step}-0 from ship
+        XACK events clerks {step}0-0
+        LREM jobs 1 taken-{step}
+        RPUSH jobs ship-{step}
+        GEOADD sites 4{step} -4 ship-{step}
+        SETRANGE report:{step} 20000 end",
+    at_depot: "HINCRBY crate:0 weight 10
+        XADD events {step}00-0 from depot
+        LPUSH jobs depot-{step}",
+    reads: &[
+        ("ACL USERS", "[clerk, default]", "[clerk, default]"),
+        ("AUTH clerk ledger", "OK", "OK"),
+        ("MESH LIMIT field-1", LIMITS, LIMITS),
+        ("FT.SEARCH crates @site:{ship} NOCONTENT SORTBY weight", "[2, crate:1, crate:2]", "[2, crate:1, crate:2]"),
+        ("FT.SEARCH crates tents RETURN 1 weight", "[1, crate:0, [weight, 5]]", "[1, crate:0, [weight, 25]]"),
+        ("FT.SEARCH crates '@place:[39.6 -4 9 km]' NOCONTENT", "[1, crate:0]", "[1, crate:0]"),
+        ("FT.SEARCH shipments '@count:[20 30]' NOCONTENT", "[0]", "[1, shipment]"),
+        ("XLEN events", "5", "7"),
+        ("XRANGE events 42 42", "[[42-0, [from, ship]]]", "[[42-0, [from, ship]]]"),
+        ("XPENDING events clerks", "[1, 30-0, 30-0, [[ana, 1]]]", "[1, 30-0, 30-0, [[ana, 1]]]"),
+        ("LRANGE jobs 0 -1", "[load, ship-1, ship-2]", "[depot-2, depot-1, load, ship-1, ship-2]"),
+        ("GEOSEARCH sites FROMLONLAT 42 -4 BYRADIUS 9 km", "[ship-2]", "[ship-2]"),
+        ("GETRANGE report:1 20000 -1", "end", "end"),
+        ("GETRANGE report:2 20000 -1", "end", "end"),
+    ],
+};
+
+const LIMITS: &str = r#"{"bytes_per_second":null,"daily_bytes":500000000,"min_priority":10,"knowledge_entries":null}"#;

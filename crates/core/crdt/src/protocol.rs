@@ -1,0 +1,15 @@
+//! The protocols of this release. A protocol names all that cells store and send.
+//!
+//! A release speaks its own and that of the release before, and keeps to the earlier one until an operator has finished the
+//! upgrade. See "Changing a format" in `docs/upgrades.md`.
+
+use crate::planted;
+
+/// The earliest that it speaks.
+pub const OLDEST: u8 = 6;
+const LATEST: u8 = 6;
+
+/// Its own.
+pub fn latest() -> u8 {
+    LATEST + u8::from(planted::is_next_release())
+}

@@ -1,0 +1,26 @@
+//! What cells say about the cluster's settings.
+
+use cellmesh_map::{Revision, Settings};
+use cellmesh_replica::Signature;
+use serde::{Deserialize, Serialize};
+
+/// A whole table, with the signature of a core cell that had it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Signed {
+    pub settings: Settings,
+    pub signature: Signature,
+}
+
+/// Tells tables apart.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Summary {
+    pub revision: Revision,
+    pub digest: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Message {
+    /// The sender can show this table. Until it says so, it has none.
+    Have(Summary),
+    Show(Signed),
+}

@@ -1,0 +1,104 @@
+//! Bounds the knowledge that a field cell can make another cell keep.
+//!
+//! A thief can make up runs of its own cell, or cut a range into stretches, and no such entry is ever collected. An honest
+//! cell's frames can have the same form. So beyond a quota they are only put off, until an operator raises that.
+//! See `journal/bugs/guards-8-floods-on-two-lanes.md`.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cellmesh_crdt::{CellId, Dot, RING, Vector, probe};
+
+use super::{Claim, Vouchers};
+use crate::Replica;
+
+/// Above what a cell's clients can cause by overwriting keys ahead of a backlog.
+const KNOWLEDGE_ENTRIES: u64 = 1 << 17;
+/// A cell may pass on this many times as much of another's. So a thief that has used up its quota stops no neighbour.
+const CARRIED_FACTOR: u64 = 8;
+/// The knowledge is weighed again once a link has brought this part of its quota.
+const WEIGHINGS_PER_QUOTA: u64 = 8;
+
+/// The [name bits](cellmesh_crdt::Actor::name_bits) of the cell that an entry counts against. Those of early releases prove none.
+type Account = Option<u32>;
+
+/// A cell's quota, if an operator has set one.
+type QuotaOf = Box<dyn Fn(&CellId) -> Option<u64> + Send + Sync>;
+
+#[derive(Default)]
+pub(super) struct Quotas {
+    of_cell: Option<QuotaOf>,
+    /// Counts the changes to that.
+    edition: u64,
+    exceeded_by: BTreeSet<CellId>,
+}
+
+/// What one link knows of the accounts.
+#[derive(Default)]
+pub(super) struct Scales {
+    /// That of the quotas at the last weighing.
+    edition: Option<u64>,
+    quota: u64,
+    /// Each account's entries, counted anew in each stretch that has them otherwise than the one before.
+    weights: BTreeMap<Account, u64>,
+    heaviest: u64,
+    unweighed_entries: u64,
+}
+
+impl Scales {
+    /// Whether a field cell's frame keeps every account that it adds to within the quota.
+    pub fn allow(&mut self, from: &CellId, Claim { span, base, upto }: Claim, replica: &Replica) -> bool {
+        let (vouchers, entries) = (&replica.vouchers, upto.beyond(base).count() as u64);
+        self.unweighed_entries += entries;
+        let edition = vouchers.quotas.read().edition;
+        if self.edition.replace(edition) != Some(edition) || self.unweighed_entries > self.quota / WEIGHINGS_PER_QUOTA {
+            self.weigh(from, replica);
+        }
+        if self.heaviest + entries <= self.quota {
+            return true;
+        }
+        let (known, mut weights) = (replica.latest(span).0.least(span), self.weights.clone());
+        let fits = upto.beyond(&known).all(|dot| {
+            let account = vouchers.account_of(dot);
+            let factor = if account.is_some() && dot.actor.is_of(from) { 1 } else { CARRIED_FACTOR };
+            *weights.entry(account).and_modify(|weight| *weight += 1).or_insert(1) <= self.quota.saturating_mul(factor)
+        });
+        if !fits {
+            probe!("a frame beyond its cell's quota of knowledge is put off");
+            vouchers.quotas.write().exceeded_by.insert(from.clone());
+        }
+        fits
+    }
+
+    fn weigh(&mut self, from: &CellId, replica: &Replica) {
+        let (known, mut before) = (replica.latest(&RING).0, &Vector::default());
+        self.weights.clear();
+        for (_, vector) in known.iter() {
+            for (actor, sequence, _) in vector.differences(before).filter(|(_, sequence, _)| *sequence > 0) {
+                *self.weights.entry(replica.vouchers.account_of(Dot { actor, sequence })).or_default() += 1;
+            }
+            before = vector;
+        }
+        let quota = replica.vouchers.quotas.read().of_cell.as_ref().and_then(|of_cell| of_cell(from));
+        (self.quota, self.unweighed_entries) = (quota.unwrap_or(KNOWLEDGE_ENTRIES), 0);
+        self.heaviest = self.weights.values().copied().max().unwrap_or(0);
+    }
+}
+
+impl Vouchers {
+    fn account_of(&self, dot: Dot) -> Account {
+        (!dot.is_retraction() && !self.may_be_early(dot.actor)).then(|| dot.actor.name_bits())
+    }
+}
+
+impl Replica {
+    /// Says how many entries of knowledge each field cell may add from now on.
+    pub fn set_knowledge_quotas(&self, of_cell: QuotaOf) {
+        let mut quotas = self.vouchers.quotas.write();
+        *quotas = Quotas { of_cell: Some(of_cell), edition: quotas.edition + 1, exceeded_by: BTreeSet::new() };
+    }
+
+    /// Whether a frame of this cell has been put off since then.
+    pub fn has_put_off(&self, cell: &CellId) -> bool {
+        self.vouchers.quotas.read().exceeded_by.contains(cell)
+    }
+}

@@ -1,0 +1,97 @@
+//! The queue that paces the messages of one link.
+
+use std::collections::VecDeque;
+
+use cellmesh_crdt::Tier;
+
+use super::wire::Message;
+
+/// Messages overtake a backlog, so only this much may be under way. It leaves a backlog most of a satellite link.
+fn window_bytes(tiers: [Tier; 2]) -> usize {
+    if tiers.contains(&Tier::Field) { 32 << 10 } else { 256 << 10 }
+}
+
+/// The windows' worth of events that may wait, before their subscribers count as having fallen behind.
+const QUEUED_WINDOWS_MAX: usize = 32;
+/// More than those windows have room for.
+const QUEUED_MESSAGES_MAX: usize = 1 << 20;
+
+/// The messages for one link.
+pub(super) struct Outbox {
+    window_bytes: usize,
+    queue: VecDeque<Vec<u8>>,
+    queued_bytes: usize,
+    in_flight_bytes: usize,
+    taken_bytes: usize,
+}
+
+impl Outbox {
+    pub fn new(tiers: [Tier; 2]) -> Self {
+        let (queue, queued_bytes, in_flight_bytes, taken_bytes) = Default::default();
+        Self { window_bytes: window_bytes(tiers), queue, queued_bytes, in_flight_bytes, taken_bytes }
+    }
+
+    pub fn push(&mut self, message: &Message) {
+        let encoded = encode(message);
+        self.queued_bytes += encoded.len();
+        self.queue.push_back(encoded);
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.queued_bytes > self.window_bytes * QUEUED_WINDOWS_MAX
+    }
+
+    /// Decodes a batch from the peer, and keeps the accounts of both directions.
+    pub fn receive(&mut self, mut batch: &[u8]) -> Result<Vec<Message>, postcard::Error> {
+        let mut messages = Vec::new();
+        while !batch.is_empty() {
+            let (message, rest) = postcard::take_from_bytes(batch)?;
+            if let Message::Taken(bytes) = message {
+                self.in_flight_bytes = self.in_flight_bytes.saturating_sub(bytes);
+            } else if self.taken_bytes >= self.window_bytes || self.queue.len() > QUEUED_MESSAGES_MAX {
+                // The peer has passed its window, or asks on and takes no answers.
+                return Err(postcard::Error::DeserializeBadEncoding);
+            } else {
+                self.taken_bytes += batch.len() - rest.len();
+                messages.push(message);
+            }
+            batch = rest;
+        }
+        Ok(messages)
+    }
+
+    pub fn poll_transmit(&mut self) -> Option<Vec<u8>> {
+        let mut batch = Vec::new();
+        if self.taken_bytes >= self.window_bytes / 4 {
+            batch = encode(&Message::Taken(std::mem::take(&mut self.taken_bytes)));
+        }
+        while self.in_flight_bytes < self.window_bytes
+            && let Some(message) = self.queue.pop_front()
+        {
+            self.queued_bytes -= message.len();
+            self.in_flight_bytes += message.len();
+            batch.extend(message);
+        }
+        Some(batch).filter(|batch| !batch.is_empty())
+    }
+}
+
+fn encode(message: &Message) -> Vec<u8> {
+    postcard::to_stdvec(message).expect("a vector takes any message")
+}
+
+#[cfg(test)]
+mod tests {
+    use cellmesh_crdt::Spans;
+
+    use super::*;
+    use crate::notify::wire::Ask;
+
+    #[test]
+    fn a_peer_may_fill_its_window_and_no_more() {
+        let [mut sender, mut receiver] = [(); 2].map(|()| Outbox::new([Tier::Core, Tier::Field]));
+        (0..100_000).for_each(|id| sender.push(&Message::Ask(id, Ask::Stop(Spans::new()))));
+        let batch = sender.poll_transmit().unwrap();
+        assert!(receiver.receive(&batch).is_ok() && receiver.receive(&batch).is_err());
+    }
+}

@@ -1,0 +1,27 @@
+//! Holds what this crate sends against its saved samples.
+
+use cellmesh_crdt::Position;
+use cellmesh_samples::Samples;
+use cellmesh_types::KeyCopy;
+
+use crate::notify;
+use crate::wire::{Account, ChangesPage, Consent, Found, Holding, Page, Recalled, Work};
+
+#[test]
+fn the_wire_agrees_with_its_saved_samples() {
+    // This gives the lists their room.
+    cellmesh_forward::decode_metered::<()>(&vec![0; 1 << 20]);
+    Samples::default()
+        .message::<Work>("work")
+        .message::<Recalled>("recalled")
+        .message::<Page>("page")
+        .message::<ChangesPage>("changes")
+        .message::<Vec<KeyCopy>>("copies")
+        .message::<Option<Position>>("median")
+        .message::<Vec<Holding>>("holdings")
+        .message::<Vec<Option<Consent>>>("consents")
+        .message::<Found>("found")
+        .message::<notify::wire::Message>("notification")
+        .message::<Account>("account")
+        .check("session");
+}

@@ -1,0 +1,84 @@
+//! A lock has one winner while its leader stops, returns or changes.
+
+use std::time::Duration;
+
+use cellmesh_crdt::Position;
+use cellmesh_map::Change;
+
+use crate::leaders::{leader_among, others};
+use crate::world::{CORES, FIELD, World, core_besides};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Has these cells try for a new lock after each gap. Returns the replies of each race, sorted.
+fn race_every(gap: Duration, world: &mut World, cells: &[&str], name: &str, count: usize) -> Vec<String> {
+    let races = Vec::from_iter((0..count).map(|number| {
+        let clients = Vec::from_iter(cells.iter().map(|cell| world.connect(cell)));
+        clients.iter().for_each(|client| world.send(*client, &format!("SET {{lock}}{name}{number} 1 NX")));
+        world.pass(gap);
+        clients
+    }));
+    let replies = races.into_iter().map(|clients| {
+        let mut replies = Vec::from_iter(clients.into_iter().map(|client| world.receive(client, 1)));
+        replies.sort();
+        replies.join(" ")
+    });
+    replies.collect()
+}
+
+#[test]
+fn a_lock_has_one_winner_while_its_returned_leader_lacks_a_link() {
+    for place in 0..3 {
+        let mut world = World::meshed(3);
+        let leader = leader_among(&mut world, &CORES, "{lock}");
+        let rest = [others(leader), vec![FIELD]].concat();
+        world.crash(leader);
+        world.pass(SECOND * 10);
+        assert_eq!(race_every(SECOND / 10, &mut world, &rest, "down", 50).pop().as_deref(), Some("OK nil nil"));
+
+        world.start_meshed_apart(leader, &[rest[place]]);
+        world.pass(SECOND * 4);
+        world.tell_fleets();
+        let races = race_every(SECOND / 10, &mut world, &[leader, rest[place]], "back", 15);
+        assert!(races.iter().all(|replies| replies.matches("OK").count() == 1), "{}: {races:?}", rest[place]);
+    }
+}
+
+#[test]
+fn a_lock_has_one_winner_while_its_leader_is_slow_to_stop() {
+    let mut world = World::meshed(3);
+    let leader = leader_among(&mut world, &CORES, "{lock}");
+    let [own, other] = [leader, others(leader)[0]].map(|cell| world.connect(cell));
+    // Such a client's pipeline is answered for as long as it keeps coming.
+    assert_eq!(world.run(own, "CLIENT SETINFO LIB-NAME redis-py"), "OK");
+    world[leader].service.begin_stop();
+    let mut replies = [String::new(), String::new()];
+    for number in 0..400 {
+        for (client, replies) in [own, other].into_iter().zip(&mut replies) {
+            world.send(client, &format!("SET {{lock}}{number} 1 NX"));
+            *replies += &world.take(client);
+        }
+        world.pass(SECOND / 200);
+    }
+    let count = |replies: &String| replies.matches("OK").count() + replies.matches("nil").count();
+    assert!(count(&replies[1]) > 300, "the heir took over too late: {replies:?}");
+    world.pass(SECOND * 3);
+    let all = [replies.concat(), world.take(own), world.take(other)].concat();
+    assert_eq!((all.matches("OK").count(), all.matches('-').count()), (400, 0), "{all}");
+}
+
+#[test]
+fn a_lock_behind_a_border_in_its_hash_slot_has_one_winner_while_its_slot_moves() {
+    let mut world = World::meshed(2);
+    let at = *Position::of(b"{lock}").tag_range().start();
+    world.command(Change::Split { slot: world.slot_of("{lock}"), at });
+    for turn in 0..6 {
+        let homes = world.homes("{lock}");
+        let (from, to) = (homes[turn % 2], core_besides(homes));
+        world.command(Change::Move { slot: world.slot_of("{lock}"), from: from.into(), to: to.into() });
+        let races = race_every(SECOND / 200, &mut world, &CORES, &format!("{turn}:"), 200);
+        assert!(races.iter().all(|replies| replies == "OK nil nil"), "turn {turn}: {races:?}");
+        world.pass(SECOND * 3);
+        world.command(Change::Outlive(0));
+    }
+}

@@ -1,0 +1,45 @@
+//! `PUBLISH` across cells.
+
+use std::time::Duration;
+
+use itertools::Itertools;
+
+use crate::world::{CORES, FIELD, World};
+
+fn numbered(numbers: std::ops::Range<usize>) -> String {
+    numbers.map(|number| format!("[message news {number}]")).join("; ")
+}
+
+#[test]
+fn messages_of_transactions_that_ran_elsewhere_keep_their_publishers_order() {
+    let mut world = World::new();
+    let far = world.key_where(|key| !world.homes(key).contains(&"a"));
+    let near = world.key_where(|key| world.homes(key).contains(&"a"));
+    let listeners = ["a", "b", "c", FIELD].map(|cell| world.connect(cell));
+    listeners.iter().for_each(|listener| _ = world.run(*listener, "SUBSCRIBE news"));
+    let within = |key: &str, number: usize| format!("MULTI; INCR {key}; PUBLISH news {number}; EXEC");
+    let calls = ["PUBLISH news 0".into(), within(&far, 1), within(&near, 2), within(&far, 3), "PUBLISH news 4".into()];
+    assert!(world.run_at("a", &calls.join(";")).ends_with("[2 1]; 1"));
+    world.pass(Duration::from_secs(1));
+    listeners.iter().for_each(|listener| assert_eq!(world.take(*listener), numbered(0..5)));
+}
+
+#[test]
+fn a_ship_that_changes_its_uplink_loses_and_repeats_no_message() {
+    for (from, to) in [(FIELD, "c"), ("c", FIELD), (FIELD, FIELD)] {
+        let mut world = World::new();
+        let (publisher, listener) = (world.connect(from), world.connect(to));
+        world.run(publisher, "PUBLISH news early");
+        world.pass(Duration::from_secs(1));
+        world.run(listener, "SUBSCRIBE news");
+        for number in 0..30 {
+            world.send(publisher, &format!("PUBLISH news {number}"));
+            world.step();
+            if number % 10 == 9 && number < 20 {
+                world.crash(CORES[number / 10]);
+            }
+        }
+        world.pass(Duration::from_secs(1));
+        assert_eq!(world.take(listener), numbered(0..30), "from {from} to {to}");
+    }
+}

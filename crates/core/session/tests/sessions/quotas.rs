@@ -1,0 +1,78 @@
+//! Reads while a ship is at its daily quota, and after it.
+
+use std::time::Duration;
+
+use cellmesh_map::{Change, Limit, Settings};
+
+use crate::world::{CORES, FIELD, World, core_besides};
+
+const QUOTA: u64 = 1_000_000;
+const A_MINUTE: Duration = Duration::from_secs(61);
+
+fn set_quota(world: &mut World, bytes: Option<u64>) {
+    let (seen, mut edits) = (world.sim.map.settings(), Settings::default());
+    edits.set_limit(&FIELD.into(), Limit::Daily, bytes.map(u64::cast_signed), seen.next_revision(0));
+    world.command(Change::EditSettings { seen, edits });
+}
+
+/// The ship reaches it amid a backlog, and each side then adds 1 to `{own}k`.
+fn at_quota() -> World {
+    let mut world = World::meshed(2);
+    set_quota(&mut world, Some(QUOTA));
+    world.return_with("SET {own}backlog 1");
+    let ship = world.sim.index_of(&FIELD.into());
+    world.sim.cells[ship].mesh().handle_metered_bytes(QUOTA);
+    world.run_at(FIELD, "INCR {own}k");
+    world.pass_behind_backlog(Duration::from_secs(5));
+    assert!(world[FIELD].view().is_at_quota);
+    assert_eq!(world.run_at("a", "INCR {own}k"), "1");
+    world
+}
+
+fn assert_reads_everywhere(world: &mut World, value: &str, case: &str) {
+    for cell in CORES.into_iter().chain([FIELD]) {
+        let replies = world.run_at(cell, "GET {own}k; MESH READS STRICT; GET {own}k");
+        assert_eq!(replies, format!("{value}; OK; {value}"), "at {cell} after {case}");
+    }
+}
+
+#[test]
+fn reads_of_a_paused_range_wait_for_nothing_and_are_fresh_once_the_quota_is_lifted() {
+    let cases: [(_, fn(&mut World)); 6] = [
+        ("nothing", |_| {}),
+        ("the ship's restart", |world| world.reboot(FIELD)),
+        ("the homes' restart", |world| world.homes("{own}k").into_iter().for_each(|home| world.reboot(home))),
+        ("the homes' restore", |world| {
+            for home in world.homes("{own}k") {
+                let home = world.sim.index_of(&home.into());
+                world.sim.cells[home].place += 1;
+            }
+            world.homes("{own}k").into_iter().for_each(|home| world.reboot(home));
+        }),
+        ("new links", |world| world.return_with("PING")),
+        ("a move", |world| {
+            let (slot, homes) = (world.slot_of("{own}k"), world.homes("{own}k"));
+            world.command(Change::Move { slot, from: homes[0].into(), to: core_besides(homes).into() });
+        }),
+    ];
+    for (case, happen) in cases {
+        let mut world = at_quota();
+        happen(&mut world);
+        for _ in 0..4 {
+            world.pass(A_MINUTE / 2);
+            assert_reads_everywhere(&mut world, "1", case);
+        }
+        set_quota(&mut world, None);
+        world.pass_behind_backlog(A_MINUTE);
+        assert_reads_everywhere(&mut world, "2", case);
+    }
+}
+
+#[test]
+fn a_paused_range_merges_on_the_next_day() {
+    let mut world = at_quota();
+    CORES.into_iter().chain([FIELD]).for_each(|cell| world.put_clock_ahead(cell, Duration::from_hours(24)));
+    world.run_at(FIELD, "SET {own}morning 1");
+    world.pass(A_MINUTE);
+    assert_reads_everywhere(&mut world, "2", "midnight");
+}

@@ -1,0 +1,36 @@
+//! Holds the stored forms of values, which frames carry as they are, against their saved samples.
+
+use cellmesh_samples::Samples;
+use cellmesh_types::testing::cells;
+
+/// The commands that make each key.
+const KEYS: [(&str, &str); 10] = [
+    ("string", "SET string text EX 60"),
+    ("counter", "SET counter 5; INCRBY counter 300; INCRBYFLOAT counter 0.5; EXPIRE counter 60; PERSIST counter"),
+    ("hash", "HSET hash a text; HINCRBY hash b 2"),
+    ("set", "SADD set a b"),
+    ("ranked", "ZADD ranked 1.5 a; ZINCRBY ranked 2 a; GEOADD ranked 39.6 -4 port"),
+    ("list", "RPUSH list a c; LINSERT list BEFORE c b; LSET list 0 d"),
+    ("graph", "EDGE.ADD graph a b 2 {}"),
+    (
+        "json",
+        r#"JSON.SET json $ {"a":[1],"b":2}; JSON.ARRAPPEND json $.a 2; JSON.NUMINCRBY json $.b 1; JSON.SET json $.c true"#,
+    ),
+    (
+        "stream",
+        "XADD stream 1-1 a b; XADD stream 2-1 a c; XGROUP CREATE stream g 0; XREADGROUP GROUP g c STREAMS stream >; XACK stream g 1-1",
+    ),
+    ("removed", "JSON.SET removed $ [1,2]; JSON.DEL removed $[0]"),
+];
+
+#[test]
+fn the_wire_agrees_with_its_saved_samples() {
+    let add = |samples: Samples, (key, commands): (&'static str, &str)| {
+        let [mut cell] = cells();
+        for command in commands.split("; ") {
+            assert!(!cell.call(&Vec::from_iter(command.split(' ').map(str::as_bytes))).is_error(), "{command}");
+        }
+        samples.exact(key, postcard::to_stdvec(&cell.units(key)).unwrap())
+    };
+    KEYS.into_iter().fold(Samples::default(), add).check("types");
+}
