@@ -36,6 +36,21 @@ local function handled(work, handler)
   end)(protected(work))
 end
 
+-- Functions of C that count in 32 bits ------------------------------------------------------------------------------------------
+
+local INDEX_MAX = 2 ^ 31 - 1
+
+-- Lua's own overflows in counting a wide range, and then writes past the end of its stack.
+local function checked_unpack(list, first, last)
+  if first ~= nil and type(list) == "table" then
+    local from, to = tonumber(first), last == nil and #list or tonumber(last)
+    if from and to and not (math.abs(from) <= INDEX_MAX and math.abs(to) <= INDEX_MAX and to - from < INDEX_MAX / 2) then
+      error("too many results to unpack", 2)
+    end
+  end
+  return unpack(list, first, last)
+end
+
 -- Functions of C that could run for hours ---------------------------------------------------------------------------------------
 
 local function captures(text, first, last, ...)
@@ -144,10 +159,12 @@ local function view_of(shown)
   return views[#views]
 end
 
-local globals = { pcall = protected, xpcall = handled, redis = view_of(redis), server = view_of(redis) }
+local globals = {
+  pcall = protected, xpcall = handled, unpack = checked_unpack, redis = view_of(redis), server = view_of(redis),
+}
 for _, name in ipairs({
   "_VERSION", "assert", "error", "getmetatable", "ipairs", "next", "pairs", "rawequal", "rawget", "rawset", "select",
-  "setmetatable", "tonumber", "tostring", "type", "unpack",
+  "setmetatable", "tonumber", "tostring", "type",
 }) do
   globals[name] = _G[name]
 end

@@ -85,3 +85,12 @@ fn no_script_outlasts_its_time_or_outgrows_its_memory() {
     assert!(outcome("return ('a'):rep(1e6):find(('a?'):rep(1e6))").unwrap().contains("too complex"));
     assert!(outcome("local all = {} all[1] = all return all").unwrap().contains("too deeply"));
 }
+
+#[test]
+fn unpacking_a_range_that_32_bits_cannot_count_is_an_error() {
+    for range in ["0, 2147483647", "-2147483648, 0", "'-2', '2147483647'", "2^32, 2^32 + 2^31 - 1", "0/0, 2^31 - 1"] {
+        let text = outcome(&format!("return {{unpack({{1, 2, 3}}, {range})}}")).unwrap();
+        assert!(text.contains("too many results to unpack"), "{range}: {text}");
+    }
+    assert_eq!(outcome("return table.concat({unpack({1, 2, 3}, '2')}) .. unpack({4, 5}, nil, 1)").unwrap(), "234");
+}
