@@ -42,6 +42,7 @@ fn pack(value: &Value, depth: usize, budget: &mut Budget, out: &mut Vec<u8>) -> 
     match value {
         Value::Boolean(is_true) => encode::write_bool(out, *is_true).into_lua_err(),
         Value::Integer(whole) => encode::write_sint(out, *whole).map(drop).into_lua_err(),
+        Value::Number(float) if *float == 0.0 => encode::write_sint(out, 0).map(drop).into_lua_err(),
         Value::Number(float) if f64::from(*float as f32) == *float => {
             encode::write_f32(out, *float as f32).into_lua_err()
         }

@@ -8,7 +8,7 @@ use mlua::chunk::ChunkMode;
 use mlua::{Error, Function, HookTriggers, Lua, LuaOptions, LuaString, StdLib, Table, Value, Variadic, VmState};
 
 use crate::guard::{Guard, check_time};
-use crate::{Halt, Host, MEMORY_BYTES_MAX, bit, cjson, cmsgpack, digest, packing, patterns, replies, split_shebang};
+use crate::{Halt, Host, MEMORY_BYTES_MAX, bit, cjson, cmsgpack, digest, packing, patterns, random, replies, shebang};
 
 const CHUNK_NAME: &str = "@user_script";
 const INSTRUCTIONS_PER_LOOK: u32 = 200;
@@ -78,6 +78,8 @@ impl Engine {
         native.set("cmsgpack", cmsgpack::library(&lua)?)?;
         native.set("struct", packing::library(&lua)?)?;
         native.set("find", lua.create_function(patterns::find)?)?;
+        native.set("random", lua.create_function(random::draw)?)?;
+        native.set("randomseed", lua.create_function(random::seed)?)?;
         native.set("sha1hex", lua.create_function(|_, text: LuaString| Ok(digest(&text.as_bytes())))?)?;
         native.set("describe", lua.create_function(|_, error: Error| Ok(text_of(&error)))?)?;
         let (environment, runner) = lua.load(include_str!("sandbox.lua")).set_name("=sandbox").call(native)?;
@@ -91,10 +93,7 @@ impl Engine {
         if let Some((_, script)) = self.compiled.get(&source.len()).into_iter().flatten().find(|it| *it.0 == *source) {
             return Ok(script.clone());
         }
-        let (shebang, body) = split_shebang(source);
-        if !shebang.is_empty() && shebang.split(u8::is_ascii_whitespace).next() != Some(b"#!lua") {
-            return Err(Reply::error("ERR Unexpected engine in script shebang"));
-        }
+        let (_, body) = shebang::split(source)?;
         // Bytecode could break out of the sandbox.
         let chunk = self.lua.load(body).set_name(CHUNK_NAME).set_mode(ChunkMode::Text);
         let complaint = |error| Reply::error(format!("ERR Error compiling script (new function): {}", text_of(&error)));
@@ -112,6 +111,7 @@ impl Engine {
         host: &mut dyn Host,
     ) -> Result<Reply, Halt> {
         let lua = &self.lua;
+        lua.set_app_data(random::Generator(host.seed()));
         let host = RefCell::new(host);
         let halt = Cell::new(None);
         let end = |cause| {

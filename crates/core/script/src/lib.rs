@@ -7,10 +7,13 @@ mod engine;
 mod guard;
 mod packing;
 mod patterns;
+mod random;
 mod replies;
+mod shebang;
 
 use cellmesh_resp::Reply;
 pub use engine::{check, run};
+pub use shebang::is_read_only;
 
 /// What one script may allocate.
 pub const MEMORY_BYTES_MAX: usize = 64 << 20;
@@ -22,6 +25,9 @@ pub trait Host {
 
     /// It is asked every few dozen microseconds, and ends the script at once.
     fn is_out_of_time(&mut self) -> bool;
+
+    /// What `math.random` starts from.
+    fn seed(&self) -> u64;
 }
 
 /// Why a script was ended. It cannot catch that.
@@ -36,17 +42,6 @@ pub enum Halt {
 /// The name by which clients call a script.
 pub fn digest(source: &[u8]) -> String {
     hex::encode(ring::digest::digest(&ring::digest::SHA1_FOR_LEGACY_USE_ONLY, source))
-}
-
-/// Whether its first line promises that it writes nothing.
-pub fn is_read_only(source: &[u8]) -> bool {
-    memchr::memmem::find(split_shebang(source).0, b"no-writes").is_some()
-}
-
-/// The first line if it starts with `#!`, and the rest.
-fn split_shebang(source: &[u8]) -> (&[u8], &[u8]) {
-    let length = source.starts_with(b"#!").then(|| memchr::memchr(b'\n', source).unwrap_or(source.len()));
-    source.split_at(length.unwrap_or(0))
 }
 
 /// Bounds what is built from a script's tables outside of Lua's memory. A small table can hold another one many times.

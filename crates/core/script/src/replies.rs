@@ -14,6 +14,8 @@ pub(crate) fn with_arguments(values: &[Value], call: impl FnOnce(&[&[u8]]) -> Op
         args.push(match value {
             Value::String(text) => text.as_bytes().to_vec(),
             Value::Integer(whole) => whole.to_string().into(),
+            // Any other whole number comes as an integer.
+            Value::Number(float) if *float == 0.0 => b"0".into(),
             Value::Number(float) => format_double(*float).into(),
             _ => return Ok(Some(Reply::error("ERR Command arguments must be strings or integers"))),
         });

@@ -113,6 +113,8 @@ function table.sort(list, is_before) return sort(list, is_before or function(lef
 
 -- The cell ----------------------------------------------------------------------------------------------------------------------
 
+math.random, math.randomseed = native.random, native.randomseed
+
 local redis = {
   LOG_DEBUG = 0, LOG_VERBOSE = 1, LOG_NOTICE = 2, LOG_WARNING = 3,
   REPL_NONE = 0, REPL_AOF = 1, REPL_SLAVE = 2, REPL_REPLICA = 2, REPL_ALL = 3,

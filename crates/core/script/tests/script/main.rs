@@ -17,6 +17,10 @@ impl Host for Echo {
         self.0 = self.0.saturating_sub(1);
         self.0 == 0
     }
+
+    fn seed(&self) -> u64 {
+        7
+    }
 }
 
 fn outcome(source: &str) -> Result<String, Halt> {
@@ -93,4 +97,32 @@ fn unpacking_a_range_that_32_bits_cannot_count_is_an_error() {
         assert!(text.contains("too many results to unpack"), "{range}: {text}");
     }
     assert_eq!(outcome("return table.concat({unpack({1, 2, 3}, '2')}) .. unpack({4, 5}, nil, 1)").unwrap(), "234");
+}
+
+#[test]
+fn a_negative_zero_is_passed_and_packed_as_zero() {
+    let source =
+        "local zero = math.ceil(-0.4) return redis.call('incrby', zero, -tonumber('0')) .. cmsgpack.pack(zero)";
+    assert_eq!(outcome(source).unwrap(), r"incrby 0 0\x00");
+}
+
+#[test]
+fn random_numbers_follow_from_the_hosts_seed_or_the_scripts_own() {
+    let draws = "return math.random(1e9) .. ' ' .. math.random(-5e9, 5e9) .. ' ' .. math.random()";
+    assert_eq!(outcome(draws), outcome(draws));
+    // The first number of POSIX's generator after a seed of 0 is 366850414.
+    assert_eq!(outcome("math.randomseed(0) return tostring(math.random() * (2^31 - 1))").unwrap(), "366850414");
+    assert!(outcome("return math.random(0)").unwrap().contains("interval is empty"));
+}
+
+#[test]
+fn a_first_line_with_an_unknown_flag_or_option_is_refused() {
+    for line in ["#!lua flags=no-write", "#!lua flags=allow-oom,x", "#!lua name=no-writes", "#!js"] {
+        assert!(outcome(&format!("{line}\nreturn 1")).unwrap().contains("shebang"), "{line}");
+    }
+    for (line, is_read_only) in [("#!lua", false), ("#!lua flags=", false), ("#!lua flags=allow-oom,no-writes\r", true)]
+    {
+        assert_eq!(outcome(&format!("{line}\nreturn 1")).unwrap(), "Integer(1)");
+        assert_eq!(cellmesh_script::is_read_only(line.as_bytes()), is_read_only);
+    }
 }

@@ -38,7 +38,6 @@ pub(crate) use publish::Publishers;
 pub use redirect::Entrance;
 pub(crate) use redirect::Pass;
 pub(crate) use scripts::Library;
-pub(crate) use server::time_reply;
 pub(crate) use subscribe::Subscriptions;
 pub(crate) use transaction::Transaction;
 

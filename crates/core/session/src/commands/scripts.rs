@@ -1,6 +1,7 @@
 //! `EVAL` and its siblings. A script goes to its replica with its text, so only the client's own cell need have loaded it.
 
 use std::collections::{HashMap, VecDeque};
+use std::time::Duration;
 
 use cellmesh_crdt::{Blob, Now};
 use cellmesh_resp::Reply;
@@ -8,7 +9,7 @@ use parking_lot::RwLock;
 
 use super::{Builtin, Transaction, error, integer, keyword, transaction, unknown_subcommand};
 use crate::connection::{Next, Session};
-use crate::work::{Program, Token};
+use crate::work::{Executor, Program, Token};
 
 const SOURCE_BYTES_MAX: usize = 4 << 20;
 const LIBRARY_BYTES_MAX: usize = 32 << 20;
@@ -22,6 +23,8 @@ pub(crate) struct Library(RwLock<Shelves>);
 #[derive(Default)]
 struct Shelves {
     sources: HashMap<String, Blob>,
+    /// For those whose texts are on disk, the uptime until which that will do for new tokens.
+    kept_until: HashMap<String, Duration>,
     oldest_first: VecDeque<String>,
     bytes: usize,
 }
@@ -40,16 +43,39 @@ impl Library {
             return Ok((digest, known));
         }
         cellmesh_script::check(source)?;
-        let Shelves { sources, oldest_first, bytes } = &mut *self.0.write();
+        let Shelves { sources, kept_until, oldest_first, bytes } = &mut *self.0.write();
         if sources.insert(digest.clone(), source.into()).is_none() {
             oldest_first.push_back(digest.clone());
             *bytes += SHELF_BYTES + source.len();
         }
         while let Some(oldest) = oldest_first.pop_front_if(|_| *bytes > LIBRARY_BYTES_MAX) {
+            kept_until.remove(&oldest);
             *bytes -= sources.remove(&oldest).map_or(0, |source| SHELF_BYTES + source.len());
         }
         Ok((digest, source.into()))
     }
+}
+
+/// The text for an `EVALSHA` under a token. It is kept on disk, since `NOSCRIPT` would tell a repeat that nothing has run.
+fn source_for_token(
+    executor: &Executor,
+    digest: &[u8],
+    (token, keys): (&Token, &[&[u8]]),
+    now: Now,
+) -> Result<Blob, Reply> {
+    let (library, tokens, name) = (&executor.library, &executor.tokens, keyword(digest));
+    let Some(source) = library.get(digest) else {
+        if matches!(tokens.has_trace_of(token, keys), Ok(false)) {
+            return Err(NO_SCRIPT);
+        }
+        return tokens.kept_script(&name).ok().flatten().ok_or(MAY_HAVE_RUN);
+    };
+    let is_kept = library.0.read().kept_until.get(&name).is_some_and(|until| now.uptime < *until);
+    // A disk that refuses this takes no new token either.
+    if !is_kept && let Ok(until) = tokens.keep_script(&name, &source, now) {
+        library.0.write().kept_until.insert(name, until);
+    }
+    Ok(source)
 }
 
 pub(super) fn script(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Next, Reply> {
@@ -72,6 +98,8 @@ pub(super) fn script(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Ne
 }
 
 const NO_SCRIPT: Reply = error("NOSCRIPT No matching script. Please use EVAL.");
+const MAY_HAVE_RUN: Reply =
+    error("UNCERTAIN this token's write may have run, and its script is not loaded; send it again with EVAL");
 
 impl Builtin {
     pub fn runs_script(&self) -> bool {
@@ -93,11 +121,14 @@ fn key_count(count: &[u8], rest: &[&[u8]]) -> Result<usize, Reply> {
     if count <= rest.len() { Ok(count) } else { Err(error("ERR Number of keys can't be greater than number of args")) }
 }
 
-fn program(session: &Session, name: &str, args: &[&[u8]]) -> Result<Program, Reply> {
+fn program(session: &Session, name: &str, args: &[&[u8]], token: Option<&Token>, now: Now) -> Result<Program, Reply> {
     let (keys, rest) = args[2..].split_at(key_count(args[1], &args[2..])?);
-    let library = &session.service.executor.library;
-    let source =
-        if name.starts_with("evalsha") { library.get(args[0]).ok_or(NO_SCRIPT)? } else { library.load(args[0])?.1 };
+    let executor = &session.service.executor;
+    let source = match token {
+        _ if !name.starts_with("evalsha") => executor.library.load(args[0])?.1,
+        Some(token) => source_for_token(executor, args[0], (token, keys), now)?,
+        None => executor.library.get(args[0]).ok_or(NO_SCRIPT)?,
+    };
     let is_write = !name.ends_with("_ro") && !cellmesh_script::is_read_only(&source);
     let user = session.admit_keys(keys, is_write)?;
     let [keys, args] = [keys, rest].map(|words| words.iter().map(|&word| Blob::new(word)).collect());
@@ -112,7 +143,7 @@ pub(super) fn eval(
     token: Option<Token>,
     now: Now,
 ) -> Result<Next, Reply> {
-    let program = program(session, name, args);
+    let program = program(session, name, args, token.as_ref(), now);
     if session.transaction.is_some() {
         return Ok(Next::Reply(match program {
             Ok(program) => transaction::queue(session, |transaction| transaction.add_program(program)),

@@ -18,13 +18,8 @@ pub(super) fn mode(session: &Session) -> &'static str {
     if session.is_on_cluster_port() { "cluster" } else { "standalone" }
 }
 
-pub(super) fn time(_: &mut Session, _: &[&[u8]], now: Now) -> Result<Next, Reply> {
-    Ok(time_reply(now).into())
-}
-
-pub(crate) fn time_reply(now: Now) -> Reply {
-    let parts = [now.unix_ms / 1000, now.unix_ms % 1000 * 1000];
-    Reply::Array(parts.map(|part| Reply::bulk(part.to_string())).into())
+pub(super) fn time(session: &mut Session, _: &[&[u8]], now: Now) -> Result<Next, Reply> {
+    Ok(session.service.executor.next_moment(now).time().into())
 }
 
 /// `MEMORY USAGE` is `KEY.SIZE`, so that it works for a key that another cell has.

@@ -5,6 +5,7 @@ mod answered;
 mod changes;
 mod cover;
 mod executor;
+mod moments;
 mod programs;
 mod scan;
 mod search;

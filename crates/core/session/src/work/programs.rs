@@ -14,10 +14,11 @@ use cellmesh_types::Command;
 use itertools::Itertools;
 
 use super::executor::{Call, Locked};
+use super::moments::Moment;
 use super::trial::Trial;
 use super::{Caller, Executor};
 use crate::access::User;
-use crate::commands::{Builtin, time_reply};
+use crate::commands::Builtin;
 use crate::notify::Publication;
 pub(crate) use crate::wire::Program;
 
@@ -35,6 +36,7 @@ struct Surroundings<'a, 'b, 'c> {
     locked: &'a mut Locked<'b, 'c>,
     trial: &'a mut Trial,
     now: Now,
+    moment: Moment,
     ends_at: Duration,
     missing: BTreeSet<Blob>,
     has_foreign_key: bool,
@@ -64,6 +66,7 @@ impl Program {
             caller,
             program: self,
             user,
+            moment: trial.begin_program(executor, now),
             locked,
             trial,
             now,
@@ -146,7 +149,7 @@ impl Surroundings<'_, '_, '_> {
             ("ping", []) => Reply::status("PONG"),
             ("ping" | "echo", [text]) => Reply::bulk(text),
             ("select", [b"0"]) => Reply::OK,
-            ("time", []) => time_reply(self.now),
+            ("time", []) => self.moment.time(),
             ("publish", [channel, text]) => {
                 let publication = Publication::new(channel, text, &self.program.user, &self.executor.users)?;
                 self.permit(None, |user| publication.check(user))?;
@@ -169,5 +172,9 @@ impl Host for Surroundings<'_, '_, '_> {
 
     fn is_out_of_time(&mut self) -> bool {
         self.executor.host.uptime(self.now) >= self.ends_at
+    }
+
+    fn seed(&self) -> u64 {
+        self.moment.seed
     }
 }

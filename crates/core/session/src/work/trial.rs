@@ -10,6 +10,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 
 use super::executor::Locked;
+use super::moments::Moment;
 use super::{Caller, Executor, Ran, Script, Step, Stop, Work};
 use crate::notify::Publication;
 pub(crate) use crate::wire::Sighting;
@@ -26,6 +27,10 @@ pub(super) struct Trial {
     pub ends_at: Option<Duration>,
     /// The error, if a program was undone for good.
     pub failure: Option<String>,
+    /// Each program has the same in every try, so that it names the same keys by them.
+    moments: Vec<Moment>,
+    /// How many programs the present try has begun.
+    begun_count: usize,
     publications: Vec<Publication>,
     published_bytes: usize,
     /// The last change to each key that is watched, or is about to be.
@@ -33,6 +38,13 @@ pub(super) struct Trial {
 }
 
 impl Trial {
+    /// The moment of the program that begins now.
+    pub fn begin_program(&mut self, executor: &Executor, now: Now) -> Moment {
+        self.begun_count += 1;
+        self.moments.resize_with(self.moments.len().max(self.begun_count), || executor.next_moment(now));
+        self.moments[self.begun_count - 1]
+    }
+
     pub fn publish(&mut self, publication: Publication) -> Result<(), Reply> {
         self.published_bytes += publication.bytes();
         Publication::check_size(self.published_bytes).map(|()| self.publications.push(publication))
@@ -105,7 +117,7 @@ impl Executor {
                     let turns = &self.turns.0;
                     turn =
                         turn.or_else(|| Some(turns[usize::from(Position::of(key).hash_slot()) % turns.len()].lock()));
-                    trial.published_bytes = 0;
+                    (trial.published_bytes, trial.begun_count) = (0, 0);
                 }
                 (Err(stop), ..) => return Err(stop),
             }

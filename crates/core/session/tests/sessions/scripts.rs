@@ -1,0 +1,47 @@
+//! What a script gets from its cell: the time, random numbers, and its own text under a token.
+
+use std::time::Duration;
+
+use itertools::Itertools;
+
+use crate::world::{CORES, FIELD, World};
+
+#[test]
+fn no_two_scripts_at_a_cell_get_the_same_time() {
+    let mut world = World::new();
+    let add = r#"EVAL "return redis.call('SADD', KEYS[1], table.concat(redis.call('TIME'), '.'))" 1 {own}times"#;
+    world.run_at(FIELD, &format!("{}; MULTI; {add}; {add}; EXEC", [add; 50].join(";")));
+    assert_eq!(world.run_at(FIELD, "SCARD {own}times"), "52");
+}
+
+#[test]
+fn each_call_draws_its_own_random_numbers_and_may_name_a_key_by_them() {
+    let mut world = World::meshed(3);
+    let make = r#"EVAL "local key = KEYS[1] .. math.random(2e9) redis.call('SET', key, 1) return key" 1 {own}job"#;
+    let keys = [FIELD, FIELD, CORES[0], CORES[1]].map(|cell| world.run_at(cell, make));
+    assert!(keys.iter().all_unique(), "{keys:?}");
+    world.pass(Duration::from_secs(2));
+    assert_eq!(world.run_at(FIELD, &format!("EXISTS {}", keys.join(" "))), "4");
+}
+
+#[test]
+fn a_tokens_repeat_gets_its_first_reply_though_the_cell_has_forgotten_its_scripts() {
+    for key in ["{own}n", "{far}n"] {
+        let mut world = World::new();
+        let digest = world.run_at(FIELD, r#"SCRIPT LOAD "return redis.call('INCR', KEYS[1])""#);
+        let call = |token| format!("MESH ONCE {token} EVALSHA {digest} 1 {key}");
+        assert_eq!(world.run_at(FIELD, &call("old")), "1");
+        world.restart(FIELD);
+        assert_eq!([call("old"), call("new")].map(|it| world.run_at(FIELD, &it)), ["1", "-NOSCRIPT"]);
+        assert_eq!(world.run_at(FIELD, &format!("{} other; GET {key}", call("old"))), "-ERR; 1");
+    }
+}
+
+#[test]
+fn wait_follows_a_script_that_declares_no_key() {
+    let mut world = World::meshed(3);
+    world.cut(CORES[0], &[CORES[1], CORES[2], FIELD]);
+    world.pass(Duration::from_secs(15));
+    let replies = world.run_at(CORES[0], r#"EVAL "return redis.call('SET', 'k', 1)" 0; WAIT 2 100; WAIT 2 100 OWN"#);
+    assert_eq!(replies, "OK; 0; 0");
+}
