@@ -7,7 +7,9 @@ use crate::planted;
 
 /// The earliest that it speaks.
 pub const OLDEST: u8 = 6;
-const LATEST: u8 = 6;
+/// That of release 0.7. What it has brought waits for this number.
+pub const V7: u8 = 7;
+const LATEST: u8 = V7;
 
 /// Its own.
 pub fn latest() -> u8 {
