@@ -5,7 +5,7 @@ use std::ops::{Bound, Range};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use cellmesh_crdt::{Actor, Blob, Spans};
+use cellmesh_crdt::{Actor, Blob, Spans, protocol};
 use parking_lot::{Mutex, MutexGuard};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -57,6 +57,7 @@ struct State {
     fault: Fault,
     largest_batch_bytes: usize,
     first_unreadable_segment: Option<u64>,
+    is_upgrading: bool,
 }
 
 /// A store and a log device in memory. Clones are handles to the same disk.
@@ -76,8 +77,15 @@ impl MemoryDisk {
     pub fn open(&self, config: Config, actor: Actor) -> Result<Replica, StorageError> {
         let mut state = self.state.lock();
         state.tables = state.flushed.clone();
+        let in_force = if state.is_upgrading { protocol::OLDEST } else { protocol::latest() };
         drop(state);
         Replica::open(config, Arc::new(self.clone()), Arc::new(self.clone()), Arc::new(self.clone()), actor)
+            .inspect(|replica| replica.allow_format(in_force))
+    }
+
+    /// Its replicas keep to the last release's protocol, as they do until an upgrade is finished. Call it before the first opens.
+    pub fn keep_to_last_release(&self) {
+        self.state.lock().is_upgrading = true;
     }
 
     /// Another disk with the same content. What the store has not flushed is in its process, and not on the disk.

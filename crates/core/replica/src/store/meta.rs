@@ -143,6 +143,11 @@ impl Replica {
         self.format_version.load(Ordering::Relaxed)
     }
 
+    /// Whether this cell may store and send what that protocol has brought. Once it may, it links to no cell that lacks it.
+    pub fn allows(&self, protocol: u8) -> bool {
+        self.format_version() >= protocol
+    }
+
     /// The upgrade to this protocol is finished. The store says so from its next write-back on, and earlier releases refuse it then.
     pub fn allow_format(&self, protocol: u8) {
         self.format_version.fetch_max(protocol, Ordering::Relaxed);
