@@ -1,52 +1,30 @@
 //! The library `cjson`. Its texts are written here, since they may hold bytes that are not UTF-8.
 
+mod reader;
+
 use mlua::{Error, Lua, LuaString, Result, Table, Value};
-use serde_json::Value as Json;
 
-use crate::{Budget, MEMORY_BYTES_MAX, shape};
+use crate::guard::Budget;
+use crate::shape;
 
-/// A parsed text takes up to this many times its length.
-const GROWTH_MAX: usize = 16;
+/// The bytes that are written as a backslash and a letter.
+const ESCAPES: [(u8, u8); 8] =
+    [(b'"', b'"'), (b'\\', b'\\'), (b'/', b'/'), (8, b'b'), (12, b'f'), (b'\n', b'n'), (b'\r', b'r'), (b'\t', b't')];
 
 pub(crate) fn library(lua: &Lua) -> Result<Table> {
     let encode = lua.create_function(|lua, value: Value| {
-        let mut writer = Writer { lua, text: Vec::new(), budget: Budget::new() };
+        let mut writer = Writer { text: Vec::new(), budget: Budget::new(lua) };
         writer.write(&value, 0)?;
         lua.create_string(writer.text)
     })?;
-    let decode = lua.create_function(|lua, text: LuaString| {
-        if text.as_bytes().len() > MEMORY_BYTES_MAX / GROWTH_MAX {
-            return Err(Error::MemoryError("the text is too long".into()));
-        }
-        to_lua(lua, serde_json::from_slice(&text.as_bytes()).map_err(Error::runtime)?)
-    })?;
+    let decode = lua.create_function(reader::decode)?;
     let functions = [("encode", encode), ("decode", decode)].map(|(name, function)| (name, Value::Function(function)));
     lua.create_table_from(functions.into_iter().chain([("null", Value::NULL)]))
 }
 
-fn to_lua(lua: &Lua, json: Json) -> Result<Value> {
-    Ok(match json {
-        Json::Null => Value::NULL,
-        Json::Bool(is_true) => Value::Boolean(is_true),
-        Json::Number(number) => Value::Number(number.as_f64().unwrap_or(f64::NAN)),
-        Json::String(text) => Value::String(lua.create_string(text)?),
-        Json::Array(items) => {
-            let table = lua.create_table()?;
-            items.into_iter().try_for_each(|item| table.raw_push(to_lua(lua, item)?))?;
-            Value::Table(table)
-        }
-        Json::Object(members) => {
-            let table = lua.create_table()?;
-            members.into_iter().try_for_each(|(name, value)| table.raw_set(name, to_lua(lua, value)?))?;
-            Value::Table(table)
-        }
-    })
-}
-
 struct Writer<'a> {
-    lua: &'a Lua,
     text: Vec<u8>,
-    budget: Budget,
+    budget: Budget<'a>,
 }
 
 impl Writer<'_> {
@@ -59,7 +37,7 @@ impl Writer<'_> {
                 return Err(Error::runtime("Cannot serialise number: must not be NaN or Inf"));
             }
             Value::Integer(_) | Value::Number(_) => self.text.extend(&*self.spell(value)?.as_bytes()),
-            Value::String(text) => self.quote(text),
+            Value::String(text) => self.quote(text)?,
             Value::Table(table) => self.write_table(table, depth + 1)?,
             other => return Err(Error::runtime(format!("Cannot serialise {}: type not supported", other.type_name()))),
         }
@@ -69,19 +47,25 @@ impl Writer<'_> {
     /// A number gets Lua's fourteen digits.
     fn spell(&self, value: &Value) -> Result<LuaString> {
         let wrong = || Error::runtime("Cannot serialise table: table key must be a number or string");
-        self.lua.coerce_string(value.clone())?.ok_or_else(wrong)
+        self.budget.lua.coerce_string(value.clone())?.ok_or_else(wrong)
     }
 
-    fn quote(&mut self, text: &LuaString) {
+    fn quote(&mut self, text: &LuaString) -> Result<()> {
         self.text.push(b'"');
         for &byte in &*text.as_bytes() {
-            match b"\"\\/\x08\x0c\n\r\t".iter().position(|special| *special == byte) {
-                Some(index) => self.text.extend([b'\\', b"\"\\/bfnrt"[index]]),
-                None if byte.is_ascii_control() => self.text.extend(format!("\\u{byte:04x}").bytes()),
+            let paid_end = self.text.len() + 1;
+            match ESCAPES.iter().find(|(special, _)| *special == byte) {
+                Some((_, letter)) => self.text.extend([b'\\', *letter]),
+                None if byte.is_ascii_control() => {
+                    let digits = [byte >> 4, byte & 15].map(|digit| b"0123456789abcdef"[usize::from(digit)]);
+                    self.text.extend(b"\\u00".iter().chain(&digits));
+                }
                 None => self.text.push(byte),
             }
+            self.budget.spend_bytes(self.text.len() - paid_end)?;
         }
         self.text.push(b'"');
+        Ok(())
     }
 
     fn write_table(&mut self, table: &Table, depth: usize) -> Result<()> {
@@ -96,7 +80,7 @@ impl Writer<'_> {
                 .try_for_each(|index| self.write(&table.raw_get(index)?, depth).map(|()| self.text.push(b',')))?,
             None => table.for_each(|name: Value, value: Value| {
                 self.budget.spend(&name, depth)?;
-                self.quote(&self.spell(&name)?);
+                self.quote(&self.spell(&name)?)?;
                 self.text.push(b':');
                 self.write(&value, depth).map(|()| self.text.push(b','))
             })?,

@@ -1,36 +1,31 @@
 //! The library `cmsgpack`.
 
 use mlua::{Error, ExternalResult, Lua, LuaString, MultiValue, Result, Table, Value, Variadic};
-use rmp::encode;
+use rmp::{Marker, decode, encode};
 use rmpv::ValueRef;
-use rmpv::decode::read_value_ref_with_max_depth;
+use rmpv::decode::read_value_ref;
 
-use crate::{Budget, MEMORY_BYTES_MAX, shape};
+use crate::guard::Budget;
+use crate::{DECODED_DEPTH_MAX, check_count, shape};
 
 /// Deeper tables are packed as nil.
 const DEPTH_MAX: usize = 16;
-/// Unpacked values take about this many times their bytes, at most.
-const GROWTH_MAX: usize = 16;
+const TOO_SHORT: &str = "Missing bytes in input.";
 
 pub(crate) fn library(lua: &Lua) -> Result<Table> {
     let pack = lua.create_function(|lua, values: Variadic<Value>| {
-        let mut budget = Budget::new();
+        check_count(values.len())?;
+        let mut budget = Budget::new(lua);
         let mut bytes = Vec::new();
         values.iter().try_for_each(|value| pack(value, 0, &mut budget, &mut bytes))?;
         lua.create_string(bytes)
     })?;
     let unpack = lua.create_function(|lua, packed: LuaString| {
         let mut rest = &*packed.as_bytes();
-        if rest.len() > MEMORY_BYTES_MAX / GROWTH_MAX {
-            return Err(Error::MemoryError("the input is too long".into()));
-        }
-        let mut values = MultiValue::new();
+        let (mut values, mut budget) = (MultiValue::new(), Budget::new(lua));
         while !rest.is_empty() {
-            let value = read_value_ref_with_max_depth(&mut rest, 8 * Budget::DEPTH_MAX);
-            values.push_back(to_lua(lua, value.map_err(|_| Error::runtime("Missing bytes in input."))?)?);
-            if values.len() > crate::packing::VALUES_MAX {
-                return Err(Error::runtime("too many return values at once"));
-            }
+            values.push_back(unpack(&mut rest, 0, &mut budget)?);
+            check_count(values.len())?;
         }
         Ok(values)
     })?;
@@ -66,15 +61,27 @@ fn pack(value: &Value, depth: usize, budget: &mut Budget, out: &mut Vec<u8>) -> 
     }
 }
 
-fn to_lua(lua: &Lua, value: ValueRef) -> Result<Value> {
-    let table = |pairs: &mut dyn Iterator<Item = (ValueRef, ValueRef)>| {
-        let table = lua.create_table()?;
-        for (name, value) in pairs {
-            table.raw_set(to_lua(lua, name)?, to_lua(lua, value)?)?;
-        }
-        Ok(Value::Table(table))
+/// Tables are built in Lua's memory, which is bounded.
+fn unpack(rest: &mut &[u8], depth: usize, budget: &mut Budget) -> Result<Value> {
+    budget.count_value()?;
+    let (length, is_map) = match rest.first().map(|byte| Marker::from_u8(*byte)) {
+        Some(Marker::FixArray(_) | Marker::Array16 | Marker::Array32) => (decode::read_array_len(rest), false),
+        Some(Marker::FixMap(_) | Marker::Map16 | Marker::Map32) => (decode::read_map_len(rest), true),
+        _ => return unpack_scalar(rest, budget.lua),
     };
-    match value {
+    if depth >= DECODED_DEPTH_MAX {
+        return Err(Error::runtime("tables are nested too deeply"));
+    }
+    let table = budget.lua.create_table()?;
+    for index in 1..=length.map_err(|_| Error::runtime(TOO_SHORT))? {
+        let name = if is_map { unpack(rest, depth + 1, budget)? } else { Value::Integer(index.into()) };
+        table.raw_set(name, unpack(rest, depth + 1, budget)?)?;
+    }
+    Ok(Value::Table(table))
+}
+
+fn unpack_scalar(rest: &mut &[u8], lua: &Lua) -> Result<Value> {
+    match read_value_ref(rest).map_err(|_| Error::runtime(TOO_SHORT))? {
         ValueRef::Nil => Ok(Value::Nil),
         ValueRef::Boolean(is_true) => Ok(Value::Boolean(is_true)),
         ValueRef::Integer(whole) => Ok(Value::Number(whole.as_f64().unwrap_or(f64::NAN))),
@@ -82,8 +89,6 @@ fn to_lua(lua: &Lua, value: ValueRef) -> Result<Value> {
         ValueRef::F64(float) => Ok(Value::Number(float)),
         ValueRef::String(text) => lua.create_string(text.as_bytes()).map(Value::String),
         ValueRef::Binary(bytes) => lua.create_string(bytes).map(Value::String),
-        ValueRef::Array(items) => table(&mut (1_u64..).map(ValueRef::from).zip(items)),
-        ValueRef::Map(pairs) => table(&mut pairs.into_iter()),
-        ValueRef::Ext(..) => Err(Error::runtime("Bad data format in input.")),
+        ValueRef::Array(_) | ValueRef::Map(_) | ValueRef::Ext(..) => Err(Error::runtime("Bad data format in input.")),
     }
 }

@@ -5,22 +5,24 @@ use std::collections::BTreeMap;
 
 use cellmesh_resp::{Protocol, Reply};
 use mlua::chunk::ChunkMode;
-use mlua::{Error, Function, HookTriggers, Lua, LuaOptions, LuaString, StdLib, Table, Value, Variadic, VmState};
+use mlua::{Error, Function, Lua, LuaOptions, LuaString, RegistryKey, StdLib, Table, Value};
 
-use crate::guard::{Guard, check_time};
-use crate::{Halt, Host, MEMORY_BYTES_MAX, bit, cjson, cmsgpack, digest, packing, patterns, random, replies, shebang};
+use crate::guard::{Guard, check_time, set_pace};
+use crate::{
+    Halt, Host, MEMORY_BYTES_MAX, bit, cjson, cmsgpack, digest, packing, patterns, random, replies, shebang, weight,
+};
 
 const CHUNK_NAME: &str = "@user_script";
-const INSTRUCTIONS_PER_LOOK: u32 = 200;
+const ERROR_BYTES_MAX: usize = 64 << 10;
 /// A state that has grown beyond this, with compiled scripts or garbage, is replaced.
-const KEPT_BYTES_MAX: usize = 8 << 20;
+const KEPT_BYTES_MAX: usize = 4 << 20;
 
 thread_local! {
     static ENGINE: Cell<Option<Engine>> = const { Cell::new(None) };
 }
 
-/// A source, and its function.
-type Compiled = (Box<[u8]>, Function);
+/// A source, and its function. Rust could not hold [so many](crate::VALUES_MAX) of those itself.
+type Compiled = (Box<[u8]>, RegistryKey);
 
 struct Engine {
     lua: Lua,
@@ -80,26 +82,31 @@ impl Engine {
         native.set("find", lua.create_function(patterns::find)?)?;
         native.set("random", lua.create_function(random::draw)?)?;
         native.set("randomseed", lua.create_function(random::seed)?)?;
-        native.set("sha1hex", lua.create_function(|_, text: LuaString| Ok(digest(&text.as_bytes())))?)?;
+        native.set(
+            "sha1hex",
+            lua.create_function(|lua, text: LuaString| check_time(lua).map(|()| digest(&text.as_bytes())))?,
+        )?;
+        native.set("check_time", lua.create_function(|lua, ()| check_time(lua))?)?;
         native.set("describe", lua.create_function(|_, error: Error| Ok(text_of(&error)))?)?;
         let (environment, runner) = lua.load(include_str!("sandbox.lua")).set_name("=sandbox").call(native)?;
-        let triggers = HookTriggers::new().every_nth_instruction(INSTRUCTIONS_PER_LOOK);
-        lua.set_hook(triggers, |lua, _| check_time(lua).map(|()| VmState::Continue))?;
+        // Lua's compiler does not keep the collector from freeing this name.
+        lua.set_named_registry_value(CHUNK_NAME, true)?;
         lua.set_memory_limit(MEMORY_BYTES_MAX + KEPT_BYTES_MAX)?;
         Ok(Self { lua, environment, runner, compiled: BTreeMap::new(), source_bytes: 0, is_spoiled: false })
     }
 
     fn compile(&mut self, source: &[u8]) -> Result<Function, Reply> {
+        let complaint = |error| Reply::error(format!("ERR Error compiling script (new function): {}", text_of(&error)));
         if let Some((_, script)) = self.compiled.get(&source.len()).into_iter().flatten().find(|it| *it.0 == *source) {
-            return Ok(script.clone());
+            return self.lua.registry_value(script).map_err(complaint);
         }
         let (_, body) = shebang::split(source)?;
+        weight::check(body).map_err(|reason| complaint(Error::runtime(reason)))?;
         // Bytecode could break out of the sandbox.
         let chunk = self.lua.load(body).set_name(CHUNK_NAME).set_mode(ChunkMode::Text);
-        let complaint = |error| Reply::error(format!("ERR Error compiling script (new function): {}", text_of(&error)));
         let script = chunk.set_environment(self.environment.clone()).into_function().map_err(complaint)?;
         let peers = self.compiled.entry(source.len()).or_default();
-        peers.push((source.into(), script.clone()));
+        peers.push((source.into(), self.lua.create_registry_value(&script).map_err(complaint)?));
         self.source_bytes += source.len() * peers.len();
         Ok(script)
     }
@@ -125,19 +132,20 @@ impl Engine {
                 false if halt.get().is_some() || host.borrow_mut().is_out_of_time() => Err(end(Halt::ByHost)),
                 false => Ok(()),
             })?;
-            let invoke = scope.create_function(|lua, (is_resp3, args): (bool, Variadic<Value>)| {
-                let reply = replies::with_arguments(&args, |args| host.borrow_mut().call(args))?;
+            let invoke = scope.create_function(|lua, (is_resp3, count, args): (bool, usize, Table)| {
+                let reply = replies::with_arguments(lua, (count, args), |args| host.borrow_mut().call(args))?;
                 let reply = reply.ok_or_else(|| end(Halt::ByHost))?;
                 failed_line.set(reply.is_error().then(|| current_line(lua)).flatten());
                 replies::to_lua(lua, &reply, if is_resp3 { Protocol::Resp3 } else { Protocol::Resp2 })
             })?;
             let [keys, args] = lists.map(|list| lua.create_sequence_from(list.iter().map(LuaString::wrap)));
             lua.set_app_data(Guard(guard.clone()));
+            set_pace(lua)?;
             let (has_returned, value, is_resp3, is_clean): (bool, Value, bool, bool) =
                 self.runner.call((script, invoke, guard, keys?, args?))?;
             self.is_spoiled = !is_clean;
             match has_returned {
-                true => replies::from_lua(&value, is_resp3),
+                true => replies::from_lua(lua, &value, is_resp3),
                 false => Ok(failure(&value, source, failed_line.get())),
             }
         });
@@ -160,11 +168,13 @@ fn current_line(lua: &Lua) -> Option<usize> {
 
 /// The reply of a script that has raised this value, perhaps for a command that failed on that line.
 fn failure(value: &Value, source: &[u8], failed_line: Option<usize>) -> Reply {
+    let start = |text: &LuaString| {
+        let bytes = text.as_bytes();
+        String::from_utf8_lossy(&bytes[..bytes.len().min(ERROR_BYTES_MAX)]).into_owned()
+    };
     let text = match value {
-        Value::Table(table) => {
-            table.raw_get("err").map_or("ERR unknown error".into(), |it: LuaString| it.to_string_lossy())
-        }
-        Value::String(text) => format!("ERR {}", text.display()),
+        Value::Table(table) => table.raw_get("err").map_or("ERR unknown error".into(), |it: LuaString| start(&it)),
+        Value::String(text) => format!("ERR {}", start(text)),
         other => format!("ERR {}", other.to_string().unwrap_or_default()),
     };
     let named_line = || text.split_once("user_script:")?.1.split(':').next()?.parse().ok();

@@ -10,6 +10,7 @@ mod patterns;
 mod random;
 mod replies;
 mod shebang;
+mod weight;
 
 use cellmesh_resp::Reply;
 pub use engine::{check, run};
@@ -17,6 +18,9 @@ pub use shebang::is_read_only;
 
 /// What one script may allocate.
 pub const MEMORY_BYTES_MAX: usize = 64 << 20;
+/// Rust can hold 8,000 of Lua's values at a time, and `mlua` panics at one more.
+const VALUES_MAX: usize = 7000;
+const DECODED_DEPTH_MAX: usize = 256;
 
 /// The cell around a script.
 pub trait Host {
@@ -44,22 +48,8 @@ pub fn digest(source: &[u8]) -> String {
     hex::encode(ring::digest::digest(&ring::digest::SHA1_FOR_LEGACY_USE_ONLY, source))
 }
 
-/// Bounds what is built from a script's tables outside of Lua's memory. A small table can hold another one many times.
-struct Budget(usize);
-
-impl Budget {
-    const DEPTH_MAX: usize = 32;
-
-    fn new() -> Self {
-        Self(MEMORY_BYTES_MAX)
-    }
-
-    /// Pays for a value at this depth.
-    fn spend(&mut self, value: &mlua::Value, depth: usize) -> mlua::Result<()> {
-        let bytes = size_of::<Reply>() + value.as_string().map_or(0, |text| text.as_bytes().len());
-        self.0 = self.0.checked_sub(bytes).ok_or_else(|| mlua::Error::MemoryError("not enough memory".into()))?;
-        if depth > Self::DEPTH_MAX { Err(mlua::Error::runtime("tables are nested too deeply")) } else { Ok(()) }
-    }
+fn check_count(value_count: usize) -> mlua::Result<()> {
+    if value_count > VALUES_MAX { Err(mlua::Error::runtime("too many values at once")) } else { Ok(()) }
 }
 
 /// A table's length if its keys are all whole numbers from 1 on, and how many keys it has.

@@ -2,10 +2,8 @@
 
 use mlua::{Error, FromLua, Lua, LuaString, MultiValue, Result, Table, Value, Variadic};
 
-use crate::Budget;
-
-/// More than Lua lets one call return.
-pub(crate) const VALUES_MAX: usize = 7000;
+use crate::guard::Budget;
+use crate::{VALUES_MAX, check_count};
 
 /// One value of a format.
 struct Field {
@@ -50,7 +48,8 @@ fn fields(mut format: &[u8]) -> Result<Vec<Field>> {
 }
 
 fn pack(lua: &Lua, (format, values): (LuaString, Variadic<Value>)) -> Result<LuaString> {
-    let (mut out, mut values, mut budget) = (Vec::new(), values.into_iter(), Budget::new());
+    check_count(values.len())?;
+    let (mut out, mut values, mut budget) = (Vec::new(), values.into_iter(), Budget::new(lua));
     for Field { letter, size, is_big_endian, alignment } in fields(&format.as_bytes())? {
         let start = out.len().next_multiple_of(alignment);
         out.resize(start, 0);

@@ -3,13 +3,18 @@
 use cellmesh_resp::{Protocol, Reply, format_double};
 use mlua::{IntoLua, Lua, LuaString, Result, Table, Value};
 
-use crate::Budget;
+use crate::guard::Budget;
 
 /// Gives a script's arguments to a command, unless they cannot be any.
-pub(crate) fn with_arguments(values: &[Value], call: impl FnOnce(&[&[u8]]) -> Option<Reply>) -> Result<Option<Reply>> {
-    let mut budget = Budget::new();
-    let mut args = Vec::with_capacity(values.len());
-    for value in values {
+pub(crate) fn with_arguments(
+    lua: &Lua,
+    (count, values): (usize, Table),
+    call: impl FnOnce(&[&[u8]]) -> Option<Reply>,
+) -> Result<Option<Reply>> {
+    let mut budget = Budget::new(lua);
+    let mut args = Vec::with_capacity(count);
+    for index in 1..=count {
+        let value: &Value = &values.raw_get(index)?;
         budget.spend(value, 0)?;
         args.push(match value {
             Value::String(text) => text.as_bytes().to_vec(),
@@ -70,16 +75,16 @@ pub(crate) fn to_lua(lua: &Lua, reply: &Reply, protocol: Protocol) -> Result<Val
 }
 
 /// The reply for what a script has returned.
-pub(crate) fn from_lua(value: &Value, is_resp3: bool) -> Result<Reply> {
-    Reader { budget: Budget::new(), is_resp3 }.read(value, 0)
+pub(crate) fn from_lua(lua: &Lua, value: &Value, is_resp3: bool) -> Result<Reply> {
+    Reader { budget: Budget::new(lua), is_resp3 }.read(value, 0)
 }
 
-struct Reader {
-    budget: Budget,
+struct Reader<'a> {
+    budget: Budget<'a>,
     is_resp3: bool,
 }
 
-impl Reader {
+impl Reader<'_> {
     fn read(&mut self, value: &Value, depth: usize) -> Result<Reply> {
         self.budget.spend(value, depth)?;
         Ok(match value {
@@ -95,7 +100,10 @@ impl Reader {
     fn read_table(&mut self, table: &Table, depth: usize) -> Result<Reply> {
         let line = |text: LuaString| text.to_string_lossy().replace(['\r', '\n'], " ");
         for label in ["err", "ok", "double", "big_number", "map", "set"] {
-            return Ok(match (label, table.raw_get(label)?) {
+            let value: Value = table.raw_get(label)?;
+            // A byte that is not UTF-8 becomes three.
+            self.budget.spend_bytes(value.as_string().map_or(0, |text| 3 * text.as_bytes().len()))?;
+            return Ok(match (label, value) {
                 ("err", Value::String(text)) => Reply::error(line(text)),
                 ("ok", Value::String(text)) => Reply::Status(line(text).into()),
                 ("double", Value::Integer(whole)) => Reply::Double(whole as f64),

@@ -107,9 +107,45 @@ function string.gsub(text, pattern, with, count_max)
   return concat(pieces) .. sub(text, copied + 1), count
 end
 
-function string.rep(text, count) return text == "" and "" or rep(text, count) end
+function string.rep(text, count)
+  text = text == "" and "" or rep(text, count)
+  if #text > 2 ^ 20 then native.check_time() end
+  return text
+end
 
-function table.sort(list, is_before) return sort(list, is_before or function(left, right) return left < right end) end
+-- No hook runs while one function of C calls another.
+local function hooked(work)
+  return type(work) == "function" and function(left, right) return (work(left, right)) end or work
+end
+
+function table.sort(list, is_before) return sort(list, hooked(is_before) or function(left, right) return left < right end) end
+
+for _, name in ipairs({ "foreach", "foreachi" }) do
+  local walk = table[name]
+  table[name] = function(list, visit) return walk(list, hooked(visit)) end
+end
+
+-- No script has the memory for a longer list, but a table of a few items can pass for one.
+local SHIFT_MAX = 2 ^ 22
+
+local function check_place(name, list, place)
+  place = type(list) == "table" and tonumber(place)
+  if place and not (math.abs(place) <= INDEX_MAX and #list - place <= SHIFT_MAX) then
+    error("bad argument #2 to '" .. name .. "' (position out of bounds)", 3)
+  end
+end
+
+local insert, remove = table.insert, table.remove
+
+function table.insert(list, ...)
+  if select("#", ...) > 1 then check_place("insert", list, ...) end
+  return insert(list, ...)
+end
+
+function table.remove(list, place)
+  if place then check_place("remove", list, place) end
+  return remove(list, place)
+end
 
 -- The cell ----------------------------------------------------------------------------------------------------------------------
 
@@ -122,10 +158,10 @@ local redis = {
   sha1hex = native.sha1hex,
 }
 
-function redis.pcall(...) return (invoke(is_resp3, ...)) end
+function redis.pcall(...) return (invoke(is_resp3, select("#", ...), { ... })) end
 
 function redis.call(...)
-  local reply = invoke(is_resp3, ...)
+  local reply = invoke(is_resp3, select("#", ...), { ... })
   if type(reply) == "table" and reply.err then error(reply) end
   return reply
 end

@@ -2,6 +2,8 @@
 
 #![cfg(test)]
 
+mod extremes;
+
 use cellmesh_resp::Reply;
 use cellmesh_script::{Halt, Host, run};
 
