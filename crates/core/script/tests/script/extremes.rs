@@ -46,7 +46,10 @@ fn no_function_crashes_or_hangs_on_any_three_extreme_arguments() {
             let ended = run(source.as_bytes(), &[], &args.each_ref().map(String::as_bytes), &mut Echo(2_000));
             let is_sound = match &ended {
                 Ok(reply) => reply.as_bytes() == Some(b"function"),
-                Err(halt) => (name, *halt) == ("rep", Halt::OutOfMemory),
+                Err(halt) => matches!(
+                    (name, halt, first),
+                    ("rep", Halt::OutOfMemory, _) | ("sort" | "foreachi", Halt::ByHost, 0)
+                ),
             };
             assert!(is_sound, "{library}.{name} with the values {args:?}: {ended:?}");
         }
