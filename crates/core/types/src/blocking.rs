@@ -10,6 +10,7 @@ use cellmesh_crdt::Blob;
 use crate::commands::streams::reading::{Request, WITH_IDS};
 use crate::failure::{Failure, Outcome};
 use crate::kind::Kind;
+use crate::stream::id::Id;
 use crate::{Command, arguments};
 
 /// A timeout in seconds.
@@ -47,6 +48,21 @@ impl Look {
     /// Its name and arguments.
     pub fn args(&self) -> Vec<&[u8]> {
         self.0.iter().map(|arg| &**arg).collect()
+    }
+
+    /// Whether it asks for the entries of one stream that a group has not been given.
+    pub fn takes_new_entries(&self) -> bool {
+        self.0.last().is_some_and(|id| **id == *b">")
+    }
+
+    /// For a group's look at one stream: one that fails as it would, and gives nothing.
+    #[must_use]
+    pub fn trial(&self) -> Self {
+        let mut trial = self.clone();
+        if let Some(id) = trial.0.last_mut().filter(|id| self.takes_new_entries() || Id::parse(id).is_ok()) {
+            *id = Id::MAX.to_string().into();
+        }
+        trial
     }
 
     /// Whether a reply in either protocol is a nil.

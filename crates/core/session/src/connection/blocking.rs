@@ -47,26 +47,40 @@ impl Search {
                 return Ok(Some(ending).filter(|it| !matches!(it, Ending::Encoded(reply, _) if Look::is_nil(reply))));
             }
         };
-        let (mut found, mut next) = (Vec::new(), 0);
-        while let Some(look) = looks.get_mut(next) {
-            next += 1;
+        let job_for = |look: &Look| {
             let args = look.args();
             let positions: SmallVec<_> = command.keys(&args).iter().map(|key| Position::of(key)).collect();
             let work = match port.service.executor.decided_at(&positions, mode).filter(|_| command.is_write) {
                 Some(at) => Work::deciding(command, &args, at, mode),
                 None => Work::of_command(command, encode_request(&args), mode),
             };
-            let job = Job { work, positions, is_write: command.is_write, goal: Goal::Run };
-            match port.run(job).await.into_reply() {
+            Job { work, positions, is_write: command.is_write, goal: Goal::Run }
+        };
+        // No error can be told once a group has been given entries, so each stream is tried first.
+        if command.name == "xreadgroup" && !has_waited && looks.iter().rev().skip(1).any(Look::takes_new_entries) {
+            for look in &*looks {
+                let reply = port.run(job_for(&look.trial())).await.into_reply()?;
+                if reply.starts_with(b"-") {
+                    return Ok(Some(Ending::Encoded(reply, Lsn::default())));
+                }
+            }
+        }
+        let (mut found, mut next, mut has_given) = (Vec::new(), 0, false);
+        while let Some(look) = looks.get_mut(next) {
+            next += 1;
+            match port.run(job_for(look)).await.into_reply() {
                 Ok(reply) if look.has_found_nothing(&reply) => {}
                 Ok(reply) if has_waited && command.outwaits_other_types() && reply.starts_with(b"-WRONGTYPE") => {
                     if let Some(each) = command.look_at_each_key(&look.args()) {
                         (*looks, next) = (each, 0);
                     }
                 }
-                Ok(reply) if command.group() == "stream" && !reply.starts_with(b"-") => found.push(reply),
+                Ok(reply) if command.group() == "stream" && !reply.starts_with(b"-") => {
+                    has_given |= look.takes_new_entries();
+                    found.push(reply);
+                }
                 // An error would say that no entry was given.
-                _ if command.is_write && !found.is_empty() => break,
+                _ if has_given => break,
                 reply => return Ok(Some(Ending::Encoded(reply?, Lsn::default()))),
             }
         }

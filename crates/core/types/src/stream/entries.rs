@@ -176,17 +176,18 @@ pub(crate) fn replies(entry: &mut Entry, ranks: Range<usize>) -> Vec<Reply> {
 
 /// Where a cell's next entry goes.
 pub(crate) struct Tail {
-    /// The highest id that the cell has seen.
-    highest: Id,
-    /// The id that the entry must be above. It leaves out other cells' ids that are far ahead of the clock.
-    pub floor: Id,
+    /// The highest id that the cell has seen. An id that a client chooses must be above it.
+    pub highest: Id,
+    /// What `*` goes above. It leaves out other cells' ids that are far ahead of the clock.
+    floor: Id,
+    ticket: Ticket,
     /// The ends of the cell's earlier lanes, if the entry begins a new one.
     followed: Vec<Listed>,
 }
 
 impl Tail {
     pub fn read(entry: &mut Entry) -> Self {
-        let actor = entry.actor();
+        let ticket @ Ticket { lane: actor, .. } = Ticket::fresh(entry);
         let reach = Id { ms: entry.clock_ms().saturating_add(CLOCK_LEAD_MS_MAX), sequence: u64::MAX };
         let key = entry.shown();
         let (gone, gone_cell) = Header::read(key).last;
@@ -195,25 +196,25 @@ impl Tail {
         let own = top.filter(|top| top.ticket.lane == actor).or_else(|| top.and_then(|_| lanes::last(key, actor)));
         let followed = if top.is_some() && own.is_none() { lanes::ends_of_cell(key, actor) } else { Vec::new() };
         if highest <= reach || own.is_some_and(|own| own.id == highest) {
-            return Self { highest, floor: highest, followed };
+            return Self { highest, floor: highest, ticket, followed };
         }
         let gone = Some(gone).filter(|id| *id <= reach || gone_cell == actor.name_bits());
         let live = lanes::ends_of_cell(key, actor).into_iter().chain(top_up_to(key, reach));
-        Self { highest, floor: live.map(|listed| listed.id).chain(gone).max().unwrap_or_default(), followed }
+        Self { highest, floor: live.map(|listed| listed.id).chain(gone).max().unwrap_or_default(), ticket, followed }
     }
 
     /// The id for `*`, unless none is left.
     pub fn make_id(&self, entry: &mut Entry) -> Option<Id> {
-        // Below the highest id, this run may have made ids that nothing remembers.
-        let salt = if self.floor < self.highest { Ticket::fresh(entry).number } else { 0 };
-        self.floor.next_of(entry.actor(), salt, entry.clock_ms())
+        let clock_ms = entry.clock_ms();
+        let next = |id: &Id| id.next_for(self.ticket, clock_ms);
+        std::iter::successors(next(&self.floor), next)
+            .find(|id| *id > self.highest || !entry.has_unit(&entry_name(*id)))
     }
 
     pub fn add(self, entry: &mut Entry, id: Id, fields: Args) {
         assert!(id > self.floor, "the ids of a lane must rise");
-        let ticket = Ticket::fresh(entry);
-        lanes::link(entry, ticket, &self.followed);
-        put(entry, id, Stamp { ticket, previous: self.highest }, fields);
+        lanes::link(entry, self.ticket, &self.followed);
+        put(entry, id, Stamp { ticket: self.ticket, previous: self.highest }, fields);
     }
 }
 

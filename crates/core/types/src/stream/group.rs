@@ -57,6 +57,15 @@ pub(crate) struct Consumer {
     pub active_ms: Option<u64>,
 }
 
+/// How far an entry has come in a group.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Standing {
+    New,
+    Pending,
+    /// Acknowledged, or passed over.
+    Done,
+}
+
 pub(crate) struct Group<'a> {
     pub name: &'a [u8],
     pub birth: Birth,
@@ -210,6 +219,15 @@ impl<'a> Group<'a> {
     /// Whether it has been given nothing since it was made or set.
     pub fn is_at_start(&self) -> bool {
         self.progress.marks == self.birth.start
+    }
+
+    /// It goes by the backlog that reads take from, and never by the order of ids.
+    pub fn standing(&self, key: &mut dyn Key, Listed { id, ticket }: Listed) -> Standing {
+        match Backlog::with(key, self.name, &self.progress.marks, |backlog, _| backlog.given.covers(ticket)) {
+            false => Standing::New,
+            true if self.delivery(key, id).is_some() => Standing::Pending,
+            true => Standing::Done,
+        }
     }
 
     /// Takes up to so many entries that the group has not been given. It must then be saved.

@@ -2,16 +2,16 @@
 
 use std::fmt;
 
-use cellmesh_crdt::Actor;
 use cellmesh_resp::Reply;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::xxh3_64;
 
+use super::lanes::Ticket;
 use crate::failure::{Failure, Outcome};
 
 pub(crate) const ID_BYTES: usize = 16;
 
-/// The low bits of an id that `*` makes tell its actor from all others: those of its cell's name, and a hash of the rest.
+/// The second part of an id that `*` makes is a turn, the bits of its cell's name, and a count that each run starts elsewhere.
 const ACTOR_BITS: u32 = 48;
 const RUN_BITS: u32 = 28;
 
@@ -75,17 +75,17 @@ impl Id {
         self.number().checked_sub(1).map(Self::of_number)
     }
 
-    /// The first id after this one, and not before the clock, that only this actor makes. Its second part fits 63 bits, since
-    /// some clients read it as a signed number. Each salt gives other ids.
-    pub fn next_of(self, actor: Actor, salt: u64, clock_ms: u64) -> Option<Self> {
-        let own = u64::from(actor.name_bits()) << RUN_BITS
-            | xxh3_64_with_seed(&actor.0.to_le_bytes(), salt) >> (u64::BITS - RUN_BITS);
+    /// The first id after this one, and not before the clock, for the entry with this ticket. Its second part fits 53 bits,
+    /// since some clients read it as a float. A run's tickets rise, so a burst of its entries takes one turn.
+    pub fn next_for(self, Ticket { lane, number }: Ticket, clock_ms: u64) -> Option<Self> {
+        let count = xxh3_64(&lane.0.to_le_bytes()).wrapping_add(number) % (1 << RUN_BITS);
+        let own = u64::from(lane.name_bits()) << RUN_BITS | count;
         if clock_ms > self.ms {
             return Some(Self { ms: clock_ms, sequence: own });
         }
-        let count = (self.sequence >> ACTOR_BITS) + u64::from(self.sequence % (1 << ACTOR_BITS) >= own);
-        Some(match count < 1 << (u64::BITS - 1 - ACTOR_BITS) {
-            true => Self { ms: self.ms, sequence: count << ACTOR_BITS | own },
+        let turn = (self.sequence >> ACTOR_BITS) + u64::from(self.sequence % (1 << ACTOR_BITS) >= own);
+        Some(match turn < 1 << (f64::MANTISSA_DIGITS - ACTOR_BITS) {
+            true => Self { ms: self.ms, sequence: turn << ACTOR_BITS | own },
             false => Self { ms: self.ms.checked_add(1)?, sequence: own },
         })
     }

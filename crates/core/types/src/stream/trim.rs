@@ -1,4 +1,4 @@
-//! Trimming. It spares a *late* entry, which came after a higher one, until each group has been given it.
+//! Trimming. It spares a *late* entry, which came after a higher one, until each group has acknowledged it.
 //!
 //! No cell notes when an entry arrives. But each entry names the highest id that its cell had seen, so a higher one can be a
 //! *witness* that it came first. The first trim that meets a run of late entries gives it a *reprieve*, which lasts for the horizon.
@@ -7,9 +7,8 @@
 use cellmesh_crdt::{Actor, Key, probe};
 use serde::{Deserialize, Serialize};
 
-use super::backlog::Backlog;
 use super::entries::{self, Header, Stamp};
-use super::group::{self, Group};
+use super::group::{self, Group, Standing};
 use super::id::Id;
 use super::lanes::{self, Listed, Ticket};
 use super::layout::{self, Role};
@@ -21,6 +20,8 @@ use crate::value::ASSIGNMENT;
 const BLOCK: usize = 100;
 /// A reprieve grows for this part of the horizon. So a lane has few for a trim to pass, even if a group is never read.
 const REPRIEVES_PER_HORIZON: u64 = 32;
+/// Once a trim has passed so many pending entries, each further one spares the rest of its reprieve.
+const PENDING_PASSED_MAX: usize = 100;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Threshold {
@@ -62,9 +63,13 @@ impl Trim {
         let Some(last) = in_blocks(excess).checked_sub(1).and_then(|at| entries::id_at(key, all.start + at)) else {
             return 0;
         };
-        let gone = match group::names(key).is_empty() {
+        let names = group::names(key);
+        let gone = match names.is_empty() {
             true => lowest(key, all.start..all.start + in_blocks(excess).min(limit)),
-            false => Judge::new(key, horizon_ms).condemn(entry, last, limit),
+            false => {
+                let groups = names.iter().filter_map(|name| Group::read(key, name)).collect();
+                Judge { horizon_ms, heads: lanes::heads(key), groups }.condemn(entry, last, limit)
+            }
         };
         entry.set_deleting(true);
         entries::remove(entry, &gone, |header| &mut header.trimmed);
@@ -97,47 +102,35 @@ pub(crate) fn remove_spent_reprieves(entry: &mut Entry, gone: &[Listed]) {
 }
 
 /// Decides what a trim takes from a stream that has groups.
-struct Judge {
+struct Judge<'a> {
     horizon_ms: u64,
     heads: Vec<Listed>,
-    /// For each of those lanes, the last number that every group has been given.
-    given: Vec<u64>,
-    /// For each group, the highest id that it has been given, and its mark in each of those lanes.
-    groups: Vec<(Id, Vec<u64>)>,
+    groups: Vec<Group<'a>>,
 }
 
-impl Judge {
-    fn new(key: &mut dyn Key, horizon_ms: u64) -> Self {
-        let heads = lanes::heads(key);
-        let mut groups = Vec::new();
-        for name in group::names(key) {
-            let Some(Group { progress, .. }) = Group::read(key, &name) else { continue };
-            let marks = Backlog::with(key, &name, &progress.marks, |backlog, _| {
-                Vec::from_iter(heads.iter().map(|head| backlog.given.get(head.ticket.lane)))
-            });
-            groups.push((progress.last_passed(), marks));
-        }
-        let least = |lane: usize| groups.iter().map(|(_, marks)| marks[lane]).min().unwrap_or(u64::MAX);
-        Self { horizon_ms, given: (0..heads.len()).map(least).collect(), heads, groups }
-    }
-
+impl Judge<'_> {
     /// The lowest so many entries up to this id that are not spared.
     fn condemn(&self, entry: &mut Entry, last: Id, limit: usize) -> Vec<Listed> {
-        let mut next = std::collections::BTreeMap::from_iter(self.heads.iter().copied().zip(0..));
-        let mut gone = Vec::new();
-        while let Some((listed, lane)) = next.pop_first().filter(|(listed, _)| listed.id <= last && gone.len() < limit)
-        {
-            let is_awaited = listed.ticket.number > self.given[lane];
-            let spared_up_to = is_awaited.then(|| self.spare(entry, listed, lane)).flatten();
-            gone.extend(spared_up_to.is_none().then_some(listed));
-            let passed = spared_up_to.unwrap_or(listed.ticket.number);
-            next.extend(lanes::first_after(entry.shown(), listed.ticket.lane, passed).map(|listed| (listed, lane)));
+        let mut next = std::collections::BTreeSet::from_iter(self.heads.iter().copied());
+        let (mut gone, mut pending_passed) = (Vec::new(), 0);
+        while let Some(listed) = next.pop_first().filter(|listed| listed.id <= last && gone.len() < limit) {
+            let least = self.groups.iter().map(|group| group.standing(entry.shown(), listed)).min();
+            let is_awaited = least.is_some_and(|least| least < Standing::Done);
+            let mut passed = listed.ticket.number;
+            match is_awaited.then(|| self.spare(entry, listed)).flatten() {
+                None => gone.push(listed),
+                Some(_) if least == Some(Standing::Pending) && pending_passed < PENDING_PASSED_MAX => {
+                    pending_passed += 1
+                }
+                Some(spared_up_to) => passed = spared_up_to,
+            }
+            next.extend(lanes::first_after(entry.shown(), listed.ticket.lane, passed));
         }
         gone
     }
 
     /// The last number of the reprieve that an entry is under, or gets now.
-    fn spare(&self, entry: &mut Entry, listed @ Listed { ticket, .. }: Listed, lane: usize) -> Option<u64> {
+    fn spare(&self, entry: &mut Entry, listed @ Listed { ticket, .. }: Listed) -> Option<u64> {
         let clock_ms = entry.clock_ms();
         let key = entry.shown();
         if let Some(name) = sorted(key).first_from(&Role::Reprieve.name(&ticket.bytes()), &reprieves_of(ticket.lane))
@@ -148,7 +141,7 @@ impl Judge {
             return is_running.then(|| Ticket::starting(layout::rest_of(&name)).number);
         }
         let had_seen = Some(Stamp::read(key, listed.id)?.previous).filter(|id| *id > listed.id);
-        let witness = had_seen.max(self.witness(key, listed, lane))?;
+        let witness = had_seen.max(self.witness(key, listed))?;
         probe!("a trim spares late entries");
         let last = lanes::last_up_to(key, ticket.lane, witness)?.ticket;
         let reprieve =
@@ -167,14 +160,18 @@ impl Judge {
     }
 
     /// A higher id that was there before this entry: one that was trimmed, given or added without it.
-    fn witness(&self, key: &mut dyn Key, Listed { id, ticket }: Listed, lane: usize) -> Option<Id> {
-        let given = self.groups.iter().filter(|(_, marks)| marks[lane] < ticket.number).map(|(last_id, _)| *last_id);
+    fn witness(&self, key: &mut dyn Key, listed @ Listed { id, ticket }: Listed) -> Option<Id> {
+        let lacking = self.groups.iter().filter(|group| group.standing(key, listed) == Standing::New);
+        let given = lacking.map(|group| group.progress.last_passed()).max();
         let trimmed = Header::read(key).trimmed;
         let added = self.heads.iter().filter(|head| head.ticket.lane != ticket.lane).filter_map(|head| {
             let below = (head.id < id).then(|| lanes::last_up_to(key, head.ticket.lane, id)).flatten();
             let above = below.map_or(Some(*head), |it| lanes::first_after(key, it.ticket.lane, it.ticket.number))?;
-            (Stamp::read(key, above.id)?.previous < id).then_some(above.id)
+            let previous = Stamp::read(key, above.id)?.previous;
+            // The entry that would tell may have gone.
+            let is_of_another_cell = above.ticket.lane.name_bits() != ticket.lane.name_bits();
+            (previous < id || (is_of_another_cell && Stamp::read(key, previous).is_none())).then_some(above.id)
         });
-        given.chain([trimmed]).chain(added).max().filter(|witness| *witness > id)
+        added.chain(given).chain([trimmed]).max().filter(|witness| *witness > id)
     }
 }

@@ -8,11 +8,11 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 /// Cells whose actors have the bits of their names, as real ones do.
-fn sites<const COUNT: usize>() -> [Cell; COUNT] {
+pub fn sites<const COUNT: usize>() -> [Cell; COUNT] {
     std::array::from_fn(|index| Cell::new(Actor::of_cell(&CellId::from(&*format!("site-{index}")), 0)))
 }
 
-fn restart(cell: &mut Cell, random: &mut StdRng) {
+pub fn restart(cell: &mut Cell, random: &mut StdRng) {
     cell.actor = cell.actor.successor(random.random());
 }
 
@@ -23,7 +23,7 @@ fn answer(cell: &mut Cell, line: &str) -> Option<Answer> {
 }
 
 /// The values of the entries that the group `g` of `s` has not been given.
-fn read_all(cell: &mut Cell) -> String {
+pub fn read_all(cell: &mut Cell) -> String {
     let reply = cell.run("XREADGROUP GROUP g c STREAMS s >");
     reply.split("[n, ").skip(1).filter_map(|rest| rest.split(']').next()).collect::<Vec<_>>().join(" ")
 }
@@ -80,7 +80,7 @@ fn a_groups_metadata_grows_neither_with_restarts_nor_with_what_was_acknowledged(
 }
 
 /// A depot with a group that has read its three entries, and a ship that has added three earlier ones in the dark.
-fn after_a_blackout() -> [Cell; 2] {
+pub fn after_a_blackout() -> [Cell; 2] {
     let [mut depot, mut ship] = sites();
     (1..=3).for_each(|n| _ = ship.run(&format!("XADD s * n ship{n}")));
     depot.clock_ms += 3 * 24 * 3_600_000;
@@ -91,14 +91,15 @@ fn after_a_blackout() -> [Cell; 2] {
 }
 
 #[test]
-fn trims_spare_late_entries_until_each_group_has_been_given_them() {
+fn trims_spare_late_entries_until_each_group_has_acknowledged_them() {
     let [mut depot, _] = after_a_blackout();
     depot.run("XGROUP CREATE s slow 0");
     assert_eq!(depot.run("XTRIM s MAXLEN 1"), "2");
     depot.run("XADD s MAXLEN 1 * n depot4");
     assert_eq!(read_all(&mut depot), "ship1 ship2 ship3 depot4");
     assert_eq!(depot.run("XTRIM s MAXLEN 1"), "0");
-    depot.run("XREADGROUP GROUP slow c COUNT 2 STREAMS s >");
+    depot.run("XREADGROUP GROUP slow c COUNT 2 NOACK STREAMS s >");
+    assert_eq!([depot.run("XTRIM s MAXLEN 1"), depot.run("XGROUP DELCONSUMER s g c")], ["0", "4"]);
     assert_eq!(depot.run("XTRIM s MAXLEN 1"), "2");
 }
 
@@ -205,7 +206,9 @@ fn entries_that_were_read_apart_and_then_trimmed_stay_pending() {
         cell.run(&format!("XACK s g {first}"));
     }
     merge_all(&mut cells);
-    assert_eq!(cells[0].run("XTRIM s MAXLEN 0"), "4");
+    assert_eq!(cells[0].run("XTRIM s MAXLEN 0"), "3");
+    cells[0].clock_ms += Setting::HORIZON.as_millis() as u64;
+    assert_eq!(cells[0].run("XTRIM s MAXLEN 0"), "1");
     assert!(cells[0].run("XPENDING s g").starts_with("[2, "));
 }
 

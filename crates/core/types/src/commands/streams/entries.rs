@@ -36,15 +36,14 @@ impl NewId {
     }
 
     fn after(self, tail: &Tail, entry: &mut Entry) -> Outcome<Id> {
-        let floor = tail.floor;
-        let next = floor.next().ok_or(EXHAUSTED)?;
+        let next = tail.highest.next().ok_or(EXHAUSTED);
         let id = match self {
-            Self::Made => tail.make_id(entry).ok_or(EXHAUSTED)?,
-            Self::InMillisecond(ms) if ms == next.ms => next,
+            Self::Made => return tail.make_id(entry).ok_or(EXHAUSTED),
+            Self::InMillisecond(ms) if next.as_ref().is_ok_and(|next| next.ms == ms) => return next,
             Self::InMillisecond(ms) => Id { ms, sequence: 0 },
             Self::Chosen(id) => id,
         };
-        if id > floor { Ok(id) } else { Err(NOT_ABOVE) }
+        if id >= next? { Ok(id) } else { Err(NOT_ABOVE) }
     }
 }
 

@@ -1,0 +1,79 @@
+//! Neither an `XADD` nor a trim takes an entry that is still needed.
+
+use cellmesh_types::testing::merge_all;
+
+use crate::queues::{after_a_blackout, read_all, sites};
+
+#[test]
+fn a_chosen_id_must_be_above_all_that_the_cell_has_seen() {
+    let [mut depot, mut ship] = sites();
+    assert_eq!(depot.run("XADD s 20270109000000-* n a"), "20270109000000-0");
+    ship.hear(&depot);
+    assert!(ship.run("XADD s 20270109000000-0 n b").contains("equal or smaller"));
+    assert_eq!(ship.run("XADD s 20270109000000-* n c"), "20270109000000-1");
+    ship.run("XDEL s 20270109000000-1");
+    depot.hear(&ship);
+    assert_eq!(depot.run("XADD s 20270109000000-* n d"), "20270109000000-2");
+}
+
+#[test]
+fn the_ids_of_a_burst_fit_a_float_and_keep_to_the_clock() {
+    for adding in ["XADD s * n 1", "XADD s MAXLEN 0 * n 1"] {
+        let mut cells = sites::<2>();
+        let mut sequences = Vec::new();
+        for turn in 0..20 {
+            let cell = &mut cells[turn % 2];
+            for _ in 0..100 {
+                let id = cell.run(adding);
+                sequences.push(id.strip_prefix(&format!("{}-", cell.clock_ms)).unwrap().parse::<u64>().unwrap());
+            }
+            merge_all(&mut cells);
+        }
+        assert!(sequences.is_sorted_by(|left, right| left < right) && sequences.iter().all(|it| *it < 1 << 53));
+    }
+}
+
+#[test]
+fn a_new_id_follows_one_of_63_bits() {
+    let [mut cell] = sites();
+    cell.run(&format!("XADD s {}-{} n 1", cell.clock_ms, 1_u64 << 60));
+    assert!(cell.run("XADD s * n 2").starts_with(&format!("{}-", cell.clock_ms + 1)));
+}
+
+#[test]
+fn a_late_entry_is_spared_while_it_is_pending() {
+    let [mut depot, _] = after_a_blackout();
+    assert_eq!(read_all(&mut depot), "ship1 ship2 ship3");
+    assert_eq!(depot.run("XTRIM s MAXLEN 0"), "3");
+    let claimed = depot.run("XAUTOCLAIM s g heir 0 0 JUSTID");
+    let second = claimed.split(", ").nth(2).unwrap();
+    assert_eq!([depot.run(&format!("XACK s g {second}")), depot.run("XTRIM s MAXLEN 0")], ["1", "1"]);
+}
+
+#[test]
+fn a_pending_entry_stays_late_when_the_first_one_above_it_has_gone() {
+    let [mut depot, mut ship] = sites();
+    ship.run("XADD s 1 n late");
+    for line in ["XADD s 2 n a", "XADD s 3 n b", "XDEL s 2", "XGROUP CREATE s g $"] {
+        depot.run(line);
+    }
+    depot.hear(&ship);
+    assert_eq!([read_all(&mut depot), depot.run("XTRIM s MAXLEN 1")], ["late", "0"]);
+}
+
+#[test]
+fn a_returning_ship_that_goes_on_logging_keeps_what_it_logged_in_the_dark() {
+    let mut cells = sites::<2>();
+    cells[0].run("XGROUP CREATE s g $ MKSTREAM");
+    merge_all(&mut cells);
+    (0..150).for_each(|_| _ = cells[1].run("XADD s MAXLEN ~ 200 * n dark"));
+    cells.iter_mut().for_each(|cell| cell.clock_ms += 1000);
+    (0..300).for_each(|_| _ = cells[0].run("XADD s MAXLEN ~ 200 * n depot"));
+    read_all(&mut cells[0]);
+    for _ in 0..20 {
+        merge_all(&mut cells);
+        cells[1].run("XADD s MAXLEN ~ 200 * n back");
+        cells[0].run("XREADGROUP GROUP g dying COUNT 10 STREAMS s >");
+    }
+    assert_eq!(cells[0].run("XREADGROUP GROUP g dying STREAMS s 0").matches("dark").count(), 150);
+}
