@@ -14,7 +14,10 @@ pub(crate) use crate::wire::parts::{Run, Signature};
 /// A stored value starts with a header that changes with each write, which would spoil a whole block.
 const HEAD_BYTES: u64 = 24;
 /// A basis up to this size has short hashes, and a block that is found by searching counts only with the next.
+/// A last block of a few bytes matches nearly anywhere, so that one must end the new bytes too.
 const SHORT_BASIS_BYTES_MAX: u64 = 32 << 10;
+/// Its blocks are looked for only this far into the new bytes, since each offset is another chance of a false match.
+const SHORT_SEARCH_BYTES_MAX: usize = 128 << 10;
 const BLOCK_BYTES_MIN: u64 = 16;
 /// Equal blocks have equal hashes, so a search tries only the first few.
 const CANDIDATES_MAX: usize = 4;
@@ -176,7 +179,7 @@ impl Matcher {
         let Some(last) = self.layout.blocks().checked_sub(1) else { return (until, None) };
         if let Some(first) = new[from..].get(..length) {
             let (mut sum, power) = (hasher.sum(first), hasher.multiplier.wrapping_pow(length as u32));
-            for offset in from..until {
+            for offset in from..if self.layout.is_short { until.min(SHORT_SEARCH_BYTES_MAX) } else { until } {
                 if let Some(block) = self.find(hasher.weak(sum), &new[offset..]) {
                     return (offset, Some(block));
                 }
@@ -200,7 +203,10 @@ impl Matcher {
         }
         let candidates = self.index[self.index.partition_point(|(other, _)| *other < weak)..].iter();
         let candidates = candidates.take_while(|(other, _)| *other == weak).take(CANDIDATES_MAX);
-        let is_confirmed = |block: usize| self.matches(block + 1, &rest[self.layout.length_of(block)..]);
+        let is_confirmed = |block: usize| {
+            let (after, length) = (&rest[self.layout.length_of(block)..], self.layout.length_of(block + 1));
+            [self.layout.block_bytes as usize, after.len()].contains(&length) && self.matches(block + 1, after)
+        };
         candidates
             .map(|(_, block)| *block as usize)
             .find(|block| self.matches(*block, rest) && (!self.layout.is_short || is_confirmed(*block)))
@@ -290,6 +296,16 @@ mod tests {
                     assert!(made == new && given_bytes <= 2 * block_bytes + 40, "{given_bytes} at {at} of {size}");
                 }
             }
+        }
+    }
+
+    #[test]
+    fn a_short_basis_matches_nothing_falsely_in_many_bytes() {
+        let mut random = StdRng::seed_from_u64(1);
+        let mut text = |bytes| Vec::from_iter((0..bytes).map(|_| random.random_range(b'a'..=b'p')));
+        let new = text(4 << 20);
+        for size in [41, 42, 57, 509, 5000, SHORT_BASIS_BYTES_MAX] {
+            assert!(exchange(&text(size), &new, 1 << 20).0 == new, "a basis of {size} bytes");
         }
     }
 

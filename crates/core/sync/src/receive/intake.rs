@@ -23,6 +23,8 @@ const NAME_BYTES_MAX: usize = 128 << 10;
 /// The most that one entry of the log can hold. Any smaller frame is taken, whatever the cell's memory, since its writes
 /// were saved. It is writers that are held to a limit.
 const FRAME_BYTES_MAX: usize = u32::MAX as usize;
+/// Far more than the frames that can be on offer between one's rejection and its next offer.
+const MISLED_MAX: usize = 1024;
 
 pub(super) struct Intake {
     unpacker: Unpacker,
@@ -34,6 +36,8 @@ pub(super) struct Intake {
     arriving: BTreeMap<u64, Arriving>,
     /// The memory of whole frames, each with the number of its batch.
     reserved: VecDeque<(u64, Reserved)>,
+    /// Where the last frames lie that came out wrong. They are taken with no basis, which cannot fail that way again.
+    misled: VecDeque<Position>,
 }
 
 struct Arriving {
@@ -45,8 +49,8 @@ struct Arriving {
 
 impl Intake {
     pub fn new(spool: Arc<Spool>, peer: Source) -> Self {
-        let (unpacker, bases, offers, arriving, reserved) = Default::default();
-        Self { unpacker, bases, turn: spool.turn_for(peer), spool, offers, arriving, reserved }
+        let (unpacker, bases, offers, arriving, reserved, misled) = Default::default();
+        Self { unpacker, bases, turn: spool.turn_for(peer), spool, offers, arriving, reserved, misled }
     }
 
     pub fn handle_offer(&mut self, offer: Offer) -> Result<(), Malformed> {
@@ -78,9 +82,10 @@ impl Intake {
         };
         let Offer { id, key, unit, dot, bytes, weight } = offer;
         let seed = now.subsec_micros() ^ id as u32;
-        let is_wanted = wanted.contains(&Border::at(Position::of(&key), &key, &unit));
-        let shelved = is_wanted.then(|| self.spool.unshelve(&key, &unit)).flatten();
-        let own = if is_wanted && shelved.is_none() { replica.unit(&key, &unit)? } else { None };
+        let position = Position::of(&key);
+        let has_basis = wanted.contains(&Border::at(position, &key, &unit)) && !self.misled.contains(&position);
+        let shelved = has_basis.then(|| self.spool.unshelve(&key, &unit)).flatten();
+        let own = if has_basis && shelved.is_none() { replica.unit(&key, &unit)? } else { None };
         let (partial, signature) = threads.get(|| {
             let mut partial = match shelved {
                 Some(partial) => Partial { dot, ..partial },
@@ -148,6 +153,12 @@ impl Intake {
         partial.arrived.rewind()?;
         partial.arrived.read_exact(&mut whole)?;
         let is_right = difference::checksum(&whole) == *checksum;
+        let position = Position::of(&partial.key);
+        self.misled.retain(|other| *other != position);
+        if !is_right {
+            self.misled.push_front(position);
+            self.misled.truncate(MISLED_MAX);
+        }
         Ok(vec![is_right.then(|| Parcel::from_bytes(&whole, weight)).transpose()?])
     }
 }
