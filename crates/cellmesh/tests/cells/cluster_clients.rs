@@ -242,3 +242,23 @@ async fn a_token_that_is_sent_again_to_a_dead_homes_successor_counts_once() -> R
     cluster.wait_until_caught_up().await?;
     cluster.wait_for_reply_everywhere("GET rice", "11").await
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn dropping_an_index_with_its_keys_deletes_those_that_only_their_leaders_have() -> Result<()> {
+    let cluster = start_unbalanced(3, 0, 3).await?;
+    wait_until_all_lead(&cluster, 3).await?;
+    let mut writer = Follower::connect(&leader(&cluster, "core-1", "{t}").await?.0).await?;
+    let (own, layout) = (leader(&cluster, "core-1", "{t}").await?, layout(&cluster, "core-1").await?);
+    for (address, _) in layout.values().unique().filter(|other| **other != own) {
+        let mut dropper = Client::connect(address, None).await?;
+        for round in 0..5 {
+            dropper.run("FT.CREATE lots SCHEMA kg NUMERIC").await?;
+            for lot in 0..50 {
+                assert_eq!(writer.insist(&format!("HSET {{t}}{address}:{round}:{lot} kg 1")).await?, "1");
+            }
+            dropper.run("FT.DROPINDEX lots DD").await?;
+            assert_eq!(writer.insist("KEYS {t}*").await?, "[]");
+        }
+    }
+    Ok(())
+}

@@ -1,6 +1,7 @@
 //! A piece of work on its way to a replica, and what comes back.
 
 use cellmesh_crdt::{Blob, CellId, Dot, Position};
+use cellmesh_map::Stretch;
 use cellmesh_replica::{Lsn, Refusal};
 use cellmesh_resp::Reply;
 use serde::Serialize;
@@ -17,6 +18,9 @@ pub trait Work: Serialize + DeserializeOwned {
 
     /// Whether it goes over many keys, which may take a replica seconds.
     fn is_walk(&self) -> bool;
+
+    /// Where its answer may show any key.
+    fn walked(&self) -> &[Stretch];
 
     /// Whether it only adds to numbers, so that it ends the same before and after other such work.
     fn is_sum(&self) -> bool;

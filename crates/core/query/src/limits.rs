@@ -5,7 +5,7 @@ use std::time::Duration;
 /// What one query may take.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// No step begins later, unless the query has a `TIMEOUT`. Stock clients give up after 5 s.
+    /// Its time, unless it has a `TIMEOUT`. Stock clients give up after 5 s.
     pub time_max: Duration,
     /// The memory of its rows and groups, at each cell.
     pub bytes_max: usize,

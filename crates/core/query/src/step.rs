@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 
 use cellmesh_crdt::{Blob, Key, Position, probe};
 use cellmesh_replica::{IndexEntry, IndexView, Refusal, Replica, Seek};
-use cellmesh_types::with_units;
+use cellmesh_types::{TooBroad, with_units};
 use foldhash::HashSet;
 use rangemap::RangeInclusiveSet;
 
@@ -50,6 +50,8 @@ pub enum Stop {
     TooSlow,
     /// It needs more memory than it was given.
     TooLarge,
+    /// A path cannot be followed to its end in this key.
+    Unreadable(Blob),
 }
 
 impl From<Refusal> for Stop {
@@ -147,7 +149,7 @@ impl<'a, S: Site> Step<'a, S> {
             self.count(KEY_WORK)?;
             rest.remove(*range.start()..=page.next.map_or(*range.end(), |next| next.0 - 1));
         }
-        let recent = view.recent.iter().filter(|(position, _)| !rest.contains(&position.0));
+        let recent = view.recent.iter().filter(|(at, _)| asked.contains(&at.0) && !rest.contains(&at.0));
         self.judge_keys(recent.map(|(_, key)| key)).map(|()| rest)
     }
 
@@ -169,8 +171,9 @@ impl<'a, S: Site> Step<'a, S> {
                     Err(Refusal::NoRoom) => return Err(Stop::TooLarge),
                     read => read?,
                 };
-                row.content =
-                    Some(with_units(units, closings, self.clock_ms, |it| content.read(schema, *dialect, &row.key, it)));
+                let read =
+                    with_units(units, closings, self.clock_ms, |it| content.read(schema, *dialect, &row.key, it));
+                row.content = Some(read.map_err(unreadable(&row.key))?);
             }
             room_bytes = room_bytes.checked_sub(row.memory_bytes()).ok_or(Stop::TooLarge)?;
         }
@@ -332,12 +335,15 @@ impl<'a, S: Site> Step<'a, S> {
             Err(Refusal::NoRoom | Refusal::PayloadLost(_)) => return self.judge_current(name),
             read => read?,
         };
-        with_units(units, closings, self.clock_ms, |key| judge_key(self.query, name, key, &mut self.table));
+        with_units(units, closings, self.clock_ms, |key| judge_key(self.query, name, key, &mut self.table))
+            .map_err(unreadable(name))?;
         self.count(KEY_WORK + self.filter_work)
     }
 
     fn judge_current(&mut self, name: &[u8]) -> Result<(), Stop> {
-        self.site.read(name, &mut |key| _ = judge_key(self.query, name, key, &mut self.table))?;
+        let mut judged = Ok(());
+        self.site.read(name, &mut |key| judged = judge_key(self.query, name, key, &mut self.table))?;
+        judged.map_err(unreadable(name))?;
         self.count(KEY_WORK + self.filter_work)
     }
 }
@@ -371,18 +377,25 @@ fn fill_values(query: &Query, name: &[u8], record: Record, values: &mut Vec<Valu
     Some(())
 }
 
+fn unreadable(name: &[u8]) -> impl FnOnce(TooBroad) -> Stop {
+    move |TooBroad| Stop::Unreadable(name.into())
+}
+
 /// Adds a key to the table if the query wants it.
-fn judge_key(query: &Query, name: &[u8], key: &mut dyn Key, table: &mut Table) -> Option<()> {
+fn judge_key(query: &Query, name: &[u8], key: &mut dyn Key, table: &mut Table) -> Result<(), TooBroad> {
     let Query { schema, dialect, .. } = query;
-    let (record, mut values) = (Record::encode(schema, Standing::Lasting, &[schema.reader.read(key)?]), Vec::new());
-    let record = Record::parse(&record).filter(|record| query.filter.wants(schema, *record, None) == Some(true))?;
-    fill_values(query, name, record, &mut values)?;
-    let loaded = query.paths.as_ref().and_then(|paths| paths.read(key)).unwrap_or_default();
+    let Some(found) = schema.reader.read(key)? else { return Ok(()) };
+    let (record, mut values) = (Record::encode(schema, Standing::Lasting, &[found]), Vec::new());
+    let wanted = Record::parse(&record).filter(|record| query.filter.wants(schema, *record, None) == Some(true));
+    let Some(()) = wanted.and_then(|record| fill_values(query, name, record, &mut values)) else { return Ok(()) };
+    let loaded = query.paths.as_ref().map_or(Ok(None), |paths| paths.read(key))?.unwrap_or_default();
     for (value, source) in values.iter_mut().zip(&query.sources) {
         if let Source::Path(path) = source {
             *value = loaded.get(*path).and_then(|it| shown(schema, *dialect, it)).map_or(Value::Absent, Value::Text);
         }
     }
-    table.add(query, name, &values, || query.content.as_ref().map(|content| content.read(schema, *dialect, name, key)));
-    Some(())
+    let mut outcome = Ok(());
+    let content = || query.content.as_ref()?.read(schema, *dialect, name, key).map_err(|it| outcome = Err(it)).ok();
+    table.add(query, name, &values, content);
+    outcome
 }

@@ -4,6 +4,7 @@ use cellmesh_crdt::{Blob, Position};
 pub(crate) use cellmesh_forward::{
     Failure, Goal, Mailbox, Outcome, SessionId, Submission, Table, Ticket, Written, decode_value,
 };
+use cellmesh_map::Stretch;
 use cellmesh_resp::is_one_reply;
 use cellmesh_types::Command;
 use itertools::Itertools;
@@ -34,6 +35,10 @@ impl cellmesh_forward::Work for Work {
 
     fn is_walk(&self) -> bool {
         matches!(self, Self::Scan(_) | Self::Search(_) | Self::Changes(_) | Self::Median(_))
+    }
+
+    fn walked(&self) -> &[Stretch] {
+        self.scanned()
     }
 
     fn is_sum(&self) -> bool {

@@ -23,6 +23,10 @@ const ENDS_MAX: usize = 8;
 /// For each path, the text of that field of a hash, or the JSON of each of its matches in a document.
 pub type Found = Vec<SmallVec<[Blob; 1]>>;
 
+/// A path visits more of a document than one command may, so its matches are not known.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TooBroad;
+
 /// Some fields of hashes, or paths into documents.
 #[derive(Debug)]
 pub struct Fields(Paths);
@@ -57,12 +61,12 @@ impl Fields {
     }
 
     /// What a key has, unless it does not exist or is of another type.
-    pub fn read(&self, key: &mut dyn Key) -> Option<Found> {
+    pub fn read(&self, key: &mut dyn Key) -> Result<Option<Found>, TooBroad> {
         Entry::with(key, |entry| match &self.0 {
             Paths::Document(paths) => paths.read(entry),
-            Paths::Hash(_) if entry.kind() != Some(Kind::Hash) => None,
+            Paths::Hash(_) if entry.kind() != Some(Kind::Hash) => Ok(None),
             Paths::Hash(names) => {
-                Some(names.iter().map(|it| entry.read(it, value::text).into_iter().collect()).collect())
+                Ok(Some(names.iter().map(|it| entry.read(it, value::text).into_iter().collect()).collect()))
             }
         })
     }
@@ -96,10 +100,13 @@ impl Fields {
         if changes_ms.len() > ENDS_MAX || (has_folds && mixes_numbers) {
             return None;
         }
-        let shown = |closings, clock_ms| with_units(units.iter().cloned(), closings, clock_ms, |key| self.read(key));
-        let first = shown(Closings::default(), 0);
-        let mut others = Vec::from_iter(changes_ms.iter().map(|clock_ms| shown(Closings::default(), *clock_ms)));
-        let unfolded = has_folds.then(|| shown(closing_that_missed_all(), 0)).filter(|unfolded| *unfolded != first);
+        let shown =
+            |closings, clock_ms| with_units(units.iter().cloned(), closings, clock_ms, |key| self.read(key)).ok();
+        let first = shown(Closings::default(), 0)?;
+        let mut others: Vec<_> =
+            changes_ms.iter().map(|at_ms| shown(Closings::default(), *at_ms)).collect::<Option<_>>()?;
+        let unfolded = if has_folds { Some(shown(closing_that_missed_all(), 0)?) } else { None };
+        let unfolded = unfolded.filter(|unfolded| *unfolded != first);
         // The fields that were left out may keep a hash in existence.
         let is_absence_certain = is_whole || matches!(self.0, Paths::Document(_));
         let is_certain = first.is_some() && unfolded.is_none();

@@ -48,7 +48,7 @@ pub use expiry::{
     EXPIRY_UNIT, LONG_BEFORE, deadline_ms, delete_expired, delete_some_expired, is_ended_by_this_write, key_rests_on,
     passed_deadlines, rests_on,
 };
-pub use fields::{Fields, Found, Prospect, with_units};
+pub use fields::{Fields, Found, Prospect, TooBroad, with_units};
 pub use glob::{check_pattern, glob_matches};
 pub use index::derive;
 pub use inspect::{Conflict, KeyInfo, conflicts, fingerprint, key_info, kind_of, needs_deleting, path_of};

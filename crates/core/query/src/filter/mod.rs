@@ -39,7 +39,11 @@ impl Test {
             Some(text) => parse_number(text).map(inwards),
             None => parse_number(text),
         };
-        Some(Self::Numbers(bound(low, f64::next_up)?..=bound(high, f64::next_down)?))
+        let range = bound(low, f64::next_up)?..=bound(high, f64::next_down)?;
+        // No number lies beyond an infinity.
+        let is_beyond = |text: &[u8], end: f64| text.strip_prefix(b"(").and_then(parse_number) == Some(end);
+        let is_empty = is_beyond(low, f64::INFINITY) || is_beyond(high, f64::NEG_INFINITY);
+        Some(Self::Numbers(if is_empty { f64::INFINITY..=f64::NEG_INFINITY } else { range }))
     }
 
     fn passes(&self, field: &Field, values: Values) -> bool {

@@ -190,12 +190,19 @@ impl<'a> Parser<'a> {
         let (start, is_open_before) = (self.at, self.accept("*"));
         let (text_start, text) = (self.at, self.value(is_word_byte)?);
         if self.at == text_start {
-            return if is_open_before { Ok(Filter::All(Vec::new())) } else { Err(self.expected("a word, '@' or '('")) };
+            return match (is_open_before, std::ptr::eq(fields, &*self.context.text_fields)) {
+                (true, true) => Ok(Filter::All(Vec::new())),
+                (true, false) => Err(self.expected("a word beside '*', since a field is named")),
+                (false, _) => Err(self.expected("a word, '@' or '('")),
+            };
         }
         if text == b"w" && self.peek() == Some(b'\'') {
             return Err(self.expected_at(start, "'*' at the ends of a word only, and no w'pattern'"));
         }
         let is_open_after = self.accept("*");
+        if is_open_after && self.peek().is_some_and(is_word_byte) {
+            return Err(self.expected_at(start, "'*' at the ends of a word only"));
+        }
         self.words_in(fields, &Pattern { text, is_open_before, is_open_after })
     }
 

@@ -2,7 +2,7 @@
 
 use cellmesh_crdt::{Blob, Key};
 use cellmesh_resp::Reply;
-use cellmesh_types::{Command, Fields};
+use cellmesh_types::{Command, Fields, TooBroad};
 use itertools::Itertools;
 
 use crate::schema::{Schema, reader_of};
@@ -37,8 +37,8 @@ impl Content {
         Ok(Self { names, reader: reader_of(schema.is_json, &paths)?, has_other_fields: is_whole && !schema.is_json })
     }
 
-    pub fn read(&self, schema: &Schema, dialect: usize, name: &[u8], key: &mut dyn Key) -> Pairs {
-        let found = self.names.iter().zip(self.reader.read(key).unwrap_or_default());
+    pub fn read(&self, schema: &Schema, dialect: usize, name: &[u8], key: &mut dyn Key) -> Result<Pairs, TooBroad> {
+        let found = self.names.iter().zip(self.reader.read(key)?.unwrap_or_default());
         let mut pairs =
             Vec::from_iter(found.filter_map(|(name, it)| Some((name.clone(), shown(schema, dialect, &it)?))));
         let all = Command::find(b"hgetall")
@@ -50,6 +50,6 @@ impl Content {
                 _ => None,
             }));
         }
-        pairs
+        Ok(pairs)
     }
 }

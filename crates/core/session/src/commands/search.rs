@@ -114,16 +114,24 @@ pub(super) fn drop_index(session: &mut Session, args: &[&[u8]], now: Now) -> Res
     change(session, &[DROP, args[0]], doomed, now)
 }
 
-async fn delete_keys(port: &Port, Asking { search, positions, .. }: Asking) -> Result<(), Failure> {
+async fn delete_keys(port: &Port, Asking { search, positions, is_led, .. }: Asking) -> Result<(), Failure> {
     port.renew_deadline();
-    let mut gathering = Gathering::new(port, Search { scope: Scope::All, is_strict: false, ..search }, positions);
+    let mut gathering =
+        Gathering::new(port, Search { scope: Scope::All, is_strict: false, ..search }, positions, is_led);
     while !gathering.is_done() {
-        let keys =
-            gathering.round().await?.into_iter().flat_map(|table| table.into_rows()).map(|row| row.key).collect_vec();
+        let keys = gathering
+            .round(None)
+            .await?
+            .into_iter()
+            .flat_map(|table| table.into_rows())
+            .map(|row| row.key)
+            .collect_vec();
         for keys in keys.chunks(DELETIONS_AT_ONCE) {
-            let job = |key: &Blob| Job {
-                is_write: true,
-                ..Job::read(Work::Command(encode_request(&[b"del", key])), Position::of(key))
+            // Only the cell that has listed a key is sure to have it.
+            let job = |key: &Blob| {
+                let (work, at) = (Work::Command(encode_request(&[b"del", key])), Position::of(key));
+                let job = if is_led { port.service.executor.job_at_leader(work, at) } else { Job::read(work, at) };
+                Job { is_write: true, positions: [at][..].into(), ..job }
             };
             for outcome in port.run_all(keys.iter().map(job).collect()).await {
                 if let Some(reason) = outcome.into_reply()?.strip_prefix(b"-") {
@@ -168,7 +176,7 @@ struct State {
 }
 
 /// The error has what this cell can say by itself.
-async fn survey(port: &Port, Asking { search, positions, .. }: Asking) -> Result<State, State> {
+async fn survey(port: &Port, Asking { search, positions, is_led, .. }: Asking) -> Result<State, State> {
     port.renew_deadline();
     let (began, own_unindexed) = (port.now().uptime, port.service.executor.replica.unindexed(&search.definition));
     let indexed_share = |unindexed: &Positions| {
@@ -178,13 +186,14 @@ async fn survey(port: &Port, Asking { search, positions, .. }: Asking) -> Result
         if lacking > 0.0 { (1.0 - lacking / share(&positions)).clamp(0.0, 0.99) } else { 1.0 }
     };
     let search = Search { is_strict: false, asks_how_far_behind: true, ..search };
-    let (mut gathering, mut key_count) = (Gathering::new(port, search, positions.clone()), 0_u64);
+    let (mut gathering, mut key_count) = (Gathering::new(port, search, positions.clone(), is_led), 0_u64);
     let mut has_failed = false;
     while !gathering.is_done() && !has_failed && port.now().uptime < began + COUNTING_TIME_MAX {
-        match gathering.round().await {
+        match gathering.round(None).await {
             Ok(tables) => key_count = tables.iter().fold(key_count, |sum, table| sum.saturating_add(table.count)),
             Err(_) => has_failed = true,
         }
+        has_failed |= gathering.lost_route == Some(Failure::NoReplica);
         // Clients ask again and again while an index is built. Reading its keys for them would starve the builder.
         if gathering.lacks_much_of_index() {
             break;

@@ -1,4 +1,4 @@
-//! How a cluster client's `SCAN` asks a leader to which its cell has no working link: by way of a third core cell.
+//! How a cluster client's `SCAN` or query asks a leader to which its cell has no working link: by way of a third core cell.
 //!
 //! The questions travel as the arguments of a [`Work::Change`], so a cell that knows no relaying refuses them and keeps the link.
 
@@ -72,13 +72,14 @@ pub(crate) fn is_asked(args: &[Blob]) -> bool {
 
 /// Passes them on. The reply has an answer for each, or is an error if this cell cannot reach that one either.
 pub(crate) fn pass_on(args: &[Blob], service: &Arc<Service>, now: Duration) -> Result<Pending<Reply>, Failure> {
-    let malformed = || Failure::from("ERR only the steps of a scan are passed on".to_owned());
+    let malformed = || Failure::from("ERR only the steps of a scan or a query are passed on".to_owned());
     let [_, name, works @ ..] = args else { return Err(malformed()) };
     let mut linked = service.executor.leaders.linked().into_iter();
     let cell = linked.find(|cell| *cell.as_str().as_bytes() == **name).ok_or(Failure::NoReplica)?;
     let job = |(index, bytes): (usize, &Blob)| {
         let is_of_scan = |work: &Work| {
-            matches!(work, Work::Share(_)) || matches!(work, Work::Scan(it) if it.purpose == Purpose::List)
+            matches!(work, Work::Share(_) | Work::Search(_))
+                || matches!(work, Work::Scan(it) if it.purpose == Purpose::List)
         };
         Some((Ticket::Task(0, index), Job::ask(decode_metered(bytes).filter(is_of_scan)?, cell.clone()), true))
     };

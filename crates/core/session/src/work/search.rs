@@ -43,6 +43,7 @@ struct Here<'a> {
     now: Now,
     /// When its work began. Before that it may have waited for a write-back, which says nothing of the query.
     began: Option<Duration>,
+    time_max: Duration,
     work: usize,
     look_at_work: usize,
     pace: Pace,
@@ -70,7 +71,7 @@ impl Site for Here<'_> {
             self.look_at_work = self.work + WORK_PER_LOOK;
             let uptime = self.executor.host.uptime(self.now);
             self.pace = match uptime.saturating_sub(*self.began.get_or_insert(uptime)) {
-                taken if taken > limits.step_time_max => Pace::GiveUp,
+                taken if taken > self.time_max => Pace::GiveUp,
                 taken if taken > limits.step_time => Pace::Pause,
                 _ => Pace::GoOn,
             };
@@ -102,14 +103,17 @@ impl Executor {
         let behind_seconds = if search.asks_how_far_behind && has_backlog() { self.backlog_seconds() } else { 0 };
         let user = caller.user.filter(|user| !caller.is_trusted && !user.may_use_all_keys(false));
         let (began, pace, lsn) = (None, Pace::GoOn, Lsn::default());
-        let mut here = Here { executor: self, search, user, now, began, work: 0, look_at_work: 0, pace, lsn };
-        let limits = &self.config.query;
-        let found =
-            self.take_step(&parse(search)?, positions_of(&stretches), &mut here).map_err(|stop| match stop {
-                cellmesh_query::Stop::Refused(refusal) => Stop::from(refusal),
-                cellmesh_query::Stop::TooSlow => too_slow(limits.step_time_max).into(),
-                cellmesh_query::Stop::TooLarge => too_large(limits.bytes_max).into(),
-            })?;
+        let (query, limits) = (parse(search)?, &self.config.query);
+        let time_max = query.timeout.filter(|it| !it.is_zero()).unwrap_or(Duration::MAX).min(limits.step_time_max);
+        let mut here = Here { executor: self, search, user, now, began, time_max, work: 0, look_at_work: 0, pace, lsn };
+        let found = self.take_step(&query, positions_of(&stretches), &mut here).map_err(|stop| match stop {
+            cellmesh_query::Stop::Refused(refusal) => Stop::from(refusal),
+            cellmesh_query::Stop::TooSlow => too_slow(time_max).into(),
+            cellmesh_query::Stop::TooLarge => too_large(limits.bytes_max).into(),
+            cellmesh_query::Stop::Unreadable(key) => {
+                format!("ERR a path visits too many values in the key '{}'", key.escape_ascii()).into()
+            }
+        })?;
         // A range that was dropped meanwhile must not pass for an empty one.
         if !is_served() {
             return Err(Stop::NotServed);

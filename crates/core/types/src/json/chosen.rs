@@ -1,6 +1,7 @@
 //! Paths that are read again and again, in many documents.
 
 use cellmesh_crdt::{Blob, Part, Unit};
+use itertools::Itertools;
 use smallvec::SmallVec;
 
 use super::UNIT;
@@ -11,7 +12,8 @@ use super::select::select;
 use super::stored::Role;
 use super::visit::with_root;
 use crate::entry::Entry;
-use crate::fields::Found;
+use crate::failure::{Failure, Outcome};
+use crate::fields::{Found, TooBroad};
 use crate::number::{Item, is_number_part};
 
 #[derive(Debug)]
@@ -42,21 +44,26 @@ impl DocumentPaths {
         Ok(Self { sources, members, has_filter })
     }
 
-    /// The matches of each, if the key is a document. A path that is too broad for it has none.
-    pub fn read(&self, entry: &mut Entry) -> Option<Found> {
+    /// The matches of each, if the key is a document.
+    pub fn read(&self, entry: &mut Entry) -> Result<Option<Found>, TooBroad> {
         let found = with_root(entry, |root, _| {
             let Some(root) = root else { return Ok(None) };
             let Some(members) = &self.members else {
-                return Ok(Some(self.sources.iter().map(|(source, _)| matches(&root, &segments(source))).collect()));
+                return self
+                    .sources
+                    .iter()
+                    .map(|(source, _)| matches(&root, &segments(source)))
+                    .try_collect()
+                    .map(Some);
             };
             let under = |(member, (source, length)): (Option<Node>, &(Blob, usize))| match member {
                 Some(member) if *length == 1 => matches(&member, &[]),
                 Some(member) => matches(&member, &segments(source)[1..]),
-                None => SmallVec::new(),
+                None => Ok(SmallVec::new()),
             };
-            Ok(Some(root.members_named(members).zip(&self.sources).map(under).collect()))
+            root.members_named(members).zip(&self.sources).map(under).try_collect().map(Some)
         });
-        found.ok().flatten()
+        found.or_else(|failure| if failure == Failure::WRONG_TYPE { Ok(None) } else { Err(TooBroad) })
     }
 
     /// The parts that the matches depend on, if the unit is a document that exists whatever the others are.
@@ -75,11 +82,13 @@ fn segments(source: &[u8]) -> Vec<Segment> {
     Path::parse(source).expect("it was parsed before").segments
 }
 
-fn matches(start: &Node, segments: &[Segment]) -> SmallVec<[Blob; 1]> {
+/// Each path may do as much work as it could in a command of its own.
+fn matches(start: &Node, segments: &[Segment]) -> Outcome<SmallVec<[Blob; 1]>> {
+    start.meter().forget_work();
     let mut matches = SmallVec::new();
     let selected = select(start, segments, &mut |node| {
         let json = Blob::new(&node.json());
         node.meter().hold(size_of::<Blob>() + json.len()).map(|()| matches.push(json))
     });
-    selected.map(|()| matches).unwrap_or_default()
+    selected.map(|()| matches)
 }

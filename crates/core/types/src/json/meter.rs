@@ -27,6 +27,12 @@ impl Meter {
         Self { room_bytes, ..Self::default() }
     }
 
+    /// Starts the counts of work again. Memory stays held.
+    pub fn forget_work(&self) {
+        self.visits.set(0);
+        self.passed_bytes.set(0);
+    }
+
     pub fn visit(&self, count: usize) -> Outcome<()> {
         if add(&self.visits, count) <= VISITS_MAX { Ok(()) } else { Err(TOO_BROAD) }
     }

@@ -23,7 +23,7 @@ use super::silence::Stage;
 use super::tally::Report;
 use super::targets::Targets;
 use crate::wire::Item;
-use crate::{Answer, Failure, Letter, Outcome, STREAMS, Setup, Table, Transmits, WireError, Work, Written};
+use crate::{Answer, Failure, Job, Letter, Outcome, STREAMS, Setup, Table, Transmits, WireError, Work, Written};
 
 /// A debt of more stretches is paid by surveys alone, since each report would have to walk it.
 const STRETCHES_MAX: usize = 64;
@@ -393,7 +393,17 @@ impl<W: Work> Router<W> {
     fn owe_stray_answers(&mut self, peer: PeerIndex, answered: &[Request<W>], now: Duration) {
         let mut left = BTreeSet::new();
         for request in answered {
-            for position in &request.job.positions {
+            let Job { work, positions, .. } = &request.job;
+            for span in work.walked().iter().filter(|_| !positions.is_empty()).map(|stretch| stretch.span()) {
+                for index in self.routes.over(&span) {
+                    let route = &self.routes.list[index];
+                    if route.server != Some(peer) && !request.is_usual {
+                        let (source, span) = ((peer, request.is_question()), route.stretch.span());
+                        self.routes.owe(index, source, &span, &mut self.peers, now);
+                    }
+                }
+            }
+            for position in positions {
                 let index = self.routes.at(*position);
                 match self.routes.list[index].server {
                     Some(server) if server == peer => {}

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use cellmesh_crdt::{Position, probe};
 use cellmesh_map::Status;
-use cellmesh_query::{Form, Positions, Query, Row, Schema, Table};
+use cellmesh_query::{Form, Limits, Positions, Query, Row, Schema, Table};
 use cellmesh_resp::Reply;
 
 use super::gathering::{Gathering, NOT_INDEXED};
@@ -26,6 +26,8 @@ pub(super) struct Asking {
     pub query: Query,
     pub search: Search,
     pub positions: Positions,
+    /// Whether it is a cluster client's.
+    pub is_led: bool,
 }
 
 impl Asking {
@@ -54,7 +56,7 @@ impl Asking {
             is_strict: session.ahead.mode == ReadMode::Strict,
             asks_how_far_behind: false,
         };
-        Ok(Self { query, search, positions })
+        Ok(Self { query, search, positions, is_led: session.is_on_cluster_port() })
     }
 
     pub async fn answer(self, port: Port) -> Result<Reply, Failure> {
@@ -65,6 +67,7 @@ impl Asking {
         let mut course = Course {
             port: &port,
             query: &self.query,
+            is_led: self.is_led,
             began: port.now().uptime,
             time_max,
             worked: Duration::ZERO,
@@ -84,6 +87,7 @@ impl Asking {
 struct Course<'a> {
     port: &'a Port,
     query: &'a Query,
+    is_led: bool,
     began: Duration,
     time_max: Duration,
     /// The part of its time that steps have taken. The rest went on waiting.
@@ -93,13 +97,15 @@ struct Course<'a> {
 
 impl Course<'_> {
     async fn gather(&mut self, search: Search, positions: Positions) -> Result<Table, Failure> {
-        let (mut gathering, mut all) = (Gathering::new(self.port, search, positions), Table::default());
-        let bytes_max = self.port.service.config.query.bytes_max;
+        let (mut gathering, mut all) = (Gathering::new(self.port, search, positions, self.is_led), Table::default());
+        let Limits { bytes_max, step_time, .. } = self.port.service.config.query;
+        // A step that has begun in time may go on until its pause.
+        let ends_at = Some(self.began + self.time_max + step_time);
         while !gathering.is_done() {
             if self.port.now().uptime > self.began + self.time_max {
                 return Err(self.lateness(&gathering));
             }
-            gathering.round().await?.into_iter().for_each(|table| all.join(self.query, table));
+            gathering.round(ends_at).await?.into_iter().for_each(|table| all.join(self.query, table));
             self.worked = self.worked.saturating_add(gathering.step_time);
             if all.memory_bytes() > bytes_max {
                 return Err(too_large(bytes_max).into());
@@ -115,6 +121,7 @@ impl Course<'_> {
     fn lateness(&self, gathering: &Gathering) -> Failure {
         let waited = (self.port.now().uptime - self.began).saturating_sub(self.worked);
         match gathering.awaits_index() {
+            _ if let Some(failure) = &gathering.lost_route => failure.clone(),
             true => NOT_INDEXED.to_owned().into(),
             false if waited > self.worked.max(self.port.service.config.query.step_time) => Failure::Behind,
             false => too_slow(self.time_max).into(),

@@ -1,19 +1,20 @@
 //! Has every position of a query judged once, in rounds. A round asks each cell for all that it answers for, side by side.
 //!
 //! What a replica has not indexed is asked of the range's other homes, and at last of that replica again, which then reads
-//! every key there.
+//! every key there. A cluster client's query asks only leaders, since no other cell is sure to have that client's writes.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cellmesh_crdt::{CellId, Knowledge, Position, probe};
+use cellmesh_crdt::{Blob, CellId, Knowledge, Position, probe};
 use cellmesh_map::Stretch;
 use cellmesh_query::{Positions, Table};
 use itertools::Itertools;
 
 use crate::commands::keyspace::wait_for_backlog;
 use crate::connection::Port;
-use crate::forward::{Failure, Goal, Job, Outcome};
+use crate::forward::{Failure, Goal, Job, Outcome, decode_value};
+use crate::leaders::relay;
 use crate::work::{Found, Scope, Search, Work, positions_of, stretches_of};
 
 pub(super) const NOT_INDEXED: &str =
@@ -21,8 +22,8 @@ pub(super) const NOT_INDEXED: &str =
 
 /// How often another home is asked while it lacks some of what the usual one has.
 const STAND_IN_TRIES_MAX: usize = 10;
-/// How often a round is planned again because its routes had changed.
-const REROUTINGS_MAX: usize = 4;
+/// The pause before a round is planned again because it has lost a route.
+const REROUTING_PAUSE: Duration = Duration::from_millis(20);
 
 /// Positions that their usual replica has handed back.
 struct HandedBack {
@@ -34,20 +35,33 @@ struct HandedBack {
     tries: usize,
 }
 
+/// The cell that is asked first for a stretch.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Answerer {
+    /// The router has chosen it.
+    Routed(CellId),
+    /// It is another cell, and leads there for cluster clients.
+    Leader(CellId),
+}
+
 /// What one job asks for.
 enum Part {
-    Usual(CellId, Vec<Stretch>, Scope),
+    Usual(Answerer, Vec<Stretch>, Scope),
     StandIn(HandedBack),
 }
 
 pub(super) struct Gathering<'a> {
     port: &'a Port,
     search: Search,
+    is_led: bool,
     /// What is to be asked with the search's own scope, and what with [`Scope::All`].
     unasked: Positions,
     to_read: Positions,
     handed_back: Vec<HandedBack>,
-    reroutings: usize,
+    /// What has been answered.
+    judged: Positions,
+    /// Why the last round found no cell for some of its positions.
+    pub lost_route: Option<Failure>,
     /// Where the usual replicas have no index.
     pub unindexed: Positions,
     pub behind_seconds: u64,
@@ -57,9 +71,21 @@ pub(super) struct Gathering<'a> {
 
 impl<'a> Gathering<'a> {
     /// The search's limits are shared out among the jobs of a round.
-    pub fn new(port: &'a Port, search: Search, unasked: Positions) -> Self {
-        let (to_read, handed_back, reroutings, unindexed, behind_seconds, step_time) = Default::default();
-        Self { port, search, unasked, to_read, handed_back, reroutings, unindexed, behind_seconds, step_time }
+    pub fn new(port: &'a Port, search: Search, unasked: Positions, is_led: bool) -> Self {
+        let (to_read, handed_back, judged, lost_route, unindexed, behind_seconds, step_time) = Default::default();
+        Self {
+            port,
+            search,
+            is_led,
+            unasked,
+            to_read,
+            handed_back,
+            judged,
+            lost_route,
+            unindexed,
+            behind_seconds,
+            step_time,
+        }
     }
 
     pub fn is_done(&self) -> bool {
@@ -76,30 +102,20 @@ impl<'a> Gathering<'a> {
         !self.to_read.is_empty() || !self.handed_back.is_empty()
     }
 
-    /// Takes one round, and gives what it has found.
-    pub async fn round(&mut self) -> Result<Vec<Table>, Failure> {
-        let mut parts = Vec::from_iter(std::mem::take(&mut self.handed_back).into_iter().map(Part::StandIn));
-        for (positions, scope) in [(&mut self.unasked, &self.search.scope), (&mut self.to_read, &Scope::All)] {
-            let by_cell = by_cell(self.port, &std::mem::take(positions)).await?;
-            parts.extend(by_cell.into_iter().map(|(cell, stretches)| Part::Usual(cell, stretches, scope.clone())));
-        }
-        // This cell's own part goes last, and so runs beside the others.
-        parts.sort_by_key(|part| matches!(part, Part::Usual(cell, ..) if *cell == self.port.service.executor.cell));
-        let outcomes = self.port.run_all(parts.iter().map(|part| self.job(part, parts.len())).collect()).await;
-        let (mut tables, mut must_wait, mut lost_route) = (Vec::new(), false, None);
-        self.step_time = Duration::ZERO;
-        for (part, outcome) in parts.into_iter().zip(outcomes) {
-            let mut found = match (outcome.into_value::<Found>(), &part) {
+    /// Takes one round, and gives what it has found. It waits for no other cell beyond the uptime `ends_at`.
+    pub async fn round(&mut self, ends_at: Option<Duration>) -> Result<Vec<Table>, Failure> {
+        (self.lost_route, self.step_time) = (None, Duration::ZERO);
+        let parts = match self.plan(ends_at).await {
+            Ok(parts) => parts,
+            Err(failure) => self.note_failure(failure).map(|()| Vec::new())?,
+        };
+        let (mut tables, mut must_wait) = (Vec::new(), false);
+        let answers = self.ask(&parts, ends_at).await;
+        for (part, answer) in parts.into_iter().zip(answers) {
+            let mut found = match (answer.and_then(|it| decode_value::<Found>(&it)), &part) {
                 (Ok(found), _) => found,
                 (Err(_), Part::StandIn(_)) => Found::default(),
-                (
-                    Err(failure @ (Failure::CrossSlot | Failure::NoReplica | Failure::Interrupted | Failure::Loading)),
-                    _,
-                ) => {
-                    lost_route = Some(if failure == Failure::CrossSlot { Failure::Loading } else { failure });
-                    Found::default()
-                }
-                (Err(failure), _) => return Err(failure),
+                (Err(failure), _) => self.note_failure(failure).map(|()| Found::default())?,
             };
             must_wait |= found.is_put_off;
             tables.extend((!found.judged.is_empty()).then(|| std::mem::take(&mut found.table)));
@@ -107,19 +123,98 @@ impl<'a> Gathering<'a> {
             self.step_time = self.step_time.max(found.time);
             self.note(part, found)?;
         }
-        if let Some(failure) = lost_route {
-            probe!("session: a query's routes change while it runs");
-            self.reroutings += 1;
-            if self.reroutings > REROUTINGS_MAX {
-                return Err(failure);
-            }
-        }
         if !tables.is_empty() {
             self.port.renew_deadline();
+        } else if let Some(failure) = &self.lost_route {
+            // A cell with no link has no other route to hope for.
+            let is_dark = *failure == Failure::NoReplica && self.port.service.executor.view.load().linked.is_empty();
+            if is_dark || self.port.now().uptime + REROUTING_PAUSE >= self.port.deadline() {
+                return Err(failure.clone());
+            }
+            self.port.sleep(REROUTING_PAUSE).await;
         } else if must_wait {
             wait_for_backlog(self.port).await?;
         }
         Ok(tables)
+    }
+
+    /// Shares out all that is left. If it fails, all is still left.
+    async fn plan(&mut self, ends_at: Option<Duration>) -> Result<Vec<Part>, Failure> {
+        let mut parts = Vec::new();
+        for (positions, scope) in [(&self.unasked, &self.search.scope), (&self.to_read, &Scope::All)] {
+            let by_cell = self.by_cell(positions, ends_at).await?;
+            parts.extend(by_cell.into_iter().map(|(cell, stretches)| Part::Usual(cell, stretches, scope.clone())));
+        }
+        (self.unasked, self.to_read) = Default::default();
+        parts.splice(..0, self.handed_back.drain(..).map(Part::StandIn));
+        // This cell's own part goes last, and so runs beside the others.
+        parts.sort_by_key(|part| self.is_own(part));
+        Ok(parts)
+    }
+
+    fn is_own(&self, part: &Part) -> bool {
+        matches!(part, Part::Usual(Answerer::Routed(cell), ..) if *cell == self.port.service.executor.cell)
+    }
+
+    fn time_until(&self, ends_at: Option<Duration>) -> Option<Duration> {
+        ends_at.map(|ends_at| ends_at.saturating_sub(self.port.now().uptime))
+    }
+
+    /// The positions, cut at the borders of their ranges, by the cells that answer for them.
+    async fn by_cell(
+        &self,
+        positions: &Positions,
+        ends_at: Option<Duration>,
+    ) -> Result<BTreeMap<Answerer, Vec<Stretch>>, Failure> {
+        let (port, mut routed, mut by_cell) = (self.port, Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        for stretch in self.by_range(positions) {
+            match self.is_led.then(|| port.service.executor.job_at_leader(Work::Fleet, stretch.start).goal) {
+                Some(Goal::Ask(leader)) => by_cell.entry(Answerer::Leader(leader)).or_default().push(stretch),
+                _ => routed.push(stretch),
+            }
+        }
+        let is_served = routed.iter().all(|stretch| port.service.executor.view.load().serves(stretch.start));
+        let choices = routed.iter().map(|stretch| Job::read(Work::Fleet, stretch.start).choice()).collect();
+        let outcomes = port.run_within(choices, self.time_until(ends_at).filter(|_| !is_served)).await;
+        for (outcome, stretch) in outcomes.into_iter().zip(routed) {
+            match outcome.ok_or(Failure::Behind)? {
+                Outcome::Chosen(cell) => by_cell.entry(Answerer::Routed(cell)).or_default().push(stretch),
+                other => return Err(other.into_reply().err().unwrap_or(Failure::Behind)),
+            }
+        }
+        Ok(by_cell)
+    }
+
+    /// The positions, cut at the borders of their ranges, and of their leaders if those count.
+    fn by_range(&self, positions: &Positions) -> Vec<Stretch> {
+        let executor = &self.port.service.executor;
+        let (table, layout) = (executor.table.load(), executor.leaders.layout.load());
+        let clip = |rest: Stretch| table.clip(if self.is_led { layout.clip(rest) } else { rest });
+        let cut = |stretch: Stretch| {
+            std::iter::successors(Some(clip(stretch)), move |last| Some(clip(stretch.split(last.next()?)?.1)))
+        };
+        stretches_of(positions).flat_map(cut).collect()
+    }
+
+    async fn ask(&self, parts: &[Part], ends_at: Option<Duration>) -> Vec<Result<Blob, Failure>> {
+        let jobs = parts.iter().map(|part| self.job(part, parts.len())).collect();
+        // This cell's own steps keep to the time by themselves.
+        let time_max = self.time_until(ends_at).filter(|_| !parts.iter().all(|part| self.is_own(part)));
+        if self.is_led {
+            return relay::run_all(self.port, jobs, time_max).await;
+        }
+        let outcomes = self.port.run_within(jobs, time_max).await;
+        outcomes.into_iter().map(|outcome| outcome.map_or(Err(Failure::Behind), Outcome::into_reply)).collect()
+    }
+
+    /// Fails unless another round may find a route.
+    fn note_failure(&mut self, failure: Failure) -> Result<(), Failure> {
+        self.lost_route = Some(match failure {
+            Failure::CrossSlot => Failure::Loading,
+            Failure::NoReplica | Failure::Interrupted | Failure::Loading => failure,
+            _ => return Err(failure),
+        });
+        Ok(())
     }
 
     fn job(&self, part: &Part, part_count: usize) -> Job {
@@ -141,19 +236,28 @@ impl<'a> Gathering<'a> {
             pause_bytes: self.search.pause_bytes / part_count,
             ..self.search.clone()
         };
-        let positions = stretches.iter().map(|stretch| stretch.start).collect();
-        Job { positions, goal, ..Job::read(Work::Search(search.into()), Position(0)) }
+        let (work, positions) = (Work::Search(search.into()), stretches.iter().map(|stretch| stretch.start).collect());
+        match part {
+            Part::Usual(Answerer::Leader(cell), ..) => Job::ask(work, cell.clone()),
+            _ => Job { positions, goal, ..Job::read(work, Position(0)) },
+        }
     }
 
     /// Plans what a job has left.
     fn note(&mut self, part: Part, found: Found) -> Result<(), Failure> {
+        for range in positions_of(&found.judged) {
+            if self.judged.overlaps(&range) {
+                return Err("ERR two cells have answered for the same keys".to_owned().into());
+            }
+            self.judged.insert(range);
+        }
         let left_of = |stretches: &[Stretch]| {
             let mut left = positions_of(stretches);
             positions_of(&found.judged).into_iter().for_each(|judged| left.remove(judged));
             left
         };
         match part {
-            Part::Usual(cell, stretches, scope) => {
+            Part::Usual(Answerer::Routed(cell) | Answerer::Leader(cell), stretches, scope) => {
                 let (mut left, unindexed) = (left_of(&stretches), positions_of(&found.unindexed));
                 self.unindexed.extend(unindexed.iter().cloned());
                 if let Some((bytes, known)) = &found.handed_back {
@@ -171,7 +275,7 @@ impl<'a> Gathering<'a> {
                     part.tries = 0;
                     part.homes.pop();
                 }
-                part.stretches = by_range(self.port, &left_of(&part.stretches));
+                part.stretches = self.by_range(&left_of(&part.stretches));
                 self.keep(part)?;
             }
         }
@@ -184,12 +288,10 @@ impl<'a> Gathering<'a> {
         let view = executor.view.load();
         let other_homes = |stretch: &Stretch| {
             let homes = view.map.iter().flat_map(|map| map.range_at(stretch.start).active_homes());
-            homes.filter(|home| ![usual, &executor.cell].contains(home)).cloned().collect_vec()
+            homes.filter(|home| !self.is_led && ![usual, &executor.cell].contains(home)).cloned().collect_vec()
         };
         let mut by_homes = BTreeMap::<_, Vec<_>>::new();
-        by_range(self.port, positions)
-            .into_iter()
-            .for_each(|it| by_homes.entry(other_homes(&it)).or_default().push(it));
+        self.by_range(positions).into_iter().for_each(|it| by_homes.entry(other_homes(&it)).or_default().push(it));
         by_homes.into_iter().try_for_each(|(homes, stretches)| {
             self.keep(HandedBack { stretches, bytes, known: known.clone(), homes, tries: 0 })
         })
@@ -207,27 +309,4 @@ impl<'a> Gathering<'a> {
         }
         Ok(())
     }
-}
-
-/// The positions, cut at the borders of their ranges.
-fn by_range(port: &Port, positions: &Positions) -> Vec<Stretch> {
-    let table = port.service.executor.table.load();
-    let cut = |stretch: Stretch| {
-        let table = &table;
-        std::iter::successors(Some(table.clip(stretch)), move |last| Some(table.clip(stretch.split(last.next()?)?.1)))
-    };
-    stretches_of(positions).flat_map(cut).collect()
-}
-
-/// The same, by the cells that answer for them.
-async fn by_cell(port: &Port, positions: &Positions) -> Result<BTreeMap<CellId, Vec<Stretch>>, Failure> {
-    let (stretches, mut by_cell) = (by_range(port, positions), BTreeMap::<_, Vec<_>>::new());
-    let choices = stretches.iter().map(|stretch| Job::read(Work::Fleet, stretch.start).choice());
-    for (outcome, stretch) in port.run_all(choices.collect()).await.into_iter().zip(stretches) {
-        match outcome {
-            Outcome::Chosen(cell) => by_cell.entry(cell).or_default().push(stretch),
-            other => return Err(other.into_reply().err().unwrap_or(Failure::Behind)),
-        }
-    }
-    Ok(by_cell)
 }
