@@ -18,7 +18,7 @@ PROMISES ?= --seconds 600
 # A test of real cells runs several servers, and their limits on time hold only with processors to spare.
 TEST_THREADS ?= $(shell threads=$$(($$(nproc) / 4)); echo $$((threads < 2 ? 2 : threads)))
 
-.PHONY: archives clients example build cross-build drill faults promises test samples lint dist packages
+.PHONY: archives clients example build cross-build crowded drill faults promises test samples lint dist packages
 
 build: packages
 	cargo build --release --locked
@@ -36,7 +36,11 @@ promises: build $(VENV)/ready
 
 test: packages
 	$(call need,chromium,chromium)
-	cargo test --release --locked --workspace --all-features --no-fail-fast -- --test-threads $(TEST_THREADS)
+	scripts/test.sh --release --locked --workspace --all-features --no-fail-fast -- --test-threads $(TEST_THREADS)
+
+# The same tests on an overloaded machine, where cells meet faults that no test has planned.
+crowded:
+	CELLMESH_TEST_CELLS=10000 $(MAKE) test TEST_THREADS=$$(nproc)
 
 # Writes this release's folders, backup and courier file, which later releases must open.
 archives: build

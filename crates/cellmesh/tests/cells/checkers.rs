@@ -1,11 +1,11 @@
 //! The drill, the fault suite, `verify` and `bench` pass on the real program, and fail when something is wrong with it.
 
 use anyhow::{Context, Result};
-use cellmesh_harness::{CellPlan, Cluster, Cut, unused_loopback};
+use cellmesh_harness::{CellPlan, Cluster, Cut, room_for, unused_loopback};
 use futures_util::future::join_all;
 use serde_json::Value;
 
-use crate::{cellmesh, plan, start};
+use crate::{CHECKER_CELLS, cellmesh, plan, start};
 
 const DRILL: &str = "drill --core 4 --copies 2 --field 2 --data 2MB --keys 200 --rate 1000 --calm 500ms";
 const STORM: &str = "storm --core 4 --regions 1 --keys 10000 --rate 800 --hot 50 --heavy 300ms --period 500ms \
@@ -14,6 +14,7 @@ const FAULTS: &str = "faults --core 3 --copies 2 --field 2";
 
 /// Runs a subcommand with a planted bug, or with none, and returns its report.
 async fn report(arguments: &str, bug: &str) -> Result<Value> {
+    room_for(CHECKER_CELLS).await;
     let output = cellmesh().args(arguments.split(' ')).arg("--json").env("CELLMESH_PLANT", bug).output().await?;
     let log = String::from_utf8_lossy(&output.stderr).into_owned();
     println!("{log}");

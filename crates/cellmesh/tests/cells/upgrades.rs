@@ -5,11 +5,11 @@ use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
 use anyhow::{Result, ensure};
-use cellmesh_harness::Cluster;
+use cellmesh_harness::{Cluster, room_for};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::{cellmesh, plan};
+use crate::{CHECKER_CELLS, cellmesh, plan};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_cellmesh");
 
@@ -27,6 +27,7 @@ async fn is_finished(cluster: &Cluster, cell: &str) -> Result<bool> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_drill_passes_on_a_fleet_of_two_releases() -> Result<()> {
+    room_for(CHECKER_CELLS).await;
     let folder = TempDir::new()?;
     let next = folder.path().join("next-release");
     fs::write(&next, format!("#!/bin/sh\nCELLMESH_PLANT=next-release exec '{PROGRAM}' \"$@\"\n"))?;

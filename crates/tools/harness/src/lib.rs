@@ -11,6 +11,7 @@ mod known;
 mod mesh;
 mod relay;
 mod reply;
+mod room;
 pub mod verify;
 mod wait;
 
@@ -23,4 +24,5 @@ pub use known::may_fail;
 pub use mesh::{Location, Slot, Status};
 pub use relay::{Cut, Relay, Shape, Traffic};
 pub use reply::{ReplyExt, render};
+pub use room::room_for;
 pub use wait::{PATIENCE, wait_for};

@@ -23,7 +23,7 @@ pub use self::file::unused_loopback;
 pub use self::plan::{CellPlan, ClusterPlan, Tier};
 use self::processes::Processes;
 pub use self::remote::Remote;
-use crate::{Client, Command, PATIENCE, Relay, wait_for};
+use crate::{Client, Command, PATIENCE, Relay, room_for, wait_for};
 
 const LOG_TAIL_LINES: usize = 15;
 
@@ -58,6 +58,9 @@ impl Cluster {
     /// Provisions the cells and starts none of them.
     pub async fn provision(plan: ClusterPlan) -> Result<Self> {
         allow_many_sockets()?;
+        if plan.test_logs.is_some() {
+            room_for(plan.cells.len()).await;
+        }
         let (directory, temporary) = match &plan.directory {
             Some(directory) => {
                 fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
@@ -269,6 +272,17 @@ impl Cluster {
         Ok(String::from_utf8_lossy(&fs::read(self.log_path(cell))?).into_owned())
     }
 
+    fn keep_logs(&self, folder: &Path) -> Result<()> {
+        let folder = folder.join(self.directory.file_name().unwrap_or_default());
+        fs::create_dir_all(&folder)?;
+        for cell in self.names().iter().filter(|cell| self.log_path(cell).exists()) {
+            let kept = folder.join(format!("{cell}.log"));
+            println!("{} ends:\n{}", kept.display(), self.log_tail(cell)?);
+            fs::copy(self.log_path(cell), kept)?;
+        }
+        Ok(())
+    }
+
     fn log_path(&self, cell: &str) -> PathBuf {
         self.directory.join(format!("{cell}.log"))
     }
@@ -345,8 +359,8 @@ impl Cluster {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        for cell in self.names().iter().filter(|_| self.plan.prints_logs) {
-            self.log_tail(cell).into_iter().for_each(|tail| println!("the log of {cell} ends:\n{tail}"));
+        if let Some(Err(error)) = self.plan.test_logs.as_ref().map(|folder| self.keep_logs(folder)) {
+            println!("the logs could not be kept: {error:#}");
         }
     }
 }

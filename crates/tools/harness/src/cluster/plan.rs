@@ -67,8 +67,9 @@ pub struct ClusterPlan {
     pub environment: Vec<(String, String)>,
     /// Where to keep the cells' folders and logs. Without it they go in a temporary folder, removed at the end.
     pub directory: Option<PathBuf>,
-    /// Whether to print the end of each cell's log when the cluster is dropped. A test shows that only if it fails.
-    pub prints_logs: bool,
+    /// Makes it a test's cluster. That waits for [room](crate::room_for), and when it is dropped it prints the end of each
+    /// cell's log and keeps all of it in this folder.
+    pub test_logs: Option<PathBuf>,
 }
 
 impl ClusterPlan {
@@ -85,7 +86,7 @@ impl ClusterPlan {
             serve_arguments: vec!["--threads".to_owned(), "2".to_owned()],
             environment: Vec::new(),
             directory: None,
-            prints_logs: false,
+            test_logs: None,
         }
     }
 
