@@ -6,6 +6,7 @@
 
 use std::fs::File;
 use std::io::{self, Write};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use xxhash_rust::xxh3::xxh3_64;
@@ -35,8 +36,8 @@ impl Pages<'_> {
         to.write_all(&hashes).and_then(|()| to.write_all(&sum))
     }
 
-    /// Writes anew each bad page that the parity can give. Returns whether one was bad, and no longer is.
-    pub fn mend(&self, mut parity: Vec<u8>) -> io::Result<bool> {
+    /// Writes anew each bad page that the parity can give, as far as it lies `within`. Returns whether one was bad, and no longer is.
+    pub fn mend(&self, mut parity: Vec<u8>, within: Range<u64>) -> io::Result<bool> {
         if parity.len() as u64 != parity_bytes(self.length) {
             return Ok(false);
         }
@@ -51,10 +52,13 @@ impl Pages<'_> {
         }
         for index in bad {
             let page = &sums[index % sums.len()][..self.bytes_from(index).min(PAGE_BYTES)];
-            if hash(page) == hashes[index] {
-                self.table.write_all_at(page, (index * PAGE_BYTES) as u64)?;
+            let start = (index * PAGE_BYTES) as u64;
+            let [from, to] = [within.start, within.end].map(|at| (at.saturating_sub(start) as usize).min(page.len()));
+            let mut is_there = || self.read(index, &mut buffer).is_ok_and(|found| found[from..to] == page[from..to]);
+            if hash(page) == hashes[index] && from < to && !is_there() {
+                self.table.write_all_at(&page[from..to], start + from as u64)?;
                 self.table.sync_data()?;
-                is_mended |= self.read(index, &mut buffer).is_ok_and(|found| found == page);
+                is_mended |= is_there();
             }
         }
         Ok(is_mended)
@@ -109,7 +113,7 @@ mod tests {
         table.write_all_at(&sound, 0).and_then(|()| pages.write_parity(&mut parity))?;
         harm(&mut bytes, &mut parity);
         table.set_len(0).and_then(|()| table.write_all_at(&bytes, 0))?;
-        let is_mended = pages.mend(parity)?;
+        let is_mended = pages.mend(parity, 0..LENGTH as u64)?;
         bytes.resize(LENGTH, 0);
         table.read_exact_at(&mut bytes, 0)?;
         Ok((is_mended, bytes.iter().zip(&sound).filter(|(found, wanted)| found != wanted).count()))

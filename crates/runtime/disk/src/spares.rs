@@ -206,15 +206,27 @@ impl Spares {
             return Ok(false);
         }
         let parity = read_past_bad_sectors(&File::open(self.path(file, PARITY))?)?;
-        Pages { table: &File::options().read(true).write(true).open(path)?, length: self.lengths[file] }.mend(parity)
+        let length = self.lengths[file];
+        // The parity may have been made after the damage, and must not bring back what the spare has mended.
+        let kept_bytes = self.sound_spare(file)?.map_or(0, |(_, kept_bytes)| kept_bytes);
+        let start = kept_bytes.min(START_BYTES);
+        let table = &File::options().read(true).write(true).open(path)?;
+        Pages { table, length }.mend(parity, start..start + length - kept_bytes)
+    }
+
+    /// A file's spare and how many of its bytes that has, unless it is damaged.
+    fn sound_spare(&self, file: &str) -> io::Result<Option<(File, u64)>> {
+        let Some(&length) = self.lengths.get(file) else { return Ok(None) };
+        let spare = File::open(self.path(file, length))?;
+        let kept_bytes = spare.metadata()?.len().saturating_sub(TRAILER_BYTES);
+        Ok((kept_bytes <= length && is_sound(&spare, kept_bytes)).then_some((spare, kept_bytes)))
     }
 
     /// Writes a sound spare over its file where the two differ. Returns whether they did, and no longer do.
     pub fn mend(&self, file: &str) -> io::Result<bool> {
-        let Some(&length) = self.lengths.get(file) else { return Ok(false) };
-        let (spare, path) = (File::open(self.path(file, length))?, self.store.join(file));
-        let kept_bytes = spare.metadata()?.len().saturating_sub(TRAILER_BYTES);
-        if kept_bytes > length || (kept_bytes < length && !path.exists()) || !is_sound(&spare, kept_bytes) {
+        let Some((spare, kept_bytes)) = self.sound_spare(file)? else { return Ok(false) };
+        let (length, path) = (self.lengths[file], self.store.join(file));
+        if kept_bytes < length && !path.exists() {
             return Ok(false);
         }
         let target = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
@@ -254,4 +266,27 @@ fn is_sound(spare: &File, kept_bytes: u64) -> bool {
     let mut hash = Xxh3::new();
     pieces(kept_bytes, kept_bytes).try_for_each(|piece| read(spare, piece).map(|bytes| hash.update(&bytes))).is_ok()
         && read(spare, kept_bytes..kept_bytes + TRAILER_BYTES).is_ok_and(|found| found == trailer(hash))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_parity_that_was_made_after_the_damage_does_not_undo_the_spare() -> io::Result<()> {
+        const LENGTH: u64 = 300_000;
+        const END_BYTES: u64 = 50_000;
+        for bad in [0, LENGTH - END_BYTES, LENGTH - 1] {
+            let (store, sound) = (tempfile::tempdir()?, vec![7; LENGTH as usize]);
+            let path = store.path().join("1.sst");
+            fs::write(&path, &sound)?;
+            Spares::of(store.path())?.make("1.sst", LENGTH, END_BYTES)?;
+            File::options().write(true).open(&path)?.write_all_at(&[8], bad)?;
+            Spares::of(store.path())?.make_parity("1.sst", LENGTH)?;
+            let spares = Spares::of(store.path())?;
+            assert_eq!([spares.mend_all()?.len(), spares.mend_all()?.len()], [1, 0]);
+            assert!(fs::read(&path)? == sound);
+        }
+        Ok(())
+    }
 }
