@@ -108,7 +108,7 @@ async fn a_large_ranked_list_has_the_same_ranks_everywhere_after_a_crash_and_a_m
     cluster.wait_for_reply_everywhere("ZCOUNT list -inf inf", "1").await
 }
 
-fn peak_mebibytes(cluster: &Cluster, cell: &str) -> Result<u64> {
+pub fn peak_mebibytes(cluster: &Cluster, cell: &str) -> Result<u64> {
     let status =
         fs::read_to_string(format!("/proc/{}/status", cluster.process_id(cell).context("it is not running")?))?;
     let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).context("there is no peak")?;

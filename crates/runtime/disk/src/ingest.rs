@@ -3,17 +3,24 @@
 //! RocksDB's C interface ingests into one table at a time. So a *marker* that lists the files is first flushed together with
 //! their batch, and is deleted once all are in. A start that finds it ingests them again. That is safe, since the store then
 //! has no later batch. The files keep their names in the dock until the deletion is flushed.
+//!
+//! When an ingestion fails, RocksDB deletes its tables, though the manifest may already list them. So their files stay in the
+//! dock too, until a later flush has replaced that manifest, and a start puts back the tables that it lacks.
 
 use std::fs;
+use std::path::Path;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use cellmesh_crdt::Spans;
+use cellmesh_durable::sync;
 use cellmesh_replica::{Batch, Rows, SortedFiles, StorageError, Store, Table, mark_unreadable};
-use rocksdb::IngestExternalFileOptions;
+use rocksdb::{DB, IngestExternalFileOptions};
 
+use crate::StoreConfig;
+use crate::aside::names_in;
 use crate::folder::ignore_missing;
-use crate::rocks::{RocksStore, family, storage_error};
+use crate::rocks::{RocksStore, family, file_name, storage_error};
 use crate::segment_files::{free_bytes, reserve_bytes};
 use crate::sorted_files::Docked;
 
@@ -31,13 +38,45 @@ fn list(docked: &[Docked]) -> Files {
     docked.iter().map(|file| (file.table as usize, file.number)).collect()
 }
 
+/// What stops a store that has only a part of an ingestion, for lack of room.
+pub(crate) fn cut_short() -> StorageError {
+    StorageError::Failed(
+        "the disk filled up while files were ingested; the cell starts again once it has room".to_owned(),
+    )
+}
+
+/// Gives a closed store the tables back that a failed ingestion has deleted.
+pub(crate) fn put_back_tables(store: &Path, config: &StoreConfig) -> Result<(), StorageError> {
+    let (dock, (mut options, tables)) = (config.dock(store), config.options(store));
+    if names_in(&dock.folder)?.is_empty() {
+        return Ok(());
+    }
+    options.set_paranoid_checks(false);
+    // If even this fails, the real opening says why.
+    let Ok(listed) = DB::open_cf_descriptors_read_only(&options, store, tables, false) else { return Ok(()) };
+    for table in listed.live_files().map_err(storage_error)? {
+        let path = store.join(file_name(&table));
+        if !path.try_exists()?
+            && let Some(source) = dock.source_of(&table)?
+        {
+            tracing::warn!(file = table.name, "a table of a failed ingestion is put back");
+            fs::hard_link(source, path).and_then(|()| sync(store))?;
+        }
+    }
+    Ok(())
+}
+
 impl RocksStore {
     /// For files that nothing refers to yet, and that so need no marker.
     pub(crate) fn ingest_alone(&self, files: SortedFiles) -> Result<(), StorageError> {
         // Snapshots may as well see them. Otherwise RocksDB numbers their rows, and soon rewrites them to drop the numbers.
         let mut options = IngestExternalFileOptions::default();
         options.set_snapshot_consistency(false);
-        self.link_in_with(&list(&unpack(files)), options)
+        let mut docked = unpack(files);
+        self.link_in_with(&list(&docked), options).inspect_err(|_| {
+            docked.iter_mut().for_each(|file| file.is_needed = true);
+            self.ingested.lock().extend(docked);
+        })
     }
 
     pub(crate) fn ingest_whole(
@@ -58,12 +97,7 @@ impl RocksStore {
         let ingested = (self.write_with_marker(batch, Some(Some(&marker))).and_then(|()| self.flush()))
             .and_then(|()| self.link_in(&files))
             .and_then(|()| self.write_with_marker(&Batch::default(), Some(None)));
-        match ingested {
-            Err(StorageError::Full) => {
-                Err(StorageError::Failed("the disk filled up while files were ingested".to_owned()))
-            }
-            other => other,
-        }?;
+        ingested.map_err(|error| if error == StorageError::Full { cut_short() } else { error })?;
         *is_torn = false;
         self.ingested.lock().extend(docked);
         Ok(())
@@ -86,7 +120,8 @@ impl RocksStore {
             }
             if !links.is_empty() {
                 let family = family(self.database(), table);
-                self.database().ingest_external_file_cf_opts(family, &options, links).map_err(storage_error)?;
+                let ingested = self.database().ingest_external_file_cf_opts(family, &options, links.clone());
+                ingested.inspect_err(|_| links.iter().for_each(|it| _ = fs::remove_file(it))).map_err(storage_error)?;
             }
         }
         Ok(())
@@ -125,7 +160,6 @@ mod tests {
     use cellmesh_replica::Change;
 
     use super::*;
-    use crate::StoreConfig;
 
     const ROWS: [(Table, &[u8]); 3] = [(Table::Items, &[1, 1]), (Table::Items, &[3, 1]), (Table::Payloads, &[1, 1, 0])];
 
@@ -179,7 +213,8 @@ mod tests {
         for is_lost in [false, true] {
             let folder = tempfile::tempdir().unwrap();
             interrupt(folder.path(), 1);
-            let file = fs::read_dir(folder.path().join("dock")).unwrap().next().unwrap().unwrap().path();
+            let name = fs::read_dir(folder.path().join("dock")).unwrap().next().unwrap().unwrap().path();
+            let file = name.with_extension("sst");
             if is_lost { fs::remove_file(file) } else { fs::remove_file(&file).and(fs::write(file, [0; 999])) }
                 .unwrap();
             let store = open(folder.path());

@@ -1,6 +1,7 @@
 //! Tables that are written beside the store, for it to [ingest](crate::ingest).
 
 use std::fs::{self, File};
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -8,8 +9,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use cellmesh_durable::{sync, sync_name};
 use cellmesh_replica::{Change, SortedFiles, SortedWriter, StorageError, Table};
 use parking_lot::Mutex;
-use rocksdb::{Options, SstFileWriter};
+use rocksdb::{LiveFile, Options, SstFileWriter};
+use xxhash_rust::xxh3::xxh3_64;
 
+use crate::aside::names_in;
+use crate::options::table_name;
 use crate::rocks::storage_error;
 
 /// A file is synced after each so many bytes, since one large sync at its end would hold up those of the log.
@@ -33,6 +37,19 @@ impl Dock {
         self.folder.join(format!("{number}.sst"))
     }
 
+    /// The second name of a file, by which it is found from what the store's manifest says of it.
+    fn alias(&self, number: u64, table: Table, first_key: &[u8]) -> PathBuf {
+        self.path(number).with_extension(mark(table_name(table), first_key))
+    }
+
+    /// The file that became this table of the store, if it is still here.
+    pub fn source_of(&self, table: &LiveFile) -> io::Result<Option<PathBuf>> {
+        let mark = mark(&table.column_family_name, table.start_key.as_deref().unwrap_or_default());
+        let marked = names_in(&self.folder)?.into_iter().filter(|name| name.ends_with(&mark));
+        let is_as_long = |path: &PathBuf| fs::metadata(path).is_ok_and(|file| file.len() == table.size as u64);
+        Ok(marked.map(|name| self.folder.join(name)).find(is_as_long))
+    }
+
     fn make(&self) -> Result<(), StorageError> {
         let mut is_made = self.is_made.lock();
         if !*is_made {
@@ -43,11 +60,16 @@ impl Dock {
     }
 }
 
+fn mark(table_name: &str, first_key: &[u8]) -> String {
+    format!("{table_name}-{:016x}", xxh3_64(first_key))
+}
+
 /// A file in the dock, which is deleted with this.
 pub(crate) struct Docked {
     dock: Arc<Dock>,
     pub table: Table,
     pub number: u64,
+    alias: PathBuf,
     /// Whether the next start may need it, so that it stays.
     pub is_needed: bool,
 }
@@ -61,7 +83,8 @@ impl Docked {
 impl Drop for Docked {
     fn drop(&mut self) {
         // The next start deletes what is left.
-        _ = self.is_needed || fs::remove_file(self.dock.path(self.number)).is_ok();
+        _ = self.is_needed
+            || [&self.dock.path(self.number), &self.alias].into_iter().try_for_each(fs::remove_file).is_ok();
     }
 }
 
@@ -92,13 +115,15 @@ impl FileWriter {
         Self { dock, open: Default::default(), files: Vec::new() }
     }
 
-    fn begin(&mut self, table: Table, kind: Option<u8>) -> Result<OpenFile, StorageError> {
+    fn begin(&mut self, table: Table, first_key: &[u8]) -> Result<OpenFile, StorageError> {
         self.dock.make()?;
         let number = self.dock.next_number.fetch_add(1, Ordering::Relaxed);
-        self.files.push(Docked { dock: self.dock.clone(), table, number, is_needed: false });
+        let (path, alias) = (self.dock.path(number), self.dock.alias(number, table, first_key));
+        self.files.push(Docked { dock: self.dock.clone(), table, number, alias: alias.clone(), is_needed: false });
         let writer = TableWriter::new(self.dock.clone(), |dock| SstFileWriter::create(&dock.options[table as usize]));
-        writer.borrow_dependent().open(self.dock.path(number)).map_err(storage_error)?;
-        Ok(OpenFile { writer, file: File::open(self.dock.path(number))?, kind, bytes: 0 })
+        writer.borrow_dependent().open(&path).map_err(storage_error)?;
+        fs::hard_link(&path, alias)?;
+        Ok(OpenFile { writer, file: File::open(path)?, kind: first_key.first().copied(), bytes: 0 })
     }
 
     fn end(&mut self, table: Table) -> Result<(), StorageError> {
@@ -112,7 +137,7 @@ impl SortedWriter for FileWriter {
         let kind = key.first().copied();
         if self.open[table as usize].as_ref().is_none_or(|it| it.kind != kind || it.bytes >= self.dock.file_bytes_max) {
             self.end(table)?;
-            self.open[table as usize] = Some(self.begin(table, kind)?);
+            self.open[table as usize] = Some(self.begin(table, key)?);
         }
         let open = self.open[table as usize].as_mut().expect("a file was just begun");
         let added = open.writer.with_dependent_mut(|_, writer| match value {

@@ -173,6 +173,13 @@ impl Storage {
                 }
                 Err(Refusal::Stopped(error @ StorageError::Malformed(_))) => return Err(error.into()),
                 Err(Refusal::Stopped(error)) if error.is_shortage() => return Ok(()),
+                Err(Refusal::Stopped(error)) => {
+                    tokio::time::sleep(Duration::from_secs(1)).await;
+                    let storage = self.clone();
+                    if tokio::task::spawn_blocking(move || storage.0.disk.has_room_after(&error)).await? {
+                        return Ok(());
+                    }
+                }
                 _ => changes.changed().await?,
             }
         }
