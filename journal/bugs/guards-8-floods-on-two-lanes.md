@@ -22,7 +22,9 @@ A list inside one ask, such as a transaction's steps, decoded to about 25 times 
 **Failed attempt.** A cap of 16,384 entries in a field cell's vector stopped the thief. It also ended for good the sync of an honest ship that had had 20,000 runs in the dark, whose frames have the same form.
 
 **Fix.** A quota that only delays (`replica/vouchers/quota.rs`). A field cell's frame is put off if it would take one cell's entries beyond 131,072. `MESH FLEET` shows that, and `MESH LIMIT` raises it.
-An entry counts again in each stretch that has it otherwise than the one before, so one figure bounds actors and stretches. The default is above the 98,000 stretches that clients can cause ahead of a backlog.
+
+**Still open.** At first an entry counted again in each stretch, so that one figure bounded actors and stretches. That [stopped honest ships](quota-1-an-honest-backlog-never-merged.md), and was undone.
+So a thief can still cut a range into any number of stretches that end at the same write. `trust::a_thief_cannot_cut_up_a_homes_knowledge_with_one_write` is expected to fail.
 
 | option | why not |
 | --- | --- |

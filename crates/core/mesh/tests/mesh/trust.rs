@@ -498,6 +498,43 @@ fn a_thief_cannot_cut_up_a_homes_knowledge_a_little_at_a_time() {
     assert!((60..200).contains(&stretches), "the home keeps {stretches} stretches");
 }
 
+/// Has a cell know these writes at so many single positions, as after it has merged keys ahead of a backlog.
+fn know_here_and_there(world: &mut World, cell: &str, writes: &Vector, count: u64) {
+    let (start, now) = ("{east}".parse::<Stretch>().unwrap().start.0, world.clock(cell));
+    for at in (1..=count).map(|index| Position(start + 2 * index)) {
+        let frame = Frame::rise(Stretch { start: at, end: at }.span(), Vector::default(), writes.clone());
+        world.cell(cell).replica.accept(&frame, Source(1), now).unwrap();
+    }
+}
+
+#[test]
+fn keys_that_a_home_has_merged_ahead_of_a_backlog_do_not_use_up_the_ships_quota() {
+    let mut world = World::new(1, 1, &[field("ship", &["{east}"])]);
+    set_quota(&mut world, "ship", 1);
+    return_after_runs(&mut world, 20);
+    assert!(!has_key(&mut world, "c0"));
+    let writes = world.cell("ship").replica.published().knowledge.most(&RING);
+    know_here_and_there(&mut world, "c0", &writes, 100);
+    set_quota(&mut world, "ship", 100);
+    world.run_for(A_WHILE);
+    assert!(has_key(&mut world, "c0"));
+}
+
+/// A known bug: see `journal/bugs/guards-8-floods-on-two-lanes.md`.
+#[test]
+#[should_panic(expected = "the home keeps")]
+fn a_thief_cannot_cut_up_a_homes_knowledge_with_one_write() {
+    let mut world = World::new(1, 1, &[field("thief", &["{east}"])]);
+    set_quota(&mut world, "thief", 100);
+    let write = Dot { actor: Actor::of_cell(&"thief".into(), 1), sequence: 1 };
+    for count in (60..=300).step_by(60) {
+        know_here_and_there(&mut world, "thief", &Vector::from_iter([write]), count);
+        world.run_for(A_WHILE);
+    }
+    let stretches = world.cell("c0").replica.published().knowledge.stretch_count();
+    assert!(stretches < 200, "the home keeps {stretches} stretches");
+}
+
 #[test]
 fn a_ship_beyond_its_quota_of_knowledge_shows_in_the_fleet_and_hands_over_once_that_is_raised() {
     let mut world = World::new(1, 1, &[field("ship", &["{east}"])]);

@@ -11,8 +11,10 @@ use cellmesh_crdt::{CellId, Dot, RING, Vector, probe};
 use super::{Claim, Vouchers};
 use crate::Replica;
 
-/// Above what a cell's clients can cause by overwriting keys ahead of a backlog.
 const KNOWLEDGE_ENTRIES: u64 = 1 << 17;
+/// A run counts as one entry, and each further write of it at which some stretch ends as so many fifths of one. Every key that
+/// is read ahead of a backlog can add such a write, and the default must be above all that clients can read so.
+const FURTHER_END_FIFTHS: u64 = 3;
 /// A cell may pass on this many times as much of another's. So a thief that has used up its quota stops no neighbour.
 const CARRIED_FACTOR: u64 = 8;
 /// The knowledge is weighed again once a link has brought this part of its quota.
@@ -38,7 +40,7 @@ pub(super) struct Scales {
     /// That of the quotas at the last weighing.
     edition: Option<u64>,
     quota: u64,
-    /// Each account's entries, counted anew in each stretch that has them otherwise than the one before.
+    /// Each account's entries. One that many stretches have counts once, since this cell's own clients can cut those.
     weights: BTreeMap<Account, u64>,
     heaviest: u64,
     unweighed_entries: u64,
@@ -71,13 +73,17 @@ impl Scales {
 
     fn weigh(&mut self, from: &CellId, replica: &Replica) {
         let (known, mut before) = (replica.latest(&RING).0, &Vector::default());
-        self.weights.clear();
+        let (mut ends, mut last_actor) = (BTreeSet::new(), None);
         for (_, vector) in known.iter() {
-            for (actor, sequence, _) in vector.differences(before).filter(|(_, sequence, _)| *sequence > 0) {
-                *self.weights.entry(replica.vouchers.account_of(Dot { actor, sequence })).or_default() += 1;
-            }
+            ends.extend(vector.differences(before).map(|(actor, sequence, _)| (actor, sequence)));
             before = vector;
         }
+        self.weights.clear();
+        for (actor, sequence) in ends.into_iter().filter(|(_, sequence)| *sequence > 0) {
+            let fifths = if last_actor.replace(actor) == Some(actor) { FURTHER_END_FIFTHS } else { 5 };
+            *self.weights.entry(replica.vouchers.account_of(Dot { actor, sequence })).or_default() += fifths;
+        }
+        self.weights.values_mut().for_each(|fifths| *fifths /= 5);
         let quota = replica.vouchers.quotas.read().of_cell.as_ref().and_then(|of_cell| of_cell(from));
         (self.quota, self.unweighed_entries) = (quota.unwrap_or(KNOWLEDGE_ENTRIES), 0);
         self.heaviest = self.weights.values().copied().max().unwrap_or(0);
