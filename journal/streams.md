@@ -28,6 +28,24 @@ A removal loses to a concurrent write, so an acknowledgement would lose to the o
 
 That pass also ties together the deliveries of one entry, since an acknowledgement of one of them may still be on its way.
 
+## Setting a group
+
+Marks alone said three things at once: what a group need not be given, what it was given, and which side was further. `SETID` and expiry pull those apart. So the progress also has
+*gaps*, the entries under its marks that are still due, and the set that it has *passed* over. Both are empty in plain use. Only what was given counts towards an acknowledgement.
+
+| a replay ‖ a read | why not |
+| --- | --- |
+| The reader's progress is void | A replay of five minutes repeats a ship's three days. |
+| It counts for what the setter had not had | Each rewind must keep a set of tickets, for as long as a ship may be dark. |
+| **It counts up to the rewind's id** | Chosen. That is what one cell gives if the read comes first. |
+
+The birth keeps the last eight rewinds, and the progress names those that it has seen. A rewind that drops out lowers the id of the next.
+
+## Expiry
+
+A group's progress, consumers and deliveries, the lanes' links, and `LSET`'s value ignore the deadline that they were written under. They go when what they describe has gone.
+Giving each write its subject's end instead would have left a closed claim for each turn between adding and reading.
+
 ## Trims
 
 The rule needs to know that an entry *reached this cell* after a higher one. No merge writes anything, and a note in memory would not outlive a restart. So each entry names the highest id that its writer had
@@ -53,5 +71,4 @@ now has the first in line look at once, and waits for that. Holding back the pus
 
 ## Left open
 
-- An entry that had expired, and that a longer life brings back, is not given to a group that was made on the key in between and has read later entries of that run.
 - An export has no tickets. A group with unread late entries is put before the first of them, and is given the later ones again.

@@ -103,6 +103,9 @@ pub trait Key {
     /// The clock that deadlines are set and judged by, in milliseconds since 1970.
     fn clock_ms(&self) -> u64;
 
+    /// Whether the cell may store what that protocol has brought.
+    fn allows(&self, protocol: u8) -> bool;
+
     /// A name that no other call returns, at any cell: the actor, then a rising count, both big-endian.
     fn fresh_name(&mut self) -> [u8; NAME_BYTES];
 }

@@ -174,6 +174,11 @@ impl<'a> Entry<'a> {
         expiry::shown(&mut self.key, &mut self.survivors)
     }
 
+    /// The same with what has expired, which a longer life may still bring back.
+    pub(crate) fn stored(&mut self) -> &mut dyn Key {
+        &mut self.key.under
+    }
+
     /// Removes the key in every type, with its expiry, and says whether it existed.
     pub(crate) fn delete(&mut self) -> bool {
         let existed = self.exists();
@@ -454,6 +459,10 @@ impl Key for Entry<'_> {
 
     fn clock_ms(&self) -> u64 {
         self.key.under.clock_ms()
+    }
+
+    fn allows(&self, protocol: u8) -> bool {
+        self.key.under.allows(protocol)
     }
 
     fn fresh_name(&mut self) -> [u8; NAME_BYTES] {

@@ -4,7 +4,7 @@
 
 use std::ops::{ControlFlow, Range};
 
-use cellmesh_crdt::{Blob, Key, Unit, Version};
+use cellmesh_crdt::{Blob, Dot, Key, Unit, Version};
 
 use crate::entry::Entry;
 use crate::index::sorted;
@@ -21,6 +21,11 @@ pub(crate) const REPLACEMENT: &[u8] = &[1];
 pub(crate) fn element(unit: &Unit) -> Option<&Blob> {
     let pushed = value::assigned(unit)?;
     Some(value::winner(unit.versions(REPLACEMENT)).map_or(pushed, |version| &version.payload))
+}
+
+/// Whether the unit is an element whose push has not ended.
+pub(crate) fn outlasts(unit: &Unit, has_ended: impl Fn(Dot) -> bool) -> bool {
+    Kind::of(unit) == Some(Kind::List) && unit.versions(ASSIGNMENT).iter().any(|push| !has_ended(push.dot))
 }
 
 /// The versions among which the element's value is chosen.

@@ -31,6 +31,8 @@ pub(crate) struct MemoryKey {
     units: BTreeMap<Box<[u8]>, Unit>,
     /// The most items that a deletion may change.
     pub(crate) deletions_max: usize,
+    /// The latest protocol that it allows.
+    pub(crate) protocol: u8,
     gathered: Gathered,
     memo: Option<Box<dyn Memo>>,
     /// The unit and part of each item that holds a pending dot.
@@ -44,6 +46,7 @@ impl MemoryKey {
             surroundings,
             units: BTreeMap::new(),
             deletions_max: usize::MAX,
+            protocol: u8::MAX,
             gathered: Gathered::default(),
             memo: None,
             #[cfg(feature = "testing")]
@@ -191,6 +194,10 @@ impl Key for MemoryKey {
 
     fn clock_ms(&self) -> u64 {
         self.surroundings.clock_ms
+    }
+
+    fn allows(&self, protocol: u8) -> bool {
+        protocol <= self.protocol
     }
 
     fn fresh_name(&mut self) -> [u8; NAME_BYTES] {

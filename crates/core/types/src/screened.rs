@@ -319,6 +319,10 @@ impl<K: Under> Key for Screened<K> {
         self.under.get().clock_ms()
     }
 
+    fn allows(&self, protocol: u8) -> bool {
+        self.under.get().allows(protocol)
+    }
+
     fn fresh_name(&mut self) -> [u8; NAME_BYTES] {
         self.under.key().fresh_name()
     }

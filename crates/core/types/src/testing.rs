@@ -30,6 +30,8 @@ pub struct Cell {
     pub site: Rc<dyn Site>,
     /// The most items that a deletion may change. A key with more is erased.
     pub deletions_max: usize,
+    /// The latest protocol that it allows.
+    pub protocol: u8,
     /// What it has heard of the keys' deadlines alone.
     known_ahead: Vector,
     hybrid_time_ms: u64,
@@ -59,6 +61,7 @@ impl Cell {
             site: Rc::new(Nowhere),
             clock_ms: START_MS,
             deletions_max: usize::MAX,
+            protocol: u8::MAX,
             known,
             known_ahead,
             closings,
@@ -165,7 +168,7 @@ impl Cell {
         let (seen, closings) = (self.known.clone(), self.closings.clone());
         let surroundings = Surroundings { actor, seen, closings, clock_ms, hybrid_time_ms, names_made };
         let mut key = self.keys.remove(name).unwrap_or_else(|| MemoryKey::new(surroundings.clone()));
-        (key.surroundings, key.deletions_max) = (surroundings, self.deletions_max);
+        (key.surroundings, key.deletions_max, key.protocol) = (surroundings, self.deletions_max, self.protocol);
         key
     }
 }

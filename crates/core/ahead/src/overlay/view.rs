@@ -227,6 +227,10 @@ impl Key for View<'_> {
         self.under.clock_ms()
     }
 
+    fn allows(&self, protocol: u8) -> bool {
+        self.under.allows(protocol)
+    }
+
     fn fresh_name(&mut self) -> [u8; NAME_BYTES] {
         let Draft { names, names_used: used, .. } = &mut self.draft;
         names.extend((*used == names.len()).then(|| self.under.fresh_name()));

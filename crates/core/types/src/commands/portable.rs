@@ -39,11 +39,11 @@ pub(super) fn page(entry: &mut Entry, kind: Kind, args: Args) -> Outcome<(Reply,
     let mut rest = names.iter();
     for name in rest.by_ref().take(count) {
         let pair = match kind {
-            Kind::List => key
+            Kind::List => entry
                 .unit(name)
                 .and_then(list::element)
                 .map(|value| [Reply::bulk(format!("{RANK_MARK}{}", hex::encode(&name[1..]))), value.clone().into()]),
-            _ => exporter.pair(key, name).map(|pair| pair.map(Reply::bulk)),
+            _ => exporter.pair(entry, name).map(|pair| pair.map(Reply::bulk)),
         };
         listed.extend(pair.is_some().then(|| name.clone()));
         words.extend(pair.into_iter().flatten().inspect(|word| bytes += word.wire_bytes()));

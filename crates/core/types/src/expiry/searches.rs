@@ -4,12 +4,12 @@
 
 use std::ops::ControlFlow;
 
-use cellmesh_crdt::{Blob, Closing, Key, Unit};
+use cellmesh_crdt::{Blob, Closing, Key, Part, Unit};
 
 use super::stretches::Stretches;
 use crate::kind::{Kind, scan_prefix};
 use crate::number::{self, Number, Ties};
-use crate::{index, value};
+use crate::{index, list, value};
 
 /// A write asks about each of the key's deadlines, and those are few.
 const FOUND_UNITS_MAX: usize = 4;
@@ -71,7 +71,8 @@ pub(super) fn holds_any(key: &mut dyn Key, values: Values, writes: &Stretches) -
 }
 
 fn loses_to(unit: &Unit, closings: &[Closing], values: Values, writes: &Stretches) -> bool {
-    let mut plain_parts = unit.parts.iter().filter(|part| !number::is_number_part(part));
+    let is_replacement = |part: &Part| Kind::of(unit) == Some(Kind::List) && *part.name == *list::REPLACEMENT;
+    let mut plain_parts = unit.parts.iter().filter(|part| !number::is_number_part(part) && !is_replacement(part));
     let ties = Ties::read(unit);
     let is_chosen = |dot| writes.has(ties.fate(dot));
     // A plain counter is by far the commonest number, and one reading of it mostly tells.

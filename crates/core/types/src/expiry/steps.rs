@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 use cellmesh_crdt::{Blob, Key, Unit};
 
 use super::shroud::is_due_only_for_shrouds;
-use super::{EXPIRY_UNIT, expire_unit, has_all_ended, may_survive, read_settled};
+use super::{EXPIRY_UNIT, delete_ended_of, has_all_ended, may_survive, read_settled};
 use crate::kind::{Kind, scan_prefix};
 use crate::{erasure, index};
 
@@ -35,6 +35,6 @@ pub fn delete_some_expired(key: &mut dyn Key, settled_ms: u64, from: &[u8]) -> O
         if names.len() > UNITS_PER_STEP { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     });
     let next = (names.len() > UNITS_PER_STEP).then(|| names.pop()).flatten();
-    names.iter().for_each(|name| expire_unit(key, name, &expiry, settled_ms));
+    delete_ended_of(key, names, &expiry, settled_ms);
     next
 }

@@ -6,19 +6,19 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 /// One actor's writes, from a first sequence number to a last dot.
-pub(super) type Stretch = (u64, Dot);
+pub(crate) type Stretch = (u64, Dot);
 
 /// The stretches are in order of dot, and no two touch.
 #[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Stretches(SmallVec<[Stretch; 2]>);
+pub(crate) struct Stretches(SmallVec<[Stretch; 2]>);
 
 /// One write.
-pub(super) fn only(dot: Dot) -> Stretch {
+pub(crate) fn only(dot: Dot) -> Stretch {
     (dot.sequence, dot)
 }
 
 /// An actor's writes up to this one.
-pub(super) fn up_to(last: Dot) -> Stretch {
+pub(crate) fn up_to(last: Dot) -> Stretch {
     (1, last)
 }
 
@@ -46,39 +46,39 @@ impl FromIterator<Stretch> for Stretches {
 }
 
 impl Stretches {
-    pub(super) fn iter(&self) -> impl Iterator<Item = Stretch> + Clone {
+    pub(crate) fn iter(&self) -> impl Iterator<Item = Stretch> + Clone {
         self.0.iter().copied()
     }
 
-    pub(super) fn is_empty(&self) -> bool {
+    pub(crate) fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
-    pub(super) fn has(&self, dot: Dot) -> bool {
+    pub(crate) fn has(&self, dot: Dot) -> bool {
         self.has_all(only(dot))
     }
 
-    pub(super) fn has_all(&self, (first, last): Stretch) -> bool {
+    pub(crate) fn has_all(&self, (first, last): Stretch) -> bool {
         self.inside((first, last)).next() == Some((first, last))
     }
 
-    pub(super) fn covers(&self, other: &Self) -> bool {
+    pub(crate) fn covers(&self, other: &Self) -> bool {
         other.iter().all(|stretch| self.has_all(stretch))
     }
 
-    pub(super) fn meets(&self, other: &Self) -> bool {
+    pub(crate) fn meets(&self, other: &Self) -> bool {
         other.iter().any(|stretch| self.inside(stretch).next().is_some())
     }
 
-    pub(super) fn common(&self, other: &Self) -> Self {
+    pub(crate) fn common(&self, other: &Self) -> Self {
         Self(other.iter().flat_map(|stretch| self.inside(stretch)).collect())
     }
 
-    pub(super) fn with(&self, other: &Self) -> Self {
+    pub(crate) fn with(&self, other: &Self) -> Self {
         self.iter().chain(other.iter()).collect()
     }
 
-    pub(super) fn without(&self, other: &Self) -> Self {
+    pub(crate) fn without(&self, other: &Self) -> Self {
         if other.is_empty() {
             return self.clone();
         }
@@ -95,7 +95,7 @@ impl Stretches {
     }
 
     /// One stretch for each actor, from its first write to its last.
-    pub(super) fn without_gaps(&self) -> Self {
+    pub(crate) fn without_gaps(&self) -> Self {
         let join = |left: Stretch, right: Stretch| {
             if left.1.actor == right.1.actor { Ok((left.0, right.1)) } else { Err((left, right)) }
         };
@@ -103,7 +103,7 @@ impl Stretches {
     }
 
     /// The first write of each stretch.
-    pub(super) fn firsts(&self) -> impl Iterator<Item = Dot> {
+    pub(crate) fn firsts(&self) -> impl Iterator<Item = Dot> {
         self.iter().map(|(sequence, last)| Dot { sequence, ..last })
     }
 

@@ -10,10 +10,10 @@ use cellmesh_crdt::{Blob, Key, Unit, probe};
 
 use super::stretches::Stretches;
 use super::{EXPIRY_UNIT, Expiry, expire_unit, has_all_ended, may_lose, may_survive, stored};
-use crate::kind::{for_each_unit, is_member};
+use crate::kind::{Kind, for_each_unit, is_member};
 use crate::memory_key::{MemoryKey, Surroundings};
 use crate::screened::{Screen, Screened, Under};
-use crate::{index, number};
+use crate::{index, number, stream};
 
 /// About the most memory that the copies of members take.
 const COPIED_BYTES_MAX: usize = 4 << 20;
@@ -107,6 +107,9 @@ impl Survivors {
                     (Some(MemoryKey::beside(key)), Default::default());
                 let mut new = Box::new(Self { copy, copied_bytes, ended, changed, pending, watched });
                 for_each_unit(key, if is_all_over { EXPIRY_UNIT } else { b"" }, |unit| new.note(unit));
+                if is_all_over && index::tags(key).has(Kind::Stream) {
+                    stream::DEPENDENT.iter().for_each(|role| for_each_unit(key, &role.prefix(), |unit| new.note(unit)));
+                }
                 new
             }
         };

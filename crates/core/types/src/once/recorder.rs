@@ -192,6 +192,10 @@ impl Key for Recorder<'_> {
         self.key.clock_ms()
     }
 
+    fn allows(&self, protocol: u8) -> bool {
+        self.key.allows(protocol)
+    }
+
     fn fresh_name(&mut self) -> [u8; NAME_BYTES] {
         self.key.fresh_name()
     }

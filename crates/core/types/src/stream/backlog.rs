@@ -7,8 +7,11 @@ use cellmesh_crdt::{Actor, Blob, Key, Unit};
 
 use super::entries::Stamp;
 use super::id::Id;
-use super::lanes::{self, Listed, Marks};
+use super::lanes::{self, Listed, Marks, Ticket};
 use super::layout::{self, Role};
+use super::progress::Progress;
+use super::tickets;
+use crate::expiry::stretches::Stretches;
 use crate::index;
 
 /// What is remembered of a stream while it is cached.
@@ -16,6 +19,8 @@ use crate::index;
 pub(crate) struct Remembered {
     /// The highest entry, if that is known.
     pub top: Option<Listed>,
+    /// The highest id beyond the end that a group is set at, if that is known.
+    pub skipped_up_to: Option<Id>,
     backlogs: BTreeMap<Blob, Backlog>,
 }
 
@@ -32,13 +37,16 @@ impl Remembered {
                 self.backlogs.values_mut().for_each(|backlog| backlog.waiting.extend(lane));
             }
             Some(Role::Link) => self.backlogs.clear(),
-            Some(Role::Birth) => _ = self.backlogs.remove(&Blob::new(layout::rest_of(&unit.name))),
+            Some(Role::Birth) => {
+                self.backlogs.remove(&Blob::new(layout::rest_of(&unit.name)));
+                self.skipped_up_to = None;
+            }
             _ => {}
         }
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let lanes = |backlog: &Backlog| backlog.given.tickets().len() + backlog.waiting.len();
+        let lanes = |backlog: &Backlog| backlog.covered.tickets().len() + backlog.waiting.len();
         self.backlogs.values().map(|backlog| 4 * size_of::<Backlog>() + lanes(backlog) * size_of::<Listed>()).sum()
     }
 }
@@ -47,68 +55,77 @@ pub(crate) struct Backlog {
     /// The stored marks that it was worked out from.
     marks: Marks,
     /// Those, and all that they follow.
-    pub given: Marks,
+    covered: Marks,
+    /// What they cover, and the group has not reached.
+    gaps: Stretches,
     /// No other lane has an entry beyond its mark.
     waiting: BTreeSet<Actor>,
 }
 
 impl Backlog {
-    /// Works on that of a group with these marks. The key must not change meanwhile.
-    pub fn with<T>(
+    /// Works on that of a group with this progress. The key must not change meanwhile.
+    pub(super) fn with<T>(
         key: &mut dyn Key,
         group: &[u8],
-        marks: &Marks,
+        Progress { marks, annex, .. }: &Progress,
         work: impl FnOnce(&mut Self, &mut dyn Key) -> T,
     ) -> T {
         let group = Blob::new(group);
         let kept = index::of(key).stream.get_or_insert_default().backlogs.remove(&group);
         let mut backlog = kept.filter(|kept| kept.marks == *marks).unwrap_or_else(|| Self {
             marks: marks.clone(),
-            given: marks.with_followed(key),
+            covered: marks.with_followed(key),
+            gaps: Stretches::default(),
             waiting: lanes::heads(key).iter().map(|head| head.ticket.lane).collect(),
         });
+        backlog.gaps.clone_from(&annex.gaps);
         let result = work(&mut backlog, key);
         index::of(key).stream.get_or_insert_default().backlogs.insert(group, backlog);
         result
     }
 
-    /// The next entry of each lane that has one.
+    /// Whether the group was given this entry, or has passed over it.
+    pub fn has_reached(&self, ticket: Ticket) -> bool {
+        self.covered.covers(ticket) && !self.gaps.has(ticket.into())
+    }
+
+    /// The next entry of each lane and gap that has one.
     pub fn heads(&mut self, key: &mut dyn Key) -> Vec<Listed> {
-        let mut heads = Vec::new();
+        let mut heads = Vec::from_iter(self.gaps.iter().filter_map(|gap| tickets::first_in(key, gap)));
         self.waiting.retain(|lane| {
-            lanes::first_after(key, *lane, self.given.get(*lane)).inspect(|head| heads.push(*head)).is_some()
+            lanes::first_after(key, *lane, self.covered.get(*lane)).inspect(|head| heads.push(*head)).is_some()
         });
         heads
     }
 
     pub fn count(&self, key: &mut dyn Key) -> usize {
-        self.waiting.iter().map(|lane| lanes::ranks_after(key, *lane, self.given.get(*lane)).len()).sum()
+        let in_gaps: usize = self.gaps.iter().map(|gap| tickets::count_in(key, gap)).sum();
+        let beyond = self.waiting.iter().map(|lane| lanes::ranks_after(key, *lane, self.covered.get(*lane)).len());
+        in_gaps + beyond.sum::<usize>()
     }
 
-    /// Whether the lanes that it knows of are those of more than one cell.
-    pub fn has_several_cells(&self) -> bool {
-        let mut cells =
-            self.given.tickets().map(|it| it.lane).chain(self.waiting.iter().copied()).map(Actor::name_bits);
-        cells.next().is_some_and(|first| cells.any(|cell| cell != first))
+    /// The name bits of the lanes that it knows of.
+    pub fn cells(&self) -> impl Iterator<Item = u32> {
+        self.covered.tickets().map(|it| it.lane).chain(self.waiting.iter().copied()).map(Actor::name_bits)
     }
 
-    /// Takes the lowest entries until so many are wanted. Also returns the marks that cover them.
-    pub fn take(&mut self, key: &mut dyn Key, count: usize, is_wanted: impl Fn(Id) -> bool) -> (Vec<Listed>, Marks) {
+    /// Takes the lowest so many entries, and raises the marks to them.
+    pub fn take(&mut self, key: &mut dyn Key, count: usize) -> Vec<Listed> {
         let mut heads = BinaryHeap::from_iter(self.heads(key).into_iter().map(Reverse));
-        let lane_count = self.marks.tickets().len();
         let mut taken = Vec::new();
-        while let Some(Reverse(listed)) = heads.pop() {
-            self.marks.raise(listed.ticket);
-            self.given.raise(listed.ticket);
-            taken.extend(is_wanted(listed.id).then_some(listed));
+        while let Some(Reverse(listed @ Listed { ticket, .. })) = heads.pop() {
+            let is_in_gap = self.gaps.has(ticket.into());
+            self.marks.raise(ticket);
+            self.covered.raise(ticket);
+            taken.push(listed);
             if taken.len() == count {
                 break;
             }
-            heads.extend(lanes::first_after(key, listed.ticket.lane, listed.ticket.number).map(Reverse));
+            let next = lanes::first_after(key, ticket.lane, ticket.number);
+            heads.extend(
+                next.filter(|next| !is_in_gap || self.gaps.has_all((ticket.number, next.ticket.into()))).map(Reverse),
+            );
         }
-        if self.marks.tickets().len() > lane_count {
-            self.marks.shrink(key);
-        }
-        (taken, self.marks.clone())
+        taken
     }
 }

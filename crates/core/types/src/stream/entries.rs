@@ -2,13 +2,15 @@
 
 use std::ops::{ControlFlow, Range};
 
+use cellmesh_crdt::protocol::V7;
 use cellmesh_crdt::{Actor, Key, Unit};
 use cellmesh_resp::Reply;
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::id::Id;
 use super::lanes::{self, Listed, Ticket};
-use super::layout::{self, Role, entry_name};
+use super::layout::{self, Annex, Role, entry_name};
 use crate::arguments::Args;
 use crate::entry::Entry;
 use crate::index::{self, sorted};
@@ -56,6 +58,8 @@ pub(crate) struct Header {
     pub deleted: Id,
     /// The highest that a trim has removed.
     pub trimmed: Id,
+    /// Whether several cells had added the entries that have gone, or have removed them apart.
+    pub is_mixed: Annex<bool>,
 }
 
 impl Header {
@@ -65,11 +69,18 @@ impl Header {
             removed_count: all.removed_count.max(one.removed_count),
             deleted: all.deleted.max(one.deleted),
             trimmed: all.trimmed.max(one.trimmed),
+            is_mixed: Annex(*all.is_mixed || *one.is_mixed || all.removed_count.min(one.removed_count) > 0),
         })
     }
 
+    /// The name bits in `last`, if an id is there.
+    pub fn last_cell(&self) -> Option<u32> {
+        (self.last.0 > Id::MIN).then_some(self.last.1)
+    }
+
     pub fn write(&self, entry: &mut Entry) {
-        layout::write(entry, &Role::Header.prefix(), self);
+        let is_mixed = Annex(*self.is_mixed && entry.allows(V7));
+        layout::write(entry, &Role::Header.prefix(), &Self { is_mixed, ..*self });
     }
 }
 
@@ -211,44 +222,49 @@ impl Tail {
             .find(|id| *id > self.highest || !entry.has_unit(&entry_name(*id)))
     }
 
-    pub fn add(self, entry: &mut Entry, id: Id, fields: Args) {
-        assert!(id > self.floor, "the ids of a lane must rise");
-        lanes::link(entry, self.ticket, &self.followed);
-        put(entry, id, Stamp { ticket: self.ticket, previous: self.highest }, fields);
+    pub fn add(self, entry: &mut Entry, id: Id, fields: Args) -> Listed {
+        // The ids of a lane must rise, also if a longer life brings back what has expired.
+        let is_below_expired = |entry: &mut Entry| {
+            entry.has_expired_data()
+                && lanes::ends_of_cell(entry.stored(), self.ticket.lane).iter().any(|end| end.id >= id)
+        };
+        let mut ticket = self.ticket;
+        if id <= self.floor || is_below_expired(entry) {
+            ticket.lane = self.lane_apart(entry, id);
+        } else {
+            lanes::link(entry, ticket, &self.followed);
+        }
+        let (stamp, time_ms) = (Stamp { ticket, previous: self.highest }, entry.hybrid_time_ms());
+        entry.put(&entry_name(id), ASSIGNMENT, time_ms, payload::encode(&(stamp, fields)));
+        Listed { id, ticket }
     }
-}
 
-fn put(entry: &mut Entry, id: Id, stamp: Stamp, fields: Args) {
-    let time_ms = entry.hybrid_time_ms();
-    entry.put(&entry_name(id), ASSIGNMENT, time_ms, payload::encode(&(stamp, fields)));
+    /// A lane for an id that this run's own cannot take. It has the random bits of its actor, so no other run adds to it.
+    fn lane_apart(&self, entry: &mut Entry, id: Id) -> Actor {
+        let run_of = |lane: Actor| lane.0 ^ lane.first_of_cell().0;
+        let Ticket { lane: actor, number } = self.ticket;
+        let before = id.previous().and_then(|id| top_up_to(entry.shown(), id)).map(|before| before.ticket.lane);
+        let seeds = [1].into_iter().chain(number..);
+        let others = seeds.map(|seed| Actor(seed.reverse_bits()).first_of_cell().0 | run_of(actor)).map(Actor);
+        let mut candidates =
+            before.into_iter().chain(others).filter(|lane| *lane != actor && run_of(*lane) == run_of(actor));
+        let lane = candidates.find(|lane| lanes::last(entry.stored(), *lane).is_none_or(|last| last.id < id));
+        lane.expect("the candidates never end")
+    }
 }
 
 /// Writes back an entry with any id, unless it is there. One that cannot go at the tail counts as late, in a lane apart.
 pub(crate) fn put_back(entry: &mut Entry, id: Id, given: Args) {
-    if entry.unit(&entry_name(id)).and_then(value::assigned).is_some_and(|payload| fields(payload) == given) {
-        return;
+    if entry.unit(&entry_name(id)).and_then(value::assigned).is_none_or(|payload| fields(payload) != given) {
+        Tail::read(entry).add(entry, id, given);
     }
-    let tail = Tail::read(entry);
-    if id > tail.floor {
-        return tail.add(entry, id, given);
-    }
-    // Such a lane has the random bits of its actor, so no other run adds to it.
-    let run_of = |lane: Actor| lane.0 ^ lane.first_of_cell().0;
-    let Ticket { lane: actor, number } = Ticket::fresh(entry);
-    let key = entry.shown();
-    let before = id.previous().and_then(|id| top_up_to(key, id)).map(|before| before.ticket.lane);
-    let others = (number..).map(|seed| Actor(seed.reverse_bits()).first_of_cell().0 | run_of(actor)).map(Actor);
-    let mut candidates =
-        before.into_iter().chain(others).filter(|lane| *lane != actor && run_of(*lane) == run_of(actor));
-    let lane = candidates.find(|lane| lanes::last(key, *lane).is_none_or(|last| last.id < id));
-    let ticket = Ticket { lane: lane.expect("the candidates never end"), number };
-    put(entry, id, Stamp { ticket, previous: tail.highest }, given);
 }
 
 /// Removes entries that are there, and has the header remember them.
 pub(crate) fn remove(entry: &mut Entry, gone: &[Listed], highest: fn(&mut Header) -> &mut Id) {
     let Some(last) = gone.iter().max() else { return };
     let mut header = Header::read(entry.shown());
+    *header.is_mixed |= !gone.iter().map(|it| it.ticket.lane.name_bits()).chain(header.last_cell()).all_equal();
     header.last = header.last.max((last.id, last.ticket.lane.name_bits()));
     header.removed_count = header.removed_count.saturating_add(gone.len() as u64);
     *highest(&mut header) = last.id.max(*highest(&mut header));
@@ -256,6 +272,6 @@ pub(crate) fn remove(entry: &mut Entry, gone: &[Listed], highest: fn(&mut Header
     gone.iter().for_each(|listed| _ = entry.remove_unit(&entry_name(listed.id)));
     let lasts = lanes::Marks::from_iter(gone.iter().map(|listed| listed.ticket));
     if lasts.tickets().any(|last| lanes::first_after(entry.shown(), last.lane, 0).is_none()) {
-        lanes::remove_spent_links(entry);
+        lanes::spent_links(entry.stored()).iter().for_each(|name| entry.remove(name, ASSIGNMENT));
     }
 }

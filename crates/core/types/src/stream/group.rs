@@ -1,54 +1,30 @@
-//! A group: what makes it exist, how far it has come, and how cells that have read it apart are reconciled.
-//!
-//! Each delivery rewrites the group's progress. So concurrent deliveries leave concurrent versions of that, and each version
-//! tells what its side has acknowledged: what it was given, and has no delivery for. The group's next write *settles* them.
+//! A group: how it is made and set, and which entries it is given.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cellmesh_crdt::{Actor, Blob, Dot, Key, Unit, probe};
+use cellmesh_crdt::protocol::V7;
+use cellmesh_crdt::{Blob, Dot, Key};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::backlog::Backlog;
-use super::entries::Summary;
+use super::entries::{Header, Summary};
 use super::id::Id;
-use super::lanes::{Listed, Marks, Ticket};
-use super::layout::{self, Role, entry_name};
-use super::pending::{Delivery, Holder, TIE, deliveries};
+use super::lanes::Listed;
+use super::layout::{self, Annex, Role};
+use super::pending::{Holder, TIE};
+use super::progress::{Birth, Progress};
+use super::settling::{self, Ruling};
+use super::tickets;
 use crate::entry::Entry;
+use crate::expiry::stretches::only;
 use crate::kind::for_each_unit;
 use crate::value::ASSIGNMENT;
-use crate::{payload, removal};
+use crate::{index, payload, removal};
 
 /// Looking for readers to forget reads all that is pending, so it waits until there is no more than this for each.
 const PENDING_PER_READER: usize = 4096;
-
-/// What makes a group exist. No reader writes it, so a concurrent removal stands.
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Birth {
-    /// They tell the group from an earlier one of its name.
-    names: BTreeSet<u64>,
-    /// What it was set to pass over, and so has not acknowledged.
-    start: Marks,
-    /// Whether `XGROUP SETID` wrote it.
-    pub is_moved: bool,
-}
-
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Progress {
-    /// The births that it comes from. It counts while one of them is there.
-    births: BTreeSet<u64>,
-    pub marks: Marks,
-    /// The last write of each earlier reader that it has seen, unless none of that one's deliveries was left.
-    readers: BTreeMap<Actor, u64>,
-    pub last_id: Id,
-    /// Up to this id, it may have been given entries that have gone and that no mark covers any more.
-    forgotten: Id,
-    /// If the group was set beyond the stream's end, the ids between the two. The first is not included.
-    skipped: Option<(Id, Id)>,
-    pub read_count: Option<u64>,
-}
 
 /// When a consumer last asked for entries, and last got any.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -75,23 +51,9 @@ pub(crate) struct Group<'a> {
     pub(super) acknowledged: BTreeMap<Id, Blob>,
     /// Whether the progress is to be written.
     pub(super) is_changed: bool,
+    /// Whether this cell or a writer of the group has heard that annexes are allowed.
+    pub(super) may_annex: bool,
 }
-
-/// What one of several concurrent versions of the progress knows.
-struct Side {
-    given: Marks,
-    forgotten: Id,
-    readers: BTreeMap<Actor, u64>,
-}
-
-impl Side {
-    fn has_seen(&self, write: Dot) -> bool {
-        self.readers.get(&write.actor).is_some_and(|last| write.sequence <= *last)
-    }
-}
-
-/// What settling does to a pending entry's unit: the deliveries that stay, in sets that are tied together.
-type Ruling = (Id, Vec<Vec<Dot>>);
 
 /// The names of a stream's groups, in order.
 pub(crate) fn names(key: &mut dyn Key) -> Vec<Blob> {
@@ -113,32 +75,67 @@ pub(crate) fn remove(entry: &mut Entry, name: &[u8]) {
     entry.set_deleting(false);
 }
 
+/// Has each group that is set beyond a new entry pass over it. The adder does that, since no reader could tell the entry from a dark
+/// cell's.
+pub(crate) fn pass_over_if_early(entry: &mut Entry, Listed { id, ticket }: Listed) {
+    let kept = index::of(entry.shown()).stream.get_or_insert_default().skipped_up_to;
+    let skipped_up_to = kept.unwrap_or_else(|| {
+        let names = names(entry.shown());
+        let skipped = names.iter().filter_map(|name| Group::read(entry, name)?.progress.skipped);
+        skipped.map(|(_, last)| last).max().unwrap_or_default()
+    });
+    index::of(entry.shown()).stream.get_or_insert_default().skipped_up_to = Some(skipped_up_to);
+    if id > skipped_up_to {
+        return;
+    }
+    for name in names(entry.shown()) {
+        let skips_it = |group: &Group| group.progress.skipped.is_some_and(|(after, last)| after < id && id <= last);
+        let Some(mut group) = Group::open(entry, &name).filter(skips_it) else { continue };
+        let reached = group.progress.reached(entry.stored()).iter().chain([only(ticket.into())]).collect();
+        group.progress.move_to(entry.stored(), &group.birth, &reached);
+        // Without its gaps, the progress would pass over earlier entries too.
+        group.is_changed = group.may_annex || group.progress.annex.gaps.is_empty();
+        group.save(entry);
+    }
+}
+
+fn fresh_name(entry: &mut Entry) -> u64 {
+    xxh3_64(&entry.fresh_name())
+}
+
 impl<'a> Group<'a> {
-    /// Makes a group that has been given all that is here up to this id.
+    /// Makes a group that passes over all that is here up to this id.
     pub fn create(entry: &mut Entry, name: &'a [u8], id: Id, read_count: Option<u64>) {
         remove(entry, name);
-        let birth = Birth { names: [xxh3_64(&entry.fresh_name())].into(), ..Birth::default() };
-        let progress = Progress { births: birth.names.clone(), ..Progress::default() };
-        Self { name, birth, progress, acknowledged: BTreeMap::new(), is_changed: true }.start_at(entry, id, read_count);
+        let birth = Birth { names: [fresh_name(entry)].into(), ..Birth::default() };
+        let (progress, acknowledged, may_annex) = (Progress::new(), BTreeMap::new(), entry.allows(V7));
+        Self { name, birth, progress, acknowledged, is_changed: true, may_annex }.start_at(entry, id, read_count);
     }
 
     pub fn start_at(mut self, entry: &mut Entry, id: Id, read_count: Option<u64>) {
+        let (birth, progress) = (&mut self.birth, &mut self.progress);
         let last = Summary::read(entry.shown()).last;
-        self.birth.start = Marks::up_to(entry.shown(), id);
-        let marks = self.birth.start.clone();
-        let (forgotten, skipped) =
-            (self.progress.forgotten.max(self.progress.last_id), (last < id).then_some((last, id)));
-        self.progress = Progress { marks, last_id: id, forgotten, skipped, read_count, ..self.progress };
+        let below = tickets::up_to(entry.stored(), id);
+        let unread = below.without(&progress.reached(entry.stored()));
+        let reached = below.without(&tickets::expired(entry, &unread));
+        progress.move_to(entry.stored(), birth, &reached);
+        birth.start = progress.marks.clone();
+        birth.annex.are_passes_noted = self.may_annex && !birth.start.is_empty();
+        if self.may_annex && id < progress.last_id {
+            birth.note_rewind(fresh_name(entry), id);
+        }
+        (progress.births, progress.last_id, progress.read_count) = (birth.all_names(), id, read_count);
+        progress.skipped = (last < id).then_some((last, id));
+        layout::write(entry, &Role::Birth.name(self.name), birth);
         self.is_changed = true;
-        layout::write(entry, &Role::Birth.name(self.name), &self.birth);
         self.save(entry);
     }
 
     /// The group for a command that writes nothing.
-    pub fn read(key: &mut dyn Key, name: &'a [u8]) -> Option<Self> {
-        let (mut group, rulings) = Self::judge(key, name)?;
+    pub fn read(entry: &mut Entry, name: &'a [u8]) -> Option<Self> {
+        let (mut group, rulings) = Self::judge(entry, name)?;
         for (id, _) in rulings.into_iter().filter(|(_, staying)| staying.is_empty()) {
-            let holder = key.unit(&group.pending_name(id)).and_then(Holder::of);
+            let holder = entry.unit(&group.pending_name(id)).and_then(Holder::of);
             group.acknowledged.extend(holder.map(|holder| (id, holder.consumer)));
         }
         Some(group)
@@ -146,7 +143,7 @@ impl<'a> Group<'a> {
 
     /// Settles the group, for a command that may write and has checked its input.
     pub fn open(entry: &mut Entry, name: &'a [u8]) -> Option<Self> {
-        let (mut group, rulings) = Self::judge(entry.shown(), name)?;
+        let (mut group, rulings) = Self::judge(entry, name)?;
         entry.set_deleting(true);
         for (id, mut staying) in rulings {
             let name = group.pending_name(id);
@@ -165,55 +162,30 @@ impl<'a> Group<'a> {
         Some(group)
     }
 
-    fn judge(key: &mut dyn Key, name: &'a [u8]) -> Option<(Self, Vec<Ruling>)> {
-        let birth = layout::read(key, &Role::Birth.name(name)).into_iter().reduce(|mut all: Birth, one| {
-            all.names.extend(one.names);
-            all.start.join(&one.start);
-            all
-        })?;
-        let versions = key.unit(&Role::Progress.name(name)).map_or(&[][..], |unit| unit.versions(ASSIGNMENT));
+    fn judge(entry: &mut Entry, name: &'a [u8]) -> Option<(Self, Vec<Ruling>)> {
+        let birth = layout::read(entry.shown(), &Role::Birth.name(name)).into_iter().reduce(Birth::joined)?;
+        let stored = entry.stored();
+        let versions = stored.unit(&Role::Progress.name(name)).map_or(&[][..], |unit| unit.versions(ASSIGNMENT));
         let sides = versions.iter().filter_map(|version| {
             let mut progress: Progress = payload::decode(version)?;
             progress.readers.insert(version.dot.actor, version.dot.sequence);
             Some(progress).filter(|progress| !progress.births.is_disjoint(&birth.names))
         });
         let mut sides = sides.collect_vec();
-        let is_settled = versions.len() == 1 && sides.len() == 1;
-        let progress = sides.pop_if(|_| is_settled).unwrap_or_else(|| Progress::joined(&birth, &sides));
-        let group = Self { name, birth, progress, acknowledged: BTreeMap::new(), is_changed: !is_settled };
-        let rulings = if is_settled { Vec::new() } else { group.rulings(key, sides) };
-        Some((group, rulings))
-    }
-
-    #[cold]
-    fn rulings(&self, key: &mut dyn Key, sides: Vec<Progress>) -> Vec<Ruling> {
-        probe!("a group was read at two cells apart");
-        let side =
-            |Progress { marks, forgotten, readers, .. }| Side { given: marks.with_followed(key), forgotten, readers };
-        let sides = sides.into_iter().map(side).collect_vec();
-        let passed = self.birth.start.with_followed(key);
-        // For each entry that some side lacks a delivery of, or that needs a ruling anyway.
-        let mut cases = Vec::new();
-        for_each_unit(key, &Role::Pending.name_in(self.name, b""), |unit| {
-            let is_common = |dot| !sides.is_empty() && sides.iter().all(|side| side.has_seen(dot));
-            let is_plain = matches!(unit.versions(ASSIGNMENT), [only] if is_common(only.dot));
-            if !is_plain || deliveries(unit).next().is_none() {
-                cases.push((Id::ending(&unit.name), unit.versions(ASSIGNMENT).len(), by_ticket(unit, &sides)));
+        let mut is_settled = versions.len() == 1 && sides.len() == 1;
+        let may_annex = stored.allows(V7) || birth.annex.is_used() || sides.iter().any(|side| side.annex.is_used());
+        for side in &mut sides {
+            if let Some(id) = birth.rewind_missed_by(side) {
+                side.rewind(stored, &birth, id);
+                is_settled = false;
             }
-        });
-        let rule = |(id, count, tickets): (Id, usize, BTreeMap<Ticket, Vec<Dot>>)| {
-            // Marks forget the entries that have gone.
-            let is_gone = key.unit(&entry_name(id)).is_none();
-            let stays = |(ticket, dots): &(Ticket, Vec<Dot>)| {
-                let was_given = |side: &Side| {
-                    (is_gone && id <= side.forgotten) || (side.given.covers(*ticket) && !passed.covers(*ticket))
-                };
-                sides.iter().all(|side| !was_given(side) || dots.iter().any(|dot| side.has_seen(*dot)))
-            };
-            let staying = tickets.into_iter().filter(stays).map(|(_, dots)| dots).collect_vec();
-            (count > 1 || staying.is_empty()).then_some((id, staying))
-        };
-        cases.into_iter().filter_map(rule).collect()
+        }
+        let rulings = if is_settled { Vec::new() } else { settling::rulings(stored, name, &birth, &sides) };
+        let progress = sides.pop_if(|_| is_settled).unwrap_or_else(|| Progress::joined(stored, &birth, &sides));
+        Some((
+            Self { name, birth, progress, acknowledged: BTreeMap::new(), is_changed: !is_settled, may_annex },
+            rulings,
+        ))
     }
 
     /// Whether it has been given nothing since it was made or set.
@@ -221,40 +193,71 @@ impl<'a> Group<'a> {
         self.progress.marks == self.birth.start
     }
 
+    fn with_backlog<T>(&self, key: &mut dyn Key, work: impl FnOnce(&mut Backlog, &mut dyn Key) -> T) -> T {
+        Backlog::with(key, self.name, &self.progress, work)
+    }
+
     /// It goes by the backlog that reads take from, and never by the order of ids.
     pub fn standing(&self, key: &mut dyn Key, Listed { id, ticket }: Listed) -> Standing {
-        match Backlog::with(key, self.name, &self.progress.marks, |backlog, _| backlog.given.covers(ticket)) {
+        match self.with_backlog(key, |backlog, _| backlog.has_reached(ticket)) {
             false => Standing::New,
             true if self.delivery(key, id).is_some() => Standing::Pending,
             true => Standing::Done,
         }
     }
 
+    /// The lowest entry that it has yet to be given.
+    pub fn next_entry(&self, key: &mut dyn Key) -> Option<Listed> {
+        self.with_backlog(key, Backlog::heads).into_iter().min()
+    }
+
     /// Takes up to so many entries that the group has not been given. It must then be saved.
-    pub fn take(&mut self, key: &mut dyn Key, count: usize) -> Vec<Listed> {
-        let Progress { marks, last_id, forgotten, skipped, read_count, .. } = &mut self.progress;
-        let is_wanted = |id| skipped.is_none_or(|(after, last)| id <= after || last < id);
-        let (taken, raised) = Backlog::with(key, self.name, marks, |backlog, key| backlog.take(key, count, is_wanted));
-        if marks.tickets().chain(taken.iter().map(|it| it.ticket)).any(|ticket| !raised.covers(ticket)) {
-            *forgotten = taken.iter().map(|it| it.id).fold(Id::max(*forgotten, *last_id), Id::max);
+    pub fn take(&mut self, entry: &mut Entry, count: usize) -> Vec<Listed> {
+        let taken = self.with_backlog(entry.shown(), |backlog, key| backlog.take(key, count));
+        if taken.is_empty() {
+            return taken;
         }
-        self.is_changed |= std::mem::replace(marks, raised) != *marks || !taken.is_empty();
-        let summary = if taken.is_empty() { return taken } else { Summary::read(key) };
+        self.is_changed = true;
+        let progress = &mut self.progress;
+        let before = progress.marks.clone();
+        taken.iter().for_each(|listed| progress.marks.raise(listed.ticket));
+        if !progress.annex.gaps.is_empty() {
+            let left = progress.annex.gaps.without(&taken.iter().map(|listed| only(listed.ticket.into())).collect());
+            progress.annex.gaps = tickets::occupied(entry.stored(), &left);
+        }
+        if entry.has_expired_data() {
+            let covered =
+                tickets::under(entry.stored(), &progress.marks).without(&tickets::under(entry.stored(), &before));
+            progress.annex.gaps = progress.annex.gaps.with(&tickets::expired(entry, &covered));
+        }
+        let has_forgotten = progress.marks.tickets().len() > before.tickets().len() && {
+            let count = progress.marks.tickets().len();
+            progress.shrink(entry.stored());
+            progress.marks.tickets().len() < count
+        };
+        let Progress { last_id, read_count, .. } = progress;
+        let summary = Summary::read(entry.shown());
         for Listed { id, .. } in &taken {
             let is_next = *last_id >= summary.first && !summary.has_gap_from(*last_id);
             *read_count = read_count.filter(|_| is_next).map(|count| count + 1).or_else(|| summary.added_up_to(*id));
             *last_id = *id.max(last_id);
+        }
+        if has_forgotten {
+            progress.forget_up_to(progress.last_id);
         }
         taken
     }
 
     /// How many entries it has been given and has yet to be, where those are known.
     pub fn read_and_lag(&self, key: &mut dyn Key) -> [Option<u64>; 2] {
-        let Progress { marks, last_id, read_count, .. } = &self.progress;
-        let summary = Summary::read(key);
-        let counted =
-            |backlog: &mut Backlog, key: &mut dyn Key| backlog.has_several_cells().then(|| backlog.count(key));
-        if let Some(lag) = Backlog::with(key, self.name, marks, counted) {
+        let Progress { last_id, read_count, annex, .. } = &self.progress;
+        let (summary, header) = (Summary::read(key), Header::read(key));
+        // Redis works the lag out from counts, which holds only while entries come and go in the order of their ids.
+        let counted = |backlog: &mut Backlog, key: &mut dyn Key| {
+            let has_one_adder = backlog.cells().chain(header.last_cell()).all_equal();
+            (!has_one_adder || *header.is_mixed || annex.is_mixed || !annex.gaps.is_empty()).then(|| backlog.count(key))
+        };
+        if let Some(lag) = self.with_backlog(key, counted) {
             return [summary.added_count - lag as u64, lag as u64].map(Some);
         }
         let is_right = summary.added_count > 0 && !summary.has_gap_from(*last_id);
@@ -276,8 +279,15 @@ impl<'a> Group<'a> {
             });
             self.progress.readers.retain(|reader, _| live.contains(reader));
         }
-        layout::write(entry, &Role::Progress.name(self.name), &self.progress);
+        entry.put(&Role::Progress.name(self.name), ASSIGNMENT, 0, self.encoded_progress());
         self.progress.readers.insert(actor, Dot::PENDING);
+    }
+
+    pub(super) fn encoded_progress(&self) -> Blob {
+        match self.may_annex {
+            true => payload::encode(&self.progress),
+            false => payload::encode(&Progress { annex: Annex::default(), ..self.progress.clone() }),
+        }
     }
 
     pub fn consumer(&self, key: &mut dyn Key, name: &[u8]) -> Option<Consumer> {
@@ -311,37 +321,4 @@ impl<'a> Group<'a> {
         }
         before.is_none()
     }
-}
-
-impl Progress {
-    /// The highest id that the stream had reached when the group passed it.
-    pub fn last_passed(&self) -> Id {
-        self.skipped.filter(|(_, set_at)| *set_at == self.last_id).map_or(self.last_id, |(end, _)| end)
-    }
-
-    fn joined(birth: &Birth, sides: &[Self]) -> Self {
-        let mut all = Self { births: birth.names.clone(), marks: birth.start.clone(), ..Self::default() };
-        for side in sides {
-            all.marks.join(&side.marks);
-            for (reader, last) in &side.readers {
-                all.readers.entry(*reader).and_modify(|known| *known = *last.max(known)).or_insert(*last);
-            }
-            all.last_id = all.last_id.max(side.last_id);
-            all.forgotten = all.forgotten.max(side.forgotten);
-            all.skipped = all.skipped.max(side.skipped);
-            all.read_count = all.read_count.max(side.read_count);
-        }
-        all
-    }
-}
-
-/// The unit's deliveries, by the ticket of what was delivered. One that no side has seen belongs to an earlier group.
-fn by_ticket(unit: &Unit, sides: &[Side]) -> BTreeMap<Ticket, Vec<Dot>> {
-    let mut tickets = BTreeMap::<_, Vec<_>>::new();
-    for version in deliveries(unit).filter(|version| sides.iter().any(|side| side.has_seen(version.dot))) {
-        if let Some(Delivery { ticket, .. }) = payload::decode(version) {
-            tickets.entry(ticket).or_default().push(version.dot);
-        }
-    }
-    tickets
 }

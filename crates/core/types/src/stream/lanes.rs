@@ -14,7 +14,6 @@ use super::layout::{self, BY_TICKET, Role};
 use crate::entry::Entry;
 use crate::index::sorted;
 use crate::payload::{self, Buffer};
-use crate::value::ASSIGNMENT;
 
 /// An entry's place in its lane. Numbers rise from 1, with gaps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -120,7 +119,7 @@ pub(crate) fn link(entry: &mut Entry, ticket: Ticket, ends: &[Listed]) {
     let mut followed = Marks::default();
     links(entry.shown(), &[]).iter().for_each(|(_, marks)| followed.join(marks));
     let open = Marks::from_iter(ends.iter().map(|end| end.ticket).filter(|end| !followed.covers(*end)));
-    if !open.0.is_empty() {
+    if !open.is_empty() {
         layout::write(entry, &Role::Link.name(&ticket.bytes()), &open);
     }
 }
@@ -136,20 +135,21 @@ fn has_any_up_to(key: &mut dyn Key, last: Ticket) -> bool {
     first_after(key, last.lane, 0).is_some_and(|first| first.ticket <= last)
 }
 
-/// Removes the links that lead to no entry any more.
-pub(crate) fn remove_spent_links(entry: &mut Entry) {
-    let mut left = BTreeMap::from_iter(links(entry.shown(), &[]));
+/// The names of the links that lead to no entry any more.
+pub(crate) fn spent_links(stored: &mut dyn Key) -> Vec<Buffer> {
+    let mut names = Vec::new();
+    let mut left = BTreeMap::from_iter(links(stored, &[]));
     let mut empty = left.clone();
-    empty.retain(|_, followed| !followed.tickets().any(|last| has_any_up_to(entry.shown(), last)));
+    empty.retain(|_, followed| !followed.tickets().any(|last| has_any_up_to(stored, last)));
     loop {
         let leads_on = |last: Ticket| left.range(Ticket { number: 0, ..last }..=last).next().is_some();
         let spent = Vec::from_iter(empty.extract_if(.., |_, followed| !followed.tickets().any(leads_on)));
         if spent.is_empty() {
-            return;
+            return names;
         }
         for (ticket, _) in spent {
             left.remove(&ticket);
-            entry.remove(&Role::Link.name(&ticket.bytes()), ASSIGNMENT);
+            names.push(Role::Link.name(&ticket.bytes()));
         }
     }
 }
@@ -159,12 +159,8 @@ pub(crate) fn remove_spent_links(entry: &mut Entry) {
 pub(crate) struct Marks(BTreeMap<Actor, u64>);
 
 impl Marks {
-    /// All that is here with an id up to this one.
-    pub fn up_to(key: &mut dyn Key, id: Id) -> Self {
-        let lasts = heads(key).into_iter().filter_map(|head| last_up_to(key, head.ticket.lane, id));
-        let mut marks = Self::from_iter(lasts.map(|last| last.ticket));
-        marks.shrink(key);
-        marks
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     pub fn get(&self, lane: Actor) -> u64 {

@@ -1,8 +1,10 @@
 //! How a stream's units and index entries are named. All of it is part of the stored format.
 
+use std::ops::{Deref, DerefMut};
+
 use cellmesh_crdt::{Blob, Key};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::id::{ID_BYTES, Id};
 use super::lanes::Ticket;
@@ -91,6 +93,43 @@ pub(crate) fn by_consumer(pending_name: &[u8], consumer: &[u8]) -> Buffer {
 /// What a consumer's pending entries start with in the index. Their ids follow.
 pub(crate) fn consumer_prefix(group: &[u8], consumer: &[u8]) -> Buffer {
     postcard::to_io(&(BY_CONSUMER, group, consumer), Buffer::new()).expect("memory takes any write")
+}
+
+/// What protocol 7 has added at the end of a record. It takes no bytes while it has its default, which it must keep until that
+/// protocol is allowed.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Annex<T>(pub T);
+
+impl<T: Default + PartialEq> Annex<T> {
+    pub fn is_used(&self) -> bool {
+        self.0 != T::default()
+    }
+}
+
+impl<T> Deref for Annex<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.0
+    }
+}
+
+impl<T> DerefMut for Annex<T> {
+    fn deref_mut(&mut self) -> &mut T {
+        &mut self.0
+    }
+}
+
+impl<T: Default + PartialEq + Serialize> Serialize for Annex<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if self.is_used() { self.0.serialize(serializer) } else { serializer.serialize_unit() }
+    }
+}
+
+impl<'a, T: Default + Deserialize<'a>> Deserialize<'a> for Annex<T> {
+    fn deserialize<D: Deserializer<'a>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(Self(T::deserialize(deserializer).unwrap_or_default()))
+    }
 }
 
 /// All concurrent versions of a record.

@@ -12,19 +12,22 @@ pub(crate) mod lanes;
 pub(crate) mod layout;
 pub(crate) mod pending;
 pub(crate) mod portable;
+mod progress;
+mod settling;
+mod tickets;
 pub(crate) mod trim;
 
 use cellmesh_crdt::{Blob, Key, Unit};
 use smallvec::{SmallVec, smallvec};
 
 use self::entries::Stamp;
-use self::group::Birth;
 use self::id::Id;
 use self::layout::Role;
 use self::pending::Holder;
+use self::progress::Birth;
 use crate::index::sorted;
-use crate::payload;
 use crate::value::{self, ASSIGNMENT};
+use crate::{payload, removal};
 
 /// Whether the unit makes its stream exist. What a reader leaves beside a concurrent deletion does not.
 pub(crate) fn is_visible(unit: &Unit) -> bool {
@@ -38,6 +41,34 @@ pub(crate) fn exists(key: &mut dyn Key) -> bool {
 /// Whether the unit's concurrent versions all count, so that none of them is a conflict.
 pub(crate) fn is_record(unit_name: &[u8]) -> bool {
     Role::of(unit_name).is_some_and(|role| role != Role::Entry)
+}
+
+/// The units that only describe a group or some entries. They last as long as those, whatever deadline they were written under.
+pub(crate) const DEPENDENT: [Role; 4] = [Role::Consumer, Role::Pending, Role::Progress, Role::Link];
+
+pub(crate) fn is_dependent(unit_name: &[u8]) -> bool {
+    Role::of(unit_name).is_some_and(|role| DEPENDENT.contains(&role))
+}
+
+/// Removes those of these dependent units that describe nothing in the stored key.
+pub(crate) fn remove_orphans(stored: &mut dyn Key, unit_names: &[Blob]) {
+    let mut has_links = false;
+    for name in unit_names {
+        let group = match Role::of(name) {
+            Some(Role::Link) => {
+                has_links = true;
+                continue;
+            }
+            Some(Role::Progress) => layout::rest_of(name),
+            _ => layout::group_and_rest(name).0,
+        };
+        if !group::exists(stored, group) {
+            removal::remove_unit(stored, name);
+        }
+    }
+    if has_links {
+        lanes::spent_links(stored).iter().for_each(|name| stored.remove(name, ASSIGNMENT));
+    }
 }
 
 /// The unit's name. An entry is also found by its ticket, and a pending one by its consumer.

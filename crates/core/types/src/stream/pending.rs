@@ -76,6 +76,14 @@ impl Group<'_> {
         was_pending
     }
 
+    /// Makes a new entry pending. After a rewind it replaces the earlier delivery, whose acknowledgement must not end it.
+    pub fn deliver(&mut self, entry: &mut Entry, id: Id, delivery: &Delivery) {
+        if self.may_annex {
+            self.acknowledge(entry, id);
+        }
+        self.hand_over(entry, id, delivery);
+    }
+
     /// Gives an entry to a holder, and makes it pending if it is not. The group must then be saved.
     pub fn hand_over(&mut self, entry: &mut Entry, id: Id, delivery: &Delivery) {
         let name = self.pending_name(id);

@@ -7,7 +7,6 @@ use cellmesh_crdt::{Blob, Key, Unit};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::backlog::Backlog;
 use super::entries::{self, Header, Stamp, Summary};
 use super::group::{self, Consumer, Group};
 use super::id::Id;
@@ -29,9 +28,10 @@ pub(crate) fn copy(entry: &mut Entry) -> Vec<(Blob, Blob)> {
         add(&Role::Header.prefix(), payload::encode(&Header::read(key)));
     }
     for name in group::names(key) {
-        let Some(group) = Group::read(key, &name) else { continue };
+        let Some(group) = Group::read(entry, &name) else { continue };
+        let key = entry.shown();
         add(&Role::Birth.name(&name), payload::encode(&group.birth));
-        add(&Role::Progress.name(&name), payload::encode(&group.progress));
+        add(&Role::Progress.name(&name), group.encoded_progress());
         for (consumer, times) in group.consumers(key) {
             add(&Role::Consumer.name_in(&name, &consumer), payload::encode(&times));
         }
@@ -74,7 +74,8 @@ pub(crate) struct Exporter<'a> {
 }
 
 impl<'a> Exporter<'a> {
-    pub fn pair(&mut self, key: &mut dyn Key, unit_name: &'a [u8]) -> Option<[String; 2]> {
+    pub fn pair(&mut self, entry: &mut Entry, unit_name: &'a [u8]) -> Option<[String; 2]> {
+        let key = entry.shown();
         let role = Role::of(unit_name)?;
         let id = Id::ending(unit_name);
         let (name, rest) = match role {
@@ -87,11 +88,12 @@ impl<'a> Exporter<'a> {
             Role::Birth => (layout::rest_of(unit_name), &[][..]),
             _ => layout::group_and_rest(unit_name),
         };
-        self.group = self.group.take().filter(|group| group.name == name).or_else(|| Group::read(key, name));
+        self.group = self.group.take().filter(|group| group.name == name).or_else(|| Group::read(entry, name));
+        let key = entry.shown();
         let group = self.group.as_ref()?;
         let pair = match role {
             Role::Birth => {
-                let next = Backlog::with(key, name, &group.progress.marks, Backlog::heads).into_iter().min();
+                let next = group.next_entry(key);
                 let before_next = next.and_then(|next| next.id.previous()).filter(|id| *id < group.progress.last_id);
                 let read_count = group.read_and_lag(key)[0].filter(|_| before_next.is_none());
                 let last_id = before_next.unwrap_or(group.progress.last_id);

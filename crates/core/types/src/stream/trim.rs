@@ -67,8 +67,8 @@ impl Trim {
         let gone = match names.is_empty() {
             true => lowest(key, all.start..all.start + in_blocks(excess).min(limit)),
             false => {
-                let groups = names.iter().filter_map(|name| Group::read(key, name)).collect();
-                Judge { horizon_ms, heads: lanes::heads(key), groups }.condemn(entry, last, limit)
+                let groups = names.iter().filter_map(|name| Group::read(entry, name)).collect();
+                Judge { horizon_ms, heads: lanes::heads(entry.shown()), groups }.condemn(entry, last, limit)
             }
         };
         entry.set_deleting(true);
@@ -168,9 +168,12 @@ impl Judge<'_> {
             let below = (head.id < id).then(|| lanes::last_up_to(key, head.ticket.lane, id)).flatten();
             let above = below.map_or(Some(*head), |it| lanes::first_after(key, it.ticket.lane, it.ticket.number))?;
             let previous = Stamp::read(key, above.id)?.previous;
+            let follows_it = |key: &mut dyn Key| {
+                above.ticket.lane.name_bits() == ticket.lane.name_bits()
+                    && lanes::Marks::from_iter([above.ticket]).with_followed(key).covers(ticket)
+            };
             // The entry that would tell may have gone.
-            let is_of_another_cell = above.ticket.lane.name_bits() != ticket.lane.name_bits();
-            (previous < id || (is_of_another_cell && Stamp::read(key, previous).is_none())).then_some(above.id)
+            (previous < id || (Stamp::read(key, previous).is_none() && !follows_it(key))).then_some(above.id)
         });
         added.chain(given).chain([trimmed]).max().filter(|witness| *witness > id)
     }

@@ -23,14 +23,20 @@ const KEYS: [(&str, &str); 10] = [
     ("removed", "JSON.SET removed $ [1,2]; JSON.DEL removed $[0]"),
 ];
 
+/// The same for what protocol 7 has brought.
+const KEYS_OF_7: [(&str, &str); 1] =
+    [("rewound", "XADD rewound 1-1 a b; XADD rewound 2-1 a c; XGROUP CREATE rewound g $; XGROUP SETID rewound g 1-1")];
+
 #[test]
 fn the_wire_agrees_with_its_saved_samples() {
-    let add = |samples: Samples, (key, commands): (&'static str, &str)| {
+    let add = |samples: Samples, ((key, commands), protocol): ((&'static str, &str), u8)| {
         let [mut cell] = cells();
+        cell.protocol = protocol;
         for command in commands.split("; ") {
             assert!(!cell.call(&Vec::from_iter(command.split(' ').map(str::as_bytes))).is_error(), "{command}");
         }
         samples.exact(key, postcard::to_stdvec(&cell.units(key)).unwrap())
     };
-    KEYS.into_iter().fold(Samples::default(), add).check("types");
+    let keys = KEYS.map(|key| (key, 6)).into_iter().chain(KEYS_OF_7.map(|key| (key, 7)));
+    keys.fold(Samples::default(), add).check("types");
 }

@@ -69,6 +69,10 @@ impl Key for Counting<'_> {
     fn clock_ms(&self) -> u64 {
         self.0.clock_ms()
     }
+    fn allows(&self, protocol: u8) -> bool {
+        self.0.allows(protocol)
+    }
+
     fn fresh_name(&mut self) -> [u8; NAME_BYTES] {
         self.0.fresh_name()
     }

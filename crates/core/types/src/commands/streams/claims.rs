@@ -11,6 +11,7 @@ use crate::failure::{Failure, Outcome};
 use crate::stream::entries::{self, Stamp};
 use crate::stream::group::Group;
 use crate::stream::id::Id;
+use crate::stream::lanes::Ticket;
 use crate::stream::pending::{Delivery, Holder};
 
 /// `XAUTOCLAIM` looks at up to this many entries for each that it may claim.
@@ -38,14 +39,15 @@ impl<'a> Terms<'a> {
     }
 
     fn claim(&self, entry: &mut Entry, group: &mut Group, id: Id) -> Claimed {
-        let Some(stamp) = Stamp::read(entry.shown(), id) else {
+        if Stamp::read(entry.shown(), id).is_none() {
             return if group.acknowledge(entry, id) { Claimed::Dropped } else { Claimed::Left };
-        };
+        }
         let clock_ms = entry.clock_ms();
         let is_idle = |holder: &Holder| clock_ms.saturating_sub(holder.delivered_ms).cast_signed() >= self.idle_ms;
         let (ticket, count) = match group.delivery(entry.shown(), id) {
             Some(Delivery { ticket, holder }) if is_idle(&holder) => (ticket, holder.delivery_count),
-            None if self.is_forced => (stamp.ticket, 1),
+            // Under the entry's own ticket, an earlier acknowledgement would end it at the next merge.
+            None if self.is_forced => (Ticket::fresh(entry), 1),
             _ => return Claimed::Left,
         };
         let delivery_count = self.delivery_count.unwrap_or(count.saturating_add((!self.gives_only_ids).into()));

@@ -11,6 +11,7 @@ use crate::entry::Entry;
 use crate::failure::{Failure, Outcome};
 use crate::kind::Kind;
 use crate::stream::entries::{self, Header, Stamp, Summary, Tail};
+use crate::stream::group;
 use crate::stream::id::Id;
 use crate::stream::lanes::Listed;
 use crate::stream::trim::{Threshold, Trim, remove_spent_reprieves};
@@ -124,7 +125,8 @@ pub(super) fn add(keys: &mut Keys, args: Args) -> Outcome {
         }
         let tail = Tail::read(entry);
         let id = options.id.after(&tail, entry)?;
-        tail.add(entry, id, options.fields);
+        let added = tail.add(entry, id, options.fields);
+        group::pass_over_if_early(entry, added);
         options.trim.map(|trim| trim.run(entry, horizon_ms));
         Ok(id.into())
     })

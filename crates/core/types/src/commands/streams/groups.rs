@@ -158,7 +158,7 @@ pub(super) fn pending(keys: &mut Keys, args: Args) -> Outcome {
     let listing = (args.len() > 2).then(|| Listing::parse(&args[2..])).transpose()?;
     keys.with(args[0], |entry| {
         expect_group(entry, args[0], args[1], "")?;
-        let group = Group::read(entry.shown(), args[1]).ok_or_else(|| no_group(args[0], args[1]))?;
+        let group = Group::read(entry, args[1]).ok_or_else(|| no_group(args[0], args[1]))?;
         Ok(match listing {
             Some(listing) => listing.reply(entry, &group),
             None => summarize(entry.shown(), &group),

@@ -39,7 +39,7 @@ pub(super) fn info(keys: &mut Keys, args: Args) -> Outcome {
         Ok(match (&*subcommand, &args[2..]) {
             (b"groups", _) => each_group(entry, describe_group),
             (b"consumers", [name]) => {
-                let group = Group::read(entry.shown(), name).ok_or_else(|| no_group(args[1], name))?;
+                let group = Group::read(entry, name).ok_or_else(|| no_group(args[1], name))?;
                 describe_consumers(entry, &group)
             }
             (_, []) => describe_stream(entry, None),
@@ -55,7 +55,7 @@ pub(super) fn info(keys: &mut Keys, args: Args) -> Outcome {
 
 fn each_group(entry: &mut Entry, describe: impl Fn(&mut Entry, &Group) -> Reply) -> Reply {
     let names = group::names(entry.shown());
-    let described = names.iter().filter_map(|name| Group::read(entry.shown(), name).map(|it| describe(entry, &it)));
+    let described = names.iter().filter_map(|name| Group::read(entry, name).map(|it| describe(entry, &it)));
     Reply::Array(described.collect())
 }
 

@@ -148,10 +148,10 @@ pub(super) fn read_as_group(keys: &mut Keys, args: Args) -> Outcome {
 fn give_new(entry: &mut Entry, group: &mut Group, consumer: &[u8], request: &Request) -> Vec<Reply> {
     let holder = Holder { consumer: consumer.into(), delivered_ms: entry.clock_ms(), delivery_count: 1 };
     let mut replies = Vec::new();
-    for listed in group.take(entry.shown(), request.count) {
+    for listed in group.take(entry, request.count) {
         replies.extend(entries::reply_for(entry, listed.id));
         if !request.is_acknowledged {
-            group.hand_over(entry, listed.id, &Delivery { ticket: listed.ticket, holder: holder.clone() });
+            group.deliver(entry, listed.id, &Delivery { ticket: listed.ticket, holder: holder.clone() });
         }
     }
     replies

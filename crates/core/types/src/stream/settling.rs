@@ -1,0 +1,85 @@
+//! What is pending in a group that cells have read apart.
+//!
+//! Each delivery rewrites the group's progress. So concurrent deliveries leave concurrent versions of that, and each version
+//! tells what its side has acknowledged: what it was given, and has no delivery for. The group's next write *settles* them.
+
+use std::collections::BTreeMap;
+
+use cellmesh_crdt::{Dot, Key, Unit, probe};
+use itertools::Itertools;
+
+use super::id::Id;
+use super::lanes::Ticket;
+use super::layout::{Role, entry_name};
+use super::pending::{Delivery, deliveries};
+use super::progress::{Birth, Progress};
+use crate::expiry::stretches::Stretches;
+use crate::kind::for_each_unit;
+use crate::payload;
+use crate::value::ASSIGNMENT;
+
+/// What settling does to a pending entry's unit: the deliveries that stay, in sets that are tied together.
+pub(super) type Ruling = (Id, Vec<Vec<Dot>>);
+
+/// What one of several concurrent versions of the progress knows.
+struct Side<'a> {
+    progress: &'a Progress,
+    reached: Stretches,
+    given: Stretches,
+}
+
+impl Side<'_> {
+    fn has_seen(&self, write: Dot) -> bool {
+        self.progress.readers.get(&write.actor).is_some_and(|last| write.sequence <= *last)
+    }
+
+    /// Marks forget the entries that have gone.
+    fn was_given(&self, id: Id, ticket: Ticket, is_gone: bool) -> bool {
+        match is_gone {
+            true => id <= self.progress.forgotten() || self.reached.has(ticket.into()),
+            false => self.given.has(ticket.into()),
+        }
+    }
+}
+
+#[cold]
+pub(super) fn rulings(stored: &mut dyn Key, group: &[u8], birth: &Birth, sides: &[Progress]) -> Vec<Ruling> {
+    probe!("a group was read at two cells apart");
+    let sides =
+        sides.iter().map(|it| Side { progress: it, reached: it.reached(stored), given: it.given(stored, birth) });
+    let sides = sides.collect_vec();
+    // For each entry that some side lacks a delivery of, or that needs a ruling anyway.
+    let mut cases = Vec::new();
+    for_each_unit(stored, &Role::Pending.name_in(group, b""), |unit| {
+        let is_common = |dot| !sides.is_empty() && sides.iter().all(|side| side.has_seen(dot));
+        let is_plain = matches!(unit.versions(ASSIGNMENT), [only] if is_common(only.dot));
+        if !is_plain || deliveries(unit).next().is_none() {
+            cases.push((Id::ending(&unit.name), unit.versions(ASSIGNMENT).len(), by_ticket(unit, &sides)));
+        }
+    });
+    let rule = |(id, count, tickets): (Id, usize, BTreeMap<Ticket, Vec<Dot>>)| {
+        let is_gone = stored.unit(&entry_name(id)).is_none();
+        let staying = |(ticket, mut dots): (Ticket, Vec<Dot>)| {
+            let mut givers = sides.iter().filter(|side| side.was_given(id, ticket, is_gone)).peekable();
+            // A delivery from before a rewind is tied to no later one, since another cell may be replacing it.
+            if givers.peek().is_some() {
+                dots.retain(|dot| givers.clone().any(|side| side.has_seen(*dot)));
+            }
+            givers.all(|side| dots.iter().any(|dot| side.has_seen(*dot))).then_some(dots)
+        };
+        let staying = tickets.into_iter().filter_map(staying).collect_vec();
+        (count > 1 || staying.is_empty()).then_some((id, staying))
+    };
+    cases.into_iter().filter_map(rule).collect()
+}
+
+/// The unit's deliveries, by the ticket of what was delivered. One that no side has seen belongs to an earlier group.
+fn by_ticket(unit: &Unit, sides: &[Side]) -> BTreeMap<Ticket, Vec<Dot>> {
+    let mut tickets = BTreeMap::<_, Vec<_>>::new();
+    for version in deliveries(unit).filter(|version| sides.iter().any(|side| side.has_seen(version.dot))) {
+        if let Some(Delivery { ticket, .. }) = payload::decode(version) {
+            tickets.entry(ticket).or_default().push(version.dot);
+        }
+    }
+    tickets
+}

@@ -1,0 +1,123 @@
+//! How making, setting and expiring a group merge with a dark cell's reads and acknowledgements.
+
+use cellmesh_types::delete_expired;
+use cellmesh_types::testing::{Cell, merge_all};
+
+use crate::queues::{read_all, sites};
+
+fn run(cell: &mut Cell, lines: &str) {
+    for line in lines.split("; ") {
+        let reply = cell.run(line);
+        assert!(!reply.starts_with("ERR") && !reply.starts_with("NOGROUP"), "{line}: {reply}");
+    }
+}
+
+/// A depot and a ship that both have these writes.
+fn both_with(lines: &str) -> [Cell; 2] {
+    let mut cells = sites();
+    run(&mut cells[0], lines);
+    merge_all(&mut cells);
+    cells
+}
+
+fn pending_count(cell: &mut Cell) -> usize {
+    cell.run("XPENDING s g - + 100").matches(", c, ").count()
+}
+
+fn lag(cell: &mut Cell) -> String {
+    cell.run("XINFO GROUPS s").rsplit("lag, ").next().unwrap().replace(']', "")
+}
+
+#[test]
+fn a_dark_ships_read_does_not_undo_a_replay() {
+    let [mut depot, mut ship] = both_with(
+        "XADD s 1 n a; XADD s 3 n b; XADD s 4 n c; XGROUP CREATE s g 0; XREADGROUP GROUP g c NOACK STREAMS s >",
+    );
+    let [.., mut other] = sites::<3>();
+    run(&mut other, "XADD s 2 n late");
+    ship.hear(&other);
+    run(&mut ship, "XREADGROUP GROUP g c STREAMS s >; XACK s g 2");
+    run(&mut depot, "XGROUP SETID s g 2; XREADGROUP GROUP g c COUNT 1 STREAMS s >");
+    depot.hear(&ship);
+    assert_eq!((pending_count(&mut depot), &*read_all(&mut depot)), (1, "c"));
+}
+
+#[test]
+fn setting_a_group_forward_keeps_its_acknowledgements_and_makes_none() {
+    let [mut depot, mut ship] = both_with("XADD s 1 n a; XADD s 2 n b; XADD s 3 n c; XGROUP CREATE s g 0");
+    assert_eq!(read_all(&mut ship), "a b c");
+    run(&mut depot, "XREADGROUP GROUP g c COUNT 1 STREAMS s >; XGROUP SETID s g 2; XREADGROUP GROUP g c STREAMS s >");
+    run(&mut depot, "XACK s g 1 3; XGROUP SETID s g $");
+    depot.hear(&ship);
+    assert_eq!(depot.run("XPENDING s g"), "[1, 2-0, 2-0, [[c, 1]]]");
+}
+
+#[test]
+fn a_group_that_is_set_beyond_the_end_passes_over_only_what_is_added_in_sight_of_that() {
+    for setting in ["XGROUP CREATE s g 10", "XGROUP CREATE s g 0; XGROUP SETID s g 10"] {
+        let [mut depot, mut ship] = both_with("XADD s 1 n old");
+        run(&mut ship, "XADD s 2 n dark");
+        run(&mut depot, setting);
+        ship.hear(&depot);
+        run(&mut ship, "XADD s 3 n early; XADD s 11 n new");
+        depot.hear(&ship);
+        assert_eq!([lag(&mut depot), read_all(&mut depot)], ["2", "dark new"]);
+    }
+}
+
+#[test]
+fn a_deadline_undoes_no_read_acknowledgement_or_replacement_of_what_outlives_it() {
+    let [mut depot, mut ship] = sites();
+    run(&mut ship, "XGROUP CREATE s g 0 MKSTREAM; XADD s 1 n done; XADD s 2 n open; RPUSH l todo");
+    run(&mut depot, "XADD s 3 n depot; RPUSH l depot; EXPIRE s 20; EXPIRE l 20");
+    ship.hear(&depot);
+    ship.actor = ship.actor.successor(7);
+    let index = ship.run("LPOS l todo");
+    run(&mut ship, &format!("XADD s 4 n new; XREADGROUP GROUP g c STREAMS s >; XACK s g 1 3 4; LSET l {index} done"));
+    ship.clock_ms += 21_000;
+    for _ in 0..2 {
+        assert_eq!([read_all(&mut ship), ship.run("XPENDING s g")], ["", "[1, 2-0, 2-0, [[c, 1]]]"]);
+        assert_eq!([ship.run("LRANGE l 0 -1"), ship.run("TTL l"), ship.run("TTL s")], ["[done]", "-1", "-1"]);
+        for name in ["s", "l"] {
+            ship.with_key(name, |key| delete_expired(key, u64::MAX));
+        }
+    }
+}
+
+#[test]
+fn a_group_is_given_the_entries_that_a_longer_life_brings_back() {
+    for (start, given) in [("0", "c"), ("$", "")] {
+        for id in [1, 9] {
+            let [mut depot, mut ship] = both_with("XADD s 5 n a; XADD s 6 n b; EXPIRE s 20");
+            run(&mut ship, "PERSIST s");
+            depot.clock_ms += 21_000;
+            run(&mut depot, &format!("XADD s {id} n c; XGROUP CREATE s g {start}"));
+            assert_eq!(read_all(&mut depot), given);
+            depot.hear(&ship);
+            assert_eq!([lag(&mut depot), read_all(&mut depot), read_all(&mut depot)], ["2", "a b", ""]);
+        }
+    }
+}
+
+#[test]
+fn the_lag_is_exact_when_all_entries_of_one_cell_have_gone() {
+    let [mut depot, mut ship] = sites();
+    run(&mut ship, "XADD s 1 n a; XADD s 2 n b");
+    run(&mut depot, "XADD s 3 n c; XTRIM s MAXLEN 0; XGROUP CREATE s g $");
+    ship.hear(&depot);
+    assert_eq!(lag(&mut ship), "2");
+    run(&mut ship, "XADD s 4 n d; XDEL s 4");
+    assert_eq!(lag(&mut ship), "2");
+}
+
+#[test]
+fn a_group_from_before_the_upgrade_keeps_its_place_and_what_it_passed_over() {
+    let mut cells = both_with("XADD s 1 n a; XADD s 2 n b");
+    cells.iter_mut().for_each(|cell| cell.protocol = 6);
+    run(&mut cells[0], "XGROUP CREATE s g 1; XREADGROUP GROUP g c STREAMS s >; XACK s g 2");
+    run(&mut cells[1], "XGROUP CREATE s g 0; XREADGROUP GROUP g c STREAMS s >");
+    cells[0].protocol = 7;
+    run(&mut cells[0], "XGROUP SETID s g $; XADD s 3 n c");
+    merge_all(&mut cells);
+    assert_eq!([cells[0].run("XPENDING s g"), read_all(&mut cells[0])], ["[1, 1-0, 1-0, [[c, 1]]]", "c"]);
+}
