@@ -3,7 +3,7 @@
 use anyhow::Result;
 use cellmesh_harness::{CellPlan, Client, Cluster, Command, PATIENCE, command, render};
 use itertools::Itertools;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::{plan, start};
 
@@ -51,6 +51,34 @@ async fn a_script_has_only_its_users_rights_wherever_it_runs() -> Result<()> {
         for call in ["'GET', '{east}shut'", "'DEL', KEYS[1]", "'PUBLISH', 'news', 1", "'EXISTS', '{east}open2'"] {
             let reply = client.show(command!["EVAL", format!("return redis.call({call})"), 1, "{east}open"]).await?;
             assert_eq!(reply.starts_with("NOPERM"), !call.contains("open2"), "{call} gives {reply} at {cell}");
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_scripts_take_gets_the_stock_that_another_home_has_whatever_keys_it_declares() -> Result<()> {
+    let cluster = start(3, 0).await?;
+    cluster.wait_until_caught_up().await?;
+    for (cell, declared) in cluster.names().into_iter().cartesian_product(["", "{t}other", "other", "none"]) {
+        let key = format!("{{t}}{cell}{declared}");
+        let keys = match declared {
+            "" => format!("1 {key}"),
+            "none" => "0".into(),
+            other => format!("1 {other}"),
+        };
+        let mut client = cluster.connect(&cell).await?;
+        let digest = client
+            .show(command!["SCRIPT", "LOAD", "return redis.call('STOCK.TAKE', unpack(ARGV)) and 'taken'"])
+            .await?;
+        client.run(format!("STOCK.ADD {key} 100")).await?;
+        for (amount, due) in [(60, "taken"), (40, "taken"), (1, "SHORT")] {
+            // A crowded machine may make it late, which leaves the stock as it was.
+            let (mut reply, began) = (String::from("BEHIND"), Instant::now());
+            while reply.starts_with("BEHIND") && began.elapsed() < PATIENCE {
+                reply = client.show(format!("EVALSHA {digest} {keys} {key} {amount}")).await?;
+            }
+            assert!(reply.starts_with(due), "{amount} of {key}: {reply}");
         }
     }
     Ok(())

@@ -22,6 +22,12 @@ pub trait Work: Serialize + DeserializeOwned {
     /// Where its answer may show any key.
     fn walked(&self) -> &[Stretch];
 
+    /// If it finds keys as it runs: where those may lie, beside the hash tags of its positions.
+    fn further_reach(&self) -> Option<&[Stretch]>;
+
+    /// Has that cover these positions too, if it may.
+    fn widen(&mut self, found: &[Position]) -> Result<(), Failure>;
+
     /// Whether it only adds to numbers, so that it ends the same before and after other such work.
     fn is_sum(&self) -> bool;
 

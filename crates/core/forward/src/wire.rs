@@ -206,6 +206,8 @@ pub enum Answer {
     Probed(Sight),
     /// It did not run, because the disk takes no writes, and may be sent again.
     Unwritable,
+    /// It did not run, because it needs keys at these positions. It may be sent again once it has been [widened](crate::Work::widen).
+    Beyond(Vec<cellmesh_crdt::Position>),
 }
 
 /// A replica's state for one range.

@@ -7,7 +7,9 @@ use cellmesh_crdt::{Dot, Key, Now, Position};
 use itertools::Itertools;
 use smallvec::SmallVec;
 
+use crate::cache::LockedShards;
 use crate::cache::entry::Entry;
+use crate::glimpse::Glimpses;
 use crate::health::StopOnPanic;
 use crate::log::entry::Head;
 use crate::log::tail::Appended;
@@ -113,8 +115,8 @@ impl Replica {
         let (entry, ledger) =
             shard.open(&self.cache, position, key, None).map_err(|error| self.health.read_failed(error))?;
         let mut open = [OpenKey::new((self, allowance), entry, served, ledger.epoch, now)];
-        let mut notes = Notes::new(self);
-        let value = allowance.run(|| command(&mut [&mut open[0]], &mut notes));
+        let (notes, value, _) =
+            self.run(allowance, self.cache.lock_none(), now, |notes| command(&mut [&mut open[0]], notes));
         let outcome = self.finish(&mut open, notes, (value, allowance));
         ledger.account(open[0].entry);
         outcome
@@ -157,15 +159,31 @@ impl Replica {
             key.residence = *residence;
             key
         });
-        let (mut open, mut notes) = (open.collect_vec(), Notes::new(self));
+        let mut open = open.collect_vec();
         let mut keys = open.iter_mut().map(|key| key as &mut dyn Key).collect_vec();
-        let value = allowance.run(|| command(&mut keys, &mut notes));
+        let (notes, value, mut shards) = self.run(allowance, shards, now, |notes| command(&mut keys, notes));
         let outcome = self.finish(&mut open, notes, (value, allowance));
         let stays = open.into_iter().map(|key| key.residence == Residence::Cached || key.entry.unwritten).collect_vec();
         for ((entry, _), _) in entries.into_iter().zip(stays).filter(|(_, stays)| *stays) {
             shards.shard(entry.position).put_back(entry);
         }
         outcome
+    }
+
+    /// Runs a command, and lends it the locks for its [glimpses](Notes::glimpse).
+    #[inline]
+    fn run<'a, R>(
+        &'a self,
+        allowance: &'a Allowance,
+        shards: LockedShards<'a>,
+        now: Now,
+        command: impl FnOnce(&mut Notes) -> R,
+    ) -> (Notes<'a>, Result<R, Refusal>, LockedShards<'a>) {
+        let mut notes = Notes::new(self);
+        notes.glimpses = Some(Glimpses::new(allowance, shards, now));
+        let value = allowance.run(|| command(&mut notes));
+        let (has_glimpsed, shards) = notes.glimpses.take().expect("they were just set").end(self);
+        (notes, if has_glimpsed { Err(Refusal::Busy) } else { value }, shards)
     }
 
     /// The cell's own work goes in small steps, and has nobody to be refused to.
@@ -228,7 +246,7 @@ impl Replica {
 
     /// The keys still count as changed, so an empty entry has a write-back free their memory.
     #[cold]
-    fn undo(&self, open: &mut [OpenKey]) {
+    pub(crate) fn undo(&self, open: &mut [OpenKey]) {
         let mut dirtied_bytes = 0;
         for key in open {
             key.undo();

@@ -27,6 +27,7 @@ mod fetched;
 mod fill;
 #[cfg(test)]
 mod fuzz;
+mod glimpse;
 mod health;
 mod history;
 mod hold;

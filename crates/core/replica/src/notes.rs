@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::glimpse::Glimpses;
 use crate::log::entry::Head;
 use crate::store::{Batch, Table, put};
 use crate::{Effect, Lsn, Refusal, Replica, StorageError, TokenId};
@@ -161,13 +162,21 @@ pub struct Notes<'a> {
     pub(crate) receipt: Option<(TokenId, Vec<Effect>)>,
     /// The record that what was read depends on.
     pub(crate) read_lsn: Cell<Lsn>,
+    pub(crate) glimpses: Option<Glimpses<'a>>,
     /// The last name that the store lacked, with its count of cuts by then.
     last_absent: RefCell<(SmallVec<[u8; 32]>, Option<u64>)>,
 }
 
 impl<'a> Notes<'a> {
     pub(crate) fn new(replica: &'a Replica) -> Self {
-        Self { replica, written: Vec::new(), receipt: None, read_lsn: Cell::default(), last_absent: RefCell::default() }
+        Self {
+            replica,
+            written: Vec::new(),
+            receipt: None,
+            glimpses: None,
+            read_lsn: Cell::default(),
+            last_absent: RefCell::default(),
+        }
     }
 
     /// A note's value. If the store cannot be read, the whole command is refused.

@@ -41,6 +41,18 @@ impl cellmesh_forward::Work for Work {
         self.scanned()
     }
 
+    #[inline]
+    fn further_reach(&self) -> Option<&[Stretch]> {
+        self.script().filter(|_| self.has_program()).map(|script| script.further_reach().unwrap_or_default())
+    }
+
+    fn widen(&mut self, found: &[Position]) -> Result<(), Failure> {
+        match self {
+            Self::Script(script) if script.further_reach().is_some() => script.widen(found),
+            _ => Err(Failure::CrossSlot),
+        }
+    }
+
     fn is_sum(&self) -> bool {
         let mut commands = self.commands().map(|(command, _)| command).filter(|command| command.is_write).peekable();
         commands.peek().is_some() && commands.all(is_sum) && !self.has_program()

@@ -75,6 +75,9 @@ pub(crate) struct Script {
     /// The uptime at which it is undone, if it runs on its connection's thread. Nothing can be sent meanwhile.
     #[serde(skip)]
     pub ends_by: Option<Duration>,
+    /// Its session's later commands do not wait for it where this is local, so its reach cannot grow there.
+    #[serde(skip)]
+    pub passed: Option<std::sync::Arc<cellmesh_forward::Table>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -88,6 +91,9 @@ pub(crate) enum Step {
     Publish(Box<Publication>, usize),
     /// Its reply encodes an `Option<Sighting>` of this key.
     Watch(Blob),
+    /// It comes last, and has no reply. Beside the hash tags of the script's keys, its programs may use only these stretches.
+    /// For a key beyond them it is sent back.
+    Reach(#[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<Stretch>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

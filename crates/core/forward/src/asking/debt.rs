@@ -2,13 +2,14 @@
 
 use std::collections::BTreeSet;
 
+use cellmesh_crdt::Knowledge;
 use cellmesh_crdt::planted::{self, Bug};
-use cellmesh_crdt::{Knowledge, Position};
 use cellmesh_map::Stretch;
 
 use super::exposure::Usage;
 use super::ledger::Loss;
 use super::peers::PeerIndex;
+use super::place::Place;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Debt {
@@ -47,9 +48,9 @@ impl Debt {
         self.usage.is_some()
     }
 
-    /// Whether the server has all that was seen at this position, although it lacks some of the debt.
-    pub fn is_free_at(&self, position: Position) -> bool {
-        self.usage.as_ref().is_some_and(|usage| usage.is_free_at(position))
+    /// Whether the server has all that was seen at this place, although it lacks some of the debt.
+    pub fn is_free_at(&self, place: Place) -> bool {
+        self.usage.as_ref().is_some_and(|usage| usage.is_free_at(place))
     }
 
     /// The debt of a part of the range.
@@ -98,7 +99,7 @@ impl Debt {
         writes: &Knowledge,
         absent: Vec<PeerIndex>,
         edition: u64,
-    ) -> Option<BTreeSet<Position>> {
+    ) -> Option<BTreeSet<Place>> {
         loss.cut(&mut self.owed);
         let positions = self.usage.as_mut().and_then(|usage| usage.waive(loss));
         self.set_edition(edition);

@@ -9,12 +9,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cellmesh_crdt::{Knowledge, Position, Span};
+use cellmesh_crdt::{Knowledge, Span, Spans};
 use cellmesh_map::Stretch;
 use cellmesh_replica::Lsn;
 
 use super::ledger::{Loss, Reports, Stamp};
-use super::routes::around;
+use super::place::Place;
 
 /// With more than these on a link, what the older ones have shown counts as seen of every key.
 const POSITIONS_MAX: usize = 16_384;
@@ -29,7 +29,7 @@ const POSITIONS_OWED_MAX: usize = 16;
 pub(super) struct Usage {
     general: Knowledge,
     /// Each with the stamp of the last report that its answers may have shown.
-    positions: BTreeMap<Position, Stamp>,
+    positions: BTreeMap<Place, Stamp>,
     /// The reports from the first on that the server is not known to have, in order.
     reports: Vec<(Stamp, Knowledge)>,
 }
@@ -52,7 +52,7 @@ impl Usage {
     }
 
     pub fn within(&self, stretch: Stretch) -> Self {
-        let (span, positions) = (stretch.span(), self.positions.range(stretch.positions()));
+        let (span, positions) = (stretch.span(), meeting(&self.positions, stretch));
         let reports = self.reports.iter().map(|(stamp, report)| (*stamp, report.within(&span))).collect();
         Self {
             general: self.general.within(&span),
@@ -74,17 +74,22 @@ impl Usage {
     }
 
     /// Takes out what is lost. Returns the only positions where that may have been seen, unless it may have been anywhere.
-    pub fn waive(&mut self, loss: &Loss) -> Option<BTreeSet<Position>> {
+    pub fn waive(&mut self, loss: &Loss) -> Option<BTreeSet<Place>> {
         let first = self.reports.iter_mut().filter_map(|(stamp, report)| loss.cut(report).then_some(*stamp)).min();
         let later = self.positions.iter().filter(|(_, stamp)| first.is_some_and(|first| **stamp >= first));
         (!loss.cut(&mut self.general)).then(|| later.map(|(position, _)| *position).collect())
     }
 
-    /// Whether the server has all that was seen at this position.
-    pub fn is_free_at(&self, position: Position) -> bool {
-        !self.positions.contains_key(&position)
-            && (self.general.is_empty() || self.general.stretches_over(around(position)).next().is_none())
+    /// Whether the server has all that was seen at this place.
+    pub fn is_free_at(&self, Place { stretch, .. }: Place) -> bool {
+        meeting(&self.positions, stretch).next().is_none()
+            && (self.general.is_empty() || self.general.stretches_over(stretch.span()).next().is_none())
     }
+}
+
+/// The entries that concern a stretch. None is wide.
+fn meeting<T>(all: &BTreeMap<Place, T>, stretch: Stretch) -> impl Iterator<Item = (&Place, &T)> {
+    Place::near(stretch).flat_map(|near| all.range(near))
 }
 
 /// What the answers for one position may have shown.
@@ -110,7 +115,7 @@ pub(super) struct Exposure {
     /// What may have been seen of any key.
     general: Knowledge,
     /// Where more may have been seen, as in a [`Usage`]. Without it, that is everywhere.
-    positions: Option<BTreeMap<Position, Use>>,
+    positions: Option<BTreeMap<Place, Use>>,
     /// Earlier reports came over other links, and perhaps from another log.
     first_stamp: Stamp,
     renews_at: Duration,
@@ -123,7 +128,8 @@ impl Exposure {
 
     /// What the peer has reported up to this stamp may have been seen at these positions, unless it came after `as_of`.
     #[inline]
-    pub fn add_positions(&mut self, new: &[Position], (stamp, as_of): (Stamp, Option<Lsn>), reports: &Reports) {
+    pub fn add_positions(&mut self, new: &[Place], (stamp, as_of): (Stamp, Option<Lsn>), reports: &Reports) {
+        self.positions.take_if(|_| new.iter().any(|place| place.is_wide));
         let Some(positions) = &mut self.positions else { return };
         for position in new.iter().take(POSITIONS_MAX + 1) {
             let used = positions.entry(*position).or_default();
@@ -163,26 +169,29 @@ impl Exposure {
 
     /// What may have been seen of that, in a span.
     pub fn within(&self, shown: &Knowledge, span: &Span) -> Knowledge {
-        let (Some(positions), Some(Stretch { start, end })) = (&self.positions, Stretch::around(span)) else {
+        let (Some(positions), Some(stretch)) = (&self.positions, Stretch::around(span)) else {
             return shown.within(span);
         };
-        let spans =
-            Vec::from_iter(positions.range(start..=end).take(POSITIONS_OWED_MAX + 1).map(|(at, _)| around(*at)));
+        let spans = Vec::from_iter(
+            meeting(positions, stretch).take(POSITIONS_OWED_MAX + 1).map(|(at, _)| at.within(stretch).span()),
+        );
         let shown = shown.within(span);
         if spans.len() > POSITIONS_OWED_MAX {
             return shown;
         }
+        // A tag may lie over some of its keys.
+        let spans = Vec::from_iter(Spans::from_iter(spans));
         Knowledge::joined([&self.general.within(span).meet(&shown), &shown.over(&spans)])
     }
 
     /// What narrows down `seen`, which is [`Self::within`] the span, if anything.
     pub fn usage(&self, seen: &Knowledge, span: &Span, reports: &Reports) -> Option<Usage> {
         let stretch = Stretch::around(span).filter(|stretch| stretch.start < stretch.end)?;
-        self.positions.as_ref()?.range(stretch.positions()).next()?;
+        meeting(self.positions.as_ref()?, stretch).next()?;
         let mut dates = reports.dates(self.first_stamp);
         dates.retain(|range, _| range.start <= stretch.end && stretch.start <= range.end);
-        let positions = self.positions.as_ref()?.range(stretch.positions()).map(|(at, used)| {
-            let of_position = dates.iter().filter(|(range, _)| range.contains(*at));
+        let positions = meeting(self.positions.as_ref()?, stretch).map(|(at, used)| {
+            let of_position = dates.iter().filter(|(range, _)| range.encloses(at.within(stretch)));
             (*at, of_position.map(|(_, dates)| used.last_needed(dates)).min().unwrap_or(used.stamp))
         });
         let positions = Some(BTreeMap::from_iter(positions)).filter(|positions| !positions.is_empty())?;

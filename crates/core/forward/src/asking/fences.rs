@@ -5,17 +5,18 @@
 //! what it has seen. So a *doubt* stays until that replica has said what it has.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use cellmesh_crdt::Position;
 use cellmesh_map::Stretch;
 
 use super::peers::PeerIndex;
+use super::place::Place;
 use crate::{Job, SessionId, Work};
 
 /// A link, and the number of an ask on it.
 pub(super) type AskId = (u64, u64);
-pub(super) type DoubtId = (Position, AskId);
+pub(super) type DoubtId = (Place, AskId);
 
 /// A doubt that no write waits for is settled after this long. By then no read has to wait for what is found.
 const DOUBT_TIME: Duration = Duration::from_secs(60);
@@ -34,7 +35,7 @@ pub(super) struct Fence {
 #[derive(Debug, Default)]
 pub(super) struct Fences {
     /// A walk has no position, and fences all.
-    standing: BTreeMap<(Option<Position>, AskId), Fence>,
+    standing: BTreeMap<(Option<Place>, AskId), Fence>,
     /// Each with when to ask its replica, unless that has been asked.
     doubts: BTreeMap<DoubtId, (Fence, Option<Duration>)>,
     /// No write whose lease has run out has a later time. Its replica's clock may be ahead of the next one's.
@@ -44,8 +45,8 @@ pub(super) struct Fences {
 }
 
 /// Where a write's fences stand.
-pub(super) fn places<W: Work>(job: &Job<W>) -> Vec<Option<Position>> {
-    if job.work.is_walk() { vec![None] } else { job.positions.iter().copied().map(Some).collect() }
+pub(super) fn places<W: Work>(job: &Job<W>) -> Vec<Option<Place>> {
+    if job.work.is_walk() { vec![None] } else { job.places().into_iter().map(Some).collect() }
 }
 
 impl Fences {
@@ -54,23 +55,23 @@ impl Fences {
         self.standing.is_empty()
     }
 
-    pub fn raise(&mut self, places: &[Option<Position>], ask: AskId, fence: Fence) {
+    pub fn raise(&mut self, places: &[Option<Place>], ask: AskId, fence: Fence) {
         self.has_changed = true;
         self.standing.extend(places.iter().map(|place| ((*place, ask), fence)));
     }
 
     /// The write has been answered.
-    pub fn lift(&mut self, places: &[Option<Position>], ask: AskId) {
+    pub fn lift(&mut self, places: &[Option<Place>], ask: AskId) {
         self.has_changed |= !places.is_empty();
         places.iter().for_each(|place| _ = self.standing.remove(&(*place, ask)));
-        places.iter().flatten().for_each(|position| self.settle((*position, ask)));
+        places.iter().flatten().for_each(|place| self.settle((*place, ask)));
     }
 
     pub fn expire(&mut self, now: Duration) {
         for ((place, ask), fence) in self.standing.extract_if(.., |_, fence| fence.ends_at <= now) {
             self.has_changed = true;
             self.passed_ms = self.passed_ms.max(if fence.is_sum { 0 } else { fence.end_ms });
-            self.doubts.extend(place.map(|position| ((position, ask), (fence, Some(now + DOUBT_TIME)))));
+            self.doubts.extend(place.map(|place| ((place, ask), (fence, Some(now + DOUBT_TIME)))));
         }
     }
 
@@ -80,8 +81,9 @@ impl Fences {
         if self.is_empty() {
             return false;
         }
-        let (is_sum, places) = (job.work.is_sum(), job.positions.iter().copied().map(Some).chain([None]));
-        job.work.is_walk() || places.flat_map(|at| self.between(at, at)).any(|fence| !(is_sum && fence.is_sum))
+        let (is_sum, places) = (job.work.is_sum(), job.places());
+        let mut fences = places.iter().flat_map(|place| self.standing_in(place.stretch));
+        job.work.is_walk() || fences.any(|fence| !(is_sum && fence.is_sum))
     }
 
     /// The given-up writes that this one has to see if it runs at that replica. Their own are then to be asked at once.
@@ -93,9 +95,13 @@ impl Fences {
         if self.doubts.is_empty() {
             return found;
         }
-        for &first in &job.positions {
-            let last = if job.work.is_walk() { Position(u64::MAX) } else { first };
-            for (_, (fence, due_at)) in self.doubts.range_mut((first, (0, 0))..=(last, (u64::MAX, u64::MAX))) {
+        let stretches = job.places().into_iter().map(|Place { stretch, .. }| match job.work.is_walk() {
+            true => Stretch { end: Stretch::RING.end, ..stretch },
+            false => stretch,
+        });
+        for (stretch, near) in stretches.flat_map(|stretch| Place::near(stretch).map(move |near| (stretch, near))) {
+            for (_, (fence, due_at)) in self.doubts.range_mut(of_any_ask(near)).filter(|((at, _), _)| at.meets(stretch))
+            {
                 let may_pass = (fence.is_sum && job.work.is_sum())
                     || fence.assignment.is_some_and(|earlier| job.work.overrides(earlier));
                 if fence.peer != server && !may_pass {
@@ -110,7 +116,7 @@ impl Fences {
     /// Forgets the doubts that `stays` turns down, and takes those whose replicas are to be asked now.
     pub fn take_due(
         &mut self,
-        stays: impl Fn(PeerIndex, Position) -> bool,
+        stays: impl Fn(PeerIndex, Place) -> bool,
         is_linked: impl Fn(PeerIndex) -> bool,
         now: Duration,
     ) -> Vec<(PeerIndex, DoubtId)> {
@@ -137,11 +143,17 @@ impl Fences {
 
     /// Whether there is a fence or a doubt in the stretch.
     pub fn concern(&self, stretch: Stretch) -> bool {
-        self.between(None, None).chain(self.between(Some(stretch.start), Some(stretch.end))).next().is_some()
-            || self.doubts.range((stretch.start, (0, 0))..=(stretch.end, (u64::MAX, u64::MAX))).next().is_some()
+        let mut doubts = Place::near(stretch).flat_map(|near| self.doubts.range(of_any_ask(near)));
+        self.standing_in(stretch).next().is_some() || doubts.any(|((place, _), _)| place.meets(stretch))
     }
 
-    fn between(&self, first: Option<Position>, last: Option<Position>) -> impl Iterator<Item = &Fence> {
-        self.standing.range((first, (0, 0))..=(last, (u64::MAX, u64::MAX))).map(|(_, fence)| fence)
+    fn standing_in(&self, stretch: Stretch) -> impl Iterator<Item = &Fence> {
+        let near = Place::near(stretch).map(|near| Some(*near.start())..=Some(*near.end())).chain([None..=None]);
+        let fences = near.flat_map(|near| self.standing.range(of_any_ask(near)));
+        fences.filter(move |((place, _), _)| place.is_none_or(|it| it.meets(stretch))).map(|(_, fence)| fence)
     }
+}
+
+fn of_any_ask<T: Copy>(places: RangeInclusive<T>) -> RangeInclusive<(T, AskId)> {
+    (*places.start(), (0, 0))..=(*places.end(), (u64::MAX, u64::MAX))
 }

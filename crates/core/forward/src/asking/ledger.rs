@@ -5,10 +5,11 @@
 use std::cell::Ref;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use cellmesh_crdt::{Actor, Border, CellId, Dot, Knowledge, Position, Vector};
+use cellmesh_crdt::{Actor, CellId, Dot, Knowledge, Vector};
 use cellmesh_map::Stretch;
 use cellmesh_replica::Lsn;
 
+use super::place::Place;
 use super::tally::{Report, Tally};
 
 /// Counts the reports of all peers, from 1.
@@ -32,14 +33,16 @@ pub(super) struct Loss {
 pub(super) struct LostPart {
     pub stretch: Stretch,
     /// Its only positions that are concerned, unless all are.
-    pub positions: Option<BTreeSet<Position>>,
+    pub positions: Option<BTreeSet<Place>>,
 }
 
 impl LostPart {
     /// Whether a request on these positions could go back in time. A walk has only its first.
-    pub fn concerns(&self, positions: &[Position], is_walk: bool) -> bool {
-        let is_listed = |at| is_walk || self.positions.as_ref().is_none_or(|listed| listed.contains(at));
-        positions.iter().any(|at| self.stretch.contains(*at) && is_listed(at))
+    pub fn concerns(&self, places: &[Place], is_walk: bool) -> bool {
+        let is_listed =
+            |at: Stretch, listed: &BTreeSet<Place>| Place::near(at).any(|near| listed.range(near).next().is_some());
+        let mut parts = places.iter().filter(|at| at.meets(self.stretch)).map(|at| at.within(self.stretch));
+        parts.any(|at| is_walk || self.positions.as_ref().is_none_or(|listed| is_listed(at, listed)))
     }
 }
 
@@ -126,20 +129,20 @@ impl Reports {
 /// The writes that other cells have run for this one's clients.
 #[derive(Debug, Default)]
 pub(super) struct Writes {
-    recent: VecDeque<(Position, Dot)>,
+    recent: VecDeque<(Stretch, Dot)>,
     /// For each actor, the last write whose place is not known.
     unplaced: BTreeMap<Actor, u64>,
 }
 
 impl Writes {
     #[inline]
-    pub fn push(&mut self, position: Position, dot: Dot) {
+    pub fn push(&mut self, stretch: Stretch, dot: Dot) {
         if self.recent.len() >= WRITES_MAX
             && let Some((_, oldest)) = self.recent.pop_front()
         {
             self.push_unplaced(oldest);
         }
-        self.recent.push_back((position, dot));
+        self.recent.push_back((stretch, dot));
     }
 
     pub fn push_unplaced(&mut self, dot: Dot) {
@@ -153,9 +156,11 @@ impl Writes {
         let unplaced = |dot: Dot| Dot { sequence: dot.sequence.min(last(dot.actor)), ..dot };
         let pieces = loss.lost.iter().map(|(span, lost)| (span.clone(), lost.dots().map(unplaced).collect()));
         let mut writes = Knowledge::from(Vec::from_iter(pieces));
-        for (position, dot) in &self.recent {
-            if loss.lost.at(&Border::before(*position)).has(*dot) {
-                writes.raise(&Border::around(*position..=*position), &Vector::from_iter([*dot]));
+        for (stretch, dot) in &self.recent {
+            let span = stretch.span();
+            if loss.lost.stretches_over(span.clone()).next().is_some() {
+                let lost = loss.lost.pieces(&span).into_iter().filter(|(_, lost)| lost.has(*dot));
+                lost.for_each(|(piece, _)| writes.raise(&piece, &Vector::from_iter([*dot])));
             }
         }
         writes.beyond(&loss.kept)
@@ -164,7 +169,7 @@ impl Writes {
 
 #[cfg(test)]
 mod tests {
-    use cellmesh_crdt::RING;
+    use cellmesh_crdt::{Border, Position, RING};
 
     use super::*;
 
@@ -185,7 +190,8 @@ mod tests {
     #[test]
     fn a_lost_write_concerns_only_its_own_key_until_its_place_is_forgotten() {
         let (mut writes, last) = (Writes::default(), WRITES_MAX as u64 + 10);
-        (1..=last).for_each(|sequence| writes.push(Position(sequence), Dot { actor: Actor(1), sequence }));
+        (1..=last)
+            .for_each(|sequence| writes.push(Place::at(Position(sequence)).stretch, Dot { actor: Actor(1), sequence }));
         let among = |kept| writes.among(&Loss { lost: up_to(last), kept: up_to(kept) }, &"here".into());
         assert_eq!(among(last - 1), up_to(last).within(&Border::around(Position(last)..=Position(last))));
         assert!(among(9).covers_all(&up_to(10)));

@@ -16,6 +16,7 @@ use super::fences::{self, DoubtId, Fence, Fences};
 use super::lease::Leases;
 use super::ledger::Stamp;
 use super::peers::PeerIndex;
+use super::place::Place;
 use super::session::Request;
 use super::standing::Health;
 use super::tally::Tally;
@@ -88,7 +89,7 @@ pub(super) enum Sent<W> {
     /// For a round of the check of the range that starts there.
     Probe(Position, u64),
     /// It was given up, and keeps its number in case the answer still comes. A write has its fences, and whether it is a sum.
-    Abandoned(Vec<Option<Position>>, bool),
+    Abandoned(Vec<Option<Place>>, bool),
     /// A probe that is to settle these.
     Doubts(Vec<DoubtId>),
     /// A probe for the writes that an earlier run sent there.

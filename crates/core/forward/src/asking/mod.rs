@@ -12,6 +12,7 @@ mod ledger;
 mod link;
 mod mailbox;
 mod peers;
+mod place;
 mod route;
 mod router;
 mod routes;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use cellmesh_crdt::{CellId, Knowledge, Position, Span, Tier};
+use cellmesh_crdt::{CellId, Knowledge, Span, Tier};
 use cellmesh_map::Stretch;
 use cellmesh_replica::{Lsn, Refusal};
 
@@ -16,6 +16,7 @@ use super::fences::{DoubtId, Fences};
 use super::lease;
 use super::ledger::{Reports, Stamp};
 use super::link::{LinkForwarder, OWN_LINK, Sent};
+use super::place::Place;
 use super::session::Request;
 use super::silence::{FalseAlarms, Silence, Stage};
 use super::tally::Report;
@@ -207,7 +208,7 @@ impl<W: Work> Destinations<W> {
     /// Takes the doubts that are to be settled now, and forgets those that `stays` turns down.
     pub fn take_due_doubts(
         &mut self,
-        stays: impl Fn(PeerIndex, Position) -> bool,
+        stays: impl Fn(PeerIndex, Place) -> bool,
         now: Duration,
     ) -> Vec<(PeerIndex, DoubtId)> {
         self.fences.take_due(stays, |peer| self.list[peer].link.is_some(), now)
@@ -245,7 +246,7 @@ impl<W: Work> Destinations<W> {
 
     /// Notes that clients may have seen, at these positions, all that the peer has reported of its log up to `as_of`.
     #[inline]
-    pub fn note_used(&mut self, peer: PeerIndex, positions: &[Position], as_of: Option<Lsn>) {
+    pub fn note_used(&mut self, peer: PeerIndex, positions: &[Place], as_of: Option<Lsn>) {
         let Remote { link, silent_link, reports, .. } = &mut self.list[peer];
         link.iter_mut()
             .chain(silent_link)

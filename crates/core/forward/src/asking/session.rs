@@ -39,6 +39,8 @@ pub(super) struct Request<W> {
     pub may_wait: bool,
     /// Whether it has had its wait, so that it is refused if it is sent back.
     pub is_overdue: bool,
+    /// Whether it is a client's own program, and its link has ended. It may have killed that replica, and must not kill the next.
+    pub is_suspect: bool,
     /// Whether it was sent to the server of its routes.
     pub is_usual: bool,
     /// Whether its replica has been told that it needs nothing.
@@ -62,7 +64,10 @@ impl<W: Work> Request<W> {
     /// Whether it could show what this other one does.
     pub fn could_show(&self, write: &Self) -> bool {
         let (job, other) = (&self.job, &write.job);
-        job.work.is_walk() || other.work.is_walk() || job.positions.iter().any(|at| other.positions.contains(at))
+        let others = other.places();
+        job.work.is_walk()
+            || other.work.is_walk()
+            || job.places().iter().any(|at| others.iter().any(|it| it.meets(at.stretch)))
     }
 
     /// The stream that it must take, if any. A question about a token must not overtake that token's write, whichever
@@ -196,7 +201,7 @@ impl<W: Work> Session<W> {
         peers: &mut Destinations<W>,
         now: Duration,
     ) -> Option<Request<W>> {
-        let is_lost = |part: &Arc<LostPart>| part.concerns(&request.job.positions, request.job.work.is_walk());
+        let is_lost = |part: &Arc<LostPart>| part.concerns(&request.job.places(), request.job.work.is_walk());
         if self.has_given_up || self.lost.iter().any(is_lost) {
             self.fail(&request, if self.has_given_up { Failure::Behind } else { Failure::OutOfReach });
             return None;
@@ -205,6 +210,7 @@ impl<W: Work> Session<W> {
             self.fail(&request, Failure::Overload);
             return None;
         }
+        routes.cover(&mut request.job);
         let indexes = routes.of(&request.job.positions);
         let way = routes.way(&request.job.positions, &indexes, peers, now);
         let may_stay = self.flight.unanswered_count == 0 && indexes.iter().any(|it| routes.list[*it].is_own_behind);
@@ -317,6 +323,8 @@ impl<W: Work> Session<W> {
             probe!("session: a request takes a detour");
             flight.has_detour = true;
         }
+        // It may come back for keys that later requests use.
+        flight.has_detour |= request.job.work.further_reach().is_some();
         flight.unanswered_count += 1;
         request.is_usual = is_usual;
         if self.answered_at > request.made_at {

@@ -1,6 +1,6 @@
 //! A peer's asks: those that wait for their turn, and those that are held until the replica can run them.
 //!
-//! A held request holds up only the later ones of its own session on the same keys.
+//! A held request holds up only the later ones of its own session on the same keys, or all of them if it finds its keys as it runs.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -58,6 +58,7 @@ pub struct Inbox<W> {
     /// In order. All came before those in the queue.
     held: Vec<Asked<W>>,
     held_keys: BTreeSet<(FlightId, Position)>,
+    held_whole: BTreeSet<FlightId>,
     holds_token: bool,
     rewound_at: Duration,
     swept_at: Duration,
@@ -91,6 +92,7 @@ impl<W: Work> Inbox<W> {
             queue,
             held,
             held_keys,
+            held_whole: BTreeSet::new(),
             holds_token,
             rewound_at,
             swept_at: Duration::ZERO,
@@ -192,6 +194,7 @@ impl<W: Work> Inbox<W> {
         }
         self.held.drain(..).rev().for_each(|asked| self.queue.push_front(asked));
         self.held_keys.clear();
+        self.held_whole.clear();
         (self.holds_token, self.rewound_at) = (false, now);
         Ok(count)
     }
@@ -278,21 +281,23 @@ impl<W: Work> Inbox<W> {
         !self.held.is_empty()
     }
 
-    /// Whether a request on these keys must stay behind a held one. One with no keys passes none of its session's. A
+    /// Whether a request on these keys must stay behind a held one. One whose keys are unknown passes none of its session's. A
     /// question about a token passes no token, or it could be told that a write which is only held never came.
     pub fn is_behind_held(&self, run: &Run<W>, positions: &[Position]) -> bool {
         let flight = run.flight();
-        if positions.is_empty() {
+        if positions.is_empty() || run.work.further_reach().is_some() {
             let mut of_flight = self.held_keys.range((flight, Position(0))..=(flight, Position(u64::MAX)));
-            return of_flight.next().is_some() || (self.holds_token && run.work.has_token());
+            return of_flight.next().is_some() || (positions.is_empty() && self.holds_token && run.work.has_token());
         }
-        positions.iter().any(|position| self.held_keys.contains(&(flight, *position)))
+        self.held_whole.contains(&flight)
+            || positions.iter().any(|position| self.held_keys.contains(&(flight, *position)))
     }
 
     /// Keeps a request on these keys for the next turn.
     pub fn hold(&mut self, asked: Asked<W>, positions: &[Position]) {
         if let Ask::Run(run) = &asked.ask {
             self.held_keys.extend(positions.iter().map(|position| (run.flight(), *position)));
+            self.held_whole.extend(run.work.further_reach().map(|_| run.flight()));
             self.holds_token |= run.work.has_token() && !positions.is_empty();
         }
         self.held.push(Asked { was_held: true, ..asked });

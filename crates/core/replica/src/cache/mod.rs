@@ -287,6 +287,12 @@ impl Cache {
         }
     }
 
+    /// Locks nothing yet.
+    #[inline]
+    pub fn lock_none(&self) -> LockedShards<'_> {
+        LockedShards { cache: self, shards: Vec::new() }
+    }
+
     /// Locks every shard. It waits for a slow command with none held, so that the command stalls nothing else.
     pub fn lock_all(&self) -> Vec<MutexGuard<'_, Shard>> {
         let mut held = Vec::with_capacity(self.shards.len());
@@ -439,6 +445,19 @@ pub(crate) struct LockedShards<'a> {
 impl LockedShards<'_> {
     fn find(&self, position: Position) -> Option<usize> {
         self.shards.binary_search_by_key(&self.cache.index(position), |(index, _)| *index).ok()
+    }
+
+    /// A position's shard, if it is among these or can be added at once.
+    pub fn try_shard(&mut self, position: Position) -> Option<&mut Shard> {
+        let (cache, index) = (self.cache, self.cache.index(position));
+        if let Err(place) = self.shards.binary_search_by_key(&index, |(index, _)| *index) {
+            let shard = spin_for(&cache.shards[index], COMMAND_LOCK_TRIES)?;
+            self.shards.insert(
+                place,
+                (index, LockedShard { shard, evict: EvictOnDrop { cache, added_bytes: 0, heavy: None } }),
+            );
+        }
+        self.find(position).map(|found| &mut *self.shards[found].1)
     }
 
     pub fn shard(&mut self, position: Position) -> &mut Shard {

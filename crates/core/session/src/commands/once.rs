@@ -134,9 +134,10 @@ impl Batch {
         self.writes.is_empty()
     }
 
-    /// Where its keys lie, and how many writes it has.
-    pub fn outline(&self) -> (Vec<Position>, usize) {
-        (self.writes.iter().flat_map(|(_, job)| job.positions.iter().copied()).collect(), self.writes.len())
+    /// Where its keys lie, unless they may lie anywhere, and how many writes it has.
+    pub fn outline(&self) -> Option<(Vec<Position>, usize)> {
+        let positions = self.writes.iter().flat_map(|(_, job)| job.positions.iter().copied());
+        self.writes.iter().all(|(_, job)| !job.work.may_use_any_key()).then(|| (positions.collect(), self.writes.len()))
     }
 
     fn add(&mut self, attempt: Attempt, job: Job) {

@@ -20,6 +20,8 @@ use crate::wire::Office;
 /// The commands that cover all the hash slots that a cell leads.
 const LISTINGS: [&str; 6] = ["scan", "keys", "dbsize", "randomkey", "flushall", "flushdb"];
 
+const NOT_TAKEN_OVER: &str = "BEHIND this key's leader has not taken over yet";
+
 /// The port that a client has connected to, with this cell's end of the connection.
 #[derive(Clone, Copy, Debug)]
 pub enum Entrance {
@@ -67,8 +69,11 @@ impl Session {
             let keys = |_: &Self| command.keys(call).into_iter().map(Blob::from).collect();
             return self.detour_for_keys(&positions, keys, waker, now);
         }
-        if let Some(keys @ [_, ..]) = Builtin::find(name).map(|builtin| builtin.keys(call)) {
+        if let Some((builtin, keys @ [_, ..])) = Builtin::find(name).map(|builtin| (builtin, builtin.keys(call))) {
             let positions = keys.iter().map(|key| Position::of(key)).collect_vec();
+            if builtin.runs_script() {
+                return self.detour_for_tags(&positions, waker, now);
+            }
             return self.detour_for_keys(&positions, |_| keys.iter().map(|&key| key.into()).collect(), waker, now);
         }
         if self.transaction.is_none() && LISTINGS.iter().any(|listing| name.eq_ignore_ascii_case(listing.as_bytes())) {
@@ -79,6 +84,9 @@ impl Session {
             return self.handover_among(leads.iter().positions(is_own), checked_at).or_else(debt);
         }
         let positions = self.transaction.as_ref().filter(|_| name.eq_ignore_ascii_case(b"exec"))?.positions()?.to_vec();
+        if self.transaction.as_ref().is_some_and(Transaction::has_program) {
+            return self.detour_for_tags(&positions, waker, now);
+        }
         let keys = |session: &Self| session.transaction.iter().flat_map(Transaction::keys).collect();
         self.detour_for_keys(&positions, keys, waker, now)
     }
@@ -126,6 +134,18 @@ impl Session {
         (keys(self).iter().filter(lacks).count() > 0).then_some(detour)
     }
 
+    /// The same for a script, which may use any key of their tags.
+    fn detour_for_tags(&mut self, positions: &[Position], waker: &Waker, now: Now) -> Option<Detour> {
+        let detour = self.detour_for(positions, now)?;
+        let (Detour::Debt, Some(layout)) = (&detour, &self.pass.layout) else { return Some(detour) };
+        let lacks = |at: &&Position| {
+            let tag = Border::around(at.tag_range());
+            let owed = layout.leads[layout.index_of(at.hash_slot())].debt.within(&tag);
+            !self.service.executor.poll_cover_span(&tag, &owed, self.id, waker, now)
+        };
+        (positions.iter().filter(lacks).count() > 0).then_some(detour)
+    }
+
     pub fn detour_for(&mut self, positions: &[Position], now: Now) -> Option<Detour> {
         let (Some(checked_at), Some(layout)) = (self.check_pass(now), &self.pass.layout) else {
             return Some(Detour::Later);
@@ -140,7 +160,7 @@ impl Session {
                 "CROSSSLOT these keys have several leaders; give them a common hash tag",
             )));
         }
-        let moved = || Detour::Refusal(Reply::error(format!("MOVED {hash_slot} {}:{}", leader.host, leader.port)));
+        let moved = || Detour::Refusal(Reply::error(moved(hash_slot, layout)));
         let detour = self.handover_among(indexes(), checked_at);
         let detour = detour.or_else(|| (leader.cell != self.service.executor.cell).then(moved));
         if detour.is_some() {
@@ -150,14 +170,25 @@ impl Session {
         indexes().any(|index| layout.leads[index].debt.is_owed()).then_some(Detour::Debt)
     }
 
+    /// The error for a script that has found keys of further tags. It has begun, and so cannot wait.
+    pub fn refusal_for(&mut self, positions: &[Position], now: Now) -> Option<String> {
+        Some(match (self.detour_for(positions, now)?, &self.pass.layout) {
+            (Detour::Refusal(Reply::Error(reason)), _) => reason.into(),
+            (Detour::Handover(index), Some(layout))
+                if layout.leads[index].leader.cell != self.service.executor.cell =>
+            {
+                moved(positions[0].hash_slot(), layout)
+            }
+            _ => NOT_TAKEN_OVER.into(),
+        })
+    }
+
     pub fn take_detour(&mut self, detour: Detour, now: Now) -> Next {
         let is_refused =
             matches!(detour, Detour::Handover(_) | Detour::Debt) && self.is_settled() && self.must_stop_waiting(now);
         match (detour, self.pass.layout.clone()) {
             (Detour::Refusal(reply), _) => transaction::refuse(self, reply).into(),
-            _ if is_refused => {
-                transaction::refuse(self, error("BEHIND this key's leader has not taken over yet")).into()
-            }
+            _ if is_refused => transaction::refuse(self, error(NOT_TAKEN_OVER)).into(),
             (Detour::Handover(index), Some(layout)) if self.is_settled() => {
                 if layout.leads[index].leader.cell == self.service.executor.cell {
                     self.service.executor.leaders.await_lease(Office::Clients);
@@ -188,4 +219,9 @@ impl Session {
         }
         layout.stretches_of(&executor.cell)
     }
+}
+
+fn moved(hash_slot: u16, layout: &Layout) -> String {
+    let leader = &layout.leads[layout.index_of(hash_slot)].leader;
+    format!("MOVED {hash_slot} {}:{}", leader.host, leader.port)
 }

@@ -1,12 +1,14 @@
 //! `MULTI` and `EXEC`: commands are collected, and then run by one replica with all their keys locked.
 
-use cellmesh_crdt::{Blob, Now, Position, hash_tag};
+use cellmesh_crdt::protocol::V7;
+use cellmesh_crdt::{Blob, Now, Position};
 use cellmesh_resp::{Protocol, Reply};
 use cellmesh_types::Command;
+use itertools::Itertools;
 
 use super::{error, once};
 use crate::connection::{Next, Reads, Session};
-use crate::forward::{Goal, Job, is_sum};
+use crate::forward::{Goal, Job, Table, is_sum};
 use crate::work::{Attempt, Program, Script, Sighting, Step, Token, Work, encode_reply, encode_request};
 
 pub(super) const NOT_ALLOWED: Reply = error("ERR Command not allowed inside a transaction");
@@ -42,6 +44,10 @@ impl Transaction {
     /// Where its keys lie, unless it will not run.
     pub(super) fn positions(&self) -> Option<&[Position]> {
         (!self.is_spoiled).then_some(&self.positions)
+    }
+
+    pub(super) fn has_program(&self) -> bool {
+        self.steps.iter().any(|step| matches!(step, Step::Program(_)))
     }
 
     pub(super) fn keys(&self) -> Vec<Blob> {
@@ -93,7 +99,16 @@ impl Transaction {
         let Self { steps, positions, reads, watched, is_write, .. } = self;
         let ends_by = session.resends_at().filter(|_| self.is_additive);
         let decided_at = session.service.executor.decided_at(self.decided_at.as_slice(), session.ahead.mode);
-        let script = Script { steps, is_transaction, reads, decided_at, watched, ends_by, ..Script::default() };
+        let mut script = Script { steps, is_transaction, reads, decided_at, watched, ends_by, ..Script::default() };
+        if script.programs().next().is_some() {
+            let executor = &session.service.executor;
+            script.steps.extend(executor.replica.allows(V7).then(|| Step::Reach(Vec::new())));
+            script.passed = match session.is_on_cluster_port() {
+                // Its client has other connections for other keys.
+                true => Some(Table { local: vec![true], ..Table::empty() }.into()),
+                false => (!executor.serves_everything()).then(|| session.table.clone()),
+            };
+        }
         Job { work: Work::Script(Box::new(script)), positions: positions.into(), is_write, goal: Goal::Run }
     }
 
@@ -106,18 +121,18 @@ impl Transaction {
         (attempt, job)
     }
 
-    /// A program may use any key of its keys' tags. So it needs every slot of those, and that has the map join them.
+    /// A program may use any key of its keys' tags. So it needs every part of those, and that has the map join them.
     fn cover_split_tags(&mut self, session: &Session) {
-        for step in &self.steps {
-            let Step::Program(program) = step else { continue };
-            let view = session.service.executor.view.load();
-            let Some(map) = &view.map else { return };
-            for key in program.keys.iter().filter(|key| hash_tag(key).is_some()) {
-                let tag = Position::of(key).tag_range();
-                let next = |at: &Position| map.slot_at(*at).stretch.next().filter(|next| tag.contains(next));
-                if next(tag.start()).is_some() && !self.positions.contains(tag.start()) {
-                    self.positions.extend(std::iter::successors(Some(*tag.start()), next));
-                }
+        let view = session.service.executor.view.load();
+        let (Some(map), table) = (&view.map, &session.table) else { return };
+        for tag in self.positions.iter().map(|at| at.tag_range()).unique().collect_vec() {
+            let next = |at: &Position| {
+                let parts = [map.slot_at(*at).stretch, table.stretch(table.index_of(*at))];
+                parts.into_iter().filter_map(|part| part.next()).min().filter(|next| tag.contains(next))
+            };
+            if next(tag.start()).is_some() {
+                let new = std::iter::successors(Some(*tag.start()), next).filter(|at| !self.positions.contains(at));
+                self.positions.extend(new.collect_vec());
             }
         }
     }
@@ -132,7 +147,12 @@ impl Transaction {
     ) -> Result<Next, Box<Self>> {
         // As with a single read, a token does nothing here.
         let token = token.filter(|_| self.is_write);
-        self.cover_split_tags(session);
+        if self.has_program() {
+            // One that names no key decides where the transaction's first key is.
+            let may_write = self.steps.iter().any(|step| matches!(step, Step::Program(it) if it.is_write));
+            self.decided_at = self.decided_at.or(self.positions.first().copied().filter(|_| may_write));
+            self.cover_split_tags(session);
+        }
         let has_room = session.is_local(&self.positions) || session.replies.has_room_for_read();
         if !has_room || !session.can_start(&self.positions) || (token.is_some() && !session.is_settled()) {
             return Err(self.into());

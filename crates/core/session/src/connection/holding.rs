@@ -78,7 +78,8 @@ impl Session {
     /// Runs a job on this cell's replica, and notes it if it is a write that changed nothing.
     #[inline]
     pub fn run_here(&mut self, job: &Job, now: Now) -> Result<Outcome, Stop> {
-        let mut outcome = self.service.executor.run_own(job, (self.id, self.protocol), now)?;
+        let (executor, asker) = (self.service.executor.clone(), (self.id, self.protocol));
+        let mut outcome = executor.run_own(job, asker, &mut |found| self.admit_found(job, found, now), now)?;
         if let (true, Outcome::Done { lsn, written: None, .. }) = (job.is_write, &mut outcome) {
             *lsn = self.note_unchanged(&job.positions).max(*lsn);
         }

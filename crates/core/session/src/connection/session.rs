@@ -35,8 +35,7 @@ use crate::access::User;
 use crate::commands::{self, Batch, Entrance, Pass, Publishers, Subscriptions, Transaction, without_token};
 use crate::directory::Listing;
 use crate::forward::{Failure, Goal, Job, Letter, Mailbox, Outcome, SessionId, Submission, Table, Ticket, Written};
-use crate::work::Sighting;
-use crate::work::Work;
+use crate::work::{Sighting, Stop, Work};
 
 /// The longest time for which a command is left that nothing will wake.
 const RETRY_GAP_MAX: Duration = Duration::from_millis(100);
@@ -89,7 +88,7 @@ pub(crate) struct Session {
     pub replies: Replies,
     /// The table that commands run by. A range becomes local in it only while nothing is outstanding, or a later command
     /// could run here before an earlier one that waits in the router.
-    pub(super) table: Arc<Table>,
+    pub table: Arc<Table>,
     /// The table that was published when the turn began.
     pub(super) latest_table: Arc<Table>,
     /// Whether a command that was to run here went to the router, so that later ones must follow it there.
@@ -379,9 +378,9 @@ impl Session {
 
     pub(super) fn start_once_batch(&mut self, waker: &Waker, now: Now) {
         let batch = std::mem::take(&mut self.once_batch);
-        let passable = Passable::new(batch.outline());
+        let passable = batch.outline().map(Passable::new);
         let task = self.task.insert(Task::new(self.service.clone(), self.protocol, |port| batch.forward(port)));
-        task.passable = Some(passable);
+        task.passable = passable;
         self.poll_task(waker, now);
     }
 
@@ -499,6 +498,11 @@ impl Session {
 
     fn start(&mut self, ticket: Ticket, mut job: Job, now: Now) {
         self.publishers.note(ticket, &mut job);
+        self.route(ticket, job, now);
+    }
+
+    /// Runs a job here, or leaves it for the router.
+    fn route(&mut self, ticket: Ticket, mut job: Job, now: Now) {
         let executor = &self.service.executor;
         let is_local = self.is_local(&job.positions);
         let is_remote = !is_local || matches!(job.goal, Goal::Ask(_));
@@ -523,12 +527,18 @@ impl Session {
             Goal::Run if matches!(job.work, Work::Search(_)) && !self.outbox.is_empty() => {}
             Goal::Run | Goal::RunAt(_) if is_local => match self.run_here(&job, now) {
                 Ok(outcome) => return self.deliver(ticket, outcome),
+                Err(Stop::Beyond(found)) => {
+                    return match self.place(&mut job, &found) {
+                        Ok(()) => self.route(ticket, job, now),
+                        Err(failure) => self.deliver(ticket, Outcome::Failed(failure)),
+                    };
+                }
                 Err(_) => diverts = true,
             },
             _ => {}
         }
         self.note_routed(&job);
-        self.is_diverted |= diverts;
+        self.is_diverted |= diverts || job.work.may_use_any_key();
         if matches!((&job.work, &job.goal), (Work::Script(_), Goal::Run | Goal::RunAt(_))) {
             self.count_forwarded(job.work.keys().iter().map(|key| (&**key, Position::of(key))), now);
         }

@@ -7,6 +7,7 @@ mod readiness;
 mod stock;
 pub(crate) mod waits;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::task::{Context, Poll, Waker};
@@ -56,6 +57,8 @@ pub struct Home {
     preload: Preload,
     logins: Logins,
     stock: Fetches,
+    /// By the number of a held request, the keys that its programs have found and that it waits for.
+    found: BTreeMap<u64, Vec<Blob>>,
     /// The user of a field cell's requests that have no login.
     anonymous: Option<Arc<User>>,
     /// Each with the number of its ask.
@@ -83,6 +86,7 @@ impl Home {
             preload: Preload::default(),
             logins: Logins::default(),
             stock: Fetches::default(),
+            found: BTreeMap::new(),
             changes: Vec::new(),
             awaited: Awaited::Nothing,
             lease_answer_count: 0,
@@ -169,6 +173,9 @@ impl Home {
         });
         // An answered request's number is used again.
         self.stock.forget(batches.numbers());
+        if !self.found.is_empty() {
+            batches.numbers().for_each(|number| _ = self.found.remove(&number));
+        }
         let served_count = batches.numbers().count() - std::mem::take(&mut self.lease_answer_count);
         if !self.is_own {
             service.counts.served_for_peers.fetch_add(served_count as u64, Ordering::Relaxed);
@@ -218,7 +225,8 @@ impl Home {
         // Fetches are shared out among the connections of all cells.
         let reader = self.peer_hash ^ run.session;
         let executor = &self.service.executor;
-        let check = || readiness::check((&asked, run), (&self.peer, reader), &self.inbox, executor, waker, now);
+        let found = self.found.get(&run.number).map_or(&[][..], Vec::as_slice);
+        let check = || readiness::check((&asked, run, found), (&self.peer, reader), &self.inbox, executor, waker, now);
         let mut readiness = check();
         if matches!(readiness, Readiness::Lacks) && self.awaited == Awaited::Nothing {
             executor.replica.wake_when_published(waker);
@@ -230,7 +238,7 @@ impl Home {
         }
         let result = match readiness {
             Readiness::Ready(_) if self.turns_away(&run.work) => Err(Stop::NotServed),
-            Readiness::Ready(keys) => self.run((run, asked.starts_by), &keys, batches, (reader, waker), now),
+            Readiness::Ready(keys) => self.run((&asked, run), keys, batches, (reader, waker), now),
             Readiness::Never(stop) => Err(stop),
             Readiness::Waits | Readiness::Lacks if !run.may_wait => Err(Failure::Behind.to_string().into()),
             Readiness::Waits => return self.hold(asked, Awaited::Nothing),
@@ -248,7 +256,11 @@ impl Home {
                 replica.wake_when_published(waker);
                 return self.hold(asked, if is_woken { Awaited::Event } else { Awaited::Moment });
             }
-            Err(Stop::Busy) => Answer::Failed(Failure::Busy.to_string()),
+            Err(Stop::Busy | Stop::Short(_)) => Answer::Failed(Failure::Busy.to_string()),
+            Err(Stop::Beyond(positions)) => {
+                self.inbox.refuse(run);
+                Answer::Beyond(positions)
+            }
             // The session's later requests go back too, or a deletion could overtake it.
             Err(Stop::Failed(reason)) if run.expects_writable && reason.starts_with("MISCONF") => {
                 self.inbox.refuse(run);
@@ -318,8 +330,8 @@ impl Home {
     #[inline]
     fn run(
         &mut self,
-        (run, starts_by): (&Run<Work>, Option<Duration>),
-        keys: &[Blob],
+        (asked @ &Asked { starts_by, .. }, run): (&Asked<Work>, &Run<Work>),
+        mut keys: Vec<Blob>,
         batches: &mut Batches,
         (reader, waker): (u64, &Waker),
         now: Now,
@@ -399,7 +411,27 @@ impl Home {
                     Some(Supply::Enough | Supply::Arrived) => Caller { awaits_stock: true, ..caller },
                     Some(Supply::Short) | None => caller,
                 };
-                let ran = executor.run(work, caller, protocol, now)?;
+                let mut gate = |found: &[Blob]| {
+                    work.script().map_or(Ok(()), |script| script.check_reach(&work.keys(), found))?;
+                    match readiness::check((asked, run, found), (&self.peer, reader), &self.inbox, executor, waker, now)
+                    {
+                        Readiness::Ready(shown) if shown.is_empty() => {}
+                        Readiness::Ready(_) => keys.extend_from_slice(found),
+                        Readiness::Never(stop) => return Err(stop),
+                        Readiness::Waits | Readiness::Lacks => {
+                            executor.hurry_range(Position::of(&found[0]).tag_range().into(), &self.peer);
+                            self.found.insert(run.number, found.to_vec());
+                            return Err(Stop::Busy);
+                        }
+                    }
+                    Ok(())
+                };
+                let ran = executor.run(work, (caller, &mut gate), protocol, now);
+                if let Err(Stop::Short(called)) = ran {
+                    self.stock.note_called(run.number, called, executor, now);
+                    return Err(Stop::Busy);
+                }
+                let ran = ran?;
                 let batch = self.outbox.batch_for(batches, run.session, None);
                 batch.shows_more = true;
                 batch.has_walked |= !work.scanned().is_empty();

@@ -24,9 +24,10 @@ pub(super) fn positions(work: &Work) -> Vec<Position> {
     work.keys().iter().map(|key| Position::of(key)).chain(work.scanned().iter().map(|stretch| stretch.start)).collect()
 }
 
+/// The keys that its programs have `found` count as if it had named them.
 #[inline]
 pub(super) fn check(
-    (asked, run): (&Asked<Work>, &Run<Work>),
+    (asked, run, found): (&Asked<Work>, &Run<Work>, &[Blob]),
     (peer, reader): (&CellId, u64),
     inbox: &Inbox<Work>,
     executor: &Executor,
@@ -34,11 +35,17 @@ pub(super) fn check(
     now: Now,
 ) -> Readiness {
     let need = inbox.need(asked.stream).filter(|_| !run.is_free);
-    let need = need.filter(|_| !run.is_spared || run.work.is_walk() || !run.work.reads().keys.is_empty());
+    let reads = || {
+        let mut reads = run.work.reads();
+        reads.keys.extend_from_slice(found);
+        reads
+    };
+    let need = need.filter(|_| !run.is_spared || run.work.is_walk() || !reads().keys.is_empty());
     if need.is_none() && !inbox.holds_any() && !executor.ahead.is_active() && !run.work.is_strict() {
         return Readiness::Ready(Vec::new());
     }
-    let keys = run.work.keys();
+    let mut keys = run.work.keys();
+    keys.extend_from_slice(found);
     let positions = Vec::from_iter(keys.iter().map(|key| Position::of(key)));
     let scanned = Vec::from_iter(run.work.scanned().iter().map(|stretch| executor.table.load().clip(*stretch)));
     // A cell that has given up a range hears no more of it, and the request would wait in vain.
@@ -51,7 +58,7 @@ pub(super) fn check(
     {
         return Readiness::Never(Stop::NotServed);
     }
-    let freshness = run.work.reads().poll(executor, (reader, asked.arrived_at), waker, now);
+    let freshness = reads().poll(executor, (reader, asked.arrived_at), waker, now);
     let is_strict =
         matches!(&run.work, Work::Scan(it) if it.is_strict) || matches!(&run.work, Work::Search(it) if it.is_strict);
     let is_backlog = |dot: Dot| run.is_spared && !is_strict && dot.actor.is_of(peer);

@@ -38,6 +38,8 @@ enum Stage {
 
 /// One request's fetches, which run side by side.
 struct Fetch {
+    /// The commands that its programs have turned out to call, with its own.
+    called: Option<Box<Work>>,
     keys: BTreeMap<Blob, Stage>,
     /// The keys of which the cells in reach have too little, each with an amount that they cannot give.
     short: BTreeMap<Blob, u64>,
@@ -61,11 +63,16 @@ impl Fetches {
         }
     }
 
-    fn begin(&mut self, number: u64, executor: &Executor, now: Now) {
+    /// Notes that a script was undone for want of what these commands need.
+    pub fn note_called(&mut self, number: u64, called: Box<Work>, executor: &Executor, now: Now) {
+        self.begin(number, executor, now).called = Some(called);
+    }
+
+    fn begin(&mut self, number: u64, executor: &Executor, now: Now) -> &mut Fetch {
         // The rest of the wait is for the answer to reach a client that is far away.
         let until = now.uptime + executor.config.forward.wait_max * 3 / 4;
         let (keys, short, far) = Default::default();
-        self.0.insert(number, Fetch { keys, short, far, until, tried_at: None });
+        self.0.entry(number).or_insert(Fetch { called: None, keys, short, far, until, tried_at: None })
     }
 
     pub fn poll(&mut self, run: &Run<Work>, reader: u64, executor: &Executor, waker: &Waker, now: Now) -> Supply {
@@ -75,7 +82,9 @@ impl Fetches {
             }
             self.begin(run.number, executor, now);
         }
-        let Fetch { keys, short, far, until, tried_at } = self.0.get_mut(&run.number).expect("it has just been made");
+        let Fetch { called, keys, short, far, until, tried_at } =
+            self.0.get_mut(&run.number).expect("it has just been made");
+        let work = called.as_deref().unwrap_or(&run.work);
         if now.uptime >= *until {
             return Supply::Short;
         }
@@ -100,17 +109,17 @@ impl Fetches {
             if !keys.is_empty() {
                 return if run.may_wait { Supply::Coming } else { Supply::Late };
             }
-            let mut lacking = executor.lacking_stock(&run.work, now);
+            let mut lacking = executor.lacking_stock(work, now);
             if lacking.is_empty() {
                 return Supply::Arrived;
             }
             if !short.is_empty() {
                 // A transaction's smaller takes may still be covered.
-                lacking = executor.lacking_stock_below(&run.work, |key| short.get(key).copied(), now);
+                lacking = executor.lacking_stock_below(work, |key| short.get(key).copied(), now);
             }
             if lacking.is_empty() && !far.is_empty() && run.may_wait {
                 let far = std::mem::take(far);
-                lacking = executor.lacking_stock_below(&run.work, |key| far.get(key).or(short.get(key)).copied(), now);
+                lacking = executor.lacking_stock_below(work, |key| far.get(key).or(short.get(key)).copied(), now);
             }
             // Stock that comes too late would have left its share for nothing.
             let is_too_late = |began_at: Duration| now.uptime + now.uptime.saturating_sub(began_at) * 2 > *until;

@@ -2,7 +2,8 @@
 
 use std::task::Waker;
 
-use cellmesh_crdt::{Border, CellId, Knowledge, Now, Position, Vector};
+use cellmesh_crdt::{Border, CellId, Knowledge, Now, Position, Span, Vector};
+use cellmesh_forward::is_one_key;
 use cellmesh_map::{Range, Stretch};
 use itertools::Itertools;
 
@@ -15,6 +16,16 @@ impl Executor {
         let members = view.map.iter().flat_map(|map| map.ranges_in(stretch)).flat_map(Range::members);
         let cells = members.filter(|member| member.home || member.cell == *asker).map(|member| &member.cell);
         cells.filter(|cell| **cell != self.cell).unique().for_each(|cell| self.host.hurry_to(cell));
+    }
+
+    /// Whether the need is covered at every key of a span. Where it names single keys, those are fetched.
+    pub fn poll_cover_span(&self, span: &Span, need: &Knowledge, reader: u64, waker: &Waker, now: Now) -> bool {
+        let (known, need) = (self.replica.latest(span).0, need.within(span));
+        let lacking = known.gains(&need).filter(|(piece, ..)| match &piece.start {
+            Border::At { key, .. } if is_one_key(piece) => !self.poll_cover(key, &need, reader, waker, now),
+            _ => true,
+        });
+        lacking.count() == 0
     }
 
     /// Whether the replica and what it has read ahead cover the need at this key. If not, it is fetched if it can be.

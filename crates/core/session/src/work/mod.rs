@@ -7,6 +7,7 @@ mod cover;
 mod executor;
 mod moments;
 mod programs;
+mod reach;
 mod scan;
 mod search;
 mod stock;
@@ -25,6 +26,7 @@ use cellmesh_types::Command;
 pub(crate) use changes::{Changes, ChangesPage, Source};
 pub(crate) use executor::{Caller, Executor, Holding, Ran, Stop, encode_reply};
 pub(crate) use programs::Program;
+pub(crate) use reach::{FOREIGN_KEY, Gate};
 pub(crate) use scan::{CURSOR_STEP, Filter, Page, Purpose, Scan, is_at_cursor};
 pub(crate) use search::{Found, Patterns, Scope, Search, positions_of, stretches_of, too_large, too_slow};
 pub(crate) use stock::is_short;
@@ -174,6 +176,7 @@ impl Step {
             Self::Command(bytes) | Self::Answered(bytes) | Self::Watch(bytes) => bytes.len(),
             Self::Program(program) => program.bytes(),
             Self::Publish(publication, _) => publication.bytes(),
+            Self::Reach(_) => 0,
         }
     }
 }

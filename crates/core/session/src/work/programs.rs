@@ -1,13 +1,15 @@
 //! Runs a Lua script, here called a *program*, as one step of a [`Script`].
 //!
-//! All keys are locked before the first step. So a program that meets an undeclared key is undone, and tried again with that key too.
+//! All keys are locked before the first step. So a program that meets an undeclared key goes on only to find more of them. It is then
+//! undone, and tried again with those keys too, once they have passed the [gate](super::Gate).
 
 use std::any::Any;
 use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Now, Position, RING, hash_tag};
+use cellmesh_crdt::{Blob, Key, Now, Position};
+use cellmesh_replica::Notes;
 use cellmesh_resp::Reply;
 use cellmesh_script::{Halt, Host, MEMORY_BYTES_MAX};
 use cellmesh_types::Command;
@@ -16,29 +18,29 @@ use itertools::Itertools;
 use super::executor::{Call, Locked};
 use super::moments::Moment;
 use super::trial::Trial;
-use super::{Caller, Executor};
+use super::{Caller, Executor, FOREIGN_KEY};
 use crate::access::User;
 use crate::commands::Builtin;
 use crate::notify::Publication;
 pub(crate) use crate::wire::Program;
 
-/// For how long a program goes on after it has met a key that is not locked, to find more of them.
+/// For how long a program goes on after it has last met a new key that is not locked.
 const SEARCH_TIME: Duration = Duration::from_millis(50);
 
-const FOREIGN_KEY: &str =
-    "CROSSSLOT the script used a key that it did not declare, and was undone; give it the hash tag of a declared key";
-
-struct Surroundings<'a, 'b, 'c> {
+struct Surroundings<'a, 'b, 'c, 'd> {
     executor: &'a Executor,
     caller: Caller<'a>,
     program: &'a Program,
     user: Option<User>,
     locked: &'a mut Locked<'b, 'c>,
+    notes: &'a mut Notes<'d>,
     trial: &'a mut Trial,
     now: Now,
     moment: Moment,
     ends_at: Duration,
     missing: BTreeSet<Blob>,
+    /// The uptime at which the search for more of those ends.
+    searches_until: Duration,
     has_foreign_key: bool,
     /// The replica abandons a command by unwinding, which must not pass through Lua.
     unwinding: Option<Box<dyn Any + Send>>,
@@ -53,7 +55,7 @@ impl Program {
     pub(super) fn run(
         &self,
         (executor, caller): (&Executor, Caller),
-        locked: &mut Locked,
+        (locked, notes): (&mut Locked, &mut Notes),
         trial: &mut Trial,
         now: Now,
     ) -> Option<Reply> {
@@ -68,10 +70,12 @@ impl Program {
             user,
             moment: trial.begin_program(executor, now),
             locked,
+            notes,
             trial,
             now,
             ends_at,
             missing,
+            searches_until: Duration::MAX,
             has_foreign_key,
             unwinding,
         };
@@ -81,7 +85,7 @@ impl Program {
             resume_unwind(cause);
         }
         host.trial.failure = match outcome {
-            // What it did after a missing key may come from taking that for empty.
+            // What it did after a missing key may come from an old value of that.
             _ if !host.missing.is_empty() => None,
             _ if host.has_foreign_key => Some(FOREIGN_KEY.into()),
             Ok(reply) => return Some(reply),
@@ -92,12 +96,11 @@ impl Program {
                 Some(format!("OOM the script needed over {MEMORY_BYTES_MAX} bytes, and was undone"))
             }
         };
-        host.trial.undeclared.extend(host.missing);
         None
     }
 }
 
-impl Surroundings<'_, '_, '_> {
+impl Surroundings<'_, '_, '_, '_> {
     fn permit(&self, keys: Option<&[&[u8]]>, check: impl Fn(&User) -> Result<(), String>) -> Result<(), Reply> {
         let mut positions = keys.map(|keys| keys.iter().map(|key| Position::of(key)));
         let positions = positions.as_mut().map(|positions| positions as &mut dyn Iterator<Item = Position>);
@@ -109,8 +112,9 @@ impl Surroundings<'_, '_, '_> {
     }
 
     fn may_use(&self, key: &[u8]) -> bool {
-        let has_its_tag = |declared: &Blob| hash_tag(declared).unwrap_or(declared) == hash_tag(key).unwrap_or(key);
-        self.program.keys.iter().any(has_its_tag) || self.executor.view.load().served.gaps(&RING).next().is_none()
+        let tag = Position::of(key).tag_range();
+        self.executor.serves_everything()
+            || self.program.keys.iter().any(|declared| tag.contains(&Position::of(declared)))
     }
 
     fn run_data(&mut self, command: &'static Command, args: &[&[u8]]) -> Result<Option<Reply>, Reply> {
@@ -125,20 +129,38 @@ impl Surroundings<'_, '_, '_> {
         if keys.iter().any(|key| key.len() > self.executor.config.key_bytes_max) {
             return Err(Reply::error(self.executor.long_key_error()));
         }
-        let missing =
-            keys.iter().filter(|key| !self.locked.contains_key(**key)).map(|&key| Blob::new(key)).collect_vec();
-        if missing.is_empty() {
-            let call = Call { command, args: args.into(), keys };
-            let outcome = catch_unwind(AssertUnwindSafe(|| call.run(self.executor, self.locked)));
-            return Ok(outcome.map_err(|cause| self.unwinding = Some(cause)).ok());
-        }
+        let missing = keys.iter().copied().filter(|key| !self.locked.contains_key(key)).collect_vec();
         self.has_foreign_key = !missing.iter().all(|key| self.may_use(key));
         if self.has_foreign_key {
             return Ok(None);
         }
-        self.missing.extend(missing);
-        self.ends_at = self.ends_at.min(self.executor.host.uptime(self.now) + SEARCH_TIME);
-        Ok(Some(command.run_on_blanks(args)))
+        for key in missing.iter().map(|key| Blob::new(key)).filter(|key| self.missing.insert(key.clone())) {
+            self.trial.undeclared.push(key);
+            self.searches_until = self.executor.host.uptime(self.now) + SEARCH_TIME;
+        }
+        let call = Call { command, args: args.into(), keys };
+        let outcome = catch_unwind(AssertUnwindSafe(|| match missing.is_empty() {
+            true => Some(self.trial.run_call(call, self.executor, self.locked)),
+            // The first key of a script says where it is to run.
+            false if self.locked.is_empty() => None,
+            false => self.glimpse(&call, &missing),
+        }));
+        Ok(outcome.map_err(|cause| self.unwinding = Some(cause)).ok().flatten())
+    }
+
+    /// Runs a command of which these keys are not locked.
+    fn glimpse(&mut self, call: &Call, missing: &[&[u8]]) -> Option<Reply> {
+        let mut own = call.keys.iter().map(|name| self.locked.remove_entry(*name)).collect_vec();
+        let reply = self.notes.glimpse(missing, |glimpsed| {
+            let mut glimpsed = glimpsed.iter_mut();
+            let keys = own.iter_mut().filter_map(|own| match own {
+                Some((_, key)) => Some(key as &mut dyn Key),
+                None => glimpsed.next().map(|key| &mut **key as &mut dyn Key),
+            });
+            self.executor.run_here(call.command, &call.args, &mut keys.collect_vec())
+        });
+        self.locked.extend(own.into_iter().flatten());
+        reply
     }
 
     fn run_builtin(&mut self, args: &[&[u8]]) -> Result<Reply, Reply> {
@@ -161,7 +183,7 @@ impl Surroundings<'_, '_, '_> {
     }
 }
 
-impl Host for Surroundings<'_, '_, '_> {
+impl Host for Surroundings<'_, '_, '_, '_> {
     fn call(&mut self, args: &[&[u8]]) -> Option<Reply> {
         match Command::find(args[0]) {
             _ if self.is_out_of_time() => None,
@@ -171,7 +193,7 @@ impl Host for Surroundings<'_, '_, '_> {
     }
 
     fn is_out_of_time(&mut self) -> bool {
-        self.executor.host.uptime(self.now) >= self.ends_at
+        self.executor.host.uptime(self.now) >= self.ends_at.min(self.searches_until)
     }
 
     fn seed(&self) -> u64 {

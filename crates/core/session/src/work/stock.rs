@@ -12,9 +12,9 @@ use itertools::Itertools;
 use super::{Executor, Work};
 
 /// In place of `SHORT`, which says that nothing was taken, for a token that an earlier leader may have run.
-pub(super) const MAY_HAVE_TAKEN: Reply = Reply::Error(Cow::Borrowed(
-    "UNCERTAIN this cell is short, and a home that is out of reach may have run this token",
-));
+pub(super) const MAY_HAVE_TAKEN: Reply = Reply::Error(Cow::Borrowed(MAY_HAVE_TAKEN_TEXT));
+pub(super) const MAY_HAVE_TAKEN_TEXT: &str =
+    "UNCERTAIN this cell is short, and a home that is out of reach may have run this token";
 
 /// Whether a command was refused for want of stock.
 pub(crate) fn is_short(reply: &Reply) -> bool {

@@ -1,19 +1,23 @@
 //! What a [`Script`] needs beyond its data commands: its watches, its publications, and further tries for its programs.
 
+use std::mem::take;
 use std::time::Duration;
 
 use cellmesh_crdt::{Blob, Key, Now, Position, probe};
-use cellmesh_replica::{Access, Lsn};
+use cellmesh_replica::{Access, Lsn, Notes};
 use cellmesh_resp::{Protocol, Reply, parse_reply};
 use cellmesh_types::fingerprint;
 use itertools::Itertools;
 use parking_lot::Mutex;
 
-use super::executor::Locked;
+use super::executor::{Call, Locked};
 use super::moments::Moment;
-use super::{Caller, Executor, Ran, Script, Step, Stop, Work};
+use super::{Caller, Executor, Gate, Ran, Script, Step, Stop, Work, encode_request, is_short};
 use crate::notify::Publication;
 pub(crate) use crate::wire::Sighting;
+
+/// Stock may arrive between a program's refused take and the look at what it lacks. Or it may have deleted the stock itself.
+const VAIN_SHORTAGES_MAX: usize = 3;
 
 /// Programs that must be tried again take turns within a hash slot. Otherwise one could change the other's next key each time.
 #[derive(Default)]
@@ -31,6 +35,9 @@ pub(super) struct Trial {
     moments: Vec<Moment>,
     /// How many programs the present try has begun.
     begun_count: usize,
+    /// The commands of the present try that may need stock, and whether a lack of it has refused one.
+    stock_steps: Vec<Step>,
+    pub is_short: bool,
     publications: Vec<Publication>,
     published_bytes: usize,
     /// The last change to each key that is watched, or is about to be.
@@ -43,6 +50,16 @@ impl Trial {
         self.begun_count += 1;
         self.moments.resize_with(self.moments.len().max(self.begun_count), || executor.next_moment(now));
         self.moments[self.begun_count - 1]
+    }
+
+    /// Runs a data command of a script that has programs.
+    pub fn run_call(&mut self, call: Call, executor: &Executor, locked: &mut Locked) -> Reply {
+        let command = call.command;
+        self.stock_steps.extend(command.may_concern_stock().then(|| Step::Command(encode_request(&call.args))));
+        let reply = call.run(executor, locked);
+        self.is_short |=
+            is_short(&reply) || (reply.is_error() && command.may_concern_stock() && !command.is_of_stock());
+        reply
     }
 
     pub fn publish(&mut self, publication: Publication) -> Result<(), Reply> {
@@ -66,11 +83,17 @@ impl Trial {
     }
 
     /// Runs a step that is no data command. With no reply, the script must be undone.
-    pub fn run(&mut self, step: &Step, at: (&Executor, Caller), locked: &mut Locked, now: Now) -> Option<Reply> {
+    pub fn run(
+        &mut self,
+        step: &Step,
+        at: (&Executor, Caller),
+        (locked, notes): (&mut Locked, &mut Notes),
+        now: Now,
+    ) -> Option<Reply> {
         Some(match step {
-            Step::Command(_) => unreachable!("the executor runs those"),
+            Step::Command(_) | Step::Reach(_) => unreachable!("the executor sees to those"),
             Step::Answered(reply) => parse_reply(reply).ok().flatten().map_or(Reply::Null, |(reply, _)| reply),
-            Step::Program(program) => return program.run(at, locked, self, now),
+            Step::Program(program) => return program.run(at, (locked, notes), self, now),
             Step::Publish(publication, count) => {
                 let permitted = at.0.permit(at.1, None, |user| publication.check(user)).map_err(Reply::error);
                 permitted.and_then(|()| self.publish((**publication).clone())).err().unwrap_or(Reply::count(*count))
@@ -86,7 +109,7 @@ impl Executor {
     pub(super) fn try_script(
         &self,
         script: &Script,
-        caller: Caller,
+        (mut caller, gate): (Caller, Gate),
         protocol: Protocol,
         now: Now,
     ) -> Result<Ran, Stop> {
@@ -95,32 +118,45 @@ impl Executor {
             trial.changes.push((key.clone(), self.replica.execute(&[key], Access::Browse, now, |_, _| ())?.lsn));
         }
         trial.changes.sort();
-        let mut turn = None;
+        let (mut turn, mut vain_count) = (None, 0);
         loop {
             let locked_count = trial.undeclared.len();
+            (trial.published_bytes, trial.begun_count, trial.is_short) = Default::default();
             let result = self.run_script(script, (&[], &mut trial), caller, protocol, now);
-            let publications = std::mem::take(&mut trial.publications);
-            match (result, trial.failure.take(), trial.undeclared.first()) {
+            let (publications, steps) = (take(&mut trial.publications), take(&mut trial.stock_steps));
+            let stop = match (result, trial.failure.take(), &trial.undeclared[locked_count..]) {
                 (Ok(ran), ..) => {
                     self.warn_of_mixed_tags(script, &trial, &ran);
                     return Ok(self.send_messages(script, publications, ran));
                 }
                 (_, Some(reason), _) => return Err(reason.into()),
-                (Err(Stop::NotServed), _, Some(key)) if self.serves_only_declared(script, &trial) => {
-                    self.host.note_transaction(Position::of(key));
-                    return Err(Stop::Failed(
-                        "BEHIND the script was undone, since its hash tag has just been split".into(),
-                    ));
-                }
-                (_, _, Some(key)) if trial.undeclared.len() > locked_count => {
+                (_, _, found @ [key, ..]) => {
                     probe!("session: a script is tried again with more keys");
+                    let place = script.other_keys().next().unwrap_or(key);
                     let turns = &self.turns.0;
                     turn =
-                        turn.or_else(|| Some(turns[usize::from(Position::of(key).hash_slot()) % turns.len()].lock()));
-                    (trial.published_bytes, trial.begun_count) = (0, 0);
+                        turn.or_else(|| Some(turns[usize::from(Position::of(place).hash_slot()) % turns.len()].lock()));
+                    let Err(stop) = gate(found) else { continue };
+                    stop
                 }
-                (Err(stop), ..) => return Err(stop),
+                (Err(Stop::Busy), ..) if trial.is_short && caller.awaits_stock => {
+                    let needs = Work::Script(Script { steps, ..Script::default() }.into());
+                    if !self.lacking_stock(&needs, now).is_empty() {
+                        return Err(Stop::Short(needs.into()));
+                    }
+                    vain_count += 1;
+                    caller.awaits_stock = vain_count < VAIN_SHORTAGES_MAX;
+                    continue;
+                }
+                (Err(stop), ..) => stop,
+            };
+            if matches!(stop, Stop::NotServed) && self.serves_only_declared(script, &trial) {
+                self.host.note_transaction(Position::of(&trial.undeclared[0]));
+                return Err(Stop::Failed(
+                    "BEHIND the script was undone, since its hash tag has just been split".into(),
+                ));
             }
+            return Err(stop);
         }
     }
 

@@ -1,7 +1,10 @@
 //! What a script gets from its cell: the time, random numbers, and its own text under a token.
 
+mod found_keys;
+
 use std::time::Duration;
 
+use cellmesh_sim::TaskKind;
 use itertools::Itertools;
 
 use crate::world::{CORES, FIELD, World};
@@ -44,4 +47,18 @@ fn wait_follows_a_script_that_declares_no_key() {
     world.pass(Duration::from_secs(15));
     let replies = world.run_at(CORES[0], r#"EVAL "return redis.call('SET', 'k', 1)" 0; WAIT 2 100; WAIT 2 100 OWN"#);
     assert_eq!(replies, "OK; 0; 0");
+}
+
+#[test]
+fn a_script_whose_home_has_died_is_not_sent_on_to_the_next() {
+    for (read, due) in [("GET k", "nil"), (r#"EVAL_RO "return 1" 1 k"#, "-BEHIND")] {
+        let mut world = World::new();
+        let ([first, _], client) = (world.homes("k"), world.connect(FIELD));
+        assert_eq!(world.run(client, "GET k"), "nil");
+        world.hold(first, TaskKind::Home, true);
+        world.send(client, read);
+        world.pass(Duration::from_millis(100));
+        world.crash(first);
+        assert_eq!(world.receive(client, 1), due);
+    }
 }

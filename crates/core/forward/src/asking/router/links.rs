@@ -29,6 +29,8 @@ impl<W: Work> Router<W> {
 
     pub fn handle_link_down(&mut self, cell: &CellId, now: Now) {
         let peer = self.peers.index_of(cell);
+        let requests = self.peers.any_link(peer).into_iter().flat_map(LinkForwarder::requests);
+        requests.for_each(|request| request.is_suspect = request.job.work.further_reach().is_some());
         self.give_up(peer, &BTreeSet::new(), now.uptime);
         self.stop_bearing(peer, now.uptime);
         (self.peers[peer].silent_link, self.peers[peer].silence) = (None, None);
@@ -307,7 +309,8 @@ impl<W: Work> Router<W> {
                 probe!("session: a forwarded write is uncertain");
                 session.fail(&request, Failure::Uncertain);
                 later.push(request);
-            } else if request.is_question() || later.iter().any(|write| request.could_show(write)) {
+            } else if request.is_question() || request.is_suspect || later.iter().any(|write| request.could_show(write))
+            {
                 // Run again, it could show a write that its session sent after it.
                 session.fail(&request, Failure::Interrupted);
             } else {

@@ -11,11 +11,13 @@ use cellmesh_crdt::{Blob, CellId, Knowledge, Now, Position, Span, Vector, probe}
 use cellmesh_map::Stretch;
 use cellmesh_mesh::View;
 use cellmesh_replica::Lsn;
+use smallvec::SmallVec;
 
 use super::Census;
 use super::ledger::{Loss, LostPart, Writes};
 use super::link::Sent;
 use super::peers::{Destinations, PeerIndex};
+use super::place::Place;
 use super::routes::{Routes, around};
 use super::session::Request;
 use super::sessions::{Delivery, Sessions};
@@ -160,11 +162,12 @@ impl<W: Work> Router<W> {
                     Ok(())
                 }
                 Item::Answer(number, answer) => match (link.take(number, now.uptime), answer) {
-                    (Some(Sent::Request(request)), answer) => {
+                    (Some(Sent::Request(mut request)), answer) => {
+                        self.routes.cover(&mut request.job);
                         request.job.work.is_walk().then(|| link.exposure.add_all());
                         match answer {
-                            Answer::Done { as_of, .. } => self.peers.note_used(peer, &request.job.positions, as_of),
-                            Answer::Failed(_) => self.peers.note_used(peer, &request.job.positions, None),
+                            Answer::Done { as_of, .. } => self.peers.note_used(peer, &request.job.places(), as_of),
+                            Answer::Failed(_) => self.peers.note_used(peer, &request.job.places(), None),
                             // One that was sent back has shown nothing.
                             _ => {}
                         }
@@ -199,9 +202,9 @@ impl<W: Work> Router<W> {
                     }
                     (Some(Sent::Doubts(doubts)), Answer::Probed(sight)) => {
                         self.peers.record(peer, sight.known);
-                        for doubt @ (position, _) in doubts {
+                        for doubt @ (place, _) in doubts {
                             self.peers.fences.settle(doubt);
-                            self.owe_late_write(peer, position, now.uptime);
+                            self.owe_late_write(peer, place, now.uptime);
                         }
                         self.has_news = true;
                         Ok(())
@@ -222,14 +225,17 @@ impl<W: Work> Router<W> {
     /// Asks the replicas in reach what became of the writes that were given up there.
     fn ask_about_doubts(&mut self, now: Duration) {
         // A cell leaves a replica list only when the homes have all that it wrote, or when it is lost.
-        let is_holder = |peer, at| self.routes.list[self.routes.at(at)].holders.iter().any(|it| it.peer == peer);
+        let routes = |at: Place| self.routes.over(&at.stretch.span()).map(|index| &self.routes.list[index]);
+        let is_holder = |peer, at| routes(at).flat_map(|route| &route.holders).any(|it| it.peer == peer);
         let mut probes = BTreeMap::<_, Vec<_>>::new();
         for (peer, doubt) in self.peers.take_due_doubts(is_holder, now) {
-            probes.entry((peer, self.routes.at(doubt.0))).or_default().push(doubt);
+            let stretch =
+                routes(doubt.0).map(|route| route.stretch).reduce(|all, next| Stretch { end: next.end, ..all });
+            probes.entry((peer, stretch.expect("the routes cover the ring"))).or_default().push(doubt);
         }
-        for ((peer, index), doubts) in probes {
+        for ((peer, stretch), doubts) in probes {
             let link = self.peers[peer].link.as_mut().expect("only a linked replica is asked");
-            link.probe(self.routes.list[index].stretch, Sent::Doubts(doubts));
+            link.probe(stretch, Sent::Doubts(doubts));
         }
     }
 
@@ -301,11 +307,13 @@ impl<W: Work> Router<W> {
     }
 
     /// A write that was given up may have run after all. The next one to its key must replace it, wherever that runs.
-    fn owe_late_write(&mut self, peer: PeerIndex, position: Position, now: Duration) {
-        let index = self.routes.at(position);
-        self.peers.note_used(peer, &[position], None);
-        if self.routes.list[index].server != Some(peer) {
-            self.routes.owe(index, (peer, false), &around(position), &mut self.peers, now);
+    fn owe_late_write(&mut self, peer: PeerIndex, place: Place, now: Duration) {
+        self.peers.note_used(peer, &[place], None);
+        for index in self.routes.over(&place.stretch.span()) {
+            let route = &self.routes.list[index];
+            if route.server != Some(peer) {
+                self.routes.owe(index, (peer, false), &place.within(route.stretch).span(), &mut self.peers, now);
+            }
         }
     }
 
@@ -330,7 +338,7 @@ impl<W: Work> Router<W> {
     fn handle_reply(
         &mut self,
         peer: PeerIndex,
-        request: Request<W>,
+        mut request: Request<W>,
         (answer, reply): (Answer, Blob),
         now: Duration,
     ) -> Result<Option<Request<W>>, WireError> {
@@ -338,7 +346,7 @@ impl<W: Work> Router<W> {
         if let Answer::Done { dot: Some(dot), .. } = answer {
             match request.job.work.is_walk() {
                 true => self.writes.push_unplaced(dot),
-                false => request.job.positions.iter().for_each(|position| self.writes.push(*position, dot)),
+                false => request.job.places().iter().for_each(|place| self.writes.push(place.stretch, dot)),
             }
             written = request.job.written(&self.peers[peer].name, Some(dot));
         } else if request.job.is_write && matches!(answer, Answer::Done { .. }) && !reply.starts_with(b"-") {
@@ -374,6 +382,10 @@ impl<W: Work> Router<W> {
             _ if session.is_shed(&request) => session.fail(&request, Failure::Overload),
             _ if request.is_question() => session.fail(&request, Failure::Loading),
             _ if request.is_overdue => session.fail(&request, Failure::Behind),
+            Answer::Beyond(found) => match request.job.work.widen(&found) {
+                Ok(()) => session.put_back(request),
+                Err(failure) => session.fail(&request, failure),
+            },
             Answer::NotServed | Answer::SentBack | Answer::Unwritable => session.put_back(request),
         }
         Ok(None)
@@ -403,15 +415,17 @@ impl<W: Work> Router<W> {
                     }
                 }
             }
-            for position in positions {
-                let index = self.routes.at(*position);
+            let routes =
+                |at: Place| (self.routes.at(at.stretch.start)..=self.routes.at(at.stretch.end)).map(move |it| (it, at));
+            for (index, place) in SmallVec::<[_; 2]>::from_iter(request.job.places().into_iter().flat_map(routes)) {
                 match self.routes.list[index].server {
                     Some(server) if server == peer => {}
                     // An old server may owe thousands of answers, and the range is soon paid for whole.
                     _ if request.is_usual => drop(left.insert(index)),
                     _ => {
                         let source = (peer, request.is_question());
-                        self.routes.owe(index, source, &around(*position), &mut self.peers, now);
+                        let span = place.within(self.routes.list[index].stretch).span();
+                        self.routes.owe(index, source, &span, &mut self.peers, now);
                     }
                 }
             }

@@ -1,0 +1,186 @@
+//! A command keeps its promises inside a script, whether that declares its key, another of its tag, one of another tag, or none.
+
+use std::time::Duration;
+
+use cellmesh_sim::TaskKind;
+use itertools::{Itertools, iproduct};
+
+use crate::leaders::{leader_among, others};
+use crate::world::{CORES, FIELD, STEP, World};
+
+const SECOND: Duration = Duration::from_secs(1);
+const CELLS: [&str; 4] = [CORES[0], CORES[1], CORES[2], FIELD];
+
+/// What a script declares.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Form {
+    ItsKey,
+    ItsTag,
+    OtherTag,
+    Nothing,
+}
+
+const FORMS: [Form; 4] = [Form::ItsKey, Form::ItsTag, Form::OtherTag, Form::Nothing];
+
+impl Form {
+    /// The cells at which it may be used. A script with no key runs at its client's, which must hold everything.
+    fn cells(self) -> &'static [&'static str] {
+        if self == Self::Nothing { &CORES } else { &CELLS }
+    }
+
+    /// A script that runs this command, whose key has a tag.
+    fn wrap(self, command: &str) -> String {
+        let key = command.split(' ').nth(1).unwrap();
+        let keys = match self {
+            Self::ItsKey => format!("1 {key}"),
+            Self::ItsTag => format!("1 {}}}index", key.split('}').next().unwrap()),
+            Self::OtherTag => "1 index".into(),
+            Self::Nothing => "0".into(),
+        };
+        format!("EVAL \"return redis.call(unpack(ARGV))\" {keys} {command}")
+    }
+
+    fn wrap_read(self, command: &str) -> String {
+        self.wrap(command).replacen("EVAL", "EVAL_RO", 1)
+    }
+}
+
+#[test]
+fn a_session_and_its_scripts_see_each_others_writes_in_order() {
+    let mut world = World::meshed(3);
+    for (form, cell, tag, is_piped) in
+        iproduct!(FORMS, CELLS, 0..4, [false, true]).filter(|it| it.0.cells().contains(&it.1))
+    {
+        let (client, key) = (world.connect(cell), format!("{{{tag}}}{form:?}{cell}{is_piped}"));
+        let commands = [
+            format!("APPEND {key} a"),
+            form.wrap(&format!("APPEND {key} b")),
+            format!("APPEND {key} c"),
+            form.wrap(&format!("APPEND {key} d")),
+            form.wrap_read(&format!("GET {key}")),
+            format!("SET {key} e GET"),
+            form.wrap_read(&format!("GET {key}")),
+            form.wrap(&format!("SET {key} f")),
+            format!("DEL {key}"),
+        ];
+        let replies = match is_piped {
+            true => world.run(client, &commands.join(";")),
+            false => commands.iter().map(|command| world.run(client, command)).join("; "),
+        };
+        assert_eq!(replies, "1; 2; 3; 4; abcd; abcd; e; OK; 1", "{key}");
+    }
+    world.pass(SECOND * 2);
+    assert_eq!(world.run_at(CORES[0], "KEYS *"), "[]");
+}
+
+#[test]
+fn a_lock_has_one_winner() {
+    let mut world = World::meshed(3);
+    for (form, tag) in iproduct!(FORMS, 0..6) {
+        let clients = form.cells().iter().map(|cell| world.connect(cell)).collect_vec();
+        clients.iter().for_each(|client| world.send(*client, &form.wrap(&format!("SETNX {{{tag}}}{form:?} 1"))));
+        let replies = clients.iter().map(|client| world.receive(*client, 1)).sorted().join("");
+        assert_eq!(replies.trim_start_matches('0'), "1", "{form:?}");
+    }
+}
+
+#[test]
+fn a_token_runs_once_and_wait_follows_it() {
+    let mut world = World::meshed(3);
+    for (form, cell) in iproduct!(&FORMS[..3], CELLS) {
+        let key = format!("{{t}}{form:?}{cell}");
+        let commands = format!("MESH ONCE {key} {}; GET {key}; WAIT 2 2000 OWN", form.wrap(&format!("INCR {key}")));
+        assert_eq!([(); 2].map(|()| world.run_at(cell, &commands)), ["1; 1; 2"; 2], "{key}");
+    }
+}
+
+#[test]
+fn the_next_leader_does_not_run_a_token_again_that_wrote_only_keys_which_it_found() {
+    let mut world = World::meshed(3);
+    let call = r#"MESH ONCE t EVAL "return redis.call('INCR', KEYS[1] .. math.random(1e9))" 1 {t}"#;
+    let old = leader_among(&mut world, &CORES, "{t}");
+    let client = world.connect_to_cluster_port(old);
+    assert_eq!(world.run(client, &format!("{call}; WAIT 2 0")), "1; 2");
+    world.crash(old);
+    world.pass(SECOND * 15);
+    let new = leader_among(&mut world, &others(old), "{t}");
+    let client = world.connect_to_cluster_port(new);
+    assert_eq!(world.run(client, call), "-UNCERTAIN");
+}
+
+#[test]
+fn a_strict_read_behind_a_backlog_is_current() {
+    let mut world = World::meshed(3);
+    let cases = iproduct!(FORMS, CORES, [false, true]).collect_vec();
+    world.return_with(&(0..cases.len()).map(|number| format!("SET {{own}}{number} new")).join(";"));
+    for (number, (form, cell, may_write)) in cases.into_iter().enumerate() {
+        let (client, read) = (world.connect(cell), format!("GET {{own}}{number}"));
+        world.send(
+            client,
+            &format!("MESH READS STRICT; {}", if may_write { form.wrap(&read) } else { form.wrap_read(&read) }),
+        );
+        world.pass_behind_backlog(SECOND);
+        assert_eq!(world.take(client), "OK; new", "{form:?} at {cell}, {may_write}");
+    }
+}
+
+#[test]
+fn a_write_that_was_given_up_does_not_run_after_the_next() {
+    for form in &FORMS[..2] {
+        let mut world = World::new();
+        let (client, homes) = (world.connect(FIELD), world.homes("{t}k"));
+        assert_eq!(world.run(client, &form.wrap("SET {t}k start")), "OK");
+        let has_run = |home: &&&str| world[**home].replica.published().history.end > 0;
+        let [first, second] = if homes.iter().find(has_run) == Some(&homes[0]) { homes } else { [homes[1], homes[0]] };
+        world.replicate(first, second);
+        world.hold(first, TaskKind::Home, true);
+        world.send(client, &form.wrap("SET {t}k late"));
+        world.pass(SECOND / 10);
+        world[FIELD].service.handle_link_stall(&first.into(), true, world.clock(FIELD));
+        assert_eq!([world.receive(client, 1), world.run_at(FIELD, "SET {t}k next")], ["-UNCERTAIN", "OK"]);
+        world.hold(first, TaskKind::Home, false);
+        world.pass(STEP * 10);
+        world.replicate(first, second);
+        assert_eq!(world.run_at(second, "GET {t}k"), "next", "{form:?}");
+    }
+}
+
+#[test]
+fn scripts_that_name_keys_of_any_tag_by_one_counter_all_run() {
+    let mut world = World::meshed(3);
+    let add = r#"EVAL "return redis.call('SETNX', 'job' .. redis.call('INCR', KEYS[1]), 1)" 1 last"#;
+    let clients = [CELLS, CELLS].concat().into_iter().map(|cell| world.connect(cell)).collect_vec();
+    clients.iter().for_each(|client| world.send(*client, &[add; 20].join(";")));
+    clients.iter().for_each(|client| assert_eq!(world.receive(*client, 20), ["1"; 20].join("; ")));
+}
+
+#[test]
+fn a_forwarded_script_may_not_use_a_key_that_its_ship_holds() {
+    let mut world = World::meshed(3);
+    assert_eq!(
+        world.run_at(FIELD, &format!("{}; GET {{own}}k", Form::OtherTag.wrap("SET {own}k 1"))),
+        "-CROSSSLOT; nil"
+    );
+}
+
+#[test]
+fn a_cluster_client_is_sent_to_the_leader_of_the_first_key_that_its_script_finds() {
+    let mut world = World::meshed(3);
+    let leader = leader_among(&mut world, &CORES, "{t}");
+    for cell in CORES {
+        let client = world.connect_to_cluster_port(cell);
+        let due = if cell == leader { "OK" } else { "-MOVED" };
+        assert_eq!(world.run(client, &Form::Nothing.wrap("SET {t}k 1")), due);
+    }
+}
+
+#[test]
+fn thousands_of_keys_that_lead_to_each_other_are_found_in_a_few_tries() {
+    let mut world = World::new();
+    let script = |body: &str| format!("EVAL \"local at = 0 for i = 1, 2000 do {body} end return at\" 1 {{own}}");
+    world.run_at(FIELD, &script("redis.call('SET', KEYS[1] .. i - 1, i)"));
+    let uses_before = world[FIELD].replica.use_count();
+    let walk = script("redis.call('INCRBY', KEYS[1] .. at, 5) at = redis.call('GET', KEYS[1] .. at) - 5");
+    assert_eq!(world.run_at(FIELD, &format!("{walk}; MGET {{own}}0 {{own}}1999")), "2000; [6 2005]");
+    assert!(world[FIELD].replica.use_count() - uses_before < 4 * 2000);
+}
