@@ -115,6 +115,9 @@ fn what_is_built_outside_of_lua_is_paid_for_in_full() {
             format!("local one, t = {{{label} = ('1'):rep(1e6)}}, {{}} for i = 1, 99 do t[i] = one end return t");
         assert!(outcome(&source) == Err(Halt::OutOfMemory), "{label}");
     }
+    // Had it written them all first, it would have met the function.
+    let escapes = r"local text = ('\1'):rep(6e6) return cjson.encode({text, text, type})";
+    assert!(outcome(escapes) == Err(Halt::OutOfMemory));
     assert!(outcome("error(('a'):rep(1e6))").unwrap().len() < 100_000);
 }
 
