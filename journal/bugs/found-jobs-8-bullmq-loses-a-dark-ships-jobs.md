@@ -1,0 +1,25 @@
+# found/jobs-8: BullMQ loses the jobs that a dark ship adds
+
+**Open. No fix is known that keeps the ship writable.** A model tester added 20 jobs at a dark ship and 20 at a depot. After the merge 20 ran twice, and 20 never.
+
+**Cause.** BullMQ's script takes `INCR queue:id`, writes the hash `queue:<that number>`, and pushes the number. Both sides count from the same value.
+
+**Why the ship cannot avoid it.** Start with the counter at 0, and cut the link.
+
+1. Only the ship adds a job. Its `INCR` is the only one, so it must give 1.
+2. The depot adds one too. The ship has seen just what it saw in the first history, so it gives 1. By the same argument, so does the depot.
+
+Both producers have then been told that their job is number 1, and `queue:1` can show only one of them. The other's fields are in `MESH CONFLICTS`.
+
+| option | why not |
+| --- | --- |
+| Refuse `INCR` in the dark | A dark cell must take writes. |
+| Have `INCR` give each cell numbers of its own | It would no longer be the count, which rate limits and tallies read. |
+| Renumber at the merge | The store cannot tell which bytes of other keys are that number, and the producer has it already. |
+| Run the ship's scripts again at the merge | Their replies would differ from those already given. |
+
+These were weighed on paper, and none was built.
+
+**What works.** A `jobId` of the producer's own, as `docs/libraries.md` says.
+
+**Tests.** `tests/clients/test_bullmq.py` has that recipe, and the bug as an expected failure.
