@@ -27,6 +27,12 @@ pub fn events(delta: &KeyDelta, shown: impl FnOnce() -> Option<Kind>) -> Vec<&'s
             let [assigned, _, removed] = names_of(kind);
             names.push(if removed == DELETED { assigned } else { removed });
         }
+        // A stream with no entry has only its header to show for itself.
+        None if names.is_empty()
+            && delta.units.iter().any(|unit| *unit.name == stream::layout::Role::Header.prefix()) =>
+        {
+            names.push("xsetid");
+        }
         _ => {}
     }
     names

@@ -104,8 +104,9 @@ impl Backlog {
         in_gaps + beyond.sum::<usize>()
     }
 
-    /// The name bits of the lanes that it knows of.
-    pub fn cells(&self) -> impl Iterator<Item = u32> {
+    /// The name bits of the lanes that have a mark or an entry.
+    pub fn cells(&mut self, key: &mut dyn Key) -> impl Iterator<Item = u32> + use<'_> {
+        self.heads(key);
         self.covered.tickets().map(|it| it.lane).chain(self.waiting.iter().copied()).map(Actor::name_bits)
     }
 

@@ -254,7 +254,7 @@ impl<'a> Group<'a> {
         let (summary, header) = (Summary::read(key), Header::read(key));
         // Redis works the lag out from counts, which holds only while entries come and go in the order of their ids.
         let counted = |backlog: &mut Backlog, key: &mut dyn Key| {
-            let has_one_adder = backlog.cells().chain(header.last_cell()).all_equal();
+            let has_one_adder = backlog.cells(key).chain(header.last_cell()).all_equal();
             (!has_one_adder || *header.is_mixed || annex.is_mixed || !annex.gaps.is_empty()).then(|| backlog.count(key))
         };
         if let Some(lag) = self.with_backlog(key, counted) {

@@ -1,5 +1,7 @@
 //! Neither an `XADD` nor a trim takes an entry that is still needed.
 
+use cellmesh_crdt::{KeyDelta, Position};
+use cellmesh_types::events;
 use cellmesh_types::testing::merge_all;
 
 use crate::queues::{after_a_blackout, read_all, sites};
@@ -76,4 +78,13 @@ fn a_returning_ship_that_goes_on_logging_keeps_what_it_logged_in_the_dark() {
         cells[0].run("XREADGROUP GROUP g dying COUNT 10 STREAMS s >");
     }
     assert_eq!(cells[0].run("XREADGROUP GROUP g dying STREAMS s 0").matches("dark").count(), 150);
+}
+
+#[test]
+fn the_copy_of_an_empty_stream_is_an_event() {
+    let [mut cell] = sites();
+    cell.run("XADD s MAXLEN 0 * n 1");
+    cell.run("RENAME s t");
+    let delta = KeyDelta { position: Position::of(b"t"), key: "t".into(), whole: false, units: cell.units("t").into() };
+    assert_eq!(events(&delta, || None), ["xsetid"]);
 }

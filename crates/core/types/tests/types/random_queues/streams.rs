@@ -227,6 +227,7 @@ impl History<Deed> {
 
     fn checked(&self, site: &mut Site) -> Shown {
         let (shown, lag) = (self.shown(site), figure(site, "lag"));
+        assert_eq!(lag, figure(&mut site.copy(Actor(1)), "lag"), "the lag depends on a cache");
         let view = View { history: self, seen: &site.seen };
         self.check_shown(view.seen, &shown.entries, &view.live_entries());
         let Some(lag) = lag else {
