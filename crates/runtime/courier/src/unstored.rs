@@ -1,7 +1,7 @@
 //! The saved writes that a full or failed disk has kept out of the store, as chunks.
 
 use cellmesh_crdt::{Knowledge, Spans, overlap};
-use cellmesh_replica::{Replica, Snapshot};
+use cellmesh_replica::{Origin, Replica, Snapshot};
 
 use crate::chunk::Entry;
 use crate::{Chunk, Error};
@@ -17,8 +17,9 @@ pub fn unstored(replica: &Replica, snapshot: &Snapshot, spans: &Spans, saved: &K
     for record in replica.history(snapshot.history_position().max(1), usize::MAX).unwrap_or_default() {
         for span in spans.iter().filter_map(|span| overlap(span, &record.span)) {
             let frame = record.frame(span.clone());
+            // An ingestion's record has its knowledge, and none of its rows.
             let follows = known.covers(&span, &frame.base) && frame.removals.forgotten.is_empty();
-            if !follows || known.covers(&span, &frame.upto) {
+            if !follows || record.origin == Origin::Ingested || known.covers(&span, &frame.upto) {
                 continue;
             }
             known.raise(&span, &frame.upto);

@@ -307,3 +307,20 @@ fn no_frame_of_a_file_ends_inside_a_small_key() {
         assert_eq!(reader.run("SCARD k700"), Reply::Integer(2));
     }
 }
+
+#[test]
+fn a_disk_that_is_full_after_a_fill_packs_no_knowledge_without_its_rows() {
+    let (giver, disk, all) = (Cell::new(1), MemoryDisk::default(), Position(0)..=Position(u64::MAX));
+    giver.run("SET k 1");
+    giver.pack();
+    let taker = disk.open(Config::default(), Actor::from_random(2 << 32)).unwrap();
+    taker.reserve_for_fills(&whole_ring());
+    let mut source = giver.0.row_source(all.clone()).unwrap().unwrap();
+    let mut sink = taker.row_sink(all, source.actors());
+    sink.write(&source.read(1 << 20, 1 << 20).unwrap().unwrap().rows, &[]).unwrap();
+    taker.fill(sink, source.knowledge().clone(), &source.marks().unwrap(), NOW).unwrap();
+    taker.settle().unwrap();
+    disk.set_fault(Fault::Full);
+    let latest = unstored(&taker, &taker.snapshot(&RING).unwrap(), &whole_ring(), &taker.published().knowledge);
+    assert!(matches!(latest, Err(Error::Unstored)));
+}
