@@ -107,7 +107,14 @@ async fn a_home_that_is_cut_off_has_its_results_and_decides_by_itself_in_time() 
     let cut_at = Instant::now();
     crate::forwarding::wait_until_cut_off(&cluster, "core-1", &cluster.names()).await?;
     for key in 0..12 {
-        assert_eq!(client.show(format!("GETDEL {key}")).await?, "first", "after {:?}", cut_at.elapsed());
+        // Only a command that is sent in the first 5 s may be refused, and it must then have taken nothing.
+        let reply = loop {
+            let (is_early, reply) = (cut_at.elapsed().as_secs() < 5, client.show(format!("GETDEL {key}")).await?);
+            if !(is_early && reply.starts_with("BEHIND")) {
+                break reply;
+            }
+        };
+        assert_eq!(reply, "first", "after {:?}", cut_at.elapsed());
     }
     Ok(())
 }

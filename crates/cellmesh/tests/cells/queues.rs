@@ -137,7 +137,7 @@ async fn a_large_stream_and_list_keep_their_places_across_a_restart_and_a_late_m
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_trim_that_a_loading_depot_forwards_to_a_ship_spares_the_ships_late_entries() -> Result<()> {
+async fn a_loading_depot_sends_no_trim_to_a_ship_and_the_ships_own_spares_its_late_entries() -> Result<()> {
     let cluster = start(1, 1).await?;
     cluster.wait_until_caught_up().await?;
     cluster.relay.isolate("field-1", Cut::Reset);
@@ -155,6 +155,8 @@ async fn a_trim_that_a_loading_depot_forwards_to_a_ship_spares_the_ships_late_en
     cluster.relay.shape("field-1", Shape { bytes_per_second: Some(50_000.0), ..Shape::default() });
     cluster.serve("core-1").await?;
     assert_eq!(run_when_ready(&cluster, "core-1", "XLEN {crates}log").await?, "150");
-    assert_eq!(run_when_ready(&cluster, "core-1", "XTRIM {crates}log MAXLEN 90").await?, "10");
+    let refusal = cluster.connect("core-1").await?.show("XTRIM {crates}log MAXLEN 90").await?;
+    assert!(refusal.starts_with("NOTREADY"), "{refusal}");
+    assert_eq!(run_when_ready(&cluster, "field-1", "XTRIM {crates}log MAXLEN 90").await?, "10");
     cluster.wait_for_reply("field-1", "XLEN {crates}log", "140").await
 }

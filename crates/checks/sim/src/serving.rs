@@ -110,6 +110,10 @@ impl Host for Surroundings {
             .collect()
     }
 
+    fn sends_writes(&self) -> bool {
+        self.has_mesh
+    }
+
     /// No simulated check depends on a tag staying whole.
     fn note_transaction(&self, _: cellmesh_crdt::Position) {}
 
@@ -139,6 +143,10 @@ impl World {
         if let Some(wanted) = transmits.wanted {
             self.dial_newcomers(cell, &wanted);
             self.process(cell).forwards_to = wanted;
+        }
+        if let Some((sought, mesh)) = transmits.sought.zip(self.process(cell).mesh.as_mut()) {
+            mesh.handle_sought(sought);
+            self.run_soon(cell, Task::Mesh);
         }
         self.run_again(cell, Task::Route, transmits.wake_at);
     }

@@ -27,7 +27,7 @@ pub struct Config {
 }
 
 impl Config {
-    /// How long deciding work waits for its leader, before another home runs it. That leaves the time to do so.
+    /// How long deciding work waits for a link to its first home, before it tries the next. That leaves the time to do so.
     pub fn leader_wait(&self) -> Duration {
         self.wait_max / 2
     }

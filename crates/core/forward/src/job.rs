@@ -43,8 +43,11 @@ pub trait Work: Serialize + DeserializeOwned {
     /// The key whose leader must run it, if any.
     fn decided_at(&self) -> Option<Position>;
 
-    /// Lets another replica stand in for that leader.
+    /// Lets any replica run it. That is only for a cluster that may have homes of protocol 6.
     fn waive_leader(&mut self);
+
+    /// Whether it asks another home to let this cell be a leader.
+    fn is_bid(&self) -> bool;
 
     /// Whether these bytes can be its reply.
     fn fits(&self, reply: &[u8]) -> bool;

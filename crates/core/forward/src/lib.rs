@@ -38,6 +38,6 @@ pub use job::{Failure, Goal, Job, Login, Outcome, Ticket, Work, Written, decode_
 pub use lists::{decode_metered, metered_list};
 pub use repeats::{KeptChunks, SentChunks};
 pub use serving::{Asked, Batch, Batches, Inbox, Outbox};
-pub use succession::{succession_at, successions};
+pub use succession::{piece_at, succession_at, successions};
 pub use table::Table;
 pub use wire::{Answer, Ask, Direction, Run, STREAMS, Sight, WireError, greeting, limit_requests};

@@ -3,12 +3,17 @@
 use std::ops::RangeInclusive;
 
 use cellmesh_crdt::{CellId, HASH_SLOTS, Position};
-use cellmesh_map::{Map, Slot};
+use cellmesh_map::{Map, Slot, Stretch};
 use itertools::Itertools;
 use smallvec::SmallVec;
 
 fn start_of(hash_slot: u16) -> Position {
     *Position::of_hash_slots(hash_slot..=hash_slot).start()
+}
+
+/// The first hash slot that begins at or after a position.
+fn first_from(at: Position) -> usize {
+    usize::from(at.hash_slot()) + usize::from(start_of(at.hash_slot()) != at)
 }
 
 /// The hash slots that begin in a slot, in pieces, each with the indexes of the homes in their order.
@@ -18,7 +23,6 @@ pub fn successions(
     slot: &Slot,
     home_count: usize,
 ) -> impl Iterator<Item = (RangeInclusive<u16>, impl Iterator<Item = usize>)> {
-    let first_from = |at: Position| usize::from(at.hash_slot()) + usize::from(start_of(at.hash_slot()) != at);
     let start = first_from(slot.stretch.start);
     let end = slot.stretch.next().map_or(HASH_SLOTS.into(), first_from);
     let heir_count = home_count.saturating_sub(1).max(1);
@@ -30,6 +34,18 @@ pub fn successions(
         let order = [first].into_iter().chain(heirs).take(home_count).map(move |index| index % home_count);
         (border(piece)..=border(piece + 1) - 1, order)
     })
+}
+
+/// The stretch around a position in which the homes and their order are the same.
+pub fn piece_at(map: &Map, position: Position) -> Stretch {
+    let (hash_slot, range) = (position.hash_slot(), map.range_at(position).stretch);
+    let home_count = map.range_at(start_of(hash_slot)).active_homes().count();
+    let mut pieces = successions(map.slot_at(start_of(hash_slot)), home_count).map(|(piece, _)| piece);
+    let piece = pieces.find(|piece| piece.contains(&hash_slot) && range.contains(start_of(hash_slot)));
+    // A hash slot that begins in another range has that one's order.
+    let first = first_from(range.start).min(hash_slot.into()) as u16;
+    let piece = Position::of_hash_slots(piece.map_or(hash_slot..=hash_slot, |it| first.max(*it.start())..=*it.end()));
+    Stretch { start: range.start.max(*piece.start()), end: range.end.min(*piece.end()) }
 }
 
 /// A key's homes, in the order in which they decide for it.

@@ -1,4 +1,4 @@
-//! Finds cells to carry a link to a home that this cell cannot dial, and that no replica passes its writes to.
+//! Finds cells to carry a link to a home that this cell cannot dial, and that no replica passes its writes to or that must decide for it.
 //!
 //! The cell tells its peers which homes it *seeks*. They dial those, seek them in turn if that fails, and say by which route
 //! they have found them. A route names all its carriers, so none has a loop, and a search ends after so many of them.
@@ -30,6 +30,8 @@ pub(crate) type Stranded = BTreeMap<CellId, BTreeSet<CellId>>;
 
 #[derive(Default)]
 pub(crate) struct Detours {
+    /// The homes that requests must reach, whatever passes its writes on.
+    pub for_requests: BTreeSet<CellId>,
     /// Since when there has been no link to a home that this cell needs, and no direct one to a home that a peer does.
     missing_since: BTreeMap<CellId, Duration>,
     unreached_since: BTreeMap<CellId, Duration>,
@@ -50,7 +52,12 @@ impl Detours {
         local: &mut Local,
     ) {
         let (asked, now) = (asked_of(map, local), local.now.uptime);
-        renew(&mut self.missing_since, apart.keys().filter(|home| !local.peers.contains_key(*home)), now);
+        let for_requests = self.for_requests.iter().filter(|home| map.cell(home).is_some_and(|it| !it.is_retired()));
+        renew(
+            &mut self.missing_since,
+            apart.keys().chain(for_requests).filter(|home| !local.peers.contains_key(*home)),
+            now,
+        );
         renew(&mut self.unreached_since, asked.keys().filter(|home| !is_direct_to(home, local)), now);
         self.seek(map, &asked, stranded, local);
         self.answer(&asked, local);

@@ -86,8 +86,12 @@ impl cellmesh_forward::Work for Work {
 
     fn waive_leader(&mut self) {
         if let Self::Script(script) = self {
-            script.is_leader_waived = true;
+            script.decided_at = None;
         }
+    }
+
+    fn is_bid(&self) -> bool {
+        matches!(self, Self::Bids(_))
     }
 
     fn fits(&self, reply: &[u8]) -> bool {

@@ -60,6 +60,11 @@ pub trait Host: Send + Sync {
     /// The linked cells that have confirmed all this as being on their disks.
     fn cells_covering(&self, knowledge: &Knowledge) -> Vec<CellId>;
 
+    /// Whether links bring this cell's writes to other homes by themselves. A test may move them by hand instead.
+    fn sends_writes(&self) -> bool {
+        true
+    }
+
     /// Says that `MULTI` has run here on a key with a hash tag, which the balancer must then keep whole.
     fn note_transaction(&self, position: Position);
 

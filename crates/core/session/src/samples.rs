@@ -5,7 +5,7 @@ use cellmesh_samples::Samples;
 use cellmesh_types::KeyCopy;
 
 use crate::notify;
-use crate::wire::{Account, ChangesPage, Consent, Found, Holding, Page, Recalled, Work};
+use crate::wire::{Account, ChangesPage, Consent, Found, Grant, Holding, Page, Recalled, Work};
 
 #[test]
 fn the_wire_agrees_with_its_saved_samples() {
@@ -20,6 +20,7 @@ fn the_wire_agrees_with_its_saved_samples() {
         .message::<Option<Position>>("median")
         .message::<Vec<Holding>>("holdings")
         .message::<Vec<Option<Consent>>>("consents")
+        .message::<Vec<Option<Grant>>>("grants")
         .message::<Found>("found")
         .message::<notify::wire::Message>("notification")
         .message::<Account>("account")

@@ -17,7 +17,7 @@ use crate::connection::Joins;
 use crate::crowd::Crowd;
 use crate::directory::Directory;
 use crate::home::waits::QueueWaits;
-use crate::leaders::Leases;
+use crate::leaders::{Leases, Rounds};
 use crate::notify::{Lines, Notifier};
 use crate::refusals::ErrorCounts;
 use crate::stats::{Latencies, Stats};
@@ -50,7 +50,7 @@ pub struct Service {
     pub(crate) joins: Joins,
     pub(crate) lines: Lines,
     notifier: Mutex<Notifier>,
-    leases: Mutex<Leases>,
+    leases: Mutex<(Leases, Rounds)>,
     pub(crate) counts: Counts,
     pub(crate) errors: Arc<ErrorCounts>,
     pub(crate) stats: Stats,
@@ -123,6 +123,7 @@ impl Service {
         if (version(&old), &old.served, &old.loading) != (version(&view), &view.served, &view.loading)
             || old.paused != view.paused
         {
+            self.executor.leaders.deciding.stir();
             self.forwarder.handle_view(&view, now);
         }
     }
@@ -137,14 +138,14 @@ impl Service {
         let peer = link.peer.clone();
         self.forwarder.handle_link_up(link, now);
         self.executor.leaders.handle_link(&peer, true, now.uptime);
-        self.leases.lock().silence.note(&peer, true, now.uptime);
+        self.executor.leaders.silence.lock().note(&peer, true, now.uptime);
     }
 
     /// The link to this cell ended.
     pub fn handle_link_down(&self, peer: &CellId, now: Now) {
         self.forwarder.handle_link_down(peer, now);
         self.executor.leaders.handle_link(peer, false, now.uptime);
-        self.leases.lock().silence.note(peer, false, now.uptime);
+        self.executor.leaders.silence.lock().note(peer, false, now.uptime);
     }
 
     /// The link to this cell ended in favour of a new connection, so the cell is still in reach.
@@ -161,7 +162,7 @@ impl Service {
     /// The peer has fallen silent with a request outstanding, or is heard again.
     pub fn handle_link_stall(&self, peer: &CellId, is_stalled: bool, now: Now) {
         self.forwarder.handle_link_stall(peer, is_stalled, now);
-        self.leases.lock().silence.note(peer, !is_stalled, now.uptime);
+        self.executor.leaders.silence.lock().note(peer, !is_stalled, now.uptime);
         self.notifier().handle_link_stall(peer, is_stalled);
     }
 
@@ -173,9 +174,11 @@ impl Service {
 
     /// Routes the connections' requests, runs the timers of forwarding and of leases, and hands over what is to be sent.
     pub fn poll(&self, waker: &Waker, now: Now) -> Transmits {
-        let leases_at = if self.executor.is_field() { None } else { self.leases.lock().poll(self, waker, now) };
+        let leases_at = if self.executor.is_field() { None } else { self.poll_leases(waker, now) };
         let mut transmits = self.forwarder.poll(waker, now);
-        for cell in transmits.stopping.iter().chain(self.is_stopping().then_some(&self.executor.cell)) {
+        let stopping = transmits.stopping.iter().chain(self.is_stopping().then_some(&self.executor.cell));
+        // A cell of protocol 6 names a leader until its link ends, and all must name the same.
+        for cell in stopping.filter(|_| self.executor.replica.allows(cellmesh_crdt::protocol::V7)) {
             self.executor.leaders.handle_stop(cell, now.uptime);
         }
         if transmits.has_new_table && self.executor.is_field() {
@@ -184,6 +187,11 @@ impl Service {
         }
         transmits.wake_at = transmits.wake_at.into_iter().chain(leases_at).min();
         transmits
+    }
+
+    fn poll_leases(&self, waker: &Waker, now: Now) -> Option<Duration> {
+        let (for_clients, for_deciding) = &mut *self.leases.lock();
+        for_clients.poll(self, waker, now).into_iter().chain(for_deciding.poll(self, waker, now)).min()
     }
 
     /// Has each connection, from its next turn on, answer the pipeline that it has begun and start no other. Linked cells are

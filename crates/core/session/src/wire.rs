@@ -1,11 +1,12 @@
 //! The work that cells forward, the answers that are no RESP, and users. It is plain data.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use cellmesh_ahead::Mode as ReadMode;
 use cellmesh_crdt::{Actor, Blob, Border, CellId, Dot, Knowledge, Packed, Position, Spans, Vector};
-use cellmesh_map::{DiskId, Revision, Stretch};
+use cellmesh_map::{DiskId, Revision, Stretch, Version};
 use cellmesh_query::{Form, Table};
 use serde::{Deserialize, Serialize};
 
@@ -43,14 +44,61 @@ pub(crate) enum Work {
     Change(#[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<Blob>),
     /// Has the map put all of this key's hash tag in one slot. Its reply is RESP.
     Join(Blob),
-    /// Whether the cell takes itself for the leader of cluster clients there: a `bool`.
-    Agrees(Stretch),
+    /// Whether the cell takes itself for the leader of these hash slots: a `bool`.
+    Agrees(RangeInclusive<u16>),
     /// Whether it takes the asking cell for the leader of each of these: a `Vec<Option<Consent>>`.
     Leads(#[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<Claim>),
     /// Has it list these hash slots to cluster clients that scan: a `()`.
     Share(Share),
     /// A [`Found`].
     Search(Box<Search>),
+    /// A `Vec<Option<Grant>>`, with one for each bid.
+    Bids(Box<Bids>),
+    /// Has it send the asking cell its saved writes at once: a `()`.
+    Hurry,
+}
+
+/// What a home asks of another, so as to run deciding work.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Bids {
+    /// Stands for one run of the asking cell.
+    pub run: Actor,
+    /// It rises within the run.
+    pub number: u64,
+    pub map_version: Version,
+    pub term: Duration,
+    #[serde(deserialize_with = "cellmesh_forward::metered_list")]
+    pub bids: Vec<Bid>,
+    /// Where it gives up what its earlier messages were promised.
+    #[serde(deserialize_with = "cellmesh_forward::metered_list")]
+    pub released: Vec<Stretch>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Bid {
+    pub stretch: Stretch,
+    pub kind: BidKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum BidKind {
+    Renewal,
+    Takeover,
+    /// A takeover for work with further keys, which a home that comes before the bidder lacks.
+    Needed,
+}
+
+/// A home's promise of a stretch, for one term.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Grant {
+    /// It stays the same for as long as the home has promised no part of the stretch to another.
+    pub streak: (Actor, u64),
+    /// Whether all that its earlier runs may have promised has ended.
+    pub is_sure: bool,
+    /// Whether it serves the stretch, and its disk takes writes.
+    pub takes_copies: bool,
+    /// What it has there, unless it only renews a promise.
+    pub known: Option<Knowledge>,
 }
 
 /// Commands that run with all their keys locked, and are saved as one record.
@@ -65,8 +113,6 @@ pub(crate) struct Script {
     pub reads: Reads,
     /// The key that the cell must lead to run it.
     pub decided_at: Option<Position>,
-    /// Whether the cell may stand in for that key's leader.
-    pub is_leader_waived: bool,
     /// Whether its messages come back [with its reply](Publication::attach), for the client's cell to send.
     pub returns_messages: bool,
     /// It runs only if each of these keys is as it was found.
@@ -289,21 +335,10 @@ pub(crate) enum Recalled {
     Dropped,
 }
 
-/// What a leader is for. Each has its own leases, since a slot's border can cut through a hash slot.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Office {
-    /// It answers cluster clients.
-    #[default]
-    Clients,
-    /// It runs deciding commands.
-    Deciding,
-}
-
-/// A stretch that the asking cell means to lead.
+/// Hash slots that the asking cell means to lead.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Claim {
-    pub office: Office,
-    pub stretch: Stretch,
+    pub hash_slots: RangeInclusive<u16>,
     pub is_takeover: bool,
     pub term: Duration,
 }
@@ -352,7 +387,7 @@ pub(crate) struct Sighting {
     /// Who would have written, which names the cell and its run.
     pub actor: Actor,
     pub fingerprint: u64,
-    /// The key's last change, as far as the cache remembers. It shows one that was taken back.
+    /// The key's last change, or when it came into the cache. It shows one that was taken back.
     pub changed_at: u64,
 }
 

@@ -41,6 +41,12 @@ impl Command {
         }
     }
 
+    /// Whether it is an `XADD` that depends on nothing, so that a leader only puts its id in order.
+    #[inline]
+    pub fn only_appends(&self, args: &[&[u8]]) -> bool {
+        self.name == "xadd" && args.get(2).is_some_and(|id| *id == b"*")
+    }
+
     fn has_condition(&self, args: &[&[u8]]) -> bool {
         let options = match self.name {
             "set" | "msetex" => args.get(self.key_positions(args).last().map_or(usize::MAX, |at| at + 2)..),

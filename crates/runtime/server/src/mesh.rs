@@ -71,6 +71,7 @@ enum Input {
     CarriedSettings(Vec<u8>, oneshot::Sender<Option<Settings>>),
     SettingsToCarry(oneshot::Sender<Vec<Vec<u8>>>),
     Slow(bool),
+    Sought(BTreeSet<CellId>),
     AcceptedLoss(CellId),
     Transactions(CellId, Knowledge),
     Call(CellId, oneshot::Sender<()>),
@@ -227,6 +228,11 @@ impl MeshHandle {
     /// Says whether this cell keeps holding up requests, so that `MESH FLEET` can show it.
     pub(crate) fn note_slow(&self, is_slow: bool) {
         self.inputs.send(Input::Slow(is_slow));
+    }
+
+    /// Names the core cells whose links are to be carried if they cannot be dialed.
+    pub(crate) fn seek(&self, cells: BTreeSet<CellId>) {
+        self.inputs.send(Input::Sought(cells));
     }
 
     /// Says that parts of these writes of a field cell may have come, by no link.
@@ -532,6 +538,7 @@ impl Driver {
                     self.calls.retain(|(_, caller)| !caller.is_closed());
                     self.calls.push((cell, caller));
                 }
+                Input::Sought(cells) => self.mesh.handle_sought(cells),
                 Input::Slow(is_slow) => self.mesh.handle_slow(is_slow),
                 Input::CarriedSettings(signed, caller) => drop(caller.send(self.mesh.handle_carried_settings(&signed))),
                 Input::SettingsToCarry(caller) => drop(caller.send(self.mesh.settings_to_carry())),

@@ -1,4 +1,6 @@
-//! Sends deciding work to its key's leader, or to the next home that is in reach. It then goes as any request to that replica.
+//! Chooses the home that deciding work is sent to: the first in its key's succession that can take it. It then goes as any request to that replica.
+//!
+//! A wrong choice only costs time, since a home runs such work under a lease or sends it back.
 
 use std::time::Duration;
 
@@ -9,67 +11,77 @@ use super::session::Request;
 use super::standing::Standing;
 use crate::{Failure, Work, succession_at};
 
-/// The least time between two tries of deciding work that a home keeps sending back.
+/// The least time between two tries of deciding work that a home keeps sending back. It grows while its session gets no answer.
 const RESEND_PAUSE: Duration = Duration::from_millis(5);
 
 impl Routes {
     /// The way of a request that would otherwise take this one.
     #[inline]
     pub(super) fn way_to_leader<W: Work>(
-        &self,
-        request: &mut Request<W>,
+        &mut self,
+        (request, answered_at): (&mut Request<W>, Duration),
         (way, indexes): (Way, &[usize]),
         peers: &mut Destinations<W>,
         now: Duration,
     ) -> Way {
-        let work = &mut request.job.work;
-        let (Some(position), Some(map), Way::Usual(_) | Way::Detour(_)) = (work.decided_at(), &self.map, &way) else {
+        let (Some(position), Way::Usual(usual) | Way::Detour(usual)) = (request.job.work.decided_at(), &way) else {
             return way;
         };
-        if request.has_come_back && now < request.led_at + RESEND_PAUSE {
-            return Way::Awaited(Failure::Behind);
+        // A field cell that has come to hold the keys decides by itself.
+        let Some(map) = self.map.clone().filter(|_| !peers.is_field || *usual != HERE) else { return way };
+        if request.has_come_back {
+            let pause = (now.saturating_sub(request.made_at.max(answered_at)) / 8)
+                .min(peers.config.ask_interval)
+                .max(RESEND_PAUSE);
+            if now < request.sent_at + pause {
+                return Way::Awaited(Failure::Behind);
+            }
         }
-        request.led_at = now;
-        let routes = || indexes.iter().map(|index| &self.list[*index]);
-        let patience = peers.config.leader_wait();
-        let is_patient = request.may_wait && now < request.made_at + patience;
-        let is_held = peers.is_field && routes().all(|route| route.own != Own::Nothing);
-        for home in succession_at(map, position).into_iter().filter(|_| !is_held) {
-            let peer = peers.index_of(home);
+        let is_patient = request.may_wait && now < request.made_at + peers.config.leader_wait();
+        let (mut chosen, mut last_resort, mut awaited) = (None, None, None);
+        let mut passes_a_running_home = false;
+        for home in succession_at(&map, position) {
+            let (peer, routes) = (peers.index_of(home), || indexes.iter().map(|index| &self.list[*index]));
             let has_all = routes().all(|route| match peer {
                 HERE => route.own != Own::Nothing,
                 _ => route.is_active_home(peer),
             });
-            if !has_all || peers.standing(peer) == Standing::Unwritable {
-                work.waive_leader();
-                continue;
-            }
-            if matches!(peers.standing(peer), Standing::Stopping | Standing::Left)
-                || (peer == HERE && peers.condition.is_stopping)
-            {
-                continue;
-            }
-            peers.want(peer, now);
-            // One that has just started, or has a later map, is asked again until the patience runs out.
+            // One that has just started, or has a later map, is soon asked again.
             let has_refused = routes().any(|route| {
-                let is_recent = !is_patient || now < route.refused_at + peers.config.ask_interval;
+                let is_recent = now < route.refused_at + peers.config.ask_interval * 2;
                 (peer == HERE && route.own != Own::Serves) || (is_recent && route.words.get(&peer) == Some(&false))
             });
-            if !is_patient {
-                work.waive_leader();
+            let is_unfit = match peer {
+                HERE => peers.condition.is_stopping || peers.targets.replica.health().is_err(),
+                _ => peers.standing(peer) >= Standing::Stopping,
+            };
+            if request.has_come_back && peers.standing(peer) == Standing::Unwritable {
+                // It may have room again, and the lease.
+                self.check(indexes[0], peers, now);
             }
-            if peers.takes_requests(peer) && !has_refused {
-                return if matches!(way, Way::Usual(server) if server == peer) { way } else { Way::Detour(peer) };
+            if has_all {
+                peers.seek(peer, now);
+                let takes_it = peers.takes_requests(peer) && !has_refused;
+                if takes_it && !is_unfit {
+                    chosen = Some(peer);
+                    break;
+                } else if takes_it {
+                    last_resort = last_resort.or(Some(peer));
+                } else if peers.takes_requests(peer) {
+                    awaited = Some(Failure::Loading);
+                } else if peers.is_dialing(peer, now) && is_patient {
+                    return Way::Awaited(Failure::Behind);
+                } else if peers.is_dialing(peer, now) {
+                    awaited = awaited.or(Some(Failure::NoReplica));
+                }
             }
-            if is_patient && (peers.is_linked(peer) || peers.is_dialing(peer, now)) {
-                return Way::Awaited(Failure::Behind);
-            }
-            // The next home may still reach it, and would send each request back.
-            if peers[peer].want.is_some_and(|want| now >= want.dialing_until + patience) {
-                work.waive_leader();
-            }
+            passes_a_running_home |= peers.is_linked(peer) || peers[peer].silent_link.is_some();
         }
-        work.waive_leader();
-        way
+        let Some(peer) = chosen.or(last_resort) else {
+            return awaited.map_or(Way::None(Failure::NoReplica), Way::Awaited);
+        };
+        request.must_run_there = (passes_a_running_home || (request.has_come_back && !is_patient))
+            && !peers.targets.replica.allows(cellmesh_crdt::protocol::V7);
+        if matches!(way, Way::Usual(server) if server == peer) { way } else { Way::Detour(peer) }
     }
 }

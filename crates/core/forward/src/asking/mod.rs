@@ -74,6 +74,8 @@ pub struct Transmits {
     pub messages: Vec<(u64, Vec<u8>)>,
     /// The cells to keep dialed from now on, if that has changed.
     pub wanted: Option<BTreeSet<CellId>>,
+    /// The same for those whose links are to be carried if they cannot be dialed.
+    pub sought: Option<BTreeSet<CellId>>,
     /// Whether a table has been published since the last poll.
     pub has_new_table: bool,
     /// The linked cells that have said since then that they stop.

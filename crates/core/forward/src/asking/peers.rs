@@ -1,6 +1,6 @@
 //! The cells that requests can go to, and which of them are in reach.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -53,6 +53,8 @@ pub(super) struct Want {
     /// Until then a missing link counts as about to come up, not as out of reach.
     pub dialing_until: Duration,
     last_used: Duration,
+    /// Whether no other cell will do in its place.
+    is_sought: bool,
 }
 
 pub(super) struct Destinations<W> {
@@ -72,6 +74,7 @@ pub(super) struct Destinations<W> {
     touched: Vec<PeerIndex>,
     sweeps_at: Option<Duration>,
     wants_changed: bool,
+    sought: BTreeSet<CellId>,
     counter: u64,
 }
 
@@ -111,6 +114,7 @@ impl<W: Work> Destinations<W> {
             touched,
             sweeps_at,
             wants_changed,
+            sought: BTreeSet::new(),
             counter,
         };
         peers.index_of(&cell);
@@ -275,9 +279,17 @@ impl<W: Work> Destinations<W> {
         if let Some(want) = &mut self[peer].want {
             want.last_used = now;
         } else if peer != HERE {
-            self[peer].want = Some(Want { dialing_until: now + self.dial_time(), last_used: now });
+            self[peer].want = Some(Want { dialing_until: now + self.dial_time(), last_used: now, is_sought: false });
             self.wants_changed = true;
         }
+    }
+
+    /// The same, and has other core cells carry the link if it cannot be dialed.
+    #[inline]
+    pub fn seek(&mut self, peer: PeerIndex, now: Duration) {
+        self.want(peer, now);
+        self.wants_changed |=
+            self[peer].want.as_mut().is_some_and(|want| !std::mem::replace(&mut want.is_sought, true));
     }
 
     /// How long a link that is being made may take.
@@ -314,6 +326,10 @@ impl<W: Work> Destinations<W> {
         if std::mem::take(&mut self.wants_changed) {
             let wanted = self.list.iter().filter(|peer| peer.want.is_some());
             transmits.wanted = Some(wanted.map(|peer| peer.name.clone()).collect());
+            let sought = self.list.iter().filter(|peer| peer.want.is_some_and(|want| want.is_sought));
+            let sought = sought.map(|peer| peer.name.clone()).collect();
+            transmits.sought =
+                (std::mem::replace(&mut self.sought, sought) != self.sought).then(|| self.sought.clone());
         }
         transmits
     }

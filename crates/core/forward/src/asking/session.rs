@@ -50,8 +50,10 @@ pub(super) struct Request<W> {
     pub lease: Lease,
     pub grace: Duration,
     pub has_come_back: bool,
-    /// When a leader was last chosen for it, if it decides.
-    pub led_at: Duration,
+    /// When it last left.
+    pub sent_at: Duration,
+    /// Whether it decides, and a home of protocol 6 would keep sending it back to another that cannot run it.
+    pub must_run_there: bool,
 }
 
 impl<W: Work> Request<W> {
@@ -215,7 +217,8 @@ impl<W: Work> Session<W> {
         let way = routes.way(&request.job.positions, &indexes, peers, now);
         let may_stay = self.flight.unanswered_count == 0 && indexes.iter().any(|it| routes.list[*it].is_own_behind);
         let mut stays_here = false;
-        let (peer, is_usual) = match routes.way_to_leader(&mut request, (way, &indexes), peers, now) {
+        let (peer, is_usual) = match routes.way_to_leader((&mut request, self.answered_at), (way, &indexes), peers, now)
+        {
             Way::Usual(peer) if peer != HERE && may_stay && routes.can_write_here(&request.job, peer, peers) => {
                 probe!("session: a home that lags takes a write itself");
                 stays_here = true;
@@ -354,6 +357,10 @@ impl<W: Work> Session<W> {
         let passed_ms = peers.fences.passed_ms;
         let link = peers[peer].link.as_mut().expect("a way has a link");
         link.tell_time_to_pass(flight.stream, passed_ms);
+        request.sent_at = now;
+        if request.must_run_there {
+            request.job.work.waive_leader();
+        }
         link.send(request, (flight.stream, flight.id), is_spared, user, now);
         None
     }
@@ -374,7 +381,11 @@ impl<W: Work> Session<W> {
     pub fn ask(&mut self, request: Request<W>, peers: &mut Destinations<W>, now: Duration) -> Option<Request<W>> {
         let Goal::Ask(cell) = &request.job.goal else { return None };
         let (peer, stream) = (peers.index_of(cell), request.bound_stream().unwrap_or(QUESTION_STREAM));
-        peers.want(peer, now);
+        if request.job.work.is_bid() {
+            peers.seek(peer, now)
+        } else {
+            peers.want(peer, now)
+        }
         let (flight, is_dialing) = (self.next_flight_id(), peers.is_dialing(peer, now));
         let user = if peers.is_field { Some(&*self.user) } else { self.user.as_vouched() };
         // A cell that has been left may show writes that it will not hand over before it stops.

@@ -36,7 +36,7 @@ struct Terms {
 
 /// A cell's targets and suspects.
 pub struct Targets {
-    replica: Arc<Replica>,
+    pub(super) replica: Arc<Replica>,
     all: BTreeMap<CellId, BTreeMap<Stretch, Terms>>,
     /// The first place in the log that some write waits for.
     awaited: Option<Lsn>,

@@ -62,7 +62,7 @@ fn leads(session: &Session) -> Result<Leads, Reply> {
     let (is_early, layout) = (awaits_map(session), executor.leaders.layout.load());
     match session.entrance {
         Some(Entrance::Client(_) | Entrance::Cluster(_)) if !layout.leads.is_empty() => {
-            Ok(layout.leads.iter().map(|lead| (lead.hash_slots(), lead.leader.clone())).collect())
+            Ok(layout.leads.iter().map(|lead| (lead.hash_slots.clone(), lead.leader.clone())).collect())
         }
         Some(Entrance::Client(address) | Entrance::Apart(address)) if !is_early => {
             let (host, port) = (address.ip().to_canonical().to_string(), address.port());

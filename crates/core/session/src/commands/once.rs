@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cellmesh_crdt::{Blob, Now, Position, probe};
 use cellmesh_replica::{Executed, Lsn};
 use cellmesh_resp::Reply;
-use cellmesh_types::Command;
+use cellmesh_types::{Command, Look};
 use itertools::Itertools;
 
 use super::transaction::{self, Transaction};
@@ -238,6 +238,19 @@ fn look_up(port: &Port, attempt: &Attempt, job: &Job, lsn: &mut Lsn) -> Result<P
     }
 }
 
+/// Whether it is sure that the replica has saved no reply.
+fn leaves_token_unused(work: &Work, outcome: &Outcome) -> bool {
+    match outcome {
+        Outcome::Failed(failure) => *failure != Failure::Uncertain,
+        // A watch was tripped, or a command that waits has found nothing.
+        Outcome::Done { reply, .. } if Look::is_nil(reply) => {
+            work.script().is_some_and(|script| script.is_transaction)
+                || work.commands().any(|(command, args)| command.blocking(&args).is_some())
+        }
+        Outcome::Done { .. } | Outcome::Chosen(_) => false,
+    }
+}
+
 /// Runs writes that have not run anywhere, each at the cell that its token is bound to by then.
 async fn send(port: &Port, writes: Vec<&(Attempt, Job)>) -> Vec<Result<Blob, Failure>> {
     let executor = &port.service.executor;
@@ -264,8 +277,9 @@ async fn send(port: &Port, writes: Vec<&(Attempt, Job)>) -> Vec<Result<Blob, Fai
         };
         indexes.into_iter().zip(later).for_each(|(index, outcome)| outcomes[index] = outcome);
     }
-    for ((attempt, _), outcome) in writes.iter().zip(&outcomes) {
-        if matches!(outcome, Outcome::Failed(failure) if *failure != Failure::Uncertain) {
+    for (index, ((attempt, job), outcome)) in writes.iter().zip(&outcomes).enumerate() {
+        if leaves_token_unused(&job.work, outcome) {
+            sent_to.remove(&index);
             // A binding that stays only makes the next try ask first.
             drop(executor.tokens.unbind(&attempt.token));
         }

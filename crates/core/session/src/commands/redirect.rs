@@ -15,7 +15,6 @@ use smallvec::SmallVec;
 use super::{Builtin, Transaction, error, transaction, without_token};
 use crate::connection::{Ending, Next, Session, Task};
 use crate::leaders::{Layout, Lead, handover};
-use crate::wire::Office;
 
 /// The commands that cover all the hash slots that a cell leads.
 const LISTINGS: [&str; 6] = ["scan", "keys", "dbsize", "randomkey", "flushall", "flushdb"];
@@ -103,7 +102,7 @@ impl Session {
                 self.pass.layout.as_ref().is_some_and(|it| Arc::ptr_eq(it, &executor.leaders.layout.load()));
             // The cell may have been paused between the start of the turn and the reading of its requests.
             self.pass.checked_at = is_latest.then(|| executor.host.uptime(now));
-            executor.leaders.note_use(Office::Clients);
+            executor.leaders.note_use();
         }
         self.pass.checked_at
     }
@@ -191,7 +190,7 @@ impl Session {
             _ if is_refused => transaction::refuse(self, error(NOT_TAKEN_OVER)).into(),
             (Detour::Handover(index), Some(layout)) if self.is_settled() => {
                 if layout.leads[index].leader.cell == self.service.executor.cell {
-                    self.service.executor.leaders.await_lease(Office::Clients);
+                    self.service.executor.leaders.await_lease();
                     return self.try_again_soon(now);
                 }
                 Next::Prelude(Task::new(self.service.clone(), self.protocol, async move |port| {

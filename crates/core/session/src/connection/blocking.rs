@@ -4,6 +4,7 @@
 //! write as for any other, and also when its key moves.
 
 use std::future::poll_fn;
+use std::ops::ControlFlow;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
@@ -16,6 +17,7 @@ use cellmesh_types::{Blocking, Command, Look};
 use itertools::Itertools;
 use smallvec::SmallVec;
 
+use super::outwaiting::Outwaiting;
 use super::task::Task;
 use super::{Ending, Next, Port, ReadMode, Session};
 use crate::access::User;
@@ -38,6 +40,25 @@ enum Search {
 }
 
 impl Search {
+    /// [`Self::run`], which a pop that waits does again after a refusal.
+    async fn outwait(
+        &mut self,
+        command: &Command,
+        port: &Port,
+        (has_waited, terms): (bool, Option<Outwaiting>),
+    ) -> Result<Option<Ending>, Failure> {
+        let began_at = port.now().uptime;
+        loop {
+            let found = self.run(command, port, has_waited).await;
+            let Some(terms) = terms else { return found };
+            if let ControlFlow::Break(found) = terms.judge(found, began_at, port) {
+                return found;
+            }
+            port.renew_deadline();
+            port.sleep(port.service.config.forward.ask_interval).await;
+        }
+    }
+
     /// The reply, unless there was nothing. A client that `has_waited` passes over a key that has got another type.
     async fn run(&mut self, command: &Command, port: &Port, has_waited: bool) -> Result<Option<Ending>, Failure> {
         let (looks, mode) = match self {
@@ -221,9 +242,11 @@ impl Session {
         }
         let whole = command.look(args);
         let is_led = self.is_on_cluster_port();
+        let terms =
+            (blocking.is_some() && command.is_write).then(|| self.outwaiting(matches!(search, Search::WithToken(_))));
         self.task(async move |port| {
             let began_at = port.now().uptime;
-            let found = search.run(command, &port, false).await?;
+            let found = search.outwait(command, &port, (false, terms)).await?;
             let (None, Some(Blocking { timeout, keys, takes })) = (&found, blocking) else {
                 return Ok(found.unwrap_or(Reply::NullArray.into()));
             };
@@ -242,7 +265,7 @@ impl Session {
                 }
                 waiting.user.check_command(command, &whole.args())?;
                 waiting.begin_look();
-                if let Some(ending) = search.run(command, &port, true).await? {
+                if let Some(ending) = search.outwait(command, &port, (true, terms)).await? {
                     return Ok(ending);
                 }
                 waiting.keys.iter().flat_map(|awaited| &awaited.place).for_each(Place::end_look);

@@ -63,6 +63,8 @@ pub(crate) struct Deadline {
 #[derive(Debug)]
 struct Pipeline {
     began_at: Duration,
+    /// How many bytes of input had come before it.
+    start: u64,
     /// Of its requests and its replies.
     bytes: usize,
     has_write: bool,
@@ -89,7 +91,8 @@ impl Deadline {
         // A client that sends more while it waits does not time its requests together.
         self.pipeline.take_if(|pipeline| now >= pipeline.began_at + PAUSE);
         if self.since.is_none() && !is_rest {
-            self.pipeline = Some(Pipeline { began_at: now, bytes: 0, has_write: false, is_searched: false });
+            let start = self.received_bytes - bytes as u64;
+            self.pipeline = Some(Pipeline { began_at: now, start, bytes: 0, has_write: false, is_searched: false });
         }
         self.pipeline.iter_mut().for_each(|pipeline| pipeline.bytes += bytes);
     }
@@ -135,6 +138,11 @@ impl Deadline {
     /// Since when a reply has been owed and none made.
     pub(super) fn silent_since(&self) -> Option<Duration> {
         self.since
+    }
+
+    /// When the command came that starts this far into the turn's input, if no other was unanswered then.
+    pub(super) fn came_first_at(&self, offset: usize) -> Option<Duration> {
+        self.pipeline.as_ref().filter(|it| it.start == self.used_bytes + offset as u64).map(|it| it.began_at)
     }
 
     /// When the pipeline began, if it has one run of the clock as a whole.

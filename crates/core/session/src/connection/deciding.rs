@@ -1,4 +1,5 @@
 //! A session's deciding commands: they go to their key's leader, and a home that sends one has the result on its disk before it replies.
+//! One that has run here waits for a second home.
 
 use std::collections::VecDeque;
 use std::task::Waker;
@@ -11,6 +12,8 @@ use cellmesh_types::Command;
 
 use super::Session;
 use crate::forward::{Job, Outcome, Ticket, Written};
+use crate::leaders::{Decision, Unconfirmed};
+use crate::work::Work;
 
 /// A leader that has answered, and then sends nothing for this long, is not waited for.
 const RESULT_WAIT: Duration = Duration::from_millis(800);
@@ -23,6 +26,9 @@ pub(super) struct Deciding {
     pub is_opening: bool,
     /// Outcomes that wait for this cell's replica, each until an uptime.
     results: VecDeque<(Ticket, Outcome, Duration)>,
+    /// When the other homes are next asked to send the first of those at once, and the pause before that.
+    hurry: (Duration, Duration),
+    unconfirmed: Unconfirmed<(Ticket, Outcome)>,
 }
 
 impl Session {
@@ -50,10 +56,25 @@ impl Session {
         }
     }
 
+    /// Delivers the outcome of a job that has run here, once its decision is confirmed.
+    #[inline]
+    pub(super) fn deliver_own(&mut self, ticket: Ticket, (outcome, decision): (Outcome, Option<Box<Decision>>)) {
+        match decision {
+            Some(decision) => self.deciding.unconfirmed.push(decision, (ticket, outcome)),
+            None => self.deliver(ticket, outcome),
+        }
+    }
+
     /// Delivers the router's outcomes in their order, as far as they may be.
     #[inline]
     pub(super) fn deliver_all(&mut self, outcomes: Vec<(Ticket, Outcome)>, waker: &Waker, now: Now) {
         self.deciding.is_opening = false;
+        for ((ticket, mut outcome), error) in self.deciding.unconfirmed.take_due(&self.service.executor, now) {
+            if let (Outcome::Done { reply, .. }, Some(error)) = (&mut outcome, error) {
+                *reply = error;
+            }
+            self.deliver(ticket, outcome);
+        }
         if !self.deciding.is_under_way {
             return outcomes.into_iter().for_each(|(ticket, outcome)| self.deliver(ticket, outcome));
         }
@@ -66,19 +87,38 @@ impl Session {
             if let Outcome::Done { lsn, written: Some(written), .. } = &mut outcome {
                 match self.merged_at(written) {
                     Some(merged_at) => *lsn = merged_at.max(*lsn),
-                    None if now.uptime < until => return self.deciding.results.push_front((ticket, outcome, until)),
+                    None if now.uptime < until => {
+                        self.hurry_result(written.positions[0], now);
+                        return self.deciding.results.push_front((ticket, outcome, until));
+                    }
                     None => {}
                 }
             }
+            self.deciding.hurry = Default::default();
             self.deliver(ticket, outcome);
         }
         self.deciding.is_under_way = !self.is_settled();
     }
 
-    /// The uptime at which a result is waited for no longer.
+    /// A result may come by way of another home, which would keep it for its next window.
+    fn hurry_result(&mut self, position: Position, now: Now) {
+        let (executor, (due_at, pause)) = (&self.service.executor, self.deciding.hurry);
+        if now.uptime < due_at {
+            return;
+        }
+        let (view, pause) = (executor.view.load(), executor.config.tick.max(pause * 2));
+        self.deciding.hurry = (now.uptime + pause, pause);
+        let map = view.map.iter().filter(|_| executor.replica.allows(cellmesh_crdt::protocol::V7));
+        let homes = map.flat_map(|map| map.range_at(position).active_homes());
+        let homes = homes.filter(|home| view.linked.contains(home));
+        self.outbox.extend(homes.map(|home| (Ticket::Nobody, Job::ask(Work::Hurry, home.clone()), true)));
+    }
+
+    /// The uptime at which to look at what waits for a replica.
     #[inline]
-    pub(super) fn result_due_at(&self) -> Option<Duration> {
-        self.deciding.results.front().map(|(.., until)| *until)
+    pub(super) fn result_due_at(&self, waker: &Waker, now: Now) -> Option<Duration> {
+        let result_at = self.deciding.results.front().map(|(.., until)| self.deciding.hurry.0.min(*until));
+        result_at.into_iter().chain(self.deciding.unconfirmed.due_at(&self.service.executor, waker, now)).min()
     }
 
     /// The place in the log from which on this cell's replica has the write, wherever it serves its keys.

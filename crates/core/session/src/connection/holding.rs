@@ -8,7 +8,7 @@ use cellmesh_replica::Lsn;
 
 use super::Session;
 use crate::forward::{Job, Outcome, Table};
-use crate::leaders::Uncopied;
+use crate::leaders::{Decision, Uncopied};
 use crate::work::Stop;
 
 /// A home that needs longer than this is not waited for.
@@ -77,13 +77,14 @@ impl Session {
 
     /// Runs a job on this cell's replica, and notes it if it is a write that changed nothing.
     #[inline]
-    pub fn run_here(&mut self, job: &Job, now: Now) -> Result<Outcome, Stop> {
+    pub fn run_here(&mut self, job: &Job, now: Now) -> Result<(Outcome, Option<Box<Decision>>), Stop> {
         let (executor, asker) = (self.service.executor.clone(), (self.id, self.protocol));
-        let mut outcome = executor.run_own(job, asker, &mut |found| self.admit_found(job, found, now), now)?;
+        let (mut outcome, decision) =
+            executor.run_own(job, asker, &mut |found| self.admit_found(job, found, now), now)?;
         if let (true, Outcome::Done { lsn, written: None, .. }) = (job.is_write, &mut outcome) {
             *lsn = self.note_unchanged(&job.positions).max(*lsn);
         }
-        Ok(outcome)
+        Ok((outcome, decision))
     }
 
     /// Notes a write that changed nothing here. It may be the second try of one that lost its answer, and `WAIT` must then

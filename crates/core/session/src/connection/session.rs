@@ -21,6 +21,7 @@ use super::deadline::Deadline;
 use super::deciding::Deciding;
 use super::holding::Holding;
 use super::keepalive;
+use super::outwaiting::Resends;
 use super::own_writes::OwnWrites;
 use super::passing::Passable;
 use super::replies::Replies;
@@ -35,6 +36,7 @@ use crate::access::User;
 use crate::commands::{self, Batch, Entrance, Pass, Publishers, Subscriptions, Transaction, without_token};
 use crate::directory::Listing;
 use crate::forward::{Failure, Goal, Job, Letter, Mailbox, Outcome, SessionId, Submission, Table, Ticket, Written};
+use crate::leaders::Decision;
 use crate::work::{Sighting, Stop, Work};
 
 /// The longest time for which a command is left that nothing will wake.
@@ -112,6 +114,7 @@ pub(crate) struct Session {
     pub(super) awaits_disk: bool,
     /// Whether the command at hand has let waiting clients go first.
     pub(super) has_yielded: bool,
+    pub(super) resends: Resends,
     pub(super) presence: Presence,
     /// When a task was first found to go on after its client had hung up.
     pub(super) hung_up_at: Option<Duration>,
@@ -120,7 +123,7 @@ pub(crate) struct Session {
     /// Counts the steps of tasks, so that an outcome that a task gave up on is not taken for a later one.
     task_step: u64,
     /// Jobs for the router, which gets them together at the end of the turn.
-    outbox: Vec<(Ticket, Job, bool)>,
+    pub(super) outbox: Vec<(Ticket, Job, bool)>,
     /// Whether it may have seen something that is out of reach now, so that only the router can say what it may run.
     pub(super) has_ended: bool,
     /// It exists once the router knows the session.
@@ -169,6 +172,7 @@ impl Session {
             is_waiting_here: false,
             awaits_disk: false,
             has_yielded: false,
+            resends: Resends::default(),
             presence: Presence::There,
             hung_up_at: None,
             wake_at: None,
@@ -322,7 +326,7 @@ impl Session {
             self.service.forwarder.post(Letter::Jobs(submission));
         }
         self.replies.end_batch(self.waited_since);
-        self.wake_at.into_iter().chain(self.result_due_at()).min()
+        self.wake_at.into_iter().chain(self.result_due_at(waker, now)).min()
     }
 
     /// Runs or starts one command. Returns false if it has to be offered again.
@@ -332,6 +336,7 @@ impl Session {
         let command = Command::find(name);
         let (name, awaited_end) = (stopwatch::name_of(command, args), self.replies.awaited_numbers().end);
         self.start_timing(name, now);
+        self.note_for_resends(command, args, now);
         let detour = self.is_on_cluster_port().then(|| self.detour(args, waker, now)).flatten();
         if !self.once_batch.is_empty() {
             let is_added = detour.is_none() && self.extend_once_batch(args);
@@ -439,6 +444,7 @@ impl Session {
             Ending::Reply(reply) => reply.is_error(),
             Ending::Encoded(reply, _) => reply.starts_with(b"-"),
             Ending::Change(_) | Ending::Jobs(..) | Ending::Nothing => false,
+            Ending::HangUp => true,
         };
         match ending {
             Ending::Reply(reply) => {
@@ -460,6 +466,7 @@ impl Session {
             }
             Ending::Jobs(jobs, join) => self.queue(jobs, join, now),
             Ending::Nothing => {}
+            Ending::HangUp => self.close(),
         }
         self.note_task_ended(has_failed, now);
     }
@@ -489,10 +496,10 @@ impl Session {
     }
 
     /// Answers the command with the outcome of a write that has run here.
-    pub fn reply_with(&mut self, outcome: Outcome) -> Next {
+    pub fn reply_with(&mut self, outcome: (Outcome, Option<Box<Decision>>)) -> Next {
         self.deadline.note_write();
         let number = self.replies.reserve((1, 0), true, Join::Single, self.protocol);
-        self.deliver(Ticket::Reply(number, 0), outcome);
+        self.deliver_own(Ticket::Reply(number, 0), outcome);
         Next::Queued
     }
 
@@ -526,7 +533,7 @@ impl Session {
             // The other cells' steps of its query would not leave until it had ended.
             Goal::Run if matches!(job.work, Work::Search(_)) && !self.outbox.is_empty() => {}
             Goal::Run | Goal::RunAt(_) if is_local => match self.run_here(&job, now) {
-                Ok(outcome) => return self.deliver(ticket, outcome),
+                Ok(outcome) => return self.deliver_own(ticket, outcome),
                 Err(Stop::Beyond(found)) => {
                     return match self.place(&mut job, &found) {
                         Ok(()) => self.route(ticket, job, now),
@@ -582,7 +589,10 @@ impl Session {
             self.note_failed_reply(number);
         }
         match (ticket, &mut self.task) {
-            (Ticket::Reply(number, index), _) => self.replies.fill(number, index, outcome.into_reply(), needed),
+            (Ticket::Reply(number, index), _) => {
+                let reply = self.reply_or_hang_up(outcome);
+                self.replies.fill(number, index, reply, needed);
+            }
             (Ticket::Task(step, index), Some(task)) if step == self.task_step => task.deliver(index, outcome, needed),
             (Ticket::Task(..) | Ticket::GivenUp | Ticket::Nobody, _) => {}
         }

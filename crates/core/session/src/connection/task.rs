@@ -36,6 +36,8 @@ pub(crate) enum Ending {
     Jobs(Vec<Job>, Join),
     /// It was a [prelude](super::Next::Prelude), and has no reply.
     Nothing,
+    /// The connection closes in place of a reply.
+    HangUp,
 }
 
 impl From<Reply> for Ending {

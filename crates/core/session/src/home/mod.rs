@@ -14,7 +14,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use cellmesh_crdt::{Blob, CellId, Now, Position, Spans, Tier};
-use cellmesh_forward::{Answer, Ask, Asked, Batch, Batches, Failure, Inbox, Outbox, Run, Sight, WireError};
+use cellmesh_forward::{Answer, Ask, Asked, Batch, Batches, Failure, Inbox, Outbox, Run, SessionId, Sight, WireError};
 use cellmesh_map::{Change, Stretch};
 use cellmesh_replica::Lsn;
 use cellmesh_resp::{Protocol, Reply};
@@ -27,7 +27,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::access::User;
 use crate::commands::{Builtin, MapCommand, acl, propose};
-use crate::leaders::{handover, relay};
+use crate::leaders::{Unconfirmed, handover, relay};
 use crate::work::{Caller, Executor, Ran, Stop, Work, is_short};
 use crate::{Pending, Service};
 
@@ -63,6 +63,8 @@ pub struct Home {
     anonymous: Option<Arc<User>>,
     /// Each with the number of its ask.
     changes: Vec<(u64, Pending<Reply>)>,
+    /// Each with the number of its ask, its session, and the keys that it may show from ahead of a backlog.
+    unconfirmed: Unconfirmed<(u64, SessionId, Vec<Blob>, Ran)>,
     /// What the held requests wait for, beyond what wakes them by itself.
     awaited: Awaited,
     /// The answers in the present batch that are for no client.
@@ -88,6 +90,7 @@ impl Home {
             stock: Fetches::default(),
             found: BTreeMap::new(),
             changes: Vec::new(),
+            unconfirmed: Unconfirmed::default(),
             awaited: Awaited::Nothing,
             lease_answer_count: 0,
             turned_away: Spans::new(),
@@ -171,6 +174,13 @@ impl Home {
             }
             Poll::Pending => true,
         });
+        for ((number, session, keys, ran), error) in self.unconfirmed.take_due(executor, now) {
+            let batch = self.outbox.batch_for(&mut batches, session, None);
+            let ran = Ran { reply: error.unwrap_or(ran.reply), ..ran };
+            add(executor, (batch, number), (ran, None), |reply, message| message.extend_from_slice(reply));
+            batch.shows_more = true;
+            keys.iter().for_each(|key| batch.fetched.join(&executor.ahead.knowledge_of(key)));
+        }
         // An answered request's number is used again.
         self.stock.forget(batches.numbers());
         if !self.found.is_empty() {
@@ -188,7 +198,7 @@ impl Home {
             Awaited::Moment => Some(now.uptime + service.config.tick),
         };
         let held_at = rewound.map_or_else(Some, |_| look_at.into_iter().chain(self.inbox.spoils_at()).min());
-        [more_at, held_at, overdue_at].into_iter().flatten().min()
+        [more_at, held_at, overdue_at, self.unconfirmed.due_at(executor, waker, now)].into_iter().flatten().min()
     }
 
     /// The next message for the forwarding lane, if the log is synced far enough. Poll again after taking any.
@@ -263,6 +273,10 @@ impl Home {
             }
             // The session's later requests go back too, or a deletion could overtake it.
             Err(Stop::Failed(reason)) if run.expects_writable && reason.starts_with("MISCONF") => {
+                self.inbox.refuse(run);
+                Answer::Unwritable
+            }
+            Err(Stop::Late) if run.expects_writable && self.service.executor.replica.health().is_err() => {
                 self.inbox.refuse(run);
                 Answer::Unwritable
             }
@@ -431,7 +445,12 @@ impl Home {
                     self.stock.note_called(run.number, called, executor, now);
                     return Err(Stop::Busy);
                 }
-                let ran = ran?;
+                let mut ran = ran?;
+                if let Some(decision) = ran.decision.take() {
+                    self.unconfirmed.push(decision, (run.number, run.session, keys, ran));
+                    return Ok(());
+                }
+                self.lease_answer_count += usize::from(matches!(work, Work::Bids(_) | Work::Hurry));
                 let batch = self.outbox.batch_for(batches, run.session, None);
                 batch.shows_more = true;
                 batch.has_walked |= !work.scanned().is_empty();
@@ -463,7 +482,7 @@ impl Home {
 
 /// Whether core cells ask it of each other for their own ends, whichever client gave them cause.
 fn is_among_leaders(work: &Work) -> bool {
-    matches!(work, Work::Agrees(_) | Work::Leads(_) | Work::Share(_))
+    matches!(work, Work::Agrees(_) | Work::Leads(_) | Work::Share(_) | Work::Bids(_) | Work::Hurry)
         || matches!(work, Work::Change(args) if relay::is_asked(args))
 }
 

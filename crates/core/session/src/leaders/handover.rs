@@ -1,4 +1,4 @@
-//! What a cell makes sure of before it answers for keys whose leader has changed.
+//! What a cell makes sure of before it answers for hash slots whose leader has changed.
 //!
 //! The new leader waits until the other homes and the former leaders name it and have stopped, and [owes](super::debt) its
 //! cluster clients all that they may have shown. A cell that is out of reach is left out once its [lease](super::lease) must have ended.
@@ -8,17 +8,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::{CellId, Knowledge, Now};
+use cellmesh_crdt::{CellId, HASH_SLOTS, Knowledge, Now, Position};
+use cellmesh_map::Stretch;
 use cellmesh_replica::Lsn;
 
 use super::debt::Owed;
 use super::lease::{LEASE, LEASE_MAX};
-use super::{Layout, Lead, Office};
+use super::{Layout, Lead};
 use crate::Service;
 use crate::connection::Port;
 use crate::forward::{Failure, Job};
-pub(crate) use crate::wire::Claim;
-pub(super) use crate::wire::Consent;
+use crate::wire::{Claim, Consent};
 use crate::work::{Ran, Work};
 
 /// Far more than two clocks drift apart in one lease.
@@ -37,16 +37,14 @@ pub(super) enum Word {
 /// Answers another cell's claims.
 pub(crate) fn answer(claims: &[Claim], leader: &CellId, service: &Service, now: Now) -> Ran {
     let (executor, mut lsn) = (&service.executor, Lsn::default());
-    let consents = Vec::from_iter(claims.iter().map(|&Claim { office, stretch, is_takeover, term }| {
-        (stretch.start <= stretch.end && term <= LEASE_MAX).then_some(())?;
+    let consents = Vec::from_iter(claims.iter().map(|Claim { hash_slots, is_takeover, term }| {
+        (!hash_slots.is_empty() && *hash_slots.end() < HASH_SLOTS && *term <= LEASE_MAX).then_some(())?;
         let bound_until = executor.host.uptime(now) + term.saturating_sub(LEASE);
-        let age = now.uptime.saturating_sub(executor.leaders.agree((office, stretch), leader, bound_until)?);
+        let age = now.uptime.saturating_sub(executor.leaders.agree(hash_slots, leader, bound_until)?);
         if !is_takeover {
             return Some(Consent { age, released: None, merged: Knowledge::default(), fetched: Knowledge::default() });
         }
-        (office == Office::Clients || executor.leaders.make_way(stretch, leader, executor.host.uptime(now)))
-            .then_some(())?;
-        let span = stretch.span();
+        let span = Stretch::from(Position::of_hash_slots(hash_slots.clone())).span();
         let mut fetched = Knowledge::default();
         for led in executor.leaders.led_parts(&span) {
             fetched.join(&executor.ahead.knowledge(&led));
@@ -93,15 +91,15 @@ pub(super) fn take_over(
         owed.fetched.join(fetched);
     }
     lead.debt.replace(owed);
-    lead.debt.pay(&lead.stretch.span(), &service.executor, now.uptime);
+    lead.debt.pay(&lead.stretch().span(), &service.executor, now.uptime);
     service.executor.leaders.note_led(lead);
     true
 }
 
 /// Confirms another cell's lead, unless that has to be tried again. The first client that is to be sent there does this.
 pub(crate) async fn confirm_other(layout: Arc<Layout>, index: usize, port: Port) {
-    let lead = &layout.leads[index];
-    let question = Job::ask(Work::Agrees(lead.stretch), lead.leader.cell.clone());
+    let Lead { hash_slots, leader, .. } = &layout.leads[index];
+    let question = Job::ask(Work::Agrees(hash_slots.clone()), leader.cell.clone());
     match port.fetch(question).await {
         Ok(true) | Err(Failure::NoReplica) => layout.leads[index].confirm_until(Duration::MAX),
         _ => port.sleep(port.service.config.tick).await,

@@ -1,4 +1,4 @@
-//! Which core cell has an [`Office`] in each part of the ring.
+//! Which core cell leads each of Redis' hash slots.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -6,17 +6,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Position, Spans, overlap};
-use cellmesh_forward::{succession_at, successions};
+use cellmesh_forward::successions;
 use cellmesh_map::{Cell, Map, Slot, Stretch};
 use itertools::Itertools;
 use parking_lot::Mutex;
 
-use super::Office;
 use super::debt::Debt;
-use super::lease::LEASE;
-
-/// Every cell that dials one which has returned reaches it within this time, unless there is a fault.
-pub(super) const RELINKING_TIME: Duration = Duration::from_secs(8);
 
 /// A cell, and where cluster clients reach it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -26,19 +21,17 @@ pub(crate) struct Node {
     pub port: u16,
 }
 
-/// A stretch with one leader. For cluster clients it is made of whole hash slots.
+/// Neighbouring hash slots with one leader.
 #[derive(Debug)]
 pub(crate) struct Lead {
-    pub stretch: Stretch,
+    pub hash_slots: RangeInclusive<u16>,
     pub leader: Node,
-    /// The cells that led any of it when this one last let a client pass.
+    /// The cells that led any of them when this one last let a client pass.
     pub former: BTreeSet<CellId>,
-    /// The uptime since which this cell has named no other leader for it. After consent to a long lease, it may lie ahead.
+    /// The uptime since which this cell has named no other leader for them. After consent to a long lease, it may lie ahead.
     pub named_at: Duration,
-    /// In milliseconds of uptime. The leases that this cell has consented to end within one [`LEASE`] from then.
+    /// In milliseconds of uptime. The leases that this cell has consented to end within one [`LEASE`](super::lease::LEASE) from then.
     bound_until: AtomicU64,
-    /// In milliseconds of uptime: [`RELINKING_TIME`] after the leader last asked this cell to let it take over.
-    linking_until: AtomicU64,
     pub debt: Debt,
     /// In milliseconds of uptime, or 0 before the handover. For this cell's own lead, it is the end of its lease.
     confirmed_until: AtomicU64,
@@ -47,13 +40,8 @@ pub(crate) struct Lead {
 }
 
 impl Lead {
-    fn new(stretch: Stretch, leader: Node) -> Self {
-        let (former, named_at, bound_until, linking_until, debt, confirmed_until, awaited) = Default::default();
-        Self { stretch, leader, former, named_at, bound_until, linking_until, debt, confirmed_until, awaited }
-    }
-
-    pub fn hash_slots(&self) -> RangeInclusive<u16> {
-        self.stretch.start.hash_slot()..=self.stretch.end.hash_slot()
+    pub fn stretch(&self) -> Stretch {
+        Position::of_hash_slots(self.hash_slots.clone()).into()
     }
 
     /// Whether the handover is over, as far as this cell has a part in it, and no other can have begun.
@@ -65,7 +53,7 @@ impl Lead {
     /// Notes that deciding work waits for the lead, and returns for how long some has.
     pub fn note_wait(&self, now: Duration) -> Duration {
         let mut awaited = self.awaited.lock();
-        let since = awaited.filter(|[_, last]| now < *last + LEASE).map_or(now, |[since, _]| since);
+        let since = awaited.filter(|[_, last]| now < *last + super::lease::LEASE).map_or(now, |[since, _]| since);
         *awaited = Some([since, now]);
         now.saturating_sub(since)
     }
@@ -76,15 +64,6 @@ impl Lead {
 
     pub fn bind_until(&self, end: Duration) {
         self.bound_until.fetch_max(end.as_millis() as u64, Ordering::AcqRel);
-    }
-
-    pub fn note_takeover(&self, now: Duration) {
-        self.linking_until.fetch_max((now + RELINKING_TIME).as_millis() as u64, Ordering::AcqRel);
-    }
-
-    /// Whether another cell's lead may be in force, and so new that some cells have yet to reach that one.
-    pub fn may_be_linking(&self, now: Duration) -> bool {
-        now < Duration::from_millis(self.linking_until.load(Ordering::Acquire)).min(self.bound_until() + LEASE)
     }
 
     fn bound_until(&self) -> Duration {
@@ -102,15 +81,12 @@ impl Lead {
     }
 }
 
-/// The leads in order. Cluster clients have none while no core cell is known to have a cluster port.
+/// The leads in order. It has none while no core cell is known to have a cluster port.
 #[derive(Debug, Default)]
 pub(crate) struct Layout {
     pub leads: Vec<Lead>,
-    pub office: Office,
     /// How many came before it in this run.
     pub number: u64,
-    /// The cells that have said that they stop, and so decide nothing more.
-    pub stopping: BTreeSet<CellId>,
 }
 
 impl Layout {
@@ -128,35 +104,18 @@ impl Layout {
         let shares = shares.collect_vec();
         let runs = shares.chunk_by(|first, next| first.1 == next.1);
         let joined = runs.map(|run| (*run[0].0.start()..=*run[run.len() - 1].0.end(), run[0].1.clone()));
-        let lead = |(hash_slots, leader)| Lead::new(Position::of_hash_slots(hash_slots).into(), leader);
-        Self { leads: joined.map(lead).collect(), ..Self::default() }
-    }
-
-    /// Gives each key to the first home in its succession that is `fit`, or else to the first that is `up`.
-    pub fn of_deciders(map: &Map, up: &BTreeSet<CellId>, fit: &BTreeSet<CellId>) -> Self {
-        let mut leads = Vec::<Lead>::new();
-        for slot in map.slots() {
-            let pieces = successions(slot, map.range_at(slot.stretch.start).active_homes().count());
-            let starts = pieces.map(|(hash_slots, _)| *Position::of_hash_slots(hash_slots).start());
-            let starts = starts.merge(map.ranges_in(slot.stretch).map(|range| range.stretch.start)).dedup();
-            for start in starts {
-                let homes = succession_at(map, start);
-                let leader = homes.into_iter().min_by_key(|home| (!fit.contains(home), !up.contains(home)));
-                if let Some(cell) = leader.filter(|cell| leads.last().is_none_or(|last| last.leader.cell != **cell)) {
-                    leads.last_mut().into_iter().for_each(|last| last.stretch.end = Position(start.0 - 1));
-                    let leader = Node { cell: cell.clone(), host: String::new(), port: 0 };
-                    leads.push(Lead::new((start..=Position(u64::MAX)).into(), leader));
-                }
-            }
-        }
-        Self { leads, office: Office::Deciding, ..Self::default() }
+        let lead = |(hash_slots, leader)| {
+            let (former, named_at, bound_until, debt, confirmed_until, awaited) = Default::default();
+            Lead { hash_slots, leader, former, named_at, bound_until, debt, confirmed_until, awaited }
+        };
+        Self { leads: joined.map(lead).collect(), number: 0 }
     }
 
     /// Keeps what an earlier layout had confirmed, where the leader is the same and `may_keep` agrees.
     pub fn follow(&mut self, earlier: &Self, may_keep: impl Fn(&Lead) -> bool, now: Duration) {
         self.number = earlier.number + 1;
         for lead in &mut self.leads {
-            let before = earlier.leads_in(lead.stretch);
+            let before = earlier.leads_in(&lead.hash_slots);
             let unconfirmed = before.iter().filter(|old| old.settled_until_ms() == 0).flat_map(|old| &old.former);
             lead.former = before.iter().map(|old| &old.leader.cell).chain(unconfirmed).cloned().collect();
             let kept = || before.iter().map(|old| Some(old).filter(|old| old.leader == lead.leader));
@@ -166,10 +125,8 @@ impl Layout {
             };
             lead.named_at = before.iter().map(named_at).max().unwrap_or(now);
             kept().flatten().for_each(|old| lead.bind_until(old.bound_until()));
-            let linking_until = kept().flatten().map(|old| old.linking_until.load(Ordering::Acquire)).max();
             let until_ms = kept().map(|old| old.map_or(0, Lead::settled_until_ms)).min().filter(|_| may_keep(lead));
             *lead.confirmed_until.get_mut() = until_ms.unwrap_or(0);
-            *lead.linking_until.get_mut() = linking_until.unwrap_or(0);
         }
     }
 
@@ -177,8 +134,8 @@ impl Layout {
     pub fn own_parts(&self, map: &Map) -> BTreeMap<CellId, Spans> {
         let mut parts = BTreeMap::<CellId, Spans>::new();
         for lead in &self.leads {
-            let (cell, span) = (&lead.leader.cell, lead.stretch.span());
-            let held = map.ranges_in(lead.stretch).filter(|range| range.active_homes().contains(cell));
+            let (cell, span) = (&lead.leader.cell, lead.stretch().span());
+            let held = map.ranges_in(lead.stretch()).filter(|range| range.active_homes().contains(cell));
             parts.entry(cell.clone()).or_default().extend(held.filter_map(|range| overlap(&range.span(), &span)));
         }
         parts
@@ -187,28 +144,26 @@ impl Layout {
     /// The start of `stretch`, up to where its first lead ends.
     pub fn clip(&self, stretch: Stretch) -> Stretch {
         let lead = self.leads.get(self.index_of(stretch.start.hash_slot()));
-        Stretch { end: lead.map_or(stretch.end, |lead| lead.stretch.end.min(stretch.end)), ..stretch }
+        Stretch { end: lead.map_or(stretch.end, |lead| lead.stretch().end.min(stretch.end)), ..stretch }
     }
 
     /// All that a cell leads, in order.
     pub fn stretches_of(&self, cell: &CellId) -> Vec<Stretch> {
-        self.leads.iter().filter(|lead| lead.leader.cell == *cell).map(|lead| lead.stretch).collect()
+        self.leads.iter().filter(|lead| lead.leader.cell == *cell).map(Lead::stretch).collect()
     }
 
     pub fn has_same_leaders(&self, other: &Self) -> bool {
-        let [own, other] = [self, other].map(|layout| layout.leads.iter().map(|lead| (lead.stretch, &lead.leader)));
+        let [own, other] = [self, other].map(|layout| layout.leads.iter().map(|lead| (&lead.hash_slots, &lead.leader)));
         own.eq(other)
     }
 
     #[inline]
     pub fn index_of(&self, hash_slot: u16) -> usize {
-        self.leads.partition_point(|lead| lead.stretch.end.hash_slot() < hash_slot)
+        self.leads.partition_point(|lead| *lead.hash_slots.end() < hash_slot)
     }
 
-    #[inline]
-    pub fn leads_in(&self, stretch: Stretch) -> &[Lead] {
-        let leads = &self.leads[self.leads.partition_point(|lead| lead.stretch.end < stretch.start)..];
-        &leads[..leads.iter().take_while(|lead| lead.stretch.start <= stretch.end).count()]
+    pub fn leads_in(&self, hash_slots: &RangeInclusive<u16>) -> &[Lead] {
+        self.leads.get(self.index_of(*hash_slots.start())..=self.index_of(*hash_slots.end())).unwrap_or_default()
     }
 }
 
@@ -248,7 +203,7 @@ mod tests {
 
     fn leaders(map: &Map, up: &[&str]) -> Vec<String> {
         let layout = Layout::new(map, &up.iter().map(|name| CellId::from(*name)).collect());
-        assert!(layout.leads.iter().flat_map(|lead| lead.hash_slots()).eq(0..HASH_SLOTS));
+        assert!(layout.leads.iter().flat_map(|lead| lead.hash_slots.clone()).eq(0..HASH_SLOTS));
         (0..HASH_SLOTS).map(|hash_slot| layout.leads[layout.index_of(hash_slot)].leader.host.clone()).collect()
     }
 

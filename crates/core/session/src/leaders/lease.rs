@@ -2,7 +2,7 @@
 //!
 //! A home's consent holds for the term that the leader asks for, from when it *asked*, by its own clock. It needs that of most homes,
 //! or of all that are not [dark](super::silence). A lease that has lapsed is not renewed: the leader takes over anew.
-//! Only a cell that has had use for an office lately asks for it.
+//! Only a cell that has had cluster clients lately asks.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -15,11 +15,12 @@ use cellmesh_map::Map;
 use cellmesh_resp::Protocol;
 use itertools::Itertools;
 
-use super::handover::{self, Claim, Consent, Word};
+use super::handover::{self, Word};
 use super::silence::Silence;
-use super::{Layout, Lead, Office};
+use super::{Layout, Lead};
 use crate::Service;
 use crate::forward::{Failure, Job, Letter, Mailbox, Outcome, SessionId, Submission, Ticket};
+use crate::wire::{Claim, Consent};
 use crate::work::Work;
 
 /// The usual term. A leader whose answers come slowly asks for more, and the next has to wait that much longer.
@@ -34,24 +35,61 @@ const RETRY: Duration = Duration::from_millis(25);
 const IDLE_TIME: Duration = Duration::from_secs(60);
 
 /// Keeps the leases of all that this cell leads.
-pub(crate) struct Leases {
-    pub silence: Silence,
-    tenures: [Tenure; 2],
-}
-
-/// The leases of one office.
 #[derive(Default)]
-struct Tenure {
-    office: Office,
-    /// Its session with the router.
-    line: Option<(SessionId, Arc<Mailbox>)>,
+pub(crate) struct Leases {
+    line: Line,
     rounds: BTreeMap<u64, Round>,
     round_count: u64,
     asked_at: Option<Duration>,
     used_at: Option<Duration>,
     is_awaited: bool,
+    term: Term,
+}
+
+/// The term to ask for.
+#[derive(Default)]
+pub(super) struct Term {
     /// The longest that a recent round has been open, and when that was.
-    delay: (Duration, Duration),
+    delay: Duration,
+    noted_at: Duration,
+}
+
+impl Term {
+    pub fn length(&self) -> Duration {
+        (self.delay * 3).clamp(LEASE, LEASE_MAX)
+    }
+
+    pub fn note_delay(&mut self, delay: Duration, now: Duration) {
+        if delay >= self.delay || now >= self.noted_at + DELAY_MEMORY {
+            *self = Self { delay, noted_at: now };
+        }
+    }
+}
+
+/// A session with the router, for questions to other core cells.
+#[derive(Default)]
+pub(super) struct Line(Option<(SessionId, Arc<Mailbox>)>);
+
+impl Line {
+    #[inline]
+    pub fn collect(&self, waker: &Waker) -> Vec<(Ticket, Outcome)> {
+        self.0.as_ref().map(|(_, mailbox)| mailbox.collect(waker)).unwrap_or_default()
+    }
+
+    pub fn post(&mut self, jobs: Vec<(Ticket, Job, bool)>, service: &Service, waker: &Waker, now: Duration) {
+        let start = || (service.forwarder.start_session(), Arc::new(Mailbox::new(waker)));
+        let (session, mailbox) = self.0.get_or_insert_with(start).clone();
+        service.forwarder.post(Letter::Jobs(Submission {
+            session,
+            user: Arc::new(NoUser),
+            protocol: Protocol::default(),
+            mailbox,
+            jobs,
+            written_here: Default::default(),
+            made_at: now,
+            due_at: now + service.config.forward.wait_max,
+        }));
+    }
 }
 
 /// One question to each cell, about all the leads that concern it.
@@ -86,31 +124,18 @@ impl Login for NoUser {
     }
 }
 
-impl Default for Leases {
-    fn default() -> Self {
-        let tenures = [Office::Clients, Office::Deciding].map(|office| Tenure { office, ..Tenure::default() });
-        Self { silence: Silence::default(), tenures }
-    }
-}
-
 impl Leases {
     /// Takes the answers and asks again. Returns the uptime at which to call it next.
     pub fn poll(&mut self, service: &Service, waker: &Waker, now: Now) -> Option<Duration> {
-        let counts_at = self.silence.count(now.uptime);
-        self.tenures.iter_mut().filter_map(|it| it.poll(&self.silence, service, waker, now)).min().or(counts_at)
-    }
-}
-
-impl Tenure {
-    fn poll(&mut self, silence: &Silence, service: &Service, waker: &Waker, now: Now) -> Option<Duration> {
         let (executor, leaders) = (&service.executor, &service.executor.leaders);
-        let (is_used, is_awaited) = leaders.take_use(self.office, waker);
+        let (is_used, is_awaited) = leaders.take_use(waker);
         self.used_at = is_used.then_some(now.uptime).or(self.used_at.filter(|at| now.uptime < *at + IDLE_TIME));
         self.is_awaited |= is_awaited;
-        let outcomes = self.line.as_ref().map(|(_, mailbox)| mailbox.collect(waker)).unwrap_or_default();
+        let counts_at = leaders.silence.lock().count(now.uptime);
+        let outcomes = self.line.collect(waker);
         if self.used_at.is_none() {
             self.rounds.clear();
-            return None;
+            return counts_at;
         }
         let mut has_news = !outcomes.is_empty();
         outcomes.into_iter().for_each(|(ticket, outcome)| self.hear(ticket, outcome));
@@ -120,7 +145,7 @@ impl Tenure {
         }
         if has_news {
             // The cell may have been paused since the turn began.
-            self.judge(silence, service, Now { uptime: executor.host.uptime(now), ..now });
+            self.judge(service, Now { uptime: executor.host.uptime(now), ..now });
         }
         Some(self.next_round_at())
     }
@@ -145,13 +170,13 @@ impl Tenure {
 
     fn ask(&mut self, service: &Service, waker: &Waker, now: Now) {
         (self.asked_at, self.is_awaited) = (Some(now.uptime), false);
-        let (executor, layout) = (&service.executor, service.executor.leaders.layout_of(self.office).load_full());
+        let (executor, layout) = (&service.executor, service.executor.leaders.layout.load_full());
         let Some(map) = executor.view.load().map.clone() else { return };
         self.rounds.retain(|_, round| round.layout.as_ptr() == Arc::as_ptr(&layout));
         let (mut bids, mut questions) = (BTreeMap::new(), BTreeMap::<CellId, Vec<usize>>::new());
         let mut is_repeat = false;
         for (index, lead) in layout.leads.iter().enumerate().filter(|(_, lead)| lead.leader.cell == executor.cell) {
-            lead.debt.is_owed().then(|| lead.debt.pay(&lead.stretch.span(), executor, now.uptime));
+            lead.debt.is_owed().then(|| lead.debt.pay(&lead.stretch().span(), executor, now.uptime));
             // The answers to a takeover may be large. But one that is slow may outlast its term, so a longer one follows it.
             let is_under_way = |round: &Round| {
                 round.takes_over(index) && (round.term == LEASE_MAX || now.uptime < round.asked_at + round.term / 2)
@@ -169,10 +194,9 @@ impl Tenure {
             bids.insert(index, bid);
         }
         self.round_count += 1;
-        let term = if is_repeat { LEASE_MAX } else { (self.delay.0 * 3).clamp(LEASE, LEASE_MAX) };
+        let term = if is_repeat { LEASE_MAX } else { self.term.length() };
         let claim = |index: &usize| Claim {
-            office: self.office,
-            stretch: layout.leads[*index].stretch,
+            hash_slots: layout.leads[*index].hash_slots.clone(),
             is_takeover: bids[index].is_takeover,
             term,
         };
@@ -180,19 +204,7 @@ impl Tenure {
             let job = Job::ask(Work::Leads(leads.iter().map(claim).collect()), cell.clone());
             (Ticket::Task(self.round_count, place), job, true)
         }));
-        let start = || (service.forwarder.start_session(), Arc::new(Mailbox::new(waker)));
-        let (session, mailbox) = self.line.get_or_insert_with(start).clone();
-        let (user, protocol) = (Arc::new(NoUser), Protocol::default());
-        service.forwarder.post(Letter::Jobs(Submission {
-            session,
-            user,
-            protocol,
-            mailbox,
-            jobs,
-            written_here: Default::default(),
-            made_at: now.uptime,
-            due_at: now.uptime + service.config.forward.wait_max,
-        }));
+        self.line.post(jobs, service, waker, now.uptime);
         let questions = questions.into_iter().collect();
         self.rounds.insert(
             self.round_count,
@@ -201,18 +213,15 @@ impl Tenure {
     }
 
     /// Gives leases to the bids that have enough consent, and forgets those that are decided.
-    fn judge(&mut self, silence: &Silence, service: &Service, now: Now) {
-        let (own, leaders) = (&service.executor.cell, &service.executor.leaders);
-        let is_away =
-            |home: &CellId| silence.is_dark(home) || (self.office == Office::Deciding && leaders.has_stopped(home));
+    fn judge(&mut self, service: &Service, now: Now) {
+        let own = &service.executor.cell;
         self.rounds.retain(|_, round| {
             let Some(layout) = round.layout.upgrade() else { return false };
             let (ends_at, delay) = (round.asked_at + round.term, now.uptime.saturating_sub(round.asked_at));
-            if delay >= self.delay.0 || now.uptime >= self.delay.1 + DELAY_MEMORY {
-                self.delay = (delay, now.uptime);
-            }
+            self.term.note_delay(delay, now.uptime);
             round.bids.retain(|index, bid| {
-                let (lead, is_carried) = (&layout.leads[*index], bid.is_carried(own, is_away));
+                let (lead, is_carried) =
+                    (&layout.leads[*index], bid.is_carried(own, &service.executor.leaders.silence.lock()));
                 let is_open = bid.words.values().any(|word| matches!(word, Word::Awaited));
                 let may_take_over = bid.is_takeover && !is_open;
                 if is_carried
@@ -237,16 +246,16 @@ impl Round {
 }
 
 impl Bid {
-    fn is_carried(&self, own: &CellId, is_away: impl Fn(&CellId) -> bool) -> bool {
+    fn is_carried(&self, own: &CellId, silence: &Silence) -> bool {
         let consents = |home: &&CellId| *home == own || matches!(self.words.get(*home), Some(Word::Yes(_)));
         self.homes.iter().all(|homes| {
             homes.iter().filter(consents).count() * 2 > homes.len()
-                || homes.iter().all(|home| consents(&home) || is_away(home))
+                || homes.iter().all(|home| consents(&home) || silence.is_dark(home))
         })
     }
 }
 
 fn homes_of(lead: &Lead, map: &Map) -> Vec<Vec<CellId>> {
-    let members = map.ranges_in(lead.stretch).map(|range| range.members().iter().filter(|member| member.home));
+    let members = map.ranges_in(lead.stretch()).map(|range| range.members().iter().filter(|member| member.home));
     members.map(|homes| homes.map(|home| home.cell.clone()).collect_vec()).dedup().collect()
 }

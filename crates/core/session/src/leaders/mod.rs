@@ -13,24 +13,27 @@ pub(crate) mod relay;
 pub(crate) mod scans;
 mod silence;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::task::Waker;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use cellmesh_crdt::{CellId, Position, Span, Spans, overlap};
-use cellmesh_map::{Cell, Map, Stretch};
+use cellmesh_crdt::{Actor, CellId, Position, Span, Spans, overlap};
+use cellmesh_map::{Cell, Map};
 use cellmesh_mesh::Fleet;
 use copies::Copies;
 pub(crate) use copies::Uncopied;
+use deciding::Deciding;
+pub(crate) use deciding::{Decision, Rounds, Unconfirmed};
 pub(crate) use layout::{Layout, Lead, Node};
 pub(crate) use lease::Leases;
 use parking_lot::Mutex;
+use silence::Silence;
 
 use crate::forward::Job;
-use crate::wire::Office;
 use crate::work::{Executor, Work};
 
 /// Slow cells give up their leads only while they are no more than one in this many.
@@ -43,13 +46,14 @@ pub(crate) struct Leaders {
     cell: CellId,
     /// A session holds on to it for as long as commands that it let pass are under way.
     pub layout: ArcSwap<Layout>,
-    /// The same for deciding work.
-    deciders: ArcSwap<Layout>,
     pub copies: Copies,
+    pub deciding: Deciding,
+    pub silence: Mutex<Silence>,
+    is_stopping: AtomicBool,
     facts: Mutex<Facts>,
-    /// By office: whether a client has come since the leases were last polled, and whether one waits for a lease.
-    is_used: [AtomicBool; 2],
-    is_awaited: [AtomicBool; 2],
+    /// Whether a cluster client has come since the leases were last polled, and whether one waits for a lease.
+    is_used: AtomicBool,
+    is_awaited: AtomicBool,
     waker: Mutex<Option<Waker>>,
 }
 
@@ -63,8 +67,6 @@ struct Facts {
     reported: BTreeSet<CellId>,
     /// The core cells that are either, and this one.
     up: BTreeSet<CellId>,
-    /// When each came to be up that has had no link to this one since.
-    returned_at: BTreeMap<CellId, Duration>,
     /// The cells whose disks take no writes, or that are slow. They lead only if no other can.
     unfit: BTreeSet<CellId>,
     /// The first kind alone. A slow cell still decides.
@@ -73,8 +75,6 @@ struct Facts {
     stopping: BTreeSet<CellId>,
     /// Those whose link has ended since, until they are back.
     stopped: BTreeSet<CellId>,
-    /// Shared with all work in which this cell stands in for a leader.
-    stand_ins: Arc<()>,
     /// The cells that were heard soon after this one's start.
     greeted: BTreeSet<CellId>,
     earlier: Vec<Weak<Layout>>,
@@ -85,40 +85,34 @@ struct Facts {
 }
 
 impl Leaders {
-    pub fn new(cell: CellId) -> Self {
-        let (layout, deciders, copies, facts, is_used, is_awaited, waker) = Default::default();
-        Self { cell, layout, deciders, copies, facts, is_used, is_awaited, waker }
-    }
-
-    fn layout_of(&self, office: Office) -> &ArcSwap<Layout> {
-        match office {
-            Office::Clients => &self.layout,
-            Office::Deciding => &self.deciders,
-        }
+    pub fn new(cell: CellId, run: Actor) -> Self {
+        let (layout, copies, silence, is_stopping, facts, is_used, is_awaited, waker) = Default::default();
+        let deciding = Deciding::new(run);
+        Self { cell, layout, copies, deciding, silence, is_stopping, facts, is_used, is_awaited, waker }
     }
 
     /// Has this cell's leases kept for a while longer.
     #[inline]
-    pub fn note_use(&self, office: Office) {
-        if !self.is_used[office as usize].load(Ordering::Relaxed) {
+    pub fn note_use(&self) {
+        if !self.is_used.load(Ordering::Relaxed) {
             self.copies.begin();
-            self.is_used[office as usize].store(true, Ordering::Relaxed);
+            self.is_used.store(true, Ordering::Relaxed);
         }
     }
 
     /// Says that a client waits for a lease.
-    pub fn await_lease(&self, office: Office) {
-        if !self.is_awaited[office as usize].swap(true, Ordering::AcqRel) {
+    pub fn await_lease(&self) {
+        if !self.is_awaited.swap(true, Ordering::AcqRel) {
             self.waker.lock().iter().for_each(Waker::wake_by_ref);
         }
     }
 
     /// Whether a client has come since the last call, and whether one waits. `waker` is woken for the next that does.
     #[inline]
-    fn take_use(&self, office: Office, waker: &Waker) -> (bool, bool) {
+    fn take_use(&self, waker: &Waker) -> (bool, bool) {
         self.waker.lock().get_or_insert_with(|| waker.clone());
-        let is_awaited = self.is_awaited[office as usize].swap(false, Ordering::AcqRel);
-        (self.is_used[office as usize].swap(false, Ordering::Relaxed) || is_awaited, is_awaited)
+        let is_awaited = self.is_awaited.swap(false, Ordering::AcqRel);
+        (self.is_used.swap(false, Ordering::Relaxed) || is_awaited, is_awaited)
     }
 
     /// The layout. `waker` is woken when there is another.
@@ -128,7 +122,7 @@ impl Leaders {
     }
 
     fn note_led(&self, lead: &Lead) {
-        self.facts.lock().led.insert(lead.stretch.span());
+        self.facts.lock().led.insert(lead.stretch().span());
     }
 
     fn led_parts(&self, span: &Span) -> Vec<Span> {
@@ -150,15 +144,14 @@ impl Leaders {
         let unfit = fleet.cells.iter().filter(|(_, it)| it.is_unwritable || (it.is_slow && are_few_slow));
         let unfit = unfit.map(|(cell, _)| cell.clone()).collect();
         let is_changed = std::mem::replace(&mut facts.unfit, unfit) != facts.unfit;
-        let unwritable = fleet.cells.iter().filter(|(_, it)| it.is_unwritable).map(|(cell, _)| cell.clone()).collect();
-        let is_changed = std::mem::replace(&mut facts.unwritable, unwritable) != facts.unwritable || is_changed;
+        let unwritable = fleet.cells.iter().filter(|(_, it)| it.is_unwritable);
+        facts.unwritable = unwritable.map(|(cell, _)| cell.clone()).collect();
         self.renew(facts, None, is_changed, now);
     }
 
     pub fn handle_link(&self, peer: &CellId, is_up: bool, now: Duration) {
         let facts = &mut *self.facts.lock();
         _ = if is_up { facts.linked.insert(peer.clone()) } else { facts.linked.remove(peer) };
-        facts.returned_at.remove(peer);
         let has_stopped = facts.stopping.remove(peer);
         _ = if is_up { facts.stopped.remove(peer) } else { has_stopped && facts.stopped.insert(peer.clone()) };
         self.renew(facts, Some(peer).filter(|_| is_up), has_stopped, now);
@@ -171,8 +164,21 @@ impl Leaders {
             && facts.up.contains(cell)
             && facts.stopping.insert(cell.clone())
         {
+            self.is_stopping.fetch_or(*cell == self.cell, Ordering::AcqRel);
+            self.deciding.stir();
             self.renew(facts, None, true, now);
         }
+    }
+
+    /// Whether that cell is heard, stays and takes writes.
+    fn is_fit(&self, cell: &CellId) -> bool {
+        let (is_heard, _) = self.silence.lock().of_link(cell);
+        let facts = self.facts.lock();
+        is_heard && !facts.stopping.contains(cell) && !facts.unwritable.contains(cell)
+    }
+
+    fn has_stopped(&self, cell: &CellId) -> bool {
+        self.facts.lock().stopped.contains(cell)
     }
 
     /// A peer has answered, so it has given up the leases that an earlier run of this cell consented to.
@@ -219,36 +225,17 @@ impl Leaders {
         self.facts.lock().up.contains(cell)
     }
 
-    fn has_stopped(&self, cell: &CellId) -> bool {
-        self.facts.lock().stopped.contains(cell)
-    }
-
-    /// Since when this cell has named that one for all of a stretch, if it has finished what it began as their leader.
+    /// Since when this cell has named that one for all these hash slots, if it has finished what it began as their leader.
     /// It then counts as naming that one until `bound_until` at least.
-    pub fn agree(
-        &self,
-        (office, stretch): (Office, Stretch),
-        leader: &CellId,
-        bound_until: Duration,
-    ) -> Option<Duration> {
-        let (facts, layout) = (self.facts.lock(), self.layout_of(office).load());
-        let has_led = |old: Arc<Layout>| {
-            old.office == office && old.leads_in(stretch).iter().any(|lead| lead.leader.cell == self.cell)
-        };
-        let leads = layout.leads_in(stretch);
+    pub fn agree(&self, hash_slots: &RangeInclusive<u16>, leader: &CellId, bound_until: Duration) -> Option<Duration> {
+        let (facts, layout) = (self.facts.lock(), self.layout.load());
+        let has_led = |old: Arc<Layout>| old.leads_in(hash_slots).iter().any(|lead| lead.leader.cell == self.cell);
+        let leads = layout.leads_in(hash_slots);
         let agrees = leads.iter().all(|lead| lead.leader.cell == *leader)
             && (*leader == self.cell || !facts.earlier.iter().filter_map(Weak::upgrade).any(has_led));
         agrees.then_some(())?;
         leads.iter().for_each(|lead| lead.bind_until(bound_until));
         leads.iter().map(|lead| lead.named_at).max()
-    }
-
-    /// Bars standing in for the leader of a stretch. Returns whether all work of that kind has ended.
-    fn make_way(&self, stretch: Stretch, leader: &CellId, now: Duration) -> bool {
-        let (facts, layout) = (self.facts.lock(), self.deciders.load());
-        let leads = layout.leads_in(stretch).iter().filter(|lead| lead.leader.cell == *leader);
-        leads.for_each(|lead| lead.note_takeover(now));
-        Arc::strong_count(&facts.stand_ins) == 1
     }
 
     fn renew(&self, facts: &mut Facts, just_linked: Option<&CellId>, may_have_other_leaders: bool, now: Duration) {
@@ -263,27 +250,19 @@ impl Leaders {
         if !may_have_other_leaders && returned.is_empty() && up == facts.up {
             return;
         }
-        let unmet = returned.iter().filter(|cell| ***cell != self.cell && !facts.linked.contains(cell));
-        facts.returned_at.extend(unmet.map(|cell| ((*cell).clone(), now)));
         facts.stopped.retain(|cell| !returned.contains(&cell));
         let staying = &up - &facts.stopping;
         let fit = Some(Layout::new(map, &(&staying - &facts.unfit))).filter(|layout| !layout.leads.is_empty());
-        let deciders = Layout::of_deciders(map, &up, &(&(&staying - &facts.unwritable) - &facts.stopped));
+        let (mut layout, old) = (fit.unwrap_or_else(|| Layout::new(map, &up)), self.layout.load_full());
         let may_keep = |lead: &Lead| {
-            returned.is_empty()
-                || map.ranges_in(lead.stretch).all(|range| returned.iter().all(|it| range.member(it).is_none()))
+            map.ranges_in(lead.stretch()).all(|range| returned.iter().all(|it| range.member(it).is_none()))
         };
-        for mut layout in [fit.unwrap_or_else(|| Layout::new(map, &up)), deciders] {
-            let (office, old) = (layout.office, self.layout_of(layout.office).load_full());
-            layout.stopping = facts.stopping.clone();
-            let has_same_cells = up == facts.up && layout.stopping == old.stopping;
-            if !has_same_cells || !layout.has_same_leaders(&old) || !layout.leads.iter().all(may_keep) {
-                layout.follow(&old, may_keep, now);
-                facts.earlier.retain(|earlier| earlier.strong_count() > 0);
-                facts.earlier.push(Arc::downgrade(&old));
-                self.layout_of(office).store(Arc::new(layout));
-                facts.watcher.take_if(|_| office == Office::Clients).into_iter().for_each(Waker::wake);
-            }
+        if up != facts.up || !layout.has_same_leaders(&old) || !layout.leads.iter().all(may_keep) {
+            layout.follow(&old, may_keep, now);
+            facts.earlier.retain(|earlier| earlier.strong_count() > 0);
+            facts.earlier.push(Arc::downgrade(&old));
+            self.layout.store(Arc::new(layout));
+            facts.watcher.take().into_iter().for_each(Waker::wake);
         }
         facts.up = up;
     }

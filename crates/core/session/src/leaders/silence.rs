@@ -8,6 +8,8 @@ use cellmesh_crdt::CellId;
 use super::lease::{LEASE, RENEWAL};
 
 const LINK_TIMEOUT: Duration = Duration::from_secs(4);
+/// What is left of that once a link has been found to stall. It is also enough to dial one that was closed again.
+const REST_OF_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Its times are those of a clock that stands while the cell is paused.
 #[derive(Default)]
@@ -40,9 +42,18 @@ impl Silence {
         (self.run_time < self.latest + LINK_TIMEOUT).then_some(now + RENEWAL)
     }
 
-    /// A cell may have come back during a pause of this one, so its link gets a moment to come up.
     pub(super) fn is_dark(&self, cell: &CellId) -> bool {
+        self.has_lasted(cell, LINK_TIMEOUT)
+    }
+
+    /// Whether the link to a cell works, and whether it counts as cut.
+    pub(super) fn of_link(&self, cell: &CellId) -> (bool, bool) {
+        (self.since.get(cell) == Some(&None), self.has_lasted(cell, REST_OF_TIMEOUT))
+    }
+
+    /// A cell may have come back during a pause of this one, so its link gets a moment to come up.
+    fn has_lasted(&self, cell: &CellId, time: Duration) -> bool {
         let since = self.since.get(cell).copied().unwrap_or(Some(Duration::ZERO));
-        since.is_some_and(|since| self.run_time >= (since + LINK_TIMEOUT).max(self.resumed_at + LEASE))
+        since.is_some_and(|since| self.run_time >= (since + time).max(self.resumed_at + LEASE))
     }
 }

@@ -12,19 +12,21 @@ use cellmesh_net::{Lane, Loan, Network, Want};
 use mio::event::Event;
 
 use super::Forwarding;
+use crate::MeshHandle;
 use crate::workers::{Duty, Group, Timer, Wait};
 
 /// Routes this cell's requests, and hands them to the links.
 pub(super) struct Dispatch {
     forwarding: Arc<Forwarding>,
     network: Network,
+    mesh: MeshHandle,
     wants: BTreeMap<CellId, Want>,
     timer: Timer,
 }
 
 impl Dispatch {
-    pub fn new(forwarding: Arc<Forwarding>, network: Network) -> Self {
-        Self { forwarding, network, wants: BTreeMap::new(), timer: Timer::default() }
+    pub fn new(forwarding: Arc<Forwarding>, network: Network, mesh: MeshHandle) -> Self {
+        Self { forwarding, network, mesh, wants: BTreeMap::new(), timer: Timer::default() }
     }
 }
 
@@ -46,6 +48,7 @@ impl Duty for Dispatch {
                 self.wants.entry(cell).or_insert_with_key(|cell| self.network.want(cell));
             }
         }
+        transmits.sought.into_iter().for_each(|cells| self.mesh.seek(cells));
         self.timer.set(transmits.wake_at, now.uptime);
         Ok(())
     }

@@ -62,7 +62,7 @@ pub(crate) fn start(
         links: RwLock::default(),
     });
     network.add_handler(&[Lane::Forward], forwarding.clone());
-    let dispatch = Box::new(Dispatch::new(forwarding.clone(), network.clone()));
+    let dispatch = Box::new(Dispatch::new(forwarding.clone(), network.clone(), mesh.clone()));
     forwarding.workers.adopt(dispatch).expect("a cell that starts can start one thread");
     if network.identity().tier == Tier::Core {
         let mesh = mesh.clone();

@@ -1,0 +1,103 @@
+//! Keeps a worker alive when another depot dies. Job libraries end at an error that they do not know, and connect again after a hang-up.
+//!
+//! So a pop that waits also waits through a change of leader. If its answer is lost, its connection closes in place of an error. So does that
+//! of a transaction by which redis-py only sets and removes, which is how Celery keeps track of jobs. Neither happens if the client might
+//! then send a write again that would do more the second time.
+
+use std::ops::ControlFlow;
+use std::time::Duration;
+
+use cellmesh_crdt::{Blob, Now};
+use cellmesh_types::Command;
+
+use super::deadline::PAUSE;
+use super::{Ending, Port, Session};
+use crate::forward::{Failure, Outcome};
+
+/// A look that is refused is made again for this long. Even a home that is cut off decides again sooner.
+const CHANGE_TIME_MAX: Duration = Duration::from_secs(7);
+
+type Found = Result<Option<Ending>, Failure>;
+
+/// How a waiting pop meets failures.
+#[derive(Clone, Copy)]
+pub(super) struct Outwaiting {
+    /// Whether its client could do nothing twice by sending its pipeline again.
+    may_hang_up: bool,
+}
+
+/// What a session knows of the harm that a resend of its client could do.
+#[derive(Default)]
+pub(super) struct Resends {
+    /// When it last began a write that might do more if it were sent again.
+    unrepeatable_at: Option<Duration>,
+    /// Whether all of its pipeline so far is one transaction with no such write.
+    is_harmless_transaction: bool,
+}
+
+impl Outwaiting {
+    /// Says whether to make a look again that began at this uptime, or else what it has come to.
+    pub fn judge(self, found: Found, began_at: Duration, port: &Port) -> ControlFlow<Found> {
+        let has_code = |code: &str| match &found {
+            Err(Failure::OutOfReach | Failure::OwnOutOfReach) => false,
+            Err(failure) => failure.to_string().starts_with(code),
+            Ok(Some(Ending::Encoded(reply, _))) => reply.starts_with(b"-") && reply[1..].starts_with(code.as_bytes()),
+            Ok(_) => false,
+        };
+        let has_time = port.now().uptime < began_at + CHANGE_TIME_MAX && !port.is_stopping() && !port.is_deserted();
+        let ends_session = matches!(found, Err(Failure::OutOfReach | Failure::OwnOutOfReach));
+        if has_time && (has_code("BEHIND") || has_code("NOTREADY")) {
+            ControlFlow::Continue(())
+        } else if self.may_hang_up && (ends_session || has_code("UNCERTAIN")) {
+            ControlFlow::Break(Ok(Some(Ending::HangUp)))
+        } else {
+            ControlFlow::Break(found)
+        }
+    }
+}
+
+impl Session {
+    /// Notes a command that is about to run, and that is a data command unless it is `None`.
+    #[inline]
+    pub(super) fn note_for_resends(&mut self, command: Option<&Command>, args: &[&[u8]], now: Now) {
+        let is_harmless = |command: &Command| match command.name {
+            _ if !command.is_write => true,
+            "hset" | "hdel" | "sadd" | "srem" | "zrem" | "del" | "expire" | "pexpire" | "setex" => true,
+            "set" => args.len() == 3,
+            "zadd" => args.len() == 4,
+            _ => command.blocking(args).is_some(),
+        };
+        let may_write =
+            || [&b"eval"[..], b"evalsha", b"mesh", b"publish"].iter().any(|name| args[0].eq_ignore_ascii_case(name));
+        if self.transaction.is_none() {
+            self.resends.is_harmless_transaction = command.is_none()
+                && args[0].eq_ignore_ascii_case(b"multi")
+                && self.resends()
+                && self.deadline.times_each_reply
+                && self.watched.is_empty()
+                && self.outwaiting(false).may_hang_up;
+        }
+        if self.resends.unrepeatable_at != Some(now.uptime) && command.map_or_else(may_write, |it| !is_harmless(it)) {
+            self.resends = Resends { unrepeatable_at: Some(now.uptime), is_harmless_transaction: false };
+        }
+    }
+
+    /// The reply of a job that is no task's.
+    #[inline]
+    pub(super) fn reply_or_hang_up(&mut self, outcome: Outcome) -> Result<Blob, Failure> {
+        let is_lost =
+            matches!(outcome, Outcome::Failed(Failure::Uncertain | Failure::OutOfReach | Failure::OwnOutOfReach));
+        if is_lost && self.resends.is_harmless_transaction {
+            self.close();
+            return Ok(Blob::default());
+        }
+        outcome.into_reply()
+    }
+
+    /// The terms for the pop at hand. One with a token can be sent again, so its client is told.
+    pub(super) fn outwaiting(&self, has_token: bool) -> Outwaiting {
+        // A long pipeline comes in parts, and one of them may be answered before the next has come.
+        let is_apart = |came_at: Duration| self.resends.unrepeatable_at.is_none_or(|at| at + PAUSE <= came_at);
+        Outwaiting { may_hang_up: !has_token && self.deadline.came_first_at(self.command_offset).is_some_and(is_apart) }
+    }
+}

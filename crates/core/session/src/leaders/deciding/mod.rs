@@ -1,0 +1,188 @@
+//! Whether this cell may run deciding work now. It may only under a [`lease`], and once it has what the other homes had of the work's keys.
+//!
+//! The home that has the lease is the key's *leader*. An asking cell only chooses which home to try.
+
+mod decision;
+mod lease;
+mod promises;
+mod rounds;
+#[cfg(test)]
+mod tests;
+mod unfinished_upgrade;
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::task::Waker;
+
+use cellmesh_crdt::{Actor, CellId, Knowledge, Now, Position, probe};
+use cellmesh_forward::{piece_at, succession_at};
+use cellmesh_map::{Map, Range};
+pub(crate) use decision::{Decision, Unconfirmed};
+use lease::{Entry, Leases, Reach, Seat};
+use parking_lot::Mutex;
+pub(crate) use rounds::Rounds;
+use smallvec::SmallVec;
+
+use super::{Layout, Leaders};
+use crate::connection::ReadMode;
+use crate::work::{Executor, Stop};
+
+pub(crate) struct Deciding {
+    leases: Mutex<Leases>,
+    /// Whether the leases are to be looked at before their time.
+    has_news: AtomicBool,
+    waker: OnceLock<Waker>,
+}
+
+/// The right to run one piece of deciding work. No lease is given up while it is held.
+#[derive(Default)]
+pub(crate) struct Mandate {
+    /// Each lease, with the position of a key under it in each range.
+    seats: SmallVec<[(Arc<Seat>, Position); 1]>,
+    only_appends: bool,
+    _layout: Option<Arc<Layout>>,
+}
+
+impl Deciding {
+    pub fn new(run: Actor) -> Self {
+        Self { leases: Mutex::new(Leases::new(run)), has_news: AtomicBool::new(false), waker: OnceLock::new() }
+    }
+
+    /// Has the leases looked at soon.
+    pub fn stir(&self) {
+        if !self.has_news.swap(true, Ordering::AcqRel) {
+            self.waker.get().into_iter().for_each(Waker::wake_by_ref);
+        }
+    }
+}
+
+impl Mandate {
+    /// Whether a write under it is a [`Decision`].
+    #[inline]
+    pub fn needs_copy(&self) -> bool {
+        !self.only_appends && self.seats.iter().any(|(seat, _)| !seat.others.is_empty())
+    }
+}
+
+fn other_homes<'a>(range: &'a Range, own: &'a CellId) -> impl Iterator<Item = &'a CellId> + Clone {
+    range.members().iter().filter(move |member| member.home && member.cell != *own).map(|member| &member.cell)
+}
+
+/// Whether asking cells try the one home before the other.
+fn comes_before(map: &Map, position: Position, one: &CellId, other: &CellId) -> bool {
+    succession_at(map, position)
+        .into_iter()
+        .find(|home| [one, other].contains(home))
+        .map_or(one < other, |it| it == one)
+}
+
+impl Leaders {
+    fn reach(&self, home: &CellId) -> Reach {
+        let (is_heard, is_cut) = self.silence.lock().of_link(home);
+        if is_heard {
+            Reach::Heard
+        } else if self.has_stopped(home) || (is_cut && !self.is_up(home)) {
+            Reach::Away
+        } else {
+            Reach::Unheard
+        }
+    }
+}
+
+impl Executor {
+    /// The key whose leader must run a session's deciding work on these, unless this cell decides by itself.
+    pub fn decided_at(&self, positions: &[Position], mode: ReadMode) -> Option<Position> {
+        let is_by_itself = |at: &Position| (self.is_field() || mode == ReadMode::Local) && self.view.load().serves(*at);
+        positions.first().copied().filter(|at| !is_by_itself(at))
+    }
+
+    /// The right to decide for those of the keys that share the position's tag. It fails with [`Stop::Late`] if another home is
+    /// to decide, and with [`Stop::Busy`] while the lease changes hands.
+    ///
+    /// Work that `only_appends` wants the leader for the order of its entries alone, so it waits for no home that is out of reach.
+    pub fn mandate(
+        &self,
+        (position, only_appends): (Position, bool),
+        keys: &[&[u8]],
+        writer: u64,
+        now: Now,
+    ) -> Result<Mandate, Stop> {
+        if self.is_field() {
+            return Ok(Mandate::default());
+        }
+        let view = self.view.load();
+        let map = view.map.as_ref().ok_or(Stop::NotServed)?;
+        if !self.replica.allows(cellmesh_crdt::protocol::V7) {
+            return self.mandate_in_upgrade(map, position, keys, writer, now);
+        }
+        let positions = SmallVec::<[_; 2]>::from_iter(keys.iter().map(|key| Position::of(key)));
+        if !positions.iter().all(|at| view.serves(*at)) {
+            return Err(Stop::NotServed);
+        }
+        let range = map.range_at(position);
+        if self.must_give_way(range) {
+            return Err(Stop::Late);
+        }
+        let lacks_a_key =
+            |home: &CellId| positions.iter().any(|at| map.range_at(*at).active_homes().all(|it| it != home));
+        let is_needed = !positions.iter().all(|at| range.stretch.contains(*at))
+            && succession_at(map, position).into_iter().take_while(|home| **home != self.cell).any(lacks_a_key);
+        let (tag, mut mandate) = (position.tag_range(), Mandate { only_appends, ..Mandate::default() });
+        for (key, at) in keys.iter().zip(positions).filter(|(_, at)| tag.contains(at)) {
+            let seat = self.seat(map, (at, is_needed), now);
+            match seat.and_then(|seat| {
+                self.is_level(&seat, key, (writer, only_appends), now).then_some(seat).ok_or(Stop::Busy)
+            }) {
+                Ok(seat)
+                    if mandate
+                        .seats
+                        .iter()
+                        .any(|it| Arc::ptr_eq(&it.0, &seat) && map.range_at(at).stretch.contains(it.1)) => {}
+                Ok(seat) => mandate.seats.push((seat, at)),
+                Err(Stop::Busy)
+                    if only_appends
+                        && other_homes(range, &self.cell).any(|home| self.leaders.reach(home) != Reach::Heard) => {}
+                Err(stop) => return Err(stop),
+            }
+        }
+        Ok(mandate)
+    }
+
+    #[inline]
+    fn seat(&self, map: &Map, (at, is_needed): (Position, bool), now: Now) -> Result<Arc<Seat>, Stop> {
+        let (deciding, others) = (&self.leaders.deciding, other_homes(map.range_at(at), &self.cell));
+        let order = (|| piece_at(map, at), |home: &CellId| comes_before(map, at, home, &self.cell));
+        let entry = deciding.leases.lock().enter((at, is_needed), others, order, self.host.uptime(now));
+        match entry {
+            Entry::Seated(seat) => Ok(seat),
+            Entry::Elsewhere(leader) if self.leaders.is_fit(&leader) => {
+                probe!("session: deciding work has come to another home than its leader");
+                Err(Stop::Late)
+            }
+            Entry::Elsewhere(_) => Err(Stop::Busy),
+            Entry::Awaited => {
+                deciding.stir();
+                Err(Stop::Busy)
+            }
+        }
+    }
+
+    /// Whether this home has what the others had of the key, and a second one keeps up with its decisions.
+    #[inline]
+    fn is_level(&self, seat: &Seat, key: &[u8], (writer, only_appends): (u64, bool), now: Now) -> bool {
+        let state = seat.state.lock();
+        if state.owed.is_empty() && state.uncopied.is_none() {
+            return true;
+        }
+        let owed = Knowledge::joined(state.owed.values());
+        drop(state);
+        (only_appends || self.keeps_up(seat, now)) && self.poll_cover(key, &owed, writer, Waker::noop(), now)
+    }
+
+    /// Whether this cell stops or takes no writes, and another of the range's homes can decide in its place.
+    #[inline]
+    fn must_give_way(&self, range: &Range) -> bool {
+        (self.leaders.is_stopping.load(Ordering::Acquire) || self.replica.health().is_err())
+            && range.active_homes().any(|home| *home != self.cell && self.leaders.is_fit(home))
+    }
+}

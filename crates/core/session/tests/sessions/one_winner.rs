@@ -1,0 +1,364 @@
+//! Each lock, pop and script has one winner unless the homes are cut apart, and no confirmed one is undone.
+
+use std::time::Duration;
+
+use cellmesh_crdt::{Position, protocol};
+use cellmesh_forward::succession_at;
+use cellmesh_map::Change;
+use cellmesh_replica::memory::MemoryDisk;
+use cellmesh_sim::TaskKind;
+use itertools::Itertools;
+
+use crate::world::{CORES, Client, FIELD, World, core_besides};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// A key's homes, in the order in which they are tried.
+fn homes_of<const N: usize>(world: &World, key: &str) -> [&'static str; N] {
+    let homes = succession_at(
+        if world.sim.limits.mesh.is_some() { &world.sim.map } else { &world.map },
+        Position::of(key.as_bytes()),
+    );
+    std::array::from_fn(|index| CORES.into_iter().find(|core| *core == homes[index].as_str()).unwrap())
+}
+
+/// Lets time pass in which the core cells hear what is linked, as a server's do.
+fn pass(world: &mut World, time: Duration) {
+    for _ in 0..time.as_millis() / 50 {
+        world.tell_fleets();
+        world.pass(SECOND / 20);
+    }
+}
+
+/// Has these cells try for a new lock every 50 ms. Returns the replies of each race, sorted.
+fn race(world: &mut World, cells: &[&str], name: &str, count: usize) -> Vec<String> {
+    let races = Vec::from_iter((0..count).map(|number| {
+        let clients = Vec::from_iter(cells.iter().map(|cell| world.connect(cell)));
+        clients.iter().for_each(|client| world.send(*client, &format!("SET {name}{number} 1 NX")));
+        pass(world, SECOND / 20);
+        clients
+    }));
+    pass(world, SECOND * 3);
+    races.into_iter().map(|clients| clients.into_iter().map(|it| world.receive(it, 1)).sorted().join(" ")).collect()
+}
+
+fn assert_no_two_winners(races: &[String]) {
+    assert!(races.iter().all(|replies| replies.matches("OK").count() <= 1), "{races:?}");
+}
+
+#[test]
+fn pipelines_that_take_seconds_have_one_winner_for_each_lock() {
+    let mut world = World::meshed(3);
+    let clients = CORES.map(|cell| world.connect(cell));
+    for client in clients {
+        assert_eq!(world.run(client, "CLIENT SETINFO LIB-NAME redis-py"), "OK");
+    }
+    let pipeline = (0..500).map(|number| format!("SET lock:{number} 1 NX")).join(";");
+    clients.iter().for_each(|client| world.send(*client, &pipeline));
+    let replies = clients.map(|client| world.receive(client, 500)).concat();
+    assert_eq!((replies.matches("OK").count(), replies.matches("nil").count()), (500, 1000));
+}
+
+#[test]
+fn a_pop_behind_a_forwarded_read_is_given_once_while_the_first_home_is_down() {
+    let mut world = World::meshed(3);
+    let [first, second, third] = homes_of(&world, "jobs");
+    assert_eq!(world.run_at(first, &format!("RPUSH jobs {}", (0..60).join(" "))), "60");
+    world.pass(SECOND);
+    world.crash(first);
+    world.pass(SECOND * 10);
+    let clients = [second, third, FIELD].map(|cell| world.connect(cell));
+    let given = Vec::from_iter((0..20).flat_map(|turn| {
+        clients.iter().for_each(|client| world.send(*client, &format!("GET other{turn}; LPOP jobs")));
+        clients.map(|client| world.receive(client, 2))
+    }));
+    assert_eq!(given.into_iter().sorted().collect_vec(), (0..60).map(|it| format!("nil; {it}")).sorted().collect_vec());
+}
+
+#[test]
+fn one_cut_link_gives_no_second_winner_and_only_delays_the_cells_at_its_ends() {
+    for (copies, place) in [(3, 1), (3, 2), (2, 1), (2, 2), (3, 3)] {
+        let mut world = World::meshed(copies);
+        let [first, second] = homes_of(&world, "{lock}");
+        let cells = [first, second, core_besides([first, second]), FIELD];
+        assert_eq!(race(&mut world, &cells, "{lock}before", 1), ["OK nil nil nil"]);
+        world.cut(first, &[cells[place]]);
+        let races = race(&mut world, &cells, "{lock}", 300);
+        assert_no_two_winners(&races);
+        assert!(races[240..].iter().all(|replies| replies == "OK nil nil nil"), "{copies}, {place}: {races:?}");
+    }
+}
+
+#[test]
+fn slow_answers_between_the_homes_give_no_second_winner() {
+    for delay_ms in [300, 900, 1600] {
+        let mut world = World::meshed(3);
+        let [first, second, third] = homes_of(&world, "{lock}");
+        assert_eq!(race(&mut world, &CORES, "{lock}before", 1), ["OK nil nil"]);
+        for other in [second, third] {
+            world.delay(first, other, Duration::from_millis(delay_ms));
+            world[other].service.handle_link_stall(&first.into(), true, world.clock(other));
+        }
+        assert_no_two_winners(&race(&mut world, &CORES, "{lock}", 160));
+    }
+}
+
+#[test]
+fn a_lock_of_a_held_tag_has_one_winner_while_its_slot_moves() {
+    let mut world = World::meshed(2);
+    for turn in 0..6 {
+        let homes = homes_of(&world, "{own}");
+        let (from, to) = (homes[turn % 2], core_besides(homes));
+        world.command(Change::Move { slot: world.slot_of("{own}"), from: from.into(), to: to.into() });
+        let races = race(&mut world, &CORES, &format!("{{own}}{turn}:"), 40);
+        assert!(races.iter().all(|replies| replies == "OK nil nil"), "turn {turn}: {races:?}");
+        world.command(Change::Outlive(0));
+    }
+}
+
+#[test]
+fn a_home_that_is_cut_off_decides_again_within_five_seconds_and_refuses_nothing_else() {
+    for place in 0..2 {
+        let mut world = World::meshed(3);
+        let home = homes_of::<2>(&world, "{lock}")[place];
+        assert_eq!(race(&mut world, &CORES, "{lock}before", 1), ["OK nil nil"]);
+        world.cut(home, &CORES.into_iter().chain([FIELD]).filter(|it| *it != home).collect_vec());
+        world.isolate(home);
+        let cut_at = world.sim.now;
+        pass(&mut world, SECOND * 3 / 2);
+        assert!(!world.run_at(home, "SET {lock}plain 1; RPUSH {lock}list a; XADD {lock}log * a 1").contains(" -"));
+        assert!(world.sim.now < cut_at + SECOND * 2);
+        assert_eq!(world.run_at(home, "SET {lock}dark 1 NX"), "OK");
+        assert!(world.sim.now < cut_at + SECOND * 5);
+    }
+}
+
+#[test]
+fn a_leaders_crash_undoes_no_decision_that_was_answered() {
+    for asker in 0..4 {
+        let mut world = World::meshed(3);
+        let [first, second, third] = homes_of(&world, "ids");
+        let next_id = r#"EVAL "return redis.call('incr', KEYS[1])" 1 ids"#;
+        let client = world.connect([first, second, third, FIELD][asker]);
+        (1..=50).for_each(|id| assert_eq!(world.run(client, next_id), id.to_string()));
+        world.crash(first);
+        assert_eq!(world.run_at(second, next_id), "51", "asker {asker}");
+    }
+}
+
+#[test]
+fn decisions_that_no_linked_home_confirms_are_uncertain_and_later_ones_are_refused() {
+    for asker in 0..2 {
+        let mut world = World::meshed(3);
+        let [first] = homes_of(&world, "{lock}");
+        let asker = [first, FIELD][asker];
+        assert_eq!(world.run_at(asker, "SET {lock}a 1 NX"), "OK");
+        world.hold(first, TaskKind::Send, true);
+        assert_eq!(world.run_at(asker, "SET {lock}b 1 NX"), "-UNCERTAIN");
+        assert_eq!(world.run_at(asker, "SET {lock}c 1 NX"), "-BEHIND");
+        assert_eq!(world.run_at(asker, "SET {lock}plain 1"), "OK");
+        world.hold(first, TaskKind::Send, false);
+        assert_eq!(world.run_at(asker, "SET {lock}c 1 NX"), "OK");
+    }
+}
+
+#[test]
+fn transactions_that_write_and_count_each_see_the_ones_before() {
+    let mut world = World::meshed(3);
+    for chord in 0..10 {
+        let clients = CORES.map(|cell| world.connect(cell));
+        for (client, cell) in clients.into_iter().zip(CORES) {
+            world.send(client, &format!("MULTI; ZADD parts{chord} 1 {cell}; ZCARD parts{chord}; EXEC"));
+        }
+        let counts = clients.map(|client| world.receive(client, 4).replace("OK; QUEUED; QUEUED; ", ""));
+        assert_eq!(counts.iter().sorted().join(" "), "[1 1] [1 2] [1 3]");
+    }
+}
+
+#[test]
+fn a_move_to_a_list_that_the_leader_lacks_takes_no_element_that_a_pop_gets() {
+    let mut world = World::meshed(2);
+    let [first, second] = homes_of(&world, "jobs");
+    let target = world.key_where(|key| !homes_of::<2>(&world, key).contains(&first));
+    assert_eq!(world.run_at(first, &format!("RPUSH jobs {}", (0..40).join(" "))), "40");
+    let [pops, moves] = [first, second].map(|cell| world.connect(cell));
+    let given = Vec::from_iter((0..20).flat_map(|_| {
+        world.send(pops, "LPOP jobs");
+        world.send(moves, &format!("LMOVE jobs {target} LEFT RIGHT"));
+        [pops, moves].map(|client| world.receive(client, 1))
+    }));
+    assert_eq!(given.into_iter().sorted().collect_vec(), (0..40).map(|it| it.to_string()).sorted().collect_vec());
+}
+
+#[test]
+fn a_token_is_not_used_up_by_an_empty_look_or_a_tripped_watch_at_another_cell() {
+    let mut world = World::meshed(3);
+    assert_eq!(world.run_at("a", "RPUSH jobs old; LPOP jobs"), "1; old");
+    for cell in CORES.into_iter().chain([FIELD]) {
+        let client = world.connect(cell);
+        world.send(client, "MESH ONCE pop BLPOP jobs 5");
+        world.pass(SECOND / 2);
+        assert_eq!(world.run_at("b", "RPUSH jobs job"), "1");
+        assert_eq!(world.receive(client, 1), "[jobs job]", "{cell}");
+        assert_eq!(world.run(client, "MESH ONCE pop BLPOP jobs 5"), "[jobs job]");
+
+        assert_eq!(world.run(client, "WATCH {jobs}n"), "OK");
+        world.run_at("b", "GETSET {jobs}n 1");
+        assert_eq!(world.run(client, "MULTI; INCR {jobs}n; MESH ONCE add EXEC"), "OK; QUEUED; nil");
+        assert_eq!(world.run(client, "WATCH {jobs}n; MULTI; INCR {jobs}n; MESH ONCE add EXEC"), "OK; OK; QUEUED; [2]");
+    }
+}
+
+#[test]
+fn no_decision_is_sent_to_a_field_cell() {
+    let mut world = World::new();
+    let homes = world.homes("{own}");
+    homes.into_iter().for_each(|home| world.crash(home));
+    assert_eq!(world.run_at(core_besides(homes), "SET {own}plain 1"), "OK");
+    assert_eq!(world.run_at(core_besides(homes), "SET {own}lock 1 NX"), "-NOREPLICA");
+    assert_eq!(world.run_at(FIELD, "GET {own}plain; GET {own}lock"), "1; nil");
+}
+
+#[test]
+fn a_leader_whose_disk_is_full_gives_way() {
+    let mut world = World::meshed(3);
+    let [first] = homes_of(&world, "{lock}");
+    assert_eq!(race(&mut world, &CORES, "{lock}before", 1), ["OK nil nil"]);
+    world.fill_disk(first);
+    let others = CORES.into_iter().chain([FIELD]).filter(|cell| *cell != first).collect_vec();
+    assert_eq!(race(&mut world, &others, "{lock}", 40), ["OK nil nil"; 40]);
+}
+
+#[test]
+fn a_watch_is_tripped_by_a_change_that_was_taken_back_and_has_left_the_cache() {
+    let mut world = World::new();
+    let client = world.connect(FIELD);
+    assert_eq!(world.run(client, "WATCH {own}k"), "OK");
+    assert_eq!(world.run_at(FIELD, "SET {own}k 1; DEL {own}k"), "OK; 1");
+    world[FIELD].replica.set_cache_share(0.0);
+    for number in 0..20 {
+        world.run_at(FIELD, &format!("SET {{own}}{number} {}", "x".repeat(50_000)));
+        while world[FIELD].replica.write_back().unwrap() {}
+    }
+    assert_eq!(world.run(client, "MULTI; SET {own}k 2; EXEC"), "OK; QUEUED; nil");
+}
+
+#[test]
+fn a_waiting_pop_waits_until_a_lone_home_may_decide() {
+    let mut world = World::meshed(2);
+    let [first, second] = homes_of(&world, "jobs");
+    assert_eq!(world.run_at(first, "RPUSH jobs a b; LPOP jobs"), "2; a");
+    world.crash(first);
+    let [waits, hurries] = [second; 2].map(|cell| world.connect(cell));
+    world.send(waits, "BLPOP jobs 1");
+    assert_eq!(world.run(hurries, "LPOP jobs"), "-BEHIND");
+    assert_eq!(world.receive(waits, 1), "[jobs b]");
+}
+
+#[test]
+fn a_waiting_pop_that_loses_its_answer_hangs_up_unless_a_write_would_be_sent_again() {
+    let mut world = World::meshed(3);
+    let [first] = homes_of(&world, "jobs");
+    assert_eq!(world.run_at(FIELD, "RPUSH jobs a b c d; LPOP jobs"), "4; a");
+    world.hold_answers(first, FIELD, SECOND * 10);
+    let [alone, behind, parted] = [FIELD; 3].map(|cell| world.connect(cell));
+    world.send(alone, "BRPOP jobs 1");
+    world.send(behind, "INCR {own}a; BRPOP jobs 1");
+    assert_eq!(world.run(parted, "INCR {own}b"), "1");
+    world.send(parted, "BRPOP jobs 1");
+    world.pass(SECOND / 10);
+    world.crash(first);
+    world.pass(SECOND);
+    assert_eq!([alone, behind, parted].map(|it| world.take(it)), ["", "1; -UNCERTAIN", "-UNCERTAIN"]);
+    assert_eq!([alone, behind, parted].map(|it| world.is_closed(it)), [true, false, false]);
+}
+
+#[test]
+fn a_home_that_only_a_field_cell_joins_to_the_others_decides_by_itself() {
+    for place in 0..3 {
+        let mut world = World::meshed(3);
+        let home = homes_of::<3>(&world, "{own}")[place];
+        assert!(race(&mut world, &[FIELD], "to-dial-all", 20).iter().all(|reply| reply == "OK"));
+        world.cut(home, &CORES.into_iter().filter(|it| *it != home).collect_vec());
+        pass(&mut world, SECOND * 15);
+        assert_eq!(race(&mut world, &[home], "{own}", 1), ["OK"]);
+    }
+}
+
+#[test]
+fn a_leader_that_is_paused_in_mid_decision_does_not_confirm_it_after_another_has_decided() {
+    let (mut world, [first, second]) = pop_at_a_leader_that_pauses("");
+    assert_eq!([first, second].map(|client| world.receive(client, 1)), ["-UNCERTAIN", "a"]);
+}
+
+#[test]
+#[should_panic(expected = "was given twice")]
+fn a_tokens_repeat_does_not_confirm_what_a_paused_leader_could_not() {
+    let (mut world, [first, second]) = pop_at_a_leader_that_pauses("MESH ONCE t");
+    assert_eq!([first, second].map(|client| world.receive(client, 1)), ["-UNCERTAIN", "a"]);
+    assert!(world.run(first, "MESH ONCE t LPOP jobs") != "a", "the element was given twice");
+}
+
+/// Returns the client at that leader, and one that has popped at the next home meanwhile.
+fn pop_at_a_leader_that_pauses(prefix: &str) -> (World, [Client; 2]) {
+    let mut world = World::meshed(3);
+    let homes @ [first, _] = homes_of(&world, "jobs");
+    assert_eq!(world.run_at(first, "RPUSH jobs old a b; LPOP jobs"), "3; old");
+    let clients = homes.map(|cell| world.connect(cell));
+    world.send(clients[0], &format!("{prefix} LPOP jobs"));
+    world.pause(first, SECOND * 5 / 2);
+    world.pass(SECOND / 2);
+    world[homes[1]].service.handle_link_stall(&first.into(), true, world.clock(homes[1]));
+    world.send(clients[1], "LPOP jobs");
+    world.pass(SECOND * 3);
+    (world, clients)
+}
+
+#[test]
+fn homes_decide_as_the_last_release_did_until_the_upgrade_is_finished() {
+    let mut world = World::new();
+    for cell in CORES.into_iter().chain([FIELD]) {
+        let disk = MemoryDisk::default();
+        disk.keep_to_last_release();
+        world.start(cell, disk, Vec::new());
+    }
+    let [first, second] = homes_of(&world, "{lock}");
+    let race = |world: &mut World, name: &str| {
+        let clients = [second, FIELD].map(|cell| world.connect(cell));
+        clients.iter().for_each(|client| world.send(*client, &format!("SET {{lock}}{name} 1 NX")));
+        assert_eq!(clients.map(|client| world.receive(client, 1)).iter().sorted().join(" "), "OK nil", "{name}");
+    };
+    race(&mut world, "before");
+    world[first].service.begin_stop();
+    world.pass(SECOND * 5);
+    race(&mut world, "stopping");
+    world.replicate(first, second);
+    world.crash(first);
+    world.tell_map(second);
+    race(&mut world, "stopped");
+    world.pass(SECOND * 5);
+    for cell in [FIELD, second] {
+        world[cell].replica.allow_format(protocol::V7);
+        race(&mut world, cell);
+    }
+}
+
+#[test]
+fn redis_pys_transaction_that_loses_its_answer_hangs_up_only_if_it_can_run_twice() {
+    for (library, write, replies) in [
+        ("redis-py", "HSET jobs a 1", "OK; QUEUED"),
+        ("redis-py", "HINCRBY jobs a 1", "OK; QUEUED; -UNCERTAIN"),
+        ("ioredis", "HSET jobs a 1", "OK; QUEUED; -UNCERTAIN"),
+    ] {
+        let mut world = World::new();
+        let (client, [home, _]) = (world.connect(FIELD), world.homes("jobs"));
+        assert_eq!(world.run(client, &format!("CLIENT SETINFO LIB-NAME {library}; HSET jobs b 1")), "OK; 1");
+        world.hold_answers(home, FIELD, SECOND * 10);
+        world.send(client, &format!("MULTI; {write}; EXEC"));
+        world.pass(SECOND / 10);
+        world.crash(home);
+        world.pass(SECOND / 20);
+        assert_eq!(world.take(client), replies);
+        assert!(world.is_closed(client) || replies.ends_with("UNCERTAIN"));
+    }
+}
