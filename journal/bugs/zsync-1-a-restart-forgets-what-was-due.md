@@ -10,6 +10,10 @@ With no restart, or no kill, they did not.
 **Fix.** A cell notes on disk *which* writes in reach it lacks, and when they are due, in steps of 5 s (`goals/overdue.rs`). After a start they are due 15 s sooner than the note says, since the note may be 5 s old and a gap of 10 s keeps ages.
 The note only ever makes a write due sooner. So a snapshot's note gives no old value, which is what undid the first attempt at [faults-1](faults-1-young-writes-pass-for-due.md). These dates count at that cell alone.
 
-**Limit.** A failed disk takes no note, and knowledge of over 1,024 stretches is not noted. The cell then goes by its peers' dates, as before.
+A backlog in over 1,024 stretches was at first not noted. Neighbouring stretches are now joined, which can only make a write due sooner
+(`old_values::a_restarted_home_gets_no_new_minute_for_a_backlog_in_over_a_thousand_stretches`).
+
+**Still open.** A failed disk takes no note, so after a restart the cell goes by its peers' dates and can give old values. Its disk looks like that of a cell which was killed when the disk failed.
+Giving no grace after any restart would be safe, at the price of faults-1's refusals, and was not tried. `old_values::a_home_that_restarts_after_its_disk_has_failed_gets_no_new_minute` is expected to fail.
 
 **Tests.** In the links' `doubts`: `a_restarted_home_gets_no_new_minute_from_a_lately_returned_ship_that_is_the_only_source`, which was the expected failure, and `a_restarted_home_gets_no_new_minute_for_writes_that_were_not_due_yet`.

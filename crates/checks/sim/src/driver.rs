@@ -242,7 +242,9 @@ impl World {
                 if let Some(end) = self.process(cell).ends.get_mut(&peer) {
                     end.link.set_neighborhood(neighborhood.iter().flatten());
                     end.link.set_spans(spans.clone());
-                    end.spans = spans;
+                    end.spans = spans.clone();
+                    // Moves wait for the turn of words that follows, and some tests run none.
+                    self.runs(cell, TaskKind::Ahead).then(|| self.cells[cell].ahead.note_spans(&spans));
                     self.wake_link(cell, peer);
                 }
             }

@@ -81,7 +81,8 @@ impl World {
         let kept = sender.replica.published().history;
         let position = kept.end.saturating_sub(1 + which as u64 % 12).max(kept.start);
         let Some(record) = sender.replica.history(position, 1).and_then(|mut records| records.pop()) else { return };
-        if record.origin == Origin::Drop {
+        // These have no keys, and so no link makes a frame of them.
+        if matches!(record.origin, Origin::Drop | Origin::Ingested) {
             return;
         }
         let (base, upto) = (record.before.clone(), record.after.clone());

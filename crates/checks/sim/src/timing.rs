@@ -60,6 +60,11 @@ impl World {
         self.cells[cell].gaps.get(&task.into()).map_or(at, |gap| round_up(at, *gap))
     }
 
+    /// Whether the cell's tasks of this kind run by themselves.
+    pub(crate) fn runs(&self, cell: usize, kind: TaskKind) -> bool {
+        self.timing != Timing::ByHand && self.cells[cell].gaps.get(&kind) != Some(&NEVER)
+    }
+
     /// Goes on to the next tick. Every running cell follows what the test has done to it, and runs these tasks.
     pub fn tick(&mut self, tasks: &[Task]) {
         let Timing::Ticks(tick) = self.timing else { panic!("{:?} has no ticks", self.timing) };

@@ -277,7 +277,8 @@ impl Worker {
         for name in names {
             let Progress { asks, ready, wakers, strict_until, is_read, is_given_up } = {
                 let (shown, watch) = (ahead.shown(&name), ahead.watch.read());
-                ahead.wants.lock().review((&name, &shown), (offers, &watch), &ahead.config, now.uptime)
+                let age = ahead.age_of(&watch, now.uptime);
+                ahead.wants.lock().review((&name, &shown), (offers, &watch, age), &ahead.config, now.uptime)
             };
             is_read.then(|| self.foresight.note_read(&name, &ahead.watch.read().slow, now.uptime));
             if strict_until.is_some() {

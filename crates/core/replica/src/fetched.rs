@@ -1,6 +1,6 @@
 //! The writes that the cell has fetched ahead of its backlog. It may pass them on, though the replica lacks them.
 
-use cellmesh_crdt::{Now, Span, Vector};
+use cellmesh_crdt::{Now, Span, Spans, Vector};
 
 use crate::{Refusal, Replica};
 
@@ -24,6 +24,16 @@ impl Replica {
     /// The fetched writes.
     pub fn fetched(&self) -> FetchedWrites {
         self.fetched.lock().clone()
+    }
+
+    /// Sets what [`Self::unheard`] gives. Only reading ahead hears the words.
+    pub fn set_unheard(&self, spans: Spans) {
+        *self.unheard.lock() = spans;
+    }
+
+    /// Where the cell is new, and the homes that it syncs with have yet to say which backlogs there are.
+    pub fn unheard(&self) -> Spans {
+        self.unheard.lock().clone()
     }
 
     /// Sets what [`Self::merge_fetched`] calls. Only reading ahead has the keys.

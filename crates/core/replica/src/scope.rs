@@ -138,6 +138,12 @@ impl Replica {
         self.accepted.read().clone()
     }
 
+    /// The spans that were last [set](Self::set_accepted), whether they are still reserved or not.
+    pub fn kept(&self) -> Spans {
+        let reserved = self.reserved.lock();
+        &*reserved | &*self.accepted.read()
+    }
+
     /// Makes all later writes in the name of a new actor, as a cell must before it serves a range that it dropped.
     pub fn renew_actor(&self, actor: Actor) {
         let mut shards = self.cache.lock_all();

@@ -9,7 +9,7 @@ use cellmesh_crdt::{Border, Dot, Vector};
 
 use super::responder::Request;
 use super::{Ask, Claim};
-use crate::goals::{Lead, Offers, Watch};
+use crate::goals::{Age, Lead, Offers, Watch};
 use crate::reads::Shown;
 use crate::{Config, Mode, Name};
 
@@ -201,7 +201,7 @@ impl Wants {
     pub fn review(
         &mut self,
         (name, shown): (&Name, &Shown),
-        (offers, watch): (&Offers, &Watch),
+        (offers, watch, age): (&Offers, &Watch, Age),
         config: &Config,
         now: Duration,
     ) -> Progress {
@@ -212,10 +212,9 @@ impl Wants {
         for mut want in self.keys.remove(name).into_iter().flatten() {
             // The reads of a pipeline are polled only once before their turn, so their fetches must start from here.
             if let Need::Word(mode) = want.need
-                && !watch.holds_up(mode, &span, now)
-                && watch.check_words(mode, &span, false, now).is_ok()
+                && watch.check_words(mode, &span, age, now).is_ok()
             {
-                want.need = Need::Goal(mode, watch.demand(mode, &span, false, now));
+                want.need = Need::Goal(mode, watch.demand(mode, &span, age, now));
             }
             let (from, is_gone) = match &want.waiter {
                 Waiter::Peer(link, _) => (Some(*link), false),
@@ -243,6 +242,9 @@ impl Wants {
                 Need::Word(_) => Vector::default(),
                 Need::Goal(_, writes) | Need::Seen(writes) => lacks(writes),
             };
+            // What has only gone out of reach may be between two links. The read must then be judged anew.
+            let is_met = lacking.is_empty() && matches!(want.need, Need::Goal(Mode::Strict, _));
+            progress.strict_until = progress.strict_until.max(is_met.then_some(want.since));
             if matches!(want.claim, Claim::Background(_)) && !lacking.is_empty() {
                 lacking = shown.worth_asking_for([&lacking, &watch.arrears.soon(&span, Lead::Early)], config, now);
             }
@@ -283,8 +285,6 @@ impl Wants {
         match want.waiter {
             Waiter::Peer(link, request) => progress.ready.push((link, request)),
             Waiter::Reader { id, waker, .. } => {
-                let is_met = !is_gone && matches!(want.need, Need::Goal(Mode::Strict, _));
-                progress.strict_until = progress.strict_until.max(is_met.then_some(want.since));
                 progress.wakers.push(waker);
                 if let Entry::Occupied(mut entry) = self.readers.entry(id) {
                     let reader = entry.get_mut();

@@ -54,7 +54,7 @@ use self::reach::Reach;
 use self::source::Source;
 pub(crate) use self::speaker::Speaker;
 use self::tenure::{Ages, Tenure, Tenures};
-pub(crate) use self::watch::Watch;
+pub(crate) use self::watch::{Age, Watch};
 use crate::knowledge::{Packed, have_same_outline};
 pub(crate) use crate::wire::{Announcement, Goal, Next};
 

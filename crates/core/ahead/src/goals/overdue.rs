@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cellmesh_crdt::{Knowledge, Span, Spans, without};
+use cellmesh_crdt::{Knowledge, Span, Spans, Vector, without};
 use cellmesh_replica::{Note, Replica};
 
 use super::Reach;
@@ -53,8 +53,7 @@ impl Overdue {
         let is_time = now >= self.renew_at && (self.has_note || lacks_any);
         if has_grown || has_ended || is_time || (self.has_note && !lacks_any && now >= self.kept_until) {
             let lacked = reach.lacked().lacked_by(known);
-            let dates =
-                if lacked.stretch_count() <= STRETCHES_MAX { dates([&lacked, known], reach, now) } else { Vec::new() };
+            let dates = dates([&thinned(lacked), known], reach, now);
             let has_note = !spans.is_empty() || !dates.is_empty();
             let encode = || postcard::to_stdvec(&(Vec::from_iter(spans.iter()), dates)).expect("dates always encode");
             let note = Note { name: NOTE.into(), value: has_note.then(|| encode().into()) };
@@ -63,6 +62,19 @@ impl Overdue {
             }
         }
     }
+}
+
+/// Joins neighbouring stretches until a note can hold them. That can only make a write due sooner.
+fn thinned(writes: Knowledge) -> Knowledge {
+    let (mut thinned, width) = (Knowledge::default(), writes.stretch_count().div_ceil(STRETCHES_MAX));
+    if width <= 1 {
+        return writes;
+    }
+    for run in Vec::from_iter(writes.iter()).chunks(width) {
+        let span = run[0].0.start.clone()..run[run.len() - 1].0.end.clone();
+        thinned.set(span, run.iter().fold(Vector::default(), |all, (_, writes)| all.join(writes)));
+    }
+    thinned
 }
 
 /// Each stretch gets the date of its oldest write, taken at the start of a round. One that has come in reach within the last is left out.

@@ -73,6 +73,10 @@ pub(crate) struct Reach {
     unheard_strict: Spans,
     /// The spans of the replica for which some peer has spoken, or none needs to.
     heard: Spans,
+    /// The others for which one is about to.
+    pub(super) unspoken: Spans,
+    /// What the replica may come to accept. Nothing says when it does.
+    unopened: Spans,
     /// A cell that has been held up has not read its links, so their silence says nothing.
     updated_at: Duration,
     listening_since: Duration,
@@ -94,6 +98,8 @@ impl Reach {
 
     /// Works out what follows from all that was heard.
     pub fn update(&mut self, neighbors: &[Neighbor], replica: &Replica, now: Duration) -> Watch {
+        // A fill may end in between, so they are read in this order.
+        let reserved = replica.reserved();
         let (config, known, accepted) = (self.config, &replica.published().knowledge, &replica.accepted());
         self.paused = replica.paused();
         // Neither a long pause of this cell's own nor its disk's trouble is held against its peers.
@@ -144,6 +150,8 @@ impl Reach {
         let (lost, schedules) = (self.lost(), [&self.timeline.dated, &self.timeline.guessed]);
         let arrears =
             Arrears::new(&Knowledge::joined([&self.in_reach, &lost.writes]), schedules, known.clone(), config, now);
+        let synced = self.sources.values().filter(|source| !source.has_ended).flat_map(|source| source.synced.iter());
+        self.unopened = synced.chain(reserved.iter()).flat_map(|span| accepted.gaps(span)).collect();
         let announced_at = self.working(None).filter_map(|source| source.announced_at);
         let announced_by = announced_at.map(|at| at + config.strict - config.lag());
         let pinged_by = self.sources.values().filter(|it| it.is_core && !it.has_ended).map(|source| source.pinged_by);
@@ -151,6 +159,7 @@ impl Reach {
             behind: &(&self.in_reach.spans() | &self.unheard_strict) | &self.unheard_merged,
             heard: self.heard.clone(),
             unexamined: Spans::new(),
+            unopened: self.unopened.clone(),
             new_links: Vec::new(),
             strict_until: announced_by.chain(pinged_by).filter(|at| *at > now).min(),
             unheard: self.unheard_merged.clone(),
@@ -331,10 +340,12 @@ impl Reach {
     /// Finds where the cell has yet to hear of a span at all.
     fn find_unheard(&mut self, accepted: &Spans, now: Duration) {
         let towards_core = || self.working(None).filter(|source| !source.is_holder);
-        let by_homes = Spans::from_iter(towards_core().flat_map(|source| source.spoken.clone()));
+        // A home that is being filled speaks, though it holds nothing yet and has heard nobody.
+        let by_homes = Spans::from_iter(towards_core().flat_map(|source| &source.spoken & &source.expected.held));
         // The first to speak may be as new here as this cell is.
         let unspoken = Spans::from_iter(towards_core().flat_map(|source| &source.unspoken | &source.unsure()));
         self.heard = &(&self.heard | &without(&by_homes, &unspoken)) & accepted;
+        self.unspoken = without(&unspoken, &self.heard);
         for source in self.sources.values_mut() {
             // A span that is new to this cell may have a backlog that is due elsewhere.
             let is_awaited = (!source.is_holder || source.follows_start) && now >= source.grace_until;
@@ -443,6 +454,6 @@ impl Reach {
     /// Whether time alone changes nothing.
     pub fn is_idle(&self) -> bool {
         let has_heard_all = self.unheard_strict.is_empty() && self.failing.0.is_empty() && self.severed.is_empty();
-        has_heard_all && !self.has_lost_any() && self.sources.values().all(Source::is_idle)
+        has_heard_all && self.unopened.is_empty() && !self.has_lost_any() && self.sources.values().all(Source::is_idle)
     }
 }

@@ -242,7 +242,9 @@ impl Speaker {
         let mut watch = ahead.watch.write();
         new.unexamined = without(&watch.unexamined, &examined);
         new.new_links = watch.new_links.iter().copied().filter(|id| !self.channels.contains_key(id)).collect();
-        ahead.is_behind.store(!new.behind.is_empty() || !new.unexamined.is_empty(), Ordering::Release);
+        let left_out = &new.unexamined | &new.unopened;
+        ahead.is_behind.store(!new.behind.is_empty() || !left_out.is_empty(), Ordering::Release);
+        ahead.overlay.replica.set_unheard(&left_out | &self.reach.unspoken);
         // The old one is freed outside the lock.
         std::mem::swap(&mut *watch, &mut new);
         drop(watch);

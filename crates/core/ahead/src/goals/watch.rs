@@ -7,7 +7,17 @@ use cellmesh_crdt::{Knowledge, Span, Spans, Vector};
 use super::arrears::{Arrears, Lead};
 use super::losses::Outlook;
 use super::words::Expiries;
-use crate::{Mode, Wait};
+use crate::{Config, Mode, Wait};
+
+/// Whether a [`Watch`] still does for reads.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Age {
+    Current,
+    /// Only for default ones.
+    Outdated,
+    /// For none.
+    Expired,
+}
 
 #[derive(Default)]
 pub(crate) struct Watch {
@@ -16,6 +26,9 @@ pub(crate) struct Watch {
     /// The spans that peers have spoken for, and others that a link has begun to sync since this was worked out.
     pub heard: Spans,
     pub unexamined: Spans,
+    /// What the replica did not accept yet, though a link synced it or it was being filled. No peer speaks for that, and the cell
+    /// may serve it before this is worked out again.
+    pub unopened: Spans,
     /// The links that have come up since then.
     pub new_links: Vec<u64>,
     /// When an announcement or a ping is late. From then on this may be out of date for a `STRICT` read.
@@ -42,27 +55,38 @@ impl Watch {
 
     /// Whether reads wait until it is worked out again.
     pub fn holds_up_reads(&self, now: Duration) -> bool {
-        !self.unexamined.is_empty() || self.is_outdated(now)
+        !self.unexamined.is_empty() || !self.new_links.is_empty() || self.strict_until.is_some_and(|at| now >= at)
     }
 
-    /// The same for one read.
-    pub fn holds_up(&self, mode: Mode, span: &Span, now: Duration) -> bool {
-        self.unexamined.overlaps(span) || (mode == Mode::Strict && self.is_outdated(now))
+    /// `turn_due_at` is when it was to be worked out again. If the speaker is held up, the words that it has not read are late.
+    pub fn age(&self, turn_due_at: Option<Duration>, config: &Config, now: Duration) -> Age {
+        match self.strict_until.into_iter().chain(turn_due_at.map(|at| at + config.lag())).min() {
+            Some(at) if now >= at + config.word_life() => Age::Expired,
+            Some(at) if now >= at => Age::Outdated,
+            _ if self.new_links.is_empty() => Age::Current,
+            _ => Age::Outdated,
+        }
     }
 
-    fn is_outdated(&self, now: Duration) -> bool {
-        !self.new_links.is_empty() || self.strict_until.is_some_and(|at| now >= at)
+    /// Whether it was worked out with no regard to some of the span, and so says nothing there.
+    fn leaves_out(&self, span: &Span) -> bool {
+        self.unexamined.overlaps(span) || self.unopened.overlaps(span)
     }
 
-    pub fn is_late(&self, span: &Span) -> bool {
-        self.late.overlaps(span)
+    /// Whether more may be in reach in the span than it names.
+    pub fn is_in_doubt(&self, span: &Span) -> bool {
+        self.leaves_out(span) || self.late.overlaps(span)
     }
 
-    /// Says whose word a read of this mode must wait for, if any.
-    pub fn check_words(&self, mode: Mode, span: &Span, is_outdated: bool, now: Duration) -> Result<(), Wait> {
+    /// Says whose word a read of this mode must wait for, if any. Only after that does [`Self::demand`] hold.
+    pub fn check_words(&self, mode: Mode, span: &Span, age: Age, now: Duration) -> Result<(), Wait> {
         let has_expired = |words: &Expiries| words.earliest(span).is_some_and(|expiry| now >= expiry);
+        let is_outdated = age != Age::Current;
         match mode {
-            Mode::Strict if self.is_late(span) => Err(Wait::Doubt),
+            _ if age == Age::Expired || self.leaves_out(span) => Err(Wait::Turn),
+            Mode::Strict if is_outdated => Err(Wait::Turn),
+            _ if !is_outdated && !self.behind.overlaps(span) => Ok(()),
+            Mode::Strict if self.late.overlaps(span) => Err(Wait::Doubt),
             Mode::Merged if self.unheard.overlaps(span) => Err(Wait::FirstWord),
             Mode::Merged if has_expired(&self.outlook.words) => Err(Wait::LateWord),
             Mode::Merged if has_expired(&self.hidden) || (is_outdated && has_expired(&self.lost.words)) => {
@@ -73,12 +97,12 @@ impl Watch {
     }
 
     /// The writes that it must show now, if none.
-    pub fn demand(&self, mode: Mode, span: &Span, is_outdated: bool, now: Duration) -> Vector {
+    pub fn demand(&self, mode: Mode, span: &Span, age: Age, now: Duration) -> Vector {
         let writes = self.outlook.writes.most(span);
         if mode == Mode::Strict {
             return writes;
         }
-        let writes = if is_outdated { writes.join(&self.lost.writes.most(span)) } else { writes };
+        let writes = if age == Age::Current { writes } else { writes.join(&self.lost.writes.most(span)) };
         if writes.is_empty() { writes } else { self.arrears.due(span, now).meet(&writes) }
     }
 

@@ -1,6 +1,6 @@
 //! Makes the list for one peer.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
@@ -92,6 +92,8 @@ pub(crate) struct Lister {
     named: BTreeSet<Mark>,
     /// The round in which each span was last listed.
     rounds: RangeMap<Border, u64>,
+    /// By link, the lists that the last page passed on. Every page after that round has had them.
+    passed_on_since: BTreeMap<u64, u64>,
     pub share: Share<4>,
 }
 
@@ -118,7 +120,7 @@ impl Lister {
         let is_long = now + to.link.backlog_time() + 2 * config.round() >= self.behind_since + config.due();
         let is_of_use =
             |list: &List| self.behind.iter().any(|span| list.listed.stretches_over(span.clone()).next().is_some());
-        let passes_on = || passed_on(to, offers, lists).any(is_of_use);
+        let passes_on = || passed_on(to, offers, lists).any(|(_, list)| is_of_use(list));
         self.is_listing = !self.behind.is_empty() && (self.is_listing || is_long || passes_on());
     }
 
@@ -151,9 +153,13 @@ impl Lister {
             return None;
         }
         let (mut marks, mut small) = (BTreeSet::new(), Vec::new());
-        for list in passed_on(to, offers, lists) {
+        let since = |(link, _)| (link, self.passed_on_since.get(&link).copied().unwrap_or(*round));
+        self.passed_on_since = passed_on(to, offers, lists).map(since).collect();
+        for (link, list) in passed_on(to, offers, lists) {
+            // A page speaks for all of a list, so it brings the marks of any rounds in which that was not passed on.
+            let first_round = if last_round > self.passed_on_since[&link] { last_round } else { 0 };
             let mut count = 0;
-            for (index, (mark, is_new)) in list.marks(&span.clone(), last_round..*round).enumerate() {
+            for (index, (mark, is_new)) in list.marks(&span.clone(), first_round..*round).enumerate() {
                 if (count >= PAGE_MARKS || index >= MARKS_PER_STEP) && span.start < mark.span().start {
                     span.end = mark.span().start;
                     break;
@@ -183,7 +189,7 @@ impl Lister {
         let complete = Vec::from_iter(self.forgotten.gaps(&span));
         marks.retain(|mark| complete.iter().any(|span| overlap(span, &mark.span()).is_some()));
         let mut listed = snapshot.knowledge().over(&complete);
-        for list in passed_on(to, offers, lists) {
+        for (_, list) in passed_on(to, offers, lists) {
             listed.join(&list.listed_before((rounds.number - round) as usize, &span).over(&complete));
         }
         self.rounds.extend(complete.into_iter().map(|span| (span, *round)));
@@ -210,9 +216,9 @@ fn is_worth_naming(position: Position, key: &[u8], snapshot: &Snapshot) -> bool 
     read.is_ok() && key.len() <= NAME_BYTES_MAX && fits(bytes, units) && (bytes <= SMALL_BYTES_MAX || writers.len() > 1)
 }
 
-/// The lists that are passed on to this peer.
-fn passed_on<'a>(to: &Neighbor, offers: &'a Offers, lists: &'a Lists) -> impl Iterator<Item = &'a List> {
-    offers.behind(Some(to.id)).filter_map(|(link, _)| lists.get(&link))
+/// The lists that are passed on to this peer, each with its link.
+fn passed_on<'a>(to: &Neighbor, offers: &'a Offers, lists: &'a Lists) -> impl Iterator<Item = (u64, &'a List)> {
+    offers.behind(Some(to.id)).filter_map(|(link, _)| Some((link, lists.get(&link)?)))
 }
 
 fn whole_positions(Span { start, end }: &Span) -> Span {

@@ -14,6 +14,7 @@ mod keeping_up;
 mod lateness;
 mod moves;
 mod net;
+mod old_values;
 mod order;
 mod oversize;
 mod patches;

@@ -1,0 +1,7 @@
+//! Reads behind a ship's backlog while its slots move, with the real mesh and the real bounds.
+
+#![cfg(test)]
+
+mod churn;
+mod moves;
+mod voyage;
