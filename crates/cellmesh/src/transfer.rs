@@ -1,11 +1,10 @@
 //! `cellmesh import`, `export` and `undelete`.
 
-use std::cmp::Reverse;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use cellmesh_resp::Reply;
-use cellmesh_server::Archive;
+use cellmesh_server::{Archive, Archives};
 use cellmesh_transfer::{Connection, ExportOptions, ImportOptions, Request, UndeleteOptions, Verdict};
 use itertools::Itertools;
 
@@ -48,7 +47,7 @@ pub fn export(ExportArguments { options, backup, choice, target }: &ExportArgume
             "nothing was exported: {} held none of the ranges of {pattern:?}; use the backup of one of their homes",
             backup.cell
         );
-        let exported = cellmesh_transfer::export_as_it_is(options, &mut ArchiveSession(&backup.archive))?;
+        let exported = cellmesh_transfer::export_as_it_is(options, &mut ArchiveSession::of([&backup]))?;
         println!("exported {} rows, from {backup}", exported.rows);
         if !lacked.is_empty() {
             eprintln!(
@@ -70,7 +69,7 @@ pub fn export(ExportArguments { options, backup, choice, target }: &ExportArgume
 
 #[derive(clap::Args)]
 pub struct UndeleteArguments {
-    /// Folders that `backup` wrote. Together they must cover the pattern. Each key comes from the newest that has it
+    /// Folders that `backup` wrote. Together they must cover the pattern. Each key is merged from all that have it
     #[arg(long = "backup", value_name = "DIR", required = true, num_args = 1..)]
     backups: Vec<PathBuf>,
     #[command(flatten)]
@@ -83,7 +82,7 @@ pub struct UndeleteArguments {
 
 pub fn undelete(UndeleteArguments { backups, choice, options, target }: &UndeleteArguments) -> Result<()> {
     let mut cluster = target.connect()?;
-    let mut backups: Vec<Opened> = backups.iter().map(|path| backup::open(path, choice)).try_collect()?;
+    let backups: Vec<Opened> = backups.iter().map(|path| backup::open(path, choice)).try_collect()?;
     ensure!(
         backups.iter().map(|it| &it.cluster).all_equal(),
         "nothing was written: the backups are of different clusters"
@@ -96,8 +95,6 @@ pub fn undelete(UndeleteArguments { backups, choice, options, target }: &Undelet
         options.pattern,
         Archive::name_ranges(&lacked)
     );
-    backups.sort_by_key(|backup| Reverse(backup.taken));
-    let mut sessions = backups.iter().map(|backup| ArchiveSession(&backup.archive)).collect_vec();
     let mut report = |key: &[u8], verdict| {
         let key = str::from_utf8(key).map_or_else(|_| format!("\"{}\"", key.escape_ascii()), |key| format!("{key:?}"));
         match verdict {
@@ -106,23 +103,27 @@ pub fn undelete(UndeleteArguments { backups, choice, options, target }: &Undelet
             _ => println!("left {key}: {verdict}"),
         }
     };
-    let undeleted = cellmesh_transfer::undelete(options, &mut sessions, &mut cluster, &mut report)?;
+    let undeleted = cellmesh_transfer::undelete(options, &mut ArchiveSession::of(&backups), &mut cluster, &mut report)?;
     println!("{undeleted}");
     eprint!("{}", undeleted.warnings());
-    Ok(())
+    undeleted.check_complete()
 }
 
-/// Answers requests from the ranges that a backup covers. Elsewhere it may have only a part of a key.
-struct ArchiveSession<'a>(&'a Archive);
+/// Answers requests from the ranges that some backups cover. Elsewhere they may have only a part of a key.
+struct ArchiveSession<'a>(Archives<'a>);
 
-impl ArchiveSession<'_> {
-    fn answer(&self, request: &[&[u8]]) -> Result<Reply> {
-        let [b"SCAN", cursor, b"MATCH", pattern, b"COUNT", count] = request else {
-            return if self.0.covers(request[1]) { self.0.read(request) } else { Ok(Reply::Null) };
-        };
-        let (names, next) = self.0.names(str::from_utf8(cursor)?.parse()?, pattern, str::from_utf8(count)?.parse()?)?;
-        let names = Reply::Array(names.into_iter().map(Reply::Bulk).collect());
-        Ok(Reply::Array(vec![Reply::bulk(next.unwrap_or(0).to_string()), names]))
+impl<'a> ArchiveSession<'a> {
+    fn of(backups: impl IntoIterator<Item = &'a Opened>) -> Self {
+        Self(Archives::new(backups.into_iter().map(|backup| &backup.archive).collect()))
+    }
+
+    fn answer(&mut self, request: &[&[u8]]) -> Result<Reply> {
+        let [b"SCAN", cursor, b"MATCH", pattern, b"COUNT", count] = request else { return self.0.read(request) };
+        let (index, position) = str::from_utf8(cursor)?.split_once(' ').unwrap_or(("0", "0"));
+        let (names, next) =
+            self.0.names((index.parse()?, position.parse()?), pattern, str::from_utf8(count)?.parse()?)?;
+        let next = next.map_or_else(|| "0".to_owned(), |(index, position)| format!("{index} {position}"));
+        Ok(Reply::Array(vec![Reply::bulk(next), Reply::Array(names.into_iter().map(Reply::Bulk).collect())]))
     }
 }
 

@@ -4,19 +4,23 @@
 //! first lies in the folder itself, and each later one in a folder of its own within it. They share files by hard links, so
 //! any of them can be deleted or copied away by itself.
 
+use std::fmt;
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use cellmesh_crdt::CellId;
 use cellmesh_durable::{sync, sync_name};
-use humantime::format_rfc3339_seconds;
+use cellmesh_server::Holdings;
+use humantime::{format_rfc3339_nanos, format_rfc3339_seconds};
+use indicatif::ProgressBar;
 use serde::{Deserialize, Serialize};
 
 use super::files::{FileEntry, is_empty};
+use super::inspect;
 
 pub const FORMAT: u32 = 1;
 const MANIFEST_FILE: &str = "backup.json";
@@ -38,12 +42,15 @@ pub struct Manifest {
     #[serde(with = "humantime_serde")]
     pub taken: SystemTime,
     pub files: Vec<FileEntry>,
-    /// Whether the running cell had yet to catch up on some of its ranges.
+    /// Whether the cell had yet to catch up on some of its ranges.
     #[serde(default)]
     pub is_unfilled: bool,
     /// Whether the store that it copies was damaged.
     #[serde(default)]
     pub is_damaged: bool,
+    /// The numbers of the earlier backups that have writes which this one lacks. Releases before 0.7 did not look.
+    #[serde(default)]
+    pub lacks: Option<Vec<u32>>,
 }
 
 impl Manifest {
@@ -60,8 +67,17 @@ pub struct Backup {
     pub manifest: Manifest,
 }
 
+impl fmt::Display for Backup {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "the backup of {} in {}", format_rfc3339_seconds(self.manifest.taken), self.place.display())
+    }
+}
+
 impl Backup {
     /// The newest of the folder's backups from before that time. One of a damaged store is taken only if there is no other.
+    ///
+    /// One that lacks writes of an earlier one is passed over if its cell was still filling. Otherwise only the operator can tell
+    /// whether those were given up on purpose, and says so with a time.
     pub fn choose(folder: &Path, before: Option<SystemTime>) -> Result<Self> {
         let mut backups = list(folder)?;
         let Some(oldest) = backups.first().map(|backup| format_rfc3339_seconds(backup.manifest.taken)) else {
@@ -69,11 +85,43 @@ impl Backup {
         };
         backups.retain(|backup| before.is_none_or(|before| backup.manifest.taken < before));
         ensure!(!backups.is_empty(), "{} has no backup from before then; its oldest is of {oldest}", folder.display());
-        let chosen = backups.iter().rposition(|backup| !backup.manifest.is_damaged).unwrap_or(backups.len() - 1);
-        for Self { place, .. } in &backups[chosen + 1..] {
-            eprintln!("passing over {}, which is a later backup of a damaged store", place.display());
+        while let Some(mut last) = backups.pop() {
+            if last.manifest.lacks.is_none()
+                && let Ok(holdings) = last.holdings()
+            {
+                last.manifest.is_unfilled |= holdings.is_unfilled;
+                last.manifest.lacks = Some(lacked_by(&holdings, &backups));
+            }
+            match backups.iter().rfind(|earlier| last.lacks_writes_of(earlier)) {
+                _ if last.manifest.is_damaged && backups.iter().any(|earlier| !earlier.manifest.is_damaged) => {
+                    eprintln!("passing over {}, which is a later backup of a damaged store", last.place.display());
+                }
+                None => return Ok(last),
+                Some(_) if last.manifest.is_unfilled => {
+                    eprintln!("passing over {last}, whose cell had yet to catch up")
+                }
+                Some(earlier) => {
+                    let after = |backup: &Self| format_rfc3339_nanos(backup.manifest.taken + Duration::from_nanos(1));
+                    let (lack, then, now) =
+                        (format!("{last} lacks writes that are in {earlier}"), after(earlier), after(&last));
+                    ensure!(
+                        before.is_some(),
+                        "{lack}; give --before {then} for the earlier one, or --before {now} for the later"
+                    );
+                    eprintln!("{lack}");
+                    return Ok(last);
+                }
+            }
         }
-        Ok(backups.swap_remove(chosen))
+        unreachable!("the oldest backup lacks nothing of an earlier one")
+    }
+
+    fn holdings(&self) -> Result<Holdings> {
+        inspect(&self.data(), |archive| archive.holdings(&self.manifest.cell))
+    }
+
+    fn lacks_writes_of(&self, earlier: &Self) -> bool {
+        self.manifest.lacks.iter().flatten().any(|number| *number == earlier.manifest.number)
     }
 
     /// Makes the files in this place a backup.
@@ -163,11 +211,21 @@ impl Shelf {
         }
     }
 
-    /// Deletes the earlier backups but for so many of the newest whole ones, and returns when they were taken.
-    pub fn prune(&self, count: usize) -> Result<Vec<SystemTime>> {
+    /// The numbers of the backups that have writes which a new one with these holdings lacks.
+    pub fn lacked_by(&self, holdings: &Holdings) -> Vec<u32> {
+        lacked_by(holdings, &self.backups)
+    }
+
+    pub fn needed_beside<'a>(&'a self, new: &'a Backup) -> impl Iterator<Item = &'a Backup> {
+        self.backups.iter().filter(|earlier| new.lacks_writes_of(earlier))
+    }
+
+    /// Deletes the earlier backups, but for so many of the newest whole ones and any that has writes which the new one lacks.
+    /// Returns when they were taken.
+    pub fn prune(&self, new: &Backup, count: usize) -> Result<Vec<SystemTime>> {
         let (mut kept, mut pruned) = (0, Vec::new());
-        for Backup { place, manifest } in self.backups.iter().rev() {
-            if kept < count {
+        for earlier @ Backup { place, manifest } in self.backups.iter().rev() {
+            if kept < count || new.lacks_writes_of(earlier) {
                 kept += usize::from(!manifest.is_damaged && !manifest.is_unfilled);
                 continue;
             }
@@ -189,6 +247,27 @@ impl Shelf {
             }
         }
     }
+}
+
+/// The numbers of those of these backups that have writes which the holdings lack. One that a later one takes in is not among them.
+fn lacked_by(holdings: &Holdings, backups: &[Backup]) -> Vec<u32> {
+    let (mut lacked, mut judged) = (Vec::<(u32, Option<Holdings>)>::new(), None::<&Backup>);
+    for backup in backups.iter().rev().filter(|backup| !backup.manifest.is_damaged) {
+        if judged.is_some_and(|later| !later.lacks_writes_of(backup)) {
+            continue;
+        }
+        let Ok(theirs) = backup.holdings() else {
+            // One that has rotted can be restored no more. Any other may open next time.
+            let is_sound = backup.manifest.files.iter().all(|file| file.is_in(&backup.data(), &ProgressBar::hidden()));
+            lacked.extend(is_sound.then_some((backup.manifest.number, None)));
+            continue;
+        };
+        judged = judged.or(backup.manifest.lacks.as_ref().map(|_| backup));
+        if !lacked.iter().flat_map(|(_, later)| later).chain([holdings]).any(|later| later.takes_in(&theirs)) {
+            lacked.push((backup.manifest.number, Some(theirs)));
+        }
+    }
+    lacked.into_iter().map(|(number, _)| number).collect()
 }
 
 /// Where the folder may have backups.

@@ -110,3 +110,48 @@ async fn the_backup_of_an_emptied_cell_prunes_nothing_and_another_cells_is_refus
     assert_eq!((backup_count(drive.path()), last_backup_ms(&cluster).await?), (2, None));
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_backup_of_an_emptied_cell_replaces_the_good_one_whether_it_runs_or_not() -> Result<()> {
+    let (cluster, drive) = (start(1, 0).await?, tempfile::tempdir()?);
+    CRATES.write(&cluster, CELL).await?;
+    cluster.run(CELL, "SET day 1").await?;
+    back_up(&cluster, drive.path(), &[]).await?;
+    cluster.stop(CELL).await?;
+    cluster.wipe(CELL)?;
+    cluster.serve(CELL).await?;
+    cluster.run(CELL, "PING").await?;
+    back_up(&cluster, drive.path(), &["--keep", "1"]).await?;
+    cluster.stop(CELL).await?;
+    back_up(&cluster, drive.path(), &["--keep", "1"]).await?;
+    assert_eq!(backup_count(drive.path()), 3);
+    cluster.serve(CELL).await?;
+    cluster.run(CELL, "PING").await?;
+    assert_eq!(restored_day(&cluster, drive.path(), &[]).await?, "1");
+    back_up(&cluster, drive.path(), &["--keep", "1"]).await?;
+    assert_eq!(backup_count(drive.path()), 1);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_that_has_writes_which_its_cell_has_lost_is_kept_and_never_passed_over_unasked() -> Result<()> {
+    let (cluster, drive) = (start(1, 0).await?, tempfile::tempdir()?);
+    CRATES.write(&cluster, CELL).await?;
+    cluster.run(CELL, "SET day 1").await?;
+    back_up(&cluster, drive.path(), &[]).await?;
+    let evening = humantime::format_rfc3339_micros(SystemTime::now()).to_string();
+    cluster.run(CELL, "SET day 2").await?;
+    back_up(&cluster, drive.path(), &[]).await?;
+    assert_eq!(restored_day(&cluster, drive.path(), &["--before", &evening]).await?, "1");
+    for _ in 0..2 {
+        back_up(&cluster, drive.path(), &["--keep", "1"]).await?;
+        assert_eq!(backup_count(drive.path()), 2);
+    }
+    let complaint = complaint_of(&["restore", "--dir", &text(cluster.folder(CELL)), "--from", &text(&drive)]).await?;
+    let times = Vec::from_iter(complaint.split("--before ").skip(1).filter_map(|rest| rest.split(' ').next()));
+    assert!(complaint.contains("lacks writes") && times.len() == 2, "{complaint}");
+    for (time, day) in times.into_iter().zip(["2", "1"]) {
+        assert_eq!(restored_day(&cluster, drive.path(), &["--before", time]).await?, day);
+    }
+    Ok(())
+}

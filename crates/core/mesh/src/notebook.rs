@@ -82,6 +82,11 @@ pub fn whole_spans(replica: &Replica) -> Result<Spans, NotebookError> {
     Ok(Notebook::open(replica, DiskId(0), 0)?.state.whole)
 }
 
+/// The map that such a replica's cell had, if any.
+pub fn saved_map(replica: &Replica) -> Result<Option<Arc<Map>>, NotebookError> {
+    Ok(Notebook::open(replica, DiskId(0), 0)?.map)
+}
+
 /// The state and the map, and how much of them is on disk.
 pub(crate) struct Notebook {
     pub state: State,

@@ -280,6 +280,16 @@ impl<'a> Entry<'a> {
         (self.expiry, self.is_writing, self.has_added) = (None, false, false);
     }
 
+    /// Gives the additions so far a dot of their own, under the key's deadline, and returns it.
+    pub(crate) fn end_write(&mut self) -> Dot {
+        if let Some(expiry) = self.expiry.take().filter(|_| self.has_added) {
+            expiry::claim(&mut self.key.under, &expiry);
+        }
+        self.survivors.iter_mut().for_each(|survivors| survivors.note_change(EXPIRY_UNIT));
+        (self.is_writing, self.has_added) = (false, false);
+        self.number_pending()
+    }
+
     /// Settles the key's expiry before its first change, so that a refused or idle command writes nothing.
     pub(crate) fn begin_write(&mut self) {
         if std::mem::replace(&mut self.is_writing, true) {

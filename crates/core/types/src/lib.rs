@@ -31,6 +31,7 @@ mod number;
 mod once;
 mod payload;
 mod removal;
+mod revival;
 mod rights;
 mod screened;
 pub mod stock;
@@ -55,4 +56,5 @@ pub use inspect::{Conflict, KeyInfo, conflicts, fingerprint, key_info, kind_of, 
 pub use kind::Kind;
 pub use lost::{give_up_lost, refuse_lost_records};
 pub use once::{Recorder, settle_repeats};
+pub use revival::Merged;
 pub use rights::KeyUse;

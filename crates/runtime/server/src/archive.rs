@@ -5,7 +5,7 @@ use std::os::unix::fs::symlink;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use cellmesh_crdt::{Actor, Blob, Border, Now, Position, Spans, without};
+use cellmesh_crdt::{Actor, Blob, Border, CellId, Key, Knowledge, Now, Position, RING, Spans, without};
 use cellmesh_disk::{Disk, SPARES, StoreConfig};
 use cellmesh_map::Stretch;
 use cellmesh_replica::{Access, Config};
@@ -56,11 +56,6 @@ impl Archive {
         spans.iter().filter_map(Stretch::around).map(|it| format!("{:016x}-{:016x}", it.start.0, it.end.0)).join(", ")
     }
 
-    /// Whether the key lies where its cell had all keys.
-    pub fn covers(&self, key: &[u8]) -> bool {
-        self.whole.contains(&Border::before(Position::of(key)))
-    }
-
     /// About `count` names from this position on, less those that do not match, and where the next page starts. Some may be of keys that have gone.
     pub fn names(&self, from: u64, pattern: &[u8], count: usize) -> Result<(Vec<Blob>, Option<u64>)> {
         let stretch = stretch_of_pattern(pattern);
@@ -71,13 +66,49 @@ impl Archive {
 
     /// Runs a data command that only reads.
     pub fn read(&self, arguments: &[&[u8]]) -> Result<Reply> {
-        let command = Command::find(arguments[0]).filter(|command| !command.is_write).context("that is no read")?;
-        let read = self
-            .disk
-            .replica()
-            .execute(&arguments[1..2], Access::Relay, self.now, |keys, _| command.run(arguments, keys));
-        Ok(read?.value)
+        let command = read_command(arguments)?;
+        self.with_key(arguments[1], |key| command.run(arguments, &mut [key]))
     }
+
+    /// Whether it has the key, and all of it.
+    pub(crate) fn shows(&self, key: &[u8]) -> Result<bool> {
+        let is_covered = self.whole.contains(&Border::before(Position::of(key)));
+        Ok(is_covered && self.read(&[b"EXISTS", key])?.as_integer() != Some(0))
+    }
+
+    pub(crate) fn with_key<T>(&self, name: &[u8], mut read: impl FnMut(&mut dyn Key) -> T) -> Result<T> {
+        Ok(self.disk.replica().execute(&[name], Access::Relay, self.now, |keys, _| read(keys[0]))?.value)
+    }
+
+    /// What it holds, as the data of this cell.
+    pub fn holdings(&self, cell: &CellId) -> Result<Holdings> {
+        let due = cellmesh_mesh::saved_map(self.disk.replica())?.map(|map| map.held_by(cell));
+        Ok(Holdings {
+            is_unfilled: due.as_ref().is_none_or(|due| !self.lacks(due).is_empty()),
+            due: due.unwrap_or_else(|| Spans::from_iter([RING.clone()])),
+            known: self.disk.replica().latest(&RING).0.over(self.whole.iter()),
+        })
+    }
+}
+
+/// The writes that an archive has.
+pub struct Holdings {
+    /// Whether its cell had yet to get the keys of some of its ranges.
+    pub is_unfilled: bool,
+    /// The ranges that its cell was to keep.
+    due: Spans,
+    known: Knowledge,
+}
+
+impl Holdings {
+    /// Whether it has seen all that an earlier archive of its cell had, in the ranges that the cell still kept.
+    pub fn takes_in(&self, earlier: &Self) -> bool {
+        self.known.covers_all(&earlier.known.over(self.due.iter()))
+    }
+}
+
+pub(crate) fn read_command(arguments: &[&[u8]]) -> Result<&'static Command> {
+    Command::find(arguments[0]).filter(|command| !command.is_write).context("that is no read")
 }
 
 /// Copies a folder, but only links to the store's large files, which are never written again.

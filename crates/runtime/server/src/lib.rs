@@ -2,6 +2,7 @@
 //! threads, sockets and clocks, and [`Cell::start`] connects the drivers.
 
 mod archive;
+mod archives;
 mod background;
 mod cell;
 mod clients;
@@ -29,7 +30,8 @@ mod unsent;
 mod users;
 mod workers;
 
-pub use archive::Archive;
+pub use archive::{Archive, Holdings};
+pub use archives::Archives;
 pub use cell::Cell;
 pub use cellmesh_session::check_rules;
 pub use clock::Clock;

@@ -40,7 +40,10 @@ impl Batch {
         self.bytes = 0;
         let has_deadlines = rows.iter().any(|(_, write)| write.has_expired(i64::MAX));
         let now_ms = if has_deadlines { time_of(connection)? } else { 0 };
-        self.expired_count += rows.extract_if(.., |(_, write)| write.has_expired(now_ms)).count() as u64;
+        self.expired_count += rows
+            .extract_if(.., |(_, write)| write.has_expired(now_ms))
+            .map(|(_, write)| write.row_count() as u64)
+            .sum::<u64>();
         let rows = own_ends::gather(rows);
         check_types(&rows, connection)?;
         let mut ends = ends_of_collections(&rows, connection)?;

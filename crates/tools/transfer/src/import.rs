@@ -13,6 +13,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 use crate::batch::Batch;
 use crate::connection::Connection;
+use crate::groups::Groups;
 use crate::numbers::Numbers;
 use crate::own_ends::OwnEnds;
 use crate::records::{Cell, Record};
@@ -79,14 +80,22 @@ pub fn import(options: &ImportOptions, connection: &mut dyn Connection) -> Resul
     let name = options.file.display();
     let (repeats, own_ends, other_columns) =
         options.check().with_context(|| format!("nothing of {name} was imported"))?;
-    let (mut batch, replaced) = (Batch::default(), repeats.count);
+    let (mut batch, mut groups, replaced) = (Batch::default(), Groups::default(), repeats.count);
     let written = options.read("importing", |&Record { line, .. }, write| {
-        if !repeats.is_own_replaced(line, &write.request) {
-            batch.add(line, own_ends.mark(write));
+        if !repeats.is_own_replaced(line, &write.request)
+            && let Some(write) = groups.keep(line, own_ends.mark(write))
+        {
+            batch.add(line, write);
         }
         if batch.is_full() { batch.send(connection) } else { Ok(()) }
     });
     let written = written.and_then(|row_count| {
+        for (line, write) in groups.into_writes() {
+            batch.add(line, write);
+            if batch.is_full() {
+                batch.send(connection)?;
+            }
+        }
         batch.send(connection)?;
         let expired = batch.expired_count;
         Ok(Imported { rows: row_count.saturating_sub(replaced + expired), replaced, expired, other_columns })

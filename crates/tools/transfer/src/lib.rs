@@ -6,6 +6,7 @@ mod batch;
 mod connection;
 mod darkness;
 mod export;
+mod groups;
 mod import;
 mod numbers;
 mod own_ends;

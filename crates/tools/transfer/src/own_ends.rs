@@ -62,7 +62,10 @@ pub(crate) fn gather(rows: Vec<(u64, Write)>) -> Vec<(u64, Write)> {
             b"EDGE.ADD" => item.resize(4, Vec::new()),
             _ => {}
         }
-        gathered[place].1.request.extend([end_ms.unwrap_or(-1).to_string().into_bytes()].into_iter().chain(item));
+        for item in item.chunks(item.len() / write.row_count()) {
+            gathered[place].1.request.push(end_ms.unwrap_or(-1).to_string().into_bytes());
+            gathered[place].1.request.extend_from_slice(item);
+        }
     }
     gathered
 }

@@ -1,12 +1,12 @@
 //! `cellmesh undelete`: writes back the keys that backups have and the cluster lacks.
 //!
-//! The cell itself makes sure that a key is still absent, and dates what is written before every other write. A large
-//! collection goes back a page at a time.
+//! The cell itself makes sure that a key is still absent, and writes it as it was stored. A large collection goes back
+//! a page at a time, and the key says which page it needs next.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt::{self, Display};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
 use cellmesh_resp::Reply;
 use itertools::{Itertools, izip};
 
@@ -16,10 +16,11 @@ use crate::darkness::Darkness;
 use crate::reading::{FIRST_CURSOR, State, ask, catch_up, for_each_page_of_keys, page, read};
 use crate::row::Kind;
 
-/// A collection of up to this many comes back in one write.
 const MEMBERS_PER_PAGE: usize = 10_000;
 /// About the most of the backups' keys that is held at once.
 const BATCH_BYTES: usize = 4 << 20;
+/// The cursors of one state of a key all start with the same digest.
+const DIGEST_BYTES: usize = 8;
 
 /// What to get back.
 #[derive(clap::Args)]
@@ -43,8 +44,8 @@ pub enum Verdict {
     Expired,
     /// The cluster has something else there.
     Differs,
-    /// The cluster has just its first pages. A run was cut off there, or a client has removed the rest.
-    Shorter,
+    /// Only a part is back. A run with other backups began it, or a client has removed it or made one of its groups meanwhile.
+    Unfinished,
     /// The backup has writes that the cluster has not heard of. They would count twice when they came.
     Unmerged,
     /// Some of it may have been issued since.
@@ -60,7 +61,7 @@ impl Display for Verdict {
             Self::Same => "unchanged",
             Self::Expired => "expired since the backup",
             Self::Differs => "existing, but different",
-            Self::Shorter => "existing, but cut short",
+            Self::Unfinished => "unfinished",
             Self::Unmerged => "not merged yet",
             Self::Stock => "stock",
             Self::EndsInParts => "ending in parts",
@@ -80,6 +81,15 @@ impl Undeleted {
     pub fn warnings(&self) -> impl Display {
         self.darkness.warnings("the comparison")
     }
+
+    /// Fails if only a part of some key is back.
+    pub fn check_complete(&self) -> Result<()> {
+        ensure!(
+            !self.counts.contains_key(&Verdict::Unfinished),
+            "only a part of each unfinished key is back; stop its clients, delete it, and run this again"
+        );
+        Ok(())
+    }
 }
 
 impl Display for Undeleted {
@@ -91,10 +101,10 @@ impl Display for Undeleted {
     }
 }
 
-/// Takes each key from the first of the backups that has it, and tells `report` what became of it.
+/// Takes each key that the backups have, and tells `report` what became of it.
 pub fn undelete(
     options: &UndeleteOptions,
-    backups: &mut [impl Connection],
+    backups: &mut dyn Connection,
     cluster: &mut dyn Connection,
     report: &mut dyn FnMut(&[u8], Verdict),
 ) -> Result<Undeleted> {
@@ -105,19 +115,8 @@ pub fn undelete(
         report(key, verdict);
     };
     let mut job = Job { cluster, is_dry_run: options.dry_run, report: &mut report };
-    for index in 0..backups.len() {
-        let (earlier, rest) = backups.split_at_mut(index);
-        let done = for_each_page_of_keys(&mut rest[0], &options.pattern, |backup, keys| {
-            let mut keys = keys.to_vec();
-            for other in &mut *earlier {
-                let found = ask(other, &keys.iter().map(|key| request(&[b"EXISTS", key])).collect_vec())?;
-                keys =
-                    keys.into_iter().zip(found).filter(|(_, it)| it.as_integer() != Some(1)).map(|it| it.0).collect();
-            }
-            job.take_keys(backup, &keys)
-        });
-        done.context("not every key is back; run it again")?;
-    }
+    let done = for_each_page_of_keys(backups, &options.pattern, |backups, keys| job.take_keys(backups, keys));
+    done.context("not every key is back; run it again")?;
     Ok(Undeleted { counts, is_dry_run: options.dry_run, darkness })
 }
 
@@ -166,11 +165,19 @@ impl Page {
         let Some(cursor) = &self.next else { return Ok(None) };
         Ok(Self::read(connection, key, cursor)?.filter(|next| next.kind == self.kind))
     }
+}
 
-    fn restoring(&self, key: &[u8], condition: &[u8]) -> Request {
-        let name = if self.kind == Kind::Json { "ReJSON-RL" } else { self.kind.name() };
-        let head = request(&[b"KEY.RESTORE", key, condition, name.as_bytes(), self.deadline_ms.to_string().as_bytes()]);
-        [head, self.words.clone()].concat()
+/// A page in its stored form, as the write that brings it back.
+struct Revival {
+    write: Request,
+    next: Option<Vec<u8>>,
+}
+
+impl Revival {
+    fn read(backup: &mut dyn Connection, key: &[u8], cursor: &[u8]) -> Result<Self> {
+        let reply = ask(backup, &[request(&[b"KEY.SAVED", key, cursor])])?.remove(0);
+        let Some([next, Reply::Bulk(page)]) = reply.as_list() else { bail!("KEY.SAVED replied {reply:?}") };
+        Ok(Self { write: request(&[b"KEY.REVIVE", key, page]), next: next.as_bytes().map(<[u8]>::to_vec) })
     }
 }
 
@@ -204,37 +211,56 @@ impl Job<'_> {
         let seen = ask(self.cluster, &questions.collect_vec())?;
         let reads = batch.iter().map(|(key, _)| read(key, FIRST_CURSOR, MEMBERS_PER_PAGE)).collect_vec();
         let (replies, now_ms, mut absent) = (ask(self.cluster, &reads)?, time_of(self.cluster)?, Vec::new());
-        for ((key, saved), reply, seen) in izip!(batch, replies, seen) {
+        let cursors =
+            ask(self.cluster, &batch.iter().map(|(key, _)| request(&[b"KEY.UNFINISHED", key])).collect_vec())?;
+        for ((key, saved), reply, seen, cursor) in izip!(batch, replies, seen, cursors) {
             let verdict = match Page::of(key, &reply)? {
                 _ if saved.kind == Kind::Stock => Verdict::Stock,
+                _ if cursor.as_bytes().is_some() => self.resume(backup, key, saved)?,
                 Some(live) => self.compare(backup, key, saved, live)?,
                 None if seen.as_integer() != Some(1) => Verdict::Unmerged,
                 None if ends_in_parts(backup, key, saved)? => Verdict::EndsInParts,
                 None if (0..=now_ms).contains(&saved.deadline_ms) => Verdict::Expired,
                 None if self.is_dry_run => Verdict::Restored,
                 None => {
-                    absent.push((*key, saved));
+                    absent.push((*key, saved, Revival::read(backup, key, FIRST_CURSOR)?));
                     continue;
                 }
             };
             (self.report)(key, verdict);
         }
-        let writes = absent.iter().map(|(key, saved)| saved.restoring(key, b"NX")).collect_vec();
-        for ((key, saved), reply) in absent.into_iter().zip(ask(self.cluster, &writes)?) {
-            let verdict = if reply.as_integer() == Some(1) {
-                let second = saved.following(backup, key)?;
-                self.finish(backup, key, second)?
-            } else {
+        let writes = absent.iter_mut().map(|(.., first)| std::mem::take(&mut first.write)).collect_vec();
+        for ((key, saved, first), reply) in absent.into_iter().zip(ask(self.cluster, &writes)?) {
+            let verdict = match reply.as_integer() {
+                Some(1) => self.finish(backup, key, saved, first.next)?,
                 // Another client has made the key meanwhile, or this write ran before its answer was lost.
-                match Page::read(self.cluster, key, FIRST_CURSOR)? {
-                    Some(live) => self.compare(backup, key, saved, live)?,
-                    None if saved.deadline_ms >= 0 => Verdict::Expired,
-                    None => Verdict::Differs,
-                }
+                _ => self.resume(backup, key, saved)?,
             };
             (self.report)(key, verdict);
         }
         Ok(())
+    }
+
+    /// The cursor of the page that the cluster's key needs next, if it is unfinished.
+    fn needed(&mut self, key: &[u8]) -> Result<Option<Vec<u8>>> {
+        Ok(ask(self.cluster, &[request(&[b"KEY.UNFINISHED", key])])?[0].as_bytes().map(<[u8]>::to_vec))
+    }
+
+    /// Goes on with a key that some run has begun, or else compares it.
+    fn resume(&mut self, backup: &mut dyn Connection, key: &[u8], saved: &Page) -> Result<Verdict> {
+        let Some(cursor) = self.needed(key)? else {
+            return match Page::read(self.cluster, key, FIRST_CURSOR)? {
+                Some(live) => self.compare(backup, key, saved, live),
+                None if (0..=time_of(self.cluster)?).contains(&saved.deadline_ms) => Ok(Verdict::Expired),
+                None => Ok(Verdict::Differs),
+            };
+        };
+        let second = Revival::read(backup, key, FIRST_CURSOR)?.next;
+        match second.is_some_and(|second| second.get(..DIGEST_BYTES) == cursor.get(..DIGEST_BYTES)) {
+            false => Ok(Verdict::Unfinished),
+            true if self.is_dry_run => Ok(Verdict::Restored),
+            true => self.finish(backup, key, saved, Some(cursor)),
+        }
     }
 
     /// Compares a key from its first pages on.
@@ -256,22 +282,39 @@ impl Job<'_> {
             later = saved.following(backup, key)?;
             match (&later, unmatched.is_empty()) {
                 (None, true) => return Ok(Verdict::Same),
-                (None, false) => return Ok(Verdict::Differs),
-                (Some(_), true) => return Ok(Verdict::Shorter),
+                (None, false) | (Some(_), true) => return Ok(Verdict::Differs),
                 (Some(_), false) => {}
             }
         }
     }
 
     /// Writes a collection's pages from this one on. It stops if another client deletes or replaces the key.
-    fn finish(&mut self, backup: &mut dyn Connection, key: &[u8], mut next: Option<Page>) -> Result<Verdict> {
-        while let Some(page) = next {
-            if ask(self.cluster, &[page.restoring(key, b"XX")])?[0].as_integer() != Some(1) {
-                return Ok(Verdict::Differs);
+    fn finish(
+        &mut self,
+        backup: &mut dyn Connection,
+        key: &[u8],
+        saved: &Page,
+        mut next: Option<Vec<u8>>,
+    ) -> Result<Verdict> {
+        let mut verdict = Verdict::Restored;
+        while let Some(cursor) = next {
+            let page = Revival::read(backup, key, &cursor)?;
+            next = page.next;
+            match ask(self.cluster, &[page.write])?[0].as_integer() {
+                Some(1) => {}
+                Some(2) => verdict = Verdict::Unfinished,
+                // Another run has written the page, or this write ran before its answer was lost.
+                _ => {
+                    next = self.needed(key)?.filter(|needed| needed.get(..DIGEST_BYTES) == cursor.get(..DIGEST_BYTES));
+                    if next.is_none() {
+                        let is_whole = self.resume(backup, key, saved)? == Verdict::Same;
+                        return Ok(if is_whole { verdict } else { Verdict::Unfinished });
+                    }
+                    ensure!(next != Some(cursor), "the cell has refused the page that it asks for");
+                }
             }
-            next = page.following(backup, key)?;
         }
-        Ok(Verdict::Restored)
+        Ok(verdict)
     }
 }
 

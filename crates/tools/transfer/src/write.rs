@@ -33,6 +33,11 @@ impl Write {
         &self.request[1]
     }
 
+    /// It is one, but for a [group](crate::groups).
+    pub fn row_count(&self) -> usize {
+        if self.request[0] == b"KEY.PUT" { (self.request.len() - 3) / 2 } else { 1 }
+    }
+
     /// The type that its key must have, if it exists. A string replaces any.
     pub fn needed_kind(&self) -> Option<Kind> {
         match &*self.request[0] {

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
-use cellmesh_harness::{Cluster, Command, Cut, command};
+use cellmesh_harness::{Cluster, Command, Cut, ReplyExt, command};
 use itertools::Itertools;
 
 use super::CELL;
@@ -148,7 +148,7 @@ async fn a_large_key_comes_back_whole_and_one_that_ends_at_a_page_is_left() -> R
     assert!(contents(&cluster, KEYS).await? == before);
     cluster.run(CELL, format!("HDEL hash {}", names(10_000..25_000).join(" "))).await?;
     let said = undelete(&cluster, &["--backup", &backup, "--match", "hash"]).await?;
-    assert!(said.starts_with("left \"hash\": existing, but cut short"), "{said}");
+    assert!(said.starts_with("left \"hash\": existing, but different"), "{said}");
     assert_eq!(cluster.run(CELL, "HLEN hash").await?, "10000");
     cluster.run(CELL, "SREM set 29999").await?;
     assert!(undelete(&cluster, &["--backup", &backup, "--match", "set"]).await?.starts_with("left \"set\""));
@@ -256,5 +256,46 @@ async fn lists_and_streams_with_their_groups_come_back_from_a_backup_or_an_expor
     undelete(&cluster, &["--backup", &backup, "--match", "*"]).await?;
     assert!(contents(&cluster, "log jobs empty").await? == before);
     assert!(cluster.run(CELL, "XREADGROUP GROUP g c COUNT 1 STREAMS log >").await?.contains("[9-0, "));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_later_backup_of_a_cell_that_was_cut_off_brings_no_old_value_back() -> Result<()> {
+    let (cluster, drive) = (start(1, 1).await?, tempfile::tempdir()?);
+    write(&cluster, CELL, &["SET note old", "INCRBY rice 1", "RPUSH jobs a b"]).await?;
+    cluster.wait_for_reply_everywhere("LLEN jobs", "2").await?;
+    cluster.wait_until_caught_up().await?;
+    cluster.relay.isolate("field-1", Cut::Reset);
+    write(&cluster, CELL, &["SET note new", "INCRBY rice 10", "LPOP jobs"]).await?;
+    cluster.run("field-1", "INCRBY rice 100").await?;
+    let depot = back_up(&cluster, CELL, &drive.path().join("depot")).await?;
+    let ship = back_up(&cluster, "field-1", &drive.path().join("ship")).await?;
+    cluster.relay.heal();
+    cluster.wait_for_reply_everywhere("GET rice", "111").await?;
+    cluster.wait_until_caught_up().await?;
+    cluster.run(CELL, "DEL note rice jobs").await?;
+    assert_eq!(undelete(&cluster, &["--backup", &depot, &ship, "--match", "*"]).await?, "restored 3 keys\n");
+    for (read, expected) in [("GET note", "new"), ("GET rice", "111"), ("LRANGE jobs 0 -1", "[b]")] {
+        assert_eq!(cluster.run(CELL, read).await?, expected);
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_finishes_the_key_at_which_an_earlier_one_was_cut_off() -> Result<()> {
+    let (cluster, drive) = (start(1, 0).await?, tempfile::tempdir()?);
+    run_all(&cluster, CELL, (0..25_000).map(|field| command!["HSET", "hash", format!("{field:05}"), 100])).await?;
+    let earlier = back_up(&cluster, CELL, &drive.path().join("earlier")).await?;
+    cluster.run(CELL, "HSET hash 24998 7").await?;
+    let backup = back_up(&cluster, CELL, &drive.path().join("later")).await?;
+    let saved = cluster.connect(CELL).await?.run("KEY.SAVED hash 0").await?;
+    let first_page = saved.elements()?[1].as_bytes().unwrap_or_default();
+    run_all(&cluster, CELL, ["DEL hash".into(), command!["KEY.REVIVE", "hash"].with(first_page)]).await?;
+    assert_eq!(cluster.run(CELL, "HINCRBY hash 24999 1").await?, "1");
+    let complaint = undelete(&cluster, &["--backup", &earlier, "--match", "*"]).await.unwrap_err().to_string();
+    assert!(complaint.contains("only a part of each unfinished key"), "{complaint}");
+    assert_eq!(undelete(&cluster, &["--backup", &backup, "--match", "*"]).await?, "restored 1 keys\n");
+    assert_eq!(cluster.run(CELL, "HLEN hash").await?, "25000");
+    assert_eq!(cluster.run(CELL, "HMGET hash 24997 24998 24999").await?, "[100, 7, 101]");
     Ok(())
 }

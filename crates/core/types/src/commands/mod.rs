@@ -26,6 +26,7 @@ use crate::Command;
 pub(crate) const FAMILIES: &[(&str, &[Command])] = &[
     ("keyspace", keys::COMMANDS),
     ("keyspace", restore::COMMANDS),
+    ("keyspace", crate::revival::COMMANDS),
     ("keyspace", lifetimes::COMMANDS),
     ("string", strings::COMMANDS),
     ("json", crate::json::COMMANDS),
@@ -40,4 +41,5 @@ pub(crate) const FAMILIES: &[(&str, &[Command])] = &[
     ("stream", streams::COMMANDS),
     ("stock", crate::stock::COMMANDS),
     ("admin", crate::stock::OPERATORS_COMMANDS),
+    ("admin", crate::revival::OPERATORS_COMMANDS),
 ];

@@ -18,6 +18,8 @@ use crate::expiry;
 use crate::failure::{Failure, Outcome};
 use crate::kind::Kind;
 use crate::memory_key::MemoryKey;
+use crate::stream::group;
+use crate::stream::portable::Imported;
 use crate::value::{self, ASSIGNMENT};
 
 pub(super) const COMMANDS: &[Command] = &[
@@ -72,8 +74,22 @@ fn put(entry: &mut Entry, args: Args) -> Outcome {
     let kind = kind.ok_or(Failure::new("ERR KEY.PUT takes a list or a stream"))?;
     let pairs = Pair::parse_all(kind, &args[1..])?;
     entry.expect(kind)?;
-    pairs.into_iter().for_each(|pair| pair.write(entry, true));
+    let live = live_groups(entry, pairs.iter());
+    pairs.into_iter().filter(|pair| !is_of_any(pair, &live)).for_each(|pair| pair.write(entry, true));
     Ok(Reply::OK)
+}
+
+/// The groups that these pairs would make, and that exist. They gain nothing, since their readers may have finished it.
+fn live_groups<'a>(entry: &mut Entry, pairs: impl Iterator<Item = &'a Pair<'a>>) -> Vec<Vec<u8>> {
+    let made = pairs.filter_map(|pair| match pair {
+        Pair::OfStream(made @ Imported::Group { .. }) => made.group(),
+        _ => None,
+    });
+    made.filter(|name| group::exists(entry.shown(), name)).map(<[u8]>::to_vec).collect()
+}
+
+fn is_of_any(pair: &Pair, groups: &[Vec<u8>]) -> bool {
+    matches!(pair, Pair::OfStream(record) if groups.iter().any(|name| record.group() == Some(name)))
 }
 
 /// [`add`] for a list or a stream. What is there stays as it is.
@@ -82,7 +98,8 @@ fn add_pairs(entry: &mut Entry, kind: Kind, rows: &[[&[u8]; 3]]) -> Outcome {
     let mut rows = rows.collect::<Outcome<Vec<_>>>()?;
     rows.retain(|(end_ms, _)| end_ms.is_none_or(|end_ms| end_ms > entry.clock_ms()));
     entry.expect(kind)?;
-    let count = rows.len();
+    let (count, live) = (rows.len(), live_groups(entry, rows.iter().map(|(_, pair)| pair)));
+    rows.retain(|(_, pair)| !is_of_any(pair, &live));
     // They keep their order, since a group must follow the entries.
     for (end_ms, pairs) in &rows.into_iter().chunk_by(|(end_ms, _)| *end_ms) {
         entry.write_until(end_ms, |entry| pairs.for_each(|(_, pair)| pair.write(entry, false)));

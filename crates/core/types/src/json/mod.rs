@@ -18,6 +18,7 @@ mod path;
 mod pattern;
 pub(crate) mod place;
 mod read;
+pub(crate) mod saved;
 mod scalars;
 mod select;
 mod stored;

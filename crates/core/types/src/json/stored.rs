@@ -44,6 +44,8 @@ impl Role {
 const NAMED: u8 = 1;
 /// Comes before the names of the texts that a member was assigned over.
 const OVER: u8 = 2;
+/// Marks what has come back from a backup. It stands before the whole name of a text, and at the end of a marker.
+pub const REVIVED: u8 = 3;
 
 /// The names of some texts, each as its actor and its count.
 pub type Names = SmallVec<[(Actor, u64); 1]>;
@@ -73,8 +75,11 @@ pub struct Value<'a> {
     pub text: &'a [u8],
     pub name: Name,
     /// The encoded [`Names`] of those texts. Releases up to 0.3 stored none.
-    over: Option<&'a [u8]>,
+    pub over: Option<&'a [u8]>,
 }
+
+/// A value's order, what it was assigned over, and the rest of its payload.
+type Split<'a> = (u64, Option<&'a [u8]>, &'a [u8]);
 
 impl<'a> Value<'a> {
     pub fn encode(order: u64, over: Option<&Names>, text: &[u8], fresh_name: impl FnOnce() -> Name) -> Blob {
@@ -86,13 +91,29 @@ impl<'a> Value<'a> {
         Blob::fused(&payload::join(&[&payload::encode(&order), &over, &name]), text)
     }
 
+    /// Its payload for any writer, as it comes back from a backup.
+    pub fn revived(&self) -> Blob {
+        let over = self.over.map(|names| payload::encode(&(OVER, names))).unwrap_or_default();
+        Blob::fused(&payload::join(&[&payload::encode(&self.order), &over, &[REVIVED], &self.name]), self.text)
+    }
+
+    fn split(version: &'a Version) -> Option<Split<'a>> {
+        match postcard::take_from_bytes(&version.payload).ok()? {
+            (order, [OVER, rest @ ..]) => {
+                postcard::take_from_bytes(rest).ok().map(|(over, rest)| (order, Some(over), rest))
+            }
+            (order, rest) => Some((order, None, rest)),
+        }
+    }
+
+    pub fn is_revived(version: &'a Version) -> bool {
+        matches!(Self::split(version), Some((_, _, [REVIVED, ..])))
+    }
+
     pub fn decode(version: &'a Version) -> Option<Self> {
-        let (order, rest) = postcard::take_from_bytes(&version.payload).ok()?;
-        let (over, rest) = match rest {
-            [OVER, rest @ ..] => postcard::take_from_bytes(rest).ok().map(|(over, rest)| (Some(over), rest))?,
-            _ => (None, rest),
-        };
+        let (order, over, rest) = Self::split(version)?;
         let (text, name) = match rest {
+            [REVIVED, rest @ ..] => rest.split_first_chunk().map(|(name, text)| (text, *name))?,
             [NAMED, rest @ ..] => {
                 let (count, text) = postcard::take_from_bytes(rest).ok()?;
                 (text, name_from(version.dot.actor, count))
@@ -145,6 +166,20 @@ impl<'a> Spot<'a> {
         spot
     }
 
+    /// Leaves out what has come back from a backup and is older than this time, at which a write further up replaced it.
+    pub fn without_revived(mut self, before_ms: u64) -> Self {
+        let is_value = |it: &Version| it.time_ms < before_ms && Value::is_revived(it);
+        let is_marker =
+            |it: &Version| it.time_ms < before_ms && matches!(payload::decode::<(u64, u8)>(it), Some((_, REVIVED)));
+        for values in [&mut self.assigned, &mut self.added].into_iter().filter(|values| values.iter().all(is_value)) {
+            *values = &[];
+        }
+        if self.kept.iter().all(is_marker) {
+            self.kept = &[];
+        }
+        self
+    }
+
     /// The concurrent values that were written here.
     pub fn values(&self) -> &'a [Version] {
         if self.assigned.is_empty() { self.added } else { self.assigned }
@@ -167,6 +202,13 @@ impl<'a> Spot<'a> {
     /// Whether what this text has here was deleted.
     pub fn hides(&self, origin: &Name) -> bool {
         self.absent.iter().any(|marker| marker.payload.as_chunks::<NAME_BYTES>().0.contains(origin))
+    }
+
+    /// The same, but for a deletion that has come back from a backup.
+    pub fn hides_anew(&self, origin: &Name) -> bool {
+        self.absent
+            .iter()
+            .any(|it| matches!(it.payload.as_chunks::<NAME_BYTES>(), (names, []) if names.contains(origin)))
     }
 }
 

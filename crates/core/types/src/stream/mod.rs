@@ -13,6 +13,7 @@ pub(crate) mod layout;
 pub(crate) mod pending;
 pub(crate) mod portable;
 mod progress;
+pub(crate) mod saved;
 mod settling;
 mod tickets;
 pub(crate) mod trim;

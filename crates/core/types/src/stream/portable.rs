@@ -157,6 +157,16 @@ impl Imported {
         })
     }
 
+    /// The group that it is a record of.
+    pub fn group(&self) -> Option<&[u8]> {
+        match self {
+            Self::Group { name: group, .. } | Self::Consumer { group, .. } | Self::Pending { group, .. } => {
+                Some(group.bytes())
+            }
+            Self::Entry(..) | Self::Figures { .. } => None,
+        }
+    }
+
     /// Adds what the stream lacks. A group that is there keeps its place, and gains nothing once it has been read.
     pub fn write(self, entry: &mut Entry) {
         let is_unread = |group: &Group| group.is_at_start();

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use cellmesh_crdt::{Dot, Key, Unit, probe};
+use cellmesh_crdt::{Dot, Key, Unit, Version, probe};
 use itertools::Itertools;
 
 use super::id::Id;
@@ -13,6 +13,7 @@ use super::lanes::Ticket;
 use super::layout::{Role, entry_name};
 use super::pending::{Delivery, deliveries};
 use super::progress::{Birth, Progress};
+use super::saved::dots_of;
 use crate::expiry::stretches::Stretches;
 use crate::kind::for_each_unit;
 use crate::payload;
@@ -29,8 +30,9 @@ struct Side<'a> {
 }
 
 impl Side<'_> {
-    fn has_seen(&self, write: Dot) -> bool {
-        self.progress.readers.get(&write.actor).is_some_and(|last| write.sequence <= *last)
+    fn has_seen(&self, delivery: &Version) -> bool {
+        let has = |write: Dot| self.progress.readers.get(&write.actor).is_some_and(|last| write.sequence <= *last);
+        has(delivery.dot) || dots_of(delivery).into_iter().any(has)
     }
 
     /// Marks forget the entries that have gone.
@@ -51,21 +53,21 @@ pub(super) fn rulings(stored: &mut dyn Key, group: &[u8], birth: &Birth, sides: 
     // For each entry that some side lacks a delivery of, or that needs a ruling anyway.
     let mut cases = Vec::new();
     for_each_unit(stored, &Role::Pending.name_in(group, b""), |unit| {
-        let is_common = |dot| !sides.is_empty() && sides.iter().all(|side| side.has_seen(dot));
-        let is_plain = matches!(unit.versions(ASSIGNMENT), [only] if is_common(only.dot));
+        let is_common = |delivery| !sides.is_empty() && sides.iter().all(|side| side.has_seen(delivery));
+        let is_plain = matches!(unit.versions(ASSIGNMENT), [only] if is_common(only));
         if !is_plain || deliveries(unit).next().is_none() {
             cases.push((Id::ending(&unit.name), unit.versions(ASSIGNMENT).len(), by_ticket(unit, &sides)));
         }
     });
-    let rule = |(id, count, tickets): (Id, usize, BTreeMap<Ticket, Vec<Dot>>)| {
+    let rule = |(id, count, tickets): (Id, usize, BTreeMap<Ticket, Vec<Version>>)| {
         let is_gone = stored.unit(&entry_name(id)).is_none();
-        let staying = |(ticket, mut dots): (Ticket, Vec<Dot>)| {
+        let staying = |(ticket, mut tied): (Ticket, Vec<Version>)| {
             let mut givers = sides.iter().filter(|side| side.was_given(id, ticket, is_gone)).peekable();
             // A delivery from before a rewind is tied to no later one, since another cell may be replacing it.
             if givers.peek().is_some() {
-                dots.retain(|dot| givers.clone().any(|side| side.has_seen(*dot)));
+                tied.retain(|it| givers.clone().any(|side| side.has_seen(it)));
             }
-            givers.all(|side| dots.iter().any(|dot| side.has_seen(*dot))).then_some(dots)
+            givers.all(|side| tied.iter().any(|it| side.has_seen(it))).then(|| tied.iter().map(|it| it.dot).collect())
         };
         let staying = tickets.into_iter().filter_map(staying).collect_vec();
         (count > 1 || staying.is_empty()).then_some((id, staying))
@@ -74,11 +76,11 @@ pub(super) fn rulings(stored: &mut dyn Key, group: &[u8], birth: &Birth, sides: 
 }
 
 /// The unit's deliveries, by the ticket of what was delivered. One that no side has seen belongs to an earlier group.
-fn by_ticket(unit: &Unit, sides: &[Side]) -> BTreeMap<Ticket, Vec<Dot>> {
+fn by_ticket(unit: &Unit, sides: &[Side]) -> BTreeMap<Ticket, Vec<Version>> {
     let mut tickets = BTreeMap::<_, Vec<_>>::new();
-    for version in deliveries(unit).filter(|version| sides.iter().any(|side| side.has_seen(version.dot))) {
+    for version in deliveries(unit).filter(|version| sides.iter().any(|side| side.has_seen(version))) {
         if let Some(Delivery { ticket, .. }) = payload::decode(version) {
-            tickets.entry(ticket).or_default().push(version.dot);
+            tickets.entry(ticket).or_default().push(version.clone());
         }
     }
     tickets

@@ -38,5 +38,18 @@ fn the_wire_agrees_with_its_saved_samples() {
         samples.exact(key, postcard::to_stdvec(&cell.units(key)).unwrap())
     };
     let keys = KEYS.map(|key| (key, 6)).into_iter().chain(KEYS_OF_7.map(|key| (key, 7)));
-    keys.fold(Samples::default(), add).check("types");
+    let samples = keys.fold(Samples::default(), add);
+    let revived = [("revived-string", KEYS[0]), ("revived-json", KEYS[7]), ("revived-stream", KEYS[8])];
+    revived.into_iter().fold(samples, |samples, (name, key)| samples.exact(name, revive(key))).check("types");
+}
+
+/// A key's page, and what that stores.
+fn revive((key, commands): (&str, &str)) -> Vec<u8> {
+    let [mut cell] = cells();
+    commands.split("; ").for_each(|command| _ = cell.run(command));
+    let saved = cell.call(&[b"KEY.SAVED", key.as_bytes(), b"0"]);
+    let page = saved.as_list().unwrap()[1].as_bytes().unwrap();
+    cell.run(&format!("DEL {key}"));
+    cell.call(&[b"KEY.REVIVE", key.as_bytes(), page]);
+    postcard::to_stdvec(&(page, cell.units(key))).unwrap()
 }

@@ -1,0 +1,254 @@
+//! A key that is deleted and brought back from a backup ends as it would have without either.
+
+use cellmesh_crdt::Actor;
+use cellmesh_resp::Reply;
+use cellmesh_types::testing::{Cell, merge_all, show};
+use cellmesh_types::{Command, Merged};
+use itertools::Itertools;
+
+use crate::script::play;
+
+fn backup_of(cell: &Cell) -> Cell {
+    let mut backup = Cell::new(Actor(9));
+    backup.hear(cell);
+    backup.clock_ms = cell.clock_ms;
+    backup
+}
+
+fn pages(backup: &mut Cell) -> Vec<Vec<u8>> {
+    let (mut pages, mut cursor) = (Vec::new(), Some(b"0".to_vec()));
+    while let Some(from) = cursor {
+        let reply = backup.call(&[b"KEY.SAVED", b"k", &from]);
+        let [next, page] = reply.as_list().unwrap() else { panic!("{reply:?}") };
+        cursor = next.as_bytes().map(<[u8]>::to_vec);
+        pages.push(page.as_bytes().unwrap().to_vec());
+    }
+    pages
+}
+
+fn revive(cell: &mut Cell, page: &[u8]) -> String {
+    show(&cell.call(&[b"KEY.REVIVE", b"k", page]))
+}
+
+fn run(cells: &mut [Cell], at: usize, lines: &str) {
+    for line in lines.split("; ").filter(|line| !line.is_empty()) {
+        cells.iter_mut().for_each(|cell| cell.clock_ms += 10);
+        let reply = cells[at].run(line);
+        assert!(!reply.starts_with("ERR") && !reply.starts_with("WRONGTYPE"), "{line}: {reply}");
+    }
+}
+
+/// What the key shows as time passes. Both cells have `shared`, only the depot has `unseen`, and only the ship has `dark`.
+fn outcome(shared: &str, unseen: &str, dark: &str, deletions: usize) -> Vec<String> {
+    let mut cells = play("merge");
+    run(&mut cells, 0, shared);
+    merge_all(&mut cells);
+    run(&mut cells, 1, dark);
+    run(&mut cells, 0, unseen);
+    for restart in 0..deletions {
+        let saved = pages(&mut backup_of(&cells[0]));
+        cells[0].run("DEL k");
+        cells[0].actor = Actor(20 + restart as u64);
+        saved.iter().for_each(|page| assert_eq!(revive(&mut cells[0], page), "1"));
+    }
+    merge_all(&mut cells);
+    let mut shown = Vec::new();
+    for seconds in [0, 50, 100, 1000] {
+        for cell in &mut cells[..2] {
+            cell.clock_ms += seconds * 1000;
+            shown.push(cell.run("KEY.READ k 0 COUNT 100"));
+        }
+    }
+    shown.push(cells[0].run("XREADGROUP GROUP g last STREAMS k >"));
+    shown
+}
+
+/// Tries each dark write, and none, with each deadline before and after it.
+#[track_caller]
+fn check(shared: &str, unseen: &str, dark: &[&str]) {
+    let lives = ["", "EXPIRE k 25", "EXPIRE k 500", "PERSIST k"];
+    let mut wrong = Vec::new();
+    for (first_life, dark, life) in itertools::iproduct!(["", "EXPIRE k 100"], dark.iter().chain(&[""]), lives) {
+        let (shared, dark) = (format!("{shared}; {first_life}"), format!("{dark}; {life}"));
+        let [due, got] = [0, 1].map(|deletions| outcome(&shared, unseen, &dark, deletions));
+        let differing = due.iter().zip(&got).enumerate().find(|(_, (due, got))| due != got);
+        wrong.extend(differing.map(|(at, (due, got))| format!("{first_life} | {dark}: read {at} is {got}, not {due}")));
+    }
+    assert!(wrong.is_empty(), "after {shared}\n{}", wrong.join("\n"));
+}
+
+#[test]
+fn strings_and_counters() {
+    check("SET k old", "", &["SET k new", "SET k new EX 25", "SET k new KEEPTTL", "APPEND k er"]);
+    check("SET k older EX 70; SET k old EX 70", "", &["SET k new", "SET k new EX 25"]);
+    check("INCRBY k 10", "", &["INCRBY k 3", "SET k 100", "SET k 100 EX 25"]);
+    check("SET k 5; INCRBY k 10", "", &["INCRBYFLOAT k 0.5", "SET k 100"]);
+}
+
+#[test]
+fn hashes_sets_ranked_lists_and_graphs() {
+    check(
+        "HSET k f 1; HSET k g 2; HINCRBY k n 4",
+        "",
+        &["HSET k g 3", "HSET k h 3", "HINCRBY k n 1", "HINCRBY k f 1", "HSET k n 0"],
+    );
+    check("SADD k m; SADD k n", "", &["SADD k o", "SADD k n"]);
+    check("ZADD k 1 m; ZINCRBY k 2 n", "", &["ZADD k 0 n", "ZINCRBY k 5 m", "ZADD k 7 o"]);
+    check("EDGE.ADD k x y 1 7; EDGE.ADD k y z 1", "", &["EDGE.ADD k y z 2 8", "EDGE.ADD k z x 2"]);
+}
+
+#[test]
+fn lists() {
+    let dark = ["RPUSH k d", "LPUSH k z", "LINSERT k BEFORE c x", "LSET k 0 y", "LSET k 1 y"];
+    check("RPUSH k a b; RPUSH k c; LSET k 1 w", "", &dark);
+}
+
+#[test]
+fn documents() {
+    let text = r#"JSON.SET k $ {"note":"old","gone":1,"box":{"kg":1},"items":[{"state":"open","qty":10},2,3]}"#;
+    let dark = [
+        r#"JSON.SET k $.note "new""#,
+        r#"JSON.SET k $.items[0].state "delivered""#,
+        "JSON.NUMINCRBY k $.items[0].qty 3",
+        "JSON.NUMINCRBY k $..qty 0.5",
+        "JSON.SET k $.items[-1] 9",
+        "JSON.DEL k $.items[0]",
+        "JSON.DEL k $.box",
+        "JSON.DEL k $.items",
+        "JSON.ARRAPPEND k $.items 7",
+        "JSON.ARRINSERT k $.items 1 7",
+        "JSON.SET k $.items [8]",
+        "JSON.CLEAR k $.items",
+        r#"JSON.SET k $.box {"other":1}"#,
+        r#"JSON.MERGE k $ {"box":{"lid":true}}"#,
+        r#"JSON.SET k $ {"items":[5]}"#,
+    ];
+    let edits = r#"JSON.SET k $.note "edited"; JSON.DEL k $.gone; JSON.DEL k $.items[1]; JSON.NUMINCRBY k $.box.kg 1; JSON.NUMINCRBY k $.items[0].qty 1; JSON.ARRAPPEND k $.items {"qty":1}; JSON.MERGE k $ {"more":{"a":[1]}}"#;
+    check(text, "", &dark);
+    check(&format!("{text}; {edits}"), "", &dark);
+}
+
+#[test]
+fn streams() {
+    let shared = "XADD k 1-1 n 1; XADD k 2-1 n 2; XADD k 3-1 n 3; XADD k 4-1 n 4; XGROUP CREATE k g 0; \
+                  XREADGROUP GROUP g first COUNT 1 STREAMS k >";
+    let dark = [
+        "XADD k 9-1 n 9",
+        "XREADGROUP GROUP g c COUNT 2 STREAMS k >",
+        "XREADGROUP GROUP g c STREAMS k >; XACK k g 2-1 3-1",
+        "XACK k g 1-1; XREADGROUP GROUP g c COUNT 1 STREAMS k >",
+        "XCLAIM k g other 0 1-1",
+        "XGROUP SETID k g 3-1 ENTRIESREAD 3",
+        "XGROUP SETID k g 0 ENTRIESREAD 0",
+        "XGROUP CREATE k h 2-1",
+    ];
+    check(shared, "", &dark);
+}
+
+#[test]
+fn what_the_ship_never_saw_outlives_its_deadline_and_beats_its_earlier_write() {
+    check("SADD k m", "SADD k late", &["SADD k o"]);
+    let [due, got] = [0, 1].map(|deletions| outcome("SET k first", "SET k third", "SET k second", deletions));
+    assert_eq!((&got, &*got[0]), (&due, "[string, -1, third]"));
+}
+
+#[test]
+fn a_key_may_come_back_twice_while_a_ship_is_dark() {
+    for (shared, dark) in [
+        ("JSON.SET k $ [[1]]; JSON.ARRAPPEND k $ [2]", "JSON.NUMINCRBY k $[*][0] 1"),
+        ("SET k old; EXPIRE k 100", "EXPIRE k 25"),
+        (
+            "XADD k 1-1 n 1; XADD k 2-1 n 2; XGROUP CREATE k g 0; XREADGROUP GROUP g c COUNT 1 STREAMS k >",
+            "XREADGROUP GROUP g c STREAMS k >",
+        ),
+    ] {
+        assert_eq!(outcome(shared, "", dark, 2), outcome(shared, "", dark, 0));
+    }
+}
+
+/// A cell that has deleted the key which these commands made, and the pages of its backup.
+fn deleted(lines: impl IntoIterator<Item = String>) -> (Cell, Vec<Vec<u8>>) {
+    let [mut cell, ..] = play("merge");
+    lines.into_iter().for_each(|line| _ = cell.run(&line));
+    let saved = pages(&mut backup_of(&cell));
+    cell.run("DEL k");
+    (cell, saved)
+}
+
+#[test]
+fn a_large_key_names_its_next_page_and_keeps_what_clients_write_meanwhile() {
+    for (add, increment, read) in [("HSET k", "HINCRBY k 10001 1", "HGET"), ("ZADD k", "ZINCRBY k 1 10001", "ZSCORE")] {
+        let members = (0..10_004).map(|number| format!("{number:05} {number:05}")).join(" ");
+        let (mut cell, saved) = deleted([format!("{add} {members}"), "EXPIRE k 100".into()]);
+        assert_eq!([&saved[1], &saved[0], &saved[0]].map(|page| revive(&mut cell, page)), ["0", "1", "0"]);
+        for line in [increment, &format!("{add} 10002 10002"), "EXPIRE k 200"] {
+            cell.run(line);
+        }
+        assert_ne!(cell.run("KEY.UNFINISHED k"), "nil");
+        assert_eq!([&saved[1], &saved[1]].map(|page| revive(&mut cell, page)), ["1", "0"]);
+        assert_eq!([1, 2, 3].map(|last| cell.run(&format!("{read} k 1000{last}"))), ["10002", "10002", "10003"]);
+        assert_eq!([cell.run("KEY.UNFINISHED k"), cell.run("TTL k")], ["nil", "200"]);
+        cell.clock_ms += 200_001;
+        assert_eq!(cell.run("EXISTS k"), "0");
+    }
+}
+
+#[test]
+fn a_group_shows_only_with_all_that_is_pending_in_it() {
+    let entries = (1..=6000).map(|number| format!("XADD k {number}-1 n 1"));
+    let reads = ["XGROUP CREATE k g 0", "XREADGROUP GROUP g c COUNT 5999 STREAMS k >"].map(String::from);
+    let (mut cell, saved) = deleted(entries.chain(reads));
+    revive(&mut cell, &saved[0]);
+    assert!(cell.run("XREADGROUP GROUP g d STREAMS k >").starts_with("NOGROUP"));
+    let mut hasty = backup_of(&cell);
+    assert_eq!(revive(&mut cell, &saved[1]), "1");
+    assert_eq!(cell.run("XREADGROUP GROUP g d STREAMS k >"), "[[k, [[6000-1, [n, 1]]]]]");
+    assert!(cell.run("XPENDING k g").starts_with("[6000, "));
+    hasty.run("XGROUP CREATE k g $");
+    assert_eq!(revive(&mut hasty, &saved[1]), "2");
+}
+
+#[test]
+fn a_group_that_is_put_again_gains_nothing() {
+    let put = r#"KEY.PUT k stream 1-1 ["n","1"] ["group","g"] ["1-1",1] ["pending","g","1-1"] ["c",5,1]"#;
+    play(&format!("a: {put}; a: XACK k g 1-1 = 1; a: {put}; a: XACK k g 1-1 = 0"));
+}
+
+#[test]
+fn backups_of_which_neither_has_seen_the_other_are_merged() {
+    let [mut a, mut b, _] =
+        play("a: HSET k f 1 g 1 h 1; merge; a: HDEL k f; a: HINCRBY k h 1; b: HDEL k g; b: HINCRBY k h 2");
+    let (mut merged, read) = (Merged::default(), [&b"HGETALL"[..], b"k"]);
+    [&mut a, &mut b].into_iter().for_each(|cell| cell.with_key("k", |key| merged.add(key)));
+    assert_eq!(show(&Command::find(read[0]).unwrap().run(&read, &mut [merged.key()])), "[h, 4]");
+}
+
+#[test]
+fn a_page_is_refused_until_the_upgrade_is_finished() {
+    let (mut cell, saved) = deleted(["SET k v".into()]);
+    cell.protocol = 6;
+    assert!(revive(&mut cell, &saved[0]).contains("UPGRADE FINISH") && cell.units("k").is_empty());
+}
+
+#[test]
+fn a_garbled_page_stops_no_cell() {
+    for lines in [
+        r#"JSON.SET k $ {"a":[1,{"b":"c"}]}; JSON.ARRAPPEND k $.a [2]; JSON.DEL k $.a[0]"#,
+        "XADD k 1-1 n 1; XGROUP CREATE k g 0; XREADGROUP GROUP g c STREAMS k >; EXPIRE k 9",
+        "ZADD k 1.5 m",
+        "RPUSH k a b",
+        "EDGE.ADD k x y 1 7",
+    ] {
+        let page = deleted(lines.split("; ").map(String::from)).1.remove(0);
+        for (at, byte) in itertools::iproduct!(0..page.len(), [0, 1, 0x7F, 0xFF]) {
+            let ([mut cell, ..], mut page) = (play("merge"), page.clone());
+            page[at] = byte;
+            let is_refused = matches!(cell.call(&[b"KEY.REVIVE", b"k", &page]), Reply::Error(_));
+            assert!(!is_refused || cell.units("k").is_empty());
+            for line in ["KEY.READ k 0", "KEY.SAVED k 0", "RPUSH k c", "XREADGROUP GROUP g c STREAMS k >", "DEL k"] {
+                cell.run(line);
+            }
+            assert_eq!(cell.run("EXISTS k"), "0");
+        }
+    }
+}
