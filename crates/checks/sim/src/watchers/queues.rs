@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use cellmesh_replica::Access;
+use cellmesh_replica::{Access, Refusal};
 use cellmesh_types::Command;
 use cellmesh_types::testing::queues::{Answer, Queues};
 use itertools::Itertools;
@@ -31,6 +31,11 @@ impl World {
             .ahead
             .execute(&keys, access, self.clock(cell), |locked, _| (locked[0].seen(), command.run(&args, locked)));
         let executed = executed.ok()?;
+        // A reply that waits for a log which has failed is never sent.
+        let replica = &self.awake(cell)?.replica;
+        if matches!(replica.health(), Err(Refusal::Stopped(_))) && executed.lsn > replica.published().lsn {
+            return None;
+        }
         let (seen, reply) = executed.value;
         self.trace(format_args!("{} {line} gives {reply:?}", self.cells[cell].spec.name));
         self.follow_replica(cell);

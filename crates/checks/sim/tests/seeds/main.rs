@@ -186,7 +186,7 @@ fn the_check_of_stock_sends_a_refused_reclaim_again() {
 #[test]
 #[ignore = "open: see journal/bugs/seeds-6-fresh-seeds-that-fail.md"]
 fn seeds_that_still_fail_pass() {
-    let seeds = [312_002_784, 1_312_000_598, 312_002_531, 1_512_000_689, 1_512_001_184];
+    let seeds = [312_002_784, 1_312_000_598, 312_002_531];
     let failed = Vec::from_iter(seeds.into_iter().filter(|seed| run(&Script::from_seed(*seed), false).is_err()));
     assert!(failed.is_empty(), "{failed:?}");
 }
@@ -198,4 +198,17 @@ fn the_shrunk_scripts_of_seeds_that_once_failed_pass() {
         let script: Script = case.split_once('\n').expect("a comment comes first").1.parse().unwrap();
         run(&script, false).unwrap_or_else(|failure| panic!("{script}: {failure}"));
     });
+}
+
+#[test]
+fn no_unsent_reply_is_judged_and_no_stray_frame_is_made_of_a_fill() {
+    let scripts = [
+        "seed 1512001184 cores 1 fields 1 copies 3 keys 5 members 1: add 215 16; wait 3823; wait 2; add 428 56 47; \
+         wait 2; wait 2; wait 2; fail-sync 504 47 6; assign 314 27 23",
+        "seed 1512000689 cores 4 fields 2 copies 2 keys 2 members 1: retire 542 37 11; add 764 49 8; wait 315; \
+         reset 673 50 57; retire 690 43 15; wait 611; stray 408 25 14",
+    ];
+    for script in scripts {
+        run(&script.parse().unwrap(), false).unwrap_or_else(|failure| panic!("{script}: {failure}"));
+    }
 }
