@@ -15,14 +15,14 @@ use std::time::Instant;
 use cellmesh_crdt::Spans;
 use cellmesh_durable::sync;
 use cellmesh_replica::{Batch, Rows, SortedFiles, StorageError, Store, Table, mark_unreadable};
-use rocksdb::{DB, IngestExternalFileOptions};
+use rocksdb::IngestExternalFileOptions;
 
-use crate::StoreConfig;
 use crate::aside::names_in;
 use crate::folder::ignore_missing;
 use crate::rocks::{RocksStore, family, file_name, storage_error};
 use crate::segment_files::{free_bytes, reserve_bytes};
 use crate::sorted_files::Docked;
+use crate::{StoreConfig, manifest};
 
 /// The marker's row in the table of notes.
 pub(crate) const MARKER: &[u8] = b"i";
@@ -47,14 +47,11 @@ pub(crate) fn cut_short() -> StorageError {
 
 /// Gives a closed store the tables back that a failed ingestion has deleted.
 pub(crate) fn put_back_tables(store: &Path, config: &StoreConfig) -> Result<(), StorageError> {
-    let (dock, (mut options, tables)) = (config.dock(store), config.options(store));
+    let dock = config.dock(store);
     if names_in(&dock.folder)?.is_empty() {
         return Ok(());
     }
-    options.set_paranoid_checks(false);
-    // If even this fails, the real opening says why.
-    let Ok(listed) = DB::open_cf_descriptors_read_only(&options, store, tables, false) else { return Ok(()) };
-    for table in listed.live_files().map_err(storage_error)? {
+    for table in manifest::tables(store, config).into_iter().flatten() {
         let path = store.join(file_name(&table));
         if !path.try_exists()?
             && let Some(source) = dock.source_of(&table)?

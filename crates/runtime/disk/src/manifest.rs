@@ -10,7 +10,9 @@ use std::path::Path;
 use cellmesh_durable::sync;
 use cellmesh_replica::StorageError;
 use crc::{CRC_32_ISCSI, Crc, Table};
+use rocksdb::{DB, LiveFile};
 
+use crate::StoreConfig;
 use crate::aside::{AsFound, names_in};
 use crate::segment_files::read_past_bad_sectors;
 use crate::spares::Spares;
@@ -38,6 +40,13 @@ pub(crate) fn current(store: &Path) -> io::Result<Option<String>> {
 /// How much of a manifest is whole records that pass their checksums.
 pub(crate) fn sound_bytes(store: &Path, name: &str) -> io::Result<u64> {
     Ok(sound_end(&read(&store.join(name))?) as u64)
+}
+
+/// The tables that a closed store lists, missing ones too, unless it is too damaged to say. It writes nothing.
+pub(crate) fn tables(store: &Path, config: &StoreConfig) -> Option<Vec<LiveFile>> {
+    let (mut options, tables) = config.options(store);
+    options.set_paranoid_checks(false);
+    DB::open_cf_descriptors_read_only(&options, store, tables, false).and_then(|listed| listed.live_files()).ok()
 }
 
 /// Leaves a store whose `CURRENT` names a sound manifest, or one that has never held a row.

@@ -80,6 +80,12 @@ impl Spares {
         self.lengths.keys()
     }
 
+    /// Leaves out the tables that compactions have deleted, since making one again would pass for a repair.
+    pub fn leave_out_deleted(&mut self, listed: &BTreeSet<String>) {
+        self.lengths
+            .retain(|file, _| !file.ends_with(".sst") || listed.contains(file) || self.store.join(file).exists());
+    }
+
     fn path(&self, file: &str, kind: impl std::fmt::Display) -> PathBuf {
         self.store.join(SPARES).join(format!("{file}@{kind}"))
     }

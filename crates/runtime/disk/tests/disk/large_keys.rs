@@ -142,6 +142,18 @@ fn a_damaged_block_of_a_large_table_is_mended_from_its_parity() {
     assert_eq!(wrong_beside_later_writes(|_| ()), (0, 0));
 }
 
+#[test]
+fn the_spare_of_a_deleted_table_does_not_pass_for_a_repair() {
+    let add_stale_spare = |folder: &Path| {
+        let spares = crate::support::files(&folder.join("store/spares"));
+        let of_table =
+            spares.iter().filter_map(|path| Some((path.to_str()?.split_once(".sst@")?.1.parse::<u64>().ok()?, path)));
+        let (length, path) = of_table.min().expect("a small table has a whole spare");
+        fs::copy(path, path.with_file_name(format!("000001.sst@{length}"))).expect("it is copied");
+    };
+    assert_eq!(wrong_beside_later_writes(add_stale_spare), (0, 0));
+}
+
 /// A known bug: see `journal/bugs/vtools-6-damage-costs-a-whole-key.md`.
 #[test]
 #[should_panic(expected = "writes in a sound table are lost")]
