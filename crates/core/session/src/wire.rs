@@ -56,6 +56,8 @@ pub(crate) enum Work {
     Bids(Box<Bids>),
     /// Has it send the asking cell its saved writes at once: a `()`.
     Hurry,
+    /// What changes when it forgets what it has shown its clients: a `u64`.
+    Memory,
 }
 
 /// What a home asks of another, so as to run deciding work.

@@ -1,7 +1,7 @@
 //! The commands that belong to the connection or the cluster, not to a key's type.
 
 pub(crate) mod acl;
-mod changes;
+pub(crate) mod changes;
 mod client;
 mod cluster;
 mod fleet;

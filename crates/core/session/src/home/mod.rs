@@ -26,6 +26,7 @@ use stock::{Fetches, Supply};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::access::User;
+use crate::commands::changes::memory_of;
 use crate::commands::{Builtin, MapCommand, acl, propose};
 use crate::leaders::{Unconfirmed, handover, relay};
 use crate::work::{Caller, Executor, Ran, Stop, Work, is_short};
@@ -411,6 +412,12 @@ impl Home {
             Work::Leads(claims) if is_trusted => {
                 self.lease_answer_count += 1;
                 let ran = handover::answer(claims, &self.peer, &self.service, now);
+                add(executor, (&mut batches.saved, run.number), (ran, None), |reply, message| {
+                    message.extend_from_slice(reply)
+                })
+            }
+            Work::Memory => {
+                let ran = Ran::value(&memory_of(&self.service), Lsn::default(), &[]);
                 add(executor, (&mut batches.saved, run.number), (ran, None), |reply, message| {
                     message.extend_from_slice(reply)
                 })

@@ -74,6 +74,11 @@ impl Awaited {
         });
     }
 
+    /// The second from which each should have been on its way.
+    pub fn seconds(&self) -> impl Iterator<Item = u64> {
+        self.writes.keys().map(|(_, since)| *since)
+    }
+
     pub fn entry_count(&self) -> usize {
         self.writes.values().map(|writes| 1 + writes.stretch_count()).sum()
     }

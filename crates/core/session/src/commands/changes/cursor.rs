@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Read;
+use std::time::Duration;
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
@@ -16,7 +17,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::awaited::Awaited;
+use super::awaited::{Awaited, PATIENCE_SECONDS};
 use super::unconfirmed::Unconfirmed;
 use crate::Service;
 use crate::commands::error;
@@ -55,6 +56,10 @@ pub(super) struct Cursor {
     pub suspect: Spans,
     pub awaited: Awaited,
     pub unconfirmed: Unconfirmed,
+    /// Where this lap was the first, and keys may have gone unlisted. The consumer may have keys there from a page that it gave up.
+    pub begun_late: Spans,
+    /// The cells that have forwarded its pages, each with its [memory](memory_of) in place of a run. Its reads went the same way.
+    pub forwarders: Unconfirmed,
 }
 
 /// The pages that a cluster client got while homes were out of reach. It may have read their keys at one of those, which
@@ -92,7 +97,7 @@ impl Listed {
 pub(super) struct LastPage {
     /// Hashes of the cell that gave it, and of what changes when that cell forgets what it has shown.
     cell: u64,
-    memory: u64,
+    pub memory: u64,
     pub listed: Listed,
     /// For a cluster client: the tenure of each leader that gave a part of it, with a position that it led.
     pub tenures: BTreeMap<u64, Position>,
@@ -101,8 +106,7 @@ pub(super) struct LastPage {
 impl Cursor {
     /// Goes back before the last page if its keys may have been read from an older state, and begins the next.
     pub fn begin_page(&mut self, service: &Service, has_other_leaders: bool) {
-        let cell = hash(&service.executor.cell);
-        let memory = hash(&(service.executor.replica.actor(), service.forwarder.waiver_count()));
+        let (cell, memory) = (hash(&service.executor.cell), memory_of(service));
         let last = std::mem::replace(&mut self.last_page, LastPage { cell, memory, ..LastPage::default() });
         if has_other_leaders || (last.cell == cell && last.memory != memory) {
             self.go_back(last.listed);
@@ -138,7 +142,7 @@ impl Cursor {
         self.doubted.extend(self.awaited.lost_here(executor));
     }
 
-    /// Where in the span the consumer may have keys. Who was never told anything has nothing to remove.
+    /// Where in the span the consumer may have keys from the pages that it has finished.
     pub fn informed(&self, span: &Span) -> Spans {
         let cut_back = self.cut_back.overlapping(span).filter_map(|piece| overlap(piece, span));
         &self.told.within(span).spans() | &cut_back.collect()
@@ -184,7 +188,7 @@ impl Cursor {
             }
             if let Some(cell) = map.cell(&disk.cell)
                 && self.losses.insert(hash(&(disk, spans)))
-                && (cell.is_core() || self.has_been_in_field)
+                && (cell.is_core() || self.has_been_in_field || is_new)
             {
                 lost.extend(if cell.is_core() { spans.clone() } else { spans & &cell.granted });
             }
@@ -199,16 +203,25 @@ impl Cursor {
         let wiped = map.ranges().filter(|range| range.wiped > 0).map(|it| (hash(&("wiped", it.wiped)), it.span()));
         for (name, span) in wiped.filter(|(name, _)| !self.losses.contains(name)).collect_vec() {
             self.losses.insert(name);
-            self.suspect.extend((!is_new).then_some(span));
+            if is_new { &mut lost } else { &mut self.suspect }.insert(span);
         }
         self.has_been_in_field |= executor.is_field();
-        let lost = if is_new { Spans::new() } else { lost };
+        if is_new {
+            self.begun_late = without(&std::mem::take(&mut lost), &self.cut_back);
+        }
         for span in lost.iter() {
             self.told.set(span.clone(), Vector::default());
             self.doubted.insert(span.clone());
             self.resume = None;
         }
         lost
+    }
+
+    /// How long after this second its patience with an awaited write or a silent cell first ends.
+    pub fn patience_left(&self, second: u64) -> Option<Duration> {
+        let began = self.awaited.seconds().chain(self.unconfirmed.seconds()).chain(self.forwarders.seconds());
+        let left = began.map(|since| PATIENCE_SECONDS.saturating_sub(since.abs_diff(second)));
+        left.filter(|seconds| *seconds > 0).min().map(Duration::from_secs)
     }
 
     /// Leaves the loan at the size of the cursor. A few kilobytes of text can make one of a gigabyte.
@@ -232,7 +245,11 @@ impl Cursor {
             + cursor.unsure.absent.len()
             + cursor.awaited.entry_count()
             + cursor.unconfirmed.entry_count()
-            + [&cursor.doubted, &cursor.suspect, &cursor.cut_back].map(Spans::len).iter().sum::<usize>()
+            + cursor.forwarders.entry_count()
+            + [&cursor.doubted, &cursor.suspect, &cursor.cut_back, &cursor.begun_late]
+                .map(Spans::len)
+                .iter()
+                .sum::<usize>()
             + cursor.losses.len()
             + cursor.retirements.len();
         loan.resize(COPIES_PER_CALL * (bytes.len() + entries * size_of::<Span>()));
@@ -247,6 +264,11 @@ impl Cursor {
         };
         URL_SAFE_NO_PAD.encode(pack().expect("memory takes any cursor"))
     }
+}
+
+/// What changes when a cell forgets what it has shown its clients, so that their next reads may show less.
+pub(crate) fn memory_of(service: &Service) -> u64 {
+    hash(&(service.executor.replica.actor(), service.forwarder.waiver_count()))
 }
 
 fn hash(value: &impl Serialize) -> u64 {

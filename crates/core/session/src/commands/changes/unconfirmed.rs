@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 
 use super::awaited::PATIENCE_SECONDS;
 use super::cursor::Listed;
-use crate::work::Source;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Unconfirmed(BTreeMap<CellId, Reads>);
@@ -34,9 +33,9 @@ impl Reads {
 
 impl Unconfirmed {
     /// Returns the pages to give again if the replica does not confirm its reads.
-    pub fn add(&mut self, source: &Source, span: Span) -> &mut Listed {
-        let (actor, (spans, listed, silent_since)) = (source.actor, Default::default());
-        let reads = self.0.entry(source.cell.clone()).or_insert(Reads { actor, spans, listed, silent_since });
+    pub fn add(&mut self, (cell, actor): (&CellId, Actor), span: Span) -> &mut Listed {
+        let (spans, listed, silent_since) = Default::default();
+        let reads = self.0.entry(cell.clone()).or_insert(Reads { actor, spans, listed, silent_since });
         reads.spans.insert(span);
         &mut reads.listed
     }
@@ -51,6 +50,11 @@ impl Unconfirmed {
 
     pub fn put_off(&mut self, cell: CellId, reads: Reads, second: u64) {
         self.0.insert(cell, Reads { silent_since: reads.silent_since.or(Some(second)), ..reads });
+    }
+
+    /// The second since which each has been silent.
+    pub fn seconds(&self) -> impl Iterator<Item = u64> {
+        self.0.values().filter_map(|reads| reads.silent_since)
     }
 
     pub fn entry_count(&self) -> usize {

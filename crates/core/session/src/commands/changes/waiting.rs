@@ -16,7 +16,7 @@ use crate::notify::{Bell, BellState};
 
 /// Without a bell, it looks again after a pause that doubles between these.
 const PAUSES: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(320)];
-/// No bell rings for a rescan that only time makes due.
+/// With a bell, it looks at least this often.
 const SILENCE_MAX: Duration = Duration::from_secs(60);
 
 pub(super) struct Waiting {
@@ -24,6 +24,8 @@ pub(super) struct Waiting {
     is_led: bool,
     pattern: Option<Blob>,
     pause: Duration,
+    /// How soon time alone may make a rescan due. No bell rings for that.
+    pub patience: Option<Duration>,
     bell: Option<Bell>,
     /// If the bell was set when the last look began, the [`losses`] then.
     covered: Option<[usize; 3]>,
@@ -31,7 +33,7 @@ pub(super) struct Waiting {
 
 impl Waiting {
     pub fn new(user: Option<Arc<User>>, is_led: bool, pattern: Option<Blob>) -> Self {
-        Self { user, is_led, pattern, pause: PAUSES[0], bell: None, covered: None }
+        Self { user, is_led, pattern, pause: PAUSES[0], patience: None, bell: None, covered: None }
     }
 
     pub fn begin_look(&mut self, port: &Port) {
@@ -54,7 +56,7 @@ impl Waiting {
     async fn wait_for_news(&mut self, port: &Port, until: Duration, wants_bell: bool) -> bool {
         let left = || until.saturating_sub(port.now().uptime);
         if let Some((bell, covered)) = self.bell.as_ref().zip(self.covered).filter(|_| wants_bell) {
-            let look_at = port.now().uptime + SILENCE_MAX;
+            let look_at = port.now().uptime + self.patience.unwrap_or(SILENCE_MAX);
             while bell.state() == BellState::Set && losses(port) == covered && port.now().uptime < look_at {
                 if left().is_zero() {
                     return false;
