@@ -20,7 +20,9 @@ pub struct ImportArguments {
 }
 
 pub fn import(ImportArguments { options, target }: &ImportArguments) -> Result<()> {
-    println!("{}", cellmesh_transfer::import(options, &mut target.connect()?)?);
+    let imported = cellmesh_transfer::import(options, &mut target.connect()?)?;
+    println!("{imported}");
+    eprint!("{}", imported.warnings());
     Ok(())
 }
 

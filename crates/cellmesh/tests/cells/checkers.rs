@@ -1,8 +1,9 @@
 //! The drill, the fault suite, `verify` and `bench` pass on the real program, and fail when something is wrong with it.
 
 use anyhow::{Context, Result};
-use cellmesh_harness::{CellPlan, Cluster, Cut, room_for, unused_loopback};
+use cellmesh_harness::{CellPlan, Cluster, Cut, Shape, room_for, unused_loopback};
 use futures_util::future::join_all;
+use rand::distr::{Alphanumeric, SampleString};
 use serde_json::Value;
 
 use crate::{CHECKER_CELLS, cellmesh, plan, start};
@@ -183,6 +184,8 @@ async fn verify_names_the_keys_that_differ() -> Result<()> {
             format!("ZADD ranks {value} m"),
             format!("EDGE.ADD graph a b {value}"),
             format!("JSON.SET document $ {value}"),
+            format!("RPUSH list {value}"),
+            format!("XADD stream {value} n 1"),
             format!("EXPIRE expiring 100{value}"),
         ]
     };
@@ -191,7 +194,7 @@ async fn verify_names_the_keys_that_differ() -> Result<()> {
     }
     let verify = |patience| format!("verify {} --patience {patience}", cluster.file_path().display());
     let agreeing = report(&verify("60s"), "").await?;
-    assert!(agreeing["passed"] == true && agreeing["keys_compared"] == 9, "{agreeing:#}");
+    assert!(agreeing["passed"] == true && agreeing["keys_compared"] == 11, "{agreeing:#}");
 
     cluster.relay.isolate("field-1", Cut::Reset);
     for write in ["SET added 1".to_owned(), "DEL removed".to_owned()].into_iter().chain(writes(2)) {
@@ -199,7 +202,27 @@ async fn verify_names_the_keys_that_differ() -> Result<()> {
     }
     let differing = report(&verify("0s"), "").await?;
     let keys: Vec<_> = differing["differing"].as_object().context("no keys")?.keys().collect();
-    assert_eq!(keys, ["added", "document", "expiring", "graph", "hash", "ranks", "removed", "set", "text"]);
+    assert_eq!(
+        keys,
+        ["added", "document", "expiring", "graph", "hash", "list", "ranks", "removed", "set", "stream", "text"]
+    );
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn verify_passes_no_replica_that_is_still_filling() -> Result<()> {
+    let cluster = start(1, 1).await?;
+    cluster.stop("field-1").await?;
+    cluster.wipe("field-1")?;
+    // What was deleted of a document stays stored. So it takes minutes to sync, and a moment to read.
+    let noise = Alphanumeric.sample_string(&mut rand::rng(), 30 << 20);
+    cluster.run("core-1", format!(r#"JSON.SET document $ {{"kept":1,"gone":"{noise}"}}"#)).await?;
+    cluster.run("core-1", "JSON.DEL document $.gone").await?;
+    cluster.relay.shape("field-1", Shape { bytes_per_second: Some(100_000.0), ..Shape::default() });
+    cluster.serve("field-1").await?;
+    let verify = format!("verify {} --patience 0s", cluster.file_path().display());
+    let found = cluster.wait_for("a report", || report(&verify, "")).await?;
+    assert_eq!(found["differing"]["document"]["field-1"], "not served there yet", "{found:#}");
     Ok(())
 }
 

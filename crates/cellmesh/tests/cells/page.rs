@@ -225,6 +225,27 @@ async fn a_phone_shows_times_refusals_and_slot_numbers_and_keeps_selected_text()
     tab.wait_for_text("#refusals", "up to 1 a second").await?;
     tab.wait_for_text("#latency", "Half took under").await?;
     assert_eq!(tab.evaluate("getSelection().toString()").await?, "0000000000000000");
+    tab.wait_for_text("#state", "not updated where text is selected").await?;
     assert_eq!(tab.evaluate("document.documentElement.scrollWidth <= 375").await?, true);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn enter_finds_the_conflicts_of_a_key_that_looks_like_a_pattern() -> Result<()> {
+    let cluster = Cluster::start(with_pages(plan(1, 1))).await?;
+    cluster.relay.isolate("field-1", Cut::Reset);
+    for cell in ["core-1", "field-1"] {
+        cluster.run(cell, format!(r"MSET {{t}}cart[7] {cell} {{t}}dir\file {cell}")).await?;
+    }
+    cluster.relay.heal();
+    cluster.wait_until_caught_up().await?;
+    let tab = open(&cluster, "core-1", DESK).await?;
+    tab.wait_for_text("#name", "core-1").await?;
+    for key in ["cart[7]", r"dir\file"] {
+        let filter = "document.querySelector('#conflict-filter')";
+        tab.evaluate(&format!("{filter}.value = {key:?}")).await?;
+        tab.evaluate(&format!("{filter}.dispatchEvent(new KeyboardEvent('keydown', {{ key: 'Enter' }}))")).await?;
+        tab.wait_for_text("#conflicts", key).await?;
+    }
     Ok(())
 }

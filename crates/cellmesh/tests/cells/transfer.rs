@@ -1,5 +1,6 @@
 //! `cellmesh import` and `cellmesh export`.
 
+mod readings;
 mod undelete;
 
 use std::fs;
@@ -533,7 +534,8 @@ async fn an_export_gives_no_deadline_to_a_write_that_outlives_it() -> Result<()>
         r#"{"key":"k:set","type":"set","member":"new"}"#,
         r#"{"key":"k:set","type":"set","member":"old","expires_at_ms":4000000000000}"#,
     ];
-    assert_eq!(fs::read_to_string(&file)?.lines().sorted().collect_vec(), rows);
+    let unmarked = fs::read_to_string(&file)?.replace(r#","row":"first""#, "").replace(r#","row":"last""#, "");
+    assert_eq!(unmarked.lines().sorted().collect_vec(), rows);
     assert!(warnings.contains(r#"1 keys, such as "k:count", have a value that ends in parts"#), "{warnings}");
     for (prefix, order) in [("forwards:", [0, 1, 2]), ("backwards:", [2, 1, 0]), ("", [0, 1, 2])] {
         fs::write(&file, order.map(|index| rows[index]).join("\n"))?;

@@ -57,6 +57,8 @@ pub struct Location {
     pub slot: u64,
     /// Every cell that keeps the key, field cells included.
     pub replicas: Vec<String>,
+    /// For each of those, whether it is `joining`, `active` or `leaving`.
+    pub states: Vec<String>,
 }
 
 impl Client {

@@ -23,6 +23,9 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// With more keys than this in doubt, the scan stops.
 const SUSPECTS_MAX: usize = 100_000;
 
+/// The view of a cell that would pass a read on to another, as one does that is still filling.
+const UNSERVED: &str = "not served there yet";
+
 type Key = Vec<u8>;
 /// What each replica shows of one key.
 type Views = BTreeMap<String, String>;
@@ -118,7 +121,8 @@ impl Replicas {
         let client = self.0.values_mut().next().context("no cell is connected")?;
         let mut by_cell: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
         for (key, location) in keys.iter().zip(client.locate_all(keys).await?) {
-            location.replicas.into_iter().for_each(|cell| _ = by_cell.entry(cell).or_default().insert(key.clone()));
+            let staying = location.replicas.into_iter().zip(location.states).filter(|(_, state)| state != "leaving");
+            staying.for_each(|(cell, _)| _ = by_cell.entry(cell).or_default().insert(key.clone()));
         }
         Ok(by_cell)
     }
@@ -134,12 +138,24 @@ impl Replicas {
             })
         });
         let by_key = try_join_all(reads).await?.into_iter().flatten().into_grouping_map().collect::<Views>();
-        Ok(by_key.into_iter().filter(|(_, views)| !views.values().all_equal()).collect())
+        Ok(by_key
+            .into_iter()
+            .filter(|(_, views)| views.values().all_equal_value().ok().is_none_or(|view| view == UNSERVED))
+            .collect())
     }
 }
 
-/// For each key, its type, a digest of its value, and its expiry.
+/// What a cell itself has of each key.
 async fn view(client: &mut Client, keys: &BTreeSet<Key>) -> Result<Vec<String>> {
+    let infos = client.pipeline(&keys.iter().map(|key| on_key("MESH", b"KEYINFO").with(key)).collect_vec()).await?;
+    let is_served = |info: &Reply| !info.json::<serde_json::Value>().is_ok_and(|info| info["served"] == false);
+    let served = keys.iter().zip(&infos).filter(|(_, info)| is_served(info)).map(|(key, _)| key).collect_vec();
+    let mut views = read_all(client, &served).await?.into_iter();
+    Ok(infos.iter().filter_map(|info| if is_served(info) { views.next() } else { Some(UNSERVED.into()) }).collect())
+}
+
+/// For each key, its type, a digest of its value, and its expiry.
+async fn read_all(client: &mut Client, keys: &[&Key]) -> Result<Vec<String>> {
     let headers = keys.iter().flat_map(|key| [on_key("TYPE", key), on_key("PEXPIRETIME", key)]).collect_vec();
     let headers = client.pipeline(&headers).await?.iter().map(render).tuples::<(_, _)>().collect_vec();
     let first_reads = keys.iter().zip(&headers).map(|(key, (kind, _))| read(kind, key, "0")).collect_vec();
@@ -151,9 +167,15 @@ async fn view(client: &mut Client, keys: &BTreeSet<Key>) -> Result<Vec<String>> 
             digest = elements.iter().fold(digest, absorb);
             reply = if cursor == "0" { Reply::Null } else { client.call(read(&kind, key, cursor)).await? };
         }
+        if kind == "stream" && reply == Reply::Null {
+            // The pages do not say how many entries a group has yet to be given.
+            reply = client.call(on_key("XINFO", b"GROUPS").with(key)).await?;
+        }
         let expiry = if expiry.starts_with('-') { String::new() } else { format!(" until {expiry}") };
         views.push(match &reply {
-            Reply::Error(error) if !error.starts_with("WRONGTYPE") => bail!("{}: {error}", key.escape_ascii()),
+            Reply::Error(error) if !error.starts_with("WRONGTYPE") && !error.starts_with("ERR no such key") => {
+                bail!("{}: {error}", key.escape_ascii())
+            }
             _ if kind == "none" => "nothing".to_owned(),
             _ => format!("{kind} {:016x}{expiry}", absorb(digest, &reply)),
         });
@@ -168,8 +190,7 @@ fn read(kind: &str, key: &[u8], cursor: &str) -> Command {
         "set" => scan("SSCAN"),
         "zset" => scan("ZSCAN"),
         "graph" => scan("EDGE.SCAN"),
-        "list" => on_key("LRANGE", key).with("0").with("-1"),
-        "stream" => on_key("XINFO", b"STREAM").with(key).with("FULL").with("COUNT").with("0"),
+        "list" | "stream" => scan("KEY.READ"),
         "stock" => on_key("STOCK.SHARES", key),
         "ReJSON-RL" => on_key("JSON.GET", key),
         _ => on_key("GET", key),
@@ -181,6 +202,9 @@ fn on_key(name: &str, key: &[u8]) -> Command {
 }
 
 fn page(reply: &Reply) -> Result<(&str, &[Reply])> {
+    if let Some([_kind, _deadline, contents]) = reply.as_list() {
+        return page(contents);
+    }
     let Some([cursor, elements]) = reply.as_list() else { bail!("the reply is no page of a scan") };
     Ok((cursor.text()?, elements.elements()?))
 }

@@ -40,3 +40,48 @@ fn record_of(write: &Write) -> Option<(bool, String)> {
     let [role, name, ..] = &serde_json::from_slice::<Vec<Value>>(member).ok()?[..] else { return None };
     Some((role == "group", name.to_string()))
 }
+
+#[cfg(test)]
+mod tests {
+    use anyhow::Result;
+    use cellmesh_resp::Reply;
+    use cellmesh_types::Command;
+    use cellmesh_types::testing::{Cell, cells};
+    use clap::{Args, FromArgMatches};
+
+    use crate::{Connection, ImportOptions, Request, import};
+
+    /// A cell at which a worker reads its group after each command.
+    struct Watched(Cell);
+
+    impl Connection for Watched {
+        fn pipeline(&mut self, requests: &[Request]) -> Result<Vec<Reply>> {
+            let answer = |request: &Request| {
+                let words = Vec::from_iter(request.iter().map(Vec::as_slice));
+                let reply = Command::find(words[0]).map_or(Reply::OK, |_| self.0.call(&words));
+                self.0.run("XREADGROUP GROUP g worker STREAMS k >");
+                reply
+            };
+            Ok(requests.iter().map(answer).collect())
+        }
+    }
+
+    #[test]
+    fn a_worker_beside_an_import_misses_no_pending_entry() -> Result<()> {
+        let file = tempfile::NamedTempFile::with_suffix(".csv")?;
+        let rows = [
+            r#"1-1;["n","1"]"#,
+            r#"2-1;["n","2"]"#,
+            r#"["group","g"];["1-1",1]"#,
+            r#"["pending","g","1-1"];["c",5,1]"#,
+        ];
+        std::fs::write(&file, format!("key;type;member;value\nk;stream;{}\n", rows.join("\nk;stream;")))?;
+        let words = ImportOptions::augment_args(clap::Command::new("import")).get_matches_from([file.path(); 2]);
+        let [mut cell] = cells().map(Watched);
+        for acknowledged in ["2", "0"] {
+            import(&ImportOptions::from_arg_matches(&words)?, &mut cell)?;
+            assert_eq!(cell.0.run("XACK k g 1-1 2-1"), acknowledged);
+        }
+        Ok(())
+    }
+}

@@ -16,9 +16,10 @@ use crate::connection::Connection;
 use crate::groups::Groups;
 use crate::numbers::Numbers;
 use crate::own_ends::OwnEnds;
-use crate::records::{Cell, Record};
+use crate::records::{Cell, Record, is_named};
 use crate::repeats::Repeats;
 use crate::table::TableOptions;
+use crate::text_numbers::TextNumbers;
 use crate::write::{Life, Write};
 use crate::{Format, records, row};
 
@@ -61,6 +62,22 @@ pub struct Imported {
     expired: u64,
     /// The columns that were added to an export.
     other_columns: BTreeSet<String>,
+    /// The columns of a table that have only numbers, and were not named as such.
+    text_columns: Vec<String>,
+}
+
+impl Imported {
+    /// A line on the numbers that no `NUMERIC` field would find.
+    pub fn warnings(&self) -> impl fmt::Display {
+        let names = Vec::from_iter(self.text_columns.iter().map(|name| format!("{name:?}"))).join(", ");
+        fmt::from_fn(move |out| match names.is_empty() {
+            true => Ok(()),
+            false => writeln!(
+                out,
+                "the numbers in these columns stay text: {names}. To index or add to them, name them in --numbers"
+            ),
+        })
+    }
 }
 
 impl fmt::Display for Imported {
@@ -78,8 +95,10 @@ impl fmt::Display for Imported {
 /// Writes a file's rows.
 pub fn import(options: &ImportOptions, connection: &mut dyn Connection) -> Result<Imported> {
     let name = options.file.display();
+    let key_column = options.table.key_column.as_ref();
+    let mut text_numbers = if key_column.is_some() { TextNumbers::ask(connection)? } else { TextNumbers::default() };
     let (repeats, own_ends, other_columns) =
-        options.check().with_context(|| format!("nothing of {name} was imported"))?;
+        options.check(&mut text_numbers).with_context(|| format!("nothing of {name} was imported"))?;
     let (mut batch, mut groups, replaced) = (Batch::default(), Groups::default(), repeats.count);
     let written = options.read("importing", |&Record { line, .. }, write| {
         if !repeats.is_own_replaced(line, &write.request)
@@ -98,22 +117,46 @@ pub fn import(options: &ImportOptions, connection: &mut dyn Connection) -> Resul
         }
         batch.send(connection)?;
         let expired = batch.expired_count;
-        Ok(Imported { rows: row_count.saturating_sub(replaced + expired), replaced, expired, other_columns })
+        let text_columns =
+            text_numbers.columns().filter(|it| key_column.is_some_and(|key| !is_named(it, key))).collect();
+        Ok(Imported {
+            rows: row_count.saturating_sub(replaced + expired),
+            replaced,
+            expired,
+            other_columns,
+            text_columns,
+        })
     });
     written.with_context(|| format!("only a part of {name} was imported, and it is safe to import it again"))
 }
 
 impl ImportOptions {
-    fn check(&self) -> Result<(Repeats, OwnEnds, BTreeSet<String>)> {
+    fn check(&self, text_numbers: &mut TextNumbers) -> Result<(Repeats, OwnEnds, BTreeSet<String>)> {
         self.table.check()?;
         let add = if self.table.key_column.is_some() { Repeats::add_own } else { Repeats::add_exported };
         let (mut repeats, mut own_ends, mut other_columns) =
             (Repeats::new(self.keep_last), OwnEnds::default(), BTreeSet::new());
+        let mut unended = 0;
         self.read("checking", |record @ &Record { line, .. }, write| {
             other_columns.extend(row::other_columns(record).filter(|_| self.table.key_column.is_none()).cloned());
             own_ends.note(&write);
+            match record.text(row::MARK)?.as_deref() {
+                _ if self.table.key_column.is_some() => {
+                    text_numbers.check(&write).with_context(|| format!("line {line}"))?
+                }
+                Some(row::FIRST) => unended += 1,
+                Some(row::LAST) => unended -= 1,
+                _ => {}
+            }
             write.check().and_then(|()| add(&mut repeats, line, &write.request)).with_context(|| format!("line {line}"))
         })?;
+        ensure!(
+            unended <= 0,
+            "it has the first row of an export and not the last, so it was cut short; \
+             if you have taken rows out, also take {:?} out of the column {:?}",
+            row::FIRST,
+            row::MARK
+        );
         Ok((repeats, own_ends, other_columns))
     }
 

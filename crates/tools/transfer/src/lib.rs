@@ -10,6 +10,7 @@ mod groups;
 mod import;
 mod numbers;
 mod own_ends;
+mod quotes;
 mod reading;
 mod records;
 mod repeats;
@@ -17,6 +18,7 @@ mod row;
 mod since;
 mod spreadsheet;
 mod table;
+mod text_numbers;
 mod undelete;
 mod write;
 

@@ -1,5 +1,6 @@
 //! Reading a file as records with named cells, in the ways that spreadsheets and other programs save it.
 
+use std::collections::VecDeque;
 use std::io::{BufRead, BufReader, Read};
 use std::rc::Rc;
 
@@ -8,7 +9,8 @@ use indexmap::IndexMap;
 use itertools::Itertools;
 use serde_json::value::RawValue;
 
-use crate::{Format, spreadsheet};
+use crate::row::REQUIRED_COLUMNS;
+use crate::{Format, quotes, spreadsheet};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 
@@ -114,21 +116,38 @@ fn read_csv(mut text: impl Read, columns: &[&str], mut take: impl FnMut(Record) 
     const END_MARK: &str = "\0end";
     let ending = format!("\n{END_MARK}");
     let mut rows = rows(preamble.chain(text).chain(ending.as_bytes()), delimiter).skip(header_index);
-    let (_, header) = rows.next().context("the file has no header")??;
+    let (line, header, quoting) = rows.next().context("the file has no header")??;
+    quoting.with_context(|| format!("line {line}"))?;
     let header: Rc<[String]> = header.iter().map(|name| name.trim().to_owned()).collect();
     if let Some(name) = header.iter().filter(|name| !name.is_empty()).duplicates().next() {
         bail!("the header has two columns named {name:?}");
     }
     for row in rows {
-        let (line, row) = row?;
+        let (line, row, quoting) = row?;
         if row.iter().eq([END_MARK]) {
             return Ok(());
         }
         ensure!(!row.as_slice().ends_with(END_MARK), "line {line}: a quote is opened and never closed");
+        quoting.with_context(|| format!("line {line}"))?;
         let names =
             row.iter().map(|cell| cell.strip_prefix(BYTE_ORDER_MARK).map_or(cell, |it| it.trim_matches('"')).trim());
-        if names.clone().all(str::is_empty) || names.eq(&*header) {
+        if names.clone().all(str::is_empty)
+            || names.clone().map(str::to_ascii_lowercase).eq(header.iter().map(|name| name.to_ascii_lowercase()))
+        {
             continue;
+        }
+        // An export's values may be anything, and its rows are checked by their types.
+        if columns != REQUIRED_COLUMNS {
+            let has = |column: &str| !column.is_empty() && names.clone().any(|name| is_named(name, column));
+            ensure!(
+                !has(columns[0]) || header.iter().filter(|column| has(column)).count() < 2,
+                "line {line}: it looks like a header with other columns, or in another order; import each table by itself"
+            );
+            ensure!(
+                !quotes::may_hide_rows(&row, delimiter),
+                "line {line}: a quote joins lines that look like rows; write out what a ditto mark stands for, \
+                 or use another separator if they are one cell"
+            );
         }
         ensure!(row.len() > 1 || header.len() == 1, "line {line}: {:?} is not a row of the table", row.as_slice());
         let mut cells = IndexMap::new();
@@ -138,6 +157,12 @@ fn read_csv(mut text: impl Read, columns: &[&str], mut take: impl FnMut(Record) 
                 name.with_context(|| format!("line {line}: {cell:?} is in column {}, which has no name", index + 1))?;
             cells.insert(name.clone(), Cell::Text(cell.to_owned()));
         }
+        ensure!(
+            row.len() <= header.len(),
+            "line {line}: it has {} cells, and the header has {}; quote a cell that has the separator, or end the header with one too",
+            row.len(),
+            header.len()
+        );
         take(Record {
             line,
             cells,
@@ -153,13 +178,35 @@ fn reader<R: Read>(text: R, delimiter: u8) -> csv::Reader<R> {
     csv::ReaderBuilder::new().delimiter(delimiter).has_headers(false).flexible(true).from_reader(text)
 }
 
-/// Each row with the line that it starts on.
-fn rows(text: impl Read, delimiter: u8) -> impl Iterator<Item = Result<(u64, csv::StringRecord)>> {
-    reader(text, delimiter).into_byte_records().map(|row| {
-        let row = row?;
-        let line = row.position().map_or(0, |start| start.line().max(start.record() + 1));
-        Ok((line, csv::StringRecord::from_byte_record(row).map_err(|_| anyhow!("line {line}: {NOT_UTF8}"))?))
-    })
+/// Keeps what is read until it is taken.
+struct Spelling<R> {
+    text: R,
+    bytes: VecDeque<u8>,
+}
+
+impl<R: Read> Read for Spelling<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
+        self.text.read(buffer).inspect(|count| self.bytes.extend(&buffer[..*count]))
+    }
+}
+
+/// Each row with the line that it starts on, and whether its quotes have one reading.
+fn rows(text: impl Read, delimiter: u8) -> impl Iterator<Item = Result<(u64, csv::StringRecord, Result<()>)>> {
+    let mut reader = reader(Spelling { text, bytes: VecDeque::new() }, delimiter);
+    let mut next = move || {
+        let (mut row, start) = (csv::ByteRecord::new(), reader.position().clone());
+        if !reader.read_byte_record(&mut row)? {
+            return Ok(None);
+        }
+        let (line, length) = (start.line().max(start.record() + 1), reader.position().byte() - start.byte());
+        let quoting = quotes::check(&Vec::from_iter(reader.get_mut().bytes.drain(..length as usize)), delimiter);
+        Ok(Some((
+            line,
+            csv::StringRecord::from_byte_record(row).map_err(|_| anyhow!("line {line}: {NOT_UTF8}"))?,
+            quoting,
+        )))
+    };
+    std::iter::from_fn(move || next().transpose())
 }
 
 /// The delimiter that gives the earliest header, and that row's index.

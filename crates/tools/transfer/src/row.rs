@@ -4,7 +4,7 @@ use anyhow::{Context, Result, bail, ensure};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use cellmesh_types::stock::OPENING_MAX;
-use serde::Serialize;
+use indexmap::IndexMap;
 use serde_json::value::RawValue;
 
 use crate::connection::request;
@@ -13,7 +13,13 @@ use crate::records::{Cell, Record, is_named};
 use crate::spreadsheet;
 use crate::write::{Life, Write};
 
-pub(crate) const COLUMNS: [&str; 8] = ["key", "type", "member", "to", "score", "value", "expires_at_ms", "encoding"];
+pub(crate) const COLUMNS: [&str; 9] =
+    ["key", "type", "member", "to", "score", "value", "expires_at_ms", "encoding", MARK];
+
+/// The column that tells an export's first and last rows, if it has several. They may be sorted anywhere afterwards.
+pub(crate) const MARK: &str = "row";
+pub(crate) const FIRST: &str = "first";
+pub(crate) const LAST: &str = "last";
 
 /// The columns that every file in this form has.
 pub(crate) const REQUIRED_COLUMNS: [&str; 2] = ["key", "type"];
@@ -119,6 +125,7 @@ impl<'a> Row<'a> {
             self.value.map(text),
             self.expires_at_ms.map(|time_ms| time_ms.to_string()),
             is_encoded.then(|| "base64".to_owned()),
+            None,
         ]
     }
 
@@ -127,10 +134,11 @@ impl<'a> Row<'a> {
     }
 
     /// Documents and finite numbers are written as JSON, and all else as strings.
-    pub(crate) fn to_json(self) -> Result<impl Serialize> {
+    pub(crate) fn to_json(self) -> Result<IndexMap<&'static str, Box<RawValue>>> {
         let cells = self.cells();
-        let is_document = self.kind == Kind::Json && cells.last() == Some(&None);
-        let mut object = indexmap::IndexMap::new();
+        let [.., encoding, _mark] = &cells;
+        let is_document = self.kind == Kind::Json && encoding.is_none();
+        let mut object = IndexMap::new();
         for (column, cell) in COLUMNS.into_iter().zip(cells).filter_map(|(column, cell)| Some((column, cell?))) {
             let is_number = matches!(column, "score" | "expires_at_ms") && !cell.ends_with("inf");
             let is_json = is_number || (is_document && column == "value");

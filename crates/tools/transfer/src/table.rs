@@ -60,7 +60,9 @@ impl TableOptions {
         let key = format!("{key_prefix}{name}");
         let needs_guard = spreadsheet::is_total_label(&name) || spreadsheet::is_rounded_number(&name);
         let mut cells = IndexMap::new();
-        for (name, cell) in &record.cells {
+        // A hash has no `null`.
+        let is_kept = |name: &str| !matches!(self.shape, Shape::Hash) || record.get(name).is_some();
+        for (name, cell) in record.cells.iter().filter(|(name, _)| is_kept(name)) {
             let json = match cell {
                 _ if self.numbers.iter().any(|column| is_named(name, column)) && record.get(name).is_some() => {
                     RawValue::from_string(numbers.read_cell(cell, &cell.text()?, record)?)?

@@ -173,15 +173,16 @@ fn measure(session: &mut Session, key: &[u8], now: Now) -> Result<Reply, Reply> 
     check_readable(session, key)?;
     let replica = &session.service.executor.replica;
     let stored_bytes = |unit: &_| replica.stored_bytes(unit);
-    let info = match replica.execute(&[key], Access::Read, now, |keys, _| key_info(keys[0], stored_bytes)) {
+    let (is_served, info) = match replica.execute(&[key], Access::Read, now, |keys, _| key_info(keys[0], stored_bytes))
+    {
         Ok(executed) => {
             session.replies.depend_on(executed.lsn);
-            executed.value
+            (true, executed.value)
         }
-        Err(cellmesh_replica::Refusal::NotServed) => KeyInfo::default(),
+        Err(cellmesh_replica::Refusal::NotServed) => (false, KeyInfo::default()),
         Err(refusal) => return Err(Failure::from(refusal).into()),
     };
-    Ok(as_json(json!({"value_bytes": info.value_bytes, "metadata_bytes": info.metadata_bytes})))
+    Ok(as_json(json!({"value_bytes": info.value_bytes, "metadata_bytes": info.metadata_bytes, "served": is_served})))
 }
 
 fn list_conflicts(session: &mut Session, cursor: &[u8], options: &[&[u8]]) -> Result<Next, Reply> {

@@ -15,9 +15,9 @@ function rowsOf({ key, losers }) {
 
 export async function searchConflicts() {
   const button = Object.assign(byId("search"), { disabled: true });
-  // Words without a wildcard may stand anywhere in a key.
+  // Words without a star may stand anywhere in a key, and mean just what they say.
   const wanted = byId("conflict-filter").value;
-  const pattern = /[*?[]/.test(wanted) ? wanted : `*${wanted}*`;
+  const pattern = wanted.includes("*") ? wanted : `*${wanted.replace(/[?[\\]/g, "\\$&")}*`;
   if (!search || search.isDone || search.pattern !== pattern) search = { cursor: "0", held: false, keys: [] };
   let summary;
   try {

@@ -63,6 +63,7 @@ async function refresh(earlier) {
     showRing(answer);
     showHotKeys(answer.hot_keys);
     document.body.className = "";
+    if (document.querySelector(".paused")) byId("state").append("; not updated where text is selected");
   } catch (error) {
     showSilence(error.message);
   }
@@ -71,5 +72,6 @@ async function refresh(earlier) {
 }
 
 byId("search").addEventListener("click", searchConflicts);
+byId("conflict-filter").addEventListener("keydown", ({ key }) => key === "Enter" && byId("search").click());
 if (location.hash === "#conflicts") searchConflicts();
 refresh();

@@ -5,10 +5,11 @@ const REQUEST_MS_MAX = 30000;
 
 export const byId = (id) => document.getElementById(id);
 
-// Redraws a part of the page, unless someone has selected text in it.
+// Redraws a part of the page, unless someone has selected text in it. It is then marked as old.
 export function fill(id, ...children) {
   const [part, selection] = [byId(id), getSelection()];
-  if (selection.isCollapsed || !selection.containsNode(part, true)) part.replaceChildren(...children);
+  const isSelected = !selection.isCollapsed && selection.containsNode(part, true);
+  if (!part.classList.toggle("paused", isSelected)) part.replaceChildren(...children);
 }
 
 // Draws values of up to `peak` as a line with its area. Each is an instant and a value.
