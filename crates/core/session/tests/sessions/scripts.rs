@@ -43,6 +43,7 @@ fn a_tokens_repeat_gets_its_first_reply_though_the_cell_has_forgotten_its_script
 #[test]
 fn wait_follows_a_script_that_declares_no_key() {
     let mut world = World::meshed(3);
+    assert_eq!(world.run_at(CORES[0], "SET earlier 1; WAIT 2 0"), "OK; 2");
     world.cut(CORES[0], &[CORES[1], CORES[2], FIELD]);
     world.pass(Duration::from_secs(15));
     let replies = world.run_at(CORES[0], r#"EVAL "return redis.call('SET', 'k', 1)" 0; WAIT 2 100; WAIT 2 100 OWN"#);
