@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Knowledge, PackedSpans, Span, Vector};
+use cellmesh_crdt::{Blob, Knowledge, Span, Vector};
 use cellmesh_sync::fetch::Receipts;
 use serde::{Deserialize, Serialize};
 
@@ -76,7 +76,6 @@ pub(crate) struct Announcement {
     /// The sender's uptime. Its other times count from the same start, but for those of `dates`.
     pub at: Duration,
     /// The spans that it speaks for. What the goal names elsewhere is stray.
-    #[serde(with = "PackedSpans")]
     pub spans: Vec<Span>,
     pub goal: Goal,
     /// Where that waits for a slow link behind the sender.
@@ -110,9 +109,7 @@ pub(crate) enum Next {
 /// What a cell holds, and the part of that which is not placed. It replaces the last.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Holdings {
-    #[serde(with = "PackedSpans")]
     pub held: Vec<Span>,
-    #[serde(with = "PackedSpans")]
     pub unplaced: Vec<Span>,
     /// Whether a failing link still has spans, which go to another only when it has ended.
     pub is_unsettled: bool,
@@ -202,8 +199,7 @@ pub(crate) struct Doubt {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Report {
     pub subject: Subject,
-    #[serde(with = "PackedSpans")]
-    pub spans: Vec<Span>,
+    pub span: Span,
     pub doubt: Doubt,
 }
 

@@ -17,7 +17,7 @@ pub const HASH_SLOTS: u16 = 1 << 14;
 /// Redis' checksum, 16 bytes at a step.
 static CRC16: Crc<u16, Table<16>> = Crc::<u16, Table<16>>::new(&CRC_16_XMODEM);
 
-pub(crate) const KEY_BITS: u32 = 24;
+const KEY_BITS: u32 = 24;
 const TAG_BITS: u32 = 26;
 const KEY_MASK: u64 = (1 << KEY_BITS) - 1;
 const SLOT_SHIFT: u32 = KEY_BITS + TAG_BITS;

@@ -98,6 +98,8 @@ pub(crate) enum Order<W> {
     Withdraw(FlightId),
     /// Writes from now on are to have a later time than this.
     After(u64),
+    /// From protocol 7 on: a request that may get [`Answer::Unwritable`].
+    RunIfWritable(Run<W>),
 }
 
 /// What a replica does in its turn.
@@ -121,7 +123,8 @@ pub struct Run<W> {
     pub(crate) flight: u32,
     /// Whether it may be held, or is refused unless it can run at once.
     pub may_wait: bool,
-    /// Whether its cell takes the replica's disk to be writable, and so has looked for no other.
+    /// Whether its cell takes the replica's disk to be writable, and so has looked for no other. The order says that.
+    #[serde(skip)]
     pub expects_writable: bool,
     /// For a write, how many milliseconds longer than its message's lease it may take to start.
     pub(crate) grace_ms: Option<u16>,

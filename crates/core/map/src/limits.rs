@@ -1,6 +1,6 @@
 //! What an operator has set for one field cell with `MESH LIMIT`.
 
-use cellmesh_crdt::{CellId, Spans};
+use cellmesh_crdt::{CellId, Spans, protocol};
 use serde::Serialize;
 
 use crate::{Map, Range, Revision, Setting, Settings, Stretch};
@@ -78,7 +78,9 @@ fn name_of(limit: Limit, cell: &CellId) -> String {
 impl Map {
     /// The stretch gets ranges of its own, since a daily quota pauses only whole ones.
     pub(crate) fn set_priority(&mut self, stretch: Stretch, priority: i64) {
-        if priority != 0 || self.policy.priorities.overlaps(&stretch.span()) {
+        // A voter of 0.6 cuts nothing, and all voters must make the same map of a change.
+        let may_cut = self.settings().finished_protocol() >= Some(protocol::V7);
+        if may_cut && (priority != 0 || self.policy.priorities.overlaps(&stretch.span())) {
             self.cut_out(stretch, |_| true);
         }
         match priority {

@@ -7,7 +7,7 @@ use std::future::poll_fn;
 use std::sync::Arc;
 
 use cellmesh_crdt::{Blob, CellId, Now, protocol};
-use cellmesh_map::{Change, Map, Refusal, Revision, Setting, Settings};
+use cellmesh_map::{Change, Limit, Map, Refusal, Revision, Setting, Settings};
 use cellmesh_mesh::ProposalError;
 use cellmesh_resp::Reply;
 use itertools::Itertools;
@@ -43,10 +43,11 @@ pub(crate) fn check_field_cell(name: &CellId, map: &Map) -> Result<(), String> {
     }
 }
 
+const UNFINISHED: &str = "ERR this command works only after MESH UPGRADE FINISH";
+
 /// Refuses a command that stores or sends what this protocol has brought, until the upgrade to it is finished.
 pub(crate) fn require_protocol(protocol: u8, executor: &Executor) -> Result<(), Reply> {
-    let is_in_force = executor.view.load().settings.protocol_in_force() >= protocol;
-    is_in_force.then_some(()).ok_or_else(|| Reply::error("ERR this command works only after MESH UPGRADE FINISH"))
+    executor.replica.allows(protocol).then_some(()).ok_or_else(|| Reply::error(UNFINISHED))
 }
 
 /// An operator's change.
@@ -188,6 +189,10 @@ impl Draft<'_> {
 
     fn limit(&mut self, cell: &CellId, words: &[Blob]) -> Result<Reply, String> {
         let limits = limit::parse(&words.iter().map(Blob::as_ref).collect_vec())?;
+        // The quota of knowledge needs no new message, and may have to be raised in mid-upgrade.
+        if limits.iter().any(|(limit, _)| *limit != Limit::Knowledge) && self.seen.protocol_in_force() < protocol::V7 {
+            return Err(UNFINISHED.into());
+        }
         self.executor.view.load().map.iter().try_for_each(|map| check_field_cell(cell, map))?;
         limits.into_iter().rev().unique_by(|(limit, _)| limit.word()).for_each(|(limit, value)| {
             self.edits.set_limit(cell, limit, value, self.revision);

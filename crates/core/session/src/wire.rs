@@ -116,6 +116,8 @@ pub(crate) struct Script {
     /// The key that the cell must lead to run it.
     pub decided_at: Option<Position>,
     /// Whether its messages come back [with its reply](Publication::attach), for the client's cell to send.
+    /// From protocol 7 on, those of every forwarded script do.
+    #[serde(skip, default = "forwarded")]
     pub returns_messages: bool,
     /// It runs only if each of these keys is as it was found.
     #[serde(deserialize_with = "cellmesh_forward::metered_list")]
@@ -126,6 +128,10 @@ pub(crate) struct Script {
     /// Its session's later commands do not wait for it where this is local, so its reach cannot grow there.
     #[serde(skip)]
     pub passed: Option<std::sync::Arc<cellmesh_forward::Table>>,
+}
+
+fn forwarded() -> bool {
+    true
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -249,7 +255,8 @@ pub(crate) struct Found {
     /// Whether the step was not taken, because the replica lacks writes.
     pub is_put_off: bool,
     pub behind_seconds: u64,
-    /// How long the step took.
+    /// How long the step took. It follows as a second value, which 0.6 neither sends nor reads.
+    #[serde(skip)]
     pub time: Duration,
 }
 

@@ -325,6 +325,8 @@ impl LinkSync {
                 self.peer.lock().awaited_batches = batches;
                 return Ok(Half::Receive);
             }
+            Message::Shipment | Message::ShipAnew => return Err(Malformed("no cell ships its log").into()),
+            Message::SoleCopy => return Ok(Half::Receive),
             Message::Receipts(page) => {
                 self.count_packed(bytes.len())?;
                 self.inbox.lock().receipts.push_back(page);

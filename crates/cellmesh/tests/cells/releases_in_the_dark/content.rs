@@ -14,7 +14,7 @@ pub struct Part {
 
 pub fn parts_of(release: &str) -> impl Iterator<Item = &'static Part> {
     let numbers: Vec<u32> = release.split('.').flat_map(str::parse).collect();
-    [&FIRST, &STOCK, &QUEUES_AND_SETTINGS].into_iter().filter(move |part| part.since[..] <= numbers[..])
+    [&FIRST, &STOCK, &QUEUES_AND_SETTINGS, &METERED].into_iter().filter(move |part| part.since[..] <= numbers[..])
 }
 
 const FIRST: Part = Part {
@@ -87,7 +87,6 @@ const QUEUES_AND_SETTINGS: Part = Part {
         ACL DELUSER leaver
         MESH FLUSH OFF
         MESH PRIORITY {stock} 10
-        MESH LIMIT field-1 DAILY 500MB MINPRIORITY 10
         FT.CREATE crates ON HASH PREFIX 1 crate: SCHEMA site TAG weight NUMERIC SORTABLE note TEXT place GEO
         FT.CREATE shipments ON JSON PREFIX 1 shipment SCHEMA $.count AS count NUMERIC
         HSET crate:0 site port weight 5 note tents place 39.6,-4
@@ -110,7 +109,6 @@ const QUEUES_AND_SETTINGS: Part = Part {
     reads: &[
         ("ACL USERS", "[clerk, default]", "[clerk, default]"),
         ("AUTH clerk ledger", "OK", "OK"),
-        ("MESH LIMIT field-1", LIMITS, LIMITS),
         ("FT.SEARCH crates @site:{ship} NOCONTENT SORTBY weight", "[2, crate:1, crate:2]", "[2, crate:1, crate:2]"),
         ("FT.SEARCH crates tents RETURN 1 weight", "[1, crate:0, [weight, 5]]", "[1, crate:0, [weight, 25]]"),
         ("FT.SEARCH crates '@place:[39.6 -4 9 km]' NOCONTENT", "[1, crate:0]", "[1, crate:0]"),
@@ -123,6 +121,14 @@ const QUEUES_AND_SETTINGS: Part = Part {
         ("GETRANGE report:1 20000 -1", "end", "end"),
         ("GETRANGE report:2 20000 -1", "end", "end"),
     ],
+};
+
+const METERED: Part = Part {
+    since: [0, 7],
+    shared: "MESH LIMIT field-1 DAILY 500MB MINPRIORITY 10",
+    at_ship: "",
+    at_depot: "",
+    reads: &[("MESH LIMIT field-1", LIMITS, LIMITS)],
 };
 
 const LIMITS: &str = r#"{"bytes_per_second":null,"daily_bytes":500000000,"min_priority":10,"knowledge_entries":null}"#;

@@ -13,7 +13,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cellmesh_crdt::{Border, Span, Spans, overlap, without};
-use itertools::Itertools;
 use rangemap::RangeMap;
 
 use super::doubts::{Doubts, Kind};
@@ -39,15 +38,16 @@ impl Report {
         (spoken, young_until): (&Spans, Duration),
         own_time: impl Fn(Duration, Duration) -> Duration,
         config: &Config,
-    ) -> Self {
-        let Self { subject, spans, doubt } = self;
+    ) -> Vec<Self> {
+        let Self { subject, span, doubt } = self;
         let state = match doubt.state {
             State::Lost(until, peer) => State::Lost(own_time(until, config.gap()), peer),
             other => other,
         };
         let [expiry, told_young_until] = [doubt.expiry, doubt.young_until].map(|at| own_time(at, config.word_life()));
         let doubt = Doubt { state, expiry, young_until: told_young_until.max(young_until), ..doubt };
-        Self { subject, spans: spans.iter().flat_map(|span| parts(span, spoken)).collect(), doubt }
+        let pieces = (!span.is_empty()).then(|| parts(&span, spoken)).into_iter().flatten();
+        pieces.map(|span| Self { subject, span, doubt }).collect()
     }
 
     pub fn is_open(&self) -> bool {
@@ -57,9 +57,9 @@ impl Report {
     /// What the open ones among these amount to.
     pub(super) fn worst(all: &[Self]) -> Doubts {
         let mut worst = Doubts::default();
-        for Self { subject, spans, doubt } in all.iter().filter(|report| report.is_open()) {
+        for Self { subject, span, doubt } in all.iter().filter(|report| report.is_open()) {
             if let Topic::Links(kind) = subject.topic {
-                worst.raise_each(kind, spans.iter().map(|span| (span.clone(), doubt.expires_at())));
+                worst.raise_each(kind, [(span.clone(), doubt.expires_at())]);
             }
         }
         worst
@@ -125,8 +125,7 @@ impl Ledger {
     pub fn hear(&mut self, via: Via, reports: &[Report], until: Duration, now: Duration) {
         reports.iter().for_each(|report| self.take(via, report));
         let open = reports.iter().filter(|report| report.is_open());
-        let open =
-            Vec::from_iter(open.flat_map(|report| report.spans.iter().map(|span| (report.subject, span.clone()))));
+        let open = Vec::from_iter(open.map(|report| (report.subject, report.span.clone())));
         if let Some(before) = self.heard.remove(&via.link).filter(|before| *before != open) {
             let mut kept = BTreeMap::<Subject, Spans>::new();
             open.iter().for_each(|(subject, span)| kept.entry(*subject).or_default().insert(span.clone()));
@@ -137,12 +136,12 @@ impl Ledger {
         self.heard.extend((!open.is_empty()).then_some((via.link, open)));
     }
 
-    fn take(&mut self, via: Via, &Report { subject, ref spans, doubt }: &Report) {
+    fn take(&mut self, via: Via, &Report { subject, ref span, doubt }: &Report) {
         if subject.run == self.run && matches!(subject.topic, Topic::Links(_)) {
             return;
         }
         let changed = self.number;
-        let newest = |known: Option<Entry>| {
+        self.change(subject, span, |known| {
             let Some(known) = known else { return Some(Entry { doubt, via, changed }) };
             // Of two ways, the one that has stood for longer counts.
             let other_way = if known.doubt.counts() { known.doubt.young_until } else { Duration::MAX };
@@ -153,8 +152,7 @@ impl Ledger {
             }
             let is_older_way = known.doubt.counts() && young_until.max(known.doubt.expiry) < other_way;
             is_older_way.then_some(Entry { doubt: Doubt { young_until, ..known.doubt }, ..known })
-        };
-        spans.iter().for_each(|span| self.change(subject, span, newest));
+        });
     }
 
     fn lose(&mut self, subject: Subject, span: &Span, via: Via, until: Duration, now: Duration) {
@@ -189,9 +187,9 @@ impl Ledger {
             let (via, spoken, _) = speaking(peer).filter(|(.., remembers_from)| doubt.expiry >= *remembers_from)?;
             let (number, expiry) = (doubt.number.saturating_add(1), now + self.config.word_life());
             let doubt = Doubt { number, state: State::Ended, expiry, ..*doubt };
-            Some((via, Report { subject, spans: parts(span, spoken).collect(), doubt }))
+            Some((via, Vec::from_iter(parts(span, spoken).map(|span| Report { subject, span, doubt }))))
         }));
-        ends.into_iter().for_each(|(via, report)| self.take(via, &report));
+        ends.into_iter().for_each(|(via, reports)| reports.iter().for_each(|report| self.take(via, report)));
     }
 
     /// Spends the lost doubts that no late word can be hiding, and forgets what no other cell can still need.
@@ -246,14 +244,14 @@ impl Ledger {
             // A cell would never hear the end of the word that it owed itself.
             let is_of_use = doubt.state != State::Spent && subject.topic != Topic::Owed(peer);
             if is_of_use && !untold.is_empty() && untold.overlaps(span) && feeds(via) {
-                reports.extend(parts(span, untold).map(|span| ((subject, doubt), span)));
+                reports.extend(parts(span, untold).map(|span| Report { subject, span, doubt }));
             }
         }
         for (kind, raised) in Kind::ALL.into_iter().zip(&self.raised) {
             let subject = Subject { run: self.run, topic: Topic::Links(kind) };
             let report = |state, span, expiry| {
                 let doubt = Doubt { number: self.number, state, expiry, young_until: Duration::ZERO };
-                ((subject, doubt), span)
+                Report { subject, span, doubt }
             };
             reports.extend(own.of_kind(kind).iter().map(|(span, expiry)| report(State::Open, span, expiry)));
             let (before, open) = (told.own.of_kind(kind).within(spans), own.of_kind(kind));
@@ -263,13 +261,7 @@ impl Ledger {
                 reports.extend(parts(span, &ended).map(|span| report(State::Ended, span, *expiry)));
             }
         }
-        let alike = reports.into_iter().chunk_by(|(head, _)| *head);
-        let reports = alike.into_iter().map(|((subject, doubt), all)| Report {
-            subject,
-            spans: all.map(|(_, span)| span).collect(),
-            doubt,
-        });
-        (reports.collect(), Told { number: self.number, spans: spans.clone(), own })
+        (reports, Told { number: self.number, spans: spans.clone(), own })
     }
 
     /// The doubts that other cells have.

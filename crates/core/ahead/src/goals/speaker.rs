@@ -209,8 +209,7 @@ impl Speaker {
             Word::Announcement(said)
                 if !from.link.is_in_core()
                     && !from.link.is_uplink()
-                    && said.doubts.iter().map(|it| it.spans.len()).sum::<usize>()
-                        > SUBJECTS_MAX.saturating_sub(ledger.subject_count()) =>
+                    && said.doubts.len() > SUBJECTS_MAX.saturating_sub(ledger.subject_count()) =>
             {
                 return Err(Malformed::new("a field cell tells of more doubts than a cluster can have").into());
             }

@@ -160,6 +160,7 @@ impl<W: Work> LinkForwarder<W> {
         (stream, flight): (usize, u32),
         is_spared: bool,
         user: Option<&dyn Login>,
+        is_upgraded: bool,
         now: Duration,
     ) {
         // Field cells get stolen, so passwords go to the core alone.
@@ -176,7 +177,10 @@ impl<W: Work> LinkForwarder<W> {
             session: request.session,
             flight,
             may_wait: request.may_wait,
-            expects_writable: !self.health.is_unwritable && self.facts.id != OWN_LINK && !request.is_question(),
+            expects_writable: is_upgraded
+                && !self.health.is_unwritable
+                && self.facts.id != OWN_LINK
+                && !request.is_question(),
             grace_ms: request.job.is_write.then_some(request.grace.as_millis() as u16),
             // This cell's own replica is not given up for lateness, since a pause of the whole cell may be all that was wrong.
             patience_ms: u16::try_from(patience.as_millis())
@@ -189,7 +193,7 @@ impl<W: Work> LinkForwarder<W> {
             resp3: request.protocol == Protocol::Resp3,
             work: &request.job.work,
         };
-        self.push(stream, &Order::Ask(Ask::Run(run)));
+        self.push(stream, &if run.expects_writable { Order::RunIfWritable(run) } else { Order::Ask(Ask::Run(run)) });
         let draft = &mut self.streams[stream].outgoing;
         draft.requests.push(self.sent.vacant_key());
         if draft.message.len() >= MESSAGE_BYTES_ENOUGH {

@@ -353,7 +353,8 @@ impl<W: Work> Session<W> {
                 now >= self.shared_until || !indexes.iter().any(|it| routes.list[*it].is_stranded(peers));
         }
         peers.want(peer, now);
-        let user = if peers.is_field { Some(&*self.user) } else { self.user.as_vouched() };
+        let is_upgraded = peers.targets.is_upgraded();
+        let user = if peers.is_field { Some(&*self.user) } else { self.user.as_vouched().filter(|_| is_upgraded) };
         let passed_ms = peers.fences.passed_ms;
         let link = peers[peer].link.as_mut().expect("a way has a link");
         link.tell_time_to_pass(flight.stream, passed_ms);
@@ -361,7 +362,7 @@ impl<W: Work> Session<W> {
         if request.must_run_there {
             request.job.work.waive_leader();
         }
-        link.send(request, (flight.stream, flight.id), is_spared, user, now);
+        link.send(request, (flight.stream, flight.id), is_spared, user, is_upgraded, now);
         None
     }
 
@@ -387,11 +388,14 @@ impl<W: Work> Session<W> {
             peers.want(peer, now)
         }
         let (flight, is_dialing) = (self.next_flight_id(), peers.is_dialing(peer, now));
-        let user = if peers.is_field { Some(&*self.user) } else { self.user.as_vouched() };
+        let is_upgraded = peers.targets.is_upgraded();
+        let user = if peers.is_field { Some(&*self.user) } else { self.user.as_vouched().filter(|_| is_upgraded) };
         // A cell that has been left may show writes that it will not hand over before it stops.
         let is_too_late = peers.standing(peer) == Standing::Left && !request.job.positions.is_empty();
         match &mut peers[peer].link {
-            Some(link) if !self.has_given_up && !is_too_late => link.send(request, (stream, flight), false, user, now),
+            Some(link) if !self.has_given_up && !is_too_late => {
+                link.send(request, (stream, flight), false, user, is_upgraded, now)
+            }
             None if is_dialing && !self.has_given_up => return Some(request),
             _ => self.fail(&request, Failure::NoReplica),
         }

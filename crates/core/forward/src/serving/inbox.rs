@@ -109,10 +109,9 @@ impl<W: Work> Inbox<W> {
     /// error the link must be closed.
     pub fn handle_asks(&mut self, message: &[u8], arrived_at: Duration) -> Result<(), WireError> {
         wire::read_asks(message, |stream, lease_end, order| match order {
-            Order::Ask(ask) => {
-                let grace_ms = if let Ask::Run(run) = &ask { run.grace_ms } else { None };
-                let starts_by = grace_ms.map(|grace_ms| lease_end + Duration::from_millis(grace_ms.into()));
-                self.queue.push_back(Asked { ask, stream, arrived_at, starts_by, was_held: false });
+            Order::Ask(ask) => self.enqueue(ask, stream, lease_end, arrived_at),
+            Order::RunIfWritable(run) => {
+                self.enqueue(Ask::Run(Run { expects_writable: true, ..run }), stream, lease_end, arrived_at);
             }
             Order::After(time_ms) => self.after_ms = self.after_ms.max(Some(time_ms)),
             Order::Need { stretch, floor, rest } => {
@@ -138,6 +137,13 @@ impl<W: Work> Inbox<W> {
                 self.queue.retain(stays);
             }
         })
+    }
+
+    #[inline]
+    fn enqueue(&mut self, ask: Ask<W>, stream: usize, lease_end: Duration, arrived_at: Duration) {
+        let grace_ms = if let Ask::Run(run) = &ask { run.grace_ms } else { None };
+        let starts_by = grace_ms.map(|grace_ms| lease_end + Duration::from_millis(grace_ms.into()));
+        self.queue.push_back(Asked { ask, stream, arrived_at, starts_by, was_held: false });
     }
 
     /// Whether to give it the next messages. While it is stuck they may be what frees it.

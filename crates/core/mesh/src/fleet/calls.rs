@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use cellmesh_crdt::{CellId, Dot, Knowledge, Span, Tier, Vector};
+use cellmesh_crdt::{CellId, Dot, Knowledge, Span, Tier, Vector, protocol};
 
 use super::line::Line;
 use super::links::Sightings;
@@ -35,7 +35,11 @@ impl Calls {
         self.0.extract_if(.., |_, (_, stage)| *stage == Stage::Published).map(|(cell, _)| cell).collect()
     }
 
-    pub(super) fn take_due(&mut self) -> Vec<Call> {
+    /// A cell of 0.6 cannot be called. So until the upgrade is finished, a cell is judged by its own news alone.
+    pub(super) fn take_due(&mut self, around: &Surroundings) -> Vec<Call> {
+        if !around.replica.allows(protocol::V7) {
+            self.advance(Stage::Due, Stage::Published);
+        }
         self.advance(Stage::Due, Stage::Sent)
     }
 

@@ -331,7 +331,7 @@ impl Roster {
             ];
             self.outbox.extend(urgent.into_iter().flatten().map(|message| (cell.clone(), message)));
         }
-        for call in self.calls.take_due() {
+        for call in self.calls.take_due(around) {
             self.outbox.extend(call.pass_on(&self.lines, &self.board.sightings, around));
         }
         if self.is_reading_due(uptime) {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cellmesh_crdt::{Actor, CellId, Knowledge, Packed, Spans};
 use cellmesh_map::{Revision, Stretch, Version};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -216,15 +216,45 @@ pub(crate) struct LinkState {
     /// Whether that cell's disk or processor keeps holding up requests.
     pub is_slow: bool,
     /// Whether it has put off frames of the other cell, for that one's quota of knowledge.
+    #[serde(skip)]
     pub is_put_off: bool,
     /// What the other cell has told.
+    #[serde(skip)]
     pub usage: Option<Usage>,
+}
+
+/// How a sighting's link is sent. The first two are the `Option` that protocol 6 has.
+#[derive(Serialize, Deserialize)]
+enum SeenLink {
+    Down,
+    Up(LinkState),
+    Metered { link: LinkState, is_put_off: bool, usage: Option<Usage> },
+}
+
+impl SeenLink {
+    fn serialize<S: Serializer>(link: &Option<LinkState>, serializer: S) -> Result<S::Ok, S::Error> {
+        let seen = match *link {
+            None => Self::Down,
+            Some(link @ LinkState { is_put_off: false, usage: None, .. }) => Self::Up(link),
+            Some(link @ LinkState { is_put_off, usage, .. }) => Self::Metered { link, is_put_off, usage },
+        };
+        Serialize::serialize(&seen, serializer)
+    }
+
+    fn deserialize<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Option<LinkState>, D::Error> {
+        Ok(match Deserialize::deserialize(deserializer)? {
+            Self::Down => None,
+            Self::Up(link) => Some(link),
+            Self::Metered { link, is_put_off, usage } => Some(LinkState { is_put_off, usage, ..link }),
+        })
+    }
 }
 
 /// What one cell says of its link to another. Only that cell changes it, each time to a higher version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Sighting {
     pub version: u64,
+    #[serde(with = "SeenLink")]
     pub link: Option<LinkState>,
 }
 

@@ -9,7 +9,7 @@ pub(crate) mod warrants;
 
 use std::time::Duration;
 
-use cellmesh_crdt::{CellId, Knowledge, Packed, PackedSpans, Spans};
+use cellmesh_crdt::{CellId, Knowledge, Packed, Spans};
 use cellmesh_map::{Awaited, Claim, Diff, DiskId, Report, Version};
 use serde::{Deserialize, Serialize};
 
@@ -36,7 +36,6 @@ pub(crate) enum Message {
     Resend,
     /// All that the sender attaches to the receiver for. It replaces the last such message.
     Attach {
-        #[serde(with = "PackedSpans")]
         spans: Spans,
         /// Over how many links the sender reaches a home for all that it holds, if it does.
         hops: Option<u8>,

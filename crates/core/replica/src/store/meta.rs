@@ -1,7 +1,7 @@
 //! The row that says what all other rows amount to: the knowledge, and the place in the log.
 //!
 //! It goes with every batch. Once the store names many actors, most of them have ended. The row then has only what it adds to a
-//! *foundation*, which is a second row of the same form that is seldom written.
+//! *foundation*, which is a second row of the same form that is seldom written. Version 7 is the first with that.
 
 use std::sync::atomic::Ordering;
 
@@ -121,7 +121,8 @@ pub(crate) struct Foundation {
 impl Foundation {
     /// Adds the row to a batch, with a new foundation if that is due. Start anew if the batch cannot be written.
     pub fn add_rows(&mut self, batch: &mut Batch, version: u8, lsn: Lsn, knowledge: &Knowledge, actors: &ActorTable) {
-        if actors.count() < FOUNDED_ACTORS_MIN || knowledge.stretch_count() > FOUNDED_STRETCHES_MAX {
+        let pays = actors.count() >= FOUNDED_ACTORS_MIN && knowledge.stretch_count() <= FOUNDED_STRETCHES_MAX;
+        if version < protocol::V7 || !pays {
             return batch.set(Table::Meta, ROW_KEY, Some(&Meta::encode(version, lsn, knowledge, actors)));
         }
         let row_on = |under: &Self| {
@@ -186,13 +187,22 @@ mod tests {
     }
 
     #[test]
+    fn a_store_that_may_go_back_to_0_6_has_no_foundation() {
+        let ended = Vector::from_iter((1..=5_000).map(|actor| Dot { actor: Actor(actor), sequence: 9 }));
+        let (knowledge, mut batch) = (Knowledge::from(vec![(cellmesh_crdt::RING.clone(), ended)]), Batch::default());
+        Foundation::default().add_rows(&mut batch, 6, Lsn(1), &knowledge, &ActorTable::default());
+        let row = batch.changes().find(|change| change.key == ROW_KEY).unwrap();
+        assert_eq!(Meta::decode(row.value.unwrap(), None).unwrap().knowledge, knowledge);
+    }
+
+    #[test]
     fn a_batch_repeats_the_ended_actors_only_after_a_drop() {
         let span = |index: u64| Border::around(Position(index * 10)..=Position(index * 10 + 9));
         let dot = |actor, sequence| Dot { actor: Actor(actor), sequence };
         let (mut foundation, actors, mut rows) = (Foundation::default(), ActorTable::default(), BTreeMap::new());
         let mut written_bytes = |knowledge: &Knowledge| {
             let mut batch = Batch::default();
-            foundation.add_rows(&mut batch, protocol::OLDEST, Lsn(1), knowledge, &actors);
+            foundation.add_rows(&mut batch, protocol::V7, Lsn(1), knowledge, &actors);
             rows.extend(batch.changes().map(|change| (change.key.to_vec(), change.value.unwrap().to_vec())));
             let read = Meta::decode(&rows[ROW_KEY], rows.get(FOUNDATION_ROW_KEY).map(Vec::as_slice)).unwrap();
             assert!(read.knowledge == *knowledge && read.actors.all() == actors.all());

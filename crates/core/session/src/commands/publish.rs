@@ -5,6 +5,7 @@
 use std::collections::VecDeque;
 
 use cellmesh_crdt::Now;
+use cellmesh_forward::Login;
 use cellmesh_replica::Lsn;
 use cellmesh_resp::Reply;
 use cellmesh_types::{check_pattern, glob_matches};
@@ -50,6 +51,8 @@ impl Session {
         {
             // The cell that ran it may be a field cell.
             messages.retain(|it| self.user.as_ref().is_some_and(|user| user.name == it.user && it.check(user).is_ok()));
+            let revision = self.user.as_ref().map(|user| user.vouched.edition());
+            messages.iter_mut().for_each(|it| it.revision = revision);
             (*reply, *publisher) = (reply.slice(..length), Publisher::Ended(messages, *lsn));
         }
         self.send_messages();

@@ -23,7 +23,7 @@ const ATTACHED: u8 = 0;
 impl Publication {
     pub fn new(channel: &[u8], text: &[u8], user: &str, users: &Users) -> Result<Self, Reply> {
         Self::check_size(channel.len() + text.len())?;
-        let revision = users.named(user).map_or(0, |user| user.vouched.edition());
+        let revision = users.named(user).map(|user| user.vouched.edition());
         Ok(Self { channel: channel.into(), text: text.into(), user: user.into(), revision })
     }
 

@@ -2,14 +2,14 @@
 //!
 //! A core cell sends each of its own messages to every other. A field cell has one core cell as its *uplink*, which does that for
 //! it, and sends it only the messages that it has subscribers for. So each message takes one way to each cell, and keeps its order.
-//! When the uplink changes, both ends send again what is [recent](super::recent).
+//! When the uplink changes, both ends send again what is [recent](super::recent). That takes stamps, which protocol 6 lacks.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
-use cellmesh_crdt::{CellId, Dot, Now, Tier, Vector};
+use cellmesh_crdt::{CellId, Dot, Now, Tier, Vector, protocol};
 use itertools::Itertools;
 
 use super::announcer::FeedId;
@@ -28,10 +28,15 @@ fn recent_bytes_max(tier: Tier) -> usize {
     if tier == Tier::Field { 128 << 10 } else { 4 << 20 }
 }
 
+pub(super) struct FieldHearer {
+    user: Arc<User>,
+    wants_stamps: bool,
+}
+
 #[derive(Default)]
 pub(super) struct Messages {
     /// The interests of this cell, and of the field cells whose uplink it is. The latter come with their users.
-    hearers: BTreeMap<Topic, BTreeMap<FeedId, Option<Arc<User>>>>,
+    hearers: BTreeMap<Topic, BTreeMap<FeedId, Option<FieldHearer>>>,
     topics: BTreeMap<FeedId, Topic>,
     name_bytes: usize,
     pub uplink: Option<CellId>,
@@ -51,10 +56,10 @@ impl Messages {
         self.name_bytes + self.topics.len() * 4 * size_of::<FeedId>()
     }
 
-    pub fn add(&mut self, id: FeedId, topic: Topic, user: Option<Arc<User>>) {
+    pub fn add(&mut self, id: FeedId, topic: Topic, hearer: Option<FieldHearer>) {
         self.remove(&id);
         self.name_bytes += topic.name.len();
-        self.hearers.entry(topic.clone()).or_default().insert(id.clone(), user);
+        self.hearers.entry(topic.clone()).or_default().insert(id.clone(), hearer);
         self.topics.insert(id, topic);
     }
 
@@ -66,13 +71,11 @@ impl Messages {
         }
     }
 
-    /// Takes the uplink's answer to [`Ask::Hear`].
-    pub fn confirm(&mut self, id: InterestId, after: Option<Vector>, now: Now) {
+    /// Takes the uplink's answer to [`Ask::HearStamped`].
+    pub fn confirm(&mut self, id: InterestId, after: &Vector, now: Now) {
         self.unconfirmed.remove(&id);
-        if let Some(after) = after {
-            let heard = self.heard.entry(id).or_default();
-            after.dots().for_each(|stamp| _ = heard.note(stamp, now.uptime));
-        }
+        let heard = self.heard.entry(id).or_default();
+        after.dots().for_each(|stamp| _ = heard.note(stamp, now.uptime));
     }
 
     /// Notes a message from the uplink.
@@ -92,7 +95,11 @@ impl Notifier {
         if let Some(uplink) = &self.messages.uplink {
             let login = self.post.login(uplink, &interest.user);
             let heard = self.messages.heard.get(&id).map(Heard::stamps);
-            self.post.ask(uplink, id, Ask::Hear { topic: interest.topic.clone(), login, heard });
+            let ask = match self.executor.replica.allows(protocol::V7) {
+                true => Ask::HearStamped { topic: interest.topic.clone(), login, heard },
+                false => Ask::Hear { topic: interest.topic.clone(), login },
+            };
+            self.post.ask(uplink, id, ask);
             self.messages.unconfirmed.extend((!interest.topic.is_of_keys()).then_some(id));
         }
     }
@@ -121,7 +128,7 @@ impl Notifier {
             .for_each(|id| self.subscribers.handle_begun(id, true));
         self.messages.interests_of(&self.post.cell).into_iter().for_each(|(_, id)| self.start_hearing(id));
         for (stamp, publication) in self.messages.recent.among(|_| true, self.polled_at.uptime) {
-            self.pass_on(stamp, &publication);
+            self.pass_on(Some(stamp), &publication);
         }
     }
 
@@ -141,65 +148,96 @@ impl Notifier {
     /// Takes a linked cell's ask about messages. A field cell's comes with its user, if the password was right.
     pub(super) fn take_message_ask(&mut self, id: FeedId, ask: Ask, user: Option<Arc<User>>, now: Now) {
         match ask {
-            Ask::Hear { topic, heard, .. } => {
-                let has_room = self.messages.bytes() < self.executor.config.notification_bytes_max;
-                let Some(user) = user.filter(|user| has_room && topic.is_open_to(user)) else {
-                    return self.post.tell(&id, Tell::Hearing(None));
-                };
-                self.messages.add(id.clone(), topic, Some(user));
-                let missed = heard.map(|heard| self.messages.recent.among(|stamp| !heard.has(stamp), now.uptime));
+            Ask::Hear { topic, .. } => {
+                if self.add_hearer(&id, topic, user, false) {
+                    self.post.tell(&id, Tell::Hearing(true));
+                }
+            }
+            Ask::HearStamped { topic, heard, .. } => {
+                if !self.add_hearer(&id, topic, user, true) {
+                    return;
+                }
+                let is_missed = |heard: &Vector, stamp: Dot| !heard.has(stamp) && !stamp.actor.is_of(&id.0);
+                let missed = heard.map(|heard| self.messages.recent.among(|it| is_missed(&heard, it), now.uptime));
                 for (stamp, publication) in missed.into_iter().flatten() {
-                    self.deliver(stamp, &publication, Some(&id));
+                    self.deliver(Some(stamp), &publication, |hearer| *hearer == id);
                 }
                 if self.messages.topics.contains_key(&id) {
-                    self.post.tell(&id, Tell::Hearing(Some(self.messages.recent.heard.stamps())));
+                    self.post.tell(&id, Tell::HearingAfter(self.messages.recent.heard.stamps()));
                 }
             }
             Ask::HearNoMore => self.messages.remove(&id),
-            Ask::Publish { stamp, publication, .. } if !self.post.is_field(&id.0) => {
-                // A depot that returns has old users for a moment.
-                let later = self.executor.users.later_than(&publication.user, publication.revision);
-                if later.is_none_or(|user| publication.check(&user).is_ok()) {
-                    self.take_in(stamp, &publication, now);
-                }
+            Ask::Publish { publication, .. } => self.take_published(&id.0, None, &publication, user, now),
+            Ask::PublishStamped { stamp, publication, revision, .. } => {
+                self.take_published(&id.0, Some(stamp), &Publication { revision, ..publication }, user, now);
             }
-            Ask::Publish { stamp, publication, .. }
-                if stamp.actor.is_of(&id.0) && user.is_some_and(|user| publication.check(&user).is_ok()) =>
-            {
-                self.dial_cores(now);
-                self.take_in(stamp, &publication, now);
-                // The last uplink may have reached only some cells.
-                self.pass_on(stamp, &publication);
-            }
-            Ask::Publish { .. } | Ask::Listen { .. } | Ask::Stop(_) => {}
+            Ask::Listen { .. } | Ask::Stop(_) => {}
         }
     }
 
-    /// Delivers a message, unless it is a repeat.
-    fn take_in(&mut self, stamp: Dot, publication: &Publication, now: Now) {
-        if self.messages.recent.add(stamp, publication, recent_bytes_max(self.post.tier), now.uptime) {
-            self.deliver(stamp, publication, None);
+    /// Returns whether the field cell's user may hear the topic. If not, it is told so.
+    fn add_hearer(&mut self, id: &FeedId, topic: Topic, user: Option<Arc<User>>, wants_stamps: bool) -> bool {
+        let has_room = self.messages.bytes() < self.executor.config.notification_bytes_max;
+        let Some(user) = user.filter(|user| has_room && topic.is_open_to(user)) else {
+            self.post.tell(id, Tell::Hearing(false));
+            return false;
+        };
+        self.messages.add(id.clone(), topic, Some(FieldHearer { user, wants_stamps }));
+        true
+    }
+
+    fn take_published(
+        &mut self,
+        from: &CellId,
+        stamp: Option<Dot>,
+        publication: &Publication,
+        user: Option<Arc<User>>,
+        now: Now,
+    ) {
+        if !self.post.is_field(from) {
+            // A depot that returns has old users for a moment.
+            let later = publication.revision.and_then(|it| self.executor.users.later_than(&publication.user, it));
+            if later.is_none_or(|user| publication.check(&user).is_ok()) {
+                self.take_in(stamp, publication, None, now);
+            }
+        } else if stamp.is_none_or(|it| it.actor.is_of(from)) && user.is_some_and(|it| publication.check(&it).is_ok()) {
+            self.dial_cores(now);
+            self.take_in(stamp, publication, Some(from), now);
+            // The last uplink may have reached only some cells.
+            self.pass_on(stamp, publication);
         }
     }
 
-    /// Gives a message to one interest, or to all here and at field cells but the one that it came from.
-    fn deliver(&mut self, stamp: Dot, publication: &Publication, only: Option<&FeedId>) {
+    /// Delivers a message, unless it is a repeat. The field cell that it came from is left out.
+    fn take_in(&mut self, stamp: Option<Dot>, publication: &Publication, from: Option<&CellId>, now: Now) {
+        let (own, bytes_max) = (self.post.cell.clone(), recent_bytes_max(self.post.tier));
+        let is_source = |cell: &CellId| Some(cell) == from || stamp.is_some_and(|it| it.actor.is_of(cell));
+        if stamp.is_none_or(|stamp| self.messages.recent.add(stamp, publication, bytes_max, now.uptime)) {
+            self.deliver(stamp, publication, |(cell, _)| *cell == own || !is_source(cell));
+        }
+    }
+
+    /// Gives a message to the chosen interests, here and at field cells.
+    fn deliver(&mut self, stamp: Option<Dot>, publication: &Publication, is_chosen: impl Fn(&FeedId) -> bool) {
         let event = Event::message(publication.channel.clone(), publication.text.clone());
         let mut ended = Vec::new();
-        for (id, user) in Topic::matching(&self.messages.hearers, &publication.channel).flatten() {
-            match user {
-                _ if only.is_some_and(|only| only != id) => {}
+        for (id, hearer) in Topic::matching(&self.messages.hearers, &publication.channel).flatten() {
+            match hearer {
+                _ if !is_chosen(id) => {}
                 None => self.subscribers.push(id.1, event.clone(), self.executor.config.notification_bytes_max),
-                Some(_) if stamp.actor.is_of(&id.0) => {}
-                Some(user) if self.post.has_room(&id.0) && user.may_subscribe(&publication.channel, false) => {
-                    self.post.tell(id, Tell::Published(stamp, event.clone()));
+                Some(it) if self.post.has_room(&id.0) && it.user.may_subscribe(&publication.channel, false) => {
+                    let tell = match stamp.filter(|_| it.wants_stamps) {
+                        Some(stamp) => Tell::Published(stamp, event.clone()),
+                        None => Tell::Event(event.clone()),
+                    };
+                    self.post.tell(id, tell);
                 }
                 Some(_) => ended.push(id.clone()),
             }
         }
         for id in ended {
             self.messages.remove(&id);
-            self.post.tell(&id, Tell::Hearing(None));
+            self.post.tell(&id, Tell::Hearing(false));
         }
     }
 
@@ -213,11 +251,16 @@ impl Notifier {
     }
 
     /// Sends on a message of this cell's client, or of a field cell. A link that is far behind loses it.
-    fn pass_on(&mut self, stamp: Dot, publication: &Publication) {
+    fn pass_on(&mut self, stamp: Option<Dot>, publication: &Publication) {
         let user = self.executor.users.named(&publication.user);
         for cell in self.next_hops().iter().filter(|cell| self.post.has_room(cell)).collect_vec() {
             let login = user.as_ref().and_then(|user| self.post.login(cell, user));
-            self.post.ask(cell, FOR_PUBLISHING, Ask::Publish { stamp, publication: publication.clone(), login });
+            let (publication, revision) = (publication.clone(), publication.revision);
+            let ask = match stamp {
+                Some(stamp) => Ask::PublishStamped { stamp, publication, revision, login },
+                None => Ask::Publish { publication, login },
+            };
+            self.post.ask(cell, FOR_PUBLISHING, ask);
         }
     }
 
@@ -233,8 +276,8 @@ impl Notifier {
             }
             let last = self.messages.last_stamp.get_or_insert(Dot { actor: executor.replica.actor(), sequence: 0 });
             last.sequence += 1;
-            let stamp = *last;
-            self.take_in(stamp, &publication, now);
+            let stamp = executor.replica.allows(protocol::V7).then_some(*last);
+            self.take_in(stamp, &publication, None, now);
             self.pass_on(stamp, &publication);
         }
         None

@@ -38,7 +38,7 @@ pub(crate) use lines::{Lines, Place, Yield};
 use outbox::Outbox;
 use subscribers::Subscribers;
 pub(crate) use topic::Topic;
-use wire::{Ask, InterestId, Message, Tell};
+use wire::{Ask, Event, InterestId, Message, Tell};
 
 use crate::access::{Checks, Credentials, User};
 use crate::forward::SessionId;
@@ -349,6 +349,8 @@ impl Notifier {
                 _ if held_up.contains(&id.0) => Poll::Pending,
                 Ask::Listen { login: Some(login), .. }
                 | Ask::Hear { login: Some(login), .. }
+                | Ask::HearStamped { login: Some(login), .. }
+                | Ask::PublishStamped { login: Some(login), .. }
                 | Ask::Publish { login: Some(login), .. } => {
                     self.checks.poll(&self.executor.users, &id.0, login, waker)
                 }
@@ -391,16 +393,26 @@ impl Notifier {
     fn take_tells(&mut self, now: Now) {
         let mut reached = BTreeMap::<_, Knowledge>::new();
         while let Some((source, id, tell)) = self.post.tells.pop_front() {
-            let is_of_messages = matches!(&tell, Tell::Hearing(_) | Tell::Published(..));
+            let is_of_messages = matches!(
+                &tell,
+                Tell::Hearing(_)
+                    | Tell::HearingAfter(_)
+                    | Tell::Published(..)
+                    | Tell::Event(Event { is_message: true, .. })
+            );
             let is_from_uplink = self.messages.uplink.as_ref() == Some(&source);
             let is_asked_for =
                 |it: &&mut Interest| if is_of_messages { is_from_uplink } else { it.listens_to(&source) };
             let Some(interest) = self.interests.get_mut(&id).filter(is_asked_for) else { continue };
             match tell {
                 // A field cell announces its own keys to a user whom the core does not know.
-                Tell::Hearing(after) => {
-                    self.subscribers.handle_begun(id, after.is_some() || interest.topic.is_of_keys());
-                    self.messages.confirm(id, after, now);
+                Tell::Hearing(is_heard) => {
+                    self.subscribers.handle_begun(id, is_heard || interest.topic.is_of_keys());
+                    self.messages.unconfirmed.remove(&id);
+                }
+                Tell::HearingAfter(stamps) => {
+                    self.subscribers.handle_begun(id, true);
+                    self.messages.confirm(id, &stamps, now);
                 }
                 Tell::Published(stamp, event) => {
                     if event.is_message && self.messages.is_new(id, stamp, now) {
@@ -409,8 +421,8 @@ impl Notifier {
                 }
                 Tell::Ended { .. } | Tell::Denied if self.bells.contains_key(&id) => self.ring(id),
                 // Both channels name the key, so only those who may read it hear of it.
-                Tell::Event(event) if event.is_message || interest.user.check_key(&event.key, true, false).is_err() => {
-                }
+                Tell::Event(event)
+                    if !event.is_message && interest.user.check_key(&event.key, true, false).is_err() => {}
                 Tell::Event(event) => self.subscribers.push(id, event, self.executor.config.notification_bytes_max),
                 Tell::Begun { spans, is_gapless } => {
                     interest.handle_begun(&source, &spans);

@@ -24,13 +24,24 @@ pub(crate) enum Ask {
     Hear {
         topic: Topic,
         login: Option<Credentials>,
-        /// How far an earlier uplink had come. The [recent](super::recent) messages beyond that are sent first.
-        heard: Option<Vector>,
     },
     HearNoMore,
     Publish {
+        publication: Publication,
+        login: Option<Credentials>,
+    },
+    /// In place of `Hear`, from protocol 7 on: send the messages with their stamps.
+    HearStamped {
+        topic: Topic,
+        login: Option<Credentials>,
+        /// How far an earlier uplink had come. The [recent](super::recent) messages beyond that are sent first.
+        heard: Option<Vector>,
+    },
+    /// In place of `Publish`, from protocol 7 on.
+    PublishStamped {
         stamp: Dot,
         publication: Publication,
+        revision: Option<u64>,
         login: Option<Credentials>,
     },
 }
@@ -55,9 +66,11 @@ pub(crate) enum Tell {
     Denied,
     /// The events that follow may come from these writes, and none comes for the rest of them.
     Reached(#[serde(with = "Packed")] Knowledge),
-    /// The stamps after which the topic's messages are sent, unless they are not.
-    Hearing(Option<Vector>),
-    /// A message, with its stamp.
+    /// Whether the topic's messages are sent from here on.
+    Hearing(bool),
+    /// They are, with their stamps, and those come after these.
+    HearingAfter(Vector),
+    /// A message, with its stamp. One that has none is an `Event`.
     Published(Dot, Event),
 }
 
@@ -74,9 +87,11 @@ pub(crate) enum Message {
 pub(crate) struct Publication {
     pub channel: Blob,
     pub text: Blob,
-    /// The name of its publisher, and the revision of the account that allowed it.
+    /// The name of its publisher.
     pub user: String,
-    pub revision: u64,
+    /// That of the account that allowed it, if this cell knows.
+    #[serde(skip)]
+    pub revision: Option<u64>,
 }
 
 /// A channel, or a pattern of channels.

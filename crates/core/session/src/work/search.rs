@@ -119,7 +119,7 @@ impl Executor {
             return Err(Stop::NotServed);
         }
         let time = here.began.map_or(Duration::ZERO, |began| self.host.uptime(now).saturating_sub(began));
-        Ok(Ran::value(&Found { behind_seconds, time, ..found }, here.lsn, &starts))
+        Ok(Ran::value(&(Found { behind_seconds, ..found }, time), here.lsn, &starts))
     }
 
     fn take_step(&self, query: &Query, mut asked: Positions, here: &mut Here) -> Result<Found, cellmesh_query::Stop> {

@@ -173,6 +173,7 @@ impl Executor {
 
     fn send_messages(&self, script: &Script, publications: Vec<Publication>, ran: Ran) -> Ran {
         if script.returns_messages
+            && self.replica.allows(cellmesh_crdt::protocol::V7)
             && !publications.is_empty()
             && let reply = Publication::attach(&publications, &ran.reply)
             && reply.len() <= self.config.reply_bytes_max

@@ -21,7 +21,7 @@ mod vectors;
 mod vouchers;
 
 use bytes::Bytes;
-use cellmesh_crdt::{Blob, Knowledge, Packed, PackedSpans, Span, Spans, probe};
+use cellmesh_crdt::{Blob, Knowledge, Packed, Span, Spans, probe};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -65,6 +65,11 @@ pub(crate) enum Message {
     ReceiptsWanted(cellmesh_replica::ReceiptFloor),
     /// Somebody waits for you to confirm my first so many batches.
     Awaited(u64),
+    /// These two keep the numbers that 0.6 has for shipping the log. No cell sends them.
+    Shipment,
+    ShipAnew,
+    /// From a cell of 0.6: my last batch has writes that no other cell has. This release keeps no batch long anyway.
+    SoleCopy,
 }
 
 /// Frames, packed. Batches are numbered by their order on the bulk lane.
@@ -219,7 +224,7 @@ impl Unpacker {
 pub(crate) enum ToSender {
     /// Send me these spans. I durably know this much of them, and you may go on from any staged part that you cover.
     Want {
-        #[serde(with = "PackedSpans")]
+        #[serde(deserialize_with = "short_list")]
         spans: Vec<Span>,
         #[serde(with = "Packed")]
         knowledge: Knowledge,
@@ -228,7 +233,7 @@ pub(crate) enum ToSender {
     },
     /// Send me these spans no more. I may drop them, so forget what my first `batches_sent` batches showed of them.
     Stop {
-        #[serde(with = "PackedSpans")]
+        #[serde(deserialize_with = "short_list")]
         spans: Vec<Span>,
         batches_sent: u64,
     },

@@ -79,11 +79,8 @@ impl VoucherCodec {
         Ok(vouchers)
     }
 
-    fn references(&self, start: &Border, index: usize, (parcels, uptos): Frames) -> [Vector; 5] {
-        let (upto, last) = (&parcels[index].frame.upto, self.writes.at(start));
-        // A voucher that names only the live actors mostly names the same ones again.
-        let renewed = if last.len() < upto.len() / 2 { upto.for_actors_of(&last) } else { Vector::default() };
-        [upto.clone(), uptos.at(start), last, Vector::default(), renewed]
+    fn references(&self, start: &Border, index: usize, (parcels, uptos): Frames) -> [Vector; 4] {
+        [parcels[index].frame.upto.clone(), uptos.at(start), self.writes.at(start), Vector::default()]
     }
 
     fn add_certificate(&mut self, certificate: Blob) {

@@ -362,7 +362,7 @@ impl<W: Work> Router<W> {
             }
             self.has_news = true;
         }
-        if matches!(answer, Answer::Unwritable) {
+        if matches!(answer, Answer::Unwritable) || matches!(&answer, Answer::Failed(it) if it.starts_with("MISCONF")) {
             self.leave_unwritable(peer, now);
         }
         let Some(session) = self.sessions.land(&request) else { return Ok(None) };

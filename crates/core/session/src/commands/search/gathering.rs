@@ -69,6 +69,10 @@ pub(super) struct Gathering<'a> {
     pub step_time: Duration,
 }
 
+fn decode_found(reply: &[u8]) -> Result<Found, Failure> {
+    decode_value(reply).map(|(found, time)| Found { time, ..found }).or_else(|_| decode_value(reply))
+}
+
 impl<'a> Gathering<'a> {
     /// The search's limits are shared out among the jobs of a round.
     pub fn new(port: &'a Port, search: Search, unasked: Positions, is_led: bool) -> Self {
@@ -112,7 +116,7 @@ impl<'a> Gathering<'a> {
         let (mut tables, mut must_wait) = (Vec::new(), false);
         let answers = self.ask(&parts, ends_at).await;
         for (part, answer) in parts.into_iter().zip(answers) {
-            let mut found = match (answer.and_then(|it| decode_value::<Found>(&it)), &part) {
+            let mut found = match (answer.and_then(|it| decode_found(&it)), &part) {
                 (Ok(found), _) => found,
                 (Err(_), Part::StandIn(_)) => Found::default(),
                 (Err(failure), _) => self.note_failure(failure).map(|()| Found::default())?,
