@@ -1,19 +1,43 @@
 # Deciding in one place
 
-With every link up, depots that sent `SET NX` at one instant had more than one winner in four races of five. A fault may still give two, since every cell stays writable. But none should with no fault.
+With every link up, depots that sent `SET NX` at one instant had more than one winner in four races of five. Homes that are cut apart may still give two, since every cell stays writable. Nothing else should.
 The options were weighed on paper.
+
+## How work gets to the leader
 
 | option | why not |
 | --- | --- |
 | Ask the leader by name, as a question | Questions skip the fences and needs that keep a session's writes in order, and tokens could not follow. |
-| The usual server passes the command on | Two hops for most cells, and a write's lease would have to span two clocks. |
+| Another home passes the command on | A write's lease would have to span two clocks, and a lost answer would leave a doubt at a cell that the asker never used. |
 | Make the leader every route's server | A home would forward all its reads. |
 | **A detour in the router** | Chosen. A request over several ranges already goes to another replica than its route's, with all that it needs. |
 
-The leader goes by the lease that cluster clients' leaders have, so a move hands over only once the old one has stopped. That lease waits 4 s before it goes on without most homes, which is longer than a request may
-wait. So a deciding command waits half of its time for the lease, and then runs without one.
+A leader that cannot be dialed is *sought*: another depot carries the link, as it does for sync. That needed no new message.
+
+## Who the leader is
+
+0.6.0 used the lease of cluster clients, and went on without it after 1.3 s. Six paths did so, and each gave two winners. Barring them one by one, with stand-ins and longer timers, left more.
+Now the leader is whoever has the lease, and `leaders/deciding/lease.rs` has the whole protocol.
+
+| choice | why |
+| --- | --- |
+| A home bids when it is sent work | Naming a leader by gossip needs all homes to agree on who is up, fit and caught up. A home that cannot serve simply does not bid. |
+| A promise is exclusive, and is released | If homes only recorded bids, a failed bidder would disturb the leader's renewals, or majorities could take turns. |
+| A takeover hears all homes but one | A confirmed decision is on two homes. With five, a majority could miss both. |
+| The lease is checked again when the reply leaves | A script takes seconds, and a process can be paused anywhere. A lapse that no other cell has used is forgiven, or a busy machine would give `UNCERTAIN`. |
+| Gossip can only make a home wait | A home is away once its link has been silent for a timeout *and* no core cell reports a link to it. |
+| No more decisions begin while one lacks its copy | They can still be refused truthfully. Going on after a wait, as cluster ports do, would let a crash undo them. |
+
+`leaders/deciding/tests.rs` runs the protocol alone among two to five homes, with late, lost and reordered messages, pauses and restarts. It asserts that no number is confirmed twice. It has no changes of the map.
+
+## What it costs
+
+- Each decision waits for a second home's sync, but for a plain `XADD`. Pipelined decisions on one key no longer share a record, unless the key has one home.
+- A home that is cut off refuses decisions for 3 to 5 s, and so does the survivor of two homes.
+- Decisions are refused while all linked homes are behind.
 
 ## Left open
 
 - A home that asks owes the answer until its replica has it. Its other requests on that range pass the router meanwhile.
-- A request that the receiver does not lead is sent back at once, and may go to and fro until the two maps agree.
+- A cell whose map does not yet name the new leader is sent back until it does, up to ten times a second.
+- A token's repeat gives the reply of a decision that was never confirmed. The token would have to record its confirmation, at the price of another write.

@@ -24,4 +24,4 @@ The first version sent a returned request again at once, which looped within one
 **A fourth cause** showed when the outside check tried that fix. Deciding went by the leases of cluster clients, which are for whole hash slots. A tag that has a slot of its own usually begins inside one, and after a move
 its leader had no lease at all. The new bar then refused its work too. Deciding now has leases of its own, by position. They follow the order in which cells route, and need no cluster port.
 
-A cell that waits over 1.3 s for its lease still decides without one. That takes a fault, such as a machine with no processor to spare.
+A cell that waited over 1.3 s for its lease still decided without one. [One protocol](../deciding-in-one-place.md) has since replaced all of this, and the tests remain.

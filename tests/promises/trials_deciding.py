@@ -37,10 +37,12 @@ class Race:
         await connection.pipeline([("MULTI",), ("SET", key, value)])
         return await call("EXEC") and value
 
-    def is_near_a_fault(self, since: float, until: float) -> bool:
-        """While a depot just stays dead or frozen, all others reach the same heir."""
-        faults = (f for f in self.trial.faults.record.faults if not f.is_routine)
-        return any(since - GRACE < edge < until + 1 for f in faults for edge in (f.start, f.firm[1], f.end))
+    def may_be_apart(self, since: float, until: float) -> bool:
+        """Whether homes may have had no path between them. One cut link or one depot that is down leaves one."""
+        near = [f for f in self.trial.faults.record.faults if f.start < until and since - GRACE < f.end]
+        down = {cell for f in near if f.effect in ("down", "loss") and not f.is_routine for cell in f.cells}
+        cut = {frozenset(pair) for f in near if f.effect == "cut" for pair in f.pairs if set(pair) <= set(CORES)}
+        return len(down & set(CORES)) + len(cut) > 1
 
     async def contend(self, tag: str, ways: tuple[str, ...], cell: str, connection: Connection) -> None:
         trial = self.trial
@@ -52,11 +54,11 @@ class Race:
             if prize := await self.attempt(cell, connection, way, key):
                 trial.out.checked["P73"] += 1
                 if first := self.won.get((key, prize)):
-                    spells = ((first[1], first[1]), (sent, now := time.monotonic()))
+                    now = time.monotonic()
                     what = (
                         f"{trial.age():.2f} s in, {cell} wins {prize} of {key}, {now - first[1]:.2f} s after {first[0]}"
                     )
-                    trial.out.broken("P73", "X80" * any(self.is_near_a_fault(*each) for each in spells), what)
+                    trial.out.broken("P73", "X80" * self.may_be_apart(first[1], now), what)
                 self.won[key, prize] = (cell, time.monotonic())
 
     async def run(self, *mixes: str) -> None:

@@ -3,9 +3,9 @@
 use crate::Command;
 use crate::arguments::keyword;
 
-const ALWAYS: [&str; 12] = [
-    "setnx", "msetnx", "hsetnx", "renamenx", "getset", "getdel", "hgetdel", "delifeq", "spop", "smove", "zpopmin",
-    "zpopmax",
+const ALWAYS: [&str; 13] = [
+    "setnx", "msetnx", "hsetnx", "rename", "renamenx", "getset", "getdel", "hgetdel", "delifeq", "spop", "smove",
+    "zpopmin", "zpopmax",
 ];
 
 /// When a command decides.

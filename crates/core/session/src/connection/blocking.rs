@@ -11,6 +11,7 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use cellmesh_crdt::{Blob, Position};
+use cellmesh_forward::succession_at;
 use cellmesh_replica::Lsn;
 use cellmesh_resp::Reply;
 use cellmesh_types::{Blocking, Command, Look};
@@ -24,7 +25,7 @@ use crate::access::User;
 use crate::commands::{Batch, NOT_AUTHENTICATED};
 use crate::forward::{Failure, Goal, Job};
 use crate::notify::{Bell, BellState, Place, Yield};
-use crate::work::{Attempt, Work, encode_request};
+use crate::work::{Attempt, Executor, Work, encode_request};
 
 /// While no replica has taken a bell, as when none is in reach, the client looks this often, and so gets the error.
 const UNSET_BELL_PAUSE: Duration = Duration::from_secs(1);
@@ -89,7 +90,17 @@ impl Search {
         let (mut found, mut next, mut has_given) = (Vec::new(), 0, false);
         while let Some(look) = looks.get_mut(next) {
             next += 1;
-            match port.run(job_for(look)).await.into_reply() {
+            let job = job_for(look);
+            // The map may have parted the keys since the command began.
+            let is_parted = command.is_write && !have_same_leaders(&port.service.executor, &job.positions, mode);
+            let each = (job.positions.len() > 1).then(|| command.look_at_each_key(&look.args())).flatten();
+            let reply =
+                if is_parted && each.is_some() { Err(Failure::CrossSlot) } else { port.run(job).await.into_reply() };
+            if let (Err(Failure::CrossSlot), Some(each)) = (&reply, each) {
+                (*looks, next) = (each, 0);
+                continue;
+            }
+            match reply {
                 Ok(reply) if look.has_found_nothing(&reply) => {}
                 Ok(reply) if has_waited && command.outwaits_other_types() && reply.starts_with(b"-WRONGTYPE") => {
                     if let Some(each) = command.look_at_each_key(&look.args()) {
@@ -107,6 +118,13 @@ impl Search {
         }
         Ok(joined(found).map(|reply| Ending::Encoded(reply, Lsn::default())))
     }
+}
+
+/// Whether the same homes are tried for all these keys, in the same order.
+fn have_same_leaders(executor: &Executor, positions: &[Position], mode: ReadMode) -> bool {
+    let view = executor.view.load();
+    let homes = |at: &Position| Some(succession_at(view.map.as_ref()?, executor.decided_at(&[*at], mode)?));
+    positions.len() < 2 || positions.iter().map(homes).all_equal()
 }
 
 /// One array or map, from some that have one element each.
@@ -215,13 +233,8 @@ impl Session {
 
     /// Whether one job can be for all these keys, which it must lead if it decides.
     fn has_one_replica_for(&self, positions: &[Position], decides: bool) -> bool {
-        let executor = &self.service.executor;
-        let view = executor.view.load();
-        let leader = |at: &Position| {
-            let at = executor.decided_at(&[*at], self.ahead.mode).filter(|_| decides)?;
-            cellmesh_forward::succession_at(view.map.as_ref()?, at).first().copied()
-        };
-        (self.is_one_range(positions) || self.is_local(positions)) && positions.iter().map(leader).all_equal()
+        (self.is_one_range(positions) || self.is_local(positions))
+            && (!decides || have_same_leaders(&self.service.executor, positions, self.ahead.mode))
     }
 
     /// [`Self::run_search`] for a command that waits under a token.

@@ -97,7 +97,7 @@ impl Announcer {
                             self.abandon(&id, post);
                             continue;
                         }
-                        if post.is_linked(&id.0) && told.insert(id.clone()) {
+                        if told.insert(id.clone()) {
                             let gain = record.after.beyond(&record.before).collect();
                             post.tell(&id, Tell::Reached(vec![(record.span.clone(), gain)].into()));
                         }
@@ -135,7 +135,7 @@ impl Announcer {
     pub fn listen(&mut self, id: FeedId, feed: Feed, since: Option<Knowledge>, at: (&Replica, Now), post: &mut Post) {
         let missed = since.and_then(|since| self.records_after(&since, &feed.spans, at.0));
         // A new subscriber hears of none of these, and may read at a replica that lacks them.
-        if post.is_linked(&id.0) && missed.as_ref().is_none_or(|missed| !missed.is_empty()) {
+        if missed.as_ref().is_none_or(|missed| !missed.is_empty()) {
             post.tell(&id, Tell::Reached(self.target.knowledge.over(feed.spans.iter())));
         }
         post.tell(&id, Tell::Begun { spans: feed.spans.clone(), is_gapless: missed.is_some() });

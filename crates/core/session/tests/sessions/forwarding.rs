@@ -440,8 +440,9 @@ fn pipelined_writes_over_several_ranges_share_a_round_trip() {
     let ([from, to], client) = (keys_apart_at_one_home(&world), world.connect(FIELD));
     assert_eq!(world.run(client, &format!("SET {from} 0; SET {to} 0")), "OK; OK");
     let before = world.message_count();
-    let replies = world.run(client, &vec![format!("RENAME {from} {to}; INCR {to}; RENAME {to} {from}"); 3].join(";"));
-    assert_eq!(replies, "OK; 1; OK; OK; 2; OK; OK; 3; OK");
+    let replies =
+        world.run(client, &vec![format!("COPY {from} {to} REPLACE; INCR {to}; COPY {to} {from} REPLACE"); 3].join(";"));
+    assert_eq!(replies, "1; 1; 1; 1; 2; 1; 1; 3; 1");
     assert_eq!(world.message_count() - before, 2);
 }
 

@@ -2,14 +2,17 @@
 
 use std::time::Duration;
 
-use cellmesh_crdt::{Position, protocol};
+use cellmesh_crdt::{CellId, Position, protocol};
 use cellmesh_forward::succession_at;
 use cellmesh_map::Change;
+use cellmesh_replica::Access;
 use cellmesh_replica::memory::MemoryDisk;
 use cellmesh_sim::TaskKind;
+use cellmesh_types::stock::Nowhere;
+use cellmesh_types::{Command, Setting};
 use itertools::Itertools;
 
-use crate::world::{CORES, Client, FIELD, World, core_besides};
+use crate::world::{CORES, Client, FIELD, STEP, World, core_besides};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -360,5 +363,105 @@ fn redis_pys_transaction_that_loses_its_answer_hangs_up_only_if_it_can_run_twice
         world.pass(SECOND / 20);
         assert_eq!(world.take(client), replies);
         assert!(world.is_closed(client) || replies.ends_with("UNCERTAIN"));
+    }
+}
+
+#[test]
+fn an_element_is_popped_or_renamed_with_its_list_and_not_both() {
+    let mut world = World::meshed(3);
+    let [first, second] = homes_of(&world, "{q}");
+    assert_eq!(world.run_at(first, "RPUSH {q}jobs old a b; LPOP {q}jobs"), "3; old");
+    world.pass(SECOND);
+    let [pops, renames] = [first, second].map(|cell| world.connect(cell));
+    world.send(pops, "LPOP {q}jobs");
+    world.send(renames, "RENAME {q}jobs {q}taken; LRANGE {q}taken 0 -1");
+    assert_eq!([world.receive(pops, 1), world.receive(renames, 2)], ["a", "OK; [b]"]);
+}
+
+#[test]
+fn a_waiting_pop_gets_an_element_that_reaches_its_cell_before_the_leader() {
+    let mut world = World::new();
+    let [first, second] = homes_of(&world, "{q}");
+    let waiter = world.connect(second);
+    world.send(waiter, "BLPOP {q}jobs 0");
+    world.pass(SECOND);
+    // Its cell now owes an answer of the leader, so the range is not local.
+    assert_eq!(world.run_at(second, "SET {q}lock 1 NX"), "OK");
+    let at_its_replica = |world: &World| {
+        let (push, args) = (Command::find(b"rpush").unwrap(), [&b"rpush"[..], b"{q}jobs", b"job"]);
+        let setting = Setting { site: &Nowhere, horizon: world.config.horizon };
+        world[second]
+            .replica
+            .execute(&args[1..2], Access::Write, world.clock(second), |it, _| push.run_in(setting, &args, it))
+    };
+    at_its_replica(&world).unwrap();
+    world.pass(SECOND / 2);
+    world.replicate(second, first);
+    assert_eq!(world.receive(waiter, 1), "[{q}jobs job]");
+}
+
+#[test]
+fn a_pop_that_waits_for_two_keys_outlasts_a_move_that_parts_them() {
+    let mut world = World::meshed(1);
+    let [home] = homes_of(&world, "jobs");
+    let other = world.key_where(|key| homes_of(&world, key) == [home] && world.slot_of(key) != world.slot_of("jobs"));
+    let waiter = world.connect(home);
+    world.send(waiter, &format!("BLPOP jobs {other} 0"));
+    world.pass(SECOND);
+    let to = CORES.into_iter().find(|core| *core != home).unwrap();
+    world.command(Change::Move { slot: world.slot_of(&other), from: home.into(), to: to.into() });
+    world.pass(SECOND * 10);
+    assert_eq!(world.run_at(to, &format!("RPUSH {other} job")), "1");
+    assert_eq!(world.receive(waiter, 1), format!("[{other} job]"));
+}
+
+#[test]
+fn a_pop_over_two_keys_asks_each_ones_heir_once_their_leader_is_down() {
+    let mut world = World::meshed(3);
+    let [first, second, third] = homes_of(&world, "jobs");
+    let empty = world.key_where(|key| homes_of(&world, key) == [first, third, second]);
+    assert_eq!(world.run_at(first, "RPUSH jobs old a b"), "3");
+    world.pass(SECOND);
+    world.crash(first);
+    world.pass(SECOND * 10);
+    assert_eq!([world.run_at(second, "LPOP jobs"), world.run_at(third, &format!("LPOP {empty}"))], ["old", "nil"]);
+    world.pass(SECOND);
+    let clients = [second, third].map(|cell| world.connect(cell));
+    world.send(clients[0], "BLPOP jobs 1");
+    world.send(clients[1], &format!("BLPOP {empty} jobs 1"));
+    assert_eq!(clients.map(|client| world.receive(client, 1)), ["[jobs a]", "[jobs b]"]);
+}
+
+#[test]
+#[should_panic(expected = "-BEHIND")]
+fn a_cell_whose_map_lacks_the_new_leader_can_decide() {
+    let mut world = World::new();
+    let (old, name) = (world.map.clone(), |at: &CellId| CORES.into_iter().find(|it| *it == at.as_str()).unwrap());
+    let homes = world.homes("k0");
+    world
+        .map
+        .apply(&Change::Move { slot: world.slot_of("k0"), from: homes[0].into(), to: core_besides(homes).into() })
+        .unwrap();
+    world.activate_all();
+    let is_led_by_the_new = |key: &str| {
+        let [leader] = homes_of(&world, key);
+        !succession_at(&old, Position::of(key.as_bytes())).into_iter().map(name).contains(&leader)
+    };
+    let key = world.key_where(is_led_by_the_new);
+    CORES.into_iter().for_each(|core| world.tell_map(core));
+    assert!(world.run_at(core_besides(homes), &format!("SET {key} 1 NX")) == "OK");
+    assert_eq!(world.run_at(FIELD, &format!("SET {key} 1 NX")), "nil");
+}
+
+#[test]
+fn a_pop_at_a_home_that_does_not_lead_waits_for_no_window() {
+    let mut world = World::meshed(3);
+    for (key, cell) in (0..4).cartesian_product(CORES) {
+        let client = world.connect(cell);
+        assert_eq!(world.run(client, &format!("RPUSH {key} {}", (0..100).join(" "))), "100");
+        let began_at = world.sim.now;
+        (0..100).for_each(|number| assert_eq!(world.run(client, &format!("LPOP {key}")), number.to_string()));
+        let time = (world.sim.now - began_at) / 100;
+        assert!(time <= STEP * 7, "a pop of {key} at {cell} takes {time:?} of simulated time");
     }
 }

@@ -10,6 +10,7 @@ mod rounds;
 mod tests;
 mod unfinished_upgrade;
 
+use std::cell::LazyCell;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::task::Waker;
@@ -17,6 +18,7 @@ use std::task::Waker;
 use cellmesh_crdt::{Actor, CellId, Knowledge, Now, Position, probe};
 use cellmesh_forward::{piece_at, succession_at};
 use cellmesh_map::{Map, Range};
+use cellmesh_types::Command;
 pub(crate) use decision::{Decision, Unconfirmed};
 use lease::{Entry, Leases, Reach, Seat};
 use parking_lot::Mutex;
@@ -43,6 +45,28 @@ pub(crate) struct Mandate {
     _layout: Option<Arc<Layout>>,
 }
 
+/// What work wants a leader for. Several commands want the greatest that any does.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Stake {
+    /// Only to put its entries in order. It depends on nothing, so it waits for no copy, and for no home that is out of reach.
+    Order,
+    /// To decide for its keys of one tag.
+    Tag,
+    /// To decide for all its keys, since it may take from any.
+    EachKey,
+}
+
+impl Stake {
+    #[inline]
+    pub fn of(command: &Command, args: &[&[u8]], key_count: usize) -> Self {
+        match command.is_write {
+            true if command.only_appends(args) || !command.decides(args) => Self::Order,
+            true if key_count > 1 && command.look_at_each_key(args).is_some() => Self::EachKey,
+            _ => Self::Tag,
+        }
+    }
+}
+
 impl Deciding {
     pub fn new(run: Actor) -> Self {
         Self { leases: Mutex::new(Leases::new(run)), has_news: AtomicBool::new(false), waker: OnceLock::new() }
@@ -57,6 +81,14 @@ impl Deciding {
 }
 
 impl Mandate {
+    #[inline]
+    fn add(&mut self, seat: Arc<Seat>, position: Position, map: &Map) {
+        let mut under_it = self.seats.iter().filter(|(held, _)| Arc::ptr_eq(held, &seat));
+        if !under_it.any(|(_, at)| map.range_at(*at).stretch.contains(position)) {
+            self.seats.push((seat, position));
+        }
+    }
+
     /// Whether a write under it is a [`Decision`].
     #[inline]
     pub fn needs_copy(&self) -> bool {
@@ -96,13 +128,11 @@ impl Executor {
         positions.first().copied().filter(|at| !is_by_itself(at))
     }
 
-    /// The right to decide for those of the keys that share the position's tag. It fails with [`Stop::Late`] if another home is
-    /// to decide, and with [`Stop::Busy`] while the lease changes hands.
-    ///
-    /// Work that `only_appends` wants the leader for the order of its entries alone, so it waits for no home that is out of reach.
+    /// The right to decide for the key at this position. It fails with [`Stop::Late`] if another home is to decide, and with
+    /// [`Stop::Busy`] while the lease changes hands.
     pub fn mandate(
         &self,
-        (position, only_appends): (Position, bool),
+        (position, stake): (Position, Stake),
         keys: &[&[u8]],
         writer: u64,
         now: Now,
@@ -125,23 +155,21 @@ impl Executor {
         }
         let lacks_a_key =
             |home: &CellId| positions.iter().any(|at| map.range_at(*at).active_homes().all(|it| it != home));
-        let is_needed = !positions.iter().all(|at| range.stretch.contains(*at))
-            && succession_at(map, position).into_iter().take_while(|home| **home != self.cell).any(lacks_a_key);
-        let (tag, mut mandate) = (position.tag_range(), Mandate { only_appends, ..Mandate::default() });
-        for (key, at) in keys.iter().zip(positions).filter(|(_, at)| tag.contains(at)) {
-            let seat = self.seat(map, (at, is_needed), now);
-            match seat.and_then(|seat| {
-                self.is_level(&seat, key, (writer, only_appends), now).then_some(seat).ok_or(Stop::Busy)
-            }) {
-                Ok(seat)
-                    if mandate
-                        .seats
-                        .iter()
-                        .any(|it| Arc::ptr_eq(&it.0, &seat) && map.range_at(at).stretch.contains(it.1)) => {}
-                Ok(seat) => mandate.seats.push((seat, at)),
-                Err(Stop::Busy)
-                    if only_appends
-                        && other_homes(range, &self.cell).any(|home| self.leaders.reach(home) != Reach::Heard) => {}
+        let (tag, is_one_range) = (position.tag_range(), positions.iter().all(|at| range.stretch.contains(*at)));
+        // Such work cannot go to the homes that come before this one, so the lease must come here.
+        let is_needed = |at: Position| {
+            let homes = LazyCell::new(|| succession_at(map, at));
+            (!is_one_range && homes.iter().take_while(|home| ***home != self.cell).any(|home| lacks_a_key(home)))
+                || (!tag.contains(&at) && *homes != succession_at(map, position))
+        };
+        let mut mandate = Mandate { only_appends: stake == Stake::Order, ..Mandate::default() };
+        for (key, &at) in keys.iter().zip(&positions).filter(|(_, at)| stake == Stake::EachKey || tag.contains(at)) {
+            let level =
+                |seat: Arc<Seat>| self.is_level(&seat, key, (writer, mandate.only_appends), now).then_some(seat);
+            let has_unheard_home = || other_homes(range, &self.cell).any(|it| self.leaders.reach(it) != Reach::Heard);
+            match self.seat(map, (at, is_needed(at)), now).and_then(|seat| level(seat).ok_or(Stop::Busy)) {
+                Ok(seat) => mandate.add(seat, at, map),
+                Err(Stop::Busy) if mandate.only_appends && has_unheard_home() => {}
                 Err(stop) => return Err(stop),
             }
         }
