@@ -156,7 +156,7 @@ async fn a_loading_depot_sends_no_trim_to_a_ship_and_the_ships_own_spares_its_la
     cluster.serve("core-1").await?;
     assert_eq!(run_when_ready(&cluster, "core-1", "XLEN {crates}log").await?, "150");
     let refusal = cluster.connect("core-1").await?.show("XTRIM {crates}log MAXLEN 90").await?;
-    assert!(refusal.starts_with("NOTREADY"), "{refusal}");
+    assert!(refusal.starts_with("NOREPLICA"), "{refusal}");
     assert_eq!(run_when_ready(&cluster, "field-1", "XTRIM {crates}log MAXLEN 90").await?, "10");
     cluster.wait_for_reply("field-1", "XLEN {crates}log", "140").await
 }
