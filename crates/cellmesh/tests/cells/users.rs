@@ -281,9 +281,40 @@ async fn only_the_authoritys_key_resets_a_password_and_only_once() -> Result<()>
     let given = reset_by(&cluster).await?;
     let admin = || async { sign_in(&cluster, "field-1", &given).await?.map_err(anyhow::Error::msg) };
     cluster.wait_for("the ship to know the password", admin).await?.run("ACL SETUSER admin resetpass >mine").await?;
+    let used = cluster.folder("core-1").join(FILE);
+    cluster.wait_until("the depot to delete the file", || !used.exists()).await?;
+    fs::copy(cluster.folder(FILE), used)?;
     restart(&cluster, "core-1").await?;
     cluster.wait_until("the depot to see the file again", || has_logged("was reset before")).await?;
     assert!(!may_sign_in(&cluster, "core-1", &given).await? && may_sign_in(&cluster, "core-1", "admin mine").await?);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_password_reset_that_is_used_again_after_a_restore_loses_to_the_password_that_followed_it() -> Result<()> {
+    const FILE: &str = "_password-reset.toml";
+    let cluster = Cluster::start(with_password(plan(1, 1))).await?;
+    let [out, dir, backup] = ["", "core-1", "backup"].map(|name| cluster.folder(name).display().to_string());
+    output_of(&["backup", "--dir", &dir, "--to", &backup]).await?;
+    let said = output_of(&["reset-password", "admin", "--out", &out]).await?;
+    let given = format!("admin {}", said.lines().last().unwrap_or_default());
+    let admin = || async { sign_in(&cluster, "core-1", &given).await?.map_err(anyhow::Error::msg) };
+    fs::copy(cluster.folder(FILE), cluster.folder("core-1").join(FILE))?;
+    hang_up(&cluster, "core-1")?;
+    cluster.wait_for("the reset", admin).await?;
+    change(&cluster, ("core-1", "ACL SETUSER admin resetpass >mine"), &["field-1"]).await?;
+
+    cluster.relay.isolate("field-1", Cut::Reset);
+    cluster.stop("core-1").await?;
+    cluster.wipe("core-1")?;
+    output_of(&["restore", "--dir", &dir, "--from", &backup]).await?;
+    fs::copy(cluster.folder(FILE), cluster.folder("core-1").join(FILE))?;
+    cluster.serve("core-1").await?;
+    cluster.wait_for("the second reset", admin).await?;
+    cluster.relay.heal();
+    let is_back = || async { sign_in(&cluster, "core-1", "admin mine").await?.map_err(anyhow::Error::msg) };
+    cluster.wait_for("the ship to give the password back", is_back).await?;
+    assert!(!may_sign_in(&cluster, "core-1", &given).await? && !may_sign_in(&cluster, "field-1", &given).await?);
     Ok(())
 }
 

@@ -21,6 +21,7 @@ const ENTRY_BYTES: usize = 16;
 
 const FINISHED_PROTOCOL: &str = "finished-protocol";
 const FLUSH: &str = "flush";
+const FLUSH_BAN_PREFIX: &str = "flush-ban/";
 const OLDEST_KEY_PREFIX: &str = "oldest-key/";
 
 /// One entry. Of two, the greater wins.
@@ -121,13 +122,24 @@ impl Settings {
     /// What operators have said of flushing, if anything.
     pub fn flush_switch(&self) -> Option<FlushSwitch> {
         let Setting { revision, value } = self.0.get(FLUSH)?;
-        Some(FlushSwitch { is_on: value.is_none(), revision: *revision })
+        let is_banned = self.under(FLUSH_BAN_PREFIX).any(|(_, ban)| ban.value.is_some());
+        Some(FlushSwitch { is_on: value.is_none() && !is_banned, revision: *revision })
     }
 
     /// Allows or forbids the commands that delete every key.
     pub fn set_flush_switch(&mut self, is_on: bool, revision: Revision) {
         // Off is the greater value, so that it wins a tie between two histories.
         self.put(FLUSH.into(), Setting { revision, value: (!is_on).then(Blob::default) });
+    }
+
+    /// Each `OFF` leaves a ban, and an `ON` lifts those that it has seen. So `OFF` wins if two histories have set the switch.
+    pub fn set_flush_bans(&mut self, is_on: bool, revision: Revision, seen: &Self) {
+        for (name, _) in seen.under(FLUSH_BAN_PREFIX).filter(|(_, ban)| ban.value.is_some()) {
+            self.put(format!("{FLUSH_BAN_PREFIX}{name}"), Setting { revision, value: None });
+        }
+        if !is_on {
+            self.put(format!("{FLUSH_BAN_PREFIX}{revision}"), Setting { revision, value: Some(Blob::default()) });
+        }
     }
 
     fn has(&self, name: &str, setting: &Setting) -> bool {

@@ -12,7 +12,7 @@ use cellmesh_mesh::ProposalError;
 use cellmesh_resp::Reply;
 use itertools::Itertools;
 
-use crate::access::{Account, Accounts, DEFAULT_USER, put_account};
+use crate::access::{Account, Accounts, DEFAULT_USER, put_account, revision_of};
 use crate::commands::{limit, refusal_of};
 use crate::work::Executor;
 use crate::{Pending, Service};
@@ -57,8 +57,8 @@ pub(crate) enum Edit {
     DeleteUsers(Vec<String>),
     /// Makes the users of this cell's file the cluster's, if that has none.
     ShareUsers,
-    /// Gives a user all rights and the password with this hash, unless that was ever done.
-    ResetPassword(String, Blob),
+    /// Gives a user all rights and the password with this hash, unless that was ever done. The order has this Unix time.
+    ResetPassword(String, Blob, u64),
     /// Its name and its definition.
     CreateIndex(String, Blob),
     DropIndex(String),
@@ -119,6 +119,9 @@ impl Draft<'_> {
             Edit::Limit(cell, words) => return self.limit(cell, words),
             Edit::Flush(is_on) => {
                 self.edits.set_flush_switch(*is_on, self.revision);
+                if *is_on || self.executor.replica.allows(protocol::V7) {
+                    self.edits.set_flush_bans(*is_on, self.revision, self.seen);
+                }
                 return Ok(Reply::OK);
             }
             Edit::FinishUpgrade { is_forced } => return self.finish_upgrade(*is_forced),
@@ -140,12 +143,14 @@ impl Draft<'_> {
                 let reply = Reply::count(removed.len());
                 (removed.into_iter().map(|name| (name, None)).collect(), reply)
             }
-            Edit::ResetPassword(name, hash) => {
+            Edit::ResetPassword(name, hash, ordered_ms) => {
                 let mark = format!("{RESET_PREFIX}{}", users.passwords.id(hash));
                 if self.seen.value(&mark).is_some() {
                     return Ok(Reply::count(0));
                 }
                 self.put(mark, Blob::default());
+                // A restore can lose the mark. So the change is dated by its order, and loses to all that followed its first use.
+                self.revision = (revision_of(name, self.seen).max(Settings::FIRST_REVISION) + 1).max(*ordered_ms);
                 let made = accounts.get(name).map_or(self.revision, |(_, account)| account.made);
                 (vec![(name, Some(Account::new(made).with_all_rights(hash.clone())))], Reply::count(1))
             }
@@ -255,8 +260,8 @@ impl Service {
     }
 
     /// At a core cell, gives the user all rights and only the password with this hash. Returns false if that was done before.
-    pub fn reset_password(&self, user: String, hash: Blob, now: Now) -> Pending<Result<bool, String>> {
-        let reset = Edit::ResetPassword(user, hash).make(self.executor.clone(), now);
+    pub fn reset_password(&self, user: String, hash: Blob, ordered_ms: u64, now: Now) -> Pending<Result<bool, String>> {
+        let reset = Edit::ResetPassword(user, hash, ordered_ms).make(self.executor.clone(), now);
         Box::pin(async { Ok(reset.await?.1 == Reply::count(1)) })
     }
 }

@@ -1,6 +1,7 @@
 //! The authority's order to give an administrator a new password, for when nobody can sign in to do that.
 
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use ring::rand::{SystemRandom, generate};
 use serde::{Deserialize, Serialize};
@@ -17,6 +18,8 @@ const FILE: &str = "_password-reset.toml";
 pub struct PasswordReset {
     /// The user, who gets all rights.
     pub user: String,
+    /// When it was written, in Unix milliseconds. Releases before 0.7 did not say.
+    pub ordered_ms: Option<u64>,
     /// Of [`Self::signed_bytes`], by the authority's key.
     #[serde(with = "hex")]
     pub signature: Vec<u8>,
@@ -29,8 +32,13 @@ impl PasswordReset {
     pub fn write(user: &str, out: &Path) -> Result<(PathBuf, Secret), SettingsError> {
         let random: [u8; 16] = generate(&SystemRandom::new()).expect("the system has a random source").expose();
         let (password, path) = (hex::encode(random), out.join(FILE));
-        let mut reset =
-            Self { user: user.into(), signature: Vec::new(), password: PasswordHash::new(password.as_bytes()) };
+        let ordered_ms = UNIX_EPOCH.elapsed().ok().map(|time| time.as_millis() as u64);
+        let mut reset = Self {
+            user: user.into(),
+            ordered_ms,
+            signature: Vec::new(),
+            password: PasswordHash::new(password.as_bytes()),
+        };
         reset.signature = Authority::load(&out.join(AUTHORITY_FILE))?.sign(&reset.signed_bytes())?;
         files::write_toml(&path, "Put this file into a core cell's folder, and send the cell SIGHUP.", &reset)?;
         Ok((path, password.into()))
@@ -42,8 +50,20 @@ impl PasswordReset {
         path.exists().then(|| files::read_toml(&path)).transpose()
     }
 
+    /// Deletes it from a cell's folder, unless another has taken its place.
+    pub fn remove(&self, folder: &CellFolder) -> Result<(), SettingsError> {
+        if Self::find(folder)?.is_none_or(|found| found.signature != self.signature) {
+            return Ok(());
+        }
+        let path = folder.path().join(FILE);
+        let removed = std::fs::remove_file(&path).and_then(|()| cellmesh_durable::sync(folder.path()));
+        removed.map_err(SettingsError::io("delete", &path))
+    }
+
     /// What the signature covers.
     pub fn signed_bytes(&self) -> Vec<u8> {
-        [b"cellmesh password reset 1 ", &self.password.to_bytes()[..], self.user.as_bytes()].concat()
+        let form = self.ordered_ms.map_or_else(|| "1".to_owned(), |ordered_ms| format!("2 {ordered_ms}"));
+        [format!("cellmesh password reset {form} ").as_bytes(), &self.password.to_bytes()[..], self.user.as_bytes()]
+            .concat()
     }
 }

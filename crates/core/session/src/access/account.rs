@@ -66,10 +66,16 @@ pub(super) fn changed_in(settings: &Settings) -> BTreeSet<&str> {
 
 /// Whether the user was changed or removed after this revision.
 pub(super) fn has_changed_since(name: &str, revision: Revision, settings: &Settings) -> bool {
+    revision_of(name, settings) > revision
+}
+
+/// When the user was last changed or removed, or 0.
+pub(crate) fn revision_of(name: &str, settings: &Settings) -> Revision {
     settings
         .under(&format!("{PREFIX}{name}"))
         .next()
-        .is_some_and(|(rest, it)| rest.is_empty() && it.revision > revision)
+        .filter(|(rest, _)| rest.is_empty())
+        .map_or(0, |(_, it)| it.revision)
 }
 
 /// Sets or removes an account.

@@ -17,7 +17,7 @@ use cellmesh_map::{Revision, Settings};
 use itertools::Itertools;
 use parking_lot::Mutex;
 
-pub(crate) use self::account::{Account, Accounts, put_account};
+pub(crate) use self::account::{Account, Accounts, put_account, revision_of};
 pub use self::account::{FirstUser, check_rules};
 pub(crate) use self::rules::Action;
 pub(crate) use self::user::{Credentials, User};

@@ -51,3 +51,20 @@ fn the_later_word_decides_between_a_cell_and_the_homes_that_it_asks() {
     world[FIELD].service.handle_settings(&switch(true, 3));
     assert_eq!(world.run_at(FIELD, "FLUSHALL; DBSIZE"), "OK; 0");
 }
+
+#[test]
+fn an_off_of_a_lost_history_wins_over_a_later_on_that_had_not_seen_it() {
+    let set = |is_on, revision, seen: &Settings| {
+        let mut settings = switch(is_on, revision);
+        settings.set_flush_bans(is_on, revision, seen);
+        settings
+    };
+    let (mut world, lost) = (World::meshed(2), set(false, 2, &Settings::default()));
+    for (settings, due) in
+        [(set(true, 3, &Settings::default()), "OK"), (lost.clone(), "-ERR"), (set(true, 4, &lost), "OK")]
+    {
+        world.command(Change::RecallSettings(settings));
+        world.pass(Duration::from_secs(5));
+        assert_eq!(world.run_at("a", "FLUSHALL"), due);
+    }
+}

@@ -84,14 +84,21 @@ impl UserFiles {
         let Some(reset) = PasswordReset::find(&self.folder)? else { return Ok(()) };
         let is_genuine = self.keys.is_of_authority(&reset.signed_bytes(), &reset.signature);
         ensure!(is_genuine, "this cluster's authority has not signed the file");
-        let PasswordReset { user, password, .. } = reset;
+        let (PasswordReset { user, password, .. }, ordered_ms) = (&reset, reset.ordered_ms.unwrap_or(0));
         loop {
-            match self.service.reset_password(user.clone(), password.to_bytes().into(), self.clock.now()).await {
+            match self
+                .service
+                .reset_password(user.clone(), password.to_bytes().into(), ordered_ms, self.clock.now())
+                .await
+            {
                 Ok(true) => break tracing::warn!(user, "has all rights and a new password, by the authority's key"),
-                Ok(false) => break tracing::info!(user, "the password was reset before, so the file can be deleted"),
+                Ok(false) => break tracing::info!(user, "the password was reset before by this file"),
                 Err(error) if error.starts_with("UNCERTAIN") => tokio::time::sleep(RETRY_PAUSE).await,
                 Err(error) => anyhow::bail!(error),
             }
+        }
+        if let Err(error) = reset.remove(&self.folder) {
+            tracing::error!("{error}; delete the used file yourself, since it would work again after a restore");
         }
         Ok(())
     }
