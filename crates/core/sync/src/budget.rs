@@ -12,7 +12,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 use crate::background::Inline;
 use crate::send::{Passing, Respite};
-use crate::{Background, Config, Spool};
+use crate::{Background, Config, Repair, Spool};
 
 /// The memory for frames that wait to be sent, confirmed or merged, over all the links of one cell.
 pub struct Budget {
@@ -35,6 +35,9 @@ pub struct Budget {
     /// Until when the cell counts as merging one.
     merges_backlog_until: Mutex<Duration>,
     fan_out: Mutex<FanOut>,
+    /// The repairs that the driver has yet to hear of, and the number of all.
+    repairs: Mutex<Vec<Repair>>,
+    repair_count: AtomicUsize,
 }
 
 /// The weight of the windows that a home has lately closed for field cells.
@@ -89,12 +92,24 @@ impl Budget {
             live_sources: Mutex::default(),
             merges_backlog_until: Mutex::default(),
             fan_out: Mutex::default(),
+            repairs: Mutex::default(),
+            repair_count: AtomicUsize::new(0),
         })
     }
 
     /// The link that writers have outrun for longest.
     pub(crate) fn outrun(&self) -> Option<Outrun> {
         self.outruns.lock().iter().min().copied()
+    }
+
+    /// The repairs that the link to this peer has made since the last call.
+    pub fn take_repairs(&self, peer: Source) -> Vec<Repair> {
+        self.repairs.lock().extract_if(.., |repair| repair.peer == peer).collect()
+    }
+
+    /// How many repairs the cell's links have made.
+    pub fn repair_count(&self) -> usize {
+        self.repair_count.load(Ordering::Relaxed)
     }
 
     /// Whether some link's backlog has just been merged.
@@ -115,6 +130,11 @@ pub(crate) struct Share {
 }
 
 impl Share {
+    pub fn note_repair(&self, repair: Repair) {
+        self.budget.repair_count.fetch_add(1, Ordering::Relaxed);
+        self.budget.repairs.lock().push(repair);
+    }
+
     pub fn new(budget: Arc<Budget>) -> Self {
         Self { budget, busy: false, pressing: None, outrun: None, passing: None, is_lagging: false, live_source: None }
     }

@@ -78,6 +78,8 @@ pub struct Config {
     pub report_every: Duration,
     /// How often a peer with a longer backlog than this is told again what this end knows.
     pub retell_every: Duration,
+    /// How long after all was sent the peer is asked about what it has not confirmed.
+    pub stall_patience: Duration,
     /// How long an idle link keeps its compressor.
     pub compressor_idle: Duration,
 }
@@ -112,6 +114,7 @@ impl Default for Config {
             retry: Duration::from_millis(50),
             report_every: Duration::from_secs(1),
             retell_every: Duration::from_secs(8),
+            stall_patience: Duration::from_secs(10),
             compressor_idle: Duration::from_secs(10),
         }
     }

@@ -31,6 +31,14 @@ impl SentFrame {
     }
 }
 
+/// A frame that the peer has rejected.
+pub(crate) struct Rejection {
+    pub span: Span,
+    pub upto: Vector,
+    pub batch: u64,
+    pub was_compared: bool,
+}
+
 /// A batch that was sent and is not yet confirmed.
 pub(crate) struct Flight {
     pub frames: Vec<SentFrame>,
@@ -176,14 +184,14 @@ impl FarEnd {
         Ok(())
     }
 
-    /// Returns the frame's span. The peer knows less there than was thought, so nothing is assumed until it says.
-    pub fn handle_reject(&mut self, id: FrameId) -> Result<Span, Malformed> {
+    /// The peer knows less of the frame's span than was thought, so nothing is assumed until it says.
+    pub fn handle_reject(&mut self, id: FrameId) -> Result<Rejection, Malformed> {
         let frame = self.sent_frame(id).ok_or(Malformed("a frame was rejected but never sent"))?;
-        frame.upto = Vector::default();
-        let span = frame.span.clone();
+        let (span, upto, was_compared) =
+            (frame.span.clone(), std::mem::take(&mut frame.upto), frame.compared.is_some());
         self.confirmed.set(span.clone(), Vector::default());
         self.counters.frames_rejected += 1;
-        Ok(span)
+        Ok(Rejection { span, upto, batch: id.batch, was_compared })
     }
 
     pub fn handle_stop(&mut self, span: &Span, batches_sent: u64) {

@@ -33,7 +33,7 @@ pub use estimate::backlog_bytes;
 pub use flow::Flow;
 pub use link::{Half, LinkSync, Path, Step, SyncLane, Urgency, source_of};
 pub use spool::{Scratch, Scratches, Spool};
-pub use status::{Backlog, Counters, Status};
+pub use status::{Backlog, Counters, Repair, Status, Trouble};
 pub use wire::Malformed;
 
 /// Why a link must end. A new one starts afresh.

@@ -1,5 +1,8 @@
 //! What a link reports of itself.
 
+use cellmesh_crdt::Span;
+use cellmesh_replica::Source;
+
 pub use crate::wire::parts::Backlog;
 
 /// The state of a link.
@@ -24,4 +27,26 @@ pub struct Counters {
     pub chunks_sent: u64,
     /// Frames that the peer rejected.
     pub frames_rejected: u64,
+}
+
+/// A span that a link has started again with no shortcuts, since it made no progress there.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Repair {
+    /// Where the link leads.
+    pub peer: Source,
+    /// The span.
+    pub span: Span,
+    /// What had gone wrong.
+    pub trouble: Trouble,
+}
+
+/// Why a span is repaired.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Trouble {
+    /// A frame was rejected, and so was the next try.
+    #[error("the peer rejected it twice")]
+    RejectedTwice,
+    /// All was sent, and not all has arrived.
+    #[error("the peer lacks writes that counted as sent")]
+    Stalled,
 }

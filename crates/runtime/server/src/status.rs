@@ -144,6 +144,7 @@ impl Host for CellHost {
             ("time_guess_lag_ms", json!(view.time_guess_lag_ms)),
             ("given_up_keys", json!(view.given_up_keys)),
             ("backlog_bytes", json!(backlog_bytes)),
+            ("sync_repairs", json!(self.syncer.repair_count())),
             ("filled_bytes", json!(self.filler.fills().bytes_taken())),
             ("last_backup_time", json!(crate::control::last_backup_ms(self.storage.replica()))),
             ("link_bytes_sent", json!(self.network.bytes_sent())),

@@ -216,6 +216,10 @@ impl Syncer {
         self.0.ahead.get_or_init(|| ahead);
     }
 
+    pub(crate) fn repair_count(&self) -> usize {
+        self.0.budget.repair_count()
+    }
+
     pub(crate) fn pending_changed(&self) -> Arc<Notify> {
         self.0.pending_changed.clone()
     }

@@ -28,6 +28,10 @@ impl Vouching {
         Self { to, giver: VoucherGiver::new(to), has_fallen_short: false, postponed: None }
     }
 
+    pub fn has_fallen_short(&self) -> bool {
+        self.has_fallen_short
+    }
+
     /// Call it in the order in which the batches leave.
     pub fn for_batch(&mut self, parcels: &[Parcel], peer: &Mutex<FarEnd>, replica: &Replica) -> Vec<Voucher> {
         let is_known = |span: &Span, writes: &_| peer.lock().confirmed.covers(span, writes);

@@ -139,3 +139,30 @@ fn a_block_that_matches_falsely_is_caught_and_the_value_is_sent_again() {
         net.cut(0, 1);
     }
 }
+
+#[test]
+fn a_frame_whose_patches_come_out_wrong_every_time_crosses_without_them() {
+    let mut net = Net::new(2, 1);
+    let config = &mut net.config;
+    (config.batch_bytes_min, config.batch_bytes_max) = (14 << 20, 14 << 20);
+    (config.share_bytes_min, config.share_bytes_max, config.credit_bytes_max) = (256 << 20, 256 << 20, 256 << 20);
+    (net.config.pace.bytes_are_dear, net.bytes_per_second) = (true, 50_000_000);
+    // A head and three blocks.
+    let old = noise(0, 24 + 3 * 16);
+    (0..100).for_each(|index| net.set(0, &format!("shipment:{index}"), &old));
+    merge(&mut net);
+    net.cut(0, 1);
+    // Two of them are followed by other bytes 250,000 times, and one in 65,536 of those passes for the third.
+    for index in 0..100 {
+        let text = Vec::from_iter(noise(index + 1, 2500 * 16).chunks(16).flat_map(|it| [&old[24..56], it].concat()));
+        net.set(0, &format!("shipment:{index}"), &text);
+    }
+    net.run(Duration::from_secs(1));
+    net.connect(0, 1);
+    while !net.is_caught_up() {
+        assert!(net.counters(0, 1).frames_rejected <= 2, "it is patched again and again");
+        net.tick();
+    }
+    net.check();
+    assert_eq!(net.cells[0].budget.repair_count(), 1);
+}

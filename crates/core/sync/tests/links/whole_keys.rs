@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use cellmesh_crdt::{Border, Frame, Now, Position, RING, Span};
+use cellmesh_crdt::{Border, Frame, Now, Position, RING, Span, Spans};
 use cellmesh_replica::memory::{Fault, MemoryDisk};
-use cellmesh_replica::{Access, Config, Origin, Refusal};
+use cellmesh_replica::{Access, Config, JournalLimits, Origin, Refusal};
 use cellmesh_sim::TaskKind;
+use cellmesh_sync::Trouble;
 
 use crate::forgotten::upgrade;
-use crate::net::{Net, TICK};
+use crate::net::{Net, TICK, everything};
 use crate::oversize::noise;
 use crate::versions::Change;
 
@@ -315,6 +316,56 @@ fn removals_that_the_sender_has_forgotten_reach_staged_pieces_too() {
     net.connect(0, 1);
     net.catch_up();
     assert_eq!(net.payloads(1, KEY), net.payloads(0, KEY));
+}
+
+/// The home replays the key's first pieces from history, and then sweeps on top of them, where the third cell cannot search.
+#[test]
+fn a_key_merges_though_its_sender_leaves_history_for_a_comparison() {
+    let journal = JournalLimits { bytes_min: 0, ..Config::default().journal };
+    let mut net = Net::with(3, Config { history_bytes: 64 << 20, shards: 4, journal, ..Config::default() });
+    let [ship, home, third] = [0, 1, 2];
+    (0..MEMBERS).for_each(|number| put(&mut net, ship, number));
+    [ship, third].into_iter().for_each(|cell| net.connect(cell, home));
+    net.catch_up();
+    [ship, third].into_iter().for_each(|cell| net.cut(cell, home));
+    (MEMBERS..2 * MEMBERS).for_each(|number| put(&mut net, ship, number));
+    net.bytes_per_second = 40_000;
+    carry_half(&mut net, ship, home);
+    (0..MEMBERS).for_each(|number| net.write(ship, KEY, Change::Remove(member(number), 0)));
+    upgrade(&mut net, ship);
+    net.connect(ship, home);
+    net.catch_up();
+    net.cells[home].replica.trim_log().unwrap();
+    (net.config.share_bytes_min, net.config.share_bytes_max) = (32 << 10, 32 << 10);
+    net.config.waste_bytes_free = usize::MAX;
+    net.connect(home, third);
+    run_until(&mut net, "the key merges", Net::is_caught_up);
+    assert_eq!(net.payloads(third, KEY), net.payloads(ship, KEY));
+    assert!(net.counters(home, third).frames_rejected > 0, "no comparison was built on staged pieces");
+    assert_eq!(net.cells[home].budget.repair_count(), 0);
+}
+
+#[test]
+fn pieces_that_vanish_unknown_to_the_link_are_sent_again_and_that_is_counted() {
+    for is_written_elsewhere in [false, true] {
+        let mut net = filled(2, 64 << 10);
+        net.connect(0, 1);
+        net.run(Duration::from_millis(2_500));
+        let (replica, position) = (net.cells[1].replica.clone(), Position::of(KEY.as_bytes()));
+        replica.set_served(Vec::new());
+        replica.set_accepted(Spans::new());
+        replica.drop_range(position..=position, Vec::new()).unwrap();
+        replica.set_accepted(everything());
+        replica.set_served(vec![Position(0)..=Position(u64::MAX)]);
+        while net.payloads(1, KEY).is_empty() {
+            assert!(net.now < Duration::from_secs(30), "the key never came");
+            is_written_elsewhere.then(|| net.set(0, "other", b"value"));
+            net.run(LOOK_GAP);
+        }
+        assert_eq!(net.payloads(1, KEY), net.payloads(0, KEY));
+        let repairs = net.cells[0].budget.take_repairs(net.cells[0].ends[&1].link.source());
+        assert_eq!(Vec::from_iter(repairs.into_iter().map(|it| (it.span, it.trouble))), [(span(), Trouble::Stalled)]);
+    }
 }
 
 #[test]

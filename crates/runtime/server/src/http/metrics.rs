@@ -55,6 +55,7 @@ const OF_CELL: &[Metric] = &[
     ("staged_bytes", "staged_bytes", Gauge, "What the pieces of large keys take that wait for their rest."),
     ("last_backup_timestamp_seconds", "last_backup_ms", Gauge, "When its last whole backup was taken, or 0."),
     ("journal_bytes", "journal_bytes", Gauge, "What the journals of changes take beside that."),
+    ("sync_repairs", "sync_repairs", Counter, "Spans that a link started again since they made no progress."),
     ("journal_faults", "journal_faults", Counter, "Checks that found a write missing from a journal: a bug."),
     ("swept_units", "swept_units", Counter, "Strings, members and documents read to find what other cells lack."),
     ("disk_free_bytes", "disk_free_bytes", Gauge, "Room on the file system of the data folder."),

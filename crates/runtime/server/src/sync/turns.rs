@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use cellmesh_crdt::Tier;
 use cellmesh_net::Lane;
 use cellmesh_replica::Lsn;
-use cellmesh_sync::{Error, Half, MIND_EVERY, Step};
+use cellmesh_sync::{Error, Half, MIND_EVERY, Repair, Step};
 use tokio::sync::SemaphorePermit;
 
 use super::agenda::{Due, Phase, Scope};
@@ -232,6 +232,11 @@ impl Shared {
             (Half::Receive, _) => Some(link.poll_receive(replica, now).inspect(|_| self.changed.send_replace(()))?),
         };
         let Some(mut step) = step else { return Ok(None) };
+        for Repair { span, trouble, .. } in self.budget.take_repairs(link.source()) {
+            // A border may hold a key's name, which does not belong in a log.
+            let [from, to] = [span.start, span.end].map(|border| border.position());
+            tracing::warn!(peer = %socket.peer(), ?from, ?to, "syncing a span again with no shortcuts: {trouble}");
+        }
         step.pending_changed.then(|| self.pending_changed.notify_one());
         let is_notable = link.backlog_time() > NOTABLE_BACKLOG;
         step.flow_changed |= connection.has_notable_backlog.swap(is_notable, Relaxed) != is_notable;
