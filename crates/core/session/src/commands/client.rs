@@ -20,8 +20,9 @@ pub(super) fn ping(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Next
     }
 }
 
-pub(super) fn select(_: &mut Session, args: &[&[u8]], _: Now) -> Result<Next, Reply> {
-    if integer(args[0])? == 0 { Ok(Reply::OK.into()) } else { Err(error("ERR DB index is out of range")) }
+pub(super) fn select(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Next, Reply> {
+    session.wants_other_database = integer(args[0])? != 0;
+    if session.wants_other_database { Err(error("ERR DB index is out of range")) } else { Ok(Reply::OK.into()) }
 }
 
 pub(super) fn quit(session: &mut Session, _: &[&[u8]], _: Now) -> Result<Next, Reply> {

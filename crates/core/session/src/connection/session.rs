@@ -75,6 +75,8 @@ pub(crate) struct Session {
     pub users_edition: u64,
     /// Whether its task changes the settings, and so gets its reply even if that removes its user.
     pub is_changing_settings: bool,
+    /// Whether its last `SELECT` named a database that does not exist.
+    pub wants_other_database: bool,
     pub protocol: Protocol,
     pub name: Option<Blob>,
     pub ahead: Ahead,
@@ -146,6 +148,7 @@ impl Session {
             user: service.executor.users.anonymous(),
             users_edition: 0,
             is_changing_settings: false,
+            wants_other_database: false,
             protocol: Protocol::default(),
             name: None,
             ahead: Ahead::default(),

@@ -167,3 +167,10 @@ fn a_transaction_keeps_what_it_wrote_before_a_past_deadline_under_a_dot_of_its_o
         });
     assert!(matches!(stored.unwrap().value[..], [early, late] if early < late));
 }
+
+#[test]
+fn a_client_that_has_selected_another_database_touches_no_key_of_this_one() {
+    let mut world = World::new();
+    let replies = world.run_at("a", "SET k 0; SELECT 1; SET k 1; GET k; EVAL return 0; FLUSHDB; SELECT 0; GET k");
+    assert_eq!(replies, "OK; -ERR; -ERR; -ERR; -ERR; -ERR; OK; 0");
+}
