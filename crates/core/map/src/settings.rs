@@ -33,6 +33,13 @@ pub struct Setting {
     pub value: Option<Blob>,
 }
 
+impl Setting {
+    /// What it takes of the table's limit under this name.
+    pub fn bytes(&self, name: &str) -> usize {
+        ENTRY_BYTES + name.len() + self.value.as_ref().map_or(0, |value| value.len())
+    }
+}
+
 /// An operator's latest `MESH FLUSH`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FlushSwitch {
@@ -147,8 +154,7 @@ impl Settings {
     }
 
     fn bytes(&self) -> usize {
-        let value_bytes = |setting: &Setting| setting.value.as_ref().map_or(0, |value| value.len());
-        self.0.iter().map(|(name, setting)| ENTRY_BYTES + name.len() + value_bytes(setting)).sum()
+        self.0.iter().map(|(name, setting)| setting.bytes(name)).sum()
     }
 }
 

@@ -28,6 +28,8 @@ pub(crate) const UNKNOWN_INDEX: &str = "Unknown index name";
 const INDEX_EXISTS: &str = "Index already exists";
 /// Each write-back compares every changed key with the prefixes of each.
 const INDEXES_MAX: usize = 256;
+/// Half of what the settings may take. Making an index needs no admin right, so it must leave room for those who have that.
+const INDEX_BYTES_MAX: usize = 256 << 10;
 
 /// The name and the definition of each index.
 pub(crate) fn index_definitions(settings: &Settings) -> impl Iterator<Item = (&str, &Blob)> {
@@ -168,13 +170,18 @@ impl Draft<'_> {
 
     fn set_index(&mut self, name: &str, definition: Option<Blob>) -> Result<Reply, String> {
         let name = format!("{INDEX_PREFIX}{name}");
-        match (self.seen.value(&name), &definition) {
+        let setting = Setting { revision: self.revision, value: definition };
+        let taken = self.seen.under(INDEX_PREFIX).map(|(rest, it)| INDEX_PREFIX.len() + it.bytes(rest)).sum::<usize>();
+        match (self.seen.value(&name), &setting.value) {
             (Some(_), Some(_)) => return Err(INDEX_EXISTS.into()),
             (None, None) => return Err(UNKNOWN_INDEX.into()),
             (None, Some(_)) if index_definitions(self.seen).count() >= INDEXES_MAX => {
                 return Err(format!("ERR a cluster has at most {INDEXES_MAX} indexes"));
             }
-            _ => self.edits.put(name, Setting { revision: self.revision, value: definition }),
+            (None, Some(_)) if taken + setting.bytes(&name) > INDEX_BYTES_MAX => {
+                return Err(format!("ERR all indexes' definitions together may take {INDEX_BYTES_MAX} bytes at most"));
+            }
+            _ => self.edits.put(name, setting),
         }
         Ok(Reply::OK)
     }

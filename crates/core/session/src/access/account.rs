@@ -112,7 +112,7 @@ impl Account {
         let mut rules = self.rules();
         for word in words {
             if let Err(reason) = self.apply(word, &mut rules, hasher).await {
-                let shown = if matches!(word.first(), Some(b'>' | b'<')) { &word[..1] } else { word };
+                let shown = word.split_inclusive(|byte| b"><".contains(byte)).next().unwrap_or_default();
                 let shown = String::from_utf8_lossy(&shown[..shown.len().min(128)]);
                 return Err(format!("ERR Error in ACL SETUSER modifier '{shown}': {reason}"));
             }

@@ -148,6 +148,13 @@ impl User {
         }
     }
 
+    /// Whether the core would no longer take the credentials.
+    pub fn has_lapsed(&self) -> bool {
+        let proof = self.proof.lock();
+        let is_right = self.rules.load().is_enabled && proof.passwords.iter().any(|(_, password)| password.is_some());
+        !is_right && !proof.credentials.name.is_empty()
+    }
+
     pub fn credentials(&self) -> Credentials {
         self.proof.lock().credentials.clone()
     }

@@ -235,11 +235,24 @@ fn dispatch(session: &mut Session, data: Option<&'static Command>, args: &[&[u8]
     match (timing, session.transaction.is_some()) {
         (Timing::Alone, true) => transaction::forbid(session, builtin.name).into(),
         (Timing::Alone, false) if !session.is_settled() => Next::Later,
+        (Timing::Anytime, true) if changes_the_cell(builtin, &args[1..]) => {
+            transaction::refuse(session, transaction::NOT_ALLOWED).into()
+        }
         (Timing::Anytime, true) => match run(session) {
             Next::Reply(reply) => transaction::queue_reply(session, &reply).into(),
             other => other,
         },
         _ => run(session),
+    }
+}
+
+/// Whether this is a subcommand of an [`Timing::Anytime`] command that does what `DISCARD` could not undo.
+fn changes_the_cell(builtin: &Builtin, args: &[&[u8]]) -> bool {
+    let word = |index: usize| keyword(args.get(index).copied().unwrap_or_default());
+    match (builtin.name, &*word(0)) {
+        ("client", "kill") | ("script", "flush") | ("config", "resetstat") | ("slowlog", "reset") => true,
+        ("config", "set") => word(1) != "notify-keyspace-events",
+        _ => false,
     }
 }
 

@@ -18,7 +18,11 @@ use crate::work::{Step, Work};
 
 /// A connection's jobs that may publish, in their order, until their messages have been sent.
 #[derive(Default)]
-pub(crate) struct Publishers(VecDeque<Publisher>);
+pub(crate) struct Publishers {
+    jobs: VecDeque<Publisher>,
+    /// Whether the last of them had any.
+    has_published: bool,
+}
 
 enum Publisher {
     Running(Ticket),
@@ -34,17 +38,30 @@ impl Publishers {
             && script.may_publish()
         {
             script.returns_messages = true;
-            self.0.push_back(Publisher::Running(ticket));
+            self.jobs.push_back(Publisher::Running(ticket));
         }
     }
 }
 
 impl Session {
+    /// Holds up a command that may publish, while too many messages have yet to be sent. Once it has run, it is too late.
+    ///
+    /// Most scripts never publish. So unless that `is_sure`, or the connection's last one did, only a far longer queue counts.
+    pub(super) fn wait_for_messages(&mut self, is_sure: bool, now: Now) -> Option<Next> {
+        let channels = &self.service.executor.channels;
+        let must_wait =
+            if is_sure || self.publishers.has_published { !channels.has_room() } else { channels.is_overrun() };
+        must_wait.then(|| match self.must_stop_waiting(now) {
+            true => error("BEHIND earlier messages are still waiting for the links").into(),
+            false => self.try_again_soon(now),
+        })
+    }
+
     /// Takes the messages out of a job's outcome.
     #[inline]
     pub(crate) fn take_messages(&mut self, ticket: Ticket, outcome: &mut Outcome) {
         let is_it = |it: &&mut Publisher| matches!(it, Publisher::Running(its) if *its == ticket);
-        let Some(publisher) = self.publishers.0.iter_mut().find(is_it) else { return };
+        let Some(publisher) = self.publishers.jobs.iter_mut().find(is_it) else { return };
         *publisher = Publisher::Ended(Vec::new(), Lsn::default());
         if let Outcome::Done { reply, lsn, .. } = outcome
             && let Some((length, mut messages)) = Publication::detach(reply)
@@ -61,9 +78,14 @@ impl Session {
     /// Sends those that no earlier job holds up. Once the session is settled, a job that has not ended was given up.
     #[inline]
     pub(crate) fn send_messages(&mut self) {
-        while self.publishers.0.front().is_some_and(|first| matches!(first, Publisher::Ended(..)) || self.is_settled())
+        while self
+            .publishers
+            .jobs
+            .front()
+            .is_some_and(|first| matches!(first, Publisher::Ended(..)) || self.is_settled())
         {
-            if let Some(Publisher::Ended(messages, lsn)) = self.publishers.0.pop_front() {
+            if let Some(Publisher::Ended(messages, lsn)) = self.publishers.jobs.pop_front() {
+                self.publishers.has_published = !messages.is_empty();
                 self.service.executor.channels.post(messages, lsn);
             }
         }
@@ -72,11 +94,10 @@ impl Session {
 
 pub(super) fn publish(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Next, Reply> {
     let user = session.user.clone().ok_or(NOT_AUTHENTICATED)?;
-    let admitted = Publication::new(args[0], args[1], &user.name, &session.service.executor.users)
+    let admitted = Publication::new(args[0], args[1], &user.name, &session.service.executor)
         .and_then(|it| it.check(&user).map_err(Reply::error).and(Ok(it)));
     let publication = admitted.map_err(|reply| transaction::refuse(session, reply))?;
-    let channels = &session.service.executor.channels;
-    let count = channels.listener_count(args[0]);
+    let count = session.service.executor.channels.listener_count(args[0]);
     if session.transaction.is_some() {
         return Ok(transaction::queue(session, |it| it.add(Step::Publish(publication.into(), count))).into());
     }
@@ -84,14 +105,10 @@ pub(super) fn publish(session: &mut Session, args: &[&[u8]], now: Now) -> Result
     if !session.is_settled() {
         return Ok(Next::Later);
     }
-    if channels.has_room() {
-        channels.post(vec![publication], Lsn::default());
-        return Ok(Reply::count(count).into());
-    }
-    match session.must_stop_waiting(now) {
-        true => Err(error("BEHIND earlier messages are still waiting for the links")),
-        false => Ok(session.try_again_soon(now)),
-    }
+    Ok(session.wait_for_messages(true, now).unwrap_or_else(|| {
+        session.service.executor.channels.post(vec![publication], Lsn::default());
+        Reply::count(count).into()
+    }))
 }
 
 pub(super) fn pubsub(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Next, Reply> {

@@ -146,7 +146,7 @@ pub(super) fn eval(
     let program = program(session, name, args, token.as_ref(), now);
     if session.transaction.is_some() {
         return Ok(Next::Reply(match program {
-            Ok(program) => transaction::queue(session, |transaction| transaction.add_program(program)),
+            Ok(program) => transaction::queue(session, |transaction| transaction.queue_program(name, program)),
             Err(Reply::Error(text)) if text.starts_with("NOPERM") => transaction::refuse(session, Reply::Error(text)),
             Err(reply) => transaction::queue_reply(session, &reply),
         }));

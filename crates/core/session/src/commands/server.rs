@@ -7,7 +7,7 @@ use cellmesh_resp::Reply;
 use cellmesh_types::{Command, glob_matches};
 use itertools::Itertools;
 
-use super::{Builtin, SYNTAX, error, fields, integer, keyword, transaction, unknown_subcommand};
+use super::{Builtin, PUBSUB, SYNTAX, error, fields, integer, keyword, transaction, unknown_subcommand};
 use crate::access::Action;
 use crate::connection::{Next, Session};
 
@@ -136,6 +136,8 @@ fn describe(name: &[u8]) -> Option<Reply> {
     let keys = if builtin.name == "watch" { [1, -1, 1] } else { [0; 3] };
     let specs = key_specs(keys, (builtin.runs_script().then_some(2), None), matches!(builtin.name, "eval" | "evalsha"));
     let flags = ["stale"].into_iter().chain(builtin.runs_script().then_some("movablekeys"));
+    // Without it, a cluster client looks for a key in the command.
+    let flags = flags.chain((builtin.categories == PUBSUB).then_some("pubsub"));
     Some(entry(builtin.name, builtin.arity, flags, keys, builtin.action(b""), [specs, subcommands]))
 }
 

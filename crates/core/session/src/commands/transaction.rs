@@ -1,12 +1,15 @@
 //! `MULTI` and `EXEC`: commands are collected, and then run by one replica with all their keys locked.
 
+use std::collections::BTreeSet;
+
 use cellmesh_crdt::protocol::V7;
 use cellmesh_crdt::{Blob, Now, Position};
 use cellmesh_resp::{Protocol, Reply};
 use cellmesh_types::Command;
 use itertools::Itertools;
 
-use super::{error, once};
+use super::{Builtin, NOT_AUTHENTICATED, error, once};
+use crate::access::User;
 use crate::connection::{Next, Reads, Session};
 use crate::forward::{Goal, Job, Table, is_sum};
 use crate::work::{Attempt, Program, Script, Sighting, Step, Token, Work, encode_reply, encode_request};
@@ -32,6 +35,10 @@ pub(crate) struct Transaction {
     bytes: usize,
     /// Whether a command was refused, which makes `EXEC` run none.
     is_spoiled: bool,
+    /// That of the cell's users when its steps were first checked.
+    users_edition: u64,
+    /// Which of `EVAL` and its siblings its programs came by.
+    script_commands: BTreeSet<String>,
 }
 
 impl Transaction {
@@ -70,6 +77,30 @@ impl Transaction {
 
     fn decide_at(&mut self, key: Option<&[u8]>) {
         self.decided_at = self.decided_at.or_else(|| key.map(Position::of));
+    }
+
+    /// Adds a program that will run later, for the command with this name.
+    pub(super) fn queue_program(&mut self, command: &str, program: Program) {
+        self.script_commands.insert(command.into());
+        self.add_program(program);
+    }
+
+    /// Checks every step against the user's present rights, and has its programs go by those.
+    fn renew_rights(&mut self, user: &User) -> Result<(), String> {
+        let mut builtins = self.script_commands.iter().filter_map(|name| Builtin::find(name.as_bytes()));
+        builtins.try_for_each(|builtin| user.check(builtin.action(b"")))?;
+        self.watched.iter().try_for_each(|(key, _)| user.check_key(key, true, false))?;
+        self.steps.iter_mut().try_for_each(|step| match step {
+            Step::Command(request) => Work::Command(request.clone())
+                .commands()
+                .try_for_each(|(command, args)| user.check_command(command, &args)),
+            Step::Program(program) => {
+                program.rules = user.limits();
+                program.keys.iter().try_for_each(|key| user.check_key(key, true, program.is_write))
+            }
+            Step::Publish(publication, _) => publication.check(user),
+            Step::Answered(_) | Step::Watch(_) | Step::Reach(_) => Ok(()),
+        })
     }
 
     pub(super) fn add_program(&mut self, program: Program) {
@@ -150,6 +181,17 @@ impl Transaction {
         token: Option<Token>,
         now: Now,
     ) -> Result<Next, Box<Self>> {
+        let publishes = self.steps.iter().any(|step| matches!(step, Step::Publish(..)));
+        if publishes && token.is_some() && !self.is_write {
+            return Ok(
+                error("EXECABORT a token stops a repeat of PUBLISH only in a transaction that writes a key").into()
+            );
+        }
+        if (publishes || self.has_program())
+            && let Some(next) = session.wait_for_messages(publishes, now)
+        {
+            return if matches!(next, Next::Later) { Err(self.into()) } else { Ok(next) };
+        }
         // As with a single read, a token does nothing here.
         let token = token.filter(|_| self.is_write);
         if self.has_program() {
@@ -186,7 +228,8 @@ pub(super) fn multi(session: &mut Session, _: &[&[u8]], _: Now) -> Result<Next, 
     let watched = Vec::from_iter(std::mem::take(&mut session.watched));
     let positions = watched.iter().map(|(key, _)| Position::of(key)).collect();
     let decided_at = watched.first().map(|(key, _)| Position::of(key));
-    session.transaction = Some(Transaction { watched, positions, decided_at, ..Transaction::default() });
+    let users_edition = session.service.executor.users.edition();
+    session.transaction = Some(Transaction { watched, positions, decided_at, users_edition, ..Transaction::default() });
     Ok(Reply::OK.into())
 }
 
@@ -200,9 +243,12 @@ pub(super) fn exec(session: &mut Session, _: &[&[u8]], now: Now) -> Result<Next,
 }
 
 pub(super) fn exec_with(session: &mut Session, token: Option<Token>, now: Now) -> Result<Next, Reply> {
-    let transaction = session.transaction.take().ok_or(error("ERR EXEC without MULTI"))?;
+    let mut transaction = session.transaction.take().ok_or(error("ERR EXEC without MULTI"))?;
     if transaction.is_spoiled {
         return Err(error("EXECABORT Transaction discarded because of previous errors."));
+    }
+    if transaction.users_edition != session.service.executor.users.edition() {
+        transaction.renew_rights(session.user.as_ref().ok_or(NOT_AUTHENTICATED)?).map_err(Reply::error)?;
     }
     if transaction.is_additive && transaction.steps.len() > RESENT_STEPS_MAX && token.is_none() && session.resends() {
         return Err(Reply::error(format!(

@@ -61,6 +61,11 @@ impl Bell {
     /// Its state. `waker` is woken when that changes.
     pub fn watch(&self, waker: &Waker) -> BellState {
         let mut notifier = self.service.notifier();
+        // A home tells a field cell nothing of a key that the user has lost. Each change of the users polls all connections.
+        let is_closed = |it: &Interest| it.topic.key().is_some() && !it.topic.is_open_to(&it.user);
+        if notifier.interests.get(&self.id).is_some_and(is_closed) {
+            notifier.ring(self.id);
+        }
         notifier.bells.entry(self.id).and_modify(|known| *known = Some(waker.clone()));
         notifier.bell_state(self.id)
     }

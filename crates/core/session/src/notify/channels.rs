@@ -10,9 +10,10 @@ use cellmesh_resp::Reply;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 
 use super::Topic;
-use crate::access::{User, Users};
+use crate::access::User;
 use crate::commands::Builtin;
 pub(crate) use crate::notify::wire::Publication;
+use crate::work::Executor;
 
 const MESSAGE_BYTES_MAX: usize = 8 << 20;
 /// Publishers wait while this much has yet to be sent.
@@ -21,9 +22,13 @@ const QUEUED_BYTES_MAX: usize = 1 << 20;
 const ATTACHED: u8 = 0;
 
 impl Publication {
-    pub fn new(channel: &[u8], text: &[u8], user: &str, users: &Users) -> Result<Self, Reply> {
+    pub fn new(channel: &[u8], text: &[u8], user: &str, executor: &Executor) -> Result<Self, Reply> {
         Self::check_size(channel.len() + text.len())?;
-        let revision = users.named(user).map(|user| user.vouched.edition());
+        let account = executor.users.named(user);
+        if executor.is_field() && account.as_ref().is_some_and(|user| user.has_lapsed()) {
+            return Err(Reply::error("NOPERM the core would refuse this user's messages; sign in again"));
+        }
+        let revision = account.map(|user| user.vouched.edition());
         Ok(Self { channel: channel.into(), text: text.into(), user: user.into(), revision })
     }
 
@@ -96,16 +101,19 @@ impl Channels {
         self.queue.lock().bytes < QUEUED_BYTES_MAX
     }
 
-    /// Has them sent once the log is synced up to this place. A script cannot wait for room, so far beyond that they are lost.
+    /// Whether so much waits that nothing should run which might publish.
+    pub fn is_overrun(&self) -> bool {
+        self.queue.lock().bytes >= 4 * MESSAGE_BYTES_MAX
+    }
+
+    /// Has them sent once the log is synced up to this place. Ask for room before their command runs.
     pub fn post(&self, publications: Vec<Publication>, lsn: Lsn) {
         if publications.is_empty() {
             return;
         }
         let mut queue = self.queue.lock();
-        if queue.bytes < 4 * MESSAGE_BYTES_MAX {
-            queue.bytes += publications.iter().map(Publication::bytes).sum::<usize>();
-            queue.publications.extend(publications.into_iter().map(|publication| (lsn, publication)));
-        }
+        queue.bytes += publications.iter().map(Publication::bytes).sum::<usize>();
+        queue.publications.extend(publications.into_iter().map(|publication| (lsn, publication)));
         queue.notifier.take().into_iter().for_each(Waker::wake);
     }
 

@@ -15,6 +15,7 @@ use itertools::Itertools;
 use super::announcer::FeedId;
 use super::channels::Publication;
 use super::recent::{Heard, Recent};
+use super::resuming::Resuming;
 use super::topic::Event;
 use super::wire::{Ask, InterestId, Tell};
 use super::{Notifier, Topic};
@@ -22,11 +23,18 @@ use crate::access::User;
 
 /// The entry of the wanted links that no interest has.
 const FOR_PUBLISHING: InterestId = 0;
+/// Field cells must wait while a link to the core has this many times what stops a cell's own publishers.
+const RELAY_PAUSE_FILL: usize = 3;
+/// What they had under way then may fill it this far.
+const RELAY_FILL_MAX: usize = 8;
 
 /// A field cell keeps only its own messages, and sends them all again.
 fn recent_bytes_max(tier: Tier) -> usize {
     if tier == Tier::Field { 128 << 10 } else { 4 << 20 }
 }
+
+/// A message's stamp, and its age in milliseconds if it is sent again.
+type Postmark = (Option<Dot>, u32);
 
 pub(super) struct FieldHearer {
     user: Arc<User>,
@@ -44,6 +52,9 @@ pub(super) struct Messages {
     pub unconfirmed: BTreeSet<InterestId>,
     /// How far uplinks have come with each of this cell's interests.
     heard: BTreeMap<InterestId, Heard>,
+    /// For each of those, an uptime at which it had yet to begin.
+    begun_after: BTreeMap<InterestId, Duration>,
+    pub resuming: Resuming,
     recent: Recent,
     /// That of the last message of this cell's clients.
     last_stamp: Option<Dot>,
@@ -71,9 +82,15 @@ impl Messages {
         }
     }
 
+    /// Expects no more answer from the uplink for this interest.
+    pub fn stop_awaiting(&mut self, id: InterestId) {
+        self.unconfirmed.remove(&id);
+        self.resuming.awaited.remove(&id);
+    }
+
     /// Takes the uplink's answer to [`Ask::HearStamped`].
     pub fn confirm(&mut self, id: InterestId, after: &Vector, now: Now) {
-        self.unconfirmed.remove(&id);
+        self.stop_awaiting(id);
         let heard = self.heard.entry(id).or_default();
         after.dots().for_each(|stamp| _ = heard.note(stamp, now.uptime));
     }
@@ -92,9 +109,11 @@ impl Notifier {
     pub(super) fn start_hearing(&mut self, id: InterestId) {
         let interest = &self.interests[&id];
         self.messages.add((self.post.cell.clone(), id), interest.topic.clone(), None);
+        self.messages.begun_after.entry(id).or_insert(self.polled_at.uptime);
         if let Some(uplink) = &self.messages.uplink {
             let login = self.post.login(uplink, &interest.user);
             let heard = self.messages.heard.get(&id).map(Heard::stamps);
+            self.messages.resuming.awaited.extend(heard.is_some().then_some(id));
             let ask = match self.executor.replica.allows(protocol::V7) {
                 true => Ask::HearStamped { topic: interest.topic.clone(), login, heard },
                 false => Ask::Hear { topic: interest.topic.clone(), login },
@@ -106,7 +125,8 @@ impl Notifier {
 
     pub(super) fn stop_hearing(&mut self, id: InterestId) {
         self.messages.remove(&(self.post.cell.clone(), id));
-        self.messages.unconfirmed.remove(&id);
+        self.messages.stop_awaiting(id);
+        self.messages.begun_after.remove(&id);
         self.messages.heard.remove(&id);
         self.messages.uplink.iter().for_each(|uplink| self.post.ask(uplink, id, Ask::HearNoMore));
     }
@@ -123,12 +143,13 @@ impl Notifier {
         }
         let mut cores = self.post.links.iter().filter(|(_, (tier, _))| *tier == Tier::Core);
         self.messages.uplink = cores.next().filter(|_| !self.view.pauses_messages()).map(|(cell, _)| cell.clone());
+        self.messages.resuming.awaited.clear();
         std::mem::take(&mut self.messages.unconfirmed)
             .into_iter()
             .for_each(|id| self.subscribers.handle_begun(id, true));
         self.messages.interests_of(&self.post.cell).into_iter().for_each(|(_, id)| self.start_hearing(id));
-        for (stamp, publication) in self.messages.recent.among(|_| true, self.polled_at.uptime) {
-            self.pass_on(Some(stamp), &publication);
+        for (stamp, publication, age_ms) in self.messages.recent.among(|_| true, self.polled_at.uptime) {
+            self.pass_on((Some(stamp), age_ms), &publication);
         }
     }
 
@@ -159,17 +180,20 @@ impl Notifier {
                 }
                 let is_missed = |heard: &Vector, stamp: Dot| !heard.has(stamp) && !stamp.actor.is_of(&id.0);
                 let missed = heard.map(|heard| self.messages.recent.among(|it| is_missed(&heard, it), now.uptime));
-                for (stamp, publication) in missed.into_iter().flatten() {
-                    self.deliver(Some(stamp), &publication, |hearer| *hearer == id);
+                for (stamp, publication, _) in missed.into_iter().flatten() {
+                    self.deliver((Some(stamp), 0), &publication, |hearer| *hearer == id);
                 }
                 if self.messages.topics.contains_key(&id) {
                     self.post.tell(&id, Tell::HearingAfter(self.messages.recent.heard.stamps()));
                 }
             }
             Ask::HearNoMore => self.messages.remove(&id),
-            Ask::Publish { publication, .. } => self.take_published(&id.0, None, &publication, user, now),
+            Ask::Publish { publication, .. } => self.take_published(&id.0, (None, 0), &publication, user, now),
             Ask::PublishStamped { stamp, publication, revision, .. } => {
-                self.take_published(&id.0, Some(stamp), &Publication { revision, ..publication }, user, now);
+                self.take_published(&id.0, (Some(stamp), 0), &Publication { revision, ..publication }, user, now);
+            }
+            Ask::PublishAgain { stamp, publication, revision, age_ms, .. } => {
+                self.take_published(&id.0, (Some(stamp), age_ms), &Publication { revision, ..publication }, user, now);
             }
             Ask::Listen { .. } | Ask::Stop(_) => {}
         }
@@ -189,7 +213,7 @@ impl Notifier {
     fn take_published(
         &mut self,
         from: &CellId,
-        stamp: Option<Dot>,
+        mark @ (stamp, _): Postmark,
         publication: &Publication,
         user: Option<Arc<User>>,
         now: Now,
@@ -198,32 +222,35 @@ impl Notifier {
             // A depot that returns has old users for a moment.
             let later = publication.revision.and_then(|it| self.executor.users.later_than(&publication.user, it));
             if later.is_none_or(|user| publication.check(&user).is_ok()) {
-                self.take_in(stamp, publication, None, now);
+                self.take_in(mark, publication, None, now);
             }
         } else if stamp.is_none_or(|it| it.actor.is_of(from)) && user.is_some_and(|it| publication.check(&it).is_ok()) {
             self.dial_cores(now);
-            self.take_in(stamp, publication, Some(from), now);
+            self.take_in(mark, publication, Some(from), now);
             // The last uplink may have reached only some cells.
-            self.pass_on(stamp, publication);
+            self.pass_on(mark, publication);
         }
     }
 
     /// Delivers a message, unless it is a repeat. The field cell that it came from is left out.
-    fn take_in(&mut self, stamp: Option<Dot>, publication: &Publication, from: Option<&CellId>, now: Now) {
+    fn take_in(&mut self, mark @ (stamp, _): Postmark, publication: &Publication, from: Option<&CellId>, now: Now) {
         let (own, bytes_max) = (self.post.cell.clone(), recent_bytes_max(self.post.tier));
         let is_source = |cell: &CellId| Some(cell) == from || stamp.is_some_and(|it| it.actor.is_of(cell));
         if stamp.is_none_or(|stamp| self.messages.recent.add(stamp, publication, bytes_max, now.uptime)) {
-            self.deliver(stamp, publication, |(cell, _)| *cell == own || !is_source(cell));
+            self.deliver(mark, publication, |(cell, _)| *cell == own || !is_source(cell));
         }
     }
 
-    /// Gives a message to the chosen interests, here and at field cells.
-    fn deliver(&mut self, stamp: Option<Dot>, publication: &Publication, is_chosen: impl Fn(&FeedId) -> bool) {
+    /// Gives a message to the chosen interests, here and at field cells. One here that began after it is left out.
+    fn deliver(&mut self, (stamp, age_ms): Postmark, publication: &Publication, is_chosen: impl Fn(&FeedId) -> bool) {
         let event = Event::message(publication.channel.clone(), publication.text.clone());
+        let published_at = self.polled_at.uptime.checked_sub(Duration::from_millis(age_ms.into()));
+        let is_later = |id| age_ms > 0 && self.messages.begun_after.get(id).copied() > published_at;
         let mut ended = Vec::new();
         for (id, hearer) in Topic::matching(&self.messages.hearers, &publication.channel).flatten() {
             match hearer {
                 _ if !is_chosen(id) => {}
+                None if is_later(&id.1) => {}
                 None => self.subscribers.push(id.1, event.clone(), self.executor.config.notification_bytes_max),
                 Some(it) if self.post.has_room(&id.0) && it.user.may_subscribe(&publication.channel, false) => {
                     let tell = match stamp.filter(|_| it.wants_stamps) {
@@ -250,14 +277,25 @@ impl Notifier {
         self.post.links.keys().filter(is_hop).cloned().collect()
     }
 
-    /// Sends on a message of this cell's client, or of a field cell. A link that is far behind loses it.
-    fn pass_on(&mut self, stamp: Option<Dot>, publication: &Publication) {
+    /// Whether field cells may send more.
+    pub(super) fn can_relay(&self) -> bool {
+        let mut behind =
+            self.post.links.iter().filter(|(_, (tier, it))| *tier == Tier::Core && it.is_overfull(RELAY_PAUSE_FILL));
+        self.post.tier == Tier::Field || behind.all(|(cell, _)| self.stalled.contains_key(cell))
+    }
+
+    /// Sends on a message of this cell's client, or of a field cell. A link that is silent and full loses it.
+    fn pass_on(&mut self, (stamp, age_ms): Postmark, publication: &Publication) {
         let user = self.executor.users.named(&publication.user);
-        for cell in self.next_hops().iter().filter(|cell| self.post.has_room(cell)).collect_vec() {
+        let takes_it = |cell: &&CellId| {
+            !self.post.links[*cell].1.is_overfull(if self.stalled.contains_key(*cell) { 1 } else { RELAY_FILL_MAX })
+        };
+        for cell in self.next_hops().iter().filter(takes_it).collect_vec() {
             let login = user.as_ref().and_then(|user| self.post.login(cell, user));
             let (publication, revision) = (publication.clone(), publication.revision);
             let ask = match stamp {
-                Some(stamp) => Ask::PublishStamped { stamp, publication, revision, login },
+                Some(stamp) if age_ms == 0 => Ask::PublishStamped { stamp, publication, revision, login },
+                Some(stamp) => Ask::PublishAgain { stamp, publication, revision, age_ms, login },
                 None => Ask::Publish { publication, login },
             };
             self.post.ask(cell, FOR_PUBLISHING, ask);
@@ -277,8 +315,8 @@ impl Notifier {
             let last = self.messages.last_stamp.get_or_insert(Dot { actor: executor.replica.actor(), sequence: 0 });
             last.sequence += 1;
             let stamp = executor.replica.allows(protocol::V7).then_some(*last);
-            self.take_in(stamp, &publication, None, now);
-            self.pass_on(stamp, &publication);
+            self.take_in((stamp, 0), &publication, None, now);
+            self.pass_on((stamp, 0), &publication);
         }
         None
     }

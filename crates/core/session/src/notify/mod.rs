@@ -16,6 +16,7 @@ mod lines;
 mod messages;
 mod outbox;
 mod recent;
+mod resuming;
 mod subscribers;
 mod topic;
 pub(crate) mod wire;
@@ -335,8 +336,11 @@ impl Notifier {
         {
             waker.wake_by_ref();
         }
-        let links = self.post.links.iter_mut();
-        let messages = links.filter_map(|(peer, (_, outbox))| Some((peer.clone(), outbox.poll_transmit()?))).collect();
+        let can_relay = self.can_relay();
+        let transmit = |(peer, (tier, outbox)): (&CellId, &mut (Tier, Outbox))| {
+            Some((peer.clone(), outbox.poll_transmit(can_relay || *tier == Tier::Core)?))
+        };
+        let messages = self.post.links.iter_mut().filter_map(transmit).collect();
         let wake_at = self.retry_at.into_iter().chain(self.announcer.wake_at()).chain(spread_at).min();
         NotifierOutput { messages, wanted, wake_at, follows_history: !self.announcer.is_idle() }
     }
@@ -351,6 +355,7 @@ impl Notifier {
                 | Ask::Hear { login: Some(login), .. }
                 | Ask::HearStamped { login: Some(login), .. }
                 | Ask::PublishStamped { login: Some(login), .. }
+                | Ask::PublishAgain { login: Some(login), .. }
                 | Ask::Publish { login: Some(login), .. } => {
                     self.checks.poll(&self.executor.users, &id.0, login, waker)
                 }
@@ -408,7 +413,7 @@ impl Notifier {
                 // A field cell announces its own keys to a user whom the core does not know.
                 Tell::Hearing(is_heard) => {
                     self.subscribers.handle_begun(id, is_heard || interest.topic.is_of_keys());
-                    self.messages.unconfirmed.remove(&id);
+                    self.messages.stop_awaiting(id);
                 }
                 Tell::HearingAfter(stamps) => {
                     self.subscribers.handle_begun(id, true);
@@ -416,7 +421,7 @@ impl Notifier {
                 }
                 Tell::Published(stamp, event) => {
                     if event.is_message && self.messages.is_new(id, stamp, now) {
-                        self.subscribers.push(id, event, self.executor.config.notification_bytes_max);
+                        self.messages.resuming.hold(stamp, id, event);
                     }
                 }
                 Tell::Ended { .. } | Tell::Denied if self.bells.contains_key(&id) => self.ring(id),
@@ -440,6 +445,11 @@ impl Notifier {
                 }
                 Tell::Denied => self.subscribers.close(id),
                 Tell::Reached(writes) => reached.entry(source).or_default().join(&writes),
+            }
+        }
+        for (id, event) in self.messages.resuming.release() {
+            if self.interests.contains_key(&id) {
+                self.subscribers.push(id, event, self.executor.config.notification_bytes_max);
             }
         }
         // No subscriber has the events yet, and its reads may go to another replica.

@@ -38,7 +38,12 @@ impl Outbox {
     }
 
     pub fn is_full(&self) -> bool {
-        self.queued_bytes > self.window_bytes * QUEUED_WINDOWS_MAX
+        self.is_overfull(1)
+    }
+
+    /// Whether it has this many times what makes it full.
+    pub fn is_overfull(&self, times: usize) -> bool {
+        self.queued_bytes > self.window_bytes * QUEUED_WINDOWS_MAX * times
     }
 
     /// Decodes a batch from the peer, and keeps the accounts of both directions.
@@ -60,9 +65,10 @@ impl Outbox {
         Ok(messages)
     }
 
-    pub fn poll_transmit(&mut self) -> Option<Vec<u8>> {
+    /// Unless this cell `wants_more`, the peer is not told what was taken, and so stops at the end of its window.
+    pub fn poll_transmit(&mut self, wants_more: bool) -> Option<Vec<u8>> {
         let mut batch = Vec::new();
-        if self.taken_bytes >= self.window_bytes / 4 {
+        if wants_more && self.taken_bytes >= self.window_bytes / 4 {
             batch = encode(&Message::Taken(std::mem::take(&mut self.taken_bytes)));
         }
         while self.in_flight_bytes < self.window_bytes
@@ -91,7 +97,7 @@ mod tests {
     fn a_peer_may_fill_its_window_and_no_more() {
         let [mut sender, mut receiver] = [(); 2].map(|()| Outbox::new([Tier::Core, Tier::Field]));
         (0..100_000).for_each(|id| sender.push(&Message::Ask(id, Ask::Stop(Spans::new()))));
-        let batch = sender.poll_transmit().unwrap();
+        let batch = sender.poll_transmit(true).unwrap();
         assert!(receiver.receive(&batch).is_ok() && receiver.receive(&batch).is_err());
     }
 }

@@ -61,9 +61,9 @@ impl Recent {
         true
     }
 
-    /// Those whose stamps are wanted, in their order.
-    pub fn among(&self, is_wanted: impl Fn(Dot) -> bool, now: Duration) -> Vec<(Dot, Publication)> {
+    /// Those whose stamps are wanted, in their order, each with its age in milliseconds.
+    pub fn among(&self, is_wanted: impl Fn(Dot) -> bool, now: Duration) -> Vec<(Dot, Publication, u32)> {
         let wanted = self.kept.iter().filter(|(at, stamp, _)| now < *at + KEPT_TIME && is_wanted(*stamp));
-        wanted.map(|(_, stamp, publication)| (*stamp, publication.clone())).collect()
+        wanted.map(|(at, stamp, it)| (*stamp, it.clone(), now.saturating_sub(*at).as_millis() as u32)).collect()
     }
 }

@@ -44,6 +44,15 @@ pub(crate) enum Ask {
         revision: Option<u64>,
         login: Option<Credentials>,
     },
+    /// The same for one that a field cell has sent to an earlier uplink.
+    PublishAgain {
+        stamp: Dot,
+        publication: Publication,
+        revision: Option<u64>,
+        /// How long ago it was published, at the least.
+        age_ms: u32,
+        login: Option<Credentials>,
+    },
 }
 
 /// From the replica.

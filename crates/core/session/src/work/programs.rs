@@ -173,7 +173,7 @@ impl Surroundings<'_, '_, '_, '_> {
             ("select", [b"0"]) => Reply::OK,
             ("time", []) => self.moment.time(),
             ("publish", [channel, text]) => {
-                let publication = Publication::new(channel, text, &self.program.user, &self.executor.users)?;
+                let publication = Publication::new(channel, text, &self.program.user, self.executor)?;
                 self.permit(None, |user| publication.check(user))?;
                 self.trial.publish(publication)?;
                 Reply::count(self.executor.channels.listener_count(channel))

@@ -180,7 +180,10 @@ impl Executor {
         {
             return Ran { reply, ..ran };
         }
-        self.channels.post(publications, ran.lsn);
+        // Its session may be at another cell, and so has not waited for room here.
+        if !publications.is_empty() && !self.channels.is_overrun() {
+            self.channels.post(publications, ran.lsn);
+        }
         ran
     }
 

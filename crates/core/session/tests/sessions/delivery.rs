@@ -1,0 +1,136 @@
+//! Each message arrives once and in order: beside bursts, under tokens and over restarts.
+
+use std::time::Duration;
+
+use cellmesh_resp::write_request;
+use cellmesh_sim::TaskKind;
+use itertools::Itertools;
+
+use crate::world::{CORES, Client, FIELD, World};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn listen(world: &mut World, cell: &str) -> Client {
+    let listener = world.connect(cell);
+    world.run(listener, "SUBSCRIBE news");
+    listener
+}
+
+/// Publishes a mebibyte that nobody listens to.
+fn send_bulk(world: &mut World, publisher: Client) {
+    let mut request = Vec::new();
+    write_request(&[&b"PUBLISH"[..], b"bulk", &vec![b'x'; 1 << 20]], &mut request);
+    world.send_bytes(publisher, &request);
+}
+
+fn numbered(count: usize) -> String {
+    (0..count).map(|number| format!("[message news {number}]")).join("; ")
+}
+
+#[test]
+fn cluster_clients_are_told_that_publish_needs_no_key() {
+    let entry = World::new().run_at("a", "COMMAND INFO publish");
+    assert!(entry.starts_with("[[publish 3 [stale pubsub] 0 0 0"), "{entry}");
+}
+
+#[test]
+fn a_ships_messages_pass_a_depot_whose_own_publishers_fill_its_links() {
+    let mut world = World::new();
+    let (listener, ship, depot) = (listen(&mut world, "c"), world.connect(FIELD), world.connect("a"));
+    world.hold("c", TaskKind::Notify, true);
+    (0..12).for_each(|_| send_bulk(&mut world, depot));
+    world.pass(SECOND / 2);
+    for number in 0..70 {
+        send_bulk(&mut world, ship);
+        world.send(ship, &format!("PUBLISH news {number}"));
+        world.pass(SECOND / 50);
+    }
+    world.hold("c", TaskKind::Notify, false);
+    world.pass(SECOND * 5);
+    assert_eq!(world.take(listener), numbered(70));
+}
+
+#[test]
+fn transactions_and_scripts_wait_for_room_for_their_messages() {
+    let script =
+        "redis.call('PUBLISH', 'bulk', string.rep(string.rep('x', 1024), 1024)) redis.call('PUBLISH', 'news', ARGV[1])";
+    for is_script in [false, true] {
+        let mut world = World::new();
+        let (listener, publisher) = (listen(&mut world, "a"), world.connect("a"));
+        let key = world.key_where(|key| world.homes(key).contains(&"a"));
+        for number in 0..60 {
+            if is_script {
+                world.send(publisher, &format!("EVAL \"{script}\" 1 {key} {number}"));
+            } else {
+                world.send(publisher, "MULTI");
+                send_bulk(&mut world, publisher);
+                world.send(publisher, &format!("PUBLISH news {number}; EXEC"));
+            }
+        }
+        world.pass(SECOND * 5);
+        assert_eq!(world.take(listener), numbered(60), "as a script: {is_script}");
+    }
+}
+
+#[test]
+fn a_new_uplink_keeps_a_publishers_order_across_channels() {
+    let mut world = World::new();
+    let (listener, publisher) = (listen(&mut world, FIELD), world.connect("c"));
+    world.run(listener, "SUBSCRIBE sport");
+    let messages = (0..20).map(|number| format!("{} {number}", ["news", "sport"][number % 2])).collect_vec();
+    world.muted.insert("a");
+    world.run(publisher, &messages.iter().map(|message| format!("PUBLISH {message}")).join(";"));
+    world.pass(SECOND / 10);
+    world.crash("a");
+    world.pass(SECOND);
+    assert_eq!(world.take(listener), messages.iter().map(|message| format!("[message {message}]")).join("; "));
+}
+
+#[test]
+fn a_subscriber_at_a_restarted_depot_hears_nothing_from_before_it_came() {
+    let mut world = World::new();
+    world.run_at(FIELD, "PUBLISH news old");
+    world.pass(SECOND);
+    let listeners = CORES.map(|depot| {
+        world.crash(depot);
+        world.pass(SECOND / 10);
+        world.restart(depot);
+        world.pass(SECOND / 10);
+        listen(&mut world, depot)
+    });
+    world.run_at(FIELD, "PUBLISH news 0");
+    world.pass(SECOND);
+    listeners.into_iter().for_each(|listener| assert_eq!(world.take(listener), numbered(1)));
+}
+
+#[test]
+fn a_token_is_refused_where_it_would_not_stop_a_second_message() {
+    let mut world = World::new();
+    let listener = listen(&mut world, FIELD);
+    for _ in 0..2 {
+        assert_eq!(world.run_at(FIELD, "MULTI; PUBLISH news 1; MESH ONCE t EXEC"), "OK; QUEUED; -EXECABORT");
+        assert!(world.run_at(FIELD, "MULTI; INCR {own}k; PUBLISH news 0; MESH ONCE u EXEC").ends_with("[1 1]"));
+    }
+    world.pass(SECOND);
+    assert_eq!(world.take(listener), numbered(1));
+}
+
+/// A known bug: see `journal/bugs/found-tclients-10-messages-under-a-token.md`.
+#[test]
+#[should_panic(expected = "it was taken for a repeat")]
+fn another_message_under_a_used_token_is_refused() {
+    let mut world = World::new();
+    let [_, second] =
+        [1, 2].map(|text| world.run_at(FIELD, &format!("MULTI; INCR {{own}}k; PUBLISH news {text}; MESH ONCE t EXEC")));
+    assert!(second.contains('-'), "it was taken for a repeat");
+}
+
+/// A known bug: see `journal/bugs/found-specs-9-numsub-counts-one-cell.md`.
+#[test]
+#[should_panic(expected = "a subscriber was left out")]
+fn numsub_counts_the_subscribers_that_a_message_would_reach() {
+    let mut world = World::new();
+    _ = ["a", "b"].map(|depot| listen(&mut world, depot));
+    world.pass(SECOND);
+    assert_eq!(world.run_at("a", "PUBSUB NUMSUB news"), "[news 2]", "a subscriber was left out");
+}
