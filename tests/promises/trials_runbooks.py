@@ -2,7 +2,6 @@
 
 import asyncio
 import shutil
-import time
 from collections.abc import Awaitable, Callable
 from functools import partial
 
@@ -11,7 +10,6 @@ from layout import CELLS, CORES, SHIPS
 from mirror import Mirror, mirrored_load
 from resp import Connection, ask
 from settling import tidy
-from timeline import GRACE
 from trial import Trial, eventually
 
 MIXES = (
@@ -49,14 +47,11 @@ class Operator:
         self.trial.out.checked[why] += 1
 
     async def retire(self) -> None:
-        """`RETIRE` cannot know of writes made in the dark, so only a cell that stayed linked is wiped."""
+        """`RETIRE` has proof that other homes have all that the cell had, so its disk is wiped whatever the faults."""
         async with self.mirror.hush(*self.writers):
             for _ in range(4):
-                began = time.monotonic()
                 if await self.faults.change_map("RETIRE", self.cell, but=self.cell, tries=1):
-                    late = (f for f in self.faults.record.faults if f.end > began - GRACE and f.kind != "quota")
-                    if not any(f.effect in ("down", "cut") and self.cell in f.cells for f in late):
-                        await self.replace_disk("P42")
+                    await self.replace_disk("P42")
                     break
             await self.faults.change_map("ADMIT", self.cell, but=self.cell, tries=30)
 

@@ -77,7 +77,7 @@ pub struct RetireArguments {
     cell: String,
     // It gains shutting out a cell whose writes will never come. It is off because those are given up: one such
     // retirement took 2,291 of 3,000 keys. Turn it on for a lost or stolen cell. See journal/the-fleet.md.
-    /// Retire it even if it has writes that no other cell has. They are lost unless it is admitted again
+    /// Retire it even if it is dark, or has writes that no other cell has. They are lost unless it is admitted again
     #[arg(long)]
     force: bool,
     #[command(flatten)]

@@ -122,7 +122,7 @@ async fn the_map_changes_again_once_its_voters_are_restored() -> Result<()> {
     assert!(cluster.connect("field-1").await?.show("MESH RESTOREVOTERS").await?.contains("run this on a core cell"));
     let voters = cluster.wait_for("new voters", || cluster.run("core-1", "MESH RESTOREVOTERS")).await?;
     assert!(voters.contains("core-1") && !voters.contains("core-2"), "{voters}");
-    cluster.change_map("core-1", "MESH RETIRE core-2").await?;
+    cluster.change_map("core-1", "MESH RETIRE core-2 FORCE").await?;
     cluster.change_map("field-1", "MESH SPLIT 0").await
 }
 

@@ -114,7 +114,7 @@ async fn a_ship_that_goes_dark_with_its_only_depot_is_known_as_dark() -> Result<
     cluster.kill("core-1").await?;
     let dark = wait_for_fleet(&cluster, &[("core-1", "dark"), ("field-1", "dark")]).await?;
     assert!(dark.iter().all(|row| row["last_heard"].as_u64() >= Some(killed_at - 3000)), "{dark:?}");
-    cluster.change_map("core-2", "MESH RETIRE field-1").await?;
+    cluster.change_map("core-2", "MESH RETIRE field-1 FORCE").await?;
     wait_for_fleet(&cluster, &[("core-1", "dark"), ("field-1", "retired")]).await.map(drop)
 }
 

@@ -109,7 +109,7 @@ async fn a_disk_that_is_lost_in_the_dark_is_listed_everywhere_until_an_operator_
         cluster.relay.heal();
         match fate {
             "replaced" => cluster.serve("field-1").await?,
-            "retired" => cluster.change_map("core-1", "MESH RETIRE field-1").await?,
+            "retired" => cluster.change_map("core-1", "MESH RETIRE field-1 FORCE").await?,
             _ => {}
         }
         let wait_for_list = async |cell: &str, fates: &[&str]| {
@@ -228,11 +228,7 @@ async fn an_upload_that_ends_after_a_crash_leaves_no_loss_when_the_disk_is_repla
     cluster.wipe("field-1")?;
     cluster.serve("field-1").await?;
     cluster.wait_until_caught_up().await?;
-    // The homes tell each other only now and then which writes have arrived, so the first try may come too early.
-    let mut reply = cluster.connect("core-1").await?.show("MESH RETIRE field-1").await?;
-    if reply.contains("has saved writes that no other cell has") {
-        reply = cluster.connect("core-1").await?.show("MESH RETIRE field-1").await?;
-    }
+    let reply = cluster.connect("core-1").await?.show("MESH RETIRE field-1").await?;
     assert_eq!(reply, "OK", "{}", cluster.run("core-1", "MESH FLEET").await?);
     for cell in ["core-1", "core-2", "core-3"] {
         assert!(lost_writes(&cluster, cell).await?.is_empty() && !cluster.log(cell)?.contains("lost writes"));
@@ -306,7 +302,7 @@ async fn a_ship_is_not_retired_while_it_refills_a_depot_that_lost_its_own_writes
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn of_two_homes_that_alone_have_a_write_only_one_is_retired() -> Result<()> {
+async fn of_two_homes_that_alone_have_a_write_one_is_retired_if_they_run_and_none_if_not() -> Result<()> {
     for are_running in [true, false] {
         let cluster = start_unbalanced(5, 0, 3).await?;
         let (_, homes, others) = placement(&cluster, "stock").await?;
@@ -331,7 +327,7 @@ async fn of_two_homes_that_alone_have_a_write_only_one_is_retired() -> Result<()
             }
             [retire(0).await?, retire(1).await?]
         };
-        assert_eq!(replies.iter().filter(|reply| *reply == "OK").count(), 1, "{replies:?}");
+        assert_eq!(replies.iter().filter(|reply| *reply == "OK").count(), usize::from(are_running), "{replies:?}");
     }
     Ok(())
 }
@@ -385,4 +381,35 @@ async fn a_ship_that_was_released_in_the_dark_is_not_retired_while_it_hands_over
     };
     cluster.wait_for("the first keys", has_begun).await?;
     refuses_to_retire(&cluster, "core-1", "field-1").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retired_ship_stays_retired_beside_retired_depots_and_wait_confirms_nothing() -> Result<()> {
+    let (cluster, retired) = (start_unbalanced(5, 1, 5).await?, ["field-1", "core-4", "core-5"]);
+    for cell in retired {
+        cluster.kill(cell).await?;
+    }
+    for cell in retired {
+        cluster.change_map("core-1", command!["MESH", "RETIRE", cell, "FORCE"]).await?;
+    }
+    let status = async |cell: &str| cluster.connect(cell).await?.run("MESH STATUS").await?.json::<Value>();
+    let says = async |cell: &str, is_retired: bool| {
+        ensure!(status(cell).await?["retired"] == is_retired, "{cell}");
+        Ok(())
+    };
+    for cell in retired {
+        cluster.serve(cell).await?;
+        cluster.wait_for("a refusal", || says(cell, true)).await?;
+    }
+    cluster.wait_for_reply("core-5", "SET rice 1", "OK").await?;
+    cluster.wait_for_reply("core-4", "GET rice", "1").await?;
+    for cell in retired {
+        cluster.wait_for_reply(cell, "SET oil 1", "OK").await?;
+        assert_eq!(cluster.run(cell, "WAIT 1 500").await?, "0", "at {cell}");
+        says(cell, true).await?;
+    }
+    cluster.change_map("core-1", "MESH ADMIT field-1").await?;
+    cluster.stop("field-1").await?;
+    cluster.serve("field-1").await?;
+    cluster.wait_for("the admission", || says("field-1", false)).await
 }

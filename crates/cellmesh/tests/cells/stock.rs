@@ -285,7 +285,7 @@ async fn a_retired_homes_stock_passes_on_only_when_it_is_reclaimed() -> Result<(
     cluster.wait_until_caught_up().await?;
     cluster.relay.isolate("core-3", Cut::Reset);
     assert!(reply(cluster, "core-1", "STOCK.RECLAIM oil core-3").await?.contains("retire it first"));
-    cluster.wait_for_reply("core-1", "MESH RETIRE core-3", "OK").await?;
+    cluster.wait_for_reply("core-1", "MESH RETIRE core-3 FORCE", "OK").await?;
     assert_eq!(cluster.run("core-3", "STOCK.TAKE rice 60").await?, "40");
     wait_until_held_back(cluster, "core-1", 100).await?;
     assert_eq!(cluster.run("core-1", "STOCK.RECLAIM oil core-3").await?, "100");

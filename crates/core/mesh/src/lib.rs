@@ -52,7 +52,7 @@ pub use clock::TimeSource;
 pub use config::Config;
 pub use fleet::{
     Contact, Fate, Finding, Fleet, LinkBacklog, Loss, LostDisk, LostDisks, Objection, Program, Release, Row,
-    TransactionNotes, UNSENT_WRITES_KNOWN_AFTER, Usage, Versions,
+    TransactionNotes, Usage, Versions,
 };
 pub use kept_time::{Boot, TIME_SAVE_PERIOD, corrected_time_ms};
 pub use mesh::{Effect, Identity, Mesh};

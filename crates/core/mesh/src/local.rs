@@ -46,6 +46,8 @@ pub(crate) struct Local {
     /// What an operator has set for this cell, and the ranges that its links to the core do not carry for that.
     pub limits: Limits,
     pub paused: Spans,
+    /// Where it neither serves nor takes frames, since it is about to be retired.
+    pub stood_down: Spans,
     pub started_at: Duration,
     pub now: Now,
     pub wake_at: Option<Duration>,
@@ -74,6 +76,7 @@ impl Local {
             has_backlog: false,
             limits: Limits::default(),
             paused: Spans::new(),
+            stood_down: Spans::new(),
             started_at: now.uptime,
             now,
             wake_at: Some(now.uptime),

@@ -25,6 +25,8 @@ pub struct Ticket(pub(crate) u64);
 pub(crate) struct Proposals {
     open: BTreeMap<Ticket, Proposal>,
     issued: u64,
+    /// The outcomes of checks, until they are taken.
+    checked: BTreeMap<Ticket, Outcome>,
     /// The latest change of each field cell. They go to Raft together, so that a thousand cells can join in seconds.
     gathered: BTreeMap<CellId, (u64, Change)>,
     /// The cell's own latest change, when it may be made again, and the pause after that.
@@ -46,6 +48,8 @@ pub(crate) enum Origin {
     /// One of this cell's duties, which looks at the map instead.
     Duty,
     Balancer,
+    /// A part of the mesh, which [takes](Proposals::take_checked) it.
+    Check,
     /// This cell's collection rounds, which look at the map too.
     Rounds,
     /// The field cells whose changes it gathers, each with its own number for its change.
@@ -102,6 +106,30 @@ impl Proposals {
         }
     }
 
+    pub fn issue(&mut self) -> Ticket {
+        self.issued += 1;
+        Ticket(self.issued)
+    }
+
+    pub fn take_checked(&mut self, ticket: Ticket) -> Option<Outcome> {
+        self.checked.remove(&ticket)
+    }
+
+    /// Proposes a change of nothing, as a check. Its outcome is the version that the voters have now.
+    pub fn refresh_map(&mut self, local: &Local) -> Ticket {
+        self.open(Change::Pin(Vec::new()), Origin::Check, local)
+    }
+
+    /// Proposes a change that must take effect at most once.
+    pub fn open_once(&mut self, change: Change, origin: Origin, local: &mut Local) -> Ticket {
+        let token = local.random();
+        let change = match local.map() {
+            Some(map) => map.with_token(change, token),
+            None => Change::Once { token, change: Box::new(change) },
+        };
+        self.open(change, origin, local)
+    }
+
     pub fn open(&mut self, change: Change, origin: Origin, local: &Local) -> Ticket {
         let stage = if !local.is_core() && Petition::of(change.clone(), &local.identity.proof).is_none() {
             Stage::Decided(Err(Refusal::NotAllowed.into()))
@@ -110,8 +138,7 @@ impl Proposals {
         } else {
             Stage::Due(Duration::ZERO)
         };
-        self.issued += 1;
-        let (ticket, deadline) = (Ticket(self.issued), local.now.uptime + local.config.proposal_timeout);
+        let (ticket, deadline) = (self.issue(), local.now.uptime + local.config.proposal_timeout);
         self.open.insert(ticket, Proposal { change, origin, deadline, attempts: 0, stage });
         ticket
     }
@@ -133,6 +160,7 @@ impl Proposals {
             local.wake_by(local.now.uptime);
             match (proposal.origin, proposal.change) {
                 (Origin::Caller, _) => local.effects.push(Effect::Outcome(ticket, outcome)),
+                (Origin::Check, _) => drop(self.checked.insert(ticket, outcome)),
                 (Origin::Peers(peers), _) => {
                     for (peer, id) in peers {
                         local.send_after_map(&peer, &Message::Outcome(id, outcome.clone()));

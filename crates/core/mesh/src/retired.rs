@@ -4,18 +4,21 @@
 //! the retired core cells out: it links to each that has a [warrant](crate::warrants) just long enough to take a later map.
 //!
 //! A retired cell is shut out before it can hear of that map. So it goes by the refusal, and keeps that on disk.
+//! That a cell takes its link shows nothing, since that one's map may be as old as its own.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Tier, probe};
-use cellmesh_map::Cell;
+use cellmesh_map::{Cell, Version};
 use cellmesh_replica::Replica;
 
+use crate::Ticket;
 use crate::attach::Tree;
 use crate::local::Local;
 use crate::notebook::{self, NotebookError};
 use crate::peers::Peer;
+use crate::proposals::Proposals;
 use crate::warrants::Warrants;
 
 const NOTE: &str = "mesh/refused-as-retired";
@@ -28,8 +31,12 @@ pub fn refusal_as_retired(cell: &CellId) -> String {
 pub(crate) struct Retired {
     /// When each retired core cell may have its next link.
     again_at: BTreeMap<CellId, Duration>,
-    /// Whether a core cell has refused this one as retired, and none has taken its link since.
+    /// Whether a core cell has refused this one as retired, and no later map has it in service.
     is_refused: bool,
+    /// The version of its map at the last refusal, or at its start.
+    refused_under: Option<Version>,
+    /// Its question to the voters, and whether it was asked since the last refusal.
+    question: Option<(Ticket, bool)>,
     /// What the log says of that.
     is_logged_as_refused: bool,
 }
@@ -37,7 +44,13 @@ pub(crate) struct Retired {
 impl Retired {
     pub fn open(replica: &Replica) -> Result<Self, NotebookError> {
         let is_refused = notebook::read(replica, NOTE)?.unwrap_or(false);
-        Ok(Self { again_at: BTreeMap::new(), is_refused, is_logged_as_refused: is_refused })
+        Ok(Self {
+            again_at: BTreeMap::new(),
+            is_refused,
+            refused_under: None,
+            question: None,
+            is_logged_as_refused: is_refused,
+        })
     }
 
     /// Whether this cell is retired, for all that it has heard.
@@ -47,18 +60,34 @@ impl Retired {
 
     /// A neighbour's map may be out of date for days, so only a core cell in service is believed.
     pub fn handle_refusal(&mut self, by: &CellId, local: &Local) {
-        self.is_refused |= match local.map().and_then(|map| map.cell(by)) {
+        let is_believed = match local.map().and_then(|map| map.cell(by)) {
             Some(cell) => cell.is_core() && !cell.is_retired(),
             None => local.identity.seeds.contains(by),
         };
+        if is_believed {
+            (self.is_refused, self.refused_under) = (true, Some(local.notebook.version()));
+            self.question = self.question.map(|(ticket, _)| (ticket, false));
+        }
     }
 
-    fn keep_refusal(&mut self, local: &mut Local) {
+    /// The refusal ends with a map that admits this cell. But the cell that refused may have had an old map, or the voters may
+    /// have lost theirs. So they are asked whenever a core cell takes a link.
+    fn keep_refusal(&mut self, proposals: &mut Proposals, local: &mut Local) {
+        let version = local.notebook.version();
+        let is_back = local.map().and_then(|map| map.cell(local.name())).is_some_and(Cell::is_back);
+        self.is_refused &= !(version > *self.refused_under.get_or_insert(version) && is_back);
+        if let Some((ticket, is_fresh)) = self.question
+            && let Some(outcome) = proposals.take_checked(ticket)
+        {
+            self.is_refused &= !(is_fresh && outcome.is_ok_and(|present| present <= version));
+            self.question = None;
+        }
         let has_welcomed = |(cell, peer): (&CellId, &Peer)| {
-            let is_heard = peer.disk.is_some() && local.notebook.version() >= peer.first_version;
-            peer.tier == Tier::Core && is_heard && !local.hearing.contains(cell)
+            peer.tier == Tier::Core && peer.disk.is_some() && !local.hearing.contains(cell)
         };
-        self.is_refused &= !local.peers.iter().any(has_welcomed);
+        if self.is_refused && self.question.is_none() && local.peers.iter().any(has_welcomed) {
+            self.question = Some((proposals.refresh_map(local), true));
+        }
         // What cannot be logged now is tried again at the next poll.
         if self.is_refused != self.is_logged_as_refused
             && notebook::write(&local.replica, NOTE, &self.is_refused).is_ok()
@@ -67,9 +96,21 @@ impl Retired {
         }
     }
 
+    /// A field cell that has not heard of this core cell's retirement would take it for a home, and look for no other.
+    fn send_field_cells_away(&self, local: &mut Local) {
+        if local.is_core() && self.is_own_fate(local) {
+            let has_no_news = |peer: &Peer| peer.disk.is_some() && peer.version() <= local.notebook.version();
+            let misled = local.peers.iter().filter(|(_, peer)| peer.tier == Tier::Field && has_no_news(peer));
+            for cell in Vec::from_iter(misled.map(|(cell, _)| cell.clone())) {
+                local.close(&cell, refusal_as_retired(local.name()));
+            }
+        }
+    }
+
     /// Ends the links to retired cells that have had their say, and chooses those that may have it next.
-    pub fn poll(&mut self, tree: &Tree, warrants: &mut Warrants, local: &mut Local) {
-        self.keep_refusal(local);
+    pub fn poll(&mut self, tree: &Tree, warrants: &mut Warrants, proposals: &mut Proposals, local: &mut Local) {
+        self.keep_refusal(proposals, local);
+        self.send_field_cells_away(local);
         let Some(map) = local.map().cloned() else { return };
         // The only voter has no other to wait for, and may be a restored copy of one that has since been retired.
         let is_only_voter = map.voters() == [local.name().clone()];

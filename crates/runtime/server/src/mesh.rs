@@ -14,16 +14,15 @@ use cellmesh_consensus::{Consensus, ProposeError};
 use cellmesh_crdt::{CellId, HASH_SLOTS, Knowledge, Position, Tier, Vector};
 use cellmesh_map::{CellSpec, Change, Map, Settings, Version};
 use cellmesh_mesh::{
-    Config, Effect, Fleet, Identity, LinkBacklog, Loss, LostDisk, LostDisks, Mesh, Objection, Proof, ProposalError,
-    RoundsConfig, Shortage, Ticket, UNSENT_WRITES_KNOWN_AFTER, View, is_awaited, is_routine, refusal_as_retired,
+    Config, Effect, Fleet, Identity, LinkBacklog, Loss, LostDisk, LostDisks, Mesh, Proof, ProposalError, RoundsConfig,
+    Shortage, Ticket, View, is_awaited, is_routine, refusal_as_retired,
 };
 use cellmesh_net::{Handler, Lane, Link, NetError, Network, Want};
 use cellmesh_settings::{CellFolder, CellSettings};
 use cellmesh_sync::Status;
-use itertools::Itertools;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
-use tokio::time::{sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{sleep, sleep_until, timeout_at};
 
 use self::upgrade::next_release;
 use crate::fill::Filler;
@@ -47,12 +46,6 @@ const MANY_CELLS: usize = 32;
 const REST_PER_STEP: u32 = 50;
 const REST_MAX: Duration = Duration::from_millis(400);
 const REST_WHILE_COLLECTING_MAX: Duration = Duration::from_millis(40);
-/// News of an unsent write takes this many steps at most: its mark, two readings, two voters and the cell that asks.
-const STEPS_OF_NEWS: u32 = 6;
-/// A cell that was stopped just before it is retired counts as dark after this.
-const STOP_KNOWN_AFTER: Duration = Duration::from_millis(1500);
-/// How long a linked cell that is to be retired has to say what it has saved.
-const CALL_TIMEOUT: Duration = Duration::from_secs(8);
 
 type Outcome = Result<Version, ProposalError>;
 
@@ -74,7 +67,6 @@ enum Input {
     Sought(BTreeSet<CellId>),
     AcceptedLoss(CellId),
     Transactions(CellId, Knowledge),
-    Call(CellId, oneshot::Sender<()>),
     Shortage(Shortage, oneshot::Sender<Option<Vector>>),
 }
 
@@ -113,8 +105,6 @@ pub struct MeshHandle {
     are_sessions_attached: Arc<AtomicBool>,
     noted_hash_slots: Arc<[AtomicBool]>,
     consensus: Option<Arc<Consensus>>,
-    /// Sessions poll proposals on threads that have no timers.
-    runtime: Handle,
 }
 
 impl MeshHandle {
@@ -186,7 +176,6 @@ impl MeshHandle {
             doubted: BTreeSet::new(),
             callers: BTreeMap::new(),
             shortages: BTreeMap::new(),
-            calls: Vec::new(),
         };
         // The first client then finds the disk's map, and learns which ranges are still loading.
         driver.step(Vec::new());
@@ -201,7 +190,6 @@ impl MeshHandle {
             are_sessions_attached: Arc::default(),
             noted_hash_slots,
             consensus,
-            runtime: Handle::current(),
         })
     }
 
@@ -262,60 +250,11 @@ impl MeshHandle {
 
     /// Has the voters make an operator's change, at most once. This cell's sessions see the change when it returns.
     pub async fn propose(&self, change: Change) -> Outcome {
-        if let Change::Recover(_) = change {
-            // It goes by which homes are in reach.
-            self.wait(self.time_for_news()).await;
-        }
-        let change = if let Change::Retire(cell) = change { self.check_retirement(cell).await? } else { change };
         let (caller, outcome) = oneshot::channel();
         self.inputs.send(Input::Propose(change, caller));
         let version = outcome.await.unwrap_or(Err(ProposalError::NoMajority))?;
         self.sessions_version.subscribe().wait_for(|seen| *seen >= version).await.ok();
         Ok(version)
-    }
-
-    fn time_for_news(&self) -> Duration {
-        UNSENT_WRITES_KNOWN_AFTER + rest_max(&self.view.borrow()) * STEPS_OF_NEWS
-    }
-
-    /// Has a linked cell say what it has saved, and gives the homes time to say that they have it. Returns whether it answered.
-    async fn call(&self, cell: CellId) -> bool {
-        let (caller, answer) = oneshot::channel();
-        self.inputs.send(Input::Call(cell.clone(), caller));
-        let (mut fleet, time_for_news) = (self.fleet.clone(), self.time_for_news());
-        let call = async move {
-            timeout(CALL_TIMEOUT, answer).await.ok()?.ok()?;
-            let have_arrived = fleet.wait_for(|fleet| fleet.cells.get(&cell).is_none_or(|it| !it.has_unsent_writes));
-            timeout(time_for_news, have_arrived).await.ok();
-            Some(())
-        };
-        matches!(self.runtime.spawn(call).await, Ok(Some(())))
-    }
-
-    async fn wait(&self, time: Duration) {
-        self.runtime.spawn(async move { sleep(time).await }).await.ok();
-    }
-
-    /// A cell that still holds anything is judged once the news of its latest writes, sent or not, has had time to come.
-    /// That news may be held up, so a linked cell is asked as well.
-    async fn check_retirement(&self, cell: CellId) -> Result<Change, ProposalError> {
-        let map = || self.view.borrow().map.clone().filter(|map| map.ranges_of(&cell).next().is_some());
-        let Some(before) = map() else { return Ok(Change::Retire(cell)) };
-        let is_linked = || self.fleet().cells.get(&cell).is_some_and(|contact| contact.is_linked);
-        self.wait(STOP_KNOWN_AFTER).await;
-        let was_linked = is_linked();
-        self.wait(self.time_for_news() - STOP_KNOWN_AFTER).await;
-        let objection = || map().and_then(|map| self.fleet().objection_to_retiring(&map, &cell));
-        let is_other = self.view.borrow().cell != cell;
-        if is_other && (was_linked || is_linked()) && objection().is_none() && !self.call(cell.clone()).await {
-            return Err(Objection::NoAnswer(cell).into());
-        }
-        if let Some(objection) = objection() {
-            return Err(objection.into());
-        }
-        let homes = before.ranges_of(&cell).filter(|(_, own)| own.home).flat_map(|(range, _)| range.members());
-        let others = homes.filter(|other| other.home && other.cell != cell).map(|other| other.cell.clone());
-        Ok(Change::RetireAmong(cell.clone(), others.unique().collect()))
     }
 
     /// Asks the cells in reach for stock, and returns the writes that hand it over.
@@ -434,7 +373,6 @@ struct Driver {
     doubted: BTreeSet<CellId>,
     callers: BTreeMap<Ticket, oneshot::Sender<Outcome>>,
     /// Who waits for the answer of which cell.
-    calls: Vec<(CellId, oneshot::Sender<()>)>,
     shortages: BTreeMap<u64, oneshot::Sender<Option<Vector>>>,
 }
 
@@ -528,15 +466,10 @@ impl Driver {
                     failed.insert(cell);
                 }
                 Input::Committed(map) => self.mesh.handle_committed(map),
-                Input::Propose(change, caller) => drop(self.callers.insert(self.mesh.propose(change, now), caller)),
+                Input::Propose(change, caller) => drop(self.callers.insert(self.mesh.order(change, now), caller)),
                 Input::Transaction(position) => self.mesh.handle_transaction(position),
                 Input::Shortage(shortage, caller) => {
                     self.shortages.insert(self.mesh.handle_shortage(shortage), caller);
-                }
-                Input::Call(cell, caller) => {
-                    self.mesh.call(cell.clone());
-                    self.calls.retain(|(_, caller)| !caller.is_closed());
-                    self.calls.push((cell, caller));
                 }
                 Input::Sought(cells) => self.mesh.handle_sought(cells),
                 Input::Slow(is_slow) => self.mesh.handle_slow(is_slow),
@@ -576,8 +509,6 @@ impl Driver {
             self.syncer.hurry();
         }
         self.publish_fleet();
-        let answered = self.mesh.take_answered_calls();
-        self.calls.extract_if(.., |(cell, _)| answered.contains(cell)).for_each(|(_, caller)| _ = caller.send(()));
         // Raft must have the map before it hears that no cell has a later one.
         self.canvassed.send_replace(self.mesh.canvassed());
     }

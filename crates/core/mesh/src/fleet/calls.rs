@@ -1,64 +1,74 @@
-//! Asks a linked cell which writes it has saved.
+//! Carries a core cell's question to any linked cell, and the answer back.
 //!
-//! Its own news of them can stand in a link's queue for any time, so a lack of news shows nothing. An answer comes after it.
+//! A cell's own news can stand in a link's queue for any time, so a lack of news shows nothing. An answer is later than its call.
 
 use std::collections::BTreeMap;
 
-use cellmesh_crdt::{CellId, Dot, Knowledge, Span, Tier, Vector, protocol};
+use cellmesh_crdt::{CellId, Dot, Knowledge, Span, Tier, Vector};
+use itertools::Itertools;
 
 use super::line::Line;
 use super::links::Sightings;
 use super::telling::is_nearer_to_core;
 use super::{Message, Surroundings};
-pub(super) use crate::wire::fleet::Call;
+pub(super) use crate::wire::fleet::{Call, Purpose};
 
-/// The calls that this cell has made, each with its random number.
+/// What waits at either end of its way.
 #[derive(Default)]
-pub(crate) struct Calls(BTreeMap<CellId, (u64, Stage)>);
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Stage {
-    Due,
-    Sent,
-    Answered,
-    /// The fleet shows what the answer said.
-    Published,
+pub(crate) struct Calls {
+    /// This cell's own calls, until they are sent, and the answers that have come.
+    pub(super) unsent: Vec<Call>,
+    pub(super) answers: Vec<(Call, Knowledge)>,
+    /// The parts of answers that no other home had. They count as unsent, so that a forced retirement lists their loss.
+    pub(super) unproven: Vec<(Call, Knowledge)>,
+    /// The calls to this cell, and its answers until they are sent.
+    pub(super) heard: Vec<Call>,
+    pub(super) unsent_answers: Vec<(Call, Knowledge)>,
 }
 
 impl Calls {
-    /// It replaces an earlier call of that cell, whose answer may be too old.
-    pub fn begin(&mut self, cell: CellId, number: u64) {
-        self.0.insert(cell, (number, Stage::Due));
+    /// Whether a call or an answer has come.
+    pub fn has_news(&self) -> bool {
+        !self.heard.is_empty() || !self.answers.is_empty()
     }
 
-    pub fn take_published(&mut self) -> Vec<CellId> {
-        self.0.extract_if(.., |_, (_, stage)| *stage == Stage::Published).map(|(cell, _)| cell).collect()
-    }
-
-    /// A cell of 0.6 cannot be called. So until the upgrade is finished, a cell is judged by its own news alone.
-    pub(super) fn take_due(&mut self, around: &Surroundings) -> Vec<Call> {
-        if !around.replica.allows(protocol::V7) {
-            self.advance(Stage::Due, Stage::Published);
+    /// Takes the call if it is to this cell, or else sends it on each way there.
+    pub(super) fn pass_on(
+        &mut self,
+        mut call: Call,
+        lines: &BTreeMap<CellId, Line>,
+        sightings: &Sightings,
+        around: &Surroundings,
+    ) -> Vec<(CellId, Message)> {
+        if call.cell == *around.own.name() {
+            self.heard.push(call);
+            return Vec::new();
         }
-        self.advance(Stage::Due, Stage::Sent)
-    }
-
-    pub(super) fn note_published(&mut self) {
-        self.advance(Stage::Answered, Stage::Published);
-    }
-
-    /// Returns whether that call was waiting for an answer.
-    pub(super) fn note_answer(&mut self, call: &Call) -> bool {
-        let open = self.0.get_mut(&call.cell).filter(|open| **open == (call.number, Stage::Sent));
-        open.map(|(_, stage)| *stage = Stage::Answered).is_some()
-    }
-
-    fn advance(&mut self, from: Stage, to: Stage) -> Vec<Call> {
-        let advance = |(cell, (number, stage)): (&CellId, &mut (u64, Stage))| {
-            *stage = to;
-            Call { cell: cell.clone(), number: *number, way: Vec::new() }
+        let hops = call.way.len();
+        call.way.push(around.own.name().clone());
+        let is_direct = around.peers.get(&call.cell).is_some_and(|peer| peer.tier == Tier::Core);
+        // Every core cell links to the voters, so those lead to it whatever the sightings say.
+        let leads_there = |(peer, line): &(&CellId, &Line)| {
+            **peer == call.cell
+                || line.relayed.contains(&call.cell)
+                || (!is_direct && hops <= 1 && sightings.has_link(peer, &call.cell))
+                || (!is_direct && hops == 0 && around.map.voters().contains(peer))
         };
-        self.0.iter_mut().filter(|(_, (_, stage))| *stage == from).map(advance).collect()
+        let mut next = lines.iter().filter(leads_there).map(|(peer, _)| peer).collect_vec();
+        if hops > 0 && lines.contains_key(&call.cell) {
+            next = vec![&call.cell];
+        }
+        next.retain(|peer| !call.way.contains(peer));
+        next.into_iter().map(|peer| (peer.clone(), Message::Call(call.clone()))).collect()
+    }
+
+    /// Takes the answer if this cell has made the call, or else sends it a step back.
+    pub(super) fn pass_back(&mut self, mut call: Call, known: Knowledge) -> Option<(CellId, Message)> {
+        let Some(next) = call.way.pop() else {
+            self.answers.push((call, known));
+            return None;
+        };
+        Some((next, Message::Answer(call, known)))
     }
 }
 
@@ -81,30 +91,5 @@ impl Call {
         let is_near = |dot: &Dot| near.iter().any(|cell| dot.actor.is_of(cell));
         let within = |span: Span| (span.clone(), Vector::from_iter(known.least(&span).dots().filter(is_near)));
         Vec::from_iter(around.map.ranges_of(&self.cell).map(|(range, _)| within(range.span()))).into()
-    }
-
-    /// Answers it, or sends it on each way to its cell.
-    pub(super) fn pass_on(
-        mut self,
-        lines: &BTreeMap<CellId, Line>,
-        sightings: &Sightings,
-        around: &Surroundings,
-    ) -> Vec<(CellId, Message)> {
-        if self.cell == *around.own.name() {
-            let writes = self.writes_among(&around.known, around);
-            return Vec::from_iter(self.pass_back(writes));
-        }
-        let is_caller = self.way.is_empty();
-        self.way.push(around.own.name().clone());
-        let leads_there = |(peer, line): &(&CellId, &Line)| {
-            **peer == self.cell
-                || line.relayed.contains(&self.cell)
-                || (is_caller && sightings.has_link(peer, &self.cell))
-        };
-        lines.iter().filter(leads_there).map(|(peer, _)| (peer.clone(), Message::Call(self.clone()))).collect()
-    }
-
-    pub(super) fn pass_back(mut self, writes: Knowledge) -> Option<(CellId, Message)> {
-        Some((self.way.pop()?, Message::Answer(self, writes)))
     }
 }

@@ -3,12 +3,14 @@
 //! Core cells share a board of facts that join in any order, by way of the voters. It needs no majority, and field
 //! links carry none of it. A field cell keeps a board of its own links. An idle cluster says nothing.
 
+mod answering;
 mod board;
 mod calls;
 mod duties;
 mod line;
 mod links;
 mod lost_disks;
+mod orders;
 mod parts;
 mod report;
 mod retired_disks;
@@ -27,12 +29,13 @@ use cellmesh_crdt::{CellId, Knowledge, Now};
 use cellmesh_map::{Cell, Map, Member, Range, Version};
 use cellmesh_replica::Replica;
 
+pub(crate) use self::answering::Answering;
 pub use self::links::{LinkBacklog, Usage};
 pub use self::lost_disks::{Fate, Finding, LostDisk, LostDisks};
+pub(crate) use self::orders::Orders;
 pub use self::parts::TransactionNotes;
 pub use self::report::{Contact, Fleet, Loss, Objection};
 pub(crate) use self::roster::Roster;
-pub use self::roster::UNSENT_WRITES_KNOWN_AFTER;
 pub use self::rows::Row;
 pub use self::versions::{Program, Release, Versions};
 use crate::peers::{Dials, Peer};

@@ -69,7 +69,12 @@ impl Fleet {
         map.cells().filter(|cell| !cell.is_retired()).filter(is_old).map(Cell::name).collect()
     }
 
-    /// Why the cell should not be retired yet.
+    /// Whether working links are known to lead to the cell.
+    pub fn is_linked(&self, name: &CellId) -> bool {
+        self.cells.get(name).is_some_and(|contact| contact.is_linked)
+    }
+
+    /// What is known to stand in the way of retiring the cell. That there is nothing proves nothing.
     pub fn objection_to_retiring(&self, map: &Map, name: &CellId) -> Option<Objection> {
         let contact = self.cells.get(name).copied().unwrap_or_default();
         let is_draining = map.cell(name).is_some_and(is_drained) && map.ranges_of(name).next().is_some();

@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::{Actor, CellId, Knowledge, Now, Tier};
+use cellmesh_crdt::{Actor, CellId, Knowledge, Now, Tier, protocol};
 use cellmesh_map::{Cell, Map, Revision, Stretch};
 use cellmesh_replica::Replica;
 use itertools::Itertools;
 
 use super::board::{Board, Facts};
-use super::calls::Calls;
+use super::calls::{Call, Calls};
 use super::line::Line;
 use super::links::{LinkState, Parting, Usage};
 use super::lost_disks::dropped_between;
@@ -36,9 +36,6 @@ const NEWS_GAP: Duration = Duration::from_millis(200);
 
 /// A cell's last byte is no older than this when every core cell has heard that its link has ended.
 const PARTING_AGE_MAX_MS: u64 = 30_000;
-
-/// How long after a write every linked core cell knows that it is still unsent: a mark, two readings and the news.
-pub const UNSENT_WRITES_KNOWN_AFTER: Duration = Duration::from_millis(3500);
 
 /// How often the linked cells are noted as heard. A cell that stops forgets no more than this of their last contact.
 const SAVE_PERIOD: Duration = Duration::from_secs(60);
@@ -260,14 +257,9 @@ impl Roster {
             Message::Saved(saved) => self.note_known(from, &saved, around),
             Message::Own(writes) => self.note_saved(from, &backlog_elsewhere(from, &writes, around), around),
             Message::Call(call) if call.may_come_from(from, around) => {
-                self.outbox.extend(call.pass_on(&self.lines, &self.board.sightings, around));
+                self.outbox.extend(self.calls.pass_on(call, &self.lines, &self.board.sightings, around));
             }
-            Message::Answer(call, writes) if call.may_be_answered_by(from, around) => {
-                if call.way.is_empty() && self.calls.note_answer(&call) {
-                    self.note_saved(&call.cell, &call.writes_among(&writes, around).lacked_by(&around.known), around);
-                }
-                self.outbox.extend(call.pass_back(writes).filter(|(to, _)| self.lines.contains_key(to)));
-            }
+            Message::Answer(call, known) if call.may_be_answered_by(from, around) => self.pass_back(call, known),
             Message::Call(_) | Message::Answer(..) => {}
             Message::Hearsay(mut hearsay) => {
                 let near = map.neighborhood(from);
@@ -331,9 +323,7 @@ impl Roster {
             ];
             self.outbox.extend(urgent.into_iter().flatten().map(|message| (cell.clone(), message)));
         }
-        for call in self.calls.take_due(around) {
-            self.outbox.extend(call.pass_on(&self.lines, &self.board.sightings, around));
-        }
+        self.send_calls(around);
         if self.is_reading_due(uptime) {
             self.read_at = uptime + READING_PERIOD;
             self.take_reading(around);
@@ -348,11 +338,29 @@ impl Roster {
         let has_news = (around.own.is_core() || self.board.unsent.is_waiting()) && around.known != self.reviewed;
         let is_waiting = self.sole_writes.needs_reading || self.lines.values().any(Line::needs_reading);
         let times = [
+            self.calls.has_news().then_some(uptime),
             self.is_changed.then_some(self.look_at),
             (has_news || is_waiting).then_some(self.read_at),
             around.own.is_core().then_some(self.save_at.max(self.look_at)),
         ];
         times.into_iter().flatten().min()
+    }
+
+    /// A cell of 0.6 knows no calls.
+    fn send_calls(&mut self, around: &Surroundings) {
+        for call in std::mem::take(&mut self.calls.unsent).into_iter().filter(|_| around.replica.allows(protocol::V7)) {
+            self.outbox.extend(self.calls.pass_on(call, &self.lines, &self.board.sightings, around));
+        }
+        for (call, known) in std::mem::take(&mut self.calls.unsent_answers) {
+            self.pass_back(call, known);
+        }
+        for (call, known) in std::mem::take(&mut self.calls.unproven) {
+            self.note_saved(&call.cell, &call.writes_among(&known, around).lacked_by(&around.known), around);
+        }
+    }
+
+    fn pass_back(&mut self, call: Call, known: Knowledge) {
+        self.outbox.extend(self.calls.pass_back(call, known).filter(|(to, _)| self.lines.contains_key(to)));
     }
 
     fn follow_map(&mut self, around: &Surroundings) {
@@ -440,7 +448,6 @@ impl Roster {
             (self.linked, self.save_at, self.is_fleet_current) = (linked, Duration::ZERO, false);
         }
         self.publish(around);
-        self.calls.note_published();
         self.strike_returned_disks(around);
         self.outbox.extend(telling::messages(&mut self.lines, &self.board, &self.fleet, around));
         if self.board.has_lasting_news() {

@@ -36,9 +36,9 @@ pub(crate) enum Message {
     Versions(BTreeMap<CellId, (Revision, Program)>),
     /// From a field cell to a core cell.
     Usage(Option<Usage>),
-    /// Which writes of its own and of its neighbours has that cell saved?
+    /// On its way from a core cell to any other.
     Call(Call),
-    /// All these.
+    /// On its way back.
     Answer(Call, #[serde(with = "Packed")] Knowledge),
 }
 
@@ -49,6 +49,20 @@ pub(crate) struct Call {
     pub number: u64,
     /// The cells that the answer must pass, the caller first.
     pub way: Vec<CellId>,
+    pub purpose: Purpose,
+}
+
+/// What a call asks for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Purpose {
+    /// Say all that your disk has.
+    Tell,
+    /// Take no more writes, and then say that.
+    StandDown,
+    /// Take writes again: you stay in service. It has no answer.
+    Resume,
+    /// Say what you have as a home in these spans, and would not need that cell for.
+    Witness(CellId, Spans),
 }
 
 /// A stretch that lacks writes which a cell had saved, on a disk that is gone. Transactions there may be torn.
@@ -76,6 +90,12 @@ pub enum Objection {
     LacksAHome(CellId),
     #[error("{0} is linked, but has not said what it has saved; try again later, or add FORCE to give up its writes")]
     NoAnswer(CellId),
+    #[error("{0} is dark, and may have writes that no other cell has; let it link first, or add FORCE to give them up")]
+    Dark(CellId),
+    #[error(
+        "{0} cannot be asked what it has saved before MESH UPGRADE FINISH; drain it or release its holds first, or add FORCE to give up its writes"
+    )]
+    UpgradeUnfinished(CellId),
 }
 
 /// Some rows of a board.

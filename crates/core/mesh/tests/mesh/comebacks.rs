@@ -123,11 +123,11 @@ fn a_slot_whose_homes_are_destroyed_is_refilled_from_a_field_cell() {
         world.settle();
         let (homes, slot) = (world.homes(KEY), world.map.slot_at(Position::of(KEY.as_bytes())).id);
         let asked = (0..5).map(|index| format!("c{index}")).find(|cell| !homes.contains(cell)).unwrap();
-        assert!(world.propose(&asked, Change::Recover(slot)).is_err());
+        assert!(world.order(&asked, Change::Recover(slot)).is_err());
         homes.iter().for_each(|home| world.kill(home));
         world.run_for(A_WHILE);
         if is_recovered {
-            world.propose(&asked, Change::Recover(slot)).unwrap();
+            world.order(&asked, Change::Recover(slot)).unwrap();
         } else {
             world.propose(&asked, Change::RetireByForce(homes[0].as_str().into())).unwrap();
             world.start_on(&homes[1], MemoryDisk::default());

@@ -267,7 +267,7 @@ fn a_slot_that_lost_its_only_home_waits_for_the_operator_while_a_holder_is_dark(
     world.start_on(&home, MemoryDisk::default());
     world.run_for(A_WHILE);
     assert!(!world.serves(&home, KEY));
-    world.propose("c0", Change::Recover(world.map.slot_at(Position::of(KEY.as_bytes())).id)).unwrap();
+    world.order("c0", Change::Recover(world.map.slot_at(Position::of(KEY.as_bytes())).id)).unwrap();
     world.run_until(|world| world.serves(&home, KEY));
     assert_eq!(world.known_writes(&home, KEY), 1);
 }
@@ -282,7 +282,7 @@ fn the_only_home_on_a_disk_from_before_it_was_filled_can_be_recovered() {
     world.start_on(heir, backup);
     world.run_for(A_WHILE);
     assert!(!world.serves(heir, KEY));
-    world.propose("c0", Change::Recover(world.map.slot_at(Position::of(KEY.as_bytes())).id)).unwrap();
+    world.order("c0", Change::Recover(world.map.slot_at(Position::of(KEY.as_bytes())).id)).unwrap();
     world.settle();
 }
 

@@ -2,7 +2,6 @@
 
 #![cfg(test)]
 
-mod calls;
 mod clocks;
 mod comebacks;
 mod disks;
@@ -14,6 +13,7 @@ mod moves;
 mod old_disks;
 mod random;
 mod relays;
+mod retiring;
 mod routes;
 mod settings;
 mod spread;

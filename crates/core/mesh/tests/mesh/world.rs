@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use cellmesh_crdt::{Border, CellId, Now, Position, Tier};
 use cellmesh_map::{CellSpec, Change, Map, Version};
-use cellmesh_mesh::{Config, Proof, ProposalError, View};
+use cellmesh_mesh::{Config, Proof, ProposalError, Ticket, View};
 use cellmesh_replica::Access;
 use cellmesh_replica::memory::MemoryDisk;
 use cellmesh_sim::{Cell, Effect, Limits, Operation, Task, TaskKind, Timing};
@@ -161,6 +161,21 @@ impl World {
     pub fn propose(&mut self, name: &str, change: Change) -> Result<Version, ProposalError> {
         let now = self.clock(name);
         let ticket = self.cell(name).mesh().propose(change, now);
+        self.outcome(name, ticket)
+    }
+
+    /// The same with the checks that an operator's change gets.
+    pub fn order(&mut self, name: &str, change: Change) -> Result<Version, ProposalError> {
+        let ticket = self.begin_order(name, change);
+        self.outcome(name, ticket)
+    }
+
+    pub fn begin_order(&mut self, name: &str, change: Change) -> Ticket {
+        let now = self.clock(name);
+        self.cell(name).mesh().order(change, now)
+    }
+
+    pub fn outcome(&mut self, name: &str, ticket: Ticket) -> Result<Version, ProposalError> {
         self.run_until(|world| world.cells[world.index(name)].outcomes.contains_key(&ticket));
         self.cell(name).outcomes.remove(&ticket).unwrap()
     }
