@@ -3,9 +3,11 @@
 //! It counts what its links to the core carry in each day of UTC. At the quota it *pauses* the ranges below a priority: those
 //! links no longer carry them, so it is dark for them. See `journal/metered-links.md`.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cellmesh_crdt::{Spans, Tier, probe, without};
+use cellmesh_crdt::{CellId, Spans, Tier, probe, without};
+use cellmesh_map::Settings;
 use cellmesh_replica::Replica;
 use itertools::Itertools;
 
@@ -63,8 +65,24 @@ impl Allowance {
         self.next_step_bytes = Some(self.run_bytes + to_quota.min(step - bytes % step));
         local.wake_by(local.now.uptime + Duration::from_millis(DAY_MS - local.now.unix_ms % DAY_MS));
         let map = local.map().filter(|_| usage.is_at_quota);
-        pause(map.map(|map| map.ranges_below(local.limits.min_priority)).unwrap_or_default(), local);
+        let below = map.map(|map| map.ranges_below(local.limits.min_priority)).unwrap_or_default();
+        // An old disk with a home in reach must not answer before it has caught up, and held keys must not wait for midnight.
+        pause(if local.is_suspect() { without(&below, &local.notebook.state.whole) } else { below }, local);
     }
+}
+
+/// What these peers, which are at their quotas, keep off their links.
+pub(crate) fn paused_by<'a>(
+    peers: impl Iterator<Item = &'a CellId>,
+    settings: &Settings,
+    local: &Local,
+) -> BTreeMap<CellId, Spans> {
+    let mut by_priority = BTreeMap::new();
+    let of_peer = |peer: &CellId| {
+        let (map, least) = (local.map()?, settings.limits(peer).min_priority);
+        Some((peer.clone(), by_priority.entry(least).or_insert_with(|| map.ranges_below(least)).clone()))
+    };
+    peers.filter_map(of_peer).collect()
 }
 
 fn pause(spans: Spans, local: &mut Local) {

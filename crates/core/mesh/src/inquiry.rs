@@ -239,11 +239,15 @@ impl Inquiry {
     pub fn may_yet_reach_adviser(&self, range: &Range, own: &Member, reach: &Reach, local: &mut Local) -> bool {
         let (patience, silence) = reach.dial_times(local);
         let has_home = range.active_homes().any(|home| self.asks(home));
-        if (has_home && !own.home) || local.paused.overlaps(&range.span()) {
+        if has_home && !own.home {
             return false;
         }
         if !has_home && (is_meeting_core(local) || reach.may_yet_meet_core(local)) {
             return true;
+        }
+        // Nobody is asked about a paused range, and the core's greeting has not shown this disk to be old.
+        if local.paused.overlaps(&range.span()) {
+            return false;
         }
         // Other core cells are dialed a little later than the homes, and one that has just linked may yet carry a link.
         let met_core_at = local.peers.values().filter(|peer| peer.tier == Tier::Core).map(|peer| peer.linked_at).min();

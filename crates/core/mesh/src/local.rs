@@ -180,6 +180,13 @@ impl Local {
         self.notebook.needed_version = map.ranges_of(&name).map(|(range, _)| range.list_version).max().unwrap_or(0);
         let has_disk = self.own_map().is_some();
         let state = &mut self.notebook.state;
+        for (span, version) in state.handed.iter() {
+            // Rounds have gone on without a cell that the map has removed, also if it is listed again.
+            let has_left = |range: &&Range| range.member(&name).is_none_or(|member| member.since > *version);
+            for range in map.ranges_over(&Spans::from_iter([span.clone()])).filter(has_left) {
+                state.whole.remove(range.span());
+            }
+        }
         let filled = std::mem::take(&mut state.filled);
         for (range, member) in map.ranges_of(&name) {
             let span = range.span();

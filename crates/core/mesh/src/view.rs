@@ -1,6 +1,6 @@
 //! What the rest of a cell needs to know of the map and the links, as one immutable value.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cellmesh_crdt::{Border, CellId, Position, Spans};
@@ -27,7 +27,9 @@ pub struct View {
     pub loading: Spans,
     /// What its links to the core do not carry, since it has reached its daily quota. Always whole map ranges.
     pub paused: Spans,
-    /// Whether it has reached that.
+    /// The same for its link to each field cell that has reached its own.
+    pub paused_by: BTreeMap<CellId, Spans>,
+    /// Whether it has reached its daily quota.
     pub is_at_quota: bool,
     /// Added to what those links have carried in this run, it gives what they have today.
     pub day_offset_bytes: i64,
@@ -70,6 +72,7 @@ impl View {
             served,
             loading,
             paused: Spans::new(),
+            paused_by: BTreeMap::new(),
             is_at_quota: false,
             day_offset_bytes: 0,
             linked,
@@ -91,6 +94,13 @@ impl View {
     /// Whether this cell answers for the position from its own disk.
     pub fn serves(&self, position: Position) -> bool {
         self.served.contains(&Border::before(position))
+    }
+
+    /// Whether a daily quota of either cell keeps the range off their link, so that each is dark to the other there.
+    pub fn is_paused_with(&self, cell: &CellId, range: &Range) -> bool {
+        let is_core = || self.map.as_ref().and_then(|map| map.cell(cell)).is_some_and(|cell| cell.is_core());
+        (self.paused.overlaps(&range.span()) && is_core())
+            || self.paused_by.get(cell).is_some_and(|paused| paused.overlaps(&range.span()))
     }
 
     /// Whether published messages stay off its links to the core. They count as a range of priority 0.

@@ -121,7 +121,7 @@ impl Service {
             self.executor.leaders.handle_map(view.map.clone(), now.uptime);
         }
         if (version(&old), &old.served, &old.loading) != (version(&view), &view.served, &view.loading)
-            || old.paused != view.paused
+            || (&old.paused, &old.paused_by) != (&view.paused, &view.paused_by)
         {
             self.executor.leaders.deciding.stir();
             self.forwarder.handle_view(&view, now);

@@ -64,6 +64,7 @@ enum Input {
     CarriedSettings(Vec<u8>, oneshot::Sender<Option<Settings>>),
     SettingsToCarry(oneshot::Sender<Vec<Vec<u8>>>),
     Slow(bool),
+    UnsentBytes(u64),
     Sought(BTreeSet<CellId>),
     AcceptedLoss(CellId),
     Transactions(CellId, Knowledge),
@@ -221,6 +222,11 @@ impl MeshHandle {
     /// Names the core cells whose links are to be carried if they cannot be dialed.
     pub(crate) fn seek(&self, cells: BTreeSet<CellId>) {
         self.inputs.send(Input::Sought(cells));
+    }
+
+    /// Says how much this cell has to send in the ranges that no link to a home carries.
+    pub(crate) fn note_unsent_bytes(&self, bytes: u64) {
+        self.inputs.send(Input::UnsentBytes(bytes));
     }
 
     /// Says that parts of these writes of a field cell may have come, by no link.
@@ -472,6 +478,7 @@ impl Driver {
                     self.shortages.insert(self.mesh.handle_shortage(shortage), caller);
                 }
                 Input::Sought(cells) => self.mesh.handle_sought(cells),
+                Input::UnsentBytes(bytes) => self.mesh.handle_unsent_bytes(bytes),
                 Input::Slow(is_slow) => self.mesh.handle_slow(is_slow),
                 Input::CarriedSettings(signed, caller) => drop(caller.send(self.mesh.handle_carried_settings(&signed))),
                 Input::SettingsToCarry(caller) => drop(caller.send(self.mesh.settings_to_carry())),

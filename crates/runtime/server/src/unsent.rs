@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::{Storage, Syncer};
+use crate::{MeshHandle, Storage, Syncer};
 
 /// The note with what core cells have confirmed, so that a restart in the dark keeps the count.
 const COPIED: &[u8] = b"server/copied";
@@ -60,8 +60,8 @@ struct Counter {
 }
 
 impl Unsent {
-    pub fn start(storage: &Storage, syncer: &Syncer, view: watch::Receiver<Arc<View>>) -> Self {
-        let unsent = Self { counts: Arc::default(), view };
+    pub fn start(storage: &Storage, syncer: &Syncer, mesh: &MeshHandle) -> Self {
+        let unsent = Self { counts: Arc::default(), view: mesh.view() };
         let counter = Counter {
             storage: storage.clone(),
             syncer: syncer.clone(),
@@ -72,7 +72,7 @@ impl Unsent {
             note_from: Instant::now(),
             dark: None,
         };
-        tokio::spawn(unsent.clone().keep_up(counter));
+        tokio::spawn(unsent.clone().keep_up(counter, mesh.clone()));
         unsent
     }
 
@@ -83,15 +83,17 @@ impl Unsent {
         counts.iter().filter(|(span, _)| dark.overlaps(span)).map(|(_, bytes)| bytes).sum()
     }
 
-    async fn keep_up(self, mut counter: Counter) -> Option<()> {
+    async fn keep_up(self, mut counter: Counter, mesh: MeshHandle) -> Option<()> {
         let mut view = self.view.clone();
         let (mut published, mut confirmed) = (counter.storage.watch_published(), counter.syncer.changed());
         loop {
             let (started, seen) = (Instant::now(), view.borrow_and_update().clone());
+            let is_at_quota = seen.is_at_quota;
             let counts;
             (counts, counter) = tokio::task::spawn_blocking(move || (counter.look(&seen), counter)).await.ok()?;
             // A disk that fails says so itself, and the last count stands.
             counts.into_iter().for_each(|counts| *self.counts.lock() = counts);
+            is_at_quota.then(|| mesh.note_unsent_bytes(self.bytes()));
             let took = started.elapsed();
             let rested = Instant::now() + (took * REST_PER_LOOK).max(CHEAP_REST_MAX.min(took * CHEAP_REST_PER_LOOK));
             if !counter.is_store_behind && !counter.is_note_behind {

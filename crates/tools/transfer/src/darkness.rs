@@ -41,11 +41,14 @@ impl Darkness {
             |cell: &&Value| cell["state"] == "linked" || (cell["state"] == "draining" && cell["backlog_bytes"] == 0);
         let behind = cells.into_iter().flatten().filter(|cell| !is_level(cell) && cell["state"] != "retired");
         self.behind = behind.filter_map(|cell| cell["name"].as_str()).map(str::to_owned).collect();
+        let status = ask_mesh(connection, "STATUS")?.unwrap_or_default();
+        // At its own quota it lacks the writes of all others, and has its own.
+        let is_held_back = |cell: &Value| status["at_quota"] == true || cell["at_limit"].is_string();
+        let is_other = |cell: &Value| cell["name"] != status["name"] && cell["state"] != "retired";
         match fleet {
-            Ok(fleet) => self.add(&fleet, "name", |cell| is_unlinked(cell) || cell["at_limit"].is_string()),
+            Ok(fleet) => self.add(&fleet, "name", |cell| is_unlinked(cell) || (is_other(cell) && is_held_back(cell))),
             Err(refusal) => self.blindness = Some(format!("MESH FLEET failed: {refusal}")),
         }
-        let status = ask_mesh(connection, "STATUS")?.unwrap_or_default();
         if status["attached"] == false {
             self.add(&status["links"], "cell", |link| link["up"] == false);
         }

@@ -11,7 +11,7 @@ use super::report::{Contact, Loss};
 use super::sole::Testimonies;
 use super::table::{Fact, Table};
 use super::unsent::{Run, Unsent};
-use super::{LostDisks, Versions};
+use super::{LostDisks, Usage, Versions};
 pub(crate) use crate::wire::fleet::Facts;
 
 /// A time further ahead comes from a wrong clock, and would hide all later ones.
@@ -133,6 +133,7 @@ impl Board {
             *contact = match linked.contains(name) {
                 true => Contact {
                     is_linked: true,
+                    backlog_bytes: contact.backlog_bytes.max((has_unsent_writes && contact.is_at_quota()).into()),
                     has_unsent_writes,
                     has_sole_writes,
                     is_unwritable: self.sightings.links_of(name).any(|(_, link)| link.is_unwritable),
@@ -191,9 +192,10 @@ impl Board {
 }
 
 fn add(contact: &mut Contact, LinkState { is_merging, backlog, is_put_off, usage, .. }: LinkState) {
-    contact.usage = contact.usage.max(usage);
+    let is_at_quota = contact.is_at_quota() || usage.is_some_and(|usage| usage.is_at_quota);
+    contact.usage = contact.usage.max(usage).map(|most| Usage { is_at_quota, ..most });
     contact.is_put_off |= is_put_off;
-    // No link shows the backlog of a paused range.
+    // Nobody counts what the core has for it in a paused range.
     contact.is_merging |= is_merging || contact.is_at_quota();
     contact.backlog_bytes =
         contact.backlog_bytes.saturating_add(backlog.incoming_bytes).saturating_add(backlog.outgoing_bytes);

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use cellmesh_crdt::{CellId, Dot, Knowledge, Span, Tier, Vector};
+use cellmesh_crdt::{CellId, Knowledge, Tier};
 use itertools::Itertools;
 
 use super::line::Line;
@@ -83,13 +83,5 @@ impl Call {
     /// A field cell can be stolen, so it answers only for itself and its neighbours.
     pub(super) fn may_be_answered_by(&self, peer: &CellId, around: &Surroundings) -> bool {
         around.peers[peer].tier == Tier::Core || around.map.neighborhood(peer).contains(&self.cell)
-    }
-
-    /// Those that its cell must bring to the core, in the ranges that list it: its own and its neighbours'.
-    pub(super) fn writes_among(&self, known: &Knowledge, around: &Surroundings) -> Knowledge {
-        let near = around.map.neighborhood(&self.cell);
-        let is_near = |dot: &Dot| near.iter().any(|cell| dot.actor.is_of(cell));
-        let within = |span: Span| (span.clone(), Vector::from_iter(known.least(&span).dots().filter(is_near)));
-        Vec::from_iter(around.map.ranges_of(&self.cell).map(|(range, _)| within(range.span()))).into()
     }
 }

@@ -57,6 +57,7 @@ impl Roster {
             dials: &local.dials,
             hops: tree.hops,
             replica: &local.replica,
+            notes: &local.notebook.state,
             known: local.replica.published().knowledge,
             now: local.now,
         };

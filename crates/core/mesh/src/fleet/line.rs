@@ -21,7 +21,9 @@ pub(super) struct Line {
     pub relayed: BTreeSet<CellId>,
     /// What the peer has told of its own settings and program, and of those of the cells behind it.
     pub versions: BTreeMap<CellId, (Revision, Program)>,
-    pub usage: Option<Usage>,
+    usage: Option<Usage>,
+    /// What the peer has to send in the ranges that its quota has paused.
+    pub held_back_bytes: u64,
     pub told: Told,
     readings: u32,
     /// The peer's own writes that it has told of since the last reading, and those that were missing then.
@@ -42,8 +44,28 @@ impl Line {
     pub fn link(&self) -> LinkState {
         let is_merging = self.readings < 2 || self.announced.is_none() || self.is_overdue || self.backlog.seconds > 0;
         let incoming_bytes = if self.is_incoming_known { self.backlog.incoming_bytes } else { 0 };
-        let backlog = LinkBacklog { incoming_bytes, ..self.backlog };
+        let backlog =
+            LinkBacklog { incoming_bytes: incoming_bytes.saturating_add(self.held_back_bytes), ..self.backlog };
         LinkState { is_merging, backlog, is_put_off: self.is_put_off, usage: self.usage, ..LinkState::default() }
+    }
+
+    /// The way to a cell behind the peer, whose quota holds that one's writes back too.
+    pub fn link_behind(&self) -> LinkState {
+        LinkState { usage: self.is_at_quota().then_some(Usage { bytes: 0, is_at_quota: true }), ..LinkState::default() }
+    }
+
+    pub fn is_at_quota(&self) -> bool {
+        self.usage.is_some_and(|usage| usage.is_at_quota)
+    }
+
+    /// Returns whether the peer has reached its quota with this, or no longer has.
+    pub fn note_usage(&mut self, usage: Option<Usage>) -> bool {
+        let was_at_quota = self.is_at_quota();
+        self.usage = usage;
+        if !self.is_at_quota() {
+            self.held_back_bytes = 0;
+        }
+        self.is_at_quota() != was_at_quota
     }
 
     pub fn needs_reading(&self) -> bool {

@@ -7,6 +7,7 @@ mod answering;
 mod board;
 mod calls;
 mod duties;
+mod held_back;
 mod line;
 mod links;
 mod lost_disks;
@@ -38,6 +39,7 @@ pub use self::report::{Contact, Fleet, Loss, Objection};
 pub(crate) use self::roster::Roster;
 pub use self::rows::Row;
 pub use self::versions::{Program, Release, Versions};
+use crate::notebook::State;
 use crate::peers::{Dials, Peer};
 pub(crate) use crate::wire::fleet::Message;
 
@@ -51,6 +53,7 @@ struct Surroundings<'a> {
     /// Over how many links it reaches its homes.
     hops: Option<u8>,
     replica: &'a Replica,
+    notes: &'a State,
     /// What is on its disk.
     known: Arc<Knowledge>,
     now: Now,

@@ -46,7 +46,7 @@ pub struct Contact {
     pub is_slow: bool,
     /// Whether it is a linked field cell whose writes wait for a higher quota of knowledge.
     pub is_put_off: bool,
-    /// If it is a linked field cell with a daily quota.
+    /// If it is a linked field cell with a daily quota, or is behind one that has reached its own.
     pub usage: Option<Usage>,
 }
 

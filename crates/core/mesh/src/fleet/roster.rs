@@ -7,16 +7,16 @@ use std::time::Duration;
 use cellmesh_crdt::{Actor, CellId, Knowledge, Now, Tier, protocol};
 use cellmesh_map::{Cell, Map, Revision, Stretch};
 use cellmesh_replica::Replica;
-use itertools::Itertools;
 
 use super::board::{Board, Facts};
 use super::calls::{Call, Calls};
+use super::held_back::HeldBack;
 use super::line::Line;
 use super::links::{LinkState, Parting, Usage};
 use super::lost_disks::dropped_between;
 use super::retired_disks::RetiredDisks;
 use super::sole::SoleWrites;
-use super::unsent::{Run, backlog_elsewhere, own_writes_lacked};
+use super::unsent::{Run, backlog_elsewhere, forgotten_runs, own_writes_lacked};
 use super::{
     Fate, Finding, Fleet, LinkBacklog, Loss, LostDisk, LostDisks, Message, Program, Surroundings, parts, telling,
 };
@@ -59,6 +59,9 @@ pub(crate) struct Roster {
     told_losses: Vec<Loss>,
     sole_writes: SoleWrites,
     pub calls: Calls,
+    pub held_back: HeldBack,
+    /// Whether a peer has reached its quota since the last review, or no longer has.
+    has_quota_news: bool,
     /// What the disk had at the last reading.
     reviewed: Arc<Knowledge>,
     is_changed: bool,
@@ -112,6 +115,7 @@ impl Roster {
     pub fn link_down(&mut self, cell: &CellId) {
         self.ended.extend(self.lines.remove_entry(cell));
         self.outbox.retain(|(to, _)| to != cell);
+        self.held_back.forget(cell);
         self.is_changed = true;
     }
 
@@ -136,6 +140,15 @@ impl Roster {
 
     pub fn note_usage(&mut self, usage: Option<Usage>) {
         self.usage = usage;
+    }
+
+    pub fn peers_at_quota(&self) -> impl Iterator<Item = &CellId> {
+        self.lines.iter().filter(|(_, line)| line.is_at_quota()).map(|(cell, _)| cell)
+    }
+
+    /// Whether it has heard something that other duties must act on.
+    pub fn take_need_of_review(&mut self) -> bool {
+        std::mem::take(&mut self.has_quota_news) || self.calls.has_news()
     }
 
     pub fn note_slow(&mut self, is_slow: bool) {
@@ -200,6 +213,13 @@ impl Roster {
         self.note_saved(cell, &own_writes_lacked(cell, transactions, around, |_| true), around);
     }
 
+    /// The cell has these writes. Its own and its neighbours' count as unsent until a home says otherwise.
+    fn note_carried(&mut self, cell: &CellId, known: &Knowledge, around: &Surroundings) {
+        for author in &around.map.neighborhood(cell) {
+            self.note_saved(author, &own_writes_lacked(author, known, around, |_| true), around);
+        }
+    }
+
     /// The last run's links have ended too.
     fn recall_transactions(&mut self, around: &Surroundings) {
         for (peer, (transactions, deletions)) in parts::saved(around.replica) {
@@ -235,8 +255,8 @@ impl Roster {
         match message {
             Message::Losses(losses) if is_from_core => self.told_losses = losses,
             Message::Expected(expected) if is_from_core => {
-                let lacking = around.known.gains(&expected).flat_map(|(_, known, expected)| expected.beyond(known));
-                let runs = lacking.map(|dot| dot.actor).unique().collect_vec();
+                let is_sound = !(self.has_noted_restore || around.notes.is_behind);
+                let runs = forgotten_runs(&expected, around, is_sound);
                 self.outbox.extend((!runs.is_empty()).then(|| (from.clone(), Message::Forgotten(runs))));
             }
             Message::LostDisks(told) if !around.own.is_core() => {
@@ -289,7 +309,13 @@ impl Roster {
                 }
                 self.lines.get_mut(from).into_iter().for_each(|line| line.versions.clone_from(&versions));
             }
-            Message::Usage(usage) => self.lines.get_mut(from).into_iter().for_each(|line| line.usage = usage),
+            Message::Usage(usage) => {
+                self.has_quota_news |= self.lines.get_mut(from).is_some_and(|line| line.note_usage(usage));
+            }
+            Message::HeldBack(writes, bytes) => {
+                self.lines.get_mut(from).into_iter().for_each(|line| line.held_back_bytes = bytes);
+                self.note_carried(from, &writes, around);
+            }
             Message::Tags(tags) => {
                 // Many names have one position, and only the first is kept.
                 let mut named = self.board.named_tags();
@@ -338,6 +364,7 @@ impl Roster {
         let has_news = (around.own.is_core() || self.board.unsent.is_waiting()) && around.known != self.reviewed;
         let is_waiting = self.sole_writes.needs_reading || self.lines.values().any(Line::needs_reading);
         let times = [
+            self.held_back.poll(&mut self.outbox, around),
             self.calls.has_news().then_some(uptime),
             self.is_changed.then_some(self.look_at),
             (has_news || is_waiting).then_some(self.read_at),
@@ -355,7 +382,7 @@ impl Roster {
             self.pass_back(call, known);
         }
         for (call, known) in std::mem::take(&mut self.calls.unproven) {
-            self.note_saved(&call.cell, &call.writes_among(&known, around).lacked_by(&around.known), around);
+            self.note_carried(&call.cell, &known, around);
         }
     }
 
@@ -476,7 +503,8 @@ impl Roster {
         let others = self.linked.iter().filter(|observer| *observer != around.own.name());
         let others = others.flat_map(|observer| self.board.sightings.links_of(observer).find(|(to, _)| *to == cell));
         let incoming = others.map(|(_, link)| link.backlog.incoming_bytes);
-        let unsent_bytes = incoming.fold(line.backlog.incoming_bytes, u64::saturating_add);
+        let unsent_bytes =
+            incoming.chain([line.held_back_bytes]).fold(line.backlog.incoming_bytes, u64::saturating_add);
         let stood_still_from = line.moved_ms.saturating_sub(2 * READING_PERIOD.as_millis() as u64);
         let earlier = self.board.partings.get(cell).filter(|earlier| earlier.at_ms >= stood_still_from);
         let unsent_bytes = unsent_bytes.max(earlier.map_or(0, |earlier| earlier.unsent_bytes));
@@ -490,7 +518,7 @@ impl Roster {
         let (is_unwritable, is_slow) = (self.is_unwritable, self.is_slow);
         let direct = in_service.map(|(cell, line)| (cell.clone(), LinkState { is_unwritable, is_slow, ..line.link() }));
         let relayed =
-            self.lines.values().flat_map(|line| &line.relayed).map(|cell| (cell.clone(), LinkState::default()));
+            self.lines.values().flat_map(|line| line.relayed.iter().map(|cell| (cell.clone(), line.link_behind())));
         self.board.sightings.tell(around.own.name(), &relayed.chain(direct).collect());
     }
 

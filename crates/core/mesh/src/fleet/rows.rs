@@ -82,7 +82,7 @@ impl Fleet {
                 release: contact.versions.program.release().map(|release| release.to_string()),
                 users_version: contact.versions.settings,
                 limits: Some(settings.limits(cell.name())).filter(|limits| *limits != Limits::default()),
-                bytes_today: contact.usage.map(|usage| usage.bytes),
+                bytes_today: settings.limits(cell.name()).daily_bytes.and(contact.usage).map(|usage| usage.bytes),
                 at_limit: contact
                     .is_put_off
                     .then_some(Limit::Knowledge)

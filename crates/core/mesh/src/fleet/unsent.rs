@@ -78,6 +78,24 @@ pub(super) fn own_writes(around: &Surroundings) -> Knowledge {
     Vec::from_iter(around.map.ranges_of(name).map(|(range, _)| (range.span(), own(range.span())))).into()
 }
 
+/// Those that the cell must bring to the core, in the ranges that list it: its own and its neighbours'.
+pub(super) fn writes_near(cell: &CellId, known: &Knowledge, map: &Map) -> Knowledge {
+    let near = map.neighborhood(cell);
+    let is_near = |dot: &Dot| near.iter().any(|cell| dot.actor.is_of(cell));
+    let within = |span: Span| (span.clone(), Vector::from_iter(known.least(&span).dots().filter(is_near)));
+    Vec::from_iter(map.ranges_of(cell).map(|(range, _)| within(range.span()))).into()
+}
+
+/// This cell's runs of which its disk has lost some of these writes. The present run has lost none, and what a sound disk lacks
+/// of a range that it has dropped, it has handed over.
+pub(super) fn forgotten_runs(expected: &Knowledge, around: &Surroundings, is_sound: bool) -> Vec<Actor> {
+    let has_dropped = is_sound && around.notes.dropped_at > 0;
+    let expected = if has_dropped { expected.over(around.notes.whole.iter()) } else { expected.clone() };
+    let lacking = around.known.gains(&expected).flat_map(|(_, known, expected)| expected.beyond(known));
+    let runs: BTreeSet<_> = lacking.map(|dot| dot.actor).filter(|run| !around.notes.actors.contains(run)).collect();
+    runs.into_iter().collect()
+}
+
 /// The peer's runs that it has still to send some of to this cell, where no reading of the link follows them.
 pub(super) fn backlog_elsewhere(peer: &CellId, theirs: &Knowledge, around: &Surroundings) -> Knowledge {
     let here = own_writes_lacked(peer, theirs, around, |range| range.member(around.own.name()).is_some());

@@ -40,6 +40,8 @@ pub(crate) enum Message {
     Call(Call),
     /// On its way back.
     Answer(Call, #[serde(with = "Packed")] Knowledge),
+    /// From a field cell at its daily quota: its own and its neighbours' writes in the paused ranges, and its unsent bytes.
+    HeldBack(#[serde(with = "Packed")] Knowledge, u64),
 }
 
 /// A core cell's question to a cell that it may have no link to.

@@ -26,7 +26,7 @@ fn ship_and_depots() -> World {
     World::new(3, 3, &[field("ship", &["{east}"])])
 }
 
-fn truck_behind_a_ship(copies: usize) -> World {
+pub fn truck_behind_a_ship(copies: usize) -> World {
     let truck = CellSpec { neighbors: vec!["ship".into()], ..field("truck", &["{east}"]) };
     let mut world = World::new(3, copies, &[field("ship", &["{east}"]), truck]);
     world.cut.extend(CORES.map(|core| ("truck".into(), core.into())));

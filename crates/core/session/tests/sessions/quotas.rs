@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
+use cellmesh_crdt::Spans;
 use cellmesh_map::{Change, Limit, Settings};
+use cellmesh_mesh::View;
+use cellmesh_sim::TaskKind;
 
 use crate::world::{CORES, FIELD, World, core_besides};
 
@@ -15,13 +18,17 @@ fn set_quota(world: &mut World, bytes: Option<u64>) {
     world.command(Change::EditSettings { seen, edits });
 }
 
+fn use_up_quota(world: &mut World) {
+    let ship = world.sim.index_of(&FIELD.into());
+    world.sim.cells[ship].mesh().handle_metered_bytes(QUOTA);
+}
+
 /// The ship reaches it amid a backlog, and each side then adds 1 to `{own}k`.
 fn at_quota() -> World {
     let mut world = World::meshed(2);
     set_quota(&mut world, Some(QUOTA));
     world.return_with("SET {own}backlog 1");
-    let ship = world.sim.index_of(&FIELD.into());
-    world.sim.cells[ship].mesh().handle_metered_bytes(QUOTA);
+    use_up_quota(&mut world);
     world.run_at(FIELD, "INCR {own}k");
     world.pass_behind_backlog(Duration::from_secs(5));
     assert!(world[FIELD].view().is_at_quota);
@@ -75,4 +82,76 @@ fn a_paused_range_merges_on_the_next_day() {
     world.run_at(FIELD, "SET {own}morning 1");
     world.pass(A_MINUTE);
     assert_reads_everywhere(&mut world, "2", "midnight");
+}
+
+#[test]
+fn a_depot_that_loses_its_homes_is_not_stranded_by_a_paused_range() {
+    for is_paused_first in [true, false] {
+        let mut world = if is_paused_first { at_quota() } else { World::meshed(2) };
+        let homes = world.homes("{own}k");
+        let depot = core_besides(homes);
+        homes.into_iter().for_each(|home| world.crash(home));
+        world.pass(A_MINUTE / 4);
+        if is_paused_first {
+            assert_eq!(world.run_at(depot, "GET {own}k"), "-NOREPLICA");
+        } else {
+            world.run_at(FIELD, "INCR {own}k");
+            assert_eq!(world.run_at(depot, "GET {own}k"), "1");
+            set_quota(&mut world, Some(QUOTA));
+            use_up_quota(&mut world);
+            world.pass(A_MINUTE / 4);
+            assert!(world[FIELD].view().is_at_quota);
+        }
+        homes.into_iter().for_each(|home| world.start_meshed(home));
+        world.pass(A_MINUTE);
+        let (in_the_core, in_all) = if is_paused_first { ("2", "3") } else { ("1", "2") };
+        assert_eq!(world.run_at(depot, "INCR {own}k"), in_the_core);
+        set_quota(&mut world, None);
+        world.return_with("PING");
+        world.pass(A_MINUTE);
+        assert_reads_everywhere(&mut world, in_all, "the quota");
+    }
+}
+
+/// The ship starts on a copy that lacks its own last write, and its line brings nothing before it is at its quota.
+#[test]
+fn an_old_disk_catches_up_whatever_the_quota() {
+    let mut world = World::meshed(2);
+    set_quota(&mut world, Some(QUOTA));
+    world.run_at(FIELD, "SET {own}k old");
+    world.pass(A_MINUTE / 4);
+    let old = world[FIELD].disk.copy();
+    world.run_at(FIELD, "SET {own}k new");
+    world.pass(A_MINUTE / 4);
+    world.reboot_on(FIELD, old);
+    world.hold(FIELD, TaskKind::Receive, true);
+    world.pass(A_MINUTE / 4);
+    use_up_quota(&mut world);
+    world.pass(A_MINUTE / 4);
+    assert_eq!(world.run_at(FIELD, "GET {own}k; SET {own}k newer"), "new; OK");
+
+    world.hold(FIELD, TaskKind::Receive, false);
+    world.pass(A_MINUTE);
+    assert!(world[FIELD].view().served.iter().all(|span| world[FIELD].view().paused.overlaps(span)));
+    assert_eq!(world.run_at(FIELD, "GET {own}k; SET {own}k newest"), "newer; OK");
+}
+
+#[test]
+fn a_ship_at_its_quota_serves_a_held_key_that_it_had_forwarded() {
+    let mut world = World::meshed(2);
+    set_quota(&mut world, Some(QUOTA));
+    world.run_at(FIELD, "SET {own}k 1");
+    world.pass(A_MINUTE / 4);
+    world.hold(FIELD, TaskKind::Receive, true);
+    world.hold(FIELD, TaskKind::Ahead, true);
+    // As during a slow check at start.
+    let view = View::clone(world[FIELD].view());
+    world[FIELD].service.handle_view(View { served: Spans::new(), ..view.clone() }.into(), world.clock(FIELD));
+    assert_eq!(world.run_at(FIELD, "SET {own}k 2"), "OK");
+    world[FIELD].service.handle_view(view.into(), world.clock(FIELD));
+    use_up_quota(&mut world);
+    world.pass(Duration::from_secs(1));
+    world.hold(FIELD, TaskKind::Ahead, false);
+    world.pass(A_MINUTE);
+    assert_eq!(world.run_at(FIELD, "SET {own}k 3; GET {own}k"), "OK; 3");
 }
