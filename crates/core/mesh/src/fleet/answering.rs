@@ -58,7 +58,7 @@ impl Answering {
         let Some(map) = local.own_map() else { return };
         for call in heard {
             let known = match &call.purpose {
-                Purpose::Tell => Some(local.replica.published().knowledge.over(local.notebook.state.kept.iter())),
+                Purpose::Tell => Some(all_known(local)),
                 Purpose::StandDown => self.last_knowledge(call.number, &map, local),
                 Purpose::Resume => None,
                 Purpose::Witness(cell, spans) => Some(witnessed(cell, spans, &map, catch_up, lost_values, local)),
@@ -73,10 +73,15 @@ impl Answering {
         if !without(&kept, shut).is_empty() || !map.ranges_over(&kept).all(|range| merge_fetched(range, local)) {
             return None;
         }
-        let mut known = Knowledge::default();
-        kept.iter().for_each(|span| known.join(&local.replica.latest(span).0));
-        Some(known)
+        Some(all_known(local))
     }
+}
+
+/// With the writes that are confirmed and not yet published.
+fn all_known(local: &Local) -> Knowledge {
+    let mut known = Knowledge::default();
+    local.notebook.state.kept.iter().for_each(|span| known.join(&local.replica.latest(span).0));
+    known
 }
 
 /// A neighbour may be stolen, so its word shuts only the ranges that it could overwrite anyway.

@@ -13,7 +13,7 @@ use cellmesh_map::{Change, Map, Range, SlotId, Version};
 use itertools::Itertools;
 
 use super::calls::{Call, Purpose};
-use super::{Objection, Roster};
+use super::{Fleet, Objection, Roster};
 use crate::local::Local;
 use crate::proposals::{Origin, Proposals};
 use crate::{Effect, ProposalError, Ticket};
@@ -131,7 +131,7 @@ impl Survey {
     /// Ends with the change that the answers justify.
     fn advance(&mut self, roster: &mut Roster, local: &mut Local) -> Option<Result<Change, ProposalError>> {
         let cell = self.call.cell.clone();
-        let Some(map) = local.map().cloned().filter(|map| may_have_writes(&cell, map)) else {
+        let Some(map) = local.map().cloned().filter(|map| may_have_writes(&cell, map, &roster.fleet)) else {
             return Some(Ok(Change::Retire(cell)));
         };
         if let Err(refusal) = Map::clone(&map).apply(&Change::Retire(cell.clone())) {
@@ -199,8 +199,9 @@ impl Survey {
 }
 
 /// A cell leaves a range only by a handover, and serves none before the map has its disk.
-fn may_have_writes(cell: &CellId, map: &Map) -> bool {
-    map.ranges_of(cell).next().is_some() && map.cell(cell).is_some_and(|cell| cell.announced > 0)
+fn may_have_writes(cell: &CellId, map: &Map, fleet: &Fleet) -> bool {
+    let has_run = fleet.is_linked(cell) || map.cell(cell).is_some_and(|cell| cell.announced > 0);
+    has_run && map.ranges_of(cell).next().is_some()
 }
 
 /// Finds out which homes of a slot are in reach.

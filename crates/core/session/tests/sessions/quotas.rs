@@ -88,6 +88,8 @@ fn a_paused_range_merges_on_the_next_day() {
 fn a_depot_that_loses_its_homes_is_not_stranded_by_a_paused_range() {
     for is_paused_first in [true, false] {
         let mut world = if is_paused_first { at_quota() } else { World::meshed(2) };
+        set_quota(&mut world, Some(QUOTA));
+        world.pass(Duration::from_secs(1));
         let homes = world.homes("{own}k");
         let depot = core_besides(homes);
         homes.into_iter().for_each(|home| world.crash(home));
@@ -97,7 +99,6 @@ fn a_depot_that_loses_its_homes_is_not_stranded_by_a_paused_range() {
         } else {
             world.run_at(FIELD, "INCR {own}k");
             assert_eq!(world.run_at(depot, "GET {own}k"), "1");
-            set_quota(&mut world, Some(QUOTA));
             use_up_quota(&mut world);
             world.pass(A_MINUTE / 4);
             assert!(world[FIELD].view().is_at_quota);
