@@ -151,6 +151,12 @@ impl Outlet {
         self.recent.1 / self.recent.0
     }
 
+    /// The weight that may be sealed for this many bytes on the wire. Counters shrink to almost nothing, but the next frames may
+    /// be photos, and nothing overtakes those or takes them back.
+    pub fn weight_for(&self, wire_bytes: f64) -> f64 {
+        wire_bytes / self.wire_bytes_per_weight().max(1.0 / PATCH_GAIN_MAX as f64)
+    }
+
     pub fn bytes_per_second(&self, path: Path) -> u64 {
         path.bytes_per_second.min(self.bytes_per_second_max.unwrap_or(u64::MAX)).max(1)
     }
@@ -170,7 +176,7 @@ impl Outlet {
         let stretch = self.stretch() * if is_starved { STARVED_STRETCH } else { 1.0 };
         // A rate limit is paid for after each batch, so there they stay short.
         let path = Path { bytes_per_second: (path.bytes_per_second as f64 * stretch) as u64, ..path };
-        let weight = (self.batch_wire_bytes(config, path) / self.wire_bytes_per_weight()) as usize;
+        let weight = self.weight_for(self.batch_wire_bytes(config, path)) as usize;
         weight.min(config.batch_bytes_max).min(credit_bytes / 2).max(config.batch_bytes_min)
     }
 
