@@ -171,7 +171,8 @@ impl Relays {
                 Tier::Field => {
                     let apart = apart.iter().map(|(home, spans)| (home.clone(), spans & &peer.attached_in.0));
                     let apart = apart.filter(|(_, spans)| !spans.is_empty()).collect();
-                    Standing { is_blocked, apart, ..Standing::default() }
+                    // A field cell that has not heard of this one's retirement would otherwise look for no other home.
+                    Standing { is_blocked: is_blocked || local.view.is_retired, apart, ..Standing::default() }
                 }
             };
             let standing = Standing { search: detours.search_for(&cell), ..standing };

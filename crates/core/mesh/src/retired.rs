@@ -96,21 +96,9 @@ impl Retired {
         }
     }
 
-    /// A field cell that has not heard of this core cell's retirement would take it for a home, and look for no other.
-    fn send_field_cells_away(&self, local: &mut Local) {
-        if local.is_core() && self.is_own_fate(local) {
-            let has_no_news = |peer: &Peer| peer.disk.is_some() && peer.version() <= local.notebook.version();
-            let misled = local.peers.iter().filter(|(_, peer)| peer.tier == Tier::Field && has_no_news(peer));
-            for cell in Vec::from_iter(misled.map(|(cell, _)| cell.clone())) {
-                local.close(&cell, refusal_as_retired(local.name()));
-            }
-        }
-    }
-
     /// Ends the links to retired cells that have had their say, and chooses those that may have it next.
     pub fn poll(&mut self, tree: &Tree, warrants: &mut Warrants, proposals: &mut Proposals, local: &mut Local) {
         self.keep_refusal(proposals, local);
-        self.send_field_cells_away(local);
         let Some(map) = local.map().cloned() else { return };
         // The only voter has no other to wait for, and may be a restored copy of one that has since been retired.
         let is_only_voter = map.voters() == [local.name().clone()];

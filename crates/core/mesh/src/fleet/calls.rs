@@ -59,7 +59,7 @@ impl Calls {
             next = vec![&call.cell];
         }
         next.retain(|peer| !call.way.contains(peer));
-        next.into_iter().map(|peer| (peer.clone(), Message::Call(call.clone()))).collect()
+        next.into_iter().map(|peer| (peer.clone(), Message::CallFor(call.clone(), call.purpose.clone()))).collect()
     }
 
     /// Takes the answer if this cell has made the call, or else sends it a step back.

@@ -166,7 +166,7 @@ impl Survey {
 
     fn hear(&mut self, call: &Call, known: &Knowledge, map: &Map) {
         match &mut self.answer {
-            None if *call == self.call => {
+            None if call.cell == self.call.cell => {
                 (self.answer, self.calls_at) = (Some((known.clone(), known.spans())), Duration::ZERO);
             }
             Some((goal, unproven)) if call.cell != self.call.cell => {

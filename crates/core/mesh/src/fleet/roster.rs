@@ -276,6 +276,7 @@ impl Roster {
             Message::Facts(_) | Message::Losses(_) | Message::Expected(_) => {}
             Message::Saved(saved) => self.note_known(from, &saved, around),
             Message::Own(writes) => self.note_saved(from, &backlog_elsewhere(from, &writes, around), around),
+            Message::CallFor(call, purpose) => self.hear(from, Message::Call(Call { purpose, ..call }), around),
             Message::Call(call) if call.may_come_from(from, around) => {
                 self.outbox.extend(self.calls.pass_on(call, &self.lines, &self.board.sightings, around));
             }

@@ -36,12 +36,14 @@ pub(crate) enum Message {
     Versions(BTreeMap<CellId, (Revision, Program)>),
     /// From a field cell to a core cell.
     Usage(Option<Usage>),
-    /// On its way from a core cell to any other.
+    /// The same as a [`Self::CallFor`] with [`Purpose::Tell`].
     Call(Call),
-    /// On its way back.
+    /// On its way back to the caller.
     Answer(Call, #[serde(with = "Packed")] Knowledge),
     /// From a field cell at its daily quota: its own and its neighbours' writes in the paused ranges, and its unsent bytes.
     HeldBack(#[serde(with = "Packed")] Knowledge, u64),
+    /// On its way from a core cell to any other.
+    CallFor(Call, Purpose),
 }
 
 /// A core cell's question to a cell that it may have no link to.
@@ -51,13 +53,16 @@ pub(crate) struct Call {
     pub number: u64,
     /// The cells that the answer must pass, the caller first.
     pub way: Vec<CellId>,
+    /// It is sent beside the call, and its answer does not repeat it.
+    #[serde(skip)]
     pub purpose: Purpose,
 }
 
 /// What a call asks for.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Purpose {
     /// Say all that your disk has.
+    #[default]
     Tell,
     /// Take no more writes, and then say that.
     StandDown,

@@ -174,12 +174,25 @@ fn retired_cells_that_link_to_each_other_stay_retired_until_they_are_admitted() 
     for _ in 0..2 {
         world.run_for(Duration::from_secs(40));
         assert_eq!(retired.map(|cell| world.view(cell).is_retired), [true; 3]);
-        assert_eq!(world.partners("ship", KEY), [""; 0]);
         retired.into_iter().for_each(|cell| world.restart(cell));
     }
     world.propose("c0", Change::Admit("ship".into())).unwrap();
     world.dark.remove(&"ship".into());
     world.run_until(|world| !world.view("ship").is_retired);
+}
+
+#[test]
+fn a_ship_that_is_attached_to_a_retired_depot_finds_a_home_in_service() {
+    let mut world = ship_and_depots();
+    let home = world.partners("ship", KEY)[0].to_owned();
+    let others = Vec::from_iter(CORES.into_iter().filter(|core| *core != home));
+    world.dark.extend(["ship".into(), home.as_str().into()]);
+    world.cut.extend(others.iter().map(|other| (home.as_str().into(), (*other).into())));
+    world.propose(others[0], Change::RetireByForce(home.as_str().into())).unwrap();
+    world.cell(&home).mesh().handle_refusal_as_retired(&others[0].into());
+    assert!(world.write("ship", KEY));
+    world.dark.clear();
+    world.run_until(|world| world.known_writes(others[0], KEY) == 1);
 }
 
 #[test]
