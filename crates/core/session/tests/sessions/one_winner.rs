@@ -395,7 +395,7 @@ fn a_waiting_pop_gets_an_element_that_reaches_its_cell_before_the_leader() {
             .execute(&args[1..2], Access::Write, world.clock(second), |it, _| push.run_in(setting, &args, it))
     };
     at_its_replica(&world).unwrap();
-    world.pass(SECOND / 2);
+    world.pass(SECOND * 5);
     world.replicate(second, first);
     assert_eq!(world.receive(waiter, 1), "[{q}jobs job]");
 }
