@@ -465,3 +465,18 @@ fn a_pop_at_a_home_that_does_not_lead_waits_for_no_window() {
         assert!(time <= STEP * 7, "a pop of {key} at {cell} takes {time:?} of simulated time");
     }
 }
+
+#[test]
+fn a_leader_whose_links_have_just_ended_confirms_nothing_by_itself() {
+    let mut world = World::meshed(3);
+    let [first, second, third] = homes_of(&world, "jobs");
+    assert_eq!(world.run_at(first, "RPUSH jobs old a b; LPOP jobs"), "3; old");
+    world.cut(first, &[second, third, FIELD]);
+    world.isolate(first);
+    world.pass(SECOND / 10);
+    let clients = [first, second].map(|cell| world.connect(cell));
+    clients.iter().for_each(|client| world.send(*client, "LPOP jobs"));
+    world.pass(SECOND * 3 / 2);
+    world.cut(first, &[]);
+    assert_eq!(clients.map(|client| world.receive(client, 1)), ["-UNCERTAIN", "a"]);
+}

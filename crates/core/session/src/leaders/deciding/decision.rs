@@ -12,7 +12,7 @@ use cellmesh_replica::Lsn;
 use smallvec::SmallVec;
 
 use super::Mandate;
-use super::lease::Seat;
+use super::lease::{Reach, Seat};
 use crate::work::Executor;
 
 /// Once a decision has waited this long for its copy, no other begins. Those can still be refused.
@@ -58,16 +58,18 @@ impl Executor {
         is_copied
     }
 
-    /// Whether a second home has these writes, or none that could take them is linked. If not, they are sent at once.
+    /// Whether a second home has these writes, or all that could take them are away. If not, they are sent at once.
     fn poll_copy(&self, seat: &Seat, writes: &Knowledge, now: Now) -> bool {
-        let (holders, view) = (self.host.cells_covering(writes), self.view.load());
+        let holders = self.host.cells_covering(writes);
         let (uptime, state) = (self.host.uptime(now), seat.state.lock());
         let tellers = state.told.iter().filter(|(_, known)| known.covers_all(writes)).map(|(home, _)| home);
         if writes.is_empty() || holders.iter().chain(tellers).any(|cell| state.is_promised_by(cell, uptime)) {
             return true;
         }
-        let homes =
-            seat.others.iter().filter(|home| view.linked.contains(home) && !state.without_copies.contains(home));
+        let homes = seat
+            .others
+            .iter()
+            .filter(|home| self.leaders.reach(home) != Reach::Away && !state.without_copies.contains(home));
         let homes = SmallVec::<[_; 4]>::from_iter(homes);
         drop(state);
         homes.iter().for_each(|home| self.host.hurry_to(home));

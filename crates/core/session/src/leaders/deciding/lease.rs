@@ -213,6 +213,9 @@ impl Leases {
         let tenure = &self.tenures[&start];
         let is_over = tenure.is_closing && (Arc::strong_count(&tenure.seat) == 1 || !tenure.holds(now));
         if let Some(Tenure { seat, stretch, .. }) = is_over.then(|| self.tenures.remove(&start)).flatten() {
+            if !seat.state.lock().until.is_zero() {
+                self.promises.break_streaks(stretch, now);
+            }
             seat.void();
             seat.others.iter().for_each(|home| self.released.entry(home.clone()).or_default().push(stretch));
         }

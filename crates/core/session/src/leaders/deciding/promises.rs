@@ -55,6 +55,12 @@ impl Promises {
         (streak, kept.is_none())
     }
 
+    /// This home has held the stretch itself, so no streak goes on there.
+    pub fn break_streaks(&mut self, stretch: Stretch, now: Duration) {
+        let ended = self.last.overlapping(range_of(stretch)).filter(|(_, it)| it.until <= now);
+        ended.map(|(range, _)| range.clone()).collect_vec().into_iter().for_each(|range| self.last.remove(range));
+    }
+
     /// Ends what the cell's earlier messages were promised there. A message can outlast its link, and so come after a later one.
     pub fn release(&mut self, stretch: Stretch, cell: &CellId, bids: &Bids) {
         let is_meant = |it: &Promise| it.cell == *cell && it.run == bids.run && it.number < bids.number;
