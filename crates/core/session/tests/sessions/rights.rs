@@ -127,3 +127,15 @@ fn removed_users_leave_room_for_a_revocation() {
     edits.set_oldest_key(&FIELD.into(), 2, 8);
     World::new().map.apply(&Change::EditSettings { seen: removed("user/", 512), edits }).unwrap();
 }
+
+/// A known bug: see `journal/bugs/found-rights-6-messages-after-a-password-roll.md`.
+#[test]
+#[should_panic(expected = "it was refused before any break")]
+fn a_connection_at_a_ship_outlives_its_password_until_the_link_breaks() {
+    let mut world = world();
+    let clerk = world.connect(FIELD);
+    assert_eq!(world.run(clerk, "AUTH clerk pen; GET far"), "OK; nil");
+    set_clerk(&world, 7, "pen", ALL);
+    set_clerk(&world, 8, "quill", ALL);
+    assert_ne!(world.run(clerk, "GET far"), "-NOPERM", "it was refused before any break");
+}
