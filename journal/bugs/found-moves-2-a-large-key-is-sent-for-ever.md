@@ -12,6 +12,7 @@ the sender chose history again, and so staged the same ones.
 **Fix.** A span whose comparison was rejected is swept from a fresh snapshot, on top of what the peer has merged. See [the rule for the whole
 kind](../no-try-is-repeated-for-ever.md).
 
-**Guessed wrong.** The first direct test passed without the fix. With a large share, each rejected part is small enough for history to carry to its end.
+**Guessed wrong.** At first a second sweep of that span built on the first, which was still staged. The simulator's check of repairs showed that in 3 of 300 seeds with streams.
+The first direct test passed without the fix. With a large share, each rejected part is small enough for history to carry to its end.
 
 **Test.** `whole_keys::a_key_merges_though_its_sender_leaves_history_for_a_comparison` in `links`.

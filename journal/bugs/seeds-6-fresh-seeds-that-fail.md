@@ -5,7 +5,7 @@
 
 | what the check says | seeds |
 | --- | --- |
-| A home is still joining a range 60 s after the faults have ended. In 1512000092 its fill of that range never ends. | 1512000092, 1512000377, 312002784, 912000531, 312003571, 312003720, 312005256, 312006203, 312006655, 912001341, 912001701 |
+| A home is still joining a range 60 s after the faults have ended. | 1512000092, 1512000377, 312002784, 912000531, 312003571, 312003720, 312005256, 312006203, 312006655, 912001341, 912001701, [traced](seeds-6-moves-that-never-end.md) |
 | A consumer of `MESH CHANGES` ends with another value than the store has. | 1312000598, 1512000693, 1312001569, 1312001628, 1312002311, 1312002760, 1312002849 |
 | A read lacks a write that its bound calls for. In 312002531 it was `STRICT`. | 312002531 |
 | A group's pending entries are not those that the writes call for. | 1512000689, [traced](seeds-6-the-wrong-list-and-the-wrong-group.md) |
@@ -18,6 +18,6 @@ The consumer's failure in 1312000598 needs no step with a fault, so begin there:
 
     seed 1312000598 cores 1 fields 3 copies 1 keys 7 members 2: burst 353 55 40; wait 13; wait 1089; remove 503 33 53; wait 7; wait 17
 
-**Test.** `seeds_that_still_fail_pass` in `seeds` has one seed of each of three kinds. It is ignored, and fails when it is run.
+**Test.** `seeds_that_still_fail_pass` in `seeds` has one seed of each of two kinds. It is ignored, and fails when it is run.
 
 Before these, 1,000 seeds ran on 26640722: 200 each from 211, 911, 1,211, 1,511 and 4,211 million. Only 1211000086 failed. The check of stock had not sent a refused reclaim again, and now does.

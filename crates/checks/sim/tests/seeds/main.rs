@@ -186,9 +186,18 @@ fn the_check_of_stock_sends_a_refused_reclaim_again() {
 #[test]
 #[ignore = "open: see journal/bugs/seeds-6-fresh-seeds-that-fail.md"]
 fn seeds_that_still_fail_pass() {
-    let seeds = [312_002_784, 1_312_000_598, 312_002_531];
+    let seeds = [1_312_000_598, 312_002_531];
     let failed = Vec::from_iter(seeds.into_iter().filter(|seed| run(&Script::from_seed(*seed), false).is_err()));
     assert!(failed.is_empty(), "{failed:?}");
+}
+
+/// A known bug: see `journal/bugs/seeds-6-moves-that-never-end.md`.
+#[test]
+#[should_panic(expected = "core-0 is still Joining")]
+fn a_restored_depot_links_to_one_that_was_admitted_after_its_backup_and_has_lost_its_warrant() {
+    let script = "seed 312002784 cores 2 fields 0 copies 1 keys 6 members 1: wipe 0; wait 4074; retire 0; wait 5582; \
+                  backup 1; admit 0; drain 1; wait 4922; wipe 0; restore 1";
+    run(&script.parse().unwrap(), false).unwrap();
 }
 
 /// They are kept apart from the known cases, since each new one of those changes the script of every third seed.

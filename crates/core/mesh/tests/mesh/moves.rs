@@ -5,6 +5,7 @@ use std::time::Duration;
 use cellmesh_crdt::{Position, Tier};
 use cellmesh_map::{CellSpec, Change, Refusal, Stretch};
 use cellmesh_mesh::ProposalError;
+use cellmesh_sim::TaskKind;
 
 use crate::world::{World, field};
 
@@ -161,4 +162,27 @@ fn multi_at_a_dark_cell_pins_the_tag_even_after_a_restart() {
     world.restart("ship");
     world.dark.clear();
     world.run_until(|world| world.map.is_pinned(position.hash_slot()));
+}
+
+#[test]
+fn a_range_that_is_reserved_after_its_offer_wakes_the_fills() {
+    let mut world = World::new(2, 1, &[]);
+    let old_home = world.homes(KEY).remove(0);
+    let new_home = if old_home == "c0" { "c1" } else { "c0" };
+    let (joiner, replica) = (world.index(new_home), world.cell(new_home).replica.clone());
+    assert!(world.write(&old_home, KEY));
+    world.hold(joiner, TaskKind::Fill, true);
+    world.move_all(KEY);
+    world.run_until(|_| !replica.reserved().is_empty());
+    world.run_for(Duration::from_secs(1));
+    // The link first looks at a moment when the range is neither reserved nor accepted.
+    world.hold(joiner, TaskKind::Mesh, true);
+    replica.set_accepted(replica.accepted());
+    assert!(replica.reserved().is_empty());
+    world.hold(joiner, TaskKind::Fill, false);
+    world.run_for(Duration::from_secs(1));
+    world.hold(joiner, TaskKind::Mesh, false);
+    world.propose(new_home, Change::Priority(Stretch::RING, 1)).unwrap();
+    world.run_until(|world| world.serves(new_home, KEY));
+    assert_eq!(world.known_writes(new_home, KEY), 1);
 }

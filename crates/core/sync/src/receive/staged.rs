@@ -87,6 +87,8 @@ impl Staged {
         });
         if replace(&mut self.given_up, replica.given_up_count()) != self.given_up {
             self.outdated.extend(self.watched.values().map(|(key, _)| key).chain(&changed).cloned());
+            // The sender also counts on those of a batch that still waits for another of its frames.
+            self.outdated.extend(self.pieces.iter().map(|piece| piece.key.clone()));
         }
         changed
     }
@@ -101,5 +103,34 @@ impl Staged {
         let is_near = |(key, told): &(Span, u64)| replica.is_shut(key) || replica.stage_edition(key) != Some(*told);
         let watched = self.watched.values().map(|it| if is_near(it) { config.retry } else { config.report_every });
         watched.chain((!self.outdated.is_empty()).then_some(config.retry)).min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cellmesh_crdt::{Actor, Dot, Now, Position, RING};
+    use cellmesh_replica::memory::MemoryDisk;
+    use cellmesh_replica::{Source, Verdict};
+
+    use super::*;
+
+    #[test]
+    fn a_piece_that_is_given_up_before_its_batch_is_confirmed_is_asked_for_anew() {
+        let replica = MemoryDisk::default().open(Default::default(), Actor(1)).unwrap();
+        replica.set_accepted([RING.clone()].into());
+        let (position, mut staged) = (Position::of(b"key"), Staged::default());
+        let key = Border::around_key(position, b"key");
+        let upto = Vector::from_iter([Dot { actor: Actor(2), sequence: 1 }]);
+        let piece = Frame::rise(key.start.clone()..Border::at(position, b"key", b"half"), Vector::default(), upto);
+        let Ok(Verdict::Staged { keys, .. }) = replica.accept(&piece, Source(2), Now::default()) else {
+            panic!("the piece is not staged");
+        };
+        staged.note_frame(0, &piece, keys);
+        replica.give_up_staged(Duration::ZERO, Now { unix_ms: 1, ..Now::default() });
+        assert_eq!(replica.staged_keys(&RING), []);
+        staged.take_changed(&replica);
+        staged.take_unshown(1, &replica);
+        staged.take_changed(&replica);
+        assert_eq!(staged.take_outdated(), [key].into());
     }
 }

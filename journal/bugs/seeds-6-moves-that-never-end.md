@@ -1,0 +1,30 @@
+# seeds-6 and found/seeds: moves that never end, and stranded stock
+
+**Found by** the simulator. A seed means something else on each commit, so each was traced on the one where it failed.
+
+| cause | seeds of 5b2f1610 | seeds of 0584d748 | state |
+| --- | --- | --- | --- |
+| [A comparison on staged pieces](found-moves-2-a-large-key-is-sent-for-ever.md) | 1577000957, 1577001389, 1577001670 | 1512000092 | fixed |
+| Pieces given up before their batch was confirmed | | 1512000377 | fixed |
+| A fill's lost wake-up | 977000291 | | fixed in 0584d748 |
+| A link of one item for each round trip | 1577001643 | 1577001643 | slow, not stuck |
+| A reclaim that the check did not repeat | 1077000643 | | the check's fault |
+| A lost warrant | | 312002784, 312003720, 312005256, 912000531, 912001341, 912001701 | **open** |
+
+**Pieces given up.** A corrected clock made a staged piece look a week old, and it was deleted. The link then asks anew for the keys that it has told the sender of.
+This piece's batch still waited for another frame, so its key was not among them. It now asks for those too, and that alone mends the seed.
+Test: `a_piece_that_is_given_up_before_its_batch_is_confirmed_is_asked_for_anew` in `sync`.
+
+**The wake-up.** A link that had found nothing reserved was told only of changed offers. Seeds 615 and 923 no longer fail without the fix, so it has a
+direct test: `moves::a_range_that_is_reserved_after_its_offer_wakes_the_fills` in `mesh`.
+
+**The slow link.** That seed shrinks each link's share to one byte. A stream then crosses two links, an item at a time. No frame loops, and all agree after 75 s. The check is unchanged.
+
+**The stock.** A replica whose log was behind refused one `STOCK.RECLAIM`, and the check went on without it. With the check of 0584d748, which sends it again, the seed passes on 5b2f1610.
+
+**The lost warrant.** There are two depots. One is restored from a backup in which the other is retired. That one was admitted later, but has no [warrant](X77-a-retired-core-cell-changes-the-map.md):
+its disk was lost too, or it never linked. The restored depot cannot tell it from a depot that is still retired, and shuts it out. No fix was tried.
+The simulator's voters keep the later map though no depot does, so its operator sees nobody to admit. On real cells a second `MESH ADMIT` may well do, but that was not tried.
+Test, expected to fail: `a_restored_depot_links_to_one_that_was_admitted…` in `seeds`.
+
+**faults-3** was seen once, on real cells, and may be either of the first two. It was not repeated.
