@@ -195,9 +195,12 @@ fn seeds_that_still_fail_pass() {
 #[test]
 #[should_panic(expected = "core-0 is still Joining")]
 fn a_restored_depot_links_to_one_that_was_admitted_after_its_backup_and_has_lost_its_warrant() {
-    let script = "seed 312002784 cores 2 fields 0 copies 1 keys 6 members 1: wipe 0; wait 4074; retire 0; wait 5582; \
+    let script = "cores 2 fields 0 copies 1 keys 6 members 1: wipe 0; wait 4074; retire 0; wait 5582; \
                   backup 1; admit 0; drain 1; wait 4922; wipe 0; restore 1";
-    run(&script.parse().unwrap(), false).unwrap();
+    // About one timing in three shows it.
+    for seed in 0..TIMINGS_MAX {
+        run(&format!("seed {seed} {script}").parse().unwrap(), false).unwrap();
+    }
 }
 
 /// They are kept apart from the known cases, since each new one of those changes the script of every third seed.
