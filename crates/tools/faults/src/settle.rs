@@ -211,7 +211,7 @@ mod tests {
             while let Some(word) = words.next_line().await? {
                 let text = match &*word {
                     "STATUS" => STATUS,
-                    "LOCATE" => r#"{"position":"0","slot":0,"replicas":["c"]}"#,
+                    "LOCATE" => r#"{"position":"0","slot":0,"replicas":["c"],"states":["active"]}"#,
                     "READS" | "PEXPIRETIME" | "CONFLICTS" => "",
                     "GET" if reads_left == 0 => "1",
                     "GET" => {

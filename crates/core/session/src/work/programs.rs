@@ -117,6 +117,29 @@ impl Surroundings<'_, '_, '_, '_> {
             || self.program.keys.iter().any(|declared| tag.contains(&Position::of(declared)))
     }
 
+    /// No stream makes an id twice. So a later try asks for the id of the last, since the program may have named keys by it.
+    fn add_entry(
+        &mut self,
+        command: &'static Command,
+        args: &[&[u8]],
+        id_place: usize,
+    ) -> Result<Option<Reply>, Reply> {
+        let index = self.trial.made_count;
+        self.trial.made_count += 1;
+        self.trial.made_ids.resize(self.trial.made_ids.len().max(index + 1), None);
+        if let Some(id) = self.trial.made_ids[index].clone() {
+            let mut args = args.to_vec();
+            args[id_place] = &id;
+            let reply = self.run_data(command, &args)?;
+            if !reply.as_ref().is_some_and(Reply::is_error) {
+                return Ok(reply);
+            }
+        }
+        let reply = self.run_data(command, args)?;
+        self.trial.made_ids[index] = if let Some(Reply::Bulk(id)) = &reply { Some(id.clone()) } else { None };
+        Ok(reply)
+    }
+
     fn run_data(&mut self, command: &'static Command, args: &[&[u8]]) -> Result<Option<Reply>, Reply> {
         command
             .check_arity(args.len())
@@ -187,6 +210,9 @@ impl Host for Surroundings<'_, '_, '_, '_> {
     fn call(&mut self, args: &[&[u8]]) -> Option<Reply> {
         match Command::find(args[0]) {
             _ if self.is_out_of_time() => None,
+            Some(command) if let Some(place) = command.place_of_made_id(args) => {
+                self.add_entry(command, args, place).unwrap_or_else(Some)
+            }
             Some(command) => self.run_data(command, args).unwrap_or_else(Some),
             None => Some(self.run_builtin(args).unwrap_or_else(|error| error)),
         }

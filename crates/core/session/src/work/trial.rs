@@ -35,6 +35,9 @@ pub(super) struct Trial {
     moments: Vec<Moment>,
     /// How many programs the present try has begun.
     begun_count: usize,
+    /// The ids that streams have made for its programs, in order, and how many of them the present try has had.
+    pub made_ids: Vec<Option<Blob>>,
+    pub made_count: usize,
     /// The commands of the present try that may need stock, and whether a lack of it has refused one.
     stock_steps: Vec<Step>,
     pub is_short: bool,
@@ -121,7 +124,7 @@ impl Executor {
         let (mut turn, mut vain_count) = (None, 0);
         loop {
             let locked_count = trial.undeclared.len();
-            (trial.published_bytes, trial.begun_count, trial.is_short) = Default::default();
+            (trial.published_bytes, trial.begun_count, trial.made_count, trial.is_short) = Default::default();
             let result = self.run_script(script, (&[], &mut trial), caller, protocol, now);
             let (publications, steps) = (take(&mut trial.publications), take(&mut trial.stock_steps));
             let stop = match (result, trial.failure.take(), &trial.undeclared[locked_count..]) {

@@ -184,3 +184,25 @@ fn thousands_of_keys_that_lead_to_each_other_are_found_in_a_few_tries() {
     assert_eq!(world.run_at(FIELD, &format!("{walk}; MGET {{own}}0 {{own}}1999")), "2000; [6 2005]");
     assert!(world[FIELD].replica.use_count() - uses_before < 4 * 2000);
 }
+
+#[test]
+fn a_script_can_name_a_key_by_the_id_of_its_own_entry() {
+    let script = "EVAL \"return redis.call('INCR', KEYS[1] .. redis.call('XADD', KEYS[1], '*', 'a', 1))\" 1 {own}";
+    assert_eq!(World::new().run_at(FIELD, &format!("{script}; {script}; {script}; XLEN {{own}}")), "1; 1; 1; 3");
+}
+
+/// A known bug: see `journal/bugs/scripts-3-work-over-several-tags.md`.
+#[test]
+#[should_panic(expected = "one number is given twice")]
+fn scripts_whose_first_keys_have_different_leaders_count_on_from_each_other() {
+    let mut world = World::meshed(3);
+    let leader = leader_among(&mut world, &CORES, "{t}");
+    let other = (0..).map(|number| format!("k{number}")).find(|key| leader_among(&mut world, &CORES, key) != leader);
+    let clients = ["{t}first".to_owned(), other.unwrap()].map(|first| {
+        let client = world.connect(leader);
+        world.send(client, &format!("EVAL \"return redis.call('INCR', KEYS[2])\" 2 {first} {{t}}id"));
+        client
+    });
+    let [one, other] = clients.map(|client| world.receive(client, 1).parse::<u64>().unwrap());
+    assert_ne!(one, other, "one number is given twice");
+}

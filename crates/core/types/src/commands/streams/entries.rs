@@ -6,7 +6,7 @@ use itertools::Itertools;
 
 use super::NO_KEY;
 use crate::arguments::{self, Args, integer, keyword, value_of};
-use crate::command::Keys;
+use crate::command::{Command, Keys};
 use crate::entry::Entry;
 use crate::failure::{Failure, Outcome};
 use crate::kind::Kind;
@@ -108,6 +108,14 @@ impl<'a> Options<'a> {
             _ => "ERR syntax error, LIMIT cannot be used without the special ~ option",
         };
         Err(Failure::new(complaint))
+    }
+}
+
+impl Command {
+    /// Where the id stands among the arguments of an `XADD` that has it made.
+    pub fn place_of_made_id(&self, args: &[&[u8]]) -> Option<usize> {
+        let options = Options::parse(args.get(2..).filter(|_| self.name == "xadd")?, true).ok()?;
+        (options.id == NewId::Made && !options.fields.is_empty()).then(|| args.len() - options.fields.len() - 1)
     }
 }
 
