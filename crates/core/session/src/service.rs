@@ -289,7 +289,7 @@ impl Service {
             ("name", json!(self.executor.cell)),
             ("tier", json!(self.executor.tier.to_string())),
             ("map_version", json!(view.map.as_ref().map_or(0, |map| map.version()))),
-            ("users_version", json!(view.settings.revision())),
+            ("users_version", json!(self.executor.users.settings().revision())),
             ("users_differ", json!(self.differing_users())),
             ("attached", json!(view.attached)),
             ("flush", json!(if self.executor.check_flush(0).is_ok() { "on" } else { "off" })),

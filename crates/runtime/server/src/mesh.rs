@@ -4,8 +4,8 @@
 pub(crate) mod upgrade;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -95,6 +95,8 @@ impl Inputs {
     }
 }
 
+type SettingsFollower = Arc<OnceLock<Box<dyn Fn() + Send + Sync>>>;
+
 /// A cheap handle to the cell's map and routing view.
 #[derive(Clone)]
 pub struct MeshHandle {
@@ -105,6 +107,7 @@ pub struct MeshHandle {
     sessions_version: watch::Sender<Version>,
     are_sessions_attached: Arc<AtomicBool>,
     noted_hash_slots: Arc<[AtomicBool]>,
+    settings_follower: SettingsFollower,
     consensus: Option<Arc<Consensus>>,
 }
 
@@ -158,6 +161,7 @@ impl MeshHandle {
         }
         let mut driver = Driver {
             view: watch::Sender::new(mesh.view().clone()),
+            settings_follower: SettingsFollower::default(),
             fleet: watch::Sender::default(),
             mesh,
             known,
@@ -181,6 +185,7 @@ impl MeshHandle {
         // The first client then finds the disk's map, and learns which ranges are still loading.
         driver.step(Vec::new());
         let (view, fleet) = (driver.view.subscribe(), driver.fleet.subscribe());
+        let settings_follower = driver.settings_follower.clone();
         run_on_thread("mesh", driver.run(queue))?;
         let noted_hash_slots = (0..HASH_SLOTS).map(|_| AtomicBool::new(false)).collect();
         Ok(Self {
@@ -190,8 +195,14 @@ impl MeshHandle {
             sessions_version: watch::Sender::default(),
             are_sessions_attached: Arc::default(),
             noted_hash_slots,
+            settings_follower,
             consensus,
         })
+    }
+
+    /// Calls this now, and in each step that changes the settings. So no other cell hears that this one has them before they hold.
+    pub(crate) fn follow_settings(&self, follower: impl Fn() + Send + Sync + 'static) {
+        self.settings_follower.get_or_init(|| Box::new(follower))();
     }
 
     /// The routing view, which changes with the map, the links and what the cell serves.
@@ -357,6 +368,7 @@ impl Handler for Listener {
 struct Driver {
     mesh: Mesh,
     view: watch::Sender<Arc<View>>,
+    settings_follower: SettingsFollower,
     fleet: watch::Sender<Arc<Fleet>>,
     /// The newest map from any source, for Raft.
     known: watch::Sender<Option<Arc<Map>>>,
@@ -651,6 +663,7 @@ impl Driver {
             _ => {}
         }
         if view.settings != earlier.settings {
+            self.settings_follower.get().inspect(|follow| follow());
             self.network.limit_rate(view.settings.limits(&view.cell).bytes_per_second);
             self.set_admission();
         }

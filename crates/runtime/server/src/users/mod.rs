@@ -9,11 +9,13 @@ use anyhow::{Result, ensure};
 use cellmesh_mesh::View;
 use cellmesh_session::{FirstUser, Service, Users, UsersSetup};
 use cellmesh_settings::{CellFolder, CellSettings, PasswordReset, User};
+use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
 use self::passwords::PasswordChecker;
 use crate::Clock;
 use crate::keys::CellKeys;
+use crate::mesh::MeshHandle;
 use crate::workers::Workers;
 
 /// After the voters have not answered.
@@ -31,12 +33,14 @@ pub(crate) fn first_users(settings: &CellSettings) -> Result<Users> {
 }
 
 /// When it returns, the cell goes by the settings on its disk. No client may be served before.
-pub(crate) fn follow(service: &Arc<Service>, workers: &Arc<Workers>, mut view: watch::Receiver<Arc<View>>) {
-    let (service, workers, mut differing) = (service.clone(), workers.clone(), Vec::new());
-    let mut apply = move |view: Arc<View>| {
-        service.handle_settings(&view.settings);
+pub(crate) fn follow(service: &Arc<Service>, workers: &Arc<Workers>, mesh: &MeshHandle) {
+    let (service, workers, view, differing) = (service.clone(), workers.clone(), mesh.view(), Mutex::new(Vec::new()));
+    mesh.follow_settings(move || {
+        let mut differing = differing.lock();
+        let settings = view.borrow().settings.clone();
+        service.handle_settings(&settings);
         workers.wake_all();
-        let earlier = std::mem::replace(&mut differing, service.differing_users());
+        let earlier = std::mem::replace(&mut *differing, service.differing_users());
         if differing.iter().any(|user| !earlier.contains(user)) {
             tracing::warn!(
                 users = differing.join(" "),
@@ -44,14 +48,7 @@ pub(crate) fn follow(service: &Arc<Service>, workers: &Arc<Workers>, mut view: w
                  the cluster's count, so check them with ACL LIST, and change them with ACL SETUSER or ACL DELUSER"
             );
         }
-        view.settings.clone()
-    };
-    let mut applied = apply(view.borrow_and_update().clone());
-    tokio::spawn(async move {
-        while let Ok(latest) = view.wait_for(|view| view.settings != applied).await.map(|view| view.clone()) {
-            applied = apply(latest);
-            tracing::info!(version = applied.revision(), "the cluster's users or other settings have changed");
-        }
+        tracing::info!(version = settings.revision(), "the cluster's users and other settings are in force");
     });
 }
 
