@@ -9,6 +9,7 @@ The manual had come to forbid that. And a call with `BLOCK` looked once a minute
 
 **Fix.** A new cursor gets those rescans too, and the manual's rule is gone. They come once, at the end of the lap: with one on every page, the manual's own consumer would read all its keys for each page.
 The reply marks such a rescan as a precaution, so that `export --since` still fails for a real one. A waiting call looks again when its patience ends.
+A retired cell that has not heard of that gives a cursor that knows of it an empty page first, so that a page given up there is taken back too (seed 1000000135).
 
 **Tests.** `changes::a_consumer_that_gave_up_its_first_page_…` in `sessions`, and two scripts in `shrunk.txt`. The simulator's consumer is unchanged.
 

@@ -172,16 +172,19 @@ impl Cursor {
         self.doubted.extend(listed.rescan);
     }
 
+    /// Has it meet this cell's retirement again, if the cell has not heard of that. Returns whether so.
+    pub fn forget_retirement(&mut self, executor: &Executor) -> bool {
+        let (view, own) = (executor.view.load(), hash(&executor.cell));
+        let is_known = |loss: u64| view.lost_disks.iter().any(|(disk, it)| hash(&(disk, &it.spans)) == loss);
+        let unheard = self.retirements.extract_if(.., |(loss, cell)| *cell == own && !is_known(*loss));
+        unheard.filter(|(loss, _)| self.losses.remove(loss)).count() > 0
+    }
+
     /// Forgets what it was told wherever the consumer may have read a write that is lost, and says where that is.
     pub fn meet_losses(&mut self, executor: &Executor, is_new: bool) -> Spans {
         let (view, fleet) = (executor.view.load(), executor.host.fleet());
         let Some(map) = &view.map else { return Spans::new() };
         let mut lost = Spans::new();
-        let is_known = |loss: u64| view.lost_disks.iter().any(|(disk, it)| hash(&(disk, &it.spans)) == loss);
-        let own = hash(&executor.cell);
-        for (loss, _) in self.retirements.extract_if(.., |(loss, cell)| *cell == own && !is_known(*loss)) {
-            self.losses.remove(&loss);
-        }
         for (disk, Finding { spans, .. }) in view.lost_disks.iter() {
             if matches!(disk.fate, Fate::Retired(_)) {
                 self.retirements.insert((hash(&(disk, spans)), hash(&disk.cell)));

@@ -196,13 +196,17 @@ fn a_script_can_name_a_key_by_the_id_of_its_own_entry() {
 #[should_panic(expected = "one number is given twice")]
 fn scripts_whose_first_keys_have_different_leaders_count_on_from_each_other() {
     let mut world = World::meshed(3);
-    let leader = leader_among(&mut world, &CORES, "{t}");
-    let other = (0..).map(|number| format!("k{number}")).find(|key| leader_among(&mut world, &CORES, key) != leader);
-    let clients = ["{t}first".to_owned(), other.unwrap()].map(|first| {
-        let client = world.connect(leader);
+    let firsts = CORES.map(|cell| {
+        let key = (0..).map(|number| format!("k{number}")).find(|key| leader_among(&mut world, &CORES, key) == cell);
+        (cell, key.unwrap())
+    });
+    firsts.iter().for_each(|(cell, first)| assert_eq!(world.run_at(cell, &format!("SETNX {first} 1")), "1"));
+    let clients = firsts.map(|(cell, first)| {
+        let client = world.connect(cell);
         world.send(client, &format!("EVAL \"return redis.call('INCR', KEYS[2])\" 2 {first} {{t}}id"));
         client
     });
-    let [one, other] = clients.map(|client| world.receive(client, 1).parse::<u64>().unwrap());
-    assert_ne!(one, other, "one number is given twice");
+    let mut numbers = clients.map(|client| world.receive(client, 1).parse::<u64>().unwrap());
+    numbers.sort();
+    assert_eq!(numbers, [1, 2, 3], "one number is given twice");
 }
