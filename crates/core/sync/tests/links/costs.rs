@@ -193,22 +193,22 @@ fn a_backlog_crosses_in_order_of_priority() {
 fn a_run_of_small_items_lets_no_flood_of_photos_get_ahead_of_an_urgent_write() {
     let mut net = Net::new(2, NO_HISTORY);
     net.bytes_per_second = 100_000;
-    (0..40_000).for_each(|index| net.set(0, &format!("{{counts}}:{index}"), &[0; 200]));
+    (0..30_000).for_each(|index| net.set(0, &format!("{{counts}}:{index}"), &[0; 900]));
     fill(&mut net, 0, "{photos}", 300, 20_000);
     net.connect(0, 1);
     net.link(0, 1).set_priorities(&[(tag("photos"), -1), (tag("urgent"), 5)]);
-    let wait_for = |net: &mut Net, name: &str| {
-        let (began, sent) = (net.now, net.cells[0].replica.latest(&tag(name)).0);
-        while !net.cells[1].replica.published().knowledge.covers_all(&sent) {
+    let mut took = Duration::ZERO;
+    while net.now < Duration::from_secs(60) {
+        let (began, key) = (net.now, format!("{{urgent}}{:?}", net.now));
+        net.set(0, &key, b"now");
+        while net.cells[1].replica.unit(key.as_bytes(), &[0; 4]).unwrap().is_none() {
             assert!(net.now < began + Duration::from_secs(120));
             net.tick();
         }
-        net.now - began
-    };
-    wait_for(&mut net, "counts");
-    net.set(0, "{urgent}", b"now");
-    let took = wait_for(&mut net, "urgent");
-    assert!(took < Duration::from_secs(8), "{took:?}");
+        took = took.max(net.now - began);
+        net.run(Duration::from_millis(500));
+    }
+    assert!(took < Duration::from_secs(4), "{took:?}");
 }
 
 #[test]
