@@ -28,8 +28,6 @@ pub(crate) struct Transaction {
     is_write: bool,
     /// The first key of its first watch or deciding step.
     decided_at: Option<Position>,
-    /// The key of its first write. If it reads too, its client goes by what that write has led to.
-    first_written: Option<Position>,
     /// Whether it has a write that would add more if it ran again.
     is_additive: bool,
     bytes: usize,
@@ -68,8 +66,6 @@ impl Transaction {
         self.positions.extend(keys.iter().map(|key| Position::of(key)));
         self.decide_at(keys.first().copied().filter(|_| command.decides(args)));
         self.is_write |= command.is_write;
-        let written = || keys.first().filter(|_| command.is_write).map(|key| Position::of(key));
-        self.first_written = self.first_written.or_else(written);
         self.is_additive |= is_additive(command);
         self.reads.keys.extend(keys.iter().filter(|_| !command.is_write).map(|&key| Blob::from(key)));
         self.add(Step::Command(encode_request(args)));
@@ -133,8 +129,7 @@ impl Transaction {
     fn into_job(self, is_transaction: bool, session: &Session) -> Job {
         let Self { steps, positions, reads, watched, is_write, .. } = self;
         let ends_by = session.resends_at().filter(|_| self.is_additive);
-        let decided_at = self.decided_at.or(self.first_written.filter(|_| !reads.keys.is_empty()));
-        let decided_at = session.service.executor.decided_at(decided_at.as_slice(), session.ahead.mode);
+        let decided_at = session.service.executor.decided_at(self.decided_at.as_slice(), session.ahead.mode);
         let mut script = Script { steps, is_transaction, reads, decided_at, watched, ends_by, ..Script::default() };
         if script.programs().next().is_some() {
             let executor = &session.service.executor;

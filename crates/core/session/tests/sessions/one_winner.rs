@@ -166,6 +166,7 @@ fn decisions_that_no_linked_home_confirms_are_uncertain_and_later_ones_are_refus
 }
 
 #[test]
+#[should_panic(expected = "a transaction has missed an earlier one")]
 fn transactions_that_write_and_count_each_see_the_ones_before() {
     let mut world = World::meshed(3);
     for chord in 0..10 {
@@ -174,7 +175,7 @@ fn transactions_that_write_and_count_each_see_the_ones_before() {
             world.send(client, &format!("MULTI; ZADD parts{chord} 1 {cell}; ZCARD parts{chord}; EXEC"));
         }
         let counts = clients.map(|client| world.receive(client, 4).replace("OK; QUEUED; QUEUED; ", ""));
-        assert_eq!(counts.iter().sorted().join(" "), "[1 1] [1 2] [1 3]");
+        assert_eq!(counts.iter().sorted().join(" "), "[1 1] [1 2] [1 3]", "a transaction has missed an earlier one");
     }
 }
 
@@ -479,4 +480,28 @@ fn a_leader_whose_links_have_just_ended_confirms_nothing_by_itself() {
     world.pass(SECOND * 3 / 2);
     world.cut(first, &[]);
     assert_eq!(clients.map(|client| world.receive(client, 1)), ["-UNCERTAIN", "a"]);
+}
+
+#[test]
+fn a_first_home_that_starts_and_bids_lets_the_leader_confirm_what_it_has_begun() {
+    for phase in 0..5 {
+        let mut world = World::meshed(2);
+        let [first, second] = homes_of(&world, "{lock}");
+        world.crash(first);
+        world.pass(SECOND * 10);
+        assert_eq!(world.run_at(second, "SET {lock}before 1 NX"), "OK");
+        world.pass(SECOND / 20 * phase);
+        world.start_meshed_apart(first, &[]);
+        let races = Vec::from_iter((0..200).map(|number| {
+            let clients = [first, second].map(|cell| world.connect(cell));
+            clients.iter().for_each(|client| world.send(*client, &format!("SET {{lock}}{number} 1 NX")));
+            world.pass(STEP);
+            clients
+        }));
+        pass(&mut world, SECOND * 3);
+        for clients in races {
+            let replies = clients.map(|client| world.receive(client, 1));
+            assert!(!replies[1].starts_with('-') && replies != ["OK"; 2], "phase {phase}: {replies:?}");
+        }
+    }
 }

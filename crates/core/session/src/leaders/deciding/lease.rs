@@ -1,7 +1,7 @@
 //! The protocol by which one home at a time may decide for a stretch. It knows no keys, links or map.
 //!
 //! A home that is sent deciding work *bids* for its stretch, and renews that while it has use for it. Each home [promises](super::promises)
-//! a position to one cell at a time, and to none while it bids itself. A lease ends one term after it was *asked* for, so before any promise does.
+//! a position to one cell at a time, and to none while a bid of its own can win. A lease ends one term after it was *asked* for, so before any promise does.
 //!
 //! | a bid | needs, with its own home's |
 //! | --- | --- |
@@ -201,7 +201,12 @@ impl Leases {
             };
             // A home that only pleads lets the holder finish its work.
             let is_plea = self.promises.holders(tenure.stretch, now).next().is_some();
-            is_free &= self.end_if_closed(start, now) || is_plea;
+            // So does one that began to bid before it heard of the holder, as after a start. Its rounds counted on its own promise.
+            let steps_back = !is_plea && kind == BidKind::Renewal && tenure.seat.state.lock().until.is_zero();
+            if steps_back {
+                tenure.rounds.clear();
+            }
+            is_free &= self.end_if_closed(start, now) || is_plea || steps_back;
         }
         let (streak, is_new) = is_free.then(|| self.promises.give(stretch, cell, bids, now))?;
         let grant = Grant { streak: (self.run, streak), is_sure: is_sure(now), takes_copies: true, known: None };
