@@ -1,6 +1,6 @@
 # seeds-6: fresh seeds that fail on 0.6.0
 
-**Open, and not traced.** In each, the cells or the simulator's check may be at fault. Of 20,000 fresh seeds on bb0acb64, 22 failed. Half were from 312,000,000 on, a tenth each from
+**Traced.** See also [the consumers](feed-1-a-first-page-that-was-given-up.md) and [the `STRICT` read](seeds-6a-a-list-that-is-passed-on-lacks-marks.md). The `ZSCORE` came from a frame that only the simulator made. Of 20,000 fresh seeds on bb0acb64, 22 failed. Half were from 312,000,000 on, a tenth each from
 912,000,000 and 1,512,000,000, and the rest from 1,312,000,000 and 4,312,000,000.
 
 | what the check says | seeds |
@@ -14,10 +14,10 @@
 
 A link that had found no range reserved for a fill never looked again. Mending that ends the first kind in seeds 615 and 923, but in only 3 of those 11. These totals are from before that.
 
-The consumer's failure in 1312000598 needs no step with a fault, so begin there:
+The consumer's failure in 1312000598 needs no step with a fault:
 
     seed 1312000598 cores 1 fields 3 copies 1 keys 7 members 2: burst 353 55 40; wait 13; wait 1089; remove 503 33 53; wait 7; wait 17
 
-**Test.** `seeds_that_still_fail_pass` in `seeds` has one seed of each of two kinds. It is ignored, and fails when it is run.
+**Test.** `the_seeds_of_a_wrong_consumer_and_an_old_read_pass` in `seeds`.
 
 Before these, 1,000 seeds ran on 26640722: 200 each from 211, 911, 1,211, 1,511 and 4,211 million. Only 1211000086 failed. The check of stock had not sent a refused reclaim again, and now does.

@@ -184,8 +184,7 @@ fn the_check_of_stock_sends_a_refused_reclaim_again() {
 }
 
 #[test]
-#[ignore = "open: see journal/bugs/seeds-6-fresh-seeds-that-fail.md"]
-fn seeds_that_still_fail_pass() {
+fn the_seeds_of_a_wrong_consumer_and_an_old_read_pass() {
     let seeds = [1_312_000_598, 312_002_531];
     let failed = Vec::from_iter(seeds.into_iter().filter(|seed| run(&Script::from_seed(*seed), false).is_err()));
     assert!(failed.is_empty(), "{failed:?}");
