@@ -505,3 +505,30 @@ fn a_first_home_that_starts_and_bids_lets_the_leader_confirm_what_it_has_begun()
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "a decision waits behind other keys")]
+fn a_backlog_of_other_keys_stops_no_decision() {
+    let mut world = World::meshed(3);
+    let [first] = homes_of(&world, "{lock}");
+    assert_eq!(world.run_at(first, "SET {lock}a 1 NX"), "OK");
+    world.sim.limits.bytes_per_second = 50_000;
+    let loader = world.connect(first);
+    for number in 0..500_u64 {
+        let noise = (0..128).map(|part| format!("{:016x}", Position::of(format!("{number}:{part}").as_bytes()).0));
+        world.send(loader, &format!("SET bulk{number} {}", String::from_iter(noise)));
+    }
+    assert_eq!(world.receive(loader, 500).matches("OK").count(), 500);
+    assert_eq!(world.run_at(first, "SET {lock}b 1 NX"), "OK", "a decision waits behind other keys");
+}
+
+#[test]
+#[should_panic(expected = "a decision waits for the second home's disk")]
+fn a_second_homes_slow_disk_fails_decisions_no_longer_than_its_death() {
+    let mut world = World::meshed(2);
+    let [first, second] = homes_of(&world, "{lock}");
+    assert_eq!(race(&mut world, &[first], "{lock}before", 1), ["OK"]);
+    world.stick_disk(second, true);
+    let races = race(&mut world, &[first], "{lock}", 200);
+    assert!(races[100..].iter().all(|it| it == "OK"), "a decision waits for the second home's disk: {races:?}");
+}
