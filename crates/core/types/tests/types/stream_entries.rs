@@ -64,6 +64,32 @@ fn a_pending_entry_stays_late_when_the_first_one_above_it_has_gone() {
 }
 
 #[test]
+fn deleting_a_cells_last_entry_does_not_make_its_earlier_ones_late() {
+    let [mut depot, mut ship] = sites();
+    (1..=200).for_each(|id| _ = depot.run(&format!("XADD s {id} n depot")));
+    ship.hear(&depot);
+    ship.run("XADD s 201 n ship");
+    depot.hear(&ship);
+    depot.run("XGROUP CREATE s g 0");
+    read_all(&mut depot);
+    assert_eq!([depot.run("XDEL s 200"), depot.run("XTRIM s MAXLEN 1")], ["1", "199"]);
+}
+
+/// See `journal/bugs/tstreams-3-trims-spare-entries-that-came-in-order.md`.
+#[test]
+#[should_panic(expected = "an acknowledged entry is spared")]
+fn a_trim_takes_an_acknowledged_entry_behind_many_pending_late_ones() {
+    let [mut depot, mut ship] = sites();
+    (1..=102).for_each(|id| _ = ship.run(&format!("XADD s {id} n late")));
+    depot.run("XADD s 200 n depot");
+    depot.run("XGROUP CREATE s g 0");
+    depot.hear(&ship);
+    read_all(&mut depot);
+    assert_eq!(depot.run("XACK s g 102"), "1");
+    assert_eq!(depot.run("XTRIM s MAXLEN 1"), "1", "an acknowledged entry is spared");
+}
+
+#[test]
 fn a_returning_ship_that_goes_on_logging_keeps_what_it_logged_in_the_dark() {
     let mut cells = sites::<2>();
     cells[0].run("XGROUP CREATE s g $ MKSTREAM");
