@@ -69,8 +69,8 @@ impl Heirs {
         stored.put(EXPIRY_UNIT, HEIRS, 0, payload::encode(&self));
     }
 
-    /// The lives that a key's deadline would stand for.
-    pub fn lives_of(stored: &mut dyn Key) -> Lives {
+    /// The lives that a key's deadline would stand for. Without one, they are those that `PERSIST` wrote.
+    pub fn lives_of(stored: &mut dyn Key, deadline_ms: Option<u64>) -> Lives {
         let (expiry, clock_ms) = (read(stored), stored.clock_ms());
         let deleted = |Life { record, began_ms, .. }: &Life| DeletedLife {
             dot: record.dot,
@@ -78,15 +78,17 @@ impl Heirs {
             held: record.held.clone(),
             began_ms: *began_ms,
         };
-        expiry.running_lives(clock_ms).map(deleted).collect()
+        expiry.running_lives(clock_ms).filter(|life| deadline_ms.is_some() || !life.has_time()).map(deleted).collect()
     }
 
     /// Takes out the lives that stand for ones which another cell has replaced, and returns them.
     pub(super) fn overrule(&self, lives: &mut SmallVec<[Life; 1]>) -> Dots {
         let mut overruled = Dots::new();
+        // An heir may have taken up the note of the deleted line, and then looks as if it had replaced that.
+        let others = || lives.iter().filter(|life| self.lives.iter().all(|(heir, _)| *heir != life.record.dot));
         for (heir, deleted) in self.lives.iter().filter(|(_, deleted)| !deleted.is_empty()) {
             let is_replaced =
-                |old: &DeletedLife| overruled.contains(&old.dot) || lives.iter().any(|life| old.is_replaced_by(life));
+                |old: &DeletedLife| overruled.contains(&old.dot) || others().any(|life| old.is_replaced_by(life));
             overruled.extend(deleted.iter().all(is_replaced).then_some(*heir));
         }
         lives.retain(|life| !overruled.contains(&life.record.dot));

@@ -78,7 +78,7 @@ fn revive(entry: &mut Entry, args: Args) -> Outcome {
         items.into_iter().for_each(put);
         heirs.writes.push((entry.end_write(), old));
     }
-    if from.is_none() && deadline_ms.is_some() {
+    if from.is_none() && (deadline_ms.is_some() || !lives.is_empty()) {
         entry.set_deadline(deadline_ms);
         heirs.lives.push((entry.end_write(), lives));
     }

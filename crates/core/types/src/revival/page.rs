@@ -26,7 +26,7 @@ pub(super) struct Page {
     /// A digest of the key's items, and the name of a unit.
     pub next: Option<Blob>,
     pub deadline_ms: Option<u64>,
-    /// Those that gave the deadline.
+    /// Those that gave the deadline, or took it away.
     pub lives: Lives,
     /// In the first page, those of a key that had come back before.
     pub heirs: Heirs,
@@ -98,15 +98,8 @@ impl Page {
             Blob::new(&payload::join(&[&digest, &name]))
         });
         let heirs = if from.is_none() { Heirs::read(entry.stored()) } else { Heirs::default() };
-        Some(Self {
-            kind,
-            from,
-            next,
-            heirs,
-            deadline_ms: entry.deadline_ms(),
-            lives: Heirs::lives_of(entry.stored()),
-            items,
-        })
+        let deadline_ms = entry.deadline_ms();
+        Some(Self { kind, from, next, heirs, deadline_ms, lives: Heirs::lives_of(entry.stored(), deadline_ms), items })
     }
 
     pub fn parse(bytes: &[u8]) -> Option<Self> {

@@ -153,6 +153,34 @@ fn what_the_ship_never_saw_outlives_its_deadline_and_beats_its_earlier_write() {
 }
 
 #[test]
+fn a_persist_comes_back_with_its_key() {
+    let persist = "EXPIRE k 900; PERSIST k";
+    let dark = ["", "EXPIRE k 25", "EXPIRE k 500", "EXPIRE k 25; PERSIST k"];
+    for (made, dark) in itertools::iproduct!(["SET k v", "INCR k", "HSET k f v", "RPUSH k a", "XADD k 1 n 1"], dark) {
+        for (shared, unseen) in [(made, persist), (&format!("{made}; {persist}"), "")] {
+            let [due, once, twice] = [0, 1, 2].map(|deletions| outcome(shared, unseen, dark, deletions));
+            assert_eq!([&once, &twice], [&due; 2], "{shared} | {unseen} | {dark}");
+        }
+    }
+}
+
+#[test]
+fn a_ship_that_had_seen_a_persist_overrules_it() {
+    check("SET k old EX 900; PERSIST k", "", &["SET k new", "SET k new EX 25", "APPEND k er"]);
+    check("SET k older EX 900; SET k old", "", &["SET k new", "SET k new EX 25"]);
+    check("HSET k f 1; EXPIRE k 900; PERSIST k", "", &["HSET k g 2", "HINCRBY k f 1"]);
+}
+
+/// See `journal/bugs/tstreams-4-undelete-loses-increments-beside-a-dark-set.md`.
+#[test]
+#[should_panic(expected = "the increment is lost")]
+fn an_increment_that_a_dark_assignment_had_not_seen_still_counts() {
+    let [due, got] = [0, 1].map(|deletions| outcome("SET k 10", "INCRBY k 5", "SET k 100", deletions));
+    assert!(due[0].ends_with("105]"), "{due:?}");
+    assert_eq!(got, due, "the increment is lost");
+}
+
+#[test]
 fn a_key_may_come_back_twice_while_a_ship_is_dark() {
     for (shared, dark) in [
         ("JSON.SET k $ [[1]]; JSON.ARRAPPEND k $ [2]", "JSON.NUMINCRBY k $[*][0] 1"),
