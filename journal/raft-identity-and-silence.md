@@ -24,6 +24,8 @@ are out of reach. With three voters it would also stop map changes whenever one 
 is far more common. Passing the counts on through third parties narrows the gap to a write that only an unreachable
 voter ever heard of.
 
+That wait has since been adopted, with its cost. `an_old_disk_does_not_vote_while_the_only_witness_of_what_it_forgot_is_away` in `voters` tests it.
+
 ## Silence
 
 Heartbeats and election timers are off. A proposal asks the last known leader, and then each voter in turn to stand.

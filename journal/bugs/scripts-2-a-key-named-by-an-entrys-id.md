@@ -10,6 +10,6 @@
 
 **Failed attempt.** Deriving the id from the stream alone made an id twice after a removal, which two property tests caught.
 
-**Left.** While a stream has an id of another cell that is far ahead of the clock, no id below it can be asked for, and such a script still fails. That is from reading.
+**Left.** While a stream has an id of another cell that is far ahead of the clock, no id below it can be asked for, and such a script [still fails](scripts-4-a-key-named-by-an-id-ahead-of-the-clock.md).
 
 **Test.** `scripts::found_keys::a_script_can_name_a_key_by_the_id_of_its_own_entry` in `sessions`.

@@ -118,3 +118,31 @@ fn only_a_table_that_a_core_cell_in_service_has_signed_is_taken_and_passed_on() 
     world.run_for(A_WHILE);
     assert!(!has(&world, "c0", "ship") && !has(&world, "c0", "c2") && has(&world, "c0", "c1"));
 }
+
+/// A known bug: see `journal/bugs/known-20-a-removed-user-comes-back.md`.
+#[test]
+#[should_panic(expected = "the removed user is back, with its signer retired: true")]
+fn restored_voters_get_a_removal_back_though_its_signer_is_retired() {
+    for is_retired in [false, true] {
+        let mut world = convoy(2);
+        let (disks, map) = (["c0", "c1"].map(|cell| (cell, world.backup(cell))), world.map.clone());
+        world.cut.extend(["ship", "truck"].map(|cell| (cell.into(), "c0".into())));
+        world.run_for(A_WHILE);
+        set(&mut world, table("clerk", 20, None));
+        world.run_for(A_WHILE);
+        world.dark = ["ship".into(), "truck".into()].into();
+        world.tick();
+        world.cut.clear();
+        world.map = map;
+        disks.into_iter().for_each(|(cell, disk)| world.start_on(cell, disk));
+        world.run_for(A_WHILE);
+        assert!(has(&world, "c0", "clerk") && !has(&world, "ship", "clerk"));
+        if is_retired {
+            world.propose("c0", Change::RetireByForce("c1".into())).unwrap();
+            world.kill("c1");
+        }
+        world.dark.clear();
+        world.run_for(4 * A_WHILE);
+        assert!(!has(&world, "c0", "clerk"), "the removed user is back, with its signer retired: {is_retired}");
+    }
+}

@@ -608,3 +608,21 @@ fn a_snapshot_of_a_running_cell_takes_back_no_claim() {
         assert_eq!(content(&mut world, cell, KEY), ["later by ship"], "at {cell}");
     }
 }
+
+/// A known bug: see `journal/bugs/known-18-a-released-range-can-be-written.md`.
+#[test]
+#[should_panic(expected = "the home takes the write")]
+fn a_thief_cannot_write_to_a_range_that_its_cell_has_handed_over() {
+    let mut world = World::new(1, 1, &[field("thief", &["{east}"])]);
+    let disk = world.backup("thief");
+    world.propose("c0", Change::Release("thief".into(), "{east}".parse().unwrap())).unwrap();
+    world.run_for(4 * A_WHILE);
+    assert!(!world.serves("thief", KEY) && world.partners("c0", KEY).is_empty());
+    world.dark.insert("thief".into());
+    world.start_on("thief", disk);
+    world.run_for(A_WHILE);
+    assert!(world.write("thief", KEY));
+    world.dark.clear();
+    world.run_for(4 * A_WHILE);
+    assert!(!has_key(&mut world, "c0"), "the home takes the write");
+}

@@ -352,3 +352,39 @@ fn ended_actors_are_vouched_for_once_and_still_reach_a_neighbour() {
     assert_eq!(content(&mut world, "truck", KEY), ["new by c0"]);
     assert!(world.cell("truck").replica.published().knowledge.covers(&frame.span, &ended));
 }
+
+/// Known bugs: see `journal/bugs/known-19-claims-that-need-no-voucher.md`.
+fn check_that_a_claimed_write_crosses(ship: &str, actor: Actor) {
+    let mut world = World::new(1, 1, &[field("thief", &["{east}"]), field(ship, &["{east}"])]);
+    world.cell(ship).replica.renew_actor(actor);
+    put(&mut world, ship, KEY, "unclaimed");
+    world.run_for(A_WHILE);
+    assert_eq!(content(&mut world, "c0", KEY).len(), 1);
+    darken(&mut world, &[ship]);
+    put(&mut world, ship, KEY, "claimed");
+    let last = world.cell(ship).replica.last_dot();
+    claim(&mut world, Vector::from_iter([last]));
+    world.propose("c0", Change::RetireByForce("thief".into())).unwrap();
+    darken(&mut world, &[]);
+    world.run_for(4 * A_WHILE);
+    assert_eq!(content(&mut world, "c0", KEY).len(), 2, "the claimed write never arrives");
+}
+
+#[test]
+fn a_claimed_write_crosses_if_it_needs_a_voucher_that_the_thief_cannot_sign() {
+    check_that_a_claimed_write_crosses("ship", Actor::of_cell(&"ship".into(), u64::MAX));
+}
+
+#[test]
+#[should_panic(expected = "the claimed write never arrives")]
+fn a_claimed_write_of_an_early_release_crosses() {
+    check_that_a_claimed_write_crosses("ship", Actor::early_of_cell(&"ship".into(), u64::MAX));
+}
+
+#[test]
+#[should_panic(expected = "the claimed write never arrives")]
+fn a_claimed_write_of_a_cell_whose_name_hashes_like_the_thiefs_crosses() {
+    let actor_of = |name: &str| Actor::of_cell(&name.into(), u64::MAX);
+    let twin = (0..).map(|number| format!("ship-{number}")).find(|name| actor_of(name) == actor_of("thief")).unwrap();
+    check_that_a_claimed_write_crosses(&twin, Actor::of_twin(&twin.as_str().into(), u64::MAX));
+}

@@ -162,3 +162,17 @@ fn a_flush_by_an_old_list_of_cells_leaves_the_keys_of_one_that_has_returned_and_
     world.pass(Duration::from_secs(1));
     assert_eq!(run_at_cluster_port(&mut world, "c", &format!("EXISTS {key}")), "0");
 }
+
+/// A known bug: see `journal/bugs/known-27-a-resting-scan-misses-keys.md`.
+#[test]
+#[should_panic(expected = "keys are missing after a rest of 120 s")]
+fn a_scan_has_every_key_though_it_rests_for_minutes_while_leaders_change() {
+    for seconds in [20, 120] {
+        let mut world = filled_world(2);
+        let mut keys = walk_all(&mut world, &["a", "b"]);
+        world.command(Change::Drain("c".into()));
+        world.pass(Duration::from_secs(seconds));
+        keys.extend(walk(&mut world, "c", Duration::ZERO));
+        assert_eq!(keys.iter().unique().count(), KEY_COUNT, "keys are missing after a rest of {seconds} s");
+    }
+}

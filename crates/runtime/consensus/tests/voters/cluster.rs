@@ -51,6 +51,8 @@ pub struct Cluster {
     pub canvassed: watch::Sender<BTreeSet<CellId>>,
     /// Whether the cells know that they had a map, though they have none.
     pub has_run: bool,
+    /// Whether `first-start` is copied in at each start.
+    pub renews_first_start: bool,
     pub places: Vec<u64>,
     /// The time of the cells that start next.
     pub unix_seconds: u64,
@@ -66,6 +68,7 @@ impl Cluster {
             known: watch::Sender::new(None),
             canvassed: watch::Sender::default(),
             has_run: false,
+            renews_first_start: false,
             places: vec![0; cells],
             unix_seconds: 1_800_000_000,
             cells: vec![None; cells],
@@ -99,7 +102,7 @@ impl Cluster {
             place: self.places[cell],
             founders,
             cells: self.specs.iter().map(|spec| (spec.name.clone(), spec.tier)).collect(),
-            is_first_start: self.known.borrow().is_none() && !self.has_run,
+            is_first_start: self.renews_first_start || (self.known.borrow().is_none() && !self.has_run),
             canvassed: self.canvassed.subscribe(),
             unix_seconds: Box::new(move || unix_seconds),
             first_map,

@@ -413,3 +413,17 @@ async fn a_follower_learns_to_wait_for_a_leader_that_has_become_slow_to_reach() 
         }
     }
 }
+
+/// A known bug: see `journal/bugs/known-28-a-renewed-first-start-founds-an-empty-cluster.md`.
+#[tokio::test]
+#[should_panic(expected = "an empty cluster has formed")]
+async fn a_voter_that_has_lost_its_volume_founds_no_cluster_though_first_start_is_copied_in_again() {
+    let mut cluster = Cluster::formed(1).await;
+    cluster.wipe(0).await;
+    cluster.renews_first_start = true;
+    let known = watch::Sender::new(None);
+    cluster.start_knowing(0, known.subscribe());
+    let mut committed = cluster.cell(0).committed();
+    let has_formed = tokio::time::timeout(Duration::from_secs(60), committed.wait_for(Option::is_some)).await;
+    assert!(!matches!(has_formed, Ok(Ok(_))), "an empty cluster has formed");
+}
