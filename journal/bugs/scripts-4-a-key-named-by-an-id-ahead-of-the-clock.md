@@ -2,7 +2,7 @@
 
 **Open.** No fix was tried. **Found by** a model, by reading the code.
 
-**Shows as:** the script is tried again and again while the stream has another cell's id from the far future. Only its time limit would end that.
+**Shows as:** the script is tried again and again while the stream has another cell's id from the far future. Its time limit ends that, with an error.
 
 **Cause.** A later try [asks for the last one's id](scripts-2-a-key-named-by-an-entrys-id.md). `XADD *` goes by the clock and passes over such an id, but an id that is asked for must be above it. So each try makes a new one, and finds a new key.
 

@@ -6,6 +6,7 @@ use cellmesh_crdt::Position;
 use cellmesh_map::{CellSpec, Change, Refusal, Version};
 use cellmesh_mesh::{Objection, ProposalError};
 use cellmesh_replica::memory::MemoryDisk;
+use cellmesh_sim::TaskKind;
 use itertools::iproduct;
 
 use crate::world::{World, field};
@@ -202,5 +203,28 @@ fn a_refusal_by_a_depot_with_an_old_map_ends_with_the_voters_word() {
         world.cell(cell).mesh().handle_refusal_as_retired(&"c0".into());
         world.run_until(|world| world.view(cell).is_retired);
         world.run_until(|world| !world.view(cell).is_retired);
+    }
+}
+
+/// A known bug: see `journal/bugs/retire-3-a-restart-ends-a-stand-down.md`.
+#[test]
+#[should_panic(expected = "RETIRE has left a write behind, with a restart: true")]
+fn no_write_slips_in_at_a_ship_that_restarts_between_its_proof_and_its_retirement() {
+    for is_restarted in [false, true] {
+        let mut world = ship_and_depots();
+        let (ticket, caller) = (world.begin_order("c0", Change::Retire("ship".into())), world.index("c0"));
+        world.run_until(|world| !world.serves("ship", KEY));
+        // The proof reaches the caller, which is held up before it can propose.
+        world.hold(caller, TaskKind::Mesh, true);
+        world.run_for(Duration::from_millis(200));
+        world.dark.insert("ship".into());
+        is_restarted.then(|| world.restart("ship"));
+        world.run_for(Duration::from_secs(5));
+        assert!(!world.map.cell(&"ship".into()).unwrap().is_retired());
+        let saved = usize::from(world.write("ship", KEY));
+        world.hold(caller, TaskKind::Mesh, false);
+        world.outcome("c0", ticket).unwrap();
+        let known = world.known_writes("c1", KEY);
+        assert_eq!(known, saved, "RETIRE has left a write behind, with a restart: {is_restarted}");
     }
 }

@@ -215,19 +215,14 @@ fn scripts_whose_first_keys_have_different_leaders_count_on_from_each_other() {
 #[test]
 #[should_panic(expected = "the script does not end after 9000000000000-1")]
 fn a_script_can_name_a_key_by_its_entrys_id_in_a_stream_that_is_ahead_of_the_clock() {
-    // Simulated time stands still in a script, so this one counts its tries, by how far its id has risen.
-    let body = "local id = redis.call('XADD', KEYS[1], '*', 'a', 1) \
-                if math.abs(id:match('%d+$') - ARGV[1]:match('%d+$')) > 100 then return 'given up' end \
-                return redis.call('INCR', KEYS[1] .. id)";
+    let script = "EVAL \"return redis.call('INCR', KEYS[1] .. redis.call('XADD', KEYS[1], '*', 'a', 1))\" 1 {own}";
     for first in ["1-1", "9000000000000-1"] {
         let mut world = World::new();
         let home = world.homes("{own}")[0];
         assert_eq!(world.run_at(home, &format!("XADD {{own}} {first} a 1")), first);
         world.replicate(home, FIELD);
-        let last = world.run_at(FIELD, "XADD {own} * a 1");
-        world.pass(SECOND);
-        let reply = world.run_at(FIELD, &format!("EVAL \"{body}\" 1 {{own}} {last}"));
-        assert_ne!(reply, "given up", "the script does not end after {first}");
-        assert_eq!(reply, "1");
+        // Time must pass within the script, for its limit to end it.
+        world[FIELD].surroundings.turn_clock.lock().0 = Duration::from_millis(5);
+        assert_eq!(world.run_at(FIELD, script), "1", "the script does not end after {first}");
     }
 }
