@@ -9,7 +9,7 @@ use itertools::Itertools;
 
 use super::CELL;
 use crate::data::{run_all, start_unbalanced};
-use crate::{cellmesh, complaint_of, output_of, start};
+use crate::{cellmesh, complaint_of, output_of, plan, start};
 
 async fn back_up(cluster: &Cluster, cell: &str, to: &Path) -> Result<String> {
     let [dir, to] = [&cluster.folder(cell), to].map(|path| path.display().to_string());
@@ -298,4 +298,42 @@ async fn a_run_finishes_the_key_at_which_an_earlier_one_was_cut_off() -> Result<
     assert_eq!(cluster.run(CELL, "HLEN hash").await?, "25000");
     assert_eq!(cluster.run(CELL, "HMGET hash 24997 24998 24999").await?, "[100, 7, 101]");
     Ok(())
+}
+
+/// See `journal/bugs/tstreams-5-undelete-revives-a-key-deleted-before-all-backups.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the job is back")]
+async fn a_job_that_was_popped_before_all_backups_stays_gone() {
+    let jobs = async {
+        let (cluster, drive) = (start(1, 1).await?, tempfile::tempdir()?);
+        cluster.run(CELL, "RPUSH jobs pay").await?;
+        cluster.wait_for_reply_everywhere("LLEN jobs", "1").await?;
+        cluster.wait_until_caught_up().await?;
+        cluster.relay.isolate("field-1", Cut::Reset);
+        assert_eq!(cluster.run(CELL, "LPOP jobs").await?, "pay");
+        cluster.run("field-1", "SET other 1").await?;
+        let depot = back_up(&cluster, CELL, &drive.path().join("depot")).await?;
+        let ship = back_up(&cluster, "field-1", &drive.path().join("ship")).await?;
+        undelete(&cluster, &["--backup", &depot, &ship, "--match", "jobs"]).await?;
+        cluster.run(CELL, "LLEN jobs").await
+    };
+    assert_eq!(jobs.await.unwrap(), "0", "the job is back");
+}
+
+/// See `journal/bugs/tstreams-2-a-large-group-cannot-be-imported.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "line 150002: OOM")]
+async fn a_group_with_many_pending_entries_comes_back_from_an_export() {
+    let pending = async {
+        let mut plan = plan(1, 0);
+        plan.serve_arguments.extend(["--memory", "128MiB"].map(String::from));
+        let (cluster, file) = (Cluster::start(plan).await?, tempfile::NamedTempFile::with_suffix(".csv")?);
+        let entries = (1..=150_000).map(|id| format!(r#"{id}-1;["n","1"]"#));
+        let pending = (1..=150_000).map(|id| format!(r#"["pending","g","{id}-1"];["worker",1800000000000,1]"#));
+        let mut rows = entries.chain([r#"["group","g"];["150000-1",150000]"#.into()]).chain(pending);
+        std::fs::write(&file, format!("key;type;member;value\nk;stream;{}\n", rows.join("\nk;stream;")))?;
+        super::transfer(&cluster, "import", file.path(), &[]).await?;
+        cluster.run(CELL, "XPENDING k g").await
+    };
+    assert!(pending.await.unwrap().starts_with("[60000, "));
 }

@@ -280,3 +280,16 @@ fn a_garbled_page_stops_no_cell() {
         }
     }
 }
+
+/// See `journal/bugs/tstreams-7-undelete-drops-what-a-returned-ship-wrote.md`.
+#[test]
+#[should_panic(expected = "the longer life is lost")]
+fn a_longer_life_that_came_between_the_deletion_and_the_return_counts() {
+    let mut cells = play("a: SET k v; a: EXPIRE k 35; merge; b: EXPIRE k 9000");
+    let saved = pages(&mut backup_of(&cells[0]));
+    cells[0].run("DEL k");
+    merge_all(&mut cells);
+    assert_eq!(revive(&mut cells[0], &saved[0]), "1");
+    cells[0].clock_ms += 60_000;
+    assert_eq!(cells[0].run("GET k"), "v", "the longer life is lost");
+}
