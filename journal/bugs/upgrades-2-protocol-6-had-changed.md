@@ -10,7 +10,7 @@ a consumer group's progress, and more. The saved samples and the archives of 0.6
 **Fix.** This is 0.7.0, with protocol 7. Changes that were only for speed are undone. The others are appended variants that wait for `MESH UPGRADE FINISH`.
 The archives are written by the release's own program. It has no code for samples, so those of protocol 6 come from this build, after its types had been compared with the release's.
 
-**Cost.** Lists of spans and vouchers take as many bytes as in 0.6.0 again. A return now takes up to about 280 bytes for each held tag, where it took under 250.
+**Cost.** Lists of spans and vouchers take as many bytes as in 0.6.0 again. A return now takes up to about 300 bytes for each held tag, where it took under 250.
 So the bound of `metered::a_return_with_one_write_…` went from 250 to 350, after it had failed. A ship that attaches twice took 380 even with packed spans.
 
 **Tests.** `releases_in_the_dark::`, and the ignored `last_release::`, which needs the release's program.
