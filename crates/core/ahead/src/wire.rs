@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Knowledge, Span, Vector};
+use cellmesh_crdt::{Blob, Closing, KeyDelta, Knowledge, Removals, Span, Unit, Vector};
 use cellmesh_sync::fetch::Receipts;
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +23,33 @@ pub(crate) enum Word {
     Holdings(Holdings),
     Inventory(Inventory),
     Announcement(Announcement),
+}
+
+/// What a home that knows `base` lacks of one key. It travels inside forwarded work.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Excerpt {
+    pub base: Vector,
+    pub upto: Vector,
+    pub content: ExcerptContent,
+    pub receipts: Receipts,
+    pub closings: Vec<(Span, Closing)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum ExcerptContent {
+    /// All that has touched the key since this knowledge, in order.
+    Changes(Vector, Vec<Change>),
+    /// All of it, without the payloads that the base covers.
+    State(Vec<Unit>),
+}
+
+/// A frame of one key, which starts where the one before it ends.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Change {
+    pub upto: Vector,
+    pub swept: bool,
+    pub keys: Vec<KeyDelta>,
+    pub removals: Removals,
 }
 
 /// Who waits for a fetch. A later one is more pressing.

@@ -5,7 +5,7 @@ use cellmesh_samples::Samples;
 use cellmesh_types::KeyCopy;
 
 use crate::notify;
-use crate::wire::{Account, ChangesPage, Consent, Found, Grant, Holding, Page, Recalled, Work};
+use crate::wire::{Account, ChangesPage, Consent, Found, Grant, Held, Holding, Page, Recalled, Work};
 
 #[test]
 fn the_wire_agrees_with_its_saved_samples() {
@@ -21,6 +21,7 @@ fn the_wire_agrees_with_its_saved_samples() {
         .message::<Vec<Holding>>("holdings")
         .message::<Vec<Option<Consent>>>("consents")
         .message::<Vec<Option<Grant>>>("grants")
+        .message::<Vec<Held>>("held")
         .message::<Found>("found")
         .message::<notify::wire::Message>("notification")
         .message::<Account>("account")

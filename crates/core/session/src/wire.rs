@@ -58,6 +58,35 @@ pub(crate) enum Work {
     Hurry,
     /// What changes when it forgets what it has shown its clients: a `u64`.
     Memory,
+    /// Keys whose decisions wait for a second home: a `Vec<Held>`, with one for each.
+    Express(#[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<Expressed>),
+}
+
+/// A key that its leader sends past the link's backlog.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Expressed {
+    pub key: Blob,
+    /// The last write that is waited for.
+    pub dot: Dot,
+    pub cargo: Cargo,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Cargo {
+    /// The leader only asks what the home has.
+    Nothing,
+    /// See [`cellmesh_ahead::Excerpts`].
+    Excerpt(Blob),
+    /// The home is to fetch the key.
+    TooLarge,
+}
+
+/// What a home has of a key.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Held {
+    pub known: Vector,
+    /// How far its disk has the writes of the actor that was asked about.
+    pub saved_sequence: u64,
 }
 
 /// What a home asks of another, so as to run deciding work.

@@ -1,7 +1,7 @@
 //! What reading ahead shares with a link: single keys in the same wire format, their fingerprints and their receipts.
 
 use bytes::Bytes;
-use cellmesh_crdt::{Blob, Border, Closing, Frame, Now, Position, RING, Span, Unit, Vector, overlap};
+use cellmesh_crdt::{Blob, Border, Closing, Frame, Now, Position, RING, Span, Spans, Unit, Vector, overlap};
 use cellmesh_replica::{Claim, Replica, Voucher, VoucherGiver};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -131,8 +131,18 @@ pub fn receipts(frame: &Frame, link: &LinkSync, room_bytes: usize, replica: &Rep
     crate::receipts::of_fetch(frame, link.is_to_holder(), room_bytes, replica)
 }
 
+/// The same for a home.
+pub fn receipts_for_home(frame: &Frame, room_bytes: usize, replica: &Replica) -> Option<Receipts> {
+    crate::receipts::of_fetch(frame, false, room_bytes, replica)
+}
+
 /// Logs the receipts that came with a key. Returns whether that worked.
-pub fn save_receipts(mut receipts: Receipts, link: &LinkSync, replica: &Replica, now: Now) -> bool {
+pub fn save_receipts(receipts: Receipts, link: &LinkSync, replica: &Replica, now: Now) -> bool {
+    save_receipts_in(receipts, || link.spans(), replica, now)
+}
+
+/// The same, from a cell that may speak for these spans.
+pub fn save_receipts_in(mut receipts: Receipts, spans: impl FnOnce() -> Spans, replica: &Replica, now: Now) -> bool {
     (receipts.is_empty() && !receipts.has_floor())
-        || receipts.save(&link.spans(), replica).inspect(|()| _ = replica.settle_repeats(None, now)).is_ok()
+        || receipts.save(&spans(), replica).inspect(|()| _ = replica.settle_repeats(None, now)).is_ok()
 }

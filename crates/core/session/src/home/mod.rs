@@ -416,6 +416,14 @@ impl Home {
                     message.extend_from_slice(reply)
                 })
             }
+            // They show no key, so they pass the answers that wait for a slow disk.
+            work @ (Work::Bids(_) | Work::Hurry | Work::Express(_)) => {
+                let ran = executor.run(work, (caller, &mut |_| Ok(())), protocol, now)?;
+                self.lease_answer_count += 1;
+                add(executor, (&mut batches.prompt, run.number), (ran, None), |reply, message| {
+                    message.extend_from_slice(reply)
+                })
+            }
             Work::Memory => {
                 let ran = Ran::value(&memory_of(&self.service), Lsn::default(), &[]);
                 add(executor, (&mut batches.saved, run.number), (ran, None), |reply, message| {
@@ -457,7 +465,6 @@ impl Home {
                     self.unconfirmed.push(decision, (run.number, run.session, keys, ran));
                     return Ok(());
                 }
-                self.lease_answer_count += usize::from(matches!(work, Work::Bids(_) | Work::Hurry));
                 let batch = self.outbox.batch_for(batches, run.session, None);
                 batch.shows_more = true;
                 batch.has_walked |= !work.scanned().is_empty();
@@ -489,7 +496,7 @@ impl Home {
 
 /// Whether core cells ask it of each other for their own ends, whichever client gave them cause.
 fn is_among_leaders(work: &Work) -> bool {
-    matches!(work, Work::Agrees(_) | Work::Leads(_) | Work::Share(_) | Work::Bids(_) | Work::Hurry)
+    matches!(work, Work::Agrees(_) | Work::Leads(_) | Work::Share(_) | Work::Bids(_) | Work::Hurry | Work::Express(_))
         || matches!(work, Work::Change(args) if relay::is_asked(args))
 }
 

@@ -1,8 +1,10 @@
 //! Each lock, pop and script has one winner unless the homes are cut apart, and no confirmed one is undone.
 
+mod late_copies;
+
 use std::time::Duration;
 
-use cellmesh_crdt::{CellId, Position, protocol};
+use cellmesh_crdt::{CellId, Position, RING, Spans, protocol};
 use cellmesh_forward::succession_at;
 use cellmesh_map::Change;
 use cellmesh_replica::Access;
@@ -153,14 +155,15 @@ fn a_leaders_crash_undoes_no_decision_that_was_answered() {
 fn decisions_that_no_linked_home_confirms_are_uncertain_and_later_ones_are_refused() {
     for asker in 0..2 {
         let mut world = World::meshed(3);
-        let [first] = homes_of(&world, "{lock}");
+        let [first, others @ ..] = homes_of::<3>(&world, "{lock}");
         let asker = [first, FIELD][asker];
         assert_eq!(world.run_at(asker, "SET {lock}a 1 NX"), "OK");
         world.hold(first, TaskKind::Send, true);
+        others.iter().for_each(|home| world[home].replica.set_accepted(Spans::new()));
         assert_eq!(world.run_at(asker, "SET {lock}b 1 NX"), "-UNCERTAIN");
         assert_eq!(world.run_at(asker, "SET {lock}c 1 NX"), "-BEHIND");
         assert_eq!(world.run_at(asker, "SET {lock}plain 1"), "OK");
-        world.hold(first, TaskKind::Send, false);
+        others.iter().for_each(|home| world[home].replica.set_accepted(Spans::from_iter([RING.clone()])));
         assert_eq!(world.run_at(asker, "SET {lock}c 1 NX"), "OK");
     }
 }
@@ -507,7 +510,6 @@ fn a_first_home_that_starts_and_bids_lets_the_leader_confirm_what_it_has_begun()
 }
 
 #[test]
-#[should_panic(expected = "a decision waits behind other keys")]
 fn a_backlog_of_other_keys_stops_no_decision() {
     let mut world = World::meshed(3);
     let [first] = homes_of(&world, "{lock}");
@@ -523,7 +525,6 @@ fn a_backlog_of_other_keys_stops_no_decision() {
 }
 
 #[test]
-#[should_panic(expected = "a decision waits for the second home's disk")]
 fn a_second_homes_slow_disk_fails_decisions_no_longer_than_its_death() {
     let mut world = World::meshed(2);
     let [first, second] = homes_of(&world, "{lock}");

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Border, Dot, Knowledge, Now, Position, Vector, probe};
+use cellmesh_crdt::{Blob, Border, CellId, Dot, Now, Position, Vector, probe};
 use cellmesh_replica::Lsn;
 use smallvec::SmallVec;
 
@@ -17,12 +17,18 @@ use crate::work::Executor;
 
 /// Once a decision has waited this long for its copy, no other begins. Those can still be refused.
 const COPY_TIME: Duration = Duration::from_millis(400);
+/// Sync gets this long to make the copy. Then the key goes by [express](super::express).
+const SYNC_TIME: Duration = Duration::from_millis(100);
+/// After this long a copy counts although its home's disk has yet to sync it. It still outlives the leader.
+const DISK_TIME: Duration = Duration::from_millis(300);
 const UNCONFIRMED: &[u8] = b"-UNCERTAIN the command ran, but the key's other homes have not confirmed it in time\r\n";
 
 /// A write that has run under a lease.
 pub(crate) struct Decision {
-    /// Each lease, with what was written under it.
-    parts: SmallVec<[(Arc<Seat>, Knowledge); 1]>,
+    seats: SmallVec<[Arc<Seat>; 1]>,
+    /// The keys that no second home is known to have, each with the index of its lease and the last write that it needs.
+    uncopied: SmallVec<[(usize, (Blob, Dot)); 1]>,
+    is_expressed: bool,
     lsn: Lsn,
     made_at: Duration,
 }
@@ -34,61 +40,91 @@ impl Mandate {
     /// What the reply to a write must wait for, if anything.
     #[inline]
     pub fn into_decision(self, (dot, lsn): (Dot, Lsn), executor: &Executor, now: Now) -> Option<Box<Decision>> {
-        // A write to several ranges raises the knowledge of only those that it has changed.
-        let written = |at: Position| {
-            let span = Border::around(at..=at);
-            executor.replica.latest(&span).0.meet(&vec![(span, Vector::from_iter([dot]))].into())
-        };
-        self.needs_copy().then(|| {
-            Box::new(Decision {
-                parts: self.seats.into_iter().map(|(seat, at)| (seat, written(at))).collect(),
-                lsn,
-                made_at: executor.host.uptime(now),
-            })
-        })
+        self.needs_copy().then_some(())?;
+        let (mut seats, mut uncopied) = (SmallVec::<[_; 1]>::new(), SmallVec::new());
+        for (seat, key) in self.seats {
+            let index = seats.iter().position(|it| Arc::ptr_eq(it, &seat)).unwrap_or(seats.len());
+            seats.extend((index == seats.len()).then_some(seat));
+            // A write to several ranges raises the knowledge of only those that it has changed.
+            let span = Border::around_key(Position::of(&key), &key);
+            let sequence = executor.replica.latest(&span).0.most(&span).get(dot.actor).min(dot.sequence);
+            uncopied.extend((sequence > 0).then_some((index, (key, Dot { sequence, ..dot }))));
+        }
+        Some(Box::new(Decision { seats, uncopied, is_expressed: false, lsn, made_at: executor.host.uptime(now) }))
     }
 }
 
 impl Executor {
     /// Whether no decision under this lease is overdue for its copy.
     pub(super) fn keeps_up(&self, seat: &Seat, now: Now) -> bool {
-        let Some(writes) = seat.state.lock().uncopied.clone() else { return true };
-        let is_copied = self.poll_copy(seat, &writes, now);
-        seat.state.lock().uncopied.take_if(|_| is_copied);
+        let Some(write) = seat.state.lock().uncopied.clone() else { return true };
+        let is_copied = self.poll_copy(seat, &write, COPY_TIME, now);
+        if is_copied {
+            seat.state.lock().uncopied = None;
+        } else {
+            seat.express.lock().want(&write, now.uptime);
+        }
         is_copied
     }
 
-    /// Whether a second home has these writes, or all that could take them are away. If not, they are sent at once.
-    fn poll_copy(&self, seat: &Seat, writes: &Knowledge, now: Now) -> bool {
-        let holders = self.host.cells_covering(writes);
-        let (uptime, state) = (self.host.uptime(now), seat.state.lock());
-        let tellers = state.told.iter().filter(|(_, known)| known.covers_all(writes)).map(|(home, _)| home);
-        if writes.is_empty() || holders.iter().chain(tellers).any(|cell| state.is_promised_by(cell, uptime)) {
-            return true;
+    /// Whether a second home has this write to a key, or all that could take it are away. If not, it is sent at once.
+    fn poll_copy(&self, seat: &Seat, write @ (key, dot): &(Blob, Dot), waited: Duration, now: Now) -> bool {
+        let span = Border::around_key(Position::of(key), key);
+        let mut holders = self.host.cells_covering(&vec![(span, Vector::from_iter([*dot]))].into());
+        if waited >= SYNC_TIME {
+            holders.extend(seat.express.lock().holders(write, waited < DISK_TIME).cloned());
         }
-        let homes = seat
-            .others
-            .iter()
-            .filter(|home| self.leaders.reach(home) != Reach::Away && !state.without_copies.contains(home));
-        let homes = SmallVec::<[_; 4]>::from_iter(homes);
+        let (uptime, state) = (self.host.uptime(now), seat.state.lock());
+        let is_copied = holders.iter().any(|cell| state.is_promised_by(cell, uptime));
         drop(state);
+        let homes = if is_copied { SmallVec::new() } else { self.takers_of_copies(seat) };
         homes.iter().for_each(|home| self.host.hurry_to(home));
+        match homes.is_empty() {
+            _ if waited < SYNC_TIME => {}
+            true => seat.express.lock().settle(write),
+            false => self.send_express(seat, &homes, now),
+        }
         homes.is_empty()
+    }
+
+    fn takers_of_copies<'a>(&self, seat: &'a Seat) -> SmallVec<[&'a CellId; 4]> {
+        let state = seat.state.lock();
+        let takes_them =
+            |home: &&CellId| self.leaders.reach(home) != Reach::Away && !state.without_copies.contains(home);
+        seat.others.iter().filter(takes_them).collect()
     }
 }
 
 impl Decision {
-    fn is_confirmed(&self, executor: &Executor, now: Now) -> bool {
-        self.lsn <= executor.replica.synced()
-            && self.parts.iter().all(|(seat, writes)| {
-                let is_copied = executor.poll_copy(seat, writes, now);
-                // The clock is read after the copy has been seen.
-                let (uptime, mut state) = (executor.host.uptime(now), seat.state.lock());
-                if !is_copied && uptime >= self.made_at + COPY_TIME {
-                    state.uncopied.get_or_insert_with(|| writes.clone());
+    /// Has all its keys go by express, once it is time. That does not wait for the decisions before it.
+    #[inline]
+    fn hasten(&mut self, now: Now) {
+        if now.uptime >= self.made_at + SYNC_TIME && !std::mem::replace(&mut self.is_expressed, true) {
+            for (index, seat) in self.seats.iter().enumerate() {
+                let (mut express, writes) = (seat.express.lock(), self.uncopied.iter().filter(|it| it.0 == index));
+                writes.for_each(|(_, write)| express.want(write, now.uptime));
+            }
+        }
+    }
+
+    fn is_confirmed(&mut self, executor: &Executor, now: Now) -> bool {
+        if self.lsn > executor.replica.synced() {
+            return false;
+        }
+        let (waited, mut waiting) = (now.uptime.saturating_sub(self.made_at), SmallVec::<[usize; 4]>::new());
+        self.uncopied.retain(|(index, write)| {
+            let seat = &self.seats[*index];
+            if !waiting.contains(index) && !executor.poll_copy(seat, write, waited, now) {
+                waiting.push(*index);
+                if waited >= COPY_TIME {
+                    seat.state.lock().uncopied.get_or_insert_with(|| write.clone());
                 }
-                is_copied && uptime < state.until
-            })
+            }
+            waiting.contains(index)
+        });
+        // The clock is read after the copies have been seen.
+        let uptime = executor.host.uptime(now);
+        self.uncopied.is_empty() && self.seats.iter().all(|seat| uptime < seat.state.lock().until)
     }
 }
 
@@ -108,15 +144,16 @@ impl<T> Unconfirmed<T> {
     pub fn take_due(&mut self, executor: &Executor, now: Now) -> Vec<(T, Option<Blob>)> {
         let (mut due, mut waiting) = (Vec::new(), SmallVec::<[*const Seat; 8]>::new());
         for _ in 0..self.0.len() {
-            let Some((decision, reply)) = self.0.pop_front() else { break };
+            let Some((mut decision, reply)) = self.0.pop_front() else { break };
+            decision.hasten(now);
             // Decisions under one lease are confirmed in order.
-            let seat = Arc::as_ptr(&decision.parts[0].0);
+            let seat = Arc::as_ptr(&decision.seats[0]);
             if waiting.contains(&seat) {
                 self.0.push_back((decision, reply));
             } else if decision.is_confirmed(executor, now) {
                 due.push((reply, None));
             } else if now.uptime >= decision.made_at + executor.config.forward.wait_max
-                || decision.parts.iter().any(|(seat, _)| seat.state.lock().is_void)
+                || decision.seats.iter().any(|seat| seat.state.lock().is_void)
             {
                 probe!("session: a decision is not confirmed");
                 due.push((reply, Some(Blob::new(UNCONFIRMED))));

@@ -18,11 +18,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::{Actor, CellId, Knowledge, Position};
+use cellmesh_crdt::{Actor, Blob, CellId, Dot, Knowledge, Position};
 use cellmesh_map::{Stretch, Version};
 use itertools::Itertools;
 use parking_lot::Mutex;
 
+use super::express::Express;
 use super::promises::{DRIFT, Promises};
 use crate::leaders::lease::{LEASE_MAX, RENEWAL, Term};
 use crate::wire::{Bid, BidKind, Bids, Grant};
@@ -50,6 +51,7 @@ pub(super) struct Seat {
     /// The other homes.
     pub others: Vec<CellId>,
     pub state: Mutex<SeatState>,
+    pub express: Arc<Mutex<Express>>,
 }
 
 #[derive(Clone, Default)]
@@ -61,12 +63,10 @@ pub(super) struct SeatState {
     promised: BTreeMap<CellId, Duration>,
     /// What each home had when it promised, unless this one is known to have that too.
     pub owed: BTreeMap<CellId, Knowledge>,
-    /// What each has last said that it has.
-    pub told: BTreeMap<CellId, Knowledge>,
     /// The homes that have said that they merge nothing for now.
     pub without_copies: BTreeSet<CellId>,
-    /// A decision that no second home has confirmed in good time.
-    pub uncopied: Option<Knowledge>,
+    /// A write that no second home has confirmed in good time, with its key.
+    pub uncopied: Option<(Blob, Dot)>,
 }
 
 /// What deciding work finds at a position.
@@ -163,7 +163,7 @@ impl Leases {
         assert!(stretch.contains(position), "a bid misses the position that it is for");
         let is_alone = others.is_empty() && self.promises.holders(stretch, now).next().is_none();
         let state = SeatState { until: if is_alone { Duration::MAX } else { Duration::ZERO }, ..SeatState::default() };
-        let seat = Arc::new(Seat { others, state: Mutex::new(state) });
+        let seat = Arc::new(Seat { others, state: Mutex::new(state), express: Arc::default() });
         let (rounds, streaks, wanted_at, needed_until, kept_until, is_closing) = Default::default();
         let tenure = Tenure { stretch, seat, rounds, streaks, wanted_at, needed_until, kept_until, is_closing };
         self.tenures.insert(start, tenure);
@@ -238,9 +238,13 @@ impl Leases {
         let state = &mut *tenure.seat.state.lock();
         let promised = state.promised.entry(home.clone()).or_default();
         *promised = round.ends_at.max(*promised);
-        state.told.extend(known.clone().map(|known| (home.clone(), known)));
         // One that is back and serves may have decided while it was cut off.
-        state.owed.extend(known.filter(|_| !holds || takes_copies).map(|known| (home.clone(), known)));
+        if let Some(known) = known.as_ref().filter(|_| !holds || takes_copies) {
+            state.owed.insert(home.clone(), known.clone());
+        } else if let Some((known, owed)) = known.zip(state.owed.get_mut(home)) {
+            // A restart takes what it had not saved.
+            *owed = owed.meet(&known);
+        }
         _ = if takes_copies { state.without_copies.remove(home) } else { state.without_copies.insert(home.clone()) };
     }
 
@@ -280,8 +284,6 @@ impl Leases {
                 continue;
             }
             let kind = match holds {
-                // Writes may reach the homes by way of a cell that is none of them, so they are asked what they have.
-                true if tenure.seat.state.lock().uncopied.is_some() => BidKind::Takeover,
                 true => BidKind::Renewal,
                 false if now < tenure.needed_until => BidKind::Needed,
                 false => BidKind::Takeover,
@@ -351,7 +353,7 @@ impl Tenure {
             let until = if others.is_empty() { Duration::MAX } else { round.ends_at };
             if !goes_on {
                 let state = Mutex::new(self.seat.state.lock().clone());
-                let seat = Arc::new(Seat { others: others.clone(), state });
+                let seat = Arc::new(Seat { others: others.clone(), state, express: Arc::default() });
                 std::mem::replace(&mut self.seat, seat).void();
                 (self.streaks, self.kept_until) = (BTreeMap::new(), now + RETRY * 5);
             }

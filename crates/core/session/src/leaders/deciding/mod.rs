@@ -3,6 +3,7 @@
 //! The home that has the lease is the key's *leader*. An asking cell only chooses which home to try.
 
 mod decision;
+mod express;
 mod lease;
 mod promises;
 mod rounds;
@@ -15,7 +16,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::task::Waker;
 
-use cellmesh_crdt::{Actor, CellId, Knowledge, Now, Position, probe};
+use cellmesh_crdt::{Actor, Blob, CellId, Knowledge, Now, Position, probe};
 use cellmesh_forward::{piece_at, succession_at};
 use cellmesh_map::{Map, Range};
 use cellmesh_types::Command;
@@ -31,6 +32,8 @@ use crate::work::{Executor, Stop};
 
 pub(crate) struct Deciding {
     leases: Mutex<Leases>,
+    /// What is to go out with the next round.
+    errands: Mutex<Vec<express::Errand>>,
     /// Whether the leases are to be looked at before their time.
     has_news: AtomicBool,
     waker: OnceLock<Waker>,
@@ -39,8 +42,8 @@ pub(crate) struct Deciding {
 /// The right to run one piece of deciding work. No lease is given up while it is held.
 #[derive(Default)]
 pub(crate) struct Mandate {
-    /// Each lease, with the position of a key under it in each range.
-    seats: SmallVec<[(Arc<Seat>, Position); 1]>,
+    /// Each key, with its lease.
+    seats: SmallVec<[(Arc<Seat>, Blob); 1]>,
     only_appends: bool,
     _layout: Option<Arc<Layout>>,
 }
@@ -69,7 +72,8 @@ impl Stake {
 
 impl Deciding {
     pub fn new(run: Actor) -> Self {
-        Self { leases: Mutex::new(Leases::new(run)), has_news: AtomicBool::new(false), waker: OnceLock::new() }
+        let (errands, has_news, waker) = Default::default();
+        Self { leases: Mutex::new(Leases::new(run)), errands, has_news, waker }
     }
 
     /// Has the leases looked at soon.
@@ -81,14 +85,6 @@ impl Deciding {
 }
 
 impl Mandate {
-    #[inline]
-    fn add(&mut self, seat: Arc<Seat>, position: Position, map: &Map) {
-        let mut under_it = self.seats.iter().filter(|(held, _)| Arc::ptr_eq(held, &seat));
-        if !under_it.any(|(_, at)| map.range_at(*at).stretch.contains(position)) {
-            self.seats.push((seat, position));
-        }
-    }
-
     /// Whether a write under it is a [`Decision`].
     #[inline]
     pub fn needs_copy(&self) -> bool {
@@ -168,7 +164,7 @@ impl Executor {
                 |seat: Arc<Seat>| self.is_level(&seat, key, (writer, mandate.only_appends), now).then_some(seat);
             let has_unheard_home = || other_homes(range, &self.cell).any(|it| self.leaders.reach(it) != Reach::Heard);
             match self.seat(map, (at, is_needed(at)), now).and_then(|seat| level(seat).ok_or(Stop::Busy)) {
-                Ok(seat) => mandate.add(seat, at, map),
+                Ok(seat) => mandate.seats.push((seat, Blob::new(key))),
                 Err(Stop::Busy) if mandate.only_appends && has_unheard_home() => {}
                 Err(stop) => return Err(stop),
             }

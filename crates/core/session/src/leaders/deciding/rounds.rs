@@ -5,10 +5,11 @@ use std::sync::atomic::Ordering;
 use std::task::Waker;
 use std::time::Duration;
 
-use cellmesh_crdt::{CellId, Now};
+use cellmesh_crdt::{CellId, Knowledge, Now, Span};
 use cellmesh_map::Stretch;
 use cellmesh_replica::Lsn;
 
+use super::express::Sent;
 use super::lease::{Reach, Seat};
 use super::{comes_before, other_homes};
 use crate::Service;
@@ -22,6 +23,9 @@ pub(crate) struct Rounds {
     line: Line,
     /// The unanswered messages by their tickets, each with its home and the stretches that it bids for.
     asked: BTreeMap<(u64, usize), (CellId, Vec<Stretch>)>,
+    /// The same for what was sent by express. Its tickets start with 0, which no round has.
+    sent: BTreeMap<usize, Sent>,
+    sent_count: usize,
     due_at: Option<Duration>,
 }
 
@@ -41,13 +45,16 @@ impl Rounds {
         let uptime = executor.host.uptime(now);
         for (ticket, outcome) in outcomes {
             let Ticket::Task(number, index) = ticket else { continue };
+            if number == 0 {
+                self.sent.remove(&index).into_iter().zip([outcome]).for_each(|(sent, it)| sent.hear(it, uptime));
+                continue;
+            }
             let Some((home, stretches)) = self.asked.remove(&(number, index)) else { continue };
             let grants = outcome.into_value::<Vec<Option<Grant>>>().unwrap_or_default();
             stretches.into_iter().zip(grants).for_each(|(at, grant)| leases.hear(&home, number, at, grant, uptime));
         }
         let reach = |home: &CellId| executor.leaders.reach(home);
-        leases.review(|stretch, seat @ Seat { others, state }| {
-            executor.keeps_up(seat, now);
+        leases.review(|stretch, Seat { others, state, .. }| {
             let span = stretch.span();
             state
                 .lock()
@@ -59,11 +66,16 @@ impl Rounds {
         });
         let (messages, due_at) = leases.poll(map.version(), reach, uptime);
         drop(leases);
-        let jobs = Vec::from_iter(messages.into_iter().enumerate().map(|(index, (home, bids))| {
+        let mut jobs = Vec::from_iter(messages.into_iter().enumerate().map(|(index, (home, bids))| {
             let stretches = bids.bids.iter().map(|bid| bid.stretch).collect();
             self.asked.insert((bids.number, index), (home.clone(), stretches));
             (Ticket::Task(bids.number, index), Job::ask(Work::Bids(bids.into()), home), true)
         }));
+        for (job, sent) in deciding.errands.lock().drain(..) {
+            self.sent_count += 1;
+            self.sent.insert(self.sent_count, sent);
+            jobs.push((Ticket::Task(0, self.sent_count), job, true));
+        }
         if !jobs.is_empty() {
             self.line.post(jobs, service, waker, now.uptime);
         }
@@ -79,7 +91,7 @@ impl Executor {
         if bids.term > LEASE_MAX || stretches.any(|it| it.start > it.end) {
             return Err(Stop::Failed("ERR a bid for a lease is malformed".into()));
         }
-        let (view, mut lsn) = (self.view.load(), Lsn::default());
+        let view = self.view.load();
         let mut leases = self.leaders.deciding.leases.lock();
         let uptime = self.host.uptime(now);
         leases.hear_releases(bidder, bids);
@@ -101,13 +113,21 @@ impl Executor {
             let takes_copies =
                 view.served.gaps(&span).next().is_none() && self.replica.health().is_ok() && self.host.sends_writes();
             let known = tells_knowledge.then(|| {
-                let (known, known_at) = self.replica.latest(&span);
-                lsn = lsn.max(known_at);
                 self.hurry_range(*stretch, bidder);
-                known
+                self.known_for_leader(&span)
             });
             Some(Grant { takes_copies, known, ..grant })
         }));
-        Ok(Ran::value(&grants, lsn, &[]))
+        Ok(Ran::value(&grants, Lsn::default(), &[]))
+    }
+
+    /// All that this home has and that is on some disk. Other cells' writes are on theirs.
+    fn known_for_leader(&self, span: &Span) -> Knowledge {
+        let (latest, own) = (self.replica.latest(span).0, self.replica.actor());
+        let mut known = self.replica.known_since(span, self.replica.synced()).0;
+        for (span, all) in latest.iter() {
+            known.raise(span, &all.dots().filter(|dot| dot.actor != own).collect());
+        }
+        known
     }
 }

@@ -1,0 +1,137 @@
+//! All that one home lacks of one key, made by another so that it can pass their link's backlog.
+//!
+//! It is merged at once, which cuts the knowledge around the key until the backlog has passed there.
+
+use std::sync::Arc;
+use std::task::Waker;
+
+use cellmesh_crdt::{Blob, Border, Frame, KeyDelta, Now, Position, Span, Spans, Vector, Version, probe};
+use cellmesh_replica::{Lsn, Origin, Record, Refusal, Replica};
+use cellmesh_sync::fetch;
+
+use crate::ReadAhead;
+use crate::overlay::{Fetched, SOURCE, bare, versions};
+use crate::wire::{Change, Excerpt, ExcerptContent};
+
+/// A key with more news is fetched as frames.
+const BYTES_MAX: usize = 256 << 10;
+/// History is read in pages of this many records. Beyond the first, a small key's whole state is cheaper.
+const PAGE_RECORDS: u64 = 2048;
+/// A replica whose knowledge has this many stretches takes no excerpt that would add more.
+const STRETCHES_MAX: usize = 1 << 14;
+
+/// Makes the excerpts of one moment.
+pub struct Excerpts<'a> {
+    ahead: &'a ReadAhead,
+    /// The last of history, from its end back to this position.
+    records: Vec<Arc<Record>>,
+    from: u64,
+}
+
+impl Excerpts<'_> {
+    /// What brings a home that knows `base` of the key up to `need` at least, and the place in the log that it must wait for.
+    ///
+    /// There is none for a large key that history does not reach back for.
+    pub fn make(&mut self, key: &Blob, [base, need]: [&Vector; 2], now: Now) -> Option<(Blob, Lsn)> {
+        let (replica, span) = (&*self.ahead.overlay.replica, Border::around_key(Position::of(key), key));
+        let (content, upto, lsn) = self
+            .changes(&span, base, PAGE_RECORDS as usize)
+            .or_else(|| self.state(key, base, now))
+            .or_else(|| self.changes(&span, base, usize::MAX))
+            .filter(|(_, upto, _)| upto.covers(need) && !upto.retracts_from(base) && !base.retracts_from(upto))?;
+        let outline = Frame { upto, ..bare(key.clone(), base.clone()) };
+        let receipts = fetch::receipts_for_home(&outline, BYTES_MAX, replica)?;
+        let closings = replica.closings_between(&span, base, &outline.upto);
+        let excerpt = Excerpt { base: outline.base, upto: outline.upto, content, receipts, closings };
+        let bytes = postcard::to_stdvec(&excerpt).expect("a key is plain data");
+        (bytes.len() <= 2 * BYTES_MAX).then(|| (bytes.into(), lsn))
+    }
+
+    fn state(&self, key: &Blob, base: &Vector, now: Now) -> Option<(ExcerptContent, Vector, Lsn)> {
+        let Frame { upto, mut keys, .. } = self.ahead.overlay.look(key, now)?.for_peer(base.clone());
+        Some((ExcerptContent::State(keys.pop()?.units.into_vec()), upto, self.ahead.overlay.replica.appended()))
+    }
+
+    /// What the last records did to the key, if no more than so many lie beyond `base`.
+    fn changes(&mut self, span: &Span, base: &Vector, count_max: usize) -> Option<(ExcerptContent, Vector, Lsn)> {
+        let (mut changes, mut last, mut bytes) = (Vec::new(), None, 0);
+        for index in 0..count_max {
+            let record = self.record(index)?;
+            if record.span.end <= span.start || span.end <= record.span.start {
+                continue;
+            }
+            let has_all_of_key = record.span.start <= span.start && span.end <= record.span.end;
+            (has_all_of_key && matches!(record.origin, Origin::Local | Origin::Frame { .. })).then_some(())?;
+            let Frame { upto, swept, keys, removals, .. } = record.frame(span.clone());
+            bytes += keys.iter().map(KeyDelta::content_bytes).sum::<usize>();
+            let is_sound = !keys.iter().flat_map(|delta| versions(&delta.units)).any(Version::is_lost);
+            (is_sound && bytes <= BYTES_MAX).then_some(())?;
+            last.get_or_insert_with(|| upto.clone());
+            if !keys.is_empty() || !removals.is_empty() {
+                changes.push(Change { upto, swept, keys, removals });
+            }
+            if base.covers(&record.before) {
+                changes.reverse();
+                return Some((ExcerptContent::Changes(record.before.clone(), changes), last?, Lsn::default()));
+            }
+        }
+        None
+    }
+
+    fn record(&mut self, index: usize) -> Option<&Record> {
+        if index == self.records.len() {
+            let replica = &self.ahead.overlay.replica;
+            let count = self.from.checked_sub(replica.published().history.start)?.min(PAGE_RECORDS);
+            self.records.extend(replica.history(self.from - count, count as usize)?.into_iter().rev());
+            self.from -= count;
+        }
+        self.records.get(index).map(|record| &**record)
+    }
+}
+
+impl ReadAhead {
+    /// Begins to make excerpts of what is published now. That may read the disk.
+    pub fn excerpts(&self) -> Excerpts<'_> {
+        Excerpts { ahead: self, records: Vec::new(), from: self.overlay.replica.published().history.end }
+    }
+
+    /// Goes on to get these writes to a key for which no excerpt can be made.
+    pub fn fetch_and_merge(&self, key: &[u8], writes: &Vector, reader: u64, now: Now) {
+        if self.poll_cover(key, writes, reader, Waker::noop(), now).is_ready() {
+            drop(self.overlay.merge(key, now));
+        }
+    }
+
+    /// Merges a core cell's excerpt of a key. The replica's knowledge says how far that has worked.
+    pub fn merge_excerpt(&self, key: &Blob, excerpt: &[u8], now: Now) -> Result<(), Refusal> {
+        let (replica, span) = (&*self.overlay.replica, Border::around_key(Position::of(key), key));
+        let Ok(Excerpt { base, upto, content, receipts, closings }) = postcard::from_bytes(excerpt) else {
+            return Ok(());
+        };
+        let known = replica.latest(&span).0;
+        if !known.covers(&span, &base) || known.covers(&span, &upto) || !has_room_for(&span, replica) {
+            return Ok(());
+        }
+        probe!("ahead: a key passes a backlog between homes");
+        replica.add_closings(&closings)?;
+        let position = || Spans::from_iter([Border::around(Position::of(key)..=Position::of(key))]);
+        fetch::save_receipts_in(receipts, position, replica, now).then_some(()).ok_or(Refusal::Busy)?;
+        let (mut reached, changes) = match content {
+            ExcerptContent::Changes(from, changes) => (from, changes),
+            ExcerptContent::State(units) => {
+                return self.overlay.merge_gift(&Fetched::new(key.clone(), base, upto, units), SOURCE, now).map(drop);
+            }
+        };
+        // Nothing touched the key between two changes.
+        for Change { upto, swept, keys, removals } in changes {
+            let base = std::mem::replace(&mut reached, upto.clone());
+            replica.accept(&Frame { span: span.clone(), base, upto, swept, keys, removals }, SOURCE, now)?;
+        }
+        replica.accept(&Frame::rise(span, reached, upto), SOURCE, now).map(drop)
+    }
+}
+
+fn has_room_for(key: &Span, replica: &Replica) -> bool {
+    let known = replica.published().knowledge;
+    known.stretch_count() < STRETCHES_MAX || known.stretches_over(key.clone()).next() == Some(key)
+}

@@ -1,0 +1,78 @@
+//! Decisions go on while sync is late, and a leader's crash still undoes none.
+
+use super::*;
+
+/// Gives the links of a cell about 20 s of other keys to carry.
+fn load(world: &mut World, cell: &str) {
+    world.sim.limits.bytes_per_second = 50_000;
+    let loader = world.connect(cell);
+    for number in 0..2000_u64 {
+        let noise = (0..64).map(|part| format!("{:016x}", Position::of(format!("{number}:{part}").as_bytes()).0));
+        world.send(loader, &format!("SET bulk{number} {}", String::from_iter(noise)));
+    }
+    assert_eq!(world.receive(loader, 2000).matches("OK").count(), 2000);
+}
+
+#[test]
+fn decisions_that_have_passed_a_backlog_outlive_their_leader() {
+    for (length, asker) in [9, 2000].into_iter().cartesian_product(0..4) {
+        let mut world = World::meshed(3);
+        let [first, second, third] = homes_of(&world, "{q}");
+        let asker = [first, second, third, FIELD][asker];
+        world.run_at(first, &format!("RPUSH {{q}} {}", (0..length).join(" ")));
+        world.pass(SECOND);
+        load(&mut world, first);
+        assert_eq!(world.run_at(asker, "LPOP {q}; SET {q}lock 1 NX"), "0; OK", "{asker}");
+        assert_eq!(world.run_at(asker, "MESH ONCE t LPOP {q}"), "1", "{asker}");
+        world.crash(first);
+        world.pass(SECOND);
+        assert_eq!(world.run_at(third, "LPOP {q}; SET {q}lock 1 NX"), "2; nil", "{asker}");
+        world.sim.limits.bytes_per_second = 5_000_000;
+        world.start_meshed(first);
+        for cell in CORES {
+            assert_eq!(world.run_at(cell, "MESH READS LOCAL; LLEN {q}; DBSIZE"), format!("OK; {}; 2002", length - 3));
+        }
+    }
+}
+
+#[test]
+fn a_pipeline_of_decisions_passes_a_backlog_together() {
+    let mut world = World::meshed(3);
+    let [first] = homes_of(&world, "{lock}");
+    load(&mut world, first);
+    let replies = world.run_at(first, &(0..300).map(|number| format!("SET {{lock}}{number} 1 NX")).join(";"));
+    assert_eq!(replies.matches("OK").count(), 300, "{replies}");
+}
+
+#[test]
+fn either_other_home_will_do_for_the_copy() {
+    for place in 1..3 {
+        let mut world = World::meshed(3);
+        let homes @ [first, second, _] = homes_of(&world, "jobs");
+        assert_eq!(world.run_at(first, "RPUSH jobs old a b; LPOP jobs"), "3; old");
+        world.hold(first, TaskKind::Send, true);
+        world.pause(homes[place], SECOND);
+        assert_eq!(world.run_at(first, "LPOP jobs"), "a");
+        assert!(world.is_paused(homes[place]));
+        world.crash(first);
+        world.pass(SECOND * 2);
+        assert_eq!(world.run_at(second, "LPOP jobs"), "b");
+    }
+}
+
+#[test]
+fn a_home_whose_disk_stands_still_promises_and_keeps_copies() {
+    let mut world = World::meshed(2);
+    let [first, second] = homes_of(&world, "{q}");
+    assert_eq!(world.run_at(first, "RPUSH {q} a b"), "2");
+    world.pass(SECOND);
+    world.stick_disk(second, true);
+    let (writer, synced) = (world.connect(second), world[second].replica.synced());
+    world.send(writer, "SET {q}plain 1");
+    assert_eq!(world.run_at(first, "XADD {q}log 1-* a 1; LPOP {q}"), "1-0; a");
+    assert_eq!(world[second].replica.synced(), synced);
+    world.crash(first);
+    world.stick_disk(second, false);
+    world.pass(SECOND * 10);
+    assert_eq!(world.run_at(second, "LPOP {q}"), "b");
+}
