@@ -1,5 +1,7 @@
 # One sync a commit
 
+**Undone in 0.7.0**, since it [lost writes with no report](bugs/known-12-a-lost-last-block-is-not-reported.md). The marks and the direct writes stay.
+
 **Problem.** Each commit synced its block, and then `progress`. That doubled a write's wait. The second sync was there because
 [a damaged last block looks like a torn one](bugs/storage-15-a-lost-last-block-goes-unreported.md).
 

@@ -20,4 +20,4 @@ It cannot share the block's sync: it might then reach the disk first, and each l
 | 50 clients, pipelines of 16 | 158,000 | 125,000 | 4.2 ms | 4.9 ms |
 | 20 clients, values of 20 KB | 4,900 | 4,100 | 2.6 ms | 3.4 ms |
 
-**Since then** [marks in the sectors](../one-sync-a-commit.md) tell the two cases apart, and a commit is one sync again.
+**Since then** 0.6.0 went back to one sync, and [that was undone](known-12-a-lost-last-block-is-not-reported.md).

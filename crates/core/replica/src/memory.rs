@@ -52,8 +52,6 @@ struct State {
     flushed: Tables,
     segments: BTreeMap<u64, Segment>,
     progress: Option<Lsn>,
-    /// A later one, which a loss of power takes.
-    noted_progress: Option<Lsn>,
     fault: Fault,
     largest_batch_bytes: usize,
     first_unreadable_segment: Option<u64>,
@@ -125,11 +123,6 @@ impl MemoryDisk {
         self.rows_read.load(Ordering::Relaxed)
     }
 
-    /// The last place that was saved with a sync of its own.
-    pub fn saved_progress(&self) -> Option<Lsn> {
-        self.state.lock().progress
-    }
-
     /// Starts or ends a fault.
     pub fn set_fault(&self, fault: Fault) {
         self.state.lock().fault = fault;
@@ -154,7 +147,7 @@ impl MemoryDisk {
         if one_in(4) {
             state.flushed = state.tables.clone();
         }
-        (state.tables, state.noted_progress) = (state.flushed.clone(), None);
+        state.tables = state.flushed.clone();
         for segment in state.segments.values_mut() {
             for (offset, bytes) in std::mem::take(&mut segment.unsynced) {
                 let whole = one_in(3);
@@ -435,17 +428,12 @@ impl LogDevice for MemoryDisk {
     }
 
     fn progress(&self) -> Option<Lsn> {
-        let state = self.state.lock();
-        state.noted_progress.or(state.progress)
+        self.state.lock().progress
     }
 
-    fn save_progress(&self, synced: Lsn) {
-        let state = &mut *self.state.lock();
-        (state.progress, state.noted_progress) = (Some(synced), None);
-    }
-
-    fn note_progress(&self, synced: Lsn) {
-        self.state.lock().noted_progress = Some(synced);
+    fn save_progress(&self, synced: Lsn) -> Result<(), StorageError> {
+        self.state.lock().progress = Some(synced);
+        Ok(())
     }
 
     fn has_room(&self, _: usize) -> bool {

@@ -1,6 +1,6 @@
 //! A small file with the place up to which the log was synced. Data that opens at an earlier one has lost saved writes.
 //!
-//! Nothing else tells that the log's last segment is gone. Nor does anything else show that RocksDB
+//! Nothing else tells that the log's last block or segment is gone. Nor does anything else show that RocksDB
 //! has taken a damaged last record of its manifest for a torn one, and has opened without that flush.
 
 use std::fs::{File, OpenOptions};
@@ -33,16 +33,12 @@ impl Progress {
     }
 
     pub fn save(&self, synced: Lsn) -> io::Result<()> {
-        self.note(synced).and_then(|()| self.file.sync_data())
-    }
-
-    /// The same with no sync.
-    pub fn note(&self, synced: Lsn) -> io::Result<()> {
         let mut bytes = [FORMAT_VERSION; 17];
         bytes[1..9].copy_from_slice(&synced.0.to_le_bytes());
         let checksum = xxh3_64(&bytes[..9]);
         bytes[9..].copy_from_slice(&checksum.to_le_bytes());
-        self.file.write_all_at(&bytes, 0)
+        self.file.write_all_at(&bytes, 0)?;
+        self.file.sync_data()
     }
 }
 

@@ -214,10 +214,8 @@ impl LogDevice for SegmentFiles {
         self.progress.found
     }
 
-    fn save_progress(&self, synced: Lsn) {
-        if let Err(error) = self.progress.save(synced) {
-            tracing::debug!(%error, "cannot save how far the log has come");
-        }
+    fn save_progress(&self, synced: Lsn) -> Result<(), StorageError> {
+        Ok(self.progress.save(synced)?)
     }
 
     fn space(&self) -> Option<Space> {
@@ -228,12 +226,6 @@ impl LogDevice for SegmentFiles {
             *self.ample_space.lock() = (space.free_bytes >= AMPLE_BYTES).then(|| (Instant::now(), space));
             Some(space)
         })
-    }
-
-    fn note_progress(&self, synced: Lsn) {
-        if let Err(error) = self.progress.note(synced) {
-            tracing::debug!(%error, "cannot note how far the log has come");
-        }
     }
 
     fn has_room(&self, bytes: usize) -> bool {

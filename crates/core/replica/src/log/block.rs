@@ -101,7 +101,7 @@ fn seed(segment: u64, offset: usize) -> u64 {
 pub(crate) struct Found<'a> {
     /// The place of its first entry.
     pub first: Lsn,
-    /// Where the next block went, unless that had a second sync.
+    /// Where the next block went, if it had room there.
     pub next: Option<Places>,
     bytes: Cow<'a, [u8]>,
     content_bytes: usize,

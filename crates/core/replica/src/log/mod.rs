@@ -62,7 +62,8 @@ impl Log {
     pub fn resume_after(&self, lsn: Lsn, recap: Option<Recap>) {
         self.writer.lock().recap = recap;
         // After damage the place has gone back, and the next start must not take that for new damage.
-        self.segments.device.save_progress(lsn);
+        // A disk that fails here still serves reads, and no commit passes until it has saved its own place.
+        _ = self.segments.device.save_progress(lsn);
         self.synced.store(lsn.0, Ordering::Release);
         self.lock_tail().resume_after(lsn);
     }
@@ -144,12 +145,7 @@ pub trait LogDevice: Send + Sync {
     fn progress(&self) -> Option<Lsn>;
 
     /// Saves, apart from the segments, that the log is synced up to here.
-    ///
-    /// Any earlier place is true as well, so a failure is no error.
-    fn save_progress(&self, synced: Lsn);
-
-    /// The same with no sync, so that a loss of power may take it back.
-    fn note_progress(&self, synced: Lsn);
+    fn save_progress(&self, synced: Lsn) -> Result<(), StorageError>;
 
     /// Whether the disk has room for so many more bytes, and then to finish the writes that are under way.
     fn has_room(&self, bytes: usize) -> bool;

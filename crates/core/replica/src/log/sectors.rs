@@ -1,7 +1,7 @@
 //! Each sector of the log ends in a mark, which tells damage from a write that a crash has torn.
 //!
 //! A disk writes a sector whole or not at all. So a torn block has only new sectors and stale ones, and any other is damage.
-//! That spares a commit the second sync which would otherwise have to say that the first has ended.
+//! That shows a damaged last block where the saved progress does not: if that is lost too, or 0.6.0 has left it unsynced.
 
 use xxhash_rust::xxh3::xxh3_64;
 

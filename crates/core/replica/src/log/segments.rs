@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use cellmesh_crdt::probe;
 use parking_lot::Mutex;
 
-use super::block::{Block, Places};
+use super::block::Block;
 use super::commit::LogWriter;
 use super::lanes::{Lanes, Spacing};
 use super::{LogDevice, Lsn, sectors};
@@ -37,8 +37,6 @@ pub(crate) struct Segment {
 pub(crate) struct Open {
     segment: Segment,
     lanes: Lanes,
-    /// Where its last block says that the next goes.
-    next: Option<Places>,
 }
 
 /// What the next spare will be.
@@ -83,22 +81,20 @@ impl Segments {
 
     /// Writes a block twice, and syncs it. Returns whether that closed a segment or needed one.
     ///
-    /// Damage that takes one copy leaves its *twin*, which [lies far away](super::lanes). `cut` is the latest place that the
-    /// store may have.
+    /// Damage that takes one copy leaves its *twin*, which [lies far away](super::lanes).
     ///
     /// With no spare at hand the open segment grows instead, so a commit never waits for one to be made.
-    pub fn append(&self, writer: &mut LogWriter, block: &mut Block, cut: Lsn) -> Result<bool, StorageError> {
-        let LogWriter { open, recap, progress, piece, .. } = writer;
+    pub fn append(&self, writer: &mut LogWriter, block: &mut Block) -> Result<bool, StorageError> {
+        let LogWriter { open, recap, piece, .. } = writer;
         let alignment_bytes = self.device.alignment_bytes();
         let spacing =
             Spacing { alignment_bytes, gap_bytes: self.bytes_min / GAP_SHARE / alignment_bytes * alignment_bytes };
         let bytes = block.finish(recap.as_ref(), alignment_bytes);
         let overflows = open.as_ref().is_none_or(|open| !open.lanes.have_room(bytes));
-        let Open { segment, lanes, next } = loop {
+        let Open { segment, lanes } = loop {
             if overflows
                 && let Some(segment) = self.spares.lock().pop_front()
-                && let Some(filled) =
-                    open.replace(Open { segment, lanes: Lanes::new(segment.bytes, spacing), next: None })
+                && let Some(filled) = open.replace(Open { segment, lanes: Lanes::new(segment.bytes, spacing) })
             {
                 self.close(filled.segment);
             }
@@ -118,15 +114,9 @@ impl Segments {
         }
         // After a failed sync the kernel may have dropped the pages, so that a second sync would pass without them.
         self.device.sync(segment.number).map_err(|error| StorageError::Failed(format!("the log's sync: {error}")))?;
-        // A replay looks for damage only where the block before says, and so not at all once the segment is gone.
-        let is_announced = *next == Some(places) && segment_bytes == segment.bytes;
-        if is_announced && *progress > cut {
-            self.device.note_progress(block.last);
-        } else {
-            self.device.save_progress(block.last);
-            *progress = block.last;
-        }
-        (*lanes, *next, segment.bytes, segment.last) = (rest, rest.next(segment_bytes), segment_bytes, block.last);
+        // A last block that the disk loses can look like one that a crash has torn. Only what is written after its sync tells.
+        self.device.save_progress(block.last)?;
+        (*lanes, segment.bytes, segment.last) = (rest, segment_bytes, block.last);
         Ok(overflows)
     }
 

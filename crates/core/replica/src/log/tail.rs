@@ -32,8 +32,6 @@ pub(crate) struct Commit {
     pub merged: Vec<Merged>,
     /// How many of its entries could have waited for another's commit.
     riders: u64,
-    /// The place of the last cut when it was taken.
-    pub cut: Lsn,
 }
 
 /// The own entry's rises that the latest knowledge does not show yet. A write only notes its rise here, so
@@ -101,7 +99,7 @@ struct Written {
 impl Tail {
     pub fn new(actor: Actor, stored: Lsn) -> Self {
         Self {
-            commit: Commit { block: Block::new(stored, Vec::new()), merged: Vec::new(), riders: 0, cut: stored },
+            commit: Commit { block: Block::new(stored, Vec::new()), merged: Vec::new(), riders: 0 },
             last_dot: Dot { actor, sequence: 0 },
             ended: Vec::new(),
             rises: Rises::default(),
@@ -191,10 +189,7 @@ impl Tail {
     pub fn take_commit(&mut self) -> Option<Commit> {
         (!self.commit.block.is_empty()).then(|| {
             let block = Block::new(self.lsn(), self.buffers.pop().unwrap_or_default());
-            Commit {
-                cut: self.cut,
-                ..replace(&mut self.commit, Commit { block, merged: Vec::new(), riders: 0, cut: self.cut })
-            }
+            replace(&mut self.commit, Commit { block, merged: Vec::new(), riders: 0 })
         })
     }
 }

@@ -15,13 +15,23 @@ fn commit(cell: &Cell, key: &str) -> Lsn {
 }
 
 #[test]
-fn only_the_first_commit_of_a_segment_or_after_a_write_back_takes_a_second_sync() {
-    let cell = Cell::open(MemoryDisk::default(), Config::default(), 1);
-    let [first, ..] = ["a", "b", "c"].map(|key| commit(&cell, key));
-    assert_eq!(cell.disk.saved_progress(), Some(first));
-    cell.write_back().unwrap();
-    let [first, ..] = ["d", "e", "f"].map(|key| commit(&cell, key));
-    assert_eq!(cell.disk.saved_progress(), Some(first));
+fn a_last_block_that_is_lost_with_the_power_is_missed_though_it_reads_as_never_written() {
+    let config = Config { segment_bytes_min: 16 << 10, segment_bytes_max: 16 << 10, ..tiny() };
+    for earlier_count in 0..70 {
+        let mut cell = Cell::open(MemoryDisk::default(), config.clone(), 1);
+        for round in 0..earlier_count {
+            commit(&cell, &round.to_string());
+            (round % 16 == 0).then(|| cell.trim_log().unwrap());
+            cell.prepare_log().unwrap();
+        }
+        let earlier = cell.disk.log_writes();
+        commit(&cell, "last");
+        let last = cell.disk.log_writes().into_iter().filter(|write| !earlier.contains(write));
+        last.for_each(|(segment, part)| cell.disk.wipe_log(segment, part));
+        cell.crash(0, 2);
+        assert!(cell.show("last").is_empty());
+        assert_eq!(cell.may_lack_saved_writes(), Ok(true), "a loss after {earlier_count} commits is not reported");
+    }
 }
 
 #[test]
