@@ -27,7 +27,7 @@ const POOL_IDLE_TIME: Duration = Duration::from_millis(500);
 /// Room in the blocking pool for the map, Raft's file and a fetch, while links take the rest.
 const SPARE_BLOCKING_THREADS: usize = 3;
 
-const MEMORY_MIN: ByteSize = ByteSize::mib(64);
+const MEMORY_MIN: ByteSize = ByteSize::b(Options::MEMORY_BYTES_MIN);
 /// Each busy thread has partly used pages of every size, so a small budget bears few.
 const MEMORY_PER_THREAD: ByteSize = ByteSize::mib(30);
 /// A smaller budget has no room for all of the program's code.

@@ -36,6 +36,11 @@ impl Knowledge {
         self.0.len()
     }
 
+    /// The number of those that reach into the span.
+    pub fn stretch_count_over(&self, span: &Span) -> usize {
+        self.0.count_while(|stretch| stretch.start < span.end) - self.0.count_while(|stretch| stretch.end <= span.start)
+    }
+
     /// Whether nothing is known.
     pub fn is_empty(&self) -> bool {
         self.stretch_count() == 0

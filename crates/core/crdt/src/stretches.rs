@@ -58,6 +58,13 @@ impl Stretches {
         first.iter().chain(blocks.iter().skip(1).flat_map(|block| block.iter()))
     }
 
+    /// How many come before the first that fails the test, which all later ones must fail too.
+    pub fn count_while(&self, is_before: impl Fn(&Span) -> bool) -> usize {
+        let (before, rest) = self.blocks.split_at(self.blocks.partition_point(|it| is_before(&it[it.len() - 1].0)));
+        let Some(block) = rest.first() else { return self.count };
+        before.iter().map(|it| it.len()).sum::<usize>() + block.partition_point(|(span, _)| is_before(span))
+    }
+
     /// Those that lie in no block which the others have too.
     pub fn unshared_with<'a>(&'a self, others: &'a Self) -> impl Iterator<Item = &'a Stretch> {
         let is_shared = |block: &Block| {

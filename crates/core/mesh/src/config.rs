@@ -11,6 +11,8 @@ use crate::{Release, RoundsConfig};
 pub struct Config {
     /// What the cell runs.
     pub release: Release,
+    /// Its budget of memory. With none it neither tells nor heeds any.
+    pub memory_bytes: Option<u64>,
     /// How long a cell dials only the peer that it prefers, before it dials the others too.
     pub dial_stagger: Duration,
     /// How long an unanswered dial may take before a starting cell counts that peer as out of reach. A first
@@ -62,6 +64,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             release: Release::default(),
+            memory_bytes: None,
             dial_stagger: Duration::from_millis(300),
             reach_patience: Duration::from_secs(4),
             hearing_period: Duration::from_secs(20),

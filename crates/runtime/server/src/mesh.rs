@@ -29,7 +29,7 @@ use crate::fill::Filler;
 use crate::scheduling::run_on_thread;
 use crate::spec::spec_of;
 use crate::sync::{Connection, NOTABLE_BACKLOG};
-use crate::{Clock, Storage, Syncer, consensus};
+use crate::{Clock, Options, Storage, Syncer, consensus};
 
 /// A routine message waits this long for a packet to travel in.
 const ROUTINE_DELAY_MAX: Duration = Duration::from_millis(100);
@@ -116,7 +116,7 @@ impl MeshHandle {
     pub fn start(
         settings: &CellSettings,
         cluster_address: Option<(String, u16)>,
-        folder: &CellFolder,
+        Options { folder, memory_bytes, .. }: &Options,
         network: &Network,
         storage: &Storage,
         (syncer, filler): (&Syncer, &Filler),
@@ -133,6 +133,7 @@ impl MeshHandle {
         let identity = Identity { spec, seeds, proof, place, boot: clock.boot(), entropy: rand::random() };
         let config = Config {
             release: upgrade::release(),
+            memory_bytes: Some(*memory_bytes),
             rounds: RoundsConfig::for_horizon(settings.cluster.horizon),
             ..Config::default()
         };

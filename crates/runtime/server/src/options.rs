@@ -16,3 +16,8 @@ pub struct Options {
     /// Whether it has replaced its own process. It then waits for its folder, which a backup may have taken meanwhile.
     pub is_started_again: bool,
 }
+
+impl Options {
+    /// The least `memory_bytes`.
+    pub const MEMORY_BYTES_MIN: u64 = cellmesh_replica::MemoryLimit::BYTES_MIN;
+}

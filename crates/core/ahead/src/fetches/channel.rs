@@ -16,7 +16,7 @@ use super::fair::FairQueue;
 use super::gifts::Gifts;
 use super::responder::{KEY_WIRE_BYTES, Request, Responder, Said};
 use super::{Claim, Note};
-use crate::overlay::{Fetched, bare, versions};
+use crate::overlay::{Fetched, Room, bare, versions};
 use crate::share::Share;
 use crate::{Neighbor, ReadAhead, name_of};
 
@@ -215,6 +215,8 @@ impl Fetcher {
                 probe!("ahead: a fetched key lacked a voucher");
                 Vector::default()
             }
+            // There was room for each of the fetches under way, but not for all.
+            Note::State(..) if !ahead.overlay.can_all_bear(&key, Room::All) => Vector::default(),
             Note::Same => news,
             Note::State(_, receipts) if receipts.iter().any(|receipt| receipt.position != name.0) => {
                 return Err(Malformed::new("a receipt lies outside its key").into());

@@ -28,6 +28,7 @@ impl Roster {
         match message {
             Message::Facts(facts) if local.peers[from].tier == Tier::Core => self.learn(facts, from),
             Message::LostDisks(told) if local.peers[from].tier == Tier::Core => self.learn_lost_disks(&told),
+            Message::Memory(word) => self.learn_memory(from, word, local.peers[from].tier),
             message => drop(self.with_roster(|roster, around| roster.hear(from, message, around), tree, local)),
         }
     }
@@ -52,6 +53,7 @@ impl Roster {
         let around = Surroundings {
             own: map.cell(&local.identity.spec.name)?,
             release: local.config.release,
+            memory_bytes: local.config.memory_bytes,
             map,
             peers: &local.peers,
             dials: &local.dials,

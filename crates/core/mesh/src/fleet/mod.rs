@@ -11,6 +11,7 @@ mod held_back;
 mod line;
 mod links;
 mod lost_disks;
+mod memories;
 mod orders;
 mod parts;
 mod report;
@@ -47,6 +48,7 @@ pub(crate) use crate::wire::fleet::Message;
 struct Surroundings<'a> {
     own: &'a Cell,
     release: Release,
+    memory_bytes: Option<u64>,
     map: &'a Arc<Map>,
     peers: &'a BTreeMap<CellId, Peer>,
     dials: &'a Dials,

@@ -14,6 +14,7 @@ use super::held_back::HeldBack;
 use super::line::Line;
 use super::links::{LinkState, Parting, Usage};
 use super::lost_disks::dropped_between;
+use super::memories::Memories;
 use super::retired_disks::RetiredDisks;
 use super::sole::SoleWrites;
 use super::unsent::{Run, backlog_elsewhere, forgotten_runs, own_writes_lacked};
@@ -22,6 +23,7 @@ use super::{
 };
 use crate::NotebookError;
 use crate::notebook::{read, write};
+use crate::wire::fleet::MemoryWord;
 
 const NOTE: &str = "mesh/fleet";
 const TESTIMONIES_NOTE: &str = "mesh/testimonies";
@@ -58,6 +60,7 @@ pub(crate) struct Roster {
     /// What a core cell has told this field cell.
     told_losses: Vec<Loss>,
     sole_writes: SoleWrites,
+    memories: Memories,
     pub calls: Calls,
     pub held_back: HeldBack,
     /// Whether a peer has reached its quota since the last review, or no longer has.
@@ -102,6 +105,7 @@ impl Roster {
         roster.board.clear_news();
         roster.found_disks = read(replica, LOST_DISKS_NOTE)?.unwrap_or_default();
         roster.retired_disks = RetiredDisks::open(replica)?;
+        roster.memories = Memories::open(replica)?;
         roster.damaged_run = replica.loss()?.map(|loss| loss.run);
         roster.lost_disks = Arc::new(roster.found_disks.clone());
         Ok(roster)
@@ -116,6 +120,7 @@ impl Roster {
         self.ended.extend(self.lines.remove_entry(cell));
         self.outbox.retain(|(to, _)| to != cell);
         self.held_back.forget(cell);
+        self.memories.forget(cell);
         self.is_changed = true;
     }
 
@@ -248,6 +253,12 @@ impl Roster {
         told.iter().for_each(|(disk, finding)| self.found_disks.learn(disk.clone(), finding.clone()));
     }
 
+    /// The same for any cell's word on memory.
+    pub fn learn_memory(&mut self, from: &CellId, word: MemoryWord, tier: Tier) {
+        self.memories.hear(from, word, tier);
+        self.is_changed = true;
+    }
+
     /// A field cell can be stolen, so it is believed only about itself, its neighbours and what it holds.
     pub(super) fn hear(&mut self, from: &CellId, message: Message, around: &Surroundings) {
         let (map, is_from_core) = (around.map, around.peers[from].tier == Tier::Core);
@@ -272,7 +283,7 @@ impl Roster {
                 let is_believed = |disk: &LostDisk| near.contains(&disk.cell) && disk.fate.is_found_by_its_cell();
                 disks.into_iter().filter(is_believed).for_each(|disk| self.find(disk, None, around));
             }
-            Message::LostDisks(_) | Message::Found(_) => {}
+            Message::LostDisks(_) | Message::Found(_) | Message::Memory(_) => {}
             Message::Facts(_) | Message::Losses(_) | Message::Expected(_) => {}
             Message::Saved(saved) => self.note_known(from, &saved, around),
             Message::Own(writes) => self.note_saved(from, &backlog_elsewhere(from, &writes, around), around),
@@ -478,6 +489,7 @@ impl Roster {
         self.publish(around);
         self.strike_returned_disks(around);
         self.outbox.extend(telling::messages(&mut self.lines, &self.board, &self.fleet, around));
+        self.outbox.extend(self.memories.look(&self.board, around));
         if self.board.has_lasting_news() {
             let cell_count = if around.own.is_core() { around.map.cells().len() as u32 } else { 0 };
             self.save_at = self.save_at.min(self.saved_at + SAVE_GAP_PER_CELL * cell_count);

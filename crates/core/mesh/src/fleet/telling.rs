@@ -94,8 +94,7 @@ impl Told {
     }
 
     fn facts(&mut self, peer: &CellId, board: &Board, around: &Surroundings) -> Option<Message> {
-        let own = around.own.name();
-        let is_used = needs_news_from(own, peer, board, around) || needs_news_from(peer, own, board, around);
+        let is_used = shares_news_with(peer, board, around);
         let had_board = std::mem::replace(&mut self.has_board, is_used);
         let facts = is_used.then(|| if had_board { board.news_for(peer) } else { board.all() })?;
         (facts != Facts::default()).then_some(Message::Facts(facts))
@@ -135,6 +134,12 @@ impl Told {
 pub(super) fn is_nearer_to_core(cell: &CellId, around: &Surroundings) -> bool {
     let peer = &around.peers[cell];
     peer.tier == Tier::Core || peer.attached_in.1.is_some_and(|hops| around.hops.is_none_or(|own| hops < own))
+}
+
+/// Whether this core cell and that one tell each other their news.
+pub(super) fn shares_news_with(peer: &CellId, board: &Board, around: &Surroundings) -> bool {
+    let own = around.own.name();
+    needs_news_from(own, peer, board, around) || needs_news_from(peer, own, board, around)
 }
 
 /// Voters exchange news with each other, and every other core cell with one voter. It turns to another voter too if

@@ -44,6 +44,26 @@ pub(crate) enum Message {
     HeldBack(#[serde(with = "Packed")] Knowledge, u64),
     /// On its way from a core cell to any other.
     CallFor(Call, Purpose),
+    /// About the cells' budgets of memory.
+    Memory(MemoryWord),
+}
+
+/// All sizes are in bytes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum MemoryWord {
+    /// From one core cell to another.
+    Table(Vec<(CellId, Budget)>),
+    /// From a field cell: its own, and those of the cells that reach the core by way of it.
+    Behind(BTreeMap<CellId, u64>),
+    /// To a field cell: the replicas that have less than it has, each with the spans that they share.
+    Smaller(Vec<(Spans, u64)>),
+}
+
+/// One cell's `--memory`. Of two, the one with the higher count is the later.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Budget {
+    pub count: u64,
+    pub bytes: u64,
 }
 
 /// A core cell's question to a cell that it may have no link to.

@@ -10,6 +10,7 @@ mod gossip;
 mod leavers;
 mod lost_values;
 mod made_apart;
+mod memories;
 mod moves;
 mod old_disks;
 mod quotas;

@@ -1,0 +1,54 @@
+//! Each replica knows the memory of the smaller cells that share its data.
+
+use std::time::Duration;
+
+use cellmesh_crdt::{Border, Position};
+use cellmesh_map::{CellSpec, Change};
+
+use crate::world::{World, field};
+
+const CELLS: [&str; 6] = ["c0", "c1", "c2", "ship", "camp", "truck"];
+
+fn restart_with(world: &mut World, cell: &str, mebibytes: u64) {
+    world.limits.mesh.as_mut().unwrap().memory_bytes = Some(mebibytes << 20);
+    world.restart(cell);
+    world.run_for(Duration::from_secs(10));
+}
+
+/// The truck is small, and reaches the core only by way of the camp.
+fn with_small_truck() -> World {
+    let truck = CellSpec { neighbors: vec!["camp".into()], ..field("truck", &["{east}"]) };
+    let mut world = World::new(3, 3, &[field("ship", &["{east}", "{west}"]), field("camp", &["{east}"]), truck]);
+    world.cut.extend(CELLS[..3].iter().map(|core| ((*core).into(), "truck".into())));
+    CELLS.iter().for_each(|cell| restart_with(&mut world, cell, if *cell == "truck" { 64 } else { 1024 }));
+    world
+}
+
+fn least_mebibytes(world: &mut World, key: &str) -> [u64; 6] {
+    CELLS.map(|cell| {
+        let (limits, border) = (world.cell(cell).replica.memory_limits(), Border::before(Position::of(key.as_bytes())));
+        limits.iter().filter(|limit| limit.spans.contains(&border)).map(|limit| limit.bytes >> 20).min().unwrap()
+    })
+}
+
+#[test]
+fn a_small_cell_limits_only_what_it_holds_and_only_while_it_is_small() {
+    let mut world = with_small_truck();
+    assert_eq!(least_mebibytes(&mut world, "{east}"), [64; 6]);
+    assert_eq!(least_mebibytes(&mut world, "{west}")[..5], [1024; 5]);
+    restart_with(&mut world, "truck", 512);
+    assert_eq!(least_mebibytes(&mut world, "{east}"), [512; 6]);
+}
+
+#[test]
+fn a_small_cell_that_is_dark_counts_across_restarts_until_it_is_retired() {
+    let mut world = with_small_truck();
+    world.dark.extend(["truck".into(), "ship".into()]);
+    CELLS[..5].iter().for_each(|cell| world.kill(cell));
+    CELLS[..5].iter().for_each(|cell| restart_with(&mut world, cell, 1024));
+    assert_eq!(least_mebibytes(&mut world, "{east}"), [64; 6]);
+    world.dark.remove(&"ship".into());
+    world.propose("c0", Change::RetireByForce("truck".into())).unwrap();
+    world.run_for(Duration::from_secs(30));
+    assert_eq!(least_mebibytes(&mut world, "{east}")[..5], [1024; 5]);
+}
