@@ -1,11 +1,13 @@
-# A restart ends a ship's stand-down
+# A restart ended a ship's stand-down
 
-**Open.** No fix was tried. **Found by** a model tester, on real cells, in 3 of 3 runs.
+**Found by** a model tester, on real cells, in 3 of 3 runs.
 
-**Shows as:** `RETIRE` waits for paused voters. The ship has given its proof, goes dark, restarts and confirms a write. `RETIRE` then says `OK`, and no home has that write.
+**How it showed.** `RETIRE` waited for paused voters. The ship had given its proof, went dark, restarted and confirmed a write. `RETIRE` then said `OK`, and no home had that write.
 
-**Cause.** `fleet/answering.rs` keeps the requests to stand down only in memory, by uptime.
+**Cause.** `fleet/answering.rs` kept the requests to stand down only in memory, by uptime.
 
-**A fix** would save each request before the proof is sent, and stand down for its whole time again after a restart.
+**Fix.** A request is synced to the disk before its proof is sent, in the reserve if the disk is full. After a restart the cell stands down for the whole time again, since no clock can be trusted to say how much has passed.
 
-**Expected to fail:** `retiring::no_write_slips_in_at_a_ship_that_restarts_between_its_proof_and_its_retirement` in `mesh`. It holds up the caller in place of the voters.
+**Cost.** A cell that restarts during its stand-down refuses held keys for 23 s more, unless it is told the outcome.
+
+**Tests.** In `mesh`, `retiring::no_write_slips_in_at_a_ship_that_restarts_between_its_proof_and_its_retirement` and `retiring::a_stand_down_that_has_run_out_does_not_begin_again_at_a_restart`.

@@ -101,6 +101,20 @@ fn a_ship_that_stood_down_serves_again_if_its_caller_dies() {
 }
 
 #[test]
+fn a_stand_down_that_has_run_out_does_not_begin_again_at_a_restart() {
+    let mut world = ship_and_depots();
+    world.begin_order("c0", Change::Retire("ship".into()));
+    world.run_until(|world| !world.serves("ship", KEY));
+    world.kill("c0");
+    world.dark.insert("ship".into());
+    for seconds in [20..24, 0..5] {
+        world.run_for(Duration::from_secs(1));
+        world.restart("ship");
+        assert!(seconds.contains(&world.run_until(|world| world.serves("ship", KEY)).as_secs()));
+    }
+}
+
+#[test]
 fn of_two_homes_that_vouch_for_each_other_one_stays_and_serves_again_at_once() {
     let mut world = World::new(5, 3, &[]);
     let homes = world.homes(KEY);
@@ -206,9 +220,7 @@ fn a_refusal_by_a_depot_with_an_old_map_ends_with_the_voters_word() {
     }
 }
 
-/// A known bug: see `journal/bugs/retire-3-a-restart-ends-a-stand-down.md`.
 #[test]
-#[should_panic(expected = "RETIRE has left a write behind, with a restart: true")]
 fn no_write_slips_in_at_a_ship_that_restarts_between_its_proof_and_its_retirement() {
     for is_restarted in [false, true] {
         let mut world = ship_and_depots();
