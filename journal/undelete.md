@@ -27,7 +27,7 @@ all that it stands for, so the error is on the side of keeping data.
 **Large keys.** One command for a key of any size would be refused for memory. A key under another name and a `RENAME` would be too, and would join its tag. So a collection goes in pages.
 Its contents cannot tell a run that was cut off from a client that removed the rest, so the heirs' record has the cursor of the next page. That starts with a digest of the saved key, so that no run mixes two backups' pages.
 
-**Several backups** are merged by the rule for frames, unless one has seen all that the others had. A backup that lacks the key takes no part, since it may be from after the deletion.
+**Several backups** are merged by the rule for frames, unless one has seen all that the others had. One that lacks the key [takes part too](bugs/tstreams-5-undelete-revives-a-key-deleted-before-all-backups.md), unless another of its cell shows it.
 
 **Absent is not deleted.** A dark ship's backup had 10 + 3, and the core had deleted the 10. It wrote 13 back, and the ship then brought its 3 again: 16. Now the cluster must
 have seen the dots of the backup's key (`KEY.WRITES`, `KEY.SEEN`). Comparing the knowledge of whole ranges would be cheaper, but one write that died with a depot would then shut its range for good.

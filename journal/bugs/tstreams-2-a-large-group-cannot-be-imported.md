@@ -1,11 +1,11 @@
-# A group with very many pending entries cannot be imported
+# A group with very many pending entries could not be imported
 
-**Open.** A model tester found it on real cells.
+**Found by** a model tester, on real cells.
 
-**How it shows.** With `--memory 256MiB`, an import of 60,000 pending entries often fails with `OOM`, and one of 150,000 did on each try. The stream has its entries, but not that group. Undelete brings the same group back.
+**How it showed.** With `--memory 256MiB`, an import of 60,000 pending entries often failed with `OOM`, and one of 150,000 did on each try.
 
-**Cause.** An import writes a group in one command, so that no worker finds a part of it. That command has no bound.
+**Cause.** An import wrote a group in one command, so that no worker would find a part of it. That command had no bound.
 
-**Why it is not split.** A cell ignores pending rows once their group has been read, so a worker beside the import would silently lose jobs. A fix must write the rows first and the group last, as `KEY.REVIVE` does. None has been tried.
+**Fix.** A group of over 2,000 rows goes in pieces, and its birth comes last (`stream/unborn.rs`). Each piece says how many rows came before it. If a client or another import has removed those, the import fails and can be run again.
 
-**Test.** `transfer::undelete::a_group_with_many_pending_entries_comes_back_from_an_export` in `cells`, expected to fail.
+**Tests.** `transfer::undelete::a_group_with_many_pending_entries_comes_back_from_an_export` in `cells`, and `groups::tests` in `transfer`.

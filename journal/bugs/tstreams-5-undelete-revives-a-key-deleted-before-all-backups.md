@@ -1,11 +1,13 @@
-# Undelete revives a key that was deleted before all backups
+# Undelete revived a key that was deleted before all backups
 
-**Open.** A model tester found it on real cells.
+**Found by** a model tester, on real cells.
 
-**How it shows.** A list's only job is popped while a depot is stopped. Then all depots are backed up. Undelete brings the job back from the stopped one's backup.
+**How it showed.** A list's only job was popped while a depot was stopped. Then all depots were backed up. Undelete brought the job back from the stopped one's backup.
 
-**Cause.** `Archives` merges only the backups that show a key, and leaves out those that have seen it go.
+**Cause.** `Archives` merged only the backups that show a key, and left out those that had seen it go.
 
-**A fix** cannot just merge them all, since a key that went between Monday's and Tuesday's backups is to come back from Monday's. None has been tried.
+**Fix.** All backups that cover a key are merged. If nothing is left, the key is listed as `deleted in another backup`. One that lacks the key is left out only beside another of the same cell that shows it, since whoever gives Monday's and Tuesday's wants what went between them.
 
-**Test.** `transfer::undelete::a_job_that_was_popped_before_all_backups_stays_gone` in `cells`, expected to fail.
+**Cost.** A backup from after the mistake now keeps the keys of other cells' backups from coming back. They are listed, and `--before` passes over it. What the backups hold cannot tell that case from a depot that was behind.
+
+**Test.** `transfer::undelete::a_job_that_was_popped_before_all_backups_stays_gone` in `cells`.

@@ -1,9 +1,13 @@
-# Ditto marks can still hide a row of a CSV file
+# Ditto marks could still hide a row of a CSV file
 
-**Open.** A model tester found it on real cells. No fix has been tried.
+**Found by** a model tester, on real cells.
 
-**How it shows.** Four rows import as three, with success, if two lone quotes are in different columns, or one of their rows is short.
+**How it showed.** Four rows imported as three, with success, if two lone quotes were in different columns, or one of their rows was short. An export that was cut within its header imported as 0 rows.
 
-**Cause,** by reading: `may_hide_rows` compares with the joined row's length, and not with the header's.
+**Cause.** `may_hide_rows` compared each line with the joined row's length, and not with the header's. Only rows were checked for a cut.
 
-**Test.** `transfer::ditto_marks_in_different_columns_hide_no_row` in `cells`, expected to fail.
+**Fix.** A cell of several lines is refused if its opening quote could be a cell by itself and a later line could be a row. So is one whose lines all fit the header. A file in an export's form must not end within its header.
+
+**Not possible.** A file that is cut just after its header, or a file of JSON Lines that is cut to nothing, has the bytes of an export that found no key. The import says `imported 0 rows`.
+
+**Tests.** `quotes::tests` in `transfer` tries every table of three rows with such marks. `transfer::readings` in `cells` has the tester's tables and the cut header.

@@ -71,7 +71,7 @@ pub fn export(ExportArguments { options, backup, choice, target }: &ExportArgume
 
 #[derive(clap::Args)]
 pub struct UndeleteArguments {
-    /// Folders that `backup` wrote. Together they must cover the pattern. Each key is merged from all that have it
+    /// Folders that `backup` wrote. Together they must cover the pattern. Each key is merged from them all
     #[arg(long = "backup", value_name = "DIR", required = true, num_args = 1..)]
     backups: Vec<PathBuf>,
     #[command(flatten)]
@@ -116,10 +116,13 @@ struct ArchiveSession<'a>(Archives<'a>);
 
 impl<'a> ArchiveSession<'a> {
     fn of(backups: impl IntoIterator<Item = &'a Opened>) -> Self {
-        Self(Archives::new(backups.into_iter().map(|backup| &backup.archive).collect()))
+        Self(Archives::new(backups.into_iter().map(|backup| (&backup.cell, &backup.archive)).collect()))
     }
 
     fn answer(&mut self, request: &[&[u8]]) -> Result<Reply> {
+        if let [cellmesh_transfer::IS_GONE, key] = request {
+            return Ok(self.0.is_gone(key)?.into());
+        }
         let [b"SCAN", cursor, b"MATCH", pattern, b"COUNT", count] = request else { return self.0.read(request) };
         let (index, position) = str::from_utf8(cursor)?.split_once(' ').unwrap_or(("0", "0"));
         let (names, next) =

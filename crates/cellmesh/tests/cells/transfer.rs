@@ -706,13 +706,3 @@ async fn an_export_with_one_more_column_imports_unless_that_may_be_a_misspelt_on
     assert_eq!(cluster.run(CELL, "MGET rice oil").await?, "[1250.5, 1250.5]");
     Ok(())
 }
-
-/// See `journal/bugs/tstreams-8-ditto-marks-still-hide-rows.md`.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "imported 3 rows")]
-async fn ditto_marks_in_different_columns_hide_no_row() {
-    let (cluster, file) = (start(1, 0).await.unwrap(), tempfile::NamedTempFile::with_suffix(".csv").unwrap());
-    fs::write(&file, "id,item,site\n1,rice,a\n2,\",b\n3,oil,\"\n4,oil,d\n").unwrap();
-    let said = transfer(&cluster, "import", file.path(), &["--key-column", "id"]).await;
-    assert!(said.iter().all(|said| said.contains("4 rows")), "{said:?}");
-}

@@ -70,10 +70,14 @@ impl Archive {
         self.with_key(arguments[1], |key| command.run(arguments, &mut [key]))
     }
 
+    /// Whether its cell had all keys where this one lies.
+    pub(crate) fn covers(&self, key: &[u8]) -> bool {
+        self.whole.contains(&Border::before(Position::of(key)))
+    }
+
     /// Whether it has the key, and all of it.
     pub(crate) fn shows(&self, key: &[u8]) -> Result<bool> {
-        let is_covered = self.whole.contains(&Border::before(Position::of(key)));
-        Ok(is_covered && self.read(&[b"EXISTS", key])?.as_integer() != Some(0))
+        Ok(self.covers(key) && self.read(&[b"EXISTS", key])?.as_integer() != Some(0))
     }
 
     pub(crate) fn with_key<T>(&self, name: &[u8], mut read: impl FnMut(&mut dyn Key) -> T) -> Result<T> {

@@ -1,18 +1,26 @@
 //! Reads several backups as one. When each was taken says nothing of how old its data is, so each key goes by what they had seen.
 
 use anyhow::Result;
-use cellmesh_crdt::Blob;
+use cellmesh_crdt::{Blob, CellId, Vector};
 use cellmesh_resp::Reply;
 use cellmesh_types::Merged;
 use itertools::Itertools;
 
 use crate::archive::{Archive, read_command};
 
-/// Each key is the merge of the archives that show it.
+/// Each key is the merge of the archives that cover it. An archive that lacks it takes no part if another of its cell shows it:
+/// whoever gives both wants what went between them.
 pub struct Archives<'a> {
-    all: Vec<&'a Archive>,
+    all: Vec<(&'a CellId, &'a Archive)>,
     /// The key that was read last. A large one is read in many pages.
-    last: Option<(Blob, Source<'a>)>,
+    last: Option<Reading<'a>>,
+}
+
+struct Reading<'a> {
+    key: Blob,
+    source: Source<'a>,
+    /// Whether the merge lacks the key. Its source is then the archives that show it.
+    is_gone: bool,
 }
 
 enum Source<'a> {
@@ -23,15 +31,15 @@ enum Source<'a> {
 
 impl<'a> Archives<'a> {
     /// Their order does not matter.
-    pub fn new(all: Vec<&'a Archive>) -> Self {
+    pub fn new(all: Vec<(&'a CellId, &'a Archive)>) -> Self {
         Self { all, last: None }
     }
 
     /// Like [`Archive::names`], with each key once. A place is an archive's index and a position.
     pub fn names(&self, (index, from): Place, pattern: &[u8], count: usize) -> Result<(Vec<Blob>, Option<Place>)> {
-        let ((listed, next), mut names) = (self.all[index].names(from, pattern, count)?, Vec::new());
+        let ((listed, next), mut names) = (self.all[index].1.names(from, pattern, count)?, Vec::new());
         for name in listed {
-            let showing = self.all[..=index].iter().map(|archive| archive.shows(&name));
+            let showing = self.all[..=index].iter().map(|(_, archive)| archive.shows(&name));
             names
                 .extend((showing.process_results(|mut it| it.position(|shows| shows))? == Some(index)).then_some(name));
         }
@@ -40,30 +48,58 @@ impl<'a> Archives<'a> {
 
     /// Runs a data command that only reads.
     pub fn read(&mut self, arguments: &[&[u8]]) -> Result<Reply> {
-        let key = arguments[1];
-        let last = match self.last.take().filter(|(last, _)| **last == *key) {
-            Some(last) => last,
-            None => (key.into(), self.source(key)?),
-        };
-        match &mut self.last.insert(last).1 {
-            Source::One(archive) => archive.read(arguments),
-            Source::Merged(merged) => Ok(read_command(arguments)?.run(arguments, &mut [merged.key()])),
-        }
+        self.reading(arguments[1])?.source.read(arguments)
     }
 
-    fn source(&self, key: &[u8]) -> Result<Source<'a>> {
-        let mut showing = Vec::new();
-        for archive in &self.all {
-            if archive.shows(key)? {
-                showing.push((*archive, archive.with_key(key, |key| key.seen())?));
-            }
+    /// Whether another cell's archive has seen all of the key go. It can still be read as it was.
+    pub fn is_gone(&mut self, key: &[u8]) -> Result<bool> {
+        Ok(self.reading(key)?.is_gone)
+    }
+
+    fn reading(&mut self, key: &[u8]) -> Result<&mut Reading<'a>> {
+        let last = self.last.take().filter(|last| *last.key == *key).map_or_else(|| self.find(key), Ok)?;
+        Ok(self.last.insert(last))
+    }
+
+    fn find(&self, key: &[u8]) -> Result<Reading<'a>> {
+        let (mut showing, mut lacking) = (Vec::new(), Vec::new());
+        for (cell, archive) in self.all.iter().filter(|(_, archive)| archive.covers(key)) {
+            let copy = Replica { cell, archive, seen: archive.with_key(key, |key| key.seen())? };
+            if archive.shows(key)? { showing.push(copy) } else { lacking.push(copy) }
         }
-        if let Some((best, _)) = showing.iter().find(|(_, seen)| showing.iter().all(|(_, other)| seen.covers(other))) {
-            return Ok(Source::One(best));
+        lacking.retain(|it| showing.iter().all(|other| other.cell != it.cell));
+        let mut source = Source::of(key, showing.iter().chain(&lacking))?;
+        let is_gone = !lacking.is_empty() && source.read(&[b"EXISTS", key])?.as_integer() == Some(0);
+        let source = if is_gone { Source::of(key, showing.iter())? } else { source };
+        Ok(Reading { key: key.into(), source, is_gone })
+    }
+}
+
+/// An archive, with what it had seen of one key.
+struct Replica<'a> {
+    cell: &'a CellId,
+    archive: &'a Archive,
+    seen: Vector,
+}
+
+impl<'a> Source<'a> {
+    fn of<'r>(key: &[u8], mut replicas: impl Iterator<Item = &'r Replica<'a>> + Clone) -> Result<Self>
+    where
+        'a: 'r,
+    {
+        if let Some(best) = replicas.clone().find(|it| replicas.clone().all(|other| it.seen.covers(&other.seen))) {
+            return Ok(Self::One(best.archive));
         }
         let mut merged = Box::<Merged>::default();
-        showing.iter().try_for_each(|(archive, _)| archive.with_key(key, |key| merged.add(key)))?;
-        Ok(Source::Merged(merged))
+        replicas.try_for_each(|it| it.archive.with_key(key, |key| merged.add(key)))?;
+        Ok(Self::Merged(merged))
+    }
+
+    fn read(&mut self, arguments: &[&[u8]]) -> Result<Reply> {
+        match self {
+            Self::One(archive) => archive.read(arguments),
+            Self::Merged(merged) => Ok(read_command(arguments)?.run(arguments, &mut [merged.key()])),
+        }
     }
 }
 

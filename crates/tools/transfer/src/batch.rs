@@ -7,11 +7,11 @@ use cellmesh_resp::Reply;
 use itertools::Itertools;
 
 use crate::connection::{self, Connection, Request, request};
-use crate::own_ends;
 use crate::row::Kind;
 use crate::write::{Life, Write};
+use crate::{groups, own_ends};
 
-const ROWS_MAX: usize = 2_000;
+pub(crate) const ROWS_MAX: usize = 2_000;
 const BYTES_MAX: usize = 4 << 20;
 /// A batch seldom takes this long. Keys that end later get their deadline back afterwards, if it did.
 const SOON_MS: i64 = 10_000;
@@ -20,6 +20,7 @@ const SOON_MS: i64 = 10_000;
 #[derive(Default)]
 pub(crate) struct Batch {
     rows: Vec<(u64, Write)>,
+    row_count: usize,
     bytes: usize,
     /// How many rows of all batches were left out, because their deadline had passed.
     pub expired_count: u64,
@@ -28,21 +29,22 @@ pub(crate) struct Batch {
 impl Batch {
     pub fn add(&mut self, line: u64, write: Write) {
         self.bytes += write.request.iter().map(Vec::len).sum::<usize>();
+        self.row_count += write.row_count();
         self.rows.push((line, write));
     }
 
     pub fn is_full(&self) -> bool {
-        self.rows.len() >= ROWS_MAX || self.bytes >= BYTES_MAX
+        self.row_count >= ROWS_MAX || self.bytes >= BYTES_MAX
     }
 
     pub fn send(&mut self, connection: &mut dyn Connection) -> Result<()> {
         let mut rows = std::mem::take(&mut self.rows);
-        self.bytes = 0;
+        (self.row_count, self.bytes) = (0, 0);
         let has_deadlines = rows.iter().any(|(_, write)| write.has_expired(i64::MAX));
         let now_ms = if has_deadlines { time_of(connection)? } else { 0 };
         self.expired_count += rows
             .extract_if(.., |(_, write)| write.has_expired(now_ms))
-            .map(|(_, write)| write.row_count() as u64)
+            .map(|(_, write)| groups::rows_of_file(&write) as u64)
             .sum::<u64>();
         let rows = own_ends::gather(rows);
         check_types(&rows, connection)?;

@@ -200,6 +200,10 @@ impl ImportOptions {
             };
             take(&record, write.with_context(|| format!("line {}", record.line))?)
         })?;
+        ensure!(
+            row_count > 0 || !ends_within_a_line || key_column.is_some() || metadata.len() == 0,
+            "the file ends in the middle of its header; if it was not cut short, end the line"
+        );
         if let Some(line) = short_line.filter(|_| ends_within_a_line && key_column.is_none()) {
             bail!("line {line}: the file ends in the middle of this row; if it was not cut short, end the line");
         }

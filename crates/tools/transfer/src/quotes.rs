@@ -27,11 +27,56 @@ pub(crate) fn check(mut row: &[u8], delimiter: u8) -> Result<()> {
     Ok(())
 }
 
-/// Whether each of the row's lines would be a whole row, if its quotes were text, as ditto marks and inches are.
-pub(crate) fn may_hide_rows(row: &csv::StringRecord, delimiter: u8) -> bool {
-    row.len() > 1 && row.as_slice().contains(['\r', '\n']) && {
-        let text = Vec::from_iter(row).join(&char::from(delimiter).to_string());
-        let mut lines = text.split(['\r', '\n']).filter(|line| !line.is_empty());
-        lines.clone().count() > 1 && lines.all(|line| line.split(char::from(delimiter)).count() == row.len())
+/// Whether the row's lines could be rows of a table with so many columns, if its quotes were text, as ditto marks and inches are.
+pub(crate) fn may_hide_rows(row: &csv::StringRecord, delimiter: u8, columns: usize) -> bool {
+    const BREAKS: [char; 2] = ['\r', '\n'];
+    if !row.as_slice().contains(BREAKS) {
+        return false;
+    }
+    let delimiter = char::from(delimiter);
+    let spelled = row.iter().map(|cell| if cell.contains(BREAKS) { format!("\"{cell}\"") } else { "_".to_owned() });
+    let text = Vec::from_iter(spelled).join(&delimiter.to_string());
+    let lines = text.split(BREAKS).filter(|line| !line.is_empty()).map(|line| line.split(delimiter));
+    let widths = Vec::from_iter(lines.map(Iterator::count));
+    let opens_with_a_ditto = |cell: &str| {
+        cell.contains(BREAKS) && cell.trim_start_matches(' ').starts_with([delimiter, BREAKS[0], BREAKS[1]])
+    };
+    // A program that quotes line breaks also writes each row's last cells.
+    let least_width = if row.len() < columns { 2 } else { columns.max(2) };
+    widths.iter().all(|width| (least_width..=columns).contains(width))
+        || (row.iter().any(opens_with_a_ditto) && widths[1..].iter().any(|width| *width >= columns.min(2)))
+}
+
+#[cfg(test)]
+mod tests {
+    use itertools::{Itertools, iproduct};
+
+    use crate::{Format, records};
+
+    fn row_count(table: &str) -> Option<usize> {
+        let mut count = 0;
+        let read = records::read(table.as_bytes(), Format::Csv, &["id"], |_| {
+            count += 1;
+            Ok(())
+        });
+        read.ok().map(|()| count)
+    }
+
+    #[test]
+    fn no_table_with_ditto_marks_loses_a_row() {
+        let cells = ["x", "\"", "\" ", "12\"", "\"a,b\"", ""];
+        let short = cells.map(|cell| format!("1,{cell}"));
+        let rows = iproduct!(cells, cells).map(|(one, other)| format!("1,{one},{other}")).chain(short).collect_vec();
+        for (first, second, third) in iproduct!(&rows, &rows, &rows) {
+            let table = format!("id,item,note\n{first}\n{second}\r\n{third}\n");
+            assert!(row_count(&table).is_none_or(|count| count == 3), "{table}");
+        }
+    }
+
+    #[test]
+    fn a_cell_may_have_several_lines() {
+        for row in ["1,\"Quay 4, Lamu\nKenya\",x", "1,x,\"keep dry\n\nfragile\n\"", "1,x,\"\nkeep dry\""] {
+            assert_eq!(row_count(&format!("id,item,note\n{row}\n")), Some(1), "{row}");
+        }
     }
 }

@@ -144,9 +144,9 @@ fn read_csv(mut text: impl Read, columns: &[&str], mut take: impl FnMut(Record) 
                 "line {line}: it looks like a header with other columns, or in another order; import each table by itself"
             );
             ensure!(
-                !quotes::may_hide_rows(&row, delimiter),
+                !quotes::may_hide_rows(&row, delimiter, header.len()),
                 "line {line}: a quote joins lines that look like rows; write out what a ditto mark stands for, \
-                 or use another separator if they are one cell"
+                 or use another separator or JSON Lines if they are one cell"
             );
         }
         ensure!(row.len() > 1 || header.len() == 1, "line {line}: {:?} is not a row of the table", row.as_slice());

@@ -22,6 +22,9 @@ const BATCH_BYTES: usize = 4 << 20;
 /// The cursors of one state of a key all start with the same digest.
 const DIGEST_BYTES: usize = 8;
 
+/// Asks the backups whether one of them has seen a key go that another still has.
+pub const IS_GONE: &[u8] = b"BACKUPS.GONE";
+
 /// What to get back.
 #[derive(clap::Args)]
 pub struct UndeleteOptions {
@@ -42,6 +45,8 @@ pub enum Verdict {
     Same,
     /// Its deadline has passed since the backup.
     Expired,
+    /// Another cell's backup has seen it go. Either the backup that has it was behind, or the other is too late.
+    Gone,
     /// The cluster has something else there.
     Differs,
     /// Only a part is back. A run with other backups began it, or a client has removed it or made one of its groups meanwhile.
@@ -60,6 +65,7 @@ impl Display for Verdict {
             Self::Restored => "missing",
             Self::Same => "unchanged",
             Self::Expired => "expired since the backup",
+            Self::Gone => "deleted in another backup",
             Self::Differs => "existing, but different",
             Self::Unfinished => "unfinished",
             Self::Unmerged => "not merged yet",
@@ -221,6 +227,7 @@ impl Job<'_> {
                 None if seen.as_integer() != Some(1) => Verdict::Unmerged,
                 None if ends_in_parts(backup, key, saved)? => Verdict::EndsInParts,
                 None if (0..=now_ms).contains(&saved.deadline_ms) => Verdict::Expired,
+                None if ask(backup, &[request(&[IS_GONE, key])])?[0].as_integer() == Some(1) => Verdict::Gone,
                 None if self.is_dry_run => Verdict::Restored,
                 None => {
                     absent.push((*key, saved, Revival::read(backup, key, FIRST_CURSOR)?));

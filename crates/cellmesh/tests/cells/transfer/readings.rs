@@ -23,6 +23,8 @@ async fn a_table_with_two_readings_is_refused_with_its_line_and_the_cause() -> R
             "id,note\r\ns1,\"keep dry\r\ns2,fragile\r\ns3,\"urgent\"\r\n",
             "line 2: \"urgent\\\"\" follows a closing quote",
         ),
+        ("id,item,site\n1,rice,a\n2,\",b\n3,oil,\"\n4,oil,d\n", "line 3: a quote joins lines"),
+        ("id,item,note\n1,rice,a\n2,\",b\n3,\"\n4,oil,d\n", "line 3: a quote joins lines"),
         ("id, name, port, note\ns1, \"Rice, long\", Lamu,\n", "line 2: a quote follows a space"),
         ("id,name,kg,note\ns1,Rice,1,250,\n", "line 2: it has 5 cells, and the header has 4"),
         ("\"Stock\" of May\nid,kg\ns1,1\nID,KG\ns2,2\n", "imported 2 rows"),
@@ -40,13 +42,17 @@ async fn a_table_with_two_readings_is_refused_with_its_line_and_the_cause() -> R
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_export_that_is_cut_at_the_end_of_a_row_is_refused() -> Result<()> {
+async fn an_export_that_is_cut_in_its_header_or_at_the_end_of_a_row_is_refused() -> Result<()> {
     let (cluster, folder) = (start(1, 0).await?, tempfile::tempdir()?);
     run_all(&cluster, CELL, (0..3).map(|key| command!["SET", key, "v"])).await?;
     for (name, header_lines) in [("all.csv", 1), ("all.jsonl", 0)] {
         let file = folder.path().join(name);
         transfer(&cluster, "export", &file, &[]).await?;
         let whole = fs::read_to_string(&file)?;
+        for length in (1..=whole.find('\n').unwrap_or(0)).filter(|length| whole.as_bytes()[length - 1] < b'a') {
+            fs::write(&file, &whole[..length])?;
+            assert!(transfer(&cluster, "import", &file, &[]).await.is_err(), "{}", &whole[..length]);
+        }
         for rows in 1..=3 {
             let cut = String::from_iter(whole.split_inclusive('\n').take(header_lines + rows));
             for text in [format!("{cut}{whole}"), cut] {

@@ -300,40 +300,40 @@ async fn a_run_finishes_the_key_at_which_an_earlier_one_was_cut_off() -> Result<
     Ok(())
 }
 
-/// See `journal/bugs/tstreams-5-undelete-revives-a-key-deleted-before-all-backups.md`.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the job is back")]
-async fn a_job_that_was_popped_before_all_backups_stays_gone() {
-    let jobs = async {
-        let (cluster, drive) = (start(1, 1).await?, tempfile::tempdir()?);
-        cluster.run(CELL, "RPUSH jobs pay").await?;
-        cluster.wait_for_reply_everywhere("LLEN jobs", "1").await?;
-        cluster.wait_until_caught_up().await?;
-        cluster.relay.isolate("field-1", Cut::Reset);
-        assert_eq!(cluster.run(CELL, "LPOP jobs").await?, "pay");
-        cluster.run("field-1", "SET other 1").await?;
-        let depot = back_up(&cluster, CELL, &drive.path().join("depot")).await?;
-        let ship = back_up(&cluster, "field-1", &drive.path().join("ship")).await?;
-        undelete(&cluster, &["--backup", &depot, &ship, "--match", "jobs"]).await?;
-        cluster.run(CELL, "LLEN jobs").await
-    };
-    assert_eq!(jobs.await.unwrap(), "0", "the job is back");
+async fn a_job_that_was_popped_before_all_backups_stays_gone() -> Result<()> {
+    let (cluster, drive) = (start(1, 1).await?, tempfile::tempdir()?);
+    write(&cluster, CELL, &["RPUSH jobs pay", "RPUSH more pay"]).await?;
+    for list in ["jobs", "more"] {
+        cluster.wait_for_reply_everywhere(format!("LLEN {list}"), "1").await?;
+    }
+    cluster.wait_until_caught_up().await?;
+    cluster.relay.isolate("field-1", Cut::Reset);
+    write(&cluster, CELL, &["LPOP jobs", "LPOP more"]).await?;
+    cluster.run("field-1", "RPUSH more load").await?;
+    let depot = back_up(&cluster, CELL, &drive.path().join("depot")).await?;
+    let ship = back_up(&cluster, "field-1", &drive.path().join("ship")).await?;
+    cluster.relay.heal();
+    cluster.wait_for_reply_everywhere("LRANGE more 0 -1", "[load]").await?;
+    cluster.wait_until_caught_up().await?;
+    cluster.run(CELL, "DEL more").await?;
+    let said = undelete(&cluster, &["--backup", &depot, &ship, "--match", "*"]).await?;
+    assert_eq!(cluster.run(CELL, "LLEN jobs").await?, "0", "the job is back");
+    assert_eq!(cluster.run(CELL, "LRANGE more 0 -1").await?, "[load]");
+    assert!(said.starts_with("left \"jobs\": deleted in another backup"), "{said}");
+    Ok(())
 }
 
-/// See `journal/bugs/tstreams-2-a-large-group-cannot-be-imported.md`.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "line 150002: OOM")]
-async fn a_group_with_many_pending_entries_comes_back_from_an_export() {
-    let pending = async {
-        let mut plan = plan(1, 0);
-        plan.serve_arguments.extend(["--memory", "128MiB"].map(String::from));
-        let (cluster, file) = (Cluster::start(plan).await?, tempfile::NamedTempFile::with_suffix(".csv")?);
-        let entries = (1..=150_000).map(|id| format!(r#"{id}-1;["n","1"]"#));
-        let pending = (1..=150_000).map(|id| format!(r#"["pending","g","{id}-1"];["worker",1800000000000,1]"#));
-        let mut rows = entries.chain([r#"["group","g"];["150000-1",150000]"#.into()]).chain(pending);
-        std::fs::write(&file, format!("key;type;member;value\nk;stream;{}\n", rows.join("\nk;stream;")))?;
-        super::transfer(&cluster, "import", file.path(), &[]).await?;
-        cluster.run(CELL, "XPENDING k g").await
-    };
-    assert!(pending.await.unwrap().starts_with("[60000, "));
+async fn a_group_with_many_pending_entries_comes_back_from_an_export() -> Result<()> {
+    let mut plan = plan(1, 0);
+    plan.serve_arguments.extend(["--memory", "128MiB"].map(String::from));
+    let (cluster, file) = (Cluster::start(plan).await?, tempfile::NamedTempFile::with_suffix(".csv")?);
+    let entries = (1..=150_000).map(|id| format!(r#"{id}-1;["n","1"]"#));
+    let pending = (1..=150_000).map(|id| format!(r#"["pending","g","{id}-1"];["worker",1800000000000,1]"#));
+    let mut rows = entries.chain([r#"["group","g"];["150000-1",150000]"#.into()]).chain(pending);
+    std::fs::write(&file, format!("key;type;member;value\nk;stream;{}\n", rows.join("\nk;stream;")))?;
+    super::transfer(&cluster, "import", file.path(), &[]).await?;
+    assert!(cluster.run(CELL, "XPENDING k g").await?.starts_with("[150000, "));
+    Ok(())
 }

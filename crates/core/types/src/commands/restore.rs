@@ -18,8 +18,8 @@ use crate::expiry;
 use crate::failure::{Failure, Outcome};
 use crate::kind::Kind;
 use crate::memory_key::MemoryKey;
-use crate::stream::group;
 use crate::stream::portable::Imported;
+use crate::stream::{group, unborn};
 use crate::value::{self, ASSIGNMENT};
 
 pub(super) const COMMANDS: &[Command] = &[
@@ -72,20 +72,31 @@ fn restore(entry: &mut Entry, args: Args) -> Outcome {
 fn put(entry: &mut Entry, args: Args) -> Outcome {
     let kind = kind_named(args[0]).ok().filter(|kind| kind.is_sequence());
     let kind = kind.ok_or(Failure::new("ERR KEY.PUT takes a list or a stream"))?;
-    let pairs = Pair::parse_all(kind, &args[1..])?;
+    let mut pairs = Pair::parse_all(kind, &args[1..])?;
     entry.expect(kind)?;
-    let live = live_groups(entry, pairs.iter());
+    let live = check_groups(entry, pairs.iter_mut())?;
     pairs.into_iter().filter(|pair| !is_of_any(pair, &live)).for_each(|pair| pair.write(entry, true));
     Ok(Reply::OK)
 }
 
-/// The groups that these pairs would make, and that exist. They gain nothing, since their readers may have finished it.
-fn live_groups<'a>(entry: &mut Entry, pairs: impl Iterator<Item = &'a Pair<'a>>) -> Vec<Vec<u8>> {
-    let made = pairs.filter_map(|pair| match pair {
-        Pair::OfStream(made @ Imported::Group { .. }) => made.group(),
-        _ => None,
-    });
-    made.filter(|name| group::exists(entry.shown(), name)).map(<[u8]>::to_vec).collect()
+/// Refuses a group whose earlier pieces have gone. Returns the groups that these pairs would make, and that exist. Those
+/// gain nothing, since their readers may have finished it.
+fn check_groups<'a, 'b: 'a>(entry: &mut Entry, pairs: impl Iterator<Item = &'a mut Pair<'b>>) -> Outcome<Vec<Vec<u8>>> {
+    let (mut live, mut in_pieces) = (Vec::new(), Vec::new());
+    for pair in pairs {
+        let Pair::OfStream(record @ (Imported::Group { .. } | Imported::Piece { .. })) = pair else { continue };
+        let name = record.group().unwrap_or_default().to_vec();
+        match record {
+            _ if group::exists(entry.shown(), &name) => live.push(name),
+            Imported::Group { is_last_piece, .. } => *is_last_piece = in_pieces.contains(&name),
+            Imported::Piece { ahead, .. } if !in_pieces.contains(&name) => {
+                unborn::check(entry, &name, *ahead)?;
+                in_pieces.push(name);
+            }
+            _ => {}
+        }
+    }
+    Ok(live)
 }
 
 fn is_of_any(pair: &Pair, groups: &[Vec<u8>]) -> bool {
@@ -98,7 +109,7 @@ fn add_pairs(entry: &mut Entry, kind: Kind, rows: &[[&[u8]; 3]]) -> Outcome {
     let mut rows = rows.collect::<Outcome<Vec<_>>>()?;
     rows.retain(|(end_ms, _)| end_ms.is_none_or(|end_ms| end_ms > entry.clock_ms()));
     entry.expect(kind)?;
-    let (count, live) = (rows.len(), live_groups(entry, rows.iter().map(|(_, pair)| pair)));
+    let (count, live) = (rows.len(), check_groups(entry, rows.iter_mut().map(|(_, pair)| pair))?);
     rows.retain(|(_, pair)| !is_of_any(pair, &live));
     // They keep their order, since a group must follow the entries.
     for (end_ms, pairs) in &rows.into_iter().chunk_by(|(end_ms, _)| *end_ms) {

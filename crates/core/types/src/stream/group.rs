@@ -107,9 +107,14 @@ impl<'a> Group<'a> {
     /// Makes a group that passes over all that is here up to this id.
     pub fn create(entry: &mut Entry, name: &'a [u8], id: Id, read_count: Option<u64>) {
         remove(entry, name);
+        Self::unborn(entry, name).start_at(entry, id, read_count);
+    }
+
+    /// A group that exists once it is [started](Self::start_at).
+    pub(super) fn unborn(entry: &mut Entry, name: &'a [u8]) -> Self {
         let birth = Birth { names: [fresh_name(entry)].into(), ..Birth::default() };
         let (progress, acknowledged, may_annex) = (Progress::new(), BTreeMap::new(), entry.allows(V7));
-        Self { name, birth, progress, acknowledged, is_changed: true, may_annex }.start_at(entry, id, read_count);
+        Self { name, birth, progress, acknowledged, is_changed: true, may_annex }
     }
 
     pub fn start_at(mut self, entry: &mut Entry, id: Id, read_count: Option<u64>) {

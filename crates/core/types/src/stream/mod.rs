@@ -17,6 +17,7 @@ pub(crate) mod saved;
 mod settling;
 mod tickets;
 pub(crate) mod trim;
+pub(crate) mod unborn;
 
 use cellmesh_crdt::{Blob, Key, Unit};
 use smallvec::{SmallVec, smallvec};

@@ -13,6 +13,7 @@ use super::id::Id;
 use super::lanes::Ticket;
 use super::layout::{self, Role};
 use super::pending::{Delivery, Holder};
+use super::unborn;
 use crate::entry::Entry;
 use crate::failure::{Failure, Outcome};
 use crate::kind::Kind;
@@ -116,10 +117,32 @@ impl<'a> Exporter<'a> {
 /// A pair on its way back.
 pub(crate) enum Imported {
     Entry(Id, Vec<Text>),
-    Figures { last: Id, added_count: u64, deleted: Id },
-    Group { name: Text, last_id: Id, read_count: Option<u64> },
-    Consumer { group: Text, name: Text, times: Consumer },
-    Pending { group: Text, id: Id, holder: Holder },
+    Figures {
+        last: Id,
+        added_count: u64,
+        deleted: Id,
+    },
+    Group {
+        name: Text,
+        last_id: Id,
+        read_count: Option<u64>,
+        is_last_piece: bool,
+    },
+    Consumer {
+        group: Text,
+        name: Text,
+        times: Consumer,
+    },
+    Pending {
+        group: Text,
+        id: Id,
+        holder: Holder,
+    },
+    /// The rows of a group that does not exist yet may follow. So many have come before.
+    Piece {
+        group: Text,
+        ahead: usize,
+    },
 }
 
 impl Imported {
@@ -145,9 +168,15 @@ impl Imported {
             }
             (b"group", Some(name), None, _) => {
                 let (last_id, read_count): (_, Option<i64>) = typed(value)?;
-                Self::Group { name, last_id: id(last_id)?, read_count: read_count.and_then(|it| it.try_into().ok()) }
+                Self::Group {
+                    name,
+                    last_id: id(last_id)?,
+                    read_count: read_count.and_then(|it| it.try_into().ok()),
+                    is_last_piece: false,
+                }
             }
             (b"consumer", Some(group), Some(name), None) => Self::Consumer { group, name, times: typed(value)? },
+            (b"piece", Some(group), None, _) => Self::Piece { group, ahead: typed(value)? },
             (b"pending", Some(group), Some(entry), None) => {
                 let (consumer, delivered_ms, delivery_count): (Text, _, _) = typed(value)?;
                 let holder = Holder { consumer: consumer.bytes().into(), delivered_ms, delivery_count };
@@ -160,9 +189,10 @@ impl Imported {
     /// The group that it is a record of.
     pub fn group(&self) -> Option<&[u8]> {
         match self {
-            Self::Group { name: group, .. } | Self::Consumer { group, .. } | Self::Pending { group, .. } => {
-                Some(group.bytes())
-            }
+            Self::Group { name: group, .. }
+            | Self::Consumer { group, .. }
+            | Self::Pending { group, .. }
+            | Self::Piece { group, .. } => Some(group.bytes()),
             Self::Entry(..) | Self::Figures { .. } => None,
         }
     }
@@ -180,21 +210,33 @@ impl Imported {
                 header.deleted = header.deleted.max(deleted);
                 header.write(entry);
             }
-            Self::Group { name, last_id, read_count } => {
-                if !group::exists(entry.shown(), name.bytes()) {
+            Self::Piece { group, ahead: 0 } if !group::exists(entry.shown(), group.bytes()) => {
+                unborn::begin(entry, group.bytes());
+            }
+            Self::Piece { .. } => {}
+            Self::Group { name, last_id, read_count, is_last_piece } => {
+                if is_last_piece && unborn::is_begun(entry, name.bytes()) {
+                    unborn::finish(entry, name.bytes(), last_id, read_count);
+                } else if !group::exists(entry.shown(), name.bytes()) {
                     Group::create(entry, name.bytes(), last_id, read_count);
                 }
             }
             Self::Consumer { group, name, times } => {
-                if Group::open(entry, group.bytes()).is_some_and(|group| is_unread(&group)) {
+                if unborn::is_begun(entry, group.bytes())
+                    || Group::open(entry, group.bytes()).is_some_and(|it| is_unread(&it))
+                {
                     layout::write(entry, &Role::Consumer.name_in(group.bytes(), name.bytes()), &times);
                 }
             }
             Self::Pending { group, id, holder } => {
-                let Some(mut group) = Group::open(entry, group.bytes()).filter(is_unread) else { return };
                 let ticket = Stamp::read(entry.shown(), id).map_or_else(|| Ticket::fresh(entry), |stamp| stamp.ticket);
-                group.hand_over(entry, id, &Delivery { ticket, holder });
-                group.save(entry);
+                let delivery = Delivery { ticket, holder };
+                if unborn::is_begun(entry, group.bytes()) {
+                    Group::unborn(entry, group.bytes()).deliver(entry, id, &delivery);
+                } else if let Some(mut group) = Group::open(entry, group.bytes()).filter(is_unread) {
+                    group.hand_over(entry, id, &delivery);
+                    group.save(entry);
+                }
             }
         }
     }
