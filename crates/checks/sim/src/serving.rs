@@ -101,6 +101,10 @@ impl Host for Surroundings {
         serde_json::Map::new()
     }
 
+    fn confirmed_by(&self, cell: &CellId) -> Knowledge {
+        self.links.lock().values().find(|(peer, _)| peer == cell).map(|(_, link)| link.confirmed()).unwrap_or_default()
+    }
+
     fn cells_covering(&self, knowledge: &Knowledge) -> Vec<CellId> {
         let links = self.links.lock();
         links

@@ -31,13 +31,14 @@ pub struct Excerpts<'a> {
 impl Excerpts<'_> {
     /// What brings a home that knows `base` of the key up to `need` at least, and the place in the log that it must wait for.
     ///
-    /// There is none for a large key that history does not reach back for.
-    pub fn make(&mut self, key: &Blob, [base, need]: [&Vector; 2], now: Now) -> Option<(Blob, Lsn)> {
+    /// There is none for a large key that history does not reach back for. A base that `is_guess` is worth only a short look at history.
+    pub fn make(&mut self, key: &Blob, [base, need]: [&Vector; 2], is_guess: bool, now: Now) -> Option<(Blob, Lsn)> {
         let (replica, span) = (&*self.ahead.overlay.replica, Border::around_key(Position::of(key), key));
         let (content, upto, lsn) = self
             .changes(&span, base, PAGE_RECORDS as usize)
-            .or_else(|| self.state(key, base, now))
-            .or_else(|| self.changes(&span, base, usize::MAX))
+            .or_else(|| {
+                (!is_guess).then(|| self.state(key, base, now).or_else(|| self.changes(&span, base, usize::MAX)))?
+            })
             .filter(|(_, upto, _)| upto.covers(need) && !upto.retracts_from(base) && !base.retracts_from(upto))?;
         let outline = Frame { upto, ..bare(key.clone(), base.clone()) };
         let receipts = fetch::receipts_for_home(&outline, BYTES_MAX, replica)?;

@@ -60,6 +60,11 @@ pub trait Host: Send + Sync {
     /// The linked cells that have confirmed all this as being on their disks.
     fn cells_covering(&self, knowledge: &Knowledge) -> Vec<CellId>;
 
+    /// All that a linked cell has confirmed so. Unless the host says, it is nothing.
+    fn confirmed_by(&self, _cell: &CellId) -> Knowledge {
+        Knowledge::default()
+    }
+
     /// Whether links bring this cell's writes to other homes by themselves. A test may move them by hand instead.
     fn sends_writes(&self) -> bool {
         true

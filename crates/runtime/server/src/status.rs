@@ -177,6 +177,10 @@ impl Host for CellHost {
         processor_time()
     }
 
+    fn confirmed_by(&self, cell: &CellId) -> Knowledge {
+        self.syncer.confirmed(cell).unwrap_or_default()
+    }
+
     fn cells_covering(&self, knowledge: &Knowledge) -> Vec<CellId> {
         let covering = knowledge.iter().map(|(span, vector)| self.syncer.peers_covering(span, vector));
         covering.reduce(|all, some| all.into_iter().filter(|cell| some.contains(cell)).collect()).unwrap_or_default()

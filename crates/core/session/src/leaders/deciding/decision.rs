@@ -15,7 +15,7 @@ use super::Mandate;
 use super::lease::{Reach, Seat};
 use crate::work::Executor;
 
-/// Once a decision has waited this long for its copy, no other begins. Those can still be refused.
+/// Once a decision has waited this long and two round trips for its copy, no other begins. Those can still be refused.
 const COPY_TIME: Duration = Duration::from_millis(400);
 /// Sync gets this long to make the copy. Then the key goes by [express](super::express).
 const SYNC_TIME: Duration = Duration::from_millis(100);
@@ -116,8 +116,9 @@ impl Decision {
             let seat = &self.seats[*index];
             if !waiting.contains(index) && !executor.poll_copy(seat, write, waited, now) {
                 waiting.push(*index);
-                if waited >= COPY_TIME {
-                    seat.state.lock().uncopied.get_or_insert_with(|| write.clone());
+                let mut state = seat.state.lock();
+                if waited >= COPY_TIME + state.round_trip * 2 {
+                    state.uncopied.get_or_insert_with(|| write.clone());
                 }
             }
             waiting.contains(index)

@@ -1,15 +1,17 @@
 //! The way of a decision to a second home when sync is late: behind a backlog, by way of a slow home, or to a slow disk.
 //!
-//! The leader asks every other home what it has of the key, and then sends it an [excerpt](cellmesh_ahead::Excerpts) of the rest.
-//! Both go as forwarded work, which passes bulk sync. The answers wait for no disk, and say how much is saved.
+//! The leader sends every other home an [excerpt](Excerpts) of the key, from what that home is known to have.
+//! It goes as forwarded work, which passes bulk sync. The answer waits for no disk, and says how much is saved.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Border, CellId, Dot, Now, Position, Vector, probe};
+use cellmesh_ahead::Excerpts;
+use cellmesh_crdt::{Blob, Border, CellId, Dot, Knowledge, Now, Position, Vector, probe};
 use cellmesh_replica::Lsn;
-use parking_lot::Mutex;
+use itertools::Itertools;
+use parking_lot::{Mutex, MutexGuard};
 
 use super::lease::Seat;
 use crate::forward::{Job, Outcome};
@@ -18,7 +20,7 @@ use crate::work::{Executor, Ran, Work};
 
 /// The least time between two looks at what is to be sent.
 const PAUSE: Duration = Duration::from_millis(10);
-/// The keys of one message, and the bytes at which it ends. Bids wait behind it.
+/// The keys of one message, and the bytes that may be under way to one home. Bids wait behind those.
 const KEYS_MAX: usize = 1024;
 const BYTES_MAX: usize = 64 << 10;
 /// A key is forgotten this long after a decision last wanted it.
@@ -28,8 +30,7 @@ const WANT_TIME: Duration = Duration::from_secs(3);
 #[derive(Default)]
 pub(super) struct Express {
     keys: BTreeMap<Blob, Wanted>,
-    /// The homes whose answer is awaited.
-    asked: BTreeSet<CellId>,
+    unanswered_bytes: BTreeMap<CellId, usize>,
     /// Messages that may leave once the log is synced so far.
     unsynced: Vec<(Lsn, Errand)>,
     due_at: Duration,
@@ -41,6 +42,17 @@ struct Wanted {
     open_from: Option<u64>,
     wanted_at: Duration,
     held: BTreeMap<CellId, Held>,
+    /// The last write about which each home has yet to answer.
+    asked: BTreeMap<CellId, Dot>,
+}
+
+struct Due {
+    /// The first of its writes that is waited for, and the last.
+    first: u64,
+    dot: Dot,
+    key: Blob,
+    /// What the home has last said of it.
+    told: Option<Vector>,
 }
 
 /// A message, and what takes its answer.
@@ -50,11 +62,12 @@ pub(super) struct Sent {
     express: Weak<Mutex<Express>>,
     home: CellId,
     writes: Vec<(Blob, Dot)>,
+    bytes: usize,
 }
 
 impl Express {
     pub fn want(&mut self, (key, dot): &(Blob, Dot), now: Duration) {
-        let new = || Wanted { dot: *dot, open_from: None, wanted_at: now, held: BTreeMap::new() };
+        let new = || Wanted { dot: *dot, open_from: None, wanted_at: now, held: [].into(), asked: [].into() };
         let wanted = self.keys.entry(key.clone()).or_insert_with(new);
         if wanted.dot.actor != dot.actor {
             *wanted = new();
@@ -71,6 +84,18 @@ impl Express {
         }
     }
 
+    /// What a home has yet to be asked about and the leader has published, the oldest first.
+    fn due_for(&self, home: &CellId, published: &Knowledge) -> Vec<Due> {
+        let due = self.keys.iter().filter_map(|(key, wanted)| {
+            let first = wanted.open_from?;
+            let sendable = published.least(&Border::around_key(Position::of(key), key)).get(wanted.dot.actor);
+            let dot = Dot { sequence: wanted.dot.sequence.min(sendable), ..wanted.dot };
+            let is_due = first <= dot.sequence && wanted.asked.get(home) < Some(&dot);
+            is_due.then(|| Due { first, key: key.clone(), dot, told: wanted.held.get(home).map(|it| it.known.clone()) })
+        });
+        due.sorted_by_key(|due| due.first).collect()
+    }
+
     /// The homes that have said that they have a write.
     pub fn holders(&self, (key, dot): &(Blob, Dot), must_be_saved: bool) -> impl Iterator<Item = &CellId> {
         let held = self.keys.get(key).filter(|it| it.dot.actor == dot.actor).into_iter().flat_map(|it| &it.held);
@@ -79,71 +104,86 @@ impl Express {
     }
 }
 
+/// One message for a home that has confirmed so much to sync, with its bytes and the place in the log that it waits for.
+fn pack(
+    due: &[Due],
+    confirmed: &Knowledge,
+    room_bytes: usize,
+    excerpts: &mut Excerpts,
+    now: Now,
+) -> (Vec<Expressed>, usize, Lsn) {
+    let (mut keys, mut bytes, mut lsn) = (Vec::new(), 0, Lsn::default());
+    // The keys of one decision stay together.
+    for together in due.chunk_by(|one, next| one.first == next.first).flat_map(|it| it.chunks(KEYS_MAX)) {
+        if keys.len() >= KEYS_MAX || bytes >= room_bytes {
+            break;
+        }
+        for Due { key, dot, told, .. } in together {
+            let base =
+                confirmed.least(&Border::around_key(Position::of(key), key)).join(&told.clone().unwrap_or_default());
+            // A link that does not sync the key says nothing of it.
+            let (need, is_guess) = (Vector::from_iter([*dot]), told.is_none() && base.is_empty());
+            let is_lacking = !base.has(*dot) && bytes < 16 * BYTES_MAX;
+            let cargo = match is_lacking.then(|| excerpts.make(key, [&base, &need], is_guess, now)) {
+                Some(Some((excerpt, made_at))) => {
+                    (bytes, lsn) = (bytes + excerpt.len(), lsn.max(made_at));
+                    Cargo::Excerpt(excerpt)
+                }
+                Some(None) if told.is_some() => Cargo::TooLarge,
+                _ => Cargo::Nothing,
+            };
+            bytes += key.len() + size_of::<Dot>();
+            keys.push(Expressed { key: key.clone(), dot: *dot, cargo });
+        }
+    }
+    (keys, bytes, lsn)
+}
+
 impl Sent {
     pub fn hear(self, outcome: Outcome, now: Duration) {
         let Some(express) = self.express.upgrade() else { return };
         let (express, mut has_news) = (&mut *express.lock(), false);
-        express.asked.remove(&self.home);
-        for ((key, dot), held) in self.writes.iter().zip(outcome.into_value::<Vec<Held>>().unwrap_or_default()) {
-            if let Some(wanted) = express.keys.get_mut(key).filter(|it| it.dot.actor == dot.actor) {
-                has_news |= wanted.held.insert(self.home.clone(), held).is_none();
-            }
+        *express.unanswered_bytes.entry(self.home.clone()).or_default() -= self.bytes;
+        let mut answers = outcome.into_value::<Vec<Held>>().unwrap_or_default().into_iter();
+        for (key, dot) in &self.writes {
+            let held = answers.next();
+            let Some(wanted) = express.keys.get_mut(key).filter(|it| it.dot.actor == dot.actor) else { continue };
+            wanted.asked.retain(|home, last| (home, &*last) != (&self.home, dot));
+            has_news |= held.is_some_and(|held| wanted.held.insert(self.home.clone(), held).is_none());
         }
         express.due_at = if has_news { now } else { express.due_at };
     }
 }
 
 impl Executor {
-    /// Sends the next message to each of these homes that has answered the last. It may read the disk.
+    /// Sends these homes what is due. It may read the disk.
     pub(super) fn send_express(&self, seat: &Seat, homes: &[&CellId], now: Now) {
         let Some(mut express) = seat.express.try_lock().filter(|it| now.uptime >= it.due_at) else { return };
-        express.due_at = now.uptime + PAUSE;
+        // No other thread sends until this one is done.
+        express.due_at = Duration::MAX;
         express.keys.retain(|_, wanted| now.uptime < wanted.wanted_at + WANT_TIME);
-        let (published, mut lists) = (self.replica.published().knowledge, Vec::new());
-        for &home in homes.iter().filter(|home| !express.asked.contains(home)) {
-            let open = express.keys.iter().filter_map(|(key, wanted)| {
-                let sendable = published.least(&Border::around_key(Position::of(key), key)).get(wanted.dot.actor);
-                let dot = Dot { sequence: wanted.dot.sequence.min(sendable), ..wanted.dot };
-                let known = wanted.held.get(home).map(|held| held.known.clone());
-                Some((wanted.open_from.filter(|first| *first <= dot.sequence)?, (key.clone(), dot), known))
-            });
-            let mut open = Vec::from_iter(open);
-            open.sort_unstable_by_key(|(first, ..)| *first);
-            lists.extend((!open.is_empty()).then_some((home, open)));
-        }
-        express.asked.extend(lists.iter().map(|(home, _)| CellId::clone(home)));
-        drop(express);
-        let mut excerpts = self.ahead.excerpts();
-        let made = Vec::from_iter(lists.into_iter().map(|(home, open)| {
-            let (mut keys, mut bytes, mut lsn) = (Vec::new(), 0, Lsn::default());
-            // The keys of one decision stay together.
-            for together in open.chunk_by(|one, next| one.0 == next.0).flat_map(|it| it.chunks(KEYS_MAX)) {
-                if keys.len() >= KEYS_MAX || bytes >= BYTES_MAX {
-                    break;
-                }
-                for (_, (key, dot), known) in together {
-                    let lacking = known.as_ref().filter(|known| !known.has(*dot) && bytes < 16 * BYTES_MAX);
-                    let cargo = match lacking.map(|known| excerpts.make(key, [known, &Vector::from_iter([*dot])], now))
-                    {
-                        Some(Some((excerpt, made_at))) => {
-                            (bytes, lsn) = (bytes + excerpt.len(), lsn.max(made_at));
-                            Cargo::Excerpt(excerpt)
-                        }
-                        Some(None) => Cargo::TooLarge,
-                        None => Cargo::Nothing,
-                    };
-                    bytes += key.len();
-                    keys.push(Expressed { key: key.clone(), dot: *dot, cargo });
-                }
+        let (published, mut excerpts) = (self.replica.published().knowledge, self.ahead.excerpts());
+        for &home in homes {
+            let room_bytes = BYTES_MAX.saturating_sub(express.unanswered_bytes.get(home).copied().unwrap_or(0));
+            let due = if room_bytes > 0 { express.due_for(home, &published) } else { Vec::new() };
+            if due.is_empty() {
+                continue;
             }
             probe!("session: a decision goes by express");
-            let writes = keys.iter().map(|it| (it.key.clone(), it.dot)).collect();
-            let sent = Sent { express: Arc::downgrade(&seat.express), home: home.clone(), writes };
-            (lsn, (Job::ask(Work::Express(keys), home.clone()), sent))
-        }));
-        let (mut express, synced) = (seat.express.lock(), self.replica.synced());
-        express.unsynced.extend(made);
+            let (keys, bytes, lsn) = MutexGuard::unlocked(&mut express, || {
+                pack(&due, &self.host.confirmed_by(home), room_bytes, &mut excerpts, now)
+            });
+            *express.unanswered_bytes.entry(home.clone()).or_default() += bytes;
+            let writes = Vec::from_iter(keys.iter().map(|it| (it.key.clone(), it.dot)));
+            for (key, dot) in &writes {
+                express.keys.get_mut(key).into_iter().for_each(|wanted| _ = wanted.asked.insert(home.clone(), *dot));
+            }
+            let sent = Sent { express: Arc::downgrade(&seat.express), home: home.clone(), writes, bytes };
+            express.unsynced.push((lsn, (Job::ask(Work::Express(keys), home.clone()), sent)));
+        }
+        let synced = self.replica.synced();
         let due = Vec::from_iter(express.unsynced.extract_if(.., |(lsn, _)| *lsn <= synced).map(|(_, errand)| errand));
+        express.due_at = now.uptime + PAUSE;
         drop(express);
         if !due.is_empty() {
             self.leaders.deciding.errands.lock().extend(due);

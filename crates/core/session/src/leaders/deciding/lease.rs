@@ -61,6 +61,8 @@ pub(super) struct SeatState {
     pub is_void: bool,
     /// Until when each home's own promise holds.
     promised: BTreeMap<CellId, Duration>,
+    /// How long the first answer to the last round took.
+    pub round_trip: Duration,
     /// What each home had when it promised, unless this one is known to have that too.
     pub owed: BTreeMap<CellId, Knowledge>,
     /// The homes that have said that they merge nothing for now.
@@ -234,8 +236,13 @@ impl Leases {
         let Some(round) = tenure.rounds.iter_mut().find(|round| round.number == number) else { return };
         let Some(Grant { streak, is_sure, takes_copies, known }) = grant else { return round.is_refused = true };
         round.grants.insert(home.clone(), (streak, is_sure));
+        // In an unbroken streak it has neither led nor kept another leader's copy, and its plain writes may be a backlog.
+        let known = known.filter(|_| tenure.streaks.get(home) != Some(&streak));
         tenure.streaks.extend(holds.then(|| (home.clone(), streak)));
         let state = &mut *tenure.seat.state.lock();
+        if round.grants.len() == 1 {
+            state.round_trip = now.saturating_sub(round.asked_at);
+        }
         let promised = state.promised.entry(home.clone()).or_default();
         *promised = round.ends_at.max(*promised);
         // One that is back and serves may have decided while it was cut off.
