@@ -43,6 +43,12 @@ pub trait Work: Serialize + DeserializeOwned {
     /// The key whose leader must run it, if any.
     fn decided_at(&self) -> Option<Position>;
 
+    /// Whether it waits for the [causes](crate::Causes) at its keys.
+    fn follows_causes(&self) -> bool;
+
+    /// Whether its write gives its client an element, which may name other keys.
+    fn hands_out(&self) -> bool;
+
     /// Lets any replica run it. That is only for a cluster that may have homes of protocol 6.
     fn waive_leader(&mut self);
 

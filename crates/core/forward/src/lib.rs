@@ -7,6 +7,8 @@
 //!
 //! If no cell in reach has some of what is owed, the cell ends the sessions that may have seen it, and owes it no more.
 //!
+//! A read also waits for the [`Causes`] of what its cell's clients were handed.
+//!
 //! Each cell tells its links when it lags or stops, and routes then turn to another replica before a request can fail.
 //!
 //! A depot that falls silent is left within tens of milliseconds, and given up much later.
@@ -31,13 +33,14 @@ mod table;
 mod wire;
 
 pub use asking::{
-    Forwarder, Letter, LinkFacts, Lull, Mailbox, Sectors, SessionId, Setup, Submission, Targets, Transmits, is_one_key,
+    CAUSE_LIFE, Causes, Forwarder, Letter, LinkFacts, Lull, Mailbox, Sectors, SessionId, Setup, Submission, Targets,
+    Transmits, is_one_key,
 };
 pub use config::Config;
 pub use job::{Failure, Goal, Job, Login, Outcome, Ticket, Work, Written, decode_value};
-pub use lists::{decode_metered, metered_list};
+pub use lists::{begin_message, decode_metered, metered_list};
 pub use repeats::{KeptChunks, SentChunks};
 pub use serving::{Asked, Batch, Batches, Inbox, Outbox};
 pub use succession::{piece_at, succession_at, successions};
 pub use table::Table;
-pub use wire::{Answer, Ask, Direction, Run, STREAMS, Sight, WireError, greeting, limit_requests};
+pub use wire::{Answer, Ask, Cause, Direction, Run, STREAMS, Sight, WireError, greeting, limit_requests};

@@ -15,7 +15,8 @@ thread_local! {
     static ROOM_BYTES: Cell<usize> = const { Cell::new(0) };
 }
 
-pub(crate) fn begin_message(bytes: usize) {
+/// Gives the lists that this thread decodes next the room of a message of this size.
+pub fn begin_message(bytes: usize) {
     ROOM_BYTES.set(BYTES_FREE + bytes * BYTES_PER_MESSAGE_BYTE);
 }
 

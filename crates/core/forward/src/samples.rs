@@ -8,6 +8,7 @@ use crate::wire::{self, Item, Order, Part};
 
 #[test]
 fn the_wire_agrees_with_its_saved_samples() {
+    crate::begin_message(1 << 20);
     let mut asks = Vec::new();
     wire::start_asks(&mut asks, 1);
     wire::set_lease(&mut asks, Duration::from_secs(2));

@@ -1,6 +1,6 @@
 //! What connections read without a lock: the borders of the map ranges, but for those inside a tag that is whole again, and which ranges they may run here.
 
-use cellmesh_crdt::Position;
+use cellmesh_crdt::{Knowledge, Position};
 use cellmesh_map::Stretch;
 
 /// One immutable edition. A new one is published whenever a range starts or stops running here.
@@ -48,6 +48,18 @@ impl Table {
     pub fn stretch(&self, index: usize) -> Stretch {
         let end = self.starts.get(index + 1).map_or(u64::MAX, |next| next.0 - 1);
         Stretch { start: self.starts[index], end: Position(end) }
+    }
+
+    /// The part of a position's hash tag that lies in its range. A write raises the knowledge of all that alike.
+    pub fn tag_around(&self, position: Position) -> Stretch {
+        let (range, tag) = (self.stretch(self.index_of(position)), Stretch::from(position.tag_range()));
+        Stretch { start: range.start.max(tag.start), end: range.end.min(tag.end) }
+    }
+
+    /// The writes, each over its whole range.
+    pub fn spread(&self, writes: &Knowledge) -> Knowledge {
+        let ranges = (0..self.starts.len()).map(|index| self.stretch(index).span());
+        Vec::from_iter(ranges.map(|range| (range.clone(), writes.most(&range)))).into()
     }
 
     /// The start of `stretch`, up to where its first range ends.

@@ -100,6 +100,17 @@ pub(crate) enum Order<W> {
     After(u64),
     /// From protocol 7 on: a request that may get [`Answer::Unwritable`].
     RunIfWritable(Run<W>),
+    /// From protocol 7 on: what the next request of this message is to show.
+    Causes(#[serde(deserialize_with = "crate::metered_list")] Vec<Cause>),
+}
+
+/// Some of a cell's [causes](crate::Causes).
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Cause {
+    /// The writes.
+    pub writes: Knowledge,
+    /// For how many milliseconds after its arrival the request waits for all of them. Then it waits for those in reach.
+    pub expected_ms: u16,
 }
 
 /// What a replica does in its turn.

@@ -10,6 +10,7 @@ use cellmesh_types::Command;
 use itertools::Itertools;
 
 use crate::access::User;
+use crate::connection::ReadMode;
 use crate::notify::Publication;
 use crate::work::Work;
 
@@ -22,6 +23,26 @@ pub(crate) type Letter = cellmesh_forward::Letter<Work>;
 /// Whether the command only adds to a number.
 pub(crate) fn is_sum(command: &Command) -> bool {
     command.is_write && (command.is_of_stock() || SUMS.contains(&command.name))
+}
+
+/// Whether the command takes an element from a queue, for its client to work on.
+#[inline]
+pub(crate) fn hands_out(command: &Command) -> bool {
+    matches!(
+        command.name.trim_start_matches('b'),
+        "lpop"
+            | "rpop"
+            | "lmpop"
+            | "lmove"
+            | "rpoplpush"
+            | "spop"
+            | "zpopmin"
+            | "zpopmax"
+            | "zmpop"
+            | "xreadgroup"
+            | "xclaim"
+            | "xautoclaim"
+    )
 }
 
 impl cellmesh_forward::Work for Work {
@@ -82,6 +103,20 @@ impl cellmesh_forward::Work for Work {
     #[inline]
     fn decided_at(&self) -> Option<Position> {
         self.script()?.decided_at
+    }
+
+    fn follows_causes(&self) -> bool {
+        match self {
+            Self::Read(_, mode) | Self::Copy(_, mode) => *mode != ReadMode::Local,
+            Self::Script(it) => {
+                it.reads.mode != ReadMode::Local && (it.decided_at.is_some() || !it.reads.keys.is_empty())
+            }
+            _ => false,
+        }
+    }
+
+    fn hands_out(&self) -> bool {
+        self.commands().any(|(command, _)| hands_out(command))
     }
 
     fn waive_leader(&mut self) {

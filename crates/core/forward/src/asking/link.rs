@@ -21,7 +21,7 @@ use super::session::Request;
 use super::standing::Health;
 use super::tally::Tally;
 use crate::wire::{self, FlightId, Item, Order};
-use crate::{Ask, Config, Failure, Login, Run, STREAMS, Work};
+use crate::{Ask, Cause, Config, Failure, Login, Run, STREAMS, Work};
 
 /// The id of the link to this cell's own replica.
 pub(super) const OWN_LINK: u64 = u64::MAX;
@@ -138,6 +138,14 @@ impl<W: Work> LinkForwarder<W> {
     pub fn tell_time_to_pass(&mut self, stream: usize, time_ms: u64) {
         if std::mem::replace(&mut self.streams[stream].after_ms, time_ms) < time_ms {
             self.push(stream, &Order::After(time_ms));
+        }
+    }
+
+    /// Has a stream's next request wait for these.
+    #[inline]
+    pub fn tell_causes(&mut self, stream: usize, causes: Vec<Cause>) {
+        if !causes.is_empty() {
+            self.push(stream, &Order::Causes(causes));
         }
     }
 

@@ -2,6 +2,7 @@
 //!
 //! Connections never wait for the router's lock: they post letters, and get outcomes in their mailboxes.
 
+mod causes;
 mod check;
 mod debt;
 mod exposure;
@@ -30,6 +31,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
+pub use causes::{CAUSE_LIFE, Causes};
 use cellmesh_crdt::{Border, CellId, Dot, Knowledge, Now, Position, Span, Tier, Vector};
 use cellmesh_map::Stretch;
 use cellmesh_mesh::View;
@@ -92,6 +94,7 @@ struct Census {
     last_ended: AtomicU64,
     waivers: AtomicU64,
     suspects: ArcSwap<Suspects>,
+    causes: Causes,
 }
 
 impl Census {
@@ -165,6 +168,12 @@ impl<W: Work> Forwarder<W> {
     /// Has later reads show the writes that another cell has announced to this one's subscribers.
     pub fn note_announced(&self, source: &CellId, announced: &Knowledge, now: Now) {
         self.with_router(now, |router| router.note_announced(source, announced, now));
+    }
+
+    /// The writes that came before what this cell's clients were handed.
+    #[inline]
+    pub fn causes(&self) -> &Causes {
+        &self.census.causes
     }
 
     /// How often this run has given up something that its clients were shown, because no cell in reach had it.

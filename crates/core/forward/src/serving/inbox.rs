@@ -3,12 +3,13 @@
 //! A held request holds up only the later ones of its own session on the same keys, or all of them if it finds its keys as it runs.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem::take;
 use std::time::Duration;
 
 use cellmesh_crdt::{Knowledge, Now, Position};
 
 use crate::wire::{self, FlightId, Order};
-use crate::{Answer, Ask, Run, STREAMS, WireError, Work};
+use crate::{Answer, Ask, Cause, Run, STREAMS, WireError, Work};
 
 /// With this many held, no other request has a turn until some have ended.
 const HELD_MAX: usize = 4096;
@@ -40,6 +41,8 @@ pub struct Asked<W> {
     pub starts_by: Option<Duration>,
     /// Whether it has had to wait for anything but other work: for knowledge, for the disk or for a crowded link.
     pub was_held: bool,
+    /// What it is to show, beside its stream's need.
+    pub causes: Vec<Cause>,
 }
 
 /// The order of sessions on a crowded link.
@@ -108,10 +111,14 @@ impl<W: Work> Inbox<W> {
     /// Takes a message whose [`Direction`](crate::Direction) is `Asks`, and the uptime at which the link brought it. After an
     /// error the link must be closed.
     pub fn handle_asks(&mut self, message: &[u8], arrived_at: Duration) -> Result<(), WireError> {
+        let mut causes = Vec::new();
         wire::read_asks(message, |stream, lease_end, order| match order {
-            Order::Ask(ask) => self.enqueue(ask, stream, lease_end, arrived_at),
+            Order::Ask(login @ Ask::Login(..)) => self.enqueue((login, Vec::new()), stream, lease_end, arrived_at),
+            Order::Ask(ask) => self.enqueue((ask, take(&mut causes)), stream, lease_end, arrived_at),
+            Order::Causes(new) => causes = new,
             Order::RunIfWritable(run) => {
-                self.enqueue(Ask::Run(Run { expects_writable: true, ..run }), stream, lease_end, arrived_at);
+                let ask = Ask::Run(Run { expects_writable: true, ..run });
+                self.enqueue((ask, take(&mut causes)), stream, lease_end, arrived_at);
             }
             Order::After(time_ms) => self.after_ms = self.after_ms.max(Some(time_ms)),
             Order::Need { stretch, floor, rest } => {
@@ -140,10 +147,16 @@ impl<W: Work> Inbox<W> {
     }
 
     #[inline]
-    fn enqueue(&mut self, ask: Ask<W>, stream: usize, lease_end: Duration, arrived_at: Duration) {
+    fn enqueue(
+        &mut self,
+        (ask, causes): (Ask<W>, Vec<Cause>),
+        stream: usize,
+        lease_end: Duration,
+        arrived_at: Duration,
+    ) {
         let grace_ms = if let Ask::Run(run) = &ask { run.grace_ms } else { None };
         let starts_by = grace_ms.map(|grace_ms| lease_end + Duration::from_millis(grace_ms.into()));
-        self.queue.push_back(Asked { ask, stream, arrived_at, starts_by, was_held: false });
+        self.queue.push_back(Asked { ask, stream, arrived_at, starts_by, was_held: false, causes });
     }
 
     /// Whether to give it the next messages. While it is stuck they may be what frees it.

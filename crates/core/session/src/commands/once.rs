@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cellmesh_crdt::{Blob, Now, Position, probe};
+use cellmesh_forward::Work as _;
 use cellmesh_replica::{Executed, Lsn};
 use cellmesh_resp::Reply;
 use cellmesh_types::{Command, Look};
@@ -37,6 +38,9 @@ pub(super) fn once(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Ne
         return Ok(session.run_data(command, call, now));
     }
     let write = prepare(session, token, command, call)?;
+    if write.1.work.follows_causes() {
+        session.follow_causes(&write.1.positions, now);
+    }
     Ok(match command.blocking(call) {
         Some(_) => session.wait_with_token(command, call, write),
         None => start(session, write, now),

@@ -1,10 +1,14 @@
-//! `PUBLISH` and `PUBSUB`. Both count only this cell's subscribers.
+//! `PUBLISH` and `PUBSUB`. Only `PUBSUB NUMSUB` counts other cells' subscribers.
 //!
 //! All of a connection's messages leave from its own cell, also those of scripts that ran elsewhere. That keeps their order.
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::Poll;
 
-use cellmesh_crdt::Now;
+use cellmesh_crdt::protocol::V7;
+use cellmesh_crdt::{Blob, Now};
 use cellmesh_forward::Login;
 use cellmesh_replica::Lsn;
 use cellmesh_resp::Reply;
@@ -12,9 +16,12 @@ use cellmesh_types::{check_pattern, glob_matches};
 
 use super::{NOT_AUTHENTICATED, error, keyword, transaction, unknown_subcommand};
 use crate::connection::{Next, Session};
-use crate::forward::{Job, Outcome, Ticket};
-use crate::notify::{Publication, Topic};
+use crate::forward::{Failure, Job, Outcome, Ticket};
+use crate::notify::{Counting, Publication};
 use crate::work::{Step, Work};
+
+const COUNTED_MAX: usize = 10_000;
+const COUNTED_BYTES_MAX: usize = 1 << 20;
 
 /// A connection's jobs that may publish, in their order, until their messages have been sent.
 #[derive(Default)]
@@ -57,11 +64,11 @@ impl Session {
         })
     }
 
-    /// Takes the messages out of a job's outcome.
+    /// Takes the messages out of a job's outcome. Returns whether that job could have any.
     #[inline]
-    pub(crate) fn take_messages(&mut self, ticket: Ticket, outcome: &mut Outcome) {
+    pub(crate) fn take_messages(&mut self, ticket: Ticket, outcome: &mut Outcome) -> bool {
         let is_it = |it: &&mut Publisher| matches!(it, Publisher::Running(its) if *its == ticket);
-        let Some(publisher) = self.publishers.jobs.iter_mut().find(is_it) else { return };
+        let Some(publisher) = self.publishers.jobs.iter_mut().find(is_it) else { return false };
         *publisher = Publisher::Ended(Vec::new(), Lsn::default());
         if let Outcome::Done { reply, lsn, .. } = outcome
             && let Some((length, mut messages)) = Publication::detach(reply)
@@ -72,7 +79,14 @@ impl Session {
             messages.iter_mut().for_each(|it| it.revision = revision);
             (*reply, *publisher) = (reply.slice(..length), Publisher::Ended(messages, *lsn));
         }
-        self.send_messages();
+        true
+    }
+
+    fn post(&mut self, mut messages: Vec<Publication>, lsn: Lsn) {
+        for message in &mut messages {
+            message.causes = self.trail.tell(self.publishers.jobs.is_empty(), self.turn_began_at);
+        }
+        self.service.executor.channels.post(messages, lsn);
     }
 
     /// Sends those that no earlier job holds up. Once the session is settled, a job that has not ended was given up.
@@ -86,7 +100,7 @@ impl Session {
         {
             if let Some(Publisher::Ended(messages, lsn)) = self.publishers.jobs.pop_front() {
                 self.publishers.has_published = !messages.is_empty();
-                self.service.executor.channels.post(messages, lsn);
+                self.post(messages, lsn);
             }
         }
     }
@@ -106,22 +120,53 @@ pub(super) fn publish(session: &mut Session, args: &[&[u8]], now: Now) -> Result
         return Ok(Next::Later);
     }
     Ok(session.wait_for_messages(true, now).unwrap_or_else(|| {
-        session.service.executor.channels.post(vec![publication], Lsn::default());
+        session.post(vec![publication], Lsn::default());
         Reply::count(count).into()
     }))
 }
 
+fn count_subscribers(session: &Session, names: &[&[u8]]) -> Result<Next, Reply> {
+    if names.len() > COUNTED_MAX || names.iter().map(|name| name.len()).sum::<usize>() > COUNTED_BYTES_MAX {
+        return Err(Reply::error(format!(
+            "ERR NUMSUB takes {COUNTED_MAX} channels, or {COUNTED_BYTES_MAX} bytes, at most"
+        )));
+    }
+    let channels = Vec::from_iter(names.iter().map(|&name| Blob::new(name)));
+    let reply = |channels: Vec<Blob>, counts: Vec<usize>| {
+        Reply::Array(
+            channels.into_iter().zip(counts).flat_map(|(name, count)| [name.into(), Reply::count(count)]).collect(),
+        )
+    };
+    // A cluster client asks every core cell, and adds the counts up.
+    if session.is_on_cluster_port() || session.transaction.is_some() || !session.service.executor.replica.allows(V7) {
+        let counts = session.service.notifier().count_here(&channels, None);
+        return Ok(reply(channels, counts).into());
+    }
+    if !session.is_settled() || session.has_task() {
+        return Ok(Next::Later);
+    }
+    let user = session.user.clone().ok_or(NOT_AUTHENTICATED)?;
+    Ok(session.task(async move |port| {
+        let counting = Counting::begin(port.service.clone(), user, channels.clone());
+        let mut timeout = pin!(port.sleep(port.deadline().saturating_sub(port.now().uptime)));
+        let sums = poll_fn(|context| match counting.poll(context.waker()) {
+            Poll::Pending => timeout.as_mut().poll(context).map(|()| Err(Failure::Behind)),
+            sums => sums.map(Ok),
+        });
+        Ok(reply(channels, sums.await?).into())
+    }))
+}
+
 pub(super) fn pubsub(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Next, Reply> {
+    if args[0].eq_ignore_ascii_case(b"numsub") {
+        return count_subscribers(session, &args[1..]);
+    }
     let listeners = session.service.executor.channels.listeners();
     let reply = match (&*keyword(args[0]), &args[1..]) {
         ("channels", pattern @ ([] | [_])) => {
             let pattern = check_pattern(pattern.first().copied().unwrap_or(b"*")).map_err(Reply::error)?;
             let found = listeners.keys().filter(|topic| !topic.is_pattern && glob_matches(pattern, &topic.name));
             Reply::Array(found.map(|topic| topic.name.clone().into()).collect())
-        }
-        ("numsub", names) => {
-            let count = |name: &[u8]| listeners.get(&Topic::new(false, name.into())).copied().unwrap_or(0);
-            Reply::Array(names.iter().flat_map(|name| [Reply::bulk(name), Reply::count(count(name))]).collect())
         }
         ("numpat", []) => Reply::count(listeners.keys().filter(|topic| topic.is_pattern).count()),
         _ => unknown_subcommand("PUBSUB", args[0]),

@@ -195,6 +195,10 @@ impl Transaction {
             self.decided_at = self.decided_at.or(self.positions.first().copied().filter(|_| may_write));
             self.cover_split_tags(session);
         }
+        let decides = session.service.executor.decided_at(self.decided_at.as_slice(), session.ahead.mode).is_some();
+        if decides || !self.reads.keys.is_empty() {
+            session.follow_causes(&self.positions, now);
+        }
         let has_room = session.is_local(&self.positions) || session.replies.has_room_for_read();
         if !has_room || !session.can_start(&self.positions) || (token.is_some() && !session.is_settled()) {
             return Err(self.into());

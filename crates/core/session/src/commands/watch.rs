@@ -1,6 +1,6 @@
 //! `WATCH`. No replica remembers a watch: the session keeps what was found of each key, and `EXEC` compares that.
 
-use cellmesh_crdt::{Blob, Now};
+use cellmesh_crdt::{Blob, Now, Position};
 use cellmesh_resp::{Reply, parse_reply};
 use itertools::Itertools;
 
@@ -16,7 +16,7 @@ fn sighting(outcome: Outcome) -> Result<Option<Sighting>, Failure> {
     decode_value(reply.as_ref().and_then(|(reply, _)| reply.as_bytes()).unwrap_or_default())
 }
 
-pub(super) fn watch(session: &mut Session, keys: &[&[u8]], _: Now) -> Result<Next, Reply> {
+pub(super) fn watch(session: &mut Session, keys: &[&[u8]], now: Now) -> Result<Next, Reply> {
     if session.transaction.is_some() {
         return Err(error("ERR WATCH inside MULTI is not allowed"));
     }
@@ -31,6 +31,7 @@ pub(super) fn watch(session: &mut Session, keys: &[&[u8]], _: Now) -> Result<Nex
     }
     // A key with no sighting trips the watch, so a pipeline whose `WATCH` has failed commits nothing.
     session.watched.extend(keys.iter().map(|key| (key.clone(), None)));
+    session.follow_causes(&keys.iter().map(|key| Position::of(key)).collect_vec(), now);
     let jobs = keys.iter().map(|key| Transaction::sighting(key, session)).collect();
     Ok(session.task(async move |port| {
         let found: Vec<_> = port.run_all(jobs).await.into_iter().map(sighting).try_collect()?;

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use cellmesh_crdt::{Border, CellId, Dot, Now, Position};
+use cellmesh_forward::Work as _;
 use cellmesh_replica::Lsn;
 
 use super::Session;
@@ -59,6 +60,7 @@ impl Session {
             self.written_here.add(positions);
         }
         executor.note_uncopied(dot, positions);
+        self.trail.note(dot, positions, &self.table, self.turn_began_at);
         if self.is_on_cluster_port() && dot.actor == executor.replica.actor() {
             self.holding.note_keys(positions);
         }
@@ -83,6 +85,8 @@ impl Session {
             executor.run_own(job, asker, &mut |found| self.admit_found(job, found, now), now)?;
         if let (true, Outcome::Done { lsn, written: None, .. }) = (job.is_write, &mut outcome) {
             *lsn = self.note_unchanged(&job.positions).max(*lsn);
+        } else if job.is_write && job.work.hands_out() {
+            self.note_handed_out(&job.positions, now);
         }
         Ok((outcome, decision))
     }

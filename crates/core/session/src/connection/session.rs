@@ -17,6 +17,7 @@ use cellmesh_types::Command;
 
 use super::admission::Admission;
 use super::ahead::Ahead;
+use super::causes::Trail;
 use super::deadline::Deadline;
 use super::deciding::Deciding;
 use super::holding::Holding;
@@ -101,6 +102,8 @@ pub(crate) struct Session {
     pub(super) awaits_fences: bool,
     pub written_here: Sectors,
     pub own_writes: OwnWrites,
+    pub trail: Trail,
+    pub turn_began_at: Duration,
     pub(super) deciding: Deciding,
     pub(super) streak: Streak,
     pub(super) stopwatch: Stopwatch,
@@ -165,6 +168,8 @@ impl Session {
             awaits_fences: false,
             written_here: Sectors::default(),
             own_writes: OwnWrites::default(),
+            trail: Trail::default(),
+            turn_began_at: Duration::ZERO,
             deciding: Deciding::default(),
             streak: Streak::default(),
             stopwatch: Stopwatch::default(),
@@ -277,6 +282,7 @@ impl Session {
 
     pub(super) fn begin_turn(&mut self, waker: &Waker, now: Now) {
         (self.wake_at, self.command_offset, self.is_waiting_here) = Default::default();
+        self.turn_began_at = now.uptime;
         self.check_presence(now);
         self.ahead.begin_turn(self.service.executor.ahead.is_active(), waker);
         self.waited_since = self.deadline.begin_turn(now.uptime);
@@ -410,6 +416,7 @@ impl Session {
         let is_renewed = task.take_renewal();
         let (executor, table) = (&self.service.executor, &self.table);
         for (dot, positions) in task.take_repeats() {
+            dot.inspect(|dot| self.trail.note(*dot, &positions, table, now.uptime));
             self.own_writes.note_unchanged();
             for (dot, position) in dot.into_iter().flat_map(|dot| positions.iter().map(move |at| (dot, *at))) {
                 self.own_writes.note(&executor.cell, dot, table.stretch(table.index_of(position)), &executor.answered);
@@ -559,7 +566,7 @@ impl Session {
     }
 
     pub(super) fn deliver(&mut self, ticket: Ticket, mut outcome: Outcome) {
-        self.take_messages(ticket, &mut outcome);
+        let may_have_published = self.take_messages(ticket, &mut outcome);
         if ticket == Ticket::GivenUp {
             self.awaits_fences = false;
             return;
@@ -586,6 +593,8 @@ impl Session {
             }
             Outcome::Chosen(_) => {}
         }
+        // Its messages come after its own write too.
+        may_have_published.then(|| self.send_messages());
         if let Ticket::Reply(number, _) = ticket
             && !matches!(&outcome, Outcome::Done { reply, .. } if !reply.starts_with(b"-"))
         {

@@ -29,7 +29,7 @@ impl Publication {
             return Err(Reply::error("NOPERM the core would refuse this user's messages; sign in again"));
         }
         let revision = account.map(|user| user.vouched.edition());
-        Ok(Self { channel: channel.into(), text: text.into(), user: user.into(), revision })
+        Ok(Self { channel: channel.into(), text: text.into(), user: user.into(), revision, causes: Vec::new() })
     }
 
     pub fn check_size(bytes: usize) -> Result<(), Reply> {
@@ -62,7 +62,7 @@ impl Publication {
     }
 
     pub fn bytes(&self) -> usize {
-        size_of::<Self>() + self.user.len() + self.channel.len() + self.text.len()
+        size_of::<Self>() + self.user.len() + self.channel.len() + self.text.len() + size_of_val(&self.causes[..])
     }
 }
 

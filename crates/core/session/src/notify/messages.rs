@@ -13,6 +13,7 @@ use cellmesh_crdt::{CellId, Dot, Now, Tier, Vector, protocol};
 use itertools::Itertools;
 
 use super::announcer::FeedId;
+use super::causes::PastCauses;
 use super::channels::Publication;
 use super::recent::{Heard, Recent};
 use super::resuming::Resuming;
@@ -39,6 +40,7 @@ type Postmark = (Option<Dot>, u32);
 pub(super) struct FieldHearer {
     user: Arc<User>,
     wants_stamps: bool,
+    subscriber_count: u32,
 }
 
 #[derive(Default)]
@@ -56,6 +58,7 @@ pub(super) struct Messages {
     begun_after: BTreeMap<InterestId, Duration>,
     pub resuming: Resuming,
     recent: Recent,
+    past_causes: PastCauses,
     /// That of the last message of this cell's clients.
     last_stamp: Option<Dot>,
     /// A core cell's first message waits until then for links to the others.
@@ -100,6 +103,12 @@ impl Messages {
         self.heard.get_mut(&id).is_some_and(|heard| heard.note(stamp, now.uptime))
     }
 
+    /// The topic's subscribers at all field cells but this one.
+    pub fn count_in_field(&self, topic: &Topic, left_out: Option<&CellId>) -> usize {
+        let hearers = self.hearers.get(topic).into_iter().flatten().filter(|((cell, _), _)| Some(cell) != left_out);
+        hearers.filter_map(|(_, hearer)| Some(hearer.as_ref()?.subscriber_count as usize)).sum()
+    }
+
     fn interests_of(&self, cell: &CellId) -> Vec<FeedId> {
         self.topics.range((cell.clone(), 0)..=(cell.clone(), InterestId::MAX)).map(|(id, _)| id.clone()).collect()
     }
@@ -120,6 +129,7 @@ impl Notifier {
             };
             self.post.ask(uplink, id, ask);
             self.messages.unconfirmed.extend((!interest.topic.is_of_keys()).then_some(id));
+            (self.subscribers.count(id) > 1).then(|| self.tell_subscriber_count(id));
         }
     }
 
@@ -178,6 +188,9 @@ impl Notifier {
                 if !self.add_hearer(&id, topic, user, true) {
                     return;
                 }
+                let causes =
+                    self.messages.past_causes.of(&self.messages.topics[&id], &self.executor.table.load(), now.uptime);
+                self.post.tell_causes(&id, &causes);
                 let is_missed = |heard: &Vector, stamp: Dot| !heard.has(stamp) && !stamp.actor.is_of(&id.0);
                 let missed = heard.map(|heard| self.messages.recent.among(|it| is_missed(&heard, it), now.uptime));
                 for (stamp, publication, _) in missed.into_iter().flatten() {
@@ -188,13 +201,32 @@ impl Notifier {
                 }
             }
             Ask::HearNoMore => self.messages.remove(&id),
-            Ask::Publish { publication, .. } => self.take_published(&id.0, (None, 0), &publication, user, now),
-            Ask::PublishStamped { stamp, publication, revision, .. } => {
-                self.take_published(&id.0, (Some(stamp), 0), &Publication { revision, ..publication }, user, now);
+            Ask::Publish { publication, .. } => self.take_published(&id.0, (None, 0), publication, user, now),
+            Ask::PublishStamped { stamp, publication, revision, causes, .. } => {
+                self.take_published(
+                    &id.0,
+                    (Some(stamp), 0),
+                    Publication { revision, causes, ..publication },
+                    user,
+                    now,
+                );
             }
-            Ask::PublishAgain { stamp, publication, revision, age_ms, .. } => {
-                self.take_published(&id.0, (Some(stamp), age_ms), &Publication { revision, ..publication }, user, now);
+            Ask::PublishAgain { stamp, publication, revision, causes, age_ms, .. } => {
+                self.take_published(
+                    &id.0,
+                    (Some(stamp), age_ms),
+                    Publication { revision, causes, ..publication },
+                    user,
+                    now,
+                );
             }
+            Ask::Subscribers(count) => {
+                let Messages { topics, hearers, .. } = &mut self.messages;
+                if let Some(hearer) = topics.get(&id).and_then(|topic| hearers.get_mut(topic)?.get_mut(&id)?.as_mut()) {
+                    hearer.subscriber_count = count;
+                }
+            }
+            Ask::Count { channels, .. } => self.take_count_ask(id, channels, user.as_deref(), now),
             Ask::Listen { .. } | Ask::Stop(_) => {}
         }
     }
@@ -206,7 +238,7 @@ impl Notifier {
             self.post.tell(id, Tell::Hearing(false));
             return false;
         };
-        self.messages.add(id.clone(), topic, Some(FieldHearer { user, wants_stamps }));
+        self.messages.add(id.clone(), topic, Some(FieldHearer { user, wants_stamps, subscriber_count: 1 }));
         true
     }
 
@@ -214,7 +246,7 @@ impl Notifier {
         &mut self,
         from: &CellId,
         mark @ (stamp, _): Postmark,
-        publication: &Publication,
+        mut publication: Publication,
         user: Option<Arc<User>>,
         now: Now,
     ) {
@@ -222,13 +254,16 @@ impl Notifier {
             // A depot that returns has old users for a moment.
             let later = publication.revision.and_then(|it| self.executor.users.later_than(&publication.user, it));
             if later.is_none_or(|user| publication.check(&user).is_ok()) {
-                self.take_in(mark, publication, None, now);
+                self.take_in(mark, &publication, None, now);
             }
-        } else if stamp.is_none_or(|it| it.actor.is_of(from)) && user.is_some_and(|it| publication.check(&it).is_ok()) {
+        } else if stamp.is_none_or(|it| it.actor.is_of(from))
+            && let Some(user) = user.filter(|it| publication.check(it).is_ok())
+        {
+            publication.causes.retain(|cause| self.may_name(from, &user, cause));
             self.dial_cores(now);
-            self.take_in(mark, publication, Some(from), now);
+            self.take_in(mark, &publication, Some(from), now);
             // The last uplink may have reached only some cells.
-            self.pass_on(mark, publication);
+            self.pass_on(mark, &publication);
         }
     }
 
@@ -237,6 +272,13 @@ impl Notifier {
         let (own, bytes_max) = (self.post.cell.clone(), recent_bytes_max(self.post.tier));
         let is_source = |cell: &CellId| Some(cell) == from || stamp.is_some_and(|it| it.actor.is_of(cell));
         if stamp.is_none_or(|stamp| self.messages.recent.add(stamp, publication, bytes_max, now.uptime)) {
+            // A client may subscribe just too late for it, and then read. The publisher's own cell shows its writes anyway.
+            if stamp.is_some() && !is_source(&own) {
+                self.note_causes(&publication.causes, now);
+            }
+            if self.post.tier == Tier::Core {
+                self.messages.past_causes.add(publication, now.uptime);
+            }
             self.deliver(mark, publication, |(cell, _)| *cell == own || !is_source(cell));
         }
     }
@@ -254,7 +296,10 @@ impl Notifier {
                 None => self.subscribers.push(id.1, event.clone(), self.executor.config.notification_bytes_max),
                 Some(it) if self.post.has_room(&id.0) && it.user.may_subscribe(&publication.channel, false) => {
                     let tell = match stamp.filter(|_| it.wants_stamps) {
-                        Some(stamp) => Tell::Published(stamp, event.clone()),
+                        Some(stamp) => {
+                            self.post.tell_causes(id, &publication.causes);
+                            Tell::Published(stamp, event.clone())
+                        }
                         None => Tell::Event(event.clone()),
                     };
                     self.post.tell(id, tell);
@@ -269,7 +314,7 @@ impl Notifier {
     }
 
     /// The cells that are sent the messages which come to this one first.
-    fn next_hops(&self) -> Vec<CellId> {
+    pub(super) fn next_hops(&self) -> Vec<CellId> {
         let is_hop = |cell: &&CellId| match self.post.tier {
             Tier::Core => !self.post.is_field(cell),
             Tier::Field => self.messages.uplink.as_ref() == Some(cell),
@@ -292,10 +337,11 @@ impl Notifier {
         };
         for cell in self.next_hops().iter().filter(takes_it).collect_vec() {
             let login = user.as_ref().and_then(|user| self.post.login(cell, user));
-            let (publication, revision) = (publication.clone(), publication.revision);
+            let (mut publication, revision) = (publication.clone(), publication.revision);
+            let causes = std::mem::take(&mut publication.causes);
             let ask = match stamp {
-                Some(stamp) if age_ms == 0 => Ask::PublishStamped { stamp, publication, revision, login },
-                Some(stamp) => Ask::PublishAgain { stamp, publication, revision, age_ms, login },
+                Some(stamp) if age_ms == 0 => Ask::PublishStamped { stamp, publication, revision, causes, login },
+                Some(stamp) => Ask::PublishAgain { stamp, publication, revision, causes, age_ms, login },
                 None => Ask::Publish { publication, login },
             };
             self.post.ask(cell, FOR_PUBLISHING, ask);

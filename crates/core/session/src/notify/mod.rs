@@ -10,7 +10,9 @@
 
 mod announcer;
 mod bells;
+mod causes;
 mod channels;
+mod counts;
 mod interest;
 mod lines;
 mod messages;
@@ -34,6 +36,7 @@ use cellmesh_forward::Forwarder;
 use cellmesh_mesh::View;
 use cellmesh_resp::Protocol;
 pub(crate) use channels::{Channels, Publication};
+pub(crate) use counts::Counting;
 use interest::Interest;
 pub(crate) use lines::{Lines, Place, Yield};
 use outbox::Outbox;
@@ -149,6 +152,7 @@ pub struct Notifier {
     /// The interests that are bells which have yet to ring, each with who waits for it.
     bells: BTreeMap<InterestId, Option<Waker>>,
     messages: messages::Messages,
+    counts: counts::Counts,
     /// A message that waits for links to come up.
     first_message: Option<Publication>,
     has_new_wants: bool,
@@ -181,6 +185,7 @@ impl Notifier {
             subscribers,
             bells: BTreeMap::new(),
             messages: Default::default(),
+            counts: Default::default(),
             first_message: None,
             has_new_wants: false,
             post,
@@ -200,6 +205,7 @@ impl Notifier {
         known.is_none().then(|| self.start_hearing(id));
         self.ids.insert(key.clone(), id);
         self.subscribers.add(session, id, topic.clone());
+        known.is_some().then(|| self.tell_subscriber_count(id));
     }
 
     fn add_interest(&mut self, interest: Interest) -> InterestId {
@@ -211,7 +217,10 @@ impl Notifier {
     }
 
     pub(crate) fn unsubscribe(&mut self, session: SessionId, key: InterestKey) {
-        let Some(id) = self.ids.get(&key).copied().filter(|id| self.subscribers.remove(session, *id)) else { return };
+        let Some(id) = self.ids.get(&key).copied() else { return };
+        if !self.subscribers.remove(session, id) {
+            return self.tell_subscriber_count(id);
+        }
         self.ids.remove(&key);
         self.stop_hearing(id);
         self.end_interest(id);
@@ -266,6 +275,7 @@ impl Notifier {
         self.stalled.remove(peer);
         self.post.asks.retain(|((listener, _), _)| listener != peer);
         self.checks.forget(peer);
+        self.counts.handle_link_down(peer);
         self.follow_links(Some(peer));
         self.announcer.handle_link_down(peer);
         self.ring_bells_at(peer);
@@ -325,7 +335,7 @@ impl Notifier {
             self.take_asks(waker, now);
         }
         self.take_tells(now);
-        let spread_at = self.spread(waker, now);
+        let spread_at = self.spread(waker, now).or(self.advance_counts(now));
         let has_new_wants = std::mem::take(&mut self.has_new_wants);
         let wanted = self.cover(waker, now).or_else(|| has_new_wants.then(|| self.all_wanted()));
         if was_needed && self.announcer.is_idle() {
@@ -356,6 +366,7 @@ impl Notifier {
                 | Ask::HearStamped { login: Some(login), .. }
                 | Ask::PublishStamped { login: Some(login), .. }
                 | Ask::PublishAgain { login: Some(login), .. }
+                | Ask::Count { login: Some(login), .. }
                 | Ask::Publish { login: Some(login), .. } => {
                     self.checks.poll(&self.executor.users, &id.0, login, waker)
                 }
@@ -398,11 +409,15 @@ impl Notifier {
     fn take_tells(&mut self, now: Now) {
         let mut reached = BTreeMap::<_, Knowledge>::new();
         while let Some((source, id, tell)) = self.post.tells.pop_front() {
+            if let Tell::Counted(counts) = &tell {
+                self.counts.handle_answer(id, &source, counts);
+            }
             let is_of_messages = matches!(
                 &tell,
                 Tell::Hearing(_)
                     | Tell::HearingAfter(_)
                     | Tell::Published(..)
+                    | Tell::Causes(_)
                     | Tell::Event(Event { is_message: true, .. })
             );
             let is_from_uplink = self.messages.uplink.as_ref() == Some(&source);
@@ -419,6 +434,7 @@ impl Notifier {
                     self.subscribers.handle_begun(id, true);
                     self.messages.confirm(id, &stamps, now);
                 }
+                Tell::Causes(causes) => self.note_causes(&causes, now),
                 Tell::Published(stamp, event) => {
                     if event.is_message && self.messages.is_new(id, stamp, now) {
                         self.messages.resuming.hold(stamp, id, event);
@@ -443,6 +459,7 @@ impl Notifier {
                     interest.refusing.insert(source);
                     self.unsettled.insert(id);
                 }
+                Tell::Counted(_) => {}
                 Tell::Denied => self.subscribers.close(id),
                 Tell::Reached(writes) => reached.entry(source).or_default().join(&writes),
             }

@@ -49,6 +49,7 @@ impl Outbox {
     /// Decodes a batch from the peer, and keeps the accounts of both directions.
     pub fn receive(&mut self, mut batch: &[u8]) -> Result<Vec<Message>, postcard::Error> {
         let mut messages = Vec::new();
+        cellmesh_forward::begin_message(batch.len());
         while !batch.is_empty() {
             let (message, rest) = postcard::take_from_bytes(batch)?;
             if let Message::Taken(bytes) = message {

@@ -57,6 +57,10 @@ impl Subscribers {
         members.is_empty() && self.members.remove(&interest).is_some()
     }
 
+    pub fn count(&self, interest: InterestId) -> usize {
+        self.members.get(&interest).map_or(0, BTreeMap::len)
+    }
+
     pub fn set_waker(&mut self, session: SessionId, waker: &Waker) {
         self.all.entry(session).and_modify(|subscriber| subscriber.waker = Some(waker.clone()));
     }

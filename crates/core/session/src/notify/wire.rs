@@ -1,6 +1,7 @@
 //! What a cell with subscribers and a replica of their keys say to each other.
 
 use cellmesh_crdt::{Blob, Dot, Knowledge, Packed, Spans, Vector};
+use cellmesh_map::Stretch;
 use serde::{Deserialize, Serialize};
 
 use crate::wire::Credentials;
@@ -42,6 +43,8 @@ pub(crate) enum Ask {
         stamp: Dot,
         publication: Publication,
         revision: Option<u64>,
+        #[serde(deserialize_with = "cellmesh_forward::metered_list")]
+        causes: Vec<(Stretch, Dot)>,
         login: Option<Credentials>,
     },
     /// The same for one that a field cell has sent to an earlier uplink.
@@ -49,8 +52,18 @@ pub(crate) enum Ask {
         stamp: Dot,
         publication: Publication,
         revision: Option<u64>,
+        #[serde(deserialize_with = "cellmesh_forward::metered_list")]
+        causes: Vec<(Stretch, Dot)>,
         /// How long ago it was published, at the least.
         age_ms: u32,
+        login: Option<Credentials>,
+    },
+    /// From protocol 7 on: a topic that is heard has this many subscribers. At first it has one.
+    Subscribers(u32),
+    /// From protocol 7 on. Answered by [`Tell::Counted`].
+    Count {
+        #[serde(deserialize_with = "cellmesh_forward::metered_list")]
+        channels: Vec<Blob>,
         login: Option<Credentials>,
     },
 }
@@ -81,6 +94,10 @@ pub(crate) enum Tell {
     HearingAfter(Vector),
     /// A message, with its stamp. One that has none is an `Event`.
     Published(Dot, Event),
+    /// From protocol 7 on: the causes of the next message, or of the topic's recent ones as it begins to be heard.
+    Causes(#[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<(Stretch, Dot)>),
+    /// Each channel's subscribers at a core cell and its field cells. A field cell is told those at all other cells.
+    Counted(#[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<usize>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -101,6 +118,9 @@ pub(crate) struct Publication {
     /// That of the account that allowed it, if this cell knows.
     #[serde(skip)]
     pub revision: Option<u64>,
+    /// Its publisher's last writes, which reads must show wherever it has passed.
+    #[serde(skip)]
+    pub causes: Vec<(Stretch, Dot)>,
 }
 
 /// A channel, or a pattern of channels.

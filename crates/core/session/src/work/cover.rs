@@ -18,6 +18,28 @@ impl Executor {
         cells.filter(|cell| **cell != self.cell).unique().for_each(|cell| self.host.hurry_to(cell));
     }
 
+    /// The writes that these keys show, over those of their hash tags that lack them. A backlog comes key by key.
+    pub fn ahead_of_tags(&self, positions: &[Position]) -> Knowledge {
+        let (table, mut lacked) = (self.table.load(), Knowledge::default());
+        for (tag, positions) in &positions.iter().chunk_by(|at| table.tag_around(**at).span()) {
+            let known = self.knowledge_shown(&tag);
+            let shown = positions.fold(Vector::default(), |all, at| all.join(&known.most(&Border::around(*at..=*at))));
+            lacked.raise(&tag, &shown.lacked_by(&known.least(&tag)));
+        }
+        lacked
+    }
+
+    /// Those of the writes that a backlog will bring.
+    pub fn part_in_reach(&self, writes: &Knowledge) -> Knowledge {
+        let goals = Vec::from_iter(writes.iter().map(|(span, _)| self.ahead.goal(span)));
+        writes.meet(&Knowledge::joined(&goals))
+    }
+
+    /// What the keys must show that a program has found by reading these.
+    pub fn need_of_found_keys(&self, named: &[Position]) -> Knowledge {
+        if self.ahead.is_active() { self.part_in_reach(&self.ahead_of_tags(named)) } else { Knowledge::default() }
+    }
+
     /// Whether the need is covered at every key of a span. Where it names single keys, those are fetched.
     pub fn poll_cover_span(&self, span: &Span, need: &Knowledge, reader: u64, waker: &Waker, now: Now) -> bool {
         let (known, need) = (self.replica.latest(span).0, need.within(span));

@@ -1,35 +1,134 @@
-//! What libraries conclude from one reply or message about writes that came before it. All these are known bugs.
+//! What libraries conclude from one reply or message about writes that came before it.
 
 use std::time::Duration;
 
-use crate::world::World;
+use cellmesh_crdt::Position;
+use cellmesh_forward::succession_at;
+use itertools::Itertools;
 
-/// See `journal/bugs/found-tclients-1-a-message-overtakes-its-write.md`.
-#[test]
-#[should_panic(expected = "it got neither the message nor the result")]
-fn who_subscribes_and_then_reads_gets_a_transactions_message_or_its_write() {
-    let mut world = World::new();
-    let [first, second] = world.homes("result");
-    assert!(world.run_at(first, "MULTI; SET result done; PUBLISH result done; EXEC").ends_with("[OK 0]"));
-    world.pass(Duration::from_millis(50));
-    let listener = world.connect(second);
-    world.run(listener, "SUBSCRIBE result");
-    let read = world.run_at(second, "GET result");
-    world.replicate(first, second);
-    world.pass(Duration::from_secs(1));
-    assert!(read != "nil" || !world.take(listener).is_empty(), "it got neither the message nor the result");
+use crate::world::{CORES, FIELD, World};
+
+const MOMENT: Duration = Duration::from_millis(50);
+
+/// The homes of a key, its leader first.
+fn homes_in_order(world: &World, key: &str) -> [&'static str; 2] {
+    let (mut homes, leader) = (world.homes(key), succession_at(&world.map, Position::of(key.as_bytes()))[0]);
+    homes.sort_by_key(|home| *home != leader.as_str());
+    homes
 }
 
-/// See `journal/bugs/found-tclients-4-an-id-comes-before-its-job.md`.
+/// Sends a read on a new connection, and only then lets these replicas exchange their writes.
+fn read_before_sync(world: &mut World, (cell, read): (&str, &str), replicas: &[&str]) -> String {
+    let reader = world.connect(cell);
+    world.send(reader, read);
+    world.pass(MOMENT * 10);
+    replicas.iter().permutations(2).for_each(|pair| world.replicate(pair[0], pair[1]));
+    world.receive(reader, 1)
+}
+
 #[test]
-#[should_panic(expected = "the job of a popped id is missing")]
-fn who_has_popped_an_id_finds_the_job_of_the_same_transaction() {
-    for leader in [0, 1] {
+fn who_subscribes_too_late_for_a_message_reads_the_write_before_it() {
+    let many = (0..20).map(|number| format!("SET {{own}}{number} x")).join("; ");
+    let publishers = [
+        "MULTI; SET KEY done; PUBLISH news done; EXEC".to_owned(),
+        "SET KEY done; PUBLISH other done; PUBLISH news done".to_owned(),
+        format!("SET KEY done; {many}; PUBLISH news done"),
+        r#"EVAL "redis.call('set', KEYS[1], 'done') redis.call('publish', 'news', 'done')" 1 KEY"#.to_owned(),
+    ];
+    for (publisher, key) in publishers.iter().cartesian_product(["result", "{own}result"]) {
+        for cell in CORES.into_iter().chain([FIELD]) {
+            let mut world = World::new();
+            let [first, second] = world.homes(key);
+            world.run_at(second, &publisher.replace("KEY ", &format!("{key} ")).replace("1 KEY", &format!("1 {key}")));
+            world.pass(MOMENT);
+            world.run_at(cell, "SUBSCRIBE news");
+            let read = read_before_sync(&mut world, (cell, &format!("GET {key}")), &[first, second, FIELD]);
+            assert_eq!(read, "done", "{key} at {cell} after {publisher}");
+        }
+    }
+}
+
+#[test]
+fn who_has_got_a_message_reads_the_write_before_it() {
+    let home = World::new().homes("{own}")[0];
+    for (from, to) in [(home, FIELD), (FIELD, home)] {
         let mut world = World::new();
-        let homes = world.homes("{rq}");
-        world.run_at(homes[leader], "MULTI; HSET {rq}job state queued; RPUSH {rq}queue job; EXEC");
-        let replies = world.run_at(homes[1 - leader], "LPOP {rq}queue; HGET {rq}job state");
-        assert_ne!(replies, "job; nil", "the job of a popped id is missing");
+        let listener = world.connect(to);
+        world.run(listener, "SUBSCRIBE news");
+        world.run_at(from, "SET {own}k new; PUBLISH news k");
+        assert_eq!(world.receive(listener, 1), "[message news k]");
+        assert_eq!(read_before_sync(&mut world, (to, "GET {own}k"), &[from, to]), "new", "at {to}");
+    }
+}
+
+#[test]
+fn a_pop_finds_the_element_that_a_message_has_announced() {
+    let mut world = World::new();
+    let [leader, other] = homes_in_order(&world, "queue");
+    world.run_at(other, "RPUSH queue job; PUBLISH news wake");
+    world.pass(MOMENT);
+    let worker = world.connect(leader);
+    world.send(worker, "LPOP queue");
+    for (from, to) in [(other, leader), (leader, other)] {
+        world.pass(MOMENT * 3);
+        world.replicate(from, to);
+    }
+    assert_eq!(world.receive(worker, 1), "job");
+}
+
+#[test]
+fn a_cause_that_never_comes_holds_up_only_reads_of_its_key_and_not_for_long() {
+    let mut world = World::new();
+    let ([home, _], listener, client) = (world.homes("{own}"), world.connect(FIELD), world.connect(FIELD));
+    world.run(listener, "SUBSCRIBE news");
+    world.run_at(home, "INCR {own}k; PUBLISH news k");
+    world.receive(listener, 1);
+    world.send(client, "INCRBY {own}k 5; GET {own}other");
+    world.pass(MOMENT);
+    assert_eq!(world.take(client), "5; nil");
+    assert_eq!(world.run_at(FIELD, "MESH READS LOCAL; GET {own}k"), "OK; 5");
+    assert_eq!(world.run(client, "GET {own}k"), "-BEHIND");
+    world.pass(Duration::from_secs(3));
+    assert_eq!(world.run(client, "GET {own}k"), "5");
+}
+
+#[test]
+fn who_has_popped_an_id_finds_the_job_that_was_saved_with_it() {
+    for pop in ["LPOP {rq}queue", "BLMOVE {rq}queue {rq}busy LEFT LEFT 1", "MESH ONCE t LPOP {rq}queue"] {
+        for cell in CORES.into_iter().chain([FIELD]) {
+            let mut world = World::new();
+            let [leader, other] = homes_in_order(&world, "{rq}");
+            world.run_at(leader, "MULTI; HSET {rq}job state queued; RPUSH {rq}queue job; EXEC");
+            assert_eq!(world.run_at(cell, pop), "job");
+            let read = read_before_sync(&mut world, (cell, "HGET {rq}job state"), &[leader, other]);
+            assert_eq!(read, "queued", "at {cell} after {pop}");
+        }
+    }
+}
+
+/// The ship has returned with a job, and only its queue has reached the leader.
+fn world_with_a_queue_ahead_of_its_job() -> World {
+    let mut world = World::meshed(2);
+    world.return_with("MULTI; HSET {own}job state queued; RPUSH {own}queue {own}job; EXEC");
+    let [leader, _] = homes_in_order(&world, "{own}");
+    assert_eq!(world.run_at(leader, "MESH READS STRICT; LLEN {own}queue"), "OK; 1");
+    world
+}
+
+#[test]
+fn the_job_of_a_popped_id_is_fetched_from_a_backlog() {
+    for cell in CORES {
+        let mut world = world_with_a_queue_ahead_of_its_job();
+        assert_eq!(world.run_at(cell, "LPOP {own}queue"), "{own}job");
+        assert_eq!(world.run_at(cell, "HGET {own}job state"), "queued", "at {cell}");
+    }
+}
+
+#[test]
+fn a_script_that_pops_an_id_finds_its_job_in_a_backlog() {
+    for cell in CORES {
+        let script = r#"EVAL "return redis.call('hget', redis.call('lpop', KEYS[1]), 'state')" 1 {own}queue"#;
+        assert_eq!(world_with_a_queue_ahead_of_its_job().run_at(cell, script), "queued", "at {cell}");
     }
 }
 

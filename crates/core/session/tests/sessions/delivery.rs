@@ -125,12 +125,40 @@ fn another_message_under_a_used_token_is_refused() {
     assert!(second.contains('-'), "it was taken for a repeat");
 }
 
-/// A known bug: see `journal/bugs/found-specs-9-numsub-counts-one-cell.md`.
 #[test]
-#[should_panic(expected = "a subscriber was left out")]
 fn numsub_counts_the_subscribers_that_a_message_would_reach() {
     let mut world = World::new();
-    _ = ["a", "b"].map(|depot| listen(&mut world, depot));
-    world.pass(SECOND);
-    assert_eq!(world.run_at("a", "PUBSUB NUMSUB news"), "[news 2]", "a subscriber was left out");
+    let [.., last] = ["a", "b", "b", FIELD, FIELD, FIELD].map(|cell| listen(&mut world, cell));
+    let check = |world: &mut World, cells: &[&str], count: usize| {
+        world.pass(SECOND);
+        for cell in cells {
+            assert_eq!(world.run_at(cell, "PUBSUB NUMSUB news none"), format!("[news {count} none 0]"), "at {cell}");
+        }
+    };
+    check(&mut world, &["a", "b", "c", FIELD], 6);
+    world.run(last, "UNSUBSCRIBE news");
+    check(&mut world, &["a", "b", "c", FIELD], 5);
+    world.crash("a");
+    check(&mut world, &["b", "c", FIELD], 4);
+    world.isolate(FIELD);
+    check(&mut world, &["b", "c", FIELD], 2);
+}
+
+#[test]
+fn numsub_gives_no_count_while_a_linked_depot_is_silent() {
+    let mut world = World::new();
+    listen(&mut world, "b");
+    world.muted.insert("b");
+    assert_eq!(["a", FIELD].map(|cell| world.run_at(cell, "PUBSUB NUMSUB news")), ["-BEHIND"; 2]);
+}
+
+#[test]
+fn the_counts_of_the_cluster_ports_add_up() {
+    let mut world = World::meshed(2);
+    _ = ["a", "b", FIELD].map(|cell| listen(&mut world, cell));
+    let counts = ["a", "b", "c"].map(|depot| {
+        let client = world.connect_to_cluster_port(depot);
+        world.run(client, "PUBSUB NUMSUB news").trim_matches(|it: char| !it.is_ascii_digit()).parse::<usize>().unwrap()
+    });
+    assert_eq!(counts.iter().sum::<usize>(), 3, "{counts:?}");
 }

@@ -29,6 +29,9 @@ impl<W: Work> Router<W> {
 
     pub fn handle_link_down(&mut self, cell: &CellId, now: Now) {
         let peer = self.peers.index_of(cell);
+        if self.peers.any_link(peer).is_some() {
+            self.peers.census.causes.handle_link_down(cell, now.uptime);
+        }
         let requests = self.peers.any_link(peer).into_iter().flat_map(LinkForwarder::requests);
         requests.for_each(|request| request.is_suspect = request.job.work.further_reach().is_some());
         self.give_up(peer, &BTreeSet::new(), now.uptime);

@@ -16,7 +16,7 @@ use smallvec::SmallVec;
 use super::Census;
 use super::ledger::{Loss, LostPart, Writes};
 use super::link::Sent;
-use super::peers::{Destinations, PeerIndex};
+use super::peers::{Destinations, HERE, PeerIndex};
 use super::place::Place;
 use super::routes::{Routes, around};
 use super::session::Request;
@@ -349,6 +349,9 @@ impl<W: Work> Router<W> {
                 false => request.job.places().iter().for_each(|place| self.writes.push(place.stretch, dot)),
             }
             written = request.job.written(&self.peers[peer].name, Some(dot));
+            if (peer == HERE || request.job.work.decided_at().is_some()) && request.job.work.hands_out() {
+                self.peers.note_handed_out(peer, (&request.job, dot), &self.routes.table, now);
+            }
         } else if request.job.is_write && matches!(answer, Answer::Done { .. }) && !reply.starts_with(b"-") {
             written = self.last_writes_of(peer, &request.job.positions);
         }

@@ -1,0 +1,186 @@
+//! The writes that came before what this cell's clients were handed: a popped element, or a message.
+//!
+//! No client has seen those writes, so they are no [debt](super::debt): they turn no route, end no session and hold up no plain
+//! write. Each read takes along those that lie at its keys, and its replica waits for them while they may still come.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use cellmesh_crdt::{CellId, Dot, Knowledge, Position, Span, Spans, Vector};
+use cellmesh_map::Stretch;
+use parking_lot::RwLock;
+
+use super::peers::{Destinations, HERE, PeerIndex};
+use super::routes::around;
+use crate::{Cause, Job, Table, Work};
+
+/// By this age, a replica has a write or has had word that it is in reach.
+const UNDER_WAY_TIME: Duration = Duration::from_secs(5);
+/// A guess may name writes that were never made there, so no read is refused for one.
+const GUESS_TIME: Duration = Duration::from_secs(2);
+/// What other replicas get to pass on the writes of a cell whose link has ended.
+const RELAY_TIME: Duration = Duration::from_millis(500);
+/// By this age, every default read shows a write that is in reach.
+pub const CAUSE_LIFE: Duration = Duration::from_secs(60);
+/// Writes whose times end within this share one entry.
+const GRAIN_MS: u64 = 250;
+/// With this many stretches beyond one for each range, writes count for their whole ranges.
+const STRETCHES_MAX: usize = 4096;
+const SECTOR_BITS: u32 = 10;
+
+/// The causes of one cell.
+#[derive(Debug)]
+pub struct Causes {
+    state: RwLock<State>,
+    /// For each part of the ring, the uptime from which on it has none. Most reads look no further.
+    ends_at_ms: Vec<AtomicU64>,
+}
+
+#[derive(Debug, Default)]
+struct State {
+    /// Those since `turned_at`, and those of the period before.
+    kept: [Knowledge; 2],
+    turned_at: Duration,
+    /// Those that may be under way unannounced, each until an uptime.
+    expected: Vec<(Duration, Knowledge)>,
+}
+
+impl Default for Causes {
+    fn default() -> Self {
+        Self { state: RwLock::default(), ends_at_ms: (0..1 << SECTOR_BITS).map(|_| AtomicU64::new(0)).collect() }
+    }
+}
+
+impl Causes {
+    /// Adds writes that were made where they are said to lie.
+    pub fn add(&self, writes: &Knowledge, table: &Table, now: Duration) {
+        self.add_for(UNDER_WAY_TIME, writes, table, now);
+    }
+
+    /// Adds what one key has ahead of its neighbours, as after a part of a backlog.
+    pub fn add_guess(&self, writes: &Knowledge, table: &Table, now: Duration) {
+        self.add_for(GUESS_TIME, writes, table, now);
+    }
+
+    fn add_for(&self, time: Duration, writes: &Knowledge, table: &Table, now: Duration) {
+        if writes.is_empty() {
+            return;
+        }
+        let state = &mut *self.state.write();
+        if now >= state.turned_at + CAUSE_LIFE {
+            (state.kept[1], state.turned_at) = (std::mem::take(&mut state.kept[0]), now);
+        }
+        state.expected.retain(|(until, _)| now < *until);
+        state.expect(&writes.beyond(&state.kept[0]).beyond(&state.kept[1]), now + time);
+        state.kept[0].join(writes);
+        if state.kept[0].stretch_count() > table.starts.len() + STRETCHES_MAX {
+            let all = state.expected.iter_mut().map(|(_, writes)| writes).chain(&mut state.kept[..1]);
+            all.for_each(|writes| *writes = table.spread(writes));
+        }
+        for Stretch { start, end } in writes.iter().filter_map(|(span, _)| Stretch::around(span)) {
+            for ends_at_ms in &self.ends_at_ms[sector(start)..=sector(end)] {
+                ends_at_ms.fetch_max((now + CAUSE_LIFE).as_millis() as u64, Ordering::Release);
+            }
+        }
+    }
+
+    /// Soon stops waiting for a cell's own writes, unless a replica hears that they are in reach.
+    pub(super) fn handle_link_down(&self, cell: &CellId, now: Duration) {
+        let (state, mut its) = (&mut *self.state.write(), Knowledge::default());
+        for (_, writes) in state.expected.iter_mut().filter(|(until, _)| *until > now + RELAY_TIME) {
+            let own = Vec::from_iter(writes.iter().map(|(span, all)| (span.clone(), all.dots_of(cell).collect())));
+            its.join(&own.into());
+            *writes = writes.beyond(&its);
+        }
+        state.expect(&its, now + RELAY_TIME);
+    }
+
+    /// Whether any may lie in the stretch. It takes no lock.
+    #[inline]
+    pub fn may_concern(&self, Stretch { start, end }: Stretch, now: Duration) -> bool {
+        let mut ends_at_ms = self.ends_at_ms[sector(start)..=sector(end)].iter();
+        ends_at_ms.any(|at_ms| now < Duration::from_millis(at_ms.load(Ordering::Acquire)))
+    }
+
+    /// Those in the spans that a replica with this knowledge lacks.
+    pub fn lacked_by(&self, known: &Knowledge, spans: &[Span], now: Duration) -> Vec<Cause> {
+        let state = self.state.read();
+        let cause = |until: Duration, writes: &Knowledge| {
+            let writes = Some(writes.over(spans).lacked_by(known)).filter(|it| !it.is_empty())?;
+            Some(Cause { writes, expected_ms: until.saturating_sub(now).as_millis() as u16 })
+        };
+        let mut lacked = Vec::from_iter(state.kept.iter().filter_map(|writes| cause(now, writes)));
+        if !lacked.is_empty() {
+            let expected = state.expected.iter().filter(|(until, _)| now < *until);
+            lacked.extend(expected.filter_map(|(until, writes)| cause(*until, writes)));
+        }
+        lacked
+    }
+}
+
+impl State {
+    fn expect(&mut self, writes: &Knowledge, until: Duration) {
+        let until = Duration::from_millis((until.as_millis() as u64).next_multiple_of(GRAIN_MS));
+        match self.expected.iter_mut().find(|(its, _)| *its == until) {
+            Some((_, others)) => others.join(writes),
+            None => self.expected.extend((!writes.is_empty()).then(|| (until, writes.clone()))),
+        }
+    }
+}
+
+impl<W: Work> Destinations<W> {
+    /// What a job has to wait for at a linked replica.
+    #[inline]
+    pub(super) fn causes_for(&self, job: &Job<W>, peer: PeerIndex, now: Duration) -> Vec<Cause> {
+        let (causes, places) = (&self.census.causes, job.places());
+        let is_concerned = places.iter().any(|place| causes.may_concern(place.stretch, now))
+            && job.work.follows_causes()
+            && (peer == HERE || self.targets.is_upgraded());
+        let Some(link) = self[peer].link.as_ref().filter(|_| is_concerned) else { return Vec::new() };
+        let spans = Vec::from_iter(Spans::from_iter(places.iter().map(|place| place.stretch.span())));
+        causes.lacked_by(&link.shown.get(), &spans, now)
+    }
+
+    /// A replica has handed out an element by this write. What it had of those keys is a cause all over their hash tags.
+    pub(super) fn note_handed_out(
+        &mut self,
+        peer: PeerIndex,
+        (job, dot): (&Job<W>, Dot),
+        table: &Table,
+        now: Duration,
+    ) {
+        let census = self.census.clone();
+        let Some(link) = self.any_link(peer) else { return };
+        for position in &job.positions {
+            let (shown, tag) = (link.shown.get(), table.tag_around(*position).span());
+            // Its own later writes may not have a copy yet.
+            let over_tag = |known: Vector| vec![(tag.clone(), known.meet(&known.changed([dot])))].into();
+            census.causes.add(&over_tag(shown.least(&tag)), table, now);
+            census.causes.add_guess(&over_tag(shown.most(&around(*position))), table, now);
+        }
+    }
+}
+
+fn sector(position: Position) -> usize {
+    (position.0 >> (u64::BITS - SECTOR_BITS)) as usize
+}
+
+#[cfg(test)]
+mod tests {
+    use cellmesh_crdt::{Actor, Border};
+
+    use super::*;
+
+    #[test]
+    fn many_causes_take_bounded_room_and_are_all_still_expected() {
+        let (causes, table, now) = (Causes::default(), Table::empty(), Duration::from_secs(1));
+        let span = |number: u64| Border::around(Position(number << 40)..=Position(number << 40));
+        let write = |sequence| vec![(span(sequence), Vector::from_iter([Dot { actor: Actor(1), sequence }]))].into();
+        (1..10_000).for_each(|number| causes.add(&write(number), &table, now));
+        assert!(causes.state.read().kept[0].stretch_count() <= STRETCHES_MAX + 1);
+        for number in [1, 5000, 9999] {
+            let lacked = causes.lacked_by(&Knowledge::default(), &[span(number)], now);
+            assert!(lacked.iter().any(|it| it.expected_ms > 0 && it.writes.covers_all(&write(number))), "{number}");
+        }
+    }
+}
