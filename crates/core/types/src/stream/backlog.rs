@@ -9,6 +9,7 @@ use super::entries::Stamp;
 use super::id::Id;
 use super::lanes::{self, Listed, Marks, Ticket};
 use super::layout::{self, Role};
+use super::passed::Passed;
 use super::progress::Progress;
 use super::tickets;
 use crate::expiry::stretches::Stretches;
@@ -21,6 +22,7 @@ pub(crate) struct Remembered {
     pub top: Option<Listed>,
     /// The highest id beyond the end that a group is set at, if that is known.
     pub skipped_up_to: Option<Id>,
+    pub passed: Passed,
     backlogs: BTreeMap<Blob, Backlog>,
 }
 
@@ -33,13 +35,18 @@ impl Remembered {
                 if self.top.is_some_and(|top| top.id <= id) {
                     self.top = listed;
                 }
+                match listed {
+                    Some(_) => self.passed.note_change(id),
+                    None => _ = self.passed.changed.remove(&id),
+                }
                 let lane = listed.map(|listed| listed.ticket.lane);
                 self.backlogs.values_mut().for_each(|backlog| backlog.waiting.extend(lane));
             }
+            Some(Role::Pending) => self.passed.note_change(Id::ending(&unit.name)),
             Some(Role::Link) => self.backlogs.clear(),
             Some(Role::Birth) => {
                 self.backlogs.remove(&Blob::new(layout::rest_of(&unit.name)));
-                self.skipped_up_to = None;
+                (self.skipped_up_to, self.passed) = Default::default();
             }
             _ => {}
         }
@@ -47,7 +54,8 @@ impl Remembered {
 
     pub fn memory_bytes(&self) -> usize {
         let lanes = |backlog: &Backlog| backlog.covered.tickets().len() + backlog.waiting.len();
-        self.backlogs.values().map(|backlog| 4 * size_of::<Backlog>() + lanes(backlog) * size_of::<Listed>()).sum()
+        let backlogs = self.backlogs.values().map(|it| 4 * size_of::<Backlog>() + lanes(it) * size_of::<Listed>());
+        backlogs.sum::<usize>() + self.passed.memory_bytes()
     }
 }
 

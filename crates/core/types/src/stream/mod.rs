@@ -10,6 +10,7 @@ pub(crate) mod group;
 pub(crate) mod id;
 pub(crate) mod lanes;
 pub(crate) mod layout;
+mod passed;
 pub(crate) mod pending;
 pub(crate) mod portable;
 mod progress;

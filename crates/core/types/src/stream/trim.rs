@@ -4,6 +4,8 @@
 //! *witness* that it came first. The first trim that meets a run of late entries gives it a *reprieve*, which lasts for the horizon.
 //! A trim may be forwarded to any replica, so it spares the same entries wherever it runs, also at the cell that added them.
 
+use std::collections::BTreeSet;
+
 use cellmesh_crdt::{Actor, Key, probe};
 use serde::{Deserialize, Serialize};
 
@@ -13,15 +15,13 @@ use super::id::Id;
 use super::lanes::{self, Listed, Ticket};
 use super::layout::{self, Role};
 use crate::entry::Entry;
-use crate::index::sorted;
+use crate::index::{self, sorted};
 use crate::value::ASSIGNMENT;
 
 /// A trim with `~` takes whole blocks of this many entries, as Redis does.
 const BLOCK: usize = 100;
 /// A reprieve grows for this part of the horizon. So a lane has few for a trim to pass, even if a group is never read.
 const REPRIEVES_PER_HORIZON: u64 = 32;
-/// Once a trim has passed so many pending entries, each further one spares the rest of its reprieve.
-const PENDING_PASSED_MAX: usize = 100;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Threshold {
@@ -111,21 +111,34 @@ struct Judge<'a> {
 impl Judge<'_> {
     /// The lowest so many entries up to this id that are not spared.
     fn condemn(&self, entry: &mut Entry, last: Id, limit: usize) -> Vec<Listed> {
-        let mut next = std::collections::BTreeSet::from_iter(self.heads.iter().copied());
-        let (mut gone, mut pending_passed) = (Vec::new(), 0);
+        let mut next = BTreeSet::from_iter(self.heads.iter().copied());
+        let key = entry.shown();
+        let mut passed = std::mem::take(&mut index::of(key).stream.get_or_insert_default().passed);
+        self.groups.iter().flat_map(|group| group.acknowledged.keys()).for_each(|id| passed.note_change(*id));
+        passed.changed.retain(|&id| {
+            id > last || Stamp::read(key, id).map(|stamp| next.insert(Listed { id, ticket: stamp.ticket })).is_some()
+        });
+        let (mut gone, mut unread_lanes) = (Vec::new(), BTreeSet::new());
         while let Some(listed) = next.pop_first().filter(|listed| listed.id <= last && gone.len() < limit) {
             let least = self.groups.iter().map(|group| group.standing(entry.shown(), listed)).min();
             let is_awaited = least.is_some_and(|least| least < Standing::Done);
-            let mut passed = listed.ticket.number;
+            let Ticket { lane, mut number } = listed.ticket;
             match is_awaited.then(|| self.spare(entry, listed)).flatten() {
                 None => gone.push(listed),
-                Some(_) if least == Some(Standing::Pending) && pending_passed < PENDING_PASSED_MAX => {
-                    pending_passed += 1
+                Some(spared_up_to) if least == Some(Standing::Pending) => {
+                    (!unread_lanes.contains(&lane)).then(|| passed.add(listed));
+                    number = passed.marks.get(lane).min(spared_up_to).max(number);
                 }
-                Some(spared_up_to) => passed = spared_up_to,
+                Some(spared_up_to) => {
+                    unread_lanes.insert(lane);
+                    number = spared_up_to;
+                }
             }
-            next.extend(lanes::first_after(entry.shown(), listed.ticket.lane, passed));
+            next.extend(lanes::first_after(entry.shown(), lane, number));
         }
+        // They are not pending, should the trim be undone.
+        gone.iter().for_each(|listed| passed.note_change(listed.id));
+        index::of(entry.shown()).stream.get_or_insert_default().passed = passed;
         gone
     }
 

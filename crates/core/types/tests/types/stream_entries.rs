@@ -75,9 +75,23 @@ fn deleting_a_cells_last_entry_does_not_make_its_earlier_ones_late() {
     assert_eq!([depot.run("XDEL s 200"), depot.run("XTRIM s MAXLEN 1")], ["1", "199"]);
 }
 
-/// See `journal/bugs/tstreams-3-trims-spare-entries-that-came-in-order.md`.
 #[test]
-#[should_panic(expected = "an acknowledged entry is spared")]
+fn entries_that_deletions_have_put_in_doubt_are_spared_only_while_they_are_pending() {
+    let [mut depot, mut ship] = sites();
+    let earlier = [(); 200].map(|()| depot.run("XADD s * n depot"));
+    ship.hear(&depot);
+    let later = [(); 3].map(|()| ship.run("XADD s * n ship"));
+    depot.hear(&ship);
+    depot.run("XGROUP CREATE s g 0");
+    read_all(&mut depot);
+    assert_eq!(depot.run(&format!("XDEL s {} {}", earlier[199], later[2])), "2");
+    for (done, count) in [(&earlier[150..199], "49"), (&earlier[..150], "150")] {
+        depot.run(&format!("XACK s g {}", done.join(" ")));
+        assert_eq!(depot.run("XTRIM s MAXLEN 2"), count);
+    }
+}
+
+#[test]
 fn a_trim_takes_an_acknowledged_entry_behind_many_pending_late_ones() {
     let [mut depot, mut ship] = sites();
     (1..=102).for_each(|id| _ = ship.run(&format!("XADD s {id} n late")));
@@ -87,6 +101,11 @@ fn a_trim_takes_an_acknowledged_entry_behind_many_pending_late_ones() {
     read_all(&mut depot);
     assert_eq!(depot.run("XACK s g 102"), "1");
     assert_eq!(depot.run("XTRIM s MAXLEN 1"), "1", "an acknowledged entry is spared");
+    assert_eq!([depot.run("XACK s g 50 101"), depot.run("XTRIM s MAXLEN 1")], ["2", "2"]);
+    ship.hear(&depot);
+    assert_eq!([ship.run("XACK s g 70"), depot.run("XTRIM s MAXLEN 1")], ["1", "0"]);
+    depot.hear(&ship);
+    assert_eq!([depot.run("XTRIM s MAXLEN 1"), depot.run("XLEN s")], ["1", "99"]);
 }
 
 #[test]

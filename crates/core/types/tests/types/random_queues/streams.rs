@@ -176,6 +176,12 @@ impl View<'_> {
             };
             acks.iter().any(|ack| saw(ack, delivery) || wins(ack))
         };
+        // A read beside the removal of its group goes when that is made anew. If a third cell keeps the group, it must come again.
+        let is_of_removed_group = |delivery: &usize| {
+            let removes_it = |ending: &usize| self.history.creations(*delivery).iter().all(|it| saw(ending, it));
+            self.endings().iter().any(|ending| !saw(delivery, ending) && removes_it(ending))
+        };
+        let is_open = |delivery: &usize| is_open(delivery) && !(is_new && is_of_removed_group(delivery));
         assert!(is_pending || was_dropped || !deliveries.iter().any(is_open), "nobody has acknowledged {entry}");
         assert!(!is_pending || !deliveries.iter().all(is_ended), "{entry} was acknowledged");
     }
@@ -280,10 +286,11 @@ impl History<Deed> {
 
     fn trim(&mut self, site: &mut Site, before: &Shown, random: &mut StdRng) {
         let excess = random.random_range(0..=before.entries.len());
-        match before.entries.get(excess).filter(|_| random.random()) {
-            Some(first) => site.tell(&format!("XTRIM s MINID {}", spell(self.id(*first)))),
-            None => site.tell(&format!("XTRIM s MAXLEN {}", before.entries.len() - excess)),
+        let line = match before.entries.get(excess).filter(|_| random.random()) {
+            Some(first) => format!("XTRIM s MINID {}", spell(self.id(*first))),
+            None => format!("XTRIM s MAXLEN {}", before.entries.len() - excess),
         };
+        assert_eq!(site.copy(Actor(1)).ask(&line), site.tell(&line), "the trim depends on a cache");
         let left = self.shown(site).entries;
         for (index, entry) in before.entries.iter().enumerate() {
             let is_late = before.entries[index + 1..].iter().any(|higher| !self.saw(*higher, *entry));
