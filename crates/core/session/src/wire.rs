@@ -360,6 +360,9 @@ pub(crate) struct Attempt {
     pub token: Token,
     /// A hash of its commands, which a repeat must match.
     pub digest: u64,
+    /// The same of its messages. Only the cell that took the token has it, and that judges every repeat first.
+    #[serde(skip)]
+    pub digest_of_messages: Option<u64>,
     /// That of its binding, if it has one.
     pub ticket: Option<Ticket>,
 }

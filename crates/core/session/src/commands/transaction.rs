@@ -147,7 +147,12 @@ impl Transaction {
     pub(super) fn into_attempt(self, is_transaction: bool, token: Token, session: &Session) -> (Attempt, Job) {
         let mut job = self.into_job(is_transaction, session);
         let Work::Script(script) = &mut job.work else { unreachable!("a transaction's job is a script") };
-        let attempt = Attempt { token, digest: script.digest(), ticket: None };
+        let attempt = Attempt {
+            token,
+            digest: script.digest(),
+            digest_of_messages: Some(script.digest_of_messages()),
+            ticket: None,
+        };
         (script.attempt, script.ends_by) = (Some(attempt.clone()), None);
         (attempt, job)
     }

@@ -32,7 +32,7 @@ pub(crate) use search::{Found, Patterns, Scope, Search, positions_of, stretches_
 pub(crate) use stock::is_short;
 pub(crate) use tokens::{Attempt, Recalled, Sent, Token, Tokens};
 pub(crate) use trial::Sighting;
-use xxhash_rust::xxh3::Xxh3;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
 use crate::connection::{BEHIND_A_BACKLOG, ReadMode, Reads};
 pub(crate) use crate::wire::{Script, Step, Work};
@@ -158,6 +158,13 @@ impl Script {
             hash.update(&postcard::to_stdvec(&(source, keys, args)).expect("a program is plain data"));
         }
         hash.digest()
+    }
+
+    /// A hash of its own messages, or 0 if it has none.
+    pub fn digest_of_messages(&self) -> u64 {
+        let messages =
+            self.steps.iter().filter_map(|step| if let Step::Publish(it, _) = step { Some(it) } else { None });
+        messages.flat_map(|it| [&it.channel, &it.text]).fold(0, |seed, bytes| xxh3_64_with_seed(bytes, seed))
     }
 }
 

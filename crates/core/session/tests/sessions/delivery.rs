@@ -115,14 +115,16 @@ fn a_token_is_refused_where_it_would_not_stop_a_second_message() {
     assert_eq!(world.take(listener), numbered(1));
 }
 
-/// A known bug: see `journal/bugs/found-tclients-10-messages-under-a-token.md`.
 #[test]
-#[should_panic(expected = "it was taken for a repeat")]
 fn another_message_under_a_used_token_is_refused() {
-    let mut world = World::new();
-    let [_, second] =
-        [1, 2].map(|text| world.run_at(FIELD, &format!("MULTI; INCR {{own}}k; PUBLISH news {text}; MESH ONCE t EXEC")));
-    assert!(second.contains('-'), "it was taken for a repeat");
+    for key in ["{own}k", "forwarded"] {
+        let mut world = World::new();
+        let replies = ["PUBLISH news 1;", "PUBLISH news 2;", "", "PUBLISH news 1;"].map(|message| {
+            let replies = world.run_at(FIELD, &format!("MULTI; INCR {key}; {message} MESH ONCE t EXEC"));
+            replies.rsplit("; ").next().unwrap().to_owned()
+        });
+        assert_eq!(replies, ["[1 0]", "-ERR", "-ERR", "[1 0]"], "{key}");
+    }
 }
 
 #[test]
