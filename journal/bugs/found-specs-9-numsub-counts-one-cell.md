@@ -6,6 +6,9 @@
 
 **Cause.** The adapter learns from `PUBSUB NUMSUB` how many servers must answer, and that counts one cell's subscribers.
 
-**Open.** No fix was tried. It needs a new request to every core cell, and counts from their field cells. Until then, connect all servers to one depot.
+**Fix.** The question takes a message's way, to every linked core cell. A field cell keeps its uplink told how many subscribers each topic has, so no count waits for a satellite.
+If a linked depot does not answer in time, the reply is `BEHIND`. A cluster port counts only its own cell and that one's field cells, since cluster clients add the counts up.
 
-**Test.** `numsub_counts_the_subscribers_that_a_message_would_reach` in `sessions` is expected to fail.
+**Cost.** A round trip in the core for each `NUMSUB`.
+
+**Tests.** `numsub_counts_the_subscribers_that_a_message_would_reach` and the next two in `sessions/delivery.rs`.

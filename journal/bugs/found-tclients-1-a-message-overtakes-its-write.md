@@ -6,6 +6,9 @@
 
 **Cause.** The message crosses at once, and the write with the next sync. A client that subscribes in between gets neither.
 
-**Open.** No fix was tried. A message must carry its publisher's writes, and each cell's reads must owe those from when it passes, as for `Tell::Reached`, even if the cell has no subscriber yet. Until then, connect workers and callers to one depot.
+**Fix.** A message names its connection's last writes. Every core cell notes them as [causes](../causes.md) when it passes, subscriber or not, and a field cell is told those of a channel's
+last minute when it subscribes. A read of such a key waits for the write.
 
-**Test.** `who_subscribes_and_then_reads_gets_a_transactions_message_or_its_write` in `sessions` is expected to fail.
+**Wrong at first.** A replica gave the causes to the next ask of the message. On a new stream that is the user's login, so the first read went without them.
+
+**Tests.** `who_subscribes_too_late_for_a_message_reads_the_write_before_it` and the next three in `sessions/causes.rs`.

@@ -8,6 +8,7 @@
 
 **Fix.** A transaction that publishes and writes no key is refused under a token, with `EXECABORT`.
 
-**Open.** The digest. It is stored with each token, so a new one would refuse true repeats across an upgrade. A fix must compare both forms. It was not tried.
+A token's note also has a digest of its messages, after the ticket, where 0.6 does not read. A note without one matches any, so a true repeat across the upgrade is not refused.
+It never crosses a link, since the cell that took the token checks its own note before it sends a repeat.
 
-**Test.** `a_token_is_refused_where_it_would_not_stop_a_second_message` in `sessions`. `another_message_under_a_used_token_is_refused` in `sessions` is expected to fail.
+**Tests.** `a_token_is_refused_where_it_would_not_stop_a_second_message` and `another_message_under_a_used_token_is_refused` in `sessions`.

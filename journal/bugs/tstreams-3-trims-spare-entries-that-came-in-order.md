@@ -1,6 +1,6 @@
 # Trims spared entries that had come in order
 
-**Fixed in part.** A model tester found it on real cells.
+**Fixed.** A model tester found it on real cells.
 
 **How it showed.** Two linked cells added in turn. After one `XDEL`, and with 101 entries pending, `MAXLEN 10` left 1,009.
 
@@ -8,6 +8,13 @@
 
 **Fix.** The header names the cell that made the highest removed entry. A cell that had seen that entry is no witness against the same cell's earlier ones.
 
-**Open.** Once a still higher entry is deleted, the header no longer tells. The second cause stays too, since without the bound each trim would read all pending late entries. Both leave the stream too long until the entries are acknowledged or the horizon passes.
+The bound of 100 is gone. Beside the cached key, a trim notes how far each lane had only pending entries, and which of those have changed since. So the next reads only those,
+and one after a restart or an eviction reads all pending late entries once. `random_queues` checks that each trim removes as many with no cache.
 
-**Tests.** In `types`, `deleting_a_cells_last_entry_does_not_make_its_earlier_ones_late`, and `a_trim_takes_an_acknowledged_entry_behind_many_pending_late_ones`, expected to fail.
+**Tried and undone.** Once a still higher entry is deleted, the header no longer tells. An id that `*` makes names its cell, so that was used instead. Seed 2985 of `random_queues` then lost a late entry:
+after a `DEL`, a cell's ids can start lower, so having seen a higher id of that cell proves nothing.
+
+**What no cell can tell.** A depot adds 5, and then 7, which names 5 as the highest that it had seen. Then 5 is deleted. Whether a ship's 3 reached the depot before 5 or after 7, the stream has the same bytes.
+So 3 counts as late, and stays until it is acknowledged.
+
+**Tests.** In `types`, `deleting_a_cells_last_entry_does_not_make_its_earlier_ones_late` and the next two.
