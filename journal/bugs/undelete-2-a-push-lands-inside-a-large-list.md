@@ -1,11 +1,11 @@
-# A push during the undelete of a large list lands inside it
+# A push during the undelete of a large list landed inside it
 
-**Open.** No fix was tried. **Found by** a model, by reading the code.
+**Found by** a model, by reading the code.
 
-**Shows as:** `RPUSH` between the two pages of a list of 10,050 ends at index 10,000. Nothing is lost. That list was made by single `LPUSH`es. Lists made by `RPUSH` did not show it.
+**How it showed.** `RPUSH` between the two pages of a list of 10,050 ended at index 10,000. That list was made by single `LPUSH`es.
 
-**Cause.** The push takes a rank just after the last element that has come back, and the next page keeps its old ranks.
+**Cause.** The push took a rank just after the last element that had come back, and the next page kept its old ranks.
 
-**A fix** might bring the last element back with the first page.
+**Fix.** The first page notes the list's last rank, and pushes go after that until the list is whole. Bringing the last element back first was rejected, since a worker could pop it out of turn.
 
-**Expected to fail:** `revival_gaps::a_push_between_the_pages_of_a_list_ends_after_them_all` in `types`.
+**Test.** `revival_edges::a_push_between_the_pages_of_a_list_ends_after_them_all` in `types`.

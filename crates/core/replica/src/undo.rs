@@ -1,6 +1,6 @@
 //! What a command has changed in one key, and what was there before.
 
-use std::mem::take;
+use std::mem::{replace, take};
 
 use cellmesh_crdt::{Blob, Gathered, Part, Versions};
 use smallvec::SmallVec;
@@ -16,6 +16,8 @@ struct Items {
     names: SmallVec<[(Blob, Blob); 1]>,
     /// What those held that were not new, each with its place among the names.
     before: SmallVec<[(usize, Versions); 1]>,
+    /// How many of the first have been given a dot before the commit.
+    numbered_count: usize,
 }
 
 #[derive(Default)]
@@ -36,6 +38,12 @@ impl Undo {
     /// The items that were changed since the key was last cleared. Some may come twice.
     pub fn touched(&self) -> &[(Blob, Blob)] {
         &self.items.names
+    }
+
+    /// Those of them that were changed since the last call.
+    pub fn take_unnumbered(&mut self) -> &[(Blob, Blob)] {
+        let Items { names, numbered_count, .. } = &mut self.items;
+        &names[replace(numbered_count, names.len())..]
     }
 
     #[inline]
@@ -72,7 +80,7 @@ impl Undo {
 
     /// Gives the entry the content that it had.
     pub fn restore(self, entry: &mut Entry, backing: &Backing, epoch: Epoch) -> Result<(), StorageError> {
-        let Items { names, mut before } = self.cleared.map_or(self.items, |cleared| {
+        let Items { names, mut before, .. } = self.cleared.map_or(self.items, |cleared| {
             entry.put_content_back(cleared.0);
             cleared.1
         });

@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use cellmesh_crdt::{Actor, Blob, Closing, Closings, Dot, Key, Memo, NAME_BYTES, Unit, Vector, Version};
 
-use crate::expiry::{self, EXPIRY_UNIT, Expiry, Origin, Survivors};
+use crate::expiry::{self, EXPIRY_UNIT, Expiry, Origin, Survivors, Unfinished};
 use crate::failure::{Failure, Outcome};
 use crate::kind::{Kind, Tags, for_each_unit, member_of, scan_prefix};
 use crate::lost::Needs;
@@ -278,6 +278,32 @@ impl<'a> Entry<'a> {
         }
         self.survivors.iter_mut().for_each(|survivors| survivors.note_change(EXPIRY_UNIT));
         (self.expiry, self.is_writing, self.has_added) = (None, false, false);
+    }
+
+    /// What is known of the rest of a key that is on its way back from a backup.
+    pub(crate) fn unfinished(&mut self) -> Option<Unfinished> {
+        self.tags.has_expiry().then(|| Unfinished::read(&mut self.key.under))?
+    }
+
+    /// Deletes what has expired of a key that does not exist, and the records that would hide its heirs.
+    pub(crate) fn forget_ended(&mut self) {
+        if self.survivors.is_some() {
+            let (expiry, clock_ms) = (expiry::read(&mut self.key.under), self.clock_ms());
+            if expiry.has_running_life(clock_ms) {
+                self.delete_ended();
+            } else {
+                self.delete();
+            }
+            self.is_writing = false;
+        }
+    }
+
+    /// Begins additions that fall under no deadline but those which will name them.
+    pub(crate) fn begin_write_apart(&mut self) {
+        if self.tags.has_collection() {
+            index::note_vacancy(&mut self.key.under);
+        }
+        (self.is_writing, self.expiry) = (true, Some(Rc::new(expiry::read(&mut self.key.under))));
     }
 
     /// Gives the additions so far a dot of their own, under the key's deadline, and returns it.

@@ -74,7 +74,9 @@ fn change(unit: &Unit) -> Option<(&'static str, bool)> {
     } else if [Role::Run, Role::Void, Role::Fold].into_iter().any(has) {
         Some((incremented, false))
     } else {
-        (![Role::Anchor, Role::Mark, Role::Notch, Role::Pledge, Role::Rerun, Role::Tie].into_iter().any(has))
-            .then_some((removed, true))
+        (![Role::Anchor, Role::Mark, Role::Notch, Role::Pledge, Role::Rerun, Role::Tie, Role::Forfeit]
+            .into_iter()
+            .any(has))
+        .then_some((removed, true))
     }
 }

@@ -94,7 +94,11 @@ pub(crate) fn insert<'a>(
     values: impl ExactSizeIterator<Item = &'a [u8]>,
 ) {
     let reach = if index == 0 || index == length { 1 } else { NEIGHBOURS };
-    let before = names(entry.shown(), index.saturating_sub(reach)..index);
+    let mut before = names(entry.shown(), index.saturating_sub(reach)..index);
+    if index == length && index > 0 {
+        // The rest of a list that is on its way back from a backup comes before these too.
+        before.extend(entry.unfinished().and_then(|it| it.last_unit).filter(|last| Some(last) > before.last()));
+    }
     let after = names(entry.shown(), index..length.min(index + reach));
     let opening = Opening::among(before.iter().rev().map(|name| &name[1..]), after.iter().map(|name| &name[1..]));
     let mut stem = None;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::{Bound, ControlFlow};
 
 use cellmesh_crdt::{Actor, Blob, Closings, Dot, Gathered, Key, Memo, NAME_BYTES, Part, Unit, Vector, Version};
-use smallvec::smallvec;
+use smallvec::{SmallVec, smallvec};
 
 /// What a cell tells a key about itself.
 #[derive(Clone, Debug)]
@@ -36,8 +36,7 @@ pub(crate) struct MemoryKey {
     gathered: Gathered,
     memo: Option<Box<dyn Memo>>,
     /// The unit and part of each item that holds a pending dot.
-    #[cfg(feature = "testing")]
-    written: Vec<(Blob, Blob)>,
+    written: SmallVec<[(Blob, Blob); 2]>,
 }
 
 impl MemoryKey {
@@ -49,8 +48,7 @@ impl MemoryKey {
             protocol: u8::MAX,
             gathered: Gathered::default(),
             memo: None,
-            #[cfg(feature = "testing")]
-            written: Vec::new(),
+            written: SmallVec::new(),
         }
     }
 
@@ -82,7 +80,6 @@ impl MemoryKey {
     }
 
     /// Numbers the pending versions.
-    #[cfg(feature = "testing")]
     pub(crate) fn commit(&mut self, dot: Dot) {
         self.catch_up();
         for (name, part) in self.written.drain(..) {
@@ -134,7 +131,6 @@ impl Key for MemoryKey {
     }
 
     fn put(&mut self, unit: &[u8], part: &[u8], time_ms: u64, payload: Blob) {
-        #[cfg(feature = "testing")]
         self.written.push((unit.into(), part.into()));
         let version = Version { dot: Dot::pending(self.surroundings.actor), time_ms, payload };
         self.set(unit, Part { name: part.into(), versions: smallvec![version] });
@@ -147,7 +143,7 @@ impl Key for MemoryKey {
     }
 
     fn clear(&mut self) {
-        (self.units, self.gathered, self.memo) = Default::default();
+        (self.units, self.gathered, self.memo, self.written) = Default::default();
     }
 
     fn number_pending(&mut self) -> Dot {
@@ -155,8 +151,7 @@ impl Key for MemoryKey {
         let Surroundings { actor, seen, .. } = &mut self.surroundings;
         let dot = Dot { actor: *actor, sequence: seen.get(*actor) + 1 };
         *seen = seen.with(dot);
-        let versions = self.units.values_mut().flat_map(|unit| &mut unit.parts).flat_map(|part| &mut part.versions);
-        versions.filter(|version| version.dot.is_pending()).for_each(|version| version.dot = dot);
+        self.commit(dot);
         dot
     }
 

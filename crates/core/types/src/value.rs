@@ -1,6 +1,6 @@
 //! What one unit shows: a string, a field, a score, a member or an edge.
 
-use cellmesh_crdt::{Blob, Closing, Key, Unit, Version};
+use cellmesh_crdt::{Blob, Closing, Dot, Key, Unit, Version};
 
 use crate::kind::Kind;
 use crate::number::{self, Amount, WHOLE_UNIT};
@@ -23,6 +23,14 @@ pub(crate) fn assigned_place<'a>(unit_name: &[u8], part: &'a [u8]) -> Option<&'a
     match unit_name == [Kind::Document.tag()] {
         true => crate::json::assigned_place(part),
         false => (part == ASSIGNMENT).then_some(WHOLE_UNIT),
+    }
+}
+
+/// The writes that have replaced the value at a place, or one that holds it.
+pub(crate) fn replacers(unit: &Unit, place: &[u8]) -> Vec<Dot> {
+    match Kind::of(unit) == Some(Kind::Document) {
+        true => crate::json::replacers(unit, place),
+        false => unit.versions(ASSIGNMENT).iter().map(|version| version.dot).collect(),
     }
 }
 

@@ -61,6 +61,7 @@ pub fn census(key: &mut dyn Key) -> Census {
                 | Role::Pairing
                 | Role::Pledge
                 | Role::Rerun
+                | Role::Forfeit
                 | Role::Tie => &mut census.cuts,
                 Role::Stub => &mut census.stubs,
                 Role::Anchor => &mut census.anchors,

@@ -42,7 +42,7 @@ pub(super) fn anchor(unit: &Unit, setting: &Setting, round: u64, is_retired: IsR
     let may_fold = |place| stock::holder_at(unit, place).is_none_or(|holder| !is_retired(holder.cell()));
     for (place, number) in undoubted(unit, closings).filter(|(place, _)| may_fold(place)) {
         let Some(fate) = fate_of_fold(&number, round, expiry) else { continue };
-        let has_cut = old_runs(&number, round).any(|run| run.highest(Role::Cut, unit).is_some());
+        let has_cut = old_runs(&number, round).any(|run| run.is_heir() || run.highest(Role::Cut, unit).is_some());
         // Replacing an anchor would void any fold that rests on it.
         let is_anchored = number.anchors.iter().any(|anchor| anchor.round_in_id() == Some(round));
         if (has_cut || old_parts(&number, round).len() > 1) && !is_anchored {
@@ -86,8 +86,12 @@ pub(super) fn collect(unit: &Unit, closings: &[Closing], stable: &Stable, plan: 
         // What shows that a twin was removed may go now.
         let due = number::made_sure(&number).into_iter().filter(|void| live_runs.contains(&void.run));
         plan.puts.extend(due.map(|void| void.encode(place)));
+        let has_estate = number.runs.iter().any(|run| run.is_heir() && live_runs.contains(&run.first));
         let is_garbage = |item: &Item| {
             match item.role {
+            // They tell what is left of an estate.
+            Role::Cut | Role::Mark | Role::Notch | Role::Stub | Role::Forfeit if has_estate => false,
+            Role::Forfeit => true,
             Role::Run => Run::decode(*item).is_some_and(|run| !live_runs.contains(&run.first)),
             // A run that is younger, or that some replica never saw, may go on somewhere and come back.
             Role::Cut | Role::Mark | Role::Notch | Role::Pledge => Cut::decode(*item)
@@ -117,7 +121,9 @@ fn usable_anchor(number: &Number, stable: &Stable) -> Option<Dot> {
     let anchor =
         number.anchors.iter().find(|anchor| anchor.round_in_id() == Some(stable.round) && is_stable(anchor))?;
     let parts = old_parts(number, stable.round);
-    (!parts.is_empty() && parts.iter().all(is_stable)).then_some(anchor.version.dot)
+    // Only one of concurrent estates counts, so none is folded without the others.
+    let has_late_estate = number.runs.iter().any(|run| run.is_heir() && run.round >= stable.round);
+    (!parts.is_empty() && !has_late_estate && parts.iter().all(is_stable)).then_some(anchor.version.dot)
 }
 
 fn add(sum: Amount, worth: Amount) -> Amount {

@@ -2,22 +2,24 @@
 //!
 //! A dark cell's deadline names the deleted writes. Through this record it takes their heirs, as it would have taken them.
 
-use std::collections::BTreeSet;
-
 use cellmesh_crdt::{Blob, Dot, Key, Unit};
-use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::claim::Claim;
 use super::lapse::Lapse;
 use super::life::Life;
-use super::record::Dots;
+use super::lineage::Lineage;
+use super::record::{Dots, NEVER};
+use super::retired::Retired;
 use super::stretches::{Stretches, only};
 use super::{EXPIRY_UNIT, read};
 use crate::{number, payload, value};
 
 /// The name of the part that holds them.
 pub(super) const HEIRS: &[u8] = &[0, 0, 3];
+/// The name of the part that holds [`Overruled`] lives once the records which had overruled them have gone.
+pub(super) const OVERRULED: &[u8] = &[0, 0, 4];
 
 pub(crate) type Lives = Vec<DeletedLife>;
 
@@ -27,26 +29,86 @@ pub(crate) struct DeletedLife {
     roots: Dots,
     held: Stretches,
     began_ms: u64,
+    /// Whether the deletion's own note says that it was replaced, so that no note tells anything of a dark cell.
+    is_noted: bool,
 }
 
 impl DeletedLife {
     /// `SET … EX` begins a new line, and names only the key that it has replaced.
-    fn is_replaced_by(&self, life: &Life) -> bool {
+    fn is_removed_by(&self, life: &Life) -> bool {
         let is_new_line = !life.record.is_in_line(&self.roots) && life.began_ms >= self.began_ms;
-        life.replaced(self.dot, &self.roots)
-            || (is_new_line && life.origin.is_some_and(|it| self.held.meets(&Stretches::from_iter([it]))))
+        is_new_line && life.origin.is_some_and(|it| self.held.meets(&Stretches::from_iter([it])))
+    }
+}
+
+/// The heirs of the lives that other cells have replaced, and of those that they have removed along with a string.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Overruled {
+    no_time: Option<u64>,
+    pub replaced: Dots,
+    removed: Dots,
+}
+
+impl Overruled {
+    fn has(&self, life: Dot) -> bool {
+        self.replaced.contains(&life) || self.removed.contains(&life)
+    }
+
+    /// Takes them out. The writes that were made under a life keep their time if it was only removed, so those get claims.
+    pub fn take_out(&self, lives: &mut SmallVec<[Life; 1]>) -> Vec<Claim> {
+        let mut claims = Vec::new();
+        while let Some(index) = lives.iter().position(|life| self.has(life.record.dot)) {
+            let Life { record, .. } = lives.remove(index);
+            if record.end_ms != NEVER && !self.replaced.contains(&record.dot) {
+                claims.push(Claim { first_sequence: 1, last: record.dot, is_open: false, began_ms: None, record });
+            }
+        }
+        claims
+    }
+
+    /// Keeps them overruled after a change that has left only those others so.
+    pub fn keep(&self, key: &mut dyn Key, after: &Self) {
+        let has_lost_any = self.replaced.iter().any(|life| !after.replaced.contains(life))
+            || self.removed.iter().any(|life| !after.has(*life));
+        if has_lost_any && key.unit(EXPIRY_UNIT).is_some_and(|unit| !unit.versions(HEIRS).is_empty()) {
+            key.put(EXPIRY_UNIT, OVERRULED, 0, payload::encode(self));
+        }
     }
 }
 
 /// Each heir comes after those that it stands for, if the key has come back more than once.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Heirs {
+pub(crate) struct Heirs<Steps = Blob> {
     /// It is `None`, since a record that starts with a time is taken for a deadline.
     no_time: Option<u64>,
-    pub writes: Vec<(Dot, Vec<Dot>)>,
+    pub unfinished: Option<Unfinished>,
     pub lives: Vec<(Dot, Lives)>,
-    /// The cursor of the next page, if the key is not all back yet.
-    pub unfinished: Option<Blob>,
+    pub writes: Vec<Lineage<Steps>>,
+}
+
+/// What is known of a key that is not all back yet.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Unfinished {
+    /// That of the next page.
+    pub cursor: Blob,
+    /// A write of the first page.
+    pub began: Dot,
+    /// The name of a list's last unit.
+    pub last_unit: Option<Blob>,
+}
+
+impl Unfinished {
+    /// A key is finished once any of the runs that brought it back is.
+    pub fn read(stored: &mut dyn Key) -> Option<Self> {
+        let all = stored.unit(EXPIRY_UNIT)?.versions(HEIRS).iter().filter_map(payload::decode::<(Option<u64>, _)>);
+        all.map(|(_, unfinished)| unfinished).reduce(Option::and)?
+    }
+
+    /// Whether a life was set for the key as it is coming back. A dark cell's takes only the heirs of what it had seen.
+    pub fn has_life(&self, stored: &mut dyn Key) -> bool {
+        let has_seen_it = |last: Dot| last.actor == self.began.actor && last >= self.began;
+        read(stored).lives.iter().any(|life| life.all_seen().any(has_seen_it))
+    }
 }
 
 impl Heirs {
@@ -54,19 +116,28 @@ impl Heirs {
         stored.unit(EXPIRY_UNIT).map(Self::of).unwrap_or_default()
     }
 
-    pub(super) fn of(expiry: &Unit) -> Self {
-        let joined = expiry.versions(HEIRS).iter().filter_map(payload::decode).reduce(|mut all: Self, one: Self| {
-            all.writes.extend(one.writes);
-            all.lives.extend(one.lives);
-            Self { unfinished: all.unfinished.and(one.unfinished), ..all }
-        });
-        joined.unwrap_or_default()
+    /// The last heir of each lineage.
+    pub fn last_writes(&self) -> impl Iterator<Item = Dot> {
+        self.writes.iter().map(|lineage| lineage.heirs.1)
     }
 
-    pub fn write(mut self, stored: &mut dyn Key) {
-        self.writes = self.writes.into_iter().unique().collect();
-        self.lives.dedup();
-        stored.put(EXPIRY_UNIT, HEIRS, 0, payload::encode(&self));
+    pub fn write(&self, stored: &mut dyn Key) {
+        stored.put(EXPIRY_UNIT, HEIRS, 0, payload::encode(self));
+    }
+
+    /// The deadline, if any, of the life that is to stand for these deleted ones. There is no such life if other cells have
+    /// replaced them. Since it replaces the lives that those cells have set, it is as long as any.
+    pub fn life_for(stored: &mut dyn Key, deleted: &mut Lives, deadline_ms: Option<u64>) -> Option<Option<u64>> {
+        for note in stored.unit(EXPIRY_UNIT).into_iter().flat_map(Retired::read_all) {
+            deleted.iter_mut().for_each(|old| old.is_noted |= note.replaced(old.dot, &old.roots));
+        }
+        let others = read(stored).lives;
+        let is_needed = match deleted.is_empty() {
+            true => deadline_ms.is_some(),
+            false => deleted.iter().any(|old| !others.iter().any(|life| life.replaced(old.dot, &old.roots))),
+        };
+        let end_ms = others.iter().map(|life| life.record.end_ms).fold(deadline_ms.unwrap_or(NEVER), u64::max);
+        is_needed.then_some(Some(end_ms).filter(|end_ms| *end_ms != NEVER))
     }
 
     /// The lives that a key's deadline would stand for. Without one, they are those that `PERSIST` wrote.
@@ -77,22 +148,55 @@ impl Heirs {
             roots: record.roots.clone(),
             held: record.held.clone(),
             began_ms: *began_ms,
+            is_noted: false,
         };
         expiry.running_lives(clock_ms).filter(|life| deadline_ms.is_some() || !life.has_time()).map(deleted).collect()
     }
+}
 
-    /// Takes out the lives that stand for ones which another cell has replaced, and returns them.
-    pub(super) fn overrule(&self, lives: &mut SmallVec<[Life; 1]>) -> Dots {
-        let mut overruled = Dots::new();
+impl<Steps: AsRef<[u8]> + Default> Heirs<Steps> {
+    pub(super) fn of<'a>(expiry: &'a Unit) -> Self
+    where
+        Steps: Deserialize<'a>,
+    {
+        let joined =
+            expiry.versions(HEIRS).iter().filter_map(payload::decode).reduce(|mut all: Self, mut one: Self| {
+                one.writes.retain(|new| all.writes.iter().all(|known| known.heirs != new.heirs));
+                one.lives.retain(|new| !all.lives.contains(new));
+                all.writes.extend(one.writes);
+                all.lives.extend(one.lives);
+                Self { unfinished: all.unfinished.and(one.unfinished), ..all }
+            });
+        joined.unwrap_or_default()
+    }
+
+    pub(super) fn overruled(&self, lives: &[Life], expiry: &Unit) -> Overruled {
+        let mut overruled = Overruled::default();
         // An heir may have taken up the note of the deleted line, and then looks as if it had replaced that.
         let others = || lives.iter().filter(|life| self.lives.iter().all(|(heir, _)| *heir != life.record.dot));
+        let kept = || expiry.versions(OVERRULED).iter().filter_map(payload::decode::<Overruled>);
         for (heir, deleted) in self.lives.iter().filter(|(_, deleted)| !deleted.is_empty()) {
-            let is_replaced =
-                |old: &DeletedLife| overruled.contains(&old.dot) || others().any(|life| old.is_replaced_by(life));
-            overruled.extend(deleted.iter().all(is_replaced).then_some(*heir));
+            let is_replaced = |old: &DeletedLife| {
+                overruled.replaced.contains(&old.dot)
+                    || others().any(|life| life.replaced(old.dot, &old.roots))
+                    || (!old.is_noted && self.notes_of_others(expiry).any(|note| note.replaced(old.dot, &old.roots)))
+            };
+            let is_gone = |old: &DeletedLife| {
+                overruled.has(old.dot) || others().any(|life| old.is_removed_by(life)) || is_replaced(old)
+            };
+            if deleted.iter().all(is_replaced) || kept().any(|kept| kept.replaced.contains(heir)) {
+                overruled.replaced.push(*heir);
+            } else if deleted.iter().all(is_gone) || kept().any(|kept| kept.has(*heir)) {
+                overruled.removed.push(*heir);
+            }
         }
-        lives.retain(|life| !overruled.contains(&life.record.dot));
         overruled
+    }
+
+    /// The notes of endless lives, such as `SET` leaves, from cells that had heard of no heir.
+    fn notes_of_others(&self, expiry: &Unit) -> impl Iterator<Item = Retired> {
+        let knows_an_heir = |last: &Dot| self.lives.iter().any(|(heir, _)| heir.actor == last.actor && heir <= last);
+        Retired::read_all(expiry).filter(move |note| note.at_ms.is_none() && !note.seen.iter().any(knows_an_heir))
     }
 
     /// Has the records name the heirs of the writes that they name. Returns all heirs.
@@ -101,11 +205,15 @@ impl Heirs {
             return Stretches::default();
         }
         let heirs_of = |named: &Stretches| -> Stretches {
-            let mut heirs = BTreeSet::new();
-            for (heir, deleted) in &self.writes {
-                heirs.extend(deleted.iter().all(|dot| named.has(*dot) || heirs.contains(dot)).then_some(*heir));
+            let (mut all, mut heirs) = (named.clone(), Vec::new());
+            for lineage in &self.writes {
+                let found = lineage.heirs_of(&all);
+                if !found.is_empty() {
+                    all = all.iter().chain(found.iter().copied()).collect();
+                    heirs.extend(found);
+                }
             }
-            heirs.into_iter().map(only).collect()
+            heirs.into_iter().collect()
         };
         for Life { record, past, .. } in lives {
             let heirs = heirs_of(&record.writes);
@@ -116,7 +224,7 @@ impl Heirs {
             let heirs = heirs_of(&record.writes);
             (record.writes, record.held) = (record.writes.with(&heirs), record.held.with(&heirs));
         }
-        self.writes.iter().map(|(heir, _)| only(*heir)).collect()
+        self.writes.iter().map(|lineage| lineage.heirs).collect()
     }
 }
 

@@ -3,7 +3,7 @@
 use cellmesh_crdt::{Blob, Dot, Key, Vector, probe};
 
 use super::claim::Terms;
-use super::heirs::HEIRS;
+use super::heirs::{HEIRS, OVERRULED};
 use super::held::{Held, Origin};
 use super::lapse::{EARLIER_PAST, LAPSES, Lapse, Past};
 use super::life::{DEADLINES, NewLife};
@@ -122,7 +122,9 @@ fn writers(key: &mut dyn Key) -> (Vec<Dot>, Vec<Blob>) {
 }
 
 fn remove_lives_and_claims(key: &mut dyn Key) {
-    remove_parts(key, |part| !holds_notes(part) && ![LAPSES, EARLIER_PAST, SHROUDS, HEIRS].contains(&&*part.name));
+    remove_parts(key, |part| {
+        !holds_notes(part) && ![LAPSES, EARLIER_PAST, SHROUDS, HEIRS, OVERRULED].contains(&&*part.name)
+    });
 }
 
 /// Notes how far each run has come, and returns the highest dot of each other actor in the key.

@@ -20,6 +20,7 @@ pub(crate) fn leaving_traces(key: &mut dyn Key, change: impl FnOnce(&mut dyn Key
     let (before, actor) = (read(key), key.actor());
     change(key);
     let after = read(key);
+    before.overruled.keep(key, &after.overruled);
 
     let goes_on = |Life { record, .. }: &Life| {
         after.lives.iter().any(|heir| heir.record.dot == record.dot || heir.replaced(record.dot, &record.roots))
@@ -120,6 +121,8 @@ pub(super) fn forget_notes(key: &mut dyn Key, settled_ms: u64) {
     if !needed.is_empty() {
         Retired::add(key, needed);
     }
+    let after = read(key);
+    expiry.overruled.keep(key, &after.overruled);
     keep_ends(key, &expiry, |end_ms| !has_passed(end_ms, settled_ms));
 }
 

@@ -66,6 +66,12 @@ pub(crate) fn hiding(unit: &Unit, part: &[u8], has_ended: impl Fn(Dot) -> bool) 
     Some((marker, Some(names.into())))
 }
 
+/// The writes that have assigned or removed the value at a place, or one above it.
+pub(crate) fn replacers(unit: &Unit, place: &[u8]) -> Vec<Dot> {
+    let names = places_along(place).flat_map(|place| [Role::Assigned, Role::Absent].map(|role| role.at(place)));
+    names.flat_map(|name| unit.versions(&name)).map(|version| version.dot).collect()
+}
+
 /// The places that a name leads through, from the root on.
 fn places_along(name: &[u8]) -> impl Iterator<Item = &[u8]> {
     std::iter::successors(Some(&name[..0]), move |place| Some(step_towards(name, place.len())?.1))

@@ -34,7 +34,7 @@ pub(crate) use self::chosen::DocumentPaths;
 pub(crate) use self::conflicts::conflicts;
 pub(crate) use self::counts::Counts;
 pub(crate) use self::finished::Finished;
-pub(crate) use self::live_texts::{LiveTexts, hiding};
+pub(crate) use self::live_texts::{LiveTexts, hiding, replacers};
 use self::stored::Document;
 use crate::Kind;
 use crate::arguments::{self, Args};

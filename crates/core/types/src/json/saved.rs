@@ -3,18 +3,17 @@
 
 use std::collections::BTreeMap;
 
-use cellmesh_crdt::{Blob, Closing, NAME_BYTES, Unit};
+use cellmesh_crdt::{Closing, NAME_BYTES, Unit};
 use itertools::Itertools;
 
 use super::node::Node;
 use super::place::place_of;
-use super::stored::{Document, REVIVED, Role, Value, names_of};
-use crate::number::Number;
-use crate::revival::Saved;
+use super::stored::{Document, REVIVED, Role, Value};
+use crate::revival::{Saved, SavedNumber};
 use crate::{payload, value};
 
-/// The parts of the places that show, and the markers of deleted ones.
-pub(crate) fn items(unit: &Unit, closings: &[Closing]) -> Vec<Saved> {
+/// The parts of the places that show, and the markers of deleted ones. Their increments are added to `numbers`.
+pub(crate) fn items(unit: &Unit, closings: &[Closing], numbers: &mut Vec<SavedNumber>) -> Vec<Saved> {
     let (document, mut items) = (Document::new(unit, closings), BTreeMap::new());
     let mut add = |item: Option<Saved>| items.extend(item.map(|item| (item.part.clone(), item)));
     let with = |part: &[u8], payload| Saved::winner(unit, part).map(|item| Saved { payload, ..item });
@@ -32,21 +31,11 @@ pub(crate) fn items(unit: &Unit, closings: &[Closing]) -> Vec<Saved> {
         if node.own.is_kept() {
             add(with(&Role::Kept.at(&node.place), payload::encode(&(node.own.kept_order(), REVIVED))));
         }
-        add(sum(&node, unit, closings));
+        if node.sum.is_some() {
+            add(Saved::winner(unit, &Role::Float.at(&node.place)));
+            let assigned_ms = value::winner(node.sources).map_or(0, |version| version.time_ms);
+            numbers.extend(SavedNumber::at(unit, &node.place, assigned_ms, closings));
+        }
     }
     items.into_values().collect()
-}
-
-/// An assignment of what a number with increments shows.
-fn sum(node: &Node, unit: &Unit, closings: &[Closing]) -> Option<Saved> {
-    let (text, source) = (node.sum.as_ref()?, value::winner(node.sources));
-    let over = node.key().map(|_| payload::encode(&names_of(node.covered)));
-    let number = Number::read(unit, &node.place, closings);
-    Some(Saved {
-        unit: unit.name.clone(),
-        part: Blob::new(&Role::Assigned.at(&node.place)),
-        time_ms: source.map_or(0, |version| version.time_ms),
-        payload: Value { order: node.order, text, name: [0; _], over: over.as_deref() }.revived(),
-        writes: source.into_iter().chain(number.counted().map(|(it, _)| it)).map(|it| it.dot).collect(),
-    })
 }

@@ -5,11 +5,13 @@
 //! what that actor adds unseen still counts, and a *stub* to say that it happened. Collection swaps old runs for a
 //! *fold*, which counts while its *anchor* is live. A *mark* is a cut that waits for the key's deadline, and a *notch*
 //! one that a longer life can undo. A *pledge* is one that waits for an erasure. A *void* takes back increments that were made twice.
+//! An *estate* lists the increments that have come back from a backup.
 //!
 //! A unit can hold many numbers, each at its own *place*. Every type but the document has one, at [`WHOLE_UNIT`].
 
 mod amount;
 mod erasing;
+mod estates;
 mod long_double;
 mod notches;
 mod parts;
@@ -20,6 +22,7 @@ mod write;
 
 pub(crate) use amount::Amount;
 pub(crate) use erasing::{erasing, has_unpledged_run, is_erased_in_part, is_pledge, pledge};
+pub(crate) use estates::{Estate, forfeit, renew_stubs};
 pub(crate) use long_double::LongDouble;
 pub(crate) use notches::{counts_of_windows, is_watched, renew_notches};
 pub(crate) use parts::{

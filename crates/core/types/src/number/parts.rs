@@ -39,18 +39,20 @@ pub(crate) enum Role {
     Pledge = 10,
     /// Its id is the dot that it [ties](super::ties). A unit of any type can have one.
     Tie = 11,
+    /// Its id is the dot of a run with an [estate](super::estates).
+    Forfeit = 12,
 }
 
 impl Role {
-    const ALL: [Self; 12] = {
-        use Role::{Anchor, Cut, Fold, Mark, Notch, Pairing, Pledge, Rerun, Run, Stub, Tie, Void};
-        [Run, Cut, Mark, Stub, Anchor, Fold, Notch, Void, Rerun, Pairing, Pledge, Tie]
+    const ALL: [Self; 13] = {
+        use Role::{Anchor, Cut, Fold, Forfeit, Mark, Notch, Pairing, Pledge, Rerun, Run, Stub, Tie, Void};
+        [Run, Cut, Mark, Stub, Anchor, Fold, Notch, Void, Rerun, Pairing, Pledge, Tie, Forfeit]
     };
 
     fn id_bytes(self) -> usize {
         match self {
             Self::Run => size_of::<Actor>() + size_of::<u16>(),
-            Self::Cut | Self::Mark | Self::Rerun | Self::Tie => size_of::<Dot>(),
+            Self::Cut | Self::Mark | Self::Rerun | Self::Tie | Self::Forfeit => size_of::<Dot>(),
             Self::Notch | Self::Pledge => size_of::<Dot>() + size_of::<u64>(),
             Self::Void => size_of::<Dot>() + 2 * size_of::<u64>(),
             Self::Pairing => Self::Void.id_bytes() + size_of::<Dot>(),
@@ -155,6 +157,8 @@ pub(crate) struct Run<'a> {
     /// The round that it began in. It is never extended in a later one.
     pub(crate) round: u64,
     pub(crate) total: Amount,
+    /// Its encoded [estate](super::estates), or nothing.
+    pub(super) estate: &'a [u8],
 }
 
 impl<'a> Run<'a> {
@@ -162,10 +166,16 @@ impl<'a> Run<'a> {
     const OWN_SEQUENCE: u64 = 0;
 
     pub(crate) fn decode(item: Item<'a>) -> Option<Self> {
-        let (round, first_sequence, total) = (item.role == Role::Run).then(|| payload::decode(item.version))??;
+        (item.role == Role::Run).then_some(())?;
+        let ((round, first_sequence, total), estate) = postcard::take_from_bytes(&item.version.payload).ok()?;
         let dot = item.version.dot;
         let first = if first_sequence == Self::OWN_SEQUENCE { dot } else { Dot { sequence: first_sequence, ..dot } };
-        Some(Self { item, first, round, total })
+        Some(Self { item, first, round, total, estate })
+    }
+
+    /// Whether it stands for deleted runs.
+    pub(crate) fn is_heir(&self) -> bool {
+        !self.estate.is_empty()
     }
 
     /// The run with this part name.

@@ -6,7 +6,7 @@ use cellmesh_crdt::{Closing, Dot, Unit, Vector, Version};
 use smallvec::SmallVec;
 
 use super::parts::{Fold, Item, Role, Run, is_number_part, number_parts};
-use super::{Amount, Increment, Point, Terms, Void, voids};
+use super::{Amount, Estate, Increment, Terms, Void, voids};
 use crate::kind::Kind;
 use crate::payload::Buffer;
 
@@ -19,7 +19,7 @@ pub(crate) fn sum(unit: &Unit, place: &[u8], closings: &[Closing]) -> Option<Amo
 /// The decoded increments at one place.
 pub(crate) struct Number<'a> {
     pub(super) unit: &'a Unit,
-    place: Buffer,
+    pub(super) place: Buffer,
     closings: &'a [Closing],
     pub(crate) runs: SmallVec<[Run<'a>; 2]>,
     pub(crate) folds: Vec<Fold<'a>>,
@@ -53,7 +53,7 @@ impl<'a> Number<'a> {
                 Role::Cut => number.has_cut = true,
                 Role::Stub => number.has_stub = true,
                 Role::Void | Role::Pairing => number.has_void = true,
-                Role::Mark | Role::Notch | Role::Pledge | Role::Rerun | Role::Tie => {}
+                Role::Mark | Role::Notch | Role::Pledge | Role::Rerun | Role::Tie | Role::Forfeit => {}
             }
         }
         number
@@ -61,13 +61,17 @@ impl<'a> Number<'a> {
 
     /// The worth of each run and fold that adds to the number.
     pub(crate) fn counted(&self) -> impl Iterator<Item = (&'a Version, Amount)> {
+        let runs = self.unfolded_runs().filter_map(|run| Some((run.item.version, self.worth(run)?)));
+        runs.chain(self.counted_folds().map(|fold| (fold.item.version, fold.total.clone())))
+    }
+
+    /// The runs that no counted fold has taken in.
+    pub(super) fn unfolded_runs(&self) -> impl Iterator<Item = &Run<'a>> {
         let is_set_aside = |run: &Run| {
             let saw_it_begin = |fold| self.closing_of(fold).is_some_and(|closing| closing.known.has(run.first));
             self.counted_folds().any(|fold| run.round < fold.round && saw_it_begin(fold))
         };
-        let runs = self.runs.iter().filter(move |run| !is_set_aside(run));
-        let runs = runs.filter_map(|run| Some((run.item.version, self.worth(run)?)));
-        runs.chain(self.counted_folds().map(|fold| (fold.item.version, fold.total.clone())))
+        self.runs.iter().filter(move |run| !is_set_aside(run))
     }
 
     /// The worth of each run and fold that an old disk has put in doubt.
@@ -90,6 +94,7 @@ impl<'a> Number<'a> {
                 let mut points = run.all(Role::Mark, self.unit).chain(run.notches(self.unit));
                 points.any(|point| Some(point.seen_sequence) > seen_by(run, Role::Cut) && is_covered(point.seen()))
             })
+            || self.runs.iter().filter(|run| run.is_heir()).filter_map(|run| Estate::left_of(run, self)).any(|mut estate| estate.lose(&is_covered, self))
             || pairings.flat_map(Void::split).any(|void| {
                 matches!(void.terms, Terms::WithRemovalOf(twin) if is_covered(twin.dot()) && self.holds_uncut(twin))
             })
@@ -134,9 +139,10 @@ impl<'a> Number<'a> {
     pub(crate) fn worth(&self, run: &Run) -> Option<Amount> {
         let cut = self.has_cut.then(|| run.highest(Role::Cut, self.unit)).flatten();
         match cut {
+            _ if run.is_heir() => Estate::left_of(run, self)?.worth(),
             _ if self.has_void => {
-                let start = cut.map(|cut| Point { sequence: cut.seen_sequence, total: cut.total });
-                voids::worth_since(start.unwrap_or_default(), run, self)
+                let worths = voids::counted_stretches(run, self).map(|(from, to)| &to.total - &from.total);
+                worths.reduce(|sum, worth| &sum + &worth)
             }
             Some(cut) => (cut.seen_sequence < run.item.version.dot.sequence).then(|| &run.total - &cut.total),
             None => Some(run.total.clone()),

@@ -7,23 +7,21 @@
 mod merged;
 mod page;
 
-use std::collections::BTreeMap;
-
 use cellmesh_crdt::protocol::V7;
-use cellmesh_crdt::{Dot, Key, Vector};
+use cellmesh_crdt::{Dot, Key};
 use cellmesh_resp::Reply;
 use itertools::Itertools;
 
 pub use self::merged::Merged;
 use self::page::Page;
-pub(crate) use self::page::Saved;
+pub(crate) use self::page::{Saved, SavedNumber};
 use crate::arguments::Args;
 use crate::command::Command;
 use crate::entry::Entry;
-use crate::expiry::Heirs;
+use crate::expiry::{Heirs, Lineage, Unfinished};
 use crate::failure::{Failure, Outcome};
 use crate::kind::Kind;
-use crate::{index, payload, stream};
+use crate::{number, payload, stream, value};
 
 pub(crate) const COMMANDS: &[Command] =
     &[Command::read("key.saved", 3, saved), Command::read("key.unfinished", 2, unfinished)];
@@ -31,9 +29,11 @@ pub(crate) const COMMANDS: &[Command] =
 /// A page holds stored forms, which no type's own command has checked.
 pub(crate) const OPERATORS_COMMANDS: &[Command] = &[Command::write("key.revive", 3, revive)];
 
-/// About how many heirs a key of one page gets, and each page of a larger one. Commands read them all while the key has a deadline.
-const HEIRS_PER_KEY: usize = 32;
-const HEIRS_PER_PAGE: usize = 4;
+/// Each write gets an heir of its own until the key's lineages take this much, at 2 to 6 bytes a write. They stay in memory
+/// with the key's deadlines.
+const LINEAGE_BYTES_MAX: usize = 512 << 10;
+/// About how many heirs each page gets after that.
+const SHARED_HEIRS: usize = 4;
 
 /// `cursor`. Gives the next cursor or nil, and a page.
 fn saved(entry: &mut Entry, args: Args) -> Outcome {
@@ -42,7 +42,7 @@ fn saved(entry: &mut Entry, args: Args) -> Outcome {
 }
 
 fn unfinished(entry: &mut Entry, _: Args) -> Outcome {
-    let cursor = Heirs::read(entry.stored()).unfinished.filter(|_| entry.exists());
+    let cursor = entry.unfinished().map(|it| it.cursor).filter(|_| entry.exists());
     Ok(cursor.map_or(Reply::Null, Reply::from))
 }
 
@@ -52,54 +52,81 @@ fn revive(entry: &mut Entry, args: Args) -> Outcome {
     if !entry.allows(V7) {
         return Err(Failure::new("ERR this command works only after MESH UPGRADE FINISH"));
     }
-    let Page { kind, from, next, deadline_ms, lives, heirs, mut items } = page;
-    let fits = match &from {
+    let Page { kind, from, next, deadline_ms, mut lives, heirs, last_unit, mut items, numbers } = page;
+    let earlier = entry.unfinished().filter(|it| Some(&it.cursor) == from.as_ref());
+    let fits = match from {
         None => !entry.exists() && deadline_ms.is_none_or(|deadline_ms| deadline_ms > entry.clock_ms()),
-        from => entry.kind() == Some(kind) && Heirs::read(entry.stored()).unfinished == *from,
+        Some(_) => entry.kind() == Some(kind) && earlier.is_some(),
     };
     if !fits {
         return Ok(Reply::count(0));
     }
-    // Edits that have come since the deletion stay, and show again. A deadline may be the very deletion.
-    if from.is_none() && (kind == Kind::Stream || index::tags(entry.stored()).has_expiry()) {
-        entry.delete();
+    // Edits and lives that have come since the deletion stay. But a deadline that has passed may be the very deletion.
+    if earlier.is_none() {
+        entry.forget_ended();
     }
-    let has_left_out = kind == Kind::Stream && stream::saved::leave_out_live_groups(entry, &mut items);
-    // A client's assignment has replaced the saved one. Its increments add to that.
-    items.retain(|item| entry.unit(&item.unit).is_none_or(|unit| unit.versions(&item.part).is_empty()));
-    let progress = items.extract_if(.., |item| stream::saved::is_progress(item)).collect_vec();
+    let mut heirs = if earlier.is_none() { heirs } else { Heirs::read(entry.stored()) };
+    let is_under_a_life = earlier.as_ref().is_some_and(|it| it.has_life(entry.stored()));
+    let begin_write = if is_under_a_life { Entry::begin_write } else { Entry::begin_write_apart };
 
-    let (mut heirs, now_ms) =
-        (if from.is_none() { heirs } else { Heirs::read(entry.stored()) }, entry.hybrid_time_ms());
-    let count = if from.is_none() && next.is_none() { HEIRS_PER_KEY } else { HEIRS_PER_PAGE };
-    for (old, items) in by_heir(items, count) {
-        // A write that replaced the saved one may have its time.
-        let put = |it: Saved| entry.put(&it.unit, &it.part, it.time_ms.min(now_ms).saturating_sub(1), it.payload);
-        items.into_iter().for_each(put);
-        heirs.writes.push((entry.end_write(), old));
-    }
-    if from.is_none() && (deadline_ms.is_some() || !lives.is_empty()) {
+    let has_left_out = kind == Kind::Stream && stream::saved::leave_out_live_groups(entry, &mut items);
+    let progress = items.extract_if(.., |item| stream::saved::is_progress(item)).collect_vec();
+    let items = items.into_iter().filter_map(|item| beside_stored(entry, item)).collect_vec();
+    let assigned = items.iter().map(|item| item.unit.clone()).dedup().collect_vec();
+    let is_exact = heirs.writes.iter().map(Lineage::bytes).sum::<usize>() < LINEAGE_BYTES_MAX;
+    let pairs = put_items(entry, items, is_exact, begin_write);
+    heirs.writes.extend(pairs.chunk_by(|one, next| one.0.actor == next.0.actor).filter_map(Lineage::new));
+
+    let began = pairs.first().map_or_else(|| entry.number_pending(), |(_, heir)| *heir);
+    numbers.into_iter().for_each(|it| it.estate.put(entry, &it.unit, &it.place, began.sequence));
+    assigned.iter().for_each(|unit| number::renew_stubs(entry, unit));
+    entry.end_write();
+    let (began, last_unit) = earlier.map_or((began, last_unit), |it| (it.began, it.last_unit));
+    heirs.unfinished = next.map(|cursor| Unfinished { cursor, began, last_unit });
+    // From here on, the lives that other cells have set cover the heirs.
+    heirs.write(entry.stored());
+    if from.is_none()
+        && let Some(deadline_ms) = Heirs::life_for(entry.stored(), &mut lives, deadline_ms)
+    {
         entry.set_deadline(deadline_ms);
         heirs.lives.push((entry.end_write(), lives));
+        heirs.write(entry.stored());
     }
-    let deliverers: Vector = heirs.writes.iter().map(|(heir, _)| *heir).collect();
-    progress.iter().for_each(|item| stream::saved::put_progress(entry, item, &deliverers));
-    heirs.unfinished = next;
-    entry.begin_write();
-    heirs.write(entry.stored());
+    progress.iter().for_each(|item| stream::saved::put_progress(entry, item));
     Ok(Reply::count(1 + usize::from(has_left_out)))
 }
 
-/// Parts the items into about so many writes, each with the last dots that it stands for. An actor's neighbouring dots share one.
-fn by_heir(items: Vec<Saved>, count: usize) -> impl Iterator<Item = (Vec<Dot>, Vec<Saved>)> {
-    let origins = items.iter().map(|item| item.writes.clone()).sorted_unstable().dedup().collect_vec();
-    let mut heirs = BTreeMap::<_, Vec<_>>::new();
-    for item in items {
-        let share = origins.partition_point(|writes| *writes < item.writes) / origins.len().div_ceil(count);
-        heirs.entry((share, item.writes.first().map(|dot| dot.actor))).or_default().push(item);
+/// What is to be written for an item, if some cell has written it since. Of two assignments the later one counts.
+fn beside_stored(entry: &mut Entry, item: Saved) -> Option<Saved> {
+    let Some(unit) = entry.unit(&item.unit) else { return Some(item) };
+    let Some(stored) = value::winner(unit.versions(&item.part)) else { return Some(item) };
+    stream::saved::joined(&item, unit).or((stored.time_ms < item.time_ms).then_some(item))
+}
+
+/// Writes the items in the order of their old dots, and returns those with their heirs. Unless it is exact, an actor's
+/// neighbouring dots share one, which stands for the last of them. The write goes on afterwards.
+fn put_items<'a>(
+    entry: &mut Entry<'a>,
+    mut items: Vec<Saved>,
+    is_exact: bool,
+    begin_write: fn(&mut Entry<'a>),
+) -> Vec<(Dot, Dot)> {
+    items.sort_by_key(|item| item.dot);
+    let writes = items.chunk_by(|one, next| one.dot == next.dot).collect_vec();
+    let count = if is_exact { 1 } else { writes.len().div_ceil(SHARED_HEIRS) };
+    let (mut pairs, now_ms) = (Vec::new(), entry.hybrid_time_ms());
+    begin_write(entry);
+    for shared in writes.chunk_by(|one, next| one[0].dot.actor == next[0].dot.actor).flat_map(|it| it.chunks(count)) {
+        for item in shared.iter().copied().flatten() {
+            // A write that replaced the saved one may have its time.
+            entry.put(&item.unit, &item.part, item.time_ms.min(now_ms).saturating_sub(1), item.payload.clone());
+        }
+        // The first write and the last claim all between them.
+        let heir = if pairs.is_empty() { entry.end_write() } else { entry.number_pending() };
+        if pairs.is_empty() {
+            begin_write(entry);
+        }
+        pairs.push((shared[shared.len() - 1][0].dot, heir));
     }
-    heirs.into_values().map(|items| {
-        let last: Vector = items.iter().flat_map(|item| item.writes.iter().copied()).collect();
-        (last.dots().collect(), items)
-    })
+    pairs
 }

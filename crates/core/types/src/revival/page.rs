@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 use crate::entry::Entry;
 use crate::expiry::{Heirs, Lives};
 use crate::kind::{Kind, for_each_unit};
-use crate::number::{self, Number, WHOLE_UNIT};
+use crate::number::{self, Estate, Number, WHOLE_UNIT};
 use crate::value::{self, ASSIGNMENT};
 use crate::{json, list, payload, stream};
 
@@ -30,40 +30,46 @@ pub(super) struct Page {
     pub lives: Lives,
     /// In the first page, those of a key that had come back before.
     pub heirs: Heirs,
+    /// In the first page of a list, the name of its last unit.
+    pub last_unit: Option<Blob>,
     pub items: Vec<Saved>,
+    pub numbers: Vec<SavedNumber>,
 }
 
-/// One item that shows. A number's increments are part of its assignment.
+/// One item that shows, and is no part of a number.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Saved {
     pub unit: Blob,
     pub part: Blob,
     pub time_ms: u64,
     pub payload: Blob,
-    /// Those that made it.
-    pub writes: Vec<Dot>,
+    /// The write that made it.
+    pub dot: Dot,
 }
 
 impl Saved {
     pub fn of(unit: &Unit, part: &[u8], version: &Version) -> Self {
         let Version { dot, time_ms, payload } = version.clone();
-        Self { unit: unit.name.clone(), part: part.into(), time_ms, payload, writes: vec![dot] }
+        Self { unit: unit.name.clone(), part: part.into(), time_ms, payload, dot }
     }
 
     pub fn winner(unit: &Unit, part: &[u8]) -> Option<Self> {
         Some(Self::of(unit, part, value::winner(unit.versions(part))?))
     }
+}
 
-    /// A string, a field, a score, a member or an edge.
-    fn value(unit: &Unit, closings: &[Closing]) -> Option<Self> {
-        let (assigned, number) = (value::winner(unit.versions(ASSIGNMENT)), Number::read(unit, WHOLE_UNIT, closings));
-        Some(Self {
-            unit: unit.name.clone(),
-            part: ASSIGNMENT.into(),
-            time_ms: assigned.map_or(0, |version| version.time_ms),
-            payload: value::plain(unit, closings)?,
-            writes: assigned.into_iter().chain(number.counted().map(|(it, _)| it)).map(|it| it.dot).collect(),
-        })
+/// The increments of one number.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SavedNumber {
+    pub unit: Blob,
+    pub place: Blob,
+    pub estate: Estate,
+}
+
+impl SavedNumber {
+    pub fn at(unit: &Unit, place: &[u8], assigned_ms: u64, closings: &[Closing]) -> Option<Self> {
+        let estate = Estate::of(&Number::read(unit, place, closings), assigned_ms)?;
+        Some(Self { unit: unit.name.clone(), place: place.into(), estate })
     }
 }
 
@@ -87,11 +93,17 @@ impl Page {
         });
         entry.take_room(3, bytes);
         let elements = |unit| [ASSIGNMENT, list::REPLACEMENT].map(|part| Saved::winner(unit, part));
+        let mut numbers = Vec::new();
         let items = match kind {
             Kind::Stream => stream::saved::items(entry, &units, next.is_none()),
-            Kind::Document => units.iter().flat_map(|unit| json::saved::items(unit, &closings)).collect(),
+            Kind::Document => units.iter().flat_map(|unit| json::saved::items(unit, &closings, &mut numbers)).collect(),
             Kind::List => units.iter().flat_map(elements).flatten().collect(),
-            _ => units.iter().filter_map(|unit| Saved::value(unit, &closings)).collect(),
+            _ => {
+                let assigned_ms = |unit: &Unit| value::winner(unit.versions(ASSIGNMENT)).map_or(0, |it| it.time_ms);
+                numbers
+                    .extend(units.iter().filter_map(|it| SavedNumber::at(it, WHOLE_UNIT, assigned_ms(it), &closings)));
+                units.iter().filter_map(|unit| Saved::winner(unit, ASSIGNMENT)).collect()
+            }
         };
         let next = next.map(|name| {
             let digest = resumed.map_or_else(|| digest(entry, kind), |(digest, _)| *digest);
@@ -99,22 +111,34 @@ impl Page {
         });
         let heirs = if from.is_none() { Heirs::read(entry.stored()) } else { Heirs::default() };
         let deadline_ms = entry.deadline_ms();
-        Some(Self { kind, from, next, heirs, deadline_ms, lives: Heirs::lives_of(entry.stored(), deadline_ms), items })
+        let lives = Heirs::lives_of(entry.stored(), deadline_ms);
+        let length = (kind == Kind::List && from.is_none()).then(|| list::length(entry.shown()));
+        let last_unit = length.and_then(|length| list::names(entry.shown(), length - 1..length).pop());
+        Some(Self { kind, from, next, deadline_ms, lives, heirs, last_unit, items, numbers })
     }
 
     pub fn parse(bytes: &[u8]) -> Option<Self> {
         let page: Self = postcard::from_bytes(bytes).ok()?;
+        let is_of_kind =
+            |unit: &Blob| Kind::named(unit) == Some(page.kind) && (page.kind.is_collection() || unit.len() == 1);
         let is_right = |item: &Saved| {
-            let is_of_kind = Kind::named(&item.unit) == Some(page.kind);
             let has_right_part = match page.kind {
                 Kind::Stock => false,
                 Kind::Document => !number::is_number_name(&item.part),
                 Kind::List => [ASSIGNMENT, list::REPLACEMENT].contains(&&*item.part),
-                _ => item.part.is_empty(),
+                _ => item.part.is_empty() || stream::saved::is_claim(item),
             };
-            is_of_kind && has_right_part && (page.kind.is_collection() || item.unit.len() == 1)
+            is_of_kind(&item.unit) && has_right_part
         };
-        (page.items.iter().all(is_right) && (page.from.is_some() || !page.items.is_empty())).then_some(page)
+        let is_right_number = |number: &SavedNumber| {
+            let is_whole_unit =
+                matches!(page.kind, Kind::String | Kind::Hash | Kind::Ranked) && number.place.is_empty();
+            is_of_kind(&number.unit) && (is_whole_unit || page.kind == Kind::Document)
+        };
+        let is_right = page.items.iter().all(is_right)
+            && page.numbers.iter().all(is_right_number)
+            && page.last_unit.iter().all(is_of_kind);
+        (is_right && (page.from.is_some() || page.items.len() + page.numbers.len() > 0)).then_some(page)
     }
 }
 

@@ -33,6 +33,13 @@ pub(crate) struct Consumer {
     pub active_ms: Option<u64>,
 }
 
+impl Consumer {
+    /// With a concurrent version.
+    pub(super) fn joined(self, other: Self) -> Self {
+        Self { seen_ms: self.seen_ms.max(other.seen_ms), active_ms: self.active_ms.max(other.active_ms) }
+    }
+}
+
 /// How far an entry has come in a group.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Standing {
@@ -138,7 +145,7 @@ impl<'a> Group<'a> {
 
     /// The group for a command that writes nothing.
     pub fn read(entry: &mut Entry, name: &'a [u8]) -> Option<Self> {
-        let (mut group, rulings) = Self::judge(entry, name)?;
+        let (mut group, rulings) = Self::judge(entry, name, None)?;
         for (id, _) in rulings.into_iter().filter(|(_, staying)| staying.is_empty()) {
             let holder = entry.unit(&group.pending_name(id)).and_then(Holder::of);
             group.acknowledged.extend(holder.map(|holder| (id, holder.consumer)));
@@ -148,7 +155,12 @@ impl<'a> Group<'a> {
 
     /// Settles the group, for a command that may write and has checked its input.
     pub fn open(entry: &mut Entry, name: &'a [u8]) -> Option<Self> {
-        let (mut group, rulings) = Self::judge(entry, name)?;
+        Self::open_beside(entry, name, None)
+    }
+
+    /// The same with one more side, which is not stored.
+    pub(super) fn open_beside(entry: &mut Entry, name: &'a [u8], side: Option<Progress>) -> Option<Self> {
+        let (mut group, rulings) = Self::judge(entry, name, side)?;
         entry.set_deleting(true);
         for (id, mut staying) in rulings {
             let name = group.pending_name(id);
@@ -167,7 +179,7 @@ impl<'a> Group<'a> {
         Some(group)
     }
 
-    fn judge(entry: &mut Entry, name: &'a [u8]) -> Option<(Self, Vec<Ruling>)> {
+    fn judge(entry: &mut Entry, name: &'a [u8], side: Option<Progress>) -> Option<(Self, Vec<Ruling>)> {
         let birth = layout::read(entry.shown(), &Role::Birth.name(name)).into_iter().reduce(Birth::joined)?;
         let stored = entry.stored();
         let versions = stored.unit(&Role::Progress.name(name)).map_or(&[][..], |unit| unit.versions(ASSIGNMENT));
@@ -176,8 +188,9 @@ impl<'a> Group<'a> {
             progress.readers.insert(version.dot.actor, version.dot.sequence);
             Some(progress).filter(|progress| !progress.births.is_disjoint(&birth.names))
         });
-        let mut sides = sides.collect_vec();
-        let mut is_settled = versions.len() == 1 && sides.len() == 1;
+        let is_stored = side.is_none();
+        let mut sides = sides.chain(side).collect_vec();
+        let mut is_settled = is_stored && versions.len() == 1 && sides.len() == 1;
         let may_annex = stored.allows(V7) || birth.annex.is_used() || sides.iter().any(|side| side.annex.is_used());
         for side in &mut sides {
             if let Some(id) = birth.rewind_missed_by(side) {
@@ -296,10 +309,7 @@ impl<'a> Group<'a> {
     }
 
     pub fn consumer(&self, key: &mut dyn Key, name: &[u8]) -> Option<Consumer> {
-        layout::read(key, &Role::Consumer.name_in(self.name, name)).into_iter().reduce(|all: Consumer, one| Consumer {
-            seen_ms: all.seen_ms.max(one.seen_ms),
-            active_ms: all.active_ms.max(one.active_ms),
-        })
+        layout::read(key, &Role::Consumer.name_in(self.name, name)).into_iter().reduce(Consumer::joined)
     }
 
     /// In order of name.

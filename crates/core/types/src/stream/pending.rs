@@ -18,7 +18,7 @@ use crate::payload::{self, Buffer};
 use crate::removal;
 use crate::value::{self, ASSIGNMENT};
 
-const CLAIM: &[u8] = &[1];
+pub(super) const CLAIM: &[u8] = &[1];
 pub(super) const TIE: &[u8] = &[2];
 
 /// Who has a pending entry.

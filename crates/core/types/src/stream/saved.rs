@@ -2,15 +2,16 @@
 //!
 //! The births come last, so no reader finds a group before all that is pending in it.
 
-use cellmesh_crdt::{Dot, Unit, Vector, Version};
+use cellmesh_crdt::{Dot, Key, Unit, Version};
 
 use super::entries::Header;
-use super::group::{self, Group};
+use super::group::{self, Consumer, Group};
 use super::id::Id;
 use super::layout::{self, Role};
-use super::pending::{Delivery, deliveries};
+use super::pending::{CLAIM, Delivery, deliveries};
 use super::progress::Progress;
 use crate::entry::Entry;
+use crate::expiry::Heirs;
 use crate::payload;
 use crate::revival::Saved;
 use crate::value::ASSIGNMENT;
@@ -19,6 +20,9 @@ use crate::value::ASSIGNMENT;
 pub(crate) fn items(entry: &mut Entry, units: &[Unit], is_last_page: bool) -> Vec<Saved> {
     let mut last_group = None;
     let mut items = Vec::from_iter(units.iter().filter_map(|unit| item(entry, unit, &mut last_group)));
+    // A claim keeps its time, by which it wins or loses against a dark cell's.
+    let pending = units.iter().filter(|unit| items.binary_search_by_key(&&unit.name, |item| &item.unit).is_ok());
+    items.extend(Vec::from_iter(pending.filter_map(|unit| Saved::winner(unit, CLAIM))));
     for name in if is_last_page { group::names(entry.shown()) } else { Vec::new() } {
         items.extend(records_of_group(entry, &name).into_iter().flatten());
     }
@@ -76,10 +80,38 @@ pub(crate) fn is_progress(item: &Saved) -> bool {
     Role::of(&item.unit) == Some(Role::Progress)
 }
 
-/// Writes a group's progress, which has seen these writes of its deliveries.
-pub(crate) fn put_progress(entry: &mut Entry, item: &Saved, deliverers: &Vector) {
-    if let Ok(mut progress) = postcard::from_bytes::<Progress>(&item.payload) {
-        progress.readers.extend(deliverers.dots().map(|dot| (dot.actor, dot.sequence)));
-        layout::write(entry, &item.unit, &progress);
+pub(crate) fn is_claim(item: &Saved) -> bool {
+    Role::of(&item.unit) == Some(Role::Pending) && *item.part == *CLAIM
+}
+
+/// One record for an item and for the versions that a dark reader has left in its unit, if it is of a kind in which all count.
+pub(crate) fn joined(item: &Saved, unit: &Unit) -> Option<Saved> {
+    let saved = Version { dot: item.dot, time_ms: item.time_ms, payload: item.payload.clone() };
+    let (time_ms, payload) = match Role::of(&item.unit).filter(|_| *item.part == *ASSIGNMENT)? {
+        Role::Consumer => {
+            let all = unit.versions(ASSIGNMENT).iter().chain([&saved]).filter_map(payload::decode);
+            (0, payload::encode(&all.reduce(Consumer::joined)?))
+        }
+        Role::Pending => {
+            let all = || deliveries(unit).chain([&saved]);
+            let last = all().max_by_key(|version| (version.time_ms, version.dot))?;
+            let delivery: Delivery = payload::decode(last)?;
+            (last.time_ms, payload::encode(&(delivery, Vec::from_iter(all().flat_map(dots_of)))))
+        }
+        _ => return None,
+    };
+    Some(Saved::of(unit, ASSIGNMENT, &Version { time_ms, payload, ..saved }))
+}
+
+/// Writes a group's progress, which has seen the heirs of its deliveries.
+pub(crate) fn put_progress(entry: &mut Entry, item: &Saved) {
+    let Ok(mut progress) = postcard::from_bytes::<Progress>(&item.payload) else { return };
+    for heir in Heirs::read(entry.stored()).last_writes() {
+        let known = progress.readers.entry(heir.actor).or_default();
+        *known = heir.sequence.max(*known);
+    }
+    match entry.unit(&item.unit).is_some() {
+        true => _ = Group::open_beside(entry, layout::rest_of(&item.unit), Some(progress)),
+        false => layout::write(entry, &item.unit, &progress),
     }
 }

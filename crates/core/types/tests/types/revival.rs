@@ -3,19 +3,19 @@
 use cellmesh_crdt::Actor;
 use cellmesh_resp::Reply;
 use cellmesh_types::testing::{Cell, merge_all, show};
-use cellmesh_types::{Command, Merged};
+use cellmesh_types::{Command, Merged, delete_expired};
 use itertools::Itertools;
 
 use crate::script::play;
 
-fn backup_of(cell: &Cell) -> Cell {
+pub fn backup_of(cell: &Cell) -> Cell {
     let mut backup = Cell::new(Actor(9));
     backup.hear(cell);
     backup.clock_ms = cell.clock_ms;
     backup
 }
 
-fn pages(backup: &mut Cell) -> Vec<Vec<u8>> {
+pub fn pages(backup: &mut Cell) -> Vec<Vec<u8>> {
     let (mut pages, mut cursor) = (Vec::new(), Some(b"0".to_vec()));
     while let Some(from) = cursor {
         let reply = backup.call(&[b"KEY.SAVED", b"k", &from]);
@@ -26,7 +26,7 @@ fn pages(backup: &mut Cell) -> Vec<Vec<u8>> {
     pages
 }
 
-fn revive(cell: &mut Cell, page: &[u8]) -> String {
+pub fn revive(cell: &mut Cell, page: &[u8]) -> String {
     show(&cell.call(&[b"KEY.REVIVE", b"k", page]))
 }
 
@@ -40,17 +40,37 @@ fn run(cells: &mut [Cell], at: usize, lines: &str) {
 
 /// What the key shows as time passes. Both cells have `shared`, only the depot has `unseen`, and only the ship has `dark`.
 fn outcome(shared: &str, unseen: &str, dark: &str, deletions: usize) -> Vec<String> {
-    let mut cells = play("merge");
-    run(&mut cells, 0, shared);
-    merge_all(&mut cells);
-    run(&mut cells, 1, dark);
-    run(&mut cells, 0, unseen);
+    let mut cells = apart(shared, unseen, dark);
     for restart in 0..deletions {
         let saved = pages(&mut backup_of(&cells[0]));
         cells[0].run("DEL k");
         cells[0].actor = Actor(20 + restart as u64);
         saved.iter().for_each(|page| assert_eq!(revive(&mut cells[0], page), "1"));
     }
+    future(cells)
+}
+
+/// The same if the ship returns between the deletion and the undelete, unless its writes make the key exist.
+fn outcome_of_early_return(shared: &str, unseen: &str, dark: &str) -> Option<Vec<String>> {
+    let mut cells = apart(shared, unseen, dark);
+    let saved = pages(&mut backup_of(&cells[0]));
+    cells[0].run("DEL k");
+    merge_all(&mut cells);
+    (cells[0].run("EXISTS k") == "0").then_some(())?;
+    saved.iter().for_each(|page| assert_eq!(revive(&mut cells[0], page), "1"));
+    Some(future(cells))
+}
+
+fn apart(shared: &str, unseen: &str, dark: &str) -> [Cell; 3] {
+    let mut cells = play("merge");
+    run(&mut cells, 0, shared);
+    merge_all(&mut cells);
+    run(&mut cells, 1, dark);
+    run(&mut cells, 0, unseen);
+    cells
+}
+
+pub fn future(mut cells: [Cell; 3]) -> Vec<String> {
     merge_all(&mut cells);
     let mut shown = Vec::new();
     for seconds in [0, 50, 100, 1000] {
@@ -58,6 +78,8 @@ fn outcome(shared: &str, unseen: &str, dark: &str, deletions: usize) -> Vec<Stri
             cell.clock_ms += seconds * 1000;
             shown.push(cell.run("KEY.READ k 0 COUNT 100"));
         }
+        // Only one of the two deletes what has expired.
+        cells[1].with_key("k", |key| delete_expired(key, u64::MAX));
     }
     shown.push(cells[0].run("XREADGROUP GROUP g last STREAMS k >"));
     shown
@@ -70,11 +92,15 @@ fn check(shared: &str, unseen: &str, dark: &[&str]) {
     let mut wrong = Vec::new();
     for (first_life, dark, life) in itertools::iproduct!(["", "EXPIRE k 100"], dark.iter().chain(&[""]), lives) {
         let (shared, dark) = (format!("{shared}; {first_life}"), format!("{dark}; {life}"));
-        let [due, got] = [0, 1].map(|deletions| outcome(&shared, unseen, &dark, deletions));
-        let differing = due.iter().zip(&got).enumerate().find(|(_, (due, got))| due != got);
-        wrong.extend(differing.map(|(at, (due, got))| format!("{first_life} | {dark}: read {at} is {got}, not {due}")));
+        let [due, once, twice] = [0, 1, 2].map(|deletions| outcome(&shared, unseen, &dark, deletions));
+        let early = outcome_of_early_return(&shared, unseen, &dark).unwrap_or_default();
+        for (how, got) in [("once", once), ("twice", twice), ("early", early)] {
+            if let Some((at, (due, got))) = due.iter().zip(&got).enumerate().find(|(_, (due, got))| due != got) {
+                wrong.push(format!("{first_life} | {dark} | {how}: read {at} is {got}, not {due}"));
+            }
+        }
     }
-    assert!(wrong.is_empty(), "after {shared}\n{}", wrong.join("\n"));
+    assert!(wrong.is_empty(), "after {shared} | {unseen}\n{}", wrong.join("\n"));
 }
 
 #[test]
@@ -83,6 +109,9 @@ fn strings_and_counters() {
     check("SET k older EX 70; SET k old EX 70", "", &["SET k new", "SET k new EX 25"]);
     check("INCRBY k 10", "", &["INCRBY k 3", "SET k 100", "SET k 100 EX 25"]);
     check("SET k 5; INCRBY k 10", "", &["INCRBYFLOAT k 0.5", "SET k 100"]);
+    for unseen in ["INCRBY k 5", "SET k 20; INCRBY k 5"] {
+        check("SET k 1; INCRBY k 10", unseen, &["INCRBY k 3", "SET k 100", "SET k 100 EX 25", "SET k text"]);
+    }
 }
 
 #[test]
@@ -92,6 +121,8 @@ fn hashes_sets_ranked_lists_and_graphs() {
         "",
         &["HSET k g 3", "HSET k h 3", "HINCRBY k n 1", "HINCRBY k f 1", "HSET k n 0"],
     );
+    check("HSET k f 1; HINCRBY k n 4", "HINCRBY k f 2; HINCRBY k n 8", &["HSET k f 50 n 60", "HINCRBY k n 1"]);
+    check("ZADD k 1 m; ZINCRBY k 2 n", "ZINCRBY k 0.5 m; ZINCRBY k 8 n", &["ZADD k 50 m 60 n", "ZINCRBY k 1 n"]);
     check("SADD k m; SADD k n", "", &["SADD k o", "SADD k n"]);
     check("ZADD k 1 m; ZINCRBY k 2 n", "", &["ZADD k 0 n", "ZINCRBY k 5 m", "ZADD k 7 o"]);
     check("EDGE.ADD k x y 1 7; EDGE.ADD k y z 1", "", &["EDGE.ADD k y z 2 8", "EDGE.ADD k z x 2"]);
@@ -101,6 +132,7 @@ fn hashes_sets_ranked_lists_and_graphs() {
 fn lists() {
     let dark = ["RPUSH k d", "LPUSH k z", "LINSERT k BEFORE c x", "LSET k 0 y", "LSET k 1 y"];
     check("RPUSH k a b; RPUSH k c; LSET k 1 w", "", &dark);
+    check("RPUSH k a b; RPUSH k c", "LSET k 1 w; RPUSH k e", &dark);
 }
 
 #[test]
@@ -114,6 +146,8 @@ fn documents() {
         "JSON.SET k $.items[-1] 9",
         "JSON.DEL k $.items[0]",
         "JSON.DEL k $.box",
+        "JSON.SET k $.box.kg 70",
+        "JSON.SET k $.items[0].qty 70",
         "JSON.DEL k $.items",
         "JSON.ARRAPPEND k $.items 7",
         "JSON.ARRINSERT k $.items 1 7",
@@ -126,6 +160,7 @@ fn documents() {
     let edits = r#"JSON.SET k $.note "edited"; JSON.DEL k $.gone; JSON.DEL k $.items[1]; JSON.NUMINCRBY k $.box.kg 1; JSON.NUMINCRBY k $.items[0].qty 1; JSON.ARRAPPEND k $.items {"qty":1}; JSON.MERGE k $ {"more":{"a":[1]}}"#;
     check(text, "", &dark);
     check(&format!("{text}; {edits}"), "", &dark);
+    check(&format!("{text}; {edits}"), "JSON.NUMINCRBY k $.box.kg 2; JSON.NUMINCRBY k $.items[0].qty 2", &dark);
 }
 
 #[test]
@@ -142,7 +177,9 @@ fn streams() {
         "XGROUP SETID k g 0 ENTRIESREAD 0",
         "XGROUP CREATE k h 2-1",
     ];
-    check(shared, "", &dark);
+    for unseen in ["", "XREADGROUP GROUP g second COUNT 1 STREAMS k >", "XCLAIM k g second 0 1-1", "XADD k 5-1 n 5"] {
+        check(shared, unseen, &dark);
+    }
 }
 
 #[test]
@@ -171,9 +208,7 @@ fn a_ship_that_had_seen_a_persist_overrules_it() {
     check("HSET k f 1; EXPIRE k 900; PERSIST k", "", &["HSET k g 2", "HINCRBY k f 1"]);
 }
 
-/// See `journal/bugs/tstreams-4-undelete-loses-increments-beside-a-dark-set.md`.
 #[test]
-#[should_panic(expected = "the increment is lost")]
 fn an_increment_that_a_dark_assignment_had_not_seen_still_counts() {
     let [due, got] = [0, 1].map(|deletions| outcome("SET k 10", "INCRBY k 5", "SET k 100", deletions));
     assert!(due[0].ends_with("105]"), "{due:?}");
@@ -281,9 +316,7 @@ fn a_garbled_page_stops_no_cell() {
     }
 }
 
-/// See `journal/bugs/tstreams-7-undelete-drops-what-a-returned-ship-wrote.md`.
 #[test]
-#[should_panic(expected = "the longer life is lost")]
 fn a_longer_life_that_came_between_the_deletion_and_the_return_counts() {
     let mut cells = play("a: SET k v; a: EXPIRE k 35; merge; b: EXPIRE k 9000");
     let saved = pages(&mut backup_of(&cells[0]));

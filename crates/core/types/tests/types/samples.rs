@@ -39,7 +39,12 @@ fn the_wire_agrees_with_its_saved_samples() {
     };
     let keys = KEYS.map(|key| (key, 6)).into_iter().chain(KEYS_OF_7.map(|key| (key, 7)));
     let samples = keys.fold(Samples::default(), add);
-    let revived = [("revived-string", KEYS[0]), ("revived-json", KEYS[7]), ("revived-stream", KEYS[8])];
+    let revived = [
+        ("revived-string", KEYS[0]),
+        ("revived-counter", KEYS[1]),
+        ("revived-json", KEYS[7]),
+        ("revived-stream", KEYS[8]),
+    ];
     revived.into_iter().fold(samples, |samples, (name, key)| samples.exact(name, revive(key))).check("types");
 }
 

@@ -1,0 +1,143 @@
+//! The edges of bringing a key back: writes that a dark cell had seen in part, pages, rounds, and what cannot be known.
+
+use cellmesh_types::collect::census;
+use cellmesh_types::testing::{Cell, merge_all};
+use itertools::Itertools;
+
+use crate::folding::run_round;
+use crate::revival::{pages, revive};
+use crate::script::play;
+
+/// Deletes `k` and brings it back, with a client's commands after the first page.
+fn delete_and_revive(cell: &mut Cell, meanwhile: &[&str]) {
+    let saved = pages(cell);
+    assert_eq!(cell.run("DEL k"), "1");
+    for (number, page) in saved.iter().enumerate() {
+        assert_eq!(revive(cell, page), "1");
+        if number == 0 {
+            meanwhile.iter().for_each(|line| _ = cell.run(line));
+        }
+    }
+}
+
+fn check_dark_deadline(shared: &str, unseen: &str, read: &str, due: &str) {
+    let [plain, revived] = [false, true].map(|is_revived| {
+        let mut cells = play(&format!("{shared}; merge; b: EXPIRE k 25; {unseen}"));
+        if is_revived {
+            delete_and_revive(&mut cells[0], &[]);
+        }
+        merge_all(&mut cells);
+        cells[0].clock_ms += 50_000;
+        cells[0].run(read)
+    });
+    assert_eq!(plain, due);
+    assert_eq!(revived, due, "an expired write stays");
+}
+
+#[test]
+fn a_dark_deadline_takes_the_part_of_a_number_that_it_had_seen() {
+    check_dark_deadline("a: INCRBY k 10", "c: INCRBY k 3; a hears c", "GET k", "3");
+}
+
+fn check_set_of_single_writes(count: usize) {
+    let unseen = (0..count).map(|member| format!("a: SADD k {member}")).join("; ");
+    check_dark_deadline("a: SADD k seen", &unseen, "SCARD k", &count.to_string());
+}
+
+#[test]
+fn a_dark_deadline_takes_just_the_members_that_it_had_seen() {
+    [40, 25_000].into_iter().for_each(check_set_of_single_writes);
+}
+
+/// A known bug: see `journal/bugs/undelete-1-a-dark-deadline-spares-too-much.md`.
+#[test]
+#[should_panic(expected = "an expired write stays")]
+fn a_dark_deadline_takes_a_member_that_shares_its_heir_with_a_later_one() {
+    check_set_of_single_writes(275_000);
+}
+
+#[test]
+fn a_deadline_that_comes_before_the_last_page_takes_just_what_it_had_seen() {
+    let members = |name: &str| (0..6000).map(|number| format!("{number}{name}")).join(" ");
+    for pages_before in 0..=2 {
+        let mut cells = play(&format!("a: SADD k {}; merge; b: EXPIRE k 25; a: SADD k {}", members("a"), members("b")));
+        let saved = pages(&mut cells[0]);
+        cells[0].run("DEL k");
+        for some in [&saved[..pages_before], &saved[pages_before..]] {
+            some.iter().for_each(|page| assert_eq!(revive(&mut cells[0], page), "1"));
+            merge_all(&mut cells);
+        }
+        cells[0].clock_ms += 50_000;
+        assert_eq!(cells[0].run("SCARD k"), "6000", "after {pages_before} pages");
+    }
+}
+
+#[test]
+fn an_assignment_that_had_seen_the_deletion_replaces_all_that_comes_back() {
+    for has_round in [false, true] {
+        let mut cells = play("a: INCRBY k 1; b: INCRBY k 2; c: INCRBY k 4; merge");
+        let saved = pages(&mut cells[0]);
+        cells[0].run("DEL k");
+        has_round.then(|| run_round(&mut cells));
+        merge_all(&mut cells);
+        cells[1].run("SET k 100");
+        assert_eq!([revive(&mut cells[0], &saved[0]), cells[0].run("GET k")], ["1", "7"]);
+        merge_all(&mut cells);
+        assert_eq!(cells[0].run("GET k"), "100", "{has_round}");
+    }
+}
+
+#[test]
+fn of_two_backups_that_come_back_at_once_the_later_counts() {
+    for (later, due) in [("INCRBY k 1", "16"), ("SET k 50", "50"), ("SET k 50; INCRBY k 1", "51")] {
+        for order in [[0, 1], [1, 0]] {
+            let mut cells = play("c: SET k 10; c: INCRBY k 5");
+            let earlier = pages(&mut cells[2]);
+            later.split("; ").for_each(|line| _ = cells[2].run(line));
+            let saved = [earlier, pages(&mut cells[2])];
+            cells[2].run("DEL k");
+            merge_all(&mut cells);
+            order.iter().zip(saved).for_each(|(at, saved)| assert_eq!(revive(&mut cells[*at], &saved[0]), "1"));
+            run_round(&mut cells);
+            assert_eq!(cells[0].run("GET k"), due, "{later}");
+        }
+    }
+}
+
+#[test]
+fn a_round_folds_a_number_that_has_come_back() {
+    let mut cells = play("a: INCRBY k 1; c: INCRBY k 2; merge; b: SET k 100; c: INCRBY k 4; a hears c");
+    delete_and_revive(&mut cells[0], &[]);
+    run_round(&mut cells);
+    let left = cells[0].with_key("k", census);
+    assert_eq!((&*cells[0].run("GET k"), left.runs + left.cuts + left.stubs, left.folds), ("104", 0, 1));
+}
+
+/// So no undelete can tell the two histories apart.
+#[test]
+fn a_dark_removal_leaves_nothing_that_the_deletion_does_not() {
+    for (made, removal) in [
+        ("SET k v", "DEL k"),
+        ("SADD k m n", "SREM k m"),
+        ("HSET k f 1 g 2", "HDEL k f"),
+        ("ZADD k 1 m 2 n", "ZPOPMIN k"),
+        ("RPUSH k x y", "LPOP k"),
+        ("JSON.SET k $ []; a: JSON.ARRAPPEND k $ 1", "JSON.ARRPOP k $"),
+        ("XADD k 1 n 1; a: XGROUP CREATE k g 0; a: XREADGROUP GROUP g c STREAMS k >", "XACK k g 1"),
+    ] {
+        let [with, without] = [removal, "SET other 1"].map(|dark| {
+            play(&format!("a: {made}; merge; b: {dark}; a: DEL k; merge")).map(|cell| (cell.units("k"), cell.known))
+        });
+        assert_eq!(with, without, "{removal}");
+    }
+}
+
+#[test]
+fn a_push_between_the_pages_of_a_list_ends_after_them_all() {
+    for push in ["RPUSH", "LPUSH"] {
+        let [mut cell, ..] = play(&(0..10_050).map(|element| format!("a: {push} k {element}")).join("; "));
+        delete_and_revive(&mut cell, &["RPUSH k pushed"]);
+        assert_eq!(cell.run("LLEN k"), "10051");
+        assert_eq!(cell.run("LPOS k pushed"), "10050", "the push is not at the end of a list made by {push}");
+    }
+}
