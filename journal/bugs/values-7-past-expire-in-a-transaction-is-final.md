@@ -42,4 +42,12 @@ An earlier verdict said that the formats allow no fix, since a log entry has one
 **Tests.** The types' `transactions` compare each transaction of four commands that has a past deadline with the same commands sent one by one, beside a longer life, for five types and documents. All three fail without the fix.
 The replica's `commands::a_write_with_two_dots_…` cover saving, sending and being overtaken.
 
-**Cost.** Each such write skips 64 numbers or more, and only one runs at a time in a cell. Under `MESH ONCE`, if two cells both run it, the increments from before its deadline are listed as a repeat and not taken back. They show only if a longer life keeps them.
+**Cost.** Each such write skips 64 numbers or more, and only one runs at a time in a cell.
+
+## Under a token
+
+**Found by** a model, in this journal. If two cells ran `INCRBY k 10`, `EXPIRE k 0`, `INCRBY k 1` under one token, and a longer life kept the 10, it counted twice. A receipt named only the increments of its write's last dot.
+
+**Fix.** A receipt also has a *stage* for each earlier dot, once the upgrade to 0.7 is finished. Each stage is settled like a token of its own.
+
+**Test.** `repeats::an_increment_before_a_past_deadline_counts_once_under_a_longer_life` in `types`, for each transaction of five such commands.

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::inspect::Conflict;
 use crate::kind::Kind;
 use crate::number::{Amount, Increment, Item, Number, Point, Role, Terms, Void, WHOLE_UNIT, add_voids};
+use crate::stream::layout::Annex;
 use crate::{payload, stock};
 
 /// A token is free again after 7 days, while other cells may still have its receipt. Writes that are further apart than
@@ -32,7 +33,7 @@ const MISDATED_MINUTES: u64 = 60;
 const RERUNS_MAX: usize = 1000;
 
 /// What one write did to one key.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Summary {
     /// Of the commands, which a repeat shares.
     digest: [u8; 2],
@@ -42,6 +43,7 @@ struct Summary {
     additions: Vec<Addition>,
     /// The first command that did something else.
     other: Option<Rerun>,
+    stages: Annex<Vec<Stage>>,
     /// By the clock of the cell that settles, if the write's age shows that the writer's was wrong.
     #[serde(skip)]
     true_minute: Option<u64>,
@@ -50,7 +52,14 @@ struct Summary {
     age: Option<Age>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+/// What a write added under one of its earlier dots, as it does before a deadline in the past. A longer life may keep that.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Stage {
+    sequence: u64,
+    additions: Vec<Addition>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Addition {
     unit: Blob,
     place: Blob,
@@ -207,7 +216,8 @@ pub fn settle_repeats(key: &mut dyn Key, tokens: &[Vec<Encoded>]) {
         |writes: &Vec<Encoded>| writes.iter().map(read).sorted_by_key(|(dot, it): &Write| (it.is_some(), *dot));
     let tokens = tokens.iter().map(|writes| in_order(writes).collect_vec()).collect_vec();
     let (seen, mut numbers) = (key.seen(), BTreeMap::<_, Vec<Repeat>>::new());
-    for writes in &tokens {
+    let stages = tokens.iter().flat_map(|writes| stages_of(writes)).collect_vec();
+    for writes in tokens.iter().chain(&stages) {
         for (index, (dot, summary)) in writes.iter().enumerate() {
             let Some(summary) = summary else { continue };
             let is_same = |(_, other): &&Write| other.as_ref().is_none_or(|other| other.repeats(summary));
@@ -241,6 +251,18 @@ pub fn settle_repeats(key: &mut dyn Key, tokens: &[Vec<Encoded>]) {
             stock::add_surety(key, place, other_purse);
         }
     }
+}
+
+/// The first stages of a token's writes as if they were those of a token of their own, then the second, and so on.
+fn stages_of(writes: &[Write]) -> impl Iterator<Item = Vec<Write>> {
+    let count = writes.iter().flat_map(|(_, summary)| summary).map(|it| it.stages.len()).max().unwrap_or_default();
+    let stage_of = |(dot, summary): &Write, index: usize| {
+        let stage = summary.as_ref().and_then(|it| it.stages.get(index));
+        let (sequence, additions) = stage.map_or((dot.sequence, Vec::new()), |it| (it.sequence, it.additions.clone()));
+        let with = |it: &Summary| Summary { additions, other: None, stages: Annex::default(), age: None, ..*it };
+        (Dot { sequence, ..*dot }, summary.as_ref().map(with))
+    };
+    (0..count).map(move |index| writes.iter().map(|write| stage_of(write, index)).collect())
 }
 
 impl Rerun {

@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
+use cellmesh_crdt::protocol::V7;
 use cellmesh_crdt::{Actor, Blob, Closings, Dot, Index, Key, Memo, NAME_BYTES, Step, Unit, Vector, Version};
 
-use super::{Addition, Rerun, Summary};
+use super::{Addition, Rerun, Stage, Summary};
 use crate::kind::Kind;
 use crate::number::{Point, Run, is_run_name};
+use crate::stream::layout::Annex;
 use crate::{Command, payload};
 
 /// How much of a unit's name is kept to show where a command ran twice.
@@ -21,6 +23,8 @@ pub struct Recorder<'a> {
     key: &'a mut dyn Key,
     /// By unit and part: each run that was written, with its first dot and state from before.
     runs: BTreeMap<(Blob, Blob), Option<(Dot, Point)>>,
+    /// What was added under the write's earlier dots.
+    stages: Vec<Stage>,
     /// The first unit of a value that the running command changed, or an empty name if it changed something else.
     changed: Option<Blob>,
     has_added: bool,
@@ -32,7 +36,15 @@ pub struct Recorder<'a> {
 impl<'a> Recorder<'a> {
     /// Starts to watch a key.
     pub fn new(key: &'a mut dyn Key) -> Self {
-        Self { key, runs: BTreeMap::new(), changed: None, has_added: false, adds_stock: false, other: None }
+        Self {
+            key,
+            runs: BTreeMap::new(),
+            stages: Vec::new(),
+            changed: None,
+            has_added: false,
+            adds_stock: false,
+            other: None,
+        }
     }
 
     /// Says that this command has run on the key.
@@ -47,7 +59,7 @@ impl<'a> Recorder<'a> {
 
     /// Whether the commands have changed the key.
     pub fn has_changed(&self) -> bool {
-        self.other.is_some() || !self.runs.is_empty()
+        self.other.is_some() || !self.runs.is_empty() || !self.stages.is_empty()
     }
 
     /// Has a command that changed nothing count as a write to the key, so that it gets a dot and a receipt.
@@ -59,25 +71,38 @@ impl<'a> Recorder<'a> {
 
     /// What the commands did, unless they changed nothing. Equal commands must have equal digests.
     pub fn summary(mut self, digest: u64) -> Option<Blob> {
+        let additions = self.additions();
+        self.has_changed().then_some(())?;
+        let (digest, minute) = ((digest as u16).to_le_bytes(), self.key.clock_ms() / 60_000);
+        let stages = Annex(if self.key.allows(V7) { self.stages } else { Vec::new() });
+        Some(payload::encode(&Summary {
+            digest,
+            minute,
+            additions,
+            other: self.other,
+            stages,
+            true_minute: None,
+            age: None,
+        }))
+    }
+
+    /// What was added under the dot that is pending.
+    fn additions(&mut self) -> Vec<Addition> {
         // Stock that was taken or given twice may have been issued since, so that alone is reported and not made void.
         self.runs.retain(|(unit, _), _| self.adds_stock || **unit != [Kind::Stock.tag()]);
-        if self.other.is_none() && self.runs.is_empty() {
-            return None;
-        }
-        let (digest, minute) = ((digest as u16).to_le_bytes(), self.key.clock_ms() / 60_000);
-        let addition = |((unit, part), before): ((Blob, Blob), Option<(Dot, Point)>)| {
-            let run = Run::named(self.key.unit(&unit)?, &part)?;
-            let before = before.filter(|(first, _)| *first == run.first && !first.is_pending());
+        let addition = |((unit, part), before): (&(Blob, Blob), &Option<(Dot, Point)>)| {
+            // Only one of a number's estates counts anyway.
+            let run = Run::named(self.key.unit(unit)?, part).filter(|run| !run.is_heir())?;
+            let before = before.clone().filter(|(first, _)| *first == run.first && !first.is_pending());
             let amount = before.as_ref().map_or_else(|| run.total.clone(), |(_, before)| &run.total - &before.total);
             Some(Addition {
                 place: run.item.place.into(),
                 before: before.map(|(first, point)| (first.sequence, point)),
                 amount,
-                unit,
+                unit: unit.clone(),
             })
         };
-        let additions = self.runs.into_iter().filter_map(addition).collect();
-        Some(payload::encode(&Summary { digest, minute, additions, other: self.other, true_minute: None, age: None }))
+        self.runs.iter().filter_map(addition).collect()
     }
 
     fn note_change(&mut self, unit: &[u8]) {
@@ -114,10 +139,11 @@ impl Key for Recorder<'_> {
         self.key.clear();
     }
 
-    /// A receipt names increments by the write's last dot. Those before have expired, and a repeat only reports them.
     fn number_pending(&mut self) -> Dot {
+        let (additions, dot) = (self.additions(), self.key.number_pending());
         self.runs.clear();
-        self.key.number_pending()
+        self.stages.extend((!additions.is_empty()).then_some(Stage { sequence: dot.sequence, additions }));
+        dot
     }
 
     fn unit(&mut self, name: &[u8]) -> Option<&Unit> {
