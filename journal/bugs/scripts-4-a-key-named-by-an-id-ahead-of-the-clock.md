@@ -1,11 +1,11 @@
 # A script that names a key by its entry's id fails in a stream that is ahead of the clock
 
-**Open.** No fix was tried. **Found by** a model, by reading the code.
+**Found by** a model, by reading the code.
 
 **Shows as:** the script is tried again and again while the stream has another cell's id from the far future. Its time limit ends that, with an error.
 
 **Cause.** A later try [asks for the last one's id](scripts-2-a-key-named-by-an-entrys-id.md). `XADD *` goes by the clock and passes over such an id, but an id that is asked for must be above it. So each try makes a new one, and finds a new key.
 
-**A fix** would let a later try have its id by the rule of `*`.
+**Fix.** A later try runs an `XADD` of its own, which judges the id by the rule of `*`.
 
-**Expected to fail:** `scripts::found_keys::a_script_can_name_a_key_by_its_entrys_id_in_a_stream_that_is_ahead_of_the_clock` in `sessions`.
+**Test:** `scripts::found_keys::a_script_can_name_a_key_by_its_entrys_id_in_a_stream_that_is_ahead_of_the_clock` in `sessions`.

@@ -146,6 +146,12 @@ impl Command {
         Self { name, arity, is_write, only_removes: false, group: "", decides: Decides::Never, handler }
     }
 
+    /// The same command over many keys, with another handler.
+    pub(crate) fn handled_by(self, handler: ManyKeysHandler) -> Self {
+        let Handler::Many(keys, _) = self.handler else { unreachable!("it has one key") };
+        Self { handler: Handler::Many(keys, handler), ..self }
+    }
+
     pub(crate) const fn read(name: &'static str, arity: i32, handler: OneKeyHandler) -> Self {
         Self::new(name, arity, false, Handler::One(handler))
     }

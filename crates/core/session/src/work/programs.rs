@@ -127,15 +127,14 @@ impl Surroundings<'_, '_, '_, '_> {
         let index = self.trial.made_count;
         self.trial.made_count += 1;
         self.trial.made_ids.resize(self.trial.made_ids.len().max(index + 1), None);
-        if let Some(id) = self.trial.made_ids[index].clone() {
-            let mut args = args.to_vec();
-            args[id_place] = &id;
-            let reply = self.run_data(command, &args)?;
-            if !reply.as_ref().is_some_and(Reply::is_error) {
-                return Ok(reply);
+        let reply = match self.trial.made_ids[index].clone() {
+            Some(id) => {
+                let mut args = args.to_vec();
+                args[id_place] = &id;
+                self.run_data(Command::xadd_again(), &args)?
             }
-        }
-        let reply = self.run_data(command, args)?;
+            None => self.run_data(command, args)?,
+        };
         self.trial.made_ids[index] = if let Some(Reply::Bulk(id)) = &reply { Some(id.clone()) } else { None };
         Ok(reply)
     }

@@ -218,8 +218,11 @@ impl Tail {
     pub fn make_id(&self, entry: &mut Entry) -> Option<Id> {
         let clock_ms = entry.clock_ms();
         let next = |id: &Id| id.next_for(self.ticket, clock_ms);
-        std::iter::successors(next(&self.floor), next)
-            .find(|id| *id > self.highest || !entry.has_unit(&entry_name(*id)))
+        std::iter::successors(next(&self.floor), next).find(|id| self.may_make(entry, *id))
+    }
+
+    pub fn may_make(&self, entry: &mut Entry, id: Id) -> bool {
+        id > self.floor && (id > self.highest || !entry.has_unit(&entry_name(id)))
     }
 
     pub fn add(self, entry: &mut Entry, id: Id, fields: Args) -> Listed {

@@ -211,9 +211,7 @@ fn scripts_whose_first_keys_have_different_leaders_count_on_from_each_other() {
     assert_eq!(numbers, [1, 2, 3], "one number is given twice");
 }
 
-/// A known bug: see `journal/bugs/scripts-4-a-key-named-by-an-id-ahead-of-the-clock.md`.
 #[test]
-#[should_panic(expected = "the script does not end after 9000000000000-1")]
 fn a_script_can_name_a_key_by_its_entrys_id_in_a_stream_that_is_ahead_of_the_clock() {
     let script = "EVAL \"return redis.call('INCR', KEYS[1] .. redis.call('XADD', KEYS[1], '*', 'a', 1))\" 1 {own}";
     for first in ["1-1", "9000000000000-1"] {

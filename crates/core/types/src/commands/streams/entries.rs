@@ -1,5 +1,7 @@
 //! Adding, listing and removing a stream's entries.
 
+use std::sync::LazyLock;
+
 use cellmesh_crdt::Key;
 use cellmesh_resp::Reply;
 use itertools::Itertools;
@@ -23,6 +25,8 @@ const EXHAUSTED: Failure = Failure::new("ERR The stream has exhausted the last p
 #[derive(Clone, Copy, PartialEq)]
 enum NewId {
     Made,
+    /// Made, and this one if `*` could make it.
+    MadeAgain(Id),
     InMillisecond(u64),
     Chosen(Id),
 }
@@ -39,7 +43,8 @@ impl NewId {
     fn after(self, tail: &Tail, entry: &mut Entry) -> Outcome<Id> {
         let next = tail.highest.next().ok_or(EXHAUSTED);
         let id = match self {
-            Self::Made => return tail.make_id(entry).ok_or(EXHAUSTED),
+            Self::MadeAgain(id) if tail.may_make(entry, id) => return Ok(id),
+            Self::Made | Self::MadeAgain(_) => return tail.make_id(entry).ok_or(EXHAUSTED),
             Self::InMillisecond(ms) if next.as_ref().is_ok_and(|next| next.ms == ms) => return next,
             Self::InMillisecond(ms) => Id { ms, sequence: 0 },
             Self::Chosen(id) => id,
@@ -117,10 +122,26 @@ impl Command {
         let options = Options::parse(args.get(2..).filter(|_| self.name == "xadd")?, true).ok()?;
         (options.id == NewId::Made && !options.fields.is_empty()).then(|| args.len() - options.fields.len() - 1)
     }
+
+    /// The `XADD` of a script that is tried again. It is given the id that `*` made in the last try, and no client can name it.
+    pub fn xadd_again() -> &'static Self {
+        static AGAIN: LazyLock<Command> =
+            LazyLock::new(|| Command::find(b"xadd").expect("it is in the table").handled_by(add_again));
+        &AGAIN
+    }
 }
 
 pub(super) fn add(keys: &mut Keys, args: Args) -> Outcome {
+    add_with(Options::parse(&args[1..], true)?, keys, args)
+}
+
+fn add_again(keys: &mut Keys, args: Args) -> Outcome {
     let options = Options::parse(&args[1..], true)?;
+    let id = if let NewId::Chosen(id) = options.id { NewId::MadeAgain(id) } else { options.id };
+    add_with(Options { id, ..options }, keys, args)
+}
+
+fn add_with(options: Options, keys: &mut Keys, args: Args) -> Outcome {
     arguments::pairs(options.fields).ok_or_else(|| Failure::wrong_arity("xadd"))?;
     if options.id == NewId::Chosen(Id::MIN) {
         return Err(Failure::new("ERR The ID specified in XADD must be greater than 0-0"));
