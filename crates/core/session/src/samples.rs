@@ -5,7 +5,7 @@ use cellmesh_samples::Samples;
 use cellmesh_types::KeyCopy;
 
 use crate::notify;
-use crate::wire::{Account, ChangesPage, Consent, Found, Grant, Held, Holding, Page, Recalled, Work};
+use crate::wire::{Account, ChangesPage, Consent, Found, Grant, Held, Holding, Page, Recalled, Rivalry, Work};
 
 #[test]
 fn the_wire_agrees_with_its_saved_samples() {
@@ -22,6 +22,7 @@ fn the_wire_agrees_with_its_saved_samples() {
         .message::<Vec<Option<Consent>>>("consents")
         .message::<Vec<Option<Grant>>>("grants")
         .message::<Vec<Held>>("held")
+        .message::<Rivalry>("rivalry")
         .message::<Found>("found")
         .message::<notify::wire::Message>("notification")
         .message::<Account>("account")

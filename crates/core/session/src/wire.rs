@@ -60,6 +60,24 @@ pub(crate) enum Work {
     Memory,
     /// Keys whose decisions wait for a second home: a `Vec<Held>`, with one for each.
     Express(#[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<Expressed>),
+    /// Whether it has decided beside a decision that the asking cell could not confirm: a [`Rivalry`]. It had this disk then.
+    Rivals(Option<DiskId>, #[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<Doubted>),
+}
+
+/// An unconfirmed decision's write to one key, and the writes of core cells that it saw there.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Doubted {
+    pub position: Position,
+    pub dot: Dot,
+    pub seen: Vector,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Rivalry {
+    /// It has not, and never will.
+    None,
+    Possible,
+    NotYetKnown,
 }
 
 /// A key that its leader sends past the link's backlog.
@@ -128,6 +146,8 @@ pub(crate) struct Grant {
     pub is_sure: bool,
     /// Whether it serves the stretch, and its disk takes writes.
     pub takes_copies: bool,
+    /// Whether a token's decision that it has made there is unconfirmed.
+    pub has_doubts: bool,
     /// What it has there, unless it only renews a promise.
     pub known: Option<Knowledge>,
 }

@@ -175,9 +175,12 @@ impl Home {
             }
             Poll::Pending => true,
         });
-        for ((number, session, keys, ran), error) in self.unconfirmed.take_due(executor, now) {
+        for ((number, session, keys, ran), verdict) in self.unconfirmed.take_due(executor, now) {
             let batch = self.outbox.batch_for(&mut batches, session, None);
-            let ran = Ran { reply: error.unwrap_or(ran.reply), ..ran };
+            let ran = match verdict {
+                Ok(lsn) => Ran { lsn: lsn.max(ran.lsn), ..ran },
+                Err(reply) => Ran { reply, ..ran },
+            };
             add(executor, (batch, number), (ran, None), |reply, message| message.extend_from_slice(reply));
             batch.shows_more = true;
             keys.iter().for_each(|key| batch.fetched.join(&executor.ahead.knowledge_of(key)));
@@ -497,6 +500,7 @@ impl Home {
 /// Whether core cells ask it of each other for their own ends, whichever client gave them cause.
 fn is_among_leaders(work: &Work) -> bool {
     matches!(work, Work::Agrees(_) | Work::Leads(_) | Work::Share(_) | Work::Bids(_) | Work::Hurry | Work::Express(_))
+        || matches!(work, Work::Rivals(..))
         || matches!(work, Work::Change(args) if relay::is_asked(args))
 }
 

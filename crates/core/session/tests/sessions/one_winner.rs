@@ -1,5 +1,6 @@
 //! Each lock, pop and script has one winner unless the homes are cut apart, and no confirmed one is undone.
 
+mod doubts;
 mod late_copies;
 
 use std::time::Duration;
@@ -299,7 +300,6 @@ fn a_leader_that_is_paused_in_mid_decision_does_not_confirm_it_after_another_has
 }
 
 #[test]
-#[should_panic(expected = "was given twice")]
 fn a_tokens_repeat_does_not_confirm_what_a_paused_leader_could_not() {
     let (mut world, [first, second]) = pop_at_a_leader_that_pauses("MESH ONCE t");
     assert_eq!([first, second].map(|client| world.receive(client, 1)), ["-UNCERTAIN", "a"]);

@@ -7,11 +7,12 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Border, CellId, Dot, Now, Position, Vector, probe};
+use cellmesh_crdt::{Blob, Border, CellId, Dot, Now, Position, Span, Vector, probe};
 use cellmesh_replica::Lsn;
 use smallvec::SmallVec;
 
 use super::Mandate;
+use super::doubts::Pending;
 use super::lease::{Reach, Seat};
 use crate::work::Executor;
 
@@ -29,6 +30,7 @@ pub(crate) struct Decision {
     /// The keys that no second home is known to have, each with the index of its lease and the last write that it needs.
     uncopied: SmallVec<[(usize, (Blob, Dot)); 1]>,
     is_expressed: bool,
+    doubt: Option<Pending>,
     lsn: Lsn,
     made_at: Duration,
 }
@@ -42,15 +44,25 @@ impl Mandate {
     pub fn into_decision(self, (dot, lsn): (Dot, Lsn), executor: &Executor, now: Now) -> Option<Box<Decision>> {
         self.needs_copy().then_some(())?;
         let (mut seats, mut uncopied) = (SmallVec::<[_; 1]>::new(), SmallVec::new());
+        // A write to several ranges raises the knowledge of only those that it has changed.
+        let dot_in = |span: Span| {
+            let sequence = executor.replica.latest(&span).0.most(&span).get(dot.actor).min(dot.sequence);
+            (sequence > 0).then_some(Dot { sequence, ..dot })
+        };
+        let doubt = self.minutes.close(|at| dot_in(Border::around(at..=at)).filter(|it| *it == dot));
         for (seat, key) in self.seats {
             let index = seats.iter().position(|it| Arc::ptr_eq(it, &seat)).unwrap_or(seats.len());
             seats.extend((index == seats.len()).then_some(seat));
-            // A write to several ranges raises the knowledge of only those that it has changed.
-            let span = Border::around_key(Position::of(&key), &key);
-            let sequence = executor.replica.latest(&span).0.most(&span).get(dot.actor).min(dot.sequence);
-            uncopied.extend((sequence > 0).then_some((index, (key, Dot { sequence, ..dot }))));
+            uncopied.extend(dot_in(Border::around_key(Position::of(&key), &key)).map(|dot| (index, (key, dot))));
         }
-        Some(Box::new(Decision { seats, uncopied, is_expressed: false, lsn, made_at: executor.host.uptime(now) }))
+        Some(Box::new(Decision {
+            seats,
+            uncopied,
+            is_expressed: false,
+            doubt,
+            lsn,
+            made_at: executor.host.uptime(now),
+        }))
     }
 }
 
@@ -140,9 +152,9 @@ impl<T> Unconfirmed<T> {
         self.0.push_back((decision, reply));
     }
 
-    /// Takes those that need wait no longer, each with the error that must go in its place, if any.
+    /// Takes those that need wait no longer, each with a further place in the log that it waits for, or the error that must go in its place.
     #[inline]
-    pub fn take_due(&mut self, executor: &Executor, now: Now) -> Vec<(T, Option<Blob>)> {
+    pub fn take_due(&mut self, executor: &Executor, now: Now) -> Vec<(T, Result<Lsn, Blob>)> {
         let (mut due, mut waiting) = (Vec::new(), SmallVec::<[*const Seat; 8]>::new());
         for _ in 0..self.0.len() {
             let Some((mut decision, reply)) = self.0.pop_front() else { break };
@@ -152,12 +164,12 @@ impl<T> Unconfirmed<T> {
             if waiting.contains(&seat) {
                 self.0.push_back((decision, reply));
             } else if decision.is_confirmed(executor, now) {
-                due.push((reply, None));
+                due.push((reply, Ok(decision.doubt.map(|it| it.confirm(&executor.replica)).unwrap_or_default())));
             } else if now.uptime >= decision.made_at + executor.config.forward.wait_max
                 || decision.seats.iter().any(|seat| seat.state.lock().is_void)
             {
                 probe!("session: a decision is not confirmed");
-                due.push((reply, Some(Blob::new(UNCONFIRMED))));
+                due.push((reply, Err(Blob::new(UNCONFIRMED))));
             } else {
                 waiting.push(seat);
                 self.0.push_back((decision, reply));

@@ -67,6 +67,9 @@ pub(super) struct SeatState {
     pub owed: BTreeMap<CellId, Knowledge>,
     /// The homes that have said that they merge nothing for now.
     pub without_copies: BTreeSet<CellId>,
+    /// Those that have said that they have [doubts](super::doubts) there, and where decisions have been noted for their sake.
+    pub with_doubts: BTreeSet<CellId>,
+    pub noted: BTreeSet<Stretch>,
     /// A write that no second home has confirmed in good time, with its key.
     pub uncopied: Option<(Blob, Dot)>,
 }
@@ -211,7 +214,13 @@ impl Leases {
             is_free &= self.end_if_closed(start, now) || is_plea || steps_back;
         }
         let (streak, is_new) = is_free.then(|| self.promises.give(stretch, cell, bids, now))?;
-        let grant = Grant { streak: (self.run, streak), is_sure: is_sure(now), takes_copies: true, known: None };
+        let grant = Grant {
+            streak: (self.run, streak),
+            is_sure: is_sure(now),
+            takes_copies: true,
+            has_doubts: false,
+            known: None,
+        };
         Some((grant, is_new || kind != BidKind::Renewal))
     }
 
@@ -234,7 +243,9 @@ impl Leases {
         let Some(tenure) = self.tenures.get_mut(&stretch.start) else { return };
         let holds = tenure.holds(now);
         let Some(round) = tenure.rounds.iter_mut().find(|round| round.number == number) else { return };
-        let Some(Grant { streak, is_sure, takes_copies, known }) = grant else { return round.is_refused = true };
+        let Some(Grant { streak, is_sure, takes_copies, has_doubts, known }) = grant else {
+            return round.is_refused = true;
+        };
         round.grants.insert(home.clone(), (streak, is_sure));
         // In an unbroken streak it has neither led nor kept another leader's copy, and its plain writes may be a backlog.
         let known = known.filter(|_| tenure.streaks.get(home) != Some(&streak));
@@ -252,6 +263,7 @@ impl Leases {
             // A restart takes what it had not saved.
             *owed = owed.meet(&known);
         }
+        _ = if has_doubts { state.with_doubts.insert(home.clone()) } else { state.with_doubts.remove(home) };
         _ = if takes_copies { state.without_copies.remove(home) } else { state.without_copies.insert(home.clone()) };
     }
 
@@ -359,7 +371,7 @@ impl Tenure {
             }
             let until = if others.is_empty() { Duration::MAX } else { round.ends_at };
             if !goes_on {
-                let state = Mutex::new(self.seat.state.lock().clone());
+                let state = Mutex::new(SeatState { noted: BTreeSet::new(), ..self.seat.state.lock().clone() });
                 let seat = Arc::new(Seat { others: others.clone(), state, express: Arc::default() });
                 std::mem::replace(&mut self.seat, seat).void();
                 (self.streaks, self.kept_until) = (BTreeMap::new(), now + RETRY * 5);

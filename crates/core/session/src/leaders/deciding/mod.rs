@@ -3,6 +3,7 @@
 //! The home that has the lease is the key's *leader*. An asking cell only chooses which home to try.
 
 mod decision;
+mod doubts;
 mod express;
 mod lease;
 mod promises;
@@ -15,12 +16,16 @@ use std::cell::LazyCell;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::task::Waker;
+use std::time::Duration;
 
 use cellmesh_crdt::{Actor, Blob, CellId, Knowledge, Now, Position, probe};
 use cellmesh_forward::{piece_at, succession_at};
 use cellmesh_map::{Map, Range};
+use cellmesh_replica::Notes;
 use cellmesh_types::Command;
 pub(crate) use decision::{Decision, Unconfirmed};
+pub(crate) use doubts::Doubt;
+use doubts::{Doubts, Minutes};
 use lease::{Entry, Leases, Reach, Seat};
 use parking_lot::Mutex;
 pub(crate) use rounds::Rounds;
@@ -32,6 +37,7 @@ use crate::work::{Executor, Stop};
 
 pub(crate) struct Deciding {
     leases: Mutex<Leases>,
+    doubts: Arc<Mutex<Doubts>>,
     /// What is to go out with the next round.
     errands: Mutex<Vec<express::Errand>>,
     /// Whether the leases are to be looked at before their time.
@@ -45,6 +51,7 @@ pub(crate) struct Mandate {
     /// Each key, with its lease.
     seats: SmallVec<[(Arc<Seat>, Blob); 1]>,
     only_appends: bool,
+    minutes: Minutes,
     _layout: Option<Arc<Layout>>,
 }
 
@@ -72,8 +79,8 @@ impl Stake {
 
 impl Deciding {
     pub fn new(run: Actor) -> Self {
-        let (errands, has_news, waker) = Default::default();
-        Self { leases: Mutex::new(Leases::new(run)), errands, has_news, waker }
+        let (doubts, errands, has_news, waker) = Default::default();
+        Self { leases: Mutex::new(Leases::new(run)), doubts, errands, has_news, waker }
     }
 
     /// Has the leases looked at soon.
@@ -85,6 +92,16 @@ impl Deciding {
 }
 
 impl Mandate {
+    /// Whether its leases still hold. Ask with the keys locked.
+    #[inline]
+    pub fn holds(&self, now: Duration) -> bool {
+        !self.needs_copy() || self.seats.iter().all(|(seat, _)| now < seat.state.lock().until)
+    }
+
+    pub fn put_minutes(&self, notes: &mut Notes) {
+        self.minutes.notes.iter().for_each(|note| notes.put(&note.name, note.value.clone()));
+    }
+
     /// Whether a write under it is a [`Decision`].
     #[inline]
     pub fn needs_copy(&self) -> bool {

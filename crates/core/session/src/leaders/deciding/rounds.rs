@@ -23,10 +23,16 @@ pub(crate) struct Rounds {
     line: Line,
     /// The unanswered messages by their tickets, each with its home and the stretches that it bids for.
     asked: BTreeMap<(u64, usize), (CellId, Vec<Stretch>)>,
-    /// The same for what was sent by express. Its tickets start with 0, which no round has.
-    sent: BTreeMap<usize, Sent>,
+    /// The same for other questions. Their tickets start with 0, which no round has.
+    sent: BTreeMap<usize, Question>,
     sent_count: usize,
     due_at: Option<Duration>,
+}
+
+enum Question {
+    Express(Sent),
+    /// With the number of its doubt.
+    Rivals(u64, CellId),
 }
 
 impl Rounds {
@@ -46,7 +52,11 @@ impl Rounds {
         for (ticket, outcome) in outcomes {
             let Ticket::Task(number, index) = ticket else { continue };
             if number == 0 {
-                self.sent.remove(&index).into_iter().zip([outcome]).for_each(|(sent, it)| sent.hear(it, uptime));
+                match self.sent.remove(&index) {
+                    Some(Question::Express(sent)) => sent.hear(outcome, uptime),
+                    Some(Question::Rivals(doubt, cell)) => executor.hear_rivalry(doubt, cell, outcome, now),
+                    None => {}
+                }
                 continue;
             }
             let Some((home, stretches)) = self.asked.remove(&(number, index)) else { continue };
@@ -71,7 +81,9 @@ impl Rounds {
             self.asked.insert((bids.number, index), (home.clone(), stretches));
             (Ticket::Task(bids.number, index), Job::ask(Work::Bids(bids.into()), home), true)
         }));
-        for (job, sent) in deciding.errands.lock().drain(..) {
+        let (errands, (inquiries, asks_at)) = (std::mem::take(&mut *deciding.errands.lock()), executor.inquire(now));
+        let inquiries = inquiries.into_iter().map(|(job, doubt, cell)| (job, Question::Rivals(doubt, cell)));
+        for (job, sent) in errands.into_iter().map(|(job, sent)| (job, Question::Express(sent))).chain(inquiries) {
             self.sent_count += 1;
             self.sent.insert(self.sent_count, sent);
             jobs.push((Ticket::Task(0, self.sent_count), job, true));
@@ -79,8 +91,8 @@ impl Rounds {
         if !jobs.is_empty() {
             self.line.post(jobs, service, waker, now.uptime);
         }
-        self.due_at = due_at;
-        due_at
+        self.due_at = due_at.into_iter().chain(asks_at).min();
+        self.due_at
     }
 }
 
@@ -116,7 +128,8 @@ impl Executor {
                 self.hurry_range(*stretch, bidder);
                 self.known_for_leader(&span)
             });
-            Some(Grant { takes_copies, known, ..grant })
+            let has_doubts = self.leaders.deciding.doubts.lock().lie_in(*stretch);
+            Some(Grant { takes_copies, has_doubts, known, ..grant })
         }));
         Ok(Ran::value(&grants, Lsn::default(), &[]))
     }

@@ -1,0 +1,292 @@
+//! A token's decision is *in doubt* until it is confirmed, and its repeats get `UNCERTAIN` meanwhile.
+//!
+//! That is noted in the decision's own record. A doubt may outlast its lease or its cell's run. Then the other homes are asked, and it ends once
+//! all have the write and none has made a *rival*: a decision on one of its keys, of which neither saw the other. With a rival it stays for good.
+//!
+//! So a leader notes its decisions' keys, unless every other home has promised it the lease and said that it has no doubt there.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use cellmesh_crdt::{Blob, Border, CellId, Dot, Now, Position, Span, Vector, probe};
+use cellmesh_map::{DiskId, Stretch};
+use cellmesh_replica::{Lsn, Note, Refusal, Replica};
+use itertools::Itertools;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::lease::Seat;
+use super::{Mandate, other_homes};
+use crate::forward::{Job, Outcome};
+use crate::wire::{Doubted, Rivalry};
+use crate::work::{Executor, Ran, Stop, Token, Work, disk_of};
+
+/// They read as notes of tokens whose user has no name, and so are deleted when those are.
+const DOUBT_PREFIX: &[u8] = b"once1/user/\0doubt/";
+const RIVAL_PREFIX: &[u8] = b"once1/user/\0rival/";
+/// Beyond so many keys, a lease notes whole hash slots.
+const NOTED_KEYS_MAX: usize = 4096;
+const ASK_PAUSE: Duration = Duration::from_millis(100);
+
+/// The value of a doubt's note, until a rival is found.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Doubt {
+    origin: CellId,
+    token: Token,
+    /// Where its keys lie, and which writes of core cells it saw there.
+    seen: Vec<(Position, Vector)>,
+    /// The other homes, with the disks that would have their notes.
+    homes: BTreeMap<CellId, Option<DiskId>>,
+}
+
+/// The value of the note of a decision that may be a rival.
+#[derive(Serialize, Deserialize)]
+struct Rival {
+    /// No earlier write of its cell there reaches this one.
+    dot: Dot,
+    seen: Vector,
+}
+
+/// A cell's doubts, from before their decisions run.
+#[derive(Default)]
+pub(super) struct Doubts {
+    cases: BTreeMap<u64, Case>,
+    count: u64,
+}
+
+struct Case {
+    doubt: Doubt,
+    /// None until it has run.
+    writes: Option<Vec<Doubted>>,
+    /// Once its decision is waited for no longer.
+    inquiry: Option<Inquiry>,
+}
+
+#[derive(Default)]
+struct Inquiry {
+    asked: BTreeSet<CellId>,
+    cleared: BTreeSet<CellId>,
+    due_at: Duration,
+}
+
+/// A doubt whose decision may yet be confirmed. If it is dropped, the homes are asked.
+pub(super) struct Pending(Arc<Mutex<Doubts>>, u64);
+
+/// What goes into a decision's record if it writes.
+#[derive(Default)]
+pub(super) struct Minutes {
+    pub notes: Vec<Note>,
+    pub pending: Option<Pending>,
+    /// Where it may be a rival.
+    noted: Vec<(Arc<Seat>, Stretch)>,
+}
+
+impl Doubt {
+    pub fn name(origin: &CellId, token: &Token) -> Blob {
+        let whose = postcard::to_stdvec(&(origin, &token.user)).expect("a name is plain data");
+        [DOUBT_PREFIX, &whose, &token.text].concat().into()
+    }
+
+    fn note(&self, value: Option<Blob>) -> Note {
+        Note { name: Self::name(&self.origin, &self.token), value }
+    }
+
+    fn writes(&self, dot_at: impl Fn(Position) -> Option<Dot>) -> Vec<Doubted> {
+        let write = |(position, seen): &(Position, Vector)| {
+            Some(Doubted { position: *position, dot: dot_at(*position)?, seen: seen.clone() })
+        };
+        self.seen.iter().filter_map(write).collect()
+    }
+}
+
+impl Doubts {
+    pub fn lie_in(&self, stretch: Stretch) -> bool {
+        self.cases.values().flat_map(|case| &case.doubt.seen).any(|(at, _)| stretch.contains(*at))
+    }
+}
+
+impl Minutes {
+    /// The decision has written. `dot_at` gives the write that a replica has it with.
+    pub fn close(self, dot_at: impl Fn(Position) -> Option<Dot>) -> Option<Pending> {
+        self.noted.into_iter().for_each(|(seat, stretch)| _ = seat.state.lock().noted.insert(stretch));
+        let Pending(doubts, number) = self.pending.as_ref()?;
+        doubts.lock().cases.entry(*number).and_modify(|case| case.writes = Some(case.doubt.writes(dot_at)));
+        self.pending
+    }
+}
+
+impl Pending {
+    /// Ends the doubt. Returns the place in the log from which on a repeat gets the reply.
+    pub fn confirm(self, replica: &Replica) -> Lsn {
+        let case = self.0.lock().cases.remove(&self.1);
+        // A disk that fails now has the homes asked after its restart.
+        replica.put_notes_in_reserve(Vec::from_iter(case.map(|case| case.doubt.note(None)))).unwrap_or_default()
+    }
+}
+
+impl Drop for Pending {
+    fn drop(&mut self) {
+        let cases = &mut self.0.lock().cases;
+        match cases.get_mut(&self.1).filter(|case| case.writes.is_some()) {
+            Some(case) => case.inquiry = Some(Inquiry::default()),
+            None => drop(cases.remove(&self.1)),
+        }
+    }
+}
+
+fn rival_prefix(Stretch { start, end }: Stretch) -> Vec<u8> {
+    [RIVAL_PREFIX, &start.0.to_be_bytes(), &end.0.to_be_bytes()].concat()
+}
+
+/// The two stretches by which a key may be noted.
+fn stretches_of(at: Position) -> [Stretch; 2] {
+    [Stretch { start: at, end: at }, Position::of_hash_slots(at.hash_slot()..=at.hash_slot()).into()]
+}
+
+impl Executor {
+    /// Takes up the doubts of earlier runs.
+    pub fn reopen_doubts(&self) -> Result<(), Refusal> {
+        let doubts = &mut *self.leaders.deciding.doubts.lock();
+        for (_, value) in self.replica.notes(DOUBT_PREFIX, b"", usize::MAX)? {
+            let Ok(Some::<Doubt>(doubt)) = self.tokens.value_of(&value) else { continue };
+            let writes = doubt.writes(|at| self.tokens.own_write(&doubt.origin, &doubt.token, at));
+            // Its receipts have gone with their range, so nobody can be asked.
+            if !writes.is_empty() {
+                doubts.count += 1;
+                doubts
+                    .cases
+                    .insert(doubts.count, Case { doubt, writes: Some(writes), inquiry: Some(Inquiry::default()) });
+            }
+        }
+        Ok(())
+    }
+
+    /// Prepares the notes of a decision, which may be under a token that `origin` took. Ask [`Mandate::holds`] after it.
+    pub fn take_minutes(&self, mandate: &mut Mandate, (origin, token): (&CellId, Option<&Token>), now: Now) {
+        let view = self.view.load();
+        let Some(map) = view.map.as_ref().filter(|_| mandate.needs_copy()) else { return };
+        let seen_in = |span: &Span| {
+            let known = self.knowledge_shown(span).least(span);
+            Vector::from_iter(map.cells().filter(|cell| cell.is_core()).flat_map(|cell| known.dots_of(cell.name())))
+        };
+        let span_of = |key: &Blob| Border::around_key(Position::of(key), key);
+        let (minutes, mut noted) = (&mut mandate.minutes, BTreeSet::new());
+        for (seat, key) in &mandate.seats {
+            let mut state = seat.state.lock();
+            if seat
+                .others
+                .iter()
+                .all(|home| state.is_promised_by(home, now.uptime) && !state.with_doubts.contains(home))
+            {
+                state.noted.clear();
+                continue;
+            }
+            let both @ [point, hash_slot] = stretches_of(Position::of(key));
+            let stretch = if state.noted.len() + noted.len() < NOTED_KEYS_MAX { point } else { hash_slot };
+            let is_new = !both.iter().any(|it| state.noted.contains(it)) && noted.insert(stretch);
+            drop(state);
+            if is_new {
+                let (span, actor) =
+                    (if stretch == point { span_of(key) } else { stretch.span() }, self.replica.actor());
+                let dot = Dot { actor, sequence: self.replica.latest(&span).0.most(&span).get(actor) + 1 };
+                let number = postcard::to_stdvec(&self.tokens.new_ticket()).expect("a ticket is plain data");
+                let value = Some(self.tokens.outlasting(&Rival { dot, seen: seen_in(&span) }, now));
+                minutes.notes.push(Note { name: [rival_prefix(stretch), number].concat().into(), value });
+                minutes.noted.push((seat.clone(), stretch));
+            }
+        }
+        let Some(token) = token else { return };
+        let seen = mandate.seats.iter().map(|(_, key)| (Position::of(key), seen_in(&span_of(key)))).collect();
+        let homes = mandate.seats.iter().flat_map(|(seat, _)| &seat.others).unique();
+        let homes = homes.map(|home| (home.clone(), disk_of(home, &view))).collect();
+        let doubt = Doubt { origin: origin.clone(), token: token.clone(), seen, homes };
+        minutes.notes.push(doubt.note(Some(self.tokens.outlasting(&Some(&doubt), now))));
+        let doubts = &mut *self.leaders.deciding.doubts.lock();
+        doubts.count += 1;
+        doubts.cases.insert(doubts.count, Case { doubt, writes: None, inquiry: None });
+        minutes.pending = Some(Pending(self.leaders.deciding.doubts.clone(), doubts.count));
+    }
+
+    /// Ends the doubts that all have cleared. Returns the questions that are due, each with its doubt's number and its cell, and when to call again.
+    pub(super) fn inquire(&self, now: Now) -> (Vec<(Job, u64, CellId)>, Option<Duration>) {
+        let (view, mut questions, mut due_at) = (self.view.load(), Vec::new(), None);
+        let Some(map) = &view.map else { return (questions, None) };
+        self.leaders.deciding.doubts.lock().cases.retain(|number, Case { doubt, writes, inquiry }| {
+            let Some((writes, inquiry)) = writes.as_ref().zip(inquiry.as_mut()) else {
+                due_at = Some(now.uptime + ASK_PAUSE);
+                return true;
+            };
+            let ranges = || writes.iter().map(|write| map.range_at(write.position));
+            let homes = ranges().flat_map(|range| other_homes(range, &self.cell)).chain(doubt.homes.keys());
+            // Any core cell may have been a home meanwhile.
+            let mut cells = self.leaders.up();
+            cells.extend(homes.filter(|home| map.cell(home).is_some_and(|it| !it.is_retired())).cloned());
+            cells.retain(|cell| *cell != self.cell && !inquiry.cleared.contains(cell));
+            // Leaders note nothing for the sake of a cell that is no home.
+            let is_home = ranges().all(|range| range.member(&self.cell).is_some());
+            if cells.is_empty() || !is_home {
+                self.end_doubt(doubt, is_home, now);
+                return false;
+            }
+            if now.uptime >= inquiry.due_at {
+                inquiry.due_at = now.uptime + ASK_PAUSE;
+                for cell in cells.into_iter().filter(|cell| inquiry.asked.insert(cell.clone())) {
+                    let work = Work::Rivals(doubt.homes.get(&cell).copied().flatten(), writes.clone());
+                    questions.push((Job::ask(work, cell.clone()), *number, cell));
+                }
+            }
+            due_at = Some(now.uptime + ASK_PAUSE);
+            true
+        });
+        (questions, due_at)
+    }
+
+    /// Takes a cell's answer about the doubt with this number.
+    pub(super) fn hear_rivalry(&self, number: u64, cell: CellId, outcome: Outcome, now: Now) {
+        let cases = &mut self.leaders.deciding.doubts.lock().cases;
+        let Some(inquiry) = cases.get_mut(&number).and_then(|case| case.inquiry.as_mut()) else { return };
+        inquiry.asked.remove(&cell);
+        match outcome.into_value() {
+            Ok(Rivalry::None) => _ = inquiry.cleared.insert(cell),
+            Ok(Rivalry::Possible) => cases.remove(&number).iter().for_each(|it| self.end_doubt(&it.doubt, false, now)),
+            Ok(Rivalry::NotYetKnown) | Err(_) => {}
+        }
+    }
+
+    fn end_doubt(&self, doubt: &Doubt, stands: bool, now: Now) {
+        probe!("session: the homes settle a token's doubt");
+        let value = (!stands).then(|| self.tokens.outlasting(&None::<Doubt>, now));
+        // A disk that fails now has them asked again after its restart.
+        drop(self.replica.put_notes_in_reserve(vec![doubt.note(value)]));
+    }
+
+    /// Says whether this cell has made a rival of another's decision. `disk` is the one that it had then, if it was a home.
+    pub fn find_rivals(&self, disk: Option<DiskId>, writes: &[Doubted]) -> Result<Ran, Stop> {
+        let (view, mut lsn) = (self.view.load(), Lsn::default());
+        let map = view.map.as_ref().ok_or(Stop::NotServed)?;
+        // Once it has the write it makes no more rivals, so that is asked first.
+        let is_complete = writes.iter().all(|&Doubted { position, dot, .. }| {
+            let span = Border::around(position..=position);
+            let (known, known_at) = self.replica.latest(&span);
+            lsn = lsn.max(known_at);
+            map.range_at(position).member(&self.cell).is_none()
+                || (view.serves(position) && known.least(&span).has(dot))
+        });
+        let mut has_rival = is_complete && disk.is_some() && disk != disk_of(&self.cell, &view);
+        for Doubted { position, dot, seen } in writes {
+            for stretch in stretches_of(*position) {
+                for (_, value) in self.replica.notes(&rival_prefix(stretch), b"", usize::MAX)? {
+                    let rival: Rival = self.tokens.value_of(&value)?;
+                    has_rival |= !rival.seen.has(*dot) && !seen.has(rival.dot);
+                }
+            }
+        }
+        let rivalry = match is_complete {
+            _ if has_rival => Rivalry::Possible,
+            true => Rivalry::None,
+            false => Rivalry::NotYetKnown,
+        };
+        Ok(Ran::value(&rivalry, lsn, &[]))
+    }
+}
