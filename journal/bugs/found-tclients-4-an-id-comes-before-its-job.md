@@ -7,6 +7,6 @@
 **Cause.** `MULTI`, `HSET`, `RPUSH`, `EXEC` runs at any home. The pop runs at the leader, which has merged it, and the worker's `HGETALL` at a third home, which has not. A session's reads wait only for what it was shown of the same key. RQ takes the job for deleted. A backlog that crosses by keys can part the two as well.
 
 **Fix.** What the replica had of the popped key becomes a [cause](../causes.md) over its whole hash tag, at the client's cell. Reads there wait for it, or fetch their keys from a backlog.
-A script that finds a key by popping its name does the same.
+A script that finds a key by popping its name does the same. [Two cases stay open](causes-1-jobs-that-a-pop-does-not-wait-for.md).
 
 **Tests.** `who_has_popped_an_id_finds_the_job_that_was_saved_with_it`, `the_job_of_a_popped_id_is_fetched_from_a_backlog` and `a_script_that_pops_an_id_finds_its_job_in_a_backlog` in `sessions/causes.rs`.

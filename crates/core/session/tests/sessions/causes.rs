@@ -146,3 +146,27 @@ fn a_counter_keeps_the_deadline_that_its_first_writer_gave_it() {
     world.sleep(Duration::from_secs(61));
     assert_ne!(world.run_at(first, "TTL hits"), "-1", "the counter has no deadline");
 }
+
+/// See `journal/bugs/causes-1-jobs-that-a-pop-does-not-wait-for.md`.
+#[test]
+#[should_panic(expected = "the job of a popped id is missing")]
+fn who_has_popped_an_id_finds_a_job_with_another_hash_tag() {
+    let mut world = World::new();
+    let homes @ [leader, other] = homes_in_order(&world, "queue");
+    let job = world.key_where(|key| world.homes(key).iter().all(|home| homes.contains(home)));
+    world.run_at(leader, &format!("MULTI; HSET {job} state queued; RPUSH queue job; EXEC"));
+    assert_eq!(world.run_at(other, "LPOP queue"), "job");
+    let read = read_before_sync(&mut world, (other, &format!("HGET {job} state")), &homes);
+    assert_ne!(read, "nil", "the job of a popped id is missing");
+}
+
+/// The same.
+#[test]
+#[should_panic(expected = "the job of a popped id is missing")]
+fn an_id_is_not_popped_while_its_job_is_out_of_reach() {
+    let mut world = world_with_a_queue_ahead_of_its_job();
+    world.cut(FIELD, &CORES);
+    world.pass(Duration::from_secs(30));
+    let replies = ["LPOP {own}queue", "HGET {own}job state"].map(|command| world.run_at("a", command));
+    assert_ne!(replies, ["{own}job", "nil"], "the job of a popped id is missing");
+}
