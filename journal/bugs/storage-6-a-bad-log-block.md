@@ -62,10 +62,30 @@ A recap is a block without its items: each entry's head, and the positions of it
 | It has the notes | Otherwise a block with any `MESH ONCE` write would end the replay. A block with over 1 MiB of notes gets no recap. |
 | The withheld keys are saved with each batch that a replay stores | A replay that is cut short starts again after the gap, and would otherwise apply later writes to stale keys. |
 
-**Limits.** Later writes to the lost block's own keys are given up, since they may build on it. Two lost blocks in a row, or the last one, end the replay as before.
+**Its limits.** Later writes to the lost block's own keys are given up, since they may build on it. Two lost blocks in a row, or the last one, end the replay as before.
 
 **A mistake on the way.** The new format was first given another seed for its checksums, so no block of an older release passed. The tests of old folders found it.
 
 **Tests.** The replica's `lost_blocks`, among them a model of what may build on a lost block over random histories of writes, transactions and merges, and `faults::damage_to_both_copies_of_a_block_costs_no_later_write`.
 
 **Cost.** 9 bytes for each plain write in each copy, and a second copy of each note.
+
+## The recap repeats small blocks, and reaches further back
+
+Those limits lost sound writes, which a model reviewer listed as known-11.
+
+- A block is repeated whole if it has up to 16 KiB without its large payloads. Those become [stand-ins](../damage.md#a-lost-payload-is-a-version), so no key is withheld and no range is shut.
+- The recap covers the last two blocks, and more while it stays under 2.7 KiB, which the padding of a lone write's block has room for.
+
+| other way, all on paper | why not |
+| --- | --- |
+| Name the lost block's members, and withhold only those | The key would be [uneven for good](vtools-6-damage-costs-a-whole-key.md), and later edits of a document would still go. |
+| Replay a later write that replaces its key whole | It saves no increment, member or edit. |
+| Repeat every block | It trebles a bulk load's log, and three in a row still end the replay. |
+
+**Tests.** In `lost_blocks`: `two_small_lost_blocks_cost_nothing` over random histories, `two_lost_blocks_of_…` and `a_large_payload_in_a_lost_block_…`. The model of withholding now runs with repeats off.
+
+**Cost.** A block of up to 16 KiB takes up to three times the log's bytes. A lone small write still takes one page.
+
+**Still open.** A larger block costs the later writes to its keys, and a longer gap the rest of the log. Both are reported. Whatever a block repeats, a longer gap leaves the bytes of the [two histories](#both-copies) above.
+Only entries that each held their whole key and its knowledge would end that. `a_lost_block_of_a_thousand_writes_costs_no_later_write_to_its_keys` and `a_hundred_lost_blocks_in_a_row_cost_no_later_write` are expected to fail.

@@ -36,6 +36,8 @@ pub struct Config {
     pub segment_bytes_min: usize,
     /// The size that log segments grow to under load.
     pub segment_bytes_max: usize,
+    /// The next blocks of the log repeat one that has up to this much beside its large payloads.
+    pub repeated_bytes_max: usize,
     /// A key with more units than this is stored as one row for each.
     pub units_per_row_max: usize,
     /// So is a key with more than a few units that take more memory than this, since a change rewrites its row.
@@ -108,6 +110,7 @@ impl Config {
             // If one merged batch could push all else out, every link would have to sweep after each.
             history_bytes: (bytes / 8).clamp(3 * MIB, 256 * MIB),
             log_trim_bytes,
+            repeated_bytes_max: 16 * KIB,
             segment_bytes_min: 256 * KIB,
             segment_bytes_max: log_trim_bytes / 6,
             units_per_row_max: 32,

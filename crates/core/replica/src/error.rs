@@ -6,6 +6,7 @@ use cellmesh_crdt::Blob;
 
 /// How much of a key an error shows.
 const SHOWN_KEY_BYTES_MAX: usize = 128;
+const CUT_SHORT: &str = "it filled up in a step that cannot be repeated; the cell starts again once it has room";
 
 /// A failure of the store or of the log's device.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -35,6 +36,17 @@ pub enum StorageError {
 }
 
 impl StorageError {
+    /// What it means in a step that only a new start can finish or undo.
+    #[must_use]
+    pub fn cutting_short(self) -> Self {
+        if self == Self::Full { Self::Failed(CUT_SHORT.to_owned()) } else { self }
+    }
+
+    /// Whether a mere lack of room has cut such a step short.
+    pub fn is_cut_short(&self) -> bool {
+        matches!(self, Self::Failed(cause) if cause == CUT_SHORT)
+    }
+
     /// Whether the process was short of open files or of memory, which says nothing against the disk.
     pub fn is_shortage(&self) -> bool {
         // RocksDB passes the system's errors on only as text.

@@ -43,7 +43,7 @@ fn log_block() -> Block {
     Head::Merge { span: RING.clone(), gain: Vector::from_iter([DOT]), removals: Default::default() }
         .encode([&delta], &mut body);
     block.push(0, &body);
-    block.finish(None, 512);
+    block.finish(&Recap::default(), 512);
     block
 }
 
@@ -78,8 +78,13 @@ proptest! {
     }
 
     #[test]
-    fn recaps(bytes in bytes_like(Recap::of(log_block().content(), Lsn(1), &[]).unwrap().unwrap().bytes)) {
-        let _ = (recap::read(&bytes), Recap::of(&bytes, Lsn(1), &[]));
+    fn recaps(bytes in bytes_like(recap::summarize(log_block().content(), &[]).unwrap().unwrap())) {
+        let _ = (recap::read(&bytes), recap::summarize(&bytes, &[]));
+    }
+
+    #[test]
+    fn repeats(bytes in bytes_like(recap::repeat(log_block().content(), &Default::default()).unwrap().unwrap())) {
+        let _ = recap::read(&bytes);
     }
 
     #[test]

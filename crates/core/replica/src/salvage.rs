@@ -100,6 +100,13 @@ pub fn mark_unreadable(store: &dyn Store, spans: &Spans) -> Result<(), StorageEr
     store.write(&batch)
 }
 
+/// The notes that add spans to those whose stand-ins a start must list.
+pub(crate) fn marking(earlier: Option<Harm>, spans: &Spans) -> Vec<Note> {
+    let Harm { holes, marked } = earlier.unwrap_or_default();
+    let flag = Note::encoding(UNREADABLE, &Vec::<Positions>::new());
+    vec![flag, Note::encoding(HOLES, &holes), Note::encoding(MARKED, &(&marked | spans))]
+}
+
 /// What a salvage could not copy as it was.
 #[derive(Default)]
 pub(crate) struct Harm {

@@ -38,13 +38,6 @@ fn list(docked: &[Docked]) -> Files {
     docked.iter().map(|file| (file.table as usize, file.number)).collect()
 }
 
-/// What stops a store that has only a part of an ingestion, for lack of room.
-pub(crate) fn cut_short() -> StorageError {
-    StorageError::Failed(
-        "the disk filled up while files were ingested; the cell starts again once it has room".to_owned(),
-    )
-}
-
 /// Gives a closed store the tables back that a failed ingestion has deleted.
 pub(crate) fn put_back_tables(store: &Path, config: &StoreConfig) -> Result<(), StorageError> {
     let dock = config.dock(store);
@@ -94,7 +87,7 @@ impl RocksStore {
         let ingested = (self.write_with_marker(batch, Some(Some(&marker))).and_then(|()| self.flush()))
             .and_then(|()| self.link_in(&files))
             .and_then(|()| self.write_with_marker(&Batch::default(), Some(None)));
-        ingested.map_err(|error| if error == StorageError::Full { cut_short() } else { error })?;
+        ingested.map_err(StorageError::cutting_short)?;
         *is_torn = false;
         self.ingested.lock().extend(docked);
         Ok(())

@@ -11,6 +11,7 @@ use cellmesh_replica::{LogDevice, Lsn, Space, StorageError};
 use parking_lot::Mutex;
 
 use crate::aside::make_way;
+use crate::folder::ignore_missing;
 use crate::progress::Progress;
 
 pub(crate) const FOLDER: &str = "log";
@@ -178,11 +179,12 @@ impl LogDevice for SegmentFiles {
     fn renumber(&self, segment: u64, new_number: u64) -> Result<(), StorageError> {
         *self.traffic.lock() = (0, 0);
         fs::rename(self.path(segment), self.path(new_number))?;
-        Ok(sync(&self.folder)?)
+        sync(&self.folder).map_err(|error| StorageError::from(error).cutting_short())
     }
 
     fn remove(&self, segment: u64) -> Result<(), StorageError> {
-        fs::remove_file(self.path(segment))?;
+        // An earlier call may have found no room for its sync.
+        ignore_missing(fs::remove_file(self.path(segment)))?;
         Ok(sync(&self.folder)?)
     }
 

@@ -1,4 +1,4 @@
-//! A block: the entries of one group commit and the [recap](super::recap) of the one before, under one checksum.
+//! A block: the entries of one group commit and the [recap](super::recap) of those before, under one checksum.
 //!
 //! The checksum covers the block's segment and offset, so what is left in a reused segment never passes it.
 
@@ -62,18 +62,17 @@ impl Block {
     }
 
     /// Ends it with the recap, if that is of the entries just before. Returns how many bytes it takes on the device.
-    pub fn finish(&mut self, recap: Option<&Recap>, alignment_bytes: usize) -> usize {
-        let recap = recap.filter(|recap| recap.last == self.after && u32::try_from(recap.bytes.len()).is_ok());
-        let recap = recap.map_or(&[][..], |recap| &recap.bytes);
-        self.end = self.content_end + recap.len() + TRAILER_BYTES;
+    pub fn finish(&mut self, recap: &Recap, alignment_bytes: usize) -> usize {
+        let recap_bytes: usize = recap.lines_upto(self.after).map(<[u8]>::len).sum();
+        self.end = self.content_end + recap_bytes + TRAILER_BYTES;
         let (first, length) = (self.after.0 + 1, (self.end - HEADER_BYTES) as u64);
         let fields = [&MAGIC[..], &[FORMAT_VERSION], &first.to_le_bytes(), &length.to_le_bytes()];
         self.bytes[8..HEADER_BYTES].iter_mut().zip(fields.into_iter().flatten()).for_each(|(to, from)| *to = *from);
         let device_bytes = sectors::device_bytes(self.end).next_multiple_of(alignment_bytes);
         self.bytes.truncate(self.content_end);
         self.bytes.reserve_exact(sectors::payload_bytes(device_bytes) - self.content_end);
-        self.bytes.extend_from_slice(recap);
-        self.bytes.extend_from_slice(&(recap.len() as u32).to_le_bytes());
+        recap.lines_upto(self.after).for_each(|lines| self.bytes.extend_from_slice(lines));
+        self.bytes.extend_from_slice(&(recap_bytes as u32).to_le_bytes());
         self.bytes.resize(sectors::payload_bytes(device_bytes), 0);
         device_bytes
     }

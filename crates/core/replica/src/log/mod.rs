@@ -59,7 +59,7 @@ impl Log {
     }
 
     /// Goes on after the entries that were recovered, of which the last are in this recap.
-    pub fn resume_after(&self, lsn: Lsn, recap: Option<Recap>) {
+    pub fn resume_after(&self, lsn: Lsn, recap: Recap) {
         self.writer.lock().recap = recap;
         // After damage the place has gone back, and the next start must not take that for new damage.
         // A disk that fails here still serves reads, and no commit passes until it has saved its own place.

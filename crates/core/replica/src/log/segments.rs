@@ -89,7 +89,7 @@ impl Segments {
         let alignment_bytes = self.device.alignment_bytes();
         let spacing =
             Spacing { alignment_bytes, gap_bytes: self.bytes_min / GAP_SHARE / alignment_bytes * alignment_bytes };
-        let bytes = block.finish(recap.as_ref(), alignment_bytes);
+        let bytes = block.finish(recap, alignment_bytes);
         let overflows = open.as_ref().is_none_or(|open| !open.lanes.have_room(bytes));
         let Open { segment, lanes } = loop {
             if overflows
@@ -113,7 +113,7 @@ impl Segments {
             }
         }
         // After a failed sync the kernel may have dropped the pages, so that a second sync would pass without them.
-        self.device.sync(segment.number).map_err(|error| StorageError::Failed(format!("the log's sync: {error}")))?;
+        self.device.sync(segment.number).map_err(StorageError::cutting_short)?;
         // A last block that the disk loses can look like one that a crash has torn. Only what is written after its sync tells.
         self.device.save_progress(block.last)?;
         (*lanes, segment.bytes, segment.last) = (rest, segment_bytes, block.last);

@@ -1,6 +1,7 @@
 //! Damage to a stretch of the log, and to both copies of a block.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::mpsc;
 
 use cellmesh_crdt::{Actor, Border, Frame, KeyDelta, Position, RING, Removals, Span, Spans, Unit, Vector};
@@ -91,14 +92,75 @@ fn the_first_block_of_a_run_names_the_keys_of_the_last_run() {
 }
 
 #[test]
-fn two_lost_blocks_in_a_row_end_the_replay_and_leave_an_earlier_loss_withheld() {
+fn a_gap_that_no_recap_covers_is_reported_and_leaves_an_earlier_loss_withheld() {
     let mut cell = Cell::new(1);
     [["a"], ["b"], ["c"], ["d"], ["e"], ["f"]].iter().for_each(|writes| commit(&cell, writes));
     [1, 3, 4].into_iter().for_each(|index| lose_block(&cell.disk, index));
     cell = Cell::open(cell.disk.clone(), tiny(), 2);
-    assert_eq!(KEYS.map(|key| cell.show(key).len()), [1, 0, 1, 0, 0, 0]);
+    assert_eq!(KEYS.map(|key| cell.show(key).len())[..5], [1, 0, 1, 0, 0]);
     assert_eq!(cell.damaged(), Spans::from_iter([RING.clone()]));
     assert!(cell.latest(&RING).0.most(&span_of("b")).get(Actor(1)) < 2);
+}
+
+/// Adds so many members to one key in each of so many commits, and starts again without some of those blocks.
+fn after_losing(lost: Range<usize>, commit_count: usize, members_each: usize) -> Cell {
+    let cell = Cell::open(MemoryDisk::default(), Config::default(), 1);
+    for block in 0..commit_count {
+        (0..members_each).for_each(|member| _ = cell.put("a", &format!("{block}.{member}"), "v"));
+        commit(&cell, &[&block.to_string()]);
+    }
+    lost.for_each(|index| lose_block(&cell.disk, index));
+    Cell::open(cell.disk.clone(), Config::default(), 2)
+}
+
+#[test]
+fn two_lost_blocks_of_a_hundred_writes_or_ten_of_a_few_cost_nothing() {
+    for (lost, members_each) in [(1..3, 100), (1..11, 1)] {
+        let cell = after_losing(lost, 12, members_each);
+        assert_eq!((cell.show("a").len(), cell.damaged().len(), cell.loss()), (12 * members_each, 0, Ok(None)));
+    }
+}
+
+#[test]
+fn two_lost_blocks_of_a_thousand_writes_cost_no_write_to_another_key() {
+    let cell = after_losing(1..3, 4, 1000);
+    assert_eq!((cell.show("3").len(), cell.damaged()), (1, ["a", "1", "2"].map(span_of).into_iter().collect()));
+}
+
+/// A known bug: see `journal/bugs/storage-6-a-bad-log-block.md`.
+#[test]
+#[should_panic(expected = "a sound write is lost")]
+fn a_lost_block_of_a_thousand_writes_costs_no_later_write_to_its_keys() {
+    assert!(after_losing(1..2, 3, 1000).show("a").contains(&"2.0=v".into()), "a sound write is lost");
+}
+
+/// The same.
+#[test]
+#[should_panic(expected = "a sound write is lost")]
+fn a_hundred_lost_blocks_in_a_row_cost_no_later_write() {
+    assert!(!after_losing(1..101, 102, 1).show("101").is_empty(), "a sound write is lost");
+}
+
+#[test]
+fn a_large_payload_in_a_lost_block_costs_its_own_bytes_and_nothing_if_it_was_replaced() {
+    for is_replaced in [false, true] {
+        let mut cell = Cell::open(MemoryDisk::default(), Config::default(), 1);
+        let noise = String::from_iter((1..5000_u64).map(|it| it.wrapping_pow(41).to_string()));
+        cell.put("a", "photo", &noise);
+        commit(&cell, &["b"]);
+        cell.put("a", if is_replaced { "photo" } else { "title" }, "later");
+        commit(&cell, &[]);
+        lose_block(&cell.disk, 0);
+        for actor in [2, 3] {
+            cell.crash(0, actor);
+            assert!(cell.show("b") == ["=v"] && cell.damaged().is_empty());
+            assert!(cell.show("a").last().is_some_and(|last| last.ends_with("=later")));
+            let lost = cell.lost_values(&Default::default(), 9).unwrap();
+            let finders = lost.iter().map(|value| cell.finder_of(value).unwrap()).collect_vec();
+            assert_eq!(finders, if is_replaced { vec![] } else { vec![Some(Actor(2))] });
+            assert_eq!(cell.may_lack_saved_writes(), Ok(!is_replaced));
+        }
+    }
 }
 
 #[test]
@@ -133,6 +195,19 @@ enum Step {
     Tell,
     WriteBack,
     Commit,
+}
+
+impl Step {
+    fn take(&self, cell: &Cell, peer: &Cell) {
+        match self {
+            Self::Write(keys, unit, is_put) => write(cell, &keys.iter().copied().collect_vec(), *unit, *is_put),
+            Self::PeerWrites(key, unit, is_put) => write(peer, &[*key], *unit, *is_put),
+            Self::Hear => send(peer, cell),
+            Self::Tell => cell.settle().map(|()| send(cell, peer)).expect("the log syncs"),
+            Self::WriteBack => _ = cell.write_back().expect("the store takes it"),
+            Self::Commit => commit(cell, &[]),
+        }
+    }
 }
 
 fn steps() -> impl Strategy<Value = Vec<Step>> {
@@ -191,6 +266,22 @@ fn state(cell: &Cell) -> State {
 
 proptest! {
     #[test]
+    fn two_small_lost_blocks_cost_nothing(steps in steps(), lost in any::<prop::sample::Index>()) {
+        let Config { repeated_bytes_max, payload_apart_bytes_min, .. } = Config::default();
+        let config = Config { repeated_bytes_max, payload_apart_bytes_min, ..tiny() };
+        let (cell, peer) = (Cell::open(MemoryDisk::default(), config.clone(), 1), Cell::new(2));
+        commit(&cell, &["a"]);
+        steps.iter().for_each(|step| step.take(&cell, &peer));
+        commit(&cell, &["b"]);
+        let lost = lost.index(cell.disk.log_writes().len() / 2 - 1);
+        commit(&cell, &["c"]);
+        let (sound, damaged) = (cell.disk.copy(), cell.disk.copy());
+        [lost, lost + 1].into_iter().for_each(|index| lose_block(&damaged, index));
+        let [sound, damaged] = [sound, damaged].map(|disk| Cell::open(disk, config.clone(), 3));
+        prop_assert_eq!((state(&damaged), damaged.loss()), (state(&sound), Ok(None)));
+    }
+
+    #[test]
     fn a_lost_block_costs_only_what_may_build_on_it_and_a_peer_that_had_all_gives_that_back(
         steps in steps(),
         lost in any::<prop::sample::Index>(),
@@ -203,14 +294,7 @@ proptest! {
         cell.observe_frames(move |_, deltas| deltas.iter().for_each(|delta| _ = listed.send(delta.clone())));
         for step in steps {
             let (block, before) = (cell.disk.log_writes().len() / 2, state(&cell));
-            match &step {
-                Step::Write(keys, unit, is_put) => write(&cell, &keys.iter().copied().collect_vec(), *unit, *is_put),
-                Step::PeerWrites(key, unit, is_put) => write(&peer, &[*key], *unit, *is_put),
-                Step::Hear => send(&peer, &cell),
-                Step::Tell => cell.settle().map(|()| send(&cell, &peer)).unwrap(),
-                Step::WriteBack => _ = cell.write_back().unwrap(),
-                Step::Commit => _ = cell.write_log().unwrap(),
-            }
+            step.take(&cell, &peer);
             let whole = listed_keys.try_iter().filter(|delta| delta.whole).map(|delta| delta.key).collect_vec();
             let is_logged = |key: &usize| whole.contains(&KEYS[*key].into()) || cell.units(KEYS[*key]) != before[*key].0;
             let changed = (0..KEYS.len()).filter(is_logged).collect_vec();

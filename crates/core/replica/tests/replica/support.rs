@@ -15,6 +15,7 @@ pub fn tiny() -> Config {
         cache_bytes: 1500,
         segment_bytes_min: 1024,
         segment_bytes_max: 4096,
+        repeated_bytes_max: 0,
         units_per_row_max: 2,
         units_cached_by_scan_max: 4,
         payload_apart_bytes_min: 8,
