@@ -13,7 +13,11 @@ The note only ever makes a write due sooner. So a snapshot's note gives no old v
 A backlog in over 1,024 stretches was at first not noted. Neighbouring stretches are now joined, which can only make a write due sooner
 (`old_values::a_restarted_home_gets_no_new_minute_for_a_backlog_in_over_a_thousand_stretches`).
 
-**Still open.** A failed disk takes no note, so after a restart the cell goes by its peers' dates and can give old values. Its disk looks like that of a cell which was killed when the disk failed.
-Giving no grace after any restart would be safe, at the price of faults-1's refusals, and was not tried. `old_values::a_home_that_restarts_after_its_disk_has_failed_gets_no_new_minute` is expected to fail.
+**A failed disk takes no note,** and looks like that of a cell which was killed when it failed. So a depot that has just started gives a lately returned ship's grace only to that ship's own writes.
+Others that it lacks and the ship names are due at once, for its own reads alone, which then wait for their keys (`old_values::a_home_that_restarts_after_its_disk_has_failed_gets_no_new_minute`).
+
+**Still open.** The ship's own writes may have been in reach before it was, through a neighbour or a courier file. So may those of a depot that is back from a split. If that earlier source is gone after the restart,
+the disk and every peer are as if it had never come. Only giving no grace after any restart is then safe, and [restarts-1](restarts-1-no-minute-after-a-short-blackout.md)'s tests require that grace.
+`old_values::a_home_that_restarts_after_its_disk_has_failed_gets_no_new_minute_from_a_writer_whose_neighbour_was_back_first` is expected to fail.
 
 **Tests.** In the links' `doubts`: `a_restarted_home_gets_no_new_minute_from_a_lately_returned_ship_that_is_the_only_source`, which was the expected failure, and `a_restarted_home_gets_no_new_minute_for_writes_that_were_not_due_yet`.

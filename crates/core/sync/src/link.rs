@@ -102,6 +102,7 @@ impl Step {
 /// The two full `poll` methods read the replica and may take tens of milliseconds. They can run at the same time. All
 /// other methods return at once; after one that changes something, poll both halves. Extra polls do no harm.
 pub struct LinkSync {
+    name: CellId,
     source: Source,
     pub(crate) config: Arc<Config>,
     budget: Arc<Budget>,
@@ -177,7 +178,7 @@ impl LinkSync {
     pub fn new(peer: &CellId, config: Config, budget: &Arc<Budget>) -> Self {
         let (source, receipts) = (source_of(peer), Mutex::new(ReceiptSender::new(peer, &config)));
         let vouchers = Arc::new(Mutex::new(VoucherChecker::new(peer.clone(), config.peer_tier())));
-        let (config, peer) = (Arc::new(config), Arc::<Mutex<FarEnd>>::default());
+        let (name, config, peer) = (peer.clone(), Arc::new(config), Arc::<Mutex<FarEnd>>::default());
         let feed = Feed::default();
         Self {
             sender: Mutex::new(Sender::new(
@@ -200,6 +201,7 @@ impl LinkSync {
             budget: budget.clone(),
             inbox: Mutex::default(),
             gauge: Mutex::default(),
+            name,
             source,
             config,
             peer,
@@ -571,6 +573,11 @@ impl LinkSync {
     /// Whether the peer is known to have this on its disk, all over the span.
     pub fn confirms(&self, span: &Span, vector: &Vector) -> bool {
         self.peer.lock().confirmed.covers(span, vector)
+    }
+
+    /// The peer.
+    pub fn peer_name(&self) -> &CellId {
+        &self.name
     }
 
     /// What history calls the peer.

@@ -98,9 +98,45 @@ fn a_restarted_home_gets_no_new_minute_for_a_backlog_in_over_a_thousand_stretche
 }
 
 #[test]
-#[should_panic(expected = "Merged at")]
 fn a_home_that_restarts_after_its_disk_has_failed_gets_no_new_minute() {
     restart_behind_an_overdue_backlog(everything(), Fault::FailingSync);
+}
+
+/// A known bug: see `journal/bugs/zsync-1-a-restart-forgets-what-was-due.md`.
+#[test]
+#[should_panic(expected = "Merged at")]
+fn a_home_that_restarts_after_its_disk_has_failed_gets_no_new_minute_from_a_writer_whose_neighbour_was_back_first() {
+    restart_between_a_neighbour_and_the_writer(Fault::FailingSync);
+}
+
+#[test]
+fn a_home_that_restarts_gets_no_new_minute_from_a_writer_whose_neighbour_was_back_first() {
+    restart_between_a_neighbour_and_the_writer(Fault::None);
+}
+
+fn restart_between_a_neighbour_and_the_writer(fault: Fault) {
+    let [key] = late();
+    let mut net = calm(&key);
+    let neighbour = net.add_cell();
+    net.ships.push(neighbour);
+    net.cut(SHIP, HOME);
+    net.connect(SHIP, neighbour);
+    net.set(SHIP, &key, b"new");
+    net.run(seconds(70));
+    net.cut(SHIP, neighbour);
+    net.cells[FAR].set_fault(fault);
+    net.read(FAR, "SET own 1");
+    net.run(seconds(1));
+    net.connect(neighbour, FAR);
+    hold_backlog(&mut net, neighbour, FAR);
+    net.run(seconds(65));
+    [HOME, neighbour].into_iter().for_each(|cell| net.cut(cell, FAR));
+    net.cells[FAR].set_fault(Fault::None);
+    net.restart(FAR, net.cells[FAR].disk.clone());
+    net.connect(SHIP, FAR);
+    hold_backlog(&mut net, SHIP, FAR);
+    net.run(seconds(5));
+    assert_never_old(&mut net, Mode::Merged, &[FAR], &key, seconds(5));
 }
 
 /// The far home has had the fault since before the backlog. Its source dies, and a ship that is back for 15 s has all of it.
