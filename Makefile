@@ -18,7 +18,7 @@ PROMISES ?= --seconds 600
 # A test of real cells runs several servers, and their limits on time hold only with processors to spare.
 TEST_THREADS ?= $(shell threads=$$(($$(nproc) / 4)); echo $$((threads < 2 ? 2 : threads)))
 
-.PHONY: archives clients example build cross-build crowded drill faults promises test samples lint dist packages
+.PHONY: archives clients example build cross-build crowded drill failed-calls faults promises test samples lint dist packages
 
 build: packages
 	cargo build --release --locked
@@ -29,6 +29,10 @@ drill: build
 faults: build
 	target/release/cellmesh faults --duration $(FAULTS_DURATION)
 	target/release/cellmesh faults --duration $(FAULTS_DURATION) --seed 2 --core 4 --copies 2 --horizon 2s
+
+# Fails each call to the disk in turn. FAILED_CALLS picks the cases that have its words, and NTH_MAX bounds those of one kind.
+failed-calls: packages
+	cargo test --release --locked --workspace --all-features --test cells -- --ignored --nocapture each_call_fails_in_turn
 
 promises: build $(VENV)/ready
 	$(call need,ip,iproute2)

@@ -51,3 +51,15 @@ Large values have none, since damage there costs only their own bytes.
 
 **Still open.** If the parity is missing or damaged too, or two bad pages share a place in their stripes, the hole is made as before, with both costs and the uneven key above.
 `large_keys::a_block_that_is_lost_with_its_parity_costs_no_write_in_a_sound_table` is expected to fail.
+
+## The uneven key
+
+**Still open** (known-10). `arriving::a_part_of_a_key_whose_rest_is_lost_takes_a_deadline` in `types` is expected to fail. No test shows the `OOM` of `DEL`. These were weighed, and none was built, since each turns a refusal into a wrong answer:
+
+| way | what goes wrong if a dark neighbour or a courier file has the hole's writes after all |
+| --- | --- |
+| Let a deadline take all of a writer's dots up to the highest in the key | It ends members that its setter never saw. |
+| Level the knowledge at `MESH ACCEPTLOSS` | That cell then has the same knowledge and other members, so the two differ for good. |
+| Write the members anew under the deadline's dot | Nothing. But it undoes any cell's concurrent removal of one. |
+
+A deadline would have to name the members that it leaves out. Expiry and its index go by dots alone.

@@ -29,3 +29,11 @@ Two narrower holds were weighed, and not built:
 | for a fixed time | A client that asks until it is confirmed gets the wrong answer, only later. |
 
 So the hold stays: it costs one command, where the old answer confirmed a write that was gone.
+
+**Nothing else fails `copies`.** A loss of power at every cell was suspected of holding `WAIT` by itself. Three variants of that case, of 150 s each, all got every `WAIT 1` and lost no write:
+
+| variant | losses of power |
+| --- | --- |
+| no disk is wiped | 366 |
+| one is wiped once and never accepted, and `WAIT` goes to the other cells | 351 |
+| one is wiped each time, and `MESH ACCEPTLOSS` follows | 162 |
