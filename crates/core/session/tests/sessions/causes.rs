@@ -153,7 +153,9 @@ fn a_counter_keeps_the_deadline_that_its_first_writer_gave_it() {
 fn who_has_popped_an_id_finds_a_job_with_another_hash_tag() {
     let mut world = World::new();
     let homes @ [leader, other] = homes_in_order(&world, "queue");
-    let job = world.key_where(|key| world.homes(key).iter().all(|home| homes.contains(home)));
+    let job = world.key_where(|key| {
+        world.slot_of(key) != world.slot_of("queue") && world.homes(key).iter().all(|home| homes.contains(home))
+    });
     world.run_at(leader, &format!("MULTI; HSET {job} state queued; RPUSH queue job; EXEC"));
     assert_eq!(world.run_at(other, "LPOP queue"), "job");
     let read = read_before_sync(&mut world, (other, &format!("HGET {job} state")), &homes);
