@@ -28,4 +28,7 @@ A count of retirements in each cell's entry would have told the same. But it cha
 
 **Cost.** About 15 bytes of the map for each retirement.
 
-**Limit.** A retirement that a release up to 0.5 made has an ordinary token, and is judged as above.
+**Open.** A retirement that a release up to 0.5 made has an ordinary token. After a new disk and 1,024 changes, two histories have the same maps: the voters were restored from before it, or they had it and admitted the cell.
+Giving such a map a lasting token at its upgrade would help only if the restore came later. It would also pass for an operator's decision, and so keep lost priorities from being recalled. That was not built.
+
+**Expected to fail:** `recall::a_lost_retirement_by_0_5_is_made_again_though_the_thief_has_brought_a_new_disk_long_ago`.

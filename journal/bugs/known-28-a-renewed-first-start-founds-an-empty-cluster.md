@@ -1,11 +1,16 @@
 # A `first-start` that is copied in again founds an empty cluster
 
-**Open.** No fix was tried. **Found by** a model, in the project's own docs and journal.
+**Open.** **Found by** a model, in the project's own docs and journal.
 
 **Shows as:** once every volume is lost, the voters form a new cluster instead of waiting for an operator.
 
 **Cause.** Only [that file](start-3-read-only-settings.md) tells a first start from such a loss.
 
-**Two histories look alike:** a first start, and a start on empty volumes with the file copied in. The folders are the same. Only an operator's command for each new cluster would tell them apart.
+**Two histories look alike:** a first start, and a start on empty volumes with the file copied in. The folders and all messages are the same while no field cell is in reach. The first must form a cluster unattended, and the second must not.
+
+| option | why not |
+| --- | --- |
+| An operator's command for each new cluster | It is right, but a provisioned cluster would no longer start by itself. Leaving the file out gives just that. |
+| Let the file count for some days after `provision` | It would settle safety by a clock, and miss a loss within those days. |
 
 **Expected to fail:** `a_voter_that_has_lost_its_volume_founds_no_cluster_though_first_start_is_copied_in_again` in `voters`. It sets the option that the file stands for.

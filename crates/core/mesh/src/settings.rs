@@ -54,6 +54,14 @@ struct Exchange {
     unjudged: Option<Signed>,
 }
 
+/// The times of issue of a cell's certificates.
+struct Met {
+    /// The newest that it has shown to this run.
+    newest: u64,
+    /// The oldest that counted at the last look.
+    oldest: u64,
+}
+
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Saving {
     #[default]
@@ -83,6 +91,7 @@ pub(crate) struct KnownSettings {
     /// The version of the map at the last look, unless there is news since.
     reviewed: Option<Version>,
     exchanges: BTreeMap<CellId, Exchange>,
+    met: BTreeMap<CellId, Met>,
 }
 
 impl KnownSettings {
@@ -98,6 +107,27 @@ impl KnownSettings {
         self.exchanges.insert(cell.clone(), Exchange { told: self.summary, ..Exchange::default() });
         if self.summary != Summary::default() {
             local.send(cell, &message::Message::Settings(Message::Have(self.summary)));
+        }
+    }
+
+    /// A cell with no map of its own has yet to hear of earlier revocations, and would take them for new ones.
+    pub fn note_key(&mut self, cell: &CellId, issued: u64, local: &Local) {
+        if local.is_core() && local.own_map().is_some() {
+            self.review(local);
+            let met = self.met.entry(cell.clone()).or_insert(Met { newest: 0, oldest: self.joined.oldest_key(cell) });
+            met.newest = met.newest.max(issued);
+        }
+    }
+
+    /// `REVOKE` spares the newest certificate that its own cell had heard of. A core cell that has met a newer one goes further.
+    fn complete_revocations(&mut self, local: &Local) {
+        for (cell, met) in &mut self.met {
+            let oldest = self.joined.oldest_key(cell);
+            if oldest != met.oldest && oldest < met.newest {
+                self.joined.set_oldest_key(cell, met.newest, self.joined.next_revision(local.now.unix_ms));
+                self.saving = Saving::Due;
+            }
+            met.oldest = self.joined.oldest_key(cell);
         }
     }
 
@@ -157,6 +187,9 @@ impl KnownSettings {
             if !self.joined.covers(&of_map) {
                 self.joined.join(&of_map);
                 self.saving = Saving::Due;
+            }
+            if self.saving == Saving::Due {
+                self.complete_revocations(local);
             }
             self.is_beyond_map = !of_map.covers(&self.joined);
             self.own.take_if(|own| own.settings != self.joined);

@@ -17,6 +17,7 @@ mod quotas;
 mod random;
 mod relays;
 mod retiring;
+mod revoking;
 mod routes;
 mod settings;
 mod spread;
