@@ -58,8 +58,15 @@ pub(crate) struct Header {
     pub deleted: Id,
     /// The highest that a trim has removed.
     pub trimmed: Id,
+    pub annex: Annex<Removals>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Removals {
     /// Whether several cells had added the entries that have gone, or have removed them apart.
-    pub is_mixed: Annex<bool>,
+    pub is_mixed: bool,
+    /// The highest entry that `XDEL` has removed.
+    pub deleted: Option<(Id, Ticket)>,
 }
 
 impl Header {
@@ -69,7 +76,10 @@ impl Header {
             removed_count: all.removed_count.max(one.removed_count),
             deleted: all.deleted.max(one.deleted),
             trimmed: all.trimmed.max(one.trimmed),
-            is_mixed: Annex(*all.is_mixed || *one.is_mixed || all.removed_count.min(one.removed_count) > 0),
+            annex: Annex(Removals {
+                is_mixed: all.annex.is_mixed || one.annex.is_mixed || all.removed_count.min(one.removed_count) > 0,
+                deleted: all.annex.deleted.max(one.annex.deleted),
+            }),
         })
     }
 
@@ -79,8 +89,8 @@ impl Header {
     }
 
     pub fn write(&self, entry: &mut Entry) {
-        let is_mixed = Annex(*self.is_mixed && entry.allows(V7));
-        layout::write(entry, &Role::Header.prefix(), &Self { is_mixed, ..*self });
+        let annex = if entry.allows(V7) { self.annex } else { Annex::default() };
+        layout::write(entry, &Role::Header.prefix(), &Self { annex, ..*self });
     }
 }
 
@@ -267,10 +277,13 @@ pub(crate) fn put_back(entry: &mut Entry, id: Id, given: Args) {
 pub(crate) fn remove(entry: &mut Entry, gone: &[Listed], highest: fn(&mut Header) -> &mut Id) {
     let Some(last) = gone.iter().max() else { return };
     let mut header = Header::read(entry.shown());
-    *header.is_mixed |= !gone.iter().map(|it| it.ticket.lane.name_bits()).chain(header.last_cell()).all_equal();
+    header.annex.is_mixed |= !gone.iter().map(|it| it.ticket.lane.name_bits()).chain(header.last_cell()).all_equal();
     header.last = header.last.max((last.id, last.ticket.lane.name_bits()));
     header.removed_count = header.removed_count.saturating_add(gone.len() as u64);
     *highest(&mut header) = last.id.max(*highest(&mut header));
+    if header.deleted == last.id {
+        header.annex.deleted = Some((last.id, last.ticket));
+    }
     header.write(entry);
     gone.iter().for_each(|listed| _ = entry.remove_unit(&entry_name(listed.id)));
     let lasts = lanes::Marks::from_iter(gone.iter().map(|listed| listed.ticket));

@@ -172,6 +172,9 @@ impl<'a> Group<'a> {
             staying.retain(|tied| tied.len() > 1);
             if !staying.is_empty() {
                 entry.put(&name, TIE, 0, payload::encode(&staying));
+            } else if entry.unit(&name).is_some_and(|unit| !unit.versions(TIE).is_empty()) {
+                // It would end the delivery that stays.
+                entry.remove(&name, TIE);
             }
         }
         entry.set_deleting(false);
@@ -273,7 +276,8 @@ impl<'a> Group<'a> {
         // Redis works the lag out from counts, which holds only while entries come and go in the order of their ids.
         let counted = |backlog: &mut Backlog, key: &mut dyn Key| {
             let has_one_adder = backlog.cells(key).chain(header.last_cell()).all_equal();
-            (!has_one_adder || *header.is_mixed || annex.is_mixed || !annex.gaps.is_empty()).then(|| backlog.count(key))
+            (!has_one_adder || header.annex.is_mixed || annex.is_mixed || !annex.gaps.is_empty())
+                .then(|| backlog.count(key))
         };
         if let Some(lag) = self.with_backlog(key, counted) {
             return [summary.added_count - lag as u64, lag as u64].map(Some);

@@ -176,17 +176,14 @@ impl Judge<'_> {
     fn witness(&self, key: &mut dyn Key, listed @ Listed { id, ticket }: Listed) -> Option<Id> {
         let lacking = self.groups.iter().filter(|group| group.standing(key, listed) == Standing::New);
         let given = lacking.map(|group| group.progress.last_passed()).max();
-        let Header { trimmed, deleted, last, .. } = Header::read(key);
-        let cell = ticket.lane.name_bits();
+        let Header { trimmed, annex, .. } = Header::read(key);
         let added = self.heads.iter().filter(|head| head.ticket.lane != ticket.lane).filter_map(|head| {
             let below = (head.id < id).then(|| lanes::last_up_to(key, head.ticket.lane, id)).flatten();
             let above = below.map_or(Some(*head), |it| lanes::first_after(key, it.ticket.lane, it.ticket.number))?;
             let previous = Stamp::read(key, above.id)?.previous;
-            let follows_it = |key: &mut dyn Key| match above.ticket.lane.name_bits() == cell {
-                true => lanes::Marks::from_iter([above.ticket]).with_followed(key).covers(ticket),
-                // It had seen a later entry of this one's cell.
-                false => previous == deleted && last == (previous, cell),
-            };
+            let deleted = annex.deleted.filter(|(id, _)| *id == previous).map(|(_, ticket)| ticket);
+            let seen = lanes::Marks::from_iter(deleted.into_iter().chain([above.ticket]));
+            let follows_it = |key: &mut dyn Key| seen.with_followed(key).covers(ticket);
             // The entry that would tell may have gone.
             (previous < id || (Stamp::read(key, previous).is_none() && !follows_it(key))).then_some(above.id)
         });

@@ -76,6 +76,18 @@ fn deleting_a_cells_last_entry_does_not_make_its_earlier_ones_late() {
 }
 
 #[test]
+fn an_entry_below_a_deleted_one_of_its_cell_can_still_be_late() {
+    let [mut depot, mut ship] = sites();
+    ship.run("XADD s 5 n first");
+    depot.hear(&ship);
+    _ = ["XADD s 7 n depot", "XDEL s 5", "XGROUP CREATE s g 0"].map(|line| depot.run(line));
+    _ = ["DEL s", "XADD s 3 n late"].map(|line| ship.run(line));
+    depot.hear(&ship);
+    read_all(&mut depot);
+    assert_eq!(depot.run("XTRIM s MAXLEN 1"), "0");
+}
+
+#[test]
 fn entries_that_deletions_have_put_in_doubt_are_spared_only_while_they_are_pending() {
     let [mut depot, mut ship] = sites();
     let earlier = [(); 200].map(|()| depot.run("XADD s * n depot"));

@@ -182,6 +182,11 @@ fn a_stream_and_its_group_merge_as_the_manual_says() {
 }
 
 #[test]
+fn the_seeds_that_once_failed_pass() {
+    [2985, 4095, 6675, 9460, 11_342, 11_840, 13_908].into_iter().for_each(run::<streams::Deed>);
+}
+
+#[test]
 fn lists_merge_as_the_manual_says() {
     seeds().for_each(run::<lists::Deed>);
 }

@@ -155,11 +155,22 @@ impl View<'_> {
         let was_in_sight = |rewind: &usize| {
             !self.history.may_expire(self.seen, *rewind) && !self.endings().iter().any(|ending| saw(ending, rewind))
         };
+        // A read beside the removal of its group goes when that is made anew. If a third cell keeps the old one, the entry comes again.
+        let is_of_replaced_group = |deed: &usize| {
+            let replaces_it = |ending: &usize| {
+                self.history.creations(*ending).contains(ending)
+                    && self.history.creations(*deed).iter().all(|it| saw(ending, it))
+            };
+            self.endings().iter().any(|ending| !saw(deed, ending) && replaces_it(ending))
+        };
         let counts = |reach: &usize| {
             self.stands(*reach) && rewinds.iter().all(|rewind| saw(reach, rewind) && was_in_sight(rewind))
         };
         assert!(is_new || !reaches.iter().all(is_void), "the group is never given {entry}");
-        assert!(!is_new || !reaches.iter().any(counts), "{entry} comes again as new");
+        assert!(
+            !is_new || !reaches.iter().any(|it| counts(it) && !is_of_replaced_group(it)),
+            "{entry} comes again as new"
+        );
 
         let deliveries = self.handlings(entry, &[How::Given, How::Forced]);
         let [acks, reads_with_no_ack, forced] =
@@ -176,12 +187,7 @@ impl View<'_> {
             };
             acks.iter().any(|ack| saw(ack, delivery) || wins(ack))
         };
-        // A read beside the removal of its group goes when that is made anew. If a third cell keeps the group, it must come again.
-        let is_of_removed_group = |delivery: &usize| {
-            let removes_it = |ending: &usize| self.history.creations(*delivery).iter().all(|it| saw(ending, it));
-            self.endings().iter().any(|ending| !saw(delivery, ending) && removes_it(ending))
-        };
-        let is_open = |delivery: &usize| is_open(delivery) && !(is_new && is_of_removed_group(delivery));
+        let is_open = |delivery: &usize| is_open(delivery) && !(is_new && is_of_replaced_group(delivery));
         assert!(is_pending || was_dropped || !deliveries.iter().any(is_open), "nobody has acknowledged {entry}");
         assert!(!is_pending || !deliveries.iter().all(is_ended), "{entry} was acknowledged");
     }
@@ -265,7 +271,11 @@ impl History<Deed> {
         let id = id_of(&show(&reply));
         self.note(site, Deed::Added(id, site.cell.actor.name_bits()));
         let is_early = self.known(&site.seen).any(|it| matches!(it.1, Deed::Set { id: set_at, .. } if id <= *set_at));
-        if is_early && !self.shown(site).new.contains(&number) {
+        if is_early
+            && let shown = self.shown(site)
+            && shown.last_id.is_some()
+            && !shown.new.contains(&number)
+        {
             self.handle(site, [number], How::Passed);
         }
     }
@@ -323,7 +333,8 @@ impl History<Deed> {
             _ => (format!("XACK s g {id}"), vec![entry]),
         };
         site.tell(&line);
-        assert!(self.shown(site).pending.iter().eq(before.pending.iter().filter(|it| !ended.contains(it))));
+        let left = before.pending.iter().copied().filter(|it| !ended.contains(it)).collect_vec();
+        assert_eq!(self.shown(site).pending, left);
         self.handle(site, ended, How::Acknowledged);
     }
 }
