@@ -52,6 +52,9 @@ pub trait Work: Serialize + DeserializeOwned {
     /// Lets any replica run it. That is only for a cluster that may have homes of protocol 6.
     fn waive_leader(&mut self);
 
+    /// Says whether the home that it is sent to must take the lease from any that comes before it.
+    fn set_insisting(&mut self, insists: bool);
+
     /// Whether it asks another home to let this cell be a leader.
     fn is_bid(&self) -> bool;
 

@@ -12,7 +12,7 @@ use itertools::Itertools;
 use crate::access::User;
 use crate::connection::ReadMode;
 use crate::notify::Publication;
-use crate::work::Work;
+use crate::work::{Step, Work};
 
 const SUMS: [&str; 9] =
     ["incr", "incrby", "incrbyfloat", "decr", "decrby", "hincrby", "hincrbyfloat", "zincrby", "json.numincrby"];
@@ -122,6 +122,14 @@ impl cellmesh_forward::Work for Work {
     fn waive_leader(&mut self) {
         if let Self::Script(script) = self {
             script.decided_at = None;
+        }
+    }
+
+    fn set_insisting(&mut self, insists: bool) {
+        match self {
+            Self::Script(script) if insists && !script.insists() => script.steps.insert(0, Step::Insist),
+            Self::Script(script) if !insists && script.insists() => drop(script.steps.remove(0)),
+            _ => {}
         }
     }
 

@@ -127,13 +127,15 @@ pub(crate) struct Bids {
 pub(crate) struct Bid {
     pub stretch: Stretch,
     pub kind: BidKind,
+    /// When the oldest work came that waits for it, by the cluster's clock. It only says whose turn it is.
+    pub waits_since_ms: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum BidKind {
     Renewal,
     Takeover,
-    /// A takeover for work with further keys, which a home that comes before the bidder lacks.
+    /// A takeover for work that cannot go to a home that comes before the bidder.
     Needed,
 }
 
@@ -197,6 +199,8 @@ pub(crate) enum Step {
     /// It comes last, and has no reply. Beside the hash tags of the script's keys, its programs may use only these stretches.
     /// For a key beyond them it is sent back.
     Reach(#[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<Stretch>),
+    /// It comes first, and has no reply. The asking cell cannot use the homes that come before this one, which is to take the lease.
+    Insist,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

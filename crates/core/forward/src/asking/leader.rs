@@ -1,6 +1,7 @@
 //! Chooses the home that deciding work is sent to: the first in its key's succession that can take it. It then goes as any request to that replica.
 //!
 //! A wrong choice only costs time, since a home runs such work under a lease or sends it back.
+//! Work that passes a slow home, or keeps coming back, *insists*: its home then takes the lease.
 
 use std::time::Duration;
 
@@ -37,9 +38,10 @@ impl Routes {
                 return Way::Awaited(Failure::Behind);
             }
         }
+        let has_leases = peers.targets.replica.allows(cellmesh_crdt::protocol::V7);
         let is_patient = request.may_wait && now < request.made_at + peers.config.leader_wait();
         let (mut chosen, mut last_resort, mut awaited) = (None, None, None);
-        let mut passes_a_running_home = false;
+        let (mut slow, mut passes_a_running_home) = (None, false);
         for home in succession_at(&map, position) {
             let (peer, routes) = (peers.index_of(home), || indexes.iter().map(|index| &self.list[*index]));
             let has_all = routes().all(|route| match peer {
@@ -62,7 +64,13 @@ impl Routes {
             if has_all {
                 peers.seek(peer, now);
                 let takes_it = peers.takes_requests(peer) && !has_refused;
-                if takes_it && !is_unfit {
+                let is_slow = match peer {
+                    HERE => !peers.condition.lag.is_zero() && peers.is_slower_than_others(),
+                    _ => peers.standing(peer) == Standing::Slow,
+                };
+                if takes_it && !is_unfit && is_slow && has_leases {
+                    slow = slow.or(Some(peer));
+                } else if takes_it && !is_unfit {
                     chosen = Some(peer);
                     break;
                 } else if takes_it {
@@ -77,11 +85,12 @@ impl Routes {
             }
             passes_a_running_home |= peers.is_linked(peer) || peers[peer].silent_link.is_some();
         }
-        let Some(peer) = chosen.or(last_resort) else {
+        let Some(peer) = chosen.or(slow).or(last_resort) else {
             return awaited.map_or(Way::None(Failure::NoReplica), Way::Awaited);
         };
-        request.must_run_there = (passes_a_running_home || (request.has_come_back && !is_patient))
-            && !peers.targets.replica.allows(cellmesh_crdt::protocol::V7);
+        let is_unwelcome = request.has_come_back && !is_patient;
+        request.must_run_there = (passes_a_running_home || is_unwelcome) && !has_leases;
+        request.job.work.set_insisting(has_leases && (is_unwelcome || slow.is_some_and(|it| it != peer)));
         if matches!(way, Way::Usual(server) if server == peer) { way } else { Way::Detour(peer) }
     }
 }

@@ -121,9 +121,14 @@ impl<W: Work> Destinations<W> {
         lags[(lags.len() - 1) / 2].saturating_mul(SLOW_FACTOR).max(Duration::from_millis(1))
     }
 
+    /// Whether other cells avoid this one.
+    pub fn is_slower_than_others(&mut self) -> bool {
+        self.slow_lag() <= self.condition.lag
+    }
+
     /// Whether other cells avoid this one, or it lags so much that they would if they could.
     pub fn is_slow_here(&mut self) -> bool {
-        self.slow_lag().min(SLOW_ANYWHERE) <= self.condition.lag
+        self.is_slower_than_others() || SLOW_ANYWHERE <= self.condition.lag
     }
 
     /// Compares the lags anew. Returns the peers that have come to be slow.

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use cellmesh_crdt::protocol::V7;
 use cellmesh_crdt::{Blob, Now, Position};
+use cellmesh_forward::succession_at;
 use cellmesh_resp::{Protocol, Reply};
 use cellmesh_types::Command;
 use itertools::Itertools;
@@ -95,7 +96,7 @@ impl Transaction {
                 program.keys.iter().try_for_each(|key| user.check_key(key, true, program.is_write))
             }
             Step::Publish(publication, _) => publication.check(user),
-            Step::Answered(_) | Step::Watch(_) | Step::Reach(_) => Ok(()),
+            Step::Answered(_) | Step::Watch(_) | Step::Reach(_) | Step::Insist => Ok(()),
         })
     }
 
@@ -108,13 +109,13 @@ impl Transaction {
         self.add(Step::Program(program.into()));
     }
 
-    /// The job that finds what `WATCH` keeps of a key.
-    pub(super) fn sighting(key: &Blob, session: &Session) -> Job {
+    /// The job that finds what `WATCH` keeps of a key, at the leader of the first that is watched.
+    pub(super) fn sighting(key: &Blob, first: Option<Position>, session: &Session) -> Job {
         let reads = Reads { keys: vec![key.clone()], mode: session.ahead.mode };
         Self {
             steps: vec![Step::Watch(key.clone())],
-            positions: vec![Position::of(key)],
-            decided_at: Some(Position::of(key)),
+            positions: first.into_iter().chain([Position::of(key)]).dedup().collect(),
+            decided_at: first,
             reads,
             ..Self::default()
         }
@@ -126,10 +127,24 @@ impl Transaction {
         self.steps.push(step);
     }
 
+    /// The key whose leader must run it, if any must.
+    fn leading_key(&self, session: &Session) -> Option<Position> {
+        let (executor, first) = (&session.service.executor, self.decided_at?);
+        executor.decided_at(&self.positions, session.ahead.mode)?;
+        let is_free = self.has_program() && self.watched.is_empty() && executor.replica.allows(V7);
+        if !is_free || self.positions.iter().all(|at| first.tag_range().contains(at)) {
+            return Some(first);
+        }
+        // Scripts that share many keys then run at one cell, in whatever order they name them, and the leases can stay there.
+        let map = executor.view.load().map.clone();
+        let leader = |at: &Position| map.as_ref().and_then(|map| succession_at(map, *at).first().copied());
+        self.positions.iter().copied().min_by_key(leader)
+    }
+
     fn into_job(self, is_transaction: bool, session: &Session) -> Job {
+        let decided_at = self.leading_key(session);
         let Self { steps, positions, reads, watched, is_write, .. } = self;
         let ends_by = session.resends_at().filter(|_| self.is_additive);
-        let decided_at = session.service.executor.decided_at(self.decided_at.as_slice(), session.ahead.mode);
         let mut script = Script { steps, is_transaction, reads, decided_at, watched, ends_by, ..Script::default() };
         if script.programs().next().is_some() {
             let executor = &session.service.executor;
@@ -200,8 +215,7 @@ impl Transaction {
             self.decided_at = self.decided_at.or(self.positions.first().copied().filter(|_| may_write));
             self.cover_split_tags(session);
         }
-        let decides = session.service.executor.decided_at(self.decided_at.as_slice(), session.ahead.mode).is_some();
-        if decides || !self.reads.keys.is_empty() {
+        if self.leading_key(session).is_some() || !self.reads.keys.is_empty() {
             session.follow_causes(&self.positions, now);
         }
         let has_room = session.is_local(&self.positions) || session.replies.has_room_for_read();
@@ -229,9 +243,9 @@ pub(super) fn multi(session: &mut Session, _: &[&[u8]], _: Now) -> Result<Next, 
     if session.transaction.is_some() {
         return Err(forbid(session, "multi"));
     }
+    let decided_at = session.first_watched(None);
     let watched = Vec::from_iter(std::mem::take(&mut session.watched));
     let positions = watched.iter().map(|(key, _)| Position::of(key)).collect();
-    let decided_at = watched.first().map(|(key, _)| Position::of(key));
     let users_edition = session.service.executor.users.edition();
     session.transaction = Some(Transaction { watched, positions, decided_at, users_edition, ..Transaction::default() });
     Ok(Reply::OK.into())

@@ -12,6 +12,10 @@ use crate::work::Sighting;
 const KEYS_MAX: usize = 10_000;
 
 fn sighting(outcome: Outcome) -> Result<Option<Sighting>, Failure> {
+    // `EXEC` says that.
+    if matches!(outcome, Outcome::Failed(Failure::CrossSlot)) {
+        return Ok(None);
+    }
     let reply = parse_reply(&outcome.into_reply()?).ok().flatten();
     decode_value(reply.as_ref().and_then(|(reply, _)| reply.as_bytes()).unwrap_or_default())
 }
@@ -29,10 +33,11 @@ pub(super) fn watch(session: &mut Session, keys: &[&[u8]], now: Now) -> Result<N
     if session.watched.len() + keys.len() > KEYS_MAX {
         return Err(Reply::error(format!("ERR a connection may watch {KEYS_MAX} keys at most")));
     }
+    let first = session.first_watched(keys.first().map(|key| Position::of(key)));
     // A key with no sighting trips the watch, so a pipeline whose `WATCH` has failed commits nothing.
     session.watched.extend(keys.iter().map(|key| (key.clone(), None)));
     session.follow_causes(&keys.iter().map(|key| Position::of(key)).collect_vec(), now);
-    let jobs = keys.iter().map(|key| Transaction::sighting(key, session)).collect();
+    let jobs = keys.iter().map(|key| Transaction::sighting(key, first, session)).collect();
     Ok(session.task(async move |port| {
         let found: Vec<_> = port.run_all(jobs).await.into_iter().map(sighting).try_collect()?;
         Ok(Ending::Change(Box::new(|session| {

@@ -29,6 +29,7 @@ pub(super) struct Deciding {
     /// When the other homes are next asked to send the first of those at once, and the pause before that.
     hurry: (Duration, Duration),
     unconfirmed: Unconfirmed<(Ticket, Outcome)>,
+    first_watched: Option<Position>,
 }
 
 impl Session {
@@ -40,6 +41,14 @@ impl Session {
             !self.watched.is_empty() && !command.is_write && is_watched() && self.is_one_range(positions);
         (command.decides(args) || reads_watched)
             .then(|| self.service.executor.decided_at(positions, self.ahead.mode))?
+    }
+
+    /// The first key of the present watch, which this one may be about to begin. Its leader judges them all.
+    pub fn first_watched(&mut self, new: Option<Position>) -> Option<Position> {
+        if self.watched.is_empty() {
+            self.deciding.first_watched = new;
+        }
+        self.deciding.first_watched
     }
 
     /// Call it for each job that goes to the router, before the session counts as diverted for it.

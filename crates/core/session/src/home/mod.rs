@@ -256,7 +256,15 @@ impl Home {
             Readiness::Never(stop) => Err(stop),
             Readiness::Waits | Readiness::Lacks if !run.may_wait => Err(Failure::Behind.to_string().into()),
             Readiness::Waits => return self.hold(asked, Awaited::Nothing),
-            Readiness::Lacks => return self.hold(asked, Awaited::Event),
+            Readiness::Lacks => {
+                drop(self.service.executor.prepare_mandate(
+                    &run.work,
+                    &[],
+                    (reader, now.uptime.saturating_sub(asked.arrived_at)),
+                    now,
+                ));
+                return self.hold(asked, Awaited::Event);
+            }
         };
         let answer = match result {
             Ok(()) => return,
@@ -358,7 +366,9 @@ impl Home {
         let signed_in = run.login.and_then(|login| self.logins.user(login));
         let is_trusted = self.is_own || (is_from_core && (signed_in.is_none() || is_among_leaders(&run.work)));
         let user = signed_in.or(self.anonymous.as_deref());
-        let caller = Caller { cell: &self.peer, is_trusted, user, writer: reader, starts_by, awaits_stock: false };
+        let waited = now.uptime.saturating_sub(asked.arrived_at);
+        let caller =
+            Caller { cell: &self.peer, is_trusted, user, writer: reader, starts_by, waited, awaits_stock: false };
         let protocol = if run.resp3 { Protocol::Resp3 } else { Protocol::Resp2 };
         let batch = match &run.work {
             Work::Command(request) | Work::Read(request, _) => {
@@ -443,7 +453,13 @@ impl Home {
                     Some(Supply::Enough | Supply::Arrived) => Caller { awaits_stock: true, ..caller },
                     Some(Supply::Short) | None => caller,
                 };
+                // A program is not run again just to find the same keys.
+                self.found
+                    .get(&run.number)
+                    .map_or(Ok(()), |found| executor.prepare_mandate(work, found, (reader, waited), now))?;
+                let mut all_found = Vec::new();
                 let mut gate = |found: &[Blob]| {
+                    all_found.extend_from_slice(found);
                     work.script().map_or(Ok(()), |script| script.check_reach(&work.keys(), found))?;
                     match readiness::check((asked, run, found), (&self.peer, reader), &self.inbox, executor, waker, now)
                     {
@@ -452,13 +468,15 @@ impl Home {
                         Readiness::Never(stop) => return Err(stop),
                         Readiness::Waits | Readiness::Lacks => {
                             executor.hurry_range(Position::of(&found[0]).tag_range().into(), &self.peer);
-                            self.found.insert(run.number, found.to_vec());
                             return Err(Stop::Busy);
                         }
                     }
                     Ok(())
                 };
                 let ran = executor.run(work, (caller, &mut gate), protocol, now);
+                if matches!(ran, Err(Stop::Busy)) && !all_found.is_empty() {
+                    self.found.insert(run.number, all_found);
+                }
                 if let Err(Stop::Short(called)) = ran {
                     self.stock.note_called(run.number, called, executor, now);
                     return Err(Stop::Busy);

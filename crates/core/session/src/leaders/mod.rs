@@ -27,7 +27,7 @@ use cellmesh_mesh::Fleet;
 use copies::Copies;
 pub(crate) use copies::Uncopied;
 use deciding::Deciding;
-pub(crate) use deciding::{Decision, Doubt, Rounds, Stake, Unconfirmed};
+pub(crate) use deciding::{Decision, Doubt, Motion, Rounds, Stake, Unconfirmed};
 pub(crate) use layout::{Layout, Lead, Node};
 pub(crate) use lease::Leases;
 use parking_lot::Mutex;

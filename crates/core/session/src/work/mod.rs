@@ -130,6 +130,10 @@ impl Script {
         self.steps.iter().filter_map(|step| if let Step::Program(program) = step { Some(&**program) } else { None })
     }
 
+    pub fn insists(&self) -> bool {
+        matches!(self.steps.first(), Some(Step::Insist))
+    }
+
     pub fn may_publish(&self) -> bool {
         self.steps.iter().any(|step| matches!(step, Step::Program(_) | Step::Publish(..)))
     }
@@ -183,7 +187,7 @@ impl Step {
             Self::Command(bytes) | Self::Answered(bytes) | Self::Watch(bytes) => bytes.len(),
             Self::Program(program) => program.bytes(),
             Self::Publish(publication, _) => publication.bytes(),
-            Self::Reach(_) => 0,
+            Self::Reach(_) | Self::Insist => 0,
         }
     }
 }

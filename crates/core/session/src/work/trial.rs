@@ -94,7 +94,7 @@ impl Trial {
         now: Now,
     ) -> Option<Reply> {
         Some(match step {
-            Step::Command(_) | Step::Reach(_) => unreachable!("the executor sees to those"),
+            Step::Command(_) | Step::Reach(_) | Step::Insist => unreachable!("the executor sees to those"),
             Step::Answered(reply) => parse_reply(reply).ok().flatten().map_or(Reply::Null, |(reply, _)| reply),
             Step::Program(program) => return program.run(at, (locked, notes), self, now),
             Step::Publish(publication, count) => {

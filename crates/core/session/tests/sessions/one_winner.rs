@@ -2,6 +2,7 @@
 
 mod doubts;
 mod late_copies;
+mod several_tags;
 
 use std::time::Duration;
 
@@ -437,7 +438,6 @@ fn a_pop_over_two_keys_asks_each_ones_heir_once_their_leader_is_down() {
 }
 
 #[test]
-#[should_panic(expected = "-BEHIND")]
 fn a_cell_whose_map_lacks_the_new_leader_can_decide() {
     let mut world = World::new();
     let (old, name) = (world.map.clone(), |at: &CellId| CORES.into_iter().find(|it| *it == at.as_str()).unwrap());
@@ -454,6 +454,7 @@ fn a_cell_whose_map_lacks_the_new_leader_can_decide() {
     let key = world.key_where(is_led_by_the_new);
     CORES.into_iter().for_each(|core| world.tell_map(core));
     assert!(world.run_at(core_besides(homes), &format!("SET {key} 1 NX")) == "OK");
+    world.replicate(core_besides(homes), homes[1]);
     assert_eq!(world.run_at(FIELD, &format!("SET {key} 1 NX")), "nil");
 }
 

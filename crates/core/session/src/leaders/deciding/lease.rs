@@ -13,6 +13,7 @@
 //! Timers only say when to ask again or give up.
 //!
 //! A home gives way to a bidder that comes before it: it lets no more work in, waits for what it has begun, and releases the promises.
+//! So it does to one that *needs* the lease, as for work over several. The home whose work has waited longest goes first, so no two wait for each other.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -32,6 +33,8 @@ use crate::wire::{Bid, BidKind, Bids, Grant};
 const RETRY: Duration = Duration::from_millis(10);
 /// A takeover waits this long for the last home, if that is in reach.
 const LAST_HOME_WAIT: Duration = Duration::from_millis(500);
+/// Work that waits tries again well within this.
+const TRY_GAP: Duration = Duration::from_millis(50);
 /// A lease is kept for this long after its last use, and a bid that has not won for the second time.
 const IDLE_TIME: Duration = Duration::from_secs(60);
 const IDLE_BID_TIME: Duration = Duration::from_secs(5);
@@ -107,6 +110,8 @@ struct Tenure {
     needed_until: Duration,
     /// Until then it does not give way, since the work for which it took over has yet to run.
     kept_until: Duration,
+    /// The time at which the oldest work came that waits for it or under it, and until when that counts.
+    oldest: (u64, Duration),
     is_closing: bool,
 }
 
@@ -169,8 +174,8 @@ impl Leases {
         let is_alone = others.is_empty() && self.promises.holders(stretch, now).next().is_none();
         let state = SeatState { until: if is_alone { Duration::MAX } else { Duration::ZERO }, ..SeatState::default() };
         let seat = Arc::new(Seat { others, state: Mutex::new(state), express: Arc::default() });
-        let (rounds, streaks, wanted_at, needed_until, kept_until, is_closing) = Default::default();
-        let tenure = Tenure { stretch, seat, rounds, streaks, wanted_at, needed_until, kept_until, is_closing };
+        let (rounds, streaks, wanted_at, needed_until, kept_until, oldest, is_closing) = Default::default();
+        let tenure = Tenure { stretch, seat, rounds, streaks, wanted_at, needed_until, kept_until, oldest, is_closing };
         self.tenures.insert(start, tenure);
         start
     }
@@ -182,28 +187,40 @@ impl Leases {
         earlier.take_while(move |(_, it)| it.stretch.end >= stretch.start).map(|(start, _)| *start)
     }
 
+    /// Work on this position, which came at this time by the cluster's clock, has to wait.
+    pub fn note_waiting(&mut self, position: Position, since_ms: u64, now: Duration) {
+        let last = self.tenures.range_mut(..=position).next_back().map(|(_, tenure)| tenure);
+        // Two readings of one time can differ in their last digit.
+        if let Some(tenure) =
+            last.filter(|it| it.stretch.contains(position) && since_ms.saturating_sub(1) <= it.waits_since_ms(now))
+        {
+            tenure.oldest = (since_ms.min(tenure.waits_since_ms(now)), now + TRY_GAP);
+        }
+    }
+
     /// Takes what another home has given up.
     pub fn hear_releases(&mut self, cell: &CellId, bids: &Bids) {
         bids.released.iter().for_each(|stretch| self.promises.release(*stretch, cell, bids));
     }
 
-    /// Answers one of its bids. `comes_before` says whether it does so at a position. The caller adds what the replica has to say,
-    /// and its knowledge if the second value asks for that.
+    /// Answers one of its bids. `comes_before` says whether it does so at a position, and `has_earlier_name` settles ties.
+    /// The caller adds what the replica has to say, and its knowledge if the second value asks for that.
     pub fn answer(
         &mut self,
         (cell, bids): (&CellId, &Bids),
-        Bid { stretch, kind }: Bid,
-        comes_before: impl Fn(Position) -> bool,
+        Bid { stretch, kind, waits_since_ms }: Bid,
+        (comes_before, has_earlier_name): (impl Fn(Position) -> bool, bool),
         now: Duration,
     ) -> Option<(Grant, bool)> {
         let mut is_free = self.promises.holders(stretch, now).all(|holder| holder == cell);
         for start in self.starts_in(stretch).collect_vec() {
             let tenure = self.tenures.get_mut(&start).expect("it was just found");
             let (is_first, is_needed) = (comes_before(start.max(stretch.start)), kind == BidKind::Needed);
-            tenure.is_closing |= match tenure.holds(now) {
-                true => (is_first || is_needed) && now >= tenure.kept_until,
-                false => (is_needed, is_first) > (now < tenure.needed_until, false),
-            };
+            let is_older = (waits_since_ms, !has_earlier_name) <= (tenure.waits_since_ms(now), false);
+            let is_contested = is_needed || now < tenure.needed_until;
+            tenure.is_closing |= (is_first || is_needed)
+                && (!is_contested || is_older || now >= tenure.oldest.1)
+                && (now >= tenure.kept_until || !tenure.holds(now));
             // A home that only pleads lets the holder finish its work.
             let is_plea = self.promises.holders(tenure.stretch, now).next().is_some();
             // So does one that began to bid before it heard of the holder, as after a start. Its rounds counted on its own promise.
@@ -308,7 +325,11 @@ impl Leases {
                 false => BidKind::Takeover,
             };
             for home in if is_plea { holders } else { tenure.seat.others.iter().collect() } {
-                messages.entry(home.clone()).or_insert_with(blank).bids.push(Bid { stretch: tenure.stretch, kind });
+                messages.entry(home.clone()).or_insert_with(blank).bids.push(Bid {
+                    stretch: tenure.stretch,
+                    kind,
+                    waits_since_ms: tenure.waits_since_ms(now),
+                });
             }
             let (is_refused, is_counted, grants) = Default::default();
             let round = Round { number, asked_at: now, ends_at: now + term, is_plea, is_refused, is_counted, grants };
@@ -327,6 +348,10 @@ impl Tenure {
     #[inline]
     fn holds(&self, now: Duration) -> bool {
         now < self.seat.state.lock().until
+    }
+
+    fn waits_since_ms(&self, now: Duration) -> u64 {
+        if now < self.oldest.1 { self.oldest.0 } else { u64::MAX }
     }
 
     /// Gives the lease the term of each round that has enough promises.

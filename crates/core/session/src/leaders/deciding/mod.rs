@@ -19,13 +19,14 @@ use std::task::Waker;
 use std::time::Duration;
 
 use cellmesh_crdt::{Actor, Blob, CellId, Knowledge, Now, Position, probe};
-use cellmesh_forward::{piece_at, succession_at};
+use cellmesh_forward::{Work as _, piece_at, succession_at};
 use cellmesh_map::{Map, Range};
 use cellmesh_replica::Notes;
 use cellmesh_types::Command;
 pub(crate) use decision::{Decision, Unconfirmed};
 pub(crate) use doubts::Doubt;
 use doubts::{Doubts, Minutes};
+use itertools::Itertools;
 use lease::{Entry, Leases, Reach, Seat};
 use parking_lot::Mutex;
 pub(crate) use rounds::Rounds;
@@ -33,7 +34,10 @@ use smallvec::SmallVec;
 
 use super::{Layout, Leaders};
 use crate::connection::ReadMode;
-use crate::work::{Executor, Stop};
+use crate::work::{Executor, Stop, Work};
+
+/// Work that has waited this long for one lease keeps no others from their bidders.
+const TURN_TIME: Duration = Duration::from_secs(1);
 
 pub(crate) struct Deciding {
     leases: Mutex<Leases>,
@@ -60,20 +64,44 @@ pub(crate) struct Mandate {
 pub(crate) enum Stake {
     /// Only to put its entries in order. It depends on nothing, so it waits for no copy, and for no home that is out of reach.
     Order,
-    /// To decide for its keys of one tag.
-    Tag,
-    /// To decide for all its keys, since it may take from any.
-    EachKey,
+    Decision,
 }
 
 impl Stake {
     #[inline]
-    pub fn of(command: &Command, args: &[&[u8]], key_count: usize) -> Self {
-        match command.is_write {
-            true if command.only_appends(args) || !command.decides(args) => Self::Order,
-            true if key_count > 1 && command.look_at_each_key(args).is_some() => Self::EachKey,
-            _ => Self::Tag,
+    pub fn of(command: &Command, args: &[&[u8]]) -> Self {
+        let is_blind = command.is_write && (command.only_appends(args) || !command.decides(args));
+        if is_blind { Self::Order } else { Self::Decision }
+    }
+
+    /// How many of a command's keys its outcome depends on. A move only adds to its second.
+    pub fn key_count(command: &Command, args: &[&[u8]]) -> usize {
+        match Self::of(command, args) {
+            Self::Order => 0,
+            Self::Decision if command.name.ends_with("move") || command.name.ends_with("poplpush") => 1,
+            Self::Decision => usize::MAX,
         }
+    }
+}
+
+/// What deciding work asks of a home.
+#[derive(Clone, Copy)]
+pub(crate) struct Motion<'a> {
+    /// The key by which it was sent here. It needs the leases of all its keys with that one's tag.
+    pub position: Position,
+    pub stake: Stake,
+    pub keys: &'a [&'a [u8]],
+    /// Those of them whose leases it needs whatever their tags, in order.
+    pub decisive: &'a [&'a [u8]],
+    /// Whether its cell cannot use the homes that come before this one.
+    pub insists: bool,
+    pub waited: Duration,
+}
+
+impl<'a> Motion<'a> {
+    #[inline]
+    pub fn of_tag(position: Position, stake: Stake, keys: &'a [&'a [u8]]) -> Self {
+        Self { position, stake, keys, decisive: &[], insists: false, waited: Duration::ZERO }
     }
 }
 
@@ -138,18 +166,29 @@ impl Executor {
     /// The key whose leader must run a session's deciding work on these, unless this cell decides by itself.
     pub fn decided_at(&self, positions: &[Position], mode: ReadMode) -> Option<Position> {
         let is_by_itself = |at: &Position| (self.is_field() || mode == ReadMode::Local) && self.view.load().serves(*at);
-        positions.first().copied().filter(|at| !is_by_itself(at))
+        positions.first().copied().filter(|_| !positions.iter().all(is_by_itself))
     }
 
-    /// The right to decide for the key at this position. It fails with [`Stop::Late`] if another home is to decide, and with
-    /// [`Stop::Busy`] while the lease changes hands.
-    pub fn mandate(
+    /// Gets the leases for work that has found these keys in an earlier try, or begins to if it cannot run yet.
+    pub fn prepare_mandate(
         &self,
-        (position, stake): (Position, Stake),
-        keys: &[&[u8]],
-        writer: u64,
+        work: &Work,
+        found: &[Blob],
+        (writer, waited): (u64, Duration),
         now: Now,
-    ) -> Result<Mandate, Stop> {
+    ) -> Result<(), Stop> {
+        let script = work.script().filter(|_| self.replica.allows(cellmesh_crdt::protocol::V7));
+        let Some((script, position)) = script.zip(work.decided_at()) else { return Ok(()) };
+        let named = work.keys();
+        let keys = &named.iter().chain(found).map(Blob::as_ref).sorted().collect_vec()[..];
+        let (stake, decisive) = if work.has_program() { (Stake::Decision, keys) } else { (Stake::Order, &[][..]) };
+        self.mandate(Motion { position, stake, keys, decisive, insists: script.insists(), waited }, writer, now)
+            .map(drop)
+    }
+
+    /// The right to decide. It fails with [`Stop::Late`] if another home is to, and with [`Stop::Busy`] while a lease changes hands.
+    pub fn mandate(&self, motion: Motion, writer: u64, now: Now) -> Result<Mandate, Stop> {
+        let Motion { position, stake, keys, decisive, insists, waited } = motion;
         if self.is_field() {
             return Ok(Mandate::default());
         }
@@ -172,19 +211,32 @@ impl Executor {
         // Such work cannot go to the homes that come before this one, so the lease must come here.
         let is_needed = |at: Position| {
             let homes = LazyCell::new(|| succession_at(map, at));
-            (!is_one_range && homes.iter().take_while(|home| ***home != self.cell).any(|home| lacks_a_key(home)))
+            insists
+                || (!is_one_range && homes.iter().take_while(|home| ***home != self.cell).any(|home| lacks_a_key(home)))
                 || (!tag.contains(&at) && *homes != succession_at(map, position))
         };
         let mut mandate = Mandate { only_appends: stake == Stake::Order, ..Mandate::default() };
-        for (key, &at) in keys.iter().zip(&positions).filter(|(_, at)| stake == Stake::EachKey || tag.contains(at)) {
-            let level =
-                |seat: Arc<Seat>| self.is_level(&seat, key, (writer, mandate.only_appends), now).then_some(seat);
+        let mut must_wait = false;
+        let needs_lease = |(key, at): &(&&[u8], &Position)| tag.contains(at) || decisive.binary_search(key).is_ok();
+        for (key, &at) in keys.iter().zip(&positions).filter(needs_lease) {
             let has_unheard_home = || other_homes(range, &self.cell).any(|it| self.leaders.reach(it) != Reach::Heard);
-            match self.seat(map, (at, is_needed(at)), now).and_then(|seat| level(seat).ok_or(Stop::Busy)) {
-                Ok(seat) => mandate.seats.push((seat, Blob::new(key))),
-                Err(Stop::Busy) if mandate.only_appends && has_unheard_home() => {}
+            let is_ready = match self.seat(map, (at, is_needed(at)), now) {
+                Ok(seat) => {
+                    let is_level = self.is_level(&seat, key, (writer, mandate.only_appends), now);
+                    mandate.seats.push((seat, Blob::new(key)));
+                    is_level
+                }
+                Err(Stop::Busy) => false,
                 Err(stop) => return Err(stop),
-            }
+            };
+            must_wait |= !(is_ready || (mandate.only_appends && has_unheard_home()));
+        }
+        if must_wait {
+            let (mut leases, since_ms) =
+                (self.leaders.deciding.leases.lock(), now.unix_ms.saturating_sub(waited.as_millis() as u64));
+            let wanted = keys.iter().zip(&positions).filter(needs_lease).filter(|_| waited < TURN_TIME);
+            wanted.for_each(|(_, at)| leases.note_waiting(*at, since_ms, now.uptime));
+            return Err(Stop::Busy);
         }
         Ok(mandate)
     }

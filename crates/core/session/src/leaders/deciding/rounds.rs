@@ -114,7 +114,7 @@ impl Executor {
                 [bidder, &self.cell].iter().all(|cell| range.member(cell).is_some_and(|member| member.home))
             });
             let is_first = |at| view.map.as_ref().is_some_and(|map| comes_before(map, at, bidder, &self.cell));
-            are_homes.then(|| leases.answer((bidder, bids), bid, is_first, uptime))?
+            are_homes.then(|| leases.answer((bidder, bids), bid, (is_first, *bidder < self.cell), uptime))?
         }));
         drop(leases);
         if !bids.released.is_empty() || answers.iter().any(|it| it.as_ref().is_none_or(|(_, is_new)| *is_new)) {

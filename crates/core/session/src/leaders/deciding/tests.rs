@@ -119,7 +119,8 @@ impl Model {
                 let last = |(at, sequence)| (span_of(at), Vector::from_iter([Dot { actor: Actor(0), sequence }]));
                 let known = Knowledge::from(Vec::from_iter((0..).zip(home.numbers).filter(|it| it.1 > 0).map(last)));
                 let grants = Vec::from_iter(bids.bids.iter().map(|bid| {
-                    let (grant, tells) = home.leases.answer((sender, &bids), *bid, |_| comes_before, uptime)?;
+                    let (grant, tells) =
+                        home.leases.answer((sender, &bids), *bid, (|_| comes_before, from < to), uptime)?;
                     Some(Grant { known: tells.then(|| known.clone()), ..grant })
                 }));
                 self.send(to, from, Message::Grants(bids, grants));
@@ -144,6 +145,7 @@ impl Model {
     fn take_turn(&mut self, index: usize) {
         let (position, name, has_work) = (self.draw(POSITIONS), self.draw_count, self.draw(8) == 0);
         let (is_needed, reach) = (self.has_fault(10), if self.has_fault(2) { Reach::Unheard } else { Reach::Heard });
+        let since_ms = self.has_fault(4).then(|| self.draw(100));
         let (start, end) = (self.draw(position + 1), position + self.draw(POSITIONS - position));
         let (home, own) = (&mut self.homes[index], &self.names[index]);
         let uptime = self.now - home.started_at;
@@ -167,6 +169,7 @@ impl Model {
             let others = (0..self.names.len()).filter(|other| *other != index);
             messages.extend(others.map(|to| (to, Message::Copy { name, position, number })));
         }
+        since_ms.into_iter().for_each(|since_ms| home.leases.note_waiting(Position(position), since_ms, uptime));
         for (to, bids) in home.leases.poll(0, |_| reach, uptime).0 {
             messages.push((self.names.iter().position(|it| *it == to).unwrap(), Message::Bids(bids)));
         }

@@ -76,3 +76,18 @@ fn a_home_whose_disk_stands_still_promises_and_keeps_copies() {
     world.pass(SECOND * 10);
     assert_eq!(world.run_at(second, "LPOP {q}"), "b");
 }
+
+#[test]
+fn a_leader_whose_disk_is_slow_loses_its_lease() {
+    for copies in [2, 3] {
+        let mut world = World::meshed(copies);
+        let [first] = homes_of(&world, "{lock}");
+        let others = CORES.into_iter().chain([FIELD]).filter(|cell| *cell != first).collect_vec();
+        assert_eq!(race(&mut world, &others, "{lock}before", 1), ["OK nil nil"]);
+        world.stick_disk(first, true);
+        world[first].service.announce_lag(SECOND);
+        world.pass(SECOND / 2);
+        assert_eq!(race(&mut world, &others, "{lock}", 40), ["OK nil nil"; 40]);
+        assert!(!world.run_at(FIELD, "XADD {lock}log * a 1").starts_with('-'));
+    }
+}

@@ -191,9 +191,7 @@ fn a_script_can_name_a_key_by_the_id_of_its_own_entry() {
     assert_eq!(World::new().run_at(FIELD, &format!("{script}; {script}; {script}; XLEN {{own}}")), "1; 1; 1; 3");
 }
 
-/// A known bug: see `journal/bugs/scripts-3-work-over-several-tags.md`.
 #[test]
-#[should_panic(expected = "one number is given twice")]
 fn scripts_whose_first_keys_have_different_leaders_count_on_from_each_other() {
     let mut world = World::meshed(3);
     let firsts = CORES.map(|cell| {

@@ -1,0 +1,75 @@
+//! Work over keys with different leaders takes all their leases.
+
+use super::*;
+
+/// A key that each core cell leads.
+fn led_keys(world: &World) -> [String; 3] {
+    CORES.map(|cell| world.key_where(|key| homes_of(world, key) == [cell]))
+}
+
+/// Has each cell send its command so many times, each as soon as the last is answered. Returns all replies.
+fn hammer(world: &mut World, commands: &[(&str, String)], count: usize) -> Vec<String> {
+    let mut clients = Vec::from_iter(commands.iter().map(|(cell, command)| (world.connect(cell), command, count)));
+    clients.iter().for_each(|(client, command, _)| world.send(*client, command));
+    let mut replies = Vec::new();
+    while replies.len() < commands.len() * count {
+        world.step();
+        for (client, command, left) in &mut clients {
+            let reply = world.take(*client);
+            if !reply.is_empty() {
+                *left -= 1;
+                replies.push(reply);
+                (*left > 0).then(|| world.send(*client, command));
+            }
+        }
+    }
+    replies
+}
+
+#[test]
+fn cells_that_each_need_the_others_leases_all_get_their_turn() {
+    for delay_ms in [0, 30] {
+        let mut world = World::meshed(3);
+        let (keys, mut commands) = (led_keys(&world), Vec::new());
+        for (one, other) in CORES.into_iter().cartesian_product(CORES).filter(|(one, other)| one != other) {
+            world.delay(one, other, Duration::from_millis(delay_ms));
+        }
+        let sum = "local sum = 0 redis.call('INCR', KEYS[1]) \
+                   for _, key in ipairs(ARGV) do sum = sum + (redis.call('GET', key) or 0) end return sum";
+        for (cell, key) in CORES.into_iter().zip(&keys) {
+            commands.push((cell, format!("EVAL \"{sum}\" 1 {key} {}", keys.join(" "))));
+            commands.push((cell, format!("LPOP {{{key}}}empty")));
+        }
+        let mut replies = hammer(&mut world, &commands, 100);
+        replies.retain(|reply| reply != "nil");
+        replies.sort_by_key(|reply| reply.parse::<u64>().ok());
+        assert_eq!(replies.join(" "), (1..=300).join(" "), "with {delay_ms} ms");
+    }
+}
+
+#[test]
+fn a_command_or_transaction_wins_none_of_its_keys_beside_another() {
+    for (form, won) in [("MSETNX A 1 B 1", "1"), ("MULTI; SETNX A 1; SETNX B 1; EXEC", "[1 1]")] {
+        let mut world = World::meshed(3);
+        let [one, other, _] = led_keys(&world);
+        assert_eq!(world.run_at("c", &format!("LPOP {one}; LPOP {other}")), "nil; nil");
+        let [both, single] = ["a", "b"].map(|cell| world.connect(cell));
+        world.send(both, &form.replace('A', &one).replace('B', &other));
+        world.send(single, &format!("SETNX {other} 1"));
+        let replies = [world.receive(both, form.split(';').count()), world.receive(single, 1)];
+        assert!(replies[0].ends_with(won) != (replies[1] == "1"), "{replies:?}");
+    }
+}
+
+#[test]
+fn a_watch_of_keys_with_different_leaders_commits_unless_one_has_changed() {
+    let mut world = World::meshed(3);
+    let [one, two, three] = led_keys(&world);
+    for (cell, is_changed) in CORES.into_iter().chain([FIELD]).cartesian_product([false, true]) {
+        let client = world.connect(cell);
+        assert_eq!(world.run(client, &format!("WATCH {two} {one}; WATCH {three}; EXISTS {two}")), "OK; OK; 0");
+        is_changed.then(|| world.run_at("c", &format!("GETSET {three} {cell}")));
+        let reply = world.run(client, &format!("MULTI; SET {one} 1; EXEC"));
+        assert_eq!(reply, if is_changed { "OK; QUEUED; nil" } else { "OK; QUEUED; [OK]" }, "{cell}");
+    }
+}
