@@ -15,6 +15,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use cellmesh_crdt::probe;
+use cellmesh_resp::Reply;
 
 use super::Session;
 use crate::commands::without_token;
@@ -64,7 +65,10 @@ enum Shedding {
 enum Refused {
     #[default]
     Nothing,
-    Watch,
+    /// A `WATCH`, which stops only the next `EXEC`, since clients put such a connection back in their pool.
+    Watch {
+        is_renewed: bool,
+    },
     Transaction,
 }
 
@@ -230,23 +234,36 @@ impl Session {
         if args.is_empty() || (self.admission.sheds(self.command_offset) && !is_spared) {
             return !args.is_empty();
         }
-        if is_one_of(args, &["reset", "quit"]) {
-            self.admission.refused = Refused::Nothing;
+        let is_open = self.transaction.is_some();
+        let unwatches = is_one_of(args, &[if is_open { "discard" } else { "unwatch" }]);
+        self.admission.refused = match self.admission.refused {
+            _ if is_one_of(args, &["reset", "quit"]) => Refused::Nothing,
+            Refused::Watch { .. } if unwatches => Refused::Nothing,
+            Refused::Watch { .. } if !is_open && is_one_of(args, &["watch"]) => Refused::Watch { is_renewed: true },
+            before => before,
+        };
+        match self.admission.refused {
+            Refused::Nothing => false,
+            Refused::Watch { .. } => is_open && is_one_of(args, &["exec"]),
+            Refused::Transaction => true,
         }
-        self.admission.refused != Refused::Nothing
     }
 
     /// Answers it with `OVERLOAD`. The rest of its transaction must not run without it.
     pub(super) fn refuse(&mut self, args: &[&[u8]]) {
+        // A client that watches tries again by itself after a nil. Under a token, a nil would deny an earlier run.
+        let is_tripped = self.admission.refused == Refused::Watch { is_renewed: true }
+            && args.len() == 1
+            && is_one_of(args, &["exec"]);
         let before = if self.transaction.take().is_some() { Refused::Transaction } else { self.admission.refused };
         self.admission.refused = match before {
             _ if is_one_of(args, &["exec", "discard", "reset"]) => Refused::Nothing,
             _ if is_one_of(args, &["multi"]) => Refused::Transaction,
-            Refused::Nothing if is_one_of(args, &["watch"]) => Refused::Watch,
-            Refused::Watch if is_one_of(args, &["unwatch"]) => Refused::Nothing,
+            Refused::Nothing if is_one_of(args, &["watch"]) => Refused::Watch { is_renewed: false },
+            Refused::Watch { .. } if is_one_of(args, &["unwatch"]) => Refused::Nothing,
             _ => before,
         };
-        self.replies.push(&Failure::Overload.into(), self.protocol);
+        self.replies.push(&if is_tripped { Reply::NullArray } else { Failure::Overload.into() }, self.protocol);
     }
 }
 

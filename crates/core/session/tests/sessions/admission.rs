@@ -74,12 +74,30 @@ fn a_refusal_takes_all_that_had_arrived_and_nothing_that_comes_later() {
 
 #[test]
 fn the_rest_of_a_refused_transaction_is_refused_however_late_it_comes() {
-    for start in ["MULTI; INCR {own}n; INCR {own}n", "PING; PING; MULTI", "PING; PING; WATCH {own}n"] {
+    for start in ["MULTI; INCR {own}n; INCR {own}n", "PING; PING; MULTI", "PING; WATCH {own}n; MULTI"] {
         let (mut world, client) = overload_until_due(start);
         assert!(world.receive(client, 442).ends_with("-OVERLOAD"));
         world.pass(Duration::from_secs(10));
         assert_eq!(world.run(client, "INCR {own}n"), "-OVERLOAD", "{start}");
         assert_eq!(world.run(client, "EXEC; GET {own}n"), "-OVERLOAD; nil", "{start}");
+    }
+}
+
+#[test]
+fn a_refused_watch_stops_the_next_transaction_and_nothing_else() {
+    for (then, due) in [
+        ("PING; MULTI; INCR {own}n; EXEC", "PONG; OK; QUEUED; -OVERLOAD; 1"),
+        ("MULTI; UNWATCH; INCR {own}n; EXEC", "OK; QUEUED; QUEUED; -OVERLOAD; 1"),
+        ("WATCH {own}m; MULTI; INCR {own}n; EXEC", "OK; OK; QUEUED; nil; 1"),
+        ("WATCH {own}m; MULTI; INCR {own}n; MESH ONCE t EXEC", "OK; OK; QUEUED; -OVERLOAD; 1"),
+        ("UNWATCH; MULTI; INCR {own}n; EXEC", "OK; OK; QUEUED; [1]; 2"),
+        ("INCR {own}n; MULTI; DISCARD", "1; OK; OK; 2"),
+    ] {
+        let (mut world, client) = overload_until_due("PING; PING; WATCH {own}n");
+        assert!(world.receive(client, 442).ends_with("-OVERLOAD"));
+        world.pass(Duration::from_secs(10));
+        assert_eq!(world.run(client, &format!("{then}; INCR {{own}}n")), due, "{then}");
+        assert_eq!(world.run(client, "MULTI; INCR {own}m; EXEC"), "OK; QUEUED; [1]", "{then}");
     }
 }
 
