@@ -2,11 +2,13 @@
 //!
 //! Every write under a deadline or to one asks this, and a scan of a large key reads the disk. So what a scan found is kept.
 
+use std::cell::LazyCell;
 use std::ops::ControlFlow;
 
 use cellmesh_crdt::{Blob, Closing, Key, Part, Unit};
 
 use super::stretches::Stretches;
+use crate::json::{self, LiveTexts};
 use crate::kind::{Kind, scan_prefix};
 use crate::number::{self, Number, Ties};
 use crate::{index, list, value};
@@ -43,6 +45,11 @@ impl Searches {
 pub(super) fn holds_any(key: &mut dyn Key, values: Values, writes: &Stretches) -> bool {
     let closings = key.closings();
     let loses = |unit: &Unit| loses_to(unit, &closings, values, writes);
+    if values == Values::Winning
+        && let Some(kind) = kind_that_hides_others(key, &closings)
+    {
+        return has_unit(key, kind, loses);
+    }
     if let Some(Searches { found, losers, .. }) = index::existing(key).map(|indexes| &indexes.searches) {
         if values == Values::Winning && losers.as_ref().is_some_and(|losers| losers.covers(writes)) {
             return false;
@@ -70,9 +77,25 @@ pub(super) fn holds_any(key: &mut dyn Key, values: Values, writes: &Stretches) -
     is_found
 }
 
+/// The type that shows, if a later one does not only because of it.
+fn kind_that_hides_others(key: &mut dyn Key, closings: &[Closing]) -> Option<Kind> {
+    let tags = index::tags(key);
+    tags.kinds().nth(1)?;
+    let mut visible = tags.kinds().filter(|kind| has_unit(key, *kind, |unit| value::is_visible(unit, closings)));
+    visible.next().filter(|kind| *kind != Kind::Stock && visible.next().is_some())
+}
+
+fn has_unit(key: &mut dyn Key, kind: Kind, is_chosen: impl Fn(&Unit) -> bool) -> bool {
+    scan_prefix(
+        key,
+        &[kind.tag()],
+        |unit| if is_chosen(unit) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) },
+    )
+}
+
 fn loses_to(unit: &Unit, closings: &[Closing], values: Values, writes: &Stretches) -> bool {
     let is_replacement = |part: &Part| Kind::of(unit) == Some(Kind::List) && *part.name == *list::REPLACEMENT;
-    let mut plain_parts = unit.parts.iter().filter(|part| !number::is_number_part(part) && !is_replacement(part));
+    let plain_parts = unit.parts.iter().filter(|part| !number::is_number_part(part) && !is_replacement(part));
     let ties = Ties::read(unit);
     let is_chosen = |dot| writes.has(ties.fate(dot));
     // A plain counter is by far the commonest number, and one reading of it mostly tells.
@@ -82,10 +105,18 @@ fn loses_to(unit: &Unit, closings: &[Closing], values: Values, writes: &Stretche
     {
         return true;
     }
+    // A document's edits end only with the texts under them.
+    let is_shown_document = values == Values::Winning && Kind::of(unit) == Some(Kind::Document);
+    let lasting =
+        LazyCell::new(|| if is_shown_document { LiveTexts::read(unit, is_chosen) } else { LiveTexts::default() });
+    let mut plain_parts =
+        plain_parts.filter(|part| json::assigned_place(&part.name) == Some(b"") || !lasting.is_edited_by(&part.name));
     value::is_visible(unit, closings)
         && Kind::of(unit) != Some(Kind::Stock)
         && (plain_parts.any(|part| match values {
             Values::Winning => value::winner(&part.versions).is_some_and(|winner| is_chosen(winner.dot)),
             Values::All => part.versions.iter().any(|version| is_chosen(version.dot)),
-        }) || number::places(unit).into_iter().any(|place| Number::read(unit, place, closings).loses_to(is_chosen)))
+        }) || number::places(unit)
+            .into_iter()
+            .any(|place| !lasting.has(place) && Number::read(unit, place, closings).loses_to(is_chosen)))
 }

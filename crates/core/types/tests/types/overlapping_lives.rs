@@ -34,3 +34,18 @@ fn an_edit_under_a_deadline_stays_on_a_concurrent_text_and_ends_with_that() {
            all: JSON.GET k = {"n":3,"m":2}; b: EXPIRE k 5; wait 6; all: EXISTS k = 0"#,
     );
 }
+
+#[test]
+fn a_deadline_that_will_take_nothing_that_shows_is_no_ttl_and_takes_no_later_write() {
+    let document = r#"JSON.SET k $ {"n":1,"a":[1]}"#;
+    let edits = ["JSON.DEL k $.a", "JSON.SET k $.n 2", "JSON.NUMINCRBY k $.n 1", "JSON.ARRAPPEND k $.a 2"];
+    let documents = edits.map(|edit| (format!("{document}; b: {edit}"), document));
+    let hidden = [("XADD k 1 n 1", "RPUSH k x"), ("SADD k m", "HSET k f v"), ("HSET k f v", "INCR k")];
+    for (loser, winner) in documents.into_iter().chain(hidden.map(|(loser, winner)| (loser.into(), winner))) {
+        let merged = format!("b: {loser}; b: EXPIRE k 10; a: {winner}; all: TTL k = -1");
+        let [mut cell, ..] = play(&format!("{merged}; a: {winner}; all: TTL k = -1"));
+        let before = cell.run("KEY.READ k 0");
+        cell.clock_ms += 11_000;
+        assert_eq!(cell.run("KEY.READ k 0"), before, "{merged}");
+    }
+}
