@@ -199,6 +199,7 @@ impl Service {
     pub fn begin_stop(&self) {
         self.is_stopping.store(true, Ordering::Release);
         self.forwarder.announce_stop();
+        self.notifier().begin_stop();
     }
 
     /// Whether a stop has begun.
@@ -208,7 +209,7 @@ impl Service {
 
     /// Whether the linked cells have all turned away, and wait for no answer.
     pub fn have_peers_parted(&self) -> bool {
-        self.forwarder.have_peers_parted()
+        self.forwarder.have_peers_parted() && self.notifier().is_drained()
     }
 
     /// Tells linked cells for about how long this one's disk or processor keeps holding up requests, or zero if they do not.

@@ -68,7 +68,7 @@ pub(super) fn subscribe(session: &mut Session, names: &[&[u8]], is_pattern: bool
         let topic = Topic::new(is_pattern, name.into());
         if !session.subscriptions.topics.contains_key(&topic) {
             let key = (user.index, session.is_on_cluster_port(), topic.clone());
-            session.service.notifier().subscribe(session.id, &user, &key);
+            session.service.notifier().subscribe(session.id, &user, &key, session.turn_began_at);
             session.service.executor.channels.count(&topic, 1);
             session.subscriptions.topics.insert(topic, user.index);
             session.subscriptions.name_bytes += name.len();
@@ -82,7 +82,7 @@ pub(super) fn subscribe(session: &mut Session, names: &[&[u8]], is_pattern: bool
         let mut timeout = pin!(port.sleep(port.deadline().saturating_sub(port.now().uptime)));
         poll_fn(|context| {
             let (is_late, mut notifier) = (timeout.as_mut().poll(context).is_ready(), port.service.notifier());
-            awaited.retain(|key| !notifier.confirm(id, key, is_late, context.waker()));
+            awaited.retain(|key| !notifier.confirm(id, key, is_late, context.waker(), port.now().uptime));
             if awaited.is_empty() { Poll::Ready(()) } else { Poll::Pending }
         })
         .await;

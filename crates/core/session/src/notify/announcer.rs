@@ -93,7 +93,7 @@ impl Announcer {
                     for id in
                         self.feeds_matching(&event).filter(|id| self.feeds[id].wants(delta)).cloned().collect_vec()
                     {
-                        if !post.has_room(&id.0) {
+                        if !post.keeps_up(&id.0) {
                             self.abandon(&id, post);
                             continue;
                         }
@@ -145,7 +145,7 @@ impl Announcer {
             if feed.topic.messages(&event).next().is_some() {
                 post.tell(&id, Tell::Event(event));
             }
-            post.has_room(&id.0)
+            post.keeps_up(&id.0)
         });
         drop(missed);
         if let Some(known) = self.feeds.get_mut(&id) {
@@ -202,7 +202,7 @@ impl Announcer {
 
     /// Ends all feeds where this cell has stopped serving.
     pub fn follow_view(&mut self, view: &View, post: &mut Post) {
-        let (own, offered) = (own_spans(view), offered_spans(view));
+        let (own, offered) = (own_spans(view), offered_spans(view, post.is_stopping));
         let ending = |(id, feed): (&FeedId, &Feed)| {
             (id.clone(), without(&feed.spans, if id.0 == view.cell { &own } else { &offered }))
         };
@@ -242,9 +242,10 @@ pub(super) fn own_spans(view: &View) -> Spans {
     active.chain(view.served.iter().cloned()).collect()
 }
 
-/// Where other cells may listen. A disk that merges nothing leaves that to the other homes.
-pub(super) fn offered_spans(view: &View) -> Spans {
-    let ranges = view.map.iter().filter(|_| view.is_unwritable).flat_map(|map| map.ranges_over(&view.served));
+/// Where other cells may listen. A cell that stops, or whose disk merges nothing, leaves that to the other homes.
+pub(super) fn offered_spans(view: &View, is_stopping: bool) -> Spans {
+    let ranges =
+        view.map.iter().filter(|_| is_stopping || view.is_unwritable).flat_map(|map| map.ranges_over(&view.served));
     let shared = ranges.filter(|range| range.active_homes().any(|home| *home != view.cell));
     without(&view.served, &shared.map(|range| range.span()).collect())
 }

@@ -97,6 +97,10 @@ impl Channels {
         listeners.extend((count > 0).then(|| (topic.clone(), count)));
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.queue.lock().publications.is_empty()
+    }
+
     pub fn has_room(&self) -> bool {
         self.queue.lock().bytes < QUEUED_BYTES_MAX
     }

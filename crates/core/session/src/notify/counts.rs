@@ -111,7 +111,7 @@ impl Notifier {
 
     /// Tells a field cell's uplink how many subscribers an interest has.
     pub(super) fn tell_subscriber_count(&mut self, id: InterestId) {
-        if let Some(uplink) = self.messages.uplink.as_ref().filter(|_| self.executor.replica.allows(protocol::V7)) {
+        if let Some(uplink) = self.uplink.cell.as_ref().filter(|_| self.executor.replica.allows(protocol::V7)) {
             self.post.ask(uplink, id, Ask::Subscribers(self.subscribers.count(id) as u32));
             self.wake();
         }

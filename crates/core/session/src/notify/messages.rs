@@ -2,7 +2,7 @@
 //!
 //! A core cell sends each of its own messages to every other. A field cell has one core cell as its *uplink*, which does that for
 //! it, and sends it only the messages that it has subscribers for. So each message takes one way to each cell, and keeps its order.
-//! When the uplink changes, both ends send again what is [recent](super::recent). That takes stamps, which protocol 6 lacks.
+//! On a new link, both ends send again what is [recent](super::recent). That takes stamps, which protocol 6 lacks.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,10 +15,10 @@ use itertools::Itertools;
 use super::announcer::FeedId;
 use super::causes::PastCauses;
 use super::channels::Publication;
-use super::recent::{Heard, Recent};
+use super::recent::{GAP_MAX, Heard, Recent};
 use super::resuming::Resuming;
 use super::topic::Event;
-use super::wire::{Ask, InterestId, Tell};
+use super::wire::{Ask, InterestId, Missed, Tell};
 use super::{Notifier, Topic};
 use crate::access::User;
 
@@ -39,6 +39,8 @@ type Postmark = (Option<Dot>, u32);
 
 pub(super) struct FieldHearer {
     user: Arc<User>,
+    /// When it began, unless that was before this cell's start.
+    begun_at: Option<Duration>,
     wants_stamps: bool,
     subscriber_count: u32,
 }
@@ -49,15 +51,18 @@ pub(super) struct Messages {
     hearers: BTreeMap<Topic, BTreeMap<FeedId, Option<FieldHearer>>>,
     topics: BTreeMap<FeedId, Topic>,
     name_bytes: usize,
-    pub uplink: Option<CellId>,
+    /// The cells that have yet to be sent the recent messages.
+    pub new_hops: Vec<CellId>,
+    /// When a message was last sent on.
+    passed_at: Option<Duration>,
     /// The interests that the uplink has yet to confirm.
     pub unconfirmed: BTreeSet<InterestId>,
     /// How far uplinks have come with each of this cell's interests.
-    heard: BTreeMap<InterestId, Heard>,
-    /// For each of those, an uptime at which it had yet to begin.
-    begun_after: BTreeMap<InterestId, Duration>,
+    pub heard: BTreeMap<InterestId, Heard>,
+    /// When each of those began.
+    pub begun_at: BTreeMap<InterestId, Duration>,
     pub resuming: Resuming,
-    recent: Recent,
+    pub recent: Recent,
     past_causes: PastCauses,
     /// That of the last message of this cell's clients.
     last_stamp: Option<Dot>,
@@ -100,7 +105,7 @@ impl Messages {
 
     /// Notes a message from the uplink.
     pub fn is_new(&mut self, id: InterestId, stamp: Dot, now: Now) -> bool {
-        self.heard.get_mut(&id).is_some_and(|heard| heard.note(stamp, now.uptime))
+        self.heard.entry(id).or_default().note(stamp, now.uptime)
     }
 
     /// The topic's subscribers at all field cells but this one.
@@ -109,70 +114,41 @@ impl Messages {
         hearers.filter_map(|(_, hearer)| Some(hearer.as_ref()?.subscriber_count as usize)).sum()
     }
 
-    fn interests_of(&self, cell: &CellId) -> Vec<FeedId> {
+    pub fn interests_of(&self, cell: &CellId) -> Vec<FeedId> {
         self.topics.range((cell.clone(), 0)..=(cell.clone(), InterestId::MAX)).map(|(id, _)| id.clone()).collect()
     }
 }
 
 impl Notifier {
-    pub(super) fn start_hearing(&mut self, id: InterestId) {
-        let interest = &self.interests[&id];
-        self.messages.add((self.post.cell.clone(), id), interest.topic.clone(), None);
-        self.messages.begun_after.entry(id).or_insert(self.polled_at.uptime);
-        if let Some(uplink) = &self.messages.uplink {
-            let login = self.post.login(uplink, &interest.user);
-            let heard = self.messages.heard.get(&id).map(Heard::stamps);
-            self.messages.resuming.awaited.extend(heard.is_some().then_some(id));
-            let ask = match self.executor.replica.allows(protocol::V7) {
-                true => Ask::HearStamped { topic: interest.topic.clone(), login, heard },
-                false => Ask::Hear { topic: interest.topic.clone(), login },
-            };
-            self.post.ask(uplink, id, ask);
-            self.messages.unconfirmed.extend((!interest.topic.is_of_keys()).then_some(id));
-            (self.subscribers.count(id) > 1).then(|| self.tell_subscriber_count(id));
-        }
+    pub(super) fn start_hearing(&mut self, id: InterestId, now: Duration) {
+        self.messages.add((self.post.cell.clone(), id), self.interests[&id].topic.clone(), None);
+        self.messages.begun_at.insert(id, now);
+        self.messages.heard.remove(&id);
+        self.ask_uplink(id, Duration::ZERO, now);
     }
 
     pub(super) fn stop_hearing(&mut self, id: InterestId) {
         self.messages.remove(&(self.post.cell.clone(), id));
         self.messages.stop_awaiting(id);
-        self.messages.begun_after.remove(&id);
+        self.messages.begun_at.remove(&id);
         self.messages.heard.remove(&id);
-        self.messages.uplink.iter().for_each(|uplink| self.post.ask(uplink, id, Ask::HearNoMore));
+        self.uplink.cell.iter().for_each(|uplink| self.post.ask(uplink, id, Ask::HearNoMore));
     }
 
-    /// Forgets a cell that has gone, and has a field cell choose an uplink if it lacks one.
-    pub(super) fn follow_links(&mut self, gone: Option<&CellId>) {
-        gone.iter()
-            .flat_map(|cell| self.messages.interests_of(cell))
-            .collect_vec()
-            .iter()
-            .for_each(|id| self.messages.remove(id));
-        if self.post.tier == Tier::Core || self.messages.uplink.as_ref().is_some_and(|uplink| Some(uplink) != gone) {
-            return;
-        }
-        let mut cores = self.post.links.iter().filter(|(_, (tier, _))| *tier == Tier::Core);
-        self.messages.uplink = cores.next().filter(|_| !self.view.pauses_messages()).map(|(cell, _)| cell.clone());
-        self.messages.resuming.awaited.clear();
-        std::mem::take(&mut self.messages.unconfirmed)
-            .into_iter()
-            .for_each(|id| self.subscribers.handle_begun(id, true));
-        self.messages.interests_of(&self.post.cell).into_iter().for_each(|(_, id)| self.start_hearing(id));
-        for (stamp, publication, age_ms) in self.messages.recent.among(|_| true, self.polled_at.uptime) {
-            self.pass_on((Some(stamp), age_ms), &publication);
-        }
-    }
-
-    /// Has a field cell give up its uplink at its daily quota, and choose one again afterwards.
-    pub(super) fn follow_quota(&mut self) {
-        match self.messages.uplink.clone() {
-            Some(uplink) if self.view.pauses_messages() => {
-                let own = self.messages.interests_of(&self.post.cell);
-                own.into_iter().for_each(|(_, id)| self.post.ask(&uplink, id, Ask::HearNoMore));
-                self.follow_links(Some(&uplink));
+    /// Sends the last messages that came here first to the cells that have just become hops. One may have been restarting.
+    pub(super) fn send_again(&mut self, now: Now) {
+        let new_hops = std::mem::take(&mut self.messages.new_hops);
+        let hops = self.next_hops().into_iter().filter(|hop| new_hops.contains(hop)).collect_vec();
+        if !hops.is_empty() {
+            let fields = self.post.links.keys().filter(|cell| self.post.is_field(cell));
+            let sources = fields.chain([&self.post.cell]).collect_vec();
+            let is_from_here = |stamp: Dot| sources.iter().any(|cell| stamp.actor.is_of(cell));
+            for (stamp, publication, age_ms) in self.messages.recent.among(is_from_here, GAP_MAX, now.uptime) {
+                self.pass_to(&hops, (Some(stamp), age_ms), &publication);
             }
-            None if !self.view.pauses_messages() && self.post.reaches_core() => self.follow_links(None),
-            _ => {}
+        }
+        if self.messages.passed_at.is_some_and(|at| now.uptime < at + GAP_MAX) {
+            self.dial_cores(now);
         }
     }
 
@@ -180,20 +156,21 @@ impl Notifier {
     pub(super) fn take_message_ask(&mut self, id: FeedId, ask: Ask, user: Option<Arc<User>>, now: Now) {
         match ask {
             Ask::Hear { topic, .. } => {
-                if self.add_hearer(&id, topic, user, false) {
+                if self.add_hearer(&id, topic, user, None) {
                     self.post.tell(&id, Tell::Hearing(true));
                 }
             }
-            Ask::HearStamped { topic, heard, .. } => {
-                if !self.add_hearer(&id, topic, user, true) {
+            Ask::HearStamped { topic, missed: Missed { heard, within_ms, must_be_whole }, .. } => {
+                let is_missed = |stamp: Dot| !heard.has(stamp) && !stamp.actor.is_of(&id.0);
+                let has_gap = must_be_whole && self.messages.recent.dropped.stamps().dots().any(is_missed);
+                let within = Duration::from_millis(within_ms.into());
+                if !self.add_hearer(&id, topic, user.filter(|_| !has_gap), Some(within)) {
                     return;
                 }
                 let causes =
                     self.messages.past_causes.of(&self.messages.topics[&id], &self.executor.table.load(), now.uptime);
                 self.post.tell_causes(&id, &causes);
-                let is_missed = |heard: &Vector, stamp: Dot| !heard.has(stamp) && !stamp.actor.is_of(&id.0);
-                let missed = heard.map(|heard| self.messages.recent.among(|it| is_missed(&heard, it), now.uptime));
-                for (stamp, publication, _) in missed.into_iter().flatten() {
+                for (stamp, publication, _) in self.messages.recent.among(is_missed, within, now.uptime) {
                     self.deliver((Some(stamp), 0), &publication, |hearer| *hearer == id);
                 }
                 if self.messages.topics.contains_key(&id) {
@@ -232,13 +209,16 @@ impl Notifier {
     }
 
     /// Returns whether the field cell's user may hear the topic. If not, it is told so.
-    fn add_hearer(&mut self, id: &FeedId, topic: Topic, user: Option<Arc<User>>, wants_stamps: bool) -> bool {
+    ///
+    /// Only an interest that wants stamps gives its age.
+    fn add_hearer(&mut self, id: &FeedId, topic: Topic, user: Option<Arc<User>>, age: Option<Duration>) -> bool {
         let has_room = self.messages.bytes() < self.executor.config.notification_bytes_max;
         let Some(user) = user.filter(|user| has_room && topic.is_open_to(user)) else {
             self.post.tell(id, Tell::Hearing(false));
             return false;
         };
-        self.messages.add(id.clone(), topic, Some(FieldHearer { user, wants_stamps, subscriber_count: 1 }));
+        let (wants_stamps, begun_at) = (age.is_some(), self.polled_at.uptime.checked_sub(age.unwrap_or_default()));
+        self.messages.add(id.clone(), topic, Some(FieldHearer { user, begun_at, wants_stamps, subscriber_count: 1 }));
         true
     }
 
@@ -271,7 +251,7 @@ impl Notifier {
     fn take_in(&mut self, mark @ (stamp, _): Postmark, publication: &Publication, from: Option<&CellId>, now: Now) {
         let (own, bytes_max) = (self.post.cell.clone(), recent_bytes_max(self.post.tier));
         let is_source = |cell: &CellId| Some(cell) == from || stamp.is_some_and(|it| it.actor.is_of(cell));
-        if stamp.is_none_or(|stamp| self.messages.recent.add(stamp, publication, bytes_max, now.uptime)) {
+        if stamp.is_none_or(|stamp| self.messages.recent.add((stamp, mark.1), publication, bytes_max, now.uptime)) {
             // A client may subscribe just too late for it, and then read. The publisher's own cell shows its writes anyway.
             if stamp.is_some() && !is_source(&own) {
                 self.note_causes(&publication.causes, now);
@@ -283,18 +263,19 @@ impl Notifier {
         }
     }
 
-    /// Gives a message to the chosen interests, here and at field cells. One here that began after it is left out.
+    /// Gives a message to the chosen interests, here and at field cells. One that began after it is left out.
     fn deliver(&mut self, (stamp, age_ms): Postmark, publication: &Publication, is_chosen: impl Fn(&FeedId) -> bool) {
         let event = Event::message(publication.channel.clone(), publication.text.clone());
         let published_at = self.polled_at.uptime.checked_sub(Duration::from_millis(age_ms.into()));
-        let is_later = |id| age_ms > 0 && self.messages.begun_after.get(id).copied() > published_at;
+        let is_later = |begun_at: Option<Duration>| age_ms > 0 && begun_at > published_at;
         let mut ended = Vec::new();
         for (id, hearer) in Topic::matching(&self.messages.hearers, &publication.channel).flatten() {
             match hearer {
                 _ if !is_chosen(id) => {}
-                None if is_later(&id.1) => {}
+                None if is_later(self.messages.begun_at.get(&id.1).copied()) => {}
+                Some(it) if is_later(it.begun_at) => {}
                 None => self.subscribers.push(id.1, event.clone(), self.executor.config.notification_bytes_max),
-                Some(it) if self.post.has_room(&id.0) && it.user.may_subscribe(&publication.channel, false) => {
+                Some(it) if self.post.keeps_up(&id.0) && it.user.may_subscribe(&publication.channel, false) => {
                     let tell = match stamp.filter(|_| it.wants_stamps) {
                         Some(stamp) => {
                             self.post.tell_causes(id, &publication.causes);
@@ -317,7 +298,7 @@ impl Notifier {
     pub(super) fn next_hops(&self) -> Vec<CellId> {
         let is_hop = |cell: &&CellId| match self.post.tier {
             Tier::Core => !self.post.is_field(cell),
-            Tier::Field => self.messages.uplink.as_ref() == Some(cell),
+            Tier::Field => self.uplink.cell.as_ref() == Some(cell),
         };
         self.post.links.keys().filter(is_hop).cloned().collect()
     }
@@ -330,12 +311,17 @@ impl Notifier {
     }
 
     /// Sends on a message of this cell's client, or of a field cell. A link that is silent and full loses it.
-    fn pass_on(&mut self, (stamp, age_ms): Postmark, publication: &Publication) {
+    fn pass_on(&mut self, mark: Postmark, publication: &Publication) {
+        self.messages.passed_at = Some(self.polled_at.uptime);
+        self.pass_to(&self.next_hops(), mark, publication);
+    }
+
+    fn pass_to(&mut self, hops: &[CellId], (stamp, age_ms): Postmark, publication: &Publication) {
         let user = self.executor.users.named(&publication.user);
         let takes_it = |cell: &&CellId| {
             !self.post.links[*cell].1.is_overfull(if self.stalled.contains_key(*cell) { 1 } else { RELAY_FILL_MAX })
         };
-        for cell in self.next_hops().iter().filter(takes_it).collect_vec() {
+        for cell in hops.iter().filter(takes_it).collect_vec() {
             let login = user.as_ref().and_then(|user| self.post.login(cell, user));
             let (mut publication, revision) = (publication.clone(), publication.revision);
             let causes = std::mem::take(&mut publication.causes);
@@ -345,6 +331,9 @@ impl Notifier {
                 None => Ask::Publish { publication, login },
             };
             self.post.ask(cell, FOR_PUBLISHING, ask);
+            if let Some(stamp) = stamp.filter(|_| self.post.tier == Tier::Field) {
+                self.uplink.note_sent(stamp.sequence, self.post.links[cell].1.pushed_bytes);
+            }
         }
     }
 
@@ -354,13 +343,16 @@ impl Notifier {
         let hops = self.next_hops();
         while hops.iter().all(|cell| self.post.has_room(cell) || self.stalled.contains_key(cell)) {
             let publication = self.first_message.take().or_else(|| executor.channels.take(&executor.replica, waker))?;
-            if let Some(until) = self.dial_cores(now) {
+            if let Some(until) = self.dial_cores(now).or(self.awaits_uplink_until(now.uptime)) {
                 self.first_message = Some(publication);
                 return Some(until);
             }
             let last = self.messages.last_stamp.get_or_insert(Dot { actor: executor.replica.actor(), sequence: 0 });
             last.sequence += 1;
             let stamp = executor.replica.allows(protocol::V7).then_some(*last);
+            if let Some(stamp) = stamp.filter(|_| self.uplink.cell.is_some() || self.expects_uplink(now.uptime)) {
+                self.messages.recent.pinned_from.get_or_insert(stamp.sequence);
+            }
             self.take_in((stamp, 0), &publication, None, now);
             self.pass_on((stamp, 0), &publication);
         }

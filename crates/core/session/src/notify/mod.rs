@@ -21,6 +21,7 @@ mod recent;
 mod resuming;
 mod subscribers;
 mod topic;
+mod uplink;
 pub(crate) mod wire;
 
 use std::cell::LazyCell;
@@ -78,6 +79,7 @@ struct Post {
     /// The user of an open cluster, who needs no password.
     anonymous: Option<Arc<User>>,
     dial_wait: Duration,
+    is_stopping: bool,
     links: BTreeMap<CellId, (Tier, Outbox)>,
     /// Asks wait for a place in history where feeds can change.
     asks: VecDeque<(FeedId, Ask)>,
@@ -105,6 +107,10 @@ impl Post {
 
     fn has_room(&self, listener: &CellId) -> bool {
         self.links.get(listener).is_none_or(|(_, outbox)| !outbox.is_full())
+    }
+
+    fn keeps_up(&self, listener: &CellId) -> bool {
+        self.links.get(listener).is_none_or(|(_, outbox)| outbox.keeps_up())
     }
 
     /// Whether it is a linked field cell.
@@ -153,9 +159,14 @@ pub struct Notifier {
     bells: BTreeMap<InterestId, Option<Waker>>,
     messages: messages::Messages,
     counts: counts::Counts,
+    uplink: uplink::Uplink,
+    /// The interests that another cell has refused or dropped. Their subscribers are closed, and the next one asks anew.
+    dropped: BTreeSet<InterestId>,
     /// A message that waits for links to come up.
     first_message: Option<Publication>,
     has_new_wants: bool,
+    /// Whether a stop has ended the feeds that other homes can take over.
+    has_handed_over: bool,
     post: Post,
     checks: Checks,
     driver: Option<Waker>,
@@ -167,7 +178,16 @@ impl Notifier {
         let (announcer, interests, ids, next_id, unsettled, wanted, retry_at, subscribers, driver) = Default::default();
         let (links, asks, tells) = Default::default();
         let (anonymous, dial_wait) = (executor.users.anonymous(), executor.config.forward.dial_wait);
-        let post = Post { cell: executor.cell.clone(), tier: executor.tier, anonymous, dial_wait, links, asks, tells };
+        let post = Post {
+            cell: executor.cell.clone(),
+            tier: executor.tier,
+            anonymous,
+            dial_wait,
+            is_stopping: false,
+            links,
+            asks,
+            tells,
+        };
         let view = executor.view.load_full();
         Self {
             executor,
@@ -186,8 +206,11 @@ impl Notifier {
             bells: BTreeMap::new(),
             messages: Default::default(),
             counts: Default::default(),
+            uplink: Default::default(),
+            dropped: BTreeSet::new(),
             first_message: None,
             has_new_wants: false,
+            has_handed_over: false,
             post,
             checks: Checks::default(),
             driver,
@@ -199,10 +222,21 @@ impl Notifier {
         self.driver.as_ref().inspect(|driver| driver.wake_by_ref());
     }
 
-    pub(crate) fn subscribe(&mut self, session: SessionId, user: &Arc<User>, key @ (_, is_led, topic): &InterestKey) {
+    pub(crate) fn subscribe(
+        &mut self,
+        session: SessionId,
+        user: &Arc<User>,
+        key @ (_, is_led, topic): &InterestKey,
+        now: Duration,
+    ) {
         let known = self.ids.get(key).copied();
         let id = known.unwrap_or_else(|| self.add_interest(Interest::new(topic.clone(), user.clone(), *is_led)));
-        known.is_none().then(|| self.start_hearing(id));
+        if known.is_none() || self.dropped.remove(&id) {
+            self.interests.entry(id).and_modify(|interest| interest.user = user.clone());
+            self.unsettled.insert(id);
+            self.start_hearing(id, now);
+            self.wake();
+        }
         self.ids.insert(key.clone(), id);
         self.subscribers.add(session, id, topic.clone());
         known.is_some().then(|| self.tell_subscriber_count(id));
@@ -222,8 +256,14 @@ impl Notifier {
             return self.tell_subscriber_count(id);
         }
         self.ids.remove(&key);
+        self.dropped.remove(&id);
         self.stop_hearing(id);
         self.end_interest(id);
+    }
+
+    fn drop_interest(&mut self, id: InterestId) {
+        self.subscribers.close(id);
+        self.dropped.insert(id);
     }
 
     fn end_interest(&mut self, id: InterestId) {
@@ -235,11 +275,20 @@ impl Notifier {
     /// Counts the session as subscribed, if every later change will be announced or it has waited long enough.
     ///
     /// A field cell in the dark waits only for what it holds, or can hear of from a neighbour.
-    pub(crate) fn confirm(&mut self, session: SessionId, key: &InterestKey, is_late: bool, waker: &Waker) -> bool {
+    pub(crate) fn confirm(
+        &mut self,
+        session: SessionId,
+        key: &InterestKey,
+        is_late: bool,
+        waker: &Waker,
+        now: Duration,
+    ) -> bool {
         let Some(&id) = self.ids.get(key) else { return true };
         let (interest, is_dark) = (&self.interests[&id], !self.post.reaches_core() && self.view.map.is_some());
         let in_reach = is_dark.then(|| &own_spans(&self.view) | &interest.spans_at_neighbors(&self.view, &self.post));
-        let is_ready = is_late || (interest.has_begun(in_reach.as_ref()) && !self.messages.unconfirmed.contains(&id));
+        let is_unheard =
+            self.messages.unconfirmed.contains(&id) || (!interest.topic.is_of_keys() && self.expects_uplink(now));
+        let is_ready = is_late || (interest.has_begun(in_reach.as_ref()) && !is_unheard);
         if is_ready {
             self.subscribers.confirm(session, id);
         }
@@ -260,10 +309,25 @@ impl Notifier {
         self.subscribers.take(session, protocol, &mut messages, bytes_max).then_some(messages)
     }
 
+    /// Has the listening cells go on at other homes, from where this one has come to.
+    pub(crate) fn begin_stop(&mut self) {
+        self.post.is_stopping = true;
+        self.wake();
+    }
+
+    /// Whether no event or message waits here for a link.
+    pub(crate) fn is_drained(&self) -> bool {
+        let mut links = self.post.links.iter().filter(|(cell, _)| !self.stalled.contains_key(cell));
+        self.has_handed_over
+            && self.executor.channels.is_empty()
+            && self.first_message.is_none()
+            && links.all(|(_, (_, outbox))| !outbox.awaits_confirmation())
+    }
+
     /// A link to a cell of this tier came up.
     pub fn handle_link_up(&mut self, peer: &CellId, tier: Tier) {
         self.post.links.insert(peer.clone(), (tier, Outbox::new([tier, self.post.tier])));
-        self.follow_links(None);
+        self.messages.new_hops.push(peer.clone());
         self.unsettled.extend(self.interests.keys());
     }
 
@@ -271,12 +335,13 @@ impl Notifier {
     pub fn handle_link_down(&mut self, peer: &CellId) {
         // What it said before still counts.
         self.take_tells(self.polled_at);
+        (self.uplink.cell.as_ref() == Some(peer)).then(|| self.lose_uplink());
         self.post.links.remove(peer);
         self.stalled.remove(peer);
         self.post.asks.retain(|((listener, _), _)| listener != peer);
         self.checks.forget(peer);
         self.counts.handle_link_down(peer);
-        self.follow_links(Some(peer));
+        self.messages.interests_of(peer).iter().for_each(|id| self.messages.remove(id));
         self.announcer.handle_link_down(peer);
         self.ring_bells_at(peer);
         self.interests.values_mut().for_each(|interest| interest.handle_ended(peer, None, None));
@@ -308,7 +373,7 @@ impl Notifier {
             match message {
                 Message::Ask(id, ask) => self.post.asks.push_back(((peer.clone(), id), ask)),
                 Message::Tell(id, tell) => self.post.tells.push_back((peer.clone(), id, tell)),
-                Message::Taken(_) => {}
+                Message::Taken(_) | Message::Behind(_) => {}
             }
         }
         Ok(())
@@ -325,15 +390,20 @@ impl Notifier {
         if self.announcer.is_idle() && !self.post.asks.is_empty() {
             replica.follow_history(true);
         }
-        if self.announcer.advance(&replica, &mut self.post, now) {
+        let is_level = self.announcer.advance(&replica, &mut self.post, now);
+        if is_level {
             if !Arc::ptr_eq(view, &self.view) {
                 self.announcer.follow_view(view, &mut self.post);
                 self.unsettled.extend(self.interests.keys());
                 self.view = view.clone();
-                self.follow_quota();
+            } else if self.post.is_stopping {
+                self.announcer.follow_view(view, &mut self.post);
             }
-            self.take_asks(waker, now);
+            self.has_handed_over = self.post.is_stopping;
         }
+        self.follow_uplink(now.uptime);
+        self.send_again(now);
+        is_level.then(|| self.take_asks(waker, now));
         self.take_tells(now);
         let spread_at = self.spread(waker, now).or(self.advance_counts(now));
         let has_new_wants = std::mem::take(&mut self.has_new_wants);
@@ -346,18 +416,23 @@ impl Notifier {
         {
             waker.wake_by_ref();
         }
-        let can_relay = self.can_relay();
+        let (can_relay, is_upgraded) = (self.can_relay(), replica.allows(cellmesh_crdt::protocol::V7));
         let transmit = |(peer, (tier, outbox)): (&CellId, &mut (Tier, Outbox))| {
-            Some((peer.clone(), outbox.poll_transmit(can_relay || *tier == Tier::Core)?))
+            Some((
+                peer.clone(),
+                outbox.poll_transmit(can_relay || *tier == Tier::Core, is_upgraded && *tier == Tier::Field)?,
+            ))
         };
         let messages = self.post.links.iter_mut().filter_map(transmit).collect();
-        let wake_at = self.retry_at.into_iter().chain(self.announcer.wake_at()).chain(spread_at).min();
+        self.pin_untaken(now.uptime);
+        let wake_at =
+            [self.retry_at, self.announcer.wake_at(), spread_at, self.pin_ends_at()].into_iter().flatten().min();
         NotifierOutput { messages, wanted, wake_at, follows_history: !self.announcer.is_idle() }
     }
 
     fn take_asks(&mut self, waker: &Waker, now: Now) {
         let own = if self.post.asks.is_empty() { return } else { own_spans(&self.view) };
-        let (offered, mut held_up) = (offered_spans(&self.view), BTreeSet::new());
+        let (offered, mut held_up) = (offered_spans(&self.view, self.post.is_stopping), BTreeSet::new());
         for (id, ask) in std::mem::take(&mut self.post.asks) {
             let user = match &ask {
                 _ if held_up.contains(&id.0) => Poll::Pending,
@@ -420,14 +495,17 @@ impl Notifier {
                     | Tell::Causes(_)
                     | Tell::Event(Event { is_message: true, .. })
             );
-            let is_from_uplink = self.messages.uplink.as_ref() == Some(&source);
+            let is_from_uplink = self.uplink.cell.as_ref() == Some(&source);
             let is_asked_for =
                 |it: &&mut Interest| if is_of_messages { is_from_uplink } else { it.listens_to(&source) };
             let Some(interest) = self.interests.get_mut(&id).filter(is_asked_for) else { continue };
             match tell {
                 // A field cell announces its own keys to a user whom the core does not know.
                 Tell::Hearing(is_heard) => {
-                    self.subscribers.handle_begun(id, is_heard || interest.topic.is_of_keys());
+                    match is_heard || interest.topic.is_of_keys() {
+                        true => self.subscribers.handle_begun(id, true),
+                        false => self.drop_interest(id),
+                    }
                     self.messages.stop_awaiting(id);
                 }
                 Tell::HearingAfter(stamps) => {
@@ -460,7 +538,10 @@ impl Notifier {
                     self.unsettled.insert(id);
                 }
                 Tell::Counted(_) => {}
-                Tell::Denied => self.subscribers.close(id),
+                Tell::Denied => {
+                    interest.handle_ended(&source, None, None);
+                    self.drop_interest(id);
+                }
                 Tell::Reached(writes) => reached.entry(source).or_default().join(&writes),
             }
         }

@@ -1,4 +1,4 @@
-//! The last messages, which a field cell needs again when it changes its uplink.
+//! The last messages, which a cell needs again when it has restarted or changes its uplink.
 //!
 //! Each message has a *stamp*: the run of its publisher's cell, and a rising number. Every way keeps their order, so one number
 //! for each run tells a repeat from a new message.
@@ -10,10 +10,12 @@ use cellmesh_crdt::{Actor, Dot, Vector};
 
 use super::channels::Publication;
 
-/// Longer than it takes to give up a silent link.
-const KEPT_TIME: Duration = Duration::from_secs(10);
+/// A new link makes up for this much time without one. It is longer than it takes to give up a silent link.
+pub(super) const GAP_MAX: Duration = Duration::from_secs(10);
+/// Messages may also have queued for a slow link before it ended.
+const KEPT_TIME: Duration = Duration::from_secs(60);
 /// A run is remembered for far longer than any cell keeps its messages.
-const REMEMBERED_TIME: Duration = Duration::from_secs(120);
+const REMEMBERED_TIME: Duration = Duration::from_secs(600);
 const RUNS_MAX: usize = 4096;
 
 /// The last number that has come from each run, and when.
@@ -39,31 +41,62 @@ impl Heard {
     }
 }
 
+struct Kept {
+    stamp: Dot,
+    publication: Publication,
+    came_at: Duration,
+    age_then: Duration,
+}
+
+impl Kept {
+    fn age(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.came_at) + self.age_then
+    }
+
+    fn is_pinned(&self, from: Option<u64>) -> bool {
+        from.is_some_and(|first| first <= self.stamp.sequence)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Recent {
     pub heard: Heard,
-    kept: VecDeque<(Duration, Dot, Publication)>,
-    bytes: usize,
+    /// The last of each run that is kept no more.
+    pub dropped: Heard,
+    /// A field cell keeps its messages from this number on, and sends them again, however old or many they are.
+    pub pinned_from: Option<u64>,
+    kept: VecDeque<Kept>,
+    pub bytes: usize,
 }
 
 impl Recent {
     /// Keeps a message if it is new, and returns whether it is.
-    pub fn add(&mut self, stamp: Dot, publication: &Publication, bytes_max: usize, now: Duration) -> bool {
+    pub fn add(
+        &mut self,
+        (stamp, age_ms): (Dot, u32),
+        publication: &Publication,
+        bytes_max: usize,
+        now: Duration,
+    ) -> bool {
         if !self.heard.note(stamp, now) {
             return false;
         }
         self.bytes += publication.bytes();
-        self.kept.push_back((now, stamp, publication.clone()));
-        while let Some((.., old)) = self.kept.pop_front_if(|(at, ..)| self.bytes > bytes_max || *at + KEPT_TIME <= now)
-        {
-            self.bytes -= old.bytes();
+        let age_then = Duration::from_millis(age_ms.into());
+        self.kept.push_back(Kept { stamp, publication: publication.clone(), came_at: now, age_then });
+        while let Some(old) = self.kept.pop_front_if(|it| {
+            (self.bytes > bytes_max || it.came_at + KEPT_TIME <= now) && !it.is_pinned(self.pinned_from)
+        }) {
+            self.bytes -= old.publication.bytes();
+            self.dropped.note(old.stamp, now);
         }
         true
     }
 
-    /// Those whose stamps are wanted, in their order, each with its age in milliseconds.
-    pub fn among(&self, is_wanted: impl Fn(Dot) -> bool, now: Duration) -> Vec<(Dot, Publication, u32)> {
-        let wanted = self.kept.iter().filter(|(at, stamp, _)| now < *at + KEPT_TIME && is_wanted(*stamp));
-        wanted.map(|(at, stamp, it)| (*stamp, it.clone(), now.saturating_sub(*at).as_millis() as u32)).collect()
+    /// Those below this age whose stamps are wanted, in their order, each with its age in milliseconds.
+    pub fn among(&self, is_wanted: impl Fn(Dot) -> bool, age: Duration, now: Duration) -> Vec<(Dot, Publication, u32)> {
+        let young = self.kept.iter().filter(|it| it.age(now) < age.min(KEPT_TIME) || it.is_pinned(self.pinned_from));
+        let wanted = young.filter(|it| is_wanted(it.stamp));
+        wanted.map(|it| (it.stamp, it.publication.clone(), it.age(now).as_millis() as u32)).collect()
     }
 }

@@ -35,8 +35,7 @@ pub(crate) enum Ask {
     HearStamped {
         topic: Topic,
         login: Option<Credentials>,
-        /// How far an earlier uplink had come. The [recent](super::recent) messages beyond that are sent first.
-        heard: Option<Vector>,
+        missed: Missed,
     },
     /// In place of `Publish`, from protocol 7 on.
     PublishStamped {
@@ -66,6 +65,17 @@ pub(crate) enum Ask {
         channels: Vec<Blob>,
         login: Option<Credentials>,
     },
+}
+
+/// The [recent](super::recent) messages that a new uplink is to send first.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Missed {
+    /// How far earlier uplinks had come.
+    pub heard: Vector,
+    /// Only younger ones are wanted.
+    pub within_ms: u32,
+    /// Whether to refuse the topic if some beyond `heard` are kept no more.
+    pub must_be_whole: bool,
 }
 
 /// From the replica.
@@ -106,6 +116,8 @@ pub(crate) enum Message {
     Tell(InterestId, Tell),
     /// This many bytes of batches have been taken in.
     Taken(usize),
+    /// From protocol 7 on, to a field cell: whether more waits than the window has room for.
+    Behind(bool),
 }
 
 /// One message.

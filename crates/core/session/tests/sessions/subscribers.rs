@@ -1,0 +1,133 @@
+//! A confirmed subscriber hears all or is closed, and a clean restart of another cell loses and closes nothing.
+
+use std::time::Duration;
+
+use cellmesh_resp::write_request;
+use cellmesh_session::Config;
+use cellmesh_sim::TaskKind;
+use itertools::Itertools;
+
+use crate::world::{CORES, Client, FIELD, World, core_besides};
+
+const SECOND: Duration = Duration::from_secs(1);
+/// The field cell's, until that link ends.
+const UPLINK: &str = "a";
+
+fn listen(world: &mut World, cell: &str, command: &str) -> Client {
+    let listener = world.connect(cell);
+    world.run(listener, command);
+    listener
+}
+
+/// Publishes numbered messages of this size, and returns them as a subscriber gets them.
+fn publish(world: &mut World, (cell, channel): (&str, &str), count: usize, bytes: usize) -> String {
+    let (publisher, mut requests) = (world.connect(cell), Vec::new());
+    let texts = (0..count).map(|number| format!("{number}{}", "x".repeat(bytes))).collect_vec();
+    texts.iter().for_each(|text| write_request(&["PUBLISH", channel, text].map(str::as_bytes), &mut requests));
+    world.send_bytes(publisher, &requests);
+    assert!(!world.receive(publisher, count).contains('-'));
+    texts.iter().map(|text| format!("[message {channel} {text}]")).join("; ")
+}
+
+#[track_caller]
+fn assert_hears(world: &mut World, listener: Client, messages: &str) {
+    world.pass(SECOND * 2);
+    assert_eq!(world.take(listener).replace('x', ""), messages.replace('x', ""));
+}
+
+#[test]
+fn a_channel_that_has_fallen_behind_is_heard_again_by_its_next_subscriber() {
+    let mut world = World::new();
+    // Its connection gets no further turn, as if it were slow to close.
+    let mut first = world.connection(FIELD);
+    first.poll(b"SUBSCRIBE news\n", std::task::Waker::noop(), world.clock(FIELD));
+    world.pass(SECOND);
+    world.hold(FIELD, TaskKind::Notify, true);
+    publish(&mut world, ("c", "news"), 300, 10_000);
+    world.pass(SECOND);
+    world.hold(FIELD, TaskKind::Notify, false);
+    world.pass(SECOND);
+    let next = listen(&mut world, FIELD, "SUBSCRIBE news");
+    let messages = publish(&mut world, ("c", "news"), 3, 0);
+    assert_hears(&mut world, next, &messages);
+}
+
+#[test]
+fn a_subscriber_whose_password_the_core_refuses_is_closed() {
+    let mut world = World::with(Config::default(), &[("app", "new", "~* &* +@all")]);
+    world.start(FIELD, world[FIELD].disk.copy(), vec![("app", "old", "~* &* +@all")]);
+    let listener = listen(&mut world, FIELD, "AUTH app old; SUBSCRIBE news");
+    world.pass(SECOND);
+    assert!(world.is_closed(listener));
+}
+
+#[test]
+fn one_large_message_closes_no_subscriber() {
+    let mut world = World::new();
+    let listeners = ["SUBSCRIBE news", "PSUBSCRIBE n*", "PSUBSCRIBE ne*"].map(|it| listen(&mut world, FIELD, it));
+    publish(&mut world, ("c", "news"), 1, 2 << 20);
+    world.pass(SECOND);
+    assert!(listeners.into_iter().all(|listener| world.take(listener).len() > 2 << 20));
+}
+
+#[test]
+fn a_cell_that_has_just_started_loses_no_message_before_its_links_are_up() {
+    for cell in ["b", FIELD] {
+        let mut world = World::new();
+        let far = listen(&mut world, "c", "SUBSCRIBE out");
+        world.restart(cell);
+        world.isolate(cell);
+        publish(&mut world, ("c", "in"), 1, 0);
+        world.pass(SECOND);
+        let near = listen(&mut world, cell, "SUBSCRIBE in");
+        let [outgoing, incoming] = [(cell, "out"), ("c", "in")].map(|from| publish(&mut world, from, 30, 10_000));
+        world.rejoin(cell);
+        assert_hears(&mut world, far, &outgoing);
+        assert_hears(&mut world, near, &incoming);
+    }
+}
+
+#[test]
+fn messages_that_queue_for_a_slow_link_outlast_the_uplink() {
+    for (from, to, slow) in [(FIELD, "c", UPLINK), ("c", FIELD, FIELD)] {
+        let mut world = World::new();
+        let listener = listen(&mut world, to, "SUBSCRIBE news");
+        world.hold(slow, TaskKind::Notify, true);
+        let messages = publish(&mut world, (from, "news"), 80, 10_000);
+        world.pass(SECOND * 15);
+        world.crash(UPLINK);
+        world.hold(slow, TaskKind::Notify, false);
+        assert_hears(&mut world, listener, &messages);
+    }
+}
+
+#[test]
+fn a_subscriber_is_closed_if_the_next_uplink_no_longer_has_what_was_queued() {
+    let mut world = World::new();
+    let listener = listen(&mut world, FIELD, "SUBSCRIBE news");
+    world.hold(FIELD, TaskKind::Notify, true);
+    publish(&mut world, ("c", "news"), 80, 10_000);
+    publish(&mut world, ("c", "other"), 50, 100_000);
+    world.pass(SECOND);
+    world.crash(UPLINK);
+    world.hold(FIELD, TaskKind::Notify, false);
+    world.pass(SECOND);
+    assert!(world.is_closed(listener));
+}
+
+#[test]
+fn a_clean_stop_of_a_home_closes_no_subscriber_of_its_keys() {
+    for stopping in CORES {
+        let mut world = World::new();
+        let homes = world.homes("k");
+        let Ok(staying) = homes.into_iter().filter(|home| *home != stopping).exactly_one() else { continue };
+        let listeners = [core_besides(homes), FIELD].map(|cell| listen(&mut world, cell, "SUBSCRIBE __keyspace@0__:k"));
+        world[stopping].service.begin_stop();
+        while !world[stopping].service.have_peers_parted() {
+            world.step();
+        }
+        world.crash(stopping);
+        world.run_at(staying, "SET k 1");
+        listeners.into_iter().for_each(|it| assert_hears(&mut world, it, "[message __keyspace@0__:k set]"));
+    }
+}
