@@ -11,6 +11,7 @@ mod reach;
 mod scan;
 mod search;
 mod stock;
+mod stragglers;
 mod tickets;
 mod tokens;
 mod trial;
