@@ -49,7 +49,8 @@ fn a_counter_keeps_the_deadline_that_its_first_writer_gave_it() {
 #[test]
 fn the_increment_of_a_ship_or_of_a_depot_that_was_apart_outlives_the_deadline() {
     let [first, second] = World::new().homes("{own}");
-    let faults: [(_, fn(&mut World, &'static str)); 3] = [
+    type Fault = fn(&mut World, &'static str);
+    let faults: [(_, Fault); 3] = [
         (FIELD, |_, _| {}),
         (second, |world, _| world.pass(SECOND * 4)),
         (second, |world, cell| {
