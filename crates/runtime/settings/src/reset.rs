@@ -11,6 +11,8 @@ use crate::{CellFolder, PasswordHash, Secret, SettingsError, files};
 
 /// No cell's name starts with `_`, so this cannot clash with a cell's folder.
 const FILE: &str = "_password-reset.toml";
+/// The hash's salt is this and the nanosecond of the order. A random password needs no random salt, and 0.6 rejects a file with a new field.
+const DATED_SALT: &[u8; 8] = b"ordered ";
 
 /// It takes effect once, from a core cell's folder.
 #[derive(Debug, Serialize, Deserialize)]
@@ -18,8 +20,6 @@ const FILE: &str = "_password-reset.toml";
 pub struct PasswordReset {
     /// The user, who gets all rights.
     pub user: String,
-    /// When it was written, in Unix milliseconds. Releases before 0.7 did not say.
-    pub ordered_ms: Option<u64>,
     /// Of [`Self::signed_bytes`], by the authority's key.
     #[serde(with = "hex")]
     pub signature: Vec<u8>,
@@ -32,13 +32,10 @@ impl PasswordReset {
     pub fn write(user: &str, out: &Path) -> Result<(PathBuf, Secret), SettingsError> {
         let random: [u8; 16] = generate(&SystemRandom::new()).expect("the system has a random source").expose();
         let (password, path) = (hex::encode(random), out.join(FILE));
-        let ordered_ms = UNIX_EPOCH.elapsed().ok().map(|time| time.as_millis() as u64);
-        let mut reset = Self {
-            user: user.into(),
-            ordered_ms,
-            signature: Vec::new(),
-            password: PasswordHash::new(password.as_bytes()),
-        };
+        let ordered_ns = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;
+        let salt = [*DATED_SALT, ordered_ns.to_be_bytes()].concat().try_into().expect("it has two halves");
+        let hash = PasswordHash::salted(password.as_bytes(), salt);
+        let mut reset = Self { user: user.into(), signature: Vec::new(), password: hash };
         reset.signature = Authority::load(&out.join(AUTHORITY_FILE))?.sign(&reset.signed_bytes())?;
         files::write_toml(&path, "Put this file into a core cell's folder, and send the cell SIGHUP.", &reset)?;
         Ok((path, password.into()))
@@ -60,10 +57,13 @@ impl PasswordReset {
         removed.map_err(SettingsError::io("delete", &path))
     }
 
+    /// When it was written, in Unix milliseconds. Releases before 0.7 did not say.
+    pub fn ordered_ms(&self) -> Option<u64> {
+        Some(u64::from_be_bytes(self.password.salt.strip_prefix(DATED_SALT)?.try_into().ok()?) / 1_000_000)
+    }
+
     /// What the signature covers.
     pub fn signed_bytes(&self) -> Vec<u8> {
-        let form = self.ordered_ms.map_or_else(|| "1".to_owned(), |ordered_ms| format!("2 {ordered_ms}"));
-        [format!("cellmesh password reset {form} ").as_bytes(), &self.password.to_bytes()[..], self.user.as_bytes()]
-            .concat()
+        [b"cellmesh password reset 1 ", &self.password.to_bytes()[..], self.user.as_bytes()].concat()
     }
 }

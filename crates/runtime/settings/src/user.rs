@@ -63,7 +63,7 @@ impl User {
 pub struct PasswordHash {
     iterations: NonZeroU32,
     #[serde(with = "hex")]
-    salt: [u8; 16],
+    pub(crate) salt: [u8; 16],
     #[serde(with = "hex")]
     hash: [u8; digest::SHA256_OUTPUT_LEN],
     /// Whether it is of the password's [digest](Self::digest_of), which is all that `ACL SETUSER` may be given.
@@ -86,7 +86,7 @@ impl PasswordHash {
         Self::salted(password, generate(&SystemRandom::new()).expect("the system has a random source").expose())
     }
 
-    fn salted(password: &[u8], salt: [u8; 16]) -> Self {
+    pub(crate) fn salted(password: &[u8], salt: [u8; 16]) -> Self {
         let mut hash = [0; digest::SHA256_OUTPUT_LEN];
         pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, ITERATIONS, &salt, password, &mut hash);
         Self { iterations: ITERATIONS, salt, hash, is_of_digest: false, known: OnceLock::new() }

@@ -81,7 +81,7 @@ impl UserFiles {
         let Some(reset) = PasswordReset::find(&self.folder)? else { return Ok(()) };
         let is_genuine = self.keys.is_of_authority(&reset.signed_bytes(), &reset.signature);
         ensure!(is_genuine, "this cluster's authority has not signed the file");
-        let (PasswordReset { user, password, .. }, ordered_ms) = (&reset, reset.ordered_ms.unwrap_or(0));
+        let (PasswordReset { user, password, .. }, ordered_ms) = (&reset, reset.ordered_ms().unwrap_or(0));
         loop {
             match self
                 .service

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use cellmesh_crdt::CellId;
-use cellmesh_settings::{CellFolder, ClusterFile, Provisioned, provision, renew, update};
+use cellmesh_settings::{CellFolder, ClusterFile, PasswordReset, Provisioned, provision, renew, update};
 
 const FILE: &str = r#"
 horizon = "3d"
@@ -226,4 +226,16 @@ fn a_rate_says_whether_it_is_in_bits_and_reaches_its_cell_exactly() {
     for limit in ["\"1,5MB\"", "\"fast\"", "\"50kB/min\"", "\"2MBPS\"", "-1", "400", "0.4", "\"99999EB\""] {
         assert!(with_limit(limit).unwrap_err().contains("sync_limit"), "{limit}");
     }
+}
+
+#[test]
+fn a_password_reset_is_dated_and_has_only_the_fields_that_0_6_reads() {
+    let out = tempfile::tempdir().unwrap();
+    provision(&load(FILE).unwrap(), out.path()).unwrap();
+    let (path, _) = PasswordReset::write("default", out.path()).unwrap();
+    let text = fs::read_to_string(&path).unwrap();
+    let fields = Vec::from_iter(text.lines().filter_map(|line| Some(line.split_once(" = ")?.0)));
+    assert_eq!(fields, ["user", "signature", "iterations", "salt", "hash"]);
+    let reset: PasswordReset = toml::from_str(&text).unwrap();
+    assert!(reset.signed_bytes().starts_with(b"cellmesh password reset 1 ") && reset.ordered_ms().is_some());
 }
