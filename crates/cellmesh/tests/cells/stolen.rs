@@ -107,7 +107,7 @@ async fn a_courier_file_that_claims_another_cells_writes_is_refused() -> Result<
     forger.settle()?;
     let key = CellFolder::new(cluster.folder(thief)).courier_key(&thief.into())?;
     for named_writer in [thief, ship, "core-1"] {
-        let label = Label::new(thief.into(), named_writer.into(), rand::random());
+        let label = Label::new(thief.into(), named_writer.into(), rand::random(), cellmesh_crdt::protocol::latest());
         let (mut writer, snapshot) = (Writer::new(fs::File::create(&file)?, &key, &label)?, forger.snapshot(&RING)?);
         for chunk in chunks(&forger, &snapshot, (&[RING.clone()].into(), &Knowledge::default()), Limits::default()) {
             writer.write(&chunk?)?;

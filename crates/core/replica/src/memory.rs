@@ -78,7 +78,7 @@ impl MemoryDisk {
         let in_force = if state.is_upgrading { protocol::OLDEST } else { protocol::latest() };
         drop(state);
         Replica::open(config, Arc::new(self.clone()), Arc::new(self.clone()), Arc::new(self.clone()), actor)
-            .inspect(|replica| replica.allow_format(in_force))
+            .inspect(|replica| _ = replica.format_version.fetch_max(in_force, Ordering::Relaxed))
     }
 
     /// Its replicas keep to the last release's protocol, as they do until an upgrade is finished. Call it before the first opens.

@@ -105,7 +105,7 @@ impl Replica {
         Ok(self.store_synced(unstored)? || retried)
     }
 
-    fn store_synced(&self, unstored: &mut Option<Cut>) -> Result<bool, Refusal> {
+    pub(crate) fn store_synced(&self, unstored: &mut Option<Cut>) -> Result<bool, Refusal> {
         let Some(cut) = unstored else { return Ok(false) };
         self.settle()?;
         let (knowledge, history_position) = self.publisher.lock().at_cut.clone();

@@ -5,7 +5,7 @@
 
 use std::io::{Read, Write};
 
-use cellmesh_crdt::{Border, CellId, Knowledge, Spans};
+use cellmesh_crdt::{Border, CellId, Knowledge, Spans, protocol};
 use cellmesh_replica::{Receipt, Voucher};
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce};
 use ring::hkdf::{HKDF_SHA256, Salt};
@@ -14,9 +14,6 @@ use serde::{Deserialize, Serialize};
 use crate::{Chunk, Error};
 
 const MAGIC: &[u8; 16] = b"cellmesh courier";
-/// Format 1 had no receipts, and those of format 2 had no effects. Neither named removals. Format 4 adds floors,
-/// and items that an earlier release would misread. Formats 5 and 6 add more such items.
-pub(crate) const VERSION: u8 = 6;
 const LABEL_BYTES_MAX: u32 = 1024;
 /// Room for the largest value that a client may send.
 const RECORD_BYTES_MAX: u32 = 1 << 30;
@@ -32,14 +29,17 @@ pub struct Label {
     pub writer: CellId,
     salt: [u8; 32],
     /// It stands before the label, and the file's key depends on it too.
+    ///
+    /// Format 1 had no receipts, and those of format 2 had no effects. Neither named removals. Format 4 adds floors, and items that an
+    /// earlier release would misread. Format 5 adds more such items. From 6 on it is the [protocol] that the writer's store allows.
     #[serde(skip)]
-    version: u8,
+    pub version: u8,
 }
 
 impl Label {
     /// For a new file. The salt must be random, and never used for another file.
-    pub fn new(field_cell: CellId, writer: CellId, salt: [u8; 32]) -> Self {
-        Self { field_cell, writer, salt, version: VERSION }
+    pub fn new(field_cell: CellId, writer: CellId, salt: [u8; 32], version: u8) -> Self {
+        Self { field_cell, writer, salt, version }
     }
 
     /// Reads the start of a file. Nothing vouches for the label until a [`Reader`] has opened a record.
@@ -48,7 +48,7 @@ impl Label {
         input.read_exact(&mut start)?;
         match start {
             [magic @ .., _] if magic != *MAGIC => Err(Error::Foreign),
-            [.., version @ 1..=VERSION] => {
+            [.., version] if (1..=protocol::latest()).contains(&version) => {
                 let label = postcard::from_bytes(&read_record(input, LABEL_BYTES_MAX)?).map_err(|_| Error::Damaged)?;
                 Ok(Self { version, ..label })
             }

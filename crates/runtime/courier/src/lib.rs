@@ -24,7 +24,7 @@ pub enum Error {
     #[error("this is not a courier file")]
     Foreign,
     /// A later release wrote the file.
-    #[error("the file has format {0}, and this cellmesh reads formats up to {known}", known = file::VERSION)]
+    #[error("the file has format {0}, and this cellmesh reads formats up to {known}", known = cellmesh_crdt::protocol::latest())]
     Version(u8),
     /// The file ends before its end mark.
     #[error("the file is cut short")]

@@ -147,6 +147,11 @@ impl Envelope {
         self.latest() < protocol
     }
 
+    /// Whether its sender speaks only protocols after this one.
+    pub(crate) fn is_after(&self, protocol: u8) -> bool {
+        self.oldest > protocol
+    }
+
     /// The latest protocol that both cells speak.
     pub(crate) fn agree(&self, own_oldest: u8, peer: &CellId) -> Result<u8, NetError> {
         let (oldest, latest, own_latest) = (self.oldest, self.latest(), protocol::latest());
@@ -154,7 +159,7 @@ impl Envelope {
             Err(NetError::Refused(format!(
                 "{peer} speaks link protocol {latest}, and needs an upgrade to {own_oldest}"
             )))
-        } else if oldest > own_latest {
+        } else if self.is_after(own_latest) {
             Err(NetError::Refused(format!(
                 "{peer} needs link protocol {oldest}, so its peer, which speaks {own_latest}, needs an upgrade"
             )))

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use cellmesh_crdt::{CellId, Tier, protocol};
@@ -108,6 +108,7 @@ pub(crate) struct Shared {
     process: u64,
     sequence: AtomicU64,
     oldest_protocol: AtomicU8,
+    is_core_mixed: AtomicBool,
     tls: RwLock<Tls>,
     via: BTreeMap<CellId, Address>,
     addresses: RwLock<BTreeMap<CellId, String>>,
@@ -142,6 +143,7 @@ impl Network {
             process: rand::random(),
             sequence: AtomicU64::new(1),
             oldest_protocol: AtomicU8::new(protocol::OLDEST),
+            is_core_mixed: AtomicBool::new(false),
             tls: RwLock::new(tls),
             via,
             addresses: RwLock::default(),
@@ -228,8 +230,16 @@ impl Network {
 
     /// Links from now on only to cells that speak this protocol, as far as this release does itself.
     pub fn require_protocol(&self, protocol: u8) {
-        self.0.oldest_protocol.fetch_max(protocol.min(protocol::latest()), Ordering::Relaxed);
-        self.links().iter().for_each(|link| self.0.enforce_admission(link));
+        let protocol = protocol.min(protocol::latest());
+        if self.0.oldest_protocol.fetch_max(protocol, Ordering::Relaxed) < protocol {
+            self.links().iter().for_each(|link| self.0.enforce_admission(link));
+        }
+    }
+
+    /// Says whether some core cell runs an earlier release. A field cell that has finished an upgrade which this cell has not is
+    /// then refused, since taking the finish from it would split the core.
+    pub fn set_core_mixed(&self, is_mixed: bool) {
+        self.0.is_core_mixed.store(is_mixed, Ordering::Relaxed);
     }
 
     /// Has only the handler of the control lane hear of these cells' links. Those of cells that join or leave the set are closed.
@@ -486,6 +496,13 @@ impl Shared {
         }
         let admitted = secured.open(&envelope).and_then(|hello: Hello| {
             self.admit(&secured.peer).map_err(NetError::Refused)?;
+            let is_ahead = secured.peer.tier == Tier::Field && envelope.is_after(self.oldest_protocol());
+            if is_ahead && self.tier == Tier::Core && self.is_core_mixed.load(Ordering::Relaxed) {
+                let peer = &secured.peer.name;
+                return Err(NetError::Refused(format!(
+                    "{peer} has finished an upgrade, and waits until each core cell is upgraded"
+                )));
+            }
             Ok(hello)
         });
         match admitted {

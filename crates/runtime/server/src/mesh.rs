@@ -513,6 +513,7 @@ impl Driver {
         }
         let hearing = self.mesh.hearing().clone();
         let effects = self.mesh.poll(now);
+        self.follow_upgrade();
         if std::mem::replace(&mut self.doubted, self.mesh.doubted()) != self.doubted {
             self.network.set_doubted(self.doubted.clone());
         }

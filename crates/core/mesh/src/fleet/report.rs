@@ -69,6 +69,16 @@ impl Fleet {
         map.cells().filter(|cell| !cell.is_retired()).filter(is_old).map(Cell::name).collect()
     }
 
+    /// Whether a core cell in service has last been seen with a protocol before this release's.
+    pub fn has_earlier_core_cell(&self, map: &Map) -> bool {
+        let (latest, is_in_core) =
+            (cellmesh_crdt::protocol::latest(), |cell: &Cell| cell.is_core() && !cell.is_retired());
+        self.cells.iter().any(|(name, contact)| {
+            contact.versions.program.release().is_some_and(|it| it.protocol < latest)
+                && map.cell(name).is_some_and(is_in_core)
+        })
+    }
+
     /// Whether working links are known to lead to the cell.
     pub fn is_linked(&self, name: &CellId) -> bool {
         self.cells.get(name).is_some_and(|contact| contact.is_linked)

@@ -11,7 +11,7 @@ use itertools::Itertools;
 use super::actors::ActorTable;
 use super::{Batch, Rows, Store, Table, malformed, put, take};
 use crate::receipts::UNFLOORED;
-use crate::{Lsn, Replica, StorageError, notes};
+use crate::{Lsn, Refusal, Replica, StorageError, notes};
 
 /// The version of everything in the store: this row, row keys and row values. Version 2 adds shorter forms and
 /// indexes, version 3 the journals, and versions 4 to 6 notes and parts of keys, so the rows of earlier versions are read as they are.
@@ -140,7 +140,8 @@ impl Foundation {
 }
 
 impl Replica {
-    pub(crate) fn format_version(&self) -> u8 {
+    /// The latest protocol whose forms this cell may hold. What is copied out of the store must carry this version.
+    pub fn format_version(&self) -> u8 {
         self.format_version.load(Ordering::Relaxed)
     }
 
@@ -149,9 +150,21 @@ impl Replica {
         self.format_version() >= protocol
     }
 
-    /// The upgrade to this protocol is finished. The store says so from its next write-back on, and earlier releases refuse it then.
-    pub fn allow_format(&self, protocol: u8) {
+    /// The upgrade to this protocol is finished. The disk says so first, so an earlier release never finds a new form in the log.
+    pub fn allow_format(&self, protocol: u8) -> Result<(), Refusal> {
+        if self.allows(protocol) {
+            return Ok(());
+        }
+        self.health()?;
+        let (store, mut unstored) = (&*self.cache.backing.store, self.write_backs.unstored_cut.lock());
+        // A batch that has found the disk full has the earlier version.
+        self.store_synced(&mut unstored)?;
+        let claim = |meta: Meta| Meta { found_version: protocol.max(meta.found_version), ..meta }.claim(store);
+        // An earlier try may have written the row and failed to flush it.
+        let claimed = Meta::read(store).and_then(claim).and_then(|()| store.flush());
+        claimed.map_err(|error| self.health.write_failed(error))?;
         self.format_version.fetch_max(protocol, Ordering::Relaxed);
+        Ok(())
     }
 }
 

@@ -346,7 +346,7 @@ fn homes_decide_as_the_last_release_did_until_the_upgrade_is_finished() {
     race(&mut world, "stopped");
     world.pass(SECOND * 5);
     for cell in [FIELD, second] {
-        world[cell].replica.allow_format(protocol::V7);
+        world[cell].replica.allow_format(protocol::V7).unwrap();
         race(&mut world, cell);
     }
 }

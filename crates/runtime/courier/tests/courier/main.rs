@@ -50,7 +50,7 @@ impl Cell {
 
     fn pack_beyond(&self, theirs: &Knowledge) -> Vec<u8> {
         self.0.settle().unwrap();
-        let label = Label::new("ship".into(), "ship".into(), [7; 32]);
+        let label = Label::new("ship".into(), "ship".into(), [7; 32], self.0.format_version());
         let mut writer = Writer::new(Vec::new(), KEY, &label).unwrap();
         let (snapshot, spans) = (self.0.snapshot(&RING).unwrap(), whole_ring());
         chunks(&self.0, &snapshot, (&spans, theirs), SMALL).for_each(|chunk| writer.write(&chunk.unwrap()).unwrap());
@@ -232,11 +232,11 @@ fn a_file_of_the_first_release_is_read_and_new_files_have_a_later_format() {
     assert_eq!(depot.0.closings_of(Position::of(b"stock"), b"stock").len(), 1);
 
     let mut new = depot.pack();
-    assert_eq!((old[VERSION_AT], new[VERSION_AT]), (1, 6));
+    assert_eq!((old[VERSION_AT], new[VERSION_AT]), (1, 7));
     new[VERSION_AT] = 1;
     assert!(matches!(depot.unpack(&new), Err(Error::Damaged)));
-    new[VERSION_AT] = 7;
-    assert!(matches!(depot.unpack(&new), Err(Error::Version(7))));
+    new[VERSION_AT] = 8;
+    assert!(matches!(depot.unpack(&new), Err(Error::Version(8))));
 }
 
 /// So was this one by 0.2.0, after `SET {s}stock 100` and `MESH ONCE order-1 DECRBY {s}stock 40` at `ship-1`.

@@ -2,14 +2,10 @@
 
 pub(crate) mod next_release;
 
-use std::sync::Arc;
-
 use cellmesh_crdt::{planted, protocol};
-use cellmesh_mesh::{Release, View};
-use cellmesh_net::Network;
-use tokio::sync::watch;
+use cellmesh_mesh::Release;
 
-use crate::Storage;
+use super::Driver;
 
 pub(crate) fn release() -> Release {
     let parts = [env!("CARGO_PKG_VERSION_MAJOR"), env!("CARGO_PKG_VERSION_MINOR"), env!("CARGO_PKG_VERSION_PATCH")];
@@ -18,22 +14,16 @@ pub(crate) fn release() -> Release {
     Release { number, protocol: protocol::latest() }
 }
 
-/// When it returns, the cell goes by the settings on its disk. The network must not have started yet.
-pub(crate) fn follow(network: &Network, storage: &Storage, mut view: watch::Receiver<Arc<View>>) {
-    let (network, storage) = (network.clone(), storage.clone());
-    let apply = move |protocol: u8| {
-        network.require_protocol(protocol);
-        storage.replica().allow_format(protocol);
-        protocol
-    };
-    let mut applied = apply(view.borrow().settings.protocol_in_force());
-    tokio::spawn(async move {
-        while applied < protocol::latest() && view.changed().await.is_ok() {
-            let in_force = view.borrow().settings.protocol_in_force();
-            if in_force > applied {
-                applied = apply(in_force);
-                tracing::info!(protocol = applied, "the upgrade is finished, so this cell cannot go back");
-            }
+impl Driver {
+    /// Call it before a step's effects. So no client or cell hears of the finish from this one before it holds here.
+    pub(super) fn follow_upgrade(&self) {
+        let (replica, view) = (self.storage.replica(), self.mesh.view());
+        let in_force = view.settings.protocol_in_force().max(replica.format_version());
+        self.network.require_protocol(in_force);
+        self.network.set_core_mixed(view.map.as_ref().is_some_and(|map| self.mesh.fleet().has_earlier_core_cell(map)));
+        // A disk that takes no writes is tried again in each step.
+        if !replica.allows(in_force) && replica.allow_format(in_force).is_ok() {
+            tracing::info!(protocol = in_force, "the upgrade is finished, so this cell cannot go back");
         }
-    });
+    }
 }
