@@ -47,6 +47,16 @@ fn a_counter_keeps_the_deadline_that_its_first_writer_gave_it() {
 }
 
 #[test]
+fn an_increment_keeps_a_deadline_that_a_second_first_writer_sets_again() {
+    let mut world = calm_world();
+    let homes @ [one, other] = world.homes("{own}");
+    world.run_at(one, "INCR {own}hits; EXPIRE {own}hits 20");
+    world.replicate(one, other);
+    assert_eq!([world.run_at(other, "INCR {own}hits"), world.run_at(one, "EXPIRE {own}hits 20")], ["2", "1"]);
+    assert_eq!(after_the_deadline(&mut world, homes), ["nil"; 2]);
+}
+
+#[test]
 fn the_increment_of_a_ship_or_of_a_depot_that_was_apart_outlives_the_deadline() {
     let [first, second] = World::new().homes("{own}");
     type Fault = fn(&mut World, &'static str);

@@ -25,7 +25,7 @@ pub fn is_counter_without_deadline(key: &mut dyn Key) -> bool {
     Entry::despite_loss(key, |entry| is_counter(entry) && entry.deadline_ms().is_none())
 }
 
-/// Puts these actors' increments under a counter's deadline, unless they have or had one, or were told to have none.
+/// Puts these actors' increments under a counter's deadline, unless they have one or were told to have none.
 pub fn claim_stragglers(key: &mut dyn Key, is_linked: impl Fn(Actor) -> bool) {
     let Some(end_ms) = Entry::despite_loss(key, |entry| is_counter(entry).then(|| entry.deadline_ms())?) else {
         return;
@@ -37,7 +37,7 @@ pub fn claim_stragglers(key: &mut dyn Key, is_linked: impl Fn(Actor) -> bool) {
     }
 }
 
+/// That also holds if a second setter has replaced the life that it was made under.
 fn is_under_no_life(expiry: &Expiry, write: Dot) -> bool {
-    let claims = expiry.claims.iter().map(|claim| &claim.record).filter(|claim| !claim.named.is_empty());
-    expiry.end_ms(write) == NEVER && !expiry.records().chain(claims).any(|record| record.writes.has(write))
+    expiry.end_ms(write) == NEVER && !expiry.records().any(|record| record.writes.has(write))
 }

@@ -186,6 +186,13 @@ fn the_seeds_that_once_failed_pass() {
     [2985, 4095, 6675, 9460, 11_342, 11_840, 13_908].into_iter().for_each(run::<streams::Deed>);
 }
 
+/// See `journal/bugs/queues-6-a-dropped-read-passes-for-an-acknowledgement.md`.
+#[test]
+#[should_panic(expected = "nobody has acknowledged 14")]
+fn a_read_that_a_new_group_has_dropped_acknowledges_nothing() {
+    run::<streams::Deed>(14_846);
+}
+
 #[test]
 fn lists_merge_as_the_manual_says() {
     seeds().for_each(run::<lists::Deed>);
