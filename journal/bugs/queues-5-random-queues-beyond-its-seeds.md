@@ -1,6 +1,6 @@
 # `random_queues` failed beyond the seeds of CI
 
-**Found** by a model that ran 14,000 seeds in place of 1,500.
+**Found** by a model that ran 20,000 seeds in place of 1,500. [One of them still fails](queues-6-a-dropped-read-passes-for-an-acknowledgement.md).
 
 | seed | how it showed | cause | change |
 | --- | --- | --- | --- |

@@ -1,0 +1,14 @@
+# A dropped read passes for an acknowledgement
+
+**Open.** A model found it with seed 14846 of `random_queues`, the only one of 20,000 that fails. The cause comes from reading that history.
+
+1. A reads an entry in a group. Meanwhile B removes that group and makes it anew, and C, which never had it, makes one of the same name.
+2. A and B each hear from C, and unite their group with C's.
+3. B has heard of A's read from before that. It is of the removed group, so B drops it, with its delivery.
+4. B hears from A again. A's progress now counts, by C's name. It has the entry as given, and no delivery is left, which is what an acknowledgement leaves.
+
+The entry stays in the stream, but is neither pending nor new.
+
+**No fix was built.** B could note the names whose progress it has dropped, and set any side that has one back to the start. But then a dark cell's `SETID` beside a `DESTROY` would keep its progress or lose it by the order of arrival, against the merge table.
+
+**Test.** `a_read_that_a_new_group_has_dropped_acknowledges_nothing` in `types` is expected to fail.
