@@ -138,3 +138,27 @@ async fn documents_that_are_saved_whole_with_two_fields_changed_cost_little() ->
     ensure!((bytes as f64) < 0.2 * floor_bytes, "{bytes} bytes crossed two links");
     Ok(())
 }
+
+/// Stops a depot cleanly just after it has taken 2 MB, and reads that at the other.
+async fn stop_after_a_large_write(bytes_per_second: f64) -> Result<()> {
+    let cluster = start(2, 0).await?;
+    cluster.wait_until_caught_up().await?;
+    cluster.relay.shape("core-1", Shape { bytes_per_second: Some(bytes_per_second), ..Shape::default() });
+    assert_eq!(cluster.run("core-1", command!["SET", "photo", noise(0, 2_000_000)]).await?, "OK");
+    assert!(cluster.stop("core-1").await?.success());
+    let length = cluster.connect_local("core-2").await?.run("STRLEN photo").await?;
+    assert_eq!(cellmesh_harness::render(&length), "2000000", "the write was not handed over");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_clean_stop_hands_over_a_write_that_takes_seconds_to_cross() -> Result<()> {
+    stop_after_a_large_write(400_000.0).await
+}
+
+/// wcore-6
+#[tokio::test]
+#[should_panic(expected = "the write was not handed over")]
+async fn a_clean_stop_hands_over_a_write_that_takes_a_minute_to_cross() {
+    stop_after_a_large_write(20_000.0).await.unwrap();
+}

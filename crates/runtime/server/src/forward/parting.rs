@@ -2,15 +2,18 @@
 
 use std::time::{Duration, Instant};
 
-use cellmesh_crdt::{RING, Tier};
+use cellmesh_crdt::{Knowledge, RING, Tier};
 use cellmesh_session::Service;
 
+use crate::sync::Connection;
 use crate::{Storage, Syncer};
 
 /// Long enough for a ship to dial another home over a satellite.
 const TURNING_TIME_MAX: Duration = Duration::from_secs(6);
 /// What has not crossed by then is sent after the next start.
 const HANDING_TIME_MAX: Duration = Duration::from_secs(2);
+/// The same while no other home has a write that this cell has answered. A stop must still end.
+const SOLE_WRITES_TIME_MAX: Duration = Duration::from_secs(20);
 const LOOK_GAP: Duration = Duration::from_millis(5);
 
 /// Waits until the linked cells, which were told of the stop at `began_at`, have turned to other homes. A core cell then
@@ -19,24 +22,30 @@ pub(crate) async fn part(service: &Service, tier: Tier, storage: &Storage, synce
     while !service.have_peers_parted() && began_at.elapsed() < TURNING_TIME_MAX {
         tokio::time::sleep(LOOK_GAP).await;
     }
-    if tier == Tier::Core && tokio::time::timeout(HANDING_TIME_MAX, hand_over(storage, syncer)).await.is_err() {
+    if tier == Tier::Core && !hand_over(storage, syncer).await {
         tracing::warn!("stopping before all other homes have confirmed this cell's last writes");
     }
 }
 
-async fn hand_over(storage: &Storage, syncer: &Syncer) {
-    let (known, lsn) = storage.replica().latest(&RING);
-    if storage.synced(lsn).await.is_err() {
-        return;
+/// Returns whether every linked home has confirmed all that this cell had.
+async fn hand_over(storage: &Storage, syncer: &Syncer) -> bool {
+    let ((known, lsn), began_at) = (storage.replica().latest(&RING), Instant::now());
+    if !matches!(tokio::time::timeout(HANDING_TIME_MAX, storage.synced(lsn)).await, Ok(Ok(()))) {
+        return false;
     }
+    let actor = storage.replica().last_dot().actor;
     loop {
-        let mut lagging = syncer.connections();
-        lagging
-            .retain(|it| it.link.is_in_core() && !it.link.confirmed().covers_all(&known.over(it.link.shared().iter())));
-        if lagging.is_empty() {
-            return;
+        let mut homes = syncer.connections();
+        homes.retain(|it| it.link.is_in_core());
+        let copied = Knowledge::joined(&Vec::from_iter(homes.iter().map(|it| it.link.confirmed())));
+        let owed = |it: &Connection| known.over(it.link.shared().iter());
+        homes.retain(|it| !it.link.confirmed().covers_all(&owed(it)));
+        let has_sole_writes = homes.iter().any(|it| owed(it).beyond(&copied).most(&RING).get(actor) > 0);
+        let time_max = if has_sole_writes { SOLE_WRITES_TIME_MAX } else { HANDING_TIME_MAX };
+        if homes.is_empty() || began_at.elapsed() >= time_max {
+            return homes.is_empty();
         }
-        lagging.iter().for_each(|it| syncer.hurry_to(it.socket.peer()));
+        homes.iter().for_each(|it| syncer.hurry_to(it.socket.peer()));
         tokio::time::sleep(LOOK_GAP * 4).await;
     }
 }
