@@ -25,4 +25,14 @@ Sending every such write back would have cost a pipeline a round trip for each w
 
 **Tests.** That test takes any `MISCONF` for a failure. `detours::a_home_whose_disk_is_full_is_left_for_one_that_takes_writes` in `sessions` shows the third cause.
 
-**Not settled.** With six copies beside a storm, 8 of 18 once failed, and their errors were not kept. So the stall is not proven gone.
+**Fourth cause, fixed** (known-14). Clients' writes never looked at the disk, nor did the merge of one large value. On a disk of 96 MiB with 31 free, one `SET` of 14 or 25 MiB, or eight pipelines, left the cell stuck in four runs of four.
+The log had taken the room for the flush that would free it, so `FLUSHALL` was refused too. On a large disk that takes a burst or a value of over a third of what is free.
+
+Now every write, merged piece and staged piece *books* three times its size before it is logged (`replica/src/bookings.rs`), and all that is unflushed must leave a quarter of the reserve. One that fits only once the log has shrunk waits for that.
+One that does not fit even then gets `MISCONF`. The bound is not the whole reserve, since a disk must come to count as full for the balancer to act.
+
+**Fifth cause, fixed.** After one failed flush RocksDB waits until a whole memtable would fit, which is 30 MB by default. See [disks-3](disks-3-the-store-does-not-resume.md).
+
+**Test.** `bad_disks::no_burst_or_large_value_leaves_a_small_disk_too_full_to_delete`.
+
+**Cost.** One shared counter for each write, and a look at the disk for each MiB. A value needs three times its size free, or its link waits, though the disk does not count as full.

@@ -6,7 +6,7 @@
 
 **Cause.** A failed sync must not be tried again, since the kernel may have dropped its pages. Only a start can go on, and nothing made one, as in [power-4](found-power-4-a-full-moment-in-a-fill.md).
 
-**Fix.** Every step that cannot be repeated fails in the same way for lack of room (`StorageError::cutting_short`), and the cell starts itself again once it can write and sync a file. A flush alone shows no room if there is nothing to flush.
+**Fix.** Every step that cannot be repeated fails in the same way for lack of room (`StorageError::cutting_short`), and the cell starts itself again once it can write and sync a file.
 
 Reusing a segment is such a step too: after its rename, a second try found no file, and took that for a failed disk. Removing one can now be repeated.
 

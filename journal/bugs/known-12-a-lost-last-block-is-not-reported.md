@@ -15,3 +15,11 @@ The marks in the sectors stay. They still show damage to a last block that 0.6.0
 **Limit.** A disk that loses both copies and takes `progress` back as well is an old disk, which only other cells can notice.
 
 **Test.** The replica's `commits::a_last_block_that_is_lost_with_the_power_is_missed_though_it_reads_as_never_written`. It replaces one that asserted the single sync.
+
+**Cost.** These are medians of three rounds of `redis-benchmark -t set` at one cell with two threads, on a crowded machine with ext4 on a virtual disk. Rounds differed by up to five times, and the two programs may not have had the same profile.
+
+| load | writes a second, before | after | median wait, before | after |
+| --- | --- | --- | --- | --- |
+| 1 client | 1,400 | 890 | 0.6 ms | 0.9 ms |
+| 50 clients | 24,000 | 12,000 | 1.3 ms | 3.4 ms |
+| 50 clients, pipelines of 16 | 263,000 | 174,000 | 2.8 ms | 3.7 ms |

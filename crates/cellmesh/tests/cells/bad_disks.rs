@@ -82,6 +82,15 @@ async fn the_log_does_not_take_the_room_that_the_store_needs() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_store_that_met_a_disk_with_no_byte_free_takes_writes_again_once_there_is_room() -> Result<()> {
+    resume_after_no_byte_was_free(0).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_store_that_met_a_disk_with_no_byte_free_needs_no_room_for_a_whole_memtable() -> Result<()> {
+    resume_after_no_byte_was_free(110 << 20).await
+}
+
+async fn resume_after_no_byte_was_free(still_taken_bytes: u64) -> Result<()> {
     let cluster = Cluster::provision(plan(1, 0)).await?;
     let (_holder, ballast) = give_disk(&cluster, "core-1", 128).await?;
     cluster.serve_all().await?;
@@ -97,7 +106,7 @@ async fn a_store_that_met_a_disk_with_no_byte_free_takes_writes_again_once_there
         Ok(())
     };
     cluster.wait_for("a flush to fail", has_met_it).await?;
-    fs::remove_file(&ballast)?;
+    fs::File::options().write(true).open(&ballast)?.set_len(still_taken_bytes)?;
     cluster.wait_for_reply("core-1", "SET after 1", "OK").await
 }
 
@@ -487,4 +496,30 @@ async fn the_balancer_empties_a_disk_that_is_smaller_than_its_share() -> Result<
     };
     cluster.wait_for("its slots to fit", has_room).await?;
     cluster.wait_for_reply_everywhere("DBSIZE", "3000").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_burst_or_large_value_leaves_a_small_disk_too_full_to_delete() -> Result<()> {
+    for (writer, count, size_bytes) in
+        [("core-1", 1, 18_000_000), ("core-1", 40, 1_000_000), ("field-1", 1, 12_000_000)]
+    {
+        let cluster = Cluster::provision(plan(1, 1)).await?;
+        let (_holder, filler) = give_small_disk(&cluster, "core-1").await?;
+        fs::write(filler, vec![0; 62 << 20])?;
+        cluster.serve_all().await?;
+        let write = async |index: usize| {
+            let set = command!["SET", format!("film:{index}"), noise(index, size_bytes)];
+            cluster.connect(writer).await?.call(set).await
+        };
+        futures_util::future::try_join_all((0..count).map(write)).await?;
+        // A value that does not fit never gets there.
+        cluster.connect(writer).await?.call("WAIT 1 3000").await?;
+        cluster.kill("field-1").await?;
+        let empty = || async {
+            cluster.run("core-1", format!("DEL film:{}", (0..count).join(" film:"))).await?;
+            cluster.run("core-1", "SET after 1").await
+        };
+        cluster.wait_for(&format!("room after {count} of {size_bytes} bytes at {writer}"), empty).await?;
+    }
+    Ok(())
 }

@@ -75,6 +75,13 @@ async fn a_failed_call_in_a_voters_log_loses_no_change_of_the_map() -> Result<()
     fail_each(Scene::Voting(1), &[("rename data/raft", Full), ("sync data", BrokenAndKilled)]).await
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_failed_sync_in_a_start_is_not_taken_for_a_restored_disk() -> Result<()> {
+    let fault = Fault { site: "sync data/place".into(), nth: 2, failure: BrokenAndStopped };
+    ensure!(play(Scene::Start, &fault).await?.0, "there was no such sync");
+    Ok(())
+}
+
 /// The pattern for a call and its like: numbers and random names become stars.
 fn site_of(call: &str) -> String {
     let is_word = |it: &str| it.chars().all(char::is_lowercase) || it.chars().all(char::is_uppercase);

@@ -188,7 +188,9 @@ impl Replica {
 
     /// The cell's own work goes in small steps, and has nobody to be refused to.
     fn allowance(&self, access: Access) -> Allowance<'_> {
-        Allowance::new(self, if access.is_load() { self.config.room_bytes } else { usize::MAX })
+        let mut allowance = Allowance::new(self, if access.is_load() { self.config.room_bytes } else { usize::MAX });
+        allowance.adds_data = access == Access::Write;
+        allowance
     }
 
     fn admit(&self, access: Access) -> Result<(), Refusal> {
@@ -215,6 +217,7 @@ impl Replica {
             if is_too_large {
                 return Err(Refusal::ValueTooLarge(bytes_max));
             }
+            allowance.book()?;
             notes.write_receipts(changed(open).map(|key| key.entry.position)).map(|()| value)
         });
         let value = value.inspect_err(|_| self.undo(open))?;

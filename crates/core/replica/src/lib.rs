@@ -15,6 +15,7 @@
 //! Locks are taken in this order: span, stage, closings, key shards, knowledge, vouchers, notes, removals, log tail, inlets, receipts.
 
 mod accept;
+mod bookings;
 mod browse;
 mod cache;
 mod closings;

@@ -9,7 +9,7 @@ use cellmesh_crdt::{Frame, KeyDelta};
 use crate::{Event, Refusal, Replica};
 
 /// How many times its size in memory a change takes on disk before the log is trimmed: twice in the log, once in the store.
-const COPIES: u64 = 3;
+pub(crate) const COPIES: u64 = 3;
 /// Smaller frames fill a disk too slowly to be worth a look at it each.
 const WATCHED_FRAME_BYTES_MIN: usize = 8 << 10;
 /// On a nearly full disk, frames are merged in pieces of this part of the reserve.
@@ -22,6 +22,13 @@ pub struct Space {
     pub free_bytes: u64,
     /// With less than this free, it counts as full.
     pub reserve_bytes: u64,
+}
+
+impl Space {
+    /// What is free beyond the part of the reserve that this use must leave.
+    pub(crate) fn room_for(self, purpose: Use) -> u64 {
+        self.free_bytes.saturating_sub(self.reserve_bytes / 100 * purpose.percent_left())
+    }
 }
 
 /// What the reserve is wanted for.
@@ -134,7 +141,7 @@ impl Replica {
     }
 
     fn leaves_reserve(&self, purpose: Use, bytes: u64) -> bool {
-        self.space().is_some_and(|space| space.free_bytes >= bytes + space.reserve_bytes / 100 * purpose.percent_left())
+        self.space().is_some_and(|space| space.room_for(purpose) > bytes)
     }
 
     /// Gives the reserve back what the log has taken of it. That also shows whether the disk takes any writes at all.

@@ -29,6 +29,8 @@ pub(crate) const VERSION_BYTES: usize = 80;
 pub(crate) struct Allowance<'a> {
     replica: &'a Replica,
     room_bytes: usize,
+    /// Whether it is a client's write that may do more than take away.
+    pub adds_data: bool,
     /// All that it needs but for the largest thing, and that thing. One value can always be read and written.
     needed_bytes: Cell<(usize, usize)>,
     taken_bytes: Cell<usize>,
@@ -66,6 +68,7 @@ impl<'a> Allowance<'a> {
         Self {
             replica,
             room_bytes,
+            adds_data: false,
             needed_bytes,
             taken_bytes,
             is_deleting,
@@ -114,6 +117,12 @@ impl<'a> Allowance<'a> {
         if self.logged_bytes.get() > self.replica.config.entry_bytes_max {
             abandon(Refusal::WriteTooLarge(self.replica.config.entry_bytes_max));
         }
+    }
+
+    /// Books the room on the disk for what the command has changed, unless it may use the reserve.
+    #[inline]
+    pub fn book(&self) -> Result<(), Refusal> {
+        if self.adds_data { self.replica.book(self.logged_bytes.get()) } else { Ok(()) }
     }
 
     pub fn set_deleting(&self, is_deleting: bool) {

@@ -216,11 +216,13 @@ impl Replica {
 
     fn trim(&self, spare_bytes_max: usize) -> Result<(), Refusal> {
         let _trimming = self.write_backs.trimming.lock();
+        let booked = self.bookings.booked();
         self.write_back()?;
         let (lsn, epoch) = (self.stored.lock().lsn, self.cache.stored_epoch());
         let trimmed = self.cache.backing.store.flush().and_then(|()| self.log.segments.trim(lsn, spare_bytes_max));
         trimmed.map_err(|error| self.health.write_failed(error))?;
         self.cache.stowage.note_flushed(epoch);
+        self.settle_bookings(booked);
         self.write_backs.was_flushed.store(true, Ordering::Relaxed);
         self.log.relieve(self.log.tail.lock());
         Ok(())
@@ -231,7 +233,10 @@ impl Replica {
     /// Writes stay refused after [`Refusal::DiskFull`] until a call of this succeeds.
     pub fn prepare_log(&self) -> Result<(), Refusal> {
         self.health.check_not_stopped()?;
-        if self.log.segments.is_too_large() || (self.health().is_ok() && self.owes_more_than_fits()) {
+        if self.bookings.take_wish()
+            || self.log.segments.is_too_large()
+            || (self.health().is_ok() && self.owes_more_than_fits())
+        {
             // The log would take the room that the store is about to need.
             let _hold = self.hold_writes();
             self.shrink_log()?;

@@ -12,6 +12,7 @@ mod progress;
 mod readers;
 mod reclaim;
 mod rocks;
+mod room;
 mod salvage;
 mod segment_files;
 mod sizes;

@@ -31,7 +31,8 @@ pub(crate) fn of(path: &Path, changing: &Path) -> io::Result<u64> {
         // Without a seal the change time serves.
         _ = seal(&file, time_ns(&found, mark) ^ mark);
     }
-    file.sync_all().and_then(|()| sync_name(path))?;
+    // If this fails, only a loss of power makes the folder pass for a copy. With no number it would at once.
+    _ = file.sync_all().and_then(|()| sync_name(path));
     file.metadata().map(|file| file.ino().rotate_left(32) ^ time_ns(&file, mark))
 }
 

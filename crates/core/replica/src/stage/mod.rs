@@ -204,11 +204,12 @@ impl Replica {
     /// Saves a frame that lies in one key. Returns its place in the log.
     pub(crate) fn stage_piece(&self, piece: &Frame, source: Source, now: Now) -> Result<Lsn, Refusal> {
         let mut state = self.stage.state.lock();
-        let (new_id, saved_ms) = (state.next_number(), state.looked_ms.unwrap_or(now.unix_ms));
-        let key = state.key_of(&piece.span);
-        if key.strips.has(piece) {
+        if state.over(&piece.span).any(|key| key.strips.has(piece)) {
             return Ok(self.appended());
         }
+        self.book_merge(piece, &piece.keys)?;
+        let (new_id, saved_ms) = (state.next_number(), state.looked_ms.unwrap_or(now.unix_ms));
+        let key = state.key_of(&piece.span);
         if let Phase::Shut { later_bytes, .. } = &mut key.phase {
             // Otherwise a key that is written faster than it is merged would fill the disk.
             if *later_bytes > self.config.unwritten_bytes_max {
