@@ -12,6 +12,7 @@ use itertools::Itertools;
 use crate::access::User;
 use crate::connection::ReadMode;
 use crate::notify::Publication;
+use crate::wire::WalkStep;
 use crate::work::{Step, Work};
 
 const SUMS: [&str; 9] =
@@ -56,6 +57,7 @@ impl cellmesh_forward::Work for Work {
 
     fn is_walk(&self) -> bool {
         matches!(self, Self::Scan(_) | Self::Search(_) | Self::Changes(_) | Self::Median(_))
+            || matches!(self, Self::Led(step) if !matches!(step, WalkStep::Delete(_)))
     }
 
     fn walked(&self) -> &[Stretch] {

@@ -62,6 +62,17 @@ pub(crate) enum Work {
     Express(#[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<Expressed>),
     /// Whether it has decided beside a decision that the asking cell could not confirm: a [`Rivalry`]. It had this disk then.
     Rivals(Option<DiskId>, #[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<Doubted>),
+    /// A step that it takes only as the leader of cluster clients there. The reply is that of the same work without this.
+    Led(WalkStep),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum WalkStep {
+    Scan(Box<Scan>),
+    Search(Box<Search>),
+    Changes(Box<Changes>),
+    /// Of a key that the walk has listed.
+    Delete(Blob),
 }
 
 /// An unconfirmed decision's write to one key, and the writes of core cells that it saw there.

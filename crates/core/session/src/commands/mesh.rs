@@ -188,7 +188,8 @@ fn measure(session: &mut Session, key: &[u8], now: Now) -> Result<Reply, Reply> 
 fn list_conflicts(session: &mut Session, cursor: &[u8], options: &[&[u8]]) -> Result<Next, Reply> {
     let is_held_only = options.first().is_some_and(|word| keyword(word) == "held");
     let options = &options[usize::from(is_held_only)..];
-    let mut walk = Walk { is_held_only, ..Walk::parse(cursor, options, CONFLICT_PAGE_KEYS)? };
+    let is_led = !is_held_only && session.is_on_cluster_port();
+    let mut walk = Walk { is_held_only, is_led, ..Walk::parse(cursor, options, CONFLICT_PAGE_KEYS)? };
     walk.filter.has_conflicts = true;
     let (mode, user) = (session.ahead.mode, session.user.clone());
     Ok(session.task(async move |port| {

@@ -14,12 +14,10 @@ use smallvec::SmallVec;
 
 use super::{Builtin, Transaction, error, transaction, without_token};
 use crate::connection::{Ending, Next, Session, Task};
-use crate::leaders::{Layout, Lead, handover};
+use crate::leaders::{Layout, Lead, NOT_TAKEN_OVER, handover};
 
 /// The commands that cover all the hash slots that a cell leads.
 const LISTINGS: [&str; 6] = ["scan", "keys", "dbsize", "randomkey", "flushall", "flushdb"];
-
-const NOT_TAKEN_OVER: &str = "BEHIND this key's leader has not taken over yet";
 
 /// The port that a client has connected to, with this cell's end of the connection.
 #[derive(Clone, Copy, Debug)]
@@ -75,12 +73,15 @@ impl Session {
             }
             return self.detour_for_keys(&positions, |_| keys.iter().map(|&key| key.into()).collect(), waker, now);
         }
-        if self.transaction.is_none() && LISTINGS.iter().any(|listing| name.eq_ignore_ascii_case(listing.as_bytes())) {
-            let Some(checked_at) = self.check_pass(now) else { return Some(Detour::Later) };
-            let is_own = |lead: &Lead| lead.leader.cell == self.service.executor.cell;
-            let leads = &self.pass.layout.as_ref()?.leads;
-            let debt = || leads.iter().any(|lead| lead.debt.holds_up_listings()).then_some(Detour::Debt);
-            return self.handover_among(leads.iter().positions(is_own), checked_at).or_else(debt);
+        if self.transaction.is_none() {
+            let is_listing = LISTINGS.iter().any(|listing| name.eq_ignore_ascii_case(listing.as_bytes()));
+            let detour = is_listing.then(|| self.detour_for_listing(now)).flatten();
+            // A walk whose steps go to their leaders may wait for the next one, which waits for this pass.
+            let needs_pass = detour.is_some() || (is_listing && !name.eq_ignore_ascii_case(b"scan"));
+            if !needs_pass && self.is_settled() && self.once_batch.is_empty() {
+                self.return_pass(false);
+            }
+            return detour;
         }
         let positions = self.transaction.as_ref().filter(|_| name.eq_ignore_ascii_case(b"exec"))?.positions()?.to_vec();
         if self.transaction.as_ref().is_some_and(Transaction::has_program) {
@@ -88,6 +89,14 @@ impl Session {
         }
         let keys = |session: &Self| session.transaction.iter().flat_map(Transaction::keys).collect();
         self.detour_for_keys(&positions, keys, waker, now)
+    }
+
+    fn detour_for_listing(&mut self, now: Now) -> Option<Detour> {
+        let Some(checked_at) = self.check_pass(now) else { return Some(Detour::Later) };
+        let is_own = |lead: &Lead| lead.leader.cell == self.service.executor.cell;
+        let leads = &self.pass.layout.as_ref()?.leads;
+        let debt = || leads.iter().any(|lead| lead.debt.holds_up_listings()).then_some(Detour::Debt);
+        self.handover_among(leads.iter().positions(is_own), checked_at).or_else(debt)
     }
 
     /// Takes the latest layout if it can, and returns since when it is known to have that.
@@ -211,12 +220,8 @@ impl Session {
 
     /// What a listing covers: the whole ring, or what this cell leads, since cluster clients add up all cells' replies.
     pub fn listed_stretches(&self) -> Vec<Stretch> {
-        let executor = &self.service.executor;
-        let layout = executor.leaders.layout.load();
-        if !self.is_on_cluster_port() || layout.leads.is_empty() {
-            return vec![Stretch::RING];
-        }
-        layout.stretches_of(&executor.cell)
+        let passed = self.pass.layout.as_ref().filter(|layout| self.is_on_cluster_port() && !layout.leads.is_empty());
+        passed.map_or(vec![Stretch::RING], |layout| layout.stretches_of(&self.service.executor.cell))
     }
 }
 

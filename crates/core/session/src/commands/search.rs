@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use answer::Asking;
-use cellmesh_crdt::{Blob, Now, Position};
+use cellmesh_crdt::{Blob, Now};
 use cellmesh_query::{Form, Positions, Schema};
 use cellmesh_resp::Reply;
 use gathering::Gathering;
@@ -16,9 +16,10 @@ use itertools::Itertools;
 use super::{SYNTAX, acl, error, keyword};
 use crate::access::User;
 use crate::connection::{Next, Port, Session};
-use crate::forward::{Failure, Job};
+use crate::forward::Failure;
+use crate::leaders::walks::{self, WalkStep};
 use crate::settings::{Edit, UNKNOWN_INDEX, index_definitions};
-use crate::work::{Scope, Search, Work, encode_request, stretches_of};
+use crate::work::{Scope, Search, stretches_of};
 
 const CREATE: &[u8] = b"ft.create";
 const DROP: &[u8] = b"ft.dropindex";
@@ -128,13 +129,10 @@ async fn delete_keys(port: &Port, Asking { search, positions, is_led, .. }: Aski
             .collect_vec();
         for keys in keys.chunks(DELETIONS_AT_ONCE) {
             // Only the cell that has listed a key is sure to have it.
-            let job = |key: &Blob| {
-                let (work, at) = (Work::Command(encode_request(&[b"del", key])), Position::of(key));
-                let job = if is_led { port.service.executor.job_at_leader(work, at) } else { Job::read(work, at) };
-                Job { is_write: true, positions: [at][..].into(), ..job }
-            };
-            for outcome in port.run_all(keys.iter().map(job).collect()).await {
-                if let Some(reason) = outcome.into_reply()?.strip_prefix(b"-") {
+            for reply in
+                walks::take_steps(port, keys.iter().cloned().map(WalkStep::Delete).collect(), is_led, None).await
+            {
+                if let Some(reason) = reply?.strip_prefix(b"-") {
                     return Err(String::from_utf8_lossy(reason.trim_ascii()).into_owned().into());
                 }
             }

@@ -218,6 +218,12 @@ impl Port {
         .await
     }
 
+    /// The same for their replies. One that takes too long is [`Failure::Behind`].
+    pub async fn replies_within(&self, jobs: Vec<Job>, time_max: Option<Duration>) -> Vec<Result<Blob, Failure>> {
+        let outcomes = self.run_within(jobs, time_max).await;
+        outcomes.into_iter().map(|outcome| outcome.map_or(Err(Failure::Behind), Outcome::into_reply)).collect()
+    }
+
     pub async fn run(&self, job: Job) -> Outcome {
         self.run_all(vec![job]).await.remove(0)
     }

@@ -1,5 +1,6 @@
 //! The serving side of one link: it runs the peer's requests, and answers once the log is synced.
 
+mod led;
 mod logins;
 mod own;
 mod preload;
@@ -18,6 +19,7 @@ use cellmesh_forward::{Answer, Ask, Asked, Batch, Batches, Failure, Inbox, Outbo
 use cellmesh_map::{Change, Stretch};
 use cellmesh_replica::Lsn;
 use cellmesh_resp::{Protocol, Reply};
+use led::LedSteps;
 use logins::Logins;
 pub use own::OwnHome;
 use preload::Preload;
@@ -58,6 +60,7 @@ pub struct Home {
     preload: Preload,
     logins: Logins,
     stock: Fetches,
+    led: LedSteps,
     /// By the number of a held request, the keys that its programs have found and that it waits for.
     found: BTreeMap<u64, Vec<Blob>>,
     /// The user of a field cell's requests that have no login.
@@ -89,6 +92,7 @@ impl Home {
             preload: Preload::default(),
             logins: Logins::default(),
             stock: Fetches::default(),
+            led: LedSteps::default(),
             found: BTreeMap::new(),
             changes: Vec::new(),
             unconfirmed: Unconfirmed::default(),
@@ -175,6 +179,7 @@ impl Home {
             }
             Poll::Pending => true,
         });
+        let led_at = self.led.poll(&mut batches, waker, now);
         for ((number, session, keys, ran), verdict) in self.unconfirmed.take_due(executor, now) {
             let batch = self.outbox.batch_for(&mut batches, session, None);
             let ran = match verdict {
@@ -202,7 +207,10 @@ impl Home {
             Awaited::Moment => Some(now.uptime + service.config.tick),
         };
         let held_at = rewound.map_or_else(Some, |_| look_at.into_iter().chain(self.inbox.spoils_at()).min());
-        [more_at, held_at, overdue_at, self.unconfirmed.due_at(executor, waker, now)].into_iter().flatten().min()
+        [more_at, held_at, led_at, overdue_at, self.unconfirmed.due_at(executor, waker, now)]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// The next message for the forwarding lane, if the log is synced far enough. Poll again after taking any.
@@ -370,7 +378,16 @@ impl Home {
         let caller =
             Caller { cell: &self.peer, is_trusted, user, writer: reader, starts_by, waited, awaits_stock: false };
         let protocol = if run.resp3 { Protocol::Resp3 } else { Protocol::Resp2 };
-        let batch = match &run.work {
+        let led = match &run.work {
+            Work::Led(step) if is_from_core => {
+                match self.led.admit((step, run), waited, &self.service, (reader, waker), now)? {
+                    None => return Ok(()),
+                    admitted => admitted,
+                }
+            }
+            _ => None,
+        };
+        let batch = match led.as_ref().map_or(&run.work, |(work, _layout)| work) {
             Work::Command(request) | Work::Read(request, _) => {
                 let is_fetched = || keys.iter().any(|key| !executor.ahead.knowledge_of(key).is_empty());
                 let was_fetched = is_fetched();

@@ -143,8 +143,16 @@ impl Layout {
 
     /// The start of `stretch`, up to where its first lead ends.
     pub fn clip(&self, stretch: Stretch) -> Stretch {
-        let lead = self.leads.get(self.index_of(stretch.start.hash_slot()));
+        let lead = self.lead_at(stretch.start);
         Stretch { end: lead.map_or(stretch.end, |lead| lead.stretch().end.min(stretch.end)), ..stretch }
+    }
+
+    pub fn lead_at(&self, position: Position) -> Option<&Lead> {
+        self.leads.get(self.index_of(position.hash_slot()))
+    }
+
+    pub fn leader_at(&self, position: Position) -> Option<&CellId> {
+        self.lead_at(position).map(|lead| &lead.leader.cell)
     }
 
     /// All that a cell leads, in order.

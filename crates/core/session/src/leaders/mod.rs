@@ -12,6 +12,7 @@ mod lease;
 pub(crate) mod relay;
 pub(crate) mod scans;
 mod silence;
+pub(crate) mod walks;
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
@@ -21,7 +22,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use cellmesh_crdt::{Actor, CellId, Position, Span, Spans, overlap};
+use cellmesh_crdt::{Actor, CellId, Span, Spans, overlap};
 use cellmesh_map::{Cell, Map};
 use cellmesh_mesh::Fleet;
 use copies::Copies;
@@ -33,8 +34,7 @@ pub(crate) use lease::Leases;
 use parking_lot::Mutex;
 use silence::Silence;
 
-use crate::forward::Job;
-use crate::work::{Executor, Work};
+pub(crate) const NOT_TAKEN_OVER: &str = "BEHIND this key's leader has not taken over yet";
 
 /// Slow cells give up their leads only while they are no more than one in this many.
 const CORES_PER_SLOW_MIN: usize = 3;
@@ -265,20 +265,5 @@ impl Leaders {
             facts.watcher.take().into_iter().for_each(Waker::wake);
         }
         facts.up = up;
-    }
-}
-
-impl Executor {
-    /// A step of a cluster client's walk. Only the leader is sure to have what cluster ports have answered there.
-    pub fn job_at_leader(&self, work: Work, start: Position) -> Job {
-        let (layout, view) = (self.leaders.layout.load(), self.view.load());
-        let leader = layout.leads.get(layout.index_of(start.hash_slot())).map(|lead| &lead.leader.cell);
-        let is_home = |cell: &CellId| {
-            view.map.as_ref().is_some_and(|map| map.range_at(start).active_homes().any(|it| it == cell))
-        };
-        match leader.filter(|leader| **leader != self.cell && is_home(leader)) {
-            Some(leader) => Job::ask(work, leader.clone()),
-            None => Job::read(work, start),
-        }
     }
 }

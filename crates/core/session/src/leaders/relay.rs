@@ -1,4 +1,4 @@
-//! How a cluster client's `SCAN` or query asks a leader to which its cell has no working link: by way of a third core cell.
+//! How a cluster client's walk asks a leader to which its cell has no working link: by way of a third core cell.
 //!
 //! The questions travel as the arguments of a [`Work::Change`], so a cell that knows no relaying refuses them and keeps the link.
 
@@ -28,8 +28,7 @@ type Answer = Result<Blob, Failure>;
 pub(crate) async fn run_all(port: &Port, jobs: Vec<Job>, time_max: Option<Duration>) -> Vec<Answer> {
     let (executor, ends_at) = (&port.service.executor, time_max.map(|time_max| port.now().uptime + time_max));
     let run = async |jobs: Vec<Job>| {
-        let outcomes = port.run_within(jobs, ends_at.map(|at| at.saturating_sub(port.now().uptime))).await;
-        outcomes.into_iter().map(|outcome| outcome.map_or(Err(Failure::Behind), Outcome::into_reply))
+        port.replies_within(jobs, ends_at.map(|at| at.saturating_sub(port.now().uptime))).await.into_iter()
     };
     let mut answers = run(jobs.clone()).await.collect_vec();
     let mut cut_off = BTreeMap::<&CellId, Vec<usize>>::new();
@@ -76,34 +75,23 @@ pub(crate) fn pass_on(args: &[Blob], service: &Arc<Service>, now: Duration) -> R
     let [_, name, works @ ..] = args else { return Err(malformed()) };
     let mut linked = service.executor.leaders.linked().into_iter();
     let cell = linked.find(|cell| *cell.as_str().as_bytes() == **name).ok_or(Failure::NoReplica)?;
-    let job = |(index, bytes): (usize, &Blob)| {
+    let job = |bytes: &Blob| {
         let is_of_scan = |work: &Work| {
             matches!(work, Work::Share(_) | Work::Search(_))
+                || matches!(work, Work::Led(step) if !step.clone().into_job().is_write)
                 || matches!(work, Work::Scan(it) if it.purpose == Purpose::List)
         };
-        Some((Ticket::Task(0, index), Job::ask(decode_metered(bytes).filter(is_of_scan)?, cell.clone()), true))
+        Some(Job::ask(decode_metered(bytes).filter(is_of_scan)?, cell.clone()))
     };
-    let jobs = works.iter().enumerate().map(job).collect::<Option<_>>().ok_or_else(malformed)?;
-    let (line, mailbox) =
-        (Line(service.clone(), service.forwarder.start_session()), Arc::new(Mailbox::new(Waker::noop())));
-    service.forwarder.post(Letter::Jobs(Submission {
-        session: line.1,
-        user: Arc::new(NoUser),
-        protocol: Protocol::default(),
-        mailbox: mailbox.clone(),
-        jobs,
-        written_here: Default::default(),
-        made_at: now,
-        due_at: now + service.config.forward.wait_max,
-    }));
+    let errand = Errand::start(service, works.iter().map(job).collect::<Option<_>>().ok_or_else(malformed)?, now);
     let mut parts = vec![None; works.len()];
     Ok(Box::pin(poll_fn(move |context| {
-        let _kept_open = &line;
-        for (ticket, outcome) in mailbox.collect(context.waker()) {
-            match (ticket, outcome.into_reply()) {
-                (_, Err(failure @ (Failure::NoReplica | Failure::Interrupted))) => return Poll::Ready(failure.into()),
-                (Ticket::Task(_, index), answer) => parts[index] = Some(answer.map_or_else(Reply::from, Reply::Bulk)),
-                _ => {}
+        for (index, outcome) in errand.collect(context.waker()) {
+            match outcome.into_reply() {
+                Err(failure @ (Failure::NoReplica | Failure::Interrupted)) => return Poll::Ready(failure.into()),
+                // The asking cell then tries again.
+                Err(Failure::Loading) => parts[index] = Some(Reply::Null),
+                answer => parts[index] = Some(answer.map_or_else(Reply::from, Reply::Bulk)),
             }
         }
         match parts.iter().all(Option::is_some) {
@@ -113,11 +101,39 @@ pub(crate) fn pass_on(args: &[Blob], service: &Arc<Service>, now: Duration) -> R
     })))
 }
 
-/// A session with the router, which ends when this is dropped.
-struct Line(Arc<Service>, SessionId);
+/// Jobs that run for another cell, in a session with the router that ends when this is dropped.
+pub(crate) struct Errand {
+    service: Arc<Service>,
+    session: SessionId,
+    mailbox: Arc<Mailbox>,
+}
 
-impl Drop for Line {
+impl Errand {
+    pub fn start(service: &Arc<Service>, jobs: Vec<Job>, now: Duration) -> Self {
+        let (session, mailbox) = (service.forwarder.start_session(), Arc::new(Mailbox::new(Waker::noop())));
+        service.forwarder.post(Letter::Jobs(Submission {
+            session,
+            user: Arc::new(NoUser),
+            protocol: Protocol::default(),
+            mailbox: mailbox.clone(),
+            jobs: jobs.into_iter().enumerate().map(|(index, job)| (Ticket::Task(0, index), job, true)).collect(),
+            written_here: Default::default(),
+            made_at: now,
+            due_at: now + service.config.forward.wait_max,
+        }));
+        Self { service: service.clone(), session, mailbox }
+    }
+
+    /// The outcomes that have come since the last call, each with the index of its job.
+    pub fn collect(&self, waker: &Waker) -> impl Iterator<Item = (usize, Outcome)> {
+        let numbered =
+            |(ticket, outcome)| if let Ticket::Task(_, index) = ticket { Some((index, outcome)) } else { None };
+        self.mailbox.collect(waker).into_iter().filter_map(numbered)
+    }
+}
+
+impl Drop for Errand {
     fn drop(&mut self) {
-        self.0.forwarder.post(Letter::Close(self.1));
+        self.service.forwarder.post(Letter::Close(self.session));
     }
 }

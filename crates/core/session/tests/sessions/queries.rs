@@ -11,6 +11,7 @@ use cellmesh_sim::TaskKind;
 use itertools::Itertools;
 
 use crate::leaders::{leader_among, others, run_at_cluster_port};
+use crate::led_walks::let_all_take_over;
 use crate::world::{CORES, FIELD, World};
 
 const LOTS: usize = 300;
@@ -50,7 +51,7 @@ fn create(world: &mut World, schema: &str) {
 }
 
 /// Its cells build the index.
-fn world_with_index(copies: usize, schema: &str) -> World {
+pub fn world_with_index(copies: usize, schema: &str) -> World {
     let mut world = indexing_world(copies, Limits::default());
     create(&mut world, schema);
     world
@@ -129,6 +130,7 @@ fn a_cluster_clients_query_shows_what_the_leaders_have_answered() {
     let mut world = world_with_index(3, "ON HASH SCHEMA kg NUMERIC");
     let leader = leader_among(&mut world, &CORES, "{t}new");
     assert_eq!(run_at_cluster_port(&mut world, leader, "HSET {t}old kg 1; WAIT 2 0"), "1; 2");
+    let_all_take_over(&mut world);
     others(leader).into_iter().for_each(|other| world.hold(other, TaskKind::Receive, true));
     assert_eq!(run_at_cluster_port(&mut world, leader, "HSET {t}new kg 2; DEL {t}old"), "1; 1");
     for cell in CORES {

@@ -9,9 +9,9 @@ use cellmesh_resp::Reply;
 
 use super::stretch_of_pattern;
 use crate::connection::{BEHIND_A_BACKLOG, Port, ReadMode, Session};
-use crate::forward::{Failure, Job, decode_value};
-use crate::leaders::relay;
-use crate::work::{Filter, Page, Purpose, Scan, Work, is_at_cursor};
+use crate::forward::{Failure, decode_value};
+use crate::leaders::walks::{self, WalkStep};
+use crate::work::{Filter, Page, Purpose, Scan, is_at_cursor};
 
 /// How often a step is tried while it waits for a backlog.
 const RETRY: Duration = Duration::from_millis(20);
@@ -128,17 +128,12 @@ impl Walk {
         let mut chosen = Vec::from_iter(steps.iter_mut().take_while(is_needed).filter(|(_, page)| page.is_none()));
         let later_share = PAGES_PER_ROUND * page_keys / chosen.len() + 1;
         let flush_revision = port.service.executor.flush_switch().map_or(0, |switch| switch.revision);
-        let jobs = chosen.iter().enumerate().map(|(index, (stretch, _))| {
+        let scans = chosen.iter().enumerate().map(|(index, (stretch, _))| {
             let (hidden_max, filter) = (if index == 0 { page_keys } else { later_share }, self.filter.clone());
             let (stretch, count, purpose) = (*stretch, count.min(hidden_max), self.purpose);
-            let scan = Scan { stretch, count, hidden_max, filter, purpose, is_strict, flush_revision };
-            let work = Work::Scan(Box::new(scan));
-            match self.is_led {
-                true => port.service.executor.job_at_leader(work, stretch.start),
-                false => Job { is_write, ..Job::read(work, stretch.start) },
-            }
+            WalkStep::Scan(Scan { stretch, count, hidden_max, filter, purpose, is_strict, flush_revision }.into())
         });
-        let answers = relay::run_all(port, jobs.collect(), None).await;
+        let answers = walks::take_steps(port, scans.collect(), self.is_led, None).await;
         chosen.iter_mut().zip(answers).for_each(|((_, page), it)| *page = Some(it.and_then(|it| decode_value(&it))));
     }
 }

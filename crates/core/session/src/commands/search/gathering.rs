@@ -14,7 +14,7 @@ use itertools::Itertools;
 use crate::commands::keyspace::wait_for_backlog;
 use crate::connection::Port;
 use crate::forward::{Failure, Goal, Job, Outcome, decode_value};
-use crate::leaders::relay;
+use crate::leaders::walks::{self, WalkStep};
 use crate::work::{Found, Scope, Search, Work, positions_of, stretches_of};
 
 pub(super) const NOT_INDEXED: &str =
@@ -172,8 +172,8 @@ impl<'a> Gathering<'a> {
     ) -> Result<BTreeMap<Answerer, Vec<Stretch>>, Failure> {
         let (port, mut routed, mut by_cell) = (self.port, Vec::new(), BTreeMap::<_, Vec<_>>::new());
         for stretch in self.by_range(positions) {
-            match self.is_led.then(|| port.service.executor.job_at_leader(Work::Fleet, stretch.start).goal) {
-                Some(Goal::Ask(leader)) => by_cell.entry(Answerer::Leader(leader)).or_default().push(stretch),
+            match self.is_led.then(|| port.service.executor.leader_to_ask(stretch.start)).flatten() {
+                Some(leader) => by_cell.entry(Answerer::Leader(leader)).or_default().push(stretch),
                 _ => routed.push(stretch),
             }
         }
@@ -201,14 +201,19 @@ impl<'a> Gathering<'a> {
     }
 
     async fn ask(&self, parts: &[Part], ends_at: Option<Duration>) -> Vec<Result<Blob, Failure>> {
-        let jobs = parts.iter().map(|part| self.job(part, parts.len())).collect();
+        let steps = parts.iter().map(|part| self.step(part, parts.len())).collect_vec();
         // This cell's own steps keep to the time by themselves.
         let time_max = self.time_until(ends_at).filter(|_| !parts.iter().all(|part| self.is_own(part)));
         if self.is_led {
-            return relay::run_all(self.port, jobs, time_max).await;
+            return walks::take_steps(self.port, steps, true, time_max).await;
         }
-        let outcomes = self.port.run_within(jobs, time_max).await;
-        outcomes.into_iter().map(|outcome| outcome.map_or(Err(Failure::Behind), Outcome::into_reply)).collect()
+        let jobs = parts.iter().zip(steps).map(|(part, step)| match part {
+            Part::Usual(..) => step.into_job(),
+            Part::StandIn(HandedBack { homes, .. }) => {
+                Job { goal: Goal::Ask(homes[homes.len() - 1].clone()), ..step.into_job() }
+            }
+        });
+        self.port.replies_within(jobs.collect(), time_max).await
     }
 
     /// Fails unless another round may find a route.
@@ -221,17 +226,15 @@ impl<'a> Gathering<'a> {
         Ok(())
     }
 
-    fn job(&self, part: &Part, part_count: usize) -> Job {
-        let (goal, stretches, scope) = match part {
+    fn step(&self, part: &Part, part_count: usize) -> WalkStep {
+        let (stretches, scope) = match part {
             Part::Usual(_, stretches, Scope::Keys(keys)) => {
                 let here = positions_of(stretches);
                 let keys = keys.iter().filter(|key| here.contains(&Position::of(key).0));
-                (Goal::Run, stretches, Scope::Keys(keys.cloned().collect()))
+                (stretches, Scope::Keys(keys.cloned().collect()))
             }
-            Part::Usual(_, stretches, scope) => (Goal::Run, stretches, scope.clone()),
-            Part::StandIn(HandedBack { stretches, known, homes, .. }) => {
-                (Goal::Ask(homes[homes.len() - 1].clone()), stretches, Scope::InPlaceOf(known.clone()))
-            }
+            Part::Usual(_, stretches, scope) => (stretches, scope.clone()),
+            Part::StandIn(HandedBack { stretches, known, .. }) => (stretches, Scope::InPlaceOf(known.clone())),
         };
         let search = Search {
             stretches: stretches.clone(),
@@ -240,11 +243,7 @@ impl<'a> Gathering<'a> {
             pause_bytes: self.search.pause_bytes / part_count,
             ..self.search.clone()
         };
-        let (work, positions) = (Work::Search(search.into()), stretches.iter().map(|stretch| stretch.start).collect());
-        match part {
-            Part::Usual(Answerer::Leader(cell), ..) => Job::ask(work, cell.clone()),
-            _ => Job { positions, goal, ..Job::read(work, Position(0)) },
-        }
+        WalkStep::Search(search.into())
     }
 
     /// Plans what a job has left.
