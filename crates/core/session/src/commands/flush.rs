@@ -27,7 +27,6 @@ pub(super) fn flush(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Nex
     if args.len() > 1 || args.iter().any(|mode| !["sync", "async"].contains(&&*keyword(mode))) {
         return Err(SYNTAX);
     }
-    session.check_database()?;
     let user = session.user.clone().filter(|user| user.may_use_all_keys(true));
     let user = user.ok_or(error("NOPERM No permissions to access all keys"))?;
     session.service.executor.check_flush(0).map_err(Reply::error)?;

@@ -186,6 +186,12 @@ impl Builtin {
         Self::find(b"acl").expect("ACL is in the table").action(subcommand)
     }
 
+    fn is_about_keys(&self, subcommand: &[u8]) -> bool {
+        let is_one_of = |names: [&str; 4]| names.iter().any(|name| name.as_bytes().eq_ignore_ascii_case(subcommand));
+        ["read", "write"].contains(&self.categories[0])
+            || (self.name == "mesh" && is_one_of(["scan", "changes", "conflicts", "keyinfo"]))
+    }
+
     fn admit(&self, session: &Session, args: &[&[u8]]) -> Result<(), Reply> {
         let wanted = self.arity.unsigned_abs() as usize;
         if args.len() < wanted || (self.arity > 0 && args.len() > wanted) {
@@ -196,6 +202,9 @@ impl Builtin {
         }
         let action = self.action(args.get(1).copied().unwrap_or_default());
         let user = session.user.as_ref().ok_or(NOT_AUTHENTICATED)?;
+        if self.is_about_keys(action.subcommand) {
+            session.check_database()?;
+        }
         // The guards against a library's resends need its name, and libraries pass over a refusal.
         let names_library = self.name == "client" && action.subcommand.eq_ignore_ascii_case(b"setinfo");
         if names_library { Ok(()) } else { user.check(action).map_err(Reply::error) }
@@ -235,7 +244,7 @@ fn dispatch(session: &mut Session, data: Option<&'static Command>, args: &[&[u8]
     match (timing, session.transaction.is_some()) {
         (Timing::Alone, true) => transaction::forbid(session, builtin.name).into(),
         (Timing::Alone, false) if !session.is_settled() => Next::Later,
-        (Timing::Anytime, true) if changes_the_cell(builtin, &args[1..]) => {
+        (Timing::Anytime, true) if outlasts_discard(session, builtin, &args[1..]) => {
             transaction::refuse(session, transaction::NOT_ALLOWED).into()
         }
         (Timing::Anytime, true) => match run(session) {
@@ -246,12 +255,13 @@ fn dispatch(session: &mut Session, data: Option<&'static Command>, args: &[&[u8]
     }
 }
 
-/// Whether this is a subcommand of an [`Timing::Anytime`] command that does what `DISCARD` could not undo.
-fn changes_the_cell(builtin: &Builtin, args: &[&[u8]]) -> bool {
+/// Whether this [`Timing::Anytime`] command does what `DISCARD` could not undo.
+fn outlasts_discard(session: &Session, builtin: &Builtin, args: &[&[u8]]) -> bool {
     let word = |index: usize| keyword(args.get(index).copied().unwrap_or_default());
     match (builtin.name, &*word(0)) {
         ("client", "kill") | ("script", "flush") | ("config", "resetstat") | ("slowlog", "reset") => true,
         ("config", "set") => word(1) != "notify-keyspace-events",
+        ("select", database) => database != "0" || session.wants_other_database,
         _ => false,
     }
 }

@@ -139,3 +139,18 @@ fn a_connection_at_a_ship_outlives_its_password_until_the_link_breaks() {
     set_clerk(&world, 8, "quill", ALL);
     assert_ne!(world.run(clerk, "GET far"), "-NOPERM", "it was refused before any break");
 }
+
+#[test]
+fn a_waiting_call_for_changes_ends_once_its_user_may_not_make_it() {
+    for (key, is_written) in itertools::iproduct!(["{own}k", "{far}k"], [true, false]) {
+        let mut world = world();
+        let clerk = world.connect(FIELD);
+        assert_eq!(world.run(clerk, "AUTH clerk pen"), "OK");
+        world.send(clerk, &format!("MESH CHANGES $ MATCH {key} BLOCK 0"));
+        world.pass(SECOND * 5);
+        set_clerk(&world, 7, "pen", "~* -@all");
+        is_written.then(|| world.run_at(FIELD, &format!("AUTH secret; SET {key} 1")));
+        world.pass(SECOND);
+        assert_eq!(world.take(clerk), "-NOPERM", "{key}, {is_written}");
+    }
+}

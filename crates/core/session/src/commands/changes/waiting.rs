@@ -27,8 +27,8 @@ pub(super) struct Waiting {
     /// How soon time alone may make a rescan due. No bell rings for that.
     pub patience: Option<Duration>,
     bell: Option<Bell>,
-    /// If the bell was set when the last look began, the [`losses`] then.
-    covered: Option<[usize; 3]>,
+    /// If the bell was set when the last look began, the [`upsets`] then.
+    covered: Option<[usize; 4]>,
 }
 
 impl Waiting {
@@ -37,7 +37,7 @@ impl Waiting {
     }
 
     pub fn begin_look(&mut self, port: &Port) {
-        self.covered = self.bell.as_ref().filter(|bell| bell.state() == BellState::Set).map(|_| losses(port));
+        self.covered = self.bell.as_ref().filter(|bell| bell.state() == BellState::Set).map(|_| upsets(port));
     }
 
     /// Returns whether to look again. The call ends at this uptime.
@@ -57,7 +57,7 @@ impl Waiting {
         let left = || until.saturating_sub(port.now().uptime);
         if let Some((bell, covered)) = self.bell.as_ref().zip(self.covered).filter(|_| wants_bell) {
             let look_at = port.now().uptime + self.patience.unwrap_or(SILENCE_MAX);
-            while bell.state() == BellState::Set && losses(port) == covered && port.now().uptime < look_at {
+            while bell.state() == BellState::Set && upsets(port) == covered && port.now().uptime < look_at {
                 if left().is_zero() {
                     return false;
                 }
@@ -77,11 +77,16 @@ impl Waiting {
     }
 }
 
-/// What changes when this cell learns of lost writes, or gives up some that it has shown.
-fn losses(port: &Port) -> [usize; 3] {
+/// What changes when this cell learns of lost writes or new rights, or gives up some that it has shown.
+fn upsets(port: &Port) -> [usize; 4] {
     let executor = &port.service.executor;
     let waivers = port.service.forwarder.waiver_count() as usize;
-    [executor.view.load().lost_disks.iter().count(), executor.host.fleet().losses.len(), waivers]
+    [
+        executor.view.load().lost_disks.iter().count(),
+        executor.host.fleet().losses.len(),
+        waivers,
+        executor.users.edition() as usize,
+    ]
 }
 
 async fn either(first: impl Future<Output = ()>, second: impl Future<Output = ()>) {
