@@ -142,6 +142,20 @@ impl Cursor {
         self.doubted.extend(self.awaited.lost_here(executor));
     }
 
+    /// Where the consumer is to compare its keys at the end of the lap.
+    pub fn owed_rescans(&self) -> Spans {
+        &self.doubted | &self.begun_late
+    }
+
+    pub fn owe_rescan(&mut self, spans: Spans, is_precaution: bool) {
+        if is_precaution { &mut self.begun_late } else { &mut self.doubted }.extend(spans);
+    }
+
+    pub fn note_rescan(&mut self, spans: &Spans) {
+        (self.doubted, self.begun_late) = (without(&self.doubted, spans), without(&self.begun_late, spans));
+        self.awaited.settle(&Knowledge::default(), spans);
+    }
+
     /// Where in the span the consumer may have keys from the pages that it has finished.
     pub fn informed(&self, span: &Span) -> Spans {
         let cut_back = self.cut_back.overlapping(span).filter_map(|piece| overlap(piece, span));
