@@ -56,8 +56,8 @@ pub(crate) enum Work {
     Bids(Box<Bids>),
     /// Has it send the asking cell its saved writes at once: a `()`.
     Hurry,
-    /// What changes when it forgets what it has shown its clients: a `u64`.
-    Memory,
+    /// Whether its clients' reads there have gone to the same replicas since it gave a cursor this memory: a `bool`.
+    KeptReplicas(u64, #[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<Stretch>),
     /// Keys whose decisions wait for a second home: a `Vec<Held>`, with one for each.
     Express(#[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<Expressed>),
     /// Whether it has decided beside a decision that the asking cell could not confirm: a [`Rivalry`]. It had this disk then.

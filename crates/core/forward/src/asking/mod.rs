@@ -23,6 +23,7 @@ mod silence;
 mod standing;
 mod tally;
 mod targets;
+mod turns;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -93,6 +94,7 @@ struct Census {
     /// All sessions up to this one are ended.
     last_ended: AtomicU64,
     waivers: AtomicU64,
+    turns: Mutex<turns::Turns>,
     suspects: ArcSwap<Suspects>,
     causes: Causes,
 }
@@ -179,6 +181,16 @@ impl<W: Work> Forwarder<W> {
     /// How often this run has given up something that its clients were shown, because no cell in reach had it.
     pub fn waiver_count(&self) -> u64 {
         self.census.waivers.load(Ordering::Acquire)
+    }
+
+    /// How often a route has left its server in this run.
+    pub fn turn_count(&self) -> u64 {
+        self.census.turns.lock().count()
+    }
+
+    /// Whether one in or near the stretch has done so since there were this many.
+    pub fn has_turned_since(&self, count: u64, stretch: Stretch) -> bool {
+        self.census.turns.lock().has_any_since(count, stretch)
     }
 
     /// Takes what the writers of [`Setup::earlier_writes`] have said that they have, which is no less than they wrote.

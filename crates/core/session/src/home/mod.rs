@@ -28,7 +28,7 @@ use stock::{Fetches, Supply};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::access::User;
-use crate::commands::changes::memory_of;
+use crate::commands::changes::has_kept_replicas;
 use crate::commands::{Builtin, MapCommand, acl, propose};
 use crate::leaders::{Unconfirmed, handover, relay};
 use crate::work::{Caller, Executor, Ran, Stop, Work, is_short};
@@ -454,8 +454,8 @@ impl Home {
                     message.extend_from_slice(reply)
                 })
             }
-            Work::Memory => {
-                let ran = Ran::value(&memory_of(&self.service), Lsn::default(), &[]);
+            Work::KeptReplicas(memory, stretches) => {
+                let ran = Ran::value(&has_kept_replicas(&self.service, *memory, stretches), Lsn::default(), &[]);
                 add(executor, (&mut batches.saved, run.number), (ran, None), |reply, message| {
                     message.extend_from_slice(reply)
                 })

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::awaited::{Awaited, PATIENCE_SECONDS};
+use super::memory::{has_kept_replicas, memory_of, stretches_around};
 use super::unconfirmed::Unconfirmed;
 use crate::Service;
 use crate::commands::error;
@@ -58,7 +59,7 @@ pub(super) struct Cursor {
     pub unconfirmed: Unconfirmed,
     /// Where this lap was the first, and keys may have gone unlisted. The consumer may have keys there from a page that it gave up.
     pub begun_late: Spans,
-    /// The cells that have forwarded its pages, each with its [memory](memory_of) in place of a run. Its reads went the same way.
+    /// The cells that may have forwarded its reads, each with its [memory](memory_of) in place of a run.
     pub forwarders: Unconfirmed,
 }
 
@@ -95,7 +96,7 @@ impl Listed {
 /// The last page. A client may have read its keys on a new connection, which can show less.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct LastPage {
-    /// Hashes of the cell that gave it, and of what changes when that cell forgets what it has shown.
+    /// A hash of the cell that gave it, and that cell's [memory](memory_of).
     cell: u64,
     pub memory: u64,
     pub listed: Listed,
@@ -108,7 +109,8 @@ impl Cursor {
     pub fn begin_page(&mut self, service: &Service, has_other_leaders: bool) {
         let (cell, memory) = (hash(&service.executor.cell), memory_of(service));
         let last = std::mem::replace(&mut self.last_page, LastPage { cell, memory, ..LastPage::default() });
-        if has_other_leaders || (last.cell == cell && last.memory != memory) {
+        let read = stretches_around(&(&last.listed.spans | &last.listed.rescan));
+        if has_other_leaders || (last.cell == cell && !has_kept_replicas(service, last.memory, &read)) {
             self.go_back(last.listed);
         }
     }
@@ -283,11 +285,6 @@ impl Cursor {
     }
 }
 
-/// What changes when a cell forgets what it has shown its clients, so that their next reads may show less.
-pub(crate) fn memory_of(service: &Service) -> u64 {
-    hash(&(service.executor.replica.actor(), service.forwarder.waiver_count()))
-}
-
-fn hash(value: &impl Serialize) -> u64 {
+pub(super) fn hash(value: &impl Serialize) -> u64 {
     xxh3_64(&postcard::to_stdvec(value).expect("a loss is plain data"))
 }
