@@ -3,6 +3,8 @@
 //! A wrong choice only costs time, since a home runs such work under a lease or sends it back.
 //! Work that passes a slow home, or keeps coming back, *insists*: its home then takes the lease.
 
+mod unfinished_upgrade;
+
 use std::time::Duration;
 
 use super::peers::{Destinations, HERE};
@@ -38,10 +40,18 @@ impl Routes {
                 return Way::Awaited(Failure::Behind);
             }
         }
-        let has_leases = peers.targets.replica.allows(cellmesh_crdt::protocol::V7);
         let is_patient = request.may_wait && now < request.made_at + peers.config.leader_wait();
-        let (mut chosen, mut last_resort, mut awaited) = (None, None, None);
-        let (mut slow, mut passes_a_running_home) = (None, false);
+        request.must_run_there = false;
+        if !peers.targets.is_upgraded() {
+            return self.way_in_upgrade(
+                (request, is_patient),
+                (way, indexes),
+                &succession_at(&map, position),
+                peers,
+                now,
+            );
+        }
+        let (mut chosen, mut slow, mut last_resort, mut awaited) = (None, None, None, None);
         for home in succession_at(&map, position) {
             let (peer, routes) = (peers.index_of(home), || indexes.iter().map(|index| &self.list[*index]));
             let has_all = routes().all(|route| match peer {
@@ -68,7 +78,7 @@ impl Routes {
                     HERE => !peers.condition.lag.is_zero() && peers.is_slower_than_others(),
                     _ => peers.standing(peer) == Standing::Slow,
                 };
-                if takes_it && !is_unfit && is_slow && has_leases {
+                if takes_it && !is_unfit && is_slow {
                     slow = slow.or(Some(peer));
                 } else if takes_it && !is_unfit {
                     chosen = Some(peer);
@@ -83,14 +93,12 @@ impl Routes {
                     awaited = awaited.or(Some(Failure::NoReplica));
                 }
             }
-            passes_a_running_home |= peers.is_linked(peer) || peers[peer].silent_link.is_some();
         }
         let Some(peer) = chosen.or(slow).or(last_resort) else {
             return awaited.map_or(Way::None(Failure::NoReplica), Way::Awaited);
         };
         let is_unwelcome = request.has_come_back && !is_patient;
-        request.must_run_there = (passes_a_running_home || is_unwelcome) && !has_leases;
-        request.job.work.set_insisting(has_leases && (is_unwelcome || slow.is_some_and(|it| it != peer)));
+        request.job.work.set_insisting(is_unwelcome || slow.is_some_and(|it| it != peer));
         if matches!(way, Way::Usual(server) if server == peer) { way } else { Way::Detour(peer) }
     }
 }

@@ -322,14 +322,37 @@ fn pop_at_a_leader_that_pauses(prefix: &str) -> (World, [Client; 2]) {
     (world, clients)
 }
 
-#[test]
-fn homes_decide_as_the_last_release_did_until_the_upgrade_is_finished() {
+fn world_in_upgrade() -> World {
     let mut world = World::new();
     for cell in CORES.into_iter().chain([FIELD]) {
         let disk = MemoryDisk::default();
         disk.keep_to_last_release();
         world.start(cell, disk, Vec::new());
     }
+    world
+}
+
+#[test]
+fn no_home_decides_beside_a_leader_that_stops_during_an_upgrade() {
+    let mut world = world_in_upgrade();
+    let [first, second] = homes_of(&world, "{lock}");
+    let clients = [second, FIELD].map(|cell| world.connect(cell));
+    assert_eq!(clients.map(|client| world.run(client, "SET {lock}before 1 NX")), ["OK", "nil"]);
+    // The ship hears of the stop later than the next home does.
+    world.hold_answers(first, FIELD, SECOND / 4);
+    world[first].service.begin_stop();
+    world.pass(SECOND / 20);
+    clients.iter().for_each(|client| world.send(*client, "SET {lock} 1 NX"));
+    world.pass(SECOND / 2);
+    world.replicate(first, second);
+    world.crash(first);
+    world.tell_map(second);
+    assert_eq!(clients.map(|client| world.receive(client, 1)).iter().sorted().join(" "), "OK nil");
+}
+
+#[test]
+fn homes_decide_as_the_last_release_did_until_the_upgrade_is_finished() {
+    let mut world = world_in_upgrade();
     let [first, second] = homes_of(&world, "{lock}");
     let race = |world: &mut World, name: &str| {
         let clients = [second, FIELD].map(|cell| world.connect(cell));
