@@ -8,6 +8,6 @@
 
 **Fix.** A cell of several lines is refused if its opening quote could be a cell by itself and a later line could be a row. So is one whose lines all fit the header. A file in an export's form must not end within its header.
 
-**Not possible.** A file that is cut just after its header, or a file of JSON Lines that is cut to nothing, has the bytes of an export that found no key. The import says `imported 0 rows`.
+**Not possible.** A file of JSON Lines that is [cut to nothing](wops-5-an-export-cut-before-its-first-row.md) has the bytes of an export that found no key. The import says `imported 0 rows`.
 
 **Tests.** `quotes::tests` in `transfer` tries every table of three rows with such marks. `transfer::readings` in `cells` has the tester's tables and the cut header.

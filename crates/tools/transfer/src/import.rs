@@ -204,6 +204,16 @@ impl ImportOptions {
             row_count > 0 || !ends_within_a_line || key_column.is_some() || metadata.len() == 0,
             "the file ends in the middle of its header; if it was not cut short, end the line"
         );
+        if row_count == 0 && key_column.is_none() {
+            // An export of no rows ends its header with a carriage return too.
+            let header_end = format!("\"{}\"\n", row::MARK);
+            let mut ending = vec![0; header_end.len()];
+            File::open(&self.file)?.read_at(&mut ending, metadata.len().saturating_sub(header_end.len() as u64))?;
+            ensure!(
+                ending != header_end.as_bytes(),
+                "it has the header of an export and none of its rows, so it was cut short"
+            );
+        }
         if let Some(line) = short_line.filter(|_| ends_within_a_line && key_column.is_none()) {
             bail!("line {line}: the file ends in the middle of this row; if it was not cut short, end the line");
         }

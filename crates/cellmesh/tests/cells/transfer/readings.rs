@@ -47,11 +47,17 @@ async fn an_export_that_is_cut_in_its_header_or_at_the_end_of_a_row_is_refused()
     run_all(&cluster, CELL, (0..3).map(|key| command!["SET", key, "v"])).await?;
     for (name, header_lines) in [("all.csv", 1), ("all.jsonl", 0)] {
         let file = folder.path().join(name);
+        transfer(&cluster, "export", &file, &["--match", "none"]).await?;
+        assert!(transfer(&cluster, "import", &file, &[]).await?.contains("imported 0 rows"));
         transfer(&cluster, "export", &file, &[]).await?;
         let whole = fs::read_to_string(&file)?;
         for length in (1..=whole.find('\n').unwrap_or(0)).filter(|length| whole.as_bytes()[length - 1] < b'a') {
             fs::write(&file, &whole[..length])?;
             assert!(transfer(&cluster, "import", &file, &[]).await.is_err(), "{}", &whole[..length]);
+        }
+        for header in whole.split_inclusive('\n').take(header_lines) {
+            fs::write(&file, header)?;
+            assert!(transfer(&cluster, "import", &file, &[]).await.is_err(), "{header}");
         }
         for rows in 1..=3 {
             let cut = String::from_iter(whole.split_inclusive('\n').take(header_lines + rows));
@@ -78,4 +84,13 @@ async fn numbers_that_would_stay_text_are_named_and_refused_if_an_index_needs_th
     assert!(refusal.contains("line 2: the index \"lots\" needs numbers in the column \"kg\""), "{refusal}");
     assert!(run(&cluster, CELL, "import", &file, &options).await?.stderr.is_empty());
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it passes for an export of no keys")]
+async fn json_lines_that_are_cut_to_nothing_are_refused() {
+    let (cluster, folder) = (start(1, 0).await.unwrap(), tempfile::tempdir().unwrap());
+    let file = folder.path().join("all.jsonl");
+    fs::write(&file, "").unwrap();
+    assert!(transfer(&cluster, "import", &file, &[]).await.is_err(), "it passes for an export of no keys");
 }

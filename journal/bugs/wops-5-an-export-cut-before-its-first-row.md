@@ -1,0 +1,13 @@
+# An export that was cut before its first row imported with success
+
+**Found by** a model tester, on real cells.
+
+**How it showed.** The import said `imported 0 rows`.
+
+**Cause.** Such a file had the bytes of an export that found no key.
+
+**Fix.** A CSV export of no rows ends its header with a carriage return too, so a bare header is refused as cut short.
+
+**Open.** A file of JSON Lines that is cut to 0 bytes still equals an empty export, also of 0.6.0. Any mark would be a line that programs which read `export --since` do not expect.
+
+**Test.** `an_export_that_is_cut_in_its_header_or_at_the_end_of_a_row_is_refused` in `cells`. `json_lines_that_are_cut_to_nothing_are_refused` is expected to fail.
