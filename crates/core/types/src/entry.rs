@@ -115,6 +115,11 @@ impl<'a> Entry<'a> {
         self.survivors.is_some()
     }
 
+    /// The names of a stream's consumers or pending entries that start so, and that show though their writes have ended.
+    pub(crate) fn expired_dependents(&mut self, prefix: &[u8]) -> Vec<Blob> {
+        self.survivors.as_mut().map_or_else(Vec::new, |it| it.expired_dependents(&mut self.key.under, prefix))
+    }
+
     /// One unit with what has expired of it.
     pub(crate) fn stored_unit(&mut self, name: &[u8]) -> Option<&Unit> {
         self.key.under.unit(name)

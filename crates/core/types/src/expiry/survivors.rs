@@ -56,6 +56,7 @@ pub(crate) struct Survivors {
     changed: BTreeSet<Blob>,
     pending: BTreeSet<Blob>,
     watched: BTreeSet<Blob>,
+    expired_dependents: BTreeSet<Blob>,
 }
 
 fn is_pending(unit: &Unit) -> bool {
@@ -103,9 +104,10 @@ impl Survivors {
             }
             _ => {
                 let is_all_over = has_all_ended(key, &ended.expiry, clock_ms);
-                let (copy, (copied_bytes, changed, pending, watched)) =
+                let (copy, (copied_bytes, changed, pending, watched, expired_dependents)) =
                     (Some(MemoryKey::beside(key)), Default::default());
-                let mut new = Box::new(Self { copy, copied_bytes, ended, changed, pending, watched });
+                let mut new =
+                    Box::new(Self { copy, copied_bytes, ended, changed, pending, watched, expired_dependents });
                 for_each_unit(key, if is_all_over { EXPIRY_UNIT } else { b"" }, |unit| new.note(unit));
                 if is_all_over && index::tags(key).has(Kind::Stream) {
                     stream::DEPENDENT.iter().for_each(|role| for_each_unit(key, &role.prefix(), |unit| new.note(unit)));
@@ -151,8 +153,19 @@ impl Survivors {
         &self.watched
     }
 
+    /// The [expired dependent](stream::is_expired_dependent) units whose names start so.
+    pub(crate) fn expired_dependents(&mut self, stored: &mut dyn Key, prefix: &[u8]) -> Vec<Blob> {
+        self.copied(stored);
+        self.expired_dependents
+            .range(Blob::new(prefix)..)
+            .take_while(|name| name.starts_with(prefix))
+            .cloned()
+            .collect()
+    }
+
     pub(crate) fn memory_bytes(&self) -> usize {
-        self.copied_bytes + (self.changed.len() + self.watched.len()) * 2 * size_of::<Blob>()
+        self.copied_bytes
+            + (self.changed.len() + self.watched.len() + self.expired_dependents.len()) * 2 * size_of::<Blob>()
     }
 
     fn note(&mut self, unit: &Unit) {
@@ -160,6 +173,11 @@ impl Survivors {
             self.watched.insert(unit.name.clone());
         } else if !self.watched.is_empty() {
             self.watched.remove(&unit.name);
+        }
+        if stream::is_expired_dependent(unit, |dot| !dot.is_pending() && self.ended.writes.has(dot)) {
+            self.expired_dependents.insert(unit.name.clone());
+        } else if !self.expired_dependents.is_empty() {
+            self.expired_dependents.remove(&unit.name);
         }
         let Some(copy) = &mut self.copy else { return };
         if is_pending(unit) {

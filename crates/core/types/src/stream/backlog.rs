@@ -118,16 +118,17 @@ impl Backlog {
         self.covered.tickets().map(|it| it.lane).chain(self.waiting.iter().copied()).map(Actor::name_bits)
     }
 
-    /// Takes the lowest so many entries, and raises the marks to them.
-    pub fn take(&mut self, key: &mut dyn Key, count: usize) -> Vec<Listed> {
+    /// Takes the lowest so many wanted entries with the others between, and raises the marks to them.
+    pub fn take(&mut self, key: &mut dyn Key, count: usize, is_wanted: impl Fn(Id) -> bool) -> Vec<Listed> {
         let mut heads = BinaryHeap::from_iter(self.heads(key).into_iter().map(Reverse));
-        let mut taken = Vec::new();
+        let (mut taken, mut wanted_count) = (Vec::new(), 0);
         while let Some(Reverse(listed @ Listed { ticket, .. })) = heads.pop() {
             let is_in_gap = self.gaps.has(ticket.into());
             self.marks.raise(ticket);
             self.covered.raise(ticket);
             taken.push(listed);
-            if taken.len() == count {
+            wanted_count += usize::from(is_wanted(listed.id));
+            if wanted_count == count {
                 break;
             }
             let next = lanes::first_after(key, ticket.lane, ticket.number);

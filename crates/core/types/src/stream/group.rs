@@ -11,12 +11,12 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::backlog::Backlog;
 use super::entries::{Header, Summary};
 use super::id::Id;
-use super::lanes::Listed;
+use super::lanes::{self, Listed, Ticket};
 use super::layout::{self, Annex, Role};
 use super::pending::{Holder, TIE};
 use super::progress::{Birth, Progress};
 use super::settling::{self, Ruling};
-use super::tickets;
+use super::{leftovers, tickets};
 use crate::entry::Entry;
 use crate::expiry::stretches::only;
 use crate::kind::for_each_unit;
@@ -54,8 +54,10 @@ pub(crate) struct Group<'a> {
     pub birth: Birth,
     /// That of all sides together.
     pub progress: Progress,
-    /// The entries that look pending though a side has acknowledged them, with their consumers. A settled group has none.
+    /// The entries that only look pending, with their consumers. A side has acknowledged them, or they are [`leftovers`].
     pub(super) acknowledged: BTreeMap<Id, Blob>,
+    /// The consumers that may be [`leftovers`]. They last while they have pending entries.
+    expired_consumers: BTreeSet<Blob>,
     /// Whether the progress is to be written.
     pub(super) is_changed: bool,
     /// Whether this cell or a writer of the group has heard that annexes are allowed.
@@ -96,8 +98,7 @@ pub(crate) fn pass_over_if_early(entry: &mut Entry, Listed { id, ticket }: Liste
         return;
     }
     for name in names(entry.shown()) {
-        let skips_it = |group: &Group| group.progress.skipped.is_some_and(|(after, last)| after < id && id <= last);
-        let Some(mut group) = Group::open(entry, &name).filter(skips_it) else { continue };
+        let Some(mut group) = Group::open(entry, &name).filter(|group| group.progress.skips(id)) else { continue };
         let reached = group.progress.reached(entry.stored()).iter().chain([only(ticket.into())]).collect();
         group.progress.move_to(entry.stored(), &group.birth, &reached);
         // Without its gaps, the progress would pass over earlier entries too.
@@ -119,9 +120,10 @@ impl<'a> Group<'a> {
 
     /// A group that exists once it is [started](Self::start_at).
     pub(super) fn unborn(entry: &mut Entry, name: &'a [u8]) -> Self {
-        let birth = Birth { names: [fresh_name(entry)].into(), ..Birth::default() };
+        let mut birth = Birth { names: [fresh_name(entry)].into(), ..Birth::default() };
         let (progress, acknowledged, may_annex) = (Progress::new(), BTreeMap::new(), entry.allows(V7));
-        Self { name, birth, progress, acknowledged, is_changed: true, may_annex }
+        birth.annex.is_clean = may_annex;
+        Self { name, birth, progress, acknowledged, expired_consumers: BTreeSet::new(), is_changed: true, may_annex }
     }
 
     pub fn start_at(mut self, entry: &mut Entry, id: Id, read_count: Option<u64>) {
@@ -138,6 +140,7 @@ impl<'a> Group<'a> {
         }
         (progress.births, progress.last_id, progress.read_count) = (birth.all_names(), id, read_count);
         progress.skipped = (last < id).then_some((last, id));
+        progress.annex.do_adders_skip = self.may_annex && last < id;
         layout::write(entry, &Role::Birth.name(self.name), birth);
         self.is_changed = true;
         self.save(entry);
@@ -147,10 +150,14 @@ impl<'a> Group<'a> {
     pub fn read(entry: &mut Entry, name: &'a [u8]) -> Option<Self> {
         let (mut group, rulings) = Self::judge(entry, name, None)?;
         for (id, _) in rulings.into_iter().filter(|(_, staying)| staying.is_empty()) {
-            let holder = entry.unit(&group.pending_name(id)).and_then(Holder::of);
-            group.acknowledged.extend(holder.map(|holder| (id, holder.consumer)));
+            group.hide(entry, id);
         }
         Some(group)
+    }
+
+    fn hide(&mut self, entry: &mut Entry, id: Id) {
+        let holder = entry.unit(&self.pending_name(id)).and_then(Holder::of);
+        self.acknowledged.extend(holder.map(|holder| (id, holder.consumer)));
     }
 
     /// Settles the group, for a command that may write and has checked its input.
@@ -178,6 +185,10 @@ impl<'a> Group<'a> {
             }
         }
         entry.set_deleting(false);
+        // A ruling may have taken a hidden delivery.
+        for id in std::mem::take(&mut group.acknowledged).into_keys() {
+            group.hide(entry, id);
+        }
         group.save(entry);
         Some(group)
     }
@@ -201,10 +212,16 @@ impl<'a> Group<'a> {
                 is_settled = false;
             }
         }
-        let rulings = if is_settled { Vec::new() } else { settling::rulings(stored, name, &birth, &sides) };
+        let mut rulings = if is_settled { Vec::new() } else { settling::rulings(stored, name, &birth, &sides) };
         let progress = sides.pop_if(|_| is_settled).unwrap_or_else(|| Progress::joined(stored, &birth, &sides));
+        let (mut acknowledged, mut expired_consumers) = Default::default();
+        if !birth.annex.is_clean && entry.has_expired_data() {
+            let consumers = entry.expired_dependents(&Role::Consumer.name_in(name, b""));
+            expired_consumers = consumers.iter().map(|it| Blob::new(layout::group_and_rest(it).1)).collect();
+            acknowledged = leftovers::judge(entry, name, &mut rulings);
+        }
         Some((
-            Self { name, birth, progress, acknowledged: BTreeMap::new(), is_changed: !is_settled, may_annex },
+            Self { name, birth, progress, acknowledged, expired_consumers, is_changed: !is_settled, may_annex },
             rulings,
         ))
     }
@@ -221,6 +238,7 @@ impl<'a> Group<'a> {
     /// It goes by the backlog that reads take from, and never by the order of ids.
     pub fn standing(&self, key: &mut dyn Key, Listed { id, ticket }: Listed) -> Standing {
         match self.with_backlog(key, |backlog, _| backlog.has_reached(ticket)) {
+            false if self.progress.do_readers_skip(id) => Standing::Done,
             false => Standing::New,
             true if self.delivery(key, id).is_some() => Standing::Pending,
             true => Standing::Done,
@@ -229,12 +247,21 @@ impl<'a> Group<'a> {
 
     /// The lowest entry that it has yet to be given.
     pub fn next_entry(&self, key: &mut dyn Key) -> Option<Listed> {
-        self.with_backlog(key, Backlog::heads).into_iter().min()
+        let heads = self.with_backlog(key, Backlog::heads);
+        let unskipped = |head: Listed| match self.progress.skipped.filter(|_| self.progress.do_readers_skip(head.id)) {
+            Some((_, last)) => {
+                let Ticket { lane, number } = lanes::last_up_to(key, head.ticket.lane, last)?.ticket;
+                lanes::first_after(key, lane, number)
+            }
+            None => Some(head),
+        };
+        heads.into_iter().filter_map(unskipped).min()
     }
 
     /// Takes up to so many entries that the group has not been given. It must then be saved.
     pub fn take(&mut self, entry: &mut Entry, count: usize) -> Vec<Listed> {
-        let taken = self.with_backlog(entry.shown(), |backlog, key| backlog.take(key, count));
+        let is_wanted = |id| !self.progress.do_readers_skip(id);
+        let mut taken = self.with_backlog(entry.shown(), |backlog, key| backlog.take(key, count, is_wanted));
         if taken.is_empty() {
             return taken;
         }
@@ -256,6 +283,7 @@ impl<'a> Group<'a> {
             progress.shrink(entry.stored());
             progress.marks.tickets().len() < count
         };
+        taken.retain(|listed| !progress.do_readers_skip(listed.id));
         let Progress { last_id, read_count, .. } = progress;
         let summary = Summary::read(entry.shown());
         for Listed { id, .. } in &taken {
@@ -313,7 +341,9 @@ impl<'a> Group<'a> {
     }
 
     pub fn consumer(&self, key: &mut dyn Key, name: &[u8]) -> Option<Consumer> {
-        layout::read(key, &Role::Consumer.name_in(self.name, name)).into_iter().reduce(Consumer::joined)
+        let consumer = layout::read(key, &Role::Consumer.name_in(self.name, name)).into_iter().reduce(Consumer::joined);
+        consumer
+            .filter(|_| !self.expired_consumers.contains(&Blob::new(name)) || self.pending_count(key, Some(name)) > 0)
     }
 
     /// In order of name.

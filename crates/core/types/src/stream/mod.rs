@@ -10,6 +10,7 @@ pub(crate) mod group;
 pub(crate) mod id;
 pub(crate) mod lanes;
 pub(crate) mod layout;
+mod leftovers;
 mod passed;
 pub(crate) mod pending;
 pub(crate) mod portable;
@@ -20,7 +21,7 @@ mod tickets;
 pub(crate) mod trim;
 pub(crate) mod unborn;
 
-use cellmesh_crdt::{Blob, Key, Unit};
+use cellmesh_crdt::{Blob, Dot, Key, Unit};
 use smallvec::{SmallVec, smallvec};
 
 use self::entries::Stamp;
@@ -47,14 +48,27 @@ pub(crate) fn is_record(unit_name: &[u8]) -> bool {
 }
 
 /// The units that only describe a group or some entries. They last as long as those, whatever deadline they were written under.
+/// Only [`leftovers`] do not.
 pub(crate) const DEPENDENT: [Role; 4] = [Role::Consumer, Role::Pending, Role::Progress, Role::Link];
 
 pub(crate) fn is_dependent(unit_name: &[u8]) -> bool {
     Role::of(unit_name).is_some_and(|role| DEPENDENT.contains(&role))
 }
 
+/// Whether it is a consumer or a pending entry, and all its writes have ended.
+pub(crate) fn is_expired_dependent(unit: &Unit, has_ended: impl Fn(Dot) -> bool) -> bool {
+    matches!(Role::of(&unit.name), Some(Role::Consumer | Role::Pending))
+        && !unit.parts.is_empty()
+        && unit
+            .parts
+            .iter()
+            .filter(|part| *part.name != *pending::TIE)
+            .flat_map(|part| &part.versions)
+            .all(|version| has_ended(version.dot))
+}
+
 /// Removes those of these dependent units that describe nothing in the stored key.
-pub(crate) fn remove_orphans(stored: &mut dyn Key, unit_names: &[Blob]) {
+pub(crate) fn remove_orphans(stored: &mut dyn Key, unit_names: &[Blob], has_ended: &dyn Fn(Dot) -> bool) {
     let mut has_links = false;
     for name in unit_names {
         let group = match Role::of(name) {
@@ -65,7 +79,7 @@ pub(crate) fn remove_orphans(stored: &mut dyn Key, unit_names: &[Blob]) {
             Some(Role::Progress) => layout::rest_of(name),
             _ => layout::group_and_rest(name).0,
         };
-        if !group::exists(stored, group) {
+        if !group::exists(stored, group) || leftovers::is_over(stored, name, has_ended) {
             removal::remove_unit(stored, name);
         }
     }

@@ -73,7 +73,7 @@ impl Group<'_> {
         let name = self.pending_name(id);
         let Some(was_pending) = entry.unit(&name).map(|unit| deliveries(unit).next().is_some()) else { return false };
         removal::remove_unit(entry, &name);
-        was_pending
+        was_pending && !self.acknowledged.contains_key(&id)
     }
 
     /// Makes a new entry pending. After a rewind it replaces the earlier delivery, whose acknowledgement must not end it.

@@ -32,12 +32,15 @@ pub(super) struct Settings {
     pub are_passes_noted: bool,
     /// The last times that the group was set back, each as a name and an id.
     rewinds: Vec<(u64, Id)>,
+    /// Whether its maker is known to have removed an expired group of its name, so that it has no [leftovers](super::leftovers).
+    pub is_clean: bool,
 }
 
 impl Birth {
     /// With a concurrent version.
     pub(super) fn joined(mut self, other: Self) -> Self {
         self.annex.are_passes_noted = self.has_noted_passes() && other.has_noted_passes();
+        self.annex.is_clean |= other.annex.is_clean;
         self.names.extend(&other.names);
         self.start.join(&other.start);
         self.annex.rewinds.retain(|rewind| !other.annex.rewinds.contains(rewind));
@@ -94,6 +97,8 @@ pub(super) struct Exceptions {
     passed: Packed,
     /// Whether several cells have had a part in it, so that `read_count` says nothing of the lag.
     pub is_mixed: bool,
+    /// Whether only adders pass over the skipped ids. Those of protocol 6 left that to the readers.
+    pub do_adders_skip: bool,
 }
 
 /// Each method that takes a key wants the stored one.
@@ -114,6 +119,15 @@ impl Progress {
     /// The highest id that the stream had reached when the group passed it.
     pub fn last_passed(&self) -> Id {
         self.skipped.filter(|(_, set_at)| *set_at == self.last_id).map_or(self.last_id, |(end, _)| end)
+    }
+
+    /// Whether the group was set beyond this id while an adder could be of protocol 6.
+    pub(super) fn do_readers_skip(&self, id: Id) -> bool {
+        !self.annex.do_adders_skip && self.skips(id)
+    }
+
+    pub(super) fn skips(&self, id: Id) -> bool {
+        self.skipped.is_some_and(|(after, last)| after < id && id <= last)
     }
 
     pub(super) fn reached(&self, stored: &mut dyn Key) -> Stretches {
@@ -172,7 +186,8 @@ impl Progress {
             }
             all.last_id = all.last_id.max(side.last_id);
             all.forget_up_to(side.forgotten());
-            all.skipped = all.skipped.max(side.skipped);
+            (all.skipped, all.annex.do_adders_skip) =
+                (all.skipped, all.annex.do_adders_skip).max((side.skipped, side.annex.do_adders_skip));
             all.read_count = all.read_count.max(side.read_count);
         }
         let gaps = tickets::under(stored, &all.marks).without(&reached);

@@ -1,5 +1,6 @@
 //! How making, setting and expiring a group merge with a dark cell's reads and acknowledgements.
 
+use cellmesh_crdt::Unit;
 use cellmesh_types::delete_expired;
 use cellmesh_types::testing::{Cell, merge_all};
 
@@ -120,4 +121,51 @@ fn a_group_from_before_the_upgrade_keeps_its_place_and_what_it_passed_over() {
     run(&mut cells[0], "XGROUP SETID s g $; XADD s 3 n c");
     merge_all(&mut cells);
     assert_eq!([cells[0].run("XPENDING s g"), read_all(&mut cells[0])], ["[1, 1-0, 1-0, [[c, 1]]]", "c"]);
+}
+
+/// The roles, which are the second bytes of the names of a group's units.
+const CONSUMERS_AND_PENDING: [u8; 2] = [3, 4];
+const PROGRESS: [u8; 1] = [5];
+
+/// Runs commands that, in release 0.6, left the stored units in these roles as they were.
+fn run_as_0_6(cell: &mut Cell, lines: &str, roles: &[u8]) {
+    let is_left = |unit: &Unit| unit.name.get(1).is_some_and(|role| roles.contains(role));
+    let units = Vec::from_iter(cell.units("s").into_iter().filter(is_left));
+    run(cell, lines);
+    let saved = postcard::to_stdvec(&(cell.clock_ms, cell.clock_ms + 100, &cell.known, &cell.known, units));
+    cell.restore("s", &saved.unwrap());
+}
+
+#[test]
+fn a_group_that_0_6_has_set_ahead_is_not_given_the_entries_before_its_id() {
+    let [mut cell] = sites();
+    cell.protocol = 6;
+    run(&mut cell, "XGROUP CREATE s g 3 MKSTREAM");
+    run_as_0_6(&mut cell, "XADD s 1 n a; XADD s 3 n b; XADD s 4 n c; XADD s 5 n d", &PROGRESS);
+    cell.protocol = 7;
+    assert_eq!(cell.run("XREADGROUP GROUP g c COUNT 1 STREAMS s >"), "[[s, [[4-0, [n, c]]]]]");
+    assert_eq!((read_all(&mut cell), lag(&mut cell)), ("d".into(), "0".into()));
+}
+
+#[test]
+fn a_group_that_0_6_has_made_anew_has_nothing_of_the_expired_one() {
+    for (reader, is_collected) in [(0, false), (0, true), (1, false), (1, true)] {
+        let mut cells = sites::<2>();
+        cells.iter_mut().for_each(|cell| cell.protocol = 6);
+        run(&mut cells[0], "XGROUP CREATE s g $ MKSTREAM; XADD s 1 n a; EXPIRE s 1");
+        merge_all(&mut cells);
+        run(&mut cells[reader], "XREADGROUP GROUP g yesterday STREAMS s >");
+        merge_all(&mut cells);
+        cells.iter_mut().for_each(|cell| cell.clock_ms += 5000);
+        run_as_0_6(&mut cells[0], "XGROUP CREATE s g $ MKSTREAM; XADD s 2 n b", &CONSUMERS_AND_PENDING);
+        merge_all(&mut cells);
+        run_as_0_6(&mut cells[reader], "XREADGROUP GROUP g c NOACK STREAMS s >", &CONSUMERS_AND_PENDING);
+        let cell = &mut cells[reader];
+        cell.protocol = 7;
+        assert!(!is_collected || cell.with_key("s", |key| delete_expired(key, u64::MAX)));
+        assert_eq!(cell.run("XPENDING s g"), "[0, nil, nil, nil]");
+        assert!(!cell.run("XINFO CONSUMERS s g").contains("yesterday"));
+        run(cell, "XADD s 3 n c; XREADGROUP GROUP g c STREAMS s >");
+        assert_eq!([cell.run("XPENDING s g"), cell.run("XACK s g 1")], ["[1, 3-0, 3-0, [[c, 1]]]", "0"]);
+    }
 }
