@@ -65,6 +65,8 @@ fn who_has_got_a_message_reads_the_write_before_it() {
 fn a_pop_finds_the_element_that_a_message_has_announced() {
     let mut world = World::new();
     let [leader, other] = homes_in_order(&world, "queue");
+    // Taking the lease would bring the push too.
+    world.run_at(leader, "LPOP queue");
     world.run_at(other, "RPUSH queue job; PUBLISH news wake");
     world.pass(MOMENT);
     let worker = world.connect(leader);
@@ -94,13 +96,14 @@ fn a_cause_that_never_comes_holds_up_only_reads_of_its_key_and_not_for_long() {
 
 #[test]
 fn who_has_popped_an_id_finds_the_job_that_was_saved_with_it() {
-    for pop in ["LPOP {rq}queue", "BLMOVE {rq}queue {rq}busy LEFT LEFT 1", "MESH ONCE t LPOP {rq}queue"] {
+    for pop in ["LPOP {TAG}queue", "BLMOVE {TAG}queue {TAG}busy LEFT LEFT 1", "MESH ONCE t LPOP {TAG}queue"] {
         for cell in CORES.into_iter().chain([FIELD]) {
             let mut world = World::new();
-            let [leader, other] = homes_in_order(&world, "{rq}");
-            world.run_at(leader, "MULTI; HSET {rq}job state queued; RPUSH {rq}queue job; EXEC");
-            assert_eq!(world.run_at(cell, pop), "job");
-            let read = read_before_sync(&mut world, (cell, "HGET {rq}job state"), &[leader, other]);
+            let tag = world.key_where(|key| world.homes(key) != homes_in_order(&world, key));
+            let (homes, tagged) = (homes_in_order(&world, &tag), |text: &str| text.replace("TAG", &tag));
+            world.run_at(homes[0], &tagged("MULTI; HSET {TAG}job state queued; RPUSH {TAG}queue job; EXEC"));
+            assert_eq!(world.run_at(cell, &tagged(pop)), "job");
+            let read = read_before_sync(&mut world, (cell, &tagged("HGET {TAG}job state")), &homes);
             assert_eq!(read, "queued", "at {cell} after {pop}");
         }
     }
