@@ -111,7 +111,9 @@ impl cellmesh_forward::Work for Work {
         match self {
             Self::Read(_, mode) | Self::Copy(_, mode) => *mode != ReadMode::Local,
             Self::Script(it) => {
-                it.reads.mode != ReadMode::Local && (it.decided_at.is_some() || !it.reads.keys.is_empty())
+                // A lock or an `XADD` must not wait for a ship's link because a queue of its tag was popped.
+                let takes = || self.commands().any(|(it, _)| hands_out(it) || matches!(it.name, "getdel" | "hgetdel"));
+                it.reads.mode != ReadMode::Local && (!it.reads.keys.is_empty() || (it.decided_at.is_some() && takes()))
             }
             _ => false,
         }

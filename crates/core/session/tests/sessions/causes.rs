@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use cellmesh_crdt::Position;
 use cellmesh_forward::succession_at;
+use cellmesh_sim::TaskKind;
 use itertools::Itertools;
 
 use crate::world::{CORES, FIELD, World};
@@ -125,6 +126,16 @@ fn the_job_of_a_popped_id_is_fetched_from_a_backlog() {
         assert_eq!(world.run_at(cell, "LPOP {own}queue"), "{own}job");
         assert_eq!(world.run_at(cell, "HGET {own}job state"), "queued", "at {cell}");
     }
+}
+
+#[test]
+fn a_lock_does_not_wait_for_the_backlog_of_a_popped_queue() {
+    let mut world = world_with_a_queue_ahead_of_its_job();
+    assert_eq!(world.run_at("a", "LPOP {own}queue"), "{own}job");
+    world.hold(FIELD, TaskKind::Ahead, true);
+    let began_at = world.sim.now;
+    assert_eq!(world.run_at("a", "SET {own}lock me NX"), "OK");
+    assert!(world.sim.now < began_at + MOMENT * 10);
 }
 
 #[test]
