@@ -6,19 +6,18 @@
 
 **Cause.** A second depot had the first `INCR` but not yet the `EXPIRE` when it counted. By the rules of merging, a write that has not seen a deadline outlives it.
 
-**Fix.** A home that gives a counter its first deadline looks at it five times in the next 3.5 s. It puts the linked homes' increments that have no deadline under that one, by closed claims, which 0.6 reads too.
-One server would have ended them in any order of the commands. So `EXPIRE` ‖ a write has this one exception. It leaves out field cells, a backlog, a range whose homes have lost a link in the last 10 s, and any key that was assigned or made to persist.
+**Open. No fix is known that keeps the other promises.** Send `EXPIRE … NX` after every `INCR`. An increment that outlives one window then counts in the next, and ends with that.
 
-| option | why not |
-| --- | --- |
-| Have `INCR` or `EXPIRE` ask the other homes | A write to a held key must not wait for a link. |
-| Set the deadline again a moment later | A new life takes the time from the writes under the old one that it has not seen, so the race would only move. |
-| Change the rule of merging | A stored increment does not say whether its cell was dark. |
+**Two histories.** A counts 1, B hears of it, A sets the deadline, and B counts 2. Their link then brings both writes.
 
-**Wrong at first.** Increments whose life had been replaced were left alone, and 1 user in 300 was still locked out. Two depots can both give 1, and the second `EXPIRE` may have seen the first.
+1. The link was only lagging. The rate limit needs B's increment to end with the deadline.
+2. The link was cut for that time. `EXPIRE` ‖ a write promises that the increment outlives it.
 
-**Cost.** Five reads of the key for each first deadline of a counter.
+Both cells see the same bytes at the same times. They could differ only if `INCR` or `EXPIRE` waited for the link, which a write to a held key must not.
 
-**What stays.** An increment that needs longer, or that a ship made, still outlives the deadline. `EXPIRE … NX` after every `INCR` covers those.
+**Tried and undone.** A home that gave a counter its first deadline looked at it five times in 3.5 s, and put the linked homes' increments under that deadline, by closed claims. It had to include those whose life a second
+first writer had replaced. The find's script then locked nobody out in 4 runs. But it told the two histories apart by a timer, so a short pause of a link lost a confirmed increment.
 
-**Tests.** `sessions/rate_limits.rs`.
+Setting the deadline again a moment later would only move the race, since a new life takes the time from the writes that it has not seen.
+
+**Tests.** `sessions/rate_limits.rs` has the recipe, and the bug as an expected failure.

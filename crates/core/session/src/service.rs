@@ -144,7 +144,6 @@ impl Service {
     /// The link to this cell ended.
     pub fn handle_link_down(&self, peer: &CellId, now: Now) {
         self.forwarder.handle_link_down(peer, now);
-        self.executor.stragglers.handle_link_down(peer, now.uptime);
         self.executor.leaders.handle_link(peer, false, now.uptime);
         self.executor.leaders.silence.lock().note(peer, false, now.uptime);
     }

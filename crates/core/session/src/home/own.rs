@@ -33,7 +33,7 @@ impl OwnHome {
         Self { home: Home { is_own: true, ..Home::new(service, cell, tier) }, kinds }
     }
 
-    /// Runs requests, and passes on the answers that may go. It also looks for stragglers, and may read the disk.
+    /// Runs requests, and passes on the answers that may go. It may read the disk.
     ///
     /// Call it again when `waker` is woken, when the returned uptime has come, and when the awaited log is synced.
     pub fn poll(&mut self, waker: &Waker, now: Now) -> Option<Duration> {
@@ -42,9 +42,7 @@ impl OwnHome {
                 self.home.handle_asks(&message, now).expect("a cell understands its own requests");
             }
         }
-        let executor = &self.home.service.executor;
-        let look_at = self.kinds.contains(&false).then(|| executor.look_for_stragglers(waker, now)).flatten();
-        let wake_at = self.home.poll(waker, now).into_iter().chain(look_at).min();
+        let wake_at = self.home.poll(waker, now);
         if self.answer(now) && !self.home.wants_input() { Some(now.uptime) } else { wake_at }
     }
 

@@ -11,7 +11,6 @@ mod reach;
 mod scan;
 mod search;
 mod stock;
-mod stragglers;
 mod tickets;
 mod tokens;
 mod trial;
