@@ -23,8 +23,13 @@ A list inside one ask, such as a transaction's steps, decoded to about 25 times 
 
 **Fix.** A quota that only delays (`replica/vouchers/quota.rs`). A field cell's frame is put off if it would take one cell's entries beyond 131,072. `MESH FLEET` shows that, and `MESH LIMIT` raises it.
 
-**Still open.** At first an entry counted again in each stretch, so that one figure bounded actors and stretches. That [stopped honest ships](quota-1-an-honest-backlog-never-merged.md), and was undone.
-So a thief can still cut a range into any number of stretches that end at the same write. `trust::a_thief_cannot_cut_up_a_homes_knowledge_with_one_write` is expected to fail.
+## Stretches
+
+**Failed attempt.** At first an entry counted again in each stretch, so that one figure bounded actors and stretches. That [stopped honest ships](quota-1-an-honest-backlog-never-merged.md), and was undone.
+So a thief could cut a range into any number of stretches that end at the same write.
+
+**Fix.** A cell is charged for each border that its own frames make, while that is on its way or still stands (`replica/vouchers/cuts.rs`). A home's own cuts are not its frames', and a sweep closes its borders as it goes.
+The quota is a quarter above what the home can fetch, so an honest ship is never asked for more.
 
 | option | why not |
 | --- | --- |
@@ -34,6 +39,7 @@ So a thief can still cut a range into any number of stretches that end at the sa
 Actors of the form of 0.5.1 prove no cell, so they share one account. That and other cells' accounts may be filled to eight times the quota, so a neighbour that carries a thief's entries goes on syncing.
 The knowledge is weighed once for each eighth of the quota that a link brings, and frames that are not merged yet are not in it. So the quota can be passed by an eighth, and by one link's credit.
 
-**Test.** `trust::a_thief_cannot_pile_up_knowledge_at_a_home` and the four after it.
+**Test.** `trust::a_thief_cannot_pile_up_knowledge_at_a_home` and those after it, and the links' `stragglers::`.
 
-**Limit.** What a link keeps of the peer's own word, such as `Want` and `Transactions`, has no quota ([limits-1](limits-1-a-link-keeps-all-that-its-peer-claims.md)). It reaches no disk and no other cell, and goes with the link.
+**Left.** The count of cuts is in each home's memory, so a thief gets a new quota at another home and after a restart. It follows the home's memory, since a small holder's would stop honest ships sooner, so the cuts can be too many for that holder.
+And entries that are added after the cuts are made can take memory once for each stretch.

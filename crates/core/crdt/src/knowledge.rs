@@ -62,6 +62,21 @@ impl Knowledge {
         stretch.map(|(_, vector)| vector.clone()).unwrap_or_default()
     }
 
+    /// What is known just before this border, and just after it.
+    pub fn around(&self, border: &Border) -> [Vector; 2] {
+        let before = self.0.last_before(border).filter(|(stretch, _)| stretch.end >= *border);
+        [before.map(|(_, vector)| vector.clone()).unwrap_or_default(), self.at(border)]
+    }
+
+    /// About the memory that one copy takes.
+    pub fn memory_bytes(&self) -> usize {
+        let mut earlier = &Vector::default();
+        let bytes = |(_, vector)| {
+            size_of::<(Span, Vector)>() + Vector::memory_bytes_beside(vector, std::mem::replace(&mut earlier, vector))
+        };
+        self.iter().map(bytes).sum()
+    }
+
     /// The span, cut wherever the knowledge changes. Stretches where nothing is known come with an empty vector.
     pub fn pieces(&self, span: &Span) -> Vec<(Span, Vector)> {
         let (mut pieces, mut next) = (Vec::new(), &span.start);

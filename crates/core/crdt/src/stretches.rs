@@ -58,6 +58,12 @@ impl Stretches {
         first.iter().chain(blocks.iter().skip(1).flat_map(|block| block.iter()))
     }
 
+    /// The last that starts before the border.
+    pub fn last_before(&self, border: &Border) -> Option<&Stretch> {
+        let block = self.blocks[..self.blocks.partition_point(|block| start_of(block) < border)].last()?;
+        block[..block.partition_point(|(span, _)| span.start < *border)].last()
+    }
+
     /// How many come before the first that fails the test, which all later ones must fail too.
     pub fn count_while(&self, is_before: impl Fn(&Span) -> bool) -> usize {
         let (before, rest) = self.blocks.split_at(self.blocks.partition_point(|it| is_before(&it[it.len() - 1].0)));

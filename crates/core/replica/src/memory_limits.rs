@@ -43,6 +43,11 @@ impl Replica {
         }
     }
 
+    /// This cell's own. It keeps none that is larger.
+    pub fn own_memory_limit(&self) -> Option<MemoryLimit> {
+        self.memory_limits().iter().max_by_key(|limit| limit.bytes).cloned()
+    }
+
     /// The present ones. They are the same allocation until they change.
     pub fn memory_limits(&self) -> Arc<[MemoryLimit]> {
         self.memory_limits.read().clone()

@@ -8,6 +8,7 @@ use cellmesh_crdt::{Border, Frame, Knowledge, Span, Spans, Vector};
 use cellmesh_replica::Taker;
 use rangemap::RangeMap;
 
+use crate::claims::Unweighed;
 use crate::send::Compared;
 use crate::wire::{FrameId, Malformed};
 use crate::{Backlog, Counters};
@@ -100,6 +101,8 @@ pub(crate) struct FarEnd {
     pub incoming: Backlog,
     pub outgoing: Backlog,
     pub counters: Counters,
+    /// It is counted only for a field cell.
+    pub unweighed: Unweighed,
     /// The spans that the peer has ever stopped.
     stops: RangeMap<Border, Stop>,
     flights: VecDeque<Flight>,
@@ -108,6 +111,12 @@ pub(crate) struct FarEnd {
 }
 
 impl FarEnd {
+    /// The memory of the largest thing that is kept on the peer's word.
+    pub fn claimed_bytes(&self) -> usize {
+        let span_bytes = (self.wanted.len() + self.stops.len()) * size_of::<Span>();
+        self.confirmed.memory_bytes().max(self.transactions.memory_bytes()).max(span_bytes)
+    }
+
     pub fn batches_sent(&self) -> u64 {
         self.batches_confirmed + self.flights.len() as u64
     }

@@ -44,6 +44,12 @@ impl Carried {
     /// Whether the link's vouchers allow for merging its state.
     pub fn is_vouched(&self, link: &LinkSync, replica: &Replica) -> bool {
         let span = &Border::around_key(Position::of(&self.key), &self.key);
+        link.vouchers.lock().believes(Claim { span, base: &self.base, upto: &self.upto }, replica)
+    }
+
+    /// The same for a key that is to be merged at once.
+    pub fn may_be_merged(&self, link: &LinkSync, replica: &Replica) -> bool {
+        let span = &Border::around_key(Position::of(&self.key), &self.key);
         link.vouchers.lock().allows(Claim { span, base: &self.base, upto: &self.upto }, replica)
     }
 }

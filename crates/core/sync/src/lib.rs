@@ -7,6 +7,7 @@
 
 mod background;
 mod budget;
+mod claims;
 mod config;
 mod difference;
 mod estimate;
@@ -51,6 +52,9 @@ pub enum Error {
     /// A field cell has kept reads waiting for too long.
     #[error("the field cell has not said in time what it has, and counts as dark for a while")]
     Withheld,
+    /// A field cell's word would take too much memory.
+    #[error("the field cell claims more knowledge than its quota; unless it is stolen, raise that with MESH LIMIT")]
+    OverQuota,
     /// The disk failed under a frame that crosses in pieces.
     #[error("cannot keep a large value while it arrives: {0}")]
     Spool(#[from] std::io::Error),

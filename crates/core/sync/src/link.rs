@@ -287,6 +287,7 @@ impl LinkSync {
         drop(inbox);
         match half {
             _ if has_word => Urgency::High,
+            _ if self.config.is_from_field && self.peer.lock().unweighed.is_due() => Urgency::High,
             Half::Receive if self.peer.lock().is_waiting() => Urgency::High,
             // Only the gauge and the count of receipts' copies follow confirmations.
             Half::Send if !self.config.is_in_core && (self.config.is_to_holder || !replica.has_receipts()) => {
@@ -351,6 +352,9 @@ impl LinkSync {
 
     fn handle_answer(&self, message: ToSender) -> Result<Option<send::Event>, Malformed> {
         let mut peer = self.peer.lock();
+        if self.config.is_from_field {
+            peer.unweighed.add_message(&message)?;
+        }
         Ok(Some(match message {
             ToSender::Want { spans, knowledge, staged } => {
                 let spans = span_set(spans);
@@ -391,8 +395,18 @@ impl LinkSync {
         }))
     }
 
+    fn weigh_claims(&self, replica: &Replica) -> Result<(), Error> {
+        let peer = self.config.is_from_field.then(|| self.peer.lock());
+        let Some(mut peer) = peer.filter(|peer| peer.unweighed.is_due()) else { return Ok(()) };
+        peer.unweighed = Default::default();
+        let bytes = peer.claimed_bytes();
+        drop(peer);
+        self.vouchers.lock().has_room_for_claims(bytes, replica).then_some(()).ok_or(Error::OverQuota)
+    }
+
     /// Does one step of sending.
     pub fn poll_send(&self, replica: &Replica, path: Path, now: Now) -> Result<Step, Error> {
+        self.weigh_claims(replica)?;
         self.note_copies(replica);
         let (mut sender, mut receipts) = (self.sender.lock(), self.receipts.lock());
         if receipts.is_holding() {
@@ -467,6 +481,7 @@ impl LinkSync {
 
     /// Does the half's step if that is brief and waits for nothing. If it returns none, the half must be polled in full.
     pub fn poll_lightly(&self, half: Half, replica: &Replica, path: Path, now: Now) -> Result<Option<Step>, Error> {
+        self.weigh_claims(replica)?;
         let inbox = self.inbox.lock();
         let has_events = match half {
             Half::Send => !inbox.for_sender.is_empty() || inbox.receipts_wanted.is_some(),
@@ -503,6 +518,7 @@ impl LinkSync {
 
     /// Does one step of receiving.
     pub fn poll_receive(&self, replica: &Replica, now: Now) -> Result<Step, Error> {
+        self.weigh_claims(replica)?;
         let mut receiver = self.receiver.lock();
         let mut inbox = self.inbox.lock();
         let (mut pages, mut events) = (std::mem::take(&mut inbox.receipts), std::mem::take(&mut inbox.for_receiver));
@@ -643,24 +659,4 @@ impl LinkSync {
 }
 
 #[cfg(test)]
-mod tests {
-    use cellmesh_crdt::{Actor, Dot, RING};
-
-    use super::*;
-
-    /// A known bug: see `journal/bugs/limits-1-a-link-keeps-all-that-its-peer-claims.md`.
-    #[test]
-    #[should_panic(expected = "the link keeps all that the thief claims")]
-    fn a_link_keeps_only_so_much_of_what_its_peer_claims() {
-        let thief = CellId::from("thief");
-        let link = LinkSync::new(&thief, Config::default(), &Budget::new(1 << 20));
-        let is_refused = (0..4).any(|lot| {
-            let actors = (lot << 17..(lot + 1) << 17).map(|number| Actor::of_cell(&thief, number));
-            let mut claim = Knowledge::default();
-            claim.raise(&RING, &actors.map(|actor| Dot { actor, sequence: 1 }).collect());
-            link.handle_answer(ToSender::Transactions(claim)).is_err()
-        });
-        let kept = link.transactions().most(&RING).dots().count();
-        assert!(is_refused || kept < 400_000, "the link keeps all that the thief claims");
-    }
-}
+mod tests;

@@ -60,7 +60,7 @@ impl Gifts {
         now: Now,
     ) -> Result<(), Malformed> {
         let (position, replica) = (Position::of(&carried.key), &ahead.overlay.replica);
-        let is_vouched = carried.is_vouched(from.link, replica);
+        let is_allowed = carried.may_be_merged(from.link, replica);
         let Carried { key, base, upto, units, closings, .. } = carried;
         if receipts.iter().any(|it| it.position != position) || self.answers.len() >= KEYS_MAX {
             return Err(Malformed::new("a gift has another key's receipt, or comes out of turn"));
@@ -68,7 +68,7 @@ impl Gifts {
         let span = Border::around_key(position, &key);
         let is_welcome = from.link.syncs(&span) && (from.link.is_in_core() || key.len() <= KEY_BYTES_MAX);
         if is_welcome
-            && is_vouched
+            && is_allowed
             && replica.latest(&span).0.covers(&span, &base)
             && replica.add_closings(&closings).is_ok()
             && fetch::save_receipts(receipts, from.link, replica, now)

@@ -520,9 +520,7 @@ fn keys_that_a_home_has_merged_ahead_of_a_backlog_do_not_use_up_the_ships_quota(
     assert!(has_key(&mut world, "c0"));
 }
 
-/// A known bug: see `journal/bugs/guards-8-floods-on-two-lanes.md`.
 #[test]
-#[should_panic(expected = "the home keeps")]
 fn a_thief_cannot_cut_up_a_homes_knowledge_with_one_write() {
     let mut world = World::new(1, 1, &[field("thief", &["{east}"])]);
     set_quota(&mut world, "thief", 100);

@@ -2,9 +2,12 @@
 
 use cellmesh_crdt::{CellId, Dot, Knowledge, RING, Tier, Vector, probe};
 
-use super::quota::Scales;
+use super::quota::{CARRIED_FACTOR, KNOWLEDGE_ENTRIES, Scales};
 use super::{Claim, Voucher, is_own};
 use crate::Replica;
+
+/// What a link keeps of a field cell's word may take this part of the memory, beside the writes that this cell knows too.
+const CLAIMS_DIVISOR: u64 = 32;
 
 /// The receiving end of one link, or of one file. Only what came there counts, so that nobody can use another's voucher.
 pub struct VoucherChecker {
@@ -35,6 +38,25 @@ impl VoucherChecker {
 
     /// Whether the frame may be merged.
     pub fn allows(&mut self, claim: Claim, replica: &Replica) -> bool {
+        // A neighbour passes on the cuts of the whole cluster.
+        let is_neighbor = replica.vouchers.signer.get().is_some_and(|me| me.tier == Tier::Field);
+        let factor = if is_neighbor { CARRIED_FACTOR } else { 1 };
+        self.believes(claim, replica) && (self.tier == Tier::Core || replica.allows_cuts(&self.from, factor, claim))
+    }
+
+    /// Whether there is room for the vouchers so far, and for so many bytes of what the cell says that it has.
+    pub fn has_room_for_claims(&self, bytes: usize, replica: &Replica) -> bool {
+        let entries = replica.knowledge_quota(&self.from).unwrap_or(0).max(KNOWLEDGE_ENTRIES);
+        let share_bytes = replica.own_memory_limit().map_or(0, |limit| limit.bytes / CLAIMS_DIVISOR);
+        let own_bytes = entries.saturating_mul(2 * size_of::<Dot>() as u64).max(share_bytes);
+        let beyond = (bytes.max(self.proved.memory_bytes()) as u64).saturating_sub(own_bytes);
+        let fits = beyond == 0 || beyond <= 2 * replica.published().knowledge.memory_bytes() as u64;
+        (!fits).then(|| replica.note_put_off(&self.from));
+        fits
+    }
+
+    /// The same as [`Self::allows`] for a key that is only shown to reads, and so cuts no knowledge.
+    pub fn believes(&mut self, claim: Claim, replica: &Replica) -> bool {
         self.is_vouched(claim, replica) && (self.tier == Tier::Core || self.scales.allow(&self.from, claim, replica))
     }
 

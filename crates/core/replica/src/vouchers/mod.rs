@@ -5,11 +5,12 @@
 //! a frame sends vouchers with it, and the field cell keeps them with its knowledge. See `journal/vouchers.md`.
 
 mod checking;
+mod cuts;
 mod giving;
 mod kept;
 mod quota;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock, OnceLock};
 
 use cellmesh_crdt::{Actor, Blob, CellId, Dot, Frame, Knowledge, Packed, Span, Tier, Vector, probe};
@@ -17,6 +18,7 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
 pub use self::checking::VoucherChecker;
+use self::cuts::Cuts;
 pub use self::giving::VoucherGiver;
 use self::kept::Kept;
 use self::quota::Quotas;
@@ -118,6 +120,8 @@ pub(crate) struct Vouchers {
     early_names: RwLock<BTreeSet<u32>>,
     kept: Mutex<Kept>,
     quotas: RwLock<Quotas>,
+    /// It is locked before all of the replica's other locks.
+    cuts: Mutex<BTreeMap<CellId, Cuts>>,
 }
 
 impl Vouchers {

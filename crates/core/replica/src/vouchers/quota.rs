@@ -11,14 +11,14 @@ use cellmesh_crdt::{CellId, Dot, RING, Vector, probe};
 use super::{Claim, Vouchers};
 use crate::Replica;
 
-const KNOWLEDGE_ENTRIES: u64 = 1 << 17;
+pub(super) const KNOWLEDGE_ENTRIES: u64 = 1 << 17;
 /// A run counts as one entry, and each further write of it at which some stretch ends as so many fifths of one. Every key that
 /// is read ahead of a backlog can add such a write, and the default must be above all that clients can read so.
 const FURTHER_END_FIFTHS: u64 = 3;
 /// A cell may pass on this many times as much of another's. So a thief that has used up its quota stops no neighbour.
-const CARRIED_FACTOR: u64 = 8;
+pub(super) const CARRIED_FACTOR: u64 = 8;
 /// The knowledge is weighed again once a link has brought this part of its quota.
-const WEIGHINGS_PER_QUOTA: u64 = 8;
+pub(super) const WEIGHINGS_PER_QUOTA: u64 = 8;
 
 /// The [name bits](cellmesh_crdt::Actor::name_bits) of the cell that an entry counts against. Those of early releases prove none.
 type Account = Option<u32>;
@@ -65,8 +65,7 @@ impl Scales {
             *weights.entry(account).and_modify(|weight| *weight += 1).or_insert(1) <= self.quota.saturating_mul(factor)
         });
         if !fits {
-            probe!("a frame beyond its cell's quota of knowledge is put off");
-            vouchers.quotas.write().exceeded_by.insert(from.clone());
+            replica.note_put_off(from);
         }
         fits
     }
@@ -84,8 +83,7 @@ impl Scales {
             *self.weights.entry(replica.vouchers.account_of(Dot { actor, sequence })).or_default() += fifths;
         }
         self.weights.values_mut().for_each(|fifths| *fifths /= 5);
-        let quota = replica.vouchers.quotas.read().of_cell.as_ref().and_then(|of_cell| of_cell(from));
-        (self.quota, self.unweighed_entries) = (quota.unwrap_or(KNOWLEDGE_ENTRIES), 0);
+        (self.quota, self.unweighed_entries) = (replica.knowledge_quota(from).unwrap_or(KNOWLEDGE_ENTRIES), 0);
         self.heaviest = self.weights.values().copied().max().unwrap_or(0);
     }
 }
@@ -103,7 +101,17 @@ impl Replica {
         *quotas = Quotas { of_cell: Some(of_cell), edition: quotas.edition + 1, exceeded_by: BTreeSet::new() };
     }
 
-    /// Whether a frame of this cell has been put off since then.
+    /// The quota that an operator has set for a cell.
+    pub(super) fn knowledge_quota(&self, cell: &CellId) -> Option<u64> {
+        self.vouchers.quotas.read().of_cell.as_ref().and_then(|of_cell| of_cell(cell))
+    }
+
+    pub(super) fn note_put_off(&self, cell: &CellId) {
+        probe!("a frame beyond its cell's quota of knowledge is put off");
+        self.vouchers.quotas.write().exceeded_by.insert(cell.clone());
+    }
+
+    /// Whether a frame of this cell has been put off since the quotas were set.
     pub fn has_put_off(&self, cell: &CellId) -> bool {
         self.vouchers.quotas.read().exceeded_by.contains(cell)
     }

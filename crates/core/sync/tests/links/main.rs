@@ -21,6 +21,7 @@ mod patches;
 mod receipts;
 mod recovery;
 mod storm;
+mod stragglers;
 mod throttle;
 mod versions;
 mod whole_keys;
