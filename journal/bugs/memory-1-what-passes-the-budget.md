@@ -1,13 +1,32 @@
-# memory-1: a very large value, a large reply or overload can pass `--memory`
+# memory-1: large values, replies, scripts and queries passed `--memory`
 
-**Open. Found by** the list of promises (X76). [The manual](../../docs/storage.md#memory) lists the cases.
+**Fixed for what clients ask. Found by** the list of promises (X76). [The manual](../../docs/storage.md#memory) lists what is left.
 
-**How it shows.** One `SET` of 64 MiB takes a cell with `--memory 256MiB` to about 300 MiB.
+**Showed as** these peaks of a depot with 256 MiB and two threads, in one run each on a busy machine. The later build has about 20 MiB more code.
 
-**Cause.** A value is whole in memory several times over: in the request, the cache, the log's entry and the store's batch. A command is always let have its largest single value (`replica/src/room.rs`). Otherwise a replica with a
-small budget could not merge, read or replace what another cell had saved. Replies that fill clients' buffers during a large command, and the threads of an overloaded cell, are charged late or not at all.
+| MiB | before | after |
+| --- | --- | --- |
+| one `SET` of 64 MiB | 319 | 65, refused |
+| `APPEND`s up to 80 MiB | 524 | 171, refused beyond 16 |
+| six clients set 14 MiB each | 519 | 237 |
+| 24 clients get 14 MiB each | 450 | 219, some refused |
+| 16 clients get 21 values of 1 MiB each | 283 | 210, some refused |
+| four scripts with replies of up to 100 MB | 537 | 132, refused beyond 26 |
+| four queries of up to 60 MB | 697 | 228, refused beyond 26 |
+| two requests with 2 million keys | 1,702 | 67, refused |
 
-**Why it stays.** Refusing such a value at the client's cell would end programs that work, and would not help its replicas. The fix is to pass values through in pieces, which changes the cache, the log and the store's rows.
-That is a redesign, and was not attempted. Nor was anything for replies and overload.
+**Cause.** Each use had a ceiling of its own, whatever the budget. A command's largest value was never charged, so that a small replica could always read it.
 
-**Test.** `growth::a_value_of_a_quarter_of_the_budget_is_written_within_memory` is expected to fail. Replies and overload have none.
+**Fix.** All of them borrow from one room (`replica/src/loan.rs`), and wait while other work or ready replies hold it. Nothing waits for a request, since two would wait for each other.
+A script borrows as it grows, and is tried again if it leaps. No value may outgrow its key's smallest replica, which [shortcuts-3](shortcuts-3-stranded-keys-overrun-memory.md) made known.
+
+**Wrong turns.** Holding ready replies to the room too closed connections whose reads had just been let in. And while reads borrowed only for their replies, the 24 clients still took 320 MiB.
+A table of the keys that waited did not help, since the disk's threads loaded them anyway. Both now borrow by the size in the key's head row.
+A script that waited woke its own home by being undone, and ran in a loop. A home now rests for as long as such a try took.
+
+**Cost.** Small cells take smaller values, requests, scripts and queries, and a small holder lowers the limit on values in its ranges. With the default memory, a document ends at 128 MiB instead of 512.
+
+**Left.** Merges, fills and replay do not borrow. A link's credit bounds the first two, and the log's marks the third, except on a full disk. A command on several keys, or on a collection of many rows, loads a value before it borrows for it.
+Overload on a small budget was not worked on.
+
+**Test.** `memory::` of the cells and of the sessions, and the replica's `loans::`.

@@ -9,7 +9,8 @@
 **Fix.** A fetched key counts as its two stretches from the start, against the memory of each replica that shares it (`ahead/src/overlay/cuts.rs`). An answer that comes when the room is full is dropped, since thousands can be under way.
 Field cells tell their `--memory` towards the core, which keeps a table of all on disk, and tells each what is smaller than itself (`mesh/src/fleet/memories.rs`). The map was not used for that, since it needs a majority.
 
-**Cost.** Refusals. With the default memory the room fell from 200,000 keys to 83,000, and beside a holder with 64 MiB to 1,300.
+**Cost.** Refusals. With the default memory the room fell from 200,000 keys to 62,000, and beside a holder with 64 MiB to 500.
+A stretch was first reckoned at 6 KiB. Then 17,000 keys took a depot with 256 MiB to 261, in one run of a quick build.
 
 **Left.** Each home counts for itself, so ships that go dark together behind different homes add up at a replica that shares all their ranges. A smaller replica that joins later is not asked.
 And each ship that is lost with the room full leaves an eighth more, which [shortcuts-2](shortcuts-2-a-lost-ship-ends-reading-ahead.md) needs.

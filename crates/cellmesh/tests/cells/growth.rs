@@ -3,8 +3,8 @@
 use std::fs;
 use std::ops::Range;
 
-use anyhow::{Context, Result, anyhow, ensure};
-use cellmesh_harness::{CellPlan, Cluster, ClusterPlan, Cut, Reply, command, may_fail};
+use anyhow::{Context, Result, ensure};
+use cellmesh_harness::{CellPlan, Cluster, ClusterPlan, Cut, Reply, command};
 use futures_util::future::try_join_all;
 use tokio::process::Command;
 
@@ -146,19 +146,6 @@ async fn a_command_on_many_large_keys_or_for_many_subscribers_stays_within_memor
     let peak = peak_mebibytes(&cluster, "core-1")?;
     ensure!(peak < 256 + 128, "the cell took {peak} MiB, which is over its budget and its buffers");
     Ok(())
-}
-
-/// A known bug: see `journal/bugs/memory-1-what-passes-the-budget.md`.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_value_of_a_quarter_of_the_budget_is_written_within_memory() -> Result<()> {
-    const OVER: &str = "over its budget";
-    let serve_arguments = vec!["--threads=2".into(), "--memory=256MiB".into()];
-    let cluster = Cluster::start(ClusterPlan { serve_arguments, ..plan(1, 0) }).await?;
-    // A busy machine may save it too late for the reply, which takes the same memory.
-    let reply = cluster.connect("core-1").await?.show(command!["SET", "scan", noise(0, 64 << 20)]).await?;
-    ensure!(["OK", "UNCERTAIN", "BEHIND"].iter().any(|word| reply.contains(word)), "{reply}");
-    let peak = peak_mebibytes(&cluster, "core-1")?;
-    may_fail(OVER, if peak < 256 { Ok(()) } else { Err(anyhow!("the cell took {peak} MiB, which is {OVER}")) })
 }
 
 /// Two cells with 256 MiB each, and a hash of more counters than one write can change there.

@@ -43,6 +43,10 @@ impl Site for Bare<'_> {
         self.0.execute(&[key], Access::Browse, self.1, |keys, _| look(keys[0])).map(drop)
     }
 
+    fn borrow(&mut self, _: usize) -> Result<(), Refusal> {
+        Ok(())
+    }
+
     fn pace(&mut self, _: usize, _: usize) -> Pace {
         Pace::Pause
     }

@@ -183,7 +183,7 @@ pub enum Failure {
     Behind,
     #[error("BEHIND no cell in reach has all that this session has seen, so its connection is about to close")]
     OutOfReach,
-    #[error("BEHIND the cell that holds the key is too far behind with earlier writes")]
+    #[error("BEHIND the cell that holds the key is too far behind with earlier writes or large replies")]
     Busy,
     #[error("BEHIND the cell's disk has not answered in time")]
     SlowDisk,

@@ -70,6 +70,9 @@ pub trait Site {
 
     /// Is told of more work, which is counted in entries passed, and of the memory that the step takes.
     fn pace(&mut self, work: usize, bytes: usize) -> Pace;
+
+    /// Lets the step take so much memory in all, unless it must wait for that.
+    fn borrow(&mut self, bytes: usize) -> Result<(), Refusal>;
 }
 
 /// One step.
@@ -176,6 +179,7 @@ impl<'a, S: Site> Step<'a, S> {
                 row.content = Some(read.map_err(unreadable(&row.key))?);
             }
             room_bytes = room_bytes.checked_sub(row.memory_bytes()).ok_or(Stop::TooLarge)?;
+            self.site.borrow(self.bytes_max - room_bytes)?;
         }
         Ok(self.table)
     }
@@ -199,7 +203,7 @@ impl<'a, S: Site> Step<'a, S> {
             Pace::Pause => self.should_pause = true,
             Pace::GiveUp => return Err(Stop::TooSlow),
         }
-        Ok(())
+        Ok(self.site.borrow(bytes)?)
     }
 
     /// Judges the keys whose values the index knows. Returns the position from which on it has not, if it paused.

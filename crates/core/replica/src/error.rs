@@ -88,7 +88,9 @@ pub enum Refusal {
     #[error("the command does not fit this cell's --memory, and has changed nothing; read or change less at a time")]
     NoRoom,
     /// The write was undone, because a value would have grown past this many bytes.
-    #[error("the value would be larger than the limit of {0} bytes, so nothing was written")]
+    #[error(
+        "the value would be larger than the limit of {0} bytes, so nothing was written; the limit follows the least --memory among the key's replicas"
+    )]
     ValueTooLarge(usize),
     /// The write was undone, because it would have taken more than this many bytes of the log.
     #[error("the command would change more than the limit of {0} bytes at once, so nothing was written")]

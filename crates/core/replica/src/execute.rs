@@ -113,7 +113,11 @@ impl Replica {
         self.admit(access)?;
         self.check_not_shut(position, key)?;
         let (entry, ledger) =
-            shard.open(&self.cache, position, key, None).map_err(|error| self.health.read_failed(error))?;
+            shard.open_raw(&self.cache, position, key, None).map_err(|error| self.health.read_failed(error))?;
+        if matches!(access, Access::Read | Access::Write) {
+            allowance.loan.grow_to_read(entry.unread_bytes()).inspect_err(|_| ledger.account(entry))?;
+        }
+        entry.complete(&self.cache.backing).map_err(|error| self.health.read_failed(error))?;
         let mut open = [OpenKey::new((self, allowance), entry, served, ledger.epoch, now)];
         let (notes, value, _) =
             self.run(allowance, self.cache.lock_none(), now, |notes| command(&mut [&mut open[0]], notes));
@@ -129,6 +133,7 @@ impl Replica {
         now: Now,
         command: impl FnOnce(&mut [&mut dyn Key], &mut Notes) -> R,
     ) -> Outcome<'_, R> {
+        allowance.take_keys(keys.len())?;
         assert!(keys.iter().all_unique(), "a command names a key twice");
         let positions = keys.iter().map(|key| Position::of(key)).collect_vec();
         let mut shards = self.cache.lock_many(positions.iter().copied());
@@ -210,13 +215,9 @@ impl Replica {
         mut notes: Notes,
         (value, allowance): (Result<R, Refusal>, &Allowance),
     ) -> Outcome<'_, R> {
-        let bytes_max = self.config.value_bytes_max;
         let value = if allowance.is_put_off() { Err(Refusal::Busy) } else { value }.and_then(|value| {
             open.iter_mut().for_each(OpenKey::catch_up);
-            let is_too_large = open.iter().any(|key| key.has_grown_past(bytes_max));
-            if is_too_large {
-                return Err(Refusal::ValueTooLarge(bytes_max));
-            }
+            open.iter().try_for_each(OpenKey::check_growth)?;
             allowance.book()?;
             notes.write_receipts(changed(open).map(|key| key.entry.position)).map(|()| value)
         });

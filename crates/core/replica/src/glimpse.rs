@@ -15,7 +15,7 @@ use crate::{Access, Notes, Replica};
 
 /// The further keys of one command.
 pub(crate) struct Glimpses<'a> {
-    allowance: &'a Allowance<'a>,
+    pub allowance: &'a Allowance<'a>,
     /// Those of the command's own keys, if it has several, and any that were free when asked for.
     shards: LockedShards<'a>,
     keys: BTreeMap<Blob, Glimpsed>,

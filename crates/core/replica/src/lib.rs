@@ -37,6 +37,7 @@ mod ingest;
 mod journal;
 mod latest;
 mod loading;
+mod loan;
 mod log;
 mod lost;
 pub mod memory;
@@ -85,6 +86,7 @@ pub use indexes::{IndexEntry, IndexView, Indexer, MakeIndexer, Seek, TERM_BYTES_
 pub use ingest::Ingestion;
 pub use journal::{BLOCK_UNITS, Block, ChangedKeys, Difference, Excerpt, Sample};
 pub use loading::{Loading, Readers, Wanted};
+pub use loan::{Held, Loan};
 pub use log::{LogDevice, Lsn};
 pub use lost::{Kept, LostChanges, LostCursor, LostValue};
 pub use memory_limits::MemoryLimit;

@@ -87,7 +87,7 @@ impl Replica {
                 loading.begin_step();
                 let (replica, loading) = (self.clone(), loading.clone());
                 cache.backing.readers.spawn(Box::new(move || {
-                    replica.cache.preload(position, &key, units.iter());
+                    replica.cache.preload((position, &key), units.iter(), &replica.loan());
                     loading.end_step();
                 }));
             }

@@ -5,16 +5,19 @@
 
 use std::sync::Arc;
 
-use cellmesh_crdt::Spans;
+use cellmesh_crdt::{Border, Position, Spans};
 
 use crate::Replica;
 
 const MIB: u64 = 1 << 20;
 
 /// What a small cell takes with no data.
-const FIXED_BYTES: u64 = 48 * MIB;
+const FIXED_BYTES: u64 = 56 * MIB;
 /// A stretch of knowledge takes up to half of this in all its copies.
-const STRETCH_BYTES: u64 = 6 << 10;
+const STRETCH_BYTES: u64 = 8 << 10;
+
+/// What a value's row may take beside its bytes.
+const ROW_SLACK_BYTES: usize = 64 << 10;
 
 /// Some replica of all these spans has only so much memory.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -28,6 +31,12 @@ pub struct MemoryLimit {
 impl MemoryLimit {
     /// No cell starts with less.
     pub const BYTES_MIN: u64 = 64 * MIB;
+
+    /// The largest value for a cell with this much memory. Writing or merging one takes several times its size.
+    pub const fn value_bytes_max(memory_bytes: u64) -> usize {
+        let (small, large) = (memory_bytes / 16, memory_bytes.saturating_sub(256 * MIB) / 6);
+        (if small > large { small } else { large }) as usize
+    }
 
     /// The stretches of knowledge that it has room for.
     pub fn stretches_max(&self) -> usize {
@@ -46,6 +55,15 @@ impl Replica {
     /// This cell's own. It keeps none that is larger.
     pub fn own_memory_limit(&self) -> Option<MemoryLimit> {
         self.memory_limits().iter().max_by_key(|limit| limit.bytes).cloned()
+    }
+
+    /// The limit that a value of this size passes at the position, if any.
+    #[inline]
+    pub(crate) fn passed_value_limit(&self, position: Position, bytes: usize) -> Option<usize> {
+        (bytes > const { MemoryLimit::value_bytes_max(MemoryLimit::BYTES_MIN) }).then_some(())?;
+        let (limits, border) = (self.memory_limits(), Border::before(position));
+        let least = limits.iter().filter(|limit| limit.spans.contains(&border)).map(|limit| limit.bytes).min()?;
+        Some(MemoryLimit::value_bytes_max(least)).filter(|most| bytes > most + ROW_SLACK_BYTES)
     }
 
     /// The present ones. They are the same allocation until they change.

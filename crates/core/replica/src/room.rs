@@ -1,4 +1,4 @@
-//! Memory that commands and clients' buffers take for a while, and that the cache gives up meanwhile.
+//! The memory that a command takes, which is a [loan](crate::loan).
 //!
 //! A write is saved whole or not at all, so all of it is in memory at once, and so is a reply. A command that needs more
 //! than there is room for is abandoned: its stack is unwound, and its keys are [restored](crate::undo).
@@ -10,16 +10,17 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use cellmesh_crdt::{Blob, Now, Step};
 
+use crate::loan::STEPS;
 use crate::numbering::EarlyNumbers;
-use crate::{Access, Event, Notes, Refusal, Replica};
+use crate::{Access, Loan, Notes, Refusal, Replica};
 
 /// What a changed item takes until the store has it, beside its names and payload: in the cache, in history, in the
 /// store's batch and in the journals.
 const CHANGE_BYTES: usize = 416;
 /// How many copies of a changed item's names and payload there are meanwhile.
 const CHANGE_COPIES: usize = 5;
-/// A command takes room in steps of this part of it. The first is free, so an ordinary command is never refused.
-const STEPS: usize = 64;
+/// What a key takes while a command has it locked.
+const LOCKED_KEY_BYTES: usize = 512;
 /// A deletion may always change this many items, which is about what its key's place in the request takes anyway.
 const FREE_DELETIONS: usize = 8;
 /// The most that a version and the lengths around it take in the log, beside names and payload.
@@ -31,9 +32,11 @@ pub(crate) struct Allowance<'a> {
     room_bytes: usize,
     /// Whether it is a client's write that may do more than take away.
     pub adds_data: bool,
-    /// All that it needs but for the largest thing, and that thing. One value can always be read and written.
+    /// All that it needs but for the largest thing, and that thing. One value may have to wait, but can always be read and written.
     needed_bytes: Cell<(usize, usize)>,
-    taken_bytes: Cell<usize>,
+    /// What its Lua scripts may take. They have a limit of their own.
+    program_bytes: Cell<usize>,
+    pub loan: Loan<'a>,
     is_deleting: Cell<bool>,
     /// How much of what it needs is for deleting keys, and so cannot make it fail.
     deletion_bytes: Cell<usize>,
@@ -55,6 +58,15 @@ fn abandon(refusal: Refusal) -> ! {
 }
 
 impl Notes<'_> {
+    /// Borrows so much in all for the command's Lua scripts, unless others hold it for now.
+    pub fn borrow_for_program(&self, bytes: usize) -> Result<(), Refusal> {
+        let Some(allowance) = self.glimpses.as_ref().map(|glimpses| glimpses.allowance) else { return Ok(()) };
+        let more_bytes = bytes.saturating_sub(allowance.program_bytes.get());
+        allowance.loan.grow_to(allowance.all_bytes() + more_bytes)?;
+        allowance.program_bytes.update(|earlier| earlier + more_bytes);
+        Ok(())
+    }
+
     /// Ends the command here, and restores its keys.
     pub fn abandon(&self, refusal: Refusal) -> ! {
         abandon(refusal)
@@ -63,14 +75,15 @@ impl Notes<'_> {
 
 impl<'a> Allowance<'a> {
     pub fn new(replica: &'a Replica, room_bytes: usize) -> Self {
-        let (needed_bytes, taken_bytes, is_deleting, deletion_bytes, change_bytes) = Default::default();
+        let (needed_bytes, program_bytes, is_deleting, deletion_bytes, change_bytes) = Default::default();
         let (logged_bytes, unready) = Default::default();
         Self {
             replica,
             room_bytes,
             adds_data: false,
             needed_bytes,
-            taken_bytes,
+            program_bytes,
+            loan: replica.loan(),
             is_deleting,
             deletion_bytes,
             change_bytes,
@@ -80,13 +93,15 @@ impl<'a> Allowance<'a> {
         }
     }
 
+    #[inline]
+    pub fn is_for_client(&self) -> bool {
+        self.room_bytes != usize::MAX
+    }
+
     pub fn has_room_to_delete(&self, count: usize, bytes: usize) -> bool {
         let needed_bytes = self.deletion_bytes.get() + count * CHANGE_BYTES + CHANGE_COPIES * bytes;
         let is_small = count <= FREE_DELETIONS && self.deletion_bytes.get() <= self.room_bytes;
-        count == 0
-            || is_small
-            || self.room_bytes == usize::MAX
-            || needed_bytes <= self.replica.config.deletion_bytes_max
+        count == 0 || is_small || !self.is_for_client() || needed_bytes <= self.replica.config.deletion_bytes_max
     }
 
     /// Returns only if the command can have a number for a dot before its commit.
@@ -132,7 +147,7 @@ impl<'a> Allowance<'a> {
     /// Whether a client's command has changed more than the disk takes in its stride.
     #[inline]
     pub fn is_large_write(&self) -> bool {
-        (self.change_bytes.get() > self.replica.log.large_write_bytes() && self.room_bytes != usize::MAX)
+        (self.change_bytes.get() > self.replica.log.large_write_bytes() && self.is_for_client())
             || self.is_large_deletion()
     }
 
@@ -161,6 +176,11 @@ impl<'a> Allowance<'a> {
         self.take(1, bytes);
     }
 
+    /// Takes the room for so many keys, before they are locked.
+    pub fn take_keys(&self, count: usize) -> Result<(), Refusal> {
+        self.run(|| self.take(count, LOCKED_KEY_BYTES))
+    }
+
     /// Runs a command, unless it is abandoned.
     #[inline]
     pub fn run<R>(&self, command: impl FnOnce() -> R) -> Result<R, Refusal> {
@@ -179,20 +199,29 @@ impl<'a> Allowance<'a> {
         let (others, largest) = self.needed_bytes.get();
         let others = (others + largest + count * bytes).saturating_sub(bytes.max(largest));
         self.needed_bytes.set((others, bytes.max(largest)));
-        if others > self.taken_bytes.get() + self.room_bytes / STEPS {
-            self.take_step(others);
+        if !self.loan.covers(self.all_bytes()) && self.is_for_client() {
+            self.take_step();
         }
     }
 
+    #[inline]
+    fn all_bytes(&self) -> usize {
+        let (others, largest) = self.needed_bytes.get();
+        others + largest + self.program_bytes.get()
+    }
+
     #[cold]
-    fn take_step(&self, bytes: usize) {
+    fn take_step(&self) {
         self.wait_for_large_write();
-        let refusable_bytes = bytes.saturating_sub(self.deletion_bytes.get());
-        let is_large = refusable_bytes > self.room_bytes / STEPS && !self.is_deleting.get();
-        let is_too_much = |bytes: usize| is_large && bytes.saturating_sub(self.deletion_bytes.get()) > self.room_bytes;
-        if is_too_much(bytes) || is_too_much(self.replica.lend(self.taken_bytes.replace(bytes), bytes)) {
+        if self.is_deleting.get() {
+            return self.loan.resize(self.all_bytes());
+        }
+        let refusable_bytes = self.needed_bytes.get().0.saturating_sub(self.deletion_bytes.get());
+        let is_large = refusable_bytes > self.room_bytes / STEPS;
+        if is_large && refusable_bytes + self.replica.lasting_bytes() > self.room_bytes {
             abandon(Refusal::NoRoom);
         }
+        self.loan.grow_to(self.all_bytes()).unwrap_or_else(|refusal| abandon(refusal));
     }
 
     /// Abandons any command.
@@ -204,16 +233,8 @@ impl<'a> Allowance<'a> {
     /// Abandons a client's command. The cell's own work and deletions go on.
     #[cold]
     pub fn refuse(&self, refusal: Refusal) {
-        if self.room_bytes != usize::MAX && !self.is_deleting.get() {
+        if self.is_for_client() && !self.is_deleting.get() {
             abandon(refusal);
-        }
-    }
-}
-
-impl Drop for Allowance<'_> {
-    fn drop(&mut self) {
-        if self.taken_bytes.get() > 0 {
-            self.replica.lend(self.taken_bytes.get(), 0);
         }
     }
 }
@@ -233,24 +254,5 @@ impl Replica {
             }
         }
         Ok(())
-    }
-
-    /// Says that a client's buffers have gone from one size to another. The cache and large commands get that much less.
-    pub fn note_buffers(&self, earlier_bytes: usize, bytes: usize) {
-        self.lend(earlier_bytes, bytes);
-    }
-
-    /// What large commands and clients' buffers take now.
-    pub fn lent_bytes(&self) -> usize {
-        self.cache.lent_bytes()
-    }
-
-    /// Changes the size of one loan, and returns the size of all.
-    fn lend(&self, earlier_bytes: usize, bytes: usize) -> usize {
-        let (all_bytes, step_bytes) = (self.cache.lend(earlier_bytes, bytes), self.config.room_bytes.div_ceil(STEPS));
-        if all_bytes / step_bytes > (all_bytes - bytes + earlier_bytes) / step_bytes {
-            self.health.announce(Event::MemoryTaken);
-        }
-        all_bytes
     }
 }

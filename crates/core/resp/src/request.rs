@@ -72,6 +72,13 @@ impl RequestParser {
         self.unfinished = None;
     }
 
+    /// How long the unfinished request at the start of `input` is at least, by the headers that have come.
+    pub fn announced_bytes(&self, input: &[u8]) -> Option<usize> {
+        let offset = self.unfinished?.offset;
+        let (length, header_length) = read_header(input.get(offset..)?, "").ok()?.unwrap_or_default();
+        Some(offset + header_length + usize::try_from(length).ok()?)
+    }
+
     /// Reads the request at the start of `input`. After `None`, call again with the same bytes and more.
     #[inline]
     pub fn parse<'a>(&'a mut self, input: &'a [u8]) -> Result<Option<Request<'a>>, ProtocolError> {

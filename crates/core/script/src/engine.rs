@@ -7,15 +7,13 @@ use cellmesh_resp::{Protocol, Reply};
 use mlua::chunk::ChunkMode;
 use mlua::{Error, Function, Lua, LuaOptions, LuaString, RegistryKey, StdLib, Table, Value};
 
-use crate::guard::{Guard, check_time, set_pace};
+use crate::guard::{Guard, KEPT_BYTES_MAX, check_time, room_bytes, set_pace, set_room};
 use crate::{
     Halt, Host, MEMORY_BYTES_MAX, bit, cjson, cmsgpack, digest, packing, patterns, random, replies, shebang, weight,
 };
 
 const CHUNK_NAME: &str = "@user_script";
 const ERROR_BYTES_MAX: usize = 64 << 10;
-/// A state that has grown beyond this, with compiled scripts or garbage, is replaced.
-const KEPT_BYTES_MAX: usize = 4 << 20;
 
 thread_local! {
     static ENGINE: Cell<Option<Engine>> = const { Cell::new(None) };
@@ -91,7 +89,7 @@ impl Engine {
         let (environment, runner) = lua.load(include_str!("sandbox.lua")).set_name("=sandbox").call(native)?;
         // Lua's compiler does not keep the collector from freeing this name.
         lua.set_named_registry_value(CHUNK_NAME, true)?;
-        lua.set_memory_limit(MEMORY_BYTES_MAX + KEPT_BYTES_MAX)?;
+        set_room(&lua, MEMORY_BYTES_MAX)?;
         Ok(Self { lua, environment, runner, compiled: BTreeMap::new(), source_bytes: 0, is_spoiled: false })
     }
 
@@ -127,9 +125,12 @@ impl Engine {
         };
         let failed_line = Cell::new(None);
         let outcome = lua.scope(|scope| {
-            let guard = scope.create_function(|_, is_out_of_memory: bool| match is_out_of_memory {
+            let guard = scope.create_function(|lua, is_out_of_memory: bool| match is_out_of_memory {
                 true => Err(end(Halt::OutOfMemory)),
                 false if halt.get().is_some() || host.borrow_mut().is_out_of_time() => Err(end(Halt::ByHost)),
+                false if 2 * lua.used_memory() > room_bytes(lua) + KEPT_BYTES_MAX => {
+                    set_room(lua, host.borrow_mut().ask_for_memory(2 * room_bytes(lua)))
+                }
                 false => Ok(()),
             })?;
             let invoke = scope.create_function(|lua, (is_resp3, count, args): (bool, usize, Table)| {
@@ -138,6 +139,7 @@ impl Engine {
                 failed_line.set(reply.is_error().then(|| current_line(lua)).flatten());
                 replies::to_lua(lua, &reply, if is_resp3 { Protocol::Resp3 } else { Protocol::Resp2 })
             })?;
+            set_room(lua, host.borrow_mut().ask_for_memory(0))?;
             let [keys, args] = lists.map(|list| lua.create_sequence_from(list.iter().map(LuaString::wrap)));
             lua.set_app_data(Guard(guard.clone()));
             set_pace(lua)?;
@@ -150,6 +152,8 @@ impl Engine {
             }
         });
         lua.remove_app_data::<Guard>();
+        // The next text is compiled before its host is asked.
+        self.is_spoiled |= set_room(lua, MEMORY_BYTES_MAX).is_err();
         match (halt.get(), outcome) {
             (Some(halt), _) => Err(halt),
             (None, Ok(reply)) => Ok(reply),

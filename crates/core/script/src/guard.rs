@@ -4,6 +4,9 @@ use mlua::{Error, Function, HookTriggers, Lua, Result, Value, VmState};
 
 use crate::MEMORY_BYTES_MAX;
 
+/// A state that has grown beyond this, with compiled scripts or garbage, is replaced.
+pub(crate) const KEPT_BYTES_MAX: usize = 4 << 20;
+
 /// One instruction can go over all of a script's memory. So with more than these bytes, the time is looked at more often.
 const INSTRUCTIONS_PER_LOOK: [(usize, u32); 3] = [(16 << 20, 8), (4 << 20, 24), (0, 100)];
 const VALUES_PER_LOOK: usize = 256;
@@ -15,6 +18,18 @@ pub(crate) struct Guard(pub Function);
 
 /// The number of instructions between two looks.
 struct Pace(u32);
+
+/// What the running script may allocate.
+struct Room(usize);
+
+pub(crate) fn room_bytes(lua: &Lua) -> usize {
+    lua.app_data_ref::<Room>().map_or(MEMORY_BYTES_MAX, |room| room.0)
+}
+
+pub(crate) fn set_room(lua: &Lua, bytes: usize) -> Result<()> {
+    lua.set_app_data(Room(bytes));
+    lua.set_memory_limit(bytes + KEPT_BYTES_MAX).map(drop)
+}
 
 pub(crate) fn check_time(lua: &Lua) -> Result<()> {
     set_pace(lua)?;
@@ -45,7 +60,7 @@ impl<'a> Budget<'a> {
     const DEPTH_MAX: usize = 32;
 
     pub fn new(lua: &'a Lua) -> Self {
-        Self { lua, bytes_left: MEMORY_BYTES_MAX, value_count: 0 }
+        Self { lua, bytes_left: room_bytes(lua), value_count: 0 }
     }
 
     /// Pays for a value at this depth.

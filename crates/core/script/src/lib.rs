@@ -16,7 +16,7 @@ use cellmesh_resp::Reply;
 pub use engine::{check, run};
 pub use shebang::is_read_only;
 
-/// What one script may allocate.
+/// The most that a host should let one script allocate.
 pub const MEMORY_BYTES_MAX: usize = 64 << 20;
 /// Rust can hold 8,000 of Lua's values at a time, and `mlua` panics at one more.
 const VALUES_MAX: usize = 7000;
@@ -30,6 +30,9 @@ pub trait Host {
     /// It is asked every few dozen microseconds, and ends the script at once.
     fn is_out_of_time(&mut self) -> bool;
 
+    /// Asks to allocate so many bytes in all, and returns how many the script may. That never falls.
+    fn ask_for_memory(&mut self, bytes: usize) -> usize;
+
     /// What `math.random` starts from.
     fn seed(&self) -> u64;
 }
@@ -39,7 +42,7 @@ pub trait Host {
 pub enum Halt {
     /// The host has said so.
     ByHost,
-    /// It needed more than [`MEMORY_BYTES_MAX`].
+    /// It needed more memory than the host had given.
     OutOfMemory,
 }
 

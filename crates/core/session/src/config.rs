@@ -2,7 +2,13 @@
 
 use std::time::Duration;
 
+use cellmesh_replica::MemoryLimit;
 use cellmesh_resp::RequestLimits;
+
+/// What an argument takes once its request is read, beside its bytes.
+const ARG_BYTES: usize = 192;
+/// What a read, a script or a query holds is also built into a reply, and that is encoded.
+pub(crate) const RESULT_COPIES: usize = 3;
 
 /// Every limit of this crate.
 #[derive(Clone, Copy, Debug)]
@@ -17,6 +23,8 @@ pub struct Config {
     pub transaction_time_max: Duration,
     /// How long its Lua scripts may run. That leaves time to answer before a client sends it again.
     pub program_time_max: Duration,
+    /// The memory of one of them.
+    pub program_bytes_max: usize,
     /// The length of a key.
     pub key_bytes_max: usize,
     /// Connections at once.
@@ -25,6 +33,8 @@ pub struct Config {
     pub output_bytes_max: usize,
     /// What all connections may buffer together, beyond `buffered_bytes_free` each.
     pub buffered_bytes_max: usize,
+    /// How much of that may be other than ready replies. Large ones of those have waited for their room.
+    pub lasting_bytes_max: usize,
     /// What any connection may buffer, however much the others do.
     pub buffered_bytes_free: usize,
     /// Commands that one connection runs before the others get a turn.
@@ -62,11 +72,27 @@ pub struct Config {
 }
 
 impl Config {
-    /// The defaults, with buffers that suit a cell with this much memory.
-    pub fn for_memory(memory_bytes: u64) -> Self {
+    /// Requests that could wait in their sockets are read only while the buffers hold less than this.
+    pub(crate) fn spare_buffer_bytes(&self) -> usize {
+        self.buffered_bytes_max.min(self.lasting_bytes_max) / 2
+    }
+
+    /// The defaults, as far as they suit a cell with this much memory, of which its replica lends so much.
+    pub fn for_memory(memory_bytes: u64, room_bytes: usize) -> Self {
         let buffered_bytes_max = usize::try_from(memory_bytes / 2).unwrap_or(usize::MAX).max(64 << 20);
-        let defaults = Self::default();
-        Self { buffered_bytes_max, reply_bytes_max: defaults.reply_bytes_max.min(buffered_bytes_max), ..defaults }
+        let lasting_bytes_max = buffered_bytes_max.min(room_bytes);
+        let mut config = Self { buffered_bytes_max, lasting_bytes_max, ..Self::default() };
+        let limits = [
+            (&mut config.reply_bytes_max, buffered_bytes_max),
+            (&mut config.request.request_bytes_max, lasting_bytes_max / 2),
+            // One may wrap a value, and a value that is only somewhat too large should not cost its connection.
+            (&mut config.request.arg_bytes_max, 2 * MemoryLimit::value_bytes_max(memory_bytes)),
+            (&mut config.request.args_max, room_bytes / ARG_BYTES),
+            (&mut config.program_bytes_max, room_bytes / RESULT_COPIES),
+            (&mut config.query.bytes_max, room_bytes / RESULT_COPIES),
+        ];
+        limits.into_iter().for_each(|(limit, most)| *limit = most.min(*limit));
+        config
     }
 }
 
@@ -84,10 +110,12 @@ impl Default for Config {
             reply_bytes_max: 256 << 20,
             transaction_time_max: Duration::from_secs(30),
             program_time_max: Duration::from_secs(2),
+            program_bytes_max: cellmesh_script::MEMORY_BYTES_MAX,
             key_bytes_max: 64 << 10,
             connections_max: 10_000,
             output_bytes_max: 256 << 10,
             buffered_bytes_max: 512 << 20,
+            lasting_bytes_max: 512 << 20,
             buffered_bytes_free: 64 << 10,
             commands_per_poll_max: 1024,
             turn_time_max: Duration::from_millis(1),

@@ -190,6 +190,12 @@ impl Entry {
         Ok(())
     }
 
+    /// The most that [`Self::complete`] would read.
+    #[inline]
+    pub fn unread_bytes(&self) -> usize {
+        if self.is_raw { self.payloads.iter().map(|stored| stored.bytes).sum() } else { 0 }
+    }
+
     /// The row keys of the payloads that [`Self::complete`] would read.
     pub fn unread_rows(&self) -> Vec<Vec<u8>> {
         let (true, Body::Whole(units)) = (self.is_raw, &self.body) else { return Vec::new() };

@@ -5,9 +5,9 @@ use cellmesh_crdt::{Blob, Position};
 use super::Cache;
 use super::entry::Entry;
 use super::shard::StoredHead;
-use crate::StorageError;
 use crate::store::row::Head;
 use crate::store::{Rows, Table, row_key};
+use crate::{Loan, StorageError};
 
 impl Cache {
     /// Whether opening the key and looking at these units needs no disk.
@@ -39,12 +39,15 @@ impl Cache {
     }
 
     /// Reads a key into the cache, and these units into the store's. A failure is left for whoever opens the key to find.
-    pub fn preload<'a>(&self, position: Position, key: &[u8], units: impl Iterator<Item = &'a Blob>) {
-        let unread = self.lock(position).find(position, key).map(Entry::unread_rows);
+    ///
+    /// So is a large value for which there is no memory now.
+    pub fn preload<'a>(&self, (position, key): (Position, &[u8]), units: impl Iterator<Item = &'a Blob>, loan: &Loan) {
+        let unread = self.lock(position).find(position, key).map(|entry| (entry.unread_bytes(), entry.unread_rows()));
         match unread {
+            Some((bytes, _)) if loan.grow_to_read(bytes).is_err() => {}
             // The system keeps their pages for the command's own read.
-            Some(rows) => rows.iter().for_each(|row| drop(self.backing.store.get(Table::Payloads, row))),
-            None => self.preload_head(position, key),
+            Some((_, rows)) => rows.iter().for_each(|row| drop(self.backing.store.get(Table::Payloads, row))),
+            None => self.preload_head(position, key, loan),
         }
         self.preload_units(position, key, units);
     }
@@ -58,10 +61,12 @@ impl Cache {
         }
     }
 
-    fn preload_head(&self, position: Position, key: &[u8]) {
+    fn preload_head(&self, position: Position, key: &[u8], loan: &Loan) {
         let stored = self.stored_epoch();
         let mut entry = Box::new(Entry::absent(position, key));
-        if entry.load(&self.backing).is_err() {
+        if entry.load_raw(&self.backing).is_err()
+            || (loan.grow_to_read(entry.unread_bytes()).is_ok() && entry.complete(&self.backing).is_err())
+        {
             return;
         }
         let mut shard = self.lock(position);

@@ -7,6 +7,7 @@ mod feeds;
 mod frames;
 mod journal;
 mod loading;
+mod loans;
 mod lost_blocks;
 mod model;
 mod packed;

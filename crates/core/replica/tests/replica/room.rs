@@ -2,12 +2,13 @@
 
 use cellmesh_crdt::{Blob, Derived, Key, Unit};
 use cellmesh_replica::memory::MemoryDisk;
-use cellmesh_replica::{Access, Config, LargeKeys, Refusal, Source};
+use cellmesh_replica::{Access, Config, Held, LargeKeys, Refusal, Source};
 use proptest::prelude::*;
 
 use crate::support::{Cell, NOW, tiny};
 
 const KEYS: [&str; 2] = ["a", "b"];
+const REQUESTS: Held = Held { passing_bytes: 0, lasting_bytes: 1 << 20 };
 
 /// A key, and a change to a run of parts in one of its units.
 type Change = (usize, u8, std::ops::Range<u16>, Action);
@@ -77,9 +78,9 @@ fn buffers_take_room_from_large_commands_but_never_from_small_ones() {
         cell.try_write("k", |key| (0..count).for_each(|unit| key.put(&unit.to_be_bytes(), b"", 0, "v".into()))).err()
     };
     assert_eq!([add(1000), add(5000)], [None, Some(Refusal::NoRoom)]);
-    cell.note_buffers(0, 1 << 20);
+    cell.note_buffers(Held::default(), REQUESTS);
     assert_eq!([add(10), add(1000)], [None, Some(Refusal::NoRoom)]);
-    cell.note_buffers(1 << 20, 0);
+    cell.note_buffers(REQUESTS, Held::default());
     assert_eq!((add(1000), cell.units("k").len()), (None, 1000));
 }
 
@@ -96,7 +97,7 @@ fn a_deletion_is_never_refused_but_excuses_nothing_else() {
         written.err()
     };
     assert_eq!([delete_then_add(1000), delete_then_add(5000)], [None, Some(Refusal::NoRoom)]);
-    cell.note_buffers(0, 1 << 20);
+    cell.note_buffers(Held::default(), REQUESTS);
     assert_eq!([delete_then_add(10), delete_then_add(1000)], [None, Some(Refusal::NoRoom)]);
 }
 

@@ -20,6 +20,10 @@ impl Host for Echo {
         self.0 == 0
     }
 
+    fn ask_for_memory(&mut self, _: usize) -> usize {
+        cellmesh_script::MEMORY_BYTES_MAX
+    }
+
     fn seed(&self) -> u64 {
         7
     }

@@ -249,6 +249,8 @@ impl Replies {
         (self.released, self.sent) = (self.released - self.sent, 0);
         if self.bytes.is_empty() {
             spare::give_back(&mut self.bytes);
+        } else if self.bytes.capacity() > 8 * self.bytes_max {
+            self.bytes.shrink_to_fit();
         }
     }
 
@@ -285,7 +287,12 @@ impl Replies {
     }
 
     pub fn buffered_bytes(&self) -> usize {
-        self.bytes.len() - self.sent + self.held_bytes
+        self.ready_bytes() + self.held_bytes
+    }
+
+    /// The part of those that is in order. A large buffer keeps its memory while it is sent.
+    pub fn ready_bytes(&self) -> usize {
+        self.bytes.len()
     }
 
     pub fn is_full(&self) -> bool {

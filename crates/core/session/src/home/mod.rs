@@ -71,6 +71,8 @@ pub struct Home {
     unconfirmed: Unconfirmed<(u64, SessionId, Vec<Blob>, Ran)>,
     /// What the held requests wait for, beyond what wakes them by itself.
     awaited: Awaited,
+    /// They get no turn before this. One that waits for memory does a part of its work at each try, and undoing that wakes the home.
+    rests_until: Duration,
     /// The answers in the present batch that are for no client.
     lease_answer_count: usize,
     /// Where a walk has been turned away since the disk last took writes.
@@ -97,6 +99,7 @@ impl Home {
             changes: Vec::new(),
             unconfirmed: Unconfirmed::default(),
             awaited: Awaited::Nothing,
+            rests_until: Duration::ZERO,
             lease_answer_count: 0,
             turned_away: Spans::new(),
         }
@@ -136,7 +139,8 @@ impl Home {
             self.anonymous = service.executor.users.anonymous();
         }
         self.logins.follow(&service.executor.users);
-        let (executor, rewound) = (&service.executor, self.inbox.rewind(now.uptime));
+        let executor = &service.executor;
+        let rewound = if now.uptime < self.rests_until { Err(self.rests_until) } else { self.inbox.rewind(now.uptime) };
         let mut batches = self.outbox.start(self.inbox.upcoming().len(), &executor.replica);
         batches.prompt.answers.extend(self.inbox.take_withdrawn().into_iter().map(|number| (number, Answer::SentBack)));
         self.inbox.shed(&mut batches.prompt.answers, now);
@@ -279,6 +283,10 @@ impl Home {
             // A write to a held key does not pay for an earlier command's wait for a link.
             Err(Stop::Busy) if run.may_wait || (self.is_own && self.peer_tier == Tier::Field) => {
                 let replica = &self.service.executor.replica;
+                if replica.may_wait_for_memory() {
+                    let ended_at = self.service.executor.host.uptime(now);
+                    self.rests_until = ended_at + self.service.config.tick.max(ended_at.saturating_sub(now.uptime));
+                }
                 let is_woken = replica.wake_when_relieved(waker);
                 if is_woken && !self.is_own {
                     self.service.store_awaited_at_ms.store(now.uptime.as_millis() as u64, Ordering::Relaxed);

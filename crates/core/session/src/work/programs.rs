@@ -11,7 +11,7 @@ use std::time::Duration;
 use cellmesh_crdt::{Blob, Key, Now, Position};
 use cellmesh_replica::Notes;
 use cellmesh_resp::Reply;
-use cellmesh_script::{Halt, Host, MEMORY_BYTES_MAX};
+use cellmesh_script::{Halt, Host};
 use cellmesh_types::Command;
 use itertools::Itertools;
 
@@ -21,11 +21,16 @@ use super::trial::Trial;
 use super::{Caller, Executor, FOREIGN_KEY};
 use crate::access::User;
 use crate::commands::Builtin;
+use crate::config::RESULT_COPIES;
 use crate::notify::Publication;
 pub(crate) use crate::wire::Program;
 
 /// For how long a program goes on after it has last met a new key that is not locked.
 const SEARCH_TIME: Duration = Duration::from_millis(50);
+/// What a program may allocate without borrowing. It borrows more as it grows, and is tried again if it outgrows that in one leap.
+const FREE_BYTES: usize = 1 << 20;
+/// The next try has so many times as much.
+const LEAP_FACTOR: usize = 8;
 
 struct Surroundings<'a, 'b, 'c, 'd> {
     executor: &'a Executor,
@@ -42,6 +47,8 @@ struct Surroundings<'a, 'b, 'c, 'd> {
     /// The uptime at which the search for more of those ends.
     searches_until: Duration,
     has_foreign_key: bool,
+    /// What it may allocate.
+    room_bytes: usize,
     /// The replica abandons a command by unwinding, which must not pass through Lua.
     unwinding: Option<Box<dyn Any + Send>>,
 }
@@ -77,8 +84,13 @@ impl Program {
             missing,
             searches_until: Duration::MAX,
             has_foreign_key,
+            room_bytes: FREE_BYTES,
             unwinding,
         };
+        let bytes_max = executor.config.program_bytes_max;
+        let first_bytes = host.trial.program_bytes.max(self.bytes()).min(bytes_max);
+        // The whole script then waits for others' memory.
+        (host.ask_for_memory(first_bytes) >= first_bytes).then_some(())?;
         let [keys, args] = [&self.keys, &self.args].map(|words| words.iter().map(Blob::as_ref).collect_vec());
         let outcome = cellmesh_script::run(&self.source, &keys, &args, &mut host);
         if let Some(cause) = host.unwinding {
@@ -92,9 +104,11 @@ impl Program {
             Err(Halt::ByHost) => {
                 Some(format!("ERR the script ran for longer than the limit of {time_max:?}, and was undone"))
             }
-            Err(Halt::OutOfMemory) => {
-                Some(format!("OOM the script needed over {MEMORY_BYTES_MAX} bytes, and was undone"))
+            Err(Halt::OutOfMemory) if host.room_bytes < bytes_max => {
+                host.trial.program_bytes = LEAP_FACTOR * host.room_bytes;
+                None
             }
+            Err(Halt::OutOfMemory) => Some(format!("OOM the script needed over {bytes_max} bytes, and was undone")),
         };
         None
     }
@@ -219,6 +233,14 @@ impl Host for Surroundings<'_, '_, '_, '_> {
 
     fn is_out_of_time(&mut self) -> bool {
         self.executor.host.uptime(self.now) >= self.ends_at.min(self.searches_until)
+    }
+
+    fn ask_for_memory(&mut self, bytes: usize) -> usize {
+        let bytes = bytes.min(self.executor.config.program_bytes_max);
+        if bytes > self.room_bytes && self.notes.borrow_for_program(RESULT_COPIES * bytes).is_ok() {
+            self.room_bytes = bytes;
+        }
+        self.room_bytes
     }
 
     fn seed(&self) -> u64 {

@@ -6,13 +6,14 @@ use std::time::Duration;
 use cellmesh_crdt::{Key, Knowledge, Now, Position};
 use cellmesh_map::Stretch;
 use cellmesh_query::{Pace, Positions, Query, Schema, Site, Step};
-use cellmesh_replica::{Access, Lsn, Refusal};
+use cellmesh_replica::{Access, Loan, Lsn, Refusal};
 use cellmesh_types::glob_matches;
 use itertools::Itertools;
 
 use super::{Caller, Executor, Ran, Stop};
 use crate::access::User;
 use crate::commands::Builtin;
+use crate::config::RESULT_COPIES;
 pub(crate) use crate::wire::{Found, KnowledgeThere, Patterns, Scope, Search};
 
 /// The clock is read once for so much work.
@@ -48,6 +49,7 @@ struct Here<'a> {
     look_at_work: usize,
     pace: Pace,
     lsn: Lsn,
+    loan: Loan<'a>,
 }
 
 impl Site for Here<'_> {
@@ -76,8 +78,13 @@ impl Site for Here<'_> {
                 _ => Pace::GoOn,
             };
         }
-        let is_enough = self.work > limits.step_work || bytes > self.search.pause_bytes;
+        let is_enough = self.work > limits.step_work || bytes > self.search.pause_bytes.min(limits.bytes_max / 2);
         if is_enough && self.pace == Pace::GoOn { Pace::Pause } else { self.pace }
+    }
+
+    #[inline]
+    fn borrow(&mut self, bytes: usize) -> Result<(), Refusal> {
+        self.loan.grow_to(RESULT_COPIES * bytes)
     }
 }
 
@@ -102,10 +109,11 @@ impl Executor {
         }
         let behind_seconds = if search.asks_how_far_behind && has_backlog() { self.backlog_seconds() } else { 0 };
         let user = caller.user.filter(|user| !caller.is_trusted && !user.may_use_all_keys(false));
-        let (began, pace, lsn) = (None, Pace::GoOn, Lsn::default());
+        let (began, pace, lsn, loan) = (None, Pace::GoOn, Lsn::default(), self.replica.loan());
         let (query, limits) = (parse(search)?, &self.config.query);
         let time_max = query.timeout.filter(|it| !it.is_zero()).unwrap_or(Duration::MAX).min(limits.step_time_max);
-        let mut here = Here { executor: self, search, user, now, began, time_max, work: 0, look_at_work: 0, pace, lsn };
+        let mut here =
+            Here { executor: self, search, user, now, began, time_max, work: 0, look_at_work: 0, pace, lsn, loan };
         let found = self.take_step(&query, positions_of(&stretches), &mut here).map_err(|stop| match stop {
             cellmesh_query::Stop::Refused(refusal) => Stop::from(refusal),
             cellmesh_query::Stop::TooSlow => too_slow(time_max).into(),

@@ -31,6 +31,8 @@ pub(super) struct Trial {
     pub ends_at: Option<Duration>,
     /// The error, if a program was undone for good.
     pub failure: Option<String>,
+    /// The memory that its programs start with, once one has run out of less.
+    pub program_bytes: usize,
     /// Each program has the same in every try, so that it names the same keys by them.
     moments: Vec<Moment>,
     /// How many programs the present try has begun.
@@ -123,7 +125,7 @@ impl Executor {
         trial.changes.sort();
         let (mut turn, mut vain_count) = (None, 0);
         loop {
-            let locked_count = trial.undeclared.len();
+            let (locked_count, program_bytes) = (trial.undeclared.len(), trial.program_bytes);
             (trial.published_bytes, trial.begun_count, trial.made_count, trial.is_short) = Default::default();
             let result = self.run_script(script, (&[], &mut trial), caller, protocol, now);
             let (publications, steps) = (take(&mut trial.publications), take(&mut trial.stock_steps));
@@ -142,6 +144,7 @@ impl Executor {
                     let Err(stop) = gate(found) else { continue };
                     stop
                 }
+                (Err(Stop::Busy), ..) if trial.program_bytes > program_bytes => continue,
                 (Err(Stop::Busy), ..) if trial.is_short && caller.awaits_stock => {
                     let needs = Work::Script(Script { steps, ..Script::default() }.into());
                     if !self.lacking_stock(&needs, now).is_empty() {

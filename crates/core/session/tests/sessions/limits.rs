@@ -152,7 +152,7 @@ fn call(world: &mut World, cell: &str, args: &[&[u8]]) -> String {
 
 #[test]
 fn small_requests_that_would_take_much_are_refused() {
-    let mut world = World::with(Config::for_memory(256 << 20), &[]);
+    let mut world = World::with(Config::for_memory(256 << 20, cellmesh_replica::Config::default().room_bytes), &[]);
     let empty_stretches = [&b"\xc0\xd4\xc3\x03"[..], &[1, 1, 0].repeat(7_400_000), &[0; 4]].concat();
     let cursor = URL_SAFE_NO_PAD.encode([vec![2], zstd::encode_all(&*empty_stretches, 1).unwrap()].concat());
     assert_eq!(call(&mut world, "a", &[b"MESH", b"CHANGES", cursor.as_bytes()]), "-OOM");

@@ -42,7 +42,7 @@ fn world_with_lots(query: Limits) -> World {
 }
 
 /// Makes the index `lots`.
-fn create(world: &mut World, schema: &str) {
+pub fn create(world: &mut World, schema: &str) {
     let words = schema.split(' ').map(str::as_bytes).collect_vec();
     let (value, mut edits) = (Some(Schema::parse(&words).unwrap().definition().clone()), Settings::default());
     edits.put("index/lots".into(), Setting { revision: 1, value });

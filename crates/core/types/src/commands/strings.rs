@@ -1,6 +1,7 @@
 //! Strings.
 
 use cellmesh_crdt::Blob;
+use cellmesh_crdt::Key as _;
 use cellmesh_resp::Reply;
 
 use super::lifetimes::{self, Life};
@@ -152,6 +153,8 @@ fn set_range(entry: &mut Entry, args: Args) -> Outcome {
         return Ok(Reply::count(old.len()));
     }
     let end = Some(start + patch.len()).filter(|end| *end <= STRING_BYTES_MAX).ok_or(TOO_LONG)?;
+    // A few bytes of request can ask for any amount of padding, which is copied twice before the key has it.
+    entry.take_room(3, start.saturating_sub(old.len()));
     let mut text = old.to_vec();
     text.resize(end.max(old.len()), 0);
     text[start..end].copy_from_slice(patch);

@@ -1,0 +1,45 @@
+//! Large values: they wait for others' memory, and must fit every replica.
+
+use cellmesh_crdt::{Blob, Border, Position};
+use cellmesh_replica::memory::MemoryDisk;
+use cellmesh_replica::{Config, Held, MemoryLimit, Refusal};
+
+use crate::support::Cell;
+
+const ROOM_BYTES: usize = 1 << 20;
+
+fn put(cell: &Cell, key: &str, bytes: usize) -> Option<Refusal> {
+    let refusal = cell.try_write(key, |key| key.put(b"", b"", 0, Blob::new(&vec![1; bytes]))).err();
+    cell.write_back().expect("the store is written");
+    refusal
+}
+
+#[test]
+fn one_large_value_waits_for_replies_and_work_but_never_for_requests() {
+    let cell = Cell::open(MemoryDisk::default(), Config { room_bytes: ROOM_BYTES, ..Config::default() }, 1);
+    let work = cell.loan();
+    work.grow_to(ROOM_BYTES).unwrap();
+    assert_eq!([put(&cell, "k", 100), put(&cell, "k", 100_000)], [None, Some(Refusal::Busy)]);
+    drop(work);
+    let replies = Held { passing_bytes: ROOM_BYTES, lasting_bytes: 0 };
+    cell.note_buffers(Held::default(), replies);
+    assert_eq!(put(&cell, "k", 100_000), Some(Refusal::Busy));
+    cell.note_buffers(replies, Held { passing_bytes: 0, lasting_bytes: ROOM_BYTES });
+    assert_eq!((put(&cell, "k", 2 * ROOM_BYTES), cell.lent_bytes()), (None, ROOM_BYTES));
+}
+
+#[test]
+fn no_value_grows_beyond_what_its_smallest_replica_can_merge() {
+    const MOST: usize = MemoryLimit::value_bytes_max(MemoryLimit::BYTES_MIN);
+    for other_fields in [0, 100] {
+        let cell = Cell::open(MemoryDisk::default(), Config::default(), 1);
+        (0..other_fields).for_each(|field| _ = cell.put("held", &field.to_string(), "v"));
+        assert_eq!(put(&cell, "held", 2 * MOST), None);
+        let spans = [Border::around(Position::of(b"held").tag_range())].into();
+        cell.set_memory_limits(vec![MemoryLimit { spans, bytes: MemoryLimit::BYTES_MIN }]);
+        let sizes = [3 * MOST, 2 * MOST, 1, MOST, 2 * MOST];
+        let too_large = || Some(Refusal::ValueTooLarge(MOST));
+        assert_eq!(sizes.map(|bytes| put(&cell, "held", bytes)), [too_large(), None, None, None, too_large()]);
+        assert_eq!(put(&cell, "other", 3 * MOST), None);
+    }
+}

@@ -1,0 +1,77 @@
+//! Large requests, replies, scripts and queries share one budget, and wait for each other.
+
+use std::task::Waker;
+use std::time::Duration;
+
+use cellmesh_replica::Held;
+use cellmesh_session::Config;
+
+use crate::world::{FIELD, World};
+
+const MIB: usize = 1 << 20;
+const ROOM_BYTES: usize = 32 * MIB;
+
+fn small_world() -> World {
+    let mut world = World::meshed(2);
+    world.allow_indexes();
+    world.sim.limits.replica.room_bytes = ROOM_BYTES;
+    world.set_config(Config::for_memory(128 << 20, ROOM_BYTES));
+    world.reboot(FIELD);
+    world.pass(Duration::from_secs(15));
+    world
+}
+
+fn script_with(mebibytes: usize) -> String {
+    format!("EVAL \"return redis.call('incr', KEYS[1]) + #('x'):rep({mebibytes} * 2^20) % 2\" 1 {{own}}runs")
+}
+
+#[test]
+fn large_work_waits_while_other_replies_have_the_memory() {
+    let mut world = small_world();
+    crate::queries::create(&mut world, "ON HASH PREFIX 1 {own} SCHEMA n NUMERIC");
+    world.run_at(FIELD, "EVAL \"redis.call('hset', KEYS[1], 'text', ('x'):rep(2^20))\" 1 {own}note");
+    world.pass(Duration::from_secs(2));
+    let replies = Held { passing_bytes: ROOM_BYTES, lasting_bytes: 0 };
+    let cases = [
+        ("HGET {own}note text", "xxx"),
+        ("SETRANGE {own}scan 1000000 x", "1000001"),
+        (&script_with(4), "1"),
+        ("FT.SEARCH lots *", "xxx"),
+    ];
+    for (command, answer) in cases {
+        let client = world.connect(FIELD);
+        world[FIELD].replica.note_buffers(Held::default(), replies);
+        world.send(client, command);
+        world.pass(Duration::from_millis(100));
+        assert_eq!(world.take(client).len(), 0, "{command} has not waited");
+        assert_eq!(world.run_at(FIELD, "SET {own}small 1;EVAL \"return 2\" 0"), "OK; 2");
+        world[FIELD].replica.note_buffers(replies, Held::default());
+        let reply = world.receive(client, 1);
+        assert!(reply.contains(answer) && !reply.starts_with('-'), "{command}: {reply:.80}");
+    }
+    assert_eq!(world[FIELD].replica.lent_bytes(), 0);
+}
+
+#[test]
+fn a_script_that_outgrows_its_loan_writes_once_or_not_at_all() {
+    let mut world = small_world();
+    assert_eq!(world.run_at(FIELD, &script_with(4)), "1");
+    assert!(world.run_at(FIELD, &script_with(20)).contains("OOM"));
+    assert_eq!(world.run_at(FIELD, "GET {own}runs"), "1");
+}
+
+#[test]
+fn large_requests_take_turns_but_wait_only_so_long_for_one_that_never_comes() {
+    let mut world = small_world();
+    let head = format!("*3\r\n$3\r\nSET\r\n$6\r\n{{own}}k\r\n${}\r\n", 6 * MIB);
+    let mut connections = Vec::from_iter((0..4).map(|_| world.connection(FIELD)));
+    let are_read = |connections: &mut [cellmesh_session::Connection], input: &str, world: &World| {
+        connections.iter_mut().for_each(|it| _ = it.poll(input.as_bytes(), Waker::noop(), world.clock(FIELD)));
+        Vec::from_iter(connections.iter().map(|it| it.wants_input()))
+    };
+    assert_eq!(are_read(&mut connections, &head, &world), [true, true, false, false]);
+    connections.remove(0);
+    assert_eq!(are_read(&mut connections, "", &world), [true, true, false]);
+    world.pass(Duration::from_secs(4));
+    assert_eq!(are_read(&mut connections, "", &world), [true; 3]);
+}
