@@ -564,6 +564,7 @@ fn return_after_runs(world: &mut World, runs: u64) {
         replica.execute(&[KEY.as_bytes()], Access::Write, Now::default(), write).unwrap();
         (run % 100 == 99).then(|| replica.settle().unwrap());
     }
+    replica.settle().unwrap();
     world.restart("ship");
     world.dark.clear();
     world.run_for(A_WHILE);
