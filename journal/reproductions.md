@@ -9,5 +9,5 @@ The list of known bugs came with a script for each. These do not pass, for reaso
 | `writes_lost_to_damage_are_not_reported` | It waits for a write to be lost, which its damage no longer does. |
 | `recover_is_refused_when_every_home_is_gone` | `RECOVER` now works and both `RETIRE`s do, so its wait for a retired cell to get a map never ends. |
 
-`power_loss_loses_no_saved_write` fails in `copies` for the cost of [wait-1](bugs/wait-1-a-new-disk-confirms-lost-writes.md). `cut_after_reading_ahead_overruns_memory` and `storm_collapses_when_reads_begin_to_wait`
-are of shortcuts-3 and merges-2, which are open. The last has been run only beside other work. The other 129 pass.
+`power_loss_loses_no_saved_write` fails in `copies` for the cost of [wait-1](bugs/wait-1-a-new-disk-confirms-lost-writes.md). `storm_collapses_when_reads_begin_to_wait`
+is of merges-2, which is open, and has been run only beside other work. The other 130 pass.
