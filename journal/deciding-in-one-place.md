@@ -30,14 +30,32 @@ Now the leader is whoever has the lease, and `leaders/deciding/lease.rs` has the
 
 `leaders/deciding/tests.rs` runs the protocol alone among two to five homes, with late, lost and reordered messages, pauses and restarts. It asserts that no number is confirmed twice. It has no changes of the map.
 
+## Late copies
+
+Sync makes a decision's copy in calm times. After 0.1 s the leader sends the key itself to every other home, as forwarded work: `leaders/deciding/express.rs`.
+
+| option | why not |
+| --- | --- |
+| Raise the key's priority in sync | It would stay behind the batches under way, and a slow disk gives no credit. Not every two homes sync with each other. |
+| Have the second home fetch the key | One more round trip. And the answer "it has not changed" is only in memory, so a backlog could bring a popped element back. It is the last resort, for a large key that history does not reach back for. |
+| Go on without a copy after a wait | The leader's crash would undo a confirmed decision. |
+| **An excerpt of history, or else the key's state** | Chosen. It cuts the receiver's knowledge around the key until the backlog has passed, so a home takes no new key beyond 16,384 stretches. |
+
+## Several leases
+
+Work over several tags takes all its leases to one home, and so does work that cannot use the first. Two homes may then each hold what the other needs.
+Letting the earlier name go first starved the others: 125 of 300 scripts got `BEHIND`. Now each bid says since when its work has waited, and the oldest goes first. Clocks decide only whose turn it is.
+
+A script goes to the leader with the earliest name among those of its declared keys. So a library's scripts mostly meet at one cell.
+
 ## What it costs
 
 - Each decision waits for a second home's sync, but for a plain `XADD`. Pipelined decisions on one key no longer share a record, unless the key has one home.
 - A home that is cut off refuses decisions for 3 to 5 s, and so does the survivor of two homes.
-- Decisions are refused while all linked homes are behind.
+- On a link with a round trip of over 0.1 s, a decision crosses twice.
+- A lease stays at least 50 ms where it has been taken. BullMQ with no tag runs at about half the speed that it has with one.
 
 ## Left open
 
 - A home that asks owes the answer until its replica has it. Its other requests on that range pass the router meanwhile.
-- A cell whose map does not yet name the new leader is sent back until it does, up to ten times a second.
-- A token's repeat gives the reply of a decision that was never confirmed. The token would have to record its confirmation, at the price of another write.
+- [Most transactions that write and read](bugs/deciding-7-transactions-that-write-and-read.md) do not decide.

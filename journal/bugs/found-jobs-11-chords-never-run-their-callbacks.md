@@ -6,11 +6,8 @@
 
 **Cause.** Each worker adds its part and counts the parts in one transaction, which ran at any home.
 
-**Open.** Two fixes were tried and undone. With each, one slow home failed requests at other cells, which `cellmesh faults --only slow-home` forbids.
+**Fix.** A transaction that writes, and also counts a collection's members or runs any script, is decided like a script.
 
-1. A transaction that both writes and reads decided, at the key of its first write. Pipelines of them got `UNCERTAIN` after 2.6 s.
-2. It went to the leader but waited for no copy, like a plain `XADD`. That still failed 7 runs of 26 on a busy machine, probably since a slow home stays the leader.
+**What failed.** Deciding [every transaction that writes and reads](deciding-7-transactions-that-write-and-read.md).
 
-Not tried: passing a slow home's lease on, or letting only those transactions decide that ask for the size of a key that they write.
-
-**Test.** `transactions_that_write_and_count_each_see_the_ones_before` in `sessions/one_winner.rs`, which is expected to fail.
+**Test.** `one_winner::transactions_that_write_and_count_each_see_the_ones_before` in `sessions`.

@@ -6,6 +6,11 @@
 
 **Cause,** from reading. A slow home is neither away nor unable to write, so each decision waits for its copy. An `XADD` needs no copy, but waits for the lease while all homes are heard.
 
-**Open.** No fix was tried. Going on without the copy after some time would let a leader's crash undo a confirmed decision.
+The slow home's promises also waited for its log, behind other answers.
 
-**Test.** `a_second_homes_slow_disk_fails_decisions_no_longer_than_its_death` in `sessions/one_winner.rs`, which is expected to fail. The refused `XADD` has none: four tries did not show it in the simulator, whose stuck disk still syncs every 2 s.
+**Fix.** Promises and the answers to [express](../deciding-in-one-place.md#late-copies) wait for no disk. After 0.3 s a copy counts that is only in the second home's memory, since the leader's crash does not take it.
+The tester's script then showed that a slow *leader* kept its lease. Asking cells now pass it over, and the next home takes the lease.
+
+**Left.** A command that had already gone to the slow leader gets `UNCERTAIN`, and holds up its cell's writes to that key, as a plain write does.
+
+**Tests.** `one_winner::a_second_homes_slow_disk_…`, and `a_home_whose_disk_stands_still_…` and `a_leader_whose_disk_is_slow_…` in `one_winner::late_copies`, all in `sessions`.

@@ -161,6 +161,8 @@ pub(crate) struct Grant {
     pub takes_copies: bool,
     /// Whether a token's decision that it has made there is unconfirmed.
     pub has_doubts: bool,
+    /// Whether this run of it may ever have decided there. If not, a leader need not wait for its writes.
+    pub may_have_led: bool,
     /// What it has there, unless it only renews a promise.
     pub known: Option<Knowledge>,
 }

@@ -41,6 +41,12 @@ impl Command {
         }
     }
 
+    /// Whether it counts a collection's members. A transaction that also writes may be finding out whether it is the last.
+    pub fn counts_members(&self) -> bool {
+        ["scard", "zcard", "zcount", "zlexcount", "hlen", "llen", "xlen", "json.arrlen", "json.objlen"]
+            .contains(&self.name)
+    }
+
     /// Whether it is an `XADD` that depends on nothing, so that a leader only puts its id in order.
     #[inline]
     pub fn only_appends(&self, args: &[&[u8]]) -> bool {

@@ -31,6 +31,7 @@ pub(crate) struct Transaction {
     decided_at: Option<Position>,
     /// Whether it has a write that would add more if it ran again.
     is_additive: bool,
+    has_count: bool,
     bytes: usize,
     /// Whether a command was refused, which makes `EXEC` run none.
     is_spoiled: bool,
@@ -68,6 +69,7 @@ impl Transaction {
         self.decide_at(keys.first().copied().filter(|_| command.decides(args)));
         self.is_write |= command.is_write;
         self.is_additive |= is_additive(command);
+        self.has_count |= command.counts_members();
         self.reads.keys.extend(keys.iter().filter(|_| !command.is_write).map(|&key| Blob::from(key)));
         self.add(Step::Command(encode_request(args)));
     }
@@ -129,13 +131,16 @@ impl Transaction {
 
     /// The key whose leader must run it, if any must.
     fn leading_key(&self, session: &Session) -> Option<Position> {
-        let (executor, first) = (&session.service.executor, self.decided_at?);
+        let executor = &session.service.executor;
+        // Two of those could each miss the other's write.
+        let writes_and_counts = self.is_write && (self.has_count || self.has_program()) && executor.replica.allows(V7);
+        let first = self.decided_at.or(self.positions.first().copied().filter(|_| writes_and_counts))?;
         executor.decided_at(&self.positions, session.ahead.mode)?;
-        let is_free = self.has_program() && self.watched.is_empty() && executor.replica.allows(V7);
+        let is_free = writes_and_counts && self.watched.is_empty();
         if !is_free || self.positions.iter().all(|at| first.tag_range().contains(at)) {
             return Some(first);
         }
-        // Scripts that share many keys then run at one cell, in whatever order they name them, and the leases can stay there.
+        // Those that share many keys then run at one cell, in whatever order they name them, and the leases can stay there.
         let map = executor.view.load().map.clone();
         let leader = |at: &Position| map.as_ref().and_then(|map| succession_at(map, *at).first().copied());
         self.positions.iter().copied().min_by_key(leader)

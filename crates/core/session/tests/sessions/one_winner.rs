@@ -171,7 +171,6 @@ fn decisions_that_no_linked_home_confirms_are_uncertain_and_later_ones_are_refus
 }
 
 #[test]
-#[should_panic(expected = "a transaction has missed an earlier one")]
 fn transactions_that_write_and_count_each_see_the_ones_before() {
     let mut world = World::meshed(3);
     for chord in 0..10 {

@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::{Actor, Blob, CellId, Dot, Knowledge, Position};
+use cellmesh_crdt::{Actor, Blob, CellId, Dot, Knowledge, Position, Spans};
 use cellmesh_map::{Stretch, Version};
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -33,6 +33,8 @@ use crate::wire::{Bid, BidKind, Bids, Grant};
 const RETRY: Duration = Duration::from_millis(10);
 /// A takeover waits this long for the last home, if that is in reach.
 const LAST_HOME_WAIT: Duration = Duration::from_millis(500);
+/// A new leader waits only this long for the writes of a home that has never led. They may be a backlog.
+const PLAIN_WAIT: Duration = Duration::from_millis(200);
 /// Work that waits tries again well within this.
 const TRY_GAP: Duration = Duration::from_millis(50);
 /// A lease is kept for this long after its last use, and a bid that has not won for the second time.
@@ -68,6 +70,8 @@ pub(super) struct SeatState {
     pub round_trip: Duration,
     /// What each home had when it promised, unless this one is known to have that too.
     pub owed: BTreeMap<CellId, Knowledge>,
+    /// The runs that have made only plain writes there, each with the time from which on those are owed no longer.
+    bystanders: BTreeMap<Actor, Duration>,
     /// The homes that have said that they merge nothing for now.
     pub without_copies: BTreeSet<CellId>,
     /// Those that have said that they have [doubts](super::doubts) there, and where decisions have been noted for their sake.
@@ -91,6 +95,8 @@ pub(super) struct Leases {
     promises: Promises,
     /// By the start of their stretches, which do not overlap.
     tenures: BTreeMap<Position, Tenure>,
+    /// Where this run has ever been sent deciding work.
+    pub ever_wanted: Spans,
     /// What each home has yet to be told is given up.
     released: BTreeMap<CellId, Vec<Stretch>>,
     round_count: u64,
@@ -134,8 +140,8 @@ fn is_sure(now: Duration) -> bool {
 
 impl Leases {
     pub fn new(run: Actor) -> Self {
-        let (promises, tenures, released, round_count, renews_at, term) = Default::default();
-        Self { run, promises, tenures, released, round_count, renews_at, term }
+        let (promises, tenures, ever_wanted, released, round_count, renews_at, term) = Default::default();
+        Self { run, promises, tenures, ever_wanted, released, round_count, renews_at, term }
     }
 
     /// Lets work in, or begins to bid for it. `others` are the position's other homes, and `piece` gives the stretch that has them in the same order.
@@ -171,6 +177,7 @@ impl Leases {
         let start = piece.start.max(after.unwrap_or(piece.start));
         let stretch = Stretch { start, end: piece.end.min(before.unwrap_or(piece.end)) };
         assert!(stretch.contains(position), "a bid misses the position that it is for");
+        self.ever_wanted.insert(stretch.span());
         let is_alone = others.is_empty() && self.promises.holders(stretch, now).next().is_none();
         let state = SeatState { until: if is_alone { Duration::MAX } else { Duration::ZERO }, ..SeatState::default() };
         let seat = Arc::new(Seat { others, state: Mutex::new(state), express: Arc::default() });
@@ -231,11 +238,13 @@ impl Leases {
             is_free &= self.end_if_closed(start, now) || is_plea || steps_back;
         }
         let (streak, is_new) = is_free.then(|| self.promises.give(stretch, cell, bids, now))?;
+        let may_have_led = self.ever_wanted.overlaps(&stretch.span());
         let grant = Grant {
             streak: (self.run, streak),
             is_sure: is_sure(now),
             takes_copies: true,
             has_doubts: false,
+            may_have_led,
             known: None,
         };
         Some((grant, is_new || kind != BidKind::Renewal))
@@ -260,7 +269,7 @@ impl Leases {
         let Some(tenure) = self.tenures.get_mut(&stretch.start) else { return };
         let holds = tenure.holds(now);
         let Some(round) = tenure.rounds.iter_mut().find(|round| round.number == number) else { return };
-        let Some(Grant { streak, is_sure, takes_copies, has_doubts, known }) = grant else {
+        let Some(Grant { streak, is_sure, takes_copies, has_doubts, may_have_led, known }) = grant else {
             return round.is_refused = true;
         };
         round.grants.insert(home.clone(), (streak, is_sure));
@@ -273,6 +282,10 @@ impl Leases {
         }
         let promised = state.promised.entry(home.clone()).or_default();
         *promised = round.ends_at.max(*promised);
+        match may_have_led {
+            true => _ = state.bystanders.remove(&streak.0),
+            false => _ = state.bystanders.entry(streak.0).or_insert(round.asked_at + PLAIN_WAIT),
+        }
         // One that is back and serves may have decided while it was cut off.
         if let Some(known) = known.as_ref().filter(|_| !holds || takes_copies) {
             state.owed.insert(home.clone(), known.clone());
@@ -397,6 +410,8 @@ impl Tenure {
             let until = if others.is_empty() { Duration::MAX } else { round.ends_at };
             if !goes_on {
                 let state = Mutex::new(SeatState { noted: BTreeSet::new(), ..self.seat.state.lock().clone() });
+                // A home that has not answered may have led meanwhile.
+                state.lock().bystanders.retain(|run, _| round.grants.values().any(|((it, _), _)| it == run));
                 let seat = Arc::new(Seat { others: others.clone(), state, express: Arc::default() });
                 std::mem::replace(&mut self.seat, seat).void();
                 (self.streaks, self.kept_until) = (BTreeMap::new(), now + RETRY * 5);
@@ -410,6 +425,21 @@ impl Tenure {
 }
 
 impl SeatState {
+    pub fn forgive_bystanders(&mut self, now: Duration) {
+        if now >= self.until {
+            return;
+        }
+        let is_owed = |dot: &Dot| self.bystanders.get(&dot.actor).is_none_or(|from| now < *from);
+        for owed in self.owed.values_mut().filter(|owed| !owed.iter().all(|(_, all)| all.dots().all(|it| is_owed(&it))))
+        {
+            *owed = owed
+                .iter()
+                .map(|(span, all)| (span.clone(), all.dots().filter(is_owed).collect()))
+                .collect_vec()
+                .into();
+        }
+    }
+
     /// Only such a home's copy counts. Any other may have told the next leader what it has already.
     pub fn is_promised_by(&self, home: &CellId, now: Duration) -> bool {
         self.promised.get(home).is_some_and(|until| now < *until)

@@ -195,6 +195,7 @@ impl Executor {
         let view = self.view.load();
         let map = view.map.as_ref().ok_or(Stop::NotServed)?;
         if !self.replica.allows(cellmesh_crdt::protocol::V7) {
+            self.leaders.deciding.leases.lock().ever_wanted.insert(cellmesh_crdt::RING.clone());
             return self.mandate_in_upgrade(map, position, keys, writer, now);
         }
         let positions = SmallVec::<[_; 2]>::from_iter(keys.iter().map(|key| Position::of(key)));

@@ -66,6 +66,7 @@ impl Rounds {
         let reach = |home: &CellId| executor.leaders.reach(home);
         leases.review(|stretch, Seat { others, state, .. }| {
             let span = stretch.span();
+            state.lock().forgive_bystanders(uptime);
             state
                 .lock()
                 .owed

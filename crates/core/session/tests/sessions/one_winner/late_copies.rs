@@ -91,3 +91,13 @@ fn a_leader_whose_disk_is_slow_loses_its_lease() {
         assert!(!world.run_at(FIELD, "XADD {lock}log * a 1").starts_with('-'));
     }
 }
+
+#[test]
+fn a_new_leader_does_not_wait_for_the_backlog_of_a_home_that_has_never_led() {
+    let mut world = World::meshed(3);
+    let [first, second, third] = homes_of(&world, "{lock}");
+    world.hold(second, TaskKind::Send, true);
+    [first, third].into_iter().for_each(|other| world.hold_fetches(second, other, SECOND * 10));
+    assert_eq!(world.run_at(second, "SET {lock}plain 1"), "OK");
+    assert_eq!(world.run_at(first, "SET {lock} 1 NX"), "OK");
+}

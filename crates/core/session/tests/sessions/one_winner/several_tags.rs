@@ -73,3 +73,15 @@ fn a_watch_of_keys_with_different_leaders_commits_unless_one_has_changed() {
         assert_eq!(reply, if is_changed { "OK; QUEUED; nil" } else { "OK; QUEUED; [OK]" }, "{cell}");
     }
 }
+
+/// A known bug: see `journal/bugs/deciding-7-transactions-that-write-and-read.md`.
+#[test]
+#[should_panic(expected = "each has missed the other")]
+fn of_two_transactions_that_read_what_the_other_writes_one_sees_that() {
+    let mut world = World::meshed(3);
+    let clients = ["a", "b"].map(|cell| world.connect(cell));
+    world.send(clients[0], "MULTI; SET one 1; GET other; EXEC");
+    world.send(clients[1], "MULTI; SET other 1; GET one; EXEC");
+    let replies = clients.map(|client| world.receive(client, 4));
+    assert!(replies.iter().any(|reply| reply.ends_with("[OK 1]")), "each has missed the other");
+}
