@@ -3,13 +3,16 @@
 //! A cell goes by the join of all the tables that it has had. A core cell has them from the map. A field cell can be stolen,
 //! so it has them, and passes them on, under a core cell's signature. If the voters have lost a table, they are given it again.
 
+mod seconds;
+
 use std::collections::BTreeMap;
 
-use cellmesh_crdt::{CellId, Tier, probe};
+use cellmesh_crdt::{CellId, Tier, probe, protocol};
 use cellmesh_map::{Change, Map, Revision, Settings, Version};
 use cellmesh_replica::{Keys, Lsn, Note, Replica};
 use xxhash_rust::xxh3::xxh3_64;
 
+use self::seconds::{Seconds, Signers};
 use crate::local::Local;
 use crate::notebook::{encode, read};
 pub(crate) use crate::wire::settings::{Message, Signed, Summary};
@@ -29,10 +32,10 @@ impl Signed {
         Self { signature: keys.sign(&encode(&(PURPOSE, settings))), settings: settings.clone() }
     }
 
-    /// The signer, if it is a core cell.
-    fn signer(&self, keys: &dyn Keys) -> Option<CellId> {
-        let (name, tier) = keys.signer(&encode(&(PURPOSE, &self.settings)), &self.signature)?;
-        (tier == Tier::Core).then_some(name)
+    /// The signer, if it is a core cell whose signature counts.
+    fn believed_signer(&self, local: &Local) -> Option<CellId> {
+        let (name, tier) = local.replica.keys()?.signer(&encode(&(PURPOSE, &self.settings)), &self.signature)?;
+        (tier == Tier::Core && local.believes(&name, &self.signature)).then_some(name)
     }
 }
 
@@ -52,6 +55,9 @@ struct Exchange {
     shown_at: Option<(Summary, Summary)>,
     /// What it has shown to a core cell with no map, which could not tell whether the signer is retired.
     unjudged: Option<Signed>,
+    /// Whose signatures the peer has or was sent, and whose this cell has said that it has.
+    signers_had: Signers,
+    signers_told: Signers,
 }
 
 /// The times of issue of a cell's certificates.
@@ -82,6 +88,7 @@ pub(crate) struct KnownSettings {
     saving: Saving,
     /// At a field cell: the tables that it can pass on, with their signers. They are several only until a lost history is recalled.
     signed: Vec<(CellId, Signed)>,
+    seconds: Seconds,
     /// Of all that it can show.
     summary: Summary,
     /// At a core cell: its table under its own signature, once a peer has needed that.
@@ -97,8 +104,9 @@ pub(crate) struct KnownSettings {
 impl KnownSettings {
     pub fn open(replica: &Replica) -> Result<Self, NotebookError> {
         let (joined, signed): (Settings, _) = read(replica, NOTE)?.unwrap_or_default();
+        let seconds = read(replica, seconds::NOTE)?.unwrap_or_default();
         set_quotas(&joined, replica);
-        Ok(Self { in_force: joined.clone(), revision: joined.revision(), joined, signed, ..Self::default() })
+        Ok(Self { in_force: joined.clone(), revision: joined.revision(), joined, signed, seconds, ..Self::default() })
     }
 
     /// It must come before the hello, after which the peer acts on it.
@@ -141,6 +149,15 @@ impl KnownSettings {
             Message::Have(summary) => exchange.heard = summary,
             Message::Show(signed) if local.is_core() && local.map().is_none() => exchange.unjudged = Some(signed),
             Message::Show(signed) => drop(self.take(signed, local)),
+            Message::Signers(digest, mut signers) => {
+                // What is on its way must not be sent again.
+                let (earlier, sent) = std::mem::take(&mut exchange.signers_had);
+                let own = self.seconds.get(&digest).filter(|_| earlier == digest);
+                signers.extend(sent.into_iter().filter(|signer| own.is_some_and(|all| all.contains_key(signer))));
+                exchange.signers_had = (digest, signers);
+            }
+            Message::Second(..) if local.is_core() && local.peers.get(from).is_none_or(|it| it.tier != Tier::Core) => {}
+            Message::Second(digest, signature) => self.take_second(digest, signature, local),
         }
     }
 
@@ -153,9 +170,7 @@ impl KnownSettings {
         if is_needless {
             return true;
         }
-        let keys = local.replica.keys();
-        let Some(signer) = keys.and_then(|keys| signed.signer(keys)).filter(|it| local.believes(it, &signed.signature))
-        else {
+        let Some(signer) = signed.believed_signer(local) else {
             probe!("mesh: refused a table of settings");
             return false;
         };
@@ -171,10 +186,15 @@ impl KnownSettings {
     /// What a peer or a courier must be shown.
     pub fn signed_tables(&mut self, local: &Local) -> Vec<Signed> {
         self.review(local);
-        match local.replica.keys().filter(|_| local.is_core() && !self.joined.is_empty()) {
-            Some(keys) => vec![self.own.get_or_insert_with(|| Signed::new(&self.joined, keys)).clone()],
+        match self.own_table(local) {
+            Some(own) => vec![own],
             None => self.signed.iter().map(|(_, signed)| signed.clone()).collect(),
         }
+    }
+
+    fn own_table(&mut self, local: &Local) -> Option<Signed> {
+        let keys = local.replica.keys().filter(|_| local.is_core() && !self.joined.is_empty())?;
+        Some(self.own.get_or_insert_with(|| Signed::new(&self.joined, keys)).clone())
     }
 
     fn review(&mut self, local: &Local) {
@@ -193,8 +213,10 @@ impl KnownSettings {
             }
             self.is_beyond_map = !of_map.covers(&self.joined);
             self.own.take_if(|own| own.settings != self.joined);
+            self.review_seconds(local);
             self.joined.clone()
         } else {
+            self.review_seconds(local);
             // No peer would take those. Without them this cell seems to lack the table, and is given it anew.
             self.signed.retain(|(signer, signed)| local.believes(signer, &signed.signature));
             let mut shown = Settings::default();
@@ -231,13 +253,18 @@ impl KnownSettings {
                 local.send(&cell, &message::Message::Settings(Message::Show(signed)));
             }
         }
+        self.exchange_seconds(local);
     }
 
     /// A removed user must be shut out even if the disk is full or has failed.
     fn save(&mut self, replica: &Replica) {
         if matches!(self.saving, Saving::Due | Saving::Refused) && replica.health().is_ok() {
             let note = Note { name: NOTE.into(), value: Some(encode(&(&self.joined, &self.signed)).into()) };
-            self.saving = replica.put_notes(vec![note]).map_or(Saving::Refused, Saving::Logged);
+            let mut notes = vec![note];
+            if !self.signed.is_empty() && replica.allows(protocol::V7) {
+                notes.push(Note { name: seconds::NOTE.into(), value: Some(encode(&self.seconds).into()) });
+            }
+            self.saving = replica.put_notes(notes).map_or(Saving::Refused, Saving::Logged);
         }
         self.saving = match self.saving {
             Saving::Done => return,

@@ -1,5 +1,8 @@
 //! What cells say about the cluster's settings.
 
+use std::collections::BTreeSet;
+
+use cellmesh_crdt::CellId;
 use cellmesh_map::{Revision, Settings};
 use cellmesh_replica::Signature;
 use serde::{Deserialize, Serialize};
@@ -23,4 +26,8 @@ pub(crate) enum Message {
     /// The sender can show this table. Until it says so, it has none.
     Have(Summary),
     Show(Signed),
+    /// A field cell has these core cells' signatures on the table with this digest.
+    Signers(u64, BTreeSet<CellId>),
+    /// One more core cell's signature on the table with this digest.
+    Second(u64, Signature),
 }

@@ -119,9 +119,7 @@ fn only_a_table_that_a_core_cell_in_service_has_signed_is_taken_and_passed_on() 
     assert!(!has(&world, "c0", "ship") && !has(&world, "c0", "c2") && has(&world, "c0", "c1"));
 }
 
-/// A known bug: see `journal/bugs/known-20-a-removed-user-comes-back.md`.
 #[test]
-#[should_panic(expected = "the removed user is back, with its signer retired: true")]
 fn restored_voters_get_a_removal_back_though_its_signer_is_retired() {
     for is_retired in [false, true] {
         let mut world = convoy(2);
@@ -144,5 +142,31 @@ fn restored_voters_get_a_removal_back_though_its_signer_is_retired() {
         world.dark.clear();
         world.run_for(4 * A_WHILE);
         assert!(!has(&world, "c0", "clerk"), "the removed user is back, with its signer retired: {is_retired}");
+    }
+}
+
+#[test]
+fn a_restarted_neighbour_that_no_depot_told_gives_a_removal_back_whichever_depot_is_retired() {
+    for (left, retired) in [("c0", "c1"), ("c1", "c0")] {
+        let mut world = convoy(2);
+        let (disks, map) = (["c0", "c1"].map(|cell| (cell, world.backup(cell))), world.map.clone());
+        let cuts = [("ship", left), ("truck", left), ("truck", retired)];
+        world.cut.extend(cuts.map(|(cell, depot)| (cell.into(), depot.into())));
+        world.run_for(A_WHILE);
+        set(&mut world, table("clerk", 20, None));
+        world.run_for(A_WHILE);
+        world.dark = ["ship".into(), "truck".into()].into();
+        world.restart("truck");
+        world.tick();
+        world.cut.clear();
+        world.map = map;
+        disks.into_iter().for_each(|(cell, disk)| world.start_on(cell, disk));
+        world.run_for(A_WHILE);
+        world.propose(left, Change::RetireByForce(retired.into())).unwrap();
+        world.kill(retired);
+        assert!(has(&world, left, "clerk"));
+        world.dark = ["ship".into()].into();
+        world.run_for(4 * A_WHILE);
+        assert!(!has(&world, left, "clerk"), "the removed user is back at {left}");
     }
 }
