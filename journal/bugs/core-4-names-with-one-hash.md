@@ -6,7 +6,7 @@
 
 **Cause.** An actor has 20 bits of its cell's name.
 
-**Fix.** A cell with such a twin on the map goes only by the actors that it remembers. It also writes under actors that have 8 more bits of its name, by which `MESH CONFLICTS` tells the two apart. Where those bits fit neither or both, it names no cell. Having `provision` refuse such names was rejected, as it would stop cluster files that work today.
+**Fix.** A cell with such a twin on the map goes only by the actors that it remembers. It also writes under actors that have 8 more bits of its name, by which `MESH CONFLICTS` tells the two apart. Where those bits fit neither or both, it names no cell. `provision` refuses such a name only [for a new cell beyond loopback](known-19-claims-that-need-no-voucher.md).
 
 **Test.** `disks::a_ship_does_not_take_the_writes_of_one_with_a_like_name_for_its_own`. `disks::a_conflict_names_its_writer_among_cells_with_like_names` has the conflicts.
 

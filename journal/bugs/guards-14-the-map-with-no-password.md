@@ -16,7 +16,12 @@ That still missed a field cell that reaches a loopback `peer` address through a 
 
 **What stays.** With no password the thief can use every key, since every cell serves all keys and nothing tells its requests from a client's.
 `access::with_no_password_a_field_cell_on_another_host_uses_only_its_own_keys` is expected to fail. Refusing them would refuse every honest client's forwarded request.
-A stolen cell can send the same bytes as an honest one that forwards for a client, so only a password can close this.
+No fix is possible, since a home gets the same bytes on the same link in these two histories:
+
+1. The crew's application sends `SET {far}k v` to its ship, with no `AUTH`, as the cluster's users allow.
+2. A thief sends that to the same ship, whose program and folder are unchanged.
+
+Only a secret that the application has and the thief lacks can tell them apart, and that is a password.
 
 So `provision` refuses a new cluster with no password if any cell links to other hosts. An older one warns at each start, and `ACL SETUSER default >password` gives it one without a visit to any cell.
 `users::a_new_cluster_that_other_hosts_can_link_to_needs_a_password_and_an_old_one_is_warned` shows both.
