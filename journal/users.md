@@ -41,7 +41,21 @@ None but the chosen one was built.
 
 ## Cost
 
-Each change sends the whole table to each field cell: about 120 bytes for a user with one password and short rules, and 550 for the signature. A removed user leaves its name and 8 bytes for good.
+Each change sends the whole table to each field cell: about 120 bytes for a user with one password and short rules, and 550 for the signature. Up to five [more signatures](bugs/known-20-a-removed-user-comes-back.md) follow it.
+
+## Forgetting removed names
+
+A removed user or index leaves its name, which keeps an older table from bringing it back. When a change lacks room, it replaces the older half of those names by one *sweep*: a revision, and
+8 bytes for each live entry that is no later. Every other entry of that kind up to that revision is void, in whatever table it comes. Each sweep replaces those that it has seen, so two histories keep one each.
+
+No removal is ever undone by that, not even one from a history that the voters have lost. The price is on the other side: a user or index that was *made* in a lost history is dropped, if a sweep has
+passed its revision before any cell brings it back. That takes a full table in which half of the removals are later than the loss.
+
+| option | why not |
+| --- | --- |
+| Removed names do not count | A field cell's message may take 2 MiB, and each change sends the table. |
+| A sweep gives the live entries a new revision, and spares none | That would beat a removal or a new password from a lost history. |
+| Forget what all cells have heard of | A backup can be restored at any time. |
 
 ## A depot that returns
 

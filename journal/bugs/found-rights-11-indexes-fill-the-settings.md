@@ -8,6 +8,9 @@
 
 **Fix.** Indexes may take 256 KiB, with the names of dropped ones.
 
-**Open.** The names of removed users and dropped indexes are kept for ever, so that no older table brings them back. An administrator can thus fill the settings, and then even a revocation is refused. The voters apply that limit, so an exception needs a new kind of change. It was not tried.
+New users and indexes also leave the last 32 KiB to other changes.
 
-**Test.** `indexes_leave_half_of_the_settings_to_operators` in `sessions`. `removed_users_leave_room_for_a_revocation` in `sessions` is expected to fail.
+The names of removed users and dropped indexes were kept for ever, so they could fill the table for good. A change that lacks room now [forgets the oldest](../users.md#forgetting-removed-names), once the upgrade is finished.
+
+**Test.** `indexes_leave_half_of_the_settings_to_operators` and `access::room` in `sessions`, `forgetting` in `map`, and `users::removed_users_give_up_their_room_and_a_dark_ship_brings_none_back` in `cells`.
+They replace an expected failure that gave the voters an oversized table directly. The voters still refuse that, since the cell that proposes makes the room.

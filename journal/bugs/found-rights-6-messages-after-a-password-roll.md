@@ -10,4 +10,7 @@
 
 **Test.** `a_ship_takes_no_message_while_it_knows_no_password_of_its_user` in `sessions`.
 
-**Open.** Forwarded commands get `NOPERM` before any break in the link, if the account was changed and the password then removed with no request between. The first change makes the ship sign in again at its next request. No fix was tried. `a_connection_at_a_ship_outlives_its_password_until_the_link_breaks` in `sessions` is expected to fail.
+**Forwarded commands** got `NOPERM` too, before any break in the link. A ship signs in on each stream of a link, and again after each change to the account, and the home judged each time anew.
+It now keeps a user that was proved anywhere on that link until the link ends. A home that has never seen the proof still refuses, since a thief with the removed password would send the same.
+
+`a_connection_at_a_ship_outlives_its_password_until_the_link_breaks` in `sessions` shows that, and `users::a_user_that_a_ship_has_proved_outlives_its_password_on_all_of_that_link` in `cells`.

@@ -439,3 +439,61 @@ async fn open_connections_follow_new_rights_outlive_their_password_and_end_with_
     assert!(user.show("PING").await.is_err());
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn removed_users_give_up_their_room_and_a_dark_ship_brings_none_back() -> Result<()> {
+    let cluster = &Cluster::start(with_password(plan(2, 1))).await?;
+    change(cluster, ("core-1", &format!("ACL SETUSER clerk on >pen {ALL_RIGHTS}")), &["field-1"]).await?;
+    cluster.kill("field-1").await?;
+    cluster.run("core-1", "ACL DELUSER clerk").await?;
+    for name in (0..24).map(|number| format!("{number:0256}")) {
+        cluster.run("core-1", &*format!("ACL SETUSER {name}")).await?;
+        cluster.run("core-1", &*format!("ACL DELUSER {name}")).await?;
+    }
+    cluster.run("core-1", "ACL SETUSER large").await?;
+    cluster.run("core-1", &*format!("ACL SETUSER large ~{}", "k".repeat(509 << 10))).await?;
+    output_of(&["renew", "field-1", "--out", &cluster.folder("").to_string_lossy()]).await?;
+    cluster.serve("field-1").await?;
+    cluster.wait_for("the old key to be revoked", || cluster.run("core-1", "MESH REVOKE field-1")).await?;
+    let version = users_version(cluster, "core-1").await?;
+    for cell in ["field-1", "core-1", "core-2"] {
+        wait_for_version(cluster, cell, version).await?;
+        assert_eq!(cluster.run(cell, "ACL USERS").await?, "[default, large]", "at {cell}");
+    }
+    Ok(())
+}
+
+/// Listings take another stream of the link than single keys do.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_user_that_a_ship_has_proved_outlives_its_password_on_all_of_that_link() -> Result<()> {
+    let cluster = &Cluster::start(with_password(plan(1, 0).with(CellPlan::field("ship", ["{own}"])))).await?;
+    change(cluster, ("core-1", &format!("ACL SETUSER app on >old {ALL_RIGHTS}")), &["ship"]).await?;
+    let mut client = sign_in(cluster, "ship", "app old").await?.map_err(anyhow::Error::msg)?;
+    let is_proved = || async {
+        sign_in(cluster, "ship", "app old").await?.map_err(anyhow::Error::msg)?.run("GET far").await.map(drop)
+    };
+    cluster.wait_for("the depot to take the password", is_proved).await?;
+    for command in ["ACL SETUSER app >new", "ACL SETUSER app <old"] {
+        change(cluster, ("core-1", command), &["ship"]).await?;
+    }
+    for command in ["GET far", "KEYS *"] {
+        let reply = client.show(command).await?;
+        assert!(!reply.contains("NOPERM"), "{command} gave {reply}");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn beyond_loopback_no_new_cell_gets_a_name_that_hashes_like_anothers() -> Result<()> {
+    let ships = ["ship-132", "ship-245", "ship-584"].map(|name| CellPlan::field(name, ["*"]));
+    let cluster = Cluster::provision(ships.into_iter().fold(with_password(plan(1, 0)), ClusterPlan::with)).await?;
+    edit_file(&cluster, |file| file.cells[0].peer = "depot.invalid:7400".parse().ok())?;
+    update(&cluster).await.context("twins that are there must stay")?;
+    edit_file(&cluster, |file| file.cells[1].name = "ship-280".into())?;
+    for (out, twins) in [("", "`ship-132` and `ship-280`"), ("fresh", "`ship-245` and `ship-584`")] {
+        let (file, out) = (cluster.file_path(), cluster.folder(out));
+        let complaint = complaint_of(&["provision", &file.to_string_lossy(), "--out", &out.to_string_lossy()]).await?;
+        assert!(complaint.contains(twins) && !out.join("ship-280").exists(), "{complaint}");
+    }
+    Ok(())
+}

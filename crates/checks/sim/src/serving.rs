@@ -28,6 +28,8 @@ pub struct Surroundings {
     pub fleet: Mutex<Arc<Fleet>>,
     woken: mpsc::Sender<Task>,
     has_mesh: bool,
+    /// What sessions have asked of the voters, if there is no mesh.
+    pub proposed: Mutex<Vec<Change>>,
     /// How much time passes in a turn with each look at the clock, and what the last look gave.
     pub turn_clock: Mutex<(Duration, Duration)>,
 }
@@ -39,6 +41,7 @@ impl Surroundings {
             fleet: Mutex::default(),
             woken,
             has_mesh,
+            proposed: Mutex::default(),
             turn_clock: Mutex::default(),
         })
     }
@@ -77,6 +80,7 @@ impl Host for Surroundings {
     fn propose(&self, change: Change) -> Pending<Result<(), ProposalError>> {
         // The test keeps the map then, and only looks at who may ask.
         if !self.has_mesh {
+            self.proposed.lock().push(change);
             return Box::pin(async { Ok(()) });
         }
         assert!(matches!(change, Change::Join(_)), "simulated clients do not ask for {change:?}");

@@ -6,7 +6,7 @@ use cellmesh_crdt::{Border, CellId};
 use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
 
-use crate::settings::DatedSettings;
+use crate::settings::{DatedSettings, Sweeps};
 use crate::{Awaited, Reason, Version};
 
 /// The settings that all cells share.
@@ -37,7 +37,15 @@ impl Policy {
         for (name, setting) in self.settings.iter() {
             Arc::make_mut(&mut whole.settings).insert(name.clone(), setting.clone());
         }
+        whole.drop_forgotten();
         Arc::new(whole)
+    }
+
+    pub fn drop_forgotten(&mut self) {
+        let sweeps = Sweeps::among(self.settings.iter().map(|(name, (_, setting))| (name, setting)));
+        if !self.settings.iter().all(|(name, (_, setting))| sweeps.spare(name, setting)) {
+            Arc::make_mut(&mut self.settings).retain(|name, (_, setting)| sweeps.spare(name, setting));
+        }
     }
 }
 

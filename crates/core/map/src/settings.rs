@@ -3,12 +3,15 @@
 //! The voters order its changes. But they can lose a part of their history, and a removed user must not come back then. So
 //! each entry has a revision that means the same in every history, and any two tables join. See `journal/users.md`.
 
+mod forgetting;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cellmesh_crdt::{Blob, CellId, protocol};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::forgetting::Sweeps;
 use crate::{Map, Refusal, Version};
 
 /// Orders the changes to settings: their time in Unix milliseconds, or one more than the last if that is higher.
@@ -16,6 +19,8 @@ pub type Revision = u64;
 
 /// Every cell keeps the table, and each change sends it over every field cell's link.
 const BYTES_MAX: usize = 512 << 10;
+/// New users and indexes leave this much to revocations, passwords and the like.
+const RESERVED_BYTES: usize = 32 << 10;
 /// What an entry takes besides its name and value.
 const ENTRY_BYTES: usize = 16;
 
@@ -35,7 +40,7 @@ pub struct Setting {
 
 impl Setting {
     /// What it takes of the table's limit under this name.
-    pub fn bytes(&self, name: &str) -> usize {
+    fn bytes(&self, name: &str) -> usize {
         ENTRY_BYTES + name.len() + self.value.as_ref().map_or(0, |value| value.len())
     }
 }
@@ -90,14 +95,38 @@ impl Settings {
         }
     }
 
-    /// Takes the greater of each two entries.
+    /// Takes the greater of each two entries, and drops what either table has forgotten.
     pub fn join(&mut self, other: &Self) {
         other.0.iter().for_each(|(name, setting)| self.put(name.clone(), setting.clone()));
+        let sweeps = Sweeps::among(self.0.iter());
+        if !self.0.iter().all(|(name, setting)| sweeps.spare(name, setting)) {
+            Arc::make_mut(&mut self.0).retain(|name, setting| sweeps.spare(name, setting));
+        }
+    }
+
+    /// The same, as a new table.
+    #[must_use]
+    pub fn joined(&self, other: &Self) -> Self {
+        let mut both = self.clone();
+        both.join(other);
+        both
+    }
+
+    /// Fails if the table is too large to be the result of any change to that one.
+    pub fn check_growth(&self, before: &Self) -> Result<(), Refusal> {
+        (self.bytes() <= BYTES_MAX.max(before.bytes())).then_some(()).ok_or(Refusal::SettingsTooLarge(BYTES_MAX))
+    }
+
+    /// Fails if the table is too large to be the result of adding a user or an index.
+    pub fn check_reserve(&self) -> Result<(), Refusal> {
+        let bytes_max = BYTES_MAX - RESERVED_BYTES;
+        (self.bytes() <= bytes_max).then_some(()).ok_or(Refusal::SettingsTooLarge(bytes_max))
     }
 
     /// Whether joining the other would change nothing.
     pub fn covers(&self, other: &Self) -> bool {
-        other.0.iter().all(|(name, setting)| self.has(name, setting))
+        let sweeps = Sweeps::among(self.0.iter());
+        other.0.iter().all(|(name, setting)| self.has(name, setting) || !sweeps.spare(name, setting))
     }
 
     /// The cell's certificates that were issued before this are revoked.
@@ -178,22 +207,22 @@ impl Map {
     }
 
     pub(crate) fn edit_settings(&mut self, seen: &Settings, edits: &Settings) -> Result<(), Refusal> {
-        let (present, mut edited) = (self.settings(), seen.clone());
+        let (present, edited) = (self.settings(), seen.joined(edits));
         if !seen.covers(&present) {
             return Err(Refusal::Overtaken(present));
         }
-        edited.join(edits);
-        if edited.bytes() > BYTES_MAX.max(seen.bytes()) {
-            return Err(Refusal::SettingsTooLarge(BYTES_MAX));
-        }
+        edited.check_growth(seen)?;
         self.join_settings(&edited);
         Ok(())
     }
 
     pub(crate) fn join_settings(&mut self, other: &Settings) {
         let (present, version) = (self.settings(), self.version);
-        for (name, setting) in other.0.iter().filter(|(name, setting)| !present.has(name, setting)) {
+        for (name, setting) in present.joined(other).0.iter().filter(|(name, setting)| !present.has(name, setting)) {
             Arc::make_mut(&mut self.policy_mut().settings).insert(name.clone(), (version, setting.clone()));
+        }
+        if !present.covers(other) {
+            self.policy_mut().drop_forgotten();
         }
     }
 }

@@ -32,7 +32,7 @@ mod stats;
 mod wire;
 mod work;
 
-pub use access::{FirstUser, Passwords, RulesError, Secret, Users, UsersSetup, check_rules};
+pub use access::{FirstUser, LinkUsers, Passwords, RulesError, Secret, Users, UsersSetup, check_rules};
 pub use cellmesh_forward::{
     Direction, KeptChunks, LinkFacts, Lull, STREAMS, SentChunks, Transmits, WireError, greeting, limit_requests,
 };

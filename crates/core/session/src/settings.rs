@@ -12,7 +12,7 @@ use cellmesh_mesh::ProposalError;
 use cellmesh_resp::Reply;
 use itertools::Itertools;
 
-use crate::access::{Account, Accounts, DEFAULT_USER, put_account, revision_of};
+use crate::access::{Account, Accounts, DEFAULT_USER, USER_PREFIX, put_account, revision_of};
 use crate::commands::{limit, refusal_of};
 use crate::work::Executor;
 use crate::{Pending, Service};
@@ -34,6 +34,15 @@ const INDEX_BYTES_MAX: usize = 256 << 10;
 /// The name and the definition of each index.
 pub(crate) fn index_definitions(settings: &Settings) -> impl Iterator<Item = (&str, &Blob)> {
     settings.under(INDEX_PREFIX).filter_map(|(name, setting)| Some((name, setting.value.as_ref()?)))
+}
+
+fn check_indexes(table: &Settings) -> Result<(), String> {
+    let refusal = || format!("ERR all indexes' definitions together may take {INDEX_BYTES_MAX} bytes at most");
+    (table.bytes_of_kind(INDEX_PREFIX) <= INDEX_BYTES_MAX).then_some(()).ok_or_else(refusal)
+}
+
+fn check_reserve(table: &Settings) -> Result<(), String> {
+    table.check_reserve().map_err(|refusal| format!("ERR {refusal}"))
 }
 
 /// The error is a reply's text.
@@ -90,6 +99,9 @@ impl Edit {
             let revision = seen.next_revision(now.unix_ms);
             let mut draft = Draft { executor: &executor, seen: &seen, revision, edits: Settings::default() };
             let reply = draft.apply(&self).await?;
+            // A reset has a revision of its own, which may be an old one.
+            draft.revision = revision;
+            draft.make_room(USER_PREFIX, |edited| edited.check_growth(&seen).map_err(|it| format!("ERR {it}")))?;
             let edits = draft.edits;
             // Even a change of nothing is proposed, since this cell's table may be an old one.
             match executor.host.propose(Change::EditSettings { seen: seen.clone(), edits: edits.clone() }).await {
@@ -165,23 +177,36 @@ impl Draft<'_> {
         if !changed.is_empty() && !accounts.values().any(|(_, account)| account.is_administrator()) {
             return Err("ERR this would leave no user who can sign in and run ACL SETUSER".into());
         }
+        if matches!(edit, Edit::SetUser(name, _) if self.seen.value(&format!("{USER_PREFIX}{name}")).is_none()) {
+            self.make_room(USER_PREFIX, check_reserve)?;
+        }
         Ok(reply)
+    }
+
+    /// Forgets the names of removed entries of this kind, oldest first, until the edited table passes the check.
+    fn make_room(&mut self, kind: &str, check: impl Fn(&Settings) -> Result<(), String>) -> Result<(), String> {
+        while let Err(refusal) = check(&self.seen.joined(&self.edits)) {
+            if !self.edits.forget_removed(kind, self.revision, self.seen) {
+                return Err(refusal);
+            }
+        }
+        Ok(())
     }
 
     fn set_index(&mut self, name: &str, definition: Option<Blob>) -> Result<Reply, String> {
         let name = format!("{INDEX_PREFIX}{name}");
         let setting = Setting { revision: self.revision, value: definition };
-        let taken = self.seen.under(INDEX_PREFIX).map(|(rest, it)| INDEX_PREFIX.len() + it.bytes(rest)).sum::<usize>();
         match (self.seen.value(&name), &setting.value) {
             (Some(_), Some(_)) => return Err(INDEX_EXISTS.into()),
             (None, None) => return Err(UNKNOWN_INDEX.into()),
             (None, Some(_)) if index_definitions(self.seen).count() >= INDEXES_MAX => {
                 return Err(format!("ERR a cluster has at most {INDEXES_MAX} indexes"));
             }
-            (None, Some(_)) if taken + setting.bytes(&name) > INDEX_BYTES_MAX => {
-                return Err(format!("ERR all indexes' definitions together may take {INDEX_BYTES_MAX} bytes at most"));
+            (None, Some(_)) => {
+                self.edits.put(name, setting);
+                self.make_room(INDEX_PREFIX, |edited| check_indexes(edited).and_then(|()| check_reserve(edited)))?;
             }
-            _ => self.edits.put(name, setting),
+            (Some(_), None) => self.edits.put(name, setting),
         }
         Ok(Reply::OK)
     }
@@ -244,8 +269,8 @@ impl Service {
     /// Follows the cluster's settings. Poll every connection afterwards, so that those of a removed user end.
     pub fn handle_settings(&self, settings: &Settings) {
         self.executor.users.follow(settings);
-        // A dropped index leaves an entry. So a cell that has yet to hear the settings keeps what its store has.
-        if settings.under(INDEX_PREFIX).next().is_some() {
+        // A dropped index leaves a trace. So a cell that has yet to hear the settings keeps what its store has.
+        if settings.under(INDEX_PREFIX).next().is_some() || settings.forgotten_upto(INDEX_PREFIX) > 0 {
             self.executor.replica.set_indexes(index_definitions(settings).map(|(_, it)| it.clone()).collect());
         }
     }

@@ -5,6 +5,7 @@
 mod balance;
 mod changes;
 mod diffs;
+mod forgetting;
 mod recall;
 
 use cellmesh_crdt::{CellId, Tier};

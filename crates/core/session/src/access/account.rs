@@ -1,6 +1,6 @@
 //! A user as the cluster's settings keep it, and the words of `ACL SETUSER` that change it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use cellmesh_crdt::Blob;
 use cellmesh_map::{Revision, Setting, Settings};
@@ -10,7 +10,7 @@ use super::{DEFAULT_USER, Passwords, RulesError, Secret};
 use crate::commands::Builtin;
 pub(crate) use crate::wire::Account;
 
-const PREFIX: &str = "user/";
+pub(crate) const PREFIX: &str = "user/";
 
 /// A wrong password is tried against each.
 const PASSWORDS_MAX: usize = 16;
@@ -59,23 +59,18 @@ pub(super) fn accounts_in(settings: &Settings) -> Option<Accounts> {
     settings.under(PREFIX).next().map(|_| settings.under(PREFIX).filter_map(read).collect())
 }
 
-/// The users that an operator has ever changed or removed.
-pub(super) fn changed_in(settings: &Settings) -> BTreeSet<&str> {
-    settings.under(PREFIX).filter(|(_, it)| it.revision > Settings::FIRST_REVISION).map(|(name, _)| name).collect()
-}
-
 /// Whether the user was changed or removed after this revision.
 pub(super) fn has_changed_since(name: &str, revision: Revision, settings: &Settings) -> bool {
     revision_of(name, settings) > revision
 }
 
-/// When the user was last changed or removed, or 0.
+/// When the user was last changed or removed, or 0. For a forgotten name it may be later.
 pub(crate) fn revision_of(name: &str, settings: &Settings) -> Revision {
     settings
         .under(&format!("{PREFIX}{name}"))
         .next()
         .filter(|(rest, _)| rest.is_empty())
-        .map_or(0, |(_, it)| it.revision)
+        .map_or_else(|| settings.forgotten_upto(PREFIX), |(_, it)| it.revision)
 }
 
 /// Sets or removes an account.
@@ -109,9 +104,9 @@ impl Account {
 
     /// Applies the words of `ACL SETUSER`. The error is the reply's text.
     pub async fn edited(mut self, words: &[Blob], hasher: &dyn Passwords) -> Result<Self, String> {
-        let mut rules = self.rules();
+        let (mut rules, earlier) = (self.rules(), self.passwords.clone());
         for word in words {
-            if let Err(reason) = self.apply(word, &mut rules, hasher).await {
+            if let Err(reason) = self.apply(word, &mut rules, &earlier, hasher).await {
                 let shown = word.split_inclusive(|byte| b"><".contains(byte)).next().unwrap_or_default();
                 let shown = String::from_utf8_lossy(&shown[..shown.len().min(128)]);
                 return Err(format!("ERR Error in ACL SETUSER modifier '{shown}': {reason}"));
@@ -120,7 +115,13 @@ impl Account {
         Ok(Self { rules: rules.to_string(), ..self })
     }
 
-    async fn apply(&mut self, word: &[u8], rules: &mut Rules, hasher: &dyn Passwords) -> Result<(), String> {
+    async fn apply(
+        &mut self,
+        word: &[u8],
+        rules: &mut Rules,
+        earlier: &[Blob],
+        hasher: &dyn Passwords,
+    ) -> Result<(), String> {
         let (secret, is_added) = match word {
             [sign @ (b'>' | b'<'), password @ ..] => (Secret::Password(password.into()), *sign == b'>'),
             [sign @ (b'#' | b'!'), digits @ ..] => (digest(digits)?, *sign == b'#'),
@@ -138,12 +139,22 @@ impl Account {
             (true, false) if others.len() >= PASSWORDS_MAX => {
                 return Err(format!("A user can have {PASSWORDS_MAX} passwords at most"));
             }
-            (true, false) => self.passwords.push(hasher.hash(&secret).await),
+            (true, false) => self.passwords.push(self.hash_of(&secret, earlier, hasher).await),
             (false, true) => self.passwords = others,
             (false, false) => return Err("The password you are trying to remove from the user does not exist".into()),
         }
         rules.needs_no_password &= !is_added;
         Ok(())
+    }
+
+    /// A password that one command removes and adds again keeps its hash, by which field cells know it.
+    async fn hash_of(&self, secret: &Secret, earlier: &[Blob], hasher: &dyn Passwords) -> Blob {
+        for hash in earlier {
+            if !self.passwords.contains(hash) && hasher.fits(hash, secret).await {
+                return hash.clone();
+            }
+        }
+        hasher.hash(secret).await
     }
 
     fn apply_rule(&mut self, word: &[u8], rules: &mut Rules) -> Result<(), BadRule> {

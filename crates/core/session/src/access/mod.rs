@@ -17,7 +17,7 @@ use cellmesh_map::{Revision, Settings};
 use itertools::Itertools;
 use parking_lot::Mutex;
 
-pub(crate) use self::account::{Account, Accounts, put_account, revision_of};
+pub(crate) use self::account::{Account, Accounts, PREFIX as USER_PREFIX, put_account, revision_of};
 pub use self::account::{FirstUser, check_rules};
 pub(crate) use self::rules::Action;
 pub(crate) use self::user::{Credentials, User};
@@ -44,7 +44,7 @@ pub trait Passwords: Send + Sync {
     /// A new hash.
     fn hash(&self, secret: &Secret) -> Pending<Blob>;
 
-    /// Whether the hash is of this secret.
+    /// Whether the hash is of this secret. The work begins at once, and goes on while nobody polls.
     fn fits(&self, hash: &Blob, secret: &Secret) -> Pending<bool>;
 
     /// 64 hex digits that name the hash, and are of no help in guessing its password.
@@ -109,8 +109,9 @@ impl Users {
         let (mut waiting, old) = (self.waiting.lock(), self.list.load_full());
         let mut new = List { settings: settings.clone(), last_index: old.last_index, ..List::default() };
         let taken = BTreeSet::from_iter(old.users.values().map(|user| user.index));
-        let (accounts, changed) = (self.accounts_in(settings), account::changed_in(settings));
-        let differs = |name: &&String| self.first.get(*name) != accounts.get(*name) && !changed.contains(name.as_str());
+        let accounts = self.accounts_in(settings);
+        let is_changed = |name: &str| account::has_changed_since(name, Settings::FIRST_REVISION, settings);
+        let differs = |name: &&String| self.first.get(*name) != accounts.get(*name) && !is_changed(name);
         new.differing = self.first.keys().merge(accounts.keys()).dedup().filter(differs).cloned().collect();
         for (name, (revision, account)) in accounts {
             let user = old.users.get(&name).filter(|user| user.made == account.made).cloned().unwrap_or_else(|| {
@@ -118,11 +119,8 @@ impl Users {
                 new.last_index = later.find(|index| !taken.contains(index)).expect("the settings have room for fewer");
                 Arc::new(User::new(new.last_index, name.clone(), account.made))
             });
-            user.follow(
-                revision,
-                &account,
-                &if name == DEFAULT_USER { self.host_secret.clone() } else { Blob::default() },
-            );
+            let stand_in = if name == DEFAULT_USER { self.host_secret.clone() } else { Blob::default() };
+            user.follow(revision, &account, &stand_in, &*self.passwords);
             new.users.insert(name, user);
         }
         let is_open = |user: &&Arc<User>| user.rules().is_enabled && user.rules().needs_no_password && !self.is_exposed;
@@ -224,6 +222,25 @@ impl Users {
             let hash = fitting.await?;
             user.filter(|user| user.note_password(&hash, given.password) && !user.is_removed())
         })
+    }
+}
+
+/// The users that a field cell has proved on one link, by its numbers for them. Clones share them.
+#[derive(Clone, Default)]
+pub struct LinkUsers(Arc<Mutex<BTreeMap<u16, Arc<User>>>>);
+
+impl LinkUsers {
+    pub(crate) fn note(&self, login: u16, user: &Arc<User>) {
+        self.0.lock().insert(login, user.clone());
+    }
+
+    /// As a connection does, a user outlives the password that it was proved by.
+    pub(crate) fn proved(&self, login: u16, name: &[u8]) -> Option<Arc<User>> {
+        self.0
+            .lock()
+            .get(&login)
+            .filter(|user| user.name.as_bytes() == name && !user.rules().needs_no_password)
+            .cloned()
     }
 }
 

@@ -28,6 +28,11 @@ impl Action<'_> {
         Self { name: command.name, subcommand: b"", categories: [access, command.group()] }
     }
 
+    /// Redis has these in `@keyspace` too. Here that takes them away, but gives nobody the right to flush.
+    fn is_forbidden_by(&self, word: &str) -> bool {
+        self.is_named_by(word) || (word == "@keyspace" && ["keys", "flushall", "flushdb"].contains(&self.name))
+    }
+
     fn is_named_by(&self, word: &str) -> bool {
         match (word.strip_prefix('@'), word.split_once('|')) {
             (Some(category), _) => category == "all" || self.categories.contains(&category),
@@ -147,7 +152,11 @@ impl Rules {
             |word: &str| named == ALL_COMMANDS || word == named || word.split_once('|').is_some_and(|it| it.0 == named);
         self.commands.retain(|(_, word)| !is_outdated(word));
         self.commands.extend((allows || named != ALL_COMMANDS).then(|| (allows, named.into())));
-        let command = named.split_once('|').map_or(named, |(command, _)| command);
+        let command = match named.split('|').collect_vec()[..] {
+            [word] => word,
+            [command, subcommand] if !command.starts_with('@') && !subcommand.is_empty() => command,
+            _ => return Err(BadRule::UnknownCommand),
+        };
         let mut actions = Command::all().map(Action::of).chain(Builtin::all().map(|builtin| builtin.action(b"")));
         actions.any(|action| action.is_named_by(command)).then_some(()).ok_or(BadRule::UnknownCommand)
     }
@@ -161,7 +170,10 @@ impl Rules {
     }
 
     pub fn allow(&self, action: Action) -> bool {
-        self.commands.iter().rfind(|(_, word)| action.is_named_by(word)).is_some_and(|(allows, _)| *allows)
+        let decides = |(allows, word): &&(bool, String)| {
+            if *allows { action.is_named_by(word) } else { action.is_forbidden_by(word) }
+        };
+        self.commands.iter().rfind(decides).is_some_and(|(allows, _)| *allows)
     }
 
     pub fn allow_key(&self, key: &[u8], reads: bool, writes: bool) -> bool {

@@ -1,8 +1,10 @@
 //! A user at a running cell. It follows its account, so all that acts for the user has the present rights.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::task::{Context, Poll, Waker};
 
 use arc_swap::ArcSwap;
 use cellmesh_crdt::Blob;
@@ -14,6 +16,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::account::Account;
 use super::rules::{Action, Rules};
+use super::{Passwords, Secret};
+use crate::Pending;
 pub(crate) use crate::wire::Credentials;
 
 impl fmt::Debug for Credentials {
@@ -30,6 +34,34 @@ struct Proof {
     passwords: Vec<(Blob, Option<Blob>)>,
     /// They stay as they were once no known password is right, since links that took them still do.
     credentials: Credentials,
+    trials: Vec<Trial>,
+}
+
+/// Finds out whether a password whose hash is gone was only set again, under a new salt.
+struct Trial {
+    hash: Blob,
+    password: Blob,
+    fits: Pending<bool>,
+}
+
+impl Proof {
+    fn known_passwords(&self) -> impl DoubleEndedIterator<Item = Blob> {
+        self.passwords.iter().filter_map(|(_, password)| password.clone())
+    }
+
+    fn set_passwords(&mut self, passwords: Vec<(Blob, Option<Blob>)>, hasher: &dyn Passwords) {
+        let shown = (!self.credentials.name.is_empty()).then(|| self.credentials.password.clone());
+        let mut lost = BTreeSet::from_iter(self.known_passwords().chain(shown));
+        let earlier = std::mem::replace(&mut self.passwords, passwords);
+        self.known_passwords().for_each(|kept| _ = lost.remove(&kept));
+        let is_new = |hash: &Blob| earlier.iter().all(|(known, _)| known != hash);
+        for (hash, _) in self.passwords.iter().filter(|(hash, password)| password.is_none() && is_new(hash)) {
+            for password in lost.iter().cloned() {
+                let fits = hasher.fits(hash, &Secret::Password(password.clone()));
+                self.trials.push(Trial { hash: hash.clone(), password, fits });
+            }
+        }
+    }
 }
 
 /// What a core cell shows to another when it acts for the user: the account that it has checked the rights by.
@@ -63,6 +95,7 @@ pub(crate) struct User {
     is_unlimited: AtomicBool,
     is_removed: AtomicBool,
     proof: Mutex<Proof>,
+    has_trials: AtomicBool,
     /// A digest of the credentials.
     edition: AtomicU64,
     pub vouched: Vouched,
@@ -77,9 +110,9 @@ impl fmt::Debug for User {
 impl User {
     /// It may do nothing until it follows an account.
     pub(super) fn new(index: u16, name: String, made: Revision) -> Self {
-        let (rules, is_unlimited, is_removed, proof, edition) = Default::default();
+        let (rules, is_unlimited, is_removed, proof, has_trials, edition) = Default::default();
         let vouched = Vouched { index, name: name.as_bytes().into(), revision: AtomicU64::new(made) };
-        Self { index, name, made, rules, is_unlimited, is_removed, proof, edition, vouched }
+        Self { index, name, made, rules, is_unlimited, is_removed, proof, has_trials, edition, vouched }
     }
 
     /// Stands for a user of another cell, whose [`Self::limits`] these are.
@@ -96,15 +129,36 @@ impl User {
     }
 
     /// `stand_in` is shown in place of a password, if the account needs none.
-    pub(super) fn follow(&self, revision: Revision, account: &Account, stand_in: &Blob) {
+    pub(super) fn follow(&self, revision: Revision, account: &Account, stand_in: &Blob, hasher: &dyn Passwords) {
         self.set_rules(account.rules());
         self.vouched.revision.store(revision, Ordering::Release);
         let mut proof = self.proof.lock();
         let given = |hash: &Blob| proof.passwords.iter().find(|(known, _)| known == hash)?.1.clone();
         let mut passwords = Vec::from_iter(account.passwords.iter().map(|hash| (hash.clone(), given(hash))));
         passwords.extend(self.rules.load().needs_no_password.then(|| (Blob::default(), Some(stand_in.clone()))));
-        (proof.revision, proof.passwords) = (revision, passwords);
+        proof.revision = revision;
+        proof.set_passwords(passwords, hasher);
         self.renew_credentials(&mut proof);
+        self.end_trials(&mut proof);
+    }
+
+    /// Takes the results that are there.
+    fn end_trials(&self, proof: &mut Proof) {
+        for mut trial in std::mem::take(&mut proof.trials) {
+            match trial.fits.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+                Poll::Ready(true) => _ = self.keep_password(proof, &trial.hash, trial.password),
+                Poll::Ready(false) => {}
+                Poll::Pending => proof.trials.push(trial),
+            }
+        }
+        self.has_trials.store(!proof.trials.is_empty(), Ordering::Release);
+    }
+
+    #[inline]
+    fn look_at_trials(&self) {
+        if self.has_trials.load(Ordering::Acquire) {
+            self.end_trials(&mut self.proof.lock());
+        }
     }
 
     pub(super) fn remove(&self) {
@@ -131,16 +185,19 @@ impl User {
 
     /// Keeps a password in memory, so that a field cell can act for the user at the core. Returns whether it is still one.
     pub(super) fn note_password(&self, hash: &Blob, password: Blob) -> bool {
-        let mut proof = self.proof.lock();
+        self.keep_password(&mut self.proof.lock(), hash, password)
+    }
+
+    fn keep_password(&self, proof: &mut Proof, hash: &Blob, password: Blob) -> bool {
         let Some((_, known)) = proof.passwords.iter_mut().find(|(known, _)| known == hash) else { return false };
         if known.replace(password).is_none() {
-            self.renew_credentials(&mut proof);
+            self.renew_credentials(proof);
         }
         true
     }
 
     fn renew_credentials(&self, proof: &mut Proof) {
-        let latest = proof.passwords.iter().rev().find_map(|(_, password)| password.clone());
+        let latest = proof.known_passwords().next_back();
         if let Some(password) = latest.filter(|_| self.rules.load().is_enabled) {
             proof.credentials = Credentials { name: self.name.as_bytes().into(), password, revision: proof.revision };
             let encoded = postcard::to_stdvec(&proof.credentials).expect("credentials are plain data");
@@ -150,18 +207,21 @@ impl User {
 
     /// Whether the core would no longer take the credentials.
     pub fn has_lapsed(&self) -> bool {
+        self.look_at_trials();
         let proof = self.proof.lock();
         let is_right = self.rules.load().is_enabled && proof.passwords.iter().any(|(_, password)| password.is_some());
         !is_right && !proof.credentials.name.is_empty()
     }
 
     pub fn credentials(&self) -> Credentials {
+        self.look_at_trials();
         self.proof.lock().credentials.clone()
     }
 
     /// It changes with the credentials.
     #[inline]
     pub fn edition(&self) -> u64 {
+        self.look_at_trials();
         self.edition.load(Ordering::Acquire)
     }
 
@@ -171,7 +231,7 @@ impl User {
         if self.is_unlimited.load(Ordering::Acquire) {
             return Ok(());
         }
-        self.check(Action::of(command))?;
+        self.check(Action { subcommand: args.get(1).copied().unwrap_or_default(), ..Action::of(command) })?;
         command.key_uses(args).try_for_each(|(key, KeyUse { reads, writes })| self.check_key(key, reads, writes))
     }
 

@@ -21,7 +21,8 @@ use crate::work::{Attempt, Recalled, Sent, Token, Work, encode_reply};
 pub(super) fn once(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Next, Reply> {
     let [token, call @ ..] = args else { return Err(wrong_arity("mesh|once")) };
     let name = call.first().ok_or_else(|| wrong_arity("mesh|once"))?;
-    if call.len() == 1 && name.eq_ignore_ascii_case(b"exec") {
+    if let Some(exec) = Builtin::find(name).filter(|builtin| builtin.name == "exec" && call.len() == 1) {
+        exec.admit(session, call)?;
         return transaction::exec_with(session, Some(admit_token(session, token)?), now);
     }
     if session.transaction.is_some() {

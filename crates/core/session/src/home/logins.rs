@@ -10,8 +10,9 @@ use std::task::{Poll, Waker};
 use cellmesh_crdt::{CellId, Tier};
 use cellmesh_forward::Ask;
 
+use super::Home;
 use crate::Users;
-use crate::access::{Checks, Credentials, User};
+use crate::access::{Checks, Credentials, LinkUsers, User};
 use crate::work::Work;
 
 #[derive(Default)]
@@ -19,9 +20,19 @@ pub(super) struct Logins {
     /// Those whose rights this cell checks.
     users: BTreeMap<u16, Option<Arc<User>>>,
     checks: Checks,
+    link: LinkUsers,
     /// Those of a core cell, and the edition of this cell's users that they were last held against.
     vouched: BTreeMap<u16, Credentials>,
     edition: u64,
+}
+
+impl Home {
+    /// Where each stream of a link has a home of its own, all must be given the same.
+    #[must_use]
+    pub fn with_link_users(mut self, link: LinkUsers) -> Self {
+        self.logins.link = link;
+        self
+    }
 }
 
 impl Logins {
@@ -41,7 +52,9 @@ impl Logins {
             return true;
         }
         let Poll::Ready(user) = self.checks.poll(users, peer, &credentials, waker) else { return false };
-        self.users.insert(*login, user.filter(|_| !users.is_other_host(&credentials)));
+        let user = user.filter(|_| !users.is_other_host(&credentials)).inspect(|user| self.link.note(*login, user));
+        // It signs in on each stream, and again after each change to the account.
+        self.users.insert(*login, user.or_else(|| self.link.proved(*login, &credentials.name)));
         true
     }
 

@@ -202,7 +202,7 @@ impl Surroundings<'_, '_, '_, '_> {
     fn run_builtin(&mut self, args: &[&[u8]]) -> Result<Reply, Reply> {
         let builtin = Builtin::find(args[0]).ok_or(Reply::error("ERR Unknown command called from script"))?;
         let reach = (builtin.name != "publish").then_some(&[][..]);
-        self.permit(reach, |user| user.check(builtin.action(b"")))?;
+        self.permit(reach, |user| user.check(builtin.action(args.get(1).copied().unwrap_or_default())))?;
         Ok(match (builtin.name, &args[1..]) {
             ("ping", []) => Reply::status("PONG"),
             ("ping" | "echo", [text]) => Reply::bulk(text),

@@ -1,16 +1,40 @@
 //! Passwords, rights, and what a stolen field cell can reach.
 
+mod passwords;
+mod room;
+mod rules;
+
 use std::task::Waker;
 use std::time::Duration;
 
-use cellmesh_map::{Setting, Settings};
+use cellmesh_map::{Change, Setting, Settings};
 use cellmesh_session::Config;
 
-use crate::world::{FIELD, UserPlan, World, core_besides, planned_users};
+use crate::world::{CORES, FIELD, UserPlan, World, core_besides, planned_users};
 
 const ADMIN: UserPlan = ("default", "secret", "~* &* +@all");
 const CLERK: UserPlan =
     ("clerk", "pen", "~stock:* %R~price:* &__keyspace@0__:* +@read +@write +@pubsub -del +mesh|once");
+
+/// Sends a change of the settings to a depot, stands in for the voters, and tells every cell. Returns the reply.
+fn change_settings(world: &mut World, password: &str, command: &str) -> String {
+    let administrator = world.connect("a");
+    assert_eq!(world.run(administrator, &format!("AUTH {password}")), "OK");
+    world.send(administrator, command);
+    world.pass(Duration::from_millis(200));
+    let proposed = world["a"].surroundings.proposed.lock().pop();
+    if let Some(change) = proposed {
+        let mut map = world.map.clone();
+        assert!(matches!(change, Change::EditSettings { .. }));
+        map.apply(&change).unwrap();
+        tell_settings(world, &map.settings());
+    }
+    world.receive(administrator, 1)
+}
+
+fn tell_settings(world: &World, settings: &Settings) {
+    CORES.into_iter().chain([FIELD]).for_each(|cell| world[cell].service.handle_settings(settings));
+}
 
 #[test]
 fn nothing_works_before_the_right_password() {

@@ -4,7 +4,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use cellmesh_crdt::Blob;
-use cellmesh_map::{Change, Revision, Setting, Settings};
+use cellmesh_map::{Revision, Setting, Settings};
 use cellmesh_session::Config;
 
 use crate::world::{CORES, FIELD, World};
@@ -119,18 +119,7 @@ fn indexes_leave_half_of_the_settings_to_operators() {
     assert_eq!(world.run_at("a", &format!("FT.CREATE more PREFIX 1 {prefix} SCHEMA t TAG")), "-ERR");
 }
 
-/// A known bug: see `journal/bugs/found-rights-11-indexes-fill-the-settings.md`.
 #[test]
-#[should_panic(expected = "SettingsTooLarge")]
-fn removed_users_leave_room_for_a_revocation() {
-    let mut edits = Settings::default();
-    edits.set_oldest_key(&FIELD.into(), 2, 8);
-    World::new().map.apply(&Change::EditSettings { seen: removed("user/", 512), edits }).unwrap();
-}
-
-/// A known bug: see `journal/bugs/found-rights-6-messages-after-a-password-roll.md`.
-#[test]
-#[should_panic(expected = "it was refused before any break")]
 fn a_connection_at_a_ship_outlives_its_password_until_the_link_breaks() {
     let mut world = world();
     let clerk = world.connect(FIELD);

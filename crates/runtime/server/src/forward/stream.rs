@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use cellmesh_crdt::{Now, Tier, protocol};
 use cellmesh_net::{Lane, Link};
-use cellmesh_session::{Home, KeptChunks, OwnHome, STREAMS, SentChunks, Service, WireError};
+use cellmesh_session::{Home, KeptChunks, LinkUsers, OwnHome, STREAMS, SentChunks, Service, WireError};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -31,6 +31,7 @@ pub(super) struct Streams {
     /// Only a link to a field cell is that thin.
     sent_chunks: Option<Arc<Mutex<SentChunks>>>,
     pub kept_chunks: Mutex<KeptChunks>,
+    users: LinkUsers,
     inboxes: [OnceLock<Arc<Inbox>>; STREAMS],
 }
 
@@ -57,6 +58,7 @@ impl Streams {
             sent_chunks,
             kept_chunks: Mutex::default(),
             room: Arc::new(Semaphore::new(QUEUED_BYTES_MAX)),
+            users: LinkUsers::default(),
             inboxes: Default::default(),
         }
     }
@@ -76,7 +78,8 @@ impl Streams {
         inbox.messages.lock().push_back((message, now, permit));
         inbox.wake();
         if is_new {
-            let home = Home::new(service.clone(), self.link.peer().clone(), self.link.peer_tier());
+            let home = Home::new(service.clone(), self.link.peer().clone(), self.link.peer_tier())
+                .with_link_users(self.users.clone());
             let (link, pace) = (self.link.clone(), Pace::default());
             let stream =
                 Stream { home, link, pace, sent_chunks: self.sent_chunks.clone(), inbox: inbox.clone(), wake_at: None };

@@ -1,0 +1,62 @@
+//! Every rule that is accepted holds, however the command is sent.
+
+use cellmesh_session::Config;
+
+use crate::world::{FIELD, World, planned_users};
+
+fn world(rules: &'static str) -> World {
+    World::with(Config::default(), &[("default", "secret", "~* &* +@all"), ("clerk", "pen", rules)])
+}
+
+/// The last reply of each is the command's, or the refusal of its transaction.
+fn ways_to_send(command: &str, key: &str) -> [String; 4] {
+    [
+        command.into(),
+        format!("MESH ONCE {key} {command}"),
+        format!("MULTI; {command}; EXEC"),
+        format!(r#"EVAL "return redis.pcall(unpack(ARGV))" 1 {key} {command}"#),
+    ]
+}
+
+#[test]
+fn a_rule_for_a_subcommand_holds_for_data_commands() {
+    for rules in ["~* +@all -xgroup|destroy -xinfo|stream", "~* +@all -@stream +xgroup|create +xinfo|groups"] {
+        let mut world = world(rules);
+        let clerk = world.connect(FIELD);
+        for key in ["{own}s", "far"] {
+            assert_eq!(world.run(clerk, &format!("AUTH clerk pen; XGROUP CREATE {key} g 0 MKSTREAM")), "OK; OK");
+            let forbidden = [format!("XGROUP Destroy {key} g"), format!("XINFO STREAM {key}")];
+            for sent in forbidden.iter().flat_map(|command| ways_to_send(command, key)) {
+                assert!(world.run(clerk, &sent).contains("-NOPERM"), "{sent} ran under {rules}");
+            }
+            assert!(world.run(clerk, &format!("XINFO GROUPS {key}")).starts_with("[[name g"));
+        }
+    }
+}
+
+#[test]
+fn a_rule_for_a_first_argument_holds_in_a_script() {
+    let publish = |channel| format!(r#"EVAL "return redis.pcall('PUBLISH', '{channel}', 1)" 1 {{own}}k"#);
+    let sent = format!("AUTH clerk pen; {}; {}", publish("orders"), publish("news"));
+    assert_eq!(world("~* &* +@all -publish|orders").run_at(FIELD, &sent), "OK; -NOPERM; 0");
+}
+
+#[test]
+fn a_rule_that_no_command_can_fit_is_an_error() {
+    for rules in ["-mesh|flush|on", "-xgroup|", "-@stream|destroy"] {
+        assert!(planned_users(&[("clerk", "pen", rules)]).is_err(), "{rules}");
+    }
+}
+
+#[test]
+fn forbidding_the_keyspace_forbids_listing_and_flushing_it() {
+    let replies = world("~* +@all -@keyspace").run_at(FIELD, "AUTH clerk pen; KEYS *; FLUSHALL; FLUSHDB");
+    assert_eq!(replies, "OK; -NOPERM; -NOPERM; -NOPERM");
+    assert_eq!(world("~* +@keyspace").run_at(FIELD, "AUTH clerk pen; FLUSHALL"), "OK; -NOPERM");
+}
+
+#[test]
+fn a_token_gives_no_right_to_exec() {
+    let sent = "AUTH clerk pen; MULTI; SET {own}k 1; MESH ONCE t EXEC; GET {own}k";
+    assert_eq!(world("~* +@all -exec").run_at(FIELD, sent), "OK; OK; QUEUED; -NOPERM; nil");
+}
