@@ -32,7 +32,7 @@ pub(crate) use read::{Number, sum};
 pub(crate) use ties::{Ties, tieable, tied};
 pub(crate) use voids::{Increment, Point, Terms, Void, add_voids, made_sure};
 pub(crate) use write::{
-    anchors_at_end, edit, expire, has_unmarked_run, increment, increment_all, mark, reset, runs, strongest_version,
+    anchors_at_end, edit, expire, has_unmarked_run, increment, increment_all, mark, reset, strongest_version,
 };
 
 /// The place of a unit's only number.
