@@ -104,7 +104,7 @@ fn a_bad_block_costs_nothing_even_if_it_is_large_or_the_last_before_power_fails(
 
 #[test]
 fn damage_to_both_copies_of_a_block_costs_no_later_write() {
-    let mut cell = Cell::new(1);
+    let mut cell = Cell::unrepeated(1);
     for key in ["damaged", "sound"] {
         cell.put(key, "", &"v".repeat(300));
         cell.write_log().unwrap();
@@ -131,7 +131,7 @@ fn whole_state(cell: &Cell) -> Vec<Frame> {
 /// Here the later write builds on the lost one, so it cannot be replayed.
 #[test]
 fn a_lost_block_that_was_handed_over_removes_nothing_elsewhere_and_brings_nothing_back() {
-    let (mut cell, peer) = (Cell::new(1), Cell::new(2));
+    let (mut cell, peer) = (Cell::unrepeated(1), Cell::new(2));
     for part in ["lost", "later"] {
         cell.write("k", |key| key.put(b"", part.as_bytes(), 0, part.repeat(60).as_str().into()));
         cell.write_log().unwrap();
@@ -155,7 +155,7 @@ fn a_lost_block_that_was_handed_over_removes_nothing_elsewhere_and_brings_nothin
 fn a_flipped_bit_in_the_log_is_never_taken_for_its_end() {
     let mut reported = 0;
     for offset in (0..10 * 512).step_by(7) {
-        let mut cell = Cell::new(1);
+        let mut cell = Cell::unrepeated(1);
         for index in 0..10 {
             cell.put(&index.to_string(), "", &"v".repeat(300));
             cell.write_log().unwrap();
@@ -182,7 +182,7 @@ fn a_flipped_bit_in_the_log_is_never_taken_for_its_end() {
 #[test]
 fn damage_to_the_last_block_is_not_taken_for_a_torn_write() {
     for (offset, loses_power) in (512..512 + 300).step_by(3).flat_map(|offset| [(offset, false), (offset, true)]) {
-        let mut cell = Cell::new(1);
+        let mut cell = Cell::unrepeated(1);
         for key in ["first", "last"] {
             cell.put(key, "", &"v".repeat(300));
             cell.write_log().unwrap();

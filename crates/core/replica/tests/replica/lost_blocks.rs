@@ -52,7 +52,7 @@ fn a_bad_stretch_of_64_kib_costs_nothing_wherever_it_lies_and_however_the_segmen
 
 #[test]
 fn a_lost_block_that_has_no_keys_costs_nothing() {
-    let cell = Cell::new(1);
+    let cell = Cell::unrepeated(1);
     commit(&cell, &["a"]);
     cell.put_notes(vec![Note { name: "note".into(), value: Some("kept".into()) }]).unwrap();
     commit(&cell, &[]);
@@ -66,7 +66,7 @@ fn a_lost_block_that_has_no_keys_costs_nothing() {
 #[test]
 fn a_drop_in_a_lost_block_holds_and_one_after_it_ends_the_damage() {
     for lost in [1, 2] {
-        let cell = Cell::new(1);
+        let cell = Cell::unrepeated(1);
         [&["a"][..], &["a", "b"]].into_iter().for_each(|writes| commit(&cell, writes));
         cell.set_served(Vec::new());
         cell.drop_range(Position(0)..=Position(u64::MAX), Vec::new()).unwrap();
@@ -81,7 +81,7 @@ fn a_drop_in_a_lost_block_holds_and_one_after_it_ends_the_damage() {
 
 #[test]
 fn the_first_block_of_a_run_names_the_keys_of_the_last_run() {
-    let mut cell = Cell::new(1);
+    let mut cell = Cell::unrepeated(1);
     [["a"], ["b"]].iter().for_each(|writes| commit(&cell, writes));
     cell = Cell::open(cell.disk.clone(), tiny(), 2);
     commit(&cell, &["c"]);
@@ -93,11 +93,13 @@ fn the_first_block_of_a_run_names_the_keys_of_the_last_run() {
 
 #[test]
 fn a_gap_that_no_recap_covers_is_reported_and_leaves_an_earlier_loss_withheld() {
-    let mut cell = Cell::new(1);
+    let mut cell = Cell::unrepeated(1);
     [["a"], ["b"], ["c"], ["d"], ["e"], ["f"]].iter().for_each(|writes| commit(&cell, writes));
     [1, 3, 4].into_iter().for_each(|index| lose_block(&cell.disk, index));
     cell = Cell::open(cell.disk.clone(), tiny(), 2);
     assert_eq!(KEYS.map(|key| cell.show(key).len())[..5], [1, 0, 1, 0, 0]);
+    let knows_last = cell.latest(&RING).0.most(&span_of("f")).get(Actor(1)) >= 6;
+    assert_eq!(cell.show("f").len(), usize::from(knows_last), "a write must be there exactly if it is known");
     assert_eq!(cell.damaged(), Spans::from_iter([RING.clone()]));
     assert!(cell.latest(&RING).0.most(&span_of("b")).get(Actor(1)) < 2);
 }
@@ -165,7 +167,7 @@ fn a_large_payload_in_a_lost_block_costs_its_own_bytes_and_nothing_if_it_was_rep
 
 #[test]
 fn a_replay_that_is_cut_short_goes_on_withholding() {
-    let cell = Cell::new(1);
+    let cell = Cell::unrepeated(1);
     [["a"], ["a"]].iter().for_each(|writes| commit(&cell, writes));
     for index in 0..30 {
         cell.put("a", &index.to_string(), "later");
@@ -286,7 +288,7 @@ proptest! {
         steps in steps(),
         lost in any::<prop::sample::Index>(),
     ) {
-        let (cell, peer) = (Cell::new(1), Cell::new(2));
+        let (cell, peer) = (Cell::unrepeated(1), Cell::new(2));
         // For each block, each of its writes and merges: the keys that it changed, whether they go together, and the state before.
         let mut blocks = BTreeMap::<usize, Vec<(Vec<usize>, bool, State)>>::new();
         // A merge logs each key that a frame has whole, even if that changes nothing.

@@ -15,7 +15,6 @@ pub fn tiny() -> Config {
         cache_bytes: 1500,
         segment_bytes_min: 1024,
         segment_bytes_max: 4096,
-        repeated_bytes_max: 0,
         units_per_row_max: 2,
         units_cached_by_scan_max: 4,
         payload_apart_bytes_min: 8,
@@ -23,6 +22,11 @@ pub fn tiny() -> Config {
         piece_units_max: 9,
         ..Config::default()
     }
+}
+
+/// The same, where every block of the log is too large for the next to repeat it.
+pub fn unrepeated() -> Config {
+    Config { repeated_bytes_max: 0, ..tiny() }
 }
 
 pub struct Cell {
@@ -50,6 +54,11 @@ impl Cell {
 
     pub fn new(actor: u64) -> Self {
         Self::open(MemoryDisk::default(), tiny(), actor)
+    }
+
+    /// One with [`unrepeated`] blocks.
+    pub fn unrepeated(actor: u64) -> Self {
+        Self::open(MemoryDisk::default(), unrepeated(), actor)
     }
 
     /// Loses power, and starts again as this actor.
