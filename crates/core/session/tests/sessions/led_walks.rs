@@ -7,7 +7,7 @@ use cellmesh_sim::TaskKind;
 
 use crate::leaders::{leader_among, others, run_at_cluster_port};
 use crate::queries::world_with_index;
-use crate::world::{CORES, World};
+use crate::world::{CORES, FIELD, World};
 
 const SECOND: Duration = Duration::from_secs(1);
 const QUERY: &str = "FT.SEARCH lots *";
@@ -109,9 +109,15 @@ fn a_leader_that_is_still_catching_up_forwards_the_steps_of_another_cells_walk()
 fn a_query_is_no_older_than_what_a_dead_leader_had_read_ahead_of_a_backlog() {
     let mut world = world_with_index(3, "ON HASH PREFIX 1 {own} SCHEMA kg NUMERIC");
     let old = leader_among(&mut world, &CORES, "{own}k");
-    world.return_with("HSET {own}k kg 2");
+    world.cut(FIELD, &CORES);
+    world.pass(SECOND * 15);
+    world.run_at(FIELD, "HSET {own}k kg 2");
+    world.cut(FIELD, &others(old));
+    world.pass_behind_backlog(SECOND * 20);
     assert_eq!(run_at_cluster_port(&mut world, old, "MESH READS STRICT; HGET {own}k kg"), "OK; 2");
+    world.cut(FIELD, &[]);
     world.crash(old);
+    world.pass_behind_backlog(SECOND * 3);
     for cell in others(old) {
         let client = world.connect_to_cluster_port(cell);
         world.send(client, QUERY);
