@@ -39,8 +39,9 @@ impl Subscriptions {
         self.topics.is_empty()
     }
 
+    /// Those that another user has made are not, since they go by that one's rights.
     pub fn are_open_to(&self, user: &crate::access::User) -> bool {
-        self.topics.keys().all(|topic| topic.is_open_to(user))
+        self.topics.iter().all(|(topic, maker)| *maker == user.index && topic.is_open_to(user))
     }
 
     pub fn bytes(&self) -> usize {

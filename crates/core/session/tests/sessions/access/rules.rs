@@ -60,3 +60,15 @@ fn a_token_gives_no_right_to_exec() {
     let sent = "AUTH clerk pen; MULTI; SET {own}k 1; MESH ONCE t EXEC; GET {own}k";
     assert_eq!(world("~* +@all -exec").run_at(FIELD, sent), "OK; OK; QUEUED; -NOPERM; nil");
 }
+
+#[test]
+fn a_subscriber_that_signs_in_as_another_user_keeps_nothing_of_the_first_ones_rights() {
+    let mut world = world("~other &* +@all");
+    let client = world.connect(FIELD);
+    world.run(client, "HELLO 3 AUTH default secret; PSUBSCRIBE __keyspace@0__:{own}*");
+    for (login, is_closed) in [("AUTH secret", false), ("AUTH clerk pen", true)] {
+        assert_eq!(world.run(client, login), "OK");
+        world.step();
+        assert_eq!(world.is_closed(client), is_closed, "after {login}");
+    }
+}
