@@ -14,3 +14,6 @@ The names of removed users and dropped indexes were kept for ever, so they could
 
 **Test.** `indexes_leave_half_of_the_settings_to_operators` and `access::room` in `sessions`, `forgetting` in `map`, and `users::removed_users_give_up_their_room_and_a_dark_ship_brings_none_back` in `cells`.
 They replace an expected failure that gave the voters an oversized table directly. The voters still refuse that, since the cell that proposes makes the room.
+
+**Cost, and open.** A user or index that the voters have lost by a restore is not given back if they have since forgotten later removals.
+`forgetting::an_entry_that_a_lost_history_made_outlives_the_forgetting_of_later_removals` in `map` is expected to fail.

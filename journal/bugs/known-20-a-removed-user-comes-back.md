@@ -20,3 +20,5 @@ With only retired signers no fix is possible, since the core has the same disks 
 2. Nobody removes the user. The voters are restored, and the depot is retired because it was stolen. The thief signs the same table, and gives it to a ship that has not heard of the retirement.
 
 Taking the table in the first lets a retired depot remove any user in the second, also the last administrator.
+
+**Expected to fail:** `settings::the_core_takes_a_removal_that_only_a_retired_depot_has_signed` in `mesh`.

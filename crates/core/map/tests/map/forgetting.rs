@@ -81,3 +81,12 @@ fn the_map_and_its_diffs_forget_as_the_table_does() {
         assert_eq!(map.diff_since(older.version()).apply_to(Some(&older)).unwrap(), map);
     }
 }
+
+/// A known bug: see `journal/bugs/found-rights-11-indexes-fill-the-settings.md`.
+#[test]
+#[should_panic(expected = "the lost history's entry is dropped")]
+fn an_entry_that_a_lost_history_made_outlives_the_forgetting_of_later_removals() {
+    let old = first_table(protocol::V7);
+    let (lost, present) = (after(&old, 20, "+dee"), swept(&after(&old, 40, "-bob"), 50));
+    assert_eq!(names(&present.joined(&lost)), "+ann +cy +dee", "the lost history's entry is dropped");
+}

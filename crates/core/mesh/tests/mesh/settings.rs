@@ -170,3 +170,20 @@ fn a_restarted_neighbour_that_no_depot_told_gives_a_removal_back_whichever_depot
         assert!(!has(&world, left, "clerk"), "the removed user is back at {left}");
     }
 }
+
+/// A known bug: see `journal/bugs/known-20-a-removed-user-comes-back.md`.
+#[test]
+#[should_panic(expected = "the core keeps the removed user")]
+fn the_core_takes_a_removal_that_only_a_retired_depot_has_signed() {
+    let mut world = convoy(2);
+    world.dark = ["ship".into(), "truck".into()].into();
+    world.tick();
+    let signed = signed_by("c1", Tier::Core, &table("clerk", 20, None));
+    assert!(world.cell("truck").mesh().handle_carried_settings(&signed).is_some());
+    world.propose("c0", Change::RetireByForce("c1".into())).unwrap();
+    world.kill("c1");
+    world.run_for(A_WHILE);
+    world.dark.clear();
+    world.run_for(4 * A_WHILE);
+    assert!(!has(&world, "c0", "clerk"), "the core keeps the removed user");
+}
