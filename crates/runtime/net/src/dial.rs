@@ -28,6 +28,7 @@ pub const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(15);
 /// The pause between dials doubles from the first to the second, which bounds how late a returning line is found.
 const PAUSE_MIN: Duration = Duration::from_millis(40);
 const PAUSE_MAX: Duration = Duration::from_millis(1500);
+const DIRECT_GRACE: Duration = Duration::from_secs(1);
 
 /// When the next attempt may start. It outlives one [`dial`], so that a link that keeps breaking backs off too.
 pub(crate) struct Backoff {
@@ -91,12 +92,26 @@ pub(crate) async fn dial(
     }
 }
 
-/// Tries the direct way, and beside it any route. That takes more handshakes, so it wins only if the other fails.
+/// Tries the direct way, and beside it any route.
 pub(crate) async fn attempt(network: Arc<Shared>, peer: CellId, route: Route) -> Result<Secured, NetError> {
-    let mut tries = JoinSet::new();
-    tries.spawn(connect(network.clone(), peer.clone()));
-    (!route.is_empty()).then(|| tries.spawn(detour::connect(network, peer, route)));
-    first_success(tries).await
+    let direct = connect(network.clone(), peer.clone());
+    if route.is_empty() { direct.await } else { prefer(direct, detour::connect(network, peer, route)).await }
+}
+
+/// A carried link ends as soon as the direct way works, and the answers under way are then lost. So that gets a moment more.
+async fn prefer<T, E>(
+    direct: impl Future<Output = Result<T, E>>,
+    carried: impl Future<Output = Result<T, E>>,
+) -> Result<T, E> {
+    let (mut direct, mut carried) = (Box::pin(direct), Box::pin(carried));
+    tokio::select! {
+        biased;
+        result = &mut direct => if result.is_ok() { result } else { carried.await },
+        result = &mut carried => match result {
+            Ok(carried) => Ok(timeout(DIRECT_GRACE, direct).await.ok().and_then(Result::ok).unwrap_or(carried)),
+            Err(_) => direct.await,
+        },
+    }
 }
 
 pub(crate) async fn connect(network: Arc<Shared>, peer: CellId) -> Result<Secured, NetError> {
@@ -158,4 +173,22 @@ async fn resolve(address: &str) -> io::Result<Vec<SocketAddr>> {
         .name("resolve".into())
         .spawn(move || found.send(name.to_socket_addrs().map(Vec::from_iter)))?;
     result.await.map_err(io::Error::other)?
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::{pending, ready};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_route_that_is_quicker_than_the_direct_way_wins_only_if_that_fails_or_hangs() {
+        let slower = async |result: Result<&'static str, ()>| {
+            tokio::task::yield_now().await;
+            result
+        };
+        assert_eq!(prefer(slower(Ok("direct")), ready(Ok("carried"))).await, Ok("direct"));
+        assert_eq!(prefer(slower(Err(())), ready(Ok("carried"))).await, Ok("carried"));
+        assert_eq!(prefer(pending(), ready(Ok::<_, ()>("carried"))).await, Ok("carried"));
+    }
 }
