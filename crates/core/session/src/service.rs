@@ -141,6 +141,11 @@ impl Service {
         self.executor.leaders.silence.lock().note(&peer, true, now.uptime);
     }
 
+    /// Says what the round trip to this cell is without queues. Call it before the link ends or stalls.
+    pub fn note_round_trip(&self, peer: &CellId, round_trip: Duration) {
+        self.executor.leaders.silence.lock().note_round_trip(peer, round_trip);
+    }
+
     /// The link to this cell ended.
     pub fn handle_link_down(&self, peer: &CellId, now: Now) {
         self.forwarder.handle_link_down(peer, now);

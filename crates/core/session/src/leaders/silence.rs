@@ -8,8 +8,11 @@ use cellmesh_crdt::CellId;
 use super::lease::{LEASE, RENEWAL};
 
 const LINK_TIMEOUT: Duration = Duration::from_secs(4);
-/// What is left of that once a link has been found to stall. It is also enough to dial one that was closed again.
+/// What is left of that once a link has been found to stall.
 const REST_OF_TIMEOUT: Duration = Duration::from_secs(3);
+/// A link that was closed is not cut before it can have been dialed again. That takes up to this many round trips, of at most this long.
+const DIAL_ROUND_TRIPS: u32 = 7;
+const ROUND_TRIP_MAX: Duration = Duration::from_secs(2);
 
 /// Its times are those of a clock that stands while the cell is paused.
 #[derive(Default)]
@@ -21,6 +24,7 @@ pub(crate) struct Silence {
     /// Since when each cell has been silent, if it is. One that is not listed has been since the start.
     since: BTreeMap<CellId, Option<Duration>>,
     latest: Duration,
+    round_trips: BTreeMap<CellId, Duration>,
 }
 
 impl Silence {
@@ -28,7 +32,17 @@ impl Silence {
         self.count(now);
         let since = self.since.entry(cell.clone()).or_insert(Some(Duration::ZERO));
         *since = (!is_heard).then(|| since.unwrap_or(self.run_time));
-        self.latest = self.latest.max(since.unwrap_or_default());
+        let since = *since;
+        let further = self.dial_time(cell).saturating_sub(LINK_TIMEOUT);
+        self.latest = self.latest.max(since.map_or(Duration::ZERO, |since| since + further));
+    }
+
+    pub fn note_round_trip(&mut self, cell: &CellId, round_trip: Duration) {
+        self.round_trips.insert(cell.clone(), round_trip.min(ROUND_TRIP_MAX));
+    }
+
+    fn dial_time(&self, cell: &CellId) -> Duration {
+        self.round_trips.get(cell).copied().unwrap_or_default() * DIAL_ROUND_TRIPS
     }
 
     /// Lets the clock run. Returns when to call again, if some cell is about to become dark.
@@ -48,7 +62,7 @@ impl Silence {
 
     /// Whether the link to a cell works, and whether it counts as cut.
     pub(super) fn of_link(&self, cell: &CellId) -> (bool, bool) {
-        (self.since.get(cell) == Some(&None), self.has_lasted(cell, REST_OF_TIMEOUT))
+        (self.since.get(cell) == Some(&None), self.has_lasted(cell, REST_OF_TIMEOUT.max(self.dial_time(cell))))
     }
 
     /// A cell may have come back during a pause of this one, so its link gets a moment to come up.

@@ -193,11 +193,13 @@ impl Handler for Forwarding {
     }
 
     fn stall_changed(&self, link: &Link) {
+        self.service.note_round_trip(link.peer(), link.round_trip());
         self.service.handle_link_stall(link.peer(), link.is_stalled(), self.clock.now());
     }
 
     fn link_down(&self, link: &Link) {
         self.links.write().remove(&link.id().0).inspect(|streams| streams.wake());
+        self.service.note_round_trip(link.peer(), link.round_trip());
         let handle = if link.is_replaced() { Service::handle_link_replaced } else { Service::handle_link_down };
         handle(&self.service, link.peer(), self.clock.now());
     }
