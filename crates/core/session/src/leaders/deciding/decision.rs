@@ -1,6 +1,7 @@
 //! A decision's reply waits until a second home has it, and leaves only if the lease has held up to then.
 //!
 //! So the next leader hears of every decision that was confirmed, however this one ends, and however long it was held up.
+//! Work that writes nothing may show an earlier decision, and then waits in the same way.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,9 +12,9 @@ use cellmesh_crdt::{Blob, Border, CellId, Dot, Now, Position, Span, Vector, prob
 use cellmesh_replica::Lsn;
 use smallvec::SmallVec;
 
-use super::Mandate;
 use super::doubts::Pending;
 use super::lease::{Reach, Seat};
+use super::{Mandate, byte_of};
 use crate::work::Executor;
 
 /// Once a decision has waited this long and two round trips for its copy, no other begins. Those can still be refused.
@@ -30,6 +31,8 @@ pub(crate) struct Decision {
     /// The keys that no second home is known to have, each with the index of its lease and the last write that it needs.
     uncopied: SmallVec<[(usize, (Blob, Dot)); 1]>,
     is_expressed: bool,
+    /// Where it is among the unconfirmed of each lease.
+    counted: SmallVec<[(usize, u8); 1]>,
     doubt: Option<Pending>,
     lsn: Lsn,
     made_at: Duration,
@@ -39,6 +42,15 @@ pub(crate) struct Decision {
 pub(crate) struct Unconfirmed<T>(VecDeque<(Box<Decision>, T)>);
 
 impl Mandate {
+    /// What the reply of work that has written nothing must wait for, if anything.
+    #[inline]
+    pub fn into_showing(self, lsn: Lsn, executor: &Executor, now: Now) -> Option<Box<Decision>> {
+        let is_open =
+            |(seat, key): &(Arc<Seat>, Blob)| seat.state.lock().unconfirmed_counts.get(&byte_of(key)) > Some(&0);
+        self.seats.iter().any(is_open).then_some(())?;
+        self.into_decision((Dot { actor: executor.replica.actor(), sequence: u64::MAX }, lsn), executor, now)
+    }
+
     /// What the reply to a write must wait for, if anything.
     #[inline]
     pub fn into_decision(self, (dot, lsn): (Dot, Lsn), executor: &Executor, now: Now) -> Option<Box<Decision>> {
@@ -50,15 +62,18 @@ impl Mandate {
             (sequence > 0).then_some(Dot { sequence, ..dot })
         };
         let doubt = self.minutes.close(|at| dot_in(Border::around(at..=at)).filter(|it| *it == dot));
+        let mut counted = SmallVec::new();
         for (seat, key) in self.seats {
             let index = seats.iter().position(|it| Arc::ptr_eq(it, &seat)).unwrap_or(seats.len());
             seats.extend((index == seats.len()).then_some(seat));
+            counted.extend(self.has_written.get().then(|| (index, byte_of(&key))));
             uncopied.extend(dot_in(Border::around_key(Position::of(&key), &key)).map(|dot| (index, (key, dot))));
         }
         Some(Box::new(Decision {
             seats,
             uncopied,
             is_expressed: false,
+            counted,
             doubt,
             lsn,
             made_at: executor.host.uptime(now),
@@ -164,6 +179,9 @@ impl<T> Unconfirmed<T> {
             if waiting.contains(&seat) {
                 self.0.push_back((decision, reply));
             } else if decision.is_confirmed(executor, now) {
+                for (index, byte) in &decision.counted {
+                    decision.seats[*index].state.lock().unconfirmed_counts.entry(*byte).and_modify(|count| *count -= 1);
+                }
                 due.push((reply, Ok(decision.doubt.map(|it| it.confirm(&executor.replica)).unwrap_or_default())));
             } else if now.uptime >= decision.made_at + executor.config.forward.wait_max
                 || decision.seats.iter().any(|seat| seat.state.lock().is_void)

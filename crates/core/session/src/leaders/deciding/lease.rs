@@ -77,6 +77,8 @@ pub(super) struct SeatState {
     /// Those that have said that they have [doubts](super::doubts) there, and where decisions have been noted for their sake.
     pub with_doubts: BTreeSet<CellId>,
     pub noted: BTreeSet<Stretch>,
+    /// By the last byte of their keys' positions, how many decisions have written and were not confirmed.
+    pub unconfirmed_counts: BTreeMap<u8, usize>,
     /// A write that no second home has confirmed in good time, with its key.
     pub uncopied: Option<(Blob, Dot)>,
 }

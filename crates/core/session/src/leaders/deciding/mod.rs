@@ -12,7 +12,7 @@ mod rounds;
 mod tests;
 mod unfinished_upgrade;
 
-use std::cell::LazyCell;
+use std::cell::{Cell, LazyCell};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::task::Waker;
@@ -56,6 +56,7 @@ pub(crate) struct Mandate {
     seats: SmallVec<[(Arc<Seat>, Blob); 1]>,
     only_appends: bool,
     minutes: Minutes,
+    has_written: Cell<bool>,
     _layout: Option<Arc<Layout>>,
 }
 
@@ -126,7 +127,13 @@ impl Mandate {
         !self.needs_copy() || self.seats.iter().all(|(seat, _)| now < seat.state.lock().until)
     }
 
-    pub fn put_minutes(&self, notes: &mut Notes) {
+    /// Its work has written, and still has its keys locked.
+    pub fn note_write(&self, notes: &mut Notes) {
+        if self.needs_copy() && !self.has_written.replace(true) {
+            self.seats
+                .iter()
+                .for_each(|(seat, key)| *seat.state.lock().unconfirmed_counts.entry(byte_of(key)).or_default() += 1);
+        }
         self.minutes.notes.iter().for_each(|note| notes.put(&note.name, note.value.clone()));
     }
 
@@ -135,6 +142,10 @@ impl Mandate {
     pub fn needs_copy(&self) -> bool {
         !self.only_appends && self.seats.iter().any(|(seat, _)| !seat.others.is_empty())
     }
+}
+
+fn byte_of(key: &[u8]) -> u8 {
+    Position::of(key).0 as u8
 }
 
 fn other_homes<'a>(range: &'a Range, own: &'a CellId) -> impl Iterator<Item = &'a CellId> + Clone {

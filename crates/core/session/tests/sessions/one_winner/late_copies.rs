@@ -101,3 +101,45 @@ fn a_new_leader_does_not_wait_for_the_backlog_of_a_home_that_has_never_led() {
     assert_eq!(world.run_at(second, "SET {lock}plain 1"), "OK");
     assert_eq!(world.run_at(first, "SET {lock} 1 NX"), "OK");
 }
+
+#[test]
+fn a_decision_waits_for_the_copy_of_each_of_its_keys() {
+    for (held_up, other) in [("{q}a", "{q}b"), ("{q}b", "{q}a")] {
+        let mut world = World::meshed(3);
+        let [first, second] = homes_of(&world, "{q}");
+        world.sim.limits.bytes_per_second = 500_000;
+        let noise = String::from_iter((0..50_000).map(|it: u32| format!("{:016x}", Position::of(&it.to_le_bytes()).0)));
+        let (client, mut request) = (world.connect(first), Vec::new());
+        cellmesh_resp::write_request(&["MSETNX", held_up, &noise, other, "1"].map(str::as_bytes), &mut request);
+        world.send_bytes(client, &request);
+        assert_eq!(world.receive(client, 1), "1");
+        world.crash(first);
+        world.pass(SECOND * 2);
+        assert_eq!(world.run_at(second, &format!("SETNX {held_up} 1")), "0");
+    }
+}
+
+#[test]
+fn a_loser_is_not_told_of_a_winner_that_no_second_home_has() {
+    let mut world = World::meshed(3);
+    let [first, second] = homes_of(&world, "{k}");
+    assert_eq!(world.run_at(first, "SET {k}before 1 NX"), "OK");
+    world.hold(first, TaskKind::Send, true);
+    let winner = world.connect(first);
+    world.send(winner, "SET {k} first NX GET");
+    assert_eq!(world.run_at(first, "SET {k} second NX GET"), "first");
+    world.crash(first);
+    assert_eq!(world.run_at(second, "SET {k} third NX GET"), "first");
+}
+
+#[test]
+fn a_home_on_a_long_link_is_not_cut_off_before_it_can_have_dialed_again() {
+    let mut world = World::meshed(3);
+    let [first, second, third] = homes_of(&world, "{lock}");
+    [second, third].into_iter().for_each(|other| world[first].service.note_round_trip(&other.into(), SECOND));
+    world.cut(first, &[second, third, FIELD]);
+    world.isolate(first);
+    assert_no_two_winners(&race(&mut world, &[first, second], "{lock}", 60));
+    pass(&mut world, SECOND * 2);
+    assert_eq!(race(&mut world, &[first], "{lock}later", 1), ["OK"]);
+}
