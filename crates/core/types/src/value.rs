@@ -49,6 +49,19 @@ pub(crate) fn is_visible(unit: &Unit, closings: &[Closing]) -> bool {
     }
 }
 
+/// The same for all of a key's units of one type. It need not read a large collection.
+pub(crate) fn shows(key: &mut dyn Key, kind: Kind) -> bool {
+    match kind {
+        Kind::List => crate::list::length(key) > 0,
+        Kind::Stream => crate::stream::exists(key),
+        _ if kind.is_collection() => crate::index::count_up_to(key, kind, 1) > 0,
+        _ => {
+            let closings = key.closings();
+            key.unit(&[kind.tag()]).is_some_and(|unit| is_visible(unit, &closings))
+        }
+    }
+}
+
 /// Replaces the value, and the increments on top of it.
 pub(crate) fn assign(key: &mut dyn Key, unit_name: &[u8], payload: Blob) {
     let time_ms = key.hybrid_time_ms();

@@ -31,27 +31,30 @@ pub(super) enum Values {
 pub(crate) struct Searches {
     /// The names of units that a deadline covered, the latest first.
     found: Vec<Blob>,
-    /// Writes of which no value wins.
-    losers: Option<Box<Stretches>>,
+    losers: Option<Box<Losers>>,
+}
+
+/// Writes of which no value wins.
+struct Losers {
+    writes: Stretches,
+    /// The only type that was searched, if it hid others.
+    kind: Option<Kind>,
 }
 
 impl Searches {
     pub(crate) fn after_change(&mut self, unit: &Unit, closings: &[Closing]) {
-        self.losers.take_if(|losers| loses_to(unit, closings, Values::Winning, losers));
+        self.losers
+            .take_if(|losers| is_of(unit, losers.kind) && loses_to(unit, closings, Values::Winning, &losers.writes));
     }
 }
 
 /// Whether the key would lose a value with these writes.
 pub(super) fn holds_any(key: &mut dyn Key, values: Values, writes: &Stretches) -> bool {
     let closings = key.closings();
-    let loses = |unit: &Unit| loses_to(unit, &closings, values, writes);
-    if values == Values::Winning
-        && let Some(kind) = kind_that_hides_others(key, &closings)
-    {
-        return has_unit(key, kind, loses);
-    }
+    let kind = (values == Values::Winning).then(|| kind_that_hides_others(key)).flatten();
+    let loses = |unit: &Unit| is_of(unit, kind) && loses_to(unit, &closings, values, writes);
     if let Some(Searches { found, losers, .. }) = index::existing(key).map(|indexes| &indexes.searches) {
-        if values == Values::Winning && losers.as_ref().is_some_and(|losers| losers.covers(writes)) {
+        if values == Values::Winning && losers.as_ref().is_some_and(|it| it.kind == kind && it.writes.covers(writes)) {
             return false;
         }
         if found.clone().iter().any(|name| key.unit(name).is_some_and(loses)) {
@@ -59,7 +62,7 @@ pub(super) fn holds_any(key: &mut dyn Key, values: Values, writes: &Stretches) -
         }
     }
     let (mut found, mut count) = (None, 0);
-    let is_found = scan_prefix(key, b"", |unit| {
+    let is_found = scan_prefix(key, kind.map(Kind::tag).as_slice(), |unit| {
         (found, count) = (loses(unit).then(|| unit.name.clone()), count + 1);
         if found.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     });
@@ -70,27 +73,23 @@ pub(super) fn holds_any(key: &mut dyn Key, values: Values, writes: &Stretches) -
             searches.found.truncate(FOUND_UNITS_MAX - 1);
             searches.found.insert(0, name);
         } else if values == Values::Winning && count > RESCANNED_UNITS_MAX && can_be_watched() {
-            let losers = searches.losers.get_or_insert_default();
-            **losers = losers.with(writes);
+            let earlier = searches.losers.take().filter(|it| it.kind == kind).map(|it| it.writes).unwrap_or_default();
+            searches.losers = Some(Box::new(Losers { writes: earlier.with(writes), kind }));
         }
     }
     is_found
 }
 
 /// The type that shows, if a later one does not only because of it.
-fn kind_that_hides_others(key: &mut dyn Key, closings: &[Closing]) -> Option<Kind> {
+fn kind_that_hides_others(key: &mut dyn Key) -> Option<Kind> {
     let tags = index::tags(key);
     tags.kinds().nth(1)?;
-    let mut visible = tags.kinds().filter(|kind| has_unit(key, *kind, |unit| value::is_visible(unit, closings)));
+    let mut visible = tags.kinds().filter(|kind| value::shows(key, *kind));
     visible.next().filter(|kind| *kind != Kind::Stock && visible.next().is_some())
 }
 
-fn has_unit(key: &mut dyn Key, kind: Kind, is_chosen: impl Fn(&Unit) -> bool) -> bool {
-    scan_prefix(
-        key,
-        &[kind.tag()],
-        |unit| if is_chosen(unit) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) },
-    )
+fn is_of(unit: &Unit, kind: Option<Kind>) -> bool {
+    kind.is_none() || Kind::of(unit) == kind
 }
 
 fn loses_to(unit: &Unit, closings: &[Closing], values: Values, writes: &Stretches) -> bool {

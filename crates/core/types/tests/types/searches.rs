@@ -103,6 +103,30 @@ fn a_deadline_of_a_losing_value_makes_only_one_write_scan_the_key() {
 }
 
 #[test]
+fn a_hidden_or_deleted_type_makes_only_one_write_scan_the_key() {
+    let fields = |command: &str| (0..500).map(|index| format!("a: {command} k {index} 1")).join("; ");
+    for (history, write) in [
+        (format!("b: SADD k m; b: EXPIRE k 1000; {}; a hears b; a: TTL k = -1", fields("HSET")), "HSET k f"),
+        (format!("{}; a: DEL k; a: SADD k m; a: EXPIRE k 1000; a: TTL k = 1000", fields("HINCRBY")), "SADD k"),
+    ] {
+        let [mut a, ..] = play(&format!("{history}; a: {write} first"));
+        for line in (0..10).flat_map(|index| [format!("{write} {index}"), "TTL k".into()]) {
+            let count = counts(&mut a, &line).scanned;
+            assert!(count < 50, "{line}: {count} units scanned");
+        }
+    }
+}
+
+#[test]
+fn a_hidden_type_that_comes_to_show_has_its_deadline() {
+    let fields = (0..500).map(|index| format!("{index} v")).join(" ");
+    play(&format!(
+        "b: SADD k m; b: EXPIRE k 1000; c: HSET k {fields}; a hears b; a: TTL k = 1000; a hears c; a: TTL k = -1; \
+         c: DEL k; a hears c; a: TTL k = 1000"
+    ));
+}
+
+#[test]
 fn a_losing_value_that_comes_to_win_shows_its_deadline() {
     let members = (0..500).map(|index| format!("{index} m{index}")).join(" ");
     play(&format!(
