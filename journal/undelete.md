@@ -25,7 +25,7 @@ Flattening a document loses the names of its arrays. Bringing its edits back unm
 
 Each old write gets an heir of its own, at 2 to 6 bytes, until a key's list takes 512 KiB. [After that](bugs/undelete-1-a-dark-deadline-spares-too-much.md) neighbouring dots share one.
 
-**A cell that is back already** may have left lives, edits and a group's progress in a key that does not exist. Those stay, and are merged with what comes back. Only a deadline that has passed is deleted, since it may be the very mistake.
+**A cell that is back already** may have left lives, edits and a group's progress in a key that does not exist. Those stay, and are merged with what comes back. Only a deadline that has passed is deleted, since it may be [the very mistake](bugs/undelete-4-a-deletion-by-expire.md).
 
 **Large keys.** One command for a key of any size would be refused for memory. A key under another name and a `RENAME` would be too, and would join its tag. So a collection goes in pages.
 Its contents cannot tell a run that was cut off from a client that removed the rest, so the heirs' record has the cursor of the next page. That starts with a digest of the saved key, so that no run mixes two backups' pages.
@@ -46,9 +46,12 @@ In each row, two histories leave the same backup and the same items, and call fo
 | A dark ship ran `SREM k m`, a pop or an `XACK`, and the depot `DEL k`. | The ship wrote another key instead. | It brings `m` back. |
 | A dark ship rightly deleted a counter, or let its deadline pass. | The faulty script ran there too. | It brings the counter back. |
 | A script deleted a hash, and a ship's write made it exist again. | A client deleted it on purpose, and the ship's write is all that should be left. | It changes nothing, and lists the key. |
-| A dark ship replaced the value 2 by 8, and set a deadline. | It had never seen the 2, which should show again after the deadline. | The 2 ends with the 8. |
+
+While the ship is dark its disk does tell the first row's histories apart, and its backup makes `undelete` right. But it cannot act on that unasked. It has the same items and knowledge if it heard the faulty script remove `m`, and then went dark. Taking the heir there would undo the undelete.
+
+What a dark cell's later assignment had seen [could be known, but is guessed](bugs/undelete-5-a-dark-write-is-taken-to-have-seen-all.md).
 
 The values that `MESH CONFLICTS` listed in the backup do not come back, since one write can give an item only one version.
 
 **Tests.** In `types`, `revival` compares each type's dark writes and deadlines with a history that has no deletion: with one undelete, with two, and with the ship back before it. `random_revivals` does that for random histories of numbers, and
-`revival_edges` shows that the first row's histories end alike. On real cells there is `transfer::undelete`.
+`revival_edges` shows that the first row's histories end alike, and so do those of a ship that is still dark. On real cells there is `transfer::undelete`.

@@ -12,7 +12,7 @@ use crate::failure::{Failure, Outcome};
 use crate::kind::{Kind, Tags, for_each_unit, member_of, scan_prefix};
 use crate::lost::Needs;
 use crate::screened::Screened;
-use crate::{erasure, index, json, list, removal, stream, value};
+use crate::{erasure, index, json, removal, value};
 
 /// A locked key behind the rules of type and expiry.
 pub(crate) struct Entry<'a> {
@@ -294,7 +294,11 @@ impl<'a> Entry<'a> {
     pub(crate) fn forget_ended(&mut self) {
         if self.survivors.is_some() {
             let (expiry, clock_ms) = (expiry::read(&mut self.key.under), self.clock_ms());
-            if expiry.has_running_life(clock_ms) {
+            // Deleting the key as a whole is cheaper, but takes the edits that a dark cell has brought since.
+            if expiry.spares_an_edit(self.shown(), clock_ms) {
+                expiry.make_way_for_heirs(&mut self.key.under, clock_ms);
+                (self.survivors, self.tags) = (None, index::tags(&mut self.key.under));
+            } else if expiry.has_running_life(clock_ms) {
                 self.delete_ended();
             } else {
                 self.delete();
@@ -395,12 +399,7 @@ impl<'a> Entry<'a> {
     }
 
     fn shows(&mut self, kind: Kind) -> bool {
-        match kind {
-            Kind::List => list::length(self.shown()) > 0,
-            Kind::Stream => stream::exists(self.shown()),
-            _ if kind.is_collection() => index::count_up_to(self.shown(), kind, 1) > 0,
-            _ => self.has_unit(&[kind.tag()]),
-        }
+        value::shows(self.shown(), kind)
     }
 
     fn finish(&mut self) {

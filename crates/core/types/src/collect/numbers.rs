@@ -7,7 +7,7 @@ use cellmesh_crdt::{Blob, Closing, Dot, Unit, probe};
 use super::{IsRetired, Plan, Setting, Stable};
 use crate::expiry::Expiry;
 use crate::number::{self, Amount, Cut, Fold, Item, Number, Role, Run, Terms, Void};
-use crate::{Kind, payload, stock};
+use crate::{Kind, payload, stock, value};
 
 /// The unit's numbers, less those that show a conflict: these wait for someone to assign or delete them.
 fn undoubted<'a>(unit: &'a Unit, closings: &'a [Closing]) -> impl Iterator<Item = (&'a [u8], Number<'a>)> {
@@ -38,6 +38,10 @@ fn fate_of_fold(number: &Number, round: u64, expiry: &Expiry) -> Option<Dot> {
 
 pub(super) fn anchor(unit: &Unit, setting: &Setting, round: u64, is_retired: IsRetired, plan: &mut Plan) {
     let Setting { closings, expiry } = setting;
+    // A backup may have the runs that outlived a deleted document, and `undelete` could not find them in a fold.
+    if Kind::of(unit) == Some(Kind::Document) && !value::is_visible(unit, closings) {
+        return;
+    }
     // A retired cell may go on taking from its purse, and a fold would set those takes aside.
     let may_fold = |place| stock::holder_at(unit, place).is_none_or(|holder| !is_retired(holder.cell()));
     for (place, number) in undoubted(unit, closings).filter(|(place, _)| may_fold(place)) {

@@ -2,6 +2,8 @@
 //!
 //! A dark cell's deadline names the deleted writes. Through this record it takes their heirs, as it would have taken them.
 
+use std::ops::ControlFlow;
+
 use cellmesh_crdt::{Blob, Dot, Key, Unit};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -10,10 +12,12 @@ use super::claim::Claim;
 use super::lapse::Lapse;
 use super::life::Life;
 use super::lineage::Lineage;
-use super::record::{Dots, NEVER};
-use super::retired::Retired;
+use super::record::{Dots, NEVER, distinct};
+use super::retired::{Retired, holds_notes};
 use super::stretches::{Stretches, only};
-use super::{EXPIRY_UNIT, read};
+use super::traces::remove_parts;
+use super::{EXPIRY_UNIT, Expiry, expire_unit, read, remove_spent};
+use crate::kind::{Kind, for_each_unit, scan_prefix};
 use crate::{number, payload, value};
 
 /// The name of the part that holds them.
@@ -23,14 +27,12 @@ pub(super) const OVERRULED: &[u8] = &[0, 0, 4];
 
 pub(crate) type Lives = Vec<DeletedLife>;
 
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct DeletedLife {
-    dot: Dot,
-    roots: Dots,
+    pub(super) dot: Dot,
+    pub(super) roots: Dots,
     held: Stretches,
     began_ms: u64,
-    /// Whether the deletion's own note says that it was replaced, so that no note tells anything of a dark cell.
-    is_noted: bool,
 }
 
 impl DeletedLife {
@@ -125,12 +127,25 @@ impl Heirs {
         stored.put(EXPIRY_UNIT, HEIRS, 0, payload::encode(self));
     }
 
+    /// A deletion by `EXPIRE`, or after a `SET`, has replaced the saved lives, and so spares the writes under them. This turns
+    /// its notes into those that `DEL` would have left.
+    pub fn amend_notes(stored: &mut dyn Key, deleted: &Lives, earlier: &[(Dot, Lives)], deadline_ms: Option<u64>) {
+        let mut notes = Vec::from_iter(stored.unit(EXPIRY_UNIT).into_iter().flat_map(Retired::read_all));
+        let mut standing = Dots::from_iter(deleted.iter().map(|old| old.dot));
+        standing.extend(stood_for(earlier, standing.clone()).iter().map(|old| old.dot));
+        let is_mistaken = |note: &Retired| deleted.iter().any(|old| note.replaced(old.dot, &old.roots));
+        if notes.iter().any(is_mistaken) {
+            for note in notes.iter_mut().filter(|note| is_mistaken(note)) {
+                (note.at_ms, note.deadlines) = (deadline_ms, distinct(note.deadlines.iter().chain(&standing)));
+            }
+            remove_parts(stored, holds_notes);
+            Retired::add(stored, notes);
+        }
+    }
+
     /// The deadline, if any, of the life that is to stand for these deleted ones. There is no such life if other cells have
     /// replaced them. Since it replaces the lives that those cells have set, it is as long as any.
-    pub fn life_for(stored: &mut dyn Key, deleted: &mut Lives, deadline_ms: Option<u64>) -> Option<Option<u64>> {
-        for note in stored.unit(EXPIRY_UNIT).into_iter().flat_map(Retired::read_all) {
-            deleted.iter_mut().for_each(|old| old.is_noted |= note.replaced(old.dot, &old.roots));
-        }
+    pub fn life_for(stored: &mut dyn Key, deleted: &Lives, deadline_ms: Option<u64>) -> Option<Option<u64>> {
         let others = read(stored).lives;
         let is_needed = match deleted.is_empty() {
             true => deadline_ms.is_some(),
@@ -148,7 +163,6 @@ impl Heirs {
             roots: record.roots.clone(),
             held: record.held.clone(),
             began_ms: *began_ms,
-            is_noted: false,
         };
         expiry.running_lives(clock_ms).filter(|life| deadline_ms.is_some() || !life.has_time()).map(deleted).collect()
     }
@@ -179,7 +193,7 @@ impl<Steps: AsRef<[u8]> + Default> Heirs<Steps> {
             let is_replaced = |old: &DeletedLife| {
                 overruled.replaced.contains(&old.dot)
                     || others().any(|life| life.replaced(old.dot, &old.roots))
-                    || (!old.is_noted && self.notes_of_others(expiry).any(|note| note.replaced(old.dot, &old.roots)))
+                    || self.notes_of_others(expiry).any(|note| note.replaced(old.dot, &old.roots))
             };
             let is_gone = |old: &DeletedLife| {
                 overruled.has(old.dot) || others().any(|life| old.is_removed_by(life)) || is_replaced(old)
@@ -226,6 +240,41 @@ impl<Steps: AsRef<[u8]> + Default> Heirs<Steps> {
         }
         self.writes.iter().map(|lineage| lineage.heirs).collect()
     }
+}
+
+impl Expiry {
+    /// Whether a key that shows nothing has a write that has not ended, in a type whose edits do not make it exist.
+    pub(crate) fn spares_an_edit(&self, key: &mut dyn Key, clock_ms: u64) -> bool {
+        let survives = |unit: &Unit| {
+            let mut versions = unit.parts.iter().flat_map(|part| &part.versions);
+            if versions.all(|it| self.has_ended(it.dot, clock_ms)) {
+                ControlFlow::Continue(())
+            } else {
+                ControlFlow::Break(())
+            }
+        };
+        [Kind::Document, Kind::List, Kind::Stream].iter().any(|kind| scan_prefix(key, &[kind.tag()], survives))
+    }
+
+    /// Deletes what has ended and no more, so that a group's later reads stay without it.
+    pub(crate) fn make_way_for_heirs(&self, key: &mut dyn Key, clock_ms: u64) {
+        let mut unit_names = Vec::new();
+        for_each_unit(key, b"", |unit| unit_names.extend(Kind::of(unit).map(|_| unit.name.clone())));
+        unit_names.iter().for_each(|name| expire_unit(key, name, self, clock_ms));
+        remove_spent(key, self, clock_ms);
+    }
+}
+
+/// The deleted lives that these stand for, however often the key has come back.
+pub(super) fn stood_for(heirs: &[(Dot, Lives)], mut lives: Dots) -> Lives {
+    let mut found = Lives::new();
+    for (heir, deleted) in heirs.iter().rev() {
+        if lives.contains(heir) {
+            lives.extend(deleted.iter().map(|old| old.dot));
+            found.extend_from_slice(deleted);
+        }
+    }
+    found
 }
 
 /// The heirs in a unit that lie under a later assignment which has ended. That had replaced what they stand for.

@@ -3,7 +3,7 @@
 use cellmesh_crdt::{Blob, Dot, Key, Vector, probe};
 
 use super::claim::Terms;
-use super::heirs::{HEIRS, OVERRULED};
+use super::heirs::{HEIRS, Heirs, OVERRULED, stood_for};
 use super::held::{Held, Origin};
 use super::lapse::{EARLIER_PAST, LAPSES, Lapse, Past};
 use super::life::{DEADLINES, NewLife};
@@ -54,6 +54,10 @@ pub(crate) fn set_deadline(
         seen.extend(replaced.lives.iter().flat_map(|life| life.all_seen()).chain(lapsed));
     }
     seen.extend(lifted.iter().flat_map(|note| &note.seen));
+    // What replaces an heir replaces the lives that it stands for.
+    let heirs = key.unit(EXPIRY_UNIT).map(|unit| Heirs::<&[u8]>::of(unit).lives).unwrap_or_default();
+    let deleted = stood_for(&heirs, lives().map(|life| life.record.dot).collect());
+    seen.extend(deleted.iter().map(|old| old.dot));
     seen.retain(|dot| dot.actor != actor);
     let seen = Vector::from(seen);
     let unseen = at_ms.map(|at_ms| left_out(key, &replaced, &seen, at_ms)).unwrap_or_default();
@@ -63,9 +67,10 @@ pub(crate) fn set_deadline(
     let is_dated = origin.map_or(held.is_dated, |origin| origin.is_dated);
     let held: Stretches = held.writes.iter().chain(lives().flat_map(|life| life.record.held.iter())).collect();
     let times_ms = lifted.iter().map(|note| note.needed_until_ms).chain(lives().map(|life| life.latest_ms));
+    let roots = running().flat_map(|it| &it.roots).chain(lifted.iter().flat_map(|note| &note.roots));
     let life = NewLife {
         at_ms,
-        roots: distinct(running().flat_map(|it| &it.roots).chain(lifted.iter().flat_map(|note| &note.roots))),
+        roots: distinct(roots.chain(deleted.iter().flat_map(|old| &old.roots))),
         seen: seen.dots().collect(),
         is_dated,
         held: held.without_gaps(),

@@ -90,7 +90,12 @@ impl Estate {
         let Some(name) = names.find(|name| unit.find(name).is_err()) else { return };
         // An erased unit gets its cuts and its stub only with its next change.
         key.remove(unit_name, &name);
-        let items = Vec::from_iter(Item::at(key.unit(unit_name).unwrap_or(&no_unit), place, b""));
+        let (closings, unit) = (key.closings(), key.unit(unit_name).unwrap_or(&no_unit));
+        self.leave_out_stored(&Number::read(unit, place, &closings));
+        if self.legacies.is_empty() {
+            return;
+        }
+        let items = Vec::from_iter(Item::at(unit, place, b""));
         // A round clears away what a deletion has left only once every replica has seen that.
         let has_stub = items.iter().any(|item| item.role == Role::Stub);
         let witnessed: Vector = items.iter().flat_map(Item::witnessed).collect();
@@ -100,6 +105,17 @@ impl Estate {
         self.since = since;
         let run = Run::payload(round, Dot::pending(actor), &self.worth().unwrap_or_default());
         key.put(unit_name, &name, 0, Blob::new(&payload::join(&[&run, &payload::encode(&self)])));
+    }
+
+    /// Leaves out the increments that the deletion had not seen, since their runs still count them.
+    fn leave_out_stored(&mut self, number: &Number) {
+        for run in number.unfolded_runs() {
+            let cut = run.highest(Role::Cut, number.unit);
+            let end = cut.map(|cut| Point { sequence: cut.seen_sequence, total: cut.total }).unwrap_or_default();
+            let longer = self.legacies.iter_mut().filter(|it| it.run == run.first && it.to.sequence > end.sequence);
+            longer.for_each(|legacy| legacy.to = end.clone());
+        }
+        self.legacies.retain(Legacy::is_left);
     }
 
     fn decode(run: &Run) -> Option<Self> {

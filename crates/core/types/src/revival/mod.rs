@@ -52,7 +52,7 @@ fn revive(entry: &mut Entry, args: Args) -> Outcome {
     if !entry.allows(V7) {
         return Err(Failure::new("ERR this command works only after MESH UPGRADE FINISH"));
     }
-    let Page { kind, from, next, deadline_ms, mut lives, heirs, last_unit, mut items, numbers } = page;
+    let Page { kind, from, next, deadline_ms, lives, heirs, last_unit, mut items, numbers } = page;
     let earlier = entry.unfinished().filter(|it| Some(&it.cursor) == from.as_ref());
     let fits = match from {
         None => !entry.exists() && deadline_ms.is_none_or(|deadline_ms| deadline_ms > entry.clock_ms()),
@@ -64,6 +64,7 @@ fn revive(entry: &mut Entry, args: Args) -> Outcome {
     // Edits and lives that have come since the deletion stay. But a deadline that has passed may be the very deletion.
     if earlier.is_none() {
         entry.forget_ended();
+        Heirs::amend_notes(entry.stored(), &lives, &heirs.lives, deadline_ms);
     }
     let mut heirs = if earlier.is_none() { heirs } else { Heirs::read(entry.stored()) };
     let is_under_a_life = earlier.as_ref().is_some_and(|it| it.has_life(entry.stored()));
@@ -86,7 +87,7 @@ fn revive(entry: &mut Entry, args: Args) -> Outcome {
     // From here on, the lives that other cells have set cover the heirs.
     heirs.write(entry.stored());
     if from.is_none()
-        && let Some(deadline_ms) = Heirs::life_for(entry.stored(), &mut lives, deadline_ms)
+        && let Some(deadline_ms) = Heirs::life_for(entry.stored(), &lives, deadline_ms)
     {
         entry.set_deadline(deadline_ms);
         heirs.lives.push((entry.end_write(), lives));

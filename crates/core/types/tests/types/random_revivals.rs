@@ -82,7 +82,7 @@ proptest! {
             (cells[0].conflicts("k"), future(cells))
         });
         // Whether a deadline leaves a value that had lost is in `journal/undelete.md`, among what cannot be known.
-        let count = if due.0.is_empty() { due.1.len() } else { 2 };
+        let count = if due.0.is_empty() { due.1.len() } else { 3 };
         prop_assert_eq!(&got.1[..count], &due.1[..count], "{}: {:?}", make, [before, apart, after]);
     }
 }

@@ -40,10 +40,14 @@ fn run(cells: &mut [Cell], at: usize, lines: &str) {
 
 /// What the key shows as time passes. Both cells have `shared`, only the depot has `unseen`, and only the ship has `dark`.
 fn outcome(shared: &str, unseen: &str, dark: &str, deletions: usize) -> Vec<String> {
+    outcome_after("DEL k", shared, unseen, dark, deletions)
+}
+
+fn outcome_after(mistake: &str, shared: &str, unseen: &str, dark: &str, deletions: usize) -> Vec<String> {
     let mut cells = apart(shared, unseen, dark);
     for restart in 0..deletions {
         let saved = pages(&mut backup_of(&cells[0]));
-        cells[0].run("DEL k");
+        mistake.split("; ").for_each(|line| _ = cells[0].run(line));
         cells[0].actor = Actor(20 + restart as u64);
         saved.iter().for_each(|page| assert_eq!(revive(&mut cells[0], page), "1"));
     }
@@ -51,10 +55,10 @@ fn outcome(shared: &str, unseen: &str, dark: &str, deletions: usize) -> Vec<Stri
 }
 
 /// The same if the ship returns between the deletion and the undelete, unless its writes make the key exist.
-fn outcome_of_early_return(shared: &str, unseen: &str, dark: &str) -> Option<Vec<String>> {
+fn outcome_of_early_return(mistake: &str, shared: &str, unseen: &str, dark: &str) -> Option<Vec<String>> {
     let mut cells = apart(shared, unseen, dark);
     let saved = pages(&mut backup_of(&cells[0]));
-    cells[0].run("DEL k");
+    mistake.split("; ").for_each(|line| _ = cells[0].run(line));
     merge_all(&mut cells);
     (cells[0].run("EXISTS k") == "0").then_some(())?;
     saved.iter().for_each(|page| assert_eq!(revive(&mut cells[0], page), "1"));
@@ -74,29 +78,37 @@ pub fn future(mut cells: [Cell; 3]) -> Vec<String> {
     merge_all(&mut cells);
     let mut shown = Vec::new();
     for seconds in [0, 50, 100, 1000] {
-        for cell in &mut cells[..2] {
+        for cell in &mut cells {
             cell.clock_ms += seconds * 1000;
             shown.push(cell.run("KEY.READ k 0 COUNT 100"));
         }
-        // Only one of the two deletes what has expired.
-        cells[1].with_key("k", |key| delete_expired(key, u64::MAX));
+        // The depot and the ship only hide what has expired, and the third cell deletes it.
+        cells[2].with_key("k", |key| delete_expired(key, u64::MAX));
     }
     shown.push(cells[0].run("XREADGROUP GROUP g last STREAMS k >"));
     shown
 }
 
-/// Tries each dark write, and none, with each deadline before and after it.
+/// Tries each dark write, and none, with each deadline before and after it, and each way to delete the key.
 #[track_caller]
 fn check(shared: &str, unseen: &str, dark: &[&str]) {
+    check_after(&["DEL k", "EXPIRE k 0", "SET k oops; DEL k"], shared, unseen, dark);
+}
+
+#[track_caller]
+fn check_after(mistakes: &[&str], shared: &str, unseen: &str, dark: &[&str]) {
     let lives = ["", "EXPIRE k 25", "EXPIRE k 500", "PERSIST k"];
     let mut wrong = Vec::new();
     for (first_life, dark, life) in itertools::iproduct!(["", "EXPIRE k 100"], dark.iter().chain(&[""]), lives) {
         let (shared, dark) = (format!("{shared}; {first_life}"), format!("{dark}; {life}"));
-        let [due, once, twice] = [0, 1, 2].map(|deletions| outcome(&shared, unseen, &dark, deletions));
-        let early = outcome_of_early_return(&shared, unseen, &dark).unwrap_or_default();
-        for (how, got) in [("once", once), ("twice", twice), ("early", early)] {
-            if let Some((at, (due, got))) = due.iter().zip(&got).enumerate().find(|(_, (due, got))| due != got) {
-                wrong.push(format!("{first_life} | {dark} | {how}: read {at} is {got}, not {due}"));
+        let due = outcome(&shared, unseen, &dark, 0);
+        for mistake in mistakes {
+            let [once, twice] = [1, 2].map(|deletions| outcome_after(mistake, &shared, unseen, &dark, deletions));
+            let early = outcome_of_early_return(mistake, &shared, unseen, &dark).unwrap_or_default();
+            for (how, got) in [("once", once), ("twice", twice), ("early", early)] {
+                if let Some((at, (due, got))) = due.iter().zip(&got).enumerate().find(|(_, (due, got))| due != got) {
+                    wrong.push(format!("{first_life} | {dark} | {mistake} | {how}: read {at} is {got}, not {due}"));
+                }
             }
         }
     }
@@ -160,7 +172,21 @@ fn documents() {
     let edits = r#"JSON.SET k $.note "edited"; JSON.DEL k $.gone; JSON.DEL k $.items[1]; JSON.NUMINCRBY k $.box.kg 1; JSON.NUMINCRBY k $.items[0].qty 1; JSON.ARRAPPEND k $.items {"qty":1}; JSON.MERGE k $ {"more":{"a":[1]}}"#;
     check(text, "", &dark);
     check(&format!("{text}; {edits}"), "", &dark);
-    check(&format!("{text}; {edits}"), "JSON.NUMINCRBY k $.box.kg 2; JSON.NUMINCRBY k $.items[0].qty 2", &dark);
+    check(&format!("{text}; {edits}"), "JSON.NUMINCRBY k $.items[0].qty 2", &dark);
+    let unseen = "JSON.NUMINCRBY k $.box.kg 2; JSON.NUMINCRBY k $.items[0].qty 2";
+    check_after(&["DEL k", "SET k oops; DEL k"], &format!("{text}; {edits}"), unseen, &dark);
+}
+
+/// A known bug: see `journal/bugs/undelete-4-a-deletion-by-expire.md`.
+#[test]
+#[should_panic(expected = "EXPIRE k 0 | early")]
+fn an_increment_outlives_a_returned_ships_removal_though_the_document_had_expired() {
+    check_after(
+        &["EXPIRE k 0"],
+        r#"JSON.SET k $ {"a":1,"n":1}; JSON.NUMINCRBY k $.n 1"#,
+        "JSON.NUMINCRBY k $.n 2",
+        &["JSON.DEL k $.n"],
+    );
 }
 
 #[test]

@@ -1,11 +1,12 @@
 //! The edges of bringing a key back: writes that a dark cell had seen in part, pages, rounds, and what cannot be known.
 
 use cellmesh_types::collect::census;
+use cellmesh_types::delete_expired;
 use cellmesh_types::testing::{Cell, merge_all};
 use itertools::Itertools;
 
 use crate::folding::run_round;
-use crate::revival::{pages, revive};
+use crate::revival::{backup_of, future, pages, revive};
 use crate::script::play;
 
 /// Deletes `k` and brings it back, with a client's commands after the first page.
@@ -130,6 +131,90 @@ fn a_dark_removal_leaves_nothing_that_the_deletion_does_not() {
         });
         assert_eq!(with, without, "{removal}");
     }
+}
+
+/// Nor can a ship that is still dark tell its own removal from a part of the mistake.
+#[test]
+fn a_dark_removal_leaves_what_a_mistake_does_that_the_ship_heard_in_part() {
+    let [own, heard] = [["other", "k"], ["k", "other"]].map(|[at_depot, at_ship]| {
+        let made = "a: RPUSH k x y; a: RPUSH other x y; merge";
+        play(&format!("{made}; a: LPOP {at_depot}; b hears a; b: LPOP {at_ship}; a: DEL k other"))
+            .map(|cell| (cell.units("k"), cell.units("other"), cell.known))
+    });
+    assert_eq!(own, heard);
+}
+
+/// The ship adds 5 and is backed up, and returns after the depot's mistake.
+fn with_a_saved_increment_left(seen: &str, later: &str, mistake: &str, has_round: bool) -> Cell {
+    let mut cells = play(&format!("a: JSON.SET k $ [10]; merge; b: {seen}; merge; b: JSON.NUMINCRBY k $[0] 5"));
+    let saved = pages(&mut backup_of(&cells[1]));
+    cells[1].run(later);
+    cells[0].run(mistake);
+    merge_all(&mut cells);
+    has_round.then(|| run_round(&mut cells));
+    assert_eq!(revive(&mut cells[0], &saved[0]), "1");
+    let [depot, ..] = cells;
+    depot
+}
+
+#[test]
+fn a_saved_increment_that_outlived_the_deletion_counts_once() {
+    let add = |amount| if amount == 0 { "EXISTS k".into() } else { format!("JSON.NUMINCRBY k $[0] {amount}") };
+    for (mistake, seen, later, has_round) in
+        itertools::iproduct!(["DEL k", "EXPIRE k 0"], [0, 100], [0, 1000], [false, true])
+    {
+        let mut depot = with_a_saved_increment_left(&add(seen), &add(later), mistake, has_round);
+        assert_eq!(depot.run("JSON.GET k"), format!("[{}]", 15 + seen + later), "{mistake}, {has_round}");
+        assert_eq!(depot.conflicts("k"), [""; 0]);
+    }
+}
+
+/// A known bug: see `journal/bugs/undelete-4-a-deletion-by-expire.md`.
+#[test]
+#[should_panic(expected = "delivered again")]
+fn a_returned_ships_read_counts_though_the_expired_stream_was_cleared_away() {
+    let mut cells = play("a: XADD k 1 n 1; a: XGROUP CREATE k g 0; merge; b: XREADGROUP GROUP g c STREAMS k >");
+    let saved = pages(&mut cells[0]);
+    cells[0].run("EXPIRE k 0");
+    merge_all(&mut cells);
+    cells[0].with_key("k", |key| delete_expired(key, u64::MAX));
+    assert_eq!(revive(&mut cells[0], &saved[0]), "1");
+    assert_eq!(cells[0].run("XREADGROUP GROUP g d STREAMS k >"), "nil", "delivered again");
+}
+
+/// Compares a history with one in which the depot deletes the key and brings it back, before its last command.
+fn check_like_no_deletion(history: &str, last: &str) {
+    let [due, once, twice] = [0, 1, 2].map(|count| {
+        let mut cells = play(history);
+        (0..count).for_each(|_| delete_and_revive(&mut cells[0], &[]));
+        cells[0].run(last);
+        future(cells)
+    });
+    assert_eq!([&once, &twice], [&due; 2], "the undelete shows: {history}; {last}");
+}
+
+#[test]
+fn a_deadline_after_the_undelete_replaces_the_one_that_a_dark_write_is_under() {
+    for (setter, last) in
+        itertools::iproduct!(["a", "b", "c"], ["EXPIRE k 25", "EXPIRE k 100", "EXPIRE k 500", "PERSIST k"])
+    {
+        check_like_no_deletion(&format!("a: HSET k f 1; merge; {setter}: EXPIRE k 100; merge; b: HSET k g 2"), last);
+    }
+}
+
+/// A known bug: see `journal/bugs/wtools-3-undelete-guesses-what-a-dark-write-replaced.md`.
+#[test]
+#[should_panic(expected = "the undelete shows")]
+fn a_saved_edit_stays_on_a_later_text_that_had_not_seen_it() {
+    let history = r#"a: JSON.SET k $ {"n":1}; merge; a: JSON.SET k $.paid true; b: JSON.SET k $ {"n":2}"#;
+    check_like_no_deletion(history, "EXISTS k");
+}
+
+/// The same known bug.
+#[test]
+#[should_panic(expected = "the undelete shows")]
+fn a_saved_value_outlives_a_later_one_that_had_not_seen_it() {
+    check_like_no_deletion("a: HSET k f 1; merge; a: HSET k g 2; b: HSET k g 8; b: EXPIRE k 25", "EXISTS k");
 }
 
 #[test]
