@@ -38,13 +38,21 @@ pub(crate) fn may_hide_rows(row: &csv::StringRecord, delimiter: u8, columns: usi
     let text = Vec::from_iter(spelled).join(&delimiter.to_string());
     let lines = text.split(BREAKS).filter(|line| !line.is_empty()).map(|line| line.split(delimiter));
     let widths = Vec::from_iter(lines.map(Iterator::count));
-    let opens_with_a_ditto = |cell: &str| {
-        cell.contains(BREAKS) && cell.trim_start_matches(' ').starts_with([delimiter, BREAKS[0], BREAKS[1]])
-    };
+    let joined = || row.iter().filter(|cell| cell.contains(BREAKS)).map(|cell| cell.trim_matches(' '));
+    let last_width = widths[widths.len() - 1];
+    let closes_with_a_ditto = last_width == columns && joined().any(|cell| cell.ends_with(delimiter));
     // A program that quotes line breaks also writes each row's last cells.
-    let least_width = if row.len() < columns { 2 } else { columns.max(2) };
+    let least_width = if row.len() < columns || closes_with_a_ditto { 2 } else { columns.max(2) };
     widths.iter().all(|width| (least_width..=columns).contains(width))
-        || (row.iter().any(opens_with_a_ditto) && widths[1..].iter().any(|width| *width >= columns.min(2)))
+        || (last_width >= columns.min(2) && joined().any(|cell| cell.starts_with([delimiter, BREAKS[0], BREAKS[1]])))
+}
+
+/// Whether a cell opens with what could be a ditto mark, and the row has room for the cells that it would then be.
+pub(crate) fn may_join_cells(row: &csv::StringRecord, delimiter: u8, columns: usize) -> bool {
+    let delimiter = char::from(delimiter);
+    row.iter().any(|cell| {
+        cell.trim_start_matches(' ').starts_with(delimiter) && row.len() + cell.matches(delimiter).count() <= columns
+    })
 }
 
 #[cfg(test)]
@@ -74,8 +82,23 @@ mod tests {
     }
 
     #[test]
+    fn ditto_marks_join_no_cells_and_close_no_quote() {
+        for rows in ["2,\",\",7", "2,\",b,\"", "2,\" ,12\",7", "2,\" long,b\n3,\",c,y"] {
+            assert_eq!(row_count(&format!("id,item,site,note\n{rows}\n")), None, "{rows}");
+        }
+        for row in ["2,\",\",a,7", "2,\"a,b\""] {
+            assert_eq!(row_count(&format!("id,item,site,note\n{row}\n")), Some(1), "{row}");
+        }
+    }
+
+    #[test]
     fn a_cell_may_have_several_lines() {
-        for row in ["1,\"Quay 4, Lamu\nKenya\",x", "1,x,\"keep dry\n\nfragile\n\"", "1,x,\"\nkeep dry\""] {
+        for row in [
+            "1,\"Quay 4, Lamu\nKenya\",x",
+            "1,x,\"keep dry\n\nfragile\n\"",
+            "1,x,\"\nkeep dry\"",
+            "1,x,\"\nkeep dry, upright\n\"",
+        ] {
             assert_eq!(row_count(&format!("id,item,note\n{row}\n")), Some(1), "{row}");
         }
     }

@@ -148,6 +148,11 @@ fn read_csv(mut text: impl Read, columns: &[&str], mut take: impl FnMut(Record) 
                 "line {line}: a quote joins lines that look like rows; write out what a ditto mark stands for, \
                  or use another separator or JSON Lines if they are one cell"
             );
+            ensure!(
+                !quotes::may_join_cells(&row, delimiter, header.len()),
+                "line {line}: a quote joins what look like cells; write out what a ditto mark stands for, \
+                 or give the row all its cells if they are one"
+            );
         }
         ensure!(row.len() > 1 || header.len() == 1, "line {line}: {:?} is not a row of the table", row.as_slice());
         let mut cells = IndexMap::new();
