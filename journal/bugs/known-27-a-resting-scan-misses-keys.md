@@ -1,17 +1,20 @@
 # A cluster client's `SCAN` misses keys if it rests while leaders change
 
-**Open.** **Found by** a model, in the project's own docs and journal.
+**Partly open.** **Found by** a model, in the project's own docs and journal.
 
-**Shows as:** a scan that rests for 120 s before its last cell, which is drained meanwhile, gives 55 of 90 keys and no error. After a rest of 20 s it gives all.
+**How it showed.** A scan that rested for 120 s before its last cell, which was drained meanwhile, gave 55 of 90 keys and no error.
 
-**Cause.** A cell [drops its old share](scan-1-a-cluster-scan-misses-keys.md) when a walk begins after 75 s without any.
+**Cause.** A cell [dropped its old share](scan-1-a-cluster-scan-misses-keys.md) when a walk began after 75 s without any.
 
-**Two histories look alike:** a client rests between two cells, or one client stops and another begins at the next cell. The first needs the old share. The second gets keys twice with it, so a fix must give up that a scan of a calm cluster has each key once.
+**Fix.** A cell also keeps its share until a scan has come to it. So a cluster's only scan may rest for any time.
+
+**Cost.** After a scan that was given up, or a restart, one more scan can give twice the keys whose leader has changed.
+
+**Open.** No request says which scan it belongs to, so another client's walk of that cell counts too. Redis lets a scan repeat keys, so a full fix is possible, at these prices:
 
 | option | why not |
 | --- | --- |
-| Never drop a share | It mends this. But after a few restarts each cell lists every key, for good. |
-| Keep the old share for one more walk | Any other client's scan uses that up. |
+| Never drop a share | After a few restarts each cell lists every key, for good. A program that scans one cell and sends it those keys then always gets `MOVED`. |
 | Keep it while a connection that has scanned is open | Leaders mostly change at a restart, which closes those. A pool's idle connection would keep repeats for ever. |
 
-**Expected to fail:** `scans::a_scan_has_every_key_though_it_rests_for_minutes_while_leaders_change` in `sessions`.
+**Tests.** `scans::a_scan_has_every_key_though_it_rests_for_minutes_while_leaders_change` in `sessions`. **Expected to fail:** `scans::a_resting_scan_has_every_key_though_another_has_walked_its_last_cell`.

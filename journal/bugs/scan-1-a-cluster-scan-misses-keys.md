@@ -7,7 +7,7 @@ Found by the review of the promises' exceptions, as X45.
 **Cause.** Each cell listed what it led at that moment. A hash slot that passed to a cell whose walk had ended was listed by none.
 
 **Fix.** Before a first page, the cell tells each core cell its share of the ring. A cell keeps its share on its disk, and lists all of it.
-While a scan goes on anywhere that is repeated every 15 s. A share is dropped only when a walk begins after 75 s without any.
+While a scan goes on anywhere that is repeated every 15 s. A share is dropped only when a walk begins after 75 s without any, and [once the cell has been walked](known-27-a-resting-scan-misses-keys.md).
 
 At first a cell listed its whole share from its own replica. A later trial found that this showed keys which their leader had just deleted (usess-1). Each step now goes to the present leader, and fails if that cannot answer.
 A cell also took the share of a leader that did not answer. Every scan then failed while one link between depots was cut (usess-5), so it no longer does.
@@ -24,7 +24,7 @@ That left a share from before a change of leaders, which got `NOREPLICA`. Listin
 
 **Limit.** No request says which scan it belongs to. A client that rests for over a minute between two cells looks like two clients, and one with an old list of cells does not ask the new ones. Neither can be seen at a cell.
 
-**Tests.** `scans::` in `sessions`. The one whose client rests for minutes is expected to fail.
+**Tests.** `scans::` in `sessions`. The one whose client rests beside another scan is expected to fail.
 
 **Cost.** A scan's first page takes a round trip between the depots, and up to 1.5 s if one is silent. After a change of leaders keys come twice, for as long as scans never pause for a minute.
 A new request on the forwarding lane, so the link protocol is 5, and a new kind of note.

@@ -1,7 +1,7 @@
 //! Which hash slots a cluster client's `SCAN` covers at each cell.
 //!
 //! Such a client walks each cell apart, and leaders may change meanwhile. So before a scan's first page, every leader is told
-//! its share of the ring. It lists that beside what it leads until scans have paused, also across a restart.
+//! its share of the ring. It lists that beside what it leads until a scan has come to it and scans have paused, also across a restart.
 
 use std::time::Duration;
 
@@ -31,6 +31,8 @@ struct State {
     share: Spans,
     saved_at: Lsn,
     heard_at: Duration,
+    /// Whether a scan has come here since scans last paused. If none has, one is still to come, however long it rests.
+    is_walked: bool,
     /// The number of the layout that this cell last shared out, and when that was.
     told: Option<(u64, Duration)>,
 }
@@ -48,7 +50,8 @@ impl Scans {
     pub fn take(&self, share: &Share, replica: &Replica, now: Duration) -> Result<Lsn, Refusal> {
         let state = &mut *self.0.lock();
         let has_paused = share.is_new && now >= state.heard_at + PAUSE;
-        let mut spans = if has_paused { Spans::new() } else { state.share.clone() };
+        let is_over = has_paused && std::mem::take(&mut state.is_walked);
+        let mut spans = if is_over { Spans::new() } else { state.share.clone() };
         spans.extend(share.stretches.iter().map(|stretch| stretch.span()));
         state.heard_at = now;
         if std::mem::replace(&mut state.share, spans) != state.share {
@@ -74,5 +77,7 @@ pub(crate) async fn share_out(port: &Port, is_new: bool) -> Option<Vec<Stretch>>
         scans.0.lock().told = Some((layout.number, now));
         port.renew_deadline();
     }
-    Some(scans.0.lock().share.iter().filter_map(Stretch::around).collect())
+    let state = &mut *scans.0.lock();
+    state.is_walked = true;
+    Some(state.share.iter().filter_map(Stretch::around).collect())
 }

@@ -105,7 +105,7 @@ fn a_scan_that_begins_anew_after_a_rest_of_minutes_has_every_key_whose_leader_ch
     world.command(Change::Drain("c".into()));
     world.pass(Duration::from_secs(120));
     keys.extend(walk(&mut world, "c", Duration::ZERO));
-    assert!(keys.iter().unique().count() < KEY_COUNT, "the rest of the scan passes for a new one");
+    assert_eq!(keys.iter().unique().count(), KEY_COUNT);
     assert_eq!(walk_all(&mut world, &CORES).iter().unique().count(), KEY_COUNT);
 }
 
@@ -163,16 +163,31 @@ fn a_flush_by_an_old_list_of_cells_leaves_the_keys_of_one_that_has_returned_and_
     assert_eq!(run_at_cluster_port(&mut world, "c", &format!("EXISTS {key}")), "0");
 }
 
+#[test]
+fn a_scan_has_every_key_though_it_rests_for_minutes_while_leaders_change() {
+    for (seconds, walked) in itertools::iproduct!([20, 120], [1, 2]) {
+        let mut world = filled_world(2);
+        let mut keys = walk_all(&mut world, &CORES[..walked]);
+        world.command(Change::Drain("c".into()));
+        for cell in &CORES[walked..] {
+            world.pass(Duration::from_secs(seconds));
+            keys.extend(walk(&mut world, cell, Duration::ZERO));
+        }
+        assert_eq!(keys.iter().unique().count(), KEY_COUNT, "keys are missing after a rest of {seconds} s");
+        world.pass(Duration::from_secs(80));
+        assert_eq!(walk_all(&mut world, &CORES).len(), KEY_COUNT);
+    }
+}
+
 /// A known bug: see `journal/bugs/known-27-a-resting-scan-misses-keys.md`.
 #[test]
-#[should_panic(expected = "keys are missing after a rest of 120 s")]
-fn a_scan_has_every_key_though_it_rests_for_minutes_while_leaders_change() {
-    for seconds in [20, 120] {
-        let mut world = filled_world(2);
-        let mut keys = walk_all(&mut world, &["a", "b"]);
-        world.command(Change::Drain("c".into()));
-        world.pass(Duration::from_secs(seconds));
-        keys.extend(walk(&mut world, "c", Duration::ZERO));
-        assert_eq!(keys.iter().unique().count(), KEY_COUNT, "keys are missing after a rest of {seconds} s");
-    }
+#[should_panic(expected = "keys are missing")]
+fn a_resting_scan_has_every_key_though_another_has_walked_its_last_cell() {
+    let mut world = filled_world(2);
+    let mut keys = walk_all(&mut world, &["a", "b"]);
+    walk_all(&mut world, &CORES);
+    world.command(Change::Drain("c".into()));
+    world.pass(Duration::from_secs(120));
+    keys.extend(walk(&mut world, "c", Duration::ZERO));
+    assert_eq!(keys.iter().unique().count(), KEY_COUNT, "keys are missing");
 }
