@@ -4,17 +4,18 @@ import itertools
 from collections.abc import Collection
 
 import keys
-from layout import CELLS, CORES, SHIPS
+from layout import CORES, SHIPS
 from record import Fault, Op
 from timeline import GRACE, HARD, TROUBLE, Timeline
 from verdicts import Verdicts
 
-BEHIND = ("BEHIND", "OVERLOAD")  # whatever excuses the first excuses the second
+BEHIND = ("BEHIND", "OVERLOAD")
 REFUSALS = ("NOREPLICA", *BEHIND, "NOTREADY", "UNCERTAIN")
 WRITES = ("add", "remove", "clear", "bulk", "stock-add")
 ONE_HOME = ("kill", "term", "pause", "slow-disk")  # faults that leave all other cells and links sound
 DEADLINE = 3.2  # 2.9 s, and some slack for the checker's own turn on a processor
-LEFT_AFTER = 10  # by when the others have left a home with a slow disk
+LEFT_AFTER = 2  # by when the others have left a home with a slow disk
+OVERLOAD_LASTS = 3  # after a flood, by docs/clients.md
 AFTERMATH = 16  # for how long reads may wait after a link's trouble, by docs/reading-ahead.md
 
 
@@ -56,9 +57,8 @@ class RefusalJudge:
             excuse = "X57"
         if not excuse and spender and not is_held and op.reply.startswith((*BEHIND, "UNCERTAIN")):
             spenders = self.excuse_for_forwarded(spender)
-            is_held_up = spenders in ("X60", "X71") or (spenders == "X63" and spender.key == op.key)
-            excuse = spenders * (is_held_up and op.done - op.sent < DEADLINE)
-        excuse = excuse or self.excuse_for_transaction(op) or self.excuse_for_crowding(op)
+            excuse = spenders * (spenders in ("X60", "X71") and op.done - op.sent < DEADLINE)
+        excuse = self.admissible(op, excuse or self.excuse_for_transaction(op))
         what = "a cell refuses a key that it holds" if is_held else "a request is refused, with its replicas sound"
         self.out.broken(promise, excuse, what, op)
 
@@ -70,8 +70,12 @@ class RefusalJudge:
         cells = {op.cell, *time.homes_of_tag(op.key[:3]), *(ship for ship in SHIPS if op.mode == "STRICT")}
         trouble = self.trouble(cells, op, AFTERMATH) or time.refilling(cells, op.sent, op.done)
         is_behind = op.mode == "STRICT" and time.is_moving(op.sent - GRACE, op.done)
-        excuse = "X45" if trouble or is_behind else "X57" * follows_a_wait or self.excuse_for_crowding(op)
+        excuse = self.admissible(op, "X45" if trouble or is_behind else "X57" * follows_a_wait)
         self.out.broken("P25", excuse, "a listing is refused, with every range in reach", op)
+
+    def admissible(self, op: Op, excuse: str) -> str:
+        """Only load excuses `OVERLOAD`."""
+        return (self.excuse_for_load(op) if op.reply.startswith("OVERLOAD") else excuse) or self.excuse_for_crowding(op)
 
     def has_home_in_reach(self, op: Op) -> bool:
         time = self.time
@@ -91,7 +95,9 @@ class RefusalJudge:
         return "X62" * bool(self.trouble(cells, op, AFTERMATH) or time.refilling(cells, op.sent, op.done))
 
     def excuse_for_load(self, op: Op) -> str:
-        floods = self.time.faults(self.time.homes(op.key, op.done) | {op.cell}, op.sent - 5, op.done, ("load",))
+        floods = self.time.faults(
+            self.time.homes(op.key, op.done) | {op.cell}, op.sent - OVERLOAD_LASTS, op.done, ("load",)
+        )
         return "X79" * bool(floods and op.reply.startswith(BEHIND))
 
     def may_need(self, op: Op, outage: Fault) -> bool:
@@ -114,7 +120,7 @@ class RefusalJudge:
         if losses := time.refilling(cells, op.sent, op.done):
             return "X54" if losses[0].kind == "wipe" else "X56"
         if trouble and all(f.kind == "dead-home" and f.start < op.sent - GRACE and op.done < f.end for f in trouble):
-            return "X53" * self.follows_an_uncertain_write(op)
+            return ""
         if len(trouble) == 1 and trouble[0].kind in ONE_HOME and op.cell not in trouble[0].cells:
             if self.may_need(op, trouble[0]) or time.is_moving(op.sent - GRACE, op.done):
                 return "X71"
@@ -125,31 +131,18 @@ class RefusalJudge:
             return "X60" if all(f.effect == "disk" for f in trouble) else "X71"
         return self.excuse_for_waiting(op) if op.verb in ("read", "clear") else ""
 
-    def follows_an_uncertain_write(self, op: Op) -> bool:
-        """Whether it is a write, and its session has an earlier one to that key whose answer was lost."""
-        history = self.time.histories.get(op.key)
-        writes = itertools.chain(*history.adds.values(), *history.removals.values()) if history else ()
-        is_in_doubt = any(w.session == op.session and w.seq < op.seq and w.outcome == "unknown" for w in writes)
-        return op.verb in WRITES and op.reply.startswith(BEHIND) and is_in_doubt
-
     def may_be_in_doubt(self, repeat: Op, trouble: list[Fault]) -> bool:
-        """Whether a home that may alone know of an earlier try is out of reach or removed, or has lost its disk."""
+        """Whether a home that may alone know of an earlier try is out of reach, or has lost that with its disk."""
         time = self.time
         earlier = [op for op in self.tries[repeat.token] if op is not repeat and op.sent <= repeat.sent]
         ran = [op for op in earlier if op.outcome != "refused"]
 
         def is_reply_lost(op: Op) -> bool:
             losses = time.faults(time.keepers(op) | {op.cell}, op.sent, repeat.done, ("loss",))
-            is_retired = any(op.sent < f.end for f in time.had("removed", cells=time.keepers(op), before=repeat.done))
-            return is_retired or any(op.done > loss.copied or op.outcome != "ok" for loss in losses)
+            return any(op.done > loss.copied or op.outcome != "ok" for loss in losses)
 
         if repeat.reply.startswith("UNCERTAIN") and any(map(is_reply_lost, ran)):
             return True
-        if repeat.reply.startswith("UNCERTAIN"):  # Only the home that ran it has its reply, even after a clean stop.
-            homes = time.homes(repeat.key, repeat.done) - {repeat.cell}
-            stops = time.faults(homes, repeat.sent - 1, repeat.done, ("down",))
-            if any(op.sent < stop.end and {*stop.cells} & time.keepers(op) for op in ran for stop in stops):
-                return True
         return any(
             op.done > fault.start - GRACE and (fault.pairs or {*fault.cells} & {op.cell, *time.keepers(op)})
             for op in ran
@@ -164,9 +157,6 @@ class RefusalJudge:
             if not time.is_dark(op.cell, loss.end, op.done):
                 return "X56"
             return "X55" * (op.sent < loss.end + 8)
-        is_rejoining = any(f.end < op.sent < f.end + GRACE for f in time.had("retired", cells=[op.cell]))
-        if is_rejoining and op.reply.startswith("UNCERTAIN") and self.trouble(CELLS, op, 0):
-            return "X54"
         starts = time.faults([op.cell], op.sent - (4 if op.cell in SHIPS else 10), op.done, ("down",))
         if any(f.kind != "pause" and not time.is_orderly(f) for f in starts):
             return "X55"

@@ -77,7 +77,9 @@ class Moving:
         replies = await send(CORE, [("DEL", name(number)) for number in numbers])
         self.trial.equal("P22", "the replies to deletions", set(replies), {1})
         self.deleted.update(number for number, reply in zip(numbers, replies, strict=True) if reply == 1)
-        self.deleting.update(numbers)
+        self.deleting.update(
+            n for n, reply in zip(numbers, replies, strict=True) if reply == 1 or str(reply).startswith("UNCERTAIN")
+        )
 
 
 async def bulk_move(trial: Trial) -> None:

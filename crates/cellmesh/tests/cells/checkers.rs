@@ -251,3 +251,11 @@ async fn bench_loads_field_cells_on_the_tags_that_they_hold() -> Result<()> {
     assert!(report["passed"] == true && report["tests"][0]["refusals"]["count"] == 0, "{report:#}");
     Ok(())
 }
+
+#[test]
+fn no_two_cells_of_a_storm_of_1200_have_names_that_provision_refuses() {
+    let cores = (1..=200).map(|number| format!("core-{number}"));
+    let names = cores.chain((0..1000).map(|index| cellmesh_drill::field_cell(index).name));
+    let bits = names.map(|name| cellmesh_crdt::Actor::of_cell(&name.as_str().into(), 0).name_bits());
+    assert_eq!(std::collections::BTreeSet::from_iter(bits).len(), 1200);
+}

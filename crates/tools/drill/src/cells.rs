@@ -11,7 +11,9 @@ use crate::mix::Tag;
 
 /// The `index`th field cell, which holds the tags that the mix sends it.
 pub fn field_cell(index: u16) -> CellPlan {
-    CellPlan::field(format!("field-{}", index + 1), Tag::held_by(index).map(|tag| tag.to_string()))
+    // Two of the first 542 names of one kind hash alike, which `provision` refuses.
+    let kind = if index < 500 { "field" } else { "camp" };
+    CellPlan::field(format!("{kind}-{}", index + 1), Tag::held_by(index).map(|tag| tag.to_string()))
 }
 
 pub struct Cells {
