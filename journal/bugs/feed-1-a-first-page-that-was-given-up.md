@@ -1,6 +1,6 @@
 # feed-1: a consumer that gave up a page kept removed keys
 
-**Fixed. Found by** the simulator, in about one fresh seed in 2,000.
+**Fixed but for one case. Found by** the simulator, in about one fresh seed in 2,000.
 
 **Showed as** a copy with a key that the store had not, in ten seeds of [seeds-6](seeds-6-fresh-seeds-that-fail.md) and of 0.6.0.
 
@@ -13,6 +13,22 @@ A retired cell that has not heard of that gives a cursor that knows of it an emp
 
 **Tests.** `changes::a_consumer_that_gave_up_its_first_page_…` in `sessions`, and two scripts in `shrunk.txt`. The simulator's consumer is unchanged.
 
-**Left open.** In seed 1577000901 a consumer keeps a read of a page that it gave up, and that write then goes with a snapshot that nothing gives away. Its cursor never heard of that page.
-Only a rescan after every restart of every replica would mend that, and it was not tried. `changes::a_read_of_a_page_that_was_given_up_…` is expected to fail.
-In seed 1577001350 the consumer is only slow: after a lost disk every page has a rescan, and it reads all its keys for each.
+**Slow consumers.** In seeds 1577001350 and 1623000034 every page of a lap had a rescan, after a lost disk or for forgotten removals. The consumer read all its keys for each, and did not reach the end in time.
+Now the cursor collects every rescan, and the lap's last page has them all. Test: `changes::a_lost_disk_or_forgotten_removals_cost_one_rescan_…`.
+
+## Left open: two promises collide
+
+A consumer keeps a read of a page that it gave up, and that write then goes with a snapshot that nothing gives away. Take a cell that reaches no other, and a consumer with the cursor C:
+
+1. The cell loses power, and starts again.
+2. A snapshot is taken at that same moment. A key is made, a call with C lists it, and the consumer stores its value and gives the page up. The cell starts again on the snapshot.
+
+Every disk is then the same in both, and so is the next call, with C. The second needs a rescan, since no cell knows the key's name any more. The first must get none: a cursor is promised to cost only what has changed, also across a restart.
+
+Two ways out were designed, and not built:
+
+- **A rescan after every restart of any cell.** It breaks that promise, and among 280 cells it would hardly ever pause.
+- **Listing a key only once the presented cursor names its write.** Then C could not list it. But every change would take two calls, and a call would no longer give the keys that changed since its cursor.
+
+A consumer that keeps a page's reads only with its cursor, as the manual's does, is not affected. `changes::a_read_of_a_page_that_was_given_up_…` is expected to fail.
+Seed 1577000901 showed it, and now passes only because its timing has changed.
