@@ -13,7 +13,7 @@ has left its replica since (`changes/memory.rs`). If so the page comes again. Th
 Turns are noted by range. With one count for the whole cell, any move in the cluster would repeat every consumer's page. A transaction's detour is not counted as a turn, or a consumer that reads in transactions would never get on.
 That case was tried, and ends right without it.
 
-**Cost.** A page comes again after a move or a failover of its keys. At a new home that has forgotten that page's removals, this means a rescan: under about 40 moves, splits and restarts, nine consumers got 20 to 46 pages with one
-in three runs, against 0 and 24 before. The first call after a change of cell takes one more round trip.
+**Cost.** A page comes again after a move or a failover of its keys. At a new home that has forgotten that page's removals, this means a rescan: under about 40 moves, splits and restarts, nine consumers got 20 to 51 pages with one
+in four runs, against 0 and 24 before. The first call after a change of cell takes one more round trip.
 
 **Tests.** `changes::a_consumer_gives_up_a_lost_write_that_…` and `changes::a_page_does_not_come_again_for_a_turn_…` in `sessions`.
