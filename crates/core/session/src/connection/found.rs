@@ -25,10 +25,8 @@ impl Session {
         }
         let reads = Reads { keys: found.to_vec(), mode: self.ahead.mode };
         let freshness = || reads.poll(&self.service.executor, (self.id, now.uptime), Waker::noop(), now);
-        let executor = &self.service.executor;
-        let need = executor.need_of_found_keys(&job.positions);
         let has_causes = !self.lacks_causes(&positions, now)
-            && found.iter().all(|key| executor.poll_cover(key, &need, self.id, Waker::noop(), now));
+            && self.service.executor.poll_found((&job.positions, found), self.id, Waker::noop(), now);
         if self.is_local(&positions) && has_causes && freshness() == Poll::Ready(Freshness::Current) {
             Ok(())
         } else {

@@ -1,10 +1,9 @@
 //! Whether this replica can run another cell's request now: it must have what the session needs, and what a read does.
 
 use std::task::{Poll, Waker};
-use std::time::Duration;
 
 use cellmesh_crdt::{Blob, Border, CellId, Dot, Knowledge, Now, Position, Span, Vector};
-use cellmesh_forward::{Asked, Cause, Inbox, Run, Work as _, is_one_key};
+use cellmesh_forward::{Asked, Inbox, Run, Work as _, is_one_key};
 use cellmesh_map::Stretch;
 
 use crate::work::{Executor, Stop, Work};
@@ -44,6 +43,7 @@ pub(super) fn check(
     let need = need.filter(|_| !run.is_spared || run.work.is_walk() || !reads().keys.is_empty());
     if need.is_none()
         && asked.causes.is_empty()
+        && found.is_empty()
         && !inbox.holds_any()
         && !executor.ahead.is_active()
         && !run.work.is_strict()
@@ -83,17 +83,10 @@ pub(super) fn check(
         scanned.iter().any(|stretch| lacks_in(stretch, need))
             || keys.iter().filter(|key| lacks_key(key, need)).count() > 0
     };
-    let mut causes = Knowledge::default();
-    for Cause { writes, expected_ms } in &asked.causes {
-        match now.uptime < asked.arrived_at + Duration::from_millis((*expected_ms).into()) {
-            true => causes.join(writes),
-            false => causes.join(&executor.part_in_reach(writes)),
-        }
-    }
-    let lacks_found = !found.is_empty() && run.work.follows_causes() && {
-        let need = executor.need_of_found_keys(&positions[..keys.len() - found.len()]);
-        found.iter().filter(|key| lacks_key(key, &need)).count() > 0
-    };
+    let causes = executor.awaited_of(&asked.causes, now.uptime.saturating_sub(asked.arrived_at));
+    let named = &positions[..keys.len() - found.len()];
+    let lacks_found =
+        !found.is_empty() && run.work.follows_causes() && !executor.poll_found((named, found), reader, waker, now);
     match freshness {
         _ if need.is_some_and(lacks) || lacks_found || (!causes.is_empty() && lacks(&causes)) => Readiness::Lacks,
         Poll::Ready(freshness) if !inbox.is_behind_held(run, &positions) => match Work::admit(freshness) {

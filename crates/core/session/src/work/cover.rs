@@ -1,9 +1,10 @@
 //! Whether a key shows what a session has seen elsewhere.
 
 use std::task::Waker;
+use std::time::Duration;
 
-use cellmesh_crdt::{Border, CellId, Knowledge, Now, Position, Span, Vector};
-use cellmesh_forward::is_one_key;
+use cellmesh_crdt::{Blob, Border, CellId, Knowledge, Now, Position, Span, Vector};
+use cellmesh_forward::{Cause, is_one_key};
 use cellmesh_map::{Range, Stretch};
 use itertools::Itertools;
 
@@ -29,15 +30,27 @@ impl Executor {
         lacked
     }
 
-    /// Those of the writes that a backlog will bring.
-    pub fn part_in_reach(&self, writes: &Knowledge) -> Knowledge {
-        let goals = Vec::from_iter(writes.iter().map(|(span, _)| self.ahead.goal(span)));
-        writes.meet(&Knowledge::joined(&goals))
+    /// Those writes of some causes that may still come, after a wait of this length.
+    pub fn awaited_of(&self, causes: &[Cause], waited: Duration) -> Knowledge {
+        let mut awaited = Knowledge::default();
+        for Cause { writes, expected_ms } in causes {
+            match waited < Duration::from_millis((*expected_ms).into()) {
+                true => awaited.join(writes),
+                false => writes.iter().for_each(|(span, _)| awaited.join(&writes.meet(&self.ahead.goal(span)))),
+            }
+        }
+        awaited
     }
 
-    /// What the keys must show that a program has found by reading these.
-    pub fn need_of_found_keys(&self, named: &[Position]) -> Knowledge {
-        if self.ahead.is_active() { self.part_in_reach(&self.ahead_of_tags(named)) } else { Knowledge::default() }
+    /// Whether the keys that a program has found show what the named ones do. If not, they are fetched if they can be.
+    pub fn poll_found(&self, (named, found): (&[Position], &[Blob]), reader: u64, waker: &Waker, now: Now) -> bool {
+        let (ahead, causes) = (self.ahead_of_tags(named), &self.causes_of_found_keys);
+        ahead.is_empty() || {
+            causes.add_guess(&ahead, &self.table.load(), now.uptime);
+            let lacked = causes.lacked_by(&Knowledge::default(), &Vec::from_iter(ahead.spans()), now.uptime);
+            let need = ahead.meet(&self.awaited_of(&lacked, Duration::ZERO));
+            found.iter().filter(|key| !self.poll_cover(key, &need, reader, waker, now)).count() == 0
+        }
     }
 
     /// Whether the need is covered at every key of a span. Where it names single keys, those are fetched.

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use cellmesh_crdt::Position;
+use cellmesh_crdt::{Border, Position};
 use cellmesh_forward::succession_at;
+use cellmesh_replica::Source;
 use cellmesh_sim::TaskKind;
 use itertools::Itertools;
 
@@ -144,4 +145,47 @@ fn a_script_that_pops_an_id_finds_its_job_in_a_backlog() {
         let script = r#"EVAL "return redis.call('hget', redis.call('lpop', KEYS[1]), 'state')" 1 {own}queue"#;
         assert_eq!(world_with_a_queue_ahead_of_its_job().run_at(cell, script), "queued", "at {cell}");
     }
+}
+
+#[test]
+fn a_script_waits_a_moment_for_a_job_of_which_no_word_has_come() {
+    let script = r#"EVAL "return redis.call('hget', redis.call('lpop', KEYS[1]), 'state')" 1 {own}queue"#;
+    for (comes, reply) in [(true, "queued"), (false, "nil")] {
+        let mut world = World::new();
+        let [home, _] = world.homes("{own}");
+        world.run_at(home, "MULTI; HSET {own}job state queued; RPUSH {own}queue {own}job; EXEC");
+        let (queue, replica) = (Position::of(b"{own}queue"), &world[home].replica);
+        let record = replica.history(replica.published().history.end - 1, 1).unwrap().remove(0);
+        let frame = record.frame(Border::around(queue..=queue));
+        world[FIELD].replica.accept(&frame, Source(1), world.clock(FIELD)).unwrap();
+        world[FIELD].replica.settle().unwrap();
+        let replicas = if comes { &[home, FIELD][..] } else { &[] };
+        assert_eq!(read_before_sync(&mut world, (FIELD, script), replicas), reply);
+    }
+}
+
+/// See `journal/bugs/causes-1-jobs-that-a-pop-does-not-wait-for.md`.
+#[test]
+#[should_panic(expected = "the job of a popped id is missing")]
+fn who_has_popped_an_id_finds_a_job_with_another_hash_tag() {
+    let mut world = World::new();
+    let homes @ [leader, other] = homes_in_order(&world, "queue");
+    let job = world.key_where(|key| {
+        world.slot_of(key) != world.slot_of("queue") && world.homes(key).iter().all(|home| homes.contains(home))
+    });
+    world.run_at(leader, &format!("MULTI; HSET {job} state queued; RPUSH queue job; EXEC"));
+    assert_eq!(world.run_at(other, "LPOP queue"), "job");
+    let read = read_before_sync(&mut world, (other, &format!("HGET {job} state")), &homes);
+    assert_ne!(read, "nil", "the job of a popped id is missing");
+}
+
+/// The same.
+#[test]
+#[should_panic(expected = "the job of a popped id is missing")]
+fn an_id_is_not_popped_while_its_job_is_out_of_reach() {
+    let mut world = world_with_a_queue_ahead_of_its_job();
+    world.cut(FIELD, &CORES);
+    world.pass(Duration::from_secs(30));
+    let replies = ["LPOP {own}queue", "HGET {own}job state"].map(|command| world.run_at("a", command));
+    assert_ne!(replies, ["{own}job", "nil"], "the job of a popped id is missing");
 }
