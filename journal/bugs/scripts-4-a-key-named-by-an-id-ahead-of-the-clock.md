@@ -8,4 +8,6 @@
 
 **Fix.** A later try runs an `XADD` of its own, which judges the id by the rule of `*`.
 
+**Left.** A script that finds some 100,000 undeclared keys still reaches its time limit. No test shows that.
+
 **Test:** `scripts::found_keys::a_script_can_name_a_key_by_its_entrys_id_in_a_stream_that_is_ahead_of_the_clock` in `sessions`.
