@@ -9,6 +9,6 @@
 **Fix.** What the replica had of the popped key becomes a [cause](../causes.md) over its whole hash tag, at the client's cell. Reads there wait for it, or fetch their keys from a backlog.
 A script that finds a key by popping its name does the same. [Two cases stay open](causes-1-jobs-that-a-pop-does-not-wait-for.md).
 
-**Wrong at first.** A script waited only for a backlog of which word had come. On a fast link the queue can be there sooner, and `test_jobs.py` lost one of BullMQ's jobs, probably so. It now waits as a read does.
+**Wrong at first.** A script waited only for a backlog of which word had come. On a fast link the queue can be there sooner, and `make jobs` lost one of BullMQ's jobs, probably so. It now waits as a read does.
 
 **Tests.** `who_has_popped_an_id_finds_the_job_that_was_saved_with_it`, `the_job_of_a_popped_id_is_fetched_from_a_backlog` and `a_script_that_pops_an_id_finds_its_job_in_a_backlog` in `sessions/causes.rs`.

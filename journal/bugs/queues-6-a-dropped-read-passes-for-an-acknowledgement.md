@@ -1,6 +1,6 @@
 # A dropped read passes for an acknowledgement
 
-**Open.** A model found it with seed 14846 of `random_queues`, the only one of 20,000 that fails. The cause comes from reading that history.
+**Open.** A model found it with seed 14846 of `random_queues`. The cause comes from reading that history.
 
 1. A reads an entry in a group. Meanwhile B removes that group and makes it anew, and C, which never had it, makes one of the same name.
 2. A and B each hear from C, and unite their group with C's.
@@ -9,6 +9,8 @@
 
 The entry stays in the stream, but is neither pending nor new.
 
+In seeds 4095 and 11342 a read is dropped in the same way, and a third cell's `SETID` then keeps the old group. The entry is not lost there, but comes again as new.
+
 **No fix was built.** B could note the names whose progress it has dropped, and set any side that has one back to the start. But then a dark cell's `SETID` beside a `DESTROY` would keep its progress or lose it by the order of arrival, against the merge table.
 
-**Test.** `a_read_that_a_new_group_has_dropped_acknowledges_nothing` in `types` is expected to fail.
+**Test.** `a_read_that_a_new_group_has_dropped_acknowledges_nothing` in `types` and the next two are expected to fail.

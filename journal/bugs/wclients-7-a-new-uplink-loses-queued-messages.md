@@ -10,3 +10,4 @@
 A cell that stops waits up to 6 s for its queues to empty. What its own publishers still have queued after that is lost.
 
 **Test.** `messages_that_queue_for_a_slow_link_outlast_the_uplink` and the next in `sessions/subscribers.rs`.
+`messages_that_queue_for_a_slow_link_outlast_their_own_cells_restart` there is expected to fail.

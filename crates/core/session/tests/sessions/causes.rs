@@ -189,3 +189,14 @@ fn an_id_is_not_popped_while_its_job_is_out_of_reach() {
     let replies = ["LPOP {own}queue", "HGET {own}job state"].map(|command| world.run_at("a", command));
     assert_ne!(replies, ["{own}job", "nil"], "the job of a popped id is missing");
 }
+
+#[test]
+fn a_read_in_the_pipeline_of_a_pop_finds_its_job() {
+    for leader in [0, 1] {
+        let mut world = World::new();
+        let homes = world.homes("{rq}");
+        world.run_at(homes[leader], "MULTI; HSET {rq}job state queued; RPUSH {rq}queue job; EXEC");
+        let replies = world.run_at(homes[1 - leader], "LPOP {rq}queue; HGET {rq}job state");
+        assert_ne!(replies, "job; nil", "the job of a popped id is missing");
+    }
+}

@@ -131,3 +131,19 @@ fn a_clean_stop_of_a_home_closes_no_subscriber_of_its_keys() {
         listeners.into_iter().for_each(|it| assert_hears(&mut world, it, "[message __keyspace@0__:k set]"));
     }
 }
+
+/// See `journal/bugs/wclients-7-a-new-uplink-loses-queued-messages.md`.
+#[test]
+#[should_panic(expected = "the stop has lost messages")]
+fn messages_that_queue_for_a_slow_link_outlast_their_own_cells_restart() {
+    let mut world = World::new();
+    let listener = listen(&mut world, "c", "SUBSCRIBE news");
+    world.hold(UPLINK, TaskKind::Notify, true);
+    let messages = publish(&mut world, (FIELD, "news"), 80, 10_000);
+    world[FIELD].service.begin_stop();
+    world.pass(SECOND * 6);
+    world.restart(FIELD);
+    world.hold(UPLINK, TaskKind::Notify, false);
+    world.pass(SECOND * 2);
+    assert!(world.take(listener) == messages, "the stop has lost messages");
+}

@@ -155,22 +155,11 @@ impl View<'_> {
         let was_in_sight = |rewind: &usize| {
             !self.history.may_expire(self.seen, *rewind) && !self.endings().iter().any(|ending| saw(ending, rewind))
         };
-        // A read beside the removal of its group goes when that is made anew. If a third cell keeps the old one, the entry comes again.
-        let is_of_replaced_group = |deed: &usize| {
-            let replaces_it = |ending: &usize| {
-                self.history.creations(*ending).contains(ending)
-                    && self.history.creations(*deed).iter().all(|it| saw(ending, it))
-            };
-            self.endings().iter().any(|ending| !saw(deed, ending) && replaces_it(ending))
-        };
         let counts = |reach: &usize| {
             self.stands(*reach) && rewinds.iter().all(|rewind| saw(reach, rewind) && was_in_sight(rewind))
         };
         assert!(is_new || !reaches.iter().all(is_void), "the group is never given {entry}");
-        assert!(
-            !is_new || !reaches.iter().any(|it| counts(it) && !is_of_replaced_group(it)),
-            "{entry} comes again as new"
-        );
+        assert!(!is_new || !reaches.iter().any(counts), "{entry} comes again as new");
 
         let deliveries = self.handlings(entry, &[How::Given, How::Forced]);
         let [acks, reads_with_no_ack, forced] =
@@ -187,7 +176,6 @@ impl View<'_> {
             };
             acks.iter().any(|ack| saw(ack, delivery) || wins(ack))
         };
-        let is_open = |delivery: &usize| is_open(delivery) && !(is_new && is_of_replaced_group(delivery));
         assert!(is_pending || was_dropped || !deliveries.iter().any(is_open), "nobody has acknowledged {entry}");
         assert!(!is_pending || !deliveries.iter().all(is_ended), "{entry} was acknowledged");
     }
