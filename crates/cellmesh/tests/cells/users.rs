@@ -443,15 +443,16 @@ async fn open_connections_follow_new_rights_outlive_their_password_and_end_with_
 #[tokio::test(flavor = "multi_thread")]
 async fn removed_users_give_up_their_room_and_a_dark_ship_brings_none_back() -> Result<()> {
     let cluster = &Cluster::start(with_password(plan(2, 1))).await?;
+    let order = async |command: &str| cluster.wait_for("the voters", || cluster.run("core-1", command)).await;
     change(cluster, ("core-1", &format!("ACL SETUSER clerk on >pen {ALL_RIGHTS}")), &["field-1"]).await?;
     cluster.kill("field-1").await?;
-    cluster.run("core-1", "ACL DELUSER clerk").await?;
+    order("ACL DELUSER clerk").await?;
     for name in (0..24).map(|number| format!("{number:0256}")) {
-        cluster.run("core-1", &*format!("ACL SETUSER {name}")).await?;
-        cluster.run("core-1", &*format!("ACL DELUSER {name}")).await?;
+        order(&format!("ACL SETUSER {name}")).await?;
+        order(&format!("ACL DELUSER {name}")).await?;
     }
-    cluster.run("core-1", "ACL SETUSER large").await?;
-    cluster.run("core-1", &*format!("ACL SETUSER large ~{}", "k".repeat(509 << 10))).await?;
+    order("ACL SETUSER large").await?;
+    order(&format!("ACL SETUSER large ~{}", "k".repeat(509 << 10))).await?;
     output_of(&["renew", "field-1", "--out", &cluster.folder("").to_string_lossy()]).await?;
     cluster.serve("field-1").await?;
     cluster.wait_for("the old key to be revoked", || cluster.run("core-1", "MESH REVOKE field-1")).await?;
@@ -476,9 +477,8 @@ async fn a_user_that_a_ship_has_proved_outlives_its_password_on_all_of_that_link
     for command in ["ACL SETUSER app >new", "ACL SETUSER app <old"] {
         change(cluster, ("core-1", command), &["ship"]).await?;
     }
-    for command in ["GET far", "KEYS *"] {
-        let reply = client.show(command).await?;
-        assert!(!reply.contains("NOPERM"), "{command} gave {reply}");
+    for (command, due) in [("GET far", "nil"), ("KEYS *", "[]")] {
+        assert_eq!(client.show(command).await?, due);
     }
     Ok(())
 }

@@ -65,7 +65,7 @@ enum Shedding {
 enum Refused {
     #[default]
     Nothing,
-    /// A `WATCH`, which stops only the next `EXEC`, since clients put such a connection back in their pool.
+    /// A `WATCH`, which stops only the next transaction, since clients put such a connection back in their pool.
     Watch {
         is_renewed: bool,
     },
@@ -235,7 +235,7 @@ impl Session {
             return !args.is_empty();
         }
         let is_open = self.transaction.is_some();
-        let unwatches = is_one_of(args, &[if is_open { "discard" } else { "unwatch" }]);
+        let unwatches = is_one_of(args, &["discard"]) || (!is_open && is_one_of(args, &["unwatch"]));
         self.admission.refused = match self.admission.refused {
             _ if is_one_of(args, &["reset", "quit"]) => Refused::Nothing,
             Refused::Watch { .. } if unwatches => Refused::Nothing,
@@ -244,7 +244,8 @@ impl Session {
         };
         match self.admission.refused {
             Refused::Nothing => false,
-            Refused::Watch { .. } => is_open && is_one_of(args, &["exec"]),
+            Refused::Watch { is_renewed: false } => is_one_of(args, &["multi", "exec"]),
+            Refused::Watch { is_renewed: true } => is_open && is_one_of(args, &["exec"]),
             Refused::Transaction => true,
         }
     }

@@ -86,12 +86,12 @@ fn the_rest_of_a_refused_transaction_is_refused_however_late_it_comes() {
 #[test]
 fn a_refused_watch_stops_the_next_transaction_and_nothing_else() {
     for (then, due) in [
-        ("PING; MULTI; INCR {own}n; EXEC", "PONG; OK; QUEUED; -OVERLOAD; 1"),
-        ("MULTI; UNWATCH; INCR {own}n; EXEC", "OK; QUEUED; QUEUED; -OVERLOAD; 1"),
+        ("PING; MULTI; INCR {own}n; EXEC", "PONG; -OVERLOAD; -OVERLOAD; -OVERLOAD; 1"),
+        ("WATCH {own}m; MULTI; UNWATCH; INCR {own}n; EXEC", "OK; OK; QUEUED; QUEUED; nil; 1"),
         ("WATCH {own}m; MULTI; INCR {own}n; EXEC", "OK; OK; QUEUED; nil; 1"),
         ("WATCH {own}m; MULTI; INCR {own}n; MESH ONCE t EXEC", "OK; OK; QUEUED; -OVERLOAD; 1"),
         ("UNWATCH; MULTI; INCR {own}n; EXEC", "OK; OK; QUEUED; [1]; 2"),
-        ("INCR {own}n; MULTI; DISCARD", "1; OK; OK; 2"),
+        ("INCR {own}n; MULTI; DISCARD", "1; -OVERLOAD; -OVERLOAD; 2"),
     ] {
         let (mut world, client) = overload_until_due("PING; PING; WATCH {own}n");
         assert!(world.receive(client, 442).ends_with("-OVERLOAD"));

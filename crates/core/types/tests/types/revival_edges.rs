@@ -202,7 +202,7 @@ fn a_deadline_after_the_undelete_replaces_the_one_that_a_dark_write_is_under() {
     }
 }
 
-/// A known bug: see `journal/bugs/wtools-3-undelete-guesses-what-a-dark-write-replaced.md`.
+/// A known bug: see `journal/bugs/undelete-5-a-dark-write-is-taken-to-have-seen-all.md`.
 #[test]
 #[should_panic(expected = "the undelete shows")]
 fn a_saved_edit_stays_on_a_later_text_that_had_not_seen_it() {

@@ -3,6 +3,7 @@
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 use std::{fs, slice};
 
 use cellmesh_crdt::Actor;
@@ -178,11 +179,21 @@ fn a_row_that_passes_its_checksum_and_does_not_decode_stops_the_start() {
 fn the_manifest_that_each_flush_copies_stays_small() {
     let folder = tempfile::tempdir().unwrap();
     let disk = open(folder.path(), 1);
+    let table_count = || {
+        let files = fs::read_dir(folder.path().join("store")).unwrap().flatten();
+        files.filter(|file| file.path().extension().is_some_and(|extension| extension == "sst")).count()
+    };
     // A table's first and last keys stand in the manifest.
     for flush in 0..150 {
         let name = format!("{flush}{}", "z".repeat(8000));
         disk.replica().put_notes(vec![Note { name: format!("z{name}").into(), value: None }]).unwrap();
         disk.replica().trim_log().unwrap();
+        // The manifest must list every live table, and other tests share the threads that compact those.
+        let flushed_at = Instant::now();
+        while table_count() > 5 {
+            assert!(flushed_at.elapsed() < Duration::from_secs(300), "the tables are never compacted");
+            std::thread::sleep(Duration::from_millis(5));
+        }
     }
     drop(disk);
     assert!(fs::metadata(store_file(folder.path(), "MANIFEST")).unwrap().len() < 512 << 10);

@@ -12,8 +12,8 @@ use crate::{Storage, Syncer};
 const TURNING_TIME_MAX: Duration = Duration::from_secs(6);
 /// What has not crossed by then is sent after the next start.
 const HANDING_TIME_MAX: Duration = Duration::from_secs(2);
-/// The same while no other home has a write that this cell has answered. A stop must still end.
-const SOLE_WRITES_TIME_MAX: Duration = Duration::from_secs(20);
+/// The same from the signal, while no other home has a write that this cell has answered. A stop must end within 15 s.
+const SOLE_WRITES_TIME_MAX: Duration = Duration::from_secs(13);
 const LOOK_GAP: Duration = Duration::from_millis(5);
 
 /// Waits until the linked cells, which were told of the stop at `began_at`, have turned to other homes. A core cell then
@@ -22,14 +22,14 @@ pub(crate) async fn part(service: &Service, tier: Tier, storage: &Storage, synce
     while !service.have_peers_parted() && began_at.elapsed() < TURNING_TIME_MAX {
         tokio::time::sleep(LOOK_GAP).await;
     }
-    if tier == Tier::Core && !hand_over(storage, syncer).await {
+    if tier == Tier::Core && !hand_over(storage, syncer, began_at).await {
         tracing::warn!("stopping before all other homes have confirmed this cell's last writes");
     }
 }
 
 /// Returns whether every linked home has confirmed all that this cell had.
-async fn hand_over(storage: &Storage, syncer: &Syncer) -> bool {
-    let ((known, lsn), began_at) = (storage.replica().latest(&RING), Instant::now());
+async fn hand_over(storage: &Storage, syncer: &Syncer, began_at: Instant) -> bool {
+    let ((known, lsn), ends_at) = (storage.replica().latest(&RING), Instant::now() + HANDING_TIME_MAX);
     if !matches!(tokio::time::timeout(HANDING_TIME_MAX, storage.synced(lsn)).await, Ok(Ok(()))) {
         return false;
     }
@@ -41,8 +41,8 @@ async fn hand_over(storage: &Storage, syncer: &Syncer) -> bool {
         let owed = |it: &Connection| known.over(it.link.shared().iter());
         homes.retain(|it| !it.link.confirmed().covers_all(&owed(it)));
         let has_sole_writes = homes.iter().any(|it| owed(it).beyond(&copied).most(&RING).get(actor) > 0);
-        let time_max = if has_sole_writes { SOLE_WRITES_TIME_MAX } else { HANDING_TIME_MAX };
-        if homes.is_empty() || began_at.elapsed() >= time_max {
+        let ends_at = if has_sole_writes { ends_at.max(began_at + SOLE_WRITES_TIME_MAX) } else { ends_at };
+        if homes.is_empty() || Instant::now() >= ends_at {
             return homes.is_empty();
         }
         homes.iter().for_each(|it| syncer.hurry_to(it.socket.peer()));
