@@ -12,5 +12,6 @@ The slow home's promises also waited for its log, behind other answers.
 The tester's script then showed that a slow *leader* kept its lease. Asking cells now pass it over, and the next home takes the lease.
 
 **Left.** A command that had already gone to the slow leader gets `UNCERTAIN`, and holds up its cell's writes to that key, as a plain write does.
+A copy that is only in memory is lost if that home crashes as well as the leader. `a_copy_at_a_slow_home_outlives_…` is expected to fail.
 
 **Tests.** `one_winner::a_second_homes_slow_disk_…`, and `a_home_whose_disk_stands_still_…` and `a_leader_whose_disk_is_slow_…` in `one_winner::late_copies`, all in `sessions`.

@@ -13,6 +13,8 @@ const REST_OF_TIMEOUT: Duration = Duration::from_secs(3);
 /// A link that was closed is not cut before it can have been dialed again. That takes up to this many round trips, of at most this long.
 const DIAL_ROUND_TRIPS: u32 = 7;
 const ROUND_TRIP_MAX: Duration = Duration::from_secs(2);
+/// Up to this one the usual dial fits in the rest of the timeout, and a home that is cut off decides within 5 s.
+const ROUND_TRIP_SHORT: Duration = Duration::from_millis(700);
 
 /// Its times are those of a clock that stands while the cell is paused.
 #[derive(Default)]
@@ -42,7 +44,7 @@ impl Silence {
     }
 
     fn dial_time(&self, cell: &CellId) -> Duration {
-        self.round_trips.get(cell).copied().unwrap_or_default() * DIAL_ROUND_TRIPS
+        self.round_trips.get(cell).copied().filter(|it| *it > ROUND_TRIP_SHORT).unwrap_or_default() * DIAL_ROUND_TRIPS
     }
 
     /// Lets the clock run. Returns when to call again, if some cell is about to become dark.

@@ -476,6 +476,7 @@ fn a_cell_whose_map_lacks_the_new_leader_can_decide() {
     let key = world.key_where(is_led_by_the_new);
     CORES.into_iter().for_each(|core| world.tell_map(core));
     assert!(world.run_at(core_besides(homes), &format!("SET {key} 1 NX")) == "OK");
+    assert_eq!(world.run_at(FIELD, &format!("SET {key} 1 NX")), "-BEHIND", "the old home lacks the winner");
     world.replicate(core_besides(homes), homes[1]);
     assert_eq!(world.run_at(FIELD, &format!("SET {key} 1 NX")), "nil");
 }

@@ -143,3 +143,37 @@ fn a_home_on_a_long_link_is_not_cut_off_before_it_can_have_dialed_again() {
     pass(&mut world, SECOND * 2);
     assert_eq!(race(&mut world, &[first], "{lock}later", 1), ["OK"]);
 }
+
+/// A known bug: see `journal/bugs/found-tdecide-6-a-slow-second-home-stops-decisions.md`.
+#[test]
+#[should_panic(expected = "two crashes have undone a pop")]
+fn a_copy_at_a_slow_home_outlives_that_homes_crash_and_the_leaders() {
+    let mut world = World::meshed(2);
+    let [first, second] = homes_of(&world, "{q}");
+    assert_eq!(world.run_at(first, "RPUSH {q} old a b; LPOP {q}"), "3; old");
+    world.stick_disk(second, true);
+    let given = world.run_at(first, "LPOP {q}");
+    [first, second].into_iter().for_each(|home| world.crash(home));
+    world.stick_disk(second, false);
+    world.start_meshed(second);
+    assert!([given, world.run_at(second, "LPOP {q}")] != ["a"; 2], "two crashes have undone a pop");
+}
+
+/// A known bug: see `journal/bugs/found-wcore-2-a-loser-is-told-of-an-unconfirmed-winner.md`.
+#[test]
+#[should_panic(expected = "a repeat names a winner that was undone")]
+fn a_losers_repeat_is_not_told_of_a_winner_that_was_undone() {
+    let mut world = World::meshed(3);
+    let [first, second, third] = homes_of(&world, "{k}");
+    assert_eq!(world.run_at(first, "SET {k}before 1 NX"), "OK");
+    world.cut(first, &[second, third, FIELD]);
+    world.isolate(first);
+    let ([winner, loser], repeat) = ([first; 2].map(|cell| world.connect(cell)), "MESH ONCE t SET {k} second NX GET");
+    world.send(winner, "SET {k} first NX GET");
+    world.send(loser, repeat);
+    world.pass(SECOND / 10);
+    world.crash(first);
+    assert_eq!(world.run_at(second, "SET {k} third NX GET"), "nil");
+    world.start_meshed(first);
+    assert!(world.run_at(first, repeat) != "first", "a repeat names a winner that was undone");
+}
