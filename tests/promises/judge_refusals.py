@@ -95,9 +95,8 @@ class RefusalJudge:
         return "X62" * bool(self.trouble(cells, op, AFTERMATH) or time.refilling(cells, op.sent, op.done))
 
     def excuse_for_load(self, op: Op) -> str:
-        floods = self.time.faults(
-            self.time.homes(op.key, op.done) | {op.cell}, op.sent - OVERLOAD_LASTS, op.done, ("load",)
-        )
+        homes = self.time.homes_of_tag(op.key[:3]) if op.verb == "list" else self.time.homes(op.key, op.done)
+        floods = self.time.faults(homes | {op.cell}, op.sent - OVERLOAD_LASTS, op.done, ("load",))
         return "X79" * bool(floods and op.reply.startswith(BEHIND))
 
     def may_need(self, op: Op, outage: Fault) -> bool:
