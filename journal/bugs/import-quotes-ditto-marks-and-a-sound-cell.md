@@ -6,7 +6,7 @@
 
 **Cause.** The [check](tstreams-8-ditto-marks-still-hide-rows.md) took any later line with a separator for a row. It looked only at opening quotes, and only at cells of several lines.
 
-**Fix.** The line with the closing quote must be able to be a row. A closing quote that could be a cell of a full row counts too. A short row is refused if a ditto mark may have joined its cells.
+**Fix.** The line with the closing quote must be able to be a row. A closing quote that could be a cell of a full row counts too, [if a space follows the opening one](wrights-2-sound-csv-is-refused.md). A short row is refused if a ditto mark may have joined its cells.
 
 **Limit.** A quote that opens text and closes after text, as in `"a,b"`, is always read as CSV says.
 

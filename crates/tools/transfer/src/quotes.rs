@@ -40,7 +40,10 @@ pub(crate) fn may_hide_rows(row: &csv::StringRecord, delimiter: u8, columns: usi
     let widths = Vec::from_iter(lines.map(Iterator::count));
     let joined = || row.iter().filter(|cell| cell.contains(BREAKS)).map(|cell| cell.trim_matches(' '));
     let last_width = widths[widths.len() - 1];
-    let closes_with_a_ditto = last_width == columns && joined().any(|cell| cell.ends_with(delimiter));
+    // A ditto mark stands apart from the text after it. An address's last line may well end with a comma.
+    let is_between_dittos =
+        |cell: &str| cell.contains(BREAKS) && cell.starts_with(' ') && cell.trim_end_matches(' ').ends_with(delimiter);
+    let closes_with_a_ditto = last_width == columns && row.iter().any(is_between_dittos);
     // A program that quotes line breaks also writes each row's last cells.
     let least_width = if row.len() < columns || closes_with_a_ditto { 2 } else { columns.max(2) };
     widths.iter().all(|width| (least_width..=columns).contains(width))
@@ -88,6 +91,14 @@ mod tests {
         }
         for row in ["2,\",\",a,7", "2,\"a,b\""] {
             assert_eq!(row_count(&format!("id,item,site,note\n{row}\n")), Some(1), "{row}");
+        }
+    }
+
+    #[test]
+    fn a_cells_last_line_may_end_with_the_separator() {
+        for row in ["1,\"Quay 4,\nLamu,\",a,07,x", "1,\"Quay 4\nLamu,\",a,07,x", "1,Ann,\"Quay 4,\nLamu, Kenya,\",07,x"]
+        {
+            assert_eq!(row_count(&format!("id,name,address,phone,note\n{row}\n")), Some(1), "{row}");
         }
     }
 
