@@ -47,6 +47,7 @@ Each change sends the whole table to each field cell: about 120 bytes for a user
 
 A removed user or index leaves its name, which keeps an older table from bringing it back. When a change lacks room, it replaces the older half of those names by one *sweep*: a revision, and
 8 bytes for each live entry that is no later. Every other entry of that kind up to that revision is void, in whatever table it comes. Each sweep replaces those that it has seen, so two histories keep one each.
+A replaced sweep leaves its own name for good, so a table with little room [still fills](bugs/found-rights-11-indexes-fill-the-settings.md).
 
 No removal is ever undone by that, not even one from a history that the voters have lost. The price is on the other side: a user or index that was *made* in a lost history is dropped, if a sweep has
 passed its revision before any cell brings it back. That takes a full table in which half of the removals are later than the loss.

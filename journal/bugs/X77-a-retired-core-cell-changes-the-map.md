@@ -18,11 +18,12 @@ only the question for its warrants. One that is later than the retirement, from 
 **Still open.** All core cells share the secret that seals maps. So a thief who also has a field cell that is not retired can pass a map on through that.
 `trust::a_dark_ship_takes_no_map_that_a_retired_core_cell_has_sealed_for_a_stolen_neighbour` is expected to fail.
 
-**No fix is possible for the core's map,** even if each core cell sealed with its own key. The surviving depots have the same disks, and a ship shows them the same map under the same signatures, in these two histories:
+**No fix is possible if most voters are stolen and run unchanged,** even if each core cell sealed with its own key. The surviving depots have the same disks, and a ship shows them the same map under the same signatures, in these two histories:
 
 1. The voters are cut off with a ship. An operator gives the ship a hold, and it confirms writes there. The voters burn, new ones are made from the survivors, and the old ones are retired.
 2. The voters are cut off with the ship and stolen, and are replaced and retired in the same way. The thief then runs them unchanged, gives the ship the same hold, and writes.
 
 In the first the hold must be recalled, or confirmed writes never sync. So it is recalled in the second too. A cluster with one voter needs only one stolen depot for that.
+This does not cover the failing test, in which one retired depot of three makes the map. That case can be fixed.
 
 **Not tried.** Signatures of most voters on each map would leave only that case, and would protect the dark ship of the test. Every version of the map would then wait for those, and bring them to every field cell.

@@ -16,7 +16,7 @@ A retired cell that has not heard of that gives a cursor that knows of it an emp
 **Slow consumers.** In seeds 1577001350 and 1623000034 every page of a lap had a rescan, after a lost disk or for forgotten removals. The consumer read all its keys for each, and did not reach the end in time.
 Now the cursor collects every rescan, and the lap's last page has them all. Test: `changes::a_lost_disk_or_forgotten_removals_cost_one_rescan_…`.
 
-## Left open: two promises collide
+## Left open
 
 A consumer keeps a read of a page that it gave up, and that write then goes with a snapshot that nothing gives away. Take a cell that reaches no other, and a consumer with the cursor C:
 
@@ -25,7 +25,7 @@ A consumer keeps a read of a page that it gave up, and that write then goes with
 
 Every disk is then the same in both, and so is the next call, with C. The second needs a rescan, since no cell knows the key's name any more. The first must get none: a cursor is promised to cost only what has changed, also across a restart.
 
-Two ways out were designed, and not built:
+That holds only for today's way of listing, and is no proof that a fix is impossible. Two ways out were designed, and neither was tried:
 
 - **A rescan after every restart of any cell.** It breaks that promise, and among 280 cells it would hardly ever pause.
 - **Listing a key only once the presented cursor names its write.** Then C could not list it. But every change would take two calls, and a call would no longer give the keys that changed since its cursor.

@@ -17,3 +17,7 @@ They replace an expected failure that gave the voters an oversized table directl
 
 **Cost, and open.** A user or index that the voters have lost by a restore is not given back if they have since forgotten later removals.
 `forgetting::an_entry_that_a_lost_history_made_outlives_the_forgetting_of_later_removals` in `map` is expected to fail.
+
+**Also open.** Each sweep leaves the name of the one that it replaces, 44 bytes for users, and nothing forgets those. The less room is left, the more often a sweep is due.
+With about 2 KB free, 149 users were made and removed, and then no new one fitted.
+`forgetting::a_user_that_was_made_removed_and_forgotten_takes_no_room` in `map` is expected to fail.

@@ -6,15 +6,16 @@
 
 **Cause.** A cell [dropped its old share](scan-1-a-cluster-scan-misses-keys.md) when a walk began after 75 s without any.
 
-**Fix.** A cell also keeps its share until a scan has come to it. So a cluster's only scan may rest for any time.
+**Fix.** A cell also keeps its share until a scan has come to it. So a scan may rest for any time if no other runs meanwhile, or ran in the 75 s before it began.
 
 **Cost.** After a scan that was given up, or a restart, one more scan can give twice the keys whose leader has changed.
 
-**Open.** No request says which scan it belongs to, so another client's walk of that cell counts too. Redis lets a scan repeat keys, so a full fix is possible, at these prices:
+**Open.** No request says which scan it belongs to, so another client's walk of that cell counts too. So does the same client's earlier scan, unless scans paused between the two: a lone client that scanned twice, and rested for 80 s in the second, got 63 of 90 keys.
+Redis lets a scan repeat keys, so a full fix is possible, at these prices:
 
 | option | why not |
 | --- | --- |
 | Never drop a share | After a few restarts each cell lists every key, for good. A program that scans one cell and sends it those keys then always gets `MOVED`. |
 | Keep it while a connection that has scanned is open | Leaders mostly change at a restart, which closes those. A pool's idle connection would keep repeats for ever. |
 
-**Tests.** `scans::a_scan_has_every_key_though_it_rests_for_minutes_while_leaders_change` in `sessions`. **Expected to fail:** `scans::a_resting_scan_has_every_key_though_another_has_walked_its_last_cell`.
+**Tests.** `scans::a_scan_has_every_key_though_it_rests_for_minutes_while_leaders_change` in `sessions`. **Expected to fail:** the two `scans::a_resting_scan_has_every_key_though_another_…`.

@@ -90,3 +90,12 @@ fn an_entry_that_a_lost_history_made_outlives_the_forgetting_of_later_removals()
     let (lost, present) = (after(&old, 20, "+dee"), swept(&after(&old, 40, "-bob"), 50));
     assert_eq!(names(&present.joined(&lost)), "+ann +cy +dee", "the lost history's entry is dropped");
 }
+
+/// A known bug: see `journal/bugs/found-rights-11-indexes-fill-the-settings.md`.
+#[test]
+#[should_panic(expected = "the table has grown")]
+fn a_user_that_was_made_removed_and_forgotten_takes_no_room() {
+    let once = swept(&after(&first_table(protocol::V7), 20, "+dee -dee"), 30);
+    let twice = swept(&after(&once, 40, "+eve -eve"), 50);
+    assert!(twice.bytes_of_kind(KIND) <= once.bytes_of_kind(KIND), "the table has grown");
+}

@@ -191,3 +191,16 @@ fn a_resting_scan_has_every_key_though_another_has_walked_its_last_cell() {
     keys.extend(walk(&mut world, "c", Duration::ZERO));
     assert_eq!(keys.iter().unique().count(), KEY_COUNT, "keys are missing");
 }
+
+/// The same bug.
+#[test]
+#[should_panic(expected = "keys are missing")]
+fn a_resting_scan_has_every_key_though_another_ended_just_before_it() {
+    let mut world = filled_world(2);
+    walk_all(&mut world, &CORES);
+    let mut keys = walk_all(&mut world, &["a", "b"]);
+    world.command(Change::Drain("c".into()));
+    world.pass(Duration::from_secs(120));
+    keys.extend(walk(&mut world, "c", Duration::ZERO));
+    assert_eq!(keys.iter().unique().count(), KEY_COUNT, "keys are missing");
+}
