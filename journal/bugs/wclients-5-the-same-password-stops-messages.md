@@ -6,7 +6,7 @@
 
 **Cause.** A ship knows a client's password by its hash, and the new hash had another salt.
 
-**Fix.** A command that removes a password and adds it again keeps its hash. That leaves two commands, and a change that a depot of 0.6.0 makes. So a cell also tries the passwords
+**Fix.** A command that removes a password and adds it again keeps its hash's [salt](wrights-3-a-password-set-again-resists-its-digest.md). That leaves two commands, and a change that a depot of 0.6.0 makes. So a cell also tries the passwords
 that it has lost against each new hash, on another thread. Until that has ended, it refuses the user's messages.
 
 **Test.** `access::passwords` in `sessions`.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cellmesh_harness::{CellPlan, Client, Cluster, ClusterPlan, Cut};
-use cellmesh_settings::{CellFolder, ClusterFile, UserEntry};
+use cellmesh_settings::{CellFolder, ClusterFile, PasswordHash, UserEntry};
 use futures_util::future::try_join_all;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -495,5 +495,16 @@ async fn beyond_loopback_no_new_cell_gets_a_name_that_hashes_like_anothers() -> 
         let complaint = complaint_of(&["provision", &file.to_string_lossy(), "--out", &out.to_string_lossy()]).await?;
         assert!(complaint.contains(twins) && !out.join("ship-280").exists(), "{complaint}");
     }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn its_digest_removes_a_files_password_that_was_set_again() -> Result<()> {
+    let cluster = &Cluster::start(with_password(plan(1, 0))).await?;
+    let mut client = sign_in(cluster, "core-1", "root").await?.map_err(anyhow::Error::msg)?;
+    client.run("ACL SETUSER default resetpass >root").await?;
+    assert!(may_sign_in(cluster, "core-1", "root").await?);
+    client.run(&*format!("ACL SETUSER default >new !{}", PasswordHash::digest_of(b"root"))).await?;
+    assert!(may_sign_in(cluster, "core-1", "new").await? && !may_sign_in(cluster, "core-1", "root").await?);
     Ok(())
 }

@@ -122,6 +122,12 @@ impl Command {
         (!keys.is_empty()).then_some(Blocking { timeout, keys, takes })
     }
 
+    /// The first argument as the client gave it, also if `args` are those of a look. It is empty if there is none.
+    pub fn first_argument<'a>(&self, args: &[&'a [u8]]) -> &'a [u8] {
+        let is_added = |arg: &[u8]| self.name == "xread" && arg.eq_ignore_ascii_case(WITH_IDS);
+        args.iter().skip(1).copied().find(|arg| !is_added(arg)).unwrap_or_default()
+    }
+
     /// One look for all of the command's keys.
     pub fn look(&self, args: &[&[u8]]) -> Look {
         let option = (self.name == "xread").then_some(WITH_IDS);

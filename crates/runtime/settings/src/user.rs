@@ -97,6 +97,12 @@ impl PasswordHash {
         Self { is_of_digest: true, ..Self::new(digits) }
     }
 
+    /// For its own password: a hash with the same id, which that password's digest can be checked against.
+    #[must_use]
+    pub fn by_digest(&self, password: &[u8]) -> Self {
+        Self { is_of_digest: true, ..Self::salted(Self::digest_of(password).as_bytes(), self.salt) }
+    }
+
     /// The hex digits of a password's SHA-256, as Redis writes them.
     pub fn digest_of(password: &[u8]) -> String {
         hex::encode(digest::digest(&digest::SHA256, password))

@@ -26,11 +26,15 @@ pub struct FirstUser {
     pub password: Blob,
 }
 
-/// Fails for a word that means nothing in a file.
+/// Fails for a word that means nothing in a new file.
 pub fn check_rules(user: &str, text: &str) -> Result<(), RulesError> {
+    check_rules_but_for(None, user, text)
+}
+
+fn check_rules_but_for(allowed: Option<BadRule>, user: &str, text: &str) -> Result<(), RulesError> {
     let is_bad = |word: &&str| {
         let mut rules = Rules::default();
-        rules.add(word).is_err() || rules.needs_no_password
+        rules.add(word).is_err_and(|fault| Some(fault) != allowed) || rules.needs_no_password
     };
     text.split_whitespace().find(is_bad).map_or(Ok(()), |word| Err(RulesError { user: user.into(), word: word.into() }))
 }
@@ -47,7 +51,8 @@ pub(super) fn first_accounts(users: Vec<FirstUser>) -> Result<Accounts, RulesErr
     if users.is_empty() {
         return Ok([(DEFAULT_USER.into(), account("nopass ~* &* +@all", Vec::new()))].into());
     }
-    users.iter().try_for_each(|user| check_rules(&user.name, &user.rules))?;
+    // An earlier release may have written the file.
+    users.iter().try_for_each(|user| check_rules_but_for(Some(BadRule::FitsNothing), &user.name, &user.rules))?;
     Ok(users.into_iter().map(|user| (user.name, account(&user.rules, vec![user.password]))).collect())
 }
 
@@ -147,11 +152,11 @@ impl Account {
         Ok(())
     }
 
-    /// A password that one command removes and adds again keeps its hash, by which field cells know it.
+    /// A password that one command removes and adds again keeps its hash's id, by which field cells know it.
     async fn hash_of(&self, secret: &Secret, earlier: &[Blob], hasher: &dyn Passwords) -> Blob {
         for hash in earlier {
             if !self.passwords.contains(hash) && hasher.fits(hash, secret).await {
-                return hash.clone();
+                return hasher.rehash(hash, secret).await;
             }
         }
         hasher.hash(secret).await

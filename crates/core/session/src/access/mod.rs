@@ -44,6 +44,11 @@ pub trait Passwords: Send + Sync {
     /// A new hash.
     fn hash(&self, secret: &Secret) -> Pending<Blob>;
 
+    /// For a hash that the secret fits: one with the same id, which the secret's digest fits too. No digest fits a file's hash.
+    fn rehash(&self, hash: &Blob, _secret: &Secret) -> Pending<Blob> {
+        Box::pin(std::future::ready(hash.clone()))
+    }
+
     /// Whether the hash is of this secret. The work begins at once, and goes on while nobody polls.
     fn fits(&self, hash: &Blob, secret: &Secret) -> Pending<bool>;
 

@@ -51,6 +51,9 @@ pub(crate) enum BadRule {
     Syntax,
     #[error("Unknown command or category name in ACL")]
     UnknownCommand,
+    /// A known name with a subcommand that nothing can have. Releases up to 0.6.0 took such a word, to no effect.
+    #[error("Unknown command or category name in ACL")]
+    FitsNothing,
     #[error(
         "Adding a pattern after the * pattern (or the 'allkeys' flag) is not valid and does not have any effect. \
          Try 'resetkeys' to start with an empty list of patterns"
@@ -152,13 +155,11 @@ impl Rules {
             |word: &str| named == ALL_COMMANDS || word == named || word.split_once('|').is_some_and(|it| it.0 == named);
         self.commands.retain(|(_, word)| !is_outdated(word));
         self.commands.extend((allows || named != ALL_COMMANDS).then(|| (allows, named.into())));
-        let command = match named.split('|').collect_vec()[..] {
-            [word] => word,
-            [command, subcommand] if !command.starts_with('@') && !subcommand.is_empty() => command,
-            _ => return Err(BadRule::UnknownCommand),
-        };
+        let (command, subcommand) = named.split_once('|').map_or((named, None), |(name, rest)| (name, Some(rest)));
         let mut actions = Command::all().map(Action::of).chain(Builtin::all().map(|builtin| builtin.action(b"")));
-        actions.any(|action| action.is_named_by(command)).then_some(()).ok_or(BadRule::UnknownCommand)
+        actions.any(|action| action.is_named_by(command)).then_some(()).ok_or(BadRule::UnknownCommand)?;
+        let fits_nothing = subcommand.is_some_and(|it| it.is_empty() || it.contains('|') || command.starts_with('@'));
+        if fits_nothing { Err(BadRule::FitsNothing) } else { Ok(()) }
     }
 
     fn has_all_channels(&self) -> bool {

@@ -133,7 +133,8 @@ impl User {
         self.set_rules(account.rules());
         self.vouched.revision.store(revision, Ordering::Release);
         let mut proof = self.proof.lock();
-        let given = |hash: &Blob| proof.passwords.iter().find(|(known, _)| known == hash)?.1.clone();
+        let is_same = |known: &Blob, hash: &Blob| known == hash || hasher.id(known) == hasher.id(hash);
+        let given = |hash: &Blob| proof.passwords.iter().find(|(known, _)| is_same(known, hash))?.1.clone();
         let mut passwords = Vec::from_iter(account.passwords.iter().map(|hash| (hash.clone(), given(hash))));
         passwords.extend(self.rules.load().needs_no_password.then(|| (Blob::default(), Some(stand_in.clone()))));
         proof.revision = revision;
@@ -231,7 +232,7 @@ impl User {
         if self.is_unlimited.load(Ordering::Acquire) {
             return Ok(());
         }
-        self.check(Action { subcommand: args.get(1).copied().unwrap_or_default(), ..Action::of(command) })?;
+        self.check(Action { subcommand: command.first_argument(args), ..Action::of(command) })?;
         command.key_uses(args).try_for_each(|(key, KeyUse { reads, writes })| self.check_key(key, reads, writes))
     }
 

@@ -106,6 +106,15 @@ impl Passwords for PasswordChecker {
         self.0.aside(move || PasswordHash::from_digest(&digits).to_bytes().into())
     }
 
+    fn rehash(&self, hash: &Blob, secret: &Secret) -> Pending<Blob> {
+        match (PasswordHash::from_bytes(hash), secret.clone()) {
+            (Some(hash), Secret::Password(password)) => {
+                self.0.aside(move || hash.by_digest(&password).to_bytes().into())
+            }
+            _ => Box::pin(std::future::ready(hash.clone())),
+        }
+    }
+
     fn fits(&self, hash: &Blob, secret: &Secret) -> Pending<bool> {
         let (hash, secret) = (self.0.hash(hash.clone()), secret.clone());
         self.0.aside(move || match &secret {

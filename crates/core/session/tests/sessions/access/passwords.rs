@@ -11,6 +11,9 @@ use cellmesh_session::{FirstUser, Passwords, Pending, Secret, Users, UsersSetup}
 use super::{change_settings, tell_settings};
 use crate::world::{CORES, Client, FIELD, World};
 
+/// A bit of the salt that is no part of a hash's id.
+const REHASHED: u8 = 0x80;
+
 /// A hash is one byte of salt, and then the password.
 #[derive(Default)]
 struct Salted {
@@ -28,6 +31,10 @@ impl Passwords for Salted {
         Box::pin(ready([&[self.salt.fetch_add(1, Ordering::Relaxed)], &bytes[..]].concat().into()))
     }
 
+    fn rehash(&self, hash: &Blob, _: &Secret) -> Pending<Blob> {
+        Box::pin(ready([&[hash[0] | REHASHED], &hash[1..]].concat().into()))
+    }
+
     fn fits(&self, hash: &Blob, (Secret::Password(bytes) | Secret::Digest(bytes)): &Secret) -> Pending<bool> {
         let (fits, is_busy) = (hash[1..] == bytes[..], self.is_busy.clone());
         Box::pin(std::future::poll_fn(move |_| match is_busy.load(Ordering::Relaxed) {
@@ -37,7 +44,7 @@ impl Passwords for Salted {
     }
 
     fn id(&self, hash: &Blob) -> String {
-        format!("{:064x}", hash[0])
+        format!("{:064x}", hash[0] & !REHASHED)
     }
 }
 

@@ -1,8 +1,8 @@
 //! Every rule that is accepted holds, however the command is sent.
 
-use cellmesh_session::Config;
+use cellmesh_session::{Config, check_rules};
 
-use crate::world::{FIELD, World, planned_users};
+use crate::world::{CORES, FIELD, World, planned_users};
 
 fn world(rules: &'static str) -> World {
     World::with(Config::default(), &[("default", "secret", "~* &* +@all"), ("clerk", "pen", rules)])
@@ -44,7 +44,26 @@ fn a_rule_for_a_first_argument_holds_in_a_script() {
 #[test]
 fn a_rule_that_no_command_can_fit_is_an_error() {
     for rules in ["-mesh|flush|on", "-xgroup|", "-@stream|destroy"] {
-        assert!(planned_users(&[("clerk", "pen", rules)]).is_err(), "{rules}");
+        assert!(check_rules("clerk", rules).is_err(), "{rules}");
+        assert_eq!(world("").run_at(CORES[0], &format!("AUTH secret; ACL SETUSER clerk {rules}")), "OK; -ERR");
+    }
+}
+
+#[test]
+fn such_a_rule_in_an_earlier_releases_file_stops_no_cell() {
+    let mut world = world("~* +@all -mesh|flush|on -xgroup| -@stream|destroy -del");
+    assert_eq!(world.run_at(FIELD, "AUTH clerk pen; SET {own}k 1; DEL {own}k"), "OK; OK; -NOPERM");
+    assert!(planned_users(&[("clerk", "pen", "-mash|flush|on")]).is_err());
+}
+
+#[test]
+fn a_rule_for_a_first_argument_holds_for_a_read_that_waits() {
+    let mut world = world("~* +xread|block");
+    for key in ["{own}s", "far"] {
+        assert_eq!(world.run_at(FIELD, &format!("AUTH secret; XADD {key} 1-1 f v")), "OK; 1-1");
+        let replies =
+            world.run_at(FIELD, &format!("AUTH clerk pen; XREAD STREAMS {key} 0; XREAD BLOCK 50 STREAMS {key} 0"));
+        assert_eq!(replies, format!("OK; -NOPERM; [[{key} [[1-1 [f v]]]]]"));
     }
 }
 
