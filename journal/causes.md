@@ -26,8 +26,14 @@ When a link ends, its cell's own writes get only 0.5 s more. Otherwise a leader'
 A pop does not know which writes came with its element, so it takes all that the replica had of its key. What the replica has all over the tag is sure to exist there. What the key has beyond that is
 a *guess*: it is a backlog that has passed this key first, or else a trace of old borders. A guess is waited for 2 s at most, unless it is in reach.
 
+## Who waits
+
+Behind a backlog each wait is a fetch over a thin link, so [bystanders must be spared](bugs/found-wdecide-1-causes-hold-up-bystanders.md). Only a connection that popped follows guesses.
+A message names single keys, and only cells with a subscriber note them. Those hold for the whole cell, since libraries subscribe on one connection and read on another.
+
 ## Cost
 
-- After a pop, a read of that tag waits for the next window if its replica lacks what the leader had. Behind a backlog it takes a fetch, also in the first minute.
-- A message grows by about 30 bytes for each of up to 8 keys, and for each range of earlier writes.
+- After a pop, a read of that tag waits for the next window if its replica lacks what the leader had. Behind a backlog the popping connection's read takes a fetch, also in the first minute.
+- A message grows by about 30 bytes for each of its connection's last 8 keys, or up to 64 after many writes.
+- A new subscription at the core searches the causes of the last minute's messages, at most 4 MiB.
 - Each write is noted in its connection, and each read looks at one atomic number. For a minute after a pop or a message, reads near its keys take a shared lock.

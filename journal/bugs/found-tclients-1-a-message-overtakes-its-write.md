@@ -6,7 +6,7 @@
 
 **Cause.** The message crosses at once, and the write with the next sync. A client that subscribes in between gets neither.
 
-**Fix.** A message names its connection's last writes. Every core cell notes them as [causes](../causes.md) when it passes, subscriber or not, and a field cell is told those of a channel's
+**Fix.** A message names its connection's last writes. A cell with a subscriber notes them as [causes](../causes.md), and any cell takes those of a channel's
 last minute when it subscribes. A read of such a key waits for the write.
 
 **Wrong at first.** A replica gave the causes to the next ask of the message. On a new stream that is the user's login, so the first read went without them.

@@ -6,8 +6,8 @@
 
 **Cause.** `MULTI`, `HSET`, `RPUSH`, `EXEC` runs at any home. The pop runs at the leader, which has merged it, and the worker's `HGETALL` at a third home, which has not. A session's reads wait only for what it was shown of the same key. RQ takes the job for deleted. A backlog that crosses by keys can part the two as well.
 
-**Fix.** What the replica had of the popped key becomes a [cause](../causes.md) over its whole hash tag, at the client's cell. Reads there wait for it, or fetch their keys from a backlog.
-A script that finds a key by popping its name does the same. [Two cases stay open](causes-1-jobs-that-a-pop-does-not-wait-for.md).
+**Fix.** What the replica had of the popped key becomes a [cause](../causes.md) over its whole hash tag, at the client's cell. Reads there wait for it, and those of the popping connection fetch their keys from a backlog.
+A script that finds a key by popping its name does the same. [Three cases stay open](causes-1-jobs-that-a-pop-does-not-wait-for.md).
 
 **Wrong at first.** A script waited only for a backlog of which word had come. On a fast link the queue can be there sooner, and `make jobs` lost one of BullMQ's jobs, probably so. It now waits as a read does.
 

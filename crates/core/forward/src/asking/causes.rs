@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Dot, Knowledge, Position, Span, Spans, Vector};
 use cellmesh_map::Stretch;
+use foldhash::HashMap;
 use parking_lot::RwLock;
 
 use super::peers::{Destinations, HERE, PeerIndex};
 use super::routes::around;
-use crate::{Cause, Job, Table, Work};
+use crate::{Cause, Job, SessionId, Table, Work};
 
 /// By this age, a replica has a write or has had word that it is in reach.
 const UNDER_WAY_TIME: Duration = Duration::from_secs(5);
@@ -32,6 +33,10 @@ const SECTOR_BITS: u32 = 10;
 #[derive(Debug)]
 pub struct Causes {
     state: RwLock<State>,
+    /// These can cost a fetch for each key of a tag, so only the `takers` follow them.
+    guesses: RwLock<State>,
+    /// The sessions that were handed an element with a guess, each until an uptime.
+    takers: RwLock<HashMap<SessionId, Duration>>,
     /// For each part of the ring, the uptime from which on it has none. Most reads look no further.
     ends_at_ms: Vec<AtomicU64>,
 }
@@ -47,26 +52,43 @@ struct State {
 
 impl Default for Causes {
     fn default() -> Self {
-        Self { state: RwLock::default(), ends_at_ms: (0..1 << SECTOR_BITS).map(|_| AtomicU64::new(0)).collect() }
+        Self {
+            state: RwLock::default(),
+            guesses: RwLock::default(),
+            takers: RwLock::default(),
+            ends_at_ms: (0..1 << SECTOR_BITS).map(|_| AtomicU64::new(0)).collect(),
+        }
     }
 }
 
 impl Causes {
     /// Adds writes that were made where they are said to lie.
     pub fn add(&self, writes: &Knowledge, table: &Table, now: Duration) {
-        self.add_for(UNDER_WAY_TIME, writes, table, now);
+        self.add_for((&self.state, UNDER_WAY_TIME), writes, table, now);
     }
 
     /// Adds what one key has ahead of its neighbours, as after a part of a backlog.
     pub fn add_guess(&self, writes: &Knowledge, table: &Table, now: Duration) {
-        self.add_for(GUESS_TIME, writes, table, now);
+        self.add_for((&self.guesses, GUESS_TIME), writes, table, now);
     }
 
-    fn add_for(&self, time: Duration, writes: &Knowledge, table: &Table, now: Duration) {
+    /// Adds the guess that came with a session's element, and has that session follow the guesses.
+    pub fn add_guess_of(&self, session: SessionId, writes: &Knowledge, table: &Table, now: Duration) {
         if writes.is_empty() {
             return;
         }
-        let state = &mut *self.state.write();
+        self.add_guess(writes, table, now);
+        let mut takers = self.takers.write();
+        if takers.insert(session, now + CAUSE_LIFE).is_none() {
+            takers.retain(|_, until| now < *until);
+        }
+    }
+
+    fn add_for(&self, (state, time): (&RwLock<State>, Duration), writes: &Knowledge, table: &Table, now: Duration) {
+        if writes.is_empty() {
+            return;
+        }
+        let state = &mut *state.write();
         if now >= state.turned_at + CAUSE_LIFE {
             (state.kept[1], state.turned_at) = (std::mem::take(&mut state.kept[0]), now);
         }
@@ -86,13 +108,8 @@ impl Causes {
 
     /// Soon stops waiting for a cell's own writes, unless a replica hears that they are in reach.
     pub(super) fn handle_link_down(&self, cell: &CellId, now: Duration) {
-        let (state, mut its) = (&mut *self.state.write(), Knowledge::default());
-        for (_, writes) in state.expected.iter_mut().filter(|(until, _)| *until > now + RELAY_TIME) {
-            let own = Vec::from_iter(writes.iter().map(|(span, all)| (span.clone(), all.dots_of(cell).collect())));
-            its.join(&own.into());
-            *writes = writes.beyond(&its);
-        }
-        state.expect(&its, now + RELAY_TIME);
+        self.state.write().handle_link_down(cell, now);
+        self.guesses.write().handle_link_down(cell, now);
     }
 
     /// Whether any may lie in the stretch. It takes no lock.
@@ -102,23 +119,45 @@ impl Causes {
         ends_at_ms.any(|at_ms| now < Duration::from_millis(at_ms.load(Ordering::Acquire)))
     }
 
-    /// Those in the spans that a replica with this knowledge lacks.
-    pub fn lacked_by(&self, known: &Knowledge, spans: &[Span], now: Duration) -> Vec<Cause> {
-        let state = self.state.read();
-        let cause = |until: Duration, writes: &Knowledge| {
-            let writes = Some(writes.over(spans).lacked_by(known)).filter(|it| !it.is_empty())?;
-            Some(Cause { writes, expected_ms: until.saturating_sub(now).as_millis() as u16 })
-        };
-        let mut lacked = Vec::from_iter(state.kept.iter().filter_map(|writes| cause(now, writes)));
-        if !lacked.is_empty() {
-            let expected = state.expected.iter().filter(|(until, _)| now < *until);
-            lacked.extend(expected.filter_map(|(until, writes)| cause(*until, writes)));
+    /// Those in the spans that a session follows, and that a replica with this knowledge lacks.
+    pub fn lacked_by(&self, known: &Knowledge, spans: &[Span], session: SessionId, now: Duration) -> Vec<Cause> {
+        let mut lacked = self.state.read().lacked_by(known, spans, now);
+        if self.takers.read().get(&session).is_some_and(|until| now < *until) {
+            lacked.extend(self.guesses_lacked_by(known, spans, now));
         }
         lacked
+    }
+
+    /// The guesses in the spans that a replica with this knowledge lacks.
+    pub fn guesses_lacked_by(&self, known: &Knowledge, spans: &[Span], now: Duration) -> Vec<Cause> {
+        self.guesses.read().lacked_by(known, spans, now)
     }
 }
 
 impl State {
+    fn handle_link_down(&mut self, cell: &CellId, now: Duration) {
+        let mut its = Knowledge::default();
+        for (_, writes) in self.expected.iter_mut().filter(|(until, _)| *until > now + RELAY_TIME) {
+            let own = Vec::from_iter(writes.iter().map(|(span, all)| (span.clone(), all.dots_of(cell).collect())));
+            its.join(&own.into());
+            *writes = writes.beyond(&its);
+        }
+        self.expect(&its, now + RELAY_TIME);
+    }
+
+    fn lacked_by(&self, known: &Knowledge, spans: &[Span], now: Duration) -> Vec<Cause> {
+        let cause = |until: Duration, writes: &Knowledge| {
+            let writes = Some(writes.over(spans).lacked_by(known)).filter(|it| !it.is_empty())?;
+            Some(Cause { writes, expected_ms: until.saturating_sub(now).as_millis() as u16 })
+        };
+        let mut lacked = Vec::from_iter(self.kept.iter().filter_map(|writes| cause(now, writes)));
+        if !lacked.is_empty() {
+            let expected = self.expected.iter().filter(|(until, _)| now < *until);
+            lacked.extend(expected.filter_map(|(until, writes)| cause(*until, writes)));
+        }
+        lacked
+    }
+
     fn expect(&mut self, writes: &Knowledge, until: Duration) {
         let until = Duration::from_millis((until.as_millis() as u64).next_multiple_of(GRAIN_MS));
         match self.expected.iter_mut().find(|(its, _)| *its == until) {
@@ -131,21 +170,21 @@ impl State {
 impl<W: Work> Destinations<W> {
     /// What a job has to wait for at a linked replica.
     #[inline]
-    pub(super) fn causes_for(&self, job: &Job<W>, peer: PeerIndex, now: Duration) -> Vec<Cause> {
+    pub(super) fn causes_for(&self, job: &Job<W>, session: SessionId, peer: PeerIndex, now: Duration) -> Vec<Cause> {
         let (causes, places) = (&self.census.causes, job.places());
         let is_concerned = places.iter().any(|place| causes.may_concern(place.stretch, now))
             && job.work.follows_causes()
             && (peer == HERE || self.targets.is_upgraded());
         let Some(link) = self[peer].link.as_ref().filter(|_| is_concerned) else { return Vec::new() };
         let spans = Vec::from_iter(Spans::from_iter(places.iter().map(|place| place.stretch.span())));
-        causes.lacked_by(&link.shown.get(), &spans, now)
+        causes.lacked_by(&link.shown.get(), &spans, session, now)
     }
 
     /// A replica has handed out an element by this write. What it had of those keys is a cause all over their hash tags.
     pub(super) fn note_handed_out(
         &mut self,
         peer: PeerIndex,
-        (job, dot): (&Job<W>, Dot),
+        (session, job, dot): (SessionId, &Job<W>, Dot),
         table: &Table,
         now: Duration,
     ) {
@@ -155,8 +194,10 @@ impl<W: Work> Destinations<W> {
             let (shown, tag) = (link.shown.get(), table.tag_around(*position).span());
             // Its own later writes may not have a copy yet.
             let over_tag = |known: Vector| vec![(tag.clone(), known.meet(&known.changed([dot])))].into();
-            census.causes.add(&over_tag(shown.least(&tag)), table, now);
-            census.causes.add_guess(&over_tag(shown.most(&around(*position))), table, now);
+            let least = shown.least(&tag);
+            let ahead = shown.most(&around(*position)).lacked_by(&least);
+            census.causes.add(&over_tag(least), table, now);
+            census.causes.add_guess_of(session, &over_tag(ahead), table, now);
         }
     }
 }
@@ -179,7 +220,7 @@ mod tests {
         (1..10_000).for_each(|number| causes.add(&write(number), &table, now));
         assert!(causes.state.read().kept[0].stretch_count() <= STRETCHES_MAX + 1);
         for number in [1, 5000, 9999] {
-            let lacked = causes.lacked_by(&Knowledge::default(), &[span(number)], now);
+            let lacked = causes.lacked_by(&Knowledge::default(), &[span(number)], 1, now);
             assert!(lacked.iter().any(|it| it.expected_ms > 0 && it.writes.covers_all(&write(number))), "{number}");
         }
     }

@@ -355,7 +355,7 @@ impl<W: Work> Session<W> {
         peers.want(peer, now);
         let is_upgraded = peers.targets.is_upgraded();
         let user = if peers.is_field { Some(&*self.user) } else { self.user.as_vouched().filter(|_| is_upgraded) };
-        let (passed_ms, causes) = (peers.fences.passed_ms, peers.causes_for(&request.job, peer, now));
+        let (passed_ms, causes) = (peers.fences.passed_ms, peers.causes_for(&request.job, request.session, peer, now));
         let link = peers[peer].link.as_mut().expect("a way has a link");
         link.tell_time_to_pass(flight.stream, passed_ms);
         link.tell_causes(flight.stream, causes);

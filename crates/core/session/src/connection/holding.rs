@@ -60,7 +60,7 @@ impl Session {
             self.written_here.add(positions);
         }
         executor.note_uncopied(dot, positions);
-        self.trail.note(dot, positions, &self.table, self.turn_began_at);
+        self.trail.note(dot, positions, self.turn_began_at);
         if self.is_on_cluster_port() && dot.actor == executor.replica.actor() {
             self.holding.note_keys(positions);
         }

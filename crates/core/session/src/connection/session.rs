@@ -416,7 +416,7 @@ impl Session {
         let is_renewed = task.take_renewal();
         let (executor, table) = (&self.service.executor, &self.table);
         for (dot, positions) in task.take_repeats() {
-            dot.inspect(|dot| self.trail.note(*dot, &positions, table, now.uptime));
+            dot.inspect(|dot| self.trail.note(*dot, &positions, now.uptime));
             self.own_writes.note_unchanged();
             for (dot, position) in dot.into_iter().flat_map(|dot| positions.iter().map(move |at| (dot, *at))) {
                 self.own_writes.note(&executor.cell, dot, table.stretch(table.index_of(position)), &executor.answered);

@@ -1,10 +1,10 @@
 //! A message crosses links sooner than its publisher's writes. So it names them, and they become [causes](cellmesh_forward::Causes)
-//! at each cell that it passes.
+//! at each cell that has a subscriber for it, or soon gets one.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, CellId, Dot, Knowledge, Now, Vector};
+use cellmesh_crdt::{Blob, CellId, Dot, Knowledge, Vector};
 use cellmesh_forward::CAUSE_LIFE;
 use cellmesh_map::Stretch;
 use itertools::Itertools;
@@ -13,11 +13,10 @@ use super::announcer::FeedId;
 use super::wire::Tell;
 use super::{Notifier, Post, Publication, Topic};
 use crate::access::User;
-use crate::forward::Table;
 
 const PAST_BYTES_MAX: usize = 4 << 20;
-/// A new subscription with more causes than this is told them by ranges.
-const TOLD_MAX: usize = 64;
+/// A new subscription takes this many causes of earlier messages, the newest.
+const TOLD_MAX: usize = 256;
 
 struct Past {
     at: Duration,
@@ -31,7 +30,7 @@ impl Past {
     }
 }
 
-/// Those of the last messages. A field cell is sent only what it has subscribers for, so it needs them when it subscribes.
+/// Those of the last messages. A cell follows only those that it has subscribers for, so it needs them when it subscribes.
 #[derive(Default)]
 pub(super) struct PastCauses {
     kept: VecDeque<Past>,
@@ -50,15 +49,9 @@ impl PastCauses {
         }
     }
 
-    pub fn of(&self, topic: &Topic, table: &Table, now: Duration) -> Vec<(Stretch, Dot)> {
+    pub fn of(&self, topic: &Topic, now: Duration) -> Vec<(Stretch, Dot)> {
         let matching = self.kept.iter().filter(|it| now < it.at + CAUSE_LIFE && topic.matches(&it.channel));
-        let causes = matching.flat_map(|it| it.causes.iter().copied()).collect_vec();
-        if causes.len() <= TOLD_MAX {
-            return causes;
-        }
-        let by_range = causes.into_iter().map(|(at, dot)| ((table.index_of(at.start), dot.actor), dot));
-        let last = by_range.into_grouping_map().max_by_key(|_, dot| dot.sequence);
-        last.into_iter().map(|((range, _), dot)| (table.stretch(range), dot)).sorted_unstable().collect()
+        matching.rev().flat_map(|it| it.causes.iter().copied()).unique().take(TOLD_MAX).collect()
     }
 }
 
@@ -71,10 +64,10 @@ impl Post {
 }
 
 impl Notifier {
-    pub(super) fn note_causes(&self, causes: &[(Stretch, Dot)], now: Now) {
+    pub(super) fn note_causes(&self, causes: &[(Stretch, Dot)], now: Duration) {
         let mut writes = Knowledge::default();
         causes.iter().for_each(|(stretch, dot)| writes.raise(&stretch.span(), &Vector::from_iter([*dot])));
-        self.forwarder.causes().add(&writes, &self.executor.table.load(), now.uptime);
+        self.forwarder.causes().add(&writes, &self.executor.table.load(), now);
     }
 
     /// A false cause holds up reads. So a field cell may name one only in what it holds, or for a user who may do everything.

@@ -123,6 +123,8 @@ impl Notifier {
     pub(super) fn start_hearing(&mut self, id: InterestId, now: Duration) {
         self.messages.add((self.post.cell.clone(), id), self.interests[&id].topic.clone(), None);
         self.messages.begun_at.insert(id, now);
+        // A client may subscribe just too late for a message, and then read.
+        self.note_causes(&self.messages.past_causes.of(&self.interests[&id].topic, now), now);
         self.messages.heard.remove(&id);
         self.ask_uplink(id, Duration::ZERO, now);
     }
@@ -167,8 +169,7 @@ impl Notifier {
                 if !self.add_hearer(&id, topic, user.filter(|_| !has_gap), Some(within)) {
                     return;
                 }
-                let causes =
-                    self.messages.past_causes.of(&self.messages.topics[&id], &self.executor.table.load(), now.uptime);
+                let causes = self.messages.past_causes.of(&self.messages.topics[&id], now.uptime);
                 self.post.tell_causes(&id, &causes);
                 for (stamp, publication, _) in self.messages.recent.among(is_missed, within, now.uptime) {
                     self.deliver((Some(stamp), 0), &publication, |hearer| *hearer == id);
@@ -252,9 +253,11 @@ impl Notifier {
         let (own, bytes_max) = (self.post.cell.clone(), recent_bytes_max(self.post.tier));
         let is_source = |cell: &CellId| Some(cell) == from || stamp.is_some_and(|it| it.actor.is_of(cell));
         if stamp.is_none_or(|stamp| self.messages.recent.add((stamp, mark.1), publication, bytes_max, now.uptime)) {
-            // A client may subscribe just too late for it, and then read. The publisher's own cell shows its writes anyway.
-            if stamp.is_some() && !is_source(&own) {
-                self.note_causes(&publication.causes, now);
+            let hearers = Topic::matching(&self.messages.hearers, &publication.channel);
+            let is_heard = hearers.flatten().any(|(_, field_hearer)| field_hearer.is_none());
+            // The publisher's own cell shows its writes anyway.
+            if is_heard && stamp.is_some() && !is_source(&own) {
+                self.note_causes(&publication.causes, now.uptime);
             }
             if self.post.tier == Tier::Core {
                 self.messages.past_causes.add(publication, now.uptime);

@@ -512,7 +512,7 @@ impl Notifier {
                     self.subscribers.handle_begun(id, true);
                     self.messages.confirm(id, &stamps, now);
                 }
-                Tell::Causes(causes) => self.note_causes(&causes, now),
+                Tell::Causes(causes) => self.note_causes(&causes, now.uptime),
                 Tell::Published(stamp, event) => {
                     if event.is_message && self.messages.is_new(id, stamp, now) {
                         self.messages.resuming.hold(stamp, id, event);

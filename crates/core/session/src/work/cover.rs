@@ -47,7 +47,7 @@ impl Executor {
         let (ahead, causes) = (self.ahead_of_tags(named), &self.causes_of_found_keys);
         ahead.is_empty() || {
             causes.add_guess(&ahead, &self.table.load(), now.uptime);
-            let lacked = causes.lacked_by(&Knowledge::default(), &Vec::from_iter(ahead.spans()), now.uptime);
+            let lacked = causes.guesses_lacked_by(&Knowledge::default(), &Vec::from_iter(ahead.spans()), now.uptime);
             let need = ahead.meet(&self.awaited_of(&lacked, Duration::ZERO));
             found.iter().filter(|key| !self.poll_cover(key, &need, reader, waker, now)).count() == 0
         }

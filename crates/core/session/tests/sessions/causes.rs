@@ -69,6 +69,8 @@ fn a_pop_finds_the_element_that_a_message_has_announced() {
     let [leader, other] = homes_in_order(&world, "queue");
     // Taking the lease would bring the push too.
     world.run_at(leader, "LPOP queue");
+    let listener = world.connect(leader);
+    world.run(listener, "SUBSCRIBE news");
     world.run_at(other, "RPUSH queue job; PUBLISH news wake");
     world.pass(MOMENT);
     let worker = world.connect(leader);
@@ -124,9 +126,56 @@ fn world_with_a_queue_ahead_of_its_job() -> World {
 fn the_job_of_a_popped_id_is_fetched_from_a_backlog() {
     for cell in CORES {
         let mut world = world_with_a_queue_ahead_of_its_job();
-        assert_eq!(world.run_at(cell, "LPOP {own}queue"), "{own}job");
-        assert_eq!(world.run_at(cell, "HGET {own}job state"), "queued", "at {cell}");
+        let worker = world.connect(cell);
+        assert_eq!(world.run(worker, "LPOP {own}queue"), "{own}job");
+        assert_eq!(world.run(worker, "HGET {own}job state"), "queued", "at {cell}");
     }
+}
+
+/// What a new connection has got a moment after it sent a read.
+fn read_at_once(world: &mut World, cell: &str, read: &str) -> String {
+    let reader = world.connect(cell);
+    world.send(reader, read);
+    world.pass(MOMENT * 2);
+    world.take(reader)
+}
+
+#[test]
+fn a_bystander_does_not_wait_for_the_backlog_of_a_popped_queue() {
+    for cell in CORES {
+        let mut world = world_with_a_queue_ahead_of_its_job();
+        assert_eq!(world.run_at(cell, "LPOP {own}queue"), "{own}job");
+        world.hold(FIELD, TaskKind::Ahead, true);
+        assert_eq!(read_at_once(&mut world, cell, "GET {own}other"), "nil", "at {cell}");
+    }
+}
+
+#[test]
+fn a_bystander_does_not_wait_for_keys_that_a_publisher_never_wrote() {
+    for (key_count, message_count) in [(10, 1), (100, 1), (1, 300)] {
+        let mut world = World::new();
+        let [early, late] = world.homes("{own}");
+        let listeners = [early, late].map(|cell| world.connect(cell));
+        world.run(listeners[0], "SUBSCRIBE news");
+        for message in 0..message_count {
+            let writes = (0..key_count).map(|key| format!("SET {{own}}{message}.{key} x")).join("; ");
+            world.run_at(FIELD, &format!("{writes}; PUBLISH news done"));
+        }
+        world.pass(MOMENT);
+        world.run(listeners[1], "SUBSCRIBE news");
+        for cell in [early, late] {
+            assert_eq!(read_at_once(&mut world, cell, "GET {own}other"), "nil", "{key_count} keys, at {cell}");
+        }
+    }
+}
+
+#[test]
+fn a_bystander_does_not_wait_for_a_message_that_nobody_hears() {
+    let mut world = World::new();
+    let [home, _] = world.homes("{own}");
+    world.run_at(FIELD, "SET {own}k new; PUBLISH news k");
+    world.pass(MOMENT);
+    assert_eq!(read_at_once(&mut world, home, "GET {own}k"), "nil");
 }
 
 #[test]
@@ -188,6 +237,45 @@ fn an_id_is_not_popped_while_its_job_is_out_of_reach() {
     world.pass(Duration::from_secs(30));
     let replies = ["LPOP {own}queue", "HGET {own}job state"].map(|command| world.run_at("a", command));
     assert_ne!(replies, ["{own}job", "nil"], "the job of a popped id is missing");
+}
+
+/// The same.
+#[test]
+#[should_panic(expected = "the job of a popped id is missing")]
+fn another_connection_finds_the_job_of_a_popped_id_in_a_backlog() {
+    let mut world = world_with_a_queue_ahead_of_its_job();
+    let replies = ["LPOP {own}queue", "HGET {own}job state"].map(|command| world.run_at("a", command));
+    assert_ne!(replies, ["{own}job", "nil"], "the job of a popped id is missing");
+}
+
+/// See `journal/bugs/causes-2-messages-after-many-writes.md`.
+#[test]
+#[should_panic(expected = "the message has overtaken a write")]
+fn who_has_got_a_message_reads_the_first_of_a_hundred_writes_before_it() {
+    let mut world = World::new();
+    let ([home, _], listener) = (world.homes("{own}"), world.connect(FIELD));
+    world.run(listener, "SUBSCRIBE news");
+    let writes = (0..100).map(|key| format!("SET {{own}}{key} x")).join("; ");
+    world.run_at(home, &format!("{writes}; PUBLISH news done"));
+    assert_eq!(world.receive(listener, 1), "[message news done]");
+    let read = read_before_sync(&mut world, (FIELD, "GET {own}0"), &[home, FIELD]);
+    assert_ne!(read, "nil", "the message has overtaken a write");
+}
+
+/// The same.
+#[test]
+#[should_panic(expected = "a bystander waits")]
+fn messages_about_thousands_of_keys_hold_up_no_other_key() {
+    let mut world = World::new();
+    let [home, _] = world.homes("{own}");
+    let listener = world.connect(home);
+    world.run(listener, "SUBSCRIBE news");
+    for message in 0..80 {
+        let pairs = (0..60).map(|key| format!("{{own}}{message}.{key} x")).join(" ");
+        world.run_at(FIELD, &format!("MSET {pairs}; PUBLISH news done"));
+    }
+    world.pass(MOMENT);
+    assert_ne!(read_at_once(&mut world, home, "GET {own}other"), "", "a bystander waits");
 }
 
 #[test]

@@ -350,7 +350,7 @@ impl<W: Work> Router<W> {
             }
             written = request.job.written(&self.peers[peer].name, Some(dot));
             if (peer == HERE || request.job.work.decided_at().is_some()) && request.job.work.hands_out() {
-                self.peers.note_handed_out(peer, (&request.job, dot), &self.routes.table, now);
+                self.peers.note_handed_out(peer, (request.session, &request.job, dot), &self.routes.table, now);
             }
         } else if request.job.is_write && matches!(answer, Answer::Done { .. }) && !reply.starts_with(b"-") {
             written = self.last_writes_of(peer, &request.job.positions);
