@@ -46,7 +46,10 @@ impl Executor {
     pub fn poll_found(&self, (named, found): (&[Position], &[Blob]), reader: u64, waker: &Waker, now: Now) -> bool {
         let (ahead, causes) = (self.ahead_of_tags(named), &self.causes_of_found_keys);
         ahead.is_empty() || {
-            causes.add_guess(&ahead, &self.table.load(), now.uptime);
+            // The ranges of a split tag sync apart, so under steady writes one is always ahead of another.
+            let view = self.view.load();
+            let ranges = view.map.iter().flat_map(|map| named.iter().map(|at| map.range_at(*at).span()));
+            causes.add_guess(&ahead.over(&ranges.take(1).collect_vec()), &self.table.load(), now.uptime);
             let lacked = causes.guesses_lacked_by(&Knowledge::default(), &Vec::from_iter(ahead.spans()), now.uptime);
             let need = ahead.meet(&self.awaited_of(&lacked, Duration::ZERO));
             found.iter().filter(|key| !self.poll_cover(key, &need, reader, waker, now)).count() == 0

@@ -288,3 +288,21 @@ fn a_read_in_the_pipeline_of_a_pop_finds_its_job() {
         assert_ne!(replies, "job; nil", "the job of a popped id is missing");
     }
 }
+
+#[test]
+fn a_script_does_not_wait_for_one_part_of_a_split_tag_to_catch_up_with_the_other() {
+    let mut world = World::new();
+    let ([home, _], named) = (world.homes("{own}"), Position::of(b"{own}named"));
+    let at = named.max(Position::of(b"{own}found"));
+    world.map.apply(&cellmesh_map::Change::Split { slot: world.slot_of("{own}named"), at }).unwrap();
+    CORES.into_iter().chain([FIELD]).for_each(|cell| world.tell_map(cell));
+    world.run_at(home, "SET {own}named 1");
+    let replica = &world[home].replica;
+    let record = replica.history(replica.published().history.end - 1, 1).unwrap().remove(0);
+    world[FIELD].replica.accept(&record.frame(Border::around(named..=named)), Source(1), world.clock(FIELD)).unwrap();
+    world[FIELD].replica.settle().unwrap();
+    let client = world.connect(FIELD);
+    world.send(client, r#"EVAL "return redis.call('incr', ARGV[1])" 1 {own}named {own}found"#);
+    world.pass(MOMENT * 2);
+    assert_eq!(world.take(client), "1");
+}
