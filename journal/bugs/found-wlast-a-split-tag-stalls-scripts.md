@@ -4,7 +4,7 @@
 
 **Showed as** `BEHIND` for up to a fifth of the scripts that used an undeclared key, after one split through their tag.
 
-**Cause.** A script waits a moment for a found key that lacks what a named one has. The parts of a split tag sync apart, so under steady writes that goal kept moving.
+**Cause.** A script waits a moment for a found key that lacks what a named one has. The parts of a split tag sync apart even once it is joined again, so under steady writes that goal kept moving.
 
 **Fix.** It waits so only within the first named key's range. A backlog of which word has come is still awaited in the whole tag.
 

@@ -295,6 +295,7 @@ fn a_script_does_not_wait_for_one_part_of_a_split_tag_to_catch_up_with_the_other
     let ([home, _], named) = (world.homes("{own}"), Position::of(b"{own}named"));
     let at = named.max(Position::of(b"{own}found"));
     world.map.apply(&cellmesh_map::Change::Split { slot: world.slot_of("{own}named"), at }).unwrap();
+    world.map.apply(&cellmesh_map::Change::Join(at)).unwrap();
     CORES.into_iter().chain([FIELD]).for_each(|cell| world.tell_map(cell));
     world.run_at(home, "SET {own}named 1");
     let replica = &world[home].replica;
