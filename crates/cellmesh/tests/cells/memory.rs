@@ -28,9 +28,9 @@ async fn reply_to(cluster: &Cluster, command: Command) -> Result<String> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn the_largest_value_fits_every_replica_and_a_quarter_of_the_budget_is_refused() -> Result<()> {
+async fn a_large_value_fits_every_replica_and_a_quarter_of_the_budget_is_refused() -> Result<()> {
     let cluster = small_cluster().await?;
-    for (offset, complaint) in [(17 << 20, "larger than the limit of 16777216 bytes"), (120 << 20, "OOM")] {
+    for (offset, complaint) in [(34 << 20, "larger than the limit of 34952533 bytes"), (120 << 20, "OOM")] {
         let refusal = reply_to(&cluster, command!["SETRANGE", "scan", offset, "x"]).await?;
         ensure!(refusal.contains(complaint), "{refusal}");
     }
@@ -41,7 +41,7 @@ async fn the_largest_value_fits_every_replica_and_a_quarter_of_the_budget_is_ref
     assert_eq!(cluster.run("core-1", "EXISTS scan").await?, "0");
     // A busy machine may save it too late for the reply.
     let write = || async { cluster.run("core-1", command!["SET", "scan", noise(0, 16 << 20)]).await };
-    cluster.wait_for("the largest value to be saved", write).await?;
+    cluster.wait_for("the large value to be saved", write).await?;
     cluster.wait_for_reply_everywhere("STRLEN scan", "16777216").await?;
     check_peaks(&cluster)
 }
@@ -58,5 +58,7 @@ async fn scripts_with_large_replies_stay_within_memory_together() -> Result<()> 
             ensure!(is_refused || reply.len() > megabytes * 1_000_000, "{reply:.80}");
         }
     }
+    let alone = || async { cluster.run("core-1", command!["EVAL", SCRIPT, 1, 0, 20]).await };
+    cluster.wait_for("a script that fits to be answered", alone).await?;
     check_peaks(&cluster)
 }

@@ -218,6 +218,7 @@ impl Replica {
         let value = if allowance.is_put_off() { Err(Refusal::Busy) } else { value }.and_then(|value| {
             open.iter_mut().for_each(OpenKey::catch_up);
             open.iter().try_for_each(OpenKey::check_growth)?;
+            allowance.check_values()?;
             allowance.book()?;
             notes.write_receipts(changed(open).map(|key| key.entry.position)).map(|()| value)
         });

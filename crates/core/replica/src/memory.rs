@@ -53,6 +53,7 @@ struct State {
     segments: BTreeMap<u64, Segment>,
     progress: Option<Lsn>,
     fault: Fault,
+    space: Option<crate::Space>,
     largest_batch_bytes: usize,
     first_unreadable_segment: Option<u64>,
     is_upgrading: bool,
@@ -126,6 +127,11 @@ impl MemoryDisk {
     /// Starts or ends a fault.
     pub fn set_fault(&self, fault: Fault) {
         self.state.lock().fault = fault;
+    }
+
+    /// Sets the room that it reports. Writes take none of that.
+    pub fn set_space(&self, space: crate::Space) {
+        self.state.lock().space = Some(space);
     }
 
     /// Does the reads that were handed over, and returns how many they were. Later ones wait for the next call.
@@ -434,6 +440,10 @@ impl LogDevice for MemoryDisk {
     fn save_progress(&self, synced: Lsn) -> Result<(), StorageError> {
         self.state.lock().progress = Some(synced);
         Ok(())
+    }
+
+    fn space(&self) -> Option<crate::Space> {
+        self.state.lock().space
     }
 
     fn has_room(&self, _: usize) -> bool {

@@ -16,8 +16,10 @@ const FIXED_BYTES: u64 = 56 * MIB;
 /// A stretch of knowledge takes up to half of this in all its copies.
 const STRETCH_BYTES: u64 = 8 << 10;
 
+/// Writing or merging a value takes up to so many times its size.
+const VALUE_COPIES: u64 = 6;
 /// What a value's row may take beside its bytes.
-const ROW_SLACK_BYTES: usize = 64 << 10;
+pub(crate) const ROW_SLACK_BYTES: usize = 64 << 10;
 
 /// Some replica of all these spans has only so much memory.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,9 +34,9 @@ impl MemoryLimit {
     /// No cell starts with less.
     pub const BYTES_MIN: u64 = 64 * MIB;
 
-    /// The largest value for a cell with this much memory. Writing or merging one takes several times its size.
+    /// The largest value for a cell with this much memory.
     pub const fn value_bytes_max(memory_bytes: u64) -> usize {
-        let (small, large) = (memory_bytes / 16, memory_bytes.saturating_sub(256 * MIB) / 6);
+        let (small, large) = (memory_bytes / 16, memory_bytes.saturating_sub(FIXED_BYTES) / VALUE_COPIES);
         (if small > large { small } else { large }) as usize
     }
 

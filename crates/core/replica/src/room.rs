@@ -8,9 +8,10 @@
 use std::cell::{Cell, RefCell};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
-use cellmesh_crdt::{Blob, Now, Step};
+use cellmesh_crdt::{Blob, Now, Position, Step};
 
 use crate::loan::STEPS;
+use crate::memory_limits::ROW_SLACK_BYTES;
 use crate::numbering::EarlyNumbers;
 use crate::{Access, Loan, Notes, Refusal, Replica};
 
@@ -44,6 +45,10 @@ pub(crate) struct Allowance<'a> {
     change_bytes: Cell<usize>,
     /// An upper bound on what its keys take in its log entry.
     logged_bytes: Cell<usize>,
+    /// The largest value that was over its limit before the command changed or removed it.
+    found_oversize: Cell<Option<usize>>,
+    /// The largest that the command has left over its limit, and that limit.
+    made_oversize: Cell<Option<(usize, usize)>>,
     /// The keys that must take steps before it can run.
     unready: RefCell<Vec<(Blob, Step)>>,
     pub numbers: EarlyNumbers<'a>,
@@ -76,7 +81,7 @@ impl Notes<'_> {
 impl<'a> Allowance<'a> {
     pub fn new(replica: &'a Replica, room_bytes: usize) -> Self {
         let (needed_bytes, program_bytes, is_deleting, deletion_bytes, change_bytes) = Default::default();
-        let (logged_bytes, unready) = Default::default();
+        let (logged_bytes, found_oversize, made_oversize, unready) = Default::default();
         Self {
             replica,
             room_bytes,
@@ -88,6 +93,8 @@ impl<'a> Allowance<'a> {
             deletion_bytes,
             change_bytes,
             logged_bytes,
+            found_oversize,
+            made_oversize,
             unready,
             numbers: EarlyNumbers::new(&replica.lead),
         }
@@ -138,6 +145,34 @@ impl<'a> Allowance<'a> {
     #[inline]
     pub fn book(&self) -> Result<(), Refusal> {
         if self.adds_data { self.replica.book(self.logged_bytes.get()) } else { Ok(()) }
+    }
+
+    /// Notes the size of a value that the command changes or removes.
+    #[inline]
+    pub fn note_found(&self, position: Position, bytes: usize) {
+        if self.replica.passed_value_limit(position, bytes).is_some() {
+            self.found_oversize.update(|earlier| earlier.max(Some(bytes)));
+        }
+    }
+
+    /// The same for one that it makes. Only a client's write that adds data is held to the replicas' memory.
+    #[inline]
+    pub fn note_made(&self, position: Position, bytes: usize) {
+        if let Some(most) = self.replica.passed_value_limit(position, bytes)
+            && self.adds_data
+        {
+            self.made_oversize.update(|earlier| earlier.max(Some((bytes, most))));
+        }
+    }
+
+    /// Refuses a value that a replica cannot bear, unless it takes the place of one of about that size.
+    #[inline]
+    pub fn check_values(&self) -> Result<(), Refusal> {
+        let is_new = |bytes| self.found_oversize.get().is_none_or(|found| bytes > found + ROW_SLACK_BYTES);
+        match self.made_oversize.get() {
+            Some((bytes, most)) if is_new(bytes) => Err(Refusal::ValueTooLarge(most)),
+            _ => Ok(()),
+        }
     }
 
     pub fn set_deleting(&self, is_deleting: bool) {

@@ -128,10 +128,12 @@ impl Engine {
             let guard = scope.create_function(|lua, is_out_of_memory: bool| match is_out_of_memory {
                 true => Err(end(Halt::OutOfMemory)),
                 false if halt.get().is_some() || host.borrow_mut().is_out_of_time() => Err(end(Halt::ByHost)),
-                false if 2 * lua.used_memory() > room_bytes(lua) + KEPT_BYTES_MAX => {
-                    set_room(lua, host.borrow_mut().ask_for_memory(2 * room_bytes(lua)))
+                false => {
+                    let bytes = room_bytes(lua);
+                    let is_tight = 2 * lua.used_memory() > bytes + KEPT_BYTES_MAX;
+                    let given_bytes = host.borrow_mut().ask_for_memory(if is_tight { 2 * bytes } else { bytes });
+                    if given_bytes > bytes { set_room(lua, given_bytes) } else { Ok(()) }
                 }
-                false => Ok(()),
             })?;
             let invoke = scope.create_function(|lua, (is_resp3, count, args): (bool, usize, Table)| {
                 let reply = replies::with_arguments(lua, (count, args), |args| host.borrow_mut().call(args))?;

@@ -5,6 +5,8 @@ use std::time::Duration;
 use cellmesh_replica::MemoryLimit;
 use cellmesh_resp::RequestLimits;
 
+/// The buffers of the smallest cell.
+const BUFFERED_BYTES_MIN: usize = 64 << 20;
 /// What an argument takes once its request is read, beside its bytes.
 const ARG_BYTES: usize = 192;
 /// What a read, a script or a query holds is also built into a reply, and that is encoded.
@@ -35,6 +37,8 @@ pub struct Config {
     pub buffered_bytes_max: usize,
     /// How much of that may be other than ready replies. Large ones of those have waited for their room.
     pub lasting_bytes_max: usize,
+    /// How much of it may be requests that could wait in their sockets.
+    pub early_bytes_max: usize,
     /// What any connection may buffer, however much the others do.
     pub buffered_bytes_free: usize,
     /// Commands that one connection runs before the others get a turn.
@@ -74,17 +78,18 @@ pub struct Config {
 impl Config {
     /// Requests that could wait in their sockets are read only while the buffers hold less than this.
     pub(crate) fn spare_buffer_bytes(&self) -> usize {
-        self.buffered_bytes_max.min(self.lasting_bytes_max) / 2
+        self.early_bytes_max.min(self.buffered_bytes_max / 2)
     }
 
     /// The defaults, as far as they suit a cell with this much memory, of which its replica lends so much.
     pub fn for_memory(memory_bytes: u64, room_bytes: usize) -> Self {
-        let buffered_bytes_max = usize::try_from(memory_bytes / 2).unwrap_or(usize::MAX).max(64 << 20);
-        let lasting_bytes_max = buffered_bytes_max.min(room_bytes);
-        let mut config = Self { buffered_bytes_max, lasting_bytes_max, ..Self::default() };
+        let buffered_bytes_max = usize::try_from(memory_bytes / 2).unwrap_or(usize::MAX).max(BUFFERED_BYTES_MIN);
+        let lasting_bytes_max = buffered_bytes_max.min(room_bytes).max(BUFFERED_BYTES_MIN);
+        let early_bytes_max = buffered_bytes_max.min(room_bytes) / 2;
+        let mut config = Self { buffered_bytes_max, lasting_bytes_max, early_bytes_max, ..Self::default() };
         let limits = [
             (&mut config.reply_bytes_max, buffered_bytes_max),
-            (&mut config.request.request_bytes_max, lasting_bytes_max / 2),
+            (&mut config.request.request_bytes_max, early_bytes_max),
             // One may wrap a value, and a value that is only somewhat too large should not cost its connection.
             (&mut config.request.arg_bytes_max, 2 * MemoryLimit::value_bytes_max(memory_bytes)),
             (&mut config.request.args_max, room_bytes / ARG_BYTES),
@@ -116,6 +121,7 @@ impl Default for Config {
             output_bytes_max: 256 << 10,
             buffered_bytes_max: 512 << 20,
             lasting_bytes_max: 512 << 20,
+            early_bytes_max: 256 << 20,
             buffered_bytes_free: 64 << 10,
             commands_per_poll_max: 1024,
             turn_time_max: Duration::from_millis(1),

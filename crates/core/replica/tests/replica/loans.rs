@@ -2,9 +2,9 @@
 
 use cellmesh_crdt::{Blob, Border, Position};
 use cellmesh_replica::memory::MemoryDisk;
-use cellmesh_replica::{Config, Held, MemoryLimit, Refusal};
+use cellmesh_replica::{Access, Config, Held, MemoryLimit, Refusal};
 
-use crate::support::Cell;
+use crate::support::{Cell, NOW};
 
 const ROOM_BYTES: usize = 1 << 20;
 
@@ -26,6 +26,24 @@ fn one_large_value_waits_for_replies_and_work_but_never_for_requests() {
     assert_eq!(put(&cell, "k", 100_000), Some(Refusal::Busy));
     cell.note_buffers(replies, Held { passing_bytes: 0, lasting_bytes: ROOM_BYTES });
     assert_eq!((put(&cell, "k", 2 * ROOM_BYTES), cell.lent_bytes()), (None, ROOM_BYTES));
+}
+
+#[test]
+fn a_value_that_is_over_its_limit_can_be_edited_and_moved_but_not_copied() {
+    const MOST: usize = MemoryLimit::value_bytes_max(MemoryLimit::BYTES_MIN);
+    let cell = Cell::open(MemoryDisk::default(), Config::default(), 1);
+    assert_eq!(put(&cell, "{held}old", 2 * MOST), None);
+    let spans = [Border::around(Position::of(b"{held}old").tag_range())].into();
+    cell.set_memory_limits(vec![MemoryLimit { spans, bytes: MemoryLimit::BYTES_MIN }]);
+    assert_eq!(cell.try_write("{held}old", |key| key.put(b"", b"deadline", 0, "soon".into())).err(), None);
+    for (is_moved, refusal) in [(false, Some(Refusal::ValueTooLarge(MOST))), (true, None)] {
+        cell.write_back().unwrap();
+        let written = cell.execute(&[b"{held}old", b"{held}new"], Access::Write, NOW, |keys, _| {
+            keys[1].put(b"", b"", 0, Blob::new(&vec![1; 2 * MOST]));
+            keys[0].retain(b"", b"", &|_| !is_moved);
+        });
+        assert_eq!(written.err(), refusal);
+    }
 }
 
 #[test]

@@ -31,6 +31,8 @@ const SEARCH_TIME: Duration = Duration::from_millis(50);
 const FREE_BYTES: usize = 1 << 20;
 /// The next try has so many times as much.
 const LEAP_FACTOR: usize = 8;
+/// After this part of its time it borrows all that it may ever need, since another try would cost it too much of the rest.
+const RETRIED_TIME_DIVISOR: u32 = 20;
 
 struct Surroundings<'a, 'b, 'c, 'd> {
     executor: &'a Executor,
@@ -49,6 +51,7 @@ struct Surroundings<'a, 'b, 'c, 'd> {
     has_foreign_key: bool,
     /// What it may allocate.
     room_bytes: usize,
+    has_run_long: bool,
     /// The replica abandons a command by unwinding, which must not pass through Lua.
     unwinding: Option<Box<dyn Any + Send>>,
 }
@@ -85,6 +88,7 @@ impl Program {
             searches_until: Duration::MAX,
             has_foreign_key,
             room_bytes: FREE_BYTES,
+            has_run_long: false,
             unwinding,
         };
         let bytes_max = executor.config.program_bytes_max;
@@ -232,13 +236,17 @@ impl Host for Surroundings<'_, '_, '_, '_> {
     }
 
     fn is_out_of_time(&mut self) -> bool {
-        self.executor.host.uptime(self.now) >= self.ends_at.min(self.searches_until)
+        let (uptime, time_max) = (self.executor.host.uptime(self.now), self.executor.config.program_time_max);
+        self.has_run_long = self.ends_at.saturating_sub(uptime) < time_max - time_max / RETRIED_TIME_DIVISOR;
+        uptime >= self.ends_at.min(self.searches_until)
     }
 
     fn ask_for_memory(&mut self, bytes: usize) -> usize {
-        let bytes = bytes.min(self.executor.config.program_bytes_max);
-        if bytes > self.room_bytes && self.notes.borrow_for_program(RESULT_COPIES * bytes).is_ok() {
-            self.room_bytes = bytes;
+        let bytes_max = self.executor.config.program_bytes_max;
+        for bytes in self.has_run_long.then_some(bytes_max).into_iter().chain([bytes.min(bytes_max)]) {
+            if bytes > self.room_bytes && self.notes.borrow_for_program(RESULT_COPIES * bytes).is_ok() {
+                self.room_bytes = bytes;
+            }
         }
         self.room_bytes
     }

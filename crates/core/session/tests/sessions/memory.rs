@@ -61,6 +61,26 @@ fn a_script_that_outgrows_its_loan_writes_once_or_not_at_all() {
 }
 
 #[test]
+fn a_script_that_needs_much_memory_late_keeps_its_time() {
+    let mut world = small_world();
+    assert_eq!(world.run_at(FIELD, "SETRANGE {own}scan 6999999 x"), "7000000");
+    world.pass(Duration::from_secs(2));
+    // With a look at the clock for each 100 instructions, the loop takes 1.5 s.
+    world[FIELD].surroundings.turn_clock.lock().0 = Duration::from_millis(1);
+    let script = "EVAL \"for i = 1, 150000 do end return #redis.call('get', KEYS[1])\" 1 {own}scan";
+    assert_eq!(world.run_at(FIELD, script), "7000000");
+}
+
+#[test]
+fn a_value_is_exchanged_while_its_pipeline_fills_the_room() {
+    let mut world = small_world();
+    let value = "x".repeat(MIB);
+    assert_eq!(world.run_at(FIELD, &format!("SET {{own}}scan {value}")), "OK");
+    world[FIELD].replica.note_buffers(Held::default(), Held { passing_bytes: 0, lasting_bytes: 40 * MIB });
+    assert_eq!(world.run_at(FIELD, &format!("GETSET {{own}}scan {value}")).len(), MIB);
+}
+
+#[test]
 fn large_requests_take_turns_but_wait_only_so_long_for_one_that_never_comes() {
     let mut world = small_world();
     let head = format!("*3\r\n$3\r\nSET\r\n$6\r\n{{own}}k\r\n${}\r\n", 6 * MIB);

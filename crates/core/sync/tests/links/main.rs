@@ -23,6 +23,7 @@ mod recovery;
 mod storm;
 mod stragglers;
 mod throttle;
+mod unfit;
 mod versions;
 mod whole_keys;
 mod words;
