@@ -75,7 +75,7 @@ fn a_script_that_needs_much_memory_late_keeps_its_time() {
 fn a_value_is_exchanged_while_its_pipeline_fills_the_room() {
     let mut world = small_world();
     let value = "x".repeat(MIB);
-    let request = |name: &str| format!("*3\r\n${}\r\n{name}\r\n$9\r\n{{own}}scan\r\n${MIB}\r\n{value}", name.len());
+    let request = |name: &str| format!("*3\r\n${}\r\n{name}\r\n$9\r\n{{own}}scan\r\n${MIB}\r\n{value}\r", name.len());
     assert_eq!(world.run_at(FIELD, &request("SET")), "OK");
     world[FIELD].replica.note_buffers(Held::default(), Held { passing_bytes: 0, lasting_bytes: 40 * MIB });
     assert_eq!(world.run_at(FIELD, &request("GETSET")).len(), MIB);
