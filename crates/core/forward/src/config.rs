@@ -17,6 +17,8 @@ pub struct Config {
     pub silence_borne_max: Duration,
     /// How long a cell that is being dialed counts as in reach, beyond the round trips of a handshake.
     pub dial_wait: Duration,
+    /// How long a first dial is waited for if no other replica is in reach. The round trips that are known may not fit it.
+    pub first_dial_wait: Duration,
     /// How long after its start a field cell waits for its own disk to be cleared for use. If it forwarded meanwhile, it
     /// would owe its clients all of the core's backlog.
     pub start_wait: Duration,
@@ -41,6 +43,7 @@ impl Default for Config {
             ask_interval: Duration::from_millis(100),
             silence_borne_max: Duration::from_secs(1),
             dial_wait: Duration::from_secs(1),
+            first_dial_wait: Duration::from_secs(4),
             start_wait: Duration::from_secs(5),
             disk_wait: Duration::from_secs(10),
             link_idle_max: Duration::from_secs(60),

@@ -217,8 +217,13 @@ impl Network {
     pub fn set_carriers(&self, carriers: BTreeMap<CellId, Vec<Vec<CellId>>>) {
         let earlier = std::mem::replace(&mut *self.0.carriers.lock(), carriers.clone());
         if carriers.keys().any(|cell| !earlier.contains_key(cell)) {
-            self.0.returned_at.send_replace(Some(tokio::time::Instant::now()));
+            self.redial();
         }
+    }
+
+    /// Has every dial that pauses after a failure try again at once.
+    pub fn redial(&self) {
+        self.0.returned_at.send_replace(Some(tokio::time::Instant::now()));
     }
 
     /// Sets the rule for which of the cluster's certificates get a link, and closes the links that it shuts out. The

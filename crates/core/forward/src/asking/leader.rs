@@ -89,7 +89,7 @@ impl Routes {
                     awaited = Some(Failure::Loading);
                 } else if peers.is_dialing(peer, now) && is_patient {
                     return Way::Awaited(Failure::Behind);
-                } else if peers.is_dialing(peer, now) {
+                } else if peers.may_link_soon(peer, now) {
                     awaited = awaited.or(Some(Failure::NoReplica));
                 }
             }

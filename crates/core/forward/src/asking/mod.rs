@@ -81,7 +81,7 @@ pub struct Transmits {
     pub sought: Option<BTreeSet<CellId>>,
     /// Whether a table has been published since the last poll.
     pub has_new_table: bool,
-    /// The linked cells that have said since then that they stop.
+    /// The linked cells that have said since then that they stop. Missing links are then to be dialed again at once.
     pub stopping: Vec<CellId>,
     /// The uptime at which to poll again, at the latest.
     pub wake_at: Option<Duration>,

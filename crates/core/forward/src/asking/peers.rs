@@ -52,6 +52,8 @@ pub(super) struct Remote<W> {
 pub(super) struct Want {
     /// Until then a missing link counts as about to come up, not as out of reach.
     pub dialing_until: Duration,
+    /// Until then a request that has no other replica waits for the link too. Nothing else does, since the cell may be dead.
+    pub hoped_until: Duration,
     last_used: Duration,
     /// Whether no other cell will do in its place.
     is_sought: bool,
@@ -186,6 +188,18 @@ impl<W: Work> Destinations<W> {
         !self.is_linked(peer) && self[peer].want.is_some_and(|want| now < want.dialing_until)
     }
 
+    /// Whether a request that would otherwise be refused is to wait for its link.
+    pub fn may_link_soon(&self, peer: PeerIndex, now: Duration) -> bool {
+        !self.is_linked(peer) && self[peer].want.is_some_and(|want| now < want.dialing_until.max(want.hoped_until))
+    }
+
+    /// Every missing link is dialed again at once, so the dials that have failed say nothing any more.
+    pub fn note_redial(&mut self, now: Duration) {
+        let until = now + self.dial_time();
+        let missing = self.list.iter_mut().filter(|it| it.link.is_none() && it.silent_link.is_none());
+        missing.flat_map(|it| &mut it.want).for_each(|want| want.hoped_until = until.max(want.hoped_until));
+    }
+
     /// The links in use, each with its peer.
     pub fn links(&mut self) -> impl Iterator<Item = (PeerIndex, &mut LinkForwarder<W>)> {
         self.sweeps_at = Some(Duration::ZERO);
@@ -279,7 +293,11 @@ impl<W: Work> Destinations<W> {
         if let Some(want) = &mut self[peer].want {
             want.last_used = now;
         } else if peer != HERE {
-            self[peer].want = Some(Want { dialing_until: now + self.dial_time(), last_used: now, is_sought: false });
+            // A cell that has run for a while and has no link at all is dark.
+            let is_dark = self.list[HERE + 1..].iter().all(|it| it.link.is_none());
+            let hoped_until = self.config.first_dial_wait + now * u32::from(!is_dark);
+            let dialing_until = now + self.dial_time();
+            self[peer].want = Some(Want { dialing_until, hoped_until, last_used: now, is_sought: false });
             self.wants_changed = true;
         }
     }

@@ -16,8 +16,7 @@ use cellmesh_resp::Protocol;
 use itertools::Itertools;
 
 use super::handover::{self, Word};
-use super::silence::Silence;
-use super::{Layout, Lead};
+use super::{Layout, Lead, Leaders};
 use crate::Service;
 use crate::forward::{Failure, Job, Letter, Mailbox, Outcome, SessionId, Submission, Ticket};
 use crate::wire::{Claim, Consent};
@@ -220,8 +219,7 @@ impl Leases {
             let (ends_at, delay) = (round.asked_at + round.term, now.uptime.saturating_sub(round.asked_at));
             self.term.note_delay(delay, now.uptime);
             round.bids.retain(|index, bid| {
-                let (lead, is_carried) =
-                    (&layout.leads[*index], bid.is_carried(own, &service.executor.leaders.silence.lock()));
+                let (lead, is_carried) = (&layout.leads[*index], bid.is_carried(own, &service.executor.leaders));
                 let is_open = bid.words.values().any(|word| matches!(word, Word::Awaited));
                 let may_take_over = bid.is_takeover && !is_open;
                 if is_carried
@@ -246,11 +244,15 @@ impl Round {
 }
 
 impl Bid {
-    fn is_carried(&self, own: &CellId, silence: &Silence) -> bool {
+    fn is_carried(&self, own: &CellId, leaders: &Leaders) -> bool {
+        let is_dark = |home| {
+            let has_stopped = leaders.has_stopped(home);
+            leaders.silence.lock().is_dark(home, has_stopped)
+        };
         let consents = |home: &&CellId| *home == own || matches!(self.words.get(*home), Some(Word::Yes(_)));
         self.homes.iter().all(|homes| {
             homes.iter().filter(consents).count() * 2 > homes.len()
-                || homes.iter().all(|home| consents(&home) || silence.is_dark(home))
+                || homes.iter().all(|home| consents(&home) || is_dark(home))
         })
     }
 }

@@ -58,8 +58,9 @@ impl Silence {
         (self.run_time < self.latest + LINK_TIMEOUT).then_some(now + RENEWAL)
     }
 
-    pub(super) fn is_dark(&self, cell: &CellId) -> bool {
-        self.has_lasted(cell, LINK_TIMEOUT)
+    /// One that has stopped is dark at once. Its next run waits a whole timeout before it leads without this cell's word.
+    pub(super) fn is_dark(&self, cell: &CellId, has_stopped: bool) -> bool {
+        self.has_lasted(cell, if has_stopped { Duration::ZERO } else { LINK_TIMEOUT })
     }
 
     /// Whether the link to a cell works, and whether it counts as cut.

@@ -245,6 +245,16 @@ impl World {
     }
 
     pub fn start_with(&mut self, name: &'static str, disk: MemoryDisk, users: Users) {
+        self.boot(name, disk, users);
+        self.rejoin(name);
+    }
+
+    /// Starts a cell again on its disk, with no link.
+    pub fn start_unlinked(&mut self, name: &'static str) {
+        self.boot(name, self[name].disk.copy(), planned_users(&self.users).unwrap());
+    }
+
+    fn boot(&mut self, name: &'static str, disk: MemoryDisk, users: Users) {
         let cell = self.number(name);
         self.isolate(name);
         self.stick_disk(name, false);
@@ -253,7 +263,6 @@ impl World {
         self.sim.start_with(cell, users);
         self[name].replica.set_accepted(Spans::from_iter([RING.clone()]));
         self.tell_map(name);
-        self.rejoin(name);
     }
 
     /// Sets the limits of cells that start from now on.

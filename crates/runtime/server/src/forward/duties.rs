@@ -48,6 +48,9 @@ impl Duty for Dispatch {
                 self.wants.entry(cell).or_insert_with_key(|cell| self.network.want(cell));
             }
         }
+        if !transmits.stopping.is_empty() {
+            self.network.redial();
+        }
         transmits.sought.into_iter().for_each(|cells| self.mesh.seek(cells));
         self.timer.set(transmits.wake_at, now.uptime);
         Ok(())

@@ -160,7 +160,8 @@ impl<W: Work> Router<W> {
         let is_spared = |sent: &Sent<W>| matches!(sent, Sent::Request(it) if spared.contains(&it.session));
         let unanswered = self.peers.abandon(peer, |sent| !is_spared(sent), now);
         self.peers.fences.ask_again(peer);
-        let was_in_use = self.peers[peer].want.as_mut().map(|want| want.dialing_until = now).is_some();
+        let want = self.peers[peer].want.as_mut();
+        let was_in_use = want.map(|want| (want.dialing_until, want.hoped_until) = (now, now)).is_some();
         for index in 0..self.routes.list.len() {
             let route = &mut self.routes.list[index];
             route.words.remove(&peer);
@@ -218,6 +219,8 @@ impl<W: Work> Router<W> {
         if condition.is_stopping && link.health.parting.is_none() {
             link.health.parting = Some(Parting::Looking(now + time));
             self.stopping.insert(peer);
+            // In a rolling restart, the home that stopped before it has only just come back.
+            self.peers.note_redial(now);
             self.newly_stopping.push(self.peers[peer].name.clone());
             for index in self.routes.served_by(peer).into_iter().filter(|_| is_in_use) {
                 self.routes.check(index, &self.peers, now);
