@@ -43,7 +43,7 @@ impl Default for Config {
             ask_interval: Duration::from_millis(100),
             silence_borne_max: Duration::from_secs(1),
             dial_wait: Duration::from_secs(1),
-            first_dial_wait: Duration::from_secs(4),
+            first_dial_wait: Duration::from_secs(3),
             start_wait: Duration::from_secs(5),
             disk_wait: Duration::from_secs(10),
             link_idle_max: Duration::from_secs(60),

@@ -1,4 +1,4 @@
-# restarts-2: with two copies, each clean stop refuses cluster clients
+# rolling-2: with two copies, each clean stop refuses cluster clients
 
 **Found by** a model tester, as 12 `BEHIND`s in rolling restarts. With two copies it came after each of the stops that were not followed by a start at once.
 

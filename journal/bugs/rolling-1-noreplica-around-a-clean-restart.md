@@ -1,4 +1,4 @@
-# restarts-1: `NOREPLICA` around a clean restart
+# rolling-1: `NOREPLICA` around a clean restart
 
 **Found by** the check of the promises ([check-19](check-19-the-check-of-0.6.0.md)), and by rolling restarts of four depots with two copies and ships at a round trip of 600 ms.
 
@@ -9,7 +9,7 @@
 - A cell that has just started knows no round trip, so it waited 1 s. A ship's dial takes about 2 s.
 - The time was never renewed. A ship whose dials to the first depot had failed paused for up to 1.5 s, took the second for the last home, and let it go at once.
 
-**Fix.** A request that has no other replica waits for a first dial for up to 4 s, a link's timeout, unless its cell has long had no link at all.
+**Fix.** A request that has no other replica waits for a first dial for up to 3 s, unless its cell has long had no link at all.
 When a home says that it stops, every missing link is dialed at once, and that home serves until those dials have had their time. Checks, fences and the choice of a leader do not wait any longer, since the cell may be dead.
 
 **Tests.** `clean_restarts::a_cell_that_has_just_started_…` and `…::a_home_that_stops_serves_until_the_one_…` in `sessions` fail without the fix.
