@@ -33,6 +33,11 @@ impl Config {
     pub fn leader_wait(&self) -> Duration {
         self.wait_max / 2
     }
+
+    /// The last part of its wait, in which a request for a held key goes to a home that has what no fetch has brought.
+    pub fn standby_time(&self) -> Duration {
+        self.wait_max / 4
+    }
 }
 
 impl Default for Config {

@@ -46,6 +46,9 @@ pub trait Work: Serialize + DeserializeOwned {
     /// Whether it waits for the [causes](crate::Causes) at its keys.
     fn follows_causes(&self) -> bool;
 
+    /// Whether it reads under `STRICT`.
+    fn is_strict(&self) -> bool;
+
     /// Whether its write gives its client an element, which may name other keys.
     fn hands_out(&self) -> bool;
 

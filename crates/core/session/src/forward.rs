@@ -119,6 +119,13 @@ impl cellmesh_forward::Work for Work {
         }
     }
 
+    fn is_strict(&self) -> bool {
+        matches!(
+            self,
+            Self::Read(_, ReadMode::Strict) | Self::Copy(_, ReadMode::Strict) | Self::Conflicts(_, ReadMode::Strict)
+        ) || matches!(self, Self::Script(script) if script.reads.mode == ReadMode::Strict)
+    }
+
     fn hands_out(&self) -> bool {
         self.commands().any(|(command, _)| hands_out(command))
     }

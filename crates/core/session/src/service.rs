@@ -83,13 +83,14 @@ impl Service {
     pub fn new(setup: Setup) -> Result<Arc<Self>, Refusal> {
         let config = setup.config;
         let executor = Arc::new(Executor::new(setup)?);
-        let own = executor.clone();
+        let (own, ahead) = (executor.clone(), executor.ahead.clone());
         let forwarding = cellmesh_forward::Setup {
             cell: executor.cell.clone(),
             tier: executor.tier,
             config: config.forward,
             table: executor.table.clone(),
             own_knowledge: Box::new(move |span| own.knowledge_shown(span)),
+            is_current: Box::new(move |span, now| ahead.is_current(span, now)),
             earlier_writes: executor.answered.forwarded(&executor.cell),
         };
         let forwarder = Arc::new(Forwarder::new(forwarding, Targets::open(executor.replica.clone())?));

@@ -84,6 +84,7 @@ struct Stream {
     needs: RangeMap<Border, u64>,
 }
 
+#[expect(clippy::large_enum_variant, reason = "nearly all are requests")]
 pub(super) enum Sent<W> {
     Request(Request<W>),
     /// For a round of the check of the range that starts there.
@@ -331,6 +332,11 @@ impl<W: Work> LinkForwarder<W> {
         self.sent
             .iter_mut()
             .filter_map(|(_, sent)| if let Sent::Request(request) = sent { Some(request) } else { None })
+    }
+
+    /// The same, only to look at.
+    pub fn peek_requests(&self) -> impl Iterator<Item = &Request<W>> {
+        self.sent.iter().filter_map(|(_, sent)| if let Sent::Request(request) = sent { Some(request) } else { None })
     }
 
     /// Expects no answer to these asks, fences the writes among them, and returns their requests in order.

@@ -7,6 +7,7 @@ mod check;
 mod debt;
 mod exposure;
 mod fences;
+mod held;
 mod leader;
 mod lease;
 mod ledger;
@@ -53,6 +54,8 @@ use crate::{Config, Direction, Table, WireError, Work, wire};
 /// Names a session among those of one run of a cell. A later session has a higher one.
 pub type SessionId = u64;
 
+type IsCurrent = Box<dyn Fn(&Span, Duration) -> bool + Send + Sync>;
+
 /// What a [`Forwarder`] is made from.
 pub struct Setup {
     /// This cell's name.
@@ -65,6 +68,8 @@ pub struct Setup {
     pub table: Arc<ArcSwap<Table>>,
     /// All that this cell's own replica may have shown of a span.
     pub own_knowledge: Box<dyn Fn(&Span) -> Knowledge + Send + Sync>,
+    /// Whether a default read of a span would wait for nothing at that replica, at this uptime.
+    pub is_current: IsCurrent,
     /// The writes that other cells ran for this one before it was started: for each cell, range and actor, the last.
     /// Its sequence number is `u64::MAX` if that is not known.
     pub earlier_writes: Vec<(CellId, Stretch, Dot)>,

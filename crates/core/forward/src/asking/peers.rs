@@ -54,6 +54,8 @@ pub(super) struct Want {
     pub dialing_until: Duration,
     /// Until then a request that has no other replica waits for the link too. Nothing else does, since the cell may be dead.
     pub hoped_until: Duration,
+    /// The same after a new dial, for which a last home that stops also goes on serving.
+    pub redialed_until: Duration,
     last_used: Duration,
     /// Whether no other cell will do in its place.
     is_sought: bool,
@@ -190,14 +192,20 @@ impl<W: Work> Destinations<W> {
 
     /// Whether a request that would otherwise be refused is to wait for its link.
     pub fn may_link_soon(&self, peer: PeerIndex, now: Duration) -> bool {
-        !self.is_linked(peer) && self[peer].want.is_some_and(|want| now < want.dialing_until.max(want.hoped_until))
+        (!self.is_linked(peer) && self[peer].want.is_some_and(|want| now < want.hoped_until))
+            || self.is_dialing_again(peer, now)
+    }
+
+    /// Whether a dial may be under way, be it the first or not.
+    pub fn is_dialing_again(&self, peer: PeerIndex, now: Duration) -> bool {
+        !self.is_linked(peer) && self[peer].want.is_some_and(|want| now < want.dialing_until.max(want.redialed_until))
     }
 
     /// Every missing link is dialed again at once, so the dials that have failed say nothing any more.
     pub fn note_redial(&mut self, now: Duration) {
         let until = now + self.dial_time();
         let missing = self.list.iter_mut().filter(|it| it.link.is_none() && it.silent_link.is_none());
-        missing.flat_map(|it| &mut it.want).for_each(|want| want.hoped_until = until.max(want.hoped_until));
+        missing.flat_map(|it| &mut it.want).for_each(|want| want.redialed_until = until);
     }
 
     /// The links in use, each with its peer.
@@ -297,7 +305,8 @@ impl<W: Work> Destinations<W> {
             let is_dark = self.list[HERE + 1..].iter().all(|it| it.link.is_none());
             let hoped_until = self.config.first_dial_wait + now * u32::from(!is_dark);
             let dialing_until = now + self.dial_time();
-            self[peer].want = Some(Want { dialing_until, hoped_until, last_used: now, is_sought: false });
+            self[peer].want =
+                Some(Want { dialing_until, hoped_until, redialed_until: now, last_used: now, is_sought: false });
             self.wants_changed = true;
         }
     }

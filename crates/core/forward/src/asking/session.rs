@@ -12,6 +12,7 @@ use cellmesh_map::Stretch;
 use cellmesh_resp::Protocol;
 use smallvec::SmallVec;
 
+use super::held::{Sides, names_its_keys};
 use super::lease::Lease;
 use super::ledger::{LostPart, Stamp};
 use super::link::{LinkForwarder, Sent};
@@ -45,6 +46,13 @@ pub(super) struct Request<W> {
     pub is_usual: bool,
     /// Whether its replica has been told that it needs nothing.
     pub is_free: bool,
+    /// Whether it waits for what is owed, if it is not free.
+    pub minds_debt: bool,
+    /// Whether it [stays here](super::held) though its routes have another server, and whether it counts in its flight's sides.
+    pub stays_here: bool,
+    pub has_side: bool,
+    /// Whether it is to go to its standby once this cell's own replica has sent it back.
+    pub wants_standby: bool,
     /// Once it has left: its stream, the lease of its message, and how much longer a write has.
     pub stream: usize,
     pub lease: Lease,
@@ -87,9 +95,13 @@ struct Flight {
     stream: usize,
     /// A number drawn when all of it was last at the servers of its routes.
     since: u64,
+    /// One that was drawn when it began. Its sides are complete for the routes that lagged by then.
+    began: u64,
+    sides: Sides,
     unanswered_count: usize,
     peers: SmallVec<[PeerIndex; 16]>,
     has_detour: bool,
+    has_walk: bool,
     /// Whether some of it may come back, so that nothing may follow it.
     is_closed: bool,
     is_withdrawn: bool,
@@ -215,13 +227,19 @@ impl<W: Work> Session<W> {
         routes.cover(&mut request.job);
         let indexes = routes.of(&request.job.positions);
         let way = routes.way(&request.job.positions, &indexes, peers, now);
-        let may_stay = self.flight.unanswered_count == 0 && indexes.iter().any(|it| routes.list[*it].is_own_behind);
-        let mut stays_here = false;
+        let lags_since = indexes.iter().filter_map(|it| routes.list[*it].lags_since).max();
+        let standby = request.wants_standby.then(|| routes.standby_for(&request.job, peers, now)).flatten();
+        request.stays_here = false;
         let (peer, is_usual) = match routes.way_to_leader((&mut request, self.answered_at), (way, &indexes), peers, now)
         {
-            Way::Usual(peer) if peer != HERE && may_stay && routes.can_write_here(&request.job, peer, peers) => {
-                probe!("session: a home that lags takes a write itself");
-                stays_here = true;
+            Way::Usual(HERE) => standby.map_or((HERE, true), |peer| (peer, false)),
+            Way::Usual(peer)
+                if lags_since.is_some()
+                    && !self.flight.sides.could_overtake(&request.job, HERE)
+                    && routes.can_stay(&request.job, peer, peers, now) =>
+            {
+                probe!("session: a home that lags runs a request itself");
+                request.stays_here = true;
                 (HERE, false)
             }
             Way::Usual(peer) => (peer, true),
@@ -299,15 +317,18 @@ impl<W: Work> Session<W> {
             // It stays behind a request that was given up.
             let turn = (request.order / REQUESTS_PER_STREAM_TURN) as usize % QUICK_STREAMS;
             let stream = stream.unwrap_or(if self.flight.is_closed { self.flight.stream } else { turn });
-            self.flight = Flight { id: self.next_flight_id(), stream, since: peers.next_number(), ..Flight::default() };
+            let began = peers.next_number();
+            self.flight = Flight { id: self.next_flight_id(), stream, since: began, began, ..Flight::default() };
         } else {
             let has_turned = || indexes.iter().any(|index| routes.list[*index].left_at >= self.flight.since);
-            let mut keeps_order = is_usual && !self.flight.has_detour && !self.flight.is_closed;
+            let is_beside = request.stays_here && lags_since < Some(self.flight.began) && !self.flight.has_walk;
+            let mut keeps_order = (is_usual || is_beside) && !self.flight.has_detour && !self.flight.is_closed;
             if keeps_order && has_turned() {
                 keeps_order = !self.has_strays(routes, peers);
                 keeps_order.then(|| self.flight.since = peers.next_number());
             }
             let flight = &self.flight;
+            keeps_order &= !flight.sides.could_overtake(&request.job, peer);
             keeps_order |= flight.peers[..] == [peer];
             if flight.is_closed || !keeps_order || stream.is_some_and(|stream| stream != flight.stream) {
                 return Some(request);
@@ -322,7 +343,10 @@ impl<W: Work> Session<W> {
         if !flight.peers.contains(&peer) {
             flight.peers.push(peer);
         }
-        if !is_usual {
+        request.has_side = lags_since.is_some() && names_its_keys(&request.job);
+        request.has_side.then(|| flight.sides.add(&request.job.positions, peer));
+        flight.has_walk |= request.job.work.is_walk();
+        if !is_usual && !request.stays_here {
             probe!("session: a request takes a detour");
             flight.has_detour = true;
         }
@@ -345,7 +369,11 @@ impl<W: Work> Session<W> {
         };
         let is_spared = is_spared
             || (peers.is_field && peer != HERE && !request.job.is_write && request.job.work.is_walk() && is_newcomer());
-        request.is_free = stays_here
+        for &index in indexes.iter().filter(|_| peer != HERE) {
+            (!routes.list[index].kept.is_empty()).then(|| routes.owe_kept(index, &request.job, peers, now));
+        }
+        request.minds_debt = !is_spared;
+        request.is_free = request.stays_here
             || (indexes.iter().any(|it| routes.list[*it].debt.has_usage()) && routes.is_free(&request.job, peer));
         if !request.is_free {
             indexes.iter().for_each(|index| routes.tell_need(*index, (peer, flight.stream), peers, now));
@@ -424,6 +452,7 @@ impl<W: Work> Session<W> {
         if self.flight.unanswered_count > 0 {
             let abandoned = self.flight.peers.iter().map(|peer| peers.abandon(*peer, is_its, now).len());
             self.flight.unanswered_count -= abandoned.sum::<usize>();
+            self.flight.sides = Sides::default();
         }
     }
 
@@ -458,6 +487,7 @@ impl<W: Work> Session<W> {
     #[inline]
     pub fn land(&mut self, request: &Request<W>) -> &mut Self {
         self.flight.unanswered_count -= usize::from(!request.is_question());
+        request.has_side.then(|| self.flight.sides.remove(&request.job.positions));
         self
     }
 

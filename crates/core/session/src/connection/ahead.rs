@@ -20,13 +20,6 @@ pub(crate) const BEHIND_A_BACKLOG: &str =
     "BEHIND a backlog may hold a newer value, and its link has not brought it yet";
 
 impl Work {
-    pub(crate) fn is_strict(&self) -> bool {
-        matches!(
-            self,
-            Self::Read(_, ReadMode::Strict) | Self::Copy(_, ReadMode::Strict) | Self::Conflicts(_, ReadMode::Strict)
-        ) || matches!(self, Self::Script(script) if script.reads.mode == ReadMode::Strict)
-    }
-
     /// The work for a command's request, for a replica that may have to fetch first.
     pub(super) fn of_command(command: &Command, request: Blob, mode: ReadMode) -> Self {
         if command.is_write || mode == ReadMode::Local { Self::Command(request) } else { Self::Read(request, mode) }

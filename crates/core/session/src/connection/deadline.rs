@@ -8,6 +8,8 @@
 //! | `wait_max` | [`Alarm::StopWaiting`] | has all that is held back refused, which says that it has not run |
 //! | [`GRACE`] more | [`Alarm::GiveUp`] | answers for the rest by itself, and needs no other thread or cell for that |
 //!
+//! A write to a held key that still stands behind other commands gets most of that grace, since it has yet to reach the disk.
+//!
 //! Each reply starts the clock again, so a bulk transfer goes at its link's pace. But go-redis gives a whole pipeline the
 //! time of one command. So a pipeline that has a write, and is too small to fill any link, has one run of the clock, unless
 //! its client is known to be of the other kind. A cell that stops gives each connection one last run.
@@ -16,7 +18,9 @@ use std::time::Duration;
 
 /// The time for refusals to come back. With `wait_max` it stays under the 3 s of go-redis.
 const GRACE: Duration = Duration::from_millis(250);
-/// What is left of 2.9 s after that, but for the time to send a reply.
+/// The part of it that a held write gets.
+const SAVING_TIME: Duration = Duration::from_millis(200);
+/// What is left of 2.9 s after the grace, but for the time to send a reply.
 const LAST_MOMENT: Duration = Duration::from_millis(40);
 /// What a client sends without such a pause it has sent at once: the parts of a pipeline, or a request and, as `nc` does,
 /// the end of its input.
@@ -78,6 +82,9 @@ struct RunOut {
     began_at: Duration,
     gives_up_at: Duration,
     has_given_up: bool,
+    /// When to look for a held write that waits, unless that has been done, and whether links were given up for one.
+    looks_at: Option<Duration>,
+    has_left_links: bool,
 }
 
 impl Deadline {
@@ -174,6 +181,22 @@ impl Deadline {
         self.present_run_out(now).is_some_and(|run_out| run_out.has_given_up)
     }
 
+    /// Whether no time is left for a round trip.
+    pub(super) fn has_left_links(&self, now: Duration) -> bool {
+        self.present_run_out(now).is_some_and(|run_out| run_out.has_given_up || run_out.has_left_links)
+    }
+
+    /// Says, once in a run, that a held write must start now if it is to be saved in time.
+    #[inline]
+    pub(super) fn take_last_call(&mut self, now: Duration) -> bool {
+        self.run_out.as_mut().is_some_and(|run_out| run_out.looks_at.take_if(|at| *at <= now).is_some())
+            && self.present_run_out(now).is_some()
+    }
+
+    pub(super) fn leave_links(&mut self) {
+        self.run_out.iter_mut().for_each(|run_out| run_out.has_left_links = true);
+    }
+
     pub(super) fn has_last_moment(&self, now: Duration) -> bool {
         now < self.due_at(now) + GRACE + LAST_MOMENT
     }
@@ -209,7 +232,8 @@ impl Deadline {
         let has_given_up = self.run_out.is_some_and(|run_out| run_out.began_at == began_at);
         // A cell that was paused past both alarms still gives refusals their time.
         let gives_up_at = Some(began_at + self.wait_max + GRACE).filter(|at| *at > now).unwrap_or(now + GRACE);
-        self.run_out = Some(RunOut { began_at, gives_up_at, has_given_up });
+        let looks_at = (!has_given_up).then(|| gives_up_at - SAVING_TIME);
+        self.run_out = Some(RunOut { began_at, gives_up_at, has_given_up, looks_at, has_left_links: false });
         Some(if has_given_up { Alarm::GiveUp } else { Alarm::StopWaiting })
     }
 
@@ -225,7 +249,8 @@ impl Deadline {
         self.used_bytes += used as u64;
         self.note_replies(output.reply_bytes, now);
         self.since = has_unanswered.then(|| self.since.unwrap_or(now));
-        self.next_alarm(output, now).map(|(_, at)| at.max(now))
+        let looks_at = self.run_out.and_then(|run_out| run_out.looks_at).unwrap_or(Duration::MAX);
+        self.next_alarm(output, now).map(|(_, at)| at.min(looks_at).max(now))
     }
 
     /// When the oldest run of the clock began, and when it rings next.

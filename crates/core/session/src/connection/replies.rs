@@ -191,12 +191,11 @@ impl Replies {
         self.bytes.extend_from_slice(&following);
     }
 
-    /// Lets every reply go now. One that waits for a job or for the log becomes an error.
-    pub fn give_up(&mut self, synced: Lsn, protocol: Protocol) {
+    /// Puts every reply in order now. One that waits for a job becomes an error.
+    pub fn give_up(&mut self) {
         while let Some(first) = self.awaited.pop_front() {
             self.put_in_order(first);
         }
-        self.refuse_unsaved(synced, StandIns::STALLED, protocol);
     }
 
     /// Lets the replies go that are in order. One that waits for the log becomes an error.

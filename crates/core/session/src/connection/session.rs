@@ -528,7 +528,7 @@ impl Session {
             self.task.iter_mut().for_each(|task| task.basis.is_write = true);
         }
         let is_too_late = (job.is_write && (self.presence == Presence::HasGivenUp || self.is_too_late_to_write(now)))
-            || (is_remote && self.deadline.has_given_up(now.uptime));
+            || (is_remote && self.deadline.has_left_links(now.uptime));
         let mut diverts = false;
         match &job.goal {
             _ if is_too_late => {

@@ -8,6 +8,7 @@ use super::Session;
 use super::deadline::{Alarm, Output, PAUSE};
 use super::passing::Passable;
 use super::task::Task;
+use super::unsaved::StandIns;
 use crate::forward::Letter;
 
 /// These wait for a pipeline for as long as replies keep coming. Any other may be like go-redis.
@@ -156,15 +157,22 @@ impl Session {
             }
             Some(Alarm::GiveUp) => {
                 probe!("session: a connection answers for what has not come");
-                self.awaits_fences |= self.mailbox.is_some() && !self.is_settled();
                 self.holding.give_up();
-                self.replies.give_up(self.service.executor.replica.synced(), self.protocol);
-                // That has answered for a task that was passed.
-                self.task.take_if(|task| task.passable.as_ref().is_some_and(Passable::is_passed));
-                self.task.iter().filter(|task| task.has_deadline()).for_each(Task::give_up);
-                self.service.forwarder.post(Letter::GiveUp(self.id));
+                self.give_up_jobs();
+                self.replies.refuse_unsaved(self.service.executor.replica.synced(), StandIns::STALLED, self.protocol);
             }
         }
+    }
+
+    /// Answers for all that waits for the router.
+    pub(super) fn give_up_jobs(&mut self) {
+        self.deadline.leave_links();
+        self.awaits_fences |= self.mailbox.is_some() && !self.is_settled();
+        self.replies.give_up();
+        // That has answered for a task that was passed.
+        self.task.take_if(|task| task.passable.as_ref().is_some_and(Passable::is_passed));
+        self.task.iter().filter(|task| task.has_deadline()).for_each(Task::give_up);
+        self.service.forwarder.post(Letter::GiveUp(self.id));
     }
 
     /// A command may outlast its client by one wait, however often it starts the clock again. Returns when that ends.

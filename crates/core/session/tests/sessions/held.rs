@@ -323,20 +323,40 @@ fn a_write_to_a_newly_held_key_does_not_wait_for_one_that_was_forwarded_to_anoth
         hold(&mut world, "{new}");
         let client = world.connect(FIELD);
         assert_eq!(run_at_once(&mut world, client, "INCR {new}j"), "1");
-        assert_eq!(world.run(client, "INCR {new}k0"), "-BEHIND");
+        world.replicate(FIELD, world.homes("{new}k")[0]);
+        assert_eq!(world.run(client, "INCR {new}k0"), "2");
     }
 }
 
-/// A known bug: see `journal/bugs/held-1-writes-to-held-keys-wait-for-links.md`.
 #[test]
-#[should_panic(expected = "the write waited for the home's link")]
-fn a_write_to_a_newly_held_key_does_not_wait_for_one_that_was_forwarded() {
+fn a_write_to_a_newly_held_key_goes_to_its_home_if_nothing_brings_the_one_that_was_forwarded() {
+    let mut world = World::new();
+    let ([home, _], client) = (world.homes("{new}k"), world.connect(FIELD));
+    assert_eq!(world.run_at(FIELD, "INCR {new}k"), "1");
+    hold(&mut world, "{new}");
+    assert_eq!(world.run(client, "INCR {new}k; GET {new}k; INCR {new}k"), "2; 2; 3");
+    assert_eq!(run_at_once(&mut world, client, "INCR {new}j"), "1");
+    world.replicate(home, FIELD);
+    assert_eq!(run_at_once(&mut world, client, "INCR {new}k"), "4");
+}
+
+#[test]
+fn after_a_restart_no_write_to_a_newly_held_range_is_refused_for_one_that_was_forwarded() {
     let mut world = World::new();
     assert_eq!(world.run_at(FIELD, "INCR {new}k"), "1");
     hold(&mut world, "{new}");
-    let reply = world.run_at(FIELD, "INCR {new}k");
-    assert_ne!(reply, "-BEHIND", "the write waited for the home's link");
-    assert_eq!(reply, "2");
+    world.restart(FIELD);
+    assert_eq!(world.run_at(FIELD, "INCR {new}j; INCR {new}k"), "1; 2");
+}
+
+#[test]
+fn a_write_to_a_held_key_is_not_made_uncertain_by_a_home_that_answers_slowly() {
+    let mut world = World::new();
+    let [home, _] = world.homes("{new}k");
+    assert_eq!(world.run_at(FIELD, "INCR {new}k"), "1");
+    world.delay(home, FIELD, STEP * 200);
+    hold(&mut world, "{new}");
+    (0..3).for_each(|_| assert_eq!(world.run_at(FIELD, "INCR {new}k"), "-BEHIND"));
 }
 
 /// A known bug: see `journal/bugs/held-1-writes-to-held-keys-wait-for-links.md`.
@@ -347,7 +367,6 @@ fn after_a_restart_no_write_to_a_newly_held_range_waits_for_one_that_was_forward
     assert_eq!(world.run_at(FIELD, "INCR {new}k"), "1");
     hold(&mut world, "{new}");
     world.restart(FIELD);
-    let reply = world.run_at(FIELD, "INCR {new}j");
-    assert_ne!(reply, "-BEHIND", "the write waited for the home's link");
-    assert_eq!(reply, "1");
+    let client = world.connect(FIELD);
+    assert_eq!(run_at_once(&mut world, client, "INCR {new}j"), "1", "the write waited for the home's link");
 }

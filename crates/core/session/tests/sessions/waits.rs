@@ -4,6 +4,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use cellmesh_map::Change;
+use cellmesh_mesh::View;
 use cellmesh_session::Connection;
 use itertools::Itertools;
 
@@ -12,13 +13,15 @@ use crate::world::{Client, FIELD, STEP, World};
 /// What go-redis gives a whole pipeline.
 pub const CLIENT_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// A session whose cell has begun to hold `{new}k`, and lacks the session's own write to it.
+/// A session whose cell has begun to hold `{new}k`, and lacks the session's own write to it. The one home that has that serves nothing.
 fn session_ahead_of_its_cell(world: &mut World) -> Client {
     let client = world.connect(FIELD);
     assert_eq!(world.run(client, "INCR {new}k"), "1");
     world.map.apply(&Change::Hold(FIELD.into(), "{new}".parse().unwrap())).unwrap();
     world.activate_all();
     world.tell_map(FIELD);
+    let [home, _] = world.homes("{new}k");
+    world.tell_view(home, View { map: Some(world.map.clone().into()), ..View::empty(home.into()) });
     client
 }
 

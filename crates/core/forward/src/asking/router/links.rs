@@ -161,7 +161,8 @@ impl<W: Work> Router<W> {
         let unanswered = self.peers.abandon(peer, |sent| !is_spared(sent), now);
         self.peers.fences.ask_again(peer);
         let want = self.peers[peer].want.as_mut();
-        let was_in_use = want.map(|want| (want.dialing_until, want.hoped_until) = (now, now)).is_some();
+        let was_in_use =
+            want.map(|want| [want.dialing_until, want.hoped_until, want.redialed_until] = [now; 3]).is_some();
         for index in 0..self.routes.list.len() {
             let route = &mut self.routes.list[index];
             route.words.remove(&peer);

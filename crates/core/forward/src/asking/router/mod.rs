@@ -423,6 +423,9 @@ impl<W: Work> Router<W> {
             for (index, place) in SmallVec::<[_; 2]>::from_iter(request.job.places().into_iter().flat_map(routes)) {
                 match self.routes.list[index].server {
                     Some(server) if server == peer => {}
+                    _ if request.stays_here && self.routes.list[index].lags_since.is_some() => {
+                        self.routes.list[index].kept.insert(place.stretch.start);
+                    }
                     // An old server may owe thousands of answers, and the range is soon paid for whole.
                     _ if request.is_usual => drop(left.insert(index)),
                     _ => {
@@ -465,6 +468,7 @@ impl<W: Work> Router<W> {
         }
         self.stirred.clone_from(&self.routes.checked);
         self.advance_stirred(now);
+        self.sessions.recall_for_standbys(&self.routes, &mut self.peers, now);
         if self.silences().any(|silence| silence.stage > Stage::Quiet) {
             self.sessions.relieve_shared(&self.routes, &mut self.peers, now);
         }
