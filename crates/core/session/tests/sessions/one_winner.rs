@@ -549,11 +549,12 @@ fn a_backlog_of_other_keys_stops_no_decision() {
 }
 
 #[test]
-fn a_second_homes_slow_disk_fails_decisions_no_longer_than_its_death() {
-    let mut world = World::meshed(2);
-    let [first, second] = homes_of(&world, "{lock}");
-    assert_eq!(race(&mut world, &[first], "{lock}before", 1), ["OK"]);
-    world.stick_disk(second, true);
-    let races = race(&mut world, &[first], "{lock}", 200);
-    assert!(races[100..].iter().all(|it| it == "OK"), "a decision waits for the second home's disk: {races:?}");
+fn a_slow_disk_fails_no_decision_while_another_home_can_save_it() {
+    for place in 1..3 {
+        let mut world = World::meshed(3);
+        let homes @ [first, ..] = homes_of::<3>(&world, "{lock}");
+        assert_eq!(race(&mut world, &[first], "{lock}before", 1), ["OK"]);
+        world.stick_disk(homes[place], true);
+        assert_eq!(race(&mut world, &[first], "{lock}", 200), ["OK"; 200]);
+    }
 }

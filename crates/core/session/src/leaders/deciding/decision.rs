@@ -1,4 +1,4 @@
-//! A decision's reply waits until a second home has it, and leaves only if the lease has held up to then.
+//! A decision's reply waits until a second home has it on disk, and leaves only if the lease has held up to then.
 //!
 //! So the next leader hears of every decision that was confirmed, however this one ends, and however long it was held up.
 //! Work that writes nothing may show an earlier decision, and then waits in the same way.
@@ -9,7 +9,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use cellmesh_crdt::{Blob, Border, CellId, Dot, Now, Position, Span, Vector, probe};
-use cellmesh_replica::Lsn;
+use cellmesh_replica::{Lsn, Notes};
 use smallvec::SmallVec;
 
 use super::doubts::Pending;
@@ -21,8 +21,6 @@ use crate::work::Executor;
 const COPY_TIME: Duration = Duration::from_millis(400);
 /// Sync gets this long to make the copy. Then the key goes by [express](super::express).
 const SYNC_TIME: Duration = Duration::from_millis(100);
-/// After this long a copy counts although its home's disk has yet to sync it. It still outlives the leader.
-const DISK_TIME: Duration = Duration::from_millis(300);
 const UNCONFIRMED: &[u8] = b"-UNCERTAIN the command ran, but the key's other homes have not confirmed it in time\r\n";
 
 /// A write that has run under a lease.
@@ -42,12 +40,22 @@ pub(crate) struct Decision {
 pub(crate) struct Unconfirmed<T>(VecDeque<(Box<Decision>, T)>);
 
 impl Mandate {
+    fn may_show_unconfirmed(&self) -> bool {
+        self.seats.iter().any(|(seat, key)| seat.state.lock().unconfirmed_counts.get(&byte_of(key)) > Some(&0))
+    }
+
+    /// Its work has written nothing but its token's reply, and still has its keys locked.
+    pub fn note_saved_reply(&self, notes: &mut Notes) {
+        if let Some(note) = self.minutes.doubt_note.as_ref().filter(|_| self.may_show_unconfirmed()) {
+            notes.put(&note.name, note.value.clone());
+            self.has_saved_doubt.set(true);
+        }
+    }
+
     /// What the reply of work that has written nothing must wait for, if anything.
     #[inline]
     pub fn into_showing(self, lsn: Lsn, executor: &Executor, now: Now) -> Option<Box<Decision>> {
-        let is_open =
-            |(seat, key): &(Arc<Seat>, Blob)| seat.state.lock().unconfirmed_counts.get(&byte_of(key)) > Some(&0);
-        self.seats.iter().any(is_open).then_some(())?;
+        (self.has_saved_doubt.get() || self.may_show_unconfirmed()).then_some(())?;
         self.into_decision((Dot { actor: executor.replica.actor(), sequence: u64::MAX }, lsn), executor, now)
     }
 
@@ -61,12 +69,14 @@ impl Mandate {
             let sequence = executor.replica.latest(&span).0.most(&span).get(dot.actor).min(dot.sequence);
             (sequence > 0).then_some(Dot { sequence, ..dot })
         };
-        let doubt = self.minutes.close(|at| dot_in(Border::around(at..=at)).filter(|it| *it == dot));
+        let has_written = self.has_written.get();
+        let rests_on = |at| dot_in(Border::around(at..=at)).filter(|it| *it == dot || !has_written);
+        let doubt = self.minutes.close(has_written, rests_on);
         let mut counted = SmallVec::new();
         for (seat, key) in self.seats {
             let index = seats.iter().position(|it| Arc::ptr_eq(it, &seat)).unwrap_or(seats.len());
             seats.extend((index == seats.len()).then_some(seat));
-            counted.extend(self.has_written.get().then(|| (index, byte_of(&key))));
+            counted.extend(has_written.then(|| (index, byte_of(&key))));
             uncopied.extend(dot_in(Border::around_key(Position::of(&key), &key)).map(|dot| (index, (key, dot))));
         }
         Some(Box::new(Decision {
@@ -99,7 +109,7 @@ impl Executor {
         let span = Border::around_key(Position::of(key), key);
         let mut holders = self.host.cells_covering(&vec![(span, Vector::from_iter([*dot]))].into());
         if waited >= SYNC_TIME {
-            holders.extend(seat.express.lock().holders(write, waited < DISK_TIME).cloned());
+            holders.extend(seat.express.lock().holders(write).cloned());
         }
         let (uptime, state) = (self.host.uptime(now), seat.state.lock());
         let is_copied = holders.iter().any(|cell| state.is_promised_by(cell, uptime));

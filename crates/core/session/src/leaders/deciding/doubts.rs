@@ -1,4 +1,4 @@
-//! A token's decision is *in doubt* until it is confirmed, and its repeats get `UNCERTAIN` meanwhile.
+//! A token's decision is *in doubt* until it is confirmed, and its repeats get `UNCERTAIN` meanwhile. So is one that has lost to an unconfirmed one.
 //!
 //! That is noted in the decision's own record. A doubt may outlast its lease or its cell's run. Then the other homes are asked, and it ends once
 //! all have the write and none has made a *rival*: a decision on one of its keys, of which neither saw the other. With a rival it stays for good.
@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Border, CellId, Dot, Now, Position, Span, Vector, probe};
+use cellmesh_crdt::{Actor, Blob, Border, CellId, Dot, Now, Position, Span, Vector, probe};
 use cellmesh_map::{DiskId, Stretch};
 use cellmesh_replica::{Lsn, Note, Refusal, Replica};
 use itertools::Itertools;
@@ -34,6 +34,7 @@ const ASK_PAUSE: Duration = Duration::from_millis(100);
 pub(crate) struct Doubt {
     origin: CellId,
     token: Token,
+    run: Actor,
     /// Where its keys lie, and which writes of core cells it saw there.
     seen: Vec<(Position, Vector)>,
     /// The other homes, with the disks that would have their notes.
@@ -76,7 +77,8 @@ pub(super) struct Pending(Arc<Mutex<Doubts>>, u64);
 /// What goes into a decision's record if it writes.
 #[derive(Default)]
 pub(super) struct Minutes {
-    pub notes: Vec<Note>,
+    pub rival_notes: Vec<Note>,
+    pub doubt_note: Option<Note>,
     pub pending: Option<Pending>,
     /// Where it may be a rival.
     noted: Vec<(Arc<Seat>, Stretch)>,
@@ -107,9 +109,10 @@ impl Doubts {
 }
 
 impl Minutes {
-    /// The decision has written. `dot_at` gives the write that a replica has it with.
-    pub fn close(self, dot_at: impl Fn(Position) -> Option<Dot>) -> Option<Pending> {
-        self.noted.into_iter().for_each(|(seat, stretch)| _ = seat.state.lock().noted.insert(stretch));
+    /// The decision has run. `dot_at` gives the write that its reply rests on.
+    pub fn close(self, has_written: bool, dot_at: impl Fn(Position) -> Option<Dot>) -> Option<Pending> {
+        let noted = self.noted.into_iter().filter(|_| has_written);
+        noted.for_each(|(seat, stretch)| _ = seat.state.lock().noted.insert(stretch));
         let Pending(doubts, number) = self.pending.as_ref()?;
         doubts.lock().cases.entry(*number).and_modify(|case| case.writes = Some(case.doubt.writes(dot_at)));
         self.pending
@@ -150,8 +153,15 @@ impl Executor {
         let doubts = &mut *self.leaders.deciding.doubts.lock();
         for (_, value) in self.replica.notes(DOUBT_PREFIX, b"", usize::MAX)? {
             let Ok(Some::<Doubt>(doubt)) = self.tokens.value_of(&value) else { continue };
-            let writes = doubt.writes(|at| self.tokens.own_write(&doubt.origin, &doubt.token, at));
-            // Its receipts have gone with their range, so nobody can be asked.
+            let mut writes = doubt.writes(|at| self.tokens.own_write(&doubt.origin, &doubt.token, at));
+            // A loser has written nothing, and may have shown any write of its run.
+            if writes.is_empty() {
+                writes = doubt.writes(|at| {
+                    let span = Border::around(at..=at);
+                    self.replica.latest(&span).0.most(&span).dots().find(|dot| dot.actor == doubt.run)
+                });
+            }
+            // Its range has gone, so nobody can be asked.
             if !writes.is_empty() {
                 doubts.count += 1;
                 doubts
@@ -192,7 +202,7 @@ impl Executor {
                 let dot = Dot { actor, sequence: self.replica.latest(&span).0.most(&span).get(actor) + 1 };
                 let number = postcard::to_stdvec(&self.tokens.new_ticket()).expect("a ticket is plain data");
                 let value = Some(self.tokens.outlasting(&Rival { dot, seen: seen_in(&span) }, now));
-                minutes.notes.push(Note { name: [rival_prefix(stretch), number].concat().into(), value });
+                minutes.rival_notes.push(Note { name: [rival_prefix(stretch), number].concat().into(), value });
                 minutes.noted.push((seat.clone(), stretch));
             }
         }
@@ -200,8 +210,8 @@ impl Executor {
         let seen = mandate.seats.iter().map(|(_, key)| (Position::of(key), seen_in(&span_of(key)))).collect();
         let homes = mandate.seats.iter().flat_map(|(seat, _)| &seat.others).unique();
         let homes = homes.map(|home| (home.clone(), disk_of(home, &view))).collect();
-        let doubt = Doubt { origin: origin.clone(), token: token.clone(), seen, homes };
-        minutes.notes.push(doubt.note(Some(self.tokens.outlasting(&Some(&doubt), now))));
+        let doubt = Doubt { origin: origin.clone(), token: token.clone(), run: self.replica.actor(), seen, homes };
+        minutes.doubt_note = Some(doubt.note(Some(self.tokens.outlasting(&Some(&doubt), now))));
         let doubts = &mut *self.leaders.deciding.doubts.lock();
         doubts.count += 1;
         doubts.cases.insert(doubts.count, Case { doubt, writes: None, inquiry: None });

@@ -1,4 +1,4 @@
-//! The way of a decision to a second home when sync is late: behind a backlog, by way of a slow home, or to a slow disk.
+//! The way of a decision to a second home when sync is late: behind a backlog, or by way of a slow home.
 //!
 //! The leader sends every other home an [excerpt](Excerpts) of the key, from what that home is known to have.
 //! It goes as forwarded work, which passes bulk sync. The answer waits for no disk, and says how much is saved.
@@ -96,11 +96,10 @@ impl Express {
         due.sorted_by_key(|due| due.first).collect()
     }
 
-    /// The homes that have said that they have a write.
-    pub fn holders(&self, (key, dot): &(Blob, Dot), must_be_saved: bool) -> impl Iterator<Item = &CellId> {
+    /// The homes that have said that they have a write on their disks.
+    pub fn holders(&self, (key, dot): &(Blob, Dot)) -> impl Iterator<Item = &CellId> {
         let held = self.keys.get(key).filter(|it| it.dot.actor == dot.actor).into_iter().flat_map(|it| &it.held);
-        held.filter(move |(_, it)| if must_be_saved { it.saved_sequence >= dot.sequence } else { it.known.has(*dot) })
-            .map(|(home, _)| home)
+        held.filter(move |(_, it)| it.saved_sequence >= dot.sequence).map(|(home, _)| home)
     }
 }
 

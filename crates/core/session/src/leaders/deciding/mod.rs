@@ -57,6 +57,7 @@ pub(crate) struct Mandate {
     only_appends: bool,
     minutes: Minutes,
     has_written: Cell<bool>,
+    has_saved_doubt: Cell<bool>,
     _layout: Option<Arc<Layout>>,
 }
 
@@ -134,7 +135,8 @@ impl Mandate {
                 .iter()
                 .for_each(|(seat, key)| *seat.state.lock().unconfirmed_counts.entry(byte_of(key)).or_default() += 1);
         }
-        self.minutes.notes.iter().for_each(|note| notes.put(&note.name, note.value.clone()));
+        let Minutes { rival_notes, doubt_note, .. } = &self.minutes;
+        rival_notes.iter().chain(doubt_note).for_each(|note| notes.put(&note.name, note.value.clone()));
     }
 
     /// Whether a write under it is a [`Decision`].

@@ -61,19 +61,22 @@ fn either_other_home_will_do_for_the_copy() {
 }
 
 #[test]
-fn a_home_whose_disk_stands_still_promises_and_keeps_copies() {
+fn a_home_whose_disk_stands_still_promises_and_its_copy_counts_once_it_is_saved() {
     let mut world = World::meshed(2);
     let [first, second] = homes_of(&world, "{q}");
     assert_eq!(world.run_at(first, "RPUSH {q} a b"), "2");
     world.pass(SECOND);
     world.stick_disk(second, true);
-    let (writer, synced) = (world.connect(second), world[second].replica.synced());
+    let [writer, popper] = [second, first].map(|cell| world.connect(cell));
     world.send(writer, "SET {q}plain 1");
-    assert_eq!(world.run_at(first, "XADD {q}log 1-* a 1; LPOP {q}"), "1-0; a");
-    assert_eq!(world[second].replica.synced(), synced);
-    world.crash(first);
+    assert!(!world.run_at(first, "XADD {q}log * a 1").starts_with('-'));
+    world.send(popper, "LPOP {q}");
+    world.pass(SECOND * 2);
+    assert_eq!(world.take(popper), "");
     world.stick_disk(second, false);
-    world.pass(SECOND * 10);
+    assert_eq!(world.receive(popper, 1), "a");
+    [first, second].into_iter().for_each(|home| world.crash(home));
+    world.start_meshed(second);
     assert_eq!(world.run_at(second, "LPOP {q}"), "b");
 }
 
@@ -144,9 +147,7 @@ fn a_home_on_a_long_link_is_not_cut_off_before_it_can_have_dialed_again() {
     assert_eq!(race(&mut world, &[first], "{lock}later", 1), ["OK"]);
 }
 
-/// A known bug: see `journal/bugs/found-tdecide-6-a-slow-second-home-stops-decisions.md`.
 #[test]
-#[should_panic(expected = "two crashes have undone a pop")]
 fn a_copy_at_a_slow_home_outlives_that_homes_crash_and_the_leaders() {
     let mut world = World::meshed(2);
     let [first, second] = homes_of(&world, "{q}");
@@ -159,21 +160,34 @@ fn a_copy_at_a_slow_home_outlives_that_homes_crash_and_the_leaders() {
     assert!([given, world.run_at(second, "LPOP {q}")] != ["a"; 2], "two crashes have undone a pop");
 }
 
-/// A known bug: see `journal/bugs/found-wcore-2-a-loser-is-told-of-an-unconfirmed-winner.md`.
-#[test]
-#[should_panic(expected = "a repeat names a winner that was undone")]
-fn a_losers_repeat_is_not_told_of_a_winner_that_was_undone() {
+const LOSER: &str = "MESH ONCE t SET {k} second NX GET";
+
+/// Has a command lose to a winner that no second home gets, since their leader dies. Returns that and the next home.
+fn lose_at_a_dying_leader() -> (World, [&'static str; 2]) {
     let mut world = World::meshed(3);
     let [first, second, third] = homes_of(&world, "{k}");
     assert_eq!(world.run_at(first, "SET {k}before 1 NX"), "OK");
     world.cut(first, &[second, third, FIELD]);
     world.isolate(first);
-    let ([winner, loser], repeat) = ([first; 2].map(|cell| world.connect(cell)), "MESH ONCE t SET {k} second NX GET");
+    let [winner, loser] = [first; 2].map(|cell| world.connect(cell));
     world.send(winner, "SET {k} first NX GET");
-    world.send(loser, repeat);
+    world.send(loser, LOSER);
     world.pass(SECOND / 10);
     world.crash(first);
+    (world, [first, second])
+}
+
+#[test]
+fn a_losers_repeat_is_not_told_of_a_winner_that_was_undone() {
+    let (mut world, [first, second]) = lose_at_a_dying_leader();
     assert_eq!(world.run_at(second, "SET {k} third NX GET"), "nil");
     world.start_meshed(first);
-    assert!(world.run_at(first, repeat) != "first", "a repeat names a winner that was undone");
+    assert_eq!(world.run_at(first, LOSER), "-UNCERTAIN", "a repeat names a winner that was undone");
+}
+
+#[test]
+fn a_losers_repeat_is_told_of_a_winner_that_has_stood() {
+    let (mut world, [first, _]) = lose_at_a_dying_leader();
+    world.start_meshed(first);
+    assert_eq!(world.run_at(first, &format!("DEL {{k}}; {LOSER}")), "1; first");
 }
