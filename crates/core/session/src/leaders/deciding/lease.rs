@@ -449,6 +449,13 @@ impl SeatState {
 }
 
 impl Seat {
+    /// One that gives no right to decide. It never ends, and any of these homes' copies counts.
+    pub fn without_lease(others: &[CellId]) -> Self {
+        let promised = others.iter().map(|home| (home.clone(), Duration::MAX)).collect();
+        let state = SeatState { until: Duration::MAX, promised, ..SeatState::default() };
+        Self { others: others.to_vec(), state: Mutex::new(state), express: Arc::default() }
+    }
+
     fn void(&self) {
         let mut state = self.state.lock();
         (state.until, state.is_void) = (Duration::ZERO, true);

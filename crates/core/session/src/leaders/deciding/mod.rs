@@ -13,6 +13,7 @@ mod tests;
 mod unfinished_upgrade;
 
 use std::cell::{Cell, LazyCell};
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::task::Waker;
@@ -41,6 +42,8 @@ const TURN_TIME: Duration = Duration::from_secs(1);
 
 pub(crate) struct Deciding {
     leases: Mutex<Leases>,
+    /// By their other homes.
+    seats_without_lease: Mutex<BTreeMap<Vec<CellId>, Arc<Seat>>>,
     doubts: Arc<Mutex<Doubts>>,
     /// What is to go out with the next round.
     errands: Mutex<Vec<express::Errand>>,
@@ -52,7 +55,7 @@ pub(crate) struct Deciding {
 /// The right to run one piece of deciding work. No lease is given up while it is held.
 #[derive(Default)]
 pub(crate) struct Mandate {
-    /// Each key, with its lease.
+    /// Each key, with the seat under which its copy is awaited.
     seats: SmallVec<[(Arc<Seat>, Blob); 1]>,
     only_appends: bool,
     minutes: Minutes,
@@ -109,8 +112,8 @@ impl<'a> Motion<'a> {
 
 impl Deciding {
     pub fn new(run: Actor) -> Self {
-        let (doubts, errands, has_news, waker) = Default::default();
-        Self { leases: Mutex::new(Leases::new(run)), doubts, errands, has_news, waker }
+        let (seats_without_lease, doubts, errands, has_news, waker) = Default::default();
+        Self { leases: Mutex::new(Leases::new(run)), seats_without_lease, doubts, errands, has_news, waker }
     }
 
     /// Has the leases looked at soon.
@@ -252,7 +255,25 @@ impl Executor {
             wanted.for_each(|(_, at)| leases.note_waiting(*at, since_ms, now.uptime));
             return Err(Stop::Busy);
         }
+        for (key, &at) in keys.iter().zip(&positions).filter(|it| stake == Stake::Decision && !needs_lease(it)) {
+            mandate.seats.push((self.seat_for_copy(map.range_at(at), &mandate), Blob::new(key)));
+        }
         Ok(mandate)
+    }
+
+    /// What a key waits under that a decision writes and does not depend on. It needs a second home too, but no lease.
+    fn seat_for_copy(&self, range: &Range, mandate: &Mandate) -> Arc<Seat> {
+        let others = other_homes(range, &self.cell).cloned().collect_vec();
+        // Keys under one seat go by express together.
+        if let Some((seat, _)) = mandate.seats.iter().find(|(seat, _)| seat.others == others) {
+            return seat.clone();
+        }
+        let mut seats = self.leaders.deciding.seats_without_lease.lock();
+        let seat = seats.entry(others).or_insert_with_key(|others| Seat::without_lease(others).into()).clone();
+        drop(seats);
+        let unwritable = self.leaders.facts.lock().unwritable.clone();
+        seat.state.lock().without_copies = unwritable;
+        seat
     }
 
     #[inline]

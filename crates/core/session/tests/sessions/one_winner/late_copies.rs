@@ -13,6 +13,12 @@ fn load(world: &mut World, cell: &str) {
     assert_eq!(world.receive(loader, 2000).matches("OK").count(), 2000);
 }
 
+/// Writing to the store would sync the log too.
+fn stop_disk(world: &mut World, cell: &str, is_stopped: bool) {
+    world.stick_disk(cell, is_stopped);
+    world.hold(cell, TaskKind::WriteBack, is_stopped);
+}
+
 #[test]
 fn decisions_that_have_passed_a_backlog_outlive_their_leader() {
     for (length, asker) in [9, 2000].into_iter().cartesian_product(0..4) {
@@ -66,33 +72,42 @@ fn a_home_whose_disk_stands_still_promises_and_its_copy_counts_once_it_is_saved(
     let [first, second] = homes_of(&world, "{q}");
     assert_eq!(world.run_at(first, "RPUSH {q} a b"), "2");
     world.pass(SECOND);
-    world.stick_disk(second, true);
+    stop_disk(&mut world, second, true);
     let [writer, popper] = [second, first].map(|cell| world.connect(cell));
     world.send(writer, "SET {q}plain 1");
     assert!(!world.run_at(first, "XADD {q}log * a 1").starts_with('-'));
     world.send(popper, "LPOP {q}");
     world.pass(SECOND * 2);
     assert_eq!(world.take(popper), "");
-    world.stick_disk(second, false);
+    stop_disk(&mut world, second, false);
     assert_eq!(world.receive(popper, 1), "a");
     [first, second].into_iter().for_each(|home| world.crash(home));
     world.start_meshed(second);
     assert_eq!(world.run_at(second, "LPOP {q}"), "b");
 }
 
+/// Returns the races for locks at the other cells.
+fn pass_over_a_leader_whose_disk_stands_still(copies: usize) -> Vec<String> {
+    let mut world = World::meshed(copies);
+    let [first] = homes_of(&world, "{lock}");
+    let others = CORES.into_iter().chain([FIELD]).filter(|cell| *cell != first).collect_vec();
+    assert_eq!(race(&mut world, &others, "{lock}before", 1), ["OK nil nil"]);
+    stop_disk(&mut world, first, true);
+    world[first].service.announce_lag(SECOND);
+    world.pass(SECOND / 2);
+    assert!(!world.run_at(FIELD, "XADD {lock}log * a 1").starts_with('-'));
+    race(&mut world, &others, "{lock}", 40)
+}
+
 #[test]
 fn a_leader_whose_disk_is_slow_loses_its_lease() {
-    for copies in [2, 3] {
-        let mut world = World::meshed(copies);
-        let [first] = homes_of(&world, "{lock}");
-        let others = CORES.into_iter().chain([FIELD]).filter(|cell| *cell != first).collect_vec();
-        assert_eq!(race(&mut world, &others, "{lock}before", 1), ["OK nil nil"]);
-        world.stick_disk(first, true);
-        world[first].service.announce_lag(SECOND);
-        world.pass(SECOND / 2);
-        assert_eq!(race(&mut world, &others, "{lock}", 40), ["OK nil nil"; 40]);
-        assert!(!world.run_at(FIELD, "XADD {lock}log * a 1").starts_with('-'));
-    }
+    assert_eq!(pass_over_a_leader_whose_disk_stands_still(3), ["OK nil nil"; 40]);
+}
+
+#[test]
+fn no_lock_is_won_while_only_one_home_can_save_it() {
+    let races = pass_over_a_leader_whose_disk_stands_still(2);
+    assert!(!races.concat().contains("OK"), "{races:?}");
 }
 
 #[test]
@@ -119,6 +134,27 @@ fn a_decision_waits_for_the_copy_of_each_of_its_keys() {
         world.crash(first);
         world.pass(SECOND * 2);
         assert_eq!(world.run_at(second, &format!("SETNX {held_up} 1")), "0");
+    }
+}
+
+#[test]
+fn a_move_waits_for_the_copy_of_a_target_whose_lease_it_does_not_need() {
+    for copies in [2, 3] {
+        let mut world = World::meshed(copies);
+        let [first, second] = homes_of(&world, "jobs");
+        let third = core_besides([first, second]);
+        let target = world.key_where(|key| homes_of(&world, key) == [third, first]);
+        let noise = String::from_iter((0..50_000).map(|it: u32| format!("{:016x}", Position::of(&it.to_le_bytes()).0)));
+        let (client, mut request) = (world.connect(first), Vec::new());
+        cellmesh_resp::write_request(&["RPUSH", "jobs", &noise].map(str::as_bytes), &mut request);
+        world.send_bytes(client, &request);
+        assert_eq!(world.receive(client, 1), "1");
+        world.pass(SECOND * 5);
+        world.sim.limits.bytes_per_second = 500_000;
+        assert!(world.run(client, &format!("LMOVE jobs {target} LEFT RIGHT")) == noise);
+        world.crash(first);
+        world.pass(SECOND * 5);
+        assert_eq!(world.run_at(third, &format!("LLEN jobs; LLEN {target}")), "0; 1", "{copies} copies");
     }
 }
 
@@ -152,10 +188,10 @@ fn a_copy_at_a_slow_home_outlives_that_homes_crash_and_the_leaders() {
     let mut world = World::meshed(2);
     let [first, second] = homes_of(&world, "{q}");
     assert_eq!(world.run_at(first, "RPUSH {q} old a b; LPOP {q}"), "3; old");
-    world.stick_disk(second, true);
+    stop_disk(&mut world, second, true);
     let given = world.run_at(first, "LPOP {q}");
     [first, second].into_iter().for_each(|home| world.crash(home));
-    world.stick_disk(second, false);
+    stop_disk(&mut world, second, false);
     world.start_meshed(second);
     assert!([given, world.run_at(second, "LPOP {q}")] != ["a"; 2], "two crashes have undone a pop");
 }
