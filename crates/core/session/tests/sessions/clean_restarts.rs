@@ -25,6 +25,22 @@ fn a_cell_that_has_just_started_waits_for_a_slow_first_dial() {
 }
 
 #[test]
+fn a_depot_whose_links_have_just_been_closed_waits_for_the_next() {
+    let mut world = World::new();
+    let depot = core_besides(world.homes("k"));
+    let client = world.connect(depot);
+    assert_eq!(world.run(client, "GET k"), "nil");
+    for _ in 0..2 {
+        world.pass(SECOND * 5);
+        world.isolate(depot);
+        world.send(client, "GET k");
+        world.pass(SECOND / 5);
+        world.rejoin(depot);
+        assert_eq!(world.receive(client, 1), "nil");
+    }
+}
+
+#[test]
 fn a_cell_that_has_started_in_the_dark_soon_refuses_other_keys_at_once() {
     let mut world = World::new();
     world.start_unlinked(FIELD);

@@ -80,6 +80,21 @@ fn no_sequence_of_restarts_starts_the_minute_again() {
 }
 
 #[test]
+fn a_restart_just_after_an_overdue_backlog_has_merged_holds_up_no_read() {
+    let (mut net, [key]) = overdue();
+    net.bytes_per_second = 10_000_000;
+    net.cut(SHIP, HOME);
+    net.connect(SHIP, HOME);
+    let backlog = net.cells[SHIP].replica.published().knowledge;
+    while !net.cells[HOME].replica.published().knowledge.covers_all(&backlog) {
+        net.tick();
+    }
+    restart(&mut net, &[HOME], TICK);
+    net.run(seconds(1));
+    assert!(answers_at_once(&net, HOME, &key, Mode::Merged));
+}
+
+#[test]
 fn a_bystander_that_restarts_and_comes_back_to_another_home_gets_no_new_minute() {
     let [key] = late();
     let mut net = ship_just_linked(Config::default(), |net| net.set(SHIP, &key, b"new"));

@@ -34,7 +34,11 @@ impl<W: Work> Router<W> {
         }
         let requests = self.peers.any_link(peer).into_iter().flat_map(LinkForwarder::requests);
         requests.for_each(|request| request.is_suspect = request.job.work.further_reach().is_some());
+        let is_redialed = self.peers.any_link(peer).is_some_and(|link| link.health.parting.is_none());
         self.give_up(peer, &BTreeSet::new(), now.uptime);
+        // A depot that was paused finds all its links closed, and has them again in a moment.
+        let until = now.uptime + self.peers.config.dial_wait * u32::from(is_redialed && !self.peers.is_field);
+        self.peers[peer].want.iter_mut().for_each(|want| want.hoped_until = until);
         self.stop_bearing(peer, now.uptime);
         (self.peers[peer].silent_link, self.peers[peer].silence) = (None, None);
         self.silent.remove(&peer);
