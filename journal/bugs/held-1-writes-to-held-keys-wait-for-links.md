@@ -26,4 +26,9 @@
 
 **What could be, and was not tried.** The wait of the other keys beyond that count, and of all keys after a restart, needs a record of each forwarded key, on the disk too. A home that did not slow its writers would leave another ever further behind, and its reads refused.
 
-**Test.** `held::a_write_to_a_newly_held_key_does_not_wait_for_one_that_was_forwarded` and the one after it, in `sessions`, are expected to fail. They show the first wait, before and after a restart. The others have no test of that kind.
+**No longer refused.** A request that no fetch has served 0.65 s before its deadline goes to a home that has promptly said that it has all that is owed (`forward/src/asking/held.rs`).
+It is the last resort, since each such write is owed anew. Stock and tokens do not go, nor does a request of which some key lacks nothing.
+
+**Two histories.** A forwarded `EXISTS k` gave 1, and the ship now holds `k` without that write. Another cell had set it to 5 in one history, and to 7 in the other. The ship has the same bytes and replies in both, and the next `INCR` must give 6 or 8.
+
+**Tests.** `held::a_write_to_a_newly_held_key_goes_to_its_home_…` and the one after it, in `sessions`, fail without that. `after_a_restart_no_write_…_waits_for_one_that_was_forwarded` is expected to fail. The other waits have no test of that kind.

@@ -10,9 +10,9 @@
 - The time was never renewed. A ship whose dials to the first depot had failed paused for up to 1.5 s, took the second for the last home, and let it go at once.
 
 **Fix.** A request that has no other replica waits for a first dial for up to 3 s, unless its cell has long had no link at all.
-When a home says that it stops, every missing link is dialed at once, and that home serves until those dials have had their time. Checks, fences and the choice of a leader do not wait any longer, since the cell may be dead.
+When a home says that it stops, every missing link is dialed at once, and that home serves until those dials have had their time. A depot whose link has ended without a stop waits 1 s for the next, since after a pause it finds all its links closed. Checks, fences and the choice of a leader do not wait any longer, since the cell may be dead.
 
-**Tests.** `clean_restarts::a_cell_that_has_just_started_…` and `…::a_home_that_stops_serves_until_the_one_…` in `sessions` fail without the fix.
+**Tests.** `clean_restarts::a_cell_that_has_just_started_…`, `…::a_depot_whose_links_…` and `…::a_home_that_stops_serves_until_the_one_…` in `sessions` fail without the fix.
 
 **Cost.** In those moments a truthful `NOREPLICA` comes after up to 2.6 s. A last home's stop takes up to 1 s and five round trips longer.
 

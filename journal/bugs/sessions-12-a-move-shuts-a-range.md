@@ -31,5 +31,7 @@ or the forwarding cell carries the key, which needs a new message. Putting it of
 
 It is narrower than it was: a new home becomes active only once it has what *every* linked home knew, so only writes made during its filling can be missing.
 
+A used key is fetched, so a sync that stands still refuses none: `a_move_refuses_no_used_key_while_only_…`. The refusal needs fetches to fail for 2.6 s too.
+
 **Tests.** `moving::` in `crates/core/session`. `a_move_refuses_no_key_that_was_used_…` is expected to fail.
 `held::a_home_that_returns_with_an_answered_write_…` had relied on another key's write waiting until the home was given up. It now waits for that itself, and the test after it has the home return at once.

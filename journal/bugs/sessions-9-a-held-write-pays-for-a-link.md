@@ -20,6 +20,9 @@ Passing a command that has yet to start needs a queue of such commands. Passing 
 and a `KEYS` whose answer came after 2.7 s got `BEHIND` beside a sound disk, where it had succeeded. That trades a rare refusal for a likelier one, so it was taken out. Any other division of the 2.9 s does the same: when the cell must choose,
 it cannot know whether the listing's answer or the disk's stall comes next.
 
-**Tests.** `held_behind_links::` in the `sessions` tests. `a_held_write_behind_a_listing_outwaits_a_tenth_of_a_second_of_backpressure` is expected to fail.
+**Narrowed: only for a held write.** If one has yet to start 2.65 s after the clock began, the connection gives up all its waits for links, whatever commands those are. The write then has 200 ms for the disk.
+Before, it started after the last alarm, so even its own sync came too late. Pipelines with no such write keep their time for late answers.
+
+**Tests.** `held_behind_links::` in the `sessions` tests. `…_behind_a_listing_outwaits_…` and `…_has_time_for_its_sync` fail without that. `a_held_write_passes_a_listing_that_waits_for_a_link` is expected to fail.
 
 **Cost.** Each connection copies the table when that changes. A pipeline that alternates forwarded and held tokens makes a round trip for each run of forwarded ones.

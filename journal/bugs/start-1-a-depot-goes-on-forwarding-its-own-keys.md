@@ -1,6 +1,6 @@
 # start-1: a depot that forwarded while it was starting refuses writes to its own keys
 
-**For busy ranges this is only narrowed.** It costs refusals, and no data or wrong answer. Found by the check of the promises.
+**Fixed, but for the keys that it did forward, which are [held-1](held-1-writes-to-held-keys-wait-for-links.md).** It cost refusals, and no data or wrong answer. Found by the check of the promises.
 
 **Cause.** A depot forwards during its check at start. It then owes its clients all that the other home knew, and goes on forwarding until it has that. On a congested link those requests run out of time.
 
@@ -11,10 +11,11 @@ But each used key waited for its fetch. With fetches held up and forwarding soun
 
 Holding requests during the check, as a ship does, would refuse them for up to 10 s after each restart behind a backlog.
 
-**Narrowed, for busy ranges.** The range keeps its server. But a write of one key, with nothing of its session under way, runs at the depot if that has all that was shown of the key. The server then owes that write.
-Each such key lengthens the debt, which crosses whole with each need, so this stops at about 30 unpaid keys. Reads, tokens, deciding commands and pipelines are still forwarded.
+**Fix, for busy ranges.** The range keeps its server, but each request runs at the depot if that has all that was shown of its keys (`forward/src/asking/held.rs`). That holds for pipelines, tokens, transactions, and reads that need no fetch.
+It begins when a check finds the depot behind, or has had no answer for 0.2 s. Such keys are *kept*, and the server owes what they showed only once a request for them has to leave.
+A first form owed each write at once, which lengthened the debt, and so stopped at 30 keys.
 
-**Tests.** In `sessions`, `detours::a_home_that_forwarded_a_few_keys_as_it_started_…`. The same for `many_keys`. `…_answers_for_them_while_it_cannot_fetch` is what the attempt broke.
-`…_reads_the_others_itself` is expected to fail.
+**Tests.** In `sessions`, `lagging_homes::` and `detours::a_home_that_forwarded_…`. `…_answers_for_them_while_it_cannot_fetch` is what the failed attempt broke.
+The random one in `lagging_homes::` fails if kept keys are not owed, and if a request may pass its session's earlier one at the other replica.
 
-**Cost.** The first request for each used key may wait for a fetch.
+**Cost.** The first request for each used key may wait for a fetch. A lagging route looks up two knowledges for each request, and keeps up to 16,384 positions. Beyond those it forwards.
