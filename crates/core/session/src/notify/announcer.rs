@@ -1,5 +1,6 @@
 //! The replica's side: it follows history, and tells each listening cell of the changes that match its topics.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -79,13 +80,13 @@ impl Announcer {
         };
         self.position += records.len() as u64;
         for record in &records {
-            if !record.before.covers(&record.removals.forgotten) {
+            if !record.before.covers(&record.removals.forgotten) && only_key(record).is_none() {
                 for (id, _) in self.feeds.iter().filter(|(_, feed)| feed.spans.overlaps(&record.span)) {
                     self.doubt.get_or_insert_with(|| (BTreeSet::new(), now.uptime + DOUBT_DELAY)).0.insert(id.clone());
                 }
             }
             let mut told = BTreeSet::new();
-            for delta in &record.keys {
+            for delta in changes(record).iter() {
                 if [None, Some(delta.position)].iter().all(|at| !self.by_position.contains_key(at)) {
                     continue;
                 }
@@ -139,7 +140,8 @@ impl Announcer {
             post.tell(&id, Tell::Reached(self.target.knowledge.over(feed.spans.iter())));
         }
         post.tell(&id, Tell::Begun { spans: feed.spans.clone(), is_gapless: missed.is_some() });
-        let deltas = missed.iter().flatten().flat_map(|record| &record.keys).filter(|delta| feed.wants(delta));
+        let changes = missed.iter().flatten().map(|record| changes(record)).collect_vec();
+        let deltas = changes.iter().flat_map(|it| it.iter()).filter(|delta| feed.wants(delta));
         let mut missed = deltas.flat_map(|delta| events_of(delta, at.0, at.1));
         let has_fitted = missed.all(|event| {
             if feed.topic.messages(&event).next().is_some() {
@@ -170,7 +172,7 @@ impl Announcer {
             let pieces = spans.overlapping(&record.span).filter_map(|span| overlap(span, &record.span));
             let news = pieces.filter(|piece| !since.covers(piece, &record.after)).collect_vec();
             // A sweep names only the removals of what this replica had, and the listener may have heard of more.
-            let is_swept = matches!(record.origin, Origin::Frame { swept: true, .. });
+            let is_swept = matches!(record.origin, Origin::Frame { swept: true, .. }) && only_key(&record).is_none();
             let mut heard = news.iter().flat_map(|piece| since.pieces(piece));
             if is_swept && heard.any(|(_, heard)| !record.before.covers(&heard.meet(&record.after))) {
                 return None;
@@ -248,6 +250,21 @@ pub(super) fn offered_spans(view: &View, is_stopping: bool) -> Spans {
         view.map.iter().filter(|_| is_stopping || view.is_unwritable).flat_map(|map| map.ranges_over(&view.served));
     let shared = ranges.filter(|range| range.active_homes().any(|home| *home != view.cell));
     without(&view.served, &shared.map(|range| range.span()).collect())
+}
+
+/// All of the one key that a record speaks of, if it is of one that has passed its link's backlog.
+fn only_key(record: &Record) -> Option<KeyDelta> {
+    let Border::At { position, key, .. } = &record.span.start else { return None };
+    let whole = || KeyDelta { position: *position, key: key.clone(), whole: true, ..KeyDelta::default() };
+    (!key.is_empty() && record.span == Border::around_key(*position, key)).then(whole)
+}
+
+/// What to announce of a record. Where it is known which key may have changed unseen, an event for that spares the subscribers.
+fn changes(record: &Record) -> Cow<'_, [KeyDelta]> {
+    let may_hide_change = record.keys.is_empty()
+        && (matches!(record.origin, Origin::Frame { swept: true, .. })
+            || !record.before.covers(&record.removals.forgotten));
+    may_hide_change.then(|| only_key(record)).flatten().map_or(Cow::Borrowed(&record.keys), |key| vec![key].into())
 }
 
 fn events_of(delta: &KeyDelta, replica: &Replica, now: Now) -> Vec<Event> {

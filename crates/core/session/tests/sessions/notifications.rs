@@ -284,6 +284,35 @@ fn a_subscriber_is_closed_if_a_value_may_have_come_and_gone_unseen_while_it_list
 }
 
 #[test]
+fn a_large_decision_that_passes_a_backlog_closes_no_subscriber() {
+    let mut world = World::meshed(2);
+    let [leader, other] = world.homes("k");
+    let listener = world.connect(other);
+    world.run(listener, WATCH);
+    world.hold(leader, cellmesh_sim::TaskKind::Send, true);
+    let script = "EVAL \"return redis.call('set', KEYS[1], ('x'):rep(300000), 'NX')\" 1 k";
+    assert_eq!(world.run_at(leader, script), "OK");
+    assert_eq!(world.receive(listener, 1), "[message __keyspace@0__:k set]");
+    world.hold(leader, cellmesh_sim::TaskKind::Send, false);
+    world.pass(Duration::from_secs(31));
+    assert_eq!((&*world.take(listener), world.is_closed(listener)), ("", false));
+}
+
+#[test]
+fn a_single_key_that_may_have_come_and_gone_unseen_is_announced() {
+    let mut world = World::new();
+    let home = world.homes("k")[0];
+    let listener = world.connect(home);
+    world.run(listener, WATCH);
+    let (span, writes) =
+        (Border::around_key(Position::of(b"k"), b"k"), Vector::from_iter([Dot { actor: Actor(77), sequence: 2 }]));
+    let frame = Frame { removals: Removals::unknown(&writes), ..Frame::rise(span, Vector::default(), writes) };
+    world[home].replica.accept(&frame, Source(1), world.clock(home)).unwrap();
+    world.pass(Duration::from_secs(31));
+    assert_eq!((&*world.take(listener), world.is_closed(listener)), ("[message __keyspace@0__:k del]", false));
+}
+
+#[test]
 fn a_subscriber_goes_on_at_another_home_while_its_own_has_a_full_disk() {
     let mut world = World::meshed(2);
     let (homes, listener) = (world.homes("k"), world.connect(FIELD));
