@@ -191,11 +191,7 @@ impl<W: Work> LinkForwarder<W> {
                 && self.facts.id != OWN_LINK
                 && !request.is_question(),
             grace_ms: request.job.is_write.then_some(request.grace.as_millis() as u16),
-            // This cell's own replica is not given up for lateness, since a pause of the whole cell may be all that was wrong.
-            patience_ms: u16::try_from(patience.as_millis())
-                .ok()
-                .filter(|_| self.facts.id != OWN_LINK)
-                .unwrap_or(u16::MAX),
+            patience_ms: u16::try_from(patience.as_millis()).unwrap_or(u16::MAX),
             is_free: request.is_free,
             is_spared,
             login: user.map(Login::index),

@@ -284,6 +284,11 @@ impl<W: Work> Inbox<W> {
         self.refused_flights.contains(&run.flight())
     }
 
+    /// The last moment at which a request's answer is of use, unless its client has since had other replies.
+    pub fn due_at(asked: &Asked<W>, run: &Run<W>) -> Duration {
+        asked.arrived_at + Duration::from_millis(run.patience_ms.into()).saturating_sub(ANSWER_MARGIN)
+    }
+
     /// Notes that a request is sent back.
     pub fn refuse(&mut self, run: &Run<W>) {
         if self.refused_flights.insert(run.flight()) {

@@ -7,6 +7,8 @@ use super::Connection;
 const LARGE_REQUEST_BYTES: usize = 1 << 20;
 /// A request is then read anyway, since its client would give up, and those ahead of it may never be sent.
 const WAIT_MAX: Duration = Duration::from_secs(3);
+/// A request that takes longer to arrive keeps only the room of what has come, so that others need not wait for its client.
+const TURN_MAX: Duration = Duration::from_millis(750);
 const LOOK_GAP: Duration = Duration::from_millis(10);
 
 /// Where a connection's unfinished request stands.
@@ -15,8 +17,9 @@ pub(super) enum Intake {
     #[default]
     Small,
     WaitingUntil(Duration),
-    /// With the bytes that it has borrowed ahead.
-    Admitted(usize),
+    /// With the bytes that it has borrowed ahead, and until when.
+    InTurn(usize, Duration),
+    Admitted,
 }
 
 impl Intake {
@@ -25,7 +28,7 @@ impl Intake {
     }
 
     pub fn borrowed_bytes(self) -> usize {
-        if let Self::Admitted(bytes) = self { bytes } else { 0 }
+        if let Self::InTurn(bytes, _) = self { bytes } else { 0 }
     }
 }
 
@@ -42,12 +45,16 @@ impl Connection {
         let spare_bytes = service.config.spare_buffer_bytes();
         let others = service.executor.replica.lasting_bytes().saturating_sub(self.loan.bytes());
         self.intake = match if has_run { Intake::Small } else { self.intake } {
-            admitted @ Intake::Admitted(_) => admitted,
-            _ if others + bytes <= spare_bytes => Intake::Admitted(bytes),
+            Intake::InTurn(_, end) if now >= end => Intake::Admitted,
+            admitted @ (Intake::InTurn(..) | Intake::Admitted) => admitted,
+            _ if others + bytes <= spare_bytes => Intake::InTurn(bytes, now + TURN_MAX),
             Intake::Small => Intake::WaitingUntil(now + WAIT_MAX),
-            Intake::WaitingUntil(end) if now >= end => Intake::Admitted(0),
+            Intake::WaitingUntil(end) if now >= end => Intake::Admitted,
             waiting @ Intake::WaitingUntil(_) => waiting,
         };
-        self.intake.is_waiting().then_some(now + LOOK_GAP)
+        match self.intake {
+            Intake::InTurn(_, end) => Some(end),
+            other => other.is_waiting().then_some(now + LOOK_GAP),
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! The serving side of one link: it runs the peer's requests, and answers once the log is synced.
 
+mod in_time;
 mod led;
 mod logins;
 mod own;
@@ -143,7 +144,10 @@ impl Home {
         let rewound = if now.uptime < self.rests_until { Err(self.rests_until) } else { self.inbox.rewind(now.uptime) };
         let mut batches = self.outbox.start(self.inbox.upcoming().len(), &executor.replica);
         batches.prompt.answers.extend(self.inbox.take_withdrawn().into_iter().map(|number| (number, Answer::SentBack)));
-        self.inbox.shed(&mut batches.prompt.answers, now);
+        // This cell's own requests are not given up for lateness, since a pause of the whole cell may be all that was wrong.
+        if !self.is_own {
+            self.inbox.shed(&mut batches.prompt.answers, now);
+        }
         self.preload.note_put_back(rewound.unwrap_or(0));
         let is_disk_bound = self.inbox.upcoming().len() > 0 && executor.replica.is_disk_bound();
         if rewound.is_ok() {
@@ -241,7 +245,7 @@ impl Home {
             Ask::Probe(number, stretch) => return self.probe(*number, *stretch, &mut batches.saved),
             Ask::Login(..) => return,
         };
-        if self.inbox.is_overloaded(&asked, run, now) {
+        if !self.is_own && self.inbox.is_overloaded(&asked, run, now) {
             self.inbox.refuse(run);
             return batches.prompt.answers.push((run.number, Answer::Overloaded));
         }
@@ -498,7 +502,10 @@ impl Home {
                     }
                     Ok(())
                 };
-                let ran = executor.run(work, (caller, &mut gate), protocol, now);
+                let time = asked.arrived_at..Inbox::due_at(asked, run);
+                let ran = in_time::run(work, time, &executor.config, now, |work| {
+                    executor.run(work, (caller, &mut gate), protocol, now)
+                });
                 if matches!(ran, Err(Stop::Busy)) && !all_found.is_empty() {
                     self.found.insert(run.number, all_found);
                 }

@@ -105,6 +105,7 @@ impl Program {
             _ if !host.missing.is_empty() => None,
             _ if host.has_foreign_key => Some(FOREIGN_KEY.into()),
             Ok(reply) => return Some(reply),
+            Err(Halt::ByHost) if host.trial.is_late => None,
             Err(Halt::ByHost) => {
                 Some(format!("ERR the script ran for longer than the limit of {time_max:?}, and was undone"))
             }
@@ -238,7 +239,9 @@ impl Host for Surroundings<'_, '_, '_, '_> {
     fn is_out_of_time(&mut self) -> bool {
         let (uptime, time_max) = (self.executor.host.uptime(self.now), self.executor.config.program_time_max);
         self.has_run_long = self.ends_at.saturating_sub(uptime) < time_max - time_max / RETRIED_TIME_DIVISOR;
-        uptime >= self.ends_at.min(self.searches_until)
+        self.trial.is_late =
+            self.has_run_long && self.trial.due_at.is_some_and(|at| (at..self.ends_at).contains(&uptime));
+        self.trial.is_late || uptime >= self.ends_at.min(self.searches_until)
     }
 
     fn ask_for_memory(&mut self, bytes: usize) -> usize {

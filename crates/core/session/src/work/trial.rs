@@ -31,6 +31,9 @@ pub(super) struct Trial {
     pub ends_at: Option<Duration>,
     /// The error, if a program was undone for good.
     pub failure: Option<String>,
+    /// The uptime after which a reply would come too late, and whether a long program was undone for that.
+    pub due_at: Option<Duration>,
+    pub is_late: bool,
     /// The memory that its programs start with, once one has run out of less.
     pub program_bytes: usize,
     /// Each program has the same in every try, so that it names the same keys by them.
@@ -118,7 +121,7 @@ impl Executor {
         protocol: Protocol,
         now: Now,
     ) -> Result<Ran, Stop> {
-        let mut trial = Trial::default();
+        let mut trial = Trial { due_at: script.ends_by.filter(|_| !script.is_transaction), ..Trial::default() };
         for key in script.watched_keys() {
             trial.changes.push((key.clone(), self.replica.execute(&[key], Access::Browse, now, |_, _| ())?.lsn));
         }
@@ -135,6 +138,7 @@ impl Executor {
                     return Ok(self.send_messages(script, publications, ran));
                 }
                 (_, Some(reason), _) => return Err(reason.into()),
+                _ if trial.is_late => Stop::Late,
                 (_, _, found @ [key, ..]) => {
                     probe!("session: a script is tried again with more keys");
                     let place = script.other_keys().next().unwrap_or(key);

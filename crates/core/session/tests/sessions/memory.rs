@@ -72,6 +72,22 @@ fn a_script_that_needs_much_memory_late_keeps_its_time() {
 }
 
 #[test]
+fn a_script_that_gets_its_memory_too_late_to_be_answered_is_undone() {
+    let mut world = small_world();
+    let (client, replies) = (world.connect(FIELD), Held { passing_bytes: ROOM_BYTES, lasting_bytes: 0 });
+    world[FIELD].replica.note_buffers(Held::default(), replies);
+    let script = "local text = ('x'):rep(2^22) for i = 1, 150000 do end return redis.call('incr', KEYS[1])";
+    world.send(client, &format!("EVAL \"{script}\" 1 {{own}}runs"));
+    world.pass(Duration::from_secs(2));
+    // The loop now takes 1.5 s.
+    world[FIELD].surroundings.turn_clock.lock().0 = Duration::from_millis(1);
+    world[FIELD].replica.note_buffers(replies, Held::default());
+    let reply = world.receive(client, 1);
+    world[FIELD].surroundings.turn_clock.lock().0 = Duration::ZERO;
+    assert_eq!((&*reply, &*world.run_at(FIELD, "GET {own}runs")), ("-BEHIND", "nil"));
+}
+
+#[test]
 fn a_value_is_exchanged_while_its_pipeline_fills_the_room() {
     let mut world = small_world();
     let value = "x".repeat(MIB);
@@ -93,6 +109,11 @@ fn large_requests_take_turns_but_wait_only_so_long_for_one_that_never_comes() {
     assert_eq!(are_read(&mut connections, &head, &world), [true, true, false, false]);
     connections.remove(0);
     assert_eq!(are_read(&mut connections, "", &world), [true, true, false]);
-    world.pass(Duration::from_secs(4));
+    world.pass(Duration::from_secs(1));
     assert_eq!(are_read(&mut connections, "", &world), [true; 3]);
+    are_read(&mut connections, &"x".repeat(5 * MIB), &world);
+    let mut last = [world.connection(FIELD)];
+    assert_eq!(are_read(&mut last, &head, &world), [false]);
+    world.pass(Duration::from_secs(4));
+    assert_eq!(are_read(&mut last, "", &world), [true]);
 }
