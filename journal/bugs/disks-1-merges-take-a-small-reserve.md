@@ -35,4 +35,7 @@ One that does not fit even then gets `MISCONF`. The bound is not the whole reser
 
 **Test.** `bad_disks::no_burst_or_large_value_leaves_a_small_disk_too_full_to_delete`.
 
-**Cost.** One shared counter for each write, and a look at the disk for each MiB. A value needs three times its size free, or its link waits, though the disk does not count as full.
+**Cost.** One shared counter for each write, and a look at the disk for each MiB. A value needs three times its size free, though the disk does not count as full.
+
+**Such a value held up its link,** since it waited as a frame. It now waits as an offer, before any of it crosses, and other keys pass it. The test is `unfit::other_writes_pass_it` in `links`.
+A link sets aside 64 values at most, so with more of them it still waits.

@@ -1,6 +1,6 @@
 # memory-1: large values, replies, scripts and queries passed `--memory`
 
-**Fixed for what clients ask. Found by** the list of promises (X76). [The manual](../../docs/storage.md#memory) lists what is left.
+**Fixed for what clients ask, for links and for a start. Found by** the list of promises (X76). [The manual](../../docs/storage.md#memory) lists what is left.
 
 **Showed as** these peaks of a depot with 256 MiB and two threads, in one run each on a busy machine. The later build has about 20 MiB more code.
 
@@ -26,7 +26,18 @@ A script that waited woke its own home by being undone, and ran in a loop. A hom
 
 **Cost.** Small cells take smaller values, requests, scripts and queries, and a small holder lowers the limit on values in its ranges. With the default memory, a document ends at 128 MiB instead of 512.
 
-**Left.** Merges, fills and replay do not borrow. A link's credit bounds the first two, and the log's marks the third, except on a full disk. A command on several keys, or on a collection of many rows, loads a value before it borrows for it.
+**Links.** A depot unpacked the next large value while the last was still on its way to the store, and each link kept the value that it sent in memory until that had crossed.
+Now a link borrows before it reads or unpacks one (`sync/src/borrower.rs`), and what leaves waits in a file once the links' share is used. After 10 s, one link at a time goes ahead of clients, who could otherwise starve it.
+Making links take turns for the whole crossing was rejected: one slow ship would hold up all others. They do so only on a disk that is short of room.
+
+| MiB, with values of 33 MiB | before | after |
+| --- | --- | --- |
+| six ships bring two each | 297 | 221 |
+| eight ships are sent two each | 471 | 159 |
+
+**A start on a full disk** kept all that it replayed. It now writes back once the room is used, and stops with an error if the disk refuses that.
+
+**Left.** Fills do not borrow. They have a fixed part of the budget, and leave rows of over 4 MiB to frames. A command on several keys, or on a collection of many rows, loads a value before it borrows for it.
 Overload on a small budget was not worked on.
 
-**Test.** `memory::` of the cells and of the sessions, and the replica's `loans::`.
+**Test.** `memory::` of the cells and of the sessions, the replica's `loans::`, and the links' `oversize::a_large_value_waits_…` and `oversize::values_beyond_the_senders_memory_…`.

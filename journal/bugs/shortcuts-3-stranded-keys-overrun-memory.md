@@ -12,7 +12,10 @@ Field cells tell their `--memory` towards the core, which keeps a table of all o
 **Cost.** Refusals. With the default memory the room fell from 200,000 keys to 62,000, and beside a holder with 64 MiB to 500.
 A stretch was first reckoned at 6 KiB. Then 17,000 keys took a depot with 256 MiB to 261, in one run of a quick build.
 
-**Left.** Each home counts for itself, so ships that go dark together behind different homes add up at a replica that shares all their ranges. A smaller replica that joins later is not asked.
+**Several homes.** Each once counted for itself, so ships that went dark together added up at a replica of all their ranges. Core cells now tell each other their counts for each range (`mesh/src/fleet/cuts.rs`).
+All together may take three times the room of one, since a stretch cost 1.1 to 2.7 KiB at a replica that had fetched nothing. No run on real cells has tried that.
+
+**Left.** Homes that fill their room within the same second do not hear of each other in time. A smaller replica that joins later is not asked.
 And each ship that is lost with the room full leaves an eighth more, which [shortcuts-2](shortcuts-2-a-lost-ship-ends-reading-ahead.md) needs.
 
 | option | why not |

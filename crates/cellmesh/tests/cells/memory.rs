@@ -9,6 +9,9 @@ use crate::growth::peak_mebibytes;
 use crate::plan;
 
 const BUDGET_MEBIBYTES: u64 = 256;
+/// The limits that follow from it.
+const VALUE_BYTES_MAX: usize = 34_952_533;
+const REQUEST_BYTES_MAX: usize = 39 << 20;
 
 async fn small_cluster() -> Result<Cluster> {
     let serve_arguments = vec!["--threads=2".into(), format!("--memory={BUDGET_MEBIBYTES}MiB")];
@@ -36,13 +39,16 @@ async fn a_large_value_fits_every_replica_and_a_quarter_of_the_budget_is_refused
     }
     // The connection closes after the error, which may be before all is sent.
     if let Ok(refusal) = reply_to(&cluster, command!["SET", "scan", noise(0, 64 << 20)]).await {
-        ensure!(refusal.contains("limit"), "{refusal}");
+        ensure!(refusal.contains(&format!("{REQUEST_BYTES_MAX} bytes")), "{refusal}");
     }
+    let value = noise(0, VALUE_BYTES_MAX + 1);
+    let refusal = reply_to(&cluster, command!["SET", "scan", &value]).await?;
+    ensure!(refusal.contains(&format!("larger than the limit of {VALUE_BYTES_MAX} bytes")), "{refusal}");
     assert_eq!(cluster.run("core-1", "EXISTS scan").await?, "0");
     // A busy machine may save it too late for the reply.
-    let write = || async { cluster.run("core-1", command!["SET", "scan", noise(0, 16 << 20)]).await };
+    let write = || async { cluster.run("core-1", command!["SET", "scan", &value[1..]]).await };
     cluster.wait_for("the large value to be saved", write).await?;
-    cluster.wait_for_reply_everywhere("STRLEN scan", "16777216").await?;
+    cluster.wait_for_reply_everywhere("STRLEN scan", &VALUE_BYTES_MAX.to_string()).await?;
     check_peaks(&cluster)
 }
 
@@ -55,9 +61,7 @@ async fn scripts_with_large_replies_stay_within_memory_together() -> Result<()> 
         let replies = (0..4).map(|key| reply_to(&cluster, command!["EVAL", SCRIPT, 1, key, megabytes]));
         for reply in try_join_all(replies).await? {
             let is_refused = ["OOM", "BEHIND", "ERR the script ran for longer"].iter().any(|it| reply.starts_with(it));
-            let outcome = (is_refused || reply.len() > megabytes * 1_000_000).then_some(());
-            // See `journal/bugs/memory-a-waiting-script-is-uncertain.md`.
-            cellmesh_harness::may_fail("UNCERTAIN", outcome.ok_or_else(|| anyhow::anyhow!("{reply:.80}")))?;
+            ensure!(is_refused || reply.len() > megabytes * 1_000_000, "{reply:.80}");
         }
     }
     let alone = || async { cluster.run("core-1", command!["EVAL", SCRIPT, 1, 0, 20]).await };

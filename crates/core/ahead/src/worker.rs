@@ -216,6 +216,7 @@ impl Worker {
         let is_behind = !ahead.watch.read().behind.is_empty();
         ahead.evidence.lock().tidy(is_behind, config, uptime);
         (0..TIDY_STEPS).take_while(|_| ahead.tidy_overlay(now)).for_each(drop);
+        ahead.overlay.publish_cuts();
         if !ahead.is_resting(uptime) {
             ahead.wishes.pursue(|name, reads| self.renew((ahead, offers), name, reads, uptime));
             let (mut foresight, slow) = (std::mem::take(&mut self.foresight), ahead.watch.read().slow.clone());

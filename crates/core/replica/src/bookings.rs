@@ -66,6 +66,16 @@ impl Replica {
         }
     }
 
+    /// Whether the disk takes a change of this size, at least once the log is freed.
+    pub fn can_book(&self, bytes: usize) -> bool {
+        let room_bytes = self.space().map_or(u64::MAX, |space| space.room_for(Use::Freeing));
+        let lacking_bytes = (COPIES * bytes as u64).saturating_sub(room_bytes);
+        lacking_bytes == 0 || {
+            let log_bytes: usize = self.log.segments.device.list().unwrap_or_default().iter().map(|(_, it)| it).sum();
+            lacking_bytes <= log_bytes.saturating_sub(SHRUNK_LOG_SEGMENTS * self.config.segment_bytes_min) as u64
+        }
+    }
+
     #[cold]
     fn look_for_room(&self, bytes: u64, end: u64) -> Result<(), Refusal> {
         let bookings = &self.bookings;
@@ -75,9 +85,7 @@ impl Replica {
             bookings.limit.store(end + (spare_bytes / COPIES).min(LOOK_BYTES), Relaxed);
             return Ok(());
         }
-        let log_bytes: usize = self.log.segments.device.list().unwrap_or_default().iter().map(|(_, bytes)| bytes).sum();
-        let freed_bytes = log_bytes.saturating_sub(SHRUNK_LOG_SEGMENTS * self.config.segment_bytes_min) as u64;
-        if COPIES * bytes > room_bytes + freed_bytes {
+        if !self.can_book(bytes as usize) {
             bookings.has_refused.store(true, Relaxed);
             return Err(Refusal::DiskFull);
         }

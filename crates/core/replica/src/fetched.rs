@@ -1,6 +1,6 @@
 //! The writes that the cell has fetched ahead of its backlog. It may pass them on, though the replica lacks them.
 
-use cellmesh_crdt::{Now, Span, Spans, Vector};
+use cellmesh_crdt::{Now, Position, Span, Spans, Vector};
 
 use crate::{Refusal, Replica};
 
@@ -16,6 +16,19 @@ pub struct FetchedWrites {
 }
 
 impl Replica {
+    /// What each of the [`Self::fetched_marks`] stands for.
+    pub const STRETCHES_PER_MARK: usize = 256;
+
+    /// Sets those. Only reading ahead has the keys.
+    pub fn set_fetched_marks(&self, marks: Vec<Position>) {
+        *self.fetched_marks.lock() = marks;
+    }
+
+    /// About where the merge of all fetched keys would add stretches of knowledge, in order.
+    pub fn fetched_marks(&self) -> Vec<Position> {
+        self.fetched_marks.lock().clone()
+    }
+
     /// Adds to the fetched writes, before any read shows them.
     pub fn note_fetched(&self, add: impl FnOnce(&mut FetchedWrites)) {
         add(&mut self.fetched.lock());

@@ -1,13 +1,14 @@
 //! Memory that is borrowed from the cache, before it is taken.
 //!
 //! What running work and ready replies hold is *passing*: it comes back by itself, so others can wait for it. A request that waits
-//! is not, or two could wait for each other.
+//! is not, or two could wait for each other. Replies leave only as fast as their clients read, so work that adds none may go
+//! beyond the room beside them, as far as the largest value does by itself.
 
 use std::cell::Cell;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use crate::{Event, Refusal, Replica};
+use crate::{Event, MemoryLimit, Refusal, Replica};
 
 /// The room is lent in steps of this part of it. The first is free, so ordinary work neither waits nor is refused.
 pub(crate) const STEPS: usize = 64;
@@ -35,7 +36,8 @@ impl Held {
 /// The same for all loans and buffers.
 #[derive(Default)]
 pub(crate) struct Lent {
-    passing_bytes: AtomicUsize,
+    work_bytes: AtomicUsize,
+    reply_bytes: AtomicUsize,
     lasting_bytes: AtomicUsize,
 }
 
@@ -49,7 +51,17 @@ impl Loan<'_> {
     /// Makes it about this large at least, unless the work must wait for others' memory.
     #[inline]
     pub fn grow_to(&self, bytes: usize) -> Result<(), Refusal> {
-        if self.covers(bytes) { Ok(()) } else { self.borrow(bytes) }
+        if self.covers(bytes) { Ok(()) } else { self.borrow(bytes, self.replica.room_bytes()) }
+    }
+
+    /// The same for work that leaves no large reply behind.
+    #[inline]
+    pub fn grow_beside_replies(&self, bytes: usize) -> Result<(), Refusal> {
+        if self.covers(bytes) {
+            return Ok(());
+        }
+        let spare_bytes = self.replica.own_memory_limit().as_ref().map_or(0, MemoryLimit::spare_bytes);
+        self.borrow(bytes, spare_bytes.max(self.replica.room_bytes()))
     }
 
     /// The same for reading so much from the store.
@@ -64,24 +76,28 @@ impl Loan<'_> {
     }
 
     #[cold]
-    fn borrow(&self, bytes: usize) -> Result<(), Refusal> {
+    fn borrow(&self, bytes: usize, bytes_with_replies_max: usize) -> Result<(), Refusal> {
         let (replica, room_bytes) = (self.replica, self.replica.room_bytes());
-        let with_it = |passing_bytes| {
-            let others = passing_bytes - self.bytes.get();
-            let fits = replica.lasting_bytes() + others + bytes <= room_bytes;
-            (fits || others <= room_bytes / UNAWAITED_DIVISOR).then_some(others + bytes)
+        let fits_beside = |others: usize, most: usize| {
+            replica.lasting_bytes() + others + bytes <= most || others <= room_bytes / UNAWAITED_DIVISOR
         };
-        replica.lent.passing_bytes.fetch_update(Relaxed, Relaxed, with_it).map_err(|_| Refusal::Busy)?;
+        let with_it = |work_bytes| {
+            let (others, reply_bytes) = (work_bytes - self.bytes.get(), replica.lent.reply_bytes.load(Relaxed));
+            let fits = fits_beside(others, room_bytes) && fits_beside(others + reply_bytes, bytes_with_replies_max);
+            fits.then_some(others + bytes)
+        };
+        replica.lent.work_bytes.fetch_update(Relaxed, Relaxed, with_it).map_err(|_| Refusal::Busy)?;
         replica.take_from_cache(self.bytes.replace(bytes), bytes);
         Ok(())
     }
 
     /// Makes it this large, whatever the others hold.
     #[cold]
-    pub(crate) fn resize(&self, bytes: usize) {
-        let [earlier, held] =
-            [self.bytes.replace(bytes), bytes].map(|passing_bytes| Held { passing_bytes, lasting_bytes: 0 });
-        self.replica.note_buffers(earlier, held);
+    pub fn resize(&self, bytes: usize) {
+        let earlier_bytes = self.bytes.replace(bytes);
+        // Wrapping, this also subtracts.
+        self.replica.lent.work_bytes.fetch_add(bytes.wrapping_sub(earlier_bytes), Relaxed);
+        self.replica.take_from_cache(earlier_bytes, bytes);
     }
 }
 
@@ -119,13 +135,13 @@ impl Replica {
 
     /// Whether [`Refusal::Busy`] may be for memory now.
     pub fn may_wait_for_memory(&self) -> bool {
-        self.lent.passing_bytes.load(Relaxed) > self.room_bytes() / UNAWAITED_DIVISOR
+        self.lent.work_bytes.load(Relaxed) + self.lent.reply_bytes.load(Relaxed) > self.room_bytes() / UNAWAITED_DIVISOR
     }
 
     /// Says that some buffers have gone from one size to another. The cache and large work get that much less.
     pub fn note_buffers(&self, earlier: Held, held: Held) {
         // Wrapping, these also subtract.
-        self.lent.passing_bytes.fetch_add(held.passing_bytes.wrapping_sub(earlier.passing_bytes), Relaxed);
+        self.lent.reply_bytes.fetch_add(held.passing_bytes.wrapping_sub(earlier.passing_bytes), Relaxed);
         self.lent.lasting_bytes.fetch_add(held.lasting_bytes.wrapping_sub(earlier.lasting_bytes), Relaxed);
         self.take_from_cache(earlier.bytes(), held.bytes());
     }

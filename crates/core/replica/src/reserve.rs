@@ -87,7 +87,12 @@ impl Replica {
         if self.log.stops_merges() { Err(Refusal::Busy) } else { Ok(()) }
     }
 
-    /// The same for one frame. Large ones can fill the log faster than it is found to be too large, and then leave the store
+    /// Whether merges wait for the store now.
+    pub fn makes_merges_wait(&self) -> bool {
+        self.log.stops_merges()
+    }
+
+    /// [`Self::check_open_for`] for one frame. Large ones can fill the log faster than it is found to be too large, and then leave the store
     /// no room for the flush that would free it. So they wait for that flush.
     pub(crate) fn check_open_for_frame(&self, frame: &Frame) -> Result<(), Refusal> {
         self.check_open_for(Use::of(frame))?;

@@ -256,7 +256,9 @@ impl<'a> Allowance<'a> {
         if is_large && refusable_bytes + self.replica.lasting_bytes() > self.room_bytes {
             abandon(Refusal::NoRoom);
         }
-        self.loan.grow_to(self.all_bytes()).unwrap_or_else(|refusal| abandon(refusal));
+        let is_mostly_writing = self.change_bytes.get() > self.all_bytes() / 2;
+        let grow = if is_mostly_writing { Loan::grow_beside_replies } else { Loan::grow_to };
+        grow(&self.loan, self.all_bytes()).unwrap_or_else(|refusal| abandon(refusal));
     }
 
     /// Abandons any command.

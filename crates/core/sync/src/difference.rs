@@ -148,15 +148,30 @@ impl Matcher {
         self.done_bytes
     }
 
+    /// How far it looks beyond the bytes that it is to pass.
+    pub fn foresight_bytes(&self) -> usize {
+        3 * self.layout.block_bytes as usize
+    }
+
+    /// Whether the bytes that come next are likely to match.
+    pub fn is_matching(&self) -> bool {
+        self.expected.is_some() || (self.done_bytes == 0 && self.layout.blocks() > 0)
+    }
+
     /// The next runs and their given bytes, until it has given or passed about so many.
     pub fn advance(&mut self, new: &[u8], given_bytes_max: usize, passed_bytes_max: usize) -> (Vec<Run>, Vec<u8>) {
+        self.advance_in(&new[self.done_bytes..], given_bytes_max, passed_bytes_max)
+    }
+
+    /// The same for the bytes that are not done yet. They may stop short, at its foresight.
+    pub fn advance_in(&mut self, new: &[u8], given_bytes_max: usize, passed_bytes_max: usize) -> (Vec<Run>, Vec<u8>) {
         let (mut runs, mut given) = (Vec::<Run>::new(), Vec::new());
-        let end = new.len().min(self.done_bytes.saturating_add(passed_bytes_max));
-        while self.done_bytes < end && given.len() < given_bytes_max {
-            let at = self.done_bytes;
+        let (start, end) = (self.done_bytes, new.len().min(passed_bytes_max));
+        while self.done_bytes - start < end && given.len() < given_bytes_max {
+            let at = self.done_bytes - start;
             let (offset, block) = match self.expected.filter(|block| self.matches(*block, &new[at..])) {
                 Some(block) => (at, Some(block)),
-                None => self.search(new, end.min(at.saturating_add(given_bytes_max - given.len()))),
+                None => self.search(new, at, end.min(at.saturating_add(given_bytes_max - given.len()))),
             };
             given.extend_from_slice(&new[at..offset]);
             match runs.last_mut() {
@@ -167,19 +182,20 @@ impl Matcher {
                     blocks: block.is_some().into(),
                 }),
             }
-            self.done_bytes = offset + block.map_or(0, |block| self.layout.length_of(block));
+            self.done_bytes = start + offset + block.map_or(0, |block| self.layout.length_of(block));
             self.expected = block.map(|block| block + 1);
         }
         (runs, given)
     }
 
     /// The first block that starts before `until`, and where. If there is none, it returns `until`.
-    fn search(&self, new: &[u8], until: usize) -> (usize, Option<usize>) {
-        let (from, length, hasher) = (self.done_bytes, self.layout.block_bytes as usize, self.hasher);
+    fn search(&self, new: &[u8], from: usize, until: usize) -> (usize, Option<usize>) {
+        let short_end = from + SHORT_SEARCH_BYTES_MAX.saturating_sub(self.done_bytes);
+        let (length, hasher) = (self.layout.block_bytes as usize, self.hasher);
         let Some(last) = self.layout.blocks().checked_sub(1) else { return (until, None) };
         if let Some(first) = new[from..].get(..length) {
             let (mut sum, power) = (hasher.sum(first), hasher.multiplier.wrapping_pow(length as u32));
-            for offset in from..if self.layout.is_short { until.min(SHORT_SEARCH_BYTES_MAX) } else { until } {
+            for offset in from..if self.layout.is_short { until.min(short_end) } else { until } {
                 if let Some(block) = self.find(hasher.weak(sum), &new[offset..]) {
                     return (offset, Some(block));
                 }

@@ -6,6 +6,7 @@
 //! only record of progress, so a new link carries on where any other left off.
 
 mod background;
+mod borrower;
 mod budget;
 mod claims;
 mod config;

@@ -1,15 +1,19 @@
-//! Where a cell keeps oversize frames while they arrive, and what has arrived of those whose link was cut or whose cell stopped.
+//! Where a cell keeps oversize frames while they leave or arrive, and what has arrived of those whose link was cut or whose cell stopped.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
-use std::io::{self, Cursor, Read, Seek, Write};
+use std::io::{self, Cursor, Read, Seek, SeekFrom, Write};
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use cellmesh_crdt::{Blob, Border, Dot, Position};
-use cellmesh_replica::{Replica, Source};
+use cellmesh_replica::{Replica, Source, Space};
 use parking_lot::Mutex;
 
 /// Each takes two files. The oldest gives way.
 const SHELVED_MAX: usize = 64;
+/// A copy leaves the disk room to take further values of its size.
+const FREE_COPIES_MIN: u64 = 8;
 
 /// Bytes outside the cell's memory, which are gone once this is dropped.
 pub trait Scratch: Read + Write + Seek + Send {}
@@ -19,7 +23,7 @@ impl<T: Read + Write + Seek + Send> Scratch for T {}
 /// The two files of one frame: what it is built from, and what has arrived.
 pub type Scratches = [Box<dyn Scratch>; 2];
 
-/// It is given a label, which a driver with a disk keeps for [`Spool::recall`].
+/// It is given a label, which a driver with a disk keeps for [`Spool::recall`]. A frame that leaves has an empty one.
 type NewScratches = Box<dyn Fn(&[u8]) -> io::Result<Scratches> + Send + Sync>;
 
 /// The room for oversize frames, over all the links of one cell.
@@ -27,6 +31,9 @@ pub struct Spool {
     new_scratches: NewScratches,
     unpacked_bytes_max: usize,
     unpacked_bytes: Arc<Mutex<usize>>,
+    leaving_bytes: Arc<Mutex<usize>>,
+    /// The links that have gone ahead of clients' large work.
+    preceding_count: Arc<Mutex<usize>>,
     shelf: Mutex<VecDeque<Partial>>,
     /// The latest to be given out for each peer.
     turns: Mutex<BTreeMap<u64, Weak<()>>>,
@@ -54,10 +61,40 @@ pub(crate) struct Partial {
     pub arrived: Box<dyn Scratch>,
 }
 
-/// Memory for one oversize frame, from its unpacking until it is merged.
+/// One frame's part of a total, such as its memory from its unpacking until it is merged.
 pub(crate) struct Reserved {
     bytes: usize,
     total: Arc<Mutex<usize>>,
+}
+
+impl Reserved {
+    fn take(total: &Arc<Mutex<usize>>, bytes: usize, fits_beside: impl FnOnce(usize) -> bool) -> Option<Self> {
+        let mut others = total.lock();
+        fits_beside(*others).then(|| {
+            *others += bytes;
+            Self { bytes, total: total.clone() }
+        })
+    }
+}
+
+/// The bytes of a frame until they have crossed, which may take hours.
+pub(crate) enum Leaving {
+    InMemory { bytes: Vec<u8>, _reserved: Reserved },
+    OnDisk(Box<dyn Scratch>),
+}
+
+impl Leaving {
+    pub fn read(&mut self, part: Range<usize>) -> io::Result<Cow<'_, [u8]>> {
+        Ok(match self {
+            Self::InMemory { bytes, .. } => bytes[part].into(),
+            Self::OnDisk(file) => {
+                let mut bytes = vec![0; part.len()];
+                file.seek(SeekFrom::Start(part.start as u64))?;
+                file.read_exact(&mut bytes)?;
+                bytes.into()
+            }
+        })
+    }
 }
 
 impl Drop for Reserved {
@@ -78,8 +115,16 @@ impl Spool {
         new_scratches: impl Fn(&[u8]) -> io::Result<Scratches> + Send + Sync + 'static,
         unpacked_bytes_max: usize,
     ) -> Self {
-        let (unpacked_bytes, shelf, turns) = Default::default();
-        Self { new_scratches: Box::new(new_scratches), unpacked_bytes_max, unpacked_bytes, shelf, turns }
+        let (unpacked_bytes, leaving_bytes, preceding_count, shelf, turns) = Default::default();
+        Self {
+            new_scratches: Box::new(new_scratches),
+            unpacked_bytes_max,
+            unpacked_bytes,
+            leaving_bytes,
+            preceding_count,
+            shelf,
+            turns,
+        }
     }
 
     /// The same for a driver with no disk.
@@ -106,11 +151,31 @@ impl Spool {
     }
 
     pub(crate) fn reserve(&self, bytes: usize) -> Option<Reserved> {
-        let mut total = self.unpacked_bytes.lock();
-        (*total == 0 || *total + bytes <= self.unpacked_bytes_max).then(|| {
-            *total += bytes;
-            Reserved { bytes, total: self.unpacked_bytes.clone() }
-        })
+        Reserved::take(&self.unpacked_bytes, bytes, |others| others == 0 || others + bytes <= self.unpacked_bytes_max)
+    }
+
+    pub(crate) fn take_precedence(&self) -> Option<Reserved> {
+        Reserved::take(&self.preceding_count, 1, |others| others == 0)
+    }
+
+    /// Keeps a frame in memory while all that leave fit, and else on disk. If the disk has no room, one at a time goes beyond that.
+    pub(crate) fn keep(&self, bytes: Vec<u8>, replica: &Replica) -> Option<Leaving> {
+        let (length, most) = (bytes.len(), self.unpacked_bytes_max);
+        let reserved = Reserved::take(&self.leaving_bytes, length, |others| others + length <= most);
+        if reserved.is_none()
+            && has_room_for_copy(length, replica)
+            && let Ok([_, mut file]) = (self.new_scratches)(&[])
+            && file.write_all(&bytes).is_ok()
+        {
+            return Some(Leaving::OnDisk(file));
+        }
+        let reserved = reserved.or_else(|| Reserved::take(&self.leaving_bytes, length, |others| others <= most))?;
+        Some(Leaving::InMemory { bytes, _reserved: reserved })
+    }
+
+    /// Whether [`Self::keep`] is likely to take so much.
+    pub(crate) fn may_keep(&self, bytes: usize, replica: &Replica) -> bool {
+        *self.leaving_bytes.lock() <= self.unpacked_bytes_max || has_room_for_copy(bytes, replica)
     }
 
     pub(crate) fn shelve(&self, partial: Partial) {
@@ -137,4 +202,10 @@ impl Spool {
             replica.accepted().contains(&place) && dot.is_some_and(is_lacked)
         });
     }
+}
+
+/// Copies of what leaves never bring a disk near to being full.
+fn has_room_for_copy(bytes: usize, replica: &Replica) -> bool {
+    let is_ample = |space: Space| space.free_bytes > 2 * space.reserve_bytes + FREE_COPIES_MIN * bytes as u64;
+    replica.health().is_ok() && replica.space().is_none_or(is_ample)
 }

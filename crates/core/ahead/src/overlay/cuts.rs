@@ -10,10 +10,7 @@ use cellmesh_replica::MemoryLimit;
 
 use super::Room;
 
-const STRETCHES_PER_KEY: usize = 2;
-
-/// The stretches of a ship that is lost stay for good. This part of the room is left however many they are.
-const ROOM_LEFT_DIVISOR: usize = 8;
+pub(super) const STRETCHES_PER_KEY: usize = 2;
 
 /// How many fetched keys lie under each of the replica's limits.
 #[derive(Default)]
@@ -44,8 +41,8 @@ impl Cuts {
         let (border, counts) = (Border::before(position), self.limits.iter().zip(&self.key_counts));
         counts.filter(|(limit, _)| limit.spans.contains(&border)).all(|(limit, keys)| {
             let stretches: usize = limit.spans.iter().map(|span| known.stretch_count_over(span)).sum();
-            let most = room.of(limit.stretches_max());
-            let most = most.max(stretches.min(lasting_stretches) + most / ROOM_LEFT_DIVISOR);
+            let most = room.of(limit.stretches_max);
+            let most = most.max(stretches.min(lasting_stretches) + most / MemoryLimit::LEFT_DIVISOR);
             stretches + STRETCHES_PER_KEY * (keys + 1) <= most
         })
     }

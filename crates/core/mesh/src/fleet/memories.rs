@@ -2,24 +2,28 @@
 //!
 //! Field cells tell their own towards the core, which keeps a table of all. Each is told back only what is smaller than itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use cellmesh_crdt::{CellId, RING, Spans, Tier, protocol};
+use cellmesh_crdt::{CellId, Spans, Tier, protocol};
 use cellmesh_map::{Map, Stretch, Version};
 use cellmesh_replica::{MemoryLimit, Replica};
 
 use super::board::Board;
 use super::table::{Fact, Table};
 use super::telling::{is_nearer_to_core, shares_news_with};
-use super::{Message, Surroundings};
+use super::{Message, Surroundings, cuts};
 use crate::NotebookError;
 use crate::notebook::{read, write};
-use crate::wire::fleet::{Budget, MemoryWord};
+use crate::wire::fleet::{Budget, Cuts, MemoryWord};
 
 const NOTE: &str = "mesh/memories";
 
 /// The most limits that a field cell takes on a neighbour's word.
 const SMALLER_MAX: usize = 1024;
+
+/// The least time between two counts of the cell's own cuts.
+const COUNT_GAP: Duration = Duration::from_millis(500);
 
 /// Each is a budget, and the spans that some cell with that budget has.
 type Smaller = Vec<(Spans, u64)>;
@@ -45,6 +49,9 @@ struct Talk {
 pub(super) struct Memories {
     /// At a core cell.
     table: Table<CellId, Budget>,
+    /// The same, in memory only.
+    cuts: Table<CellId, Cuts>,
+    count_at: Duration,
     /// At a field cell.
     smaller: Smaller,
     talks: BTreeMap<CellId, Talk>,
@@ -71,7 +78,10 @@ impl Memories {
             MemoryWord::Table(rows) if tier == Tier::Core => {
                 rows.into_iter().for_each(|(cell, budget)| self.table.learn(cell, budget, Some(from)));
             }
-            MemoryWord::Table(_) => {}
+            MemoryWord::Cuts(rows) if tier == Tier::Core => {
+                rows.into_iter().for_each(|(cell, cuts)| self.cuts.learn(cell, cuts, Some(from)));
+            }
+            MemoryWord::Table(_) | MemoryWord::Cuts(_) => {}
             word => self.talks.entry(from.clone()).or_default().unread = Some(word),
         }
     }
@@ -99,35 +109,85 @@ impl Memories {
         }
     }
 
+    /// Whether a core cell's fetches call for a look.
+    pub fn has_new_cuts(&mut self, around: &Surroundings) -> bool {
+        let (own, now) = (around.own.name(), around.now.uptime);
+        if around.own.is_core() && around.memory_bytes.is_some() && now >= self.count_at {
+            self.count_at = now + COUNT_GAP;
+            self.cuts.set_ranges(own, cuts::own_ranges(own, around.map, around.replica));
+        }
+        self.cuts.has_news()
+    }
+
+    /// Other cells are linked than before.
+    pub fn note_reach(&mut self) {
+        self.applied = None;
+    }
+
+    /// Those of the smaller replicas, at a core cell those of any with less room left for stretches, and this cell's own.
+    fn limits(&self, own_bytes: u64, linked: &BTreeSet<CellId>, around: &Surroundings) -> Vec<MemoryLimit> {
+        let (name, own) = (around.own.name(), MemoryLimit::own(own_bytes));
+        let (smaller, taken) = (self.smaller_than((name, own_bytes), around), self.cuts.taken_beside(name, around.map));
+        let left = self.table.iter().map(|(cell, budget)| {
+            let taken = taken.get(cell).copied().unwrap_or(0);
+            (cell, MemoryLimit::stretches_left(budget.bytes, !linked.contains(cell), taken))
+        });
+        let left = left.filter(|(cell, left)| *cell != name && *left < own.stretches_max);
+        let crowded = shared_with(name, &left.collect(), around.map).into_iter();
+        let crowded = crowded.map(|(spans, stretches_max)| MemoryLimit { spans, bytes: own_bytes, stretches_max });
+        smaller
+            .into_iter()
+            .map(|(spans, bytes)| MemoryLimit::of_other(spans, bytes))
+            .chain(crowded)
+            .chain([own])
+            .collect()
+    }
+
     /// Sets the replica's limits, and returns all that the peers have yet to be told.
-    pub fn look(&mut self, board: &Board, around: &Surroundings) -> Vec<(CellId, Message)> {
+    pub fn look(&mut self, board: &Board, linked: &BTreeSet<CellId>, around: &Surroundings) -> Vec<(CellId, Message)> {
         let Some(own_bytes) = around.memory_bytes else { return Vec::new() };
         self.read_words(around);
         if around.own.is_core() {
             self.table.set_budget(around.own.name(), own_bytes);
         }
-        if self.applied.replace(around.map.version()) != Some(around.map.version()) || self.table.has_news() {
-            let all = self.smaller_than((around.own.name(), own_bytes), around);
-            let all = all.into_iter().chain([(Spans::from([RING.clone()]), own_bytes)]);
-            around.replica.set_memory_limits(all.map(|(spans, bytes)| MemoryLimit { spans, bytes }).collect());
+        if self.applied.replace(around.map.version()) != Some(around.map.version())
+            || self.table.has_news()
+            || self.cuts.has_news()
+        {
+            around.replica.set_memory_limits(self.limits(own_bytes, linked, around));
         }
         // A full disk is tried again at the next look.
         self.is_unsaved = (self.is_unsaved || self.table.has_news())
             && write(around.replica, NOTE, &(self.table.to_vec(), &self.smaller)).is_err();
         let peers = around.peers.keys().filter(|_| around.replica.allows(protocol::V7));
-        let words = peers.filter_map(|peer| Some((peer.clone(), self.word_for(peer, own_bytes, board, around)?)));
-        let messages = words.map(|(peer, word)| (peer, Message::Memory(word))).collect();
+        let mut messages = Vec::new();
+        for peer in peers {
+            let words = match around.own.is_core() && around.peers[peer].tier == Tier::Core {
+                true => self.rows_for(peer, board, around),
+                false => Vec::from_iter(self.word_for(peer, own_bytes, around)),
+            };
+            messages.extend(words.into_iter().map(|word| (peer.clone(), Message::Memory(word))));
+        }
         self.table.clear_news();
+        self.cuts.clear_news();
         messages
     }
 
-    fn word_for(&mut self, peer: &CellId, own_bytes: u64, board: &Board, around: &Surroundings) -> Option<MemoryWord> {
-        if around.own.is_core() && around.peers[peer].tier == Tier::Core {
-            let is_used = shares_news_with(peer, board, around);
-            let had_table = std::mem::replace(&mut self.talks.entry(peer.clone()).or_default().has_table, is_used);
-            let rows = is_used.then(|| if had_table { self.table.news_for(peer) } else { self.table.to_vec() })?;
-            return (!rows.is_empty()).then_some(MemoryWord::Table(rows));
-        }
+    /// For a link between core cells.
+    fn rows_for(&mut self, peer: &CellId, board: &Board, around: &Surroundings) -> Vec<MemoryWord> {
+        let is_used = shares_news_with(peer, board, around);
+        let (budgets, cuts) =
+            match std::mem::replace(&mut self.talks.entry(peer.clone()).or_default().has_table, is_used) {
+                _ if !is_used => return Vec::new(),
+                true => (self.table.news_for(peer), self.cuts.news_for(peer)),
+                false => (self.table.to_vec(), self.cuts.to_vec()),
+            };
+        let budgets = (!budgets.is_empty()).then_some(MemoryWord::Table(budgets));
+        budgets.into_iter().chain((!cuts.is_empty()).then_some(MemoryWord::Cuts(cuts))).collect()
+    }
+
+    /// For any other link.
+    fn word_for(&mut self, peer: &CellId, own_bytes: u64, around: &Surroundings) -> Option<MemoryWord> {
         let word = if !around.own.is_core() && is_nearer_to_core(peer, around) {
             let further = around.peers.keys().filter(|cell| !is_nearer_to_core(cell, around));
             let behind = further.filter_map(|cell| self.talks.get(cell)).flat_map(|talk| talk.heard.clone());
@@ -155,7 +215,7 @@ impl Memories {
 }
 
 /// What each of the others shares with a cell. Of several that share the same, only the smallest matters.
-fn shared_with(cell: &CellId, others: &BTreeMap<&CellId, u64>, map: &Map) -> Smaller {
+fn shared_with<T: Copy + Ord>(cell: &CellId, others: &BTreeMap<&CellId, T>, map: &Map) -> Vec<(Spans, T)> {
     if others.is_empty() {
         return Vec::new();
     }
@@ -165,11 +225,11 @@ fn shared_with(cell: &CellId, others: &BTreeMap<&CellId, u64>, map: &Map) -> Sma
             shared.entry(&member.cell).or_default().push(range.stretch);
         }
     }
-    let mut least = BTreeMap::<Vec<Stretch>, u64>::new();
+    let mut least = BTreeMap::<Vec<Stretch>, T>::new();
     for (other, stretches) in shared {
-        least.entry(stretches).and_modify(|bytes| *bytes = others[other].min(*bytes)).or_insert(others[other]);
+        least.entry(stretches).and_modify(|size| *size = others[other].min(*size)).or_insert(others[other]);
     }
-    least.into_iter().map(|(stretches, bytes)| (stretches.iter().map(|it| it.span()).collect(), bytes)).collect()
+    least.into_iter().map(|(stretches, size)| (stretches.iter().map(|it| it.span()).collect(), size)).collect()
 }
 
 impl Table<CellId, Budget> {

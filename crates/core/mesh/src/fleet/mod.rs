@@ -6,6 +6,7 @@
 mod answering;
 mod board;
 mod calls;
+mod cuts;
 mod duties;
 mod held_back;
 mod line;

@@ -369,6 +369,7 @@ impl Roster {
         let is_unwritable = around.own.is_core() && around.replica.health().is_err();
         self.is_changed |= std::mem::replace(&mut self.is_unwritable, is_unwritable) != is_unwritable;
         self.is_changed |= uptime >= self.save_at;
+        self.is_changed |= self.memories.has_new_cuts(around);
         if self.is_changed && uptime >= self.look_at {
             (self.is_changed, self.look_at) = (false, uptime + NEWS_GAP);
             self.look(around);
@@ -485,11 +486,12 @@ impl Roster {
                 }
             }
             (self.linked, self.save_at, self.is_fleet_current) = (linked, Duration::ZERO, false);
+            self.memories.note_reach();
         }
         self.publish(around);
         self.strike_returned_disks(around);
         self.outbox.extend(telling::messages(&mut self.lines, &self.board, &self.fleet, around));
-        self.outbox.extend(self.memories.look(&self.board, around));
+        self.outbox.extend(self.memories.look(&self.board, &self.linked, around));
         if self.board.has_lasting_news() {
             let cell_count = if around.own.is_core() { around.map.cells().len() as u32 } else { 0 };
             self.save_at = self.save_at.min(self.saved_at + SAVE_GAP_PER_CELL * cell_count);

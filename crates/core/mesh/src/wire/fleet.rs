@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cellmesh_crdt::{Actor, CellId, Knowledge, Packed, Spans};
+use cellmesh_crdt::{Actor, CellId, Knowledge, Packed, Position, Spans};
 use cellmesh_map::{Revision, Stretch, Version};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -57,6 +57,23 @@ pub(crate) enum MemoryWord {
     Behind(BTreeMap<CellId, u64>),
     /// To a field cell: the replicas that have less than it has, each with the spans that they share.
     Smaller(Vec<(Spans, u64)>),
+    /// From one core cell to another.
+    Cuts(Vec<(CellId, Cuts)>),
+}
+
+/// The ranges in which one core cell has many stretches of knowledge. Of two, the one with the higher count is the later.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Cuts {
+    pub count: u64,
+    pub ranges: Vec<CutRange>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct CutRange {
+    pub start: Position,
+    /// The stretches that it has, and those that its fetched keys would add.
+    pub merged: usize,
+    pub fetched: usize,
 }
 
 /// One cell's `--memory`. Of two, the one with the higher count is the later.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use cellmesh_crdt::{Border, Position};
 use cellmesh_map::{CellSpec, Change};
+use cellmesh_replica::Replica;
 
 use crate::world::{World, field};
 
@@ -51,4 +52,25 @@ fn a_small_cell_that_is_dark_counts_across_restarts_until_it_is_retired() {
     world.propose("c0", Change::RetireByForce("truck".into())).unwrap();
     world.run_for(Duration::from_secs(30));
     assert_eq!(least_mebibytes(&mut world, "{east}")[..5], [1024; 5]);
+}
+
+fn stretches_max(world: &mut World, cell: &str, key: &str) -> usize {
+    let (limits, border) = (world.cell(cell).replica.memory_limits(), Border::before(Position::of(key.as_bytes())));
+    limits.iter().filter(|limit| limit.spans.contains(&border)).map(|limit| limit.stretches_max).min().unwrap()
+}
+
+#[test]
+fn the_homes_of_a_small_cell_that_is_stopped_share_its_room_for_thousands_of_fetched_keys() {
+    let mut world = with_small_truck();
+    assert_eq!(stretches_max(&mut world, "c0", "{east}"), 1024);
+    world.kill("truck");
+    world.run_for(Duration::from_secs(30));
+    let [all, elsewhere] = ["{east}", "{west}"].map(|key| stretches_max(&mut world, "c0", key));
+    assert!(all >= 10_000, "{all}");
+    for (taken, left) in [(all / 4, all / 2), (all, all / 8), (0, all)] {
+        let marks = vec![Position::of(b"{east}"); taken / Replica::STRETCHES_PER_MARK];
+        ["c1", "c2"].iter().for_each(|home| world.cell(home).replica.set_fetched_marks(marks.clone()));
+        world.run_for(Duration::from_secs(10));
+        assert_eq!(["{east}", "{west}"].map(|key| stretches_max(&mut world, "c0", key)), [left, elsewhere]);
+    }
 }

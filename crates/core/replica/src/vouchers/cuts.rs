@@ -86,7 +86,7 @@ impl Replica {
 
     /// It is above what an honest cell can be asked for: a large key that is read ahead of its backlog comes as a frame.
     fn usual_cuts_max(&self) -> u64 {
-        let own = self.own_memory_limit().as_ref().map(MemoryLimit::stretches_max);
+        let own = self.own_memory_limit().map(|own| MemoryLimit::stretches_left(own.bytes, true, 0));
         own.map_or(KNOWLEDGE_ENTRIES, |stretches| (stretches + stretches / 4 + SPARE_CUTS) as u64)
     }
 }

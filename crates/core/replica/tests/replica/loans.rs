@@ -1,8 +1,8 @@
 //! Large values: they wait for others' memory, and must fit every replica.
 
-use cellmesh_crdt::{Blob, Border, Position};
-use cellmesh_replica::memory::MemoryDisk;
-use cellmesh_replica::{Access, Config, Held, MemoryLimit, Refusal};
+use cellmesh_crdt::{Actor, Blob, Border, Position};
+use cellmesh_replica::memory::{Fault, MemoryDisk};
+use cellmesh_replica::{Access, Config, Held, MemoryLimit, Refusal, StorageError};
 
 use crate::support::{Cell, NOW};
 
@@ -34,7 +34,7 @@ fn a_value_that_is_over_its_limit_can_be_edited_and_moved_but_not_copied() {
     let cell = Cell::open(MemoryDisk::default(), Config::default(), 1);
     assert_eq!(put(&cell, "{held}old", 2 * MOST), None);
     let spans = [Border::around(Position::of(b"{held}old").tag_range())].into();
-    cell.set_memory_limits(vec![MemoryLimit { spans, bytes: MemoryLimit::BYTES_MIN }]);
+    cell.set_memory_limits(vec![MemoryLimit::of_other(spans, MemoryLimit::BYTES_MIN)]);
     assert_eq!(cell.try_write("{held}old", |key| key.put(b"", b"deadline", 0, "soon".into())).err(), None);
     for (is_moved, refusal) in [(false, Some(Refusal::ValueTooLarge(MOST))), (true, None)] {
         cell.write_back().unwrap();
@@ -54,10 +54,36 @@ fn no_value_grows_beyond_what_its_smallest_replica_can_merge() {
         (0..other_fields).for_each(|field| _ = cell.put("held", &field.to_string(), "v"));
         assert_eq!(put(&cell, "held", 2 * MOST), None);
         let spans = [Border::around(Position::of(b"held").tag_range())].into();
-        cell.set_memory_limits(vec![MemoryLimit { spans, bytes: MemoryLimit::BYTES_MIN }]);
-        let sizes = [3 * MOST, 2 * MOST, 1, MOST, 2 * MOST];
+        cell.set_memory_limits(vec![MemoryLimit::of_other(spans, MemoryLimit::BYTES_MIN)]);
+        let sizes = [3 * MOST, 2 * MOST, 1, MOST, MOST + 1];
         let too_large = || Some(Refusal::ValueTooLarge(MOST));
         assert_eq!(sizes.map(|bytes| put(&cell, "held", bytes)), [too_large(), None, None, None, too_large()]);
         assert_eq!(put(&cell, "other", 3 * MOST), None);
     }
+}
+
+#[test]
+fn slow_downloads_hold_up_no_write_that_the_budget_has_room_for() {
+    const MIB: usize = 1 << 20;
+    let cell = Cell::open(MemoryDisk::default(), Config { room_bytes: 32 * MIB, ..Config::default() }, 1);
+    cell.set_memory_limits(vec![MemoryLimit::own(128 << 20)]);
+    cell.note_buffers(Held::default(), Held { passing_bytes: 24 * MIB, lasting_bytes: 0 });
+    assert_eq!([8, 12].map(|size| put(&cell, "k", size * MIB)), [None, Some(Refusal::Busy)]);
+    assert_eq!(cell.loan().grow_to(12 * MIB), Err(Refusal::Busy), "further replies must stay within the room");
+}
+
+#[test]
+fn a_start_on_a_full_disk_replays_no_more_than_its_memory_holds() {
+    let cell = Cell::open(MemoryDisk::default(), Config::default(), 1);
+    for key in 0..40 {
+        cell.put(&key.to_string(), "", &"v".repeat(100_000));
+        cell.write_log().unwrap();
+    }
+    let config = |room_bytes| Config { room_bytes, unwritten_bytes_max: ROOM_BYTES, ..Config::default() };
+    cell.disk.set_fault(Fault::Full);
+    assert_eq!(cell.disk.open(config(8 * ROOM_BYTES), Actor(2)).err(), None);
+    assert_eq!(cell.disk.open(config(ROOM_BYTES), Actor(3)).err(), Some(StorageError::Full));
+    cell.disk.set_fault(Fault::None);
+    let cell = Cell::open(cell.disk.clone(), config(ROOM_BYTES), 4);
+    assert!((0..40).all(|key| cell.units(&key.to_string()).len() == 1));
 }

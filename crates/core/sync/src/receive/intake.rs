@@ -11,6 +11,7 @@ use cellmesh_crdt::{Border, KeyDelta, Position, Spans};
 use cellmesh_replica::{Replica, Source};
 
 use super::bases::Bases;
+use super::unfit::Unfit;
 use crate::difference::{self, Signature};
 use crate::spool::{Partial, Reserved, Spool, Turn};
 use crate::wire::{Delivery, FirstKnown, Malformed, OFFERS_MAX, Offer, Parcel, Piece, Response, Then, Unpacker};
@@ -31,8 +32,9 @@ pub(super) struct Intake {
     pub bases: Bases,
     spool: Arc<Spool>,
     turn: Turn,
-    /// Those that wait for a response.
-    offers: VecDeque<Offer>,
+    /// Those that wait for a response, each with the end of its wait if it has been too large for the disk.
+    offers: VecDeque<(Offer, Option<Duration>)>,
+    unfit: Unfit,
     arriving: BTreeMap<u64, Arriving>,
     /// The memory of whole frames, each with the number of its batch.
     reserved: VecDeque<(u64, Reserved)>,
@@ -49,15 +51,15 @@ struct Arriving {
 
 impl Intake {
     pub fn new(spool: Arc<Spool>, peer: Source) -> Self {
-        let (unpacker, bases, offers, arriving, reserved, misled) = Default::default();
-        Self { unpacker, bases, turn: spool.turn_for(peer), spool, offers, arriving, reserved, misled }
+        let (unpacker, bases, offers, unfit, arriving, reserved, misled) = Default::default();
+        Self { unpacker, bases, turn: spool.turn_for(peer), spool, offers, unfit, arriving, reserved, misled }
     }
 
     pub fn handle_offer(&mut self, offer: Offer) -> Result<(), Malformed> {
         let is_modest = self.offers.len() < OFFERS_MAX
             && offer.key.len() + offer.unit.len() <= NAME_BYTES_MAX
             && offer.bytes.max(offer.weight) <= FRAME_BYTES_MAX;
-        is_modest.then(|| self.offers.push_back(offer)).ok_or(Malformed("too much is on offer"))
+        is_modest.then(|| self.offers.push_back((offer, None))).ok_or(Malformed("too much is on offer"))
     }
 
     pub fn has_offers(&self) -> bool {
@@ -77,9 +79,8 @@ impl Intake {
         threads: &(dyn Background + 'static),
     ) -> Result<Option<(u64, Response)>, Error> {
         let has_room = self.arriving.len() < OFFERS_MAX && self.turn.has_come();
-        let Some(offer) = self.offers.pop_front_if(|_| has_room && replica.check_writable().is_ok()) else {
-            return Ok(None);
-        };
+        let may_respond = self.has_offers() && has_room && replica.check_writable().is_ok();
+        let Some(offer) = may_respond.then(|| self.next_offer(now, replica)).flatten() else { return Ok(None) };
         let Offer { id, key, unit, dot, bytes, weight } = offer;
         let seed = now.subsec_micros() ^ id as u32;
         let position = Position::of(&key);
@@ -107,10 +108,27 @@ impl Intake {
         Ok(Some((id, Response { seed, signature })))
     }
 
+    /// The first that the disk has room for, or that has waited [for long enough](super::unfit).
+    fn next_offer(&mut self, now: Duration, replica: &Replica) -> Option<Offer> {
+        let index = self.offers.iter_mut().position(|(offer, waits_until)| {
+            replica.can_book(offer.weight) || now >= *waits_until.get_or_insert_with(|| self.unfit.begin_wait(now))
+        })?;
+        self.offers.remove(index).map(|(offer, _)| offer)
+    }
+
+    fn ended_by(&self, delivery: &Delivery) -> Option<&Arriving> {
+        let Some(Piece { offer, then: Then::Done(_), .. }) = &delivery.piece else { return None };
+        self.arriving.get(offer)
+    }
+
+    /// The weight of the frame whose last piece this is, if any.
+    pub fn weight_ended_by(&self, delivery: &Delivery) -> usize {
+        self.ended_by(delivery).map_or(0, |arriving| arriving.weight)
+    }
+
     /// Whether the cell has the memory to unpack this batch now. If so, it is kept until [`Self::note_merged`].
     pub fn admits(&mut self, delivery: &Delivery, number: u64) -> bool {
-        let Some(Piece { offer, then: Then::Done(_), .. }) = &delivery.piece else { return true };
-        let Some(Arriving { bytes, weight, .. }) = self.arriving.get(offer) else { return true };
+        let Some(Arriving { bytes, weight, .. }) = self.ended_by(delivery) else { return true };
         self.spool.reserve(bytes + weight).map(|reserved| self.reserved.push_back((number, reserved))).is_some()
     }
 

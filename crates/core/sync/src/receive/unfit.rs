@@ -2,6 +2,8 @@
 //!
 //! Its value may have been deleted or replaced since, and that news waits behind it. So it is rejected after a while, and
 //! the sender starts again from what it has then. Each time may cost the value's bytes again, so the waits double.
+//!
+//! A frame that comes in pieces waits as an offer, where all others pass it.
 
 use std::time::Duration;
 

@@ -12,6 +12,7 @@ use cellmesh_replica::{BLOCK_UNITS, Block, Difference, Refusal, Replica, Snapsho
 use itertools::Itertools;
 
 use super::compared::{Unread, add_unlisted};
+use crate::borrower::LinkLoan;
 use crate::spans::{border_between, name_between};
 use crate::weight;
 
@@ -94,7 +95,15 @@ impl Chunk {
     }
 
     /// Reads from the start of the span, for a peer that knows `base` there, at most until the room is used up.
-    pub fn read(snapshot: &Snapshot, span: &Span, base: &Vector, room: &mut Room) -> Result<Self, Refusal> {
+    ///
+    /// It gives [`Refusal::Busy`] if it comes to a large value for which there is no memory now.
+    pub fn read(
+        snapshot: &Snapshot,
+        span: &Span,
+        base: &Vector,
+        room: &mut Room,
+        loan: &mut LinkLoan,
+    ) -> Result<Self, Refusal> {
         // A removed item takes about as much in the frame as its removal.
         let mut difference = snapshot.difference_of_whole_keys(span, base, room.weight / 3, room.uncut_weight)?;
         let blocks = blocks_for(snapshot, &mut difference, room)?;
@@ -111,6 +120,7 @@ impl Chunk {
         let mut spare_left = spare;
         let (mut last, mut listed) = (None::<(Position, Blob)>, Vec::new());
         let (mut last_unit, mut compared_before_position) = (Blob::default(), 0);
+        let mut listed_weight = 0;
         snapshot.scan_difference(&difference, |stored| {
             if oversize.is_some_and(|(position, _)| position != stored.position) {
                 return ControlFlow::Break(());
@@ -145,6 +155,7 @@ impl Chunk {
             if !listed.is_empty() {
                 weight = weight::OVERHEAD_BYTES * (listed.len() + 1) + stored.key.len() + stored.bytes_at(&listed);
                 listing.push(stored, &listed);
+                listed_weight += weight;
             }
             if weight > room.unit_weight && oversize.is_none() {
                 oversize = Some((position, compared_before_position));
@@ -159,6 +170,7 @@ impl Chunk {
             }
             ControlFlow::Continue(())
         })?;
+        loan.cover(oversize.map_or(0, |_| listed_weight))?;
         let keys = listing.finish()?;
         let Difference { base, upto, removals, .. } = &difference;
         let removals = removals.between(&reached, base, upto);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use cellmesh_crdt::Blob;
 use cellmesh_replica::Space;
 
 use crate::costs::{LONG_HISTORY, NO_HISTORY, fill};
@@ -36,4 +37,16 @@ fn it_crosses_ever_more_rarely_and_is_merged_once_there_is_room() {
     assert!(net.take_bytes() < 6 * VALUE_BYTES);
     net.cells[1].disk.set_space(Space { free_bytes: 1 << 30, reserve_bytes: 1000 });
     assert!(net.catch_up() < Duration::from_secs(10));
+}
+
+#[test]
+fn other_writes_pass_it() {
+    for history_bytes in [NO_HISTORY, LONG_HISTORY] {
+        let mut net = held_up(history_bytes);
+        for number in 0..20 {
+            net.set(0, "note", &[number]);
+            net.run(Duration::from_secs(3));
+            assert_eq!(net.payloads(1, "note"), [Blob::new(&[number])]);
+        }
+    }
 }
