@@ -1,6 +1,6 @@
 //! Sessions at a cell that forwards, while the homes of their keys die, part and move.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -244,17 +244,21 @@ async fn a_transaction_on_a_split_tag_holds_up_nothing_while_the_map_has_no_majo
 
 const FAR_VALUE_BYTES: u64 = 20_000;
 
-/// A ship behind a link of this shape, and the value of `far`, which it does not hold.
-async fn with_a_far_value(shape: Shape) -> Result<(Cluster, String)> {
+/// A ship behind a link of this shape, and the values of `far:0` and so on, which it does not hold.
+async fn with_far_values(shape: Shape, count: u64) -> Result<(Cluster, Vec<String>)> {
     let cluster = Cluster::start(plan(1, 0).with(CellPlan::field("ship", ["{own}"]))).await?;
-    let value = String::from_iter((0..FAR_VALUE_BYTES).map(|_| rand::random_range('a'..='z')));
-    cluster.run("core-1", format!("SET far {value}")).await?;
+    let draw = |_| String::from_iter((0..FAR_VALUE_BYTES).map(|_| rand::random_range('a'..='z')));
+    let values = Vec::from_iter((0..count).map(draw));
+    let mut client = cluster.connect("core-1").await?;
+    for (index, value) in values.iter().enumerate() {
+        assert_eq!(client.show(format!("SET far:{index} {value}")).await?, "OK");
+    }
     // A link remembers its old rate for up to 20 s, so this one begins anew.
     cluster.kill("ship").await?;
     cluster.relay.shape("ship", shape);
     cluster.serve("ship").await?;
-    cluster.wait_for_reply("ship", "GET far", &value).await?;
-    Ok((cluster, value))
+    cluster.wait_for_reply("ship", "GET far:0", &values[0]).await?;
+    Ok((cluster, values))
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -262,12 +266,12 @@ async fn readers_that_ask_for_more_than_a_link_carries_share_it() -> Result<()> 
     const READERS: usize = 8;
     const PIPELINE: usize = 10;
     const ROUNDS: usize = 3;
-    let (cluster, value) = with_a_far_value(crate::leaving::SLOW).await?;
+    let (cluster, values) = with_far_values(crate::leaving::SLOW, 1).await?;
     let read = async |_| {
         let (mut client, mut count) = (cluster.connect("ship").await?, 0);
         for _ in 0..ROUNDS {
-            let replies = client.pipeline(&vec![Command::from("GET far"); PIPELINE]).await?;
-            count += replies.iter().filter(|reply| render(reply) == value).count();
+            let replies = client.pipeline(&vec![Command::from("GET far:0"); PIPELINE]).await?;
+            count += replies.iter().filter(|reply| render(reply) == values[0]).count();
         }
         anyhow::Ok(count)
     };
@@ -279,7 +283,9 @@ async fn readers_that_ask_for_more_than_a_link_carries_share_it() -> Result<()> 
 /// How many values forty readers get while a far link of this rate carries so many.
 async fn values_read_over_a_far_link(bytes_per_second: f64, carried_values: u64) -> Result<u64> {
     let shape = Shape { round_trip: Duration::from_millis(600), bytes_per_second: Some(bytes_per_second) };
-    let (cluster, value) = with_a_far_value(shape).await?;
+    // A link's compression may remember a value that it has just carried, so each read asks for another.
+    let (cluster, values) = with_far_values(shape, 2 * carried_values).await?;
+    let asked = AtomicUsize::new(1);
     let carried = || {
         let traffic = cluster.relay.traffic("ship");
         (traffic.sent_bytes + traffic.received_bytes) / FAR_VALUE_BYTES
@@ -288,7 +294,8 @@ async fn values_read_over_a_far_link(bytes_per_second: f64, carried_values: u64)
         sleep(Duration::from_millis(50) * index).await;
         let (mut client, mut count) = (cluster.connect("ship").await?, 0);
         while carried() < carried_values {
-            count += u64::from(client.show("GET far").await? == value);
+            let next = asked.fetch_add(1, Ordering::Relaxed) % values.len();
+            count += u64::from(client.show(format!("GET far:{next}")).await? == values[next]);
         }
         anyhow::Ok(count)
     };
