@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use cellmesh_crdt::{Border, CellId, Dot, Now, Position};
+use cellmesh_crdt::{Blob, Border, CellId, Dot, Now, Position};
 use cellmesh_forward::Work as _;
 use cellmesh_replica::Lsn;
 
@@ -81,10 +81,14 @@ impl Session {
     #[inline]
     pub fn run_here(&mut self, job: &Job, now: Now) -> Result<(Outcome, Option<Box<Decision>>), Stop> {
         let (executor, asker) = (self.service.executor.clone(), (self.id, self.protocol));
-        let (mut outcome, decision) =
-            executor.run_own(job, asker, &mut |found| self.admit_found(job, found, now), now)?;
+        let mut used = job.positions.clone();
+        let mut gate = |found: &[Blob]| {
+            used.extend(found.iter().map(|key| Position::of(key)));
+            self.admit_found(job, found, now)
+        };
+        let (mut outcome, decision) = executor.run_own(job, asker, &mut gate, now)?;
         if let (true, Outcome::Done { lsn, written: None, .. }) = (job.is_write, &mut outcome) {
-            *lsn = self.note_unchanged(&job.positions).max(*lsn);
+            *lsn = self.note_unchanged(&used).max(*lsn);
         } else if job.is_write && job.work.hands_out() {
             self.note_handed_out(&job.positions, now);
         }
@@ -92,14 +96,15 @@ impl Session {
     }
 
     /// Notes a write that changed nothing here. It may be the second try of one that lost its answer, and `WAIT` must then
-    /// follow that. The first ran elsewhere, or here for another cell.
+    /// follow that. Plain `WAIT` lacks it only if it ran elsewhere, or here for another cell.
     #[inline]
     pub(super) fn note_unchanged(&mut self, positions: &[Position]) -> Lsn {
         let (executor, mut lsn) = (&self.service.executor, Lsn::default());
         self.own_writes.note_unchanged();
         for &position in positions {
+            let stretch = self.table.stretch(self.table.index_of(position));
+            self.own_writes.note_unchanged_here(stretch);
             let mut note = |writer: &CellId, dot: Dot| {
-                let stretch = self.table.stretch(self.table.index_of(position));
                 self.own_writes.note(writer, dot, stretch, &executor.answered);
                 lsn = lsn.max(executor.answered.note_held(writer, dot, stretch));
             };

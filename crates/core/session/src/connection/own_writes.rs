@@ -1,11 +1,11 @@
 //! The writes that one connection was answered, for `WAIT … OWN`: each actor's last in each map range.
 
-use cellmesh_crdt::{Actor, CellId, Dot};
+use cellmesh_crdt::{Actor, CellId, Dot, Knowledge};
 use cellmesh_map::{Map, Stretch};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 
-use crate::work::{Answered, Disks, Writes};
+use crate::work::{Answered, Disks, Executor, Writes};
 
 /// From this many entries on, those of ended runs are looked for each time that their number has doubled.
 const TIDIED_FROM: usize = 1_024;
@@ -15,6 +15,8 @@ pub(crate) struct OwnWrites {
     /// A write that changed nothing may leave no entry.
     has_written: bool,
     entries: HashMap<(Stretch, Actor), Entry>,
+    /// Where writes that ran here have changed nothing since the last `WAIT`.
+    unchanged: HashSet<Stretch>,
     /// What the entries' copies were counted on.
     disks: Disks,
     tidied_count: usize,
@@ -31,12 +33,41 @@ impl OwnWrites {
         self.has_written = true;
     }
 
+    /// The same for a write that this cell's replica has judged.
+    #[inline]
+    pub fn note_unchanged_here(&mut self, stretch: Stretch) {
+        self.unchanged.insert(stretch);
+    }
+
+    /// Notes the writes that may have done the work of those: all that any run of this cell has made there, or has had made.
+    /// The replica says which they are, since the connection of a first try may not have noted it yet.
+    pub fn note_first_tries(&mut self, executor: &Executor) {
+        let forwarded = if self.unchanged.is_empty() { return } else { executor.answered.forwarded(&executor.cell) };
+        for stretch in std::mem::take(&mut self.unchanged) {
+            let known = executor.replica.latest(&stretch.span()).0;
+            let others = forwarded.iter().filter(|(_, at, _)| at.start <= stretch.end && stretch.start <= at.end);
+            for writer in others.map(|(writer, ..)| writer).chain([&executor.cell]).unique() {
+                let its = known.iter().map(|(span, all)| (span.clone(), all.dots_of(writer).collect())).collect_vec();
+                for (span, writes) in Knowledge::from(its).iter() {
+                    for (piece, dot) in Stretch::around(span).into_iter().cartesian_product(writes.dots()) {
+                        self.raise(writer, dot, piece);
+                    }
+                }
+            }
+        }
+    }
+
     #[inline]
     pub fn note(&mut self, writer: &CellId, dot: Dot, stretch: Stretch, answered: &Answered) {
         self.has_written = true;
         if self.entries.len() >= TIDIED_FROM.max(2 * self.tidied_count) {
             self.drop_succeeded(answered);
         }
+        self.raise(writer, dot, stretch);
+    }
+
+    #[inline]
+    fn raise(&mut self, writer: &CellId, dot: Dot, stretch: Stretch) {
         let new = || Entry { writer: writer.clone(), sequence: 0, copies: 0 };
         let entry = self.entries.entry((stretch, dot.actor)).or_insert_with(new);
         if dot.sequence > entry.sequence {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cellmesh_crdt::Spans;
+use cellmesh_crdt::{Position, Spans};
 use cellmesh_map::Change;
 use cellmesh_mesh::{Fate, Finding, LostDisk, LostDisks, View};
 use cellmesh_replica::memory::MemoryDisk;
@@ -270,4 +270,44 @@ fn wait_confirms_on_a_new_disk_if_the_old_one_had_no_write() {
     world.pass(STEP * 6000);
     assert_eq!(world.run_at(FIELD, "SET {own}k 1"), "OK");
     assert_ne!(world.run_at(FIELD, "WAIT 1 5000"), "0", "it waits for an operator");
+}
+
+#[test]
+fn wait_own_after_a_write_that_changed_nothing_follows_its_first_try() {
+    let script = r#"EVAL "return redis.call('SETNX', KEYS[1] .. 'k', 1)" 1 {own}"#;
+    for (write, event) in itertools::iproduct!(["SETNX {own}k 1", "DEL {own}old", script], ["none", "restart", "busy"])
+    {
+        let mut world = World::meshed(3);
+        assert_eq!(world.run_at(FIELD, "SET {own}old 1; WAIT 3 0"), "OK; 3");
+        world.return_with(write);
+        if event == "restart" {
+            world.reboot(FIELD);
+            world.pass_behind_backlog(STEP * 1600);
+        }
+        let (client, hold) = (world.connect(FIELD), (event == "busy").then(|| world[FIELD].replica.hold_writes()));
+        world.send(client, &format!("{write}; WAIT 1 200 OWN"));
+        world.pass_behind_backlog(STEP * 10);
+        drop(hold);
+        world.pass_behind_backlog(STEP * 600);
+        assert_eq!(world.take(client), "0; 0", "{write}, {event}");
+        world.cut(FIELD, &CORES);
+        world.pass(STEP * 3000);
+        world.cut(FIELD, &[]);
+        assert_eq!(world.run(client, "WAIT 3 30000 OWN"), "3", "{write}, {event}");
+    }
+}
+
+#[test]
+fn wait_own_after_a_repeat_counts_only_the_copies_in_a_range_that_has_left() {
+    let mut world = World::new();
+    let [home, second] = world.homes("k");
+    assert_eq!([home, FIELD].map(|cell| world.run_at(cell, "MESH ONCE t SET k 1")), ["OK"; 2]);
+    world.replicate(home, second);
+    let to = core_besides([home, second]).into();
+    world.map.apply(&Change::Move { slot: world.slot_of("k"), from: home.into(), to }).unwrap();
+    world.activate_all();
+    CORES.into_iter().chain([FIELD]).for_each(|cell| world.tell_map(cell));
+    let position = Position::of(b"k");
+    world[home].replica.drop_range(position..=position, Vec::new()).unwrap();
+    assert_eq!([home, FIELD].map(|cell| world.run_at(cell, "MESH ONCE t SET k 1; WAIT 3 200 OWN")), ["OK; 1"; 2]);
 }
