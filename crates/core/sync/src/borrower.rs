@@ -9,57 +9,73 @@ use crate::spool::{Reserved, Spool};
 
 /// A large value is in memory so many times while it is read and encoded, or decoded and merged.
 const COPIES: usize = 5;
-/// Clients may keep the room in use for ever. After this long a link goes ahead of them, but only one link at a time.
-const WAIT_MAX: Duration = Duration::from_secs(10);
+/// Clients may keep the room in use for ever. After this long a link waits only for other links, until the room takes it again.
+const WAIT_MAX: Duration = Duration::from_secs(3);
 
 /// One half of a link.
 pub(crate) struct Borrower {
     spool: Arc<Spool>,
-    waits_since: Option<Duration>,
+    wait: Option<Wait>,
+}
+
+/// A run of the room's refusals, with the time and size of the last.
+#[derive(Clone, Copy)]
+struct Wait {
+    since: Duration,
+    refused_at: Duration,
+    bytes: usize,
 }
 
 /// What it has borrowed for one poll.
 pub(crate) struct LinkLoan<'a> {
+    replica: &'a Replica,
     loan: Loan<'a>,
-    /// There once the link has waited for long enough.
-    spool: Option<Arc<Spool>>,
-    precedence: Option<Reserved>,
-    asked_at: Duration,
-    /// None if the poll has met no large value.
-    was_refused: Option<bool>,
+    spool: Arc<Spool>,
+    /// Its parts of what all links have borrowed, and their sum.
+    parts: Vec<Reserved>,
+    bytes: usize,
+    wait: Option<Wait>,
+    now: Duration,
 }
 
 impl Borrower {
     pub fn new(spool: Arc<Spool>) -> Self {
-        Self { spool, waits_since: None }
+        Self { spool, wait: None }
     }
 
     /// An empty loan.
     pub fn loan<'a>(&self, replica: &'a Replica, now: Duration) -> LinkLoan<'a> {
-        let asked_at = self.waits_since.unwrap_or(now);
-        let spool = (now >= asked_at + WAIT_MAX).then(|| self.spool.clone());
-        LinkLoan { loan: replica.loan(), spool, precedence: None, asked_at, was_refused: None }
+        let (loan, spool, wait) = (replica.loan(), self.spool.clone(), self.wait);
+        LinkLoan { replica, loan, spool, parts: Vec::new(), bytes: 0, wait, now }
     }
 
-    pub fn end(&mut self, loan: LinkLoan) {
-        if let Some(was_refused) = loan.was_refused {
-            self.waits_since = was_refused.then_some(loan.asked_at);
-        }
-        drop(loan);
+    pub fn end(&mut self, LinkLoan { wait, .. }: LinkLoan) {
+        self.wait = wait;
     }
 }
 
 impl LinkLoan<'_> {
     /// Makes it enough for a value of this weight, unless the link must wait.
     pub fn cover(&mut self, weight: usize) -> Result<(), Refusal> {
-        self.was_refused = self.was_refused.or((weight > 0).then_some(false));
-        let Err(refusal) = self.loan.grow_beside_replies(COPIES * weight) else { return Ok(()) };
-        self.precedence = self.precedence.take().or_else(|| self.spool.as_ref()?.take_precedence());
-        if self.precedence.is_none() {
-            self.was_refused = Some(true);
-            return Err(refusal);
+        let bytes = COPIES * weight;
+        if bytes <= self.bytes {
+            return Ok(());
         }
-        self.loan.resize(COPIES * weight);
+        let fits = self.loan.grow_beside_replies(bytes).is_ok();
+        self.wait = match self.wait {
+            wait if fits => wait.filter(|wait| wait.bytes > bytes),
+            wait => {
+                let since =
+                    wait.filter(|wait| self.now < wait.refused_at + WAIT_MAX).map_or(self.now, |wait| wait.since);
+                Some(Wait { since, refused_at: self.now, bytes })
+            }
+        };
+        let is_overdue = self.wait.is_some_and(|wait| self.now >= wait.since + WAIT_MAX);
+        let fits_beside =
+            |others| fits || (is_overdue && (others == self.bytes || others + bytes <= self.replica.room_bytes()));
+        self.parts.push(self.spool.note_loan(bytes - self.bytes, fits_beside).ok_or(Refusal::Busy)?);
+        self.bytes = bytes;
+        (!fits).then(|| self.loan.resize(bytes));
         Ok(())
     }
 }

@@ -32,8 +32,8 @@ pub struct Spool {
     unpacked_bytes_max: usize,
     unpacked_bytes: Arc<Mutex<usize>>,
     leaving_bytes: Arc<Mutex<usize>>,
-    /// The links that have gone ahead of clients' large work.
-    preceding_count: Arc<Mutex<usize>>,
+    /// What links have borrowed from the replica's room.
+    borrowed_bytes: Arc<Mutex<usize>>,
     shelf: Mutex<VecDeque<Partial>>,
     /// The latest to be given out for each peer.
     turns: Mutex<BTreeMap<u64, Weak<()>>>,
@@ -115,13 +115,13 @@ impl Spool {
         new_scratches: impl Fn(&[u8]) -> io::Result<Scratches> + Send + Sync + 'static,
         unpacked_bytes_max: usize,
     ) -> Self {
-        let (unpacked_bytes, leaving_bytes, preceding_count, shelf, turns) = Default::default();
+        let (unpacked_bytes, leaving_bytes, borrowed_bytes, shelf, turns) = Default::default();
         Self {
             new_scratches: Box::new(new_scratches),
             unpacked_bytes_max,
             unpacked_bytes,
             leaving_bytes,
-            preceding_count,
+            borrowed_bytes,
             shelf,
             turns,
         }
@@ -154,8 +154,8 @@ impl Spool {
         Reserved::take(&self.unpacked_bytes, bytes, |others| others == 0 || others + bytes <= self.unpacked_bytes_max)
     }
 
-    pub(crate) fn take_precedence(&self) -> Option<Reserved> {
-        Reserved::take(&self.preceding_count, 1, |others| others == 0)
+    pub(crate) fn note_loan(&self, bytes: usize, fits_beside: impl FnOnce(usize) -> bool) -> Option<Reserved> {
+        Reserved::take(&self.borrowed_bytes, bytes, fits_beside)
     }
 
     /// Keeps a frame in memory while all that leave fit, and else on disk. If the disk has no room, one at a time goes beyond that.

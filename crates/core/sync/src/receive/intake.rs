@@ -40,6 +40,8 @@ pub(super) struct Intake {
     reserved: VecDeque<(u64, Reserved)>,
     /// Where the last frames lie that came out wrong. They are taken with no basis, which cannot fail that way again.
     misled: VecDeque<Position>,
+    /// Whether the last frame that became whole had waited in vain for room on the disk.
+    pub was_last_unfit: bool,
 }
 
 struct Arriving {
@@ -47,12 +49,24 @@ struct Arriving {
     left_bytes: u64,
     bytes: usize,
     weight: usize,
+    is_unfit: bool,
 }
 
 impl Intake {
     pub fn new(spool: Arc<Spool>, peer: Source) -> Self {
         let (unpacker, bases, offers, unfit, arriving, reserved, misled) = Default::default();
-        Self { unpacker, bases, turn: spool.turn_for(peer), spool, offers, unfit, arriving, reserved, misled }
+        Self {
+            unpacker,
+            bases,
+            turn: spool.turn_for(peer),
+            spool,
+            offers,
+            unfit,
+            arriving,
+            reserved,
+            misled,
+            was_last_unfit: false,
+        }
     }
 
     pub fn handle_offer(&mut self, offer: Offer) -> Result<(), Malformed> {
@@ -104,14 +118,17 @@ impl Intake {
             buffered.into_inner()?;
             Signature::of(basis, seed).map(|signature| (partial, signature))
         })?;
-        self.arriving.insert(id, Arriving { partial, left_bytes: bytes as u64, bytes, weight });
+        self.arriving.insert(
+            id,
+            Arriving { partial, left_bytes: bytes as u64, bytes, weight, is_unfit: !replica.can_book(bytes) },
+        );
         Ok(Some((id, Response { seed, signature })))
     }
 
     /// The first that the disk has room for, or that has waited [for long enough](super::unfit).
     fn next_offer(&mut self, now: Duration, replica: &Replica) -> Option<Offer> {
         let index = self.offers.iter_mut().position(|(offer, waits_until)| {
-            replica.can_book(offer.weight) || now >= *waits_until.get_or_insert_with(|| self.unfit.begin_wait(now))
+            replica.can_book(offer.bytes) || now >= *waits_until.get_or_insert_with(|| self.unfit.begin_wait(now))
         })?;
         self.offers.remove(index).map(|(offer, _)| offer)
     }
@@ -162,11 +179,13 @@ impl Intake {
         if *then == Then::More {
             return Ok(Vec::new());
         }
-        let Arriving { mut partial, left_bytes, bytes, weight } = self.arriving.remove(offer).ok_or(unknown)?;
+        let Arriving { mut partial, left_bytes, bytes, weight, is_unfit } =
+            self.arriving.remove(offer).ok_or(unknown)?;
         let Then::Done(checksum) = then else {
             self.spool.shelve(partial);
             return Ok(Vec::new());
         };
+        self.was_last_unfit = is_unfit;
         let mut whole = vec![0; bytes - left_bytes as usize];
         partial.arrived.rewind()?;
         partial.arrived.read_exact(&mut whole)?;
