@@ -14,7 +14,7 @@ use futures_util::future::{join_all, try_join_all};
 use itertools::Itertools;
 use tokio::time::sleep;
 
-use crate::data::{Crates, STORE_STALLED, run_all, run_when_ready};
+use crate::data::{Crates, load, run_all, run_when_ready};
 use crate::forwarding::wait_until_cut_off;
 use crate::{cellmesh, plan, start};
 
@@ -509,7 +509,7 @@ async fn a_restored_depot_catches_up_while_clients_write_as_fast_as_they_can() -
     const AWAITED: &str = "the restored depot to catch up";
     let cluster = start(3, 1).await?;
     let old = cluster.back_up("core-2").await?;
-    may_fail(STORE_STALLED, Crates { count: 5000, size_bytes: 2000 }.write(&cluster, "core-1").await)?;
+    load(&cluster, "core-1", Crates { count: 5000, size_bytes: 2000 }.commands()).await?;
     cluster.wait_until_caught_up().await?;
     let write = async |cell| -> Result<()> {
         let mut client = cluster.connect(cell).await?;
@@ -527,7 +527,9 @@ async fn a_restored_depot_catches_up_while_clients_write_as_fast_as_they_can() -
         may_fail(AWAITED, cluster.wait_for(AWAITED, is_caught_up).await)
     };
     tokio::select! {
-        outcome = restore => outcome,
-        ended = try_join_all(["core-1", "core-3", "field-1"].map(write)) => ended.map(drop),
+        outcome = restore => outcome?,
+        ended = try_join_all(["core-1", "core-3", "field-1"].map(write)) => drop(ended?),
     }
+    // Once the load has fallen, nothing excuses it.
+    cluster.wait_until_caught_up().await
 }

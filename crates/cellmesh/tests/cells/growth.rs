@@ -313,15 +313,11 @@ async fn no_path_takes_a_cell_far_past_its_memory() -> Result<()> {
 async fn deleting_very_many_counters_stays_within_memory() -> Result<()> {
     let serve_arguments = vec!["--threads=2".into(), "--memory=128MiB".into()];
     let cluster = Cluster::start(ClusterPlan { serve_arguments, ..plan(1, 0) }).await?;
-    let delete = async {
-        run_all(&cluster, "core-1", (0..400_000).map(|field| command!["HINCRBY", "tally", field, 1])).await?;
-        assert_eq!(cluster.run("core-1", "DEL tally").await?, "1");
-        let peak = peak_mebibytes(&cluster, "core-1")?;
-        ensure!(peak < 128 + 64, "the deletion took the cell to {peak} MiB");
-        Ok(())
-    };
-    // On a busy machine a stalled store can refuse a write first, which is a known bug of its own.
-    cellmesh_harness::may_fail(crate::data::STORE_STALLED, delete.await)
+    crate::data::load(&cluster, "core-1", (0..400_000).map(|field| command!["HINCRBY", "tally", field, 1])).await?;
+    assert_eq!(cluster.run("core-1", "DEL tally").await?, "1");
+    let peak = peak_mebibytes(&cluster, "core-1")?;
+    ensure!(peak < 128 + 64, "the deletion took the cell to {peak} MiB");
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]
