@@ -27,7 +27,7 @@ A script that waited woke its own home by being undone, and ran in a loop. A hom
 **Cost.** Small cells take smaller values, requests, scripts and queries, and a small holder lowers the limit on values in its ranges. With the default memory, a document ends at 128 MiB instead of 512.
 
 **Links.** A depot unpacked the next large value while the last was still on its way to the store, and each link kept the value that it sent in memory until that had crossed.
-Now a link borrows before it reads or unpacks one (`sync/src/borrower.rs`), and what leaves waits in a file once the links' share is used. After 10 s, one link at a time goes ahead of clients, who could otherwise starve it.
+Now a link borrows before it reads or unpacks one (`sync/src/borrower.rs`), and what leaves waits in a file once the links' share is used. After 3 s a link goes ahead of clients, who could otherwise starve it.
 Making links take turns for the whole crossing was rejected: one slow ship would hold up all others. They do so only on a disk that is short of room.
 
 | MiB, with values of 33 MiB | before | after |

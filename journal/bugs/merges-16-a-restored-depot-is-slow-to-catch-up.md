@@ -24,8 +24,8 @@ those gets only its fair share of the processors, and took 0.5 to 2.5 s for a me
 `room::merges_keep_a_bounded_share_of_a_store_that_clients_have_put_behind`.
 
 **Still open.** A backlog slows no writer, so with still less processor time it lasts until the load falls.
-`disks::a_restored_depot_catches_up_while_clients_write_as_fast_as_they_can` may fail for this reason. Its first load is sent once. If an overloaded machine
-refuses that by [guards-15](guards-15-a-held-write-is-too-far-behind.md), the test goes on with what was taken. Any other error fails it.
+`disks::a_restored_depot_catches_up_while_clients_write_as_fast_as_they_can` may fail for this reason. It must catch up once the load has fallen.
+What an overloaded machine refuses of its first load, by [guards-15](guards-15-a-held-write-is-too-far-behind.md), is sent again.
 With three copies of it on one processor of a busy machine, all caught up within 60 s. With ten, one did.
 
 **Failed attempt.** Backlogs between core cells no longer gave way to clients' writes at a crowded disk, and merged at the same priority as clients. Five copies with that and five without shared one processor.

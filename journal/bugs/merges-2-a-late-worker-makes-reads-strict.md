@@ -31,3 +31,13 @@ That is no gain beyond chance, so it was not kept. Alone on three processors of 
 
 **Why some refusals must stay.** An overdue write that is only on the ship must be shown, so the read needs turns of threads at both cells within its 2.9 s. If they get none, its only other answers are a stale value or a late one,
 after which stock clients send their pipeline again.
+
+**Whether merges stall.** The reproduction's storm ran beyond its usual end, once for each row, on three processors of a full machine. The load took about one of those, and the depots 1.1 to 1.6.
+
+| requests a second | refused in the dark | in the merge | backlogs |
+| --- | --- | --- | --- |
+| 9,000 | none | up to 44%, then up to 19% | With a floor of 132 s, all were under 250 kB after 250 s. The storm called them merged after 362 s, and passed its check of every key. |
+| 20,000, as in the reproduction | up to 38% | up to 78% | All were under 300 kB after 640 s, but most cells trailed too far to be `caught_up`. The load never fell, and the run was stopped after 780 s. |
+
+So merges went on under both. Nearly all refusals were `OVERLOAD`, and the reproduction's load was too much for those processors with no merge at all.
+In a profile of the first run, commands took 28% of the depots' time, fetches 17% and the log 12%. No function of ours took over 5%. Nothing was changed.
