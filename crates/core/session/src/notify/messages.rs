@@ -142,16 +142,26 @@ impl Notifier {
         let new_hops = std::mem::take(&mut self.messages.new_hops);
         let hops = self.next_hops().into_iter().filter(|hop| new_hops.contains(hop)).collect_vec();
         if !hops.is_empty() {
-            let fields = self.post.links.keys().filter(|cell| self.post.is_field(cell));
-            let sources = fields.chain([&self.post.cell]).collect_vec();
-            let is_from_here = |stamp: Dot| sources.iter().any(|cell| stamp.actor.is_of(cell));
-            for (stamp, publication, age_ms) in self.messages.recent.among(is_from_here, GAP_MAX, now.uptime) {
+            for (stamp, publication, age_ms) in self.came_here_first(GAP_MAX, now) {
                 self.pass_to(&hops, (Some(stamp), age_ms), &publication);
             }
         }
         if self.messages.passed_at.is_some_and(|at| now.uptime < at + GAP_MAX) {
             self.dial_cores(now);
         }
+    }
+
+    /// The kept messages below this age of this cell's clients and of its field cells, each with its age in milliseconds.
+    pub(super) fn came_here_first(&self, age: Duration, now: Now) -> Vec<(Dot, Publication, u32)> {
+        let fields = self.post.links.keys().filter(|cell| self.post.is_field(cell));
+        let sources = fields.chain([&self.post.cell]).collect_vec();
+        self.messages.recent.among(|stamp| sources.iter().any(|cell| stamp.actor.is_of(cell)), age, now.uptime)
+    }
+
+    pub(super) fn next_stamp(&mut self) -> Dot {
+        let last = self.messages.last_stamp.get_or_insert(Dot { actor: self.executor.replica.actor(), sequence: 0 });
+        last.sequence += 1;
+        *last
     }
 
     /// Takes a linked cell's ask about messages. A field cell's comes with its user, if the password was right.
@@ -319,7 +329,7 @@ impl Notifier {
         self.pass_to(&self.next_hops(), mark, publication);
     }
 
-    fn pass_to(&mut self, hops: &[CellId], (stamp, age_ms): Postmark, publication: &Publication) {
+    pub(super) fn pass_to(&mut self, hops: &[CellId], (stamp, age_ms): Postmark, publication: &Publication) {
         let user = self.executor.users.named(&publication.user);
         let takes_it = |cell: &&CellId| {
             !self.post.links[*cell].1.is_overfull(if self.stalled.contains_key(*cell) { 1 } else { RELAY_FILL_MAX })
@@ -335,7 +345,10 @@ impl Notifier {
             };
             self.post.ask(cell, FOR_PUBLISHING, ask);
             if let Some(stamp) = stamp.filter(|_| self.post.tier == Tier::Field) {
-                self.uplink.note_sent(stamp.sequence, self.post.links[cell].1.pushed_bytes);
+                // One of an earlier run comes before all of this one's.
+                let is_of_this_run = self.messages.last_stamp.is_some_and(|last| last.actor == stamp.actor);
+                self.uplink
+                    .note_sent(if is_of_this_run { stamp.sequence } else { 0 }, self.post.links[cell].1.pushed_bytes);
             }
         }
     }
@@ -350,9 +363,7 @@ impl Notifier {
                 self.first_message = Some(publication);
                 return Some(until);
             }
-            let last = self.messages.last_stamp.get_or_insert(Dot { actor: executor.replica.actor(), sequence: 0 });
-            last.sequence += 1;
-            let stamp = executor.replica.allows(protocol::V7).then_some(*last);
+            let stamp = executor.replica.allows(protocol::V7).then_some(self.next_stamp());
             if let Some(stamp) = stamp.filter(|_| self.uplink.cell.is_some() || self.expects_uplink(now.uptime)) {
                 self.messages.recent.pinned_from.get_or_insert(stamp.sequence);
             }

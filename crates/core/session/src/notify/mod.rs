@@ -21,6 +21,7 @@ mod recent;
 mod resuming;
 mod subscribers;
 mod topic;
+mod unsent;
 mod uplink;
 pub(crate) mod wire;
 
@@ -160,6 +161,7 @@ pub struct Notifier {
     messages: messages::Messages,
     counts: counts::Counts,
     uplink: uplink::Uplink,
+    unsent: unsent::Unsent,
     /// The interests that another cell has refused or dropped. Their subscribers are closed, and the next one asks anew.
     dropped: BTreeSet<InterestId>,
     /// A message that waits for links to come up.
@@ -190,6 +192,7 @@ impl Notifier {
         };
         let view = executor.view.load_full();
         Self {
+            unsent: unsent::Unsent::open(&executor.replica),
             executor,
             forwarder,
             view,
@@ -337,6 +340,7 @@ impl Notifier {
         self.take_tells(self.polled_at);
         (self.uplink.cell.as_ref() == Some(peer)).then(|| self.lose_uplink());
         self.post.links.remove(peer);
+        self.unsent.given_to.remove(peer);
         self.stalled.remove(peer);
         self.post.asks.retain(|((listener, _), _)| listener != peer);
         self.checks.forget(peer);
@@ -402,6 +406,7 @@ impl Notifier {
             self.has_handed_over = self.post.is_stopping;
         }
         self.follow_uplink(now.uptime);
+        self.send_unsent(now);
         self.send_again(now);
         is_level.then(|| self.take_asks(waker, now));
         self.take_tells(now);

@@ -15,7 +15,7 @@ pub(super) const GAP_MAX: Duration = Duration::from_secs(10);
 /// Messages may also have queued for a slow link before it ended.
 const KEPT_TIME: Duration = Duration::from_secs(60);
 /// A run is remembered for far longer than any cell keeps its messages.
-const REMEMBERED_TIME: Duration = Duration::from_secs(600);
+pub(super) const REMEMBERED_TIME: Duration = Duration::from_secs(600);
 const RUNS_MAX: usize = 4096;
 
 /// The last number that has come from each run, and when.

@@ -132,18 +132,39 @@ fn a_clean_stop_of_a_home_closes_no_subscriber_of_its_keys() {
     }
 }
 
+#[test]
+fn messages_that_queue_for_a_slow_link_outlast_their_own_cells_restart() {
+    for (from, slow, count) in [(FIELD, UPLINK, 80), (FIELD, UPLINK, 180), ("b", "c", 80)] {
+        let mut world = World::new();
+        let listeners = ["a", "c"].map(|cell| listen(&mut world, cell, "SUBSCRIBE news"));
+        world.hold(slow, TaskKind::Notify, true);
+        let messages = publish(&mut world, (from, "news"), count, 10_000);
+        world[from].service.begin_stop();
+        world.pass(SECOND * 6);
+        world[from].service.notifier().save_unsent().unwrap();
+        world[from].replica.settle().unwrap();
+        world.restart(from);
+        world.hold(slow, TaskKind::Notify, false);
+        let messages = messages + "; " + &publish(&mut world, (from, "news"), 1, 0);
+        listeners.into_iter().for_each(|listener| assert_hears(&mut world, listener, &messages));
+    }
+}
+
 /// See `journal/bugs/wclients-7-a-new-uplink-loses-queued-messages.md`.
 #[test]
 #[should_panic(expected = "the stop has lost messages")]
-fn messages_that_queue_for_a_slow_link_outlast_their_own_cells_restart() {
+fn a_subscriber_learns_of_queued_messages_whose_cell_stays_down_for_long() {
     let mut world = World::new();
     let listener = listen(&mut world, "c", "SUBSCRIBE news");
     world.hold(UPLINK, TaskKind::Notify, true);
     let messages = publish(&mut world, (FIELD, "news"), 80, 10_000);
     world[FIELD].service.begin_stop();
     world.pass(SECOND * 6);
+    world[FIELD].service.notifier().save_unsent().unwrap();
+    world[FIELD].replica.settle().unwrap();
+    world.sleep(SECOND * 600);
     world.restart(FIELD);
     world.hold(UPLINK, TaskKind::Notify, false);
     world.pass(SECOND * 2);
-    assert!(world.take(listener) == messages, "the stop has lost messages");
+    assert!(world.take(listener) == messages || world.is_closed(listener), "the stop has lost messages");
 }

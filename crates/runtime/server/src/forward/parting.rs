@@ -25,6 +25,9 @@ pub(crate) async fn part(service: &Service, tier: Tier, storage: &Storage, synce
     if tier == Tier::Core && !hand_over(storage, syncer, began_at).await {
         tracing::warn!("stopping before all other homes have confirmed this cell's last writes");
     }
+    if let Err(refusal) = service.notifier().save_unsent() {
+        tracing::warn!(%refusal, "stopping with messages that are neither sent nor saved");
+    }
 }
 
 /// Returns whether every linked home has confirmed all that this cell had.
