@@ -43,4 +43,4 @@ pub use repeats::{KeptChunks, SentChunks};
 pub use serving::{Asked, Batch, Batches, Inbox, Outbox};
 pub use succession::{piece_at, succession_at, successions};
 pub use table::Table;
-pub use wire::{Answer, Ask, Cause, Direction, Run, STREAMS, Sight, WireError, greeting, limit_requests};
+pub use wire::{Answer, Ask, Cause, Direction, Handout, Run, STREAMS, Sight, WireError, greeting, limit_requests};

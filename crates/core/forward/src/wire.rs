@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Dot, Knowledge, Now, Vector};
+use cellmesh_crdt::{Blob, Dot, Knowledge, Now, Position, Vector};
 use cellmesh_map::Stretch;
 use cellmesh_replica::Lsn;
 use serde::de::DeserializeOwned;
@@ -113,6 +113,29 @@ pub struct Cause {
     pub expected_ms: u16,
 }
 
+/// What the cell of a client must learn with the elements that the client is handed.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Handout {
+    /// The writes that came with their pushes, each with the position of its key.
+    #[serde(deserialize_with = "crate::metered_list")]
+    pub writes: Vec<(Position, Dot)>,
+    /// Whether a pop has passed over an element for want of such a write.
+    pub has_withheld: bool,
+}
+
+impl Handout {
+    /// Whether it says nothing.
+    pub fn is_empty(&self) -> bool {
+        self.writes.is_empty() && !self.has_withheld
+    }
+
+    /// Adds another.
+    pub fn join(&mut self, other: &Self) {
+        self.writes.extend_from_slice(&other.writes);
+        self.has_withheld |= other.has_withheld;
+    }
+}
+
 /// What a replica does in its turn.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Ask<W> {
@@ -173,6 +196,8 @@ pub(crate) enum Item {
     Condition(Condition),
     /// The sender has no request under way at the receiver, which is stopping, and will send it none.
     Parted,
+    /// From protocol 7 on: that of the answers after it.
+    Handout(Handout),
 }
 
 /// What a cell tells its links of itself.

@@ -89,6 +89,7 @@ impl Service {
             tier: executor.tier,
             config: config.forward,
             table: executor.table.clone(),
+            causes: executor.causes.clone(),
             own_knowledge: Box::new(move |span| own.knowledge_shown(span)),
             is_current: Box::new(move |span, now| ahead.is_current(span, now)),
             earlier_writes: executor.answered.forwarded(&executor.cell),

@@ -214,6 +214,8 @@ pub(crate) enum Step {
     Reach(#[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<Stretch>),
     /// It comes first, and has no reply. The asking cell cannot use the homes that come before this one, which is to take the lease.
     Insist,
+    /// From protocol 7 on, and with no reply: an earlier write of the connection, which a pushed element may name.
+    After(Box<cellmesh_types::Precedent>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

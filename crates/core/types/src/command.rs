@@ -19,6 +19,7 @@ use crate::failure::{Failure, Outcome};
 use crate::kind::Kind;
 use crate::lost::Needs;
 use crate::memory_key::MemoryKey;
+use crate::precedents::Precedence;
 use crate::stock::{self, Nowhere, Site};
 use crate::{commands, index};
 
@@ -276,6 +277,17 @@ impl Command {
 
     /// The same with all that a command may ask of its cell.
     pub fn run_in(&self, setting: Setting, args: &[&[u8]], keys: &mut [&mut dyn Key]) -> Reply {
+        self.run_after(None, setting, args, keys)
+    }
+
+    /// The same where pushes and pops go by [precedents](crate::Precedent).
+    pub fn run_after(
+        &self,
+        precedence: Option<&dyn Precedence>,
+        setting: Setting,
+        args: &[&[u8]],
+        keys: &mut [&mut dyn Key],
+    ) -> Reply {
         if let Err(reply) = self.check_arity(args.len()) {
             return reply;
         }
@@ -284,11 +296,13 @@ impl Command {
                 if self.is_write {
                     stock::protect(entry)?;
                 }
+                entry.precedence = precedence;
                 handler(entry, &args[2..])
             }),
             Handler::Many(_, handler) => {
                 let locked = keys.iter_mut().map(|key| &mut **key as &mut dyn Key);
                 let mut keys = Keys::new(self.keys(args).into_iter().zip_eq(locked), setting, Needs::Of(self, args));
+                keys.precedence = precedence;
                 self.check_stock(&mut keys).and_then(|()| handler(&mut keys, &args[1..]))
             }
         };
@@ -346,11 +360,12 @@ pub(crate) struct Keys<'a> {
     locked: SmallVec<[(&'a [u8], &'a mut dyn Key); 4]>,
     setting: Setting<'a>,
     needs: Needs<'a>,
+    precedence: Option<&'a dyn Precedence>,
 }
 
 impl<'a> Keys<'a> {
     fn new(keys: impl Iterator<Item = (&'a [u8], &'a mut dyn Key)>, setting: Setting<'a>, needs: Needs<'a>) -> Self {
-        let mut keys = Self { locked: keys.collect(), setting, needs };
+        let mut keys = Self { locked: keys.collect(), setting, needs, precedence: None };
         keys.locked.sort_unstable_by_key(|(name, _)| *name);
         keys
     }
@@ -388,6 +403,10 @@ impl<'a> Keys<'a> {
     pub(crate) fn with<'b, T>(&'b mut self, name: &[u8], work: impl FnOnce(&mut Entry<'b>) -> T) -> T {
         let index = self.locked.binary_search_by_key(&name, |(name, _)| name);
         let index = index.expect("a command uses only the keys that its layout names");
-        Entry::needing(self.needs, self.locked[index].1, work)
+        let precedence = self.precedence;
+        Entry::needing(self.needs, self.locked[index].1, |entry| {
+            entry.precedence = precedence;
+            work(entry)
+        })
     }
 }

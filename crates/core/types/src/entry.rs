@@ -11,6 +11,7 @@ use crate::expiry::{self, EXPIRY_UNIT, Expiry, Origin, Survivors, Unfinished};
 use crate::failure::{Failure, Outcome};
 use crate::kind::{Kind, Tags, for_each_unit, member_of, scan_prefix};
 use crate::lost::Needs;
+use crate::precedents::Precedence;
 use crate::screened::Screened;
 use crate::{erasure, index, json, removal, value};
 
@@ -28,6 +29,8 @@ pub(crate) struct Entry<'a> {
     expected: Option<Kind>,
     /// The time of its assignments, if that is not the clock's.
     fixed_time_ms: Option<u64>,
+    /// Unless its cell has no part in the precedents of elements.
+    pub(crate) precedence: Option<&'a dyn Precedence>,
     is_writing: bool,
     has_added: bool,
     has_removed: bool,
@@ -65,6 +68,7 @@ impl<'a> Entry<'a> {
             expiry: None,
             expected: None,
             fixed_time_ms: None,
+            precedence: None,
             is_writing: false,
             has_added: false,
             has_removed: false,

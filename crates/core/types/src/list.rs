@@ -10,6 +10,7 @@ use crate::entry::Entry;
 use crate::index::sorted;
 use crate::json::place::rank::{NEIGHBOURS, Opening};
 use crate::kind::Kind;
+use crate::precedents;
 use crate::value::{self, ASSIGNMENT};
 
 const PREFIX: &[u8] = &[Kind::List.tag()];
@@ -107,5 +108,6 @@ pub(crate) fn insert<'a>(
         let mut unit_name = Kind::List.unit_name(stem.get_or_insert_with(|| opening.stem(&name)));
         unit_name.extend_from_slice(&name);
         entry.put(&unit_name, ASSIGNMENT, 0, value.into());
+        precedents::store(entry, &unit_name, value);
     }
 }

@@ -3,17 +3,18 @@
 //! No client has seen those writes, so they are no [debt](super::debt): they turn no route, end no session and hold up no plain
 //! write. Each read takes along those that lie at its keys, and its replica waits for them while they may still come.
 
+use std::hash::BuildHasher;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Dot, Knowledge, Position, Span, Spans, Vector};
 use cellmesh_map::Stretch;
 use foldhash::HashMap;
-use parking_lot::RwLock;
+use parking_lot::{RwLock, RwLockWriteGuard};
 
 use super::peers::{Destinations, HERE, PeerIndex};
 use super::routes::around;
-use crate::{Cause, Job, SessionId, Table, Work};
+use crate::{Cause, Handout, Job, SessionId, Table, Work};
 
 /// By this age, a replica has a write or has had word that it is in reach.
 const UNDER_WAY_TIME: Duration = Duration::from_secs(5);
@@ -28,11 +29,16 @@ const GRAIN_MS: u64 = 250;
 /// With this many stretches beyond one for each range, writes count for their whole ranges.
 const STRETCHES_MAX: usize = 4096;
 const SECTOR_BITS: u32 = 10;
+/// With 100,000 keys in it, a filter of this size lets one other key in 400 pass.
+const FILTER_BITS: u32 = 21;
 
 /// The causes of one cell.
 #[derive(Debug)]
 pub struct Causes {
     state: RwLock<State>,
+    /// Those at single keys.
+    of_keys: RwLock<State>,
+    withheld_count: AtomicU64,
     /// These can cost a fetch for each key of a tag, so only the `takers` follow them.
     guesses: RwLock<State>,
     /// The sessions that were handed an element with a guess, each until an uptime.
@@ -48,12 +54,43 @@ struct State {
     turned_at: Duration,
     /// Those that may be under way unannounced, each until an uptime.
     expected: Vec<(Duration, Knowledge)>,
+    /// For each of `kept`, the only keys that it concerns, if it is of single keys. They still tell once those count for their ranges.
+    keys: [Option<KeyFilter>; 2],
+}
+
+/// A Bloom filter of positions.
+#[derive(Debug)]
+struct KeyFilter(Vec<u8>);
+
+impl Default for KeyFilter {
+    fn default() -> Self {
+        Self(vec![0; 1 << (FILTER_BITS - 3)])
+    }
+}
+
+impl KeyFilter {
+    fn bits(position: Position) -> [(usize, u8); 3] {
+        let hash = foldhash::quality::FixedState::default().hash_one(position);
+        [0, 1, 2]
+            .map(|part| (hash >> (part * FILTER_BITS)) as usize % (1 << FILTER_BITS))
+            .map(|at| (at / 8, 1 << (at % 8)))
+    }
+
+    fn add(&mut self, position: Position) {
+        Self::bits(position).into_iter().for_each(|(byte, bit)| self.0[byte] |= bit);
+    }
+
+    fn may_have(&self, position: Position) -> bool {
+        Self::bits(position).into_iter().all(|(byte, bit)| self.0[byte] & bit != 0)
+    }
 }
 
 impl Default for Causes {
     fn default() -> Self {
         Self {
             state: RwLock::default(),
+            of_keys: RwLock::default(),
+            withheld_count: AtomicU64::default(),
             guesses: RwLock::default(),
             takers: RwLock::default(),
             ends_at_ms: (0..1 << SECTOR_BITS).map(|_| AtomicU64::new(0)).collect(),
@@ -65,6 +102,27 @@ impl Causes {
     /// Adds writes that were made where they are said to lie.
     pub fn add(&self, writes: &Knowledge, table: &Table, now: Duration) {
         self.add_for((&self.state, UNDER_WAY_TIME), writes, table, now);
+    }
+
+    /// The same for writes to single keys. However many there are, they hold up hardly any other key.
+    pub fn add_keys(&self, writes: &[(Position, Dot)], table: &Table, now: Duration) {
+        let mut all = Knowledge::default();
+        writes.iter().for_each(|(position, dot)| all.raise(&around(*position), &Vector::from_iter([*dot])));
+        if let Some(mut state) = self.add_for((&self.of_keys, UNDER_WAY_TIME), &all, table, now) {
+            let keys = state.keys[0].get_or_insert_default();
+            writes.iter().for_each(|(position, _)| keys.add(*position));
+        }
+    }
+
+    /// Adds what came with some elements.
+    pub fn add_handout(&self, handout: &Handout, table: &Table, now: Duration) {
+        self.add_keys(&handout.writes, table, now);
+        self.withheld_count.fetch_add(handout.has_withheld.into(), Ordering::Release);
+    }
+
+    /// It rises when a pop of this cell's clients has passed over an element. No change to its list tells when that is free.
+    pub fn withheld_count(&self) -> u64 {
+        self.withheld_count.load(Ordering::Acquire)
     }
 
     /// Adds what one key has ahead of its neighbours, as after a part of a backlog.
@@ -84,13 +142,21 @@ impl Causes {
         }
     }
 
-    fn add_for(&self, (state, time): (&RwLock<State>, Duration), writes: &Knowledge, table: &Table, now: Duration) {
+    fn add_for<'a>(
+        &self,
+        (state, time): (&'a RwLock<State>, Duration),
+        writes: &Knowledge,
+        table: &Table,
+        now: Duration,
+    ) -> Option<RwLockWriteGuard<'a, State>> {
         if writes.is_empty() {
-            return;
+            return None;
         }
-        let state = &mut *state.write();
+        let mut locked = state.write();
+        let state = &mut *locked;
         if now >= state.turned_at + CAUSE_LIFE {
             (state.kept[1], state.turned_at) = (std::mem::take(&mut state.kept[0]), now);
+            state.keys[1] = state.keys[0].take();
         }
         state.expected.retain(|(until, _)| now < *until);
         state.expect(&writes.beyond(&state.kept[0]).beyond(&state.kept[1]), now + time);
@@ -104,12 +170,12 @@ impl Causes {
                 ends_at_ms.fetch_max((now + CAUSE_LIFE).as_millis() as u64, Ordering::Release);
             }
         }
+        Some(locked)
     }
 
     /// Soon stops waiting for a cell's own writes, unless a replica hears that they are in reach.
     pub(super) fn handle_link_down(&self, cell: &CellId, now: Duration) {
-        self.state.write().handle_link_down(cell, now);
-        self.guesses.write().handle_link_down(cell, now);
+        [&self.state, &self.of_keys, &self.guesses].iter().for_each(|it| it.write().handle_link_down(cell, now));
     }
 
     /// Whether any may lie in the stretch. It takes no lock.
@@ -122,6 +188,10 @@ impl Causes {
     /// Those in the spans that a session follows, and that a replica with this knowledge lacks.
     pub fn lacked_by(&self, known: &Knowledge, spans: &[Span], session: SessionId, now: Duration) -> Vec<Cause> {
         let mut lacked = self.state.read().lacked_by(known, spans, now);
+        let of_keys = self.of_keys.read();
+        let named = Vec::from_iter(spans.iter().filter(|span| of_keys.may_name_a_key_in(span)).cloned());
+        lacked.extend(of_keys.lacked_by(known, &named, now));
+        drop(of_keys);
         if self.takers.read().get(&session).is_some_and(|until| now < *until) {
             lacked.extend(self.guesses_lacked_by(known, spans, now));
         }
@@ -135,6 +205,11 @@ impl Causes {
 }
 
 impl State {
+    fn may_name_a_key_in(&self, span: &Span) -> bool {
+        let only = span.start.position().filter(|position| around(*position) == *span);
+        self.keys.iter().flatten().any(|keys| only.is_none_or(|position| keys.may_have(position)))
+    }
+
     fn handle_link_down(&mut self, cell: &CellId, now: Duration) {
         let mut its = Knowledge::default();
         for (_, writes) in self.expected.iter_mut().filter(|(until, _)| *until > now + RELAY_TIME) {

@@ -58,6 +58,8 @@ type IsCurrent = Box<dyn Fn(&Span, Duration) -> bool + Send + Sync>;
 
 /// What a [`Forwarder`] is made from.
 pub struct Setup {
+    /// The cell's causes, which its own replica adds to as well.
+    pub causes: Arc<Causes>,
     /// This cell's name.
     pub cell: CellId,
     /// Its tier.
@@ -101,7 +103,7 @@ struct Census {
     waivers: AtomicU64,
     turns: Mutex<turns::Turns>,
     suspects: ArcSwap<Suspects>,
-    causes: Causes,
+    causes: Arc<Causes>,
 }
 
 impl Census {
@@ -125,7 +127,7 @@ pub struct Forwarder<W> {
 impl<W: Work> Forwarder<W> {
     /// A forwarder that holds requests until its first view with a map.
     pub fn new(setup: Setup, targets: Targets) -> Self {
-        let census = Arc::<Census>::default();
+        let census = Arc::new(Census { causes: setup.causes.clone(), ..Census::default() });
         let router = Mutex::new(Router::new(setup, targets, census.clone()));
         Self { router, letters: Queue::default(), own_asks: Default::default(), census }
     }

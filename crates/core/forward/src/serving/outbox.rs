@@ -10,7 +10,7 @@ use cellmesh_replica::{Lsn, Replica};
 
 use super::reported::Reported;
 use crate::wire::{self, Item};
-use crate::{Answer, SessionId, Table};
+use crate::{Answer, Handout, SessionId, Table};
 
 /// Short messages let both cells work at the same time.
 const ANSWERS_MAX: usize = 128;
@@ -51,6 +51,8 @@ pub struct Batch {
     pub positions: Vec<Position>,
     /// What they may show of keys that were read ahead.
     pub fetched: Knowledge,
+    /// What comes with the elements that they hand out.
+    pub handout: Handout,
     /// The place in the log that they wait for.
     pub lsn: Lsn,
     /// Whether some answer may show more than the log holds up to `lsn`.
@@ -173,6 +175,9 @@ impl Outbox {
             wire::end_replies(&mut message);
             wire::push(&mut message, &Item::from(now));
             let lsn = line.reported.report(&mut batch, (replica, table, reads_ahead), &mut message);
+            if !batch.handout.is_empty() {
+                wire::push(&mut message, &Item::Handout(batch.handout));
+            }
             for (number, answer) in batch.answers {
                 wire::push(&mut message, &Item::Answer(number, answer));
             }

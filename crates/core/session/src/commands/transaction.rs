@@ -98,7 +98,7 @@ impl Transaction {
                 program.keys.iter().try_for_each(|key| user.check_key(key, true, program.is_write))
             }
             Step::Publish(publication, _) => publication.check(user),
-            Step::Answered(_) | Step::Watch(_) | Step::Reach(_) | Step::Insist => Ok(()),
+            Step::Answered(_) | Step::Watch(_) | Step::Reach(_) | Step::Insist | Step::After(_) => Ok(()),
         })
     }
 
@@ -151,6 +151,7 @@ impl Transaction {
         let Self { steps, positions, reads, watched, is_write, .. } = self;
         let ends_by = session.resends_at().filter(|_| self.is_additive);
         let mut script = Script { steps, is_transaction, reads, decided_at, watched, ends_by, ..Script::default() };
+        session.add_precedents(&mut script);
         if script.programs().next().is_some() {
             let executor = &session.service.executor;
             script.steps.extend(executor.replica.allows(V7).then(|| Step::Reach(Vec::new())));

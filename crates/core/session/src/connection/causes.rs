@@ -3,22 +3,31 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use cellmesh_crdt::protocol::V7;
 use cellmesh_crdt::{Dot, Now, Position};
 use cellmesh_forward::CAUSE_LIFE;
 use cellmesh_map::Stretch;
+use cellmesh_types::{Command, Precedent};
 use itertools::Itertools;
 
 use super::{ReadMode, Session};
+use crate::commands::without_token;
+use crate::work::precedents::{NAME_BYTES_MAX, PRECEDENTS_MAX, names, pushes, saves, words};
+use crate::work::{Script, Step};
 
 /// A message names at most this many keys. It names no ranges, which would hold up reads of keys that nobody wrote.
 const KEYS_MAX: usize = 64;
 /// This many of them go with later messages too.
 const KEYS_KEPT: usize = 8;
+/// A connection keeps between half of this and all of it, of the names of the keys that it has saved last.
+const NAMES_BYTES_MAX: usize = 2048;
 
-/// The writes that a connection's next message comes after, each with the uptime of its reply.
+/// The writes that a connection's next message or push comes after, each with the uptime of its reply.
 #[derive(Default)]
 pub(crate) struct Trail {
     keys: VecDeque<(Position, Dot, Duration)>,
+    /// Each name after its length, in one byte.
+    names: Vec<u8>,
 }
 
 impl Trail {
@@ -30,6 +39,51 @@ impl Trail {
             }
             self.keys.push_back((*position, dot, now));
         }
+    }
+
+    /// Notes a request that is about to run, and that is a data command unless it is `None`.
+    #[inline]
+    pub fn note_names(&mut self, command: Option<&Command>, args: &[&[u8]]) {
+        let args = if command.is_some() { args } else { without_token(args) };
+        let Some(command) = command.or_else(|| Command::find(args.first()?)).filter(|it| saves(it)) else { return };
+        let count = if command.name == "mset" { usize::MAX } else { 1 };
+        for key in args.iter().skip(1).step_by(2).take(count).filter(|key| key.len() <= NAME_BYTES_MAX) {
+            if self.names.len() + key.len() >= NAMES_BYTES_MAX {
+                let mut start = 0;
+                while start < NAMES_BYTES_MAX / 2 {
+                    start += 1 + usize::from(self.names[start]);
+                }
+                self.names.drain(..start);
+            }
+            self.names.push(key.len() as u8);
+            self.names.extend_from_slice(key);
+        }
+    }
+
+    /// The answered writes that the command's elements name, if it is a push.
+    #[inline]
+    pub fn precedents_of_push(&self, command: &Command, args: &[&[u8]]) -> Vec<Precedent> {
+        if self.names.is_empty() || !pushes(command) {
+            return Vec::new();
+        }
+        args[2..].iter().flat_map(|element| self.named_by(element)).unique_by(|it| it.key.clone()).collect()
+    }
+
+    fn named_by(&self, element: &[u8]) -> Vec<Precedent> {
+        let word = words(if element.len() <= NAME_BYTES_MAX { element } else { b"" }).last();
+        if word.is_none_or(|word| memchr::memmem::find(&self.names, word).is_none()) {
+            return Vec::new();
+        }
+        let mut rest = &self.names[..];
+        let keys =
+            std::iter::from_fn(|| rest.split_off_first().and_then(|length| rest.split_off(..usize::from(*length))));
+        let named = keys.filter(|key| names(element, key)).collect_vec();
+        let answered = named.into_iter().rev().unique().filter_map(|key| {
+            let position = Position::of(key);
+            let (_, dot, _) = self.keys.iter().rfind(|(at, ..)| *at == position)?;
+            Some(Precedent { key: key.into(), dot: Some(*dot) })
+        });
+        answered.take(PRECEDENTS_MAX).collect()
     }
 
     /// The causes of a message. Unless it `is_last` of those under way, they are kept for the rest.
@@ -44,6 +98,17 @@ impl Trail {
 }
 
 impl Session {
+    /// Gives a script the connection's earlier writes that its pushes or its programs' arguments name.
+    pub fn add_precedents(&self, script: &mut Script) {
+        if self.trail.keys.is_empty() || self.trail.names.is_empty() || !self.service.executor.replica.allows(V7) {
+            return;
+        }
+        let of_pushes = script.commands().flat_map(|(command, args)| self.trail.precedents_of_push(command, &args));
+        let of_programs = script.programs().flat_map(|it| &it.args).flat_map(|arg| self.trail.named_by(arg));
+        let earlier = of_pushes.chain(of_programs).unique_by(|it| it.key.clone()).collect_vec();
+        script.steps.extend(earlier.into_iter().map(|it| Step::After(it.into())));
+    }
+
     /// Sends the read at hand through the router, if this cell's replica lacks a cause at its keys.
     #[inline]
     pub fn follow_causes(&mut self, positions: &[Position], now: Now) {

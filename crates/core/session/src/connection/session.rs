@@ -346,6 +346,7 @@ impl Session {
         let (name, awaited_end) = (stopwatch::name_of(command, args), self.replies.awaited_numbers().end);
         self.start_timing(name, now);
         self.note_for_resends(command, args, now);
+        self.trail.note_names(command, args);
         let detour = self.is_on_cluster_port().then(|| self.detour(args, waker, now)).flatten();
         if !self.once_batch.is_empty() {
             let is_added = detour.is_none() && self.extend_once_batch(args);

@@ -567,6 +567,7 @@ fn add<'a, R>(
     }
     batch.lsn = batch.lsn.max(ran.lsn);
     batch.positions.extend_from_slice(&ran.positions);
+    ran.handout.iter().for_each(|handout| batch.handout.join(handout));
     batch.reply(number, (ran.dot, as_of), |message| write(&ran.reply, message));
     batch
 }

@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, CellId, Dot, Knowledge, Vector};
+use cellmesh_crdt::{Blob, CellId, Dot};
 use cellmesh_forward::CAUSE_LIFE;
 use cellmesh_map::Stretch;
 use itertools::Itertools;
@@ -65,9 +65,8 @@ impl Post {
 
 impl Notifier {
     pub(super) fn note_causes(&self, causes: &[(Stretch, Dot)], now: Duration) {
-        let mut writes = Knowledge::default();
-        causes.iter().for_each(|(stretch, dot)| writes.raise(&stretch.span(), &Vector::from_iter([*dot])));
-        self.forwarder.causes().add(&writes, &self.executor.table.load(), now);
+        let writes = causes.iter().map(|(stretch, dot)| (stretch.start, *dot)).collect_vec();
+        self.forwarder.causes().add_keys(&writes, &self.executor.table.load(), now);
     }
 
     /// A false cause holds up reads. So a field cell may name one only in what it holds, or for a user who may do everything.

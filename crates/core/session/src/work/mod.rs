@@ -6,6 +6,7 @@ mod changes;
 mod cover;
 mod executor;
 mod moments;
+pub(crate) mod precedents;
 mod programs;
 mod reach;
 mod scan;
@@ -126,6 +127,11 @@ impl Work {
 }
 
 impl Script {
+    /// Its data commands.
+    pub fn commands(&self) -> impl Iterator<Item = (&'static Command, Args<'_>)> {
+        self.steps.iter().filter_map(Step::request).filter_map(|request| parse(request))
+    }
+
     pub fn programs(&self) -> impl Iterator<Item = &Program> {
         self.steps.iter().filter_map(|step| if let Step::Program(program) = step { Some(&**program) } else { None })
     }
@@ -151,7 +157,7 @@ impl Script {
     /// A hash of its data commands and programs, whatever the case of their names.
     pub fn digest(&self) -> u64 {
         let mut hash = Xxh3::with_seed(self.is_transaction.into());
-        for (command, args) in self.steps.iter().filter_map(Step::request).filter_map(|request| parse(request)) {
+        for (command, args) in self.commands() {
             hash.update(&args.len().to_le_bytes());
             for arg in [command.name.as_bytes()].iter().chain(&args[1..]) {
                 hash.update(&arg.len().to_le_bytes());
@@ -187,6 +193,7 @@ impl Step {
             Self::Command(bytes) | Self::Answered(bytes) | Self::Watch(bytes) => bytes.len(),
             Self::Program(program) => program.bytes(),
             Self::Publish(publication, _) => publication.bytes(),
+            Self::After(precedent) => precedent.key.len(),
             Self::Reach(_) | Self::Insist => 0,
         }
     }

@@ -198,7 +198,7 @@ impl Surroundings<'_, '_, '_, '_> {
                 Some((_, key)) => Some(key as &mut dyn Key),
                 None => glimpsed.next().map(|key| &mut **key as &mut dyn Key),
             });
-            self.executor.run_here(call.command, &call.args, &mut keys.collect_vec())
+            self.executor.run_here(call.command, &call.args, &mut keys.collect_vec(), None)
         });
         self.locked.extend(own.into_iter().flatten());
         reply

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 
 use super::executor::{Call, Locked};
 use super::moments::Moment;
+use super::precedents::Precedents;
 use super::{Caller, Executor, Gate, Ran, Script, Step, Stop, Work, encode_request, is_short};
 use crate::notify::Publication;
 pub(crate) use crate::wire::Sighting;
@@ -50,6 +51,7 @@ pub(super) struct Trial {
     published_bytes: usize,
     /// The last change to each key that is watched, or is about to be.
     changes: Vec<(Blob, Lsn)>,
+    pub precedents: Precedents,
 }
 
 impl Trial {
@@ -64,7 +66,7 @@ impl Trial {
     pub fn run_call(&mut self, call: Call, executor: &Executor, locked: &mut Locked) -> Reply {
         let command = call.command;
         self.stock_steps.extend(command.may_concern_stock().then(|| Step::Command(encode_request(&call.args))));
-        let reply = call.run(executor, locked);
+        let reply = call.run(executor, locked, Some(&self.precedents));
         self.is_short |=
             is_short(&reply) || (reply.is_error() && command.may_concern_stock() && !command.is_of_stock());
         reply
@@ -99,7 +101,9 @@ impl Trial {
         now: Now,
     ) -> Option<Reply> {
         Some(match step {
-            Step::Command(_) | Step::Reach(_) | Step::Insist => unreachable!("the executor sees to those"),
+            Step::Command(_) | Step::Reach(_) | Step::Insist | Step::After(_) => {
+                unreachable!("the executor sees to those")
+            }
             Step::Answered(reply) => parse_reply(reply).ok().flatten().map_or(Reply::Null, |(reply, _)| reply),
             Step::Program(program) => return program.run(at, (locked, notes), self, now),
             Step::Publish(publication, count) => {
@@ -132,10 +136,15 @@ impl Executor {
             (trial.published_bytes, trial.begun_count, trial.made_count, trial.is_short) = Default::default();
             let result = self.run_script(script, (&[], &mut trial), caller, protocol, now);
             let (publications, steps) = (take(&mut trial.publications), take(&mut trial.stock_steps));
-            let stop = match (result, trial.failure.take(), &trial.undeclared[locked_count..]) {
+            let is_unknown = trial.precedents.is_unknown();
+            if is_unknown {
+                trial.precedents.find_out(self, (caller.writer, script.decided_at.is_some()), now)?;
+            }
+            let (handout, failure) = (trial.precedents.end_try(), trial.failure.take().filter(|_| !is_unknown));
+            let stop = match (result, failure, &trial.undeclared[locked_count..]) {
                 (Ok(ran), ..) => {
                     self.warn_of_mixed_tags(script, &trial, &ran);
-                    return Ok(self.send_messages(script, publications, ran));
+                    return Ok(self.send_messages(script, publications, Ran { handout, ..ran }));
                 }
                 (_, Some(reason), _) => return Err(reason.into()),
                 _ if trial.is_late => Stop::Late,
@@ -148,7 +157,7 @@ impl Executor {
                     let Err(stop) = gate(found) else { continue };
                     stop
                 }
-                (Err(Stop::Busy), ..) if trial.program_bytes > program_bytes => continue,
+                (Err(Stop::Busy), ..) if is_unknown || trial.program_bytes > program_bytes => continue,
                 (Err(Stop::Busy), ..) if trial.is_short && caller.awaits_stock => {
                     let needs = Work::Script(Script { steps, ..Script::default() }.into());
                     if !self.lacking_stock(&needs, now).is_empty() {

@@ -198,11 +198,11 @@ fn a_script_that_pops_an_id_finds_its_job_in_a_backlog() {
 
 #[test]
 fn a_script_waits_a_moment_for_a_job_of_which_no_word_has_come() {
-    let script = r#"EVAL "return redis.call('hget', redis.call('lpop', KEYS[1]), 'state')" 1 {own}queue"#;
+    let script = r#"EVAL "return redis.call('hget', redis.call('spop', KEYS[1]), 'state')" 1 {own}queue"#;
     for (comes, reply) in [(true, "queued"), (false, "nil")] {
         let mut world = World::new();
         let [home, _] = world.homes("{own}");
-        world.run_at(home, "MULTI; HSET {own}job state queued; RPUSH {own}queue {own}job; EXEC");
+        world.run_at(home, "MULTI; HSET {own}job state queued; SADD {own}queue {own}job; EXEC");
         let (queue, replica) = (Position::of(b"{own}queue"), &world[home].replica);
         let record = replica.history(replica.published().history.end - 1, 1).unwrap().remove(0);
         let frame = record.frame(Border::around(queue..=queue));
@@ -213,9 +213,7 @@ fn a_script_waits_a_moment_for_a_job_of_which_no_word_has_come() {
     }
 }
 
-/// See `journal/bugs/causes-1-jobs-that-a-pop-does-not-wait-for.md`.
 #[test]
-#[should_panic(expected = "the job of a popped id is missing")]
 fn who_has_popped_an_id_finds_a_job_with_another_hash_tag() {
     let mut world = World::new();
     let homes @ [leader, other] = homes_in_order(&world, "queue");
@@ -228,9 +226,7 @@ fn who_has_popped_an_id_finds_a_job_with_another_hash_tag() {
     assert_ne!(read, "nil", "the job of a popped id is missing");
 }
 
-/// The same.
 #[test]
-#[should_panic(expected = "the job of a popped id is missing")]
 fn an_id_is_not_popped_while_its_job_is_out_of_reach() {
     let mut world = world_with_a_queue_ahead_of_its_job();
     world.cut(FIELD, &CORES);
@@ -239,13 +235,83 @@ fn an_id_is_not_popped_while_its_job_is_out_of_reach() {
     assert_ne!(replies, ["{own}job", "nil"], "the job of a popped id is missing");
 }
 
-/// The same.
 #[test]
-#[should_panic(expected = "the job of a popped id is missing")]
 fn another_connection_finds_the_job_of_a_popped_id_in_a_backlog() {
     let mut world = world_with_a_queue_ahead_of_its_job();
     let replies = ["LPOP {own}queue", "HGET {own}job state"].map(|command| world.run_at("a", command));
     assert_ne!(replies, ["{own}job", "nil"], "the job of a popped id is missing");
+}
+
+#[test]
+fn a_job_with_no_tag_is_found_however_it_was_saved_and_wherever_it_is_popped() {
+    let producers = [
+        "HSET JOB state queued; SET other x; RPUSH queue ID",
+        "MESH ONCE a HSET JOB state queued; MESH ONCE b RPUSH queue ID",
+        r#"HSET JOB state queued; EVAL "return redis.call('rpush', KEYS[1], ARGV[1])" 1 queue ID"#,
+    ];
+    for ((producer, from), to) in producers.into_iter().cartesian_product(CORES).cartesian_product(CORES) {
+        let mut world = World::new();
+        let [leader, other] = homes_in_order(&world, "queue");
+        let id = world.key_where(|id| !world.homes(&format!("job:{id}")).contains(&leader));
+        let (job, client) = (format!("job:{id}"), world.connect(from));
+        let commands = producer.replace("JOB", &job).replace("ID", &id);
+        commands.split(';').for_each(|command| assert!(!world.run(client, command).starts_with('-')));
+        world.replicate(other, leader);
+        assert_eq!(world.run_at(to, "LMOVE queue {queue}busy LEFT LEFT"), id);
+        let replicas = world.homes(&job);
+        let read = read_before_sync(&mut world, (to, &format!("HGET {job} state")), &replicas);
+        assert_eq!(read, "queued", "from {from} to {to} after {producer}");
+    }
+}
+
+/// The ship has gone dark again, and the core has only the queue of what it ran.
+fn world_with_a_stranded_queue(commands: &str) -> World {
+    let mut world = World::meshed(2);
+    world.return_with(commands);
+    let [leader, _] = homes_in_order(&world, "{own}");
+    assert_eq!(world.run_at(leader, "MESH READS STRICT; EXISTS {own}queue"), "OK; 1");
+    world.cut(FIELD, &CORES);
+    world.pass(Duration::from_secs(30));
+    world
+}
+
+#[test]
+fn a_job_that_is_out_of_reach_holds_up_only_its_ships_later_elements_until_it_has_come() {
+    for producer in [
+        "HSET {own}job:17 state queued; RPUSH {own}queue 17",
+        "MULTI; RPUSH {own}queue 17; HSET {own}job:17 state queued; EXEC",
+        r#"EVAL "redis.call('hset', '{own}job:17', 'state', 'queued') redis.call('rpush', KEYS[1], 17)" 1 {own}queue"#,
+    ] {
+        let commands = format!("RPUSH {{own}}queue before; {producer}; RPUSH {{own}}queue after");
+        let mut world = world_with_a_stranded_queue(&commands);
+        let worker = world.connect("a");
+        assert_eq!(world.run(worker, "RPUSH {own}queue core"), "4");
+        assert_eq!(world.run(worker, "LPOP {own}queue 4"), "[before core]", "{producer}");
+        world.send(worker, "BLPOP {own}queue 0");
+        world.pass(Duration::from_secs(5));
+        assert_eq!(world.take(worker), "");
+        world.cut(FIELD, &[]);
+        assert_eq!(world.receive(worker, 1), "[{own}queue 17]");
+        assert_eq!(world.run(worker, "HGET {own}job:17 state; LPOP {own}queue"), "queued; after");
+    }
+}
+
+#[test]
+fn the_elements_of_a_retired_ship_are_given_without_their_jobs() {
+    let mut world = world_with_a_stranded_queue("HSET {own}job:17 state queued; RPUSH {own}queue 17");
+    assert_eq!(world.run_at("a", "LPOP {own}queue"), "nil");
+    world.command(cellmesh_map::Change::Retire(FIELD.into()));
+    world.pass(Duration::from_secs(5));
+    assert_eq!(world.run_at("a", "LPOP {own}queue"), "17");
+}
+
+/// See `journal/bugs/causes-1-jobs-that-a-pop-does-not-wait-for.md`.
+#[test]
+#[should_panic(expected = "the job of a popped id is missing")]
+fn a_sorted_sets_id_is_not_popped_while_its_job_is_out_of_reach() {
+    let mut world = world_with_a_stranded_queue("MULTI; HSET {own}job:17 state queued; ZADD {own}queue 1 17; EXEC");
+    let replies = ["ZPOPMIN {own}queue", "HGET {own}job:17 state"].map(|command| world.run_at("a", command));
+    assert_ne!(replies, ["[17 1]", "nil"], "the job of a popped id is missing");
 }
 
 /// See `journal/bugs/causes-2-messages-after-many-writes.md`.
@@ -262,9 +328,7 @@ fn who_has_got_a_message_reads_the_first_of_a_hundred_writes_before_it() {
     assert_ne!(read, "nil", "the message has overtaken a write");
 }
 
-/// The same.
 #[test]
-#[should_panic(expected = "a bystander waits")]
 fn messages_about_thousands_of_keys_hold_up_no_other_key() {
     let mut world = World::new();
     let [home, _] = world.homes("{own}");

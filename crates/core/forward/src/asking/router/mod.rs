@@ -153,6 +153,10 @@ impl<W: Work> Router<W> {
                     link.health.has_parted = true;
                     Ok(())
                 }
+                Item::Handout(handout) => {
+                    self.peers.census.causes.add_handout(&handout, &self.routes.table, now.uptime);
+                    Ok(())
+                }
                 Item::Report(report) => {
                     self.handle_report(peer, Report::Pieces(report));
                     Ok(())
