@@ -167,7 +167,7 @@ async fn a_mirror_gives_up_the_writes_that_went_with_a_disk() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_ships_new_disk_costs_a_consumer_at_the_core_nothing() -> Result<()> {
+async fn a_ships_new_disk_costs_a_consumer_at_the_core_only_one_precaution() -> Result<()> {
     let (cluster, mut mirror) = (start(1, 1).await?, Mirror::from("0"));
     cluster.run("field-1", "SET rice 1").await?;
     cluster.wait_until_caught_up().await?;
@@ -176,6 +176,9 @@ async fn a_ships_new_disk_costs_a_consumer_at_the_core_nothing() -> Result<()> {
     cluster.wipe("field-1")?;
     cluster.serve("field-1").await?;
     cluster.wait_until_caught_up().await?;
+    // It may have given up a page at the ship.
+    let (_, page) = mirror.page(&mut cluster.connect("core-1").await?, "BLOCK 10000").await?;
+    assert_eq!(page["rescan_is_precaution"], true, "{page}");
     assert_eq!(mirror.follow(&cluster, "core-1").await?, names(&[]));
     Ok(())
 }

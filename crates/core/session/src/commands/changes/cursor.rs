@@ -57,7 +57,7 @@ pub(super) struct Cursor {
     pub suspect: Spans,
     pub awaited: Awaited,
     pub unconfirmed: Unconfirmed,
-    /// Where this lap was the first, and keys may have gone unlisted. The consumer may have keys there from a page that it gave up.
+    /// Where keys may have gone unlisted that the consumer can have only from a page that it gave up.
     pub begun_late: Spans,
     /// The cells that may have forwarded its reads, each with its [memory](memory_of) in place of a run.
     pub forwarders: Unconfirmed,
@@ -200,15 +200,17 @@ impl Cursor {
     pub fn meet_losses(&mut self, executor: &Executor, is_new: bool) -> Spans {
         let (view, fleet) = (executor.view.load(), executor.host.fleet());
         let Some(map) = &view.map else { return Spans::new() };
-        let mut lost = Spans::new();
+        // Where only a page that was given up can have shown one.
+        let (mut lost, mut given_up) = (Spans::new(), Spans::new());
         for (disk, Finding { spans, .. }) in view.lost_disks.iter() {
             if matches!(disk.fate, Fate::Retired(_)) {
                 self.retirements.insert((hash(&(disk, spans)), hash(&disk.cell)));
             }
             if let Some(cell) = map.cell(&disk.cell)
                 && self.losses.insert(hash(&(disk, spans)))
-                && (cell.is_core() || self.has_been_in_field || is_new)
             {
+                let is_kept = cell.is_core() || self.has_been_in_field || is_new;
+                let lost = if is_kept { &mut lost } else { &mut given_up };
                 lost.extend(if cell.is_core() { spans.clone() } else { spans & &cell.granted });
             }
         }
@@ -228,9 +230,12 @@ impl Cursor {
         if is_new {
             self.begun_late = without(&std::mem::take(&mut lost), &self.cut_back);
         }
+        self.owe_rescan(lost.clone(), false);
+        self.owe_rescan(given_up.clone(), true);
+        self.cut_back.extend(Vec::from_iter(given_up.iter().flat_map(|span| self.informed(span))));
+        lost.extend(given_up);
         for span in lost.iter() {
             self.told.set(span.clone(), Vector::default());
-            self.doubted.insert(span.clone());
             self.resume = None;
         }
         lost
