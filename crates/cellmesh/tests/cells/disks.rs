@@ -269,6 +269,27 @@ async fn a_core_cell_restored_to_a_map_that_has_the_other_as_retired_hears_of_it
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_admission_that_went_with_both_depots_disks_shows_as_undone_and_can_be_made_again() -> Result<()> {
+    let cluster = start(2, 0).await?;
+    cluster.run("core-1", "SET kept 1").await?;
+    cluster.change_map("core-1", "MESH RETIRE core-2 FORCE").await?;
+    let old = cluster.back_up("core-1").await?;
+    cluster.change_map("core-1", "MESH ADMIT core-2").await?;
+    cluster.wait_until_caught_up().await?;
+    cluster.change_map("core-1", "MESH DRAIN core-1").await?;
+    cluster.wait_until_caught_up().await?;
+    cluster.kill("core-2").await?;
+    cluster.wipe("core-2")?;
+    cluster.restore("core-1", &old).await?;
+    cluster.serve("core-2").await?;
+    let fleet: serde_json::Value = serde_json::from_str(&cluster.run("core-1", "MESH FLEET").await?)?;
+    assert_eq!(fleet[1]["state"], "retired");
+    cluster.change_map("core-1", "MESH ADMIT core-2").await?;
+    cluster.wait_until_caught_up().await?;
+    cluster.wait_for_reply_everywhere("GET kept", "1").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_restored_voter_recalls_a_hold_and_a_retirement_from_a_ship_that_was_dark() -> Result<()> {
     let [ship, stolen] = ["ship", "stolen"].map(|name| CellPlan::field(name, ["{west}"]));
     let cluster = Cluster::start(plan(1, 0).with(ship).with(stolen)).await?;

@@ -133,6 +133,7 @@ impl World {
             (was_staying && operation.is_in(&restored.on_disk.durable)).then_some(true)
         });
         self.start(index);
+        self.forget_lost_voters();
     }
 }
 

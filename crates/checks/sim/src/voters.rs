@@ -53,7 +53,7 @@ impl World {
 
     /// A voter that starts has Raft bring it up to date, as soon as it reaches a majority.
     pub(crate) fn wake_voter(&mut self, cell: usize) {
-        let Process { run, mesh: Some(_), .. } = *self.cells[cell] else { return };
+        let Some(Process { run, mesh: Some(_), .. }) = self.cells[cell].process else { return };
         self.schedule_voters(Duration::ZERO, Event::Wake { cell, run });
     }
 

@@ -190,9 +190,7 @@ fn the_seeds_of_a_wrong_consumer_and_an_old_read_pass() {
     assert!(failed.is_empty(), "{failed:?}");
 }
 
-/// A known bug: see `journal/bugs/seeds-6-moves-that-never-end.md`.
 #[test]
-#[should_panic(expected = "core-0 is still Joining")]
 fn a_restored_depot_links_to_one_that_was_admitted_after_its_backup_and_has_lost_its_warrant() {
     let script = "cores 2 fields 0 copies 1 keys 6 members 1: wipe 0; wait 4074; retire 0; wait 5582; \
                   backup 1; admit 0; drain 1; wait 4922; wipe 0; restore 1";
