@@ -251,8 +251,6 @@ async fn dropping_an_index_with_its_keys_deletes_those_that_only_their_leaders_h
     let (own, layout) = (leader(&cluster, "core-1", "{t}").await?, layout(&cluster, "core-1").await?);
     for (address, _) in layout.values().unique().filter(|other| **other != own) {
         let mut dropper = Client::connect(address, None).await?;
-        // See `journal/bugs/queries-an-index-exists-by-old-news.md`.
-        cluster.wait_for_reply_everywhere("FT._LIST", "[]").await?;
         for round in 0..5 {
             dropper.run("FT.CREATE lots SCHEMA kg NUMERIC").await?;
             for lot in 0..50 {

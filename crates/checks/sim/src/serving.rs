@@ -1,8 +1,9 @@
 //! Drives a cell's sessions and forwarding.
 
 use std::collections::BTreeMap;
+use std::future::poll_fn;
 use std::sync::{Arc, mpsc};
-use std::task::{Wake, Waker};
+use std::task::{Poll, Wake, Waker};
 use std::time::Duration;
 
 use cellmesh_ahead::{Neighbor, ReadAhead};
@@ -30,6 +31,8 @@ pub struct Surroundings {
     has_mesh: bool,
     /// What sessions have asked of the voters, if there is no mesh.
     pub proposed: Mutex<Vec<Change>>,
+    /// Who waits for their answers, while those are held back.
+    awaiting_voters: Arc<Mutex<Option<Vec<Waker>>>>,
     /// How much time passes in a turn with each look at the clock, and what the last look gave.
     pub turn_clock: Mutex<(Duration, Duration)>,
 }
@@ -42,6 +45,7 @@ impl Surroundings {
             woken,
             has_mesh,
             proposed: Mutex::default(),
+            awaiting_voters: Arc::default(),
             turn_clock: Mutex::default(),
         })
     }
@@ -57,6 +61,14 @@ impl Surroundings {
         let setup =
             Setup { cell: spec.name.clone(), tier: spec.tier, config, replica, ahead, users, host: self.clone() };
         Service::new(setup).unwrap_or_else(|error| panic!("{} does not start: {error}", spec.name))
+    }
+
+    /// Holds back the voters' answers in a world with no mesh, or lets them come.
+    pub fn hold_voters(&self, is_held: bool) {
+        std::mem::replace(&mut *self.awaiting_voters.lock(), is_held.then(Vec::new))
+            .into_iter()
+            .flatten()
+            .for_each(Waker::wake);
     }
 
     pub fn waker(&self, task: Task) -> Waker {
@@ -81,7 +93,12 @@ impl Host for Surroundings {
         // The test keeps the map then, and only looks at who may ask.
         if !self.has_mesh {
             self.proposed.lock().push(change);
-            return Box::pin(async { Ok(()) });
+            let waiting = self.awaiting_voters.clone();
+            return Box::pin(poll_fn(move |context| {
+                let Some(wakers) = &mut *waiting.lock() else { return Poll::Ready(Ok(())) };
+                wakers.push(context.waker().clone());
+                Poll::Pending
+            }));
         }
         assert!(matches!(change, Change::Join(_)), "simulated clients do not ask for {change:?}");
         Box::pin(async { Err(ProposalError::NoMajority) })

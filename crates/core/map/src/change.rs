@@ -131,6 +131,11 @@ pub enum Change {
     RecallSettings(Settings),
 }
 
+impl Change {
+    /// It changes nothing. Whoever proposes it learns which version the voters have.
+    pub const NOTHING: Self = Self::Pin(Vec::new());
+}
+
 /// Why the map stays as it was.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[expect(missing_docs, reason = "each message says what its variant means")]

@@ -117,13 +117,15 @@ impl Proposals {
 
     /// Proposes a change of nothing, as a check. Its outcome is the version that the voters have now.
     pub fn refresh_map(&mut self, local: &Local) -> Ticket {
-        self.open(Change::Pin(Vec::new()), Origin::Check, local)
+        self.open(Change::NOTHING, Origin::Check, local)
     }
 
     /// Proposes a change that must take effect at most once.
     pub fn open_once(&mut self, change: Change, origin: Origin, local: &mut Local) -> Ticket {
         let token = local.random();
         let change = match local.map() {
+            // A token would make a new version of the map.
+            _ if change == Change::NOTHING => change,
             Some(map) => map.with_token(change, token),
             None => Change::Once { token, change: Box::new(change) },
         };

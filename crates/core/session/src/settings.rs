@@ -13,6 +13,7 @@ use cellmesh_resp::Reply;
 use itertools::Itertools;
 
 use crate::access::{Account, Accounts, DEFAULT_USER, USER_PREFIX, put_account, revision_of};
+use crate::commands::voters::hear_voters;
 use crate::commands::{limit, refusal_of};
 use crate::work::Executor;
 use crate::{Pending, Service};
@@ -94,15 +95,18 @@ struct Draft<'a> {
 impl Edit {
     /// Ends once this cell goes by the change. Returns its revision and the reply. The error is a reply's text.
     pub async fn make(self, executor: Arc<Executor>, now: Now) -> Result<(Revision, Reply), String> {
-        let mut seen = executor.users.settings();
+        let (mut seen, mut has_heard_voters) = (executor.users.settings(), false);
         for _ in 0..TRIES_MAX {
             let revision = seen.next_revision(now.unix_ms);
-            let mut draft = Draft { executor: &executor, seen: &seen, revision, edits: Settings::default() };
-            let reply = draft.apply(&self).await?;
-            // A reset has a revision of its own, which may be an old one.
-            draft.revision = revision;
-            draft.make_room(USER_PREFIX, |edited| edited.check_growth(&seen).map_err(|it| format!("ERR {it}")))?;
-            let edits = draft.edits;
+            let draft = Draft { executor: &executor, seen: &seen, revision, edits: Settings::default() };
+            let (edits, reply) = match draft.work_out(&self).await {
+                Err(_) if !std::mem::replace(&mut has_heard_voters, true) => {
+                    hear_voters(&executor).await;
+                    seen.join(&executor.users.settings());
+                    continue;
+                }
+                drafted => drafted?,
+            };
             // Even a change of nothing is proposed, since this cell's table may be an old one.
             match executor.host.propose(Change::EditSettings { seen: seen.clone(), edits: edits.clone() }).await {
                 Ok(()) => seen.join(&edits),
@@ -120,6 +124,16 @@ impl Edit {
 }
 
 impl Draft<'_> {
+    /// Returns the new entries and the reply.
+    async fn work_out(mut self, edit: &Edit) -> Result<(Settings, Reply), String> {
+        let (seen, revision) = (self.seen, self.revision);
+        let reply = self.apply(edit).await?;
+        // A reset has a revision of its own, which may be an old one.
+        self.revision = revision;
+        self.make_room(USER_PREFIX, |edited| edited.check_growth(seen).map_err(|it| format!("ERR {it}")))?;
+        Ok((self.edits, reply))
+    }
+
     async fn apply(&mut self, edit: &Edit) -> Result<Reply, String> {
         let users = &self.executor.users;
         let mut accounts = users.accounts_in(self.seen);

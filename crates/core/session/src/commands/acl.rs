@@ -97,15 +97,18 @@ fn parse_edit(args: &[&[u8]]) -> Result<Edit, Reply> {
 
 /// Has the voters make a change to the settings, and answers once this cell goes by it. `args` say the same to a core cell.
 pub(super) fn change(session: &mut Session, edit: Edit, args: Vec<Blob>, now: Now) -> Result<Next, Reply> {
-    change_and(session, (edit, args), now, |_| async { Ok(()) })
+    change_and(session, (edit, args), now, |_| async { Ok(async { Ok(()) }) })
 }
 
-/// The same, with more to do once the change is made.
-pub(super) fn change_and<F: Future<Output = Result<(), Failure>> + Send>(
+/// The same, unless `prepare` refuses. That gives what is left to do once the change is made.
+pub(super) fn change_and<
+    P: Future<Output = Result<F, Reply>> + Send,
+    F: Future<Output = Result<(), Failure>> + Send,
+>(
     session: &mut Session,
     (edit, args): (Edit, Vec<Blob>),
     now: Now,
-    go_on: impl FnOnce(Port) -> F + Send + 'static,
+    prepare: impl FnOnce(Port) -> P + Send + 'static,
 ) -> Result<Next, Reply> {
     let map = current_map(session)?;
     session.is_changing_settings = true;
@@ -121,9 +124,12 @@ pub(super) fn change_and<F: Future<Output = Result<(), Failure>> + Send>(
                 false => Ok(edit.make(executor.clone(), now).await?.1),
             }
         };
-        let made = match port.until_stop(making).await.unwrap_or(Ok(STOPPING)) {
-            Ok(reply) if !reply.is_error() => go_on(port.clone()).await.map(|()| reply),
-            unmade => unmade,
+        let made = match port.until_stop(prepare(port.clone())).await.unwrap_or(Err(STOPPING)) {
+            Ok(rest) => match port.until_stop(making).await.unwrap_or(Ok(STOPPING)) {
+                Ok(reply) if !reply.is_error() => rest.await.map(|()| reply),
+                unmade => unmade,
+            },
+            Err(refusal) => Ok(refusal),
         };
         Ok(Ending::Change(Box::new(|session| {
             session.is_changing_settings = false;

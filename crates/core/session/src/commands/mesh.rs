@@ -12,7 +12,7 @@ use itertools::Itertools;
 use serde_json::{Value, json};
 
 use super::keyspace::{Walk, scan_page};
-use super::{acl, changes, error, fleet, keyword, once, quoted, transaction};
+use super::{acl, changes, error, fleet, keyword, once, quoted, transaction, voters};
 use crate::Host;
 use crate::connection::{Ending, Next, Port, ReadMode, Session};
 use crate::forward::{Failure, Job};
@@ -249,6 +249,8 @@ async fn change_map(port: &Port, map: Arc<Map>, command: MapCommand, mut args: V
     let change = match command {
         MapCommand::Change(change) => change,
         MapCommand::Halve(slot) => {
+            voters::catch_up(port).await;
+            let map = port.service.executor.view.load().map.clone().unwrap_or_else(|| map.clone());
             let stretch = map.slot(slot).ok_or_else(|| format!("ERR {}", Refusal::NoSuchSlot(slot)))?.stretch;
             let at = median(port, &map, slot, stretch).await.unwrap_or(stretch.middle());
             args.push(at.to_string().as_bytes().into());

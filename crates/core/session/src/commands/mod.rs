@@ -20,6 +20,7 @@ mod server;
 mod slow_log;
 mod subscribe;
 mod transaction;
+pub(crate) mod voters;
 mod wait;
 mod watch;
 

@@ -13,13 +13,13 @@ use cellmesh_resp::Reply;
 use gathering::Gathering;
 use itertools::Itertools;
 
-use super::{SYNTAX, acl, error, keyword};
+use super::{SYNTAX, acl, error, keyword, voters};
 use crate::access::User;
 use crate::connection::{Next, Port, Session};
 use crate::forward::Failure;
 use crate::leaders::walks::{self, WalkStep};
 use crate::settings::{Edit, UNKNOWN_INDEX, index_definitions};
-use crate::work::{Scope, Search, stretches_of};
+use crate::work::{Executor, Scope, Search, stretches_of};
 
 const CREATE: &[u8] = b"ft.create";
 const DROP: &[u8] = b"ft.dropindex";
@@ -29,27 +29,27 @@ const COUNTING_TIME_MAX: Duration = Duration::from_secs(1);
 const DELETIONS_AT_ONCE: usize = 256;
 
 /// A cell on an empty disk must not take the cluster for one with no indexes.
-fn check_has_heard(session: &Session) -> Result<(), Reply> {
-    let view = session.service.executor.view.load();
+fn check_has_heard(executor: &Executor) -> Result<(), Reply> {
+    let view = executor.view.load();
     let is_settled = view.attached || !view.served.is_empty() || !view.loading.is_empty();
-    let has_heard = is_settled || !session.service.executor.users.settings().is_empty();
+    let has_heard = is_settled || !executor.users.settings().is_empty();
     has_heard.then_some(()).ok_or(error("NOTREADY this cell has not heard which indexes there are yet"))
 }
 
-fn schema_of(session: &Session, name: &[u8]) -> Result<Arc<Schema>, Reply> {
-    let settings = session.service.executor.users.settings();
+fn schema_of(executor: &Executor, name: &[u8]) -> Result<Arc<Schema>, Reply> {
+    let settings = executor.users.settings();
     let found = index_definitions(&settings).find(|(known, _)| known.as_bytes() == name);
-    let (_, definition) = found.ok_or_else(|| check_has_heard(session).err().unwrap_or(error(UNKNOWN_INDEX)))?;
+    let (_, definition) = found.ok_or_else(|| check_has_heard(executor).err().unwrap_or(error(UNKNOWN_INDEX)))?;
     Schema::from_definition(definition).map(Arc::new).map_err(Reply::error)
 }
 
 pub(super) fn query(session: &mut Session, args: &[&[u8]], form: Form) -> Result<Next, Reply> {
-    let asking = Asking::new(session, schema_of(session, args[0])?, form, &args[1..])?;
+    let asking = Asking::new(session, schema_of(&session.service.executor, args[0])?, form, &args[1..])?;
     Ok(session.task(async |port| Ok(asking.answer(port).await?.into())))
 }
 
 pub(super) fn list(session: &mut Session, _: &[&[u8]], _: Now) -> Result<Next, Reply> {
-    check_has_heard(session)?;
+    check_has_heard(&session.service.executor)?;
     let settings = session.service.executor.users.settings();
     Ok(Reply::Set(index_definitions(&settings).map(|(name, _)| Reply::bulk(name)).collect()).into())
 }
@@ -76,43 +76,48 @@ fn check_owner(user: Option<&User>, schema: &Schema) -> Result<(), Reply> {
     schema.prefixes().iter().all(owns).then_some(()).ok_or(refusal)
 }
 
-fn change(session: &mut Session, request: &[&[u8]], doomed: Option<Asking>, now: Now) -> Result<Next, Reply> {
+/// The change that a request makes, and its words for a core cell.
+fn change_in(request: &[&[u8]]) -> Result<(Edit, Vec<Blob>), Reply> {
     let edit = index_edit(request).ok_or(SYNTAX)?.map_err(Reply::error)?;
-    let request = request.iter().copied().map(Blob::from).collect();
-    acl::change_and(session, (edit, request), now, async move |port| match doomed {
-        Some(asking) => delete_keys(&port, asking).await.map_err(|failure| {
-            format!("UNCERTAIN the index is dropped, but some of its keys may be left: {failure}").into()
-        }),
-        None => Ok(()),
-    })
+    Ok((edit, request.iter().copied().map(Blob::from).collect()))
 }
 
 pub(super) fn create(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Next, Reply> {
     check_owner(session.user.as_deref(), &Schema::parse(&args[1..]).map_err(Reply::error)?)?;
-    change(session, &[&[CREATE], args].concat(), None, now)
+    let (edit, request) = change_in(&[&[CREATE], args].concat())?;
+    acl::change(session, edit, request, now)
 }
 
 pub(super) fn drop_index(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Next, Reply> {
-    let schema = schema_of(session, args[0])?;
-    check_owner(session.user.as_deref(), &schema)?;
-    let doomed = match args {
-        [_] => None,
-        [_, option] if keyword(option) == "dd" => {
-            session.service.executor.check_flush(0).map_err(|_| {
-                error("ERR FT.DROPINDEX with DD is off, since it deletes keys of every cell; see MESH FLUSH ON")
-            })?;
-            let delete = cellmesh_types::Command::find(b"del").expect("DEL is a data command");
-            session
-                .user
-                .iter()
-                .try_for_each(|user| user.check(crate::access::Action::of(delete)))
-                .map_err(Reply::error)?;
-            let asking = Asking::new(session, schema.clone(), Form::Aggregate, &[b"*"])?;
-            Some(Asking { positions: schema.positions(), ..asking })
-        }
+    let deletes = match args {
+        [_] => false,
+        [_, option] if keyword(option) == "dd" => true,
         _ => return Err(SYNTAX),
     };
-    change(session, &[DROP, args[0]], doomed, now)
+    let (name, user, is_led) = (Blob::from(args[0]), session.user.clone(), session.is_on_cluster_port());
+    acl::change_and(session, change_in(&[DROP, args[0]]).or(Err(error(UNKNOWN_INDEX)))?, now, async move |port| {
+        // The name may have been given to an index of other keys.
+        voters::catch_up(&port).await;
+        let (executor, user) = (&port.service.executor, user.as_deref());
+        let schema = schema_of(executor, &name)?;
+        check_owner(user, &schema)?;
+        let doomed = deletes.then(|| doomed_keys(executor, user, schema)).transpose()?;
+        Ok(async move {
+            let Some(asking) = doomed else { return Ok(()) };
+            delete_keys(&port, Asking { is_led, ..asking }).await.map_err(|failure| {
+                format!("UNCERTAIN the index is dropped, but some of its keys may be left: {failure}").into()
+            })
+        })
+    })
+}
+
+/// The query for all keys of an index, if this user may delete them.
+fn doomed_keys(executor: &Executor, user: Option<&User>, schema: Arc<Schema>) -> Result<Asking, Reply> {
+    let is_off = error("ERR FT.DROPINDEX with DD is off, since it deletes keys of every cell; see MESH FLUSH ON");
+    executor.check_flush(0).or(Err(is_off))?;
+    let delete = cellmesh_types::Command::find(b"del").expect("DEL is a data command");
+    user.iter().try_for_each(|user| user.check(crate::access::Action::of(delete))).map_err(Reply::error)?;
+    Asking::of_user(executor, user, schema, Form::Aggregate, &[b"*"])
 }
 
 async fn delete_keys(port: &Port, Asking { search, positions, is_led, .. }: Asking) -> Result<(), Failure> {
@@ -144,7 +149,8 @@ async fn delete_keys(port: &Port, Asking { search, positions, is_led, .. }: Aski
 
 /// Libraries ask only to learn whether the index exists, so it answers also if some of its ranges are out of reach.
 pub(super) fn info(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Next, Reply> {
-    let (schema, name) = (schema_of(session, args[0])?, String::from_utf8_lossy(args[0]).into_owned());
+    let (schema, name) =
+        (schema_of(&session.service.executor, args[0])?, String::from_utf8_lossy(args[0]).into_owned());
     let count = |words: &[&[u8]]| Asking::new(session, schema.clone(), Form::Search, words);
     let (whole, held) = (count(&[b"*", b"LIMIT", b"0", b"0"])?, count(&[b"*", b"LIMIT", b"0", b"0", b"HELD"])?);
     Ok(session.task(async move |port| {

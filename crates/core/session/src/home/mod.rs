@@ -30,7 +30,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::access::User;
 use crate::commands::changes::has_kept_replicas;
-use crate::commands::{Builtin, MapCommand, acl, propose};
+use crate::commands::{Builtin, MapCommand, acl, propose, voters};
 use crate::leaders::{Unconfirmed, handover, relay};
 use crate::work::{Caller, Executor, Ran, Stop, Work, is_short};
 use crate::{Pending, Service};
@@ -433,6 +433,11 @@ impl Home {
                     return Err("NOPERM with no password, the map can be changed only at a core cell"
                         .to_owned()
                         .into());
+                }
+                if args == [voters::QUESTION] {
+                    executor.permit(caller, None, |_| Ok(()))?;
+                    let answer = voters::answer(executor.clone());
+                    return self.answer_later(run.number, || Ok(Box::pin(answer)));
                 }
                 if let Some((edit, action)) = acl::passed_edit(&args) {
                     executor.permit(caller, None, |user| user.check(action))?;

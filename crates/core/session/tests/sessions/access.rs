@@ -1,5 +1,6 @@
 //! Passwords, rights, and what a stolen field cell can reach.
 
+mod old_news;
 mod passwords;
 mod room;
 mod rules;
@@ -22,7 +23,7 @@ fn change_settings(world: &mut World, password: &str, command: &str) -> String {
     assert_eq!(world.run(administrator, &format!("AUTH {password}")), "OK");
     world.send(administrator, command);
     world.pass(Duration::from_millis(200));
-    let proposed = world["a"].surroundings.proposed.lock().pop();
+    let proposed = world["a"].surroundings.proposed.lock().pop().filter(|change| *change != Change::NOTHING);
     if let Some(change) = proposed {
         let mut map = world.map.clone();
         assert!(matches!(change, Change::EditSettings { .. }));

@@ -10,11 +10,12 @@ use cellmesh_query::{Form, Limits, Positions, Query, Row, Schema, Table};
 use cellmesh_resp::Reply;
 
 use super::gathering::{Gathering, NOT_INDEXED};
+use crate::access::User;
 use crate::commands::mesh::current_map;
 use crate::connection::{Port, ReadMode, Session};
 use crate::forward::Failure;
 use crate::loan::Loan;
-use crate::work::{Patterns, Scope, Search, encode_request, positions_of, too_large, too_slow};
+use crate::work::{Executor, Patterns, Scope, Search, encode_request, positions_of, too_large, too_slow};
 
 /// What `TIMEOUT` may ask for at most.
 const TIMEOUT_MAX: Duration = Duration::from_secs(300);
@@ -34,8 +35,8 @@ impl Asking {
     /// `words` are the arguments after the index's name.
     pub fn new(session: &Session, schema: Arc<Schema>, form: Form, words: &[&[u8]]) -> Result<Self, Reply> {
         let executor = &session.service.executor;
-        let query = Query::parse(schema.clone(), form, words).map_err(Reply::error)?;
-        let mut positions = schema.positions();
+        let Self { query, search, mut positions, .. } =
+            Self::of_user(executor, session.user.as_deref(), schema, form, words)?;
         if executor.is_field() && (query.is_held || session.are_queries_held) {
             let map = current_map(session)?;
             let is_held = |range: &&cellmesh_map::Range| {
@@ -43,7 +44,20 @@ impl Asking {
             };
             positions = &positions & &positions_of(map.ranges().filter(is_held).map(|range| &range.stretch));
         }
-        let user = session.user.as_ref().filter(|user| !user.may_use_all_keys(false));
+        let search = Search { is_strict: session.ahead.mode == ReadMode::Strict, ..search };
+        Ok(Self { query, search, positions, is_led: session.is_on_cluster_port() })
+    }
+
+    /// As on an ordinary connection that has chosen nothing.
+    pub fn of_user(
+        executor: &Executor,
+        user: Option<&User>,
+        schema: Arc<Schema>,
+        form: Form,
+        words: &[&[u8]],
+    ) -> Result<Self, Reply> {
+        let query = Query::parse(schema.clone(), form, words).map_err(Reply::error)?;
+        let user = user.filter(|user| !user.may_use_all_keys(false));
         let search = Search {
             definition: schema.definition().clone(),
             form,
@@ -53,10 +67,10 @@ impl Asking {
             readable: user.map(|user| Patterns(user.rules().readable_patterns().map(Into::into).collect())),
             shown_max: query.row_count_max().saturating_mul(2).saturating_add(SPARE_CONTENTS),
             pause_bytes: executor.config.query.bytes_max / 2,
-            is_strict: session.ahead.mode == ReadMode::Strict,
+            is_strict: false,
             asks_how_far_behind: false,
         };
-        Ok(Self { query, search, positions, is_led: session.is_on_cluster_port() })
+        Ok(Self { query, search, positions: schema.positions(), is_led: false })
     }
 
     pub async fn answer(self, port: Port) -> Result<Reply, Failure> {
