@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use cellmesh_harness::{
-    CellPlan, Client, Cluster, Cut, Reply, ReplyExt, Shape, Tier, command, may_fail, render, unused_loopback,
+    CellPlan, Client, Cluster, ClusterPlan, Cut, Reply, ReplyExt, Shape, Tier, command, may_fail, render,
+    unused_loopback,
 };
 use futures_util::FutureExt;
 use futures_util::future::{join_all, try_join_all};
@@ -270,8 +271,10 @@ async fn a_core_cell_restored_to_a_map_that_has_the_other_as_retired_hears_of_it
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_admission_that_went_with_both_depots_disks_shows_as_undone_and_can_be_made_again() -> Result<()> {
-    let cluster = start(2, 0).await?;
+    let cluster = Cluster::start(ClusterPlan { copies: Some(1), ..plan(2, 0) }).await?;
     cluster.run("core-1", "SET kept 1").await?;
+    cluster.change_map("core-1", "MESH DRAIN core-2").await?;
+    cluster.wait_until_caught_up().await?;
     cluster.change_map("core-1", "MESH RETIRE core-2 FORCE").await?;
     let old = cluster.back_up("core-1").await?;
     cluster.change_map("core-1", "MESH ADMIT core-2").await?;
@@ -282,8 +285,11 @@ async fn an_admission_that_went_with_both_depots_disks_shows_as_undone_and_can_b
     cluster.wipe("core-2")?;
     cluster.restore("core-1", &old).await?;
     cluster.serve("core-2").await?;
-    let fleet: serde_json::Value = serde_json::from_str(&cluster.run("core-1", "MESH FLEET").await?)?;
-    assert_eq!(fleet[1]["state"], "retired");
+    let is_retired = || async {
+        let fleet: serde_json::Value = serde_json::from_str(&cluster.run("core-1", "MESH FLEET").await?)?;
+        (fleet[1]["state"] == "retired").then_some(()).context(fleet)
+    };
+    cluster.wait_for("the fleet to show the retirement", is_retired).await?;
     cluster.change_map("core-1", "MESH ADMIT core-2").await?;
     cluster.wait_until_caught_up().await?;
     cluster.wait_for_reply_everywhere("GET kept", "1").await
