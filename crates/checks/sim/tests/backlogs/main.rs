@@ -4,4 +4,5 @@
 
 mod churn;
 mod moves;
+mod squalls;
 mod voyage;
