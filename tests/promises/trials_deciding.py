@@ -1,17 +1,41 @@
 """Cells race for locks, watched values and elements while the map changes, and while leaders restart, die or freeze."""
 
 import asyncio
+import math
 import time
 from functools import partial
 
 from layout import CELLS, CORES, HOLDS, SOMETIMES_HELD, TAGS
+from record import Fault
 from resp import Command, Connection, ask_all
 from sessions import unique
-from timeline import GRACE
 from trial import Trial, served
 
 SCRIPT = "local n = (tonumber(redis.call('GET', KEYS[1])) or 0) + 1; redis.call('SET', KEYS[1], n); return n"
 ELEMENTS, WAYS = 10_000, ("lock", "list", "script", "watched")
+CUT_AFTER = 3.0  # for a link to count as cut
+REDIAL = 3.0  # for it to come up after its fault has ended, and for a lease from before that to end
+
+
+def are_apart(faults: list[Fault]) -> bool:
+    """Whether these together leave two running depots with no path between them, or stop both homes of a decision."""
+    up = set(CORES) - {cell for f in faults if f.effect in ("down", "loss") for cell in f.cells}
+    cut = {frozenset(pair) for f in faults if f.effect == "cut" for pair in f.pairs}
+    reached = set(sorted(up)[:1])
+    for _ in CORES:
+        reached |= {b for a in reached for b in up if frozenset((a, b)) not in cut}
+    return reached != up or len(CORES) - len(up) >= 2
+
+
+def may_be_apart(faults: list[Fault], since: float, until: float) -> bool:
+    """Whether depots were apart at some time in between, and had been for a link's timeout."""
+    near = [f for f in faults if f.start < until and since - CUT_AFTER < f.end + REDIAL]
+    began = math.inf
+    for at in sorted({at for f in near for at in (f.start, f.end + REDIAL) if at < until} | {until}):
+        if max(since, began + CUT_AFTER) <= at:
+            return True
+        began = min(began, at) if are_apart([f for f in near if f.start <= at < f.end + REDIAL]) else math.inf
+    return False
 
 
 class Race:
@@ -37,13 +61,6 @@ class Race:
         await connection.pipeline([("MULTI",), ("SET", key, value)])
         return await call("EXEC") and value
 
-    def may_be_apart(self, since: float, until: float) -> bool:
-        """Whether homes may have had no path between them. One cut link or one depot that is down leaves one."""
-        near = [f for f in self.trial.faults.record.faults if f.start < until and since - GRACE < f.end]
-        down = {cell for f in near if f.effect in ("down", "loss") and not f.is_routine for cell in f.cells}
-        cut = {frozenset(pair) for f in near if f.effect == "cut" for pair in f.pairs if set(pair) <= set(CORES)}
-        return len(down & set(CORES)) + len(cut) > 1
-
     async def contend(self, tag: str, ways: tuple[str, ...], cell: str, connection: Connection) -> None:
         trial = self.trial
         while await trial.rest(0.03):
@@ -58,7 +75,7 @@ class Race:
                     what = (
                         f"{trial.age():.2f} s in, {cell} wins {prize} of {key}, {now - first[1]:.2f} s after {first[0]}"
                     )
-                    trial.out.broken("P73", "X80" * self.may_be_apart(first[1], now), what)
+                    trial.out.broken("P73", "X80" * may_be_apart(trial.faults.record.faults, first[1], now), what)
                 self.won[key, prize] = (cell, time.monotonic())
 
     async def run(self, *mixes: str) -> None:
