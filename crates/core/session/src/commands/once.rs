@@ -16,7 +16,7 @@ use super::transaction::{self, Transaction};
 use super::{Builtin, NOT_AUTHENTICATED, error, wrong_arity};
 use crate::connection::{Ending, Next, Port, Session};
 use crate::forward::{Failure, Goal, Job, Outcome};
-use crate::work::{Attempt, Recalled, Sent, Token, Work, encode_reply};
+use crate::work::{Attempt, Recalled, Sent, Token, Tokens, Work, encode_reply};
 
 pub(super) fn once(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Next, Reply> {
     let [token, call @ ..] = args else { return Err(wrong_arity("mesh|once")) };
@@ -72,7 +72,9 @@ pub(super) fn start(session: &mut Session, (attempt, job): (Attempt, Job), now: 
         let is_unbound = executor.tokens.binding(&attempt).is_ok_and(|binding| binding.is_none());
         let outcome = is_unbound.then(|| session.run_here(&job, now));
         executor.tokens.release([&attempt.token]);
-        if let Some(Ok(outcome)) = outcome {
+        if let Some(Ok(outcome)) = outcome
+            && !matches!(&outcome.0, Outcome::Done { reply, .. } if is_with_earlier_leader(&attempt, reply))
+        {
             return session.reply_with(outcome);
         }
     }
@@ -171,9 +173,45 @@ impl Batch {
         let new = self.writes.iter().zip(&outcomes).filter(|(_, outcome)| outcome.is_none()).map(|(write, _)| write);
         let mut sent = send(&port, new.collect()).await.into_iter();
         let replies = outcomes.into_iter().filter_map(|earlier| earlier.or_else(|| sent.next()));
+        let replies = ask_earlier_leaders(&port, &self.writes, replies.collect()).await.into_iter();
         let replies = replies.map(|reply| reply.unwrap_or_else(|failure| encode_reply(&failure.into(), port.protocol)));
         Ok(Ending::Encoded(replies.flat_map(|reply| reply.to_vec()).collect_vec().into(), lsn))
     }
+}
+
+fn is_with_earlier_leader(attempt: &Attempt, reply: &[u8]) -> bool {
+    attempt.token.is_shared && Tokens::is_forgotten(reply)
+}
+
+/// Gets the replies of the writes that have run at another cell's cluster port.
+async fn ask_earlier_leaders(
+    port: &Port,
+    writes: &[(Attempt, Job)],
+    mut replies: Vec<Result<Blob, Failure>>,
+) -> Vec<Result<Blob, Failure>> {
+    let executor = &port.service.executor;
+    let (mut indexes, mut jobs) = (Vec::new(), Vec::new());
+    for (index, (attempt, job)) in writes.iter().enumerate() {
+        if !replies[index].as_ref().is_ok_and(|reply| is_with_earlier_leader(attempt, reply)) {
+            continue;
+        }
+        let dots = job.positions.iter().flat_map(|at| executor.tokens.writes_at(&executor.cell, &attempt.token, *at));
+        let (dots, attempt) = (dots.collect_vec(), Attempt { ticket: None, ..attempt.clone() });
+        for cell in executor.leaders.up().into_iter().filter(|cell| dots.iter().any(|dot| dot.actor.is_of(cell))) {
+            let work = Work::Recall { attempt: attempt.clone().into(), positions: job.positions.to_vec() };
+            indexes.push(index);
+            jobs.push(Job::ask(work, cell));
+        }
+    }
+    if !jobs.is_empty() {
+        let answers = port.run_within(jobs, Some(port.service.config.forward.leader_wait())).await;
+        for (index, answer) in indexes.into_iter().zip(answers) {
+            if let Some(Ok(Recalled::Reply(reply))) = answer.map(Outcome::into_value) {
+                replies[index] = Ok(reply);
+            }
+        }
+    }
+    replies
 }
 
 /// What this cell knows of a token.

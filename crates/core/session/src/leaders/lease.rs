@@ -193,6 +193,10 @@ impl Leases {
             bids.insert(index, bid);
         }
         self.round_count += 1;
+        let far = questions.keys().filter_map(|cell| executor.leaders.silence.lock().long_round_trip(cell)).max();
+        if let Some(round_trip) = far.filter(|it| self.term.delay < *it) {
+            self.term.note_delay(round_trip, now.uptime);
+        }
         let term = if is_repeat { LEASE_MAX } else { self.term.length() };
         let claim = |index: &usize| Claim {
             hash_slots: layout.leads[*index].hash_slots.clone(),

@@ -330,19 +330,20 @@ fn a_leader_whose_homes_answer_slowly_keeps_its_lease() {
 }
 
 /// The reply to an idle leader's first client, if each answer of the other homes takes this long.
-fn first_reply_at_round_trip(round_trip: Duration) -> String {
+fn first_reply_at_round_trip(round_trip: Duration, without_queues: Duration) -> String {
     let mut world = World::meshed(3);
     let leader = leader_among(&mut world, &CORES, "k");
     world.pass(SECOND * 65);
     let client = world.connect_to_cluster_port(leader);
     others(leader).into_iter().for_each(|home| world.delay(home, leader, round_trip));
+    others(leader).into_iter().for_each(|home| world[leader].service.note_round_trip(&home.into(), without_queues));
     world.run(client, "EXISTS k")
 }
 
 #[test]
 fn a_leader_whose_homes_answer_slowly_serves_its_first_client() {
     for round_trip in [SLOW, SECOND * 3 / 2, SECOND * 2] {
-        assert_eq!(first_reply_at_round_trip(round_trip), "0", "{round_trip:?}");
+        assert_eq!(first_reply_at_round_trip(round_trip, STEP), "0", "{round_trip:?}");
     }
 }
 
@@ -350,7 +351,12 @@ fn a_leader_whose_homes_answer_slowly_serves_its_first_client() {
 #[test]
 #[should_panic(expected = "the second question came too late")]
 fn a_leader_whose_homes_need_nearly_a_requests_wait_serves_its_first_client() {
-    assert_eq!(first_reply_at_round_trip(SECOND * 12 / 5), "0", "the second question came too late");
+    assert_eq!(first_reply_at_round_trip(SECOND * 12 / 5, STEP), "0", "the second question came too late");
+}
+
+#[test]
+fn a_leader_whose_homes_are_nearly_a_requests_wait_away_serves_its_first_client() {
+    assert_eq!(first_reply_at_round_trip(SECOND * 12 / 5, SECOND * 12 / 5), "0", "the second question came too late");
 }
 
 #[test]
@@ -440,6 +446,18 @@ fn a_slow_leader_gives_way_unless_many_are_slow() {
         let leader = leader_among(&mut world, &CORES, "k");
         assert_eq!((leader == old, run_at_cluster_port(&mut world, leader, "INCR k")), (is_kept, count.into()));
     }
+}
+
+#[test]
+fn the_next_leader_gets_a_tokens_reply_from_the_last() {
+    let mut world = World::meshed(3);
+    let (old, writes) = (leader_among(&mut world, &CORES, "k"), "MESH ONCE a RPUSH k x y; MESH ONCE b LPOP k");
+    assert_eq!(run_at_cluster_port(&mut world, old, writes), "2; x");
+    world.report_slow(old);
+    world.pass(SECOND);
+    world.tell_fleets();
+    let new = leader_among(&mut world, &others(old), "k");
+    assert_eq!(run_at_cluster_port(&mut world, new, &format!("{writes}; {writes}; LLEN k")), "2; x; 2; x; 1");
 }
 
 #[test]
