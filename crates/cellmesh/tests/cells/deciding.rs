@@ -155,3 +155,20 @@ async fn one_cell_wins_each_lock_after_a_leader_is_killed() -> Result<()> {
 async fn one_cell_wins_each_lock_after_a_leader_freezes() -> Result<()> {
     locks_outlive_a_leader_that(async |cluster| cluster.pause("core-2")).await
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_answer_is_lost_when_a_carried_link_gives_way_to_the_direct_one() -> Result<()> {
+    let cluster = start(3, 0).await?;
+    cluster.wait_until_caught_up().await?;
+    let (ends, tags) = (["core-1", "core-2"].map(String::from), (0..12).map(|it| format!("{{{it}}}")).collect_vec());
+    cluster.relay.separate(&ends[0], &ends[1], Cut::Reset);
+    for (cell, tag) in ends.iter().cartesian_product(&tags) {
+        cluster.wait_for_reply(cell, format!("SETNX {tag}before 1"), "0").await?;
+    }
+    let heal = async {
+        cluster.relay.heal();
+        let has_turned = |cell: &String| cluster.log(cell).is_ok_and(|log| log.contains("the direct way works again"));
+        cluster.wait_until("the direct link is back", || ends.iter().any(has_turned)).await
+    };
+    race_during(&cluster, &ends, &tags.iter().map(String::as_str).collect_vec(), heal).await
+}

@@ -143,9 +143,19 @@ impl Service {
         self.executor.leaders.silence.lock().note(&peer, true, now.uptime);
     }
 
-    /// Says what the round trip to this cell is without queues. Call it before the link ends or stalls.
+    /// Says what the round trip to this cell is without queues. Call it now and then, and before the link ends or stalls.
     pub fn note_round_trip(&self, peer: &CellId, round_trip: Duration) {
         self.executor.leaders.silence.lock().note_round_trip(peer, round_trip);
+    }
+
+    /// Says that the link to this cell, which has just ended, had been silent for its whole timeout.
+    pub fn note_timeout(&self, peer: &CellId) {
+        self.executor.leaders.silence.lock().note_timeout(peer);
+    }
+
+    /// Says that some core cell has answered a dial.
+    pub fn note_answered_dial(&self, now: Now) {
+        self.executor.leaders.silence.lock().note_answered_dial(now.uptime);
     }
 
     /// The link to this cell ended.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Tier};
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::connection::{Connection, Role};
 use crate::dial::{Attempts, Backoff, dial};
@@ -21,6 +21,10 @@ const ANSWER_TIME_MAX: Duration = Duration::from_secs(2);
 const ANSWER_ROUND_TRIPS: u32 = 3;
 /// A link that lasted this long was healthy, so its loss is answered with an immediate dial.
 const HEALTHY_AFTER: Duration = Duration::from_secs(2);
+
+/// What the last requests on a carried link get, beyond two round trips, and the most that new writes are kept back for that.
+const RETIRING_TIME: Duration = Duration::from_millis(500);
+const RETIRING_TIME_MAX: Duration = Duration::from_millis(1200);
 
 /// A connection that the peer dialed and chose.
 pub(crate) struct Incoming {
@@ -197,7 +201,6 @@ impl Connector {
         );
         let (is_carried, route) = (!secured.route.is_empty(), secured.route);
         let second = Second { network: &self.network, link: &link, handlers: &handlers, first: (stamp, role), route };
-        let (mut direct_backoff, mut direct_attempts) = (Backoff::new(), Attempts::new());
         let (needs_spare, spare_needed) = watch::channel(false);
         let mut attempts = Attempts::new();
         let (cause, replacement) = tokio::select! {
@@ -207,11 +210,12 @@ impl Connector {
             Err(cause) = second.run(&mut self.joining) => (cause, None),
             incoming = self.inbox.next() => (NetError::Closed("the peer opened a new link".into()), Some(Replacement::Theirs(incoming))),
             secured = dial_spare(&self.network, &self.name, spare_needed, &mut attempts) => (NetError::Silent, Some(Replacement::Ours(secured))),
-            secured = dial(&self.network, &self.name, &mut direct_backoff, &mut direct_attempts), if is_carried => {
+            secured = dial_direct(&self.network, &link), if is_carried => {
                 (NetError::Closed("the direct way works again".into()), Some(Replacement::Ours(secured)))
             }
         };
         link.state().is_replaced = replacement.is_some();
+        link.state().has_timed_out = replacement.is_none() && matches!(cause, NetError::Silent);
         self.network.link_down(&link, &handlers, &cause);
         self.expects_welcome = started.elapsed() >= HEALTHY_AFTER && !matches!(cause, NetError::Refused(_));
         if self.expects_welcome {
@@ -224,6 +228,14 @@ impl Connector {
         }
         replacement
     }
+}
+
+/// Returns a direct connection in place of a carried link, once the requests under way on that have had time for their answers.
+async fn dial_direct(network: &Arc<Shared>, carried: &Link) -> Secured {
+    let secured = dial(network, carried.peer(), &mut Backoff::new(), &mut Attempts::new()).await;
+    carried.retire();
+    sleep((RETIRING_TIME + carried.round_trip() * 2).min(RETIRING_TIME_MAX)).await;
+    secured
 }
 
 /// Dials whenever a spare connection is needed, and returns one that is secured while it still is.

@@ -160,6 +160,7 @@ pub(crate) async fn secure(network: &Shared, socket: Socket, peer: &CellId, plac
         return Err(NetError::Refused(format!("the cell at {place} is {}", identity.name)));
     }
     network.admit(&identity).map_err(NetError::Refused)?;
+    network.note_answer(&identity);
     Ok(Secured::new(stream, identity, started.elapsed(), network.oldest_protocol()))
 }
 

@@ -28,6 +28,9 @@ const PING_INTERVAL_ACCEPTOR: Duration = Duration::from_secs(5);
 const SECOND_PING_DELAY: Duration = Duration::from_secs(26);
 /// Silence that ends a link, beyond a few round trips.
 const SILENCE_MAX: Duration = Duration::from_secs(4);
+/// Between depots it is at most the longer of these, since one that is cut off must decide again within 5 s.
+const CORE_SILENCE_MAX: Duration = Duration::from_millis(4300);
+const CORE_SILENCE_ROUND_TRIPS: u32 = 3;
 /// Silence after which a spare connection is dialed. TCP's retries back off, so after a cut the spare may work first.
 const DOUBT_AFTER: Duration = Duration::from_millis(1500);
 const DOUBT_ROUND_TRIPS: u32 = 3;
@@ -290,10 +293,11 @@ impl Flow {
         let doubtful =
             (!self.is_doubtful()).then(|| (since + DOUBT_AFTER + round_trip * DOUBT_ROUND_TRIPS, Due::Doubtful));
         let lull = silent_since.and_then(|since| Some((self.lull.as_ref()?.due_at(since, round_trip)?, Due::Lull)));
-        [stalled, look, doubtful, lull]
-            .into_iter()
-            .flatten()
-            .fold((since + SILENCE_MAX + repairs, Due::Silent), Ord::min)
+        let silence_max = match self.lull {
+            Some(_) => (SILENCE_MAX + repairs).min(CORE_SILENCE_MAX.max(round_trip * CORE_SILENCE_ROUND_TRIPS)),
+            None => SILENCE_MAX + repairs,
+        };
+        [stalled, look, doubtful, lull].into_iter().flatten().fold((since + silence_max, Due::Silent), Ord::min)
     }
 }
 

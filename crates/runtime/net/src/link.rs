@@ -43,7 +43,7 @@ pub enum Contact {
     /// Nothing.
     #[default]
     Heard,
-    /// A depot has sent nothing for longer than usual, and has been pinged.
+    /// A depot has sent nothing for longer than usual, and has been pinged. Or the link is about to be replaced.
     Late,
     /// It has left that unanswered for some tens of milliseconds.
     Quiet,
@@ -82,6 +82,9 @@ pub trait Handler: Send + Sync {
         None
     }
 
+    /// A core cell has answered a dial. Its link may need some more round trips.
+    fn core_cell_answered(&self) {}
+
     /// An attempt to dial a wanted cell failed. One that goes unanswered fails only after many seconds.
     fn dial_failed(&self, _cell: &CellId) {}
 
@@ -117,6 +120,13 @@ struct Borrower {
     is_woken: bool,
 }
 
+/// Whether the peer knows that the link is about to be replaced.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Retirement {
+    Untold,
+    Told,
+}
+
 /// What the handle and the connection's task share.
 pub(crate) struct LinkState {
     pub(crate) outbox: Outbox,
@@ -134,6 +144,8 @@ pub(crate) struct LinkState {
     pub(crate) protocol: u8,
     pub(crate) carried_by: Option<CellId>,
     pub(crate) is_replaced: bool,
+    pub(crate) has_timed_out: bool,
+    pub(crate) retirement: Option<Retirement>,
     /// Only a link between the tiers has one.
     pub(crate) meter: Option<Arc<Meter>>,
     pub(crate) heard_at: Instant,
@@ -177,6 +189,8 @@ impl Link {
             protocol: cellmesh_crdt::protocol::OLDEST,
             carried_by: None,
             is_replaced: false,
+            has_timed_out: false,
+            retirement: None,
             meter: None,
             heard_at: Instant::now(),
             delay: Duration::ZERO,
@@ -274,6 +288,17 @@ impl Link {
     /// Whether it has ended in favour of a new connection to its peer.
     pub fn is_replaced(&self) -> bool {
         self.state().is_replaced
+    }
+
+    /// Whether it has ended because its peer was silent for too long, with no new connection at hand.
+    pub fn has_timed_out(&self) -> bool {
+        self.state().has_timed_out
+    }
+
+    /// Has both ends keep new writes back, since it is about to be replaced.
+    pub(crate) fn retire(&self) {
+        self.state().retirement = Some(Retirement::Untold);
+        self.wake(Carrier::First);
     }
 
     /// The round trip of the link when no queue has built up on it.

@@ -448,6 +448,11 @@ impl Shared {
         handlers.all().for_each(|handler| handler.link_down(link));
     }
 
+    pub(crate) fn note_answer(&self, peer: &Identity) {
+        let handlers = self.handlers.read().clone();
+        handlers.all().filter(|_| peer.tier == Tier::Core).for_each(Handler::core_cell_answered);
+    }
+
     /// Reports a failed dial, and logs it unless the last one failed in the same way: a cell may be dark for days.
     pub(crate) fn note_failure(self: &Arc<Self>, cell: &CellId, error: &NetError) {
         // It was only a spare.

@@ -25,6 +25,7 @@ const LOSSY: u8 = 0x83;
 const CLOCK: u8 = 0x84;
 const GRACE: u8 = 0x85;
 const RATE: u8 = 0x86;
+const RETIRING: u8 = 0x87;
 const ACK_BYTES: u16 = 20;
 /// Milliseconds, for 34 years.
 const CLOCK_BYTES: u16 = 5;
@@ -62,6 +63,8 @@ pub(crate) enum Piece {
     Grace(Duration),
     /// A field cell wants at most this many bytes a second on this link. Nor is this acknowledged.
     Rate(Option<u64>),
+    /// The sender is about to replace the link, and what is then unanswered is lost. Nor is this acknowledged.
+    Retiring,
 }
 
 pub(crate) fn put_data(out: &mut BytesMut, lane: Lane, last: bool, payload: &[u8]) {
@@ -77,6 +80,10 @@ pub(crate) fn put_ping_or_release(out: &mut BytesMut, wanted: bool) {
 
 pub(crate) fn put_lossy(out: &mut BytesMut) {
     out.put_slice(&[LOSSY, 0, 0]);
+}
+
+pub(crate) fn put_retiring(out: &mut BytesMut) {
+    out.put_slice(&[RETIRING, 0, 0]);
 }
 
 pub(crate) fn put_clock(out: &mut BytesMut, reading: Duration) {
@@ -129,6 +136,7 @@ impl Decoder {
             (PING, 0) => Piece::Ping,
             (RELEASE, 0) => Piece::Release,
             (LOSSY, 0) => Piece::Lossy,
+            (RETIRING, 0) => Piece::Retiring,
             (CLOCK, CLOCK_BYTES) => Piece::Clock(Duration::from_millis(payload.get_uint(CLOCK_BYTES.into()))),
             (GRACE, 1) => Piece::Grace(Duration::from_secs(payload.get_u8().into())),
             (RATE, 8) => Piece::Rate(Some(payload.get_u64()).filter(|rate| *rate > 0)),

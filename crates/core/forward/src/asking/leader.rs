@@ -52,7 +52,10 @@ impl Routes {
             );
         }
         let (mut chosen, mut slow, mut last_resort, mut awaited) = (None, None, None, None);
-        for home in succession_at(&map, position) {
+        let succession = succession_at(&map, position);
+        // Of two homes a decision needs both, and taking the lease from a slow one needs it several times more.
+        let lag_borne = if succession.len() == 2 { peers.config.wait_max / 4 } else { Duration::ZERO };
+        for home in succession {
             let (peer, routes) = (peers.index_of(home), || indexes.iter().map(|index| &self.list[*index]));
             let has_all = routes().all(|route| match peer {
                 HERE => route.own != Own::Nothing,
@@ -75,8 +78,11 @@ impl Routes {
                 peers.seek(peer, now);
                 let takes_it = peers.takes_requests(peer) && !has_refused;
                 let is_slow = match peer {
-                    HERE => !peers.condition.lag.is_zero() && peers.is_slower_than_others(),
-                    _ => peers.standing(peer) == Standing::Slow,
+                    HERE => peers.condition.lag > lag_borne && peers.is_slower_than_others(),
+                    _ => {
+                        peers.standing(peer) == Standing::Slow
+                            && peers[peer].link.iter().any(|it| it.health.lag > lag_borne)
+                    }
                 };
                 if takes_it && !is_unfit && is_slow {
                     slow = slow.or(Some(peer));

@@ -1,6 +1,6 @@
 //! Which cells are dark to this one: it has run, and not heard them, for a link's whole timeout.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cellmesh_crdt::CellId;
@@ -10,10 +10,14 @@ use super::lease::{LEASE, RENEWAL};
 const LINK_TIMEOUT: Duration = Duration::from_secs(4);
 /// What is left of that once a link has been found to stall.
 const REST_OF_TIMEOUT: Duration = Duration::from_secs(3);
-/// A link that was closed is not cut before it can have been dialed again. That takes up to this many round trips, of at most this long.
+/// A link that has timed out gets only a moment for a new dial.
+const REDIAL_TIME: Duration = Duration::from_millis(300);
+/// A long link that was closed gets this time for the first answer to a dial, so that a home that is cut off decides within 5 s.
+const FIRST_ANSWER_TIME: Duration = Duration::from_millis(4500);
+/// With that answer it gets this many round trips, of at most this long.
 const DIAL_ROUND_TRIPS: u32 = 7;
 const ROUND_TRIP_MAX: Duration = Duration::from_secs(2);
-/// Up to this one the usual dial fits in the rest of the timeout, and a home that is cut off decides within 5 s.
+/// Up to this one a whole dial fits in the rest of the timeout.
 const ROUND_TRIP_SHORT: Duration = Duration::from_millis(700);
 
 /// Its times are those of a clock that stands while the cell is paused.
@@ -27,6 +31,9 @@ pub(crate) struct Silence {
     since: BTreeMap<CellId, Option<Duration>>,
     latest: Duration,
     round_trips: BTreeMap<CellId, Duration>,
+    timed_out: BTreeSet<CellId>,
+    /// When a core cell last answered a dial. Any may carry a link to the others.
+    answered_at: Option<Duration>,
 }
 
 impl Silence {
@@ -35,6 +42,7 @@ impl Silence {
         let since = self.since.entry(cell.clone()).or_insert(Some(Duration::ZERO));
         *since = (!is_heard).then(|| since.unwrap_or(self.run_time));
         let since = *since;
+        self.timed_out.remove(cell);
         let further = self.dial_time(cell).saturating_sub(LINK_TIMEOUT);
         self.latest = self.latest.max(since.map_or(Duration::ZERO, |since| since + further));
     }
@@ -43,8 +51,22 @@ impl Silence {
         self.round_trips.insert(cell.clone(), round_trip.min(ROUND_TRIP_MAX));
     }
 
+    pub fn note_timeout(&mut self, cell: &CellId) {
+        self.timed_out.insert(cell.clone());
+    }
+
+    pub fn note_answered_dial(&mut self, now: Duration) {
+        self.count(now);
+        self.answered_at = Some(self.run_time);
+    }
+
+    /// The round trip to a cell, unless it is short.
+    pub(super) fn long_round_trip(&self, cell: &CellId) -> Option<Duration> {
+        self.round_trips.get(cell).copied().filter(|it| *it > ROUND_TRIP_SHORT)
+    }
+
     fn dial_time(&self, cell: &CellId) -> Duration {
-        self.round_trips.get(cell).copied().filter(|it| *it > ROUND_TRIP_SHORT).unwrap_or_default() * DIAL_ROUND_TRIPS
+        self.long_round_trip(cell).unwrap_or_default() * DIAL_ROUND_TRIPS
     }
 
     /// Lets the clock run. Returns when to call again, if some cell is about to become dark.
@@ -65,7 +87,15 @@ impl Silence {
 
     /// Whether the link to a cell works, and whether it counts as cut.
     pub(super) fn of_link(&self, cell: &CellId) -> (bool, bool) {
-        (self.since.get(cell) == Some(&None), self.has_lasted(cell, REST_OF_TIMEOUT.max(self.dial_time(cell))))
+        let since = self.since.get(cell);
+        let is_answered = since.is_some_and(|since| self.answered_at >= *since);
+        let time = match self.long_round_trip(cell) {
+            _ if is_answered => REST_OF_TIMEOUT.max(self.dial_time(cell)),
+            _ if self.timed_out.contains(cell) => REDIAL_TIME,
+            Some(_) => FIRST_ANSWER_TIME,
+            None => REST_OF_TIMEOUT,
+        };
+        (since == Some(&None), self.has_lasted(cell, time))
     }
 
     /// A cell may have come back during a pause of this one, so its link gets a moment to come up.

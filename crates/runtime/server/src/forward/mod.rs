@@ -30,6 +30,7 @@ use crate::{Clock, MeshHandle, Storage};
 
 /// Nothing waits for this upkeep, and an idle cell should seldom wake.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(60);
+const ROUND_TRIP_INTERVAL: Duration = Duration::from_secs(5);
 
 struct Forwarding {
     service: Arc<Service>,
@@ -66,6 +67,7 @@ pub(crate) fn start(
     forwarding.workers.adopt(dispatch).expect("a cell that starts can start one thread");
     if network.identity().tier == Tier::Core {
         let mesh = mesh.clone();
+        tokio::spawn(follow_round_trips(service.clone(), network.clone()));
         link_runtime.spawn(lag::watch(service.clone(), storage.clone(), clock, move |is_slow| mesh.note_slow(is_slow)));
     }
     tokio::spawn(maintain(service.clone(), clock));
@@ -92,6 +94,14 @@ async fn follow_fleet(service: Arc<Service>, mut fleet: watch::Receiver<Arc<Flee
     while fleet.changed().await.is_ok() {
         let latest = fleet.borrow_and_update().clone();
         service.handle_fleet(&latest, clock.now());
+    }
+}
+
+async fn follow_round_trips(service: Arc<Service>, network: Network) {
+    loop {
+        sleep(ROUND_TRIP_INTERVAL).await;
+        let links = network.links().into_iter().filter(|link| link.peer_tier() == Tier::Core);
+        links.for_each(|link| service.note_round_trip(link.peer(), link.round_trip()));
     }
 }
 
@@ -202,5 +212,10 @@ impl Handler for Forwarding {
         self.service.note_round_trip(link.peer(), link.round_trip());
         let handle = if link.is_replaced() { Service::handle_link_replaced } else { Service::handle_link_down };
         handle(&self.service, link.peer(), self.clock.now());
+        link.has_timed_out().then(|| self.service.note_timeout(link.peer()));
+    }
+
+    fn core_cell_answered(&self) {
+        self.service.note_answered_dial(self.clock.now());
     }
 }

@@ -12,7 +12,7 @@
 //! The promises of all homes that are not [away](Reach::Away) do as well, so a home that is cut off goes on by itself. That alone can give two leases.
 //! Timers only say when to ask again or give up.
 //!
-//! A home gives way to a bidder that comes before it: it lets no more work in, waits for what it has begun, and releases the promises.
+//! A home gives way to a bidder that comes before it: it lets no more work in, waits for what it has begun, also through a lapse, and releases the promises.
 //! So it does to one that *needs* the lease, as for work over several. The home whose work has waited longest goes first, so no two wait for each other.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -129,7 +129,9 @@ struct Round {
     ends_at: Duration,
     /// Whether this home was bound by a promise, so that the round only asks its holder to give way.
     is_plea: bool,
-    is_refused: bool,
+    /// Whether it only asks to go on with a lease that has lapsed. Its answers do not say what the homes have.
+    only_resumes: bool,
+    refusal_count: usize,
     is_counted: bool,
     /// The streak of each home that has promised, and whether it is sure of its past.
     grants: BTreeMap<CellId, ((Actor, u64), bool)>,
@@ -255,9 +257,10 @@ impl Leases {
     /// Ends a tenure that is closing, unless work may still finish under it.
     fn end_if_closed(&mut self, start: Position, now: Duration) -> bool {
         let tenure = &self.tenures[&start];
-        let is_over = tenure.is_closing && (Arc::strong_count(&tenure.seat) == 1 || !tenure.holds(now));
+        let is_over = tenure.is_closing && !tenure.has_work();
         if let Some(Tenure { seat, stretch, .. }) = is_over.then(|| self.tenures.remove(&start)).flatten() {
-            if !seat.state.lock().until.is_zero() {
+            let SeatState { until, is_void, .. } = *seat.state.lock();
+            if is_void || !until.is_zero() {
                 self.promises.break_streaks(stretch, now);
             }
             seat.void();
@@ -272,7 +275,7 @@ impl Leases {
         let holds = tenure.holds(now);
         let Some(round) = tenure.rounds.iter_mut().find(|round| round.number == number) else { return };
         let Some(Grant { streak, is_sure, takes_copies, has_doubts, may_have_led, known }) = grant else {
-            return round.is_refused = true;
+            return round.refusal_count += 1;
         };
         round.grants.insert(home.clone(), (streak, is_sure));
         // In an unbroken streak it has neither led nor kept another leader's copy, and its plain writes may be a backlog.
@@ -330,11 +333,12 @@ impl Leases {
             let holders = self.promises.holders(tenure.stretch, now).unique().collect_vec();
             let (holds, is_plea) = (tenure.holds(now), !holders.is_empty());
             let has_failed =
-                |last: &Round| (last.is_refused && now >= last.asked_at + RETRY) || (last.is_plea && !is_plea);
+                |last: &Round| (last.refusal_count > 0 && now >= last.asked_at + RETRY) || (last.is_plea && !is_plea);
             if !is_renewal_due && (holds || !tenure.rounds.last().is_none_or(has_failed)) {
                 continue;
             }
-            let kind = match holds {
+            let only_resumes = !holds && tenure.is_closing;
+            let kind = match holds || only_resumes {
                 true => BidKind::Renewal,
                 false if now < tenure.needed_until => BidKind::Needed,
                 false => BidKind::Takeover,
@@ -346,8 +350,17 @@ impl Leases {
                     waits_since_ms: tenure.waits_since_ms(now),
                 });
             }
-            let (is_refused, is_counted, grants) = Default::default();
-            let round = Round { number, asked_at: now, ends_at: now + term, is_plea, is_refused, is_counted, grants };
+            let (refusal_count, is_counted, grants) = Default::default();
+            let round = Round {
+                number,
+                asked_at: now,
+                ends_at: now + term,
+                is_plea,
+                only_resumes,
+                refusal_count,
+                is_counted,
+                grants,
+            };
             tenure.rounds.push(round);
             tenure.count(&reach, &mut self.term, now);
         }
@@ -365,6 +378,11 @@ impl Tenure {
         now < self.seat.state.lock().until
     }
 
+    /// Whether work may still be confirmed under it. A lapse does not end that, unless another cell has used it.
+    fn has_work(&self) -> bool {
+        Arc::strong_count(&self.seat) > 1 && !self.seat.state.lock().until.is_zero()
+    }
+
     fn waits_since_ms(&self, now: Duration) -> u64 {
         if now < self.oldest.1 { self.oldest.0 } else { u64::MAX }
     }
@@ -379,16 +397,21 @@ impl Tenure {
                 (others.iter().filter(|home| counts(home)).count() + 1) * 2 > others.len() + 1
                     || others.iter().all(|home| counts(home) || reach(home) == Reach::Away)
             };
-            if !is_enough(&|home| round.grants.contains_key(home)) {
-                continue;
-            }
             let is_unbroken =
                 |home: &CellId| round.grants.get(home).is_some_and(|it| self.streaks.get(home) == Some(&it.0));
             let has_held = !self.seat.state.lock().until.is_zero();
             let goes_on = self.holds(now) || (has_held && is_enough(&is_unbroken));
+            let is_contested = round.refusal_count > 0 || !round.grants.keys().all(is_unbroken);
+            if round.only_resumes && !goes_on && is_contested {
+                self.seat.void();
+            }
+            if !is_enough(&|home| round.grants.contains_key(home)) {
+                continue;
+            }
             let missing = others.iter().filter(|home| !round.grants.contains_key(*home)).map(&reach);
             let missing = missing.filter(|it| *it != Reach::Away).collect_vec();
-            let may_take_over = !round.is_refused
+            let may_take_over = round.refusal_count == 0
+                && !round.only_resumes
                 && match missing[..] {
                     [] => true,
                     [last] => {

@@ -178,9 +178,40 @@ fn a_home_on_a_long_link_is_not_cut_off_before_it_can_have_dialed_again() {
     [second, third].into_iter().for_each(|other| world[first].service.note_round_trip(&other.into(), SECOND));
     world.cut(first, &[second, third, FIELD]);
     world.isolate(first);
+    world[first].service.note_answered_dial(world.clock(first));
     assert_no_two_winners(&race(&mut world, &[first, second], "{lock}", 60));
     pass(&mut world, SECOND * 2);
     assert_eq!(race(&mut world, &[first], "{lock}later", 1), ["OK"]);
+}
+
+#[test]
+fn a_home_on_a_long_link_whose_dials_get_no_answer_decides_within_five_seconds() {
+    let mut world = World::meshed(3);
+    let [first, second, third] = homes_of(&world, "{lock}");
+    [second, third].into_iter().for_each(|other| world[first].service.note_round_trip(&other.into(), SECOND));
+    world.cut(first, &[second, third, FIELD]);
+    world.isolate(first);
+    let cut_at = world.sim.now;
+    pass(&mut world, SECOND * 3);
+    assert_eq!(world.run_at(first, "SET {lock} 1 NX"), "OK");
+    assert!(world.sim.now < cut_at + SECOND * 5);
+}
+
+#[test]
+fn a_leader_that_must_give_way_confirms_what_it_has_begun_although_its_lease_has_lapsed() {
+    let mut world = World::meshed(2);
+    let [first, second] = homes_of(&world, "{q}");
+    assert_eq!(world.run_at(first, "RPUSH {q} old a b; LPOP {q}"), "3; old");
+    stop_disk(&mut world, first, true);
+    let clients = [first, second].map(|cell| world.connect(cell));
+    world.send(clients[0], "LPOP {q}");
+    world[first].service.announce_lag(SECOND);
+    world.pass(SECOND / 10);
+    world.pause(first, SECOND * 6 / 5);
+    world.send(clients[1], "LPOP {q}");
+    world.pass(SECOND * 3 / 2);
+    stop_disk(&mut world, first, false);
+    assert_eq!(clients.map(|client| world.receive(client, 1)), ["a", "b"]);
 }
 
 #[test]
