@@ -161,7 +161,13 @@ async fn no_answer_is_lost_when_a_carried_link_gives_way_to_the_direct_one() -> 
     let cluster = start(3, 0).await?;
     cluster.wait_until_caught_up().await?;
     let (ends, tags) = (["core-1", "core-2"].map(String::from), (0..12).map(|it| format!("{{{it}}}")).collect_vec());
+    let link_count = || cluster.log("core-1").map_or(0, |log| log.matches("link up peer=core-2").count());
+    let direct_count = link_count();
     cluster.relay.separate(&ends[0], &ends[1], Cut::Reset);
+    for tag in &tags {
+        cluster.connect("core-1").await?.show(format!("LPOP {tag}none")).await?;
+    }
+    cluster.wait_until("the link is carried", || link_count() > direct_count).await?;
     for (cell, tag) in ends.iter().cartesian_product(&tags) {
         cluster.wait_for_reply(cell, format!("SETNX {tag}before 1"), "0").await?;
     }

@@ -22,6 +22,12 @@ fn the_wire_agrees_with_its_saved_samples() {
     wire::put_clock(out, time);
     wire::put_grace(out, 3);
     wire::put_rate(out, Some(50_000));
-    wire::put_retiring(out);
-    Samples::default().message::<Hello>("hello").message::<Answer>("answer").exact("pieces", out.to_vec()).check("net");
+    let retiring = &mut BytesMut::new();
+    wire::put_retiring(retiring);
+    Samples::default()
+        .message::<Hello>("hello")
+        .message::<Answer>("answer")
+        .exact("pieces", out.to_vec())
+        .exact("retiring", retiring.to_vec())
+        .check("net");
 }

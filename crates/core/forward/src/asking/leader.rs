@@ -52,6 +52,7 @@ impl Routes {
             );
         }
         let (mut chosen, mut slow, mut last_resort, mut awaited) = (None, None, None, None);
+        let mut has_common_home = false;
         let succession = succession_at(&map, position);
         // Of two homes a decision needs both, and taking the lease from a slow one needs it several times more.
         let lag_borne = if succession.len() == 2 { peers.config.wait_max / 4 } else { Duration::ZERO };
@@ -74,6 +75,7 @@ impl Routes {
                 // It may have room again, and the lease.
                 self.check(indexes[0], peers, now);
             }
+            has_common_home |= has_all;
             if has_all {
                 peers.seek(peer, now);
                 let takes_it = peers.takes_requests(peer) && !has_refused;
@@ -99,6 +101,10 @@ impl Routes {
                     awaited = awaited.or(Some(Failure::NoReplica));
                 }
             }
+        }
+        // The routes may still share a server that is no longer a home of them all.
+        if !has_common_home && indexes.len() > 1 {
+            return self.detour(&request.job.positions, indexes, peers, now);
         }
         let Some(peer) = chosen.or(slow).or(last_resort) else {
             return awaited.map_or(Way::None(Failure::NoReplica), Way::Awaited);

@@ -62,6 +62,19 @@ fn a_command_or_transaction_wins_none_of_its_keys_beside_another() {
 }
 
 #[test]
+fn a_move_that_parts_two_tags_gives_crossslot() {
+    let mut world = World::meshed(1);
+    let [home] = homes_of(&world, "jobs");
+    let other = world.key_where(|key| homes_of(&world, key) == [home] && world.slot_of(key) != world.slot_of("jobs"));
+    let commands = CORES.map(|cell| (cell, format!("MSETNX jobs 1 {other} 1")));
+    hammer(&mut world, &commands, 1);
+    let to = CORES.into_iter().find(|core| *core != home).unwrap();
+    world.command(Change::Move { slot: world.slot_of("jobs"), from: home.into(), to: to.into() });
+    let replies = hammer(&mut world, &commands, 600).into_iter().sorted().dedup().collect_vec();
+    assert_eq!(replies, ["-CROSSSLOT", "0"]);
+}
+
+#[test]
 fn a_watch_of_keys_with_different_leaders_commits_unless_one_has_changed() {
     let mut world = World::meshed(3);
     let [one, two, three] = led_keys(&world);
