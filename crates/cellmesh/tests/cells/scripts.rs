@@ -145,3 +145,28 @@ async fn a_cell_warns_of_its_first_transaction_over_several_tags() -> Result<()>
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_time_never_goes_back_between_scripts_that_find_their_key() -> Result<()> {
+    const SOURCE: &str = "local time = redis.call('TIME') local now = time[1] * 1e6 + time[2]
+        local last = tonumber(redis.call('SET', KEYS[1] .. 'time', string.format('%.0f', now), 'GET')) or 0
+        if ARGV[1] == '1' then redis.call('SET', KEYS[1] .. table.concat(time, '.'), 1) end
+        return now > last and 'later' or 'earlier'";
+    let cluster = Cluster::start(plan(1, 0)).await?;
+    let mut clients = tokio::task::JoinSet::new();
+    for (declares, names_a_key_by_it, _) in itertools::iproduct!([false, true], [0, 1], 0..2) {
+        let mut client = cluster.connect("core-1").await?;
+        let second_key = if declares { "{t}time" } else { "{t}" };
+        clients.spawn(async move {
+            for _ in 0..300 {
+                let reply = client.show(command!["EVAL", SOURCE, 2, "{t}", second_key, names_a_key_by_it]).await?;
+                // A crowded machine may have a call refused.
+                assert!(reply != "earlier" && !reply.starts_with("ERR"), "{reply}");
+            }
+            anyhow::Ok(())
+        });
+    }
+    clients.join_all().await.into_iter().collect::<Result<()>>()?;
+    assert_eq!(cluster.run("core-1", "EXISTS {t}time").await?, "1");
+    Ok(())
+}

@@ -413,6 +413,8 @@ pub(crate) enum Recalled {
     Missing(Option<DiskId>),
     /// This disk ran it and has lost it since, and no cell in reach has it.
     Dropped,
+    /// From protocol 7 on: it has a reply, for a question that also names these positions, where its programs have found keys.
+    Beyond(Vec<Position>),
 }
 
 /// Hash slots that the asking cell means to lead.

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cellmesh_crdt::{Blob, Now, Position, probe};
+use cellmesh_crdt::{Blob, CellId, Now, Position, probe};
 use cellmesh_forward::Work as _;
 use cellmesh_replica::{Executed, Lsn};
 use cellmesh_resp::Reply;
@@ -222,26 +222,56 @@ enum Past {
     Sent(Sent),
 }
 
+/// A question about a token, for the cell that it was sent to.
+struct Recall {
+    cell: CellId,
+    attempt: Attempt,
+    /// Where `WAIT` and the session's later requests follow the write.
+    positions: Vec<Position>,
+    answer: Option<Result<Recalled, Failure>>,
+}
+
+impl Recall {
+    fn job(&self) -> Job {
+        let work = Work::Recall { attempt: self.attempt.clone().into(), positions: self.positions.clone() };
+        Job { positions: self.positions[..].into(), ..Job::ask(work, self.cell.clone()) }
+    }
+}
+
+/// Gets the answers. A write whose programs have found keys is asked about a second time, with those too.
+async fn ask(port: &Port, recalls: &mut [Recall]) {
+    for _ in 0..2 {
+        let open = recalls.iter_mut().filter(|recall| recall.answer.is_none()).collect_vec();
+        let jobs = if open.is_empty() { return } else { open.iter().map(|recall| recall.job()).collect() };
+        for (recall, outcome) in open.into_iter().zip(port.run_all(jobs).await) {
+            match outcome.into_value() {
+                Ok(Recalled::Beyond(found)) => recall.positions.extend(found),
+                answer => recall.answer = Some(answer),
+            }
+        }
+    }
+}
+
 /// For each write, what to answer instead of sending it, and the place in the log that these wait for.
 async fn earlier_replies(port: &Port, writes: &[(Attempt, Job)]) -> (Vec<Option<Result<Blob, Failure>>>, Lsn) {
     let mut lsn = Lsn::default();
-    let pasts = writes.iter().map(|(attempt, job)| look_up(port, attempt, job, &mut lsn)).collect_vec();
+    let pasts = writes.iter().map(|(attempt, job)| look_up(port, attempt, &job.positions, &mut lsn)).collect_vec();
     let recalls = writes.iter().zip(&pasts).filter_map(|((attempt, job), past)| {
         let Ok(Past::Sent((binding, ticket))) = past else { return None };
         probe!("session: a token is recalled from another cell");
-        let attempt = Attempt { ticket: *ticket, ..attempt.clone() }.into();
-        let work = Work::Recall { attempt, positions: job.positions.to_vec() };
-        Some(Job { positions: job.positions.clone(), ..Job::ask(work, binding.cell.clone()) })
+        let attempt = Attempt { ticket: *ticket, ..attempt.clone() };
+        Some(Recall { cell: binding.cell.clone(), attempt, positions: job.positions.to_vec(), answer: None })
     });
-    let recalls = recalls.collect_vec();
-    let mut answers = if recalls.is_empty() { Vec::new() } else { port.run_all(recalls).await }.into_iter();
+    let mut recalls = recalls.collect_vec();
+    ask(port, &mut recalls).await;
+    let mut answers = recalls.into_iter().map(|recall| recall.answer);
     let (tokens, mut answered) = (&port.service.executor.tokens, Vec::new());
     let replies = writes.iter().zip(pasts).map(|((attempt, _), past)| {
         let (binding, ticket) = match past? {
             Past::Settled(reply) => return Ok(reply),
             Past::Sent(sent) => sent,
         };
-        match answers.next().map(Outcome::into_value) {
+        match answers.next().flatten() {
             Some(Ok(Recalled::Reply(reply))) => {
                 // Its dot has come with the answer.
                 port.note_repeat(None, &[]);
@@ -261,16 +291,19 @@ async fn earlier_replies(port: &Port, writes: &[(Attempt, Job)]) -> (Vec<Option<
 }
 
 /// Raises `lsn` to the place in the log that a saved reply waits for.
-fn look_up(port: &Port, attempt: &Attempt, job: &Job, lsn: &mut Lsn) -> Result<Past, Failure> {
+fn look_up(port: &Port, attempt: &Attempt, positions: &[Position], lsn: &mut Lsn) -> Result<Past, Failure> {
     let executor = &port.service.executor;
     let sent = executor.tokens.binding(attempt).map_err(|_| Failure::Uncertain)?;
     let own = sent.iter().flatten().find(|(binding, _)| binding.cell == executor.cell);
     let own_try = Attempt { ticket: own.and_then(|(_, ticket)| *ticket), ..attempt.clone() };
-    let recalled = executor.recall(&executor.cell, &own_try, &job.positions, port.protocol, port.now());
+    let recalled = executor.recall(&executor.cell, &own_try, positions, port.protocol, port.now());
     let Executed { value, lsn: read_at, dot } = recalled.map_err(|_| Failure::Uncertain)?;
+    if let Recalled::Beyond(found) = value {
+        return look_up(port, attempt, &[positions, &found].concat(), lsn);
+    }
     if let Recalled::Reply(reply) = value {
-        let noted = dot.map(|dot| executor.answered.note(&executor.cell, dot, &job.positions, &executor.table.load()));
-        port.note_repeat(dot, &job.positions);
+        let noted = dot.map(|dot| executor.answered.note(&executor.cell, dot, positions, &executor.table.load()));
+        port.note_repeat(dot, positions);
         *lsn = read_at.max(noted.unwrap_or_default()).max(*lsn);
         return Ok(Past::Settled(Some(reply)));
     }
@@ -284,6 +317,7 @@ fn look_up(port: &Port, attempt: &Attempt, job: &Job, lsn: &mut Lsn) -> Result<P
 /// Whether it is sure that the replica has saved no reply.
 fn leaves_token_unused(work: &Work, outcome: &Outcome) -> bool {
     match outcome {
+        Outcome::Failed(Failure::Refused(reason)) => !reason.starts_with("UNCERTAIN"),
         Outcome::Failed(failure) => *failure != Failure::Uncertain,
         // A watch was tripped, or a command that waits has found nothing.
         Outcome::Done { reply, .. } if Look::is_nil(reply) => {

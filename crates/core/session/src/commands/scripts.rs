@@ -1,10 +1,11 @@
 //! `EVAL` and its siblings. A script goes to its replica with its text, so only the client's own cell need have loaded it.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::time::Duration;
 
 use cellmesh_crdt::{Blob, Now};
 use cellmesh_resp::Reply;
+use itertools::Itertools;
 use parking_lot::RwLock;
 
 use super::{Builtin, Transaction, error, integer, keyword, transaction, unknown_subcommand};
@@ -56,26 +57,56 @@ impl Library {
     }
 }
 
-/// The text for an `EVALSHA` under a token. It is kept on disk, since `NOSCRIPT` would tell a repeat that nothing has run.
-fn source_for_token(
-    executor: &Executor,
-    digest: &[u8],
-    (token, keys): (&Token, &[&[u8]]),
-    now: Now,
-) -> Result<Blob, Reply> {
-    let (library, tokens, name) = (&executor.library, &executor.tokens, keyword(digest));
-    let Some(source) = library.get(digest) else {
-        if matches!(tokens.has_trace_of(token, keys), Ok(false)) {
-            return Err(NO_SCRIPT);
-        }
-        return tokens.kept_script(&name).ok().flatten().ok_or(MAY_HAVE_RUN);
-    };
+/// Keeps the text of an `EVALSHA` under a token on disk, since `NOSCRIPT` would tell a repeat that nothing has run.
+fn keep_for_token(executor: &Executor, digest: &[u8], source: &Blob, now: Now) {
+    let (library, name) = (&executor.library, keyword(digest));
     let is_kept = library.0.read().kept_until.get(&name).is_some_and(|until| now.uptime < *until);
     // A disk that refuses this takes no new token either.
-    if !is_kept && let Ok(until) = tokens.keep_script(&name, &source, now) {
+    if !is_kept && let Ok(until) = executor.tokens.keep_script(&name, source, now) {
         library.0.write().kept_until.insert(name, until);
     }
-    Ok(source)
+}
+
+/// The text of a script that is not loaded, for a token that may have been used on these keys.
+fn source_for_repeat(executor: &Executor, digest: &[u8], token: &Token, keys: &[&[u8]]) -> Result<Blob, Reply> {
+    if matches!(executor.tokens.has_trace_of(token, keys), Ok(false)) {
+        return Err(NO_SCRIPT);
+    }
+    executor.tokens.kept_script(&keyword(digest)).ok().flatten().ok_or(MAY_HAVE_RUN)
+}
+
+/// The `EVALSHA`s of a transaction. Only its `EXEC` says whether they are under a token.
+#[derive(Debug, Default)]
+pub(super) struct ByDigest {
+    loaded: BTreeMap<Blob, Blob>,
+    /// The index of the step that says `NOSCRIPT`, and the command's name and arguments.
+    unloaded: Vec<(usize, String, Vec<Blob>)>,
+}
+
+impl ByDigest {
+    /// Gives a transaction under a token all of its scripts. If it ran without one, a repeat could be another command.
+    pub fn complete(
+        self,
+        transaction: &mut Transaction,
+        session: &Session,
+        token: &Token,
+        now: Now,
+    ) -> Result<(), Reply> {
+        let executor = &session.service.executor;
+        self.loaded.iter().for_each(|(digest, source)| keep_for_token(executor, digest, source, now));
+        let named = if self.unloaded.is_empty() { return Ok(()) } else { transaction.keys() };
+        let calls = self.unloaded.iter().map(|(.., args)| args.iter().map(Blob::as_ref).collect_vec()).collect_vec();
+        let declared = calls.iter().flat_map(|args| keys_and_rest(args)).flat_map(|(keys, _)| keys.iter().copied());
+        let keys = named.iter().map(Blob::as_ref).chain(declared).collect_vec();
+        for ((index, name, _), args) in self.unloaded.iter().zip(&calls) {
+            match source_for_repeat(executor, args[0], token, &keys) {
+                // That leaves the token unused.
+                Err(reply) if reply == NO_SCRIPT && !transaction.is_write() => break,
+                source => transaction.restore_program(*index, name, program(session, name, source?, args)?),
+            }
+        }
+        Ok(())
+    }
 }
 
 pub(super) fn script(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Next, Reply> {
@@ -121,14 +152,30 @@ fn key_count(count: &[u8], rest: &[&[u8]]) -> Result<usize, Reply> {
     if count <= rest.len() { Ok(count) } else { Err(error("ERR Number of keys can't be greater than number of args")) }
 }
 
-fn program(session: &Session, name: &str, args: &[&[u8]], token: Option<&Token>, now: Now) -> Result<Program, Reply> {
-    let (keys, rest) = args[2..].split_at(key_count(args[1], &args[2..])?);
-    let executor = &session.service.executor;
-    let source = match token {
-        _ if !name.starts_with("evalsha") => executor.library.load(args[0])?.1,
-        Some(token) => source_for_token(executor, args[0], (token, keys), now)?,
-        None => executor.library.get(args[0]).ok_or(NO_SCRIPT)?,
-    };
+type Words<'a, 'b> = &'a [&'b [u8]];
+
+/// `args` starts with the script's text or digest.
+fn keys_and_rest<'a, 'b>(args: Words<'a, 'b>) -> Result<(Words<'a, 'b>, Words<'a, 'b>), Reply> {
+    Ok(args[2..].split_at(key_count(args[1], &args[2..])?))
+}
+
+fn source(executor: &Executor, name: &str, args: &[&[u8]], token: Option<&Token>, now: Now) -> Result<Blob, Reply> {
+    let (keys, _) = keys_and_rest(args)?;
+    if !name.starts_with("evalsha") {
+        return Ok(executor.library.load(args[0])?.1);
+    }
+    match (executor.library.get(args[0]), token) {
+        (loaded, None) => loaded.ok_or(NO_SCRIPT),
+        (None, Some(token)) => source_for_repeat(executor, args[0], token, keys),
+        (Some(source), Some(_)) => {
+            keep_for_token(executor, args[0], &source, now);
+            Ok(source)
+        }
+    }
+}
+
+fn program(session: &Session, name: &str, source: Blob, args: &[&[u8]]) -> Result<Program, Reply> {
+    let (keys, rest) = keys_and_rest(args)?;
     let is_write = !name.ends_with("_ro") && !cellmesh_script::is_read_only(&source);
     let user = session.admit_keys(keys, is_write)?;
     let [keys, args] = [keys, rest].map(|words| words.iter().map(|&word| Blob::new(word)).collect());
@@ -143,10 +190,25 @@ pub(super) fn eval(
     token: Option<Token>,
     now: Now,
 ) -> Result<Next, Reply> {
-    let program = program(session, name, args, token.as_ref(), now);
+    let source = source(&session.service.executor, name, args, token.as_ref(), now);
+    let program = source.and_then(|source| program(session, name, source, args));
     if session.transaction.is_some() {
         return Ok(Next::Reply(match program {
-            Ok(program) => transaction::queue(session, |transaction| transaction.queue_program(name, program)),
+            Ok(program) => transaction::queue(session, |transaction| {
+                if name.starts_with("evalsha") {
+                    transaction.by_digest.loaded.insert(args[0].into(), program.source.clone());
+                }
+                transaction.queue_program(name, program);
+            }),
+            Err(reply) if reply == NO_SCRIPT => {
+                // Only the leader of its keys knows a cluster client's token.
+                let led = if session.is_on_cluster_port() { keys_and_rest(args)?.0 } else { &[] };
+                transaction::queue(session, |transaction| {
+                    let index = transaction.queue_unloaded(&reply, led, args);
+                    let args = args.iter().map(|&word| Blob::new(word)).collect();
+                    transaction.by_digest.unloaded.push((index, name.into(), args));
+                })
+            }
             Err(Reply::Error(text)) if text.starts_with("NOPERM") => transaction::refuse(session, Reply::Error(text)),
             Err(reply) => transaction::queue_reply(session, &reply),
         }));

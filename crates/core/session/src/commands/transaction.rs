@@ -9,6 +9,7 @@ use cellmesh_resp::{Protocol, Reply};
 use cellmesh_types::Command;
 use itertools::Itertools;
 
+use super::scripts::ByDigest;
 use super::{Builtin, NOT_AUTHENTICATED, error, once};
 use crate::access::User;
 use crate::connection::{Next, Reads, Session};
@@ -39,6 +40,7 @@ pub(crate) struct Transaction {
     users_edition: u64,
     /// Which of `EVAL` and its siblings its programs came by.
     script_commands: BTreeSet<String>,
+    pub(super) by_digest: ByDigest,
 }
 
 impl Transaction {
@@ -82,6 +84,20 @@ impl Transaction {
     pub(super) fn queue_program(&mut self, command: &str, program: Program) {
         self.script_commands.insert(command.into());
         self.add_program(program);
+    }
+
+    /// Adds the reply to a script that is not loaded, whose arguments are kept, and returns its index. It runs where these keys are.
+    pub(super) fn queue_unloaded(&mut self, reply: &Reply, keys: &[&[u8]], args: &[&[u8]]) -> usize {
+        self.positions.extend(keys.iter().map(|key| Position::of(key)));
+        self.bytes += args.iter().map(|word| word.len() + size_of::<Blob>()).sum::<usize>();
+        self.add(Step::Answered(encode_reply(reply, Protocol::Resp3)));
+        self.steps.len() - 1
+    }
+
+    /// Puts a program in the place of such a reply.
+    pub(super) fn restore_program(&mut self, index: usize, command: &str, program: Program) {
+        self.queue_program(command, program);
+        self.steps.swap_remove(index);
     }
 
     /// Checks every step against the user's present rights, and has its programs go by those.
@@ -270,6 +286,9 @@ pub(super) fn exec_with(session: &mut Session, token: Option<Token>, now: Now) -
     let mut transaction = session.transaction.take().ok_or(error("ERR EXEC without MULTI"))?;
     if transaction.is_spoiled {
         return Err(error("EXECABORT Transaction discarded because of previous errors."));
+    }
+    if let Some(token) = &token {
+        std::mem::take(&mut transaction.by_digest).complete(&mut transaction, session, token, now)?;
     }
     if transaction.users_edition != session.service.executor.users.edition() {
         transaction.renew_rights(session.user.as_ref().ok_or(NOT_AUTHENTICATED)?).map_err(Reply::error)?;

@@ -4,38 +4,68 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use cellmesh_crdt::{Actor, Now};
 use cellmesh_resp::Reply;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 const MICROS_PER_SECOND: u64 = 1_000_000;
 /// A reading may be as old as the longest turn. A clock that is further behind has been set back, and is followed.
 const LAG_MAX_US: u64 = 10 * MICROS_PER_SECOND;
+/// Keys share these by their hashes.
+const STAMPS: usize = 4096;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Moment {
     unix_us: u64,
+    /// How many were drawn before it.
+    number: u64,
     pub seed: u64,
 }
 
-#[derive(Default)]
 pub(crate) struct Moments {
     last_us: AtomicU64,
     count: AtomicU64,
+    /// For some keys, the count when a script that had read the time last ended with one of them locked.
+    stamps: Box<[AtomicU64]>,
+}
+
+impl Default for Moments {
+    fn default() -> Self {
+        Self { last_us: 0.into(), count: 0.into(), stamps: (0..STAMPS).map(|_| 0.into()).collect() }
+    }
 }
 
 impl Moments {
     /// A moment that is later than the last. `actor` is random, and stands for this run of the cell.
     pub fn next(&self, actor: Actor, now: Now) -> Moment {
+        let number = self.count.fetch_add(1, Ordering::SeqCst);
         // The wall clock is read in milliseconds.
         let read_us = now.unix_ms.saturating_mul(1000).saturating_add(u64::from(now.uptime.subsec_micros() % 1000));
         let after = |last: u64| if last.saturating_sub(read_us) < LAG_MAX_US { read_us.max(last + 1) } else { read_us };
         let (Ok(last) | Err(last)) =
-            self.last_us.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |it| Some(after(it)));
-        let number = self.count.fetch_add(1, Ordering::Relaxed);
-        Moment { unix_us: after(last), seed: xxh3_64_with_seed(&number.to_le_bytes(), actor.0) }
+            self.last_us.fetch_update(Ordering::SeqCst, Ordering::SeqCst, |it| Some(after(it)));
+        Moment { unix_us: after(last), number, seed: xxh3_64_with_seed(&number.to_le_bytes(), actor.0) }
+    }
+
+    /// Notes that this key, which is still locked, may show any moment that has been drawn.
+    pub fn stamp(&self, key: &[u8]) {
+        self.stamp_of(key).fetch_max(self.count.load(Ordering::SeqCst), Ordering::SeqCst);
+    }
+
+    /// Whether this key, which is locked, may show a later moment.
+    pub fn is_overtaken(&self, moment: Moment, key: &[u8]) -> bool {
+        self.stamp_of(key).load(Ordering::SeqCst) > moment.number
+    }
+
+    fn stamp_of(&self, key: &[u8]) -> &AtomicU64 {
+        &self.stamps[xxh3_64(key) as usize % STAMPS]
     }
 }
 
 impl Moment {
+    /// Takes the time of a later one, and keeps its seed.
+    pub fn move_to(&mut self, later: Self) {
+        *self = Self { seed: self.seed, ..later };
+    }
+
     /// The reply of `TIME`.
     pub fn time(self) -> Reply {
         let parts = [self.unix_us / MICROS_PER_SECOND, self.unix_us % MICROS_PER_SECOND];

@@ -78,7 +78,7 @@ impl Program {
             caller,
             program: self,
             user,
-            moment: trial.begin_program(executor, now),
+            moment: trial.begin_program(executor, locked, now),
             locked,
             notes,
             trial,
@@ -104,7 +104,10 @@ impl Program {
             // What it did after a missing key may come from an old value of that.
             _ if !host.missing.is_empty() => None,
             _ if host.has_foreign_key => Some(FOREIGN_KEY.into()),
-            Ok(reply) => return Some(reply),
+            Ok(reply) => {
+                host.trial.end_program(executor, host.locked);
+                return Some(reply);
+            }
             Err(Halt::ByHost) if host.trial.is_late => None,
             Err(Halt::ByHost) => {
                 Some(format!("ERR the script ran for longer than the limit of {time_max:?}, and was undone"))
@@ -212,7 +215,10 @@ impl Surroundings<'_, '_, '_, '_> {
             ("ping", []) => Reply::status("PONG"),
             ("ping" | "echo", [text]) => Reply::bulk(text),
             ("select", [b"0"]) => Reply::OK,
-            ("time", []) => self.moment.time(),
+            ("time", []) => {
+                self.trial.has_read_time = true;
+                self.moment.time()
+            }
             ("publish", [channel, text]) => {
                 let publication = Publication::new(channel, text, &self.program.user, self.executor)?;
                 self.permit(None, |user| publication.check(user))?;

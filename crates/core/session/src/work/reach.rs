@@ -34,12 +34,18 @@ impl Script {
 
     /// Fails for found keys that lie beyond the reach of a script with these keys.
     pub fn check_reach(&self, named: &[Blob], found: &[Blob]) -> Result<(), Stop> {
+        self.check_reach_at(named, found.iter().map(|key| Position::of(key)))
+    }
+
+    /// The same for their positions.
+    pub(super) fn check_reach_at(
+        &self,
+        named: &[impl AsRef<[u8]>],
+        found: impl Iterator<Item = Position>,
+    ) -> Result<(), Stop> {
         let Some(further) = self.further_reach() else { return Ok(()) };
-        let tags = named.iter().map(|key| Stretch::from(Position::of(key).tag_range())).dedup().collect_vec();
-        let beyond = found
-            .iter()
-            .map(|key| Position::of(key))
-            .filter(|at| !further.iter().chain(&tags).any(|it| it.contains(*at)));
+        let tags = named.iter().map(|key| Stretch::from(Position::of(key.as_ref()).tag_range())).dedup().collect_vec();
+        let beyond = found.filter(|at| !further.iter().chain(&tags).any(|it| it.contains(*at)));
         let beyond = beyond.unique_by(|at| at.tag_range()).take(TAGS_MAX).collect_vec();
         if beyond.is_empty() { Ok(()) } else { Err(Stop::Beyond(beyond)) }
     }

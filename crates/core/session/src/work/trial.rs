@@ -1,6 +1,7 @@
 //! What a [`Script`] needs beyond its data commands: its watches, its publications, and further tries for its programs.
 
 use std::mem::take;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use cellmesh_crdt::{Blob, Key, Now, Position, probe};
@@ -8,7 +9,7 @@ use cellmesh_replica::{Access, Lsn, Notes};
 use cellmesh_resp::{Protocol, Reply, parse_reply};
 use cellmesh_types::fingerprint;
 use itertools::Itertools;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use super::executor::{Call, Locked};
 use super::moments::Moment;
@@ -22,7 +23,34 @@ const VAIN_SHORTAGES_MAX: usize = 3;
 
 /// Programs that must be tried again take turns within a hash slot. Otherwise one could change the other's next key each time.
 #[derive(Default)]
-pub(crate) struct Turns([Mutex<()>; 32]);
+pub(crate) struct Turns([(Mutex<()>, AtomicBool); 32]);
+
+struct Turn<'a> {
+    /// Whether first tries wait too. They could keep moving the time on by which a program names a key.
+    holds_all_back: &'a AtomicBool,
+    _guard: MutexGuard<'a, ()>,
+}
+
+impl Turns {
+    fn at(&self, key: &[u8]) -> &(Mutex<()>, AtomicBool) {
+        &self.0[usize::from(Position::of(key).hash_slot()) % self.0.len()]
+    }
+
+    fn take(&self, key: &[u8]) -> Turn<'_> {
+        let (lock, holds_all_back) = self.at(key);
+        Turn { holds_all_back, _guard: lock.lock() }
+    }
+
+    fn let_overtaken_pass(&self, key: &[u8]) {
+        self.at(key).1.load(Ordering::Relaxed).then(|| drop(self.take(key)));
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        self.holds_all_back.store(false, Ordering::Relaxed);
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Trial {
@@ -37,9 +65,13 @@ pub(super) struct Trial {
     pub is_late: bool,
     /// The memory that its programs start with, once one has run out of less.
     pub program_bytes: usize,
-    /// Each program has the same in every try, so that it names the same keys by them.
+    /// Each program keeps its own over the tries if it can, so that it names the same keys by it.
     moments: Vec<Moment>,
-    /// How many programs the present try has begun.
+    /// How often those have been given a later time.
+    moved_count: usize,
+    pub has_read_time: bool,
+    /// How many programs there are, and how many of them the present try has begun.
+    program_count: usize,
     begun_count: usize,
     /// The ids that streams have made for its programs, in order, and how many of them the present try has had.
     pub made_ids: Vec<Option<Blob>>,
@@ -56,10 +88,28 @@ pub(super) struct Trial {
 
 impl Trial {
     /// The moment of the program that begins now.
-    pub fn begin_program(&mut self, executor: &Executor, now: Now) -> Moment {
+    ///
+    /// The keys were free between two tries, and must not show a later time than its own. So the second try has a new one. A program
+    /// that needs more tries may name keys by the time, and keeps it unless another script has read a later one at its keys.
+    pub fn begin_program(&mut self, executor: &Executor, locked: &Locked, now: Now) -> Moment {
+        if let (0, Some(&first)) = (self.begun_count, self.moments.first())
+            && (self.moved_count == 0
+                || !self.has_read_time
+                || locked.keys().any(|key| executor.moments.is_overtaken(first, key)))
+        {
+            self.moved_count += usize::from(self.has_read_time);
+            self.moments.iter_mut().for_each(|moment| moment.move_to(executor.next_moment(now)));
+        }
         self.begun_count += 1;
         self.moments.resize_with(self.moments.len().max(self.begun_count), || executor.next_moment(now));
         self.moments[self.begun_count - 1]
+    }
+
+    /// Notes that a program has come to its end with all of its keys locked.
+    pub fn end_program(&self, executor: &Executor, locked: &Locked) {
+        if self.has_read_time && self.begun_count == self.program_count {
+            locked.keys().for_each(|key| executor.moments.stamp(key));
+        }
     }
 
     /// Runs a data command of a script that has programs.
@@ -130,6 +180,12 @@ impl Executor {
             trial.changes.push((key.clone(), self.replica.execute(&[key], Access::Browse, now, |_, _| ())?.lsn));
         }
         trial.changes.sort();
+        trial.program_count = script.programs().count();
+        script
+            .other_keys()
+            .next()
+            .filter(|_| trial.program_count > 0)
+            .inspect(|key| self.turns.let_overtaken_pass(key));
         let (mut turn, mut vain_count) = (None, 0);
         loop {
             let (locked_count, program_bytes) = (trial.undeclared.len(), trial.program_bytes);
@@ -151,9 +207,8 @@ impl Executor {
                 (_, _, found @ [key, ..]) => {
                     probe!("session: a script is tried again with more keys");
                     let place = script.other_keys().next().unwrap_or(key);
-                    let turns = &self.turns.0;
-                    turn =
-                        turn.or_else(|| Some(turns[usize::from(Position::of(place).hash_slot()) % turns.len()].lock()));
+                    let turn = turn.get_or_insert_with(|| self.turns.take(place));
+                    turn.holds_all_back.store(trial.moved_count > 1, Ordering::Relaxed);
                     let Err(stop) = gate(found) else { continue };
                     stop
                 }

@@ -63,3 +63,33 @@ fn a_script_whose_home_has_died_is_not_sent_on_to_the_next() {
         assert_eq!(world.receive(client, 1), due);
     }
 }
+
+#[test]
+fn a_transactions_repeat_gets_its_first_reply_though_the_cell_has_forgotten_its_scripts() {
+    for (key, (rest, first)) in itertools::iproduct!(["{own}n", "{far}n"], [("GET", "[1 1]"), ("INCR", "[1 2]")]) {
+        let mut world = World::new();
+        let load = r#"SCRIPT LOAD "return redis.call('INCR', KEYS[1])""#;
+        let digest = world.run_at(FIELD, load);
+        let run = |world: &mut World, token: &str| {
+            let steps = format!("MULTI; EVALSHA {digest} 1 {key}{token}; {rest} {key}{token}; MESH ONCE {token} EXEC");
+            world.run_at(FIELD, &steps).replace("OK; QUEUED; QUEUED; ", "")
+        };
+        assert_eq!(run(&mut world, "old"), first);
+        world.restart(FIELD);
+        assert_eq!(run(&mut world, "old"), first);
+        assert!(run(&mut world, "new").contains("-NOSCRIPT"));
+        world.run_at(FIELD, load);
+        assert_eq!(["old", "new"].map(|token| run(&mut world, token)), [first; 2]);
+    }
+}
+
+#[test]
+fn a_script_can_name_a_key_by_the_time() {
+    let mut world = World::new();
+    world[FIELD].surroundings.turn_clock.lock().0 = Duration::from_millis(5);
+    let script = r#"EVAL "return redis.call('INCR', KEYS[1] .. table.concat(redis.call('TIME')))" 1 {own}"#;
+    assert_eq!(
+        world.run_at(FIELD, &format!("{script}; MULTI; {script}; {script}; EXEC")),
+        "1; OK; QUEUED; QUEUED; [1 1]"
+    );
+}

@@ -222,3 +222,45 @@ fn a_script_can_name_a_key_by_its_entrys_id_in_a_stream_that_is_ahead_of_the_clo
         assert_eq!(world.run_at(FIELD, script), "1", "the script does not end after {first}");
     }
 }
+
+#[test]
+fn wait_after_a_tokens_repeat_follows_the_keys_that_its_script_found() {
+    let mut world = World::meshed(3);
+    let leader = leader_among(&mut world, &CORES, "{own}k");
+    for cell in [leader, others(leader)[0]] {
+        // The ship is a fourth replica of the declared key alone.
+        let call = format!(r#"MESH ONCE t EVAL "return redis.call('INCR', '{cell}')" 1 {{own}}k; WAIT 3 3000 OWN"#);
+        assert_eq!([(); 2].map(|()| world.run_at(cell, &call)), ["1; 2"; 2], "{cell}");
+    }
+}
+
+#[test]
+fn a_session_reads_what_its_tokens_repeat_has_written_to_a_found_key() {
+    let mut world = World::new();
+    let ([first, second], call) = (world.homes("{t}k"), format!("MESH ONCE t {}", Form::ItsTag.wrap("INCR {t}k")));
+    assert_eq!(world.run_at(second, "SETNX {t}index 1"), "1");
+    world.replicate(first, second);
+    world.pass(SECOND);
+    let client = world.connect(second);
+    world.muted.insert(first);
+    world.send(client, &call);
+    world.pass(STEP * 20);
+    world.muted.clear();
+    world.isolate(first);
+    assert_eq!(world.receive(client, 1), "-UNCERTAIN");
+    world.rejoin(first);
+    world.pass(SECOND * 5);
+    assert_eq!([&call, "GET {t}k"].map(|command| world.run(client, command)), ["1"; 2]);
+}
+
+/// A known bug: see `journal/bugs/scripts-4-a-key-named-by-an-id-ahead-of-the-clock.md`.
+#[test]
+#[should_panic(expected = "its search for keys has used up its time")]
+fn a_script_that_has_the_time_for_its_declared_keys_has_it_for_found_ones() {
+    let mut world = World::new();
+    world[FIELD].surroundings.turn_clock.lock().0 = Duration::from_millis(1);
+    let script = "EVAL \"for i = 1, 1200 do redis.call('GET', KEYS[1] .. i) end return 1\"";
+    let keys = (1..=1200).map(|number| format!("{{own}}{number}")).join(" ");
+    assert_eq!(world.run_at(FIELD, &format!("{script} 1201 {{own}} {keys}")), "1");
+    assert_eq!(world.run_at(FIELD, &format!("{script} 1 {{own}}")), "1", "its search for keys has used up its time");
+}
