@@ -4,12 +4,11 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 
 use cellmesh_resp::{Protocol, Reply};
-use mlua::chunk::ChunkMode;
 use mlua::{Error, Function, Lua, LuaOptions, LuaString, RegistryKey, StdLib, Table, Value};
 
 use crate::guard::{Guard, KEPT_BYTES_MAX, check_time, room_bytes, set_pace, set_room};
 use crate::{
-    Halt, Host, MEMORY_BYTES_MAX, bit, cjson, cmsgpack, digest, packing, patterns, random, replies, shebang, weight,
+    Halt, Host, MEMORY_BYTES_MAX, bit, cjson, cmsgpack, compiler, digest, packing, patterns, random, replies, shebang,
 };
 
 const CHUNK_NAME: &str = "@user_script";
@@ -99,10 +98,8 @@ impl Engine {
             return self.lua.registry_value(script).map_err(complaint);
         }
         let (_, body) = shebang::split(source)?;
-        weight::check(body).map_err(|reason| complaint(Error::runtime(reason)))?;
-        // Bytecode could break out of the sandbox.
-        let chunk = self.lua.load(body).set_name(CHUNK_NAME).set_mode(ChunkMode::Text);
-        let script = chunk.set_environment(self.environment.clone()).into_function().map_err(complaint)?;
+        let script = compiler::compile(&self.lua, CHUNK_NAME, body).map_err(complaint)?;
+        script.set_environment(self.environment.clone()).map_err(complaint)?;
         let peers = self.compiled.entry(source.len()).or_default();
         peers.push((source.into(), self.lua.create_registry_value(&script).map_err(complaint)?));
         self.source_bytes += source.len() * peers.len();
@@ -142,9 +139,9 @@ impl Engine {
                 replies::to_lua(lua, &reply, if is_resp3 { Protocol::Resp3 } else { Protocol::Resp2 })
             })?;
             set_room(lua, host.borrow_mut().ask_for_memory(0))?;
-            let [keys, args] = lists.map(|list| lua.create_sequence_from(list.iter().map(LuaString::wrap)));
             lua.set_app_data(Guard(guard.clone()));
             set_pace(lua)?;
+            let [keys, args] = lists.map(|list| replies::strings_to_lua(lua, list));
             let (has_returned, value, is_resp3, is_clean): (bool, Value, bool, bool) =
                 self.runner.call((script, invoke, guard, keys?, args?))?;
             self.is_spoiled = !is_clean;

@@ -3,6 +3,7 @@
 mod bit;
 mod cjson;
 mod cmsgpack;
+mod compiler;
 mod engine;
 mod guard;
 mod packing;
@@ -10,7 +11,6 @@ mod patterns;
 mod random;
 mod replies;
 mod shebang;
-mod weight;
 
 use cellmesh_resp::Reply;
 pub use engine::{check, run};

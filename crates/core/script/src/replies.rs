@@ -1,5 +1,7 @@
 //! Between Lua's values, and commands and their replies.
 
+use std::cell::RefCell;
+
 use cellmesh_resp::{Protocol, Reply, format_double};
 use mlua::{IntoLua, Lua, LuaString, Result, Table, Value};
 
@@ -31,9 +33,24 @@ pub(crate) fn with_arguments(
     })
 }
 
+/// Lua hashes only some bytes of a long string, so many that are alike take long to make.
+pub(crate) fn strings_to_lua(lua: &Lua, strings: &[&[u8]]) -> Result<Table> {
+    let (list, mut budget) = (lua.create_table_with_capacity(strings.len(), 0)?, Budget::new(lua));
+    for string in strings {
+        budget.count_value()?;
+        list.raw_push(LuaString::wrap(string))?;
+    }
+    Ok(list)
+}
+
 pub(crate) fn to_lua(lua: &Lua, reply: &Reply, protocol: Protocol) -> Result<Value> {
+    build(lua, reply, protocol, &RefCell::new(Budget::new(lua)))
+}
+
+fn build(lua: &Lua, reply: &Reply, protocol: Protocol, budget: &RefCell<Budget>) -> Result<Value> {
     use Protocol::{Resp2, Resp3};
-    let convert = |reply| to_lua(lua, reply, protocol);
+    budget.borrow_mut().count_value()?;
+    let convert = |reply| build(lua, reply, protocol, budget);
     let text = |bytes: &[u8]| lua.create_string(bytes).map(Value::String);
     let labelled = |label: &str, value: Result<Value>| lua.create_table_from([(label, value?)]).map(Value::Table);
     let table = |pairs: &mut dyn Iterator<Item = [Result<Value>; 2]>| {

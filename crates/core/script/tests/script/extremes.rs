@@ -1,6 +1,7 @@
 //! Every native function that a script can reach, with arguments at the edges.
 
-use cellmesh_script::{Halt, run};
+use cellmesh_resp::Reply;
+use cellmesh_script::{Halt, Host, run};
 
 use crate::{Echo, outcome};
 
@@ -97,15 +98,51 @@ fn work_that_could_not_be_ended_is_refused() {
     {
         assert!(outcome(&format!("table.{call}")).unwrap().contains("out of bounds"), "{call}");
     }
-    let alike = String::from_iter((0..20_000).map(|number| format!("'{number:0>40}',")));
-    for source in [format!("local a return {}1", "a or ".repeat(30_000)), format!("return {{{alike}}}")] {
-        assert!(outcome(&source).unwrap().starts_with("ERR Error compiling"));
-    }
-    let quoted = "a or ".repeat(30_000);
-    assert_eq!(outcome(&format!("--{quoted}\nreturn '\\'{quoted}' == [=['{quoted}]=]")).unwrap(), "Integer(1)");
     let shifts =
         "local t = {1, 2} table.insert(t, 3) table.insert(t, 1, 0) return table.remove(t, 2) .. table.remove(t) .. #t";
     assert_eq!(outcome(shifts).unwrap(), "132");
+}
+
+#[test]
+fn a_text_that_would_compile_for_minutes_is_refused() {
+    // Lua hashes a number by the sum of its halves.
+    let half = |index: u64| f64::from_bits((0x4330_0000 + index) << 32 | (200_000 - index));
+    let colliding = String::from_iter((0..200_000).map(|index| format!("{},", half(index))));
+    for source in [format!("local a return {}1", "a or ".repeat(800_000)), format!("return #{{{colliding}}}")] {
+        assert!(outcome(&source).unwrap().contains("it takes over 1s to compile"));
+    }
+    let alike = String::from_iter((0..12_000).map(|number| format!("'{number:0>40}',")));
+    assert_eq!(outcome(&format!("return #{{{alike}}}")).unwrap(), "Integer(12000)");
+    let quoted = "a or ".repeat(30_000);
+    assert_eq!(outcome(&format!("--{quoted}\nreturn '\\'{quoted}' == [=['{quoted}]=]")).unwrap(), "Integer(1)");
+}
+
+/// Gives every command many strings.
+struct Listing(Echo);
+
+impl Host for Listing {
+    fn call(&mut self, _: &[&[u8]]) -> Option<Reply> {
+        Some(Reply::Array(vec![Reply::bulk("record"); 10_000]))
+    }
+
+    fn is_out_of_time(&mut self) -> bool {
+        self.0.is_out_of_time()
+    }
+
+    fn ask_for_memory(&mut self, bytes: usize) -> usize {
+        self.0.ask_for_memory(bytes)
+    }
+
+    fn seed(&self) -> u64 {
+        self.0.seed()
+    }
+}
+
+#[test]
+fn time_runs_out_while_a_script_is_given_many_strings() {
+    let replied = run(b"return #redis.call('lrange')", &[], &[], &mut Listing(Echo(10)));
+    assert_eq!(replied, Err(Halt::ByHost));
+    assert_eq!(run(b"return #ARGV", &[], &vec![&b"record"[..]; 10_000], &mut Echo(10)), Err(Halt::ByHost));
 }
 
 #[test]
