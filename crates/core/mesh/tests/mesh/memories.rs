@@ -74,3 +74,10 @@ fn the_homes_of_a_small_cell_that_is_stopped_share_its_room_for_thousands_of_fet
         assert_eq!(["{east}", "{west}"].map(|key| stretches_max(&mut world, "c0", key)), [left, elsewhere]);
     }
 }
+
+/// A known bug: see `journal/bugs/found-wroom-limits-that-refused-too-much.md`.
+#[test]
+#[should_panic(expected = "one small cell limits all readers")]
+fn a_small_cell_that_is_linked_leaves_its_homes_room_for_thousands_of_fetched_keys() {
+    assert!(stretches_max(&mut with_small_truck(), "c0", "{east}") >= 10_000, "one small cell limits all readers");
+}
