@@ -13,3 +13,4 @@
 **Left.** A script in `MULTI` is not cut short, and with no processor to spare any reply can be late (overload-3).
 
 **Test.** `memory::a_script_that_gets_its_memory_too_late_…` in `sessions`. The test that found it excuses nothing now.
+Without the fix the simulated script runs and is answered late, since no connection has a turn meanwhile. So the `UNCERTAIN` itself was never repeated.

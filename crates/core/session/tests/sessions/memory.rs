@@ -76,15 +76,17 @@ fn a_script_that_gets_its_memory_too_late_to_be_answered_is_undone() {
     let mut world = small_world();
     let (client, replies) = (world.connect(FIELD), Held { passing_bytes: ROOM_BYTES, lasting_bytes: 0 });
     world[FIELD].replica.note_buffers(Held::default(), replies);
-    let script = "local text = ('x'):rep(2^22) for i = 1, 150000 do end return redis.call('incr', KEYS[1])";
-    world.send(client, &format!("EVAL \"{script}\" 1 {{own}}runs"));
+    let script = "local text = ('x'):rep(2^22) for i = 1, 24000 do end return redis.call('incr', KEYS[1])";
+    let request = format!("EVAL \"{script}\" 1 {{own}}runs");
+    world.send(client, &request);
     world.pass(Duration::from_secs(2));
-    // The loop now takes 1.5 s.
+    // The script now takes about a second.
     world[FIELD].surroundings.turn_clock.lock().0 = Duration::from_millis(1);
     world[FIELD].replica.note_buffers(replies, Held::default());
     let reply = world.receive(client, 1);
-    world[FIELD].surroundings.turn_clock.lock().0 = Duration::ZERO;
-    assert_eq!((&*reply, &*world.run_at(FIELD, "GET {own}runs")), ("-BEHIND", "nil"));
+    assert_eq!(reply, "-BEHIND");
+    world.pass(Duration::from_secs(3));
+    assert_eq!(world.run_at(FIELD, &request), "1", "it has had no effect, and fits if it need not wait");
 }
 
 #[test]
