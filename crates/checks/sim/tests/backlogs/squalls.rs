@@ -35,6 +35,7 @@ enum Event {
     Crawl(usize),
     Move(usize, usize, usize),
     Split(usize, usize),
+    Drain(usize),
 }
 
 struct Squall {
@@ -148,6 +149,7 @@ impl Squall {
                 let (from, to) = (homes[from % homes.len()].clone(), others[to % others.len()].clone());
                 self.sim.command(Change::Move { slot: slot.id, from, to });
             }
+            Event::Drain(depot) => self.sim.command(Change::Drain(self.sim.cells[depot].spec.name.clone())),
             Event::Split(tag, key) => {
                 let at = Position::of(format!("{}{key}", TAGS[tag]).as_bytes());
                 self.sim.command(Change::Split { slot: self.sim.map.slot_at(at).id, at });
@@ -248,4 +250,15 @@ fn a_new_homes_first_writes_are_not_due_at_a_ship_that_has_just_returned() {
         let events = [&events[..], &[(16_000, Event::Rejoin(DEPOTS))]].concat();
         Squall::new(Mode::Merged, 2, TICK).play(&events).unwrap();
     });
+}
+
+/// A known bug: see `journal/bugs/faults-5-the-suite-on-a-crowded-machine.md`.
+#[test]
+#[should_panic(expected = "refuses a read")]
+fn a_drained_depots_backlog_refuses_no_default_read_in_its_first_55_seconds() {
+    for depot in 0..DEPOTS {
+        // A play goes on for 4 s after its last event.
+        let events = [(0, Event::Crawl(depot)), (4000, Event::Drain(depot)), (51_000, Event::Crawl(depot))];
+        Squall::new(Mode::Merged, 3, TICK).play(&events).unwrap();
+    }
 }
