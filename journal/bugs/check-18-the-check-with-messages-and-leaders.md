@@ -39,6 +39,8 @@ The tenth is `rejoined_tag_is_refused_while_the_map_changes`: a split tag was no
 With no fault, a few `STRICT` reads of tags that ships hold get `BEHIND`: 1 to 3 in each of three rounds of about 25,000 requests, on `c142ff84`. The links had delays of up to 250 ms, and the map changed about twice a second.
 The home says that a backlog may hold a newer value. It is not traced. One cause of [check-17](check-17-the-check-with-queries-and-queues.md) looked the same and is mended, and the trials `moves` and `restarts` now pass.
 
+On `5d9c2961` it was 2 of 41,236 requests. On simulated time with round trips of 240 ms, moves and splits alone refused no read, but with drains 1 of 24 runs did. That depot's reads had waited 42 times for doubts and twice for keys. No fix was tried.
+
 This run is expected to fail:
 
     tests/promises/check.py --trials none --faults split,move,hold,drain,latency --seconds 70 --gap 0.4 --tail 0 --seed 2002 --pace 0.5

@@ -1,12 +1,18 @@
-# faults-4: a returning ship refuses held keys
+# faults-4: a ship refuses held keys long before its minute is up
 
-**Open. Found by** the fault suite's `long-backlog`, and by a model tester, on a starved machine.
+**Fixed. Found by** the fault suite's `HeldKeysAreServed`, and by a model tester.
 
-**Shows as** `BEHIND` at the ship about 46 s after its return, while the map changes. That came in 1 of 6 runs, both before and after the fix of [suite-1](found-suite-1-a-move-gives-old-values-behind-a-backlog.md).
+**Showed as** `BEHIND` at a ship while the map changed: 4 s after its return, 27 s into a depot's drain, and just after a depot's cut of 3 s.
 
-**Cause,** inferred. Each new link dates the backlog's writes earlier, so they fall due sooner.
+**Cause.** A word gives one date to a run of stretches that touch, with each writer's last number in any of them. The hearer kept that for the whole run.
+So a minute later it took a writer to be due up to, say, 150 in a stretch where that had never written. When the writer became a home there and made write 300, the read waited for "up to 150", which only a fetch could bring.
+No grace applied, since the date was in the cell's own timeline. It was traced in the simulator. The real runs kept no such record, but one with logging showed such a date.
 
-**Not explained.** One run after that fix had refusals 2.4 s after the return, which five more did not. It may be a regression.
-Two of five starved runs also counted an increment twice. Both fit a resend with no token, but neither was traced.
+**Fix.** The hearer keeps a date only for the writes that the word names (`goals/source.rs`). No message changed.
 
-**Test.** None yet.
+**Cost.** Timelines have more stretches. That was not measured.
+
+**Test.** `squalls::a_new_homes_first_writes_are_not_due_at_a_ship_that_has_just_returned` in `backlogs`. The suite's `removal` [still fails](faults-5-the-suite-on-a-crowded-machine.md), but no longer before the 49th second.
+
+**A failed attempt.** A link keeps its cell's *blanks* for life, so a restarted peer's writes can be due at once on a link that is as old as the cell's run.
+Dropping blanks 26 s after their end gave old values in two tests of `words`, and no test showed a gain. It was taken back.

@@ -16,6 +16,9 @@ A retired cell that has not heard of that gives a cursor that knows of it an emp
 **Slow consumers.** In seeds 1577001350 and 1623000034 every page of a lap had a rescan, after a lost disk or for forgotten removals. The consumer read all its keys for each, and did not reach the end in time.
 Now the cursor collects every rescan, and the lap's last page has them all. Test: `changes::a_lost_disk_or_forgotten_removals_cost_one_rescan_…`.
 
+**A page given up at a ship.** In seed 1900000356 a consumer gave up the only page that it had from a field cell, whose disk was then lost. Its cursor said that it had never been in the field, so it got no rescan.
+Now every cursor gets those ranges again, with a rescan that is marked as a precaution. `changes::a_ships_new_disk_costs_a_consumer_at_the_core_…` in `cells` had demanded none, and now demands exactly one. The seed's script is in `shrunk.txt`.
+
 ## Left open
 
 A consumer keeps a read of a page that it gave up, and that write then goes with a snapshot that nothing gives away. Take a cell that reaches no other, and a consumer with the cursor C:
@@ -23,12 +26,17 @@ A consumer keeps a read of a page that it gave up, and that write then goes with
 1. The cell loses power, and starts again.
 2. A snapshot is taken at that same moment. A key is made, a call with C lists it, and the consumer stores its value and gives the page up. The cell starts again on the snapshot.
 
-Every disk is then the same in both, and so is the next call, with C. The second needs a rescan, since no cell knows the key's name any more. The first must get none: a cursor is promised to cost only what has changed, also across a restart.
+Every disk is then the same in both, and so is the next call, with C. The second needs a rescan, since no cell knows the key's name any more.
 
-That holds only for today's way of listing, and is no proof that a fix is impossible. Two ways out were designed, and neither was tried:
+**No fix keeps both of the interface's promises for this command.** It says that a call gives "the keys that changed or were removed since that cursor", so the second history's first call must list the key.
+It says that a rescan "happens only past a stated budget", so the first history must get none. Each way out breaks one of them:
 
-- **A rescan after every restart of any cell.** It breaks that promise, and among 280 cells it would hardly ever pause.
-- **Listing a key only once the presented cursor names its write.** Then C could not list it. But every change would take two calls, and a call would no longer give the keys that changed since its cursor.
+| way | what it breaks |
+| --- | --- |
+| A rescan after every restart, also as a precaution, or only where no peer vouches for the disk | The second. A lone cell's restart is always such a one. |
+| An empty page first, whose cursor names the write or asks for a rescan after a restart | The first. If the cursor that a call returns could list the next change, it would be C again. |
+| Listing all keys again after a restart | Neither, but it cannot name a key that the lost write made. |
 
-A consumer that keeps a page's reads only with its cursor, as the manual's does, is not affected. `changes::a_read_of_a_page_that_was_given_up_…` is expected to fail.
-Seed 1577000901 showed it, and now passes only because its timing has changed.
+A cursor could carry its replica's place in the log, and so give away a snapshot that is older than itself. That would leave the two histories above, and was not built.
+
+A consumer that keeps a page's reads only with its cursor, as the manual's does, is not affected. `changes::a_read_of_a_page_that_was_given_up_…` is expected to fail, and so is seed 1900002071.

@@ -17,5 +17,7 @@ Redis lets a scan repeat keys, so a full fix is possible, at these prices:
 | --- | --- |
 | Never drop a share | After a few restarts each cell lists every key, for good. A program that scans one cell and sends it those keys then always gets `MOVED`. |
 | Keep it while a connection that has scanned is open | Leaders mostly change at a restart, which closes those. A pool's idle connection would keep repeats for ever. |
+| Count each cell's walks, and drop a share only when the counts are equal | One client that has walked two cells and another that has walked the third look like one whole scan. A scan that was given up would keep repeats for ever. |
+| Give the resting scan an error | Its next request is `SCAN 0`, perhaps on a new connection, just like a new scan's. All of those would have to fail, for ever. |
 
 **Tests.** `scans::a_scan_has_every_key_though_it_rests_for_minutes_while_leaders_change` in `sessions`. **Expected to fail:** the two `scans::a_resting_scan_has_every_key_though_another_…`.

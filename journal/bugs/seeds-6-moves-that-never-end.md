@@ -9,7 +9,7 @@
 | A fill's lost wake-up | 977000291 | | fixed in 0584d748 |
 | A link of one item for each round trip | 1577001643 | 1577001643 | slow, not stuck |
 | A reclaim that the check did not repeat | 1077000643 | | the check's fault |
-| A lost warrant | | 312002784, 312003720, 312005256, 912000531, 912001341, 912001701 | **open** |
+| A lost warrant | | 312002784, 312003720, 312005256, 912000531, 912001341, 912001701 | the simulator's fault |
 
 **Pieces given up.** A corrected clock made a staged piece look a week old, and it was deleted. The link then asks anew for the keys that it has told the sender of.
 This piece's batch still waited for another frame, so its key was not among them. It now asks for those too, and that alone mends the seed.
@@ -23,8 +23,9 @@ direct test: `moves::a_range_that_is_reserved_after_its_offer_wakes_the_fills` i
 **The stock.** A replica whose log was behind refused one `STOCK.RECLAIM`, and the check went on without it. With the check of 0584d748, which sends it again, the seed passes on 5b2f1610.
 
 **The lost warrant.** There are two depots. One is restored from a backup in which the other is retired. That one was admitted later, but has no [warrant](X77-a-retired-core-cell-changes-the-map.md):
-its disk was lost too, or it never linked. The restored depot cannot tell it from a depot that is still retired, and shuts it out. No fix was tried.
-The simulator's voters keep the later map though no depot does, so its operator sees nobody to admit. On real cells a second `MESH ADMIT` may well do, but that was not tried.
-Test, expected to fail: `a_restored_depot_links_to_one_that_was_admitted…` in `seeds`.
+its disk was lost too, or it never linked. The restored depot cannot tell it from a depot that is still retired, and shuts it out. That is right, since a stolen one would look the same.
+But the simulator's voters went on from a map that no disk had, so its operator saw nobody to admit. They now go back to the latest map on a disk, if that has them all as retired. Seeds 1900000503 and 1900000944 were the same.
+On real cells `MESH FLEET` shows the depot as retired, and a second `MESH ADMIT` mends it.
+Tests: `a_restored_depot_links_to_one_that_was_admitted…` in `seeds`, and `disks::an_admission_that_went_with_both_depots_disks_…` in `cells`.
 
-**faults-3** was seen once, on real cells, and may be either of the first two. It was not repeated.
+**faults-3** was seen once, on real cells, and may be either of the first two. It did not come back in 11 more runs of the suite with a long backlog, on a busy machine.

@@ -19,5 +19,6 @@ Others that it lacks and the ship names are due at once, for its own reads alone
 **Still open.** The ship's own writes may have been in reach before it was, through a neighbour or a courier file. So may those of a depot that is back from a split. If that earlier source is gone after the restart,
 the disk and every peer are as if it had never come. Only giving no grace after any restart is then safe, and [restarts-1](restarts-1-no-minute-after-a-short-blackout.md)'s tests require that grace.
 `old_values::a_home_that_restarts_after_its_disk_has_failed_gets_no_new_minute_from_a_writer_whose_neighbour_was_back_first` is expected to fail.
+A depot could note its wall clock every few seconds, as a ship does, and so bound for how long its disk had failed. An idle depot would then flush its store that often, and a wrong clock would defeat it. That was not built.
 
 **Tests.** In the links' `doubts`: `a_restarted_home_gets_no_new_minute_from_a_lately_returned_ship_that_is_the_only_source`, which was the expected failure, and `a_restarted_home_gets_no_new_minute_for_writes_that_were_not_due_yet`.
