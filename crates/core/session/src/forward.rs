@@ -18,6 +18,9 @@ use crate::work::{Step, Work};
 const SUMS: [&str; 9] =
     ["incr", "incrby", "incrbyfloat", "decr", "decrby", "hincrby", "hincrbyfloat", "zincrby", "json.numincrby"];
 
+/// Each command that [hands out](hands_out) has one of these in its name.
+const WORDS_OF_POPS: [&str; 8] = ["pop", "POP", "lmove", "LMOVE", "xreadgroup", "XREADGROUP", "claim", "CLAIM"];
+
 pub(crate) type Job = cellmesh_forward::Job<Work>;
 pub(crate) type Letter = cellmesh_forward::Letter<Work>;
 
@@ -127,7 +130,11 @@ impl cellmesh_forward::Work for Work {
     }
 
     fn hands_out(&self) -> bool {
+        // The cell of a program's client does not learn what it has called.
+        let may_pop =
+            |text: &[u8]| WORDS_OF_POPS.iter().any(|word| memchr::memmem::find(text, word.as_bytes()).is_some());
         self.commands().any(|(command, _)| hands_out(command))
+            || self.script().is_some_and(|script| script.programs().any(|it| it.is_write && may_pop(&it.source)))
     }
 
     fn waive_leader(&mut self) {

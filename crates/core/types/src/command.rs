@@ -306,7 +306,9 @@ impl Command {
                 self.check_stock(&mut keys).and_then(|()| handler(&mut keys, &args[1..]))
             }
         };
-        outcome.unwrap_or_else(Reply::from)
+        let reply = outcome.unwrap_or_else(Reply::from);
+        precedence.inspect(|it| it.review(self, args, keys, &reply));
+        reply
     }
 
     /// Runs a read of one key as a part of another command on that key. `args` starts with the key.

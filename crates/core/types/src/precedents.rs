@@ -4,12 +4,13 @@
 
 use cellmesh_crdt::protocol::V7;
 use cellmesh_crdt::{Actor, Blob, Dot, Key};
+use cellmesh_resp::Reply;
 use serde::{Deserialize, Serialize};
 
 use crate::entry::Entry;
 use crate::failure::{Failure, Outcome};
-use crate::payload;
 use crate::value::{self, ASSIGNMENT};
+use crate::{Command, payload};
 
 /// The part of an element that has the second of its push, and its precedents.
 pub(crate) const PRECEDENTS: &[u8] = &[2];
@@ -43,6 +44,9 @@ pub trait Precedence {
 
     /// Judges an element that is next for a pop. One that is given counts as handed out.
     fn judge(&self, push: Dot, age_ms: u64, precedents: Vec<Precedent>) -> Verdict;
+
+    /// Shows it a command that has run, with its keys in the order of [`Command::keys`].
+    fn review(&self, command: &Command, args: &[&[u8]], keys: &mut [&mut dyn Key], reply: &Reply);
 }
 
 /// Stores those of an element that has just been pushed.

@@ -403,7 +403,7 @@ impl Home {
             Work::Command(request) | Work::Read(request, _) => {
                 let is_fetched = || keys.iter().any(|key| !executor.ahead.knowledge_of(key).is_empty());
                 let was_fetched = is_fetched();
-                let ran = executor.run_request(request, caller, now)?;
+                let ran = executor.run_request(request, matches!(run.work, Work::Read(..)), caller, now)?;
                 if is_short(&ran.reply) {
                     self.stock.note_short(run, executor, now);
                 }

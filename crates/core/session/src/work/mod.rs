@@ -5,6 +5,7 @@ mod answered;
 mod changes;
 mod cover;
 mod executor;
+mod listed;
 mod moments;
 pub(crate) mod precedents;
 mod programs;

@@ -8,15 +8,17 @@ use std::collections::BTreeMap;
 use std::task::Waker;
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Border, Dot, Knowledge, Now, Position, Vector, probe};
+use cellmesh_crdt::{Blob, Border, Dot, Key, Knowledge, Now, Position, Vector, probe};
 use cellmesh_forward::Handout;
 use cellmesh_map::Cell;
 use cellmesh_mesh::View;
+use cellmesh_resp::Reply;
 use cellmesh_types::{Command, Precedence, Precedent, Verdict};
 use itertools::Itertools;
 use parking_lot::Mutex;
 
 use super::executor::Locked;
+use super::listed::Listed;
 use super::{Caller, Executor, Script, Step, Stop};
 
 /// An element has at most this many.
@@ -46,18 +48,30 @@ pub(crate) fn words(text: &[u8]) -> impl Iterator<Item = &[u8]> {
     text.split(|byte| byte.is_ascii() && !byte.is_ascii_alphanumeric()).filter(|word| !word.is_empty())
 }
 
-/// Whether each word of the element is one of the key's, as with `17` and `job:17`.
-pub(crate) fn names(element: &[u8], key: &[u8]) -> bool {
-    words(element).all(|word| words(key).contains(&word))
+/// The same for a key, and the digits that end a word, as in `job17`.
+pub(super) fn words_of_key(key: &[u8]) -> impl Iterator<Item = &[u8]> {
+    words(key).flat_map(|word| {
+        let digits = word.rsplit(|byte| !byte.is_ascii_digit()).next();
+        [word].into_iter().chain(digits.filter(|digits| (1..word.len()).contains(&digits.len())))
+    })
 }
 
-/// Since when pops have waited for each write.
+/// Whether each word of the element is one of the key's, as with `17` and `job:17`.
+pub(crate) fn names(element: &[u8], key: &[u8]) -> bool {
+    words(element).all(|word| words_of_key(key).contains(&word))
+}
+
+/// What a cell's pops, and the reads after them, wait for.
 #[derive(Default)]
-pub(crate) struct Waits(Mutex<BTreeMap<Dot, Duration>>);
+pub(crate) struct Waits {
+    /// When the first began to wait for each write.
+    began_at: Mutex<BTreeMap<Dot, Duration>>,
+    listed: Listed,
+}
 
 impl Waits {
     fn since(&self, dot: Dot, now: Duration) -> Duration {
-        let mut waits = self.0.lock();
+        let mut waits = self.began_at.lock();
         if waits.len() >= WAITS_MAX {
             waits.clear();
         }
@@ -68,6 +82,8 @@ impl Waits {
 /// The precedents of one command or script, over all its tries.
 #[derive(Default)]
 pub(crate) struct Precedents {
+    /// Whether its reads may wait, as under any mode but `LOCAL`.
+    pub follows_listed: std::cell::Cell<bool>,
     /// Most work needs none.
     state: RefCell<Option<Box<State>>>,
 }
@@ -89,7 +105,10 @@ struct Try {
     last: Option<Blob>,
     /// The script's own keys that have become precedents.
     promised: Vec<Blob>,
+    may_push: bool,
+    /// The writes that pops lack, and those that reads of [listed](super::listed) keys do, each with whether it may come unannounced.
     unknown: Vec<(Blob, Dot)>,
+    unread: Vec<((Blob, Dot), bool)>,
     handout: Handout,
 }
 
@@ -115,6 +134,7 @@ impl Precedents {
 
     /// Adds the earlier writes of a script's connection. It must be one that the client may have made.
     pub(super) fn offer_earlier(&self, script: &Script, (executor, caller): (&Executor, Caller)) {
+        self.change(|state| state.this_try.may_push = true);
         for step in &script.steps {
             if let Step::After(it) = step
                 && executor
@@ -130,6 +150,9 @@ impl Precedents {
 
     /// Says that a command of the script has run, and that this is a key of it which the script has changed.
     pub fn note_change(&self, command: &Command, key: &[u8]) {
+        if !self.state.borrow().as_ref().is_some_and(|state| state.this_try.may_push) {
+            return;
+        }
         if pushes(command) {
             self.change(|state| state.this_try.last = None);
         } else if saves(command) && key.len() <= NAME_BYTES_MAX {
@@ -150,10 +173,10 @@ impl Precedents {
         }
     }
 
-    /// Whether a pop has found no verdict. The try must then keep nothing.
+    /// Whether a pop or a read has found no verdict. The try must then keep nothing.
     #[inline]
     pub fn is_unknown(&self) -> bool {
-        self.state.borrow().as_ref().is_some_and(|state| !state.this_try.unknown.is_empty())
+        self.state.borrow().as_ref().is_some_and(|state| state.this_try.unknown.len() + state.this_try.unread.len() > 0)
     }
 
     /// Tries a command until it has all its verdicts.
@@ -174,7 +197,7 @@ impl Precedents {
         }
     }
 
-    /// Fetches what the last try lacked, with no key locked. It is [`Stop::Busy`] while the next is to wait, as only a leader's does.
+    /// Fetches what the last try lacked, with no key locked. It is [`Stop::Busy`] while the next is to wait, as of pops only a leader's does.
     #[cold]
     pub(super) fn find_out(
         &self,
@@ -183,13 +206,21 @@ impl Precedents {
         now: Now,
     ) -> Result<(), Stop> {
         let (view, mut must_wait) = (executor.view.load(), false);
-        for (key, dot) in self.change(|state| std::mem::take(&mut state.this_try)).unknown {
-            let is_fetched = executor.poll_cover(&key, &write_at(&key, dot), reader, Waker::noop(), now);
-            if !is_fetched && is_decided && !executor.is_field() {
+        let Try { unknown, unread, .. } = self.change(|state| std::mem::take(&mut state.this_try));
+        let lacks = |key: &Blob, dot: Dot| {
+            let is_fetched = executor.poll_cover(key, &write_at(key, dot), reader, Waker::noop(), now);
+            self.change(|state| state.are_fetched.insert((key.clone(), dot), is_fetched));
+            !is_fetched
+        };
+        for (key, dot) in unknown {
+            if lacks(&key, dot) && is_decided && !executor.is_field() {
                 let is_coming = writer(&view, dot).is_some_and(|it| it.is_core() && view.linked.contains(it.name()));
                 must_wait |= is_coming || now.uptime < executor.waits_of_pops.since(dot, now.uptime) + PATIENCE;
             }
-            self.change(|state| state.are_fetched.insert((key, dot), is_fetched));
+        }
+        for ((key, dot), is_new) in unread {
+            let in_reach = executor.ahead.goal(&Border::around_key(Position::of(&key), &key));
+            must_wait |= lacks(&key, dot) && (is_new || in_reach.covers_all(&write_at(&key, dot)));
         }
         if must_wait { Err(Stop::Busy) } else { Ok(()) }
     }
@@ -209,7 +240,8 @@ impl Precedence for Judge<'_> {
             return Vec::new();
         };
         for precedent in unindexed.drain(..) {
-            words(&precedent.key).for_each(|word| by_word.entry(word.into()).or_default().push(precedent.clone()));
+            words_of_key(&precedent.key)
+                .for_each(|word| by_word.entry(word.into()).or_default().push(precedent.clone()));
         }
         let words = words(if element.len() <= NAME_BYTES_MAX { element } else { b"" });
         let sharing = words.map(|word| by_word.get(&Blob::new(word)).map_or(&[][..], Vec::as_slice));
@@ -221,6 +253,27 @@ impl Precedence for Judge<'_> {
         }
         promised.extend(chosen.iter().filter(|it| it.dot.is_none()).map(|it| it.key.clone()));
         chosen
+    }
+
+    #[inline]
+    fn review(&self, command: &Command, args: &[&[u8]], keys: &mut [&mut dyn Key], reply: &Reply) {
+        let listed = &self.1.waits_of_pops.listed;
+        let may_list = matches!(command.group(), "sortedset" | "set" | "list") && !matches!(reply, Reply::Integer(_));
+        let may_lack = !command.is_write && keys.first().is_some_and(|key| listed.has_any(key.clock_ms()));
+        if !may_list && !may_lack {
+            return;
+        }
+        for (name, key) in command.keys(args).into_iter().zip(keys) {
+            if may_lack && self.0.follows_listed.get() {
+                let (lacked, is_new) = listed.lacked_by(name, *key);
+                for write in lacked.dots().map(|dot| (Blob::new(name), dot)) {
+                    self.0.change(|State { are_fetched, this_try }| {
+                        this_try.unread.extend((!are_fetched.contains_key(&write)).then_some((write, is_new)));
+                    });
+                }
+            }
+            may_list.then(|| listed.note(self.1, (name, *key), reply));
+        }
     }
 
     fn judge(&self, push: Dot, age_ms: u64, precedents: Vec<Precedent>) -> Verdict {

@@ -279,6 +279,7 @@ fn world_with_a_stranded_queue(commands: &str) -> World {
 fn a_job_that_is_out_of_reach_holds_up_only_its_ships_later_elements_until_it_has_come() {
     for producer in [
         "HSET {own}job:17 state queued; RPUSH {own}queue 17",
+        "HSET {own}job:17 state queued; MULTI; RPUSH {own}queue 17; EXEC",
         "MULTI; RPUSH {own}queue 17; HSET {own}job:17 state queued; EXEC",
         r#"EVAL "redis.call('hset', '{own}job:17', 'state', 'queued') redis.call('rpush', KEYS[1], 17)" 1 {own}queue"#,
     ] {
@@ -298,11 +299,45 @@ fn a_job_that_is_out_of_reach_holds_up_only_its_ships_later_elements_until_it_ha
 
 #[test]
 fn the_elements_of_a_retired_ship_are_given_without_their_jobs() {
-    let mut world = world_with_a_stranded_queue("HSET {own}job:17 state queued; RPUSH {own}queue 17");
+    let mut world = world_with_a_stranded_queue("HSET {own}job17 state queued; RPUSH {own}queue 17");
     assert_eq!(world.run_at("a", "LPOP {own}queue"), "nil");
     world.command(cellmesh_map::Change::Retire(FIELD.into()));
     world.pass(Duration::from_secs(5));
     assert_eq!(world.run_at("a", "LPOP {own}queue"), "17");
+}
+
+#[test]
+fn the_job_of_a_listed_id_is_fetched_from_a_backlog_and_no_other_key_waits() {
+    let listings = ["ZRANGEBYSCORE {own}due 0 9", r#"EVAL "return {redis.call('zpopmin', KEYS[1])[1]}" 1 {own}due"#];
+    let reads = [("HGET {own}job:17 state", "queued"), ("MULTI; HGET {own}job:17 state; EXEC", "OK; QUEUED; [queued]")];
+    for (listing, (read, job)) in listings.into_iter().cartesian_product(reads) {
+        let mut world = World::meshed(2);
+        world.return_with("HSET {own}job:17 state queued; ZADD {own}due 1 17");
+        let [cell, _] = homes_in_order(&world, "{own}");
+        assert_eq!(world.run_at(cell, "MESH READS STRICT; ZCARD {own}due"), "OK; 1");
+        world.hold(FIELD, TaskKind::Ahead, true);
+        assert_eq!(world.run_at(cell, listing), "[17]");
+        assert_eq!(read_at_once(&mut world, cell, "GET {own}job:18"), "nil");
+        assert_eq!(read_at_once(&mut world, cell, "MESH READS LOCAL; EXISTS {own}job:17"), "OK; 0");
+        let reader = world.connect(cell);
+        world.send(reader, read);
+        world.pass(MOMENT);
+        world.hold(FIELD, TaskKind::Ahead, false);
+        assert_eq!(world.receive(reader, read.split(';').count()), job, "after {listing}");
+    }
+}
+
+#[test]
+fn who_has_popped_by_a_script_finds_a_job_that_the_element_does_not_name() {
+    for cell in CORES {
+        let mut world = World::meshed(2);
+        world.return_with("HSET {own}job state queued; RPUSH {own}queue next");
+        let [leader, _] = homes_in_order(&world, "{own}");
+        assert_eq!(world.run_at(leader, "MESH READS STRICT; LLEN {own}queue"), "OK; 1");
+        let worker = world.connect(cell);
+        assert_eq!(world.run(worker, r#"EVAL "return redis.call('lpop', KEYS[1])" 1 {own}queue"#), "next");
+        assert_eq!(world.run(worker, "HGET {own}job state"), "queued", "at {cell}");
+    }
 }
 
 /// See `journal/bugs/causes-1-jobs-that-a-pop-does-not-wait-for.md`.

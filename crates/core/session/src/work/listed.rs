@@ -1,0 +1,101 @@
+//! The members that clients were shown of collections that a backlog has brought ahead of their hash tags.
+//!
+//! A scheduler lists ids, reads their jobs, and drops the ids that have none. So no read says that a key which such a member
+//! [names] is missing, until it has been fetched from that backlog.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use cellmesh_crdt::{Blob, Dot, Key, Position, Vector, hash_tag};
+use cellmesh_forward::CAUSE_LIFE;
+use cellmesh_resp::Reply;
+use cellmesh_types::kind_of;
+use parking_lot::RwLock;
+
+use super::Executor;
+use super::precedents::{names, words, words_of_key};
+
+/// A cell keeps between this many and twice as many.
+const MEMBERS_MAX: usize = 4096;
+const MEMBER_BYTES_MAX: usize = 128;
+/// For this long after a member was shown, word of its backlog may be yet to come.
+const UNANNOUNCED_MS: u64 = 2000;
+const LIFE_MS: u64 = CAUSE_LIFE.as_millis() as u64;
+
+/// By the start of its tag, its last word and itself: what each member's collection had ahead of the tag, and when it was first shown.
+type Members = BTreeMap<(Position, Blob, Blob), (Vector, u64)>;
+
+#[derive(Default)]
+pub(crate) struct Listed {
+    /// The later ones first.
+    members: RwLock<[Members; 2]>,
+    /// The time from which on every default read waits for those writes anyway.
+    ends_at_ms: AtomicU64,
+}
+
+impl Listed {
+    /// Notes the reply of a command on a collection.
+    pub fn note(&self, executor: &Executor, (name, key): (&[u8], &mut dyn Key), reply: &Reply) {
+        if hash_tag(name).is_none() || (reply.as_list().is_none_or(<[_]>::is_empty) && !matches!(reply, Reply::Bulk(_)))
+        {
+            return;
+        }
+        let (position, known) = (Position::of(name), executor.replica.published().knowledge);
+        let tag = executor.table.load().tag_around(position).span();
+        if !executor.ahead.is_active() && known.stretch_count_over(&tag) < 2 && !known.least(&tag).is_empty() {
+            return;
+        }
+        let own = Dot { actor: key.actor(), sequence: 0 };
+        let ahead = key.seen().lacked_by(&known.least(&tag)).changed([own]);
+        if ahead.is_empty() {
+            return;
+        }
+        let (mut members, now_ms) = (self.members.write(), key.clock_ms());
+        if self.ends_at_ms.swap(now_ms + LIFE_MS, Ordering::AcqRel) <= now_ms {
+            *members = Default::default();
+        }
+        let (mut unread, mut count) = (vec![reply], 0);
+        while let Some(reply) = unread.pop().filter(|_| count < MEMBERS_MAX) {
+            unread.extend(reply.as_list().unwrap_or_default().iter().take(2 * MEMBERS_MAX).rev());
+            if let Reply::Bulk(member) = reply
+                && member.len() <= MEMBER_BYTES_MAX
+                && let Some(word) = words(member).last()
+            {
+                if members[0].len() == MEMBERS_MAX {
+                    members[1] = std::mem::take(&mut members[0]);
+                }
+                // A goal that rose with each listing would never let a read run.
+                let place = (*position.tag_range().start(), word.into(), Blob::new(member));
+                let (writes, _) = members[0].entry(place).or_insert((Vector::default(), now_ms));
+                *writes = ahead.changed(writes.dots());
+                count += 1;
+            }
+        }
+    }
+
+    /// The writes that may make a missing key exist, if a member names it, and whether they may be coming unannounced.
+    #[inline]
+    pub fn lacked_by(&self, name: &[u8], key: &mut dyn Key) -> (Vector, bool) {
+        let mut last_ms = 0;
+        let (tag, mut writes) = (*Position::of(name).tag_range().start(), Vector::default());
+        for members in &*self.members.read() {
+            for word in words_of_key(name) {
+                let from = members.range((tag, word.into(), Blob::default())..);
+                let sharing = from.take_while(|((its_tag, its_word, _), _)| *its_tag == tag && **its_word == *word);
+                for (_, (ahead, shown_ms)) in sharing.filter(|((.., member), _)| names(member, name)) {
+                    (writes, last_ms) = (writes.join(ahead), last_ms.max(*shown_ms));
+                }
+            }
+        }
+        if writes.is_empty() || kind_of(key).is_some() {
+            return Default::default();
+        }
+        (writes.lacked_by(&key.seen()), key.clock_ms().abs_diff(last_ms) < UNANNOUNCED_MS)
+    }
+
+    /// Whether any member still counts at this time. It takes no lock.
+    #[inline]
+    pub fn has_any(&self, now_ms: u64) -> bool {
+        now_ms < self.ends_at_ms.load(Ordering::Acquire)
+    }
+}
