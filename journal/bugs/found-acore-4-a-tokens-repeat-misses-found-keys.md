@@ -12,6 +12,8 @@ So `WAIT` and the router treat them as declared, with no rule of their own. A re
 **Also.** A replica's own `UNCERTAIN`, as from a failed disk, counted as proof that the token was unused, and its binding was dropped. The binding now stays.
 The tester suspected that `WAIT OWN` overcounts for a repeat whose range has moved. It does not, since receipts stay with the cell that ran the write, and a test now holds that.
 
+**What failed.** At first a new leader of cluster clients, which asks the last for a reply, did not ask a second time. It now shares the code (`leaders::the_next_leader_gets_the_reply_of_a_script_that_found_keys_too`).
+
 **Not chosen.** Counting every repeat of a script for the whole ring needs no note, but one dead home would then lower its `WAIT`, and all reads would be owed.
 
 **Cost.** About 10 bytes for each found key while the token lives, and a second round trip for such a repeat. Tokens of 0.6.0 have no positions, and another cell is told of them only once the upgrade is finished.

@@ -4,6 +4,7 @@
 //! when the first says, from the same disk, that it never ran the write and never will.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use cellmesh_crdt::{Blob, CellId, Now, Position, probe};
 use cellmesh_forward::Work as _;
@@ -13,7 +14,7 @@ use cellmesh_types::{Command, Look};
 use itertools::Itertools;
 
 use super::transaction::{self, Transaction};
-use super::{Builtin, NOT_AUTHENTICATED, error, wrong_arity};
+use super::{Builtin, NOT_AUTHENTICATED, Publishers, error, wrong_arity};
 use crate::connection::{Ending, Next, Port, Session};
 use crate::forward::{Failure, Goal, Job, Outcome};
 use crate::work::{Attempt, Recalled, Sent, Token, Tokens, Work, encode_reply};
@@ -63,19 +64,20 @@ fn prepare(session: &Session, token: &[u8], command: &Command, call: &[&[u8]]) -
     Ok(script.into_attempt(false, token, session))
 }
 
-pub(super) fn start(session: &mut Session, (attempt, job): (Attempt, Job), now: Now) -> Next {
+pub(super) fn start(session: &mut Session, (attempt, mut job): (Attempt, Job), now: Now) -> Next {
     let executor = session.service.executor.clone();
     if session.is_too_late_to_write(now) {
         return Reply::from(Failure::TooLate).into();
     }
     if session.is_local(&job.positions) && executor.tokens.claim([&attempt.token]) {
         let is_unbound = executor.tokens.binding(&attempt).is_ok_and(|binding| binding.is_none());
+        Publishers::prepare(&mut job);
         let outcome = is_unbound.then(|| session.run_here(&job, now));
         executor.tokens.release([&attempt.token]);
         if let Some(Ok(outcome)) = outcome
             && !matches!(&outcome.0, Outcome::Done { reply, .. } if is_with_earlier_leader(&attempt, reply))
         {
-            return session.reply_with(outcome);
+            return session.reply_with(job, outcome);
         }
     }
     if !session.is_settled() {
@@ -190,7 +192,7 @@ async fn ask_earlier_leaders(
     mut replies: Vec<Result<Blob, Failure>>,
 ) -> Vec<Result<Blob, Failure>> {
     let executor = &port.service.executor;
-    let (mut indexes, mut jobs) = (Vec::new(), Vec::new());
+    let (mut indexes, mut recalls) = (Vec::new(), Vec::new());
     for (index, (attempt, job)) in writes.iter().enumerate() {
         if !replies[index].as_ref().is_ok_and(|reply| is_with_earlier_leader(attempt, reply)) {
             continue;
@@ -198,17 +200,14 @@ async fn ask_earlier_leaders(
         let dots = job.positions.iter().flat_map(|at| executor.tokens.writes_at(&executor.cell, &attempt.token, *at));
         let (dots, attempt) = (dots.collect_vec(), Attempt { ticket: None, ..attempt.clone() });
         for cell in executor.leaders.up().into_iter().filter(|cell| dots.iter().any(|dot| dot.actor.is_of(cell))) {
-            let work = Work::Recall { attempt: attempt.clone().into(), positions: job.positions.to_vec() };
             indexes.push(index);
-            jobs.push(Job::ask(work, cell));
+            recalls.push(Recall { cell, attempt: attempt.clone(), positions: job.positions.to_vec(), answer: None });
         }
     }
-    if !jobs.is_empty() {
-        let answers = port.run_within(jobs, Some(port.service.config.forward.leader_wait())).await;
-        for (index, answer) in indexes.into_iter().zip(answers) {
-            if let Some(Ok(Recalled::Reply(reply))) = answer.map(Outcome::into_value) {
-                replies[index] = Ok(reply);
-            }
+    ask(port, &mut recalls, Some(port.service.config.forward.leader_wait())).await;
+    for (index, recall) in indexes.into_iter().zip(recalls) {
+        if let Some(Ok(Recalled::Reply(reply))) = recall.answer {
+            replies[index] = Ok(reply);
         }
     }
     replies
@@ -239,12 +238,12 @@ impl Recall {
 }
 
 /// Gets the answers. A write whose programs have found keys is asked about a second time, with those too.
-async fn ask(port: &Port, recalls: &mut [Recall]) {
+async fn ask(port: &Port, recalls: &mut [Recall], time_max: Option<Duration>) {
     for _ in 0..2 {
         let open = recalls.iter_mut().filter(|recall| recall.answer.is_none()).collect_vec();
         let jobs = if open.is_empty() { return } else { open.iter().map(|recall| recall.job()).collect() };
-        for (recall, outcome) in open.into_iter().zip(port.run_all(jobs).await) {
-            match outcome.into_value() {
+        for (recall, outcome) in open.into_iter().zip(port.run_within(jobs, time_max).await) {
+            match outcome.map_or(Err(Failure::Behind), Outcome::into_value) {
                 Ok(Recalled::Beyond(found)) => recall.positions.extend(found),
                 answer => recall.answer = Some(answer),
             }
@@ -263,7 +262,7 @@ async fn earlier_replies(port: &Port, writes: &[(Attempt, Job)]) -> (Vec<Option<
         Some(Recall { cell: binding.cell.clone(), attempt, positions: job.positions.to_vec(), answer: None })
     });
     let mut recalls = recalls.collect_vec();
-    ask(port, &mut recalls).await;
+    ask(port, &mut recalls, None).await;
     let mut answers = recalls.into_iter().map(|recall| recall.answer);
     let (tokens, mut answered) = (&port.service.executor.tokens, Vec::new());
     let replies = writes.iter().zip(pasts).map(|((attempt, _), past)| {
@@ -364,4 +363,15 @@ async fn send(port: &Port, writes: Vec<&(Attempt, Job)>) -> Vec<Result<Blob, Fai
     sent_to.retain(|index, _| matches!(outcomes[*index], Outcome::Done { written: Some(_), .. }));
     executor.tokens.note_answered(sent_to.iter().map(|(index, cell)| (&writes[*index].0, cell)), port.now());
     outcomes.into_iter().map(Outcome::into_reply).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_replicas_own_uncertain_leaves_a_token_bound() {
+        let unbinds = |reason: &str| leaves_token_unused(&Work::nothing(), &Outcome::Failed(reason.to_owned().into()));
+        assert_eq!(["UNCERTAIN it may have run", "MISCONF the disk is full"].map(unbinds), [false, true]);
+    }
 }

@@ -8,7 +8,7 @@ use std::pin::pin;
 use std::task::Poll;
 
 use cellmesh_crdt::protocol::V7;
-use cellmesh_crdt::{Blob, Now};
+use cellmesh_crdt::{Blob, Now, Position};
 use cellmesh_forward::Login;
 use cellmesh_replica::Lsn;
 use cellmesh_resp::Reply;
@@ -41,12 +41,17 @@ impl Publishers {
     /// Call it for each job that starts.
     #[inline]
     pub fn note(&mut self, ticket: Ticket, job: &mut Job) {
-        if let Work::Script(script) = &mut job.work
-            && script.may_publish()
-        {
-            script.returns_messages = true;
+        if Self::prepare(job) {
             self.jobs.push_back(Publisher::Running(ticket));
         }
+    }
+
+    /// Has a job's messages come with its reply, and the keys that it changes, if those may be others than it names.
+    #[inline]
+    pub fn prepare(job: &mut Job) -> bool {
+        let Work::Script(script) = &mut job.work else { return false };
+        script.returns_messages = script.may_attach();
+        script.returns_messages
     }
 }
 
@@ -64,22 +69,23 @@ impl Session {
         })
     }
 
-    /// Takes the messages out of a job's outcome. Returns whether that job could have any.
+    /// Takes the messages out of a job's outcome. If that job could have any, returns the keys that it says it has changed.
     #[inline]
-    pub(crate) fn take_messages(&mut self, ticket: Ticket, outcome: &mut Outcome) -> bool {
+    pub(crate) fn take_messages(&mut self, ticket: Ticket, outcome: &mut Outcome) -> Option<Vec<Position>> {
         let is_it = |it: &&mut Publisher| matches!(it, Publisher::Running(its) if *its == ticket);
-        let Some(publisher) = self.publishers.jobs.iter_mut().find(is_it) else { return false };
+        let publisher = self.publishers.jobs.iter_mut().find(is_it)?;
         *publisher = Publisher::Ended(Vec::new(), Lsn::default());
         if let Outcome::Done { reply, lsn, .. } = outcome
-            && let Some((length, mut messages)) = Publication::detach(reply)
+            && let Some((length, (changed, mut messages))) = Publication::detach(reply)
         {
             // The cell that ran it may be a field cell.
             messages.retain(|it| self.user.as_ref().is_some_and(|user| user.name == it.user && it.check(user).is_ok()));
             let revision = self.user.as_ref().map(|user| user.vouched.edition());
             messages.iter_mut().for_each(|it| it.revision = revision);
             (*reply, *publisher) = (reply.slice(..length), Publisher::Ended(messages, *lsn));
+            return Some(changed);
         }
-        true
+        Some(Vec::new())
     }
 
     fn post(&mut self, mut messages: Vec<Publication>, lsn: Lsn) {

@@ -55,12 +55,24 @@ impl Session {
     /// Notes a write of this cell, or of that other. Its reply may leave once the returned place in the log is synced.
     #[inline]
     pub(super) fn note_write(&mut self, writer: Option<&CellId>, dot: Dot, positions: &[Position]) -> Lsn {
+        self.note_write_of(writer, dot, positions, positions)
+    }
+
+    /// The same for one that has `changed` other keys than those by which it was routed.
+    #[inline]
+    pub(super) fn note_write_of(
+        &mut self,
+        writer: Option<&CellId>,
+        dot: Dot,
+        positions: &[Position],
+        changed: &[Position],
+    ) -> Lsn {
         let executor = &self.service.executor;
         if dot.actor == executor.replica.actor() {
             self.written_here.add(positions);
         }
         executor.note_uncopied(dot, positions);
-        self.trail.note(dot, positions, self.turn_began_at);
+        self.trail.note(dot, changed, self.turn_began_at);
         if self.is_on_cluster_port() && dot.actor == executor.replica.actor() {
             self.holding.note_keys(positions);
         }

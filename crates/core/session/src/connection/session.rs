@@ -507,9 +507,10 @@ impl Session {
     }
 
     /// Answers the command with the outcome of a write that has run here.
-    pub fn reply_with(&mut self, outcome: (Outcome, Option<Box<Decision>>)) -> Next {
+    pub fn reply_with(&mut self, mut job: Job, outcome: (Outcome, Option<Box<Decision>>)) -> Next {
         self.deadline.note_write();
         let number = self.replies.reserve((1, 0), true, Join::Single, self.protocol);
+        self.publishers.note(Ticket::Reply(number, 0), &mut job);
         self.deliver_own(Ticket::Reply(number, 0), outcome);
         Next::Queued
     }
@@ -567,7 +568,7 @@ impl Session {
     }
 
     pub(super) fn deliver(&mut self, ticket: Ticket, mut outcome: Outcome) {
-        let may_have_published = self.take_messages(ticket, &mut outcome);
+        let changed = self.take_messages(ticket, &mut outcome);
         if ticket == Ticket::GivenUp {
             self.awaits_fences = false;
             return;
@@ -578,7 +579,9 @@ impl Session {
                 needed = *lsn;
                 if let Some(Written { dots, positions }) = written {
                     self.own_writes.note_unchanged();
-                    let noted = dots.iter().map(|(writer, dot)| self.note_write(Some(writer), *dot, positions));
+                    let changed = changed.as_deref().filter(|it| !it.is_empty()).unwrap_or(positions);
+                    let noted =
+                        dots.iter().map(|(writer, dot)| self.note_write_of(Some(writer), *dot, positions, changed));
                     needed = noted.fold(needed, Lsn::max);
                 }
             }
@@ -595,7 +598,7 @@ impl Session {
             Outcome::Chosen(_) => {}
         }
         // Its messages come after its own write too.
-        may_have_published.then(|| self.send_messages());
+        changed.is_some().then(|| self.send_messages());
         if let Ticket::Reply(number, _) = ticket
             && !matches!(&outcome, Outcome::Done { reply, .. } if !reply.starts_with(b"-"))
         {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::task::Waker;
 
-use cellmesh_crdt::Blob;
+use cellmesh_crdt::{Blob, Position};
 use cellmesh_forward::Login;
 use cellmesh_replica::{Lsn, Replica};
 use cellmesh_resp::Reply;
@@ -15,11 +15,16 @@ use crate::commands::Builtin;
 pub(crate) use crate::notify::wire::Publication;
 use crate::work::Executor;
 
+/// A reply names at most so many keys that its script has changed. No message names more.
+const CHANGED_MAX: usize = 4096;
 const MESSAGE_BYTES_MAX: usize = 8 << 20;
 /// Publishers wait while this much has yet to be sent.
 const QUEUED_BYTES_MAX: usize = 1 << 20;
 
 const ATTACHED: u8 = 0;
+
+/// The keys that a script has changed, and its messages.
+type Attached = (Vec<Position>, Vec<Publication>);
 
 impl Publication {
     pub fn new(channel: &[u8], text: &[u8], user: &str, executor: &Executor) -> Result<Self, Reply> {
@@ -45,20 +50,23 @@ impl Publication {
             .ok_or_else(|| "NOPERM No permissions to access a channel".into())
     }
 
-    /// A RESP reply followed by the messages of its script, its own length, and a byte that no reply ends with.
-    pub fn attach(publications: &[Self], reply: &[u8]) -> Blob {
-        let mut bytes = postcard::to_extend(publications, reply.to_vec()).expect("a vector takes any message");
+    /// A RESP reply followed by the keys that its script has changed, the messages of that, its own length, and a byte that no reply ends with.
+    pub fn attach(changed: &[Position], publications: &[Self], reply: &[u8]) -> Blob {
+        let attached = (&changed[..changed.len().min(CHANGED_MAX)], publications);
+        let mut bytes = postcard::to_extend(&attached, reply.to_vec()).expect("a vector takes any message");
         bytes.extend((reply.len() as u32).to_le_bytes().into_iter().chain([ATTACHED]));
         bytes.into()
     }
 
     /// Undoes that, and gives the reply's length, if any are attached.
-    pub fn detach(bytes: &[u8]) -> Option<(usize, Vec<Self>)> {
+    pub fn detach(bytes: &[u8]) -> Option<(usize, Attached)> {
         let (rest, length) = bytes.strip_suffix(&[ATTACHED])?.split_last_chunk()?;
         let (reply, attached) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+        postcard::take_from_bytes::<usize>(attached).ok().filter(|(count, _)| *count <= CHANGED_MAX)?;
+        let (changed, attached) = postcard::take_from_bytes(attached).ok()?;
         let (count, _) = postcard::take_from_bytes::<usize>(attached).ok()?;
         Self::check_size(count.saturating_mul(size_of::<Self>()).max(attached.len())).ok()?;
-        Some((reply.len(), postcard::from_bytes(attached).ok()?))
+        Some((reply.len(), (changed, postcard::from_bytes(attached).ok()?)))
     }
 
     pub fn bytes(&self) -> usize {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use cellmesh_crdt::{Blob, Key, Now, Position, probe};
 use cellmesh_replica::{Access, Lsn, Notes};
 use cellmesh_resp::{Protocol, Reply, parse_reply};
-use cellmesh_types::fingerprint;
+use cellmesh_types::{Recorder, fingerprint};
 use itertools::Itertools;
 use parking_lot::{Mutex, MutexGuard};
 
@@ -20,6 +20,9 @@ pub(crate) use crate::wire::Sighting;
 
 /// Stock may arrive between a program's refused take and the look at what it lacks. Or it may have deleted the stock itself.
 const VAIN_SHORTAGES_MAX: usize = 3;
+/// A try keeps this much of its commands that may need stock. That is some 40,000 takes or deletions.
+const STOCK_BYTES_MAX: usize = 4 << 20;
+const TOO_MANY_TAKES: &str = "OOM the script has too many takes and deletions to fetch stock for, and was undone";
 
 /// Programs that must be tried again take turns within a hash slot. Otherwise one could change the other's next key each time.
 #[derive(Default)]
@@ -78,15 +81,33 @@ pub(super) struct Trial {
     pub made_count: usize,
     /// The commands of the present try that may need stock, and whether a lack of it has refused one.
     stock_steps: Vec<Step>,
+    stock_bytes: usize,
     pub is_short: bool,
     publications: Vec<Publication>,
     published_bytes: usize,
+    /// The keys that it has changed, unless those are just the ones that it names.
+    changed: Vec<Position>,
     /// The last change to each key that is watched, or is about to be.
     changes: Vec<(Blob, Lsn)>,
     pub precedents: Precedents,
 }
 
+impl Script {
+    /// Whether more may come with its reply: messages, or which keys it has changed. It may find some, or only read some.
+    pub fn may_attach(&self) -> bool {
+        self.may_publish() || (self.is_transaction && !self.reads.keys.is_empty())
+    }
+}
+
 impl Trial {
+    /// Call it after the last step.
+    pub fn note_changed(&mut self, script: &Script, locked: &Locked) {
+        self.changed.clear();
+        if script.may_attach() && !(self.undeclared.is_empty() && locked.values().all(Recorder::has_changed)) {
+            self.changed.extend(locked.iter().filter(|(_, key)| key.has_changed()).map(|(name, _)| Position::of(name)));
+        }
+    }
+
     /// The moment of the program that begins now.
     ///
     /// The keys were free between two tries, and must not show a later time than its own. So the second try has a new one. A program
@@ -115,7 +136,11 @@ impl Trial {
     /// Runs a data command of a script that has programs.
     pub fn run_call(&mut self, call: Call, executor: &Executor, locked: &mut Locked) -> Reply {
         let command = call.command;
-        self.stock_steps.extend(command.may_concern_stock().then(|| Step::Command(encode_request(&call.args))));
+        if command.may_concern_stock() && self.stock_bytes <= STOCK_BYTES_MAX {
+            let request = encode_request(&call.args);
+            self.stock_bytes += request.len() + size_of::<Step>();
+            self.stock_steps.push(Step::Command(request));
+        }
         let reply = call.run(executor, locked, Some(&self.precedents));
         self.is_short |=
             is_short(&reply) || (reply.is_error() && command.may_concern_stock() && !command.is_of_stock());
@@ -190,6 +215,7 @@ impl Executor {
         loop {
             let (locked_count, program_bytes) = (trial.undeclared.len(), trial.program_bytes);
             (trial.published_bytes, trial.begun_count, trial.made_count, trial.is_short) = Default::default();
+            trial.stock_bytes = 0;
             let result = self.run_script(script, (&[], &mut trial), caller, protocol, now);
             let (publications, steps) = (take(&mut trial.publications), take(&mut trial.stock_steps));
             let is_unknown = trial.precedents.is_unknown();
@@ -200,7 +226,7 @@ impl Executor {
             let stop = match (result, failure, &trial.undeclared[locked_count..]) {
                 (Ok(ran), ..) => {
                     self.warn_of_mixed_tags(script, &trial, &ran);
-                    return Ok(self.send_messages(script, publications, Ran { handout, ..ran }));
+                    return Ok(self.send_messages(script, &trial.changed, publications, Ran { handout, ..ran }));
                 }
                 (_, Some(reason), _) => return Err(reason.into()),
                 _ if trial.is_late => Stop::Late,
@@ -214,6 +240,9 @@ impl Executor {
                 }
                 (Err(Stop::Busy), ..) if is_unknown || trial.program_bytes > program_bytes => continue,
                 (Err(Stop::Busy), ..) if trial.is_short && caller.awaits_stock => {
+                    if trial.stock_bytes > STOCK_BYTES_MAX {
+                        return Err(TOO_MANY_TAKES.to_owned().into());
+                    }
                     let needs = Work::Script(Script { steps, ..Script::default() }.into());
                     if !self.lacking_stock(&needs, now).is_empty() {
                         return Err(Stop::Short(needs.into()));
@@ -245,11 +274,11 @@ impl Executor {
         }
     }
 
-    fn send_messages(&self, script: &Script, publications: Vec<Publication>, ran: Ran) -> Ran {
+    fn send_messages(&self, script: &Script, changed: &[Position], publications: Vec<Publication>, ran: Ran) -> Ran {
         if script.returns_messages
             && self.replica.allows(cellmesh_crdt::protocol::V7)
-            && !publications.is_empty()
-            && let reply = Publication::attach(&publications, &ran.reply)
+            && !(publications.is_empty() && changed.is_empty())
+            && let reply = Publication::attach(changed, &publications, &ran.reply)
             && reply.len() <= self.config.reply_bytes_max
         {
             return Ran { reply, ..ran };

@@ -461,6 +461,19 @@ fn the_next_leader_gets_a_tokens_reply_from_the_last() {
 }
 
 #[test]
+fn the_next_leader_gets_the_reply_of_a_script_that_found_keys_too() {
+    let mut world = World::meshed(3);
+    let old = leader_among(&mut world, &CORES, "k");
+    let call = r#"MESH ONCE t EVAL "return redis.call('INCR', '{k}found')" 1 {k}"#;
+    assert_eq!(run_at_cluster_port(&mut world, old, call), "1");
+    world.report_slow(old);
+    world.pass(SECOND);
+    world.tell_fleets();
+    let new = leader_among(&mut world, &others(old), "k");
+    assert_eq!(run_at_cluster_port(&mut world, new, call), "1");
+}
+
+#[test]
 fn a_core_cell_that_has_just_started_names_the_others_or_waits_a_moment_for_them() {
     for is_dark in [false, true] {
         let mut world = World::meshed(3);

@@ -93,3 +93,42 @@ fn a_script_can_name_a_key_by_the_time() {
         "1; OK; QUEUED; QUEUED; [1 1]"
     );
 }
+
+#[test]
+fn a_message_does_not_overtake_the_write_of_a_transaction_or_script() {
+    let read = format!("MGET {}", (0..2000).map(|number| format!("{{own}}{number}")).join(" "));
+    let (set, publish) = ("redis.call('SET', '{own}k', 'new')", "redis.call('PUBLISH', 'news', 'k')");
+    let publishers = [
+        "MULTI; SET {own}k new; PUBLISH news k; MESH ONCE t EXEC".to_owned(),
+        format!(r#"MESH ONCE t EVAL "{set} {publish}" 1 {{own}}k"#),
+        format!(r#"EVAL "{set} {publish}" 1 {{own}}"#),
+        format!(r#"EVAL "{set}" 1 {{own}}; PUBLISH news k"#),
+        format!("MULTI; SET {{own}}k new; {read}; PUBLISH news k; EXEC"),
+        format!("MULTI; SET {{own}}k new; {read}; EXEC; PUBLISH news k"),
+    ];
+    let overtaken = itertools::iproduct!(0..publishers.len(), CORES).filter(|&(index, cell)| {
+        let mut world = World::new();
+        let [listener, reader] = [(); 2].map(|()| world.connect(FIELD));
+        world.run(listener, "SUBSCRIBE news");
+        world.run_at(cell, &publishers[index]);
+        assert_eq!(world.receive(listener, 1), "[message news k]");
+        world.send(reader, "GET {own}k");
+        world.pass(Duration::from_millis(500));
+        world.homes("{own}").into_iter().for_each(|home| world.replicate(home, FIELD));
+        world.receive(reader, 1) != "new"
+    });
+    assert_eq!(overtaken.collect_vec(), []);
+}
+
+#[test]
+fn a_script_keeps_only_so_many_of_its_calls_for_a_fetch_of_stock() {
+    let mut world = World::meshed(3);
+    let takes = |key_bytes: usize, amount: &str| {
+        format!(
+            "EVAL \"local key, amount, last = KEYS[1] .. string.rep('k', {key_bytes}), {amount} \
+             for i = 1, 10000 do last = redis.pcall('STOCK.TAKE', key, amount) end return last\" 1 {{own}}"
+        )
+    };
+    let scripts = [takes(1, "1"), takes(1, "string.rep('9', 900)"), takes(900, "1")];
+    assert_eq!(scripts.map(|script| world.run_at(FIELD, &script)), ["-SHORT", "-ERR", "-OOM"]);
+}
