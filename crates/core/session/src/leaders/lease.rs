@@ -131,6 +131,7 @@ impl Leases {
         self.used_at = is_used.then_some(now.uptime).or(self.used_at.filter(|at| now.uptime < *at + IDLE_TIME));
         self.is_awaited |= is_awaited;
         let counts_at = leaders.silence.lock().count(now.uptime);
+        counts_at.inspect(|_| leaders.heed_reports(now.uptime));
         let outcomes = self.line.collect(waker);
         if self.used_at.is_none() {
             self.rounds.clear();

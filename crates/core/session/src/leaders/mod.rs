@@ -14,7 +14,7 @@ pub(crate) mod scans;
 mod silence;
 pub(crate) mod walks;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
@@ -41,6 +41,9 @@ const CORES_PER_SLOW_MIN: usize = 3;
 
 /// A core cell that has started has by then linked to those that are running.
 const LINKING_TIME: Duration = Duration::from_secs(2);
+
+/// For this long after a cell has stopped, other cells' reports may still have it as linked.
+const OLD_REPORTS_TIME: Duration = Duration::from_secs(3);
 
 pub(crate) struct Leaders {
     cell: CellId,
@@ -75,6 +78,8 @@ struct Facts {
     stopping: BTreeSet<CellId>,
     /// Those whose link has ended since, until they are back.
     stopped: BTreeSet<CellId>,
+    /// Until when each of those is still passed over.
+    passed_over: BTreeMap<CellId, Duration>,
     /// The cells that were heard soon after this one's start.
     greeted: BTreeSet<CellId>,
     earlier: Vec<Weak<Layout>>,
@@ -154,7 +159,16 @@ impl Leaders {
         _ = if is_up { facts.linked.insert(peer.clone()) } else { facts.linked.remove(peer) };
         let has_stopped = facts.stopping.remove(peer);
         _ = if is_up { facts.stopped.remove(peer) } else { has_stopped && facts.stopped.insert(peer.clone()) };
+        facts.passed_over.extend((has_stopped && !is_up).then(|| (peer.clone(), now + OLD_REPORTS_TIME)));
         self.renew(facts, Some(peer).filter(|_| is_up), has_stopped, now);
+    }
+
+    /// A cell that is still reported as linked by then has started again.
+    fn heed_reports(&self, now: Duration) {
+        let facts = &mut *self.facts.lock();
+        if facts.passed_over.extract_if(.., |_, until| *until <= now).count() > 0 {
+            self.renew(facts, None, true, now);
+        }
     }
 
     /// This cell or a linked one has begun to stop, so its leads pass on while it can still hand them over.
@@ -251,7 +265,9 @@ impl Leaders {
             return;
         }
         facts.stopped.retain(|cell| !returned.contains(&cell));
-        let staying = &up - &facts.stopping;
+        facts.passed_over.retain(|cell, _| facts.stopped.contains(cell));
+        let mut staying = &up - &facts.stopping;
+        staying.retain(|cell| !facts.passed_over.contains_key(cell));
         let fit = Some(Layout::new(map, &(&staying - &facts.unfit))).filter(|layout| !layout.leads.is_empty());
         let (mut layout, old) = (fit.unwrap_or_else(|| Layout::new(map, &up)), self.layout.load_full());
         let may_keep = |lead: &Lead| {

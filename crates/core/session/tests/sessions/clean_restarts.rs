@@ -105,3 +105,19 @@ fn only_a_transaction_over_two_tags_needs_their_common_home() {
         assert_eq!(replies, "OK; QUEUED; QUEUED; -NOREPLICA");
     }
 }
+
+#[test]
+fn a_home_that_has_stopped_is_not_named_again_on_old_news_of_its_links() {
+    let mut world = World::meshed(2);
+    let stopped = leader_among(&mut world, &CORES, "k");
+    let stays = world.homes("k").into_iter().find(|home| *home != stopped).unwrap();
+    world.tell_fleets();
+    world[stopped].service.begin_stop();
+    world.pass(SECOND / 2);
+    assert_eq!(run_at_cluster_port(&mut world, stays, "INCR k"), "1");
+    world.crash(stopped);
+    for sum in 2..12 {
+        assert_eq!(run_at_cluster_port(&mut world, stays, "INCR k"), sum.to_string());
+        world.pass(SECOND / 4);
+    }
+}
