@@ -19,3 +19,6 @@ but the sessions with a write there wait for the answer, for four times that lag
 **Tests.** In `sessions`, `overload::a_forwarded_write_outwaits_a_short_silence_of_a_home_that_keeps_being_held_up`, and for the other case `overload::a_write_to_a_home_that_falls_silent_without_warning_…`.
 
 `overload::a_forwarded_write_outwaits_a_first_pause_of_one_second` in `sessions` is expected to fail.
+
+**Two histories.** A home has been silent for 0.75 s with a write under way. In one it is frozen for good, and the guarantees promise `UNCERTAIN` by now. In the other it answers 0.25 s later.
+The asking cell has heard the same in both, so that test cannot pass while that promise holds.

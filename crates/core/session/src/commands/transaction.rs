@@ -53,7 +53,7 @@ impl Transaction {
     }
 
     /// Where its keys lie, unless it will not run.
-    pub(super) fn positions(&self) -> Option<&[Position]> {
+    pub fn positions(&self) -> Option<&[Position]> {
         (!self.is_spoiled).then_some(&self.positions)
     }
 
