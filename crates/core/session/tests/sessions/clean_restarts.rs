@@ -121,3 +121,24 @@ fn a_home_that_has_stopped_is_not_named_again_on_old_news_of_its_links() {
         world.pass(SECOND / 4);
     }
 }
+
+/// A known bug: see `journal/bugs/rolling-4-a-far-ships-lock-is-sent-back.md`.
+#[test]
+#[should_panic(expected = "it was sent back until it was late")]
+fn a_far_ship_takes_a_lock_while_it_dials_a_leader_that_has_just_come_back() {
+    let mut world = World::meshed(2);
+    let leader = leader_among(&mut world, &CORES, "k");
+    let other = world.homes("k").into_iter().find(|home| *home != leader).unwrap();
+    world.link(FIELD, other);
+    world.hold(FIELD, cellmesh_sim::TaskKind::Dial, true);
+    world.cut(FIELD, &[leader]);
+    world.tell_link_down(FIELD, leader);
+    assert_eq!(world.run_at(FIELD, "SET {k}earlier 1 NX"), "OK");
+    world.pass(SECOND * 20);
+    assert_eq!(world.run_at(leader, "SET {k}second 1 NX"), "OK");
+    for (one, another, delay) in [(FIELD, other, STEP * 60), (leader, other, STEP * 20)] {
+        world.delay(one, another, delay);
+        world.delay(another, one, delay);
+    }
+    assert_eq!(world.run_at(FIELD, "SET k 1 NX"), "OK", "it was sent back until it was late");
+}
