@@ -182,7 +182,7 @@ impl Notifier {
                 let causes = self.messages.past_causes.of(&self.messages.topics[&id], now.uptime);
                 self.post.tell_causes(&id, &causes);
                 for (stamp, publication, _) in self.messages.recent.among(is_missed, within, now.uptime) {
-                    self.deliver((Some(stamp), 0), &publication, |hearer| *hearer == id);
+                    self.deliver((Some(stamp), 0), &publication, true, |hearer| *hearer == id);
                 }
                 if self.messages.topics.contains_key(&id) {
                     self.post.tell(&id, Tell::HearingAfter(self.messages.recent.heard.stamps()));
@@ -262,7 +262,9 @@ impl Notifier {
     fn take_in(&mut self, mark @ (stamp, _): Postmark, publication: &Publication, from: Option<&CellId>, now: Now) {
         let (own, bytes_max) = (self.post.cell.clone(), recent_bytes_max(self.post.tier));
         let is_source = |cell: &CellId| Some(cell) == from || stamp.is_some_and(|it| it.actor.is_of(cell));
-        if stamp.is_none_or(|stamp| self.messages.recent.add((stamp, mark.1), publication, bytes_max, now.uptime)) {
+        let recent = &mut self.messages.recent;
+        let is_in_turn = stamp.is_none_or(|stamp| recent.add((stamp, mark.1), publication, bytes_max, now.uptime));
+        if is_in_turn || (mark.1 == 0 && stamp.is_some_and(|stamp| recent.take_overtaken(stamp, now.uptime))) {
             let hearers = Topic::matching(&self.messages.hearers, &publication.channel);
             let is_heard = hearers.flatten().any(|(_, field_hearer)| field_hearer.is_none());
             // The publisher's own cell shows its writes anyway.
@@ -272,12 +274,20 @@ impl Notifier {
             if self.post.tier == Tier::Core {
                 self.messages.past_causes.add(publication, now.uptime);
             }
-            self.deliver(mark, publication, |(cell, _)| *cell == own || !is_source(cell));
+            self.deliver(mark, publication, is_in_turn, |(cell, _)| *cell == own || !is_source(cell));
         }
     }
 
     /// Gives a message to the chosen interests, here and at field cells. One that began after it is left out.
-    fn deliver(&mut self, (stamp, age_ms): Postmark, publication: &Publication, is_chosen: impl Fn(&FeedId) -> bool) {
+    ///
+    /// A field cell could not tell one that is out of turn from a repeat, so its interest ends.
+    fn deliver(
+        &mut self,
+        (stamp, age_ms): Postmark,
+        publication: &Publication,
+        is_in_turn: bool,
+        is_chosen: impl Fn(&FeedId) -> bool,
+    ) {
         let event = Event::message(publication.channel.clone(), publication.text.clone());
         let published_at = self.polled_at.uptime.checked_sub(Duration::from_millis(age_ms.into()));
         let is_later = |begun_at: Option<Duration>| age_ms > 0 && begun_at > published_at;
@@ -288,7 +298,11 @@ impl Notifier {
                 None if is_later(self.messages.begun_at.get(&id.1).copied()) => {}
                 Some(it) if is_later(it.begun_at) => {}
                 None => self.subscribers.push(id.1, event.clone(), self.executor.config.notification_bytes_max),
-                Some(it) if self.post.keeps_up(&id.0) && it.user.may_subscribe(&publication.channel, false) => {
+                Some(it)
+                    if is_in_turn
+                        && self.post.keeps_up(&id.0)
+                        && it.user.may_subscribe(&publication.channel, false) =>
+                {
                     let tell = match stamp.filter(|_| it.wants_stamps) {
                         Some(stamp) => {
                             self.post.tell_causes(id, &publication.causes);

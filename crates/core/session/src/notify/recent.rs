@@ -1,9 +1,10 @@
 //! The last messages, which a cell needs again when it has restarted or changes its uplink.
 //!
 //! Each message has a *stamp*: the run of its publisher's cell, and a rising number. Every way keeps their order, so one number
-//! for each run tells a repeat from a new message.
+//! for each run tells a repeat from a new message, but for the numbers that a new uplink has overtaken.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use cellmesh_crdt::{Actor, Dot, Vector};
@@ -36,6 +37,10 @@ impl Heard {
         is_new
     }
 
+    fn last(&self, actor: Actor) -> u64 {
+        self.0.get(&actor).map_or(0, |(last, _)| *last)
+    }
+
     pub fn stamps(&self) -> Vector {
         self.0.iter().map(|(&actor, &(sequence, _))| Dot { actor, sequence }).collect()
     }
@@ -66,6 +71,8 @@ pub(super) struct Recent {
     /// A field cell keeps its messages from this number on, and sends them again, however old or many they are.
     pub pinned_from: Option<u64>,
     kept: VecDeque<Kept>,
+    /// The numbers that later ones have come before, oldest first. They may still be on their way through an earlier uplink.
+    overtaken: VecDeque<(Actor, Range<u64>)>,
     pub bytes: usize,
 }
 
@@ -78,9 +85,11 @@ impl Recent {
         bytes_max: usize,
         now: Duration,
     ) -> bool {
+        let expected = self.heard.last(stamp.actor).saturating_add(1);
         if !self.heard.note(stamp, now) {
             return false;
         }
+        self.note_overtaken(stamp.actor, expected..stamp.sequence);
         self.bytes += publication.bytes();
         let age_then = Duration::from_millis(age_ms.into());
         self.kept.push_back(Kept { stamp, publication: publication.clone(), came_at: now, age_then });
@@ -90,6 +99,25 @@ impl Recent {
             self.bytes -= old.publication.bytes();
             self.dropped.note(old.stamp, now);
         }
+        true
+    }
+
+    fn note_overtaken(&mut self, actor: Actor, numbers: Range<u64>) {
+        if !numbers.is_empty() {
+            self.overtaken.drain(..usize::from(self.overtaken.len() == RUNS_MAX));
+            self.overtaken.push_back((actor, numbers));
+        }
+    }
+
+    /// Returns whether a message that later ones have come before is new. It is not kept, since those are in order.
+    pub fn take_overtaken(&mut self, stamp: Dot, now: Duration) -> bool {
+        let has_it =
+            |(actor, numbers): &(Actor, Range<u64>)| *actor == stamp.actor && numbers.contains(&stamp.sequence);
+        let place = self.overtaken.iter().rposition(has_it);
+        let Some((actor, numbers)) = place.and_then(|at| self.overtaken.remove(at)) else { return false };
+        self.note_overtaken(actor, numbers.start..stamp.sequence);
+        self.note_overtaken(actor, stamp.sequence + 1..numbers.end);
+        self.dropped.note(stamp, now);
         true
     }
 

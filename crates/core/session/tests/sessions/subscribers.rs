@@ -102,6 +102,20 @@ fn messages_that_queue_for_a_slow_link_outlast_the_uplink() {
 }
 
 #[test]
+fn messages_that_a_new_uplink_has_overtaken_are_heard_once() {
+    let mut world = World::new();
+    let listener = listen(&mut world, "c", "SUBSCRIBE news");
+    world.hold_messages(UPLINK, "c", SECOND * 5);
+    let messages = publish(&mut world, (FIELD, "news"), 80, 10_000);
+    world.pass(SECOND);
+    let messages = messages + "; " + &publish(&mut world, (FIELD, "news"), 1, 0);
+    world.cut(FIELD, &[UPLINK]);
+    world.pass(SECOND * 60);
+    let sorted = |text: &str| text.replace('x', "").split("; ").sorted().join("; ");
+    assert_eq!(sorted(&world.take(listener)), sorted(&messages));
+}
+
+#[test]
 fn a_subscriber_is_closed_if_the_next_uplink_no_longer_has_what_was_queued() {
     let mut world = World::new();
     let listener = listen(&mut world, FIELD, "SUBSCRIBE news");

@@ -216,6 +216,11 @@ impl World {
         self.sim.hold_back(self.number(name), self.number(peer), &[SimLane::Fetch], self.sim.now + time);
     }
 
+    /// Delays the messages that a cell passes on to a peer.
+    pub fn hold_messages(&mut self, name: &str, peer: &str, time: Duration) {
+        self.sim.hold_back(self.number(name), self.number(peer), &[SimLane::Notify], self.sim.now + time);
+    }
+
     /// Kills a cell of a meshed world, and starts it again.
     pub fn reboot(&mut self, name: &str) {
         self.sim.crash(self.number(name));
