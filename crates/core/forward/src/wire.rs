@@ -119,20 +119,21 @@ pub struct Handout {
     /// The writes that came with their pushes, each with the position of its key.
     #[serde(deserialize_with = "crate::metered_list")]
     pub writes: Vec<(Position, Dot)>,
-    /// Whether a pop has passed over an element for want of such a write.
-    pub has_withheld: bool,
+    /// The same for those that are too old to be under way unannounced.
+    #[serde(deserialize_with = "crate::metered_list")]
+    pub old_writes: Vec<(Position, Dot)>,
 }
 
 impl Handout {
     /// Whether it says nothing.
     pub fn is_empty(&self) -> bool {
-        self.writes.is_empty() && !self.has_withheld
+        self.writes.is_empty() && self.old_writes.is_empty()
     }
 
     /// Adds another.
     pub fn join(&mut self, other: &Self) {
         self.writes.extend_from_slice(&other.writes);
-        self.has_withheld |= other.has_withheld;
+        self.old_writes.extend_from_slice(&other.old_writes);
     }
 }
 

@@ -57,6 +57,6 @@ pub use inspect::{Conflict, KeyInfo, conflicts, fingerprint, key_info, kind_of, 
 pub use kind::Kind;
 pub use lost::{give_up_lost, refuse_lost_records};
 pub use once::{Recorder, settle_repeats};
-pub use precedents::{Precedence, Precedent, Verdict};
+pub use precedents::{Precedence, Precedent};
 pub use revival::Merged;
 pub use rights::KeyUse;

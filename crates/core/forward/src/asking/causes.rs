@@ -38,7 +38,6 @@ pub struct Causes {
     state: RwLock<State>,
     /// Those at single keys.
     of_keys: RwLock<State>,
-    withheld_count: AtomicU64,
     /// These can cost a fetch for each key of a tag, so only the `takers` follow them.
     guesses: RwLock<State>,
     /// The sessions that were handed an element with a guess, each until an uptime.
@@ -90,7 +89,6 @@ impl Default for Causes {
         Self {
             state: RwLock::default(),
             of_keys: RwLock::default(),
-            withheld_count: AtomicU64::default(),
             guesses: RwLock::default(),
             takers: RwLock::default(),
             ends_at_ms: (0..1 << SECTOR_BITS).map(|_| AtomicU64::new(0)).collect(),
@@ -106,9 +104,13 @@ impl Causes {
 
     /// The same for writes to single keys. However many there are, they hold up hardly any other key.
     pub fn add_keys(&self, writes: &[(Position, Dot)], table: &Table, now: Duration) {
+        self.add_keys_for(UNDER_WAY_TIME, writes, table, now);
+    }
+
+    fn add_keys_for(&self, time: Duration, writes: &[(Position, Dot)], table: &Table, now: Duration) {
         let mut all = Knowledge::default();
         writes.iter().for_each(|(position, dot)| all.raise(&around(*position), &Vector::from_iter([*dot])));
-        if let Some(mut state) = self.add_for((&self.of_keys, UNDER_WAY_TIME), &all, table, now) {
+        if let Some(mut state) = self.add_for((&self.of_keys, time), &all, table, now) {
             let keys = state.keys[0].get_or_insert_default();
             writes.iter().for_each(|(position, _)| keys.add(*position));
         }
@@ -117,12 +119,7 @@ impl Causes {
     /// Adds what came with some elements.
     pub fn add_handout(&self, handout: &Handout, table: &Table, now: Duration) {
         self.add_keys(&handout.writes, table, now);
-        self.withheld_count.fetch_add(handout.has_withheld.into(), Ordering::Release);
-    }
-
-    /// It rises when a pop of this cell's clients has passed over an element. No change to its list tells when that is free.
-    pub fn withheld_count(&self) -> u64 {
-        self.withheld_count.load(Ordering::Acquire)
+        self.add_keys_for(Duration::ZERO, &handout.old_writes, table, now);
     }
 
     /// Adds what one key has ahead of its neighbours, as after a part of a backlog.
@@ -136,6 +133,11 @@ impl Causes {
             return;
         }
         self.add_guess(writes, table, now);
+        self.add_taker(session, now);
+    }
+
+    /// Has a session follow the guesses.
+    pub fn add_taker(&self, session: SessionId, now: Duration) {
         let mut takers = self.takers.write();
         if takers.insert(session, now + CAUSE_LIFE).is_none() {
             takers.retain(|_, until| now < *until);
@@ -159,7 +161,9 @@ impl Causes {
             state.keys[1] = state.keys[0].take();
         }
         state.expected.retain(|(until, _)| now < *until);
-        state.expect(&writes.beyond(&state.kept[0]).beyond(&state.kept[1]), now + time);
+        if !time.is_zero() {
+            state.expect(&writes.beyond(&state.kept[0]).beyond(&state.kept[1]), now + time);
+        }
         state.kept[0].join(writes);
         if state.kept[0].stretch_count() > table.starts.len() + STRETCHES_MAX {
             let all = state.expected.iter_mut().map(|(_, writes)| writes).chain(&mut state.kept[..1]);

@@ -69,6 +69,8 @@ pub(super) fn start(session: &mut Session, (attempt, mut job): (Attempt, Job), n
     if session.is_too_late_to_write(now) {
         return Reply::from(Failure::TooLate).into();
     }
+    // A repeat may give the element that another connection has popped.
+    job.work.hands_out().then(|| executor.causes.add_taker(session.id, now.uptime));
     if session.is_local(&job.positions) && executor.tokens.claim([&attempt.token]) {
         let is_unbound = executor.tokens.binding(&attempt).is_ok_and(|binding| binding.is_none());
         Publishers::prepare(&mut job);
@@ -251,6 +253,16 @@ async fn ask(port: &Port, recalls: &mut [Recall], time_max: Option<Duration>) {
     }
 }
 
+/// The first answer may have been lost, and with it what the queues had ahead of their hash tags.
+fn note_recalled_element(port: &Port, queues: &[Position]) {
+    let (forwarder, table) = (&port.service.forwarder, port.service.executor.table.load());
+    for &position in queues {
+        let key = cellmesh_crdt::Border::around(position..=position);
+        let writes = vec![(table.tag_around(position).span(), forwarder.shown(&key).most(&key))];
+        forwarder.causes().add_guess(&writes.into(), &table, port.now().uptime);
+    }
+}
+
 /// For each write, what to answer instead of sending it, and the place in the log that these wait for.
 async fn earlier_replies(port: &Port, writes: &[(Attempt, Job)]) -> (Vec<Option<Result<Blob, Failure>>>, Lsn) {
     let mut lsn = Lsn::default();
@@ -265,7 +277,7 @@ async fn earlier_replies(port: &Port, writes: &[(Attempt, Job)]) -> (Vec<Option<
     ask(port, &mut recalls, None).await;
     let mut answers = recalls.into_iter().map(|recall| recall.answer);
     let (tokens, mut answered) = (&port.service.executor.tokens, Vec::new());
-    let replies = writes.iter().zip(pasts).map(|((attempt, _), past)| {
+    let replies = writes.iter().zip(pasts).map(|((attempt, job), past)| {
         let (binding, ticket) = match past? {
             Past::Settled(reply) => return Ok(reply),
             Past::Sent(sent) => sent,
@@ -274,6 +286,7 @@ async fn earlier_replies(port: &Port, writes: &[(Attempt, Job)]) -> (Vec<Option<
             Some(Ok(Recalled::Reply(reply))) => {
                 // Its dot has come with the answer.
                 port.note_repeat(None, &[]);
+                job.work.hands_out().then(|| note_recalled_element(port, &job.positions));
                 answered.extend(binding.disk.map(|_| (Attempt { ticket, ..attempt.clone() }, binding.cell)));
                 return Ok(Some(reply));
             }

@@ -28,7 +28,6 @@ use crate::notify::{Bell, BellState, Place, Yield};
 use crate::work::{Attempt, Executor, Work, encode_request};
 
 /// While no replica has taken a bell, as when none is in reach, the client looks this often, and so gets the error.
-/// So does one whose look may have passed over an element.
 const UNSET_BELL_PAUSE: Duration = Duration::from_secs(1);
 /// A client in line may be waiting for a leader that is out of reach.
 const YIELD_TIME_MAX: Duration = Duration::from_millis(100);
@@ -174,7 +173,7 @@ impl Waiting {
     }
 
     /// Returns whether to look again. The command ends at this uptime.
-    async fn wait(&mut self, port: &Port, until: Duration, may_have_passed: bool) -> bool {
+    async fn wait(&mut self, port: &Port, until: Duration) -> bool {
         let look_at = port.now().uptime + UNSET_BELL_PAUSE;
         poll_fn(|context| {
             let now = port.now().uptime;
@@ -183,7 +182,7 @@ impl Waiting {
                 return Poll::Ready(false);
             }
             let has_news = self.has_news(port, context.waker());
-            let is_unset = may_have_passed || self.keys.iter().any(|it| matches!(it.bell, Some((_, BellState::Asked))));
+            let is_unset = self.keys.iter().any(|it| matches!(it.bell, Some((_, BellState::Asked))));
             if has_news || (is_unset && now >= look_at) {
                 return Poll::Ready(true);
             }
@@ -260,8 +259,6 @@ impl Session {
             (blocking.is_some() && command.is_write).then(|| self.outwaiting(matches!(search, Search::WithToken(_))));
         self.task(async move |port| {
             let began_at = port.now().uptime;
-            let causes = port.service.forwarder.causes();
-            let mut withheld_count = causes.withheld_count();
             let found = search.outwait(command, &port, (false, terms)).await?;
             let (None, Some(Blocking { timeout, keys, takes })) = (&found, blocking) else {
                 return Ok(found.unwrap_or(Reply::NullArray.into()));
@@ -274,8 +271,7 @@ impl Session {
             let mut waiting = Waiting { user, is_led, keys: keys.into_iter().map(awaited).collect() };
             loop {
                 port.lift_deadline();
-                let has_news = waiting.wait(&port, until, causes.withheld_count() != withheld_count).await;
-                withheld_count = causes.withheld_count();
+                let has_news = waiting.wait(&port, until).await;
                 port.renew_deadline();
                 if !has_news {
                     return Ok(Reply::NullArray.into());

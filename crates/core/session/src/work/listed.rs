@@ -10,7 +10,7 @@ use cellmesh_crdt::{Blob, Dot, Key, Position, Vector, hash_tag};
 use cellmesh_forward::CAUSE_LIFE;
 use cellmesh_resp::Reply;
 use cellmesh_types::kind_of;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 use super::Executor;
 use super::precedents::{names, words, words_of_key};
@@ -22,7 +22,7 @@ const MEMBER_BYTES_MAX: usize = 128;
 const UNANNOUNCED_MS: u64 = 2000;
 const LIFE_MS: u64 = CAUSE_LIFE.as_millis() as u64;
 
-/// By the start of its tag, its last word and itself: what each member's collection had ahead of the tag, and when it was first shown.
+/// By the start of its tag, its last word and itself: what each member's collection had ahead of the tag, and when that was first shown.
 type Members = BTreeMap<(Position, Blob, Blob), (Vector, u64)>;
 
 #[derive(Default)]
@@ -31,6 +31,8 @@ pub(crate) struct Listed {
     members: RwLock<[Members; 2]>,
     /// The time from which on every default read waits for those writes anyway.
     ends_at_ms: AtomicU64,
+    /// All that collections have had ahead, and when that last grew. A dark cell's writes are so waited for only once.
+    newest: Mutex<(Vector, u64)>,
 }
 
 impl Listed {
@@ -54,6 +56,10 @@ impl Listed {
         if self.ends_at_ms.swap(now_ms + LIFE_MS, Ordering::AcqRel) <= now_ms {
             *members = Default::default();
         }
+        let mut newest = self.newest.lock();
+        if !newest.0.covers(&ahead) {
+            *newest = (newest.0.join(&ahead), now_ms);
+        }
         let (mut unread, mut count) = (vec![reply], 0);
         while let Some(reply) = unread.pop().filter(|_| count < MEMBERS_MAX) {
             unread.extend(reply.as_list().unwrap_or_default().iter().take(2 * MEMBERS_MAX).rev());
@@ -66,7 +72,7 @@ impl Listed {
                 }
                 // A goal that rose with each listing would never let a read run.
                 let place = (*position.tag_range().start(), word.into(), Blob::new(member));
-                let (writes, _) = members[0].entry(place).or_insert((Vector::default(), now_ms));
+                let (writes, _) = members[0].entry(place).or_insert((Vector::default(), newest.1));
                 *writes = ahead.changed(writes.dots());
                 count += 1;
             }

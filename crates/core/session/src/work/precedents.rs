@@ -1,24 +1,19 @@
-//! Chooses the [precedents](Precedent) of the elements that some work pushes, and judges those of the elements that it pops.
+//! Chooses the [precedents](Precedent) of the elements that some work pushes, and gathers those of the elements that it pops.
 //!
-//! A pop gives an element only once this replica has them, where it holds their keys. They then become
-//! [causes](cellmesh_forward::Causes) at the client's cell, whose reads may go to another replica.
+//! They become [causes](cellmesh_forward::Causes) at the client's cell. The work's own reads also wait for [listed](super::listed) keys.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::task::Waker;
-use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Border, Dot, Key, Knowledge, Now, Position, Vector, probe};
+use cellmesh_crdt::{Blob, Border, Dot, Key, Knowledge, Now, Position, Vector};
 use cellmesh_forward::Handout;
-use cellmesh_map::Cell;
 use cellmesh_mesh::View;
 use cellmesh_resp::Reply;
-use cellmesh_types::{Command, Precedence, Precedent, Verdict};
+use cellmesh_types::{Command, Precedence, Precedent};
 use itertools::Itertools;
-use parking_lot::Mutex;
 
 use super::executor::Locked;
-use super::listed::Listed;
 use super::{Caller, Executor, Script, Step, Stop};
 
 /// An element has at most this many.
@@ -27,9 +22,8 @@ pub(crate) const PRECEDENTS_MAX: usize = 4;
 pub(crate) const NAME_BYTES_MAX: usize = u8::MAX as usize;
 /// How many keys that share its rarest word an element is compared with.
 const CANDIDATES_MAX: usize = 64;
-/// A pop at the core waits this long for a precedent that may be out of reach, and then passes over its element.
-const PATIENCE: Duration = Duration::from_secs(2);
-const WAITS_MAX: usize = 4096;
+/// The precedents of an older element have come, or have been announced, or are out of reach. It allows for clocks that differ.
+const YOUTH_MS: u64 = 8000;
 
 /// Whether the command's keys can be precedents.
 #[inline]
@@ -61,24 +55,6 @@ pub(crate) fn names(element: &[u8], key: &[u8]) -> bool {
     words(element).all(|word| words_of_key(key).contains(&word))
 }
 
-/// What a cell's pops, and the reads after them, wait for.
-#[derive(Default)]
-pub(crate) struct Waits {
-    /// When the first began to wait for each write.
-    began_at: Mutex<BTreeMap<Dot, Duration>>,
-    listed: Listed,
-}
-
-impl Waits {
-    fn since(&self, dot: Dot, now: Duration) -> Duration {
-        let mut waits = self.began_at.lock();
-        if waits.len() >= WAITS_MAX {
-            waits.clear();
-        }
-        *waits.entry(dot).or_insert(now)
-    }
-}
-
 /// The precedents of one command or script, over all its tries.
 #[derive(Default)]
 pub(crate) struct Precedents {
@@ -90,8 +66,8 @@ pub(crate) struct Precedents {
 
 #[derive(Default)]
 struct State {
-    /// Whether each write that the replica's knowledge lacks has been fetched.
-    are_fetched: BTreeMap<(Blob, Dot), bool>,
+    /// The writes that reads wait for no longer.
+    settled: BTreeSet<(Blob, Dot)>,
     this_try: Try,
 }
 
@@ -106,8 +82,7 @@ struct Try {
     /// The script's own keys that have become precedents.
     promised: Vec<Blob>,
     may_push: bool,
-    /// The writes that pops lack, and those that reads of [listed](super::listed) keys do, each with whether it may come unannounced.
-    unknown: Vec<(Blob, Dot)>,
+    /// The writes that reads of listed keys lack, each with whether it may come unannounced.
     unread: Vec<((Blob, Dot), bool)>,
     handout: Handout,
 }
@@ -173,18 +148,18 @@ impl Precedents {
         }
     }
 
-    /// Whether a pop or a read has found no verdict. The try must then keep nothing.
+    /// Whether a read may have missed a listed key. The try must then keep nothing.
     #[inline]
     pub fn is_unknown(&self) -> bool {
-        self.state.borrow().as_ref().is_some_and(|state| state.this_try.unknown.len() + state.this_try.unread.len() > 0)
+        self.state.borrow().as_ref().is_some_and(|state| !state.this_try.unread.is_empty())
     }
 
-    /// Tries a command until it has all its verdicts.
+    /// Tries a command until it has missed none.
     #[inline]
     pub(super) fn settle<T>(
         &self,
         executor: &Executor,
-        asker: (u64, bool),
+        reader: u64,
         now: Now,
         run: impl Fn() -> Result<T, Stop>,
     ) -> Result<T, Stop> {
@@ -193,34 +168,20 @@ impl Precedents {
             if !self.is_unknown() {
                 return Ok(result);
             }
-            self.find_out(executor, asker, now)?;
+            self.find_out(executor, reader, now)?;
         }
     }
 
-    /// Fetches what the last try lacked, with no key locked. It is [`Stop::Busy`] while the next is to wait, as of pops only a leader's does.
+    /// Fetches what the last try lacked, with no key locked. It is [`Stop::Busy`] while the next is to wait.
     #[cold]
-    pub(super) fn find_out(
-        &self,
-        executor: &Executor,
-        (reader, is_decided): (u64, bool),
-        now: Now,
-    ) -> Result<(), Stop> {
-        let (view, mut must_wait) = (executor.view.load(), false);
-        let Try { unknown, unread, .. } = self.change(|state| std::mem::take(&mut state.this_try));
-        let lacks = |key: &Blob, dot: Dot| {
-            let is_fetched = executor.poll_cover(key, &write_at(key, dot), reader, Waker::noop(), now);
-            self.change(|state| state.are_fetched.insert((key.clone(), dot), is_fetched));
-            !is_fetched
-        };
-        for (key, dot) in unknown {
-            if lacks(&key, dot) && is_decided && !executor.is_field() {
-                let is_coming = writer(&view, dot).is_some_and(|it| it.is_core() && view.linked.contains(it.name()));
-                must_wait |= is_coming || now.uptime < executor.waits_of_pops.since(dot, now.uptime) + PATIENCE;
-            }
-        }
-        for ((key, dot), is_new) in unread {
-            let in_reach = executor.ahead.goal(&Border::around_key(Position::of(&key), &key));
-            must_wait |= lacks(&key, dot) && (is_new || in_reach.covers_all(&write_at(&key, dot)));
+    pub(super) fn find_out(&self, executor: &Executor, reader: u64, now: Now) -> Result<(), Stop> {
+        let mut must_wait = false;
+        for ((key, dot), is_new) in self.change(|state| std::mem::take(&mut state.this_try)).unread {
+            let (write, in_reach) =
+                (write_at(&key, dot), executor.ahead.goal(&Border::around_key(Position::of(&key), &key)));
+            must_wait |= !executor.poll_cover(&key, &write, reader, Waker::noop(), now)
+                && (is_new || in_reach.covers_all(&write));
+            self.change(|state| state.settled.insert((key, dot)));
         }
         if must_wait { Err(Stop::Busy) } else { Ok(()) }
     }
@@ -257,7 +218,7 @@ impl Precedence for Judge<'_> {
 
     #[inline]
     fn review(&self, command: &Command, args: &[&[u8]], keys: &mut [&mut dyn Key], reply: &Reply) {
-        let listed = &self.1.waits_of_pops.listed;
+        let listed = &self.1.listed;
         let may_list = matches!(command.group(), "sortedset" | "set" | "list") && !matches!(reply, Reply::Integer(_));
         let may_lack = !command.is_write && keys.first().is_some_and(|key| listed.has_any(key.clock_ms()));
         if !may_list && !may_lack {
@@ -267,8 +228,8 @@ impl Precedence for Judge<'_> {
             if may_lack && self.0.follows_listed.get() {
                 let (lacked, is_new) = listed.lacked_by(name, *key);
                 for write in lacked.dots().map(|dot| (Blob::new(name), dot)) {
-                    self.0.change(|State { are_fetched, this_try }| {
-                        this_try.unread.extend((!are_fetched.contains_key(&write)).then_some((write, is_new)));
+                    self.0.change(|State { settled, this_try }| {
+                        this_try.unread.extend((!settled.contains(&write)).then_some((write, is_new)));
                     });
                 }
             }
@@ -276,41 +237,18 @@ impl Precedence for Judge<'_> {
         }
     }
 
-    fn judge(&self, push: Dot, age_ms: u64, precedents: Vec<Precedent>) -> Verdict {
-        let (executor, view) = (self.1, self.1.view.load());
-        if Duration::from_millis(age_ms) > executor.config.horizon {
-            return Verdict::Given;
-        }
+    fn hand_out(&self, push: Dot, age_ms: u64, precedents: Vec<Precedent>) {
+        let view = self.1.view.load();
         let writes = precedents.into_iter().take(PRECEDENTS_MAX).map(|it| (it.key, it.dot.unwrap_or(push)));
-        let known = executor.replica.published().knowledge;
-        let is_here = |(key, dot): &(Blob, Dot)| known.covers_all(&write_at(key, *dot));
-        let writes = writes.filter(|write| is_here(write) || may_come(&view, push, write)).collect_vec();
-        self.0.change(|State { are_fetched, this_try }| {
-            let lacked = writes.iter().filter(|write| view.serves(Position::of(&write.0)) && !is_here(write));
-            let verdicts = lacked.map(|write| match are_fetched.get(write) {
-                // That includes a push of this very script.
-                _ if write.1.actor == executor.replica.actor() => Verdict::Given,
-                Some(true) => Verdict::Given,
-                Some(false) if write.1.actor == push.actor => Verdict::WithheldWithLater,
-                Some(false) => Verdict::Withheld,
-                None => {
-                    this_try.unknown.push(write.clone());
-                    Verdict::Unknown
-                }
-            });
-            let verdict = verdicts.max().unwrap_or(Verdict::Given);
-            if verdict == Verdict::Given {
-                for (key, dot) in writes.into_iter().filter(|(_, dot)| !dot.is_pending()) {
-                    this_try.handout.writes.push((Position::of(&key), dot));
-                    // An element that is moved keeps them.
-                    this_try.unindexed.push(Precedent { key, dot: Some(dot) });
-                }
-            } else if verdict != Verdict::Unknown {
-                probe!("session: a pop passes over an element that came before its precedent");
-                this_try.handout.has_withheld = true;
+        self.0.change(|State { this_try: Try { handout, unindexed, .. }, .. }| {
+            for (key, dot) in writes.filter(|(_, dot)| !dot.is_pending()) {
+                let position = Position::of(&key);
+                let is_expected = age_ms < YOUTH_MS && may_name(&view, push, position);
+                if is_expected { &mut handout.writes } else { &mut handout.old_writes }.push((position, dot));
+                // An element that is moved keeps them.
+                unindexed.push(Precedent { key, dot: Some(dot) });
             }
-            verdict
-        })
+        });
     }
 }
 
@@ -318,15 +256,10 @@ fn write_at(key: &[u8], dot: Dot) -> Knowledge {
     vec![(Border::around_key(Position::of(key), key), Vector::from_iter([dot]))].into()
 }
 
-fn writer(view: &View, dot: Dot) -> Option<&Cell> {
-    let map = view.map.as_ref()?;
-    map.cell(dot.actor.writer(map.cells().map(Cell::name))?)
-}
-
-/// Whether a write is worth waiting for. A field cell may be stolen, so its pushes count only for keys that it holds.
-fn may_come(view: &View, push: Dot, (key, dot): &(Blob, Dot)) -> bool {
-    let holds = |cell: &Cell| view.map.iter().any(|map| map.range_at(Position::of(key)).member(cell.name()).is_some());
-    writer(view, push).is_some_and(|cell| cell.is_core() || holds(cell))
-        && writer(view, *dot).is_some_and(|cell| !cell.is_retired())
-        && !view.lost_disks.may_have_taken(dot.actor)
+/// A false cause holds up reads, and a field cell may be stolen. So its pushes are believed only for keys that it holds.
+fn may_name(view: &View, push: Dot, position: Position) -> bool {
+    view.map.iter().any(|map| {
+        map.range_at(position).members().iter().any(|member| push.actor.is_of(&member.cell))
+            || map.cells().any(|cell| cell.is_core() && push.actor.is_of(cell.name()))
+    })
 }

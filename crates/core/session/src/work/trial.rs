@@ -220,7 +220,7 @@ impl Executor {
             let (publications, steps) = (take(&mut trial.publications), take(&mut trial.stock_steps));
             let is_unknown = trial.precedents.is_unknown();
             if is_unknown {
-                trial.precedents.find_out(self, (caller.writer, script.decided_at.is_some()), now)?;
+                trial.precedents.find_out(self, caller.writer, now)?;
             }
             let (handout, failure) = (trial.precedents.end_try(), trial.failure.take().filter(|_| !is_unknown));
             let stop = match (result, failure, &trial.undeclared[locked_count..]) {

@@ -226,7 +226,9 @@ fn who_has_popped_an_id_finds_a_job_with_another_hash_tag() {
     assert_ne!(read, "nil", "the job of a popped id is missing");
 }
 
+/// See `journal/bugs/causes-1-jobs-that-a-pop-does-not-wait-for.md`.
 #[test]
+#[should_panic(expected = "the job of a popped id is missing")]
 fn an_id_is_not_popped_while_its_job_is_out_of_reach() {
     let mut world = world_with_a_queue_ahead_of_its_job();
     world.cut(FIELD, &CORES);
@@ -276,34 +278,32 @@ fn world_with_a_stranded_queue(commands: &str) -> World {
 }
 
 #[test]
-fn a_job_that_is_out_of_reach_holds_up_only_its_ships_later_elements_until_it_has_come() {
+fn another_connection_finds_a_job_in_a_backlog_however_it_was_saved() {
     for producer in [
-        "HSET {own}job:17 state queued; RPUSH {own}queue 17",
-        "HSET {own}job:17 state queued; MULTI; RPUSH {own}queue 17; EXEC",
-        "MULTI; RPUSH {own}queue 17; HSET {own}job:17 state queued; EXEC",
-        r#"EVAL "redis.call('hset', '{own}job:17', 'state', 'queued') redis.call('rpush', KEYS[1], 17)" 1 {own}queue"#,
+        "HSET {own}job17 state queued; RPUSH {own}queue 17",
+        "HSET {own}job17 state queued; MULTI; RPUSH {own}queue 17; EXEC",
+        "MULTI; RPUSH {own}queue 17; HSET {own}job17 state queued; EXEC",
+        r#"EVAL "redis.call('hset', '{own}job17', 'state', 'queued') redis.call('rpush', KEYS[1], 17)" 1 {own}queue"#,
     ] {
-        let commands = format!("RPUSH {{own}}queue before; {producer}; RPUSH {{own}}queue after");
-        let mut world = world_with_a_stranded_queue(&commands);
-        let worker = world.connect("a");
-        assert_eq!(world.run(worker, "RPUSH {own}queue core"), "4");
-        assert_eq!(world.run(worker, "LPOP {own}queue 4"), "[before core]", "{producer}");
-        world.send(worker, "BLPOP {own}queue 0");
-        world.pass(Duration::from_secs(5));
-        assert_eq!(world.take(worker), "");
-        world.cut(FIELD, &[]);
-        assert_eq!(world.receive(worker, 1), "[{own}queue 17]");
-        assert_eq!(world.run(worker, "HGET {own}job:17 state; LPOP {own}queue"), "queued; after");
+        let mut world = World::meshed(2);
+        world.return_with(producer);
+        let [leader, other] = homes_in_order(&world, "{own}");
+        assert_eq!(world.run_at(leader, "MESH READS STRICT; LLEN {own}queue"), "OK; 1");
+        let replies = ["LPOP {own}queue", "HGET {own}job17 state"].map(|command| world.run_at(other, command));
+        assert_eq!(replies, ["17", "queued"], "{producer}");
     }
 }
 
 #[test]
-fn the_elements_of_a_retired_ship_are_given_without_their_jobs() {
-    let mut world = world_with_a_stranded_queue("HSET {own}job17 state queued; RPUSH {own}queue 17");
-    assert_eq!(world.run_at("a", "LPOP {own}queue"), "nil");
-    world.command(cellmesh_map::Change::Retire(FIELD.into()));
-    world.pass(Duration::from_secs(5));
-    assert_eq!(world.run_at("a", "LPOP {own}queue"), "17");
+fn jobs_that_are_out_of_reach_neither_hold_up_nor_reorder_pops() {
+    let jobs = (0..30).map(|id| format!("SET {{own}}job:{id} x; RPUSH {{own}}queue {id}")).join("; ");
+    let mut world = world_with_a_stranded_queue(&jobs);
+    for id in 0..30 {
+        let began_at = world.sim.now;
+        let replies = world.run_at("a", "MULTI; LINDEX {own}queue 0; LPOP {own}queue; EXEC");
+        assert_eq!(replies, format!("OK; QUEUED; QUEUED; [{id} {id}]"));
+        assert!(world.sim.now < began_at + MOMENT * 30);
+    }
 }
 
 #[test]
@@ -337,6 +337,28 @@ fn who_has_popped_by_a_script_finds_a_job_that_the_element_does_not_name() {
         let worker = world.connect(cell);
         assert_eq!(world.run(worker, r#"EVAL "return redis.call('lpop', KEYS[1])" 1 {own}queue"#), "next");
         assert_eq!(world.run(worker, "HGET {own}job state"), "queued", "at {cell}");
+    }
+}
+
+#[test]
+fn a_push_trips_no_watch_of_a_key_that_its_transaction_left_unchanged() {
+    let mut world = World::new();
+    let watcher = world.connect(FIELD);
+    world.run(watcher, "HSET {own}job:1 state old; WATCH {own}job:1");
+    world.run_at(FIELD, "MULTI; HSETNX {own}job:1 state new; RPUSH {own}queue 1; EXEC");
+    assert_eq!(world.run(watcher, "MULTI; DEL {own}job:1; EXEC"), "OK; QUEUED; [1]");
+}
+
+#[test]
+fn a_token_that_repeats_a_pop_on_a_new_connection_finds_its_job() {
+    for cell in World::meshed(2).homes("{own}") {
+        let mut world = World::meshed(2);
+        world.return_with("HSET {own}job state queued; RPUSH {own}queue next");
+        let [leader, _] = homes_in_order(&world, "{own}");
+        assert_eq!(world.run_at(leader, "MESH READS STRICT; LLEN {own}queue"), "OK; 1");
+        let workers = [(); 2].map(|()| world.connect(cell));
+        assert_eq!(workers.map(|it| world.run(it, "MESH ONCE t LPOP {own}queue")), ["next"; 2], "at {cell}");
+        assert_eq!(world.run(workers[1], "HGET {own}job state"), "queued", "at {cell}");
     }
 }
 

@@ -12,7 +12,7 @@ use crate::entry::Entry;
 use crate::failure::{Failure, Outcome};
 use crate::kind::Kind;
 use crate::list::{self, REPLACEMENT};
-use crate::precedents::Choice;
+use crate::precedents;
 
 pub(super) const COMMANDS: &[Command] = &[
     Command::write("lpush", -3, |entry, values| push(entry, End::Left, values, true)),
@@ -84,37 +84,21 @@ fn push(entry: &mut Entry, end: End, values: Args, makes_list: bool) -> Outcome 
     Ok(Reply::count(length + values.len()))
 }
 
-/// The names and values of up to so many elements that a pop may take from one end.
+/// The names and values of up to so many elements from one end, which are about to be handed out.
 fn peek(entry: &mut Entry, end: End, count: usize) -> Outcome<Vec<(Blob, Blob)>> {
     let length = length(entry)?;
-    let (count, is_reversed, mut choice) = (count.min(length), end == End::Right, Choice::default());
-    let [nearest, rest] =
-        if is_reversed { [length - count..length, 0..length - count] } else { [0..count, count..length] };
-    let mut takes = |entry: &mut Entry, name: &[u8]| choice.takes(entry, name);
-    let mut found = read_some(entry, (nearest, is_reversed), count, &mut takes);
-    if found.len() < count {
-        found.extend(read_some(entry, (rest, is_reversed), count - found.len(), takes));
-    }
-    choice.finish().map(|()| found)
+    let count = count.min(length);
+    let found = read(entry, if end == End::Left { 0..count } else { length - count..length }, end == End::Right);
+    found.iter().for_each(|(name, _)| precedents::hand_out(entry, name));
+    Ok(found)
 }
 
 fn read(entry: &mut Entry, indexes: Range<usize>, is_reversed: bool) -> Vec<(Blob, Blob)> {
-    read_some(entry, (indexes, is_reversed), usize::MAX, |_, _| true)
-}
-
-fn read_some(
-    entry: &mut Entry,
-    (indexes, is_reversed): (Range<usize>, bool),
-    count: usize,
-    mut is_wanted: impl FnMut(&mut Entry, &[u8]) -> bool,
-) -> Vec<(Blob, Blob)> {
     let mut found = Vec::new();
     list::visit(entry, indexes, is_reversed, |entry, _, name, value| {
-        if is_wanted(entry, &name) {
-            entry.take_room(1, 4 * size_of::<Reply>() + 2 * value.len());
-            found.push((name, value));
-        }
-        if found.len() < count { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        entry.take_room(1, 4 * size_of::<Reply>() + 2 * value.len());
+        found.push((name, value));
+        ControlFlow::Continue(())
     });
     found
 }
