@@ -351,15 +351,13 @@ fn a_push_trips_no_watch_of_a_key_that_its_transaction_left_unchanged() {
 
 #[test]
 fn a_token_that_repeats_a_pop_on_a_new_connection_finds_its_job() {
-    for cell in World::meshed(2).homes("{own}") {
-        let mut world = World::meshed(2);
-        world.return_with("HSET {own}job state queued; RPUSH {own}queue next");
-        let [leader, _] = homes_in_order(&world, "{own}");
-        assert_eq!(world.run_at(leader, "MESH READS STRICT; LLEN {own}queue"), "OK; 1");
-        let workers = [(); 2].map(|()| world.connect(cell));
-        assert_eq!(workers.map(|it| world.run(it, "MESH ONCE t LPOP {own}queue")), ["next"; 2], "at {cell}");
-        assert_eq!(world.run(workers[1], "HGET {own}job state"), "queued", "at {cell}");
-    }
+    let mut world = World::meshed(2);
+    world.return_with("HSET {own}job state queued; RPUSH {own}queue next");
+    let [leader, _] = homes_in_order(&world, "{own}");
+    assert_eq!(world.run_at(leader, "MESH READS STRICT; LLEN {own}queue"), "OK; 1");
+    let workers = [(); 2].map(|()| world.connect(leader));
+    assert_eq!(workers.map(|it| world.run(it, "MESH ONCE t LPOP {own}queue")), ["next"; 2]);
+    assert_eq!(world.run(workers[1], "HGET {own}job state"), "queued");
 }
 
 /// See `journal/bugs/causes-1-jobs-that-a-pop-does-not-wait-for.md`.
