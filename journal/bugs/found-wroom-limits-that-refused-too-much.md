@@ -16,6 +16,7 @@ The limit of a value also refused two older reproductions that fit. It is now a 
 **Left of 5.** A write still waits if the budget cannot hold it beside the replies, as one of 12 MiB beside 24 MiB at a cell of 128.
 
 **Left of 6.** A linked ship of 64 MiB still allows only 500 keys. With 4,500 it peaked at 90 MiB resident, of which about 50 are code, and so failed the reproduction of shortcuts-3.
+Beside a stopped one, a depot read 5,334 keys. That ship then returned before their source, and peaked at 83 MiB resident, with 30 of its own afterwards.
 A dark one must count too. It may return before or after the keys' source, which may go dark at any time, and the depot sees the same in both cases. In the first it must take all their knowledge, or never agree.
 Withholding the range from it was weighed: its words would still carry all that knowledge, and a lost source would keep it behind for good.
 
