@@ -45,6 +45,8 @@ struct Surroundings<'a, 'b, 'c, 'd> {
     now: Now,
     moment: Moment,
     ends_at: Duration,
+    /// The length of the names of all undeclared keys, over all tries.
+    found_bytes: usize,
     missing: BTreeSet<Blob>,
     /// The uptime at which the search for more of those ends.
     searches_until: Duration,
@@ -78,6 +80,7 @@ impl Program {
             caller,
             program: self,
             user,
+            found_bytes: trial.undeclared.iter().map(|key| key.len()).sum(),
             moment: trial.begin_program(executor, locked, now),
             locked,
             notes,
@@ -101,6 +104,9 @@ impl Program {
             resume_unwind(cause);
         }
         host.trial.failure = match outcome {
+            _ if host.found_bytes > bytes_max => {
+                Some(format!("OOM the names of the script's keys take over {bytes_max} bytes, and it was undone"))
+            }
             // What it did after a missing key may come from an old value of that.
             _ if !host.missing.is_empty() => None,
             _ if host.has_foreign_key => Some(FOREIGN_KEY.into()),
@@ -179,8 +185,12 @@ impl Surroundings<'_, '_, '_, '_> {
             return Ok(None);
         }
         for key in missing.iter().map(|key| Blob::new(key)).filter(|key| self.missing.insert(key.clone())) {
+            self.found_bytes += key.len();
             self.trial.undeclared.push(key);
             self.searches_until = self.executor.host.uptime(self.now) + SEARCH_TIME;
+        }
+        if self.found_bytes > self.executor.config.program_bytes_max {
+            return Ok(None);
         }
         let call = Call { command, args: args.into(), keys };
         let outcome = catch_unwind(AssertUnwindSafe(|| match missing.is_empty() {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use cellmesh_session::Config;
 use cellmesh_sim::TaskKind;
 use itertools::{Itertools, iproduct};
 
@@ -251,6 +252,16 @@ fn a_session_reads_what_its_tokens_repeat_has_written_to_a_found_key() {
     world.rejoin(first);
     world.pass(SECOND * 5);
     assert_eq!([&call, "GET {t}k"].map(|command| world.run(client, command)), ["1"; 2]);
+}
+
+#[test]
+fn the_names_of_found_keys_must_fit_a_scripts_memory_as_declared_ones_must() {
+    let mut world = World::with(Config { program_bytes_max: 1 << 20, ..Config::default() }, &[]);
+    let script = |count: usize| {
+        let body = "redis.call('GET', KEYS[1] .. i .. string.rep('k', 1000))";
+        format!("EVAL \"for i = 1, {count} do {body} end return 1\" 1 {{own}}")
+    };
+    assert_eq!([900, 1100].map(|count| world.run_at(FIELD, &script(count))), ["1", "-OOM"]);
 }
 
 /// A known bug: see `journal/bugs/scripts-4-a-key-named-by-an-id-ahead-of-the-clock.md`.
