@@ -28,18 +28,20 @@ pub(crate) struct Estate {
 struct Legacy {
     /// The run's first dot, or the fold's anchor.
     run: Dot,
+    round: u64,
     from: Point,
     to: Point,
-    /// The runs that have stood for it before, if the key has come back more than once.
+    /// The writes by which a cell may know it instead: the runs of earlier undeletes, and the closings of rounds that may have
+    /// folded it.
     heirs: Vec<Dot>,
     /// Whether every replica has seen it.
     is_stable: bool,
 }
 
 impl Legacy {
-    fn whole(run: Dot, total: Amount) -> Self {
+    fn whole(run: Dot, round: u64, total: Amount) -> Self {
         let to = Point { sequence: run.sequence, total };
-        Self { run, from: Point::default(), to, heirs: Vec::new(), is_stable: true }
+        Self { run, round, from: Point::default(), to, heirs: Vec::new(), is_stable: true }
     }
 
     fn is_left(&self) -> bool {
@@ -68,14 +70,14 @@ impl Legacy {
 impl Estate {
     /// For all the increments that a number counts, if there are any.
     pub(crate) fn of(number: &Number, assigned_ms: u64) -> Option<Self> {
-        let mut legacies = Vec::from_iter(number.counted_folds().map(|it| Legacy::whole(it.anchor, it.total.clone())));
+        let mut legacies = Vec::from_iter(number.counted_folds().map(|it| Legacy::whole(it.anchor, it.round, it.total.clone())));
         for run in number.unfolded_runs() {
             if run.is_heir() {
                 let left = Self::left_of(run, number).into_iter().flat_map(|estate| estate.legacies);
                 legacies.extend(left.map(|it| Legacy { heirs: [&it.heirs[..], &[run.first]].concat(), ..it }));
                 continue;
             }
-            let legacy = |(from, to)| Legacy { run: run.first, from, to, heirs: Vec::new(), is_stable: false };
+            let legacy = |(from, to)| Legacy { run: run.first, round: run.round, from, to, heirs: Vec::new(), is_stable: false };
             legacies.extend(voids::counted_stretches(run, number).map(legacy));
         }
         legacies.retain(Legacy::is_left);
@@ -100,7 +102,13 @@ impl Estate {
         let has_stub = items.iter().any(|item| item.role == Role::Stub);
         let witnessed: Vector = items.iter().flat_map(Item::witnessed).collect();
         for legacy in &mut self.legacies {
-            legacy.is_stable |= !has_stub || !witnessed.has(Dot { sequence: legacy.to.sequence, ..legacy.run });
+            let last = Dot { sequence: legacy.to.sequence, ..legacy.run };
+            legacy.is_stable |= !has_stub || !witnessed.has(last);
+            // Every replica had it when a later round closed, and may since have seen only a fold.
+            for closing in closings.iter().filter(|closing| closing.round > legacy.round && closing.known.has(last)) {
+                legacy.is_stable = true;
+                legacy.heirs.push(closing.dot);
+            }
         }
         self.since = since;
         let run = Run::payload(round, Dot::pending(actor), &self.worth().unwrap_or_default());

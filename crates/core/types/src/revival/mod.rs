@@ -71,6 +71,7 @@ fn revive(entry: &mut Entry, args: Args) -> Outcome {
     let begin_write = if is_under_a_life { Entry::begin_write } else { Entry::begin_write_apart };
 
     let has_left_out = kind == Kind::Stream && stream::saved::leave_out_live_groups(entry, &mut items);
+    stream::saved::note_revivals(entry, &mut items);
     let progress = items.extract_if(.., |item| stream::saved::is_progress(item)).collect_vec();
     let items = items.into_iter().filter_map(|item| beside_stored(entry, item)).collect_vec();
     let assigned = items.iter().map(|item| item.unit.clone()).dedup().collect_vec();

@@ -83,6 +83,12 @@ impl Header {
         })
     }
 
+    /// Whether a concurrent deletion of the stream has taken entries before the first, which no header counts.
+    pub fn misses_removals(&self, key: &mut dyn Key) -> bool {
+        let first = sorted(key).first_from(&entry_name(Id::MIN), &Role::Entry.prefix());
+        first.and_then(|name| Stamp::of(key.unit(&name)?)).is_some_and(|first| first.previous > self.last.0)
+    }
+
     /// The name bits in `last`, if an id is there.
     pub fn last_cell(&self) -> Option<u32> {
         (self.last.0 > Id::MIN).then_some(self.last.1)
@@ -278,6 +284,7 @@ pub(crate) fn remove(entry: &mut Entry, gone: &[Listed], highest: fn(&mut Header
     let Some(last) = gone.iter().max() else { return };
     let mut header = Header::read(entry.shown());
     header.annex.is_mixed |= !gone.iter().map(|it| it.ticket.lane.name_bits()).chain(header.last_cell()).all_equal();
+    header.annex.is_mixed |= header.misses_removals(entry.shown());
     header.last = header.last.max((last.id, last.ticket.lane.name_bits()));
     header.removed_count = header.removed_count.saturating_add(gone.len() as u64);
     *highest(&mut header) = last.id.max(*highest(&mut header));

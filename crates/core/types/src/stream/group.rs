@@ -62,6 +62,7 @@ pub(crate) struct Group<'a> {
     pub(super) is_changed: bool,
     /// Whether this cell or a writer of the group has heard that annexes are allowed.
     pub(super) may_annex: bool,
+    pub(super) has_noted_pending: bool,
 }
 
 /// The names of a stream's groups, in order.
@@ -107,7 +108,7 @@ pub(crate) fn pass_over_if_early(entry: &mut Entry, Listed { id, ticket }: Liste
     }
 }
 
-fn fresh_name(entry: &mut Entry) -> u64 {
+pub(super) fn fresh_name(entry: &mut Entry) -> u64 {
     xxh3_64(&entry.fresh_name())
 }
 
@@ -123,7 +124,7 @@ impl<'a> Group<'a> {
         let mut birth = Birth { names: [fresh_name(entry)].into(), ..Birth::default() };
         let (progress, acknowledged, may_annex) = (Progress::new(), BTreeMap::new(), entry.allows(V7));
         birth.annex.is_clean = may_annex;
-        Self { name, birth, progress, acknowledged, expired_consumers: BTreeSet::new(), is_changed: true, may_annex }
+        Self { name, birth, progress, acknowledged, expired_consumers: BTreeSet::new(), is_changed: true, may_annex, has_noted_pending: false }
     }
 
     pub fn start_at(mut self, entry: &mut Entry, id: Id, read_count: Option<u64>) {
@@ -207,6 +208,10 @@ impl<'a> Group<'a> {
         let mut is_settled = is_stored && versions.len() == 1 && sides.len() == 1;
         let may_annex = stored.allows(V7) || birth.annex.is_used() || sides.iter().any(|side| side.annex.is_used());
         for side in &mut sides {
+            if !birth.annex.revivals.is_subset(&side.births) {
+                side.take_back_doubted(stored, name, &birth);
+                is_settled = false;
+            }
             if let Some(id) = birth.rewind_missed_by(side) {
                 side.rewind(stored, &birth, id);
                 is_settled = false;
@@ -221,7 +226,7 @@ impl<'a> Group<'a> {
             acknowledged = leftovers::judge(entry, name, &mut rulings);
         }
         Some((
-            Self { name, birth, progress, acknowledged, expired_consumers, is_changed: !is_settled, may_annex },
+            Self { name, birth, progress, acknowledged, expired_consumers, is_changed: !is_settled, may_annex, has_noted_pending: false },
             rulings,
         ))
     }
@@ -304,7 +309,7 @@ impl<'a> Group<'a> {
         // Redis works the lag out from counts, which holds only while entries come and go in the order of their ids.
         let counted = |backlog: &mut Backlog, key: &mut dyn Key| {
             let has_one_adder = backlog.cells(key).chain(header.last_cell()).all_equal();
-            (!has_one_adder || header.annex.is_mixed || annex.is_mixed || !annex.gaps.is_empty())
+            (!has_one_adder || header.annex.is_mixed || header.misses_removals(key) || annex.is_mixed || !annex.gaps.is_empty())
                 .then(|| backlog.count(key))
         };
         if let Some(lag) = self.with_backlog(key, counted) {
@@ -329,7 +334,9 @@ impl<'a> Group<'a> {
             });
             self.progress.readers.retain(|reader, _| live.contains(reader));
         }
+        self.note_pending(entry.shown());
         entry.put(&Role::Progress.name(self.name), ASSIGNMENT, 0, self.encoded_progress());
+        self.has_noted_pending = false;
         self.progress.readers.insert(actor, Dot::PENDING);
     }
 

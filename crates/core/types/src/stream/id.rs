@@ -59,7 +59,7 @@ impl Id {
         })
     }
 
-    fn number(self) -> u128 {
+    pub fn number(self) -> u128 {
         u128::from(self.ms) << u64::BITS | u128::from(self.sequence)
     }
 

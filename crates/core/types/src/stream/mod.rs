@@ -5,6 +5,7 @@
 //! `journal/streams.md`.
 
 pub(crate) mod backlog;
+mod doubts;
 pub(crate) mod entries;
 pub(crate) mod group;
 pub(crate) mod id;

@@ -95,6 +95,7 @@ impl Group<'_> {
             Some(_) => removal::remove_unit(entry, &name),
             None => {}
         }
+        self.note_pending(entry.shown());
         entry.put(&name, ASSIGNMENT, time_ms, payload::encode(delivery));
         self.is_changed = true;
     }

@@ -34,6 +34,8 @@ pub(super) struct Settings {
     rewinds: Vec<(u64, Id)>,
     /// Whether its maker is known to have removed an expired group of its name, so that it has no [leftovers](super::leftovers).
     pub is_clean: bool,
+    /// A name for each time that the group has come back from a backup.
+    pub revivals: BTreeSet<u64>,
 }
 
 impl Birth {
@@ -42,6 +44,7 @@ impl Birth {
         self.annex.are_passes_noted = self.has_noted_passes() && other.has_noted_passes();
         self.annex.is_clean |= other.annex.is_clean;
         self.names.extend(&other.names);
+        self.annex.revivals.extend(&other.annex.revivals);
         self.start.join(&other.start);
         self.annex.rewinds.retain(|rewind| !other.annex.rewinds.contains(rewind));
         self.annex.rewinds.splice(..0, other.annex.rewinds.iter().copied());
@@ -62,9 +65,10 @@ impl Birth {
         }
     }
 
-    /// Its own, and those of its rewinds.
+    /// Its own, and those of its rewinds and revivals.
     pub(super) fn all_names(&self) -> BTreeSet<u64> {
-        self.names.iter().copied().chain(self.annex.rewinds.iter().map(|(name, _)| *name)).collect()
+        let rewinds = self.annex.rewinds.iter().map(|(name, _)| name);
+        self.names.iter().chain(rewinds).chain(&self.annex.revivals).copied().collect()
     }
 
     /// The lowest id that the group was set back to without that side's knowledge.
@@ -75,7 +79,7 @@ impl Birth {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Progress {
-    /// The names of the births and rewinds that it comes from. It counts while one of those births is there.
+    /// The names of the births, rewinds and revivals that it comes from. It counts while one of those births is there.
     pub(super) births: BTreeSet<u64>,
     /// What the group has *reached*, but for the gaps: it was given that, or has passed over it.
     pub(super) marks: Marks,
@@ -99,6 +103,8 @@ pub(super) struct Exceptions {
     pub is_mixed: bool,
     /// Whether only adders pass over the skipped ids. Those of protocol 6 left that to the readers.
     pub do_adders_skip: bool,
+    /// Spans of ids with all that was pending before this was written, if that is known. See [`super::doubts`].
+    pub pending: Option<Vec<[Id; 2]>>,
 }
 
 /// Each method that takes a key wants the stored one.

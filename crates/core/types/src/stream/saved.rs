@@ -9,7 +9,7 @@ use super::group::{self, Consumer, Group};
 use super::id::Id;
 use super::layout::{self, Role};
 use super::pending::{CLAIM, Delivery, deliveries};
-use super::progress::Progress;
+use super::progress::{Birth, Progress};
 use crate::entry::Entry;
 use crate::expiry::Heirs;
 use crate::payload;
@@ -103,9 +103,21 @@ pub(crate) fn joined(item: &Saved, unit: &Unit) -> Option<Saved> {
     Some(Saved::of(unit, ASSIGNMENT, &Version { time_ms, payload, ..saved }))
 }
 
-/// Writes a group's progress, which has seen the heirs of its deliveries.
+/// Has each birth among the items say that its group has come back, so that readers who missed that are [doubted](super::doubts).
+pub(crate) fn note_revivals(entry: &mut Entry, items: &mut [Saved]) {
+    for item in items.iter_mut().filter(|item| Role::of(&item.unit) == Some(Role::Birth)) {
+        let Ok(mut birth) = postcard::from_bytes::<Birth>(&item.payload) else { continue };
+        birth.annex.revivals.insert(group::fresh_name(entry));
+        item.payload = payload::encode(&birth);
+    }
+}
+
+/// Writes a group's progress, which has seen its revival and the heirs of its deliveries.
 pub(crate) fn put_progress(entry: &mut Entry, item: &Saved) {
     let Ok(mut progress) = postcard::from_bytes::<Progress>(&item.payload) else { return };
+    let births: Vec<Birth> = layout::read(entry.stored(), &Role::Birth.name(layout::rest_of(&item.unit)));
+    progress.births.extend(births.iter().flat_map(|birth| &birth.annex.revivals));
+    progress.annex.pending = Some(Vec::new());
     for heir in Heirs::read(entry.stored()).last_writes() {
         let known = progress.readers.entry(heir.actor).or_default();
         *known = heir.sequence.max(*known);

@@ -29,12 +29,14 @@ struct Side<'a> {
     given: Stretches,
 }
 
-impl Side<'_> {
-    fn has_seen(&self, delivery: &Version) -> bool {
-        let has = |write: Dot| self.progress.readers.get(&write.actor).is_some_and(|last| write.sequence <= *last);
+impl Progress {
+    pub(super) fn has_seen(&self, delivery: &Version) -> bool {
+        let has = |write: Dot| self.readers.get(&write.actor).is_some_and(|last| write.sequence <= *last);
         has(delivery.dot) || dots_of(delivery).into_iter().any(has)
     }
+}
 
+impl Side<'_> {
     /// Marks forget the entries that have gone.
     fn was_given(&self, id: Id, ticket: Ticket, is_gone: bool) -> bool {
         match is_gone {
@@ -53,7 +55,7 @@ pub(super) fn rulings(stored: &mut dyn Key, group: &[u8], birth: &Birth, sides: 
     // For each entry that some side lacks a delivery of, or that needs a ruling anyway.
     let mut cases = Vec::new();
     for_each_unit(stored, &Role::Pending.name_in(group, b""), |unit| {
-        let is_common = |delivery| !sides.is_empty() && sides.iter().all(|side| side.has_seen(delivery));
+        let is_common = |delivery| !sides.is_empty() && sides.iter().all(|side| side.progress.has_seen(delivery));
         let is_plain = matches!(unit.versions(ASSIGNMENT), [only] if is_common(only));
         if !is_plain || deliveries(unit).next().is_none() {
             cases.push((Id::ending(&unit.name), unit.versions(ASSIGNMENT).len(), by_ticket(unit, &sides)));
@@ -65,9 +67,9 @@ pub(super) fn rulings(stored: &mut dyn Key, group: &[u8], birth: &Birth, sides: 
             let mut givers = sides.iter().filter(|side| side.was_given(id, ticket, is_gone)).peekable();
             // A delivery from before a rewind is tied to no later one, since another cell may be replacing it.
             if givers.peek().is_some() {
-                tied.retain(|it| givers.clone().any(|side| side.has_seen(it)));
+                tied.retain(|it| givers.clone().any(|side| side.progress.has_seen(it)));
             }
-            givers.all(|side| tied.iter().any(|it| side.has_seen(it))).then(|| tied.iter().map(|it| it.dot).collect())
+            givers.all(|side| tied.iter().any(|it| side.progress.has_seen(it))).then(|| tied.iter().map(|it| it.dot).collect())
         };
         let staying = tickets.into_iter().filter_map(staying).collect_vec();
         (count > 1 || staying.is_empty()).then_some((id, staying))
@@ -78,7 +80,7 @@ pub(super) fn rulings(stored: &mut dyn Key, group: &[u8], birth: &Birth, sides: 
 /// The unit's deliveries, by the ticket of what was delivered. One that no side has seen belongs to an earlier group.
 fn by_ticket(unit: &Unit, sides: &[Side]) -> BTreeMap<Ticket, Vec<Version>> {
     let mut tickets = BTreeMap::<_, Vec<_>>::new();
-    for version in deliveries(unit).filter(|version| sides.iter().any(|side| side.has_seen(version))) {
+    for version in deliveries(unit).filter(|version| sides.iter().any(|side| side.progress.has_seen(version))) {
         if let Some(Delivery { ticket, .. }) = payload::decode(version) {
             tickets.entry(ticket).or_default().push(version.clone());
         }

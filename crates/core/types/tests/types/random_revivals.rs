@@ -86,3 +86,88 @@ proptest! {
         prop_assert_eq!(&got.1[..count], &due.1[..count], "{}: {:?}", make, [before, apart, after]);
     }
 }
+
+/// Backs up the depot `a`, and goes through the steps that all cells then hear of. Returns the backup's page.
+fn back_up_before(cells: &mut [Cell; 3], steps: &[String]) -> Vec<u8> {
+    merge_all(cells);
+    let page = pages(&mut backup_of(&cells[0])).remove(0);
+    take_steps(cells, steps);
+    merge_all(cells);
+    page
+}
+
+/// The ship `b` returns after the undelete, or before it if that leaves the key absent.
+fn undo_mistake(cells: &mut [Cell; 3], mistake: &str, page: &[u8], returns_early: bool) {
+    cells[0].run(mistake);
+    let mut joined = backup_of(&cells[0]);
+    joined.hear(&cells[1]);
+    if returns_early && joined.run("EXISTS k") == "0" {
+        merge_all(cells);
+    }
+    assert_eq!(revive(&mut cells[0], page), "1");
+    merge_all(cells);
+}
+
+const JOBS: usize = 12;
+
+/// Reads and acknowledgements at these cells, and what they hear of each other.
+fn work(cells: &[&str], count: usize) -> impl Strategy<Value = Vec<String>> + use<> {
+    let reads = [1, 1, 1, 2, 2, 3].map(|count| format!("XREADGROUP GROUP g w COUNT {count} STREAMS k >"));
+    let commands = reads.into_iter().chain((1..=JOBS).map(|job| format!("XACK k g {job}-1")));
+    let commands = cells.iter().cartesian_product(commands).map(|(cell, command)| format!("{cell}: {command}"));
+    let merges = cells.iter().permutations(2).map(|pair| format!("{} hears {}", pair[0], pair[1]));
+    vec(select(commands.chain(merges).collect_vec()), 0..count)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 3000, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default() })]
+
+    /// Only the increments since the backup are lost, whether or not a round has folded them with the saved ones.
+    #[test]
+    fn a_number_from_an_older_backup_merges_as_it_would_have(
+        [make, assign, add] in select(&TYPES[..]),
+        (before, dark) in (steps(&["a", "b", "c"], 8), steps(&["b"], 3)),
+        lost in vec(select(&["a: add", "b: add", "c: add"][..]).prop_map(String::from), 0..3),
+        life in select(&["b: EXISTS k", "b: EXPIRE k 25"][..]),
+        mistake in select(&["DEL k", "EXPIRE k 0"][..]),
+        has_round in any::<bool>(),
+    ) {
+        let mut amounts = (1..).map(|power| (1_u64 << power).to_string());
+        let mut spell = |step: &String| step.replace("assign", assign).replace("add", add).replace('#', &amounts.next().unwrap());
+        let [before, lost, dark] = [before, lost, [dark, vec![life.into()]].concat()].map(|steps| steps.iter().map(&mut spell).collect_vec());
+        let [due, got] = [false, true].map(|is_deleted| {
+            let mut cells = play(&format!("a: {make}; merge"));
+            take_steps(&mut cells, &before);
+            let page = back_up_before(&mut cells, if is_deleted { &lost } else { &[] });
+            has_round.then(|| run_round(&mut cells));
+            take_steps(&mut cells, &dark);
+            is_deleted.then(|| undo_mistake(&mut cells, mistake, &page, false));
+            merge_all(&mut cells);
+            [0, 50_000].map(|passed_ms| {
+                cells[0].clock_ms += passed_ms;
+                ["GET k", "HGET k n", "ZSCORE k n", "JSON.GET k"].map(|read| cells[0].run(read))
+            })
+        });
+        prop_assert_eq!(got, due, "{}: {:?}", make, [before, lost, dark]);
+    }
+
+    #[test]
+    fn a_job_that_nobody_has_acknowledged_is_pending_or_comes_again(
+        (before, since, dark) in (work(&["a", "b", "c"], 6), work(&["a", "b", "c"], 16), work(&["b"], 12)),
+        mistake in select(&["DEL k", "EXPIRE k 0"][..]),
+        returns_early in any::<bool>(),
+    ) {
+        let jobs = (1..=JOBS).map(|job| format!("a: XADD k {job}-1 n 1")).join("; ");
+        let mut cells = play(&format!("{jobs}; a: XGROUP CREATE k g 0; merge"));
+        take_steps(&mut cells, &before);
+        let page = back_up_before(&mut cells, &since);
+        take_steps(&mut cells, &dark);
+        let mut undisturbed = backup_of(&cells[1]);
+        undo_mistake(&mut cells, mistake, &page, returns_early);
+        let [due, got] = [&mut undisturbed, &mut cells[0]].map(|cell| {
+            cell.run("XREADGROUP GROUP g w STREAMS k >");
+            (1..=JOBS).filter(|job| cell.run(&format!("XACK k g {job}-1")) == "1").collect_vec()
+        });
+        prop_assert!(due.iter().all(|job| got.contains(job)), "of {due:?}, only {got:?} are left");
+    }
+}

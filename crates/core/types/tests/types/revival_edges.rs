@@ -226,3 +226,21 @@ fn a_push_between_the_pages_of_a_list_ends_after_them_all() {
         assert_eq!(cell.run("LPOS k pushed"), "10050", "the push is not at the end of a list made by {push}");
     }
 }
+
+#[test]
+fn jobs_that_a_dark_worker_has_finished_beside_a_stuck_one_do_not_come_again() {
+    let jobs = (1..=30).map(|job| format!("a: XADD k {job} n 1")).join("; ");
+    let read = "XREADGROUP GROUP g w COUNT 1 STREAMS k >";
+    let mut cells = play(&format!("{jobs}; a: XGROUP CREATE k g 0; merge"));
+    let saved = pages(&mut cells[0]);
+    cells[0].run(read);
+    merge_all(&mut cells);
+    for job in 2..=30 {
+        cells[1].run(read);
+        assert_eq!(cells[1].run(&format!("XACK k g {job}")), "1");
+    }
+    cells[0].run("DEL k");
+    assert_eq!(revive(&mut cells[0], &saved[0]), "1");
+    merge_all(&mut cells);
+    assert_eq!(cells[0].run("XREADGROUP GROUP g w STREAMS k >"), "[[k, [[1-0, [n, 1]]]]]");
+}

@@ -169,3 +169,19 @@ fn a_group_that_0_6_has_made_anew_has_nothing_of_the_expired_one() {
         assert_eq!([cell.run("XPENDING s g"), cell.run("XACK s g 1")], ["[1, 3-0, 3-0, [[c, 1]]]", "0"]);
     }
 }
+
+#[test]
+fn the_lag_is_what_a_dark_deletion_has_left_to_read() {
+    for (count, trim, due) in [(2, 9, 3), (10, 9, 3), (11, 9, 2), (10, 2, 2), (11, 2, 2)] {
+        let mut cells = sites::<2>();
+        (1..=10).for_each(|id| _ = cells[0].run(&format!("XADD s {id} n 1")));
+        merge_all(&mut cells);
+        cells[1].run("DEL s");
+        run(&mut cells[0], "XGROUP CREATE s g 0; XADD s 11 n 1; XADD s 12 n 1; XADD s 13 n 1");
+        cells[0].run(&format!("XREADGROUP GROUP g c COUNT {count} STREAMS s >"));
+        merge_all(&mut cells);
+        cells[0].run(&format!("XTRIM s MAXLEN {trim}"));
+        let groups = cells[0].run("XINFO GROUPS s");
+        assert!(groups.contains(&format!("lag, {due}]")), "{count}, {trim}: {groups}");
+    }
+}
