@@ -210,6 +210,18 @@ async fn verify_names_the_keys_that_differ() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn verify_reports_on_a_dark_ship_that_holds_only_some_keys() -> Result<()> {
+    let cluster = Cluster::start(plan(1, 0).with(CellPlan::field("field-1", ["{held}"]))).await?;
+    cluster.run("core-1", "SET elsewhere 1").await?;
+    cluster.wait_until_caught_up().await?;
+    cluster.relay.isolate("field-1", Cut::Reset);
+    cluster.run("core-1", "SET {held}new 1").await?;
+    let found = report(&format!("verify {} --patience 0s", cluster.file_path().display()), "").await?;
+    assert!(found["keys_compared"] == 2 && found["differing"]["{held}new"]["field-1"] == "nothing", "{found:#}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn verify_passes_no_replica_that_is_still_filling() -> Result<()> {
     let cluster = start(1, 1).await?;
     cluster.stop("field-1").await?;

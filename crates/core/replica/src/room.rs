@@ -35,6 +35,8 @@ pub(crate) struct Allowance<'a> {
     pub adds_data: bool,
     /// All that it needs but for the largest thing, and that thing. One value may have to wait, but can always be read and written.
     needed_bytes: Cell<(usize, usize)>,
+    /// What the parts take that it has written of one value. Together they count as one thing.
+    value_bytes: Cell<usize>,
     /// What its Lua scripts may take. They have a limit of their own.
     program_bytes: Cell<usize>,
     pub loan: Loan<'a>,
@@ -81,12 +83,13 @@ impl Notes<'_> {
 impl<'a> Allowance<'a> {
     pub fn new(replica: &'a Replica, room_bytes: usize) -> Self {
         let (needed_bytes, program_bytes, is_deleting, deletion_bytes, change_bytes) = Default::default();
-        let (logged_bytes, found_oversize, made_oversize, unready) = Default::default();
+        let (value_bytes, logged_bytes, found_oversize, made_oversize, unready) = Default::default();
         Self {
             replica,
             room_bytes,
             adds_data: false,
             needed_bytes,
+            value_bytes,
             program_bytes,
             loan: replica.loan(),
             is_deleting,
@@ -211,6 +214,14 @@ impl<'a> Allowance<'a> {
         self.take(1, bytes);
     }
 
+    /// Notes how much of one value the command has written so far.
+    #[inline]
+    pub fn note_parts(&self, position: Position, bytes: usize) {
+        if bytes <= self.replica.config.value_bytes_max && self.replica.passed_value_limit(position, bytes).is_none() {
+            self.value_bytes.update(|earlier| earlier.max(CHANGE_COPIES * bytes));
+        }
+    }
+
     /// Takes the room for so many keys, before they are locked.
     pub fn take_keys(&self, count: usize) -> Result<(), Refusal> {
         self.run(|| self.take(count, LOCKED_KEY_BYTES))
@@ -251,7 +262,9 @@ impl<'a> Allowance<'a> {
         if self.is_deleting.get() {
             return self.loan.resize(self.all_bytes());
         }
-        let refusable_bytes = self.needed_bytes.get().0.saturating_sub(self.deletion_bytes.get());
+        let (others, largest) = self.needed_bytes.get();
+        let excused_bytes = self.deletion_bytes.get() + self.value_bytes.get().saturating_sub(largest);
+        let refusable_bytes = others.saturating_sub(excused_bytes);
         let is_large = refusable_bytes > self.room_bytes / STEPS;
         if is_large && refusable_bytes + self.replica.lasting_bytes() > self.room_bytes {
             abandon(Refusal::NoRoom);

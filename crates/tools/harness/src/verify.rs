@@ -88,7 +88,7 @@ pub async fn run(cells: &BTreeMap<String, String>, password: Option<&str>, patie
 struct Replicas(BTreeMap<String, Client>);
 
 impl Replicas {
-    /// Scans every cell, since a key may be missing from any of its replicas. It keeps a hash of each key.
+    /// Scans what each cell holds, since a key may be missing from any of its replicas. It keeps a hash of each key.
     async fn find_suspects(&mut self, report: &mut Report) -> Result<BTreeMap<Key, Views>> {
         let (mut suspects, mut compared) = (BTreeMap::new(), HashSet::new());
         for cell in self.0.keys().cloned().collect_vec() {
@@ -96,7 +96,7 @@ impl Replicas {
             loop {
                 let client = self.0.get_mut(&cell).context("the cell is connected")?;
                 let reply = client
-                    .run(format!("SCAN {cursor} COUNT {PAGE_SIZE}"))
+                    .run(format!("MESH SCAN {cursor} COUNT {PAGE_SIZE}"))
                     .await
                     .with_context(|| format!("at {cell}"))?;
                 let (next, keys) = page(&reply)?;

@@ -87,8 +87,17 @@ pub(crate) fn page(reply: &Reply) -> Result<(Option<Vec<u8>>, &[Reply])> {
 
 /// Any error ends the job, because a result with keys missing would pass for a whole one.
 pub(crate) fn ask(connection: &mut dyn Connection, requests: &[Request]) -> Result<Vec<Reply>> {
+    ask_bearing(connection, requests, |_| false)
+}
+
+/// The same, but for the errors that the caller deals with.
+pub(crate) fn ask_bearing(
+    connection: &mut dyn Connection,
+    requests: &[Request],
+    is_borne: fn(&Reply) -> bool,
+) -> Result<Vec<Reply>> {
     let replies = connection::send(connection, requests)?;
-    for (request, reply) in requests.iter().zip(&replies) {
+    for (request, reply) in requests.iter().zip(&replies).filter(|(_, reply)| !is_borne(reply)) {
         if let Reply::Error(text) = reply {
             let command = request.iter().take(2).map(|word| String::from_utf8_lossy(word)).join(" ");
             bail!("{command} failed: {text}");

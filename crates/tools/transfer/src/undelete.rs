@@ -13,7 +13,7 @@ use itertools::{Itertools, izip};
 use crate::batch::time_of;
 use crate::connection::{Connection, Request, request};
 use crate::darkness::Darkness;
-use crate::reading::{FIRST_CURSOR, State, ask, catch_up, for_each_page_of_keys, page, read};
+use crate::reading::{FIRST_CURSOR, State, ask, ask_bearing, catch_up, for_each_page_of_keys, page, read};
 use crate::row::Kind;
 
 const MEMBERS_PER_PAGE: usize = 10_000;
@@ -57,6 +57,8 @@ pub enum Verdict {
     Stock,
     /// No one write can give its parts their deadlines.
     EndsInParts,
+    /// The cell has refused it, or a page of it, for its size.
+    NoRoom,
 }
 
 impl Display for Verdict {
@@ -71,6 +73,7 @@ impl Display for Verdict {
             Self::Unmerged => "not merged yet",
             Self::Stock => "stock",
             Self::EndsInParts => "ending in parts",
+            Self::NoRoom => "refused for lack of room",
         })
     }
 }
@@ -88,8 +91,12 @@ impl Undeleted {
         self.darkness.warnings("the comparison")
     }
 
-    /// Fails if only a part of some key is back.
+    /// Fails if some key was refused, or only a part of it is back.
     pub fn check_complete(&self) -> Result<()> {
+        ensure!(
+            !self.counts.contains_key(&Verdict::NoRoom),
+            "the refused keys are not back; give their replicas more memory or disk space, and run this again"
+        );
         ensure!(
             !self.counts.contains_key(&Verdict::Unfinished),
             "only a part of each unfinished key is back; stop its clients, delete it, and run this again"
@@ -237,9 +244,10 @@ impl Job<'_> {
             (self.report)(key, verdict);
         }
         let writes = absent.iter_mut().map(|(.., first)| std::mem::take(&mut first.write)).collect_vec();
-        for ((key, saved, first), reply) in absent.into_iter().zip(ask(self.cluster, &writes)?) {
+        for ((key, saved, first), reply) in absent.into_iter().zip(ask_bearing(self.cluster, &writes, is_no_room)?) {
             let verdict = match reply.as_integer() {
                 Some(1) => self.finish(backup, key, saved, first.next)?,
+                None if is_no_room(&reply) => Verdict::NoRoom,
                 // Another client has made the key meanwhile, or this write ran before its answer was lost.
                 _ => self.resume(backup, key, saved)?,
             };
@@ -307,7 +315,9 @@ impl Job<'_> {
         while let Some(cursor) = next {
             let page = Revival::read(backup, key, &cursor)?;
             next = page.next;
-            match ask(self.cluster, &[page.write])?[0].as_integer() {
+            let reply = ask_bearing(self.cluster, &[page.write], is_no_room)?.remove(0);
+            match reply.as_integer() {
+                None if is_no_room(&reply) => return Ok(Verdict::NoRoom),
                 Some(1) => {}
                 Some(2) => verdict = Verdict::Unfinished,
                 // Another run has written the page, or this write ran before its answer was lost.
@@ -323,6 +333,11 @@ impl Job<'_> {
         }
         Ok(verdict)
     }
+}
+
+/// Whether a write was refused for its size, so that smaller keys may still fit.
+fn is_no_room(reply: &Reply) -> bool {
+    matches!(reply, Reply::Error(text) if text.starts_with("OOM") || text.contains("than the limit of"))
 }
 
 fn ends_in_parts(backup: &mut dyn Connection, key: &[u8], first: &Page) -> Result<bool> {

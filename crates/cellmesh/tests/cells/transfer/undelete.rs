@@ -337,3 +337,23 @@ async fn a_group_with_many_pending_entries_comes_back_from_an_export() -> Result
     assert!(cluster.run(CELL, "XPENDING k g").await?.starts_with("[150000, "));
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_that_does_not_fit_holds_up_no_other() -> Result<()> {
+    let (cluster, drive) = (start(1, 0).await?, tempfile::tempdir()?);
+    let others = format!("MSET {}", (0..1000).map(|key| format!("{key} 1")).join(" "));
+    for line in [others, format!("SET large {}", "x".repeat(9 << 19))] {
+        cluster.wait_for("a write", || cluster.run(CELL, &*line)).await?;
+    }
+    let backup = back_up(&cluster, CELL, drive.path()).await?;
+    cluster.wait_for("the deletion", || cluster.run(CELL, "FLUSHALL")).await?;
+    cluster.stop(CELL).await?;
+    let mut smaller = std::process::Command::new("sh");
+    smaller.args(["-c", r#"exec "$0" "$@" --memory 64MiB"#, env!("CARGO_BIN_EXE_cellmesh")]);
+    cluster.spawn_through(CELL, smaller)?;
+    cluster.wait_until_caught_up().await?;
+    let complaint = undelete(&cluster, &["--backup", &backup, "--match", "*"]).await.unwrap_err().to_string();
+    assert!(complaint.contains("the refused keys are not back"), "{complaint}");
+    assert_eq!(cluster.run(CELL, "DBSIZE").await?, "1000");
+    Ok(())
+}

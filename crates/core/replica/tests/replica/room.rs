@@ -85,6 +85,16 @@ fn buffers_take_room_from_large_commands_but_never_from_small_ones() {
 }
 
 #[test]
+fn one_value_within_the_limit_can_be_written_in_parts() {
+    let cell = Cell::open(MemoryDisk::default(), Config { room_bytes: 1 << 20, value_bytes_max: 1 << 20, ..tiny() }, 1);
+    let add = |units: u8, parts: u8| {
+        let put = |key: &mut dyn Key, part| key.put(&[part % units], &[part], 0, vec![0; 50_000].into());
+        cell.try_write("k", |key| (0..parts).for_each(|part| put(key, part))).err()
+    };
+    assert_eq!([add(10, 10), add(1, 100), add(1, 10)], [Some(Refusal::NoRoom), Some(Refusal::NoRoom), None]);
+}
+
+#[test]
 fn a_deletion_is_never_refused_but_excuses_nothing_else() {
     let cell = Cell::open(MemoryDisk::default(), Config { room_bytes: 1 << 20, ..tiny() }, 1);
     let delete_then_add = |count: u16| {

@@ -70,14 +70,16 @@ impl Legacy {
 impl Estate {
     /// For all the increments that a number counts, if there are any.
     pub(crate) fn of(number: &Number, assigned_ms: u64) -> Option<Self> {
-        let mut legacies = Vec::from_iter(number.counted_folds().map(|it| Legacy::whole(it.anchor, it.round, it.total.clone())));
+        let mut legacies =
+            Vec::from_iter(number.counted_folds().map(|it| Legacy::whole(it.anchor, it.round, it.total.clone())));
         for run in number.unfolded_runs() {
             if run.is_heir() {
                 let left = Self::left_of(run, number).into_iter().flat_map(|estate| estate.legacies);
                 legacies.extend(left.map(|it| Legacy { heirs: [&it.heirs[..], &[run.first]].concat(), ..it }));
                 continue;
             }
-            let legacy = |(from, to)| Legacy { run: run.first, round: run.round, from, to, heirs: Vec::new(), is_stable: false };
+            let legacy =
+                |(from, to)| Legacy { run: run.first, round: run.round, from, to, heirs: Vec::new(), is_stable: false };
             legacies.extend(voids::counted_stretches(run, number).map(legacy));
         }
         legacies.retain(Legacy::is_left);

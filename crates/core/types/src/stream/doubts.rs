@@ -36,7 +36,8 @@ impl Group<'_> {
             spans.push([first, last]);
             from = last.next();
         }
-        let distances = |spans: &[[Id; 2]]| spans.windows(2).map(|pair| pair[1][0].number() - pair[0][1].number()).collect_vec();
+        let distances =
+            |spans: &[[Id; 2]]| spans.windows(2).map(|pair| pair[1][0].number() - pair[0][1].number()).collect_vec();
         while let Some(at) = distances(&spans).iter().position_min().filter(|_| spans.len() > SPANS_MAX) {
             spans[at][1] = spans.remove(at + 1)[1];
         }

@@ -124,7 +124,16 @@ impl<'a> Group<'a> {
         let mut birth = Birth { names: [fresh_name(entry)].into(), ..Birth::default() };
         let (progress, acknowledged, may_annex) = (Progress::new(), BTreeMap::new(), entry.allows(V7));
         birth.annex.is_clean = may_annex;
-        Self { name, birth, progress, acknowledged, expired_consumers: BTreeSet::new(), is_changed: true, may_annex, has_noted_pending: false }
+        Self {
+            name,
+            birth,
+            progress,
+            acknowledged,
+            expired_consumers: BTreeSet::new(),
+            is_changed: true,
+            may_annex,
+            has_noted_pending: false,
+        }
     }
 
     pub fn start_at(mut self, entry: &mut Entry, id: Id, read_count: Option<u64>) {
@@ -226,7 +235,16 @@ impl<'a> Group<'a> {
             acknowledged = leftovers::judge(entry, name, &mut rulings);
         }
         Some((
-            Self { name, birth, progress, acknowledged, expired_consumers, is_changed: !is_settled, may_annex, has_noted_pending: false },
+            Self {
+                name,
+                birth,
+                progress,
+                acknowledged,
+                expired_consumers,
+                is_changed: !is_settled,
+                may_annex,
+                has_noted_pending: false,
+            },
             rulings,
         ))
     }
@@ -309,8 +327,12 @@ impl<'a> Group<'a> {
         // Redis works the lag out from counts, which holds only while entries come and go in the order of their ids.
         let counted = |backlog: &mut Backlog, key: &mut dyn Key| {
             let has_one_adder = backlog.cells(key).chain(header.last_cell()).all_equal();
-            (!has_one_adder || header.annex.is_mixed || header.misses_removals(key) || annex.is_mixed || !annex.gaps.is_empty())
-                .then(|| backlog.count(key))
+            (!has_one_adder
+                || header.annex.is_mixed
+                || header.misses_removals(key)
+                || annex.is_mixed
+                || !annex.gaps.is_empty())
+            .then(|| backlog.count(key))
         };
         if let Some(lag) = self.with_backlog(key, counted) {
             return [summary.added_count - lag as u64, lag as u64].map(Some);

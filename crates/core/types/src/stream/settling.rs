@@ -69,7 +69,9 @@ pub(super) fn rulings(stored: &mut dyn Key, group: &[u8], birth: &Birth, sides: 
             if givers.peek().is_some() {
                 tied.retain(|it| givers.clone().any(|side| side.progress.has_seen(it)));
             }
-            givers.all(|side| tied.iter().any(|it| side.progress.has_seen(it))).then(|| tied.iter().map(|it| it.dot).collect())
+            givers
+                .all(|side| tied.iter().any(|it| side.progress.has_seen(it)))
+                .then(|| tied.iter().map(|it| it.dot).collect())
         };
         let staying = tickets.into_iter().filter_map(staying).collect_vec();
         (count > 1 || staying.is_empty()).then_some((id, staying))
