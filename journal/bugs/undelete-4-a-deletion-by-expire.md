@@ -7,13 +7,13 @@
 | After `EXPIRE k 0`, a returned ship's `LSET`, edit of an array or read of a group was lost. | `KEY.REVIVE` deleted the expired key as a whole. | If an edit survives, it deletes only what has ended. |
 | After that, or `SET` and `DEL`, a dark write under the old deadline never expired. | The mistake's note said that the life had been replaced. | `KEY.REVIVE` turns that note into the one that `DEL` leaves. |
 | An `EXPIRE` after the undelete took dark writes that it would otherwise have spared. | It replaced the heir, and their claims named the deleted life. | A life that replaces an heir goes on with the deleted life's line. |
+| A returned ship's `JSON.DEL` of an expired number took saved increments that it had not seen. | Deleting that number replaced the ship's stub and cuts. | `KEY.REVIVE` reads them first, and its own stub speaks for no rival. |
 
 A flag on the deleted life had told reads to ignore all notes, and so also that of a dark `SET`. It is gone.
 
 **Open,** if the ship returns between the `EXPIRE` and the undelete:
 
-- Deleting an expired number replaces the ship's stub and cuts. Its `JSON.DEL` of that number then also takes the saved increments that it had not seen.
 - Once a deadline is settled, the keeper deletes an expired stream with all reads of its groups. An undelete after that delivers again what the returned ship had read. Keeping those reads would leave them for good in each stream that rightly expired.
 
 **Tests.** `revival::` in `types` tries its histories with all three mistakes. The third row is `revival_edges::a_deadline_after_the_undelete_replaces_the_one_that_a_dark_write_is_under`.
-**Expected to fail:** `revival_edges::a_returned_ships_read_counts_though_the_expired_stream_was_cleared_away` and `revival::an_increment_outlives_a_returned_ships_removal_though_the_document_had_expired`.
+**Expected to fail:** `revival_edges::a_returned_ships_read_counts_though_the_expired_stream_was_cleared_away`.

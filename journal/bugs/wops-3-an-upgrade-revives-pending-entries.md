@@ -12,4 +12,4 @@
 
 **Left.** By the code, an old delivery still shows if its entry outlived the deadline, another run made the new group, and the old reader has read that too.
 
-**Test.** `a_group_that_0_6_has_made_anew_has_nothing_of_the_expired_one` in `types`.
+**Test.** `a_group_that_0_6_has_made_anew_has_nothing_of_the_expired_one` in `types`. `a_group_that_0_6_has_made_anew_has_no_old_delivery_…` shows what is left, and is expected to fail. Dropping the expired deliveries of entries that the group had passed over would fix it, but could lose those of an import or of `XCLAIM FORCE`.

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::parts::{Cut, Item, Role, Run, parts_under};
 use super::write::{Edits, edit};
 use super::{Amount, Number, Point, voids};
+use crate::entry::Entry;
 use crate::{payload, value};
 
 #[derive(Default, Serialize, Deserialize)]
@@ -144,15 +145,27 @@ impl Estate {
         for points in number.unit.versions(&run.cut_name(Role::Forfeit)).iter().filter_map(payload::decode::<Vec<_>>) {
             estate.legacies.iter_mut().zip(points).for_each(|(legacy, point)| legacy.lose_up_to(point));
         }
-        let rivals = rivals(number);
+        estate.lose_to(&rivals(number), run.first, number);
+        Some(estate)
+    }
+
+    fn lose_to(&mut self, rivals: &[Dot], heir: Dot, number: &Number) {
         if !rivals.is_empty() {
-            let (seen, points) = (seen_by(&rivals, run.first, number), points(number));
-            for legacy in &mut estate.legacies {
+            let (seen, points) = (seen_by(rivals, heir, number), points(number));
+            for legacy in &mut self.legacies {
                 let is_stable = legacy.is_stable;
                 legacy.lose(|dot| is_stable || seen.has(dot), &points);
             }
         }
-        Some(estate)
+    }
+
+    /// Takes out what the rivals of an expired number had seen. Deleting that number replaces their stubs and cuts.
+    pub(crate) fn lose_to_survivors(&mut self, entry: &mut Entry, unit_name: &[u8], place: &[u8]) {
+        let rivals = entry.unit(unit_name).map(|unit| value::replacers(unit, place)).unwrap_or_default();
+        let heir = Dot::pending(entry.actor());
+        if let Some(unit) = entry.stored_unit(unit_name) {
+            self.lose_to(&rivals, heir, &Number::read(unit, place, &[]));
+        }
     }
 
     pub(super) fn worth(&self) -> Option<Amount> {
@@ -176,17 +189,25 @@ fn points<'a>(number: &Number<'a>) -> Vec<Cut<'a>> {
     number.items().filter_map(Cut::decode).collect()
 }
 
-fn rivals(number: &Number) -> Vec<Dot> {
+/// Tells the writes of the commands that brought the number back.
+fn is_of_revival(number: &Number) -> impl Fn(Dot) -> bool {
     let revivals =
         Vec::from_iter(Estate::all(number).map(|(run, it)| Dot { sequence: it.since, ..run.first }..=run.first));
+    move |dot| revivals.iter().any(|dots| dots.contains(&dot))
+}
+
+fn rivals(number: &Number) -> Vec<Dot> {
+    let is_of_revival = is_of_revival(number);
     let mut rivals = value::replacers(number.unit, &number.place);
-    rivals.retain(|dot| revivals.iter().all(|dots| !dots.contains(dot)));
+    rivals.retain(|dot| !is_of_revival(*dot));
     rivals
 }
 
 /// The last of each actor's writes to the number that the rivals had seen. A stub that knows of the heir is later than they are.
 fn seen_by(rivals: &[Dot], heir: Dot, number: &Number) -> Vector {
-    let stubs = number.items().filter(|item| item.role == Role::Stub).map(|stub| stub.witnessed().collect::<Vector>());
+    let is_of_revival = is_of_revival(number);
+    let stubs = number.items().filter(|item| item.role == Role::Stub && !is_of_revival(item.version.dot));
+    let stubs = stubs.map(|stub| stub.witnessed().collect::<Vector>());
     let stubs = stubs.filter(|stub| !stub.has(heir) && rivals.iter().any(|rival| stub.has(*rival)));
     let seen = stubs.fold(rivals.iter().copied().collect(), |seen: Vector, stub| seen.join(&stub));
     let cuts = points(number).into_iter().filter(|point| seen.has(point.item.version.dot));

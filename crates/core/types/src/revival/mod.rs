@@ -52,7 +52,7 @@ fn revive(entry: &mut Entry, args: Args) -> Outcome {
     if !entry.allows(V7) {
         return Err(Failure::new("ERR this command works only after MESH UPGRADE FINISH"));
     }
-    let Page { kind, from, next, deadline_ms, lives, heirs, last_unit, mut items, numbers } = page;
+    let Page { kind, from, next, deadline_ms, lives, heirs, last_unit, mut items, mut numbers } = page;
     let earlier = entry.unfinished().filter(|it| Some(&it.cursor) == from.as_ref());
     let fits = match from {
         None => !entry.exists() && deadline_ms.is_none_or(|deadline_ms| deadline_ms > entry.clock_ms()),
@@ -63,6 +63,9 @@ fn revive(entry: &mut Entry, args: Args) -> Outcome {
     }
     // Edits and lives that have come since the deletion stay. But a deadline that has passed may be the very deletion.
     if earlier.is_none() {
+        if entry.has_expired_data() {
+            numbers.iter_mut().for_each(|it| it.estate.lose_to_survivors(entry, &it.unit, &it.place));
+        }
         entry.forget_ended();
         Heirs::amend_notes(entry.stored(), &lives, &heirs.lives, deadline_ms);
     }

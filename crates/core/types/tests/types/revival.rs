@@ -174,12 +174,10 @@ fn documents() {
     check(&format!("{text}; {edits}"), "", &dark);
     check(&format!("{text}; {edits}"), "JSON.NUMINCRBY k $.items[0].qty 2", &dark);
     let unseen = "JSON.NUMINCRBY k $.box.kg 2; JSON.NUMINCRBY k $.items[0].qty 2";
-    check_after(&["DEL k", "SET k oops; DEL k"], &format!("{text}; {edits}"), unseen, &dark);
+    check(&format!("{text}; {edits}"), unseen, &dark);
 }
 
-/// A known bug: see `journal/bugs/undelete-4-a-deletion-by-expire.md`.
 #[test]
-#[should_panic(expected = "EXPIRE k 0 | early")]
 fn an_increment_outlives_a_returned_ships_removal_though_the_document_had_expired() {
     check_after(
         &["EXPIRE k 0"],

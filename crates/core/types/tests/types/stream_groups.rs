@@ -185,3 +185,22 @@ fn the_lag_is_what_a_dark_deletion_has_left_to_read() {
         assert!(groups.contains(&format!("lag, {due}]")), "{count}, {trim}: {groups}");
     }
 }
+
+/// A known bug: see `journal/bugs/wops-3-an-upgrade-revives-pending-entries.md`.
+#[test]
+#[should_panic(expected = "the expired group's delivery shows")]
+fn a_group_that_0_6_has_made_anew_has_no_old_delivery_of_an_entry_that_outlived_the_deadline() {
+    let mut cells = sites::<2>();
+    cells.iter_mut().for_each(|cell| cell.protocol = 6);
+    run(&mut cells[0], "XGROUP CREATE s g $ MKSTREAM; EXPIRE s 1");
+    run(&mut cells[1], "XADD s 1 n a");
+    merge_all(&mut cells);
+    run(&mut cells[1], "XREADGROUP GROUP g yesterday STREAMS s >");
+    merge_all(&mut cells);
+    cells.iter_mut().for_each(|cell| cell.clock_ms += 5000);
+    run_as_0_6(&mut cells[0], "XGROUP CREATE s g $ MKSTREAM; XADD s 2 n b", &CONSUMERS_AND_PENDING);
+    merge_all(&mut cells);
+    run_as_0_6(&mut cells[1], "XREADGROUP GROUP g c NOACK STREAMS s >", &CONSUMERS_AND_PENDING);
+    cells[1].protocol = 7;
+    assert_eq!(cells[1].run("XPENDING s g"), "[0, nil, nil, nil]", "the expired group's delivery shows");
+}
