@@ -10,7 +10,7 @@
 
 **Cost.** A certificate that links to a depot before the revocation reaches it counts as met, so those before it are shut out too.
 
-**Limit.** A depot forgets at a restart which certificates it has met itself. If that cell has not linked to it again when the revocation comes, it takes a second `REVOKE`.
+**Restarts.** At first a depot forgot at a restart which certificates it had met. Once the upgrade is finished it now saves them with its settings, which costs one write for each new certificate.
 
 **Test.** `revoking::` in `mesh`.
 

@@ -10,6 +10,6 @@
 
 **Cost.** The mesh waits for one flush, at the finish and at a cell's first join.
 
-**Left.** By the code, a link may bring a new form in the moment before its cell has saved the finish. No run has shown that.
+**Left.** By the code, a link may bring a new form in the moment before its cell has saved the finish. No run has shown that. `no_cell_stores_a_write_from_after_the_finish_before_it_has_the_finish` in `mesh` looks for it with each depot cut off in turn, and passes.
 
 **Test.** `the_old_program_refuses_the_folder_of_a_cell_that_was_killed_right_after_the_finish` in `cells`.

@@ -8,6 +8,6 @@
 
 **Fix.** A depot that has not finished, and knows of a depot on an earlier release, refuses a finished ship's links and courier files. Linking without the finish would pass new forms to the old depots.
 
-**Left.** By the code, a ship that is linked to the depot already can still hear of the finish from a neighbour, and pass it on. The core is then split until all depots are upgraded.
+A ship that is linked already may hear of the finish from a neighbour. The depot ends that link when the ship shows it the finish.
 
-**Test.** `a_finished_ship_does_not_split_a_core_that_has_gone_back_and_is_upgraded_again` in `cells`.
+**Tests.** `a_linked_ship_does_not_bring_the_finish_to_a_core_that_has_gone_back` in `mesh`, and `a_finished_ship_does_not_split_a_core_that_has_gone_back_and_is_upgraded_again` in `cells`.

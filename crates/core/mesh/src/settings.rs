@@ -19,6 +19,7 @@ pub(crate) use crate::wire::settings::{Message, Signed, Summary};
 use crate::{NotebookError, message};
 
 const NOTE: &str = "mesh/settings";
+const MET_NOTE: &str = "mesh/settings-met";
 
 /// Keeps these signatures apart from all else that a cell's key signs.
 const PURPOSE: &str = "cellmesh settings 1";
@@ -62,7 +63,7 @@ struct Exchange {
 
 /// The times of issue of a cell's certificates.
 struct Met {
-    /// The newest that it has shown to this run.
+    /// The newest that it has shown to this cell.
     newest: u64,
     /// The oldest that counted at the last look.
     oldest: u64,
@@ -106,7 +107,19 @@ impl KnownSettings {
         let (joined, signed): (Settings, _) = read(replica, NOTE)?.unwrap_or_default();
         let seconds = read(replica, seconds::NOTE)?.unwrap_or_default();
         set_quotas(&joined, replica);
-        Ok(Self { in_force: joined.clone(), revision: joined.revision(), joined, signed, seconds, ..Self::default() })
+        let newest: BTreeMap<CellId, u64> = read(replica, MET_NOTE)?.unwrap_or_default();
+        let met =
+            newest.into_iter().map(|(cell, newest)| (cell.clone(), Met { newest, oldest: joined.oldest_key(&cell) }));
+        let met = met.collect();
+        Ok(Self {
+            in_force: joined.clone(),
+            revision: joined.revision(),
+            joined,
+            signed,
+            seconds,
+            met,
+            ..Self::default()
+        })
     }
 
     /// It must come before the hello, after which the peer acts on it.
@@ -123,7 +136,9 @@ impl KnownSettings {
         if local.is_core() && local.own_map().is_some() {
             self.review(local);
             let met = self.met.entry(cell.clone()).or_insert(Met { newest: 0, oldest: self.joined.oldest_key(cell) });
-            met.newest = met.newest.max(issued);
+            if issued > met.newest {
+                (met.newest, self.saving) = (issued, Saving::Due);
+            }
         }
     }
 
@@ -263,6 +278,10 @@ impl KnownSettings {
             let mut notes = vec![note];
             if !self.signed.is_empty() && replica.allows(protocol::V7) {
                 notes.push(Note { name: seconds::NOTE.into(), value: Some(encode(&self.seconds).into()) });
+            }
+            if !self.met.is_empty() && replica.allows(protocol::V7) {
+                let newest = BTreeMap::from_iter(self.met.iter().map(|(cell, met)| (cell, met.newest)));
+                notes.push(Note { name: MET_NOTE.into(), value: Some(encode(&newest).into()) });
             }
             self.saving = replica.put_notes(notes).map_or(Saving::Refused, Saving::Logged);
         }

@@ -7,11 +7,24 @@ use crate::world::{World, field};
 
 #[test]
 fn a_depot_that_has_met_a_newer_certificate_completes_a_revocation() {
+    check_revocation(|_| ());
+}
+
+#[test]
+fn a_depot_completes_a_revocation_after_a_restart_too() {
+    check_revocation(|world| {
+        world.run_for(A_WHILE);
+        world.restart("c2");
+    });
+}
+
+fn check_revocation(after_meeting: fn(&mut World)) {
     let (mut world, ship) = (World::new(3, 3, &[field("ship", &["{east}"])]), "ship".into());
     world.kill("ship");
     world.dark.insert("c2".into());
     world.run_for(A_WHILE);
     world.cell("c2").mesh().handle_key(&ship, 3);
+    after_meeting(&mut world);
     let (seen, mut edits) = (world.view("c0").settings.clone(), Settings::default());
     edits.set_oldest_key(&ship, 2, seen.next_revision(0));
     world.propose("c0", Change::EditSettings { seen, edits }).unwrap();

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use cellmesh_crdt::Tier;
+use cellmesh_crdt::{Tier, protocol};
 use cellmesh_map::{CellSpec, Change, Refusal, Setting, Settings};
 use cellmesh_mesh::ProposalError;
 use cellmesh_replica::Keys;
 use cellmesh_replica::memory::{Fault, MemoryDisk};
 use cellmesh_sim::SimKeys;
+use itertools::Itertools;
 
 use crate::trust::A_WHILE;
 use crate::world::{World, field};
@@ -186,4 +187,51 @@ fn the_core_takes_a_removal_that_only_a_retired_depot_has_signed() {
     world.dark.clear();
     world.run_for(4 * A_WHILE);
     assert!(!has(&world, "c0", "clerk"), "the core keeps the removed user");
+}
+
+fn finish() -> Settings {
+    let mut settings = Settings::default();
+    settings.set_finished_protocol(protocol::latest(), 20);
+    settings
+}
+
+fn has_finished(world: &World, cell: &str) -> bool {
+    world.view(cell).settings.finished_protocol().is_some()
+}
+
+/// Simulated cells tell of an earlier release, and their links have no handshake that would refuse the ship.
+#[test]
+fn a_linked_ship_does_not_bring_the_finish_to_a_core_that_has_gone_back() {
+    let mut world = convoy(1);
+    let (disk, map) = (world.backup("c0"), world.map.clone());
+    set(&mut world, finish());
+    world.dark = ["ship".into(), "truck".into()].into();
+    world.tick();
+    world.map = map;
+    world.start_on("c0", disk);
+    world.run_for(A_WHILE);
+    world.dark.clear();
+    world.run_for(A_WHILE);
+    assert!(has_finished(&world, "ship") && !has_finished(&world, "c0"));
+}
+
+#[test]
+fn no_cell_stores_a_write_from_after_the_finish_before_it_has_the_finish() {
+    for [writer, other, cut_off] in ["c0", "c1", "c2"].into_iter().permutations(3).flat_map(<[_; 3]>::try_from) {
+        let mut world = convoy(3);
+        for cell in [writer, other] {
+            world.cut.extend([(cell.into(), cut_off.into()), (cut_off.into(), cell.into())]);
+        }
+        let seen = world.view(writer).settings.clone();
+        world.begin_order(writer, Change::EditSettings { seen, edits: finish() });
+        world.run_until(|world| has_finished(world, writer));
+        assert!(world.write(writer, "{east}k"));
+        for _ in 0..100 {
+            world.tick();
+            for cell in ["c0", "c1", "c2", "ship", "truck"] {
+                let is_early = world.known_writes(cell, "{east}k") > 0 && !has_finished(&world, cell);
+                assert!(!is_early, "{cell} has the write before the finish");
+            }
+        }
+    }
 }
