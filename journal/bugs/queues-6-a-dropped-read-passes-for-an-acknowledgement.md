@@ -11,6 +11,8 @@ The entry stays in the stream, but is neither pending nor new.
 
 In seeds 4095 and 11342 a read is dropped in the same way, and a third cell's `SETID` then keeps the old group. The entry is not lost there, but comes again as new.
 
-**No fix was built.** B could note the names whose progress it has dropped, and set any side that has one back to the start. But then a dark cell's `SETID` beside a `DESTROY` would keep its progress or lose it by the order of arrival, against the merge table.
+**Tried and undone.** A side that names a birth which has gone was doubted, as one is [after an undelete](aops-1-undelete-takes-a-deleted-delivery-for-an-acknowledgement.md). Seed 14846 then passed. But the other two still failed, and in one of the usual seeds an entry came again as new.
+
+**Not built.** B could note the names whose progress it has dropped, and set any side that has one back to the start. But then a dark cell's `SETID` beside a `DESTROY` would keep its progress or lose it by the order of arrival, against the merge table.
 
 **Test.** `a_read_that_a_new_group_has_dropped_acknowledges_nothing` in `types` and the next two are expected to fail.
