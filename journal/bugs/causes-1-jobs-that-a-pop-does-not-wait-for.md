@@ -1,21 +1,27 @@
 # Jobs that a pop does not wait for
 
-**Open.** A model found the first two cases while it fixed [tclients-4](found-tclients-4-an-id-comes-before-its-job.md). In each, a worker pops an id, reads its job and finds none. RQ then drops the id.
+**Partly fixed.** A model found it while it fixed [tclients-4](found-tclients-4-an-id-comes-before-its-job.md). A worker pops an id, reads its job and finds none. RQ then drops the id.
 
-**Keys with no common hash tag.** A write raises the knowledge of only the ranges that it changes. So what a replica has of the queue does not say which writes another range should have, and no
-[cause](../causes.md) can be made. After each pop, the next read of every range would have to ask all its homes. That was not built, since a slow home would then hold up all reads at cells with workers.
-The manual tells users to give a library's keys one tag.
+**Cause.** A pop could only guess, from its own tag's knowledge, which writes came with its element. So it missed a job under another tag, and only the popping connection could afford to follow the guess.
 
-**A ship that goes dark again in mid-backlog.** A backlog crosses key by key, so the queue may have come and the job not. The job is then out of reach. Neither of these was built:
+**Fix, for lists.** An element stores its *precedents*: up to four keys that it names and that its transaction or connection has just saved, or else the key that its transaction changed last.
+A pop makes them [causes](../causes.md) for its client's whole cell. No other key waits, and neither does a push or a pop. Storing all of a connection's last writes would have grown every element of a mixed load.
 
-| option | cost |
+**Tried and undone.** Pops passed over elements whose precedents had not come. That kept a dark ship's jobs, but a model tester found four new bugs:
+
+| find | what happened |
 | --- | --- |
-| Refuse the pop, or the read | The queue, or every missing key of the tag, would be shut for as long as the ship is dark. |
-| Have pops pass over the elements whose writes the whole tag does not have | A list would have elements that no pop gives, for good if the ship is lost. |
+| bcore-1 | Each stranded id held up the whole queue for 2 s. |
+| bcore-2 | Behind 2,000 of them, each pop took 4 to 8 s. |
+| bcore-3 | `LPOP` gave another element than `LINDEX` showed, and a script that drains by `LLEN` never ended. |
+| bcore-4 | With no fault, one producer's elements came out of order. |
 
-Sending a tag's lists and streams last would mend it. But a sweep goes by position, and knows no types.
+A sound form would have to hide such elements from every command. The tester also found that an `HSETNX` which changed nothing tripped a `WATCH` once it was a precedent (bcore-5). A conditional write now counts only once it has changed its key.
 
-**A job in a backlog that another connection reads.** Only the connection that popped fetches from a backlog. When all did, [bystanders stalled](found-wdecide-1-causes-hold-up-bystanders.md):
-a cell cannot tell a worker's second connection from theirs.
+**Still open.**
 
-**Tests.** `another_connection_finds_the_job_of_a_popped_id_in_a_backlog`, `who_has_popped_an_id_finds_a_job_with_another_hash_tag` and `an_id_is_not_popped_while_its_job_is_out_of_reach` in `sessions/causes.rs` are expected to fail.
+- A ship that goes dark again in mid-backlog can leave an id whose job is out of reach.
+- By the code, a job under another tag can still be missed if its id is in a set, a sorted set or a stream, or if no precedent is stored. That is so for a push outside a transaction whose element names no key, or that is pipelined behind an unanswered, forwarded write.
+
+**Tests,** in `sessions/causes.rs`. `who_has_popped_an_id_finds_a_job_with_another_hash_tag`, `a_job_with_no_tag_is_found_…` and `another_connection_finds_…` show the fix, and `jobs_that_are_out_of_reach_neither_hold_up_nor_reorder_pops` guards the undoing.
+`an_id_is_not_popped_while_its_job_is_out_of_reach` and `a_sorted_sets_id_is_not_popped_…` are expected to fail.

@@ -9,6 +9,6 @@
 **Fix.** It goes on for up to 13 s from the signal while no linked home has one of the cell's own writes. Such a stop takes that much longer.
 
 **Still open.** A write that needs longer stays until the next start, as after [a crash](sessions-13-a-dead-leaders-last-writes.md). A longer wait would break the promise that a cell stops within 15 s.
-To refuse those reads instead, the other homes would have to be told each such key, and keep that on disk. That was not built.
+To refuse those reads instead, the other homes would have to be told each such key, and keep that on disk. That was not built, for lack of time.
 
 **Tests.** `large_values::a_clean_stop_hands_over_…`. The one that takes a minute is expected to fail.
