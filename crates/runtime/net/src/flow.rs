@@ -29,7 +29,7 @@ const SECOND_PING_DELAY: Duration = Duration::from_secs(26);
 /// Silence that ends a link, beyond a few round trips.
 const SILENCE_MAX: Duration = Duration::from_secs(4);
 /// Between depots it is at most the longer of these, since one that is cut off must decide again within 5 s.
-const CORE_SILENCE_MAX: Duration = Duration::from_millis(4300);
+const CORE_SILENCE_MAX: Duration = Duration::from_millis(4100);
 const CORE_SILENCE_ROUND_TRIPS: u32 = 3;
 /// Silence after which a spare connection is dialed. TCP's retries back off, so after a cut the spare may work first.
 const DOUBT_AFTER: Duration = Duration::from_millis(1500);

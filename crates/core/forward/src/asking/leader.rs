@@ -109,6 +109,12 @@ impl Routes {
         let Some(peer) = chosen.or(slow).or(last_resort) else {
             return awaited.map_or(Way::None(Failure::NoReplica), Way::Awaited);
         };
+        // A refusal is still true now. Sent, it would run and its answer would come too late.
+        let round_trip = peers[peer].link.as_ref().map_or(Duration::ZERO, |link| link.facts.round_trip);
+        let due_at = request.due_at.max(answered_at + peers.config.wait_max);
+        if peer != HERE && now >= request.made_at + peers.config.leader_wait() && now + round_trip > due_at {
+            return Way::None(Failure::Behind);
+        }
         let is_unwelcome = request.has_come_back && !is_patient;
         request.job.work.set_insisting(is_unwelcome || slow.is_some_and(|it| it != peer));
         if matches!(way, Way::Usual(server) if server == peer) { way } else { Way::Detour(peer) }

@@ -11,7 +11,7 @@ const LINK_TIMEOUT: Duration = Duration::from_secs(4);
 /// What is left of that once a link has been found to stall.
 const REST_OF_TIMEOUT: Duration = Duration::from_secs(3);
 /// A link that has timed out gets only a moment for a new dial.
-const REDIAL_TIME: Duration = Duration::from_millis(300);
+const REDIAL_TIME: Duration = Duration::from_millis(200);
 /// A long link that was closed gets this time for the first answer to a dial, so that a home that is cut off decides within 5 s.
 const FIRST_ANSWER_TIME: Duration = Duration::from_millis(4500);
 /// With that answer it gets this many round trips, of at most this long.

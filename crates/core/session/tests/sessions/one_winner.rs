@@ -228,6 +228,26 @@ fn no_decision_is_sent_to_a_field_cell() {
 }
 
 #[test]
+fn a_pop_is_refused_if_it_cannot_leave_in_time_for_an_answer() {
+    let mut world = World::new();
+    let [first] = homes_of(&world, "jobs");
+    assert_eq!(world.run_at(first, "RPUSH jobs old a; LPOP jobs"), "2; old");
+    world.isolate(FIELD);
+    world.handshake = SECOND;
+    world.delay(FIELD, first, SECOND);
+    world.rejoin(FIELD);
+    // A write leaves only once the disk has where it goes.
+    world.stick_disk(FIELD, true);
+    let client = world.connect(FIELD);
+    world.send(client, "LPOP jobs");
+    world.pass(SECOND * 2);
+    world.stick_disk(FIELD, false);
+    assert_eq!(world.receive(client, 1), "-BEHIND");
+    world.pass(SECOND * 2);
+    assert_eq!(world.run_at(first, "LPOP jobs"), "a");
+}
+
+#[test]
 fn a_leader_whose_disk_is_full_gives_way() {
     let mut world = World::meshed(3);
     let [first] = homes_of(&world, "{lock}");
