@@ -25,7 +25,7 @@ for a peer that was only descheduled. So silence has stages:
 | --- | --- |
 | 0.75 s + 4 round trips, with a request among them ([or less](outliving-a-home.md)) | stalled: sessions send new work elsewhere, and the link stays |
 | 1.5 s + 3 round trips | a spare connection is dialed, and replaces the link only if that is still silent |
-| 4 s + 4 round trips | the link ends |
+| 4 s + 4 round trips | the link ends; between depots [sooner](bugs/found-wcore-4-a-reset-on-long-links-gives-two-winners.md) |
 
 ## Coming back
 
