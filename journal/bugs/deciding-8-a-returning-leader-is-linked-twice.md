@@ -8,6 +8,9 @@
 
 **Fix.** A dial waits up to 1 s more for the direct way, unless that has failed.
 
-**Left.** When a cut link heals, its carried stand-in still ends with the answers under way.
+When a cut link healed, its carried stand-in also ended with the answers under way. Both ends now keep new writes back for 0.5 s and two round trips first.
+Three heals among real depots gave `UNCERTAIN` twice before, and never after.
 
-**Test.** `dial::tests::a_route_that_is_quicker_…` in `net`.
+**Left.** A write that takes longer than that at its home.
+
+**Tests.** `dial::tests::a_route_that_is_quicker_…` in `net`, and `deciding::no_answer_is_lost_when_a_carried_link_…` in `cells`.

@@ -8,10 +8,25 @@
 
 The slow home's promises also waited for its log, behind other answers.
 
-**Fix.** Promises and the answers to [express](../deciding-in-one-place.md#late-copies) wait for no disk. After 0.3 s a copy counts that is only in the second home's memory, since the leader's crash does not take it.
-The tester's script then showed that a slow *leader* kept its lease. Asking cells now pass it over, and the next home takes the lease.
+**Fix.** Promises wait for no disk, so `XADD` goes on. [Express](../deciding-in-one-place.md#late-copies) brings a decision to every other home, so one slow disk among three stops nothing.
+Asking cells pass over a slow *leader*, and the next home takes the lease.
+
+**Taken back.** For a while a copy counted after 0.3 s although it was only in the second home's memory. A crash of both homes then undid a confirmed pop.
+No rule can make such a copy safe. Take two histories, in each of which the second home's disk stands still, and it restarts and reaches nobody:
+
+1. It has vouched for a pop that its disk never got, and the leader has died.
+2. There was no pop, and it is cut off.
+
+Its disk is the same. In the second it must decide within 5 s, so in the first it gives the element again. Now only a copy on disk counts.
+
+| other option | why not |
+| --- | --- |
+| Count memory once all homes have it, or once the home says that it is slow | With two homes that is the same loss. |
+| The home first saves that it may forget, and after a restart waits for the leader | A home that is cut off would then decide nothing, for any time. |
+
+**Cost.** With only two homes running, locks and pops fail while either takes over about 1.3 s for each sync. That figure is half of a request's wait, and was not measured.
 
 **Left.** A command that had already gone to the slow leader gets `UNCERTAIN`, and holds up its cell's writes to that key, as a plain write does.
-A copy that is only in memory is lost if that home crashes as well as the leader. `a_copy_at_a_slow_home_outlives_…` is expected to fail.
 
-**Tests.** `one_winner::a_second_homes_slow_disk_…`, and `a_home_whose_disk_stands_still_…` and `a_leader_whose_disk_is_slow_…` in `one_winner::late_copies`, all in `sessions`.
+**Tests.** In `one_winner::late_copies` of `sessions`: `a_copy_at_a_slow_home_outlives_…`, `a_home_whose_disk_stands_still_…`, `no_lock_is_won_while_only_one_home_can_save_it` and `a_leader_whose_disk_is_slow_…`.
+Three tests that had demanded a confirmation with one disk now demand it with two.

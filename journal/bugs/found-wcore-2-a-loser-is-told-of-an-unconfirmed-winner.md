@@ -8,6 +8,6 @@
 
 **Fix.** A lease counts the unconfirmed decisions by their keys. Such a command on one of those waits for the copy too.
 
-**Left.** Under a token, the repeat of a loser that got `UNCERTAIN` gives its saved reply. `a_losers_repeat_is_not_told_…` is expected to fail.
+Under a token, the repeat of a loser that got `UNCERTAIN` still gave its saved reply. Such a reply is now saved with a [doubt](deciding-5-a-token-confirms-an-undone-decision.md), which rests on the leader's last write to its keys.
 
-**Test.** `one_winner::late_copies::a_loser_is_not_told_of_a_winner_that_no_second_home_has` in `sessions`.
+**Tests.** `a_loser_is_not_told_of_a_winner_that_no_second_home_has` and the two `a_losers_repeat_…` in `one_winner::late_copies` of `sessions`.

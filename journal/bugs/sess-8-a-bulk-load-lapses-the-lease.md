@@ -17,7 +17,9 @@ A home that has just started assumes that it consented to the longest. A lease o
 A takeover that is unanswered after half of its term is now asked again at once, for the longest. `leaders::a_leader_whose_homes_answer_slowly_serves_its_first_client` shows that.
 Asking sooner would make failovers slow after any takeover on a busy machine.
 
+Where the distance itself is long, the first question already asks for a long term: `leaders::a_leader_whose_homes_are_nearly_a_requests_wait_away_…`.
+
 **Open.** The reproducing bulk load still had one read of about 500 refused in two of three runs on a busy machine, as in one of two with 0.4.0. That was not traced.
-At round trips of over 2.1 s the second question is too late. From 2.6 s on no fix is possible, since a takeover needs one round trip, and that is a request's whole wait.
+If queues make round trips take over 2.1 s, the second question is too late. From 2.6 s on no fix is possible, since a takeover needs one round trip, and that is a request's whole wait.
 `leaders::a_leader_whose_homes_need_nearly_a_requests_wait_serves_its_first_client` is expected to fail. A lease that it has does not lapse at steady round trips of up to 3 s, as had been thought: three real cells answered 1,451 reads of 1,451 at once, at 2, 2.5 and 3 s.
 Starting from the handshake's round trip was not tried, since a slow handshake would bring back [closing-2](closing-2-a-slow-takeover.md).
