@@ -182,3 +182,12 @@ async fn an_idle_field_cell_refuses_no_strict_read() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_strict_drop_of_an_index_says_that_a_backlog_may_have_more_of_its_keys() -> Result<()> {
+    let before = ["MESH FLUSH ON", "FT.CREATE lots PREFIX 1 {crates}:lot SCHEMA kg NUMERIC"];
+    let cluster = behind_a_backlog(&before, &["HSET {crates}:lot kg 1"]).await?;
+    let reply = strict(&cluster, "core-1").await?.show("FT.DROPINDEX lots DD").await?;
+    ensure!(reply.contains("UNCERTAIN"), "{reply}");
+    Ok(())
+}

@@ -15,7 +15,7 @@ use itertools::Itertools;
 
 use super::{SYNTAX, acl, error, keyword, voters};
 use crate::access::User;
-use crate::connection::{Next, Port, Session};
+use crate::connection::{Next, Port, ReadMode, Session};
 use crate::forward::Failure;
 use crate::leaders::walks::{self, WalkStep};
 use crate::settings::{Edit, UNKNOWN_INDEX, index_definitions};
@@ -95,6 +95,7 @@ pub(super) fn drop_index(session: &mut Session, args: &[&[u8]], now: Now) -> Res
         _ => return Err(SYNTAX),
     };
     let (name, user, is_led) = (Blob::from(args[0]), session.user.clone(), session.is_on_cluster_port());
+    let is_strict = session.ahead.mode == ReadMode::Strict;
     acl::change_and(session, change_in(&[DROP, args[0]]).or(Err(error(UNKNOWN_INDEX)))?, now, async move |port| {
         // The name may have been given to an index of other keys.
         voters::catch_up(&port).await;
@@ -104,7 +105,8 @@ pub(super) fn drop_index(session: &mut Session, args: &[&[u8]], now: Now) -> Res
         let doomed = deletes.then(|| doomed_keys(executor, user, schema)).transpose()?;
         Ok(async move {
             let Some(asking) = doomed else { return Ok(()) };
-            delete_keys(&port, Asking { is_led, ..asking }).await.map_err(|failure| {
+            let search = Search { is_strict, ..asking.search };
+            delete_keys(&port, Asking { search, is_led, ..asking }).await.map_err(|failure| {
                 format!("UNCERTAIN the index is dropped, but some of its keys may be left: {failure}").into()
             })
         })
@@ -122,8 +124,7 @@ fn doomed_keys(executor: &Executor, user: Option<&User>, schema: Arc<Schema>) ->
 
 async fn delete_keys(port: &Port, Asking { search, positions, is_led, .. }: Asking) -> Result<(), Failure> {
     port.renew_deadline();
-    let mut gathering =
-        Gathering::new(port, Search { scope: Scope::All, is_strict: false, ..search }, positions, is_led);
+    let mut gathering = Gathering::new(port, Search { scope: Scope::All, ..search }, positions, is_led);
     while !gathering.is_done() {
         let keys = gathering
             .round(None)
