@@ -18,7 +18,7 @@ PROMISES ?= --seconds 600
 # A test of real cells runs several servers, and their limits on time hold only with processors to spare.
 TEST_THREADS ?= $(shell threads=$$(($$(nproc) / 4)); echo $$((threads < 2 ? 2 : threads)))
 
-.PHONY: archives clients example build cross-build crowded drill failed-calls faults promises test samples lint dist packages
+.PHONY: archives clients jobs example build cross-build crowded drill failed-calls faults promises test samples lint dist packages
 
 build: packages
 	cargo build --release --locked
@@ -72,6 +72,10 @@ clients: build $(VENV)/ready
 	$(VENV)/bin/ruff format --check && $(VENV)/bin/ruff check && $(VENV)/bin/mypy
 	PYTHONPATH=examples $(VENV)/bin/python -m unittest discover tests/clients
 	$(VENV)/bin/python tests/promises/selftest.py
+
+# Celery, RQ and BullMQ through a blackout, restarts and a move. A worker exits if it is refused, as on a slow machine, so CI leaves it out.
+jobs: clients
+	PYTHONPATH=examples:tests/clients $(VENV)/bin/python -m unittest jobs
 
 example: build $(VENV)/ready
 	$(VENV)/bin/python examples/blackout.py

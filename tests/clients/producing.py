@@ -1,4 +1,4 @@
-"""What the Python programs of `test_jobs.py` share. They take a port, and a prefix if they are to add jobs."""
+"""What the Python programs of `jobs.py` share. They take a port, and a prefix if they are to add jobs."""
 
 import itertools
 import os

@@ -17,7 +17,6 @@ from relay import Relay
 HERE = Path(__file__).parent
 DEPOTS = ["a", "b", "c", "d"]
 TAG = "{east}"
-RESTARTS_MAX = 3
 PROGRAMS = {
     "celery": [sys.executable, str(HERE / "celery_jobs.py")],
     "rq": [sys.executable, str(HERE / "rq_jobs.py")],
@@ -29,21 +28,9 @@ class Program:
     """With a prefix, it adds jobs until its input closes. Otherwise it runs them. It prints the name of each."""
 
     def __init__(self, library: str, port: int, *prefix: str) -> None:
-        self._command = [*PROGRAMS[library], str(port), *prefix]
-        self._restarts_left = 0 if prefix else RESTARTS_MAX
+        command = [*PROGRAMS[library], str(port), *prefix]
+        self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         self.names: list[str] = []
-        self._start()
-
-    def supervise(self) -> bool:
-        """Restarts a worker that has exited, as it does at a refusal. Returns whether the program runs."""
-        if self.process.poll() is not None and self._restarts_left:
-            print(f"restarting {self._command}, which ended with {self.finish()}", file=sys.stderr)
-            self._restarts_left -= 1
-            self._start()
-        return self.process.returncode is None
-
-    def _start(self) -> None:
-        self.process = subprocess.Popen(self._command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         self._reader = threading.Thread(target=self._read, daemon=True)
         self._reader.start()
 
@@ -96,7 +83,7 @@ class Jobs(unittest.TestCase):
         goals = {program: len(program.names) + count for program in programs}
 
         def have_come(program: Program) -> bool:
-            self.assertEqual([it.process.args for it in self.running if not it.supervise()], [])
+            self.assertEqual([it.process.args for it in self.running if it.process.poll() is not None], [])
             return len(program.names) >= goals[program]
 
         for program in programs:
@@ -156,7 +143,7 @@ class Jobs(unittest.TestCase):
 
         added = Counter(self.added)
         try:
-            wait_until("every job", lambda: all(worker.supervise() for worker in workers) and added <= runs())
+            wait_until("every job", lambda: added <= runs())
             self.cluster.wait_until_caught_up()
         finally:
             self.assertEqual({"lost": added - runs(), "repeated": runs() - added}, {"lost": {}, "repeated": {}})
