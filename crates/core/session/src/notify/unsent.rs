@@ -46,7 +46,9 @@ impl Notifier {
     /// Call it at the end of a stop. If any message still waits for a link, it saves all that may not have arrived.
     pub fn save_unsent(&mut self) -> Result<(), Refusal> {
         let (executor, now) = (self.executor.clone(), self.polled_at);
-        if (self.is_drained() && !self.expects_uplink(now.uptime)) || !executor.replica.allows(protocol::V7) {
+        // A stop does not wait for a link that seems silent.
+        let is_sent = self.is_drained() && self.post.links.values().all(|(_, outbox)| !outbox.awaits_confirmation());
+        if (is_sent && !self.expects_uplink(now.uptime)) || !executor.replica.allows(protocol::V7) {
             return Ok(());
         }
         let mut all = self.came_here_first(Duration::MAX, now);

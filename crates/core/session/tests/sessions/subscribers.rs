@@ -155,6 +155,7 @@ fn messages_that_queue_for_a_slow_link_outlast_their_own_cells_restart() {
         let messages = publish(&mut world, (from, "news"), count, 10_000);
         world[from].service.begin_stop();
         world.pass(SECOND * 6);
+        world[from].service.handle_link_stall(&slow.into(), true, world.clock(from));
         world[from].service.notifier().save_unsent().unwrap();
         world[from].replica.settle().unwrap();
         world.restart(from);
