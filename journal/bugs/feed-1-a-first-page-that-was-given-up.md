@@ -40,3 +40,5 @@ It says that a rescan "happens only past a stated budget", so the first history 
 A cursor could carry its replica's place in the log, and so give away a snapshot that is older than itself. That would leave the two histories above, and was not built.
 
 A consumer that keeps a page's reads only with its cursor, as the manual's does, is not affected. `changes::a_read_of_a_page_that_was_given_up_…` is expected to fail, and so is seed 1900002071.
+
+**A second model's verdict.** The histories hold, but they rule out only a fix that costs nothing. A precautionary rescan after each restart of a range's replica would mend the copy, and rescans already go beyond the budget for a ship's lost disk. So this is an open bug, whose fix costs every consumer a rescan for each restart.

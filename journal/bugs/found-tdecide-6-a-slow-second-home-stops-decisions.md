@@ -30,3 +30,5 @@ Its disk is the same. In the second it must decide within 5 s, so in the first i
 
 **Tests.** In `one_winner::late_copies` of `sessions`: `a_copy_at_a_slow_home_outlives_…`, `a_home_whose_disk_stands_still_…`, `no_lock_is_won_while_only_one_home_can_save_it` and `a_leader_whose_disk_is_slow_…`.
 Three tests that had demanded a confirmation with one disk now demand it with two.
+
+**A second model's verdict.** The histories hold for a copy in memory. They do not make the refusals unavoidable: a leader already decides alone beside a dead or full home, at the same risk, and a slow home could declare itself unable to write. Refusing is the safer choice, but it leaves the first find open with two homes (P128), and the three earlier tests were not wrong.

@@ -12,3 +12,5 @@
 To refuse those reads instead, the other homes would have to be told each such key, and keep that on disk. That was not built, for lack of time.
 
 **Tests.** `large_values::a_clean_stop_hands_over_…`. The one that takes a minute is expected to fail.
+
+**A second model's verdict.** No cell can both stop within 15 s and have the value served meanwhile. But the old value can become a refusal, since this cell, unlike a crashed one, knows what it leaves behind. It could send the names of those keys ahead of the values, and the other homes would give `BEHIND` for them until it is back or retired. So the wrong answer has a fix.

@@ -22,3 +22,5 @@ but the sessions with a write there wait for the answer, for four times that lag
 
 **Two histories.** A home has been silent for 0.75 s with a write under way. In one it is frozen for good, and the guarantees promise `UNCERTAIN` by now. In the other it answers 0.25 s later.
 The asking cell has heard the same in both, so that test cannot pass while that promise holds.
+
+**A second model's verdict.** The histories hold while the manual promises `UNCERTAIN` within 0.75 s (P127). That bound is a choice, since the interface allows 4 s, but any bound has a longer pause. The reply is truthful.

@@ -17,3 +17,5 @@
 home is in reach. So the write must wait for the link, either for the answer or as a forwarded request. Why the answer took 9 s in that run is not traced.
 
 **Tests.** `before_restarts::a_ship_takes_writes_itself_though_its_check_at_start_is_slow` in `sessions` is expected to fail. `old_disks::a_field_cells_snapshot_does_not_serve_while_…` in `crates/core/mesh` is what the first way broke.
+
+**A second model's verdict.** The histories hold. Even a plain `SET` cannot be let through, since on a snapshot it would not replace the ship's own answered increments. They do not explain why the check took 9 s, so that part stays open.

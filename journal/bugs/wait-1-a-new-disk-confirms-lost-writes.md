@@ -37,3 +37,5 @@ So the hold stays: it costs one command, where the old answer confirmed a write 
 | no disk is wiped | 366 |
 | one is wiped once and never accepted, and `WAIT` goes to the other cells | 351 |
 | one is wiped each time, and `MESH ACCEPTLOSS` follows | 162 |
+
+**A second model's verdict.** The histories hold. A last word at a clean stop would not help either, since the old disk may have run again in the dark.
