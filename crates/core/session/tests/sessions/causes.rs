@@ -198,11 +198,13 @@ fn a_script_that_pops_an_id_finds_its_job_in_a_backlog() {
 
 #[test]
 fn a_script_waits_a_moment_for_a_job_of_which_no_word_has_come() {
-    let script = r#"EVAL "return redis.call('hget', redis.call('spop', KEYS[1]), 'state')" 1 {own}queue"#;
-    for (comes, reply) in [(true, "queued"), (false, "nil")] {
+    let queues = [("RPUSH", "lpop"), ("SADD", "spop")].into_iter();
+    for ((push, pop), (comes, reply)) in queues.cartesian_product([(true, "queued"), (false, "nil")]) {
+        let script =
+            &format!(r#"EVAL "return redis.call('hget', redis.call('{pop}', KEYS[1]), 'state')" 1 {{own}}queue"#);
         let mut world = World::new();
         let [home, _] = world.homes("{own}");
-        world.run_at(home, "MULTI; HSET {own}job state queued; SADD {own}queue {own}job; EXEC");
+        world.run_at(home, &format!("MULTI; HSET {{own}}job state queued; {push} {{own}}queue {{own}}job; EXEC"));
         let (queue, replica) = (Position::of(b"{own}queue"), &world[home].replica);
         let record = replica.history(replica.published().history.end - 1, 1).unwrap().remove(0);
         let frame = record.frame(Border::around(queue..=queue));
