@@ -9,6 +9,8 @@
 **Fix.** A field cell keeps each message until its uplink has taken it, and core cells keep theirs for a minute. An uplink says when it is behind. If it goes then, and the next has dropped any message since, the subscribers are closed.
 A cell that stops waits up to 6 s for its queues to empty. It saves what is left, and sends that first after its next start, with the old stamps and ages.
 
+**Wrong at first.** Nothing was saved for a link so slow that it seemed silent, as a model tester found (bcore-7).
+
 **Still open.** Messages that are 5 minutes old by then are dropped, since other cells could soon no longer tell a repeat. No subscriber is told.
 
 **Test.** `messages_that_queue_for_a_slow_link_outlast_the_uplink` and the next in `sessions/subscribers.rs`.

@@ -1,0 +1,11 @@
+# acore-9: an id that a token's repeat gives comes before its job
+
+**Found by** a model tester. After `UNCERTAIN`, the repeat of `MESH ONCE t LPOP` gave an id whose job that connection could not read.
+
+**Cause.** A saved reply made no [cause](../causes.md), and its connection did not count as one that had popped.
+
+**Fix.** A connection that sends a pop under a token follows the guesses, and a reply that is recalled from another cell adds one.
+
+**Test.** `a_token_that_repeats_a_pop_on_a_new_connection_finds_its_job` in `sessions/causes.rs`. Only the tester's script shows the recall.
+
+**Not traced.** That test first ran at every depot. At one that had not fetched the queue from the backlog, the first pop under a token gave nil, where a plain pop gives the element.
