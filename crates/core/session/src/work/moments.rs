@@ -6,11 +6,13 @@ use cellmesh_crdt::{Actor, Now};
 use cellmesh_resp::Reply;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::trial::{TURNS, turn_of};
+
 const MICROS_PER_SECOND: u64 = 1_000_000;
 /// A reading may be as old as the longest turn. A clock that is further behind has been set back, and is followed.
 const LAG_MAX_US: u64 = 10 * MICROS_PER_SECOND;
-/// Keys share these by their hashes.
-const STAMPS: usize = 4096;
+/// A turn's keys share these by their hashes. So a script is overtaken only by those that it can hold back.
+const STAMPS_PER_TURN: usize = 256;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Moment {
@@ -29,7 +31,7 @@ pub(crate) struct Moments {
 
 impl Default for Moments {
     fn default() -> Self {
-        Self { last_us: 0.into(), count: 0.into(), stamps: (0..STAMPS).map(|_| 0.into()).collect() }
+        Self { last_us: 0.into(), count: 0.into(), stamps: (0..TURNS * STAMPS_PER_TURN).map(|_| 0.into()).collect() }
     }
 }
 
@@ -56,7 +58,7 @@ impl Moments {
     }
 
     fn stamp_of(&self, key: &[u8]) -> &AtomicU64 {
-        &self.stamps[xxh3_64(key) as usize % STAMPS]
+        &self.stamps[turn_of(key) * STAMPS_PER_TURN + xxh3_64(key) as usize % STAMPS_PER_TURN]
     }
 }
 
@@ -70,5 +72,19 @@ impl Moment {
     pub fn time(self) -> Reply {
         let parts = [self.unix_us / MICROS_PER_SECOND, self.unix_us % MICROS_PER_SECOND];
         Reply::Array(parts.map(|part| Reply::bulk(part.to_string())).into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_keys_of_its_own_turn_can_pass_for_a_key() {
+        let (moments, first) = (Moments::default(), Moment { unix_us: 0, number: 0, seed: 0 });
+        moments.count.store(1, Ordering::SeqCst);
+        (0..10_000).for_each(|number| moments.stamp(format!("{{limits}}{number}").as_bytes()));
+        assert!(moments.is_overtaken(first, b"{limits}7"));
+        assert!((0..1000).all(|number| !moments.is_overtaken(first, format!("{{log}}{number}").as_bytes())));
     }
 }

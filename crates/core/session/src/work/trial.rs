@@ -26,7 +26,13 @@ const TOO_MANY_TAKES: &str = "OOM the script has too many takes and deletions to
 
 /// Programs that must be tried again take turns within a hash slot. Otherwise one could change the other's next key each time.
 #[derive(Default)]
-pub(crate) struct Turns([(Mutex<()>, AtomicBool); 32]);
+pub(crate) struct Turns([(Mutex<()>, AtomicBool); TURNS]);
+
+pub(super) const TURNS: usize = 32;
+
+pub(super) fn turn_of(key: &[u8]) -> usize {
+    usize::from(Position::of(key).hash_slot()) % TURNS
+}
 
 struct Turn<'a> {
     /// Whether first tries wait too. They could keep moving the time on by which a program names a key.
@@ -36,7 +42,7 @@ struct Turn<'a> {
 
 impl Turns {
     fn at(&self, key: &[u8]) -> &(Mutex<()>, AtomicBool) {
-        &self.0[usize::from(Position::of(key).hash_slot()) % self.0.len()]
+        &self.0[turn_of(key)]
     }
 
     fn take(&self, key: &[u8]) -> Turn<'_> {
