@@ -306,6 +306,15 @@ class Faults:
         most = {pair: 0.12 if set(pair) <= set(CORES) else 0.25 for pair in sorted(between(CELLS))}
         return {pair: Shape(delay=most[pair] * self.rng.random() ** 3) for pair in most}
 
+    @contextlib.contextmanager
+    def distant(self, pairs: set[tuple[str, str]], round_trip: float) -> Iterator[None]:
+        """No fault either, so it is not noted and excuses nothing."""
+        self.layers.append(shapes := dict.fromkeys(pairs, Shape(delay=round_trip / 2, handshake=round_trip)))
+        self.push_layers()
+        yield
+        self.layers.remove(shapes)
+        self.push_layers()
+
     async def isolate(self) -> None:
         cells = self.rng.choice(([self.rng.choice(CELLS)], [self.rng.choice(CELLS)], list(NEIGHBOURS)))
         with self.severed("isolate", cells, between(cells, set(CELLS) - set(cells))):

@@ -16,9 +16,11 @@ from layout import CELLS, CLIENT_PORT, CORES, host
 from resp import Command, Connection, Error, ask, ask_all
 from trial import Trial, eventually, local, served
 from trials_apart import clocks, crowd, damage, horizon, own_writes, releases, replies, stolen, users
+from trials_building import building
 from trials_damage import lost_payloads
 from trials_deciding import absent_leaders, deciding, failing_leaders
 from trials_disks import emptying, nightly
+from trials_distances import long_pipelines, satellite
 from trials_ends import copied_ends
 from trials_following import following, rescans
 from trials_merging import deadlines, documents
@@ -35,7 +37,9 @@ from trials_returns import bulk_return, convoy
 from trials_runbooks import mirrored, runbooks
 from trials_scripts import scripts
 from trials_shared import scramble, throng
-from trials_trims import late_trims, trims
+from trials_sizes import sizes
+from trials_trims import late_claims, late_trims, trims
+from trials_undeclared import undeclared
 from trials_users import revoking, roster
 from trials_whole import whole, whole_or_lost
 
@@ -294,6 +298,12 @@ TRIALS: dict[str, Callable[[Trial], Awaitable[None]]] = {
             messages,
             trims,
             late_trims,
+            late_claims,
+            undeclared,
+            long_pipelines,
+            satellite,
+            building,
+            sizes,
             strict_queries,
             following,
             rescans,

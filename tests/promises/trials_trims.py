@@ -109,3 +109,28 @@ async def late_trims(trial: Trial) -> None:
     """Three ships return with old entries, which no group reads while every cell adds with `MAXLEN`."""
     for mix in ("move,split", "kill,term,flap", "kill-all,move") * (trial.faults.record.horizon > 600):
         await trim_at_return(trial, mix)
+
+
+async def late_claims(trial: Trial) -> None:
+    """A consumer is given a ship's late entries and dies. Its heir claims them after every depot has trimmed."""
+    if trial.faults.record.horizon <= 600:
+        return
+    key, depot = f"{{s}}claimed:{unique()}", trial.rng.choice(CORES)
+    add: Command = ("XADD", key, "MAXLEN", 200, "*", "field", "value")
+    await served(depot, "XGROUP", "CREATE", key, "g", "$", "MKSTREAM")
+    await trial.level()
+    with trial.dark(*SHIPS):
+        late = {entry_id for ship in SHIPS for entry_id in await ask_all(ship, [add] * 20)}
+        await ask_all(depot, [add] * 300)
+        await served(depot, "XREADGROUP", "GROUP", "g", "c", "NOACK", "STREAMS", key, ">")
+    await trial.level()
+    reply = await served(depot, "XREADGROUP", "GROUP", "g", "c", "STREAMS", key, ">")
+    given = {entry_id for entry_id, _ in reply[0][1]} if isinstance(reply, list) else reply
+    trial.equal("P70", "the late entries that the group is given", given, late)
+    for cell in CORES:
+        trial.is_served(await served(cell, *add), "XADD")
+    await trial.level()
+    _, claimed, gone = await served(trial.rng.choice(CORES), "XAUTOCLAIM", key, "g", "heir", 0, 0)
+    lost = late - {entry_id for entry_id, _ in claimed}
+    trial.equal("P70", "the pending late entries that cannot be claimed, and are gone", (len(lost), len(gone)), (0, 0))
+    await served(depot, "DEL", key)
