@@ -24,3 +24,5 @@ A writer is a connection at any cell, and its transactions and tokens count too.
 `only_another_large_write_waits_until_the_store_has_a_large_one` and `a_write_to_a_key_that_was_read_ahead_does_not_wait_as_merges_do`.
 
 **Cost.** Half of what may be unwritten, as memory. What the store lacks stays there, so a cell whose store takes nothing must still refuse small writes in the end.
+
+**Still open.** A store that stalls for seconds refuses a bulk writer's held writes (P9, P123). No test is expected to fail for it. `data::load` in `cells` sends such writes again.

@@ -21,3 +21,5 @@ though a dark cell must take writes. The leader could only have withheld its rep
 
 **Cost.** A write on the cluster port takes a round trip to the nearest home and that home's sync longer, and its sync between homes is no longer batched. 128 KiB for each leader.
 After a failover beside a backlog, cluster clients wait for each key that the backlog has changed, writes too. That is the open bug [tsess-4](tsess-4-a-failover-refuses-writes-beside-a-backlog.md).
+
+**A second model's verdict.** The argument holds for a leader with no linked home. With one linked, the 0.4 s are a choice, so [that part is open](../weakened-promises.md#limits-that-were-doubted).

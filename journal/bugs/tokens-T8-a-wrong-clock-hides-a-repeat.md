@@ -48,3 +48,5 @@ So nothing is listed if the first run was misdated and reached no home in those 
 
 **Cost.** One byte after each stored receipt. A home shows such a repeat twice until the ship's void has come. If the first run's clock was ahead, a right new use at a restored
 ship is voided if the ship hears of the first within 7 days.
+
+**A second model's verdict.** A ship that runs on until it links could be mended, so [that part is open](../weakened-promises.md#limits-that-were-doubted).

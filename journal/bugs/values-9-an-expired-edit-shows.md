@@ -11,3 +11,5 @@ assignments, increments and appends. But `json::tests::saved` then found three w
 In the third (seed 18564), `JSON.DEL` removed an element's edit and left the hidden edit under it, which a longer life then showed. A replaced value that returns is worse than an edit that stays.
 
 **Test.** `overlapping_lives::an_edit_under_a_deadline_stays_on_a_concurrent_text_and_ends_with_that`.
+
+**A second model's verdict.** One failed fix does not make it a rule. [It is open](../weakened-promises.md#limits-that-were-doubted).
