@@ -19,7 +19,7 @@ REDIAL = 3.0  # for it to come up after its fault has ended, and for a lease fro
 
 def are_apart(faults: list[Fault]) -> bool:
     """Whether these together leave two running depots with no path between them, or stop both homes of a decision."""
-    up = set(CORES) - {cell for f in faults if f.effect in ("down", "loss") for cell in f.cells}
+    up = set(CORES) - {cell for f in faults if f.effect in ("down", "loss") and not f.is_routine for cell in f.cells}
     cut = {frozenset(pair) for f in faults if f.effect == "cut" for pair in f.pairs}
     reached = set(sorted(up)[:1])
     for _ in CORES:
