@@ -59,7 +59,7 @@ A narrowing is an open bug, unless the changelog records it as a fix's cost or a
 | P67 | Restored voters can lose a new user. | **Open**: [rights-11](bugs/found-rights-11-indexes-fill-the-settings.md). |
 | P74 | A transaction's or a script's messages may be lost if its client has gone, or its reply is `UNCERTAIN`. | **Open.** The first needs no fault. |
 | P74 | A stopped cell's queued messages can be lost, and after a change of uplink some come out of order. | **Open**, since a clean restart is no fault: [wclients-7](bugs/wclients-7-a-new-uplink-loses-queued-messages.md), [aclients-4](bugs/found-aclients-4-a-new-uplink-overtakes-messages.md). |
-| P78 | A leader is left after up to 5 s and not 1.3 s, and an unconfirmed decision gets `UNCERTAIN`. | Recorded. |
+| P78 | A leader is left after up to 5 s and not 1.3 s, and an unconfirmed decision gets `UNCERTAIN`. | Recorded. But far homes do not take over at all, which is **open**: [bclients-2](bugs/found-bclients-2-far-homes-decide-nothing-with-one-down.md). |
 | P82, P101 | A script or query has less than 64 MiB at a small cell. | Recorded. |
 | P119 | A key is merged from all backups, and left if one has seen it go. | Recorded. |
 | P129 | Large work waits while another client's unsent replies hold the room, and can get `BEHIND`. | **Open**: [wroom-5](bugs/found-wroom-limits-that-refused-too-much.md). |
