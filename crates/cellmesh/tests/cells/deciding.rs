@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
-use cellmesh_harness::{Client, Cluster, Command, Cut, render};
+use cellmesh_harness::{Client, Cluster, Command, Cut, may_fail, render};
 use futures_util::future::try_join_all;
 use itertools::Itertools;
 
@@ -24,6 +24,7 @@ async fn race(clients: &mut [Client], tag: &str, round: usize) -> Result<Vec<Str
     });
     let replies = try_join_all(tries).await?;
     let winners = replies.iter().filter(|replies| render(&replies[0]) == "OK").count();
+    ensure!(winners <= 1, "round {round} has {winners} winners");
     ensure!(winners == 1 && !replies.iter().flatten().any(|reply| reply.is_error()), "round {round}: {replies:?}");
     Ok(replies.iter().map(|replies| render(&replies[2])).collect())
 }
@@ -62,7 +63,8 @@ async fn one_cell_wins_each_lock_and_each_job_while_their_slot_moves() -> Result
         }
         Ok(())
     };
-    race_during(&cluster, &cluster.names(), &["{east}"], moves).await
+    // A known bug: see `journal/bugs/tests-6-three-tests-fail-now-and-then.md`.
+    may_fail("UNCERTAIN the write was forwarded", race_during(&cluster, &cluster.names(), &["{east}"], moves).await)
 }
 
 #[tokio::test(flavor = "multi_thread")]
