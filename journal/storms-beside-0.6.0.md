@@ -8,3 +8,15 @@ Each commit ran in turn with 0.6.0, on 32 processors that ran nothing else. The 
 
 [The manual](../docs/performance.md#070-beside-060) has the runs of `7e190bd6`, which added the second sync and the limits on memory. They were worse, but so were those of 0.6.0 beside them,
 so they do not show what those two changes cost.
+
+## 280 cells
+
+`957dadf6` and 0.6.0 ran in the same way with 280 cells, of which 60 returned, at 15,000 requests a second. No run had a wrong answer.
+
+| | `957dadf6` | 0.6.0 |
+| --- | --- | --- |
+| refusals | 4,648, 7,251, 2,161 | 22,387, 9,817, 104,882 |
+| late merges, of 60 | 29, 25, 33 | 47, 40, 44 |
+| the storm's verdict | passed, passed, **failed** | **failed**, **failed**, passed |
+
+A failed run had a forbidden refusal or a broken load. Their logs were not kept, so they are not traced.

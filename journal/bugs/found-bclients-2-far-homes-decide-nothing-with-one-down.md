@@ -10,3 +10,6 @@ They succeed at 0.8 s, and at 1 s with all homes running. [tdecide-5](found-tdec
 **Cause,** by the tester's reading. `Tenure::count` in `leaders/deciding/lease.rs` notes a takeover's delay only if all homes have granted it. With one down the term stays 1 s, and each grant comes after its round has ended.
 
 **A fix** would note the delay of the majority's last grant. It was not tried, and there is no test.
+
+**A fix is written, and not yet applied:** [the patch](../alternatives/longer-terms-for-far-homes.patch) passed `sessions` and the tester's script, and nothing else has run on it.
+It also brings back the test of one slow disk among two homes, as expected to fail.
