@@ -88,7 +88,7 @@ impl Listed {
             for word in words_of_key(name) {
                 let from = members.range((tag, word.into(), Blob::default())..);
                 let sharing = from.take_while(|((its_tag, its_word, _), _)| *its_tag == tag && **its_word == *word);
-                for (_, (ahead, shown_ms)) in sharing.filter(|((.., member), _)| names(member, name)) {
+                for (_, (ahead, shown_ms)) in sharing.filter(|((.., member), _)| singles_out(member, name)) {
                     (writes, last_ms) = (writes.join(ahead), last_ms.max(*shown_ms));
                 }
             }
@@ -104,4 +104,10 @@ impl Listed {
     pub fn has_any(&self, now_ms: u64) -> bool {
         now_ms < self.ends_at_ms.load(Ordering::Acquire)
     }
+}
+
+/// Whether a member names the key by more than its tag, which all have. Or `1` would name every key of `{site-1}`.
+fn singles_out(member: &[u8], key: &[u8]) -> bool {
+    let count = |word, text| words_of_key(text).filter(|it| *it == word).count();
+    names(member, key) && words(member).any(|word| count(word, key) > count(word, hash_tag(key).unwrap_or_default()))
 }

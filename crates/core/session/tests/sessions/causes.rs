@@ -329,6 +329,19 @@ fn the_job_of_a_listed_id_is_fetched_from_a_backlog_and_no_other_key_waits() {
     }
 }
 
+/// As the member `1` has only a word of `{site-1}`.
+#[test]
+fn a_listed_member_holds_up_no_key_by_the_words_of_their_common_tag() {
+    let mut world = World::meshed(2);
+    world.return_with("SET {own}job:own queued; SET {own}job:17 queued; SADD {own}crew own {own}job:17");
+    let [cell, _] = homes_in_order(&world, "{own}");
+    assert_eq!(world.run_at(cell, "MESH READS STRICT; SCARD {own}crew"), "OK; 2");
+    world.hold(FIELD, TaskKind::Ahead, true);
+    assert_eq!(world.run_at(cell, "SMEMBERS {own}crew"), "[own {own}job:17]");
+    assert_eq!(read_at_once(&mut world, cell, "GET {own}job:18; GET job:18:{own}"), "nil; nil");
+    assert_eq!(world.run_at(cell, "GET {own}job:own; GET {own}job:17"), "-BEHIND; -BEHIND");
+}
+
 #[test]
 fn who_has_popped_by_a_script_finds_a_job_that_the_element_does_not_name() {
     for cell in CORES {
