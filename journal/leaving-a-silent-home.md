@@ -22,6 +22,7 @@ The link judges silence, and not the router. It hears the other lanes and the st
 With these, a storm of the same cells at 100,000 a second and a freeze of 5 s refused 2,685 requests, none for overload. 169 were `UNCERTAIN`, and p99 in those
 seconds was 0.86 s. That is one run on a shared machine, before homes shipped each commit ahead of its replies. The parts were not timed one by one. Three later storms at 150,000, with a freeze of 10 s, refused 304, 4,029 and 6,579
 in those seconds, with a p99 of 0.6, 2.3 and 0.9 s. Of those, 52 to 126 were `UNCERTAIN`. Reads still fail.
+`turning::a_depot_that_freezes_fails_no_read_of_a_key_that_changed_there_last` in `sessions` shows such a read, and is expected to fail (R3).
 
 ## Turning must not make more trouble
 

@@ -14,3 +14,5 @@
 Both were weighed on paper only.
 
 **Test.** The links' `stragglers::a_ship_that_falls_ever_further_behind…` holds it to that rate, and sees the stretches close.
+
+**Expected to fail.** `stragglers::a_ship_that_never_catches_up_leaves_a_bounded_count_of_stretches`.

@@ -11,3 +11,5 @@
 **Left.** Such a script gets the error of its limit, where Valkey answers. Hashing whole strings needs a changed copy of Lua.
 
 **Test.** `extremes::time_runs_out_while_a_script_is_given_many_strings` in `script`.
+
+**Expected to fail.** `extremes::a_script_takes_records_that_are_nearly_alike_about_as_fast_as_others`. It allows ten times as long.

@@ -12,3 +12,5 @@
 Only the replica that listed knows the members, and only the last 4,096 to 8,192. A job that is out of reach is [causes-1](causes-1-jobs-that-a-pop-does-not-wait-for.md).
 
 **Test.** `the_job_of_a_listed_id_is_fetched_…` in `sessions/causes.rs`.
+
+**Expected to fail.** `slow_links::a_scheduler_can_read_the_job_of_each_id_that_it_has_listed` in `sessions`.

@@ -6,4 +6,6 @@
 
 **Cause,** by the tester's reading. The first try is undone, which drops the keys' indexes. The second builds them again from every element.
 
-**A fix** would have the indexes follow an undo. It was not tried, and there is no test.
+**A fix** would have the indexes follow an undo. It was not tried: commands also put what they have worked out there, and each such part would have to be shown right after an undo.
+
+**Expected to fail.** `large_keys::a_script_with_an_undeclared_key_reads_only_the_elements_that_it_uses` in `sessions`. It reads 40,011 rows, and 2 with the key declared.

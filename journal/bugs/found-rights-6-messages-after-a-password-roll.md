@@ -14,3 +14,5 @@
 It now keeps a user that was proved anywhere on that link until the link ends. A home that has never seen the proof still refuses, since a thief with the removed password would send the same.
 
 `a_connection_at_a_ship_outlives_its_password_until_the_link_breaks` in `sessions` shows that, and `users::a_user_that_a_ship_has_proved_outlives_its_password_on_all_of_that_link` in `cells`.
+
+**Expected to fail.** `rights::a_connection_at_a_ship_still_publishes_after_its_password_was_removed` and `…_outlives_its_password_on_a_new_link_too` in `sessions`.

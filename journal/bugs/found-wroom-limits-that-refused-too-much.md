@@ -21,3 +21,5 @@ A dark one must count too. It may return before or after the keys' source, which
 Withholding the range from it was weighed: its words would still carry all that knowledge, and a lost source would keep it behind for good.
 
 **Tests.** `unfit::` in `links`, `memory::a_script_that_needs_much_memory_late_…` and `memory::a_value_is_exchanged_…` in `sessions`, and `loans::a_value_that_is_over_its_limit_…` and `loans::slow_downloads_…` in `replica`, and the mesh's `memories::the_homes_of_a_small_cell_…`.
+
+**Expected to fail.** For 5, `memory::clients_that_do_not_read_their_replies_get_no_other_clients_write_refused` in `sessions`. For 6, the mesh's `memories::a_small_cell_that_is_linked_…`.

@@ -43,3 +43,5 @@ The knowledge is weighed once for each eighth of the quota that a link brings, a
 
 **Left.** The count of cuts is in each home's memory, so a thief gets a new quota at another home and after a restart. It follows the home's memory, since a small holder's would stop honest ships sooner, so the cuts can be too many for that holder.
 And entries that are added after the cuts are made can take memory once for each stretch.
+
+**Expected to fail.** The mesh's `memories::a_thief_cuts_no_more_stretches_than_the_smallest_replica_can_bear`.

@@ -31,4 +31,4 @@ It is the last resort, since each such write is owed anew. Stock and tokens do n
 
 **Two histories.** A forwarded `EXISTS k` gave 1, and the ship now holds `k` without that write. Another cell had set it to 5 in one history, and to 7 in the other. The ship has the same bytes and replies in both, and the next `INCR` must give 6 or 8.
 
-**Tests.** `held::a_write_to_a_newly_held_key_goes_to_its_home_…` and the one after it, in `sessions`, fail without that. `after_a_restart_no_write_…_waits_for_one_that_was_forwarded` is expected to fail. The other waits have no test of that kind.
+**Tests.** `held::a_write_to_a_newly_held_key_goes_to_its_home_…` and the one after it, in `sessions`, fail without that. `after_a_restart_no_write_…_waits_for_one_that_was_forwarded` is expected to fail, and so is `held_behind_links::a_held_write_passes_a_read_of_another_key_that_waits_for_a_backlog`. The other waits have no test of that kind.

@@ -12,3 +12,5 @@ so this one follows `MESH LIMIT`, and leaves out twice what the cell knows itsel
 **Left.** One message is decoded before it is weighed, which can take over 64 MiB for a moment. What the control lane and the words of reading ahead keep was not examined.
 
 **Test.** Sync's `link::tests::a_link_keeps_only_so_much_of_what_its_peer_claims`.
+
+A thief can still take a small replica past its memory with frames: [guards-8](guards-8-floods-on-two-lanes.md) has the test that is expected to fail.

@@ -41,3 +41,5 @@ Making links take turns for the whole crossing was rejected: one slow ship would
 Overload on a small budget was not worked on.
 
 **Test.** `memory::` of the cells and of the sessions, the replica's `loans::`, and the links' `oversize::a_large_value_waits_…` and `oversize::values_beyond_the_senders_memory_…`.
+
+**Expected to fail.** The links' `oversize::a_value_that_was_written_before_a_small_cell_held_it_…`. Overload and restarts pass the budget only in resident memory, which simulated time does not have.

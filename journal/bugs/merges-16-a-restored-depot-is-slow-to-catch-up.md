@@ -24,7 +24,8 @@ those gets only its fair share of the processors, and took 0.5 to 2.5 s for a me
 `room::merges_keep_a_bounded_share_of_a_store_that_clients_have_put_behind`.
 
 **Still open.** A backlog slows no writer, so with still less processor time it lasts until the load falls.
-`disks::a_restored_depot_catches_up_while_clients_write_as_fast_as_they_can` may fail for this reason. It must catch up once the load has fallen.
+The links' `throttle::a_home_that_returns_with_too_little_processor_time_catches_up_under_load` is expected to fail.
+In `disks::a_depot_that_is_restored_while_clients_write_…` it must catch up once the load has fallen.
 What an overloaded machine refuses of its first load, by [guards-15](guards-15-a-held-write-is-too-far-behind.md), is sent again.
 With three copies of it on one processor of a busy machine, all caught up within 60 s. With ten, one did.
 

@@ -18,3 +18,5 @@ That flood gave 217 late replies before, and 2 with the first two fixes and the 
 **Not built.** Refusing at a home on entry, by an estimate of its queue. One costly command misleads that, and the search refuses in time with no guess. Letting short turns pass long ones [was tried](../admission.md).
 
 **Tests.** In `sessions`, `admission::a_glance_runs_nothing_…` and `admission::a_home_with_costly_requests_…`.
+
+**Expected to fail.** `overload::a_home_that_is_short_of_processor_time_answers_a_forwarded_write_or_refuses_it` in `sessions`.

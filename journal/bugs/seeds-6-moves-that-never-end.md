@@ -19,6 +19,8 @@ Test: `a_piece_that_is_given_up_before_its_batch_is_confirmed_is_asked_for_anew`
 direct test: `moves::a_range_that_is_reserved_after_its_offer_wakes_the_fills` in `mesh`.
 
 **The slow link.** That seed shrinks each link's share to one byte. A stream then crosses two links, an item at a time. No frame loops, and all agree after 75 s. The check is unchanged.
+No cell can have such a link: a share is at least 1 MiB and a batch may have 32 KiB, whatever the settings. With those, 2,000 entries cross two far links within 6 s:
+the links' `costs::with_the_least_share_of_a_real_cell_…`. So this is no known issue.
 
 **The stock.** A replica whose log was behind refused one `STOCK.RECLAIM`, and the check went on without it. With the check of 0584d748, which sends it again, the seed passes on 5b2f1610.
 

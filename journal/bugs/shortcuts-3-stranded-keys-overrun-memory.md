@@ -1,6 +1,6 @@
 # shortcuts-3: a link that drops after many reads takes replicas past their memory
 
-**Fixed. Found by** a model tester.
+**Fixed, but for homes that read in the same second. Found by** a model tester.
 
 **How it shows.** A depot reads 41,000 keys ahead of a ship's backlog, and the ship goes dark. Depots with 256 MiB then peak at up to 446, and a ship with 64 MiB at up to 256.
 
@@ -41,3 +41,5 @@ The reproduction still failed, and neither step was kept: they add an allocation
 By the code, each write to the range also ends in a record and a frame for every stretch. So cheaper copies cannot be enough.
 
 **Test.** The links' `ahead::a_ship_that_goes_dark_after_many_reads_takes_no_replica_past_its_memory`, which counts stretches, and the mesh's `memories::`.
+
+**Expected to fail.** `small_cells::depots_that_read_in_the_same_second_share_a_small_cells_room` in `backlogs`. The test before it has the same six depots read one after another, and passes.

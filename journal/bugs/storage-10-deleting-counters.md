@@ -30,7 +30,7 @@ The space is freed only after the keeper has heard of the erasure, and until the
 one by one, and get `OOM` if they do not fit.
 
 **Still open.** A concurrent increment must count from the total that was deleted, so each other actor's total has to be saved before the reply, and that takes time in step with the key.
-The first `DEL` of `deleting_another_cells_counters_stays_within_memory_and_merges_exactly` is expected to fail on a busy machine.
+`large_keys::the_deletion_of_another_cells_counters_takes_no_longer_for_their_count` in `sessions` is expected to fail.
 
 **Tried, and undone.** Each try of the command took one step of pledges, the replica remembered where the next began, and `DEL` got `BEHIND` after half of its deadline. These are single runs on an overloaded machine:
 

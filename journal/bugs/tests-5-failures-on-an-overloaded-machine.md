@@ -35,3 +35,5 @@ Three runs of `cells`, with 22 to 32 tests at once beside other work, had 4, 5 a
 In another run, `leaving::of_two_homes_…` got `UNCERTAIN` for the retirement that should have passed. That is not traced either, and it passed 15 further runs under load.
 
 None of these was a wrong value or a lost write. `make test` now runs one test for every four processors, where it ran one for each. That mends none of them: it keeps the tests from overloading their own machine.
+
+**Expected to fail.** The links' `oversize::a_cut_costs_a_receiver_that_is_short_of_processor_time_no_piece_that_has_arrived`: 3.6 MB cross for a value of 3 MB.

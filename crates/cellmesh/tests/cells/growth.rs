@@ -329,8 +329,7 @@ async fn deleting_another_cells_counters_stays_within_memory_and_merges_exactly(
     // See `journal/bugs/storage-10-deleting-counters.md`.
     let first_try = cluster.run("field-1", "DEL {a}tally").await;
     ensure!(!format!("{first_try:?}").contains("OOM"), "{first_try:?}");
-    let first_try = first_try.context("the first DEL was refused or late");
-    cellmesh_harness::may_fail("the first DEL was refused or late", first_try.map(|reply| assert_eq!(reply, "1")))?;
+    ensure!(!first_try.is_ok_and(|reply| reply != "1"), "the first DEL found no key");
     wait_through_steps(&cluster, "field-1", "DEL {a}tally", "0").await?;
     cluster.run("core-1", "HINCRBY {a}tally 7 3").await?;
     check_peaks(&cluster)?;

@@ -134,7 +134,15 @@ async fn a_transaction_gets_the_takes_that_fit_without_a_dark_ships_share() -> R
 
 /// A known bug: see `journal/bugs/uvalues-4-a-hopeless-take-in-a-transaction.md`.
 #[tokio::test(flavor = "multi_thread")]
-async fn over_a_very_slow_link_a_hopeless_take_leaves_a_small_one_its_stock_too() -> Result<()> {
+#[should_panic(expected = "the small take is short")]
+async fn over_a_very_slow_link_a_hopeless_take_leaves_a_small_one_its_stock_too() {
+    let small = take_beside_a_hopeless_take().await.unwrap();
+    assert_ne!(cellmesh_harness::ReplyExt::error_code(&small), Some("SHORT"), "the small take is short");
+    assert_eq!(small, 0.into());
+}
+
+/// The reply to the small take, at a round trip that leaves no time for a second errand.
+async fn take_beside_a_hopeless_take() -> Result<Reply> {
     let cluster = &start(1, 1).await?;
     cluster.run("core-1", "STOCK.ADD rice 100").await?;
     cluster.wait_for_reply("field-1", "STOCK.GET rice", "[100, 0]").await?;
@@ -142,9 +150,7 @@ async fn over_a_very_slow_link_a_hopeless_take_leaves_a_small_one_its_stock_too(
     let order = ["MULTI", "STOCK.TAKE rice 2", "STOCK.TAKE rice 500", "EXEC"].map(Command::from);
     let replies = cluster.connect("field-1").await?.pipeline(&order).await?;
     let small = replies[3].as_list().and_then(<[Reply]>::first);
-    let is_served = small == Some(&0.into());
-    ensure!(is_served || small.and_then(cellmesh_harness::ReplyExt::error_code) == Some("SHORT"), "{replies:?}");
-    may_fail("is short", is_served.then_some(()).ok_or_else(|| anyhow::anyhow!("the small take is short")))
+    small.cloned().ok_or_else(|| anyhow::anyhow!("{replies:?}"))
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -25,6 +25,14 @@ impl World {
         }
     }
 
+    /// Has the tasks of a cell that is awake run one after another for this long, and each take `task_time`.
+    pub fn starve_tasks(&mut self, cell: usize, time: Duration, task_time: Duration) {
+        if self.awake(cell).is_some() {
+            let (until, processor) = (self.now + time, &mut self.process(cell).processor);
+            (processor.starved_until, processor.task_time) = (until, task_time);
+        }
+    }
+
     pub(crate) fn inflict(&mut self, action: Action, cell: usize, second: usize, third: usize) {
         let other = second % self.cells.len();
         let others = (0..self.cells.len()).filter(move |&other| other != cell);
@@ -44,10 +52,8 @@ impl World {
                 self.start(cell);
             }
             Action::Pause => self.pause(cell, Duration::from_millis(second as u64)),
-            Action::Starve if self.awake(cell).is_some() => {
-                let (until, processor) =
-                    (self.now + Duration::from_millis(second as u64), &mut self.process(cell).processor);
-                (processor.starved_until, processor.task_time) = (until, Duration::from_millis(third as u64));
+            Action::Starve => {
+                self.starve_tasks(cell, Duration::from_millis(second as u64), Duration::from_millis(third as u64));
             }
             Action::Backup => self.back_up(cell),
             Action::Restore => {

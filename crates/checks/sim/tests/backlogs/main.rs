@@ -4,5 +4,6 @@
 
 mod churn;
 mod moves;
+mod small_cells;
 mod squalls;
 mod voyage;

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use cellmesh_crdt::{Border, Position};
+use cellmesh_crdt::{Actor, Border, Dot, Position, Vector};
 use cellmesh_map::{CellSpec, Change};
-use cellmesh_replica::Replica;
+use cellmesh_replica::{MemoryLimit, Replica};
 
+use crate::trust::know_here_and_there;
 use crate::world::{World, field};
 
 const CELLS: [&str; 6] = ["c0", "c1", "c2", "ship", "camp", "truck"];
@@ -80,4 +81,18 @@ fn the_homes_of_a_small_cell_that_is_stopped_share_its_room_for_thousands_of_fet
 #[should_panic(expected = "one small cell limits all readers")]
 fn a_small_cell_that_is_linked_leaves_its_homes_room_for_thousands_of_fetched_keys() {
     assert!(stretches_max(&mut with_small_truck(), "c0", "{east}") >= 10_000, "one small cell limits all readers");
+}
+
+/// A known bug: see `journal/bugs/guards-8-floods-on-two-lanes.md`.
+#[test]
+#[should_panic(expected = "the small cell keeps")]
+fn a_thief_cuts_no_more_stretches_than_the_smallest_replica_can_bear() {
+    let mut world = World::new(1, 1, &[field("thief", &["{east}"]), field("truck", &["{east}"])]);
+    [("c0", 1024), ("truck", 64)].into_iter().for_each(|(cell, mebibytes)| restart_with(&mut world, cell, mebibytes));
+    let most = MemoryLimit::stretches_left(64 << 20, true, 0);
+    let write = Dot { actor: Actor::of_cell(&"thief".into(), 1), sequence: 1 };
+    know_here_and_there(&mut world, "thief", &Vector::from_iter([write]), 2 * most as u64);
+    world.run_for(Duration::from_secs(30));
+    let stretches = world.cell("truck").replica.published().knowledge.stretch_count();
+    assert!(stretches <= most * 3 / 2, "the small cell keeps {stretches} stretches, and can bear {most}");
 }

@@ -499,7 +499,7 @@ fn a_thief_cannot_cut_up_a_homes_knowledge_a_little_at_a_time() {
 }
 
 /// Has a cell know these writes at so many single positions, as after it has merged keys ahead of a backlog.
-fn know_here_and_there(world: &mut World, cell: &str, writes: &Vector, count: u64) {
+pub fn know_here_and_there(world: &mut World, cell: &str, writes: &Vector, count: u64) {
     let (start, now) = ("{east}".parse::<Stretch>().unwrap().start.0, world.clock(cell));
     for at in (1..=count).map(|index| Position(start + 2 * index)) {
         let frame = Frame::rise(Stretch { start: at, end: at }.span(), Vector::default(), writes.clone());

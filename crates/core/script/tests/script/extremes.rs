@@ -1,5 +1,7 @@
 //! Every native function that a script can reach, with arguments at the edges.
 
+use std::time::{Duration, Instant};
+
 use cellmesh_resp::Reply;
 use cellmesh_script::{Halt, Host, run};
 
@@ -172,4 +174,47 @@ fn json_is_read_as_redis_reads_it() {
     for text in wrong {
         assert!(outcome(&format!("return cjson.decode('{text}')")).unwrap().starts_with("ERR"), "{text}");
     }
+}
+
+/// Its time is up at this moment.
+struct Timed(Echo, Instant);
+
+impl Host for Timed {
+    fn call(&mut self, args: &[&[u8]]) -> Option<Reply> {
+        self.0.call(args)
+    }
+
+    fn is_out_of_time(&mut self) -> bool {
+        Instant::now() > self.1
+    }
+
+    fn ask_for_memory(&mut self, bytes: usize) -> usize {
+        self.0.ask_for_memory(bytes)
+    }
+
+    fn seed(&self) -> u64 {
+        self.0.seed()
+    }
+}
+
+/// A known bug: see `journal/bugs/found-aclients-1-similar-records-outlast-a-scripts-time.md`.
+#[test]
+#[should_panic(expected = "similar records take far longer")]
+fn a_script_takes_records_that_are_nearly_alike_about_as_fast_as_others() {
+    const COUNT: i64 = 100_000;
+    let time_of = |id_at: usize, time_max: Duration| {
+        let record =
+            |id: i64| [&"x".repeat(id_at), &format!("{id:06}"), &"x".repeat(250 - id_at)].map(|it| &**it).concat();
+        let mut records = Vec::from_iter((0..COUNT).map(record).map(String::into_bytes));
+        // Lua hashes every ninth byte of such a string, from its last on. Only the others' ids are spread over those.
+        for record in records.iter_mut().filter(|_| id_at == 0) {
+            (0..6).for_each(|digit| record.swap(digit, 255 - 9 * digit));
+        }
+        let (args, began) = (Vec::from_iter(records.iter().map(Vec::as_slice)), Instant::now());
+        let outcome = run(b"return #ARGV", &[], &args, &mut Timed(Echo(1), began + time_max));
+        assert!([Ok(Reply::Integer(COUNT)), Err(Halt::ByHost)].contains(&outcome), "{outcome:?}");
+        outcome.ok().map(|_| began.elapsed())
+    };
+    let usual = (0..3).map(|_| time_of(0, Duration::from_secs(600)).unwrap()).min().unwrap();
+    assert!(time_of(247, 10 * usual).is_some(), "similar records take far longer than {usual:?}");
 }

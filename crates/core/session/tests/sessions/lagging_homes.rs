@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use cellmesh_mesh::View;
+use cellmesh_sim::TaskKind;
 use itertools::Itertools;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -49,6 +50,27 @@ fn what_it_has_served_itself_is_shown_by_requests_that_go_to_the_other_home() {
         world.replicate(home, other);
         assert_eq!(world.receive(client, 1), reply);
     }
+}
+
+/// A known bug: see `journal/bugs/check-11-refusals-of-the-last-check.md`.
+#[test]
+#[should_panic(expected = "the depot refuses its own key")]
+fn a_restarted_depot_takes_writes_to_the_keys_that_it_forwarded_as_it_started() {
+    let mut world = World::meshed(2);
+    let [first, second] = world.homes("{t}k");
+    world.hold(first, TaskKind::Send, true);
+    assert_eq!(world.run_at(first, "SADD {t}crew ana"), "1");
+    world.reboot(second);
+    world.pass(STEP * 600);
+    assert_eq!(world.run_at(second, "SCARD {t}crew"), "1");
+    // Its link is congested from then on.
+    world.hold_fetches(first, second, STEP * 10_000);
+    world.hold_answers(first, second, STEP * 10_000);
+    world.pass(STEP * 3000);
+    assert_eq!(world.run_at(second, "SADD {t}other bo"), "1");
+    let reply = world.run_at(second, "SADD {t}crew bo");
+    assert!(!["-BEHIND", "-UNCERTAIN"].contains(&reply.as_str()), "the depot refuses its own key");
+    assert_eq!(reply, "1");
 }
 
 proptest! {

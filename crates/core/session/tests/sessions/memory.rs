@@ -3,7 +3,7 @@
 use std::task::Waker;
 use std::time::Duration;
 
-use cellmesh_replica::Held;
+use cellmesh_replica::{Held, MemoryLimit};
 use cellmesh_session::Config;
 
 use crate::world::{FIELD, World};
@@ -118,4 +118,22 @@ fn large_requests_take_turns_but_wait_only_so_long_for_one_that_never_comes() {
     assert_eq!(are_read(&mut last, &head, &world), [false]);
     world.pass(Duration::from_secs(4));
     assert_eq!(are_read(&mut last, "", &world), [true]);
+}
+
+/// A known bug: see `journal/bugs/found-wroom-limits-that-refused-too-much.md`.
+#[test]
+#[should_panic(expected = "their replies hold the room")]
+fn clients_that_do_not_read_their_replies_get_no_other_clients_write_refused() {
+    let mut world = small_world();
+    world[FIELD].replica.set_memory_limits(vec![MemoryLimit::own(128 << 20)]);
+    let set =
+        |key: &str, bytes| format!("*3\r\n$3\r\nSET\r\n$9\r\n{{own}}{key}\r\n${bytes}\r\n{}\r", "x".repeat(bytes));
+    assert_eq!(world.run_at(FIELD, &set("scan", 4_000_000)), "OK");
+    world.pass(Duration::from_secs(2));
+    let mut readers = [(); 6].map(|()| world.connection(FIELD));
+    readers.iter_mut().for_each(|reader| _ = reader.poll(b"GET {own}scan\n", Waker::noop(), world.clock(FIELD)));
+    assert!(world[FIELD].replica.lent_bytes() > ROOM_BYTES / 2);
+    let reply = world.run_at(FIELD, &set("film", 12_500_000));
+    assert_ne!(reply, "-BEHIND", "their replies hold the room");
+    assert_eq!(reply, "OK");
 }

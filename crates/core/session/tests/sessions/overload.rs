@@ -137,3 +137,23 @@ fn a_forwarded_write_outwaits_a_first_pause_of_one_second() {
     world.pause(first, Duration::from_secs(1));
     assert_eq!(world.run(client, "INCR k"), "2", "the home was given up");
 }
+
+/// A known bug: see `journal/bugs/overload-3-late-refusals.md`.
+#[test]
+#[should_panic(expected = "the home has begun it too late")]
+fn a_home_that_is_short_of_processor_time_answers_a_forwarded_write_or_refuses_it() {
+    let mut world = World::new();
+    let ([first, _], client) = (world.homes("k"), world.connect(FIELD));
+    assert_eq!(world.run(client, "INCR k"), "1");
+    // The write queues for 2 s, and the log's thread then waits a second for its turn.
+    world.hold(first, TaskKind::Home, true);
+    world.stick_disk(first, true);
+    world.send(client, "INCR k");
+    world.pass(Duration::from_secs(2));
+    world.hold(first, TaskKind::Home, false);
+    world.pass(Duration::from_secs(1));
+    world.stick_disk(first, false);
+    let reply = world.receive(client, 1);
+    assert_ne!(reply, "-UNCERTAIN", "the home has begun it too late");
+    assert!(["2", "-OVERLOAD"].contains(&reply.as_str()), "{reply}");
+}

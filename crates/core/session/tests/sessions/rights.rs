@@ -7,7 +7,7 @@ use cellmesh_crdt::Blob;
 use cellmesh_map::{Revision, Setting, Settings};
 use cellmesh_session::Config;
 
-use crate::world::{CORES, FIELD, World};
+use crate::world::{CORES, Client, FIELD, World};
 
 const ALL: &str = "~* &* +@all";
 const SECOND: Duration = Duration::from_secs(1);
@@ -142,4 +142,36 @@ fn a_waiting_call_for_changes_ends_once_its_user_may_not_make_it() {
         world.pass(SECOND);
         assert_eq!(world.take(clerk), "-NOPERM", "{key}, {is_written}");
     }
+}
+
+/// A clerk's connection at the ship, whose password has been replaced since it signed in.
+fn outlive_a_password() -> (World, Client) {
+    let mut world = world();
+    let clerk = world.connect(FIELD);
+    assert_eq!(world.run(clerk, "AUTH clerk pen; GET far; PUBLISH news 1"), "OK; nil; 0");
+    set_clerk(&world, 7, "quill", ALL);
+    (world, clerk)
+}
+
+/// A known bug: see `journal/bugs/found-rights-6-messages-after-a-password-roll.md`.
+#[test]
+#[should_panic(expected = "an open connection is refused")]
+fn a_connection_at_a_ship_still_publishes_after_its_password_was_removed() {
+    let (mut world, clerk) = outlive_a_password();
+    let listener = world.connect("b");
+    world.run(listener, "AUTH secret; SUBSCRIBE news");
+    assert_ne!(world.run(clerk, "PUBLISH news 2"), "-NOPERM", "an open connection is refused");
+    assert_eq!(world.receive(listener, 1), "[message news 2]");
+}
+
+/// The same bug.
+#[test]
+#[should_panic(expected = "an open connection is refused")]
+fn a_connection_at_a_ship_outlives_its_password_on_a_new_link_too() {
+    let (mut world, clerk) = outlive_a_password();
+    world.isolate(FIELD);
+    world.rejoin(FIELD);
+    let reply = world.run(clerk, "GET far");
+    assert_ne!(reply, "-NOPERM", "an open connection is refused");
+    assert_eq!(reply, "nil");
 }

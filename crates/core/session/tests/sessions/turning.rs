@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use cellmesh_session::Lull;
+use cellmesh_sim::TaskKind;
 
 use crate::world::{CORES, Client, FIELD, STEP, World};
 
@@ -392,4 +393,24 @@ fn a_repeated_token_is_shown_nothing_by_a_home_that_has_been_left() {
     let before = served_count(&world, first);
     world.run(client, "MESH ONCE t INCR k");
     assert_eq!(served_count(&world, first), before);
+}
+
+/// A known bug: see `journal/leaving-a-silent-home.md`.
+#[test]
+#[should_panic(expected = "a read is refused")]
+fn a_depot_that_freezes_fails_no_read_of_a_key_that_changed_there_last() {
+    let mut world = World::meshed(2);
+    let homes = world.homes("{t}");
+    let depot = crate::world::core_besides(homes);
+    assert_eq!(world.run_at(depot, "INCR {t}k"), "1");
+    world.pass(Duration::from_secs(2));
+    // Its home freezes between the answer and its link's next turn.
+    homes.into_iter().for_each(|home| world.hold(home, TaskKind::Send, true));
+    let client = world.connect(depot);
+    assert_eq!(world.run(client, "INCR {t}k"), "2");
+    let server = homes.into_iter().find(|home| world.run_at(home, "MESH READS LOCAL; GET {t}k") == "OK; 2").unwrap();
+    world.pause(server, Duration::from_secs(10));
+    let reply = world.run(client, "GET {t}k");
+    assert_ne!(reply, "-BEHIND", "a read is refused");
+    assert_eq!(reply, "2");
 }

@@ -242,3 +242,18 @@ fn a_rate_limit_holds_and_the_time_left_is_told() {
     let left = net.cells[1].ends[&0].link.status(&net.cells[1].replica).incoming;
     assert!((900_000..1_200_000).contains(&left.bytes) && (9_000..12_000).contains(&left.milliseconds), "{left:?}");
 }
+
+/// The simulator also draws shares of one item, which no cell can have. See `journal/bugs/seeds-6-moves-that-never-end.md`.
+#[test]
+fn with_the_least_share_of_a_real_cell_a_long_stream_crosses_two_far_links_in_seconds() {
+    for history_bytes in [NO_HISTORY, LONG_HISTORY] {
+        let mut net = Net::new(3, history_bytes);
+        (net.delay, net.config.share_bytes_max) = (Duration::from_millis(150), net.config.share_bytes_min);
+        net.config.batch_bytes_max = net.config.batch_bytes_min;
+        (0..2000).for_each(|entry| net.write(0, "stream", Change::Put(entry, 0, "entry".into())));
+        net.connect(0, 1);
+        net.connect(1, 2);
+        let took = net.catch_up();
+        assert!(took < Duration::from_secs(6) && net.payloads(2, "stream").len() == 2000, "{took:?}");
+    }
+}

@@ -170,3 +170,25 @@ fn hardly_a_read_waits_when_the_minute_ends_and_fetches_leave_the_line_to_the_me
     assert!(first_bytes < 4 * LINE_BYTES_PER_SECOND, "{first_bytes} bytes at first");
     assert!(later_bytes < later_seconds * LINE_BYTES_PER_SECOND / 50, "{later_bytes} bytes later");
 }
+
+/// The reads that the ships refuse as the minute ends, if their home has time for only six tasks a second.
+fn refusals_beside_a_starved_home(is_merging: bool) -> usize {
+    let mut region = Region::returning(400);
+    if !is_merging {
+        for (from, to) in SHIPS.flat_map(|ship| [(ship, HOME), (HOME, ship)]) {
+            region.net.link(from, to).set_rate_limit(None);
+        }
+        region.net.catch_up();
+    }
+    region.net.starve_tasks(HOME, seconds(3600), Duration::from_millis(160));
+    (0..75).for_each(|_| region.run_second());
+    region.reads[1].refused
+}
+
+/// A known bug: see `journal/bugs/storm-2-words-are-late-in-a-large-merge.md`.
+#[test]
+#[should_panic(expected = "the merge has reads refused")]
+fn a_home_that_is_short_of_processor_time_has_no_more_reads_refused_in_a_merge_than_in_the_calm() {
+    let [calm, merging] = [false, true].map(refusals_beside_a_starved_home);
+    assert!(merging <= calm, "the merge has reads refused: {merging}, and {calm} in the calm");
+}

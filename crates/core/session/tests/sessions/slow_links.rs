@@ -1,0 +1,46 @@
+//! Requests over links that work, but slowly.
+
+use std::time::Duration;
+
+use cellmesh_sim::TaskKind;
+
+use crate::world::{FIELD, World};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// A known bug: see `journal/bugs/found-aclients-5-a-listed-id-comes-before-its-job.md`.
+#[test]
+#[should_panic(expected = "the job of a listed id is refused")]
+fn a_scheduler_can_read_the_job_of_each_id_that_it_has_listed() {
+    let mut world = World::meshed(2);
+    world.return_with("HSET {own}job:17 state queued; ZADD {own}due 1 17");
+    let [home, _] = world.homes("{own}");
+    assert_eq!(world.run_at(home, "MESH READS STRICT; ZCARD {own}due"), "OK; 1");
+    world.hold(FIELD, TaskKind::Ahead, true);
+    let scheduler = world.connect(home);
+    assert_eq!(world.run(scheduler, "ZRANGEBYSCORE {own}due 0 9"), "[17]");
+    let job = world.run(scheduler, "HGET {own}job:17 state");
+    assert_ne!(job, "-BEHIND", "the job of a listed id is refused");
+    assert_eq!(job, "queued");
+}
+
+/// A known bug: see `journal/bugs/limits-2-a-large-read-crossed-twice.md`.
+#[test]
+#[should_panic(expected = "the value has crossed twice")]
+fn a_large_read_crosses_once_though_its_home_is_a_second_late() {
+    let mut world = World::new();
+    let ([first, second], client) = (world.homes("photo"), world.connect(FIELD));
+    assert_eq!(world.run(client, "SETRANGE photo 499999 x"), "500000");
+    world.replicate(first, second);
+    let served = |world: &World| [first, second].map(|it| world[it].service.status()["served_for_peers"].as_u64());
+    let before = served(&world);
+    world.hold_answers(first, FIELD, SECOND);
+    world.send(client, "GET photo");
+    for (time, is_stalled) in [(SECOND * 3 / 4, true), (SECOND / 4, false)] {
+        world.pass(time);
+        world[FIELD].service.handle_link_stall(&first.into(), is_stalled, world.clock(FIELD));
+    }
+    assert_eq!(world.receive(client, 1).len(), 500_000);
+    let after = served(&world);
+    assert!(after[0] == before[0] || after[1] == before[1], "the value has crossed twice");
+}
