@@ -80,8 +80,15 @@ class ClusterMode(unittest.TestCase):
         counts = Counter({order: int(count) for key in HASHES for order, count in self.depot.hgetall(key).items()})
         return orders, counts
 
-    def test_commands(self) -> None:
-        for cell, protocol in [("depot-2", None), ("depot-2", 2), ("ship", None)]:
+    def test_commands_at_cluster_ports(self) -> None:
+        self.check_commands("depot-2")
+
+    def test_commands_at_a_ship(self) -> None:
+        self.check_commands("ship")
+
+    def check_commands(self, cell: str) -> None:
+        """The second client flushes the first one's keys. It must see them, since both come in by the same ports."""
+        for protocol in [None, 2]:
             port = self.cluster.ports[cell]
             client = self.enterContext(redis.RedisCluster("127.0.0.1", port, decode_responses=True, protocol=protocol))
             client.flushall()
