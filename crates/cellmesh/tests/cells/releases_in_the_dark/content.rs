@@ -14,7 +14,8 @@ pub struct Part {
 
 pub fn parts_of(release: &str) -> impl Iterator<Item = &'static Part> {
     let numbers: Vec<u32> = release.split('.').flat_map(str::parse).collect();
-    [&FIRST, &STOCK, &QUEUES_AND_SETTINGS, &METERED].into_iter().filter(move |part| part.since[..] <= numbers[..])
+    let parts = [&FIRST, &STOCK, &QUEUES_AND_SETTINGS, &METERED, &ANNEXES];
+    parts.into_iter().filter(move |part| part.since[..] <= numbers[..])
 }
 
 const FIRST: Part = Part {
@@ -132,3 +133,34 @@ const METERED: Part = Part {
 };
 
 const LIMITS: &str = r#"{"bytes_per_second":null,"daily_bytes":500000000,"min_priority":10,"knowledge_entries":null}"#;
+
+/// Elements that name their jobs, a trim that spares late entries, groups that were set, and tokens of pops and scripts.
+const ANNEXES: Part = Part {
+    since: [0, 7],
+    shared: "RPUSH berths north south east
+        XADD log 100-0 from port
+        XADD log 200-0 from port
+        XGROUP CREATE log mates 0
+        XREADGROUP GROUP mates ana STREAMS log >
+        XACK log mates 100-0 200-0
+        XADD watch 10-0 from port
+        XADD watch 20-0 from port
+        XGROUP CREATE watch mates $",
+    at_ship: "HSET task:haul-{step} load water
+        RPUSH tasks haul-{step}
+        XADD log 30{step}-0 from ship
+        MESH ONCE berth-{step} LPOP berths
+        MESH ONCE script-{step} EVAL return(redis.call(ARGV[1],ARGV[2])) 1 tasks INCR runs",
+    at_depot: "XADD log {step}000-0 from depot
+        XTRIM log MAXLEN 1
+        XGROUP SETID watch mates 10-0",
+    reads: &[
+        ("LRANGE tasks 0 -1", "[haul-1, haul-2]", "[haul-1, haul-2]"),
+        ("XRANGE log 301 301", "[[301-0, [from, ship]]]", "[[301-0, [from, ship]]]"),
+        ("XLEN log", "4", "3"),
+        ("MESH ONCE berth-1 LPOP berths", "north", "north"),
+        ("LRANGE berths 0 -1", "[east]", "[east]"),
+        ("MESH ONCE script-2 EVAL return(redis.call(ARGV[1],ARGV[2])) 1 tasks INCR runs", "2", "2"),
+        ("GET runs", "2", "2"),
+    ],
+};

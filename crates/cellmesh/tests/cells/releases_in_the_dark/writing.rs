@@ -27,8 +27,10 @@ async fn run_tool(cluster: &Cluster, arguments: &[&str]) -> Result<String> {
 
 async fn run_all(cluster: &Cluster, cell: &str, commands: &str) -> Result<()> {
     run_when_ready(cluster, cell, "EXISTS fuel").await?;
+    // An element names only the writes of its own connection.
+    let mut client = cluster.connect(cell).await?;
     for command in commands.lines().map(str::trim) {
-        cluster.run(cell, command).await?;
+        client.run(command).await?;
     }
     Ok(())
 }
