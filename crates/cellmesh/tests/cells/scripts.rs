@@ -1,7 +1,10 @@
 //! Lua scripts, `WATCH` and `PUBLISH`.
 
-use anyhow::Result;
-use cellmesh_harness::{CellPlan, Client, Cluster, Command, PATIENCE, command, render};
+use std::io::Write;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use cellmesh_harness::{CellPlan, Client, Cluster, Command, PATIENCE, Shape, command, render};
 use itertools::Itertools;
 use tokio::time::{Instant, timeout};
 
@@ -168,5 +171,26 @@ async fn the_time_never_goes_back_between_scripts_that_find_their_key() -> Resul
     }
     clients.join_all().await.into_iter().collect::<Result<()>>()?;
     assert_eq!(cluster.run("core-1", "EXISTS {t}time").await?, "1");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_forwarded_transaction_or_script_publishes_though_its_client_hangs_up() -> Result<()> {
+    let cluster = Cluster::start(plan(1, 0).with(CellPlan::field("ship", ["{west}"]))).await?;
+    cluster.wait_until_caught_up().await?;
+    let mut listener = cluster.connect("core-1").await?;
+    listener.run("SUBSCRIBE news").await?;
+    let (_open, mut messages) = listener.split();
+    cluster.relay.shape("ship", Shape { round_trip: Duration::from_millis(600), ..Shape::default() });
+    let script = "PING\nEVAL \"redis.call('PUBLISH', 'news', 'done') return redis.call('INCR', KEYS[1])\" 1 second\n";
+    for (key, calls) in [("first", "MULTI\nINCR first\nPUBLISH news done\nEXEC\n"), ("second", script)] {
+        // It leaves its first replies unread, so its socket is reset.
+        let mut client = std::net::TcpStream::connect(cluster.address("ship")?)?;
+        client.write_all(calls.as_bytes())?;
+        cluster.wait_for_reply("core-1", format!("GET {key}").as_str(), "1").await?;
+        drop(client);
+        let message = timeout(PATIENCE, messages.next()).await.with_context(|| format!("{key} is not announced"))??;
+        assert_eq!(render(&message), "[message, news, done]");
+    }
     Ok(())
 }

@@ -95,6 +95,11 @@ impl Session {
         self.service.executor.channels.post(messages, lsn);
     }
 
+    /// Whether a job that may publish has yet to end.
+    pub(crate) fn awaits_messages(&self) -> bool {
+        !self.publishers.jobs.is_empty() && !self.is_settled()
+    }
+
     /// Sends those that no earlier job holds up. Once the session is settled, a job that has not ended was given up.
     #[inline]
     pub(crate) fn send_messages(&mut self) {

@@ -1,5 +1,6 @@
 //! `PUBLISH` across cells.
 
+use std::task::Waker;
 use std::time::Duration;
 
 use itertools::Itertools;
@@ -42,4 +43,24 @@ fn a_ship_that_changes_its_uplink_loses_and_repeats_no_message() {
         world.pass(Duration::from_secs(1));
         assert_eq!(world.take(listener), numbered(0..30), "from {from} to {to}");
     }
+}
+
+#[test]
+fn a_forwarded_transaction_publishes_though_its_connection_is_killed() {
+    let mut world = World::new();
+    let listener = world.connect("c");
+    world.run(listener, "SUBSCRIBE news");
+    let (home, mut publisher) = (world.homes("k")[0], world.connection(FIELD));
+    world.hold_answers(home, FIELD, Duration::from_millis(300));
+    publisher.poll(b"CLIENT ID\nMULTI\nINCR k\nPUBLISH news 0\nEXEC\n", Waker::noop(), world.clock(FIELD));
+    let id = String::from_utf8_lossy(publisher.output()).lines().next().unwrap()[1..].to_owned();
+    world.pass(Duration::from_millis(100));
+    assert_eq!([world.run_at(home, "GET k"), world.run_at(FIELD, &format!("CLIENT KILL ID {id}"))], ["1", "1"]);
+    while !publisher.is_finished() {
+        world.step();
+        publisher.poll(&[], Waker::noop(), world.clock(FIELD));
+    }
+    drop(publisher);
+    world.pass(Duration::from_secs(1));
+    assert_eq!(world.take(listener), numbered(0..1));
 }

@@ -31,6 +31,8 @@ pub(super) struct Client {
     /// Once the client has closed its side, only a read that returns nothing shows that all has come.
     has_hung_up: bool,
     has_just_hung_up: bool,
+    /// Whether the socket has failed, and only the connection goes on.
+    is_broken: bool,
     timer: Timer,
     /// Set once the last reply has gone.
     closes_at: Option<Duration>,
@@ -55,11 +57,13 @@ impl Duty for Client {
     }
 
     fn take_turn(&mut self, buffer: &mut [u8], waker: &Waker, now: Now) -> io::Result<()> {
-        self.serve(Connection::poll, buffer, waker, now)
+        self.serve(Connection::poll, buffer, waker, now);
+        Ok(())
     }
 
     fn glance(&mut self, buffer: &mut [u8], waker: &Waker, now: Now) -> io::Result<()> {
-        self.serve(Connection::glance, buffer, waker, now)
+        self.serve(Connection::glance, buffer, waker, now);
+        Ok(())
     }
 
     /// A stock client would answer a broken connection by sending the write again.
@@ -70,7 +74,10 @@ impl Duty for Client {
     }
 
     fn send(&mut self, now: Now) -> Option<Wait> {
-        let must_poll = self.write(now).ok()?;
+        let must_poll = self.unless_broken(|client| client.write(now));
+        if self.is_broken {
+            return (!self.connection.is_finished()).then_some(Wait { turn_at: self.timer.at, synced: None });
+        }
         if self.connection.is_finished() && self.finish(now) {
             return None;
         }
@@ -96,6 +103,7 @@ impl Client {
             is_writable,
             has_hung_up,
             has_just_hung_up,
+            is_broken: false,
             timer,
             closes_at,
             answered_at,
@@ -103,7 +111,25 @@ impl Client {
     }
 
     /// Reads, and hands on what has come.
-    fn serve(&mut self, turn: Turn, buffer: &mut [u8], waker: &Waker, now: Now) -> io::Result<()> {
+    fn serve(&mut self, turn: Turn, buffer: &mut [u8], waker: &Waker, now: Now) {
+        let count = self.unless_broken(|client| client.take_input(buffer, now));
+        self.timer.set(turn(&mut self.connection, &buffer[..count], waker, now), now.uptime);
+    }
+
+    /// Uses the socket, until that has failed once.
+    fn unless_broken<T: Default>(&mut self, call: impl FnOnce(&mut Self) -> io::Result<T>) -> T {
+        if self.is_broken {
+            return T::default();
+        }
+        call(self).unwrap_or_else(|_| {
+            self.is_broken = true;
+            self.connection.handle_break();
+            T::default()
+        })
+    }
+
+    /// Returns how much of the buffer the last read has filled.
+    fn take_input(&mut self, buffer: &mut [u8], now: Now) -> io::Result<usize> {
         let mut count = 0;
         if std::mem::take(&mut self.has_just_hung_up) {
             // The kernel has the times, also if the cell was paused and only now finds both the request and the end.
@@ -122,8 +148,7 @@ impl Client {
             }
         }
         self.connection.note_socket(self.is_readable, now);
-        self.timer.set(turn(&mut self.connection, &buffer[..count], waker, now), now.uptime);
-        Ok(())
+        Ok(count)
     }
 
     fn read(&mut self, buffer: &mut [u8], now: Now) -> io::Result<usize> {
