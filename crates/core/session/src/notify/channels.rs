@@ -44,8 +44,12 @@ impl Publication {
 
     /// Refuses a user who may not publish it.
     pub fn check(&self, user: &User) -> Result<(), String> {
+        Self::check_channel(&self.channel, user)
+    }
+
+    pub(super) fn check_channel(channel: &[u8], user: &User) -> Result<(), String> {
         user.check(Builtin::find(b"publish").expect("PUBLISH is in the table").action(b""))?;
-        user.may_subscribe(&self.channel, false)
+        user.may_subscribe(channel, false)
             .then_some(())
             .ok_or_else(|| "NOPERM No permissions to access a channel".into())
     }

@@ -5,6 +5,7 @@
 //! On a new link, both ends send again what is [recent](super::recent). That takes stamps, which protocol 6 lacks.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::slice;
 use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
@@ -15,15 +16,16 @@ use itertools::Itertools;
 use super::announcer::FeedId;
 use super::causes::PastCauses;
 use super::channels::Publication;
+use super::lost::Losses;
 use super::recent::{GAP_MAX, Heard, Recent};
 use super::resuming::Resuming;
 use super::topic::Event;
-use super::wire::{Ask, InterestId, Missed, Tell};
+use super::wire::{Ask, InterestId, Loss, Missed, Tell};
 use super::{Notifier, Topic};
 use crate::access::User;
 
 /// The entry of the wanted links that no interest has.
-const FOR_PUBLISHING: InterestId = 0;
+pub(super) const FOR_PUBLISHING: InterestId = 0;
 /// Field cells must wait while a link to the core has this many times what stops a cell's own publishers.
 const RELAY_PAUSE_FILL: usize = 3;
 /// What they had under way then may fill it this far.
@@ -63,6 +65,8 @@ pub(super) struct Messages {
     pub begun_at: BTreeMap<InterestId, Duration>,
     pub resuming: Resuming,
     pub recent: Recent,
+    /// What each link has had no room for.
+    pub skipped: BTreeMap<CellId, Losses>,
     past_causes: PastCauses,
     /// That of the last message of this cell's clients.
     last_stamp: Option<Dot>,
@@ -142,6 +146,11 @@ impl Notifier {
         let new_hops = std::mem::take(&mut self.messages.new_hops);
         let hops = self.next_hops().into_iter().filter(|hop| new_hops.contains(hop)).collect_vec();
         if !hops.is_empty() {
+            if self.post.tier == Tier::Core {
+                let (losses, is_first_stop) = (self.messages.recent.losses(GAP_MAX, now.uptime), self.is_first_stop());
+                let losses = losses.filter(move |it| is_first_stop(it.stamp)).collect_vec();
+                losses.iter().for_each(|loss| self.pass_loss(&hops, loss, None));
+            }
             for (stamp, publication, age_ms) in self.came_here_first(GAP_MAX, now) {
                 self.pass_to(&hops, (Some(stamp), age_ms), &publication);
             }
@@ -153,9 +162,13 @@ impl Notifier {
 
     /// The kept messages below this age of this cell's clients and of its field cells, each with its age in milliseconds.
     pub(super) fn came_here_first(&self, age: Duration, now: Now) -> Vec<(Dot, Publication, u32)> {
+        self.messages.recent.among(self.is_first_stop(), age, now.uptime)
+    }
+
+    fn is_first_stop(&self) -> impl Fn(Dot) -> bool {
         let fields = self.post.links.keys().filter(|cell| self.post.is_field(cell));
         let sources = fields.chain([&self.post.cell]).collect_vec();
-        self.messages.recent.among(|stamp| sources.iter().any(|cell| stamp.actor.is_of(cell)), age, now.uptime)
+        move |stamp| sources.iter().any(|cell| stamp.actor.is_of(cell))
     }
 
     pub(super) fn next_stamp(&mut self) -> Dot {
@@ -215,6 +228,7 @@ impl Notifier {
                 }
             }
             Ask::Count { channels, .. } => self.take_count_ask(id, channels, user.as_deref(), now),
+            Ask::Lost { loss, .. } => self.take_loss(&id.0, loss, user.as_deref(), now),
             Ask::Listen { .. } | Ask::Stop(_) => {}
         }
     }
@@ -289,14 +303,10 @@ impl Notifier {
         is_chosen: impl Fn(&FeedId) -> bool,
     ) {
         let event = Event::message(publication.channel.clone(), publication.text.clone());
-        let published_at = self.polled_at.uptime.checked_sub(Duration::from_millis(age_ms.into()));
-        let is_later = |begun_at: Option<Duration>| age_ms > 0 && begun_at > published_at;
         let mut ended = Vec::new();
         for (id, hearer) in Topic::matching(&self.messages.hearers, &publication.channel).flatten() {
             match hearer {
-                _ if !is_chosen(id) => {}
-                None if is_later(self.messages.begun_at.get(&id.1).copied()) => {}
-                Some(it) if is_later(it.begun_at) => {}
+                _ if !is_chosen(id) || self.began_after(age_ms, id, hearer) => {}
                 None => self.subscribers.push(id.1, event.clone(), self.executor.config.notification_bytes_max),
                 Some(it)
                     if is_in_turn
@@ -315,10 +325,34 @@ impl Notifier {
                 Some(_) => ended.push(id.clone()),
             }
         }
-        for id in ended {
-            self.messages.remove(&id);
-            self.post.tell(&id, Tell::Hearing(false));
+        ended.iter().for_each(|id| self.end_hearer(id));
+    }
+
+    /// Whether an interest began after a message of this age.
+    fn began_after(&self, age_ms: u32, id: &FeedId, hearer: &Option<FieldHearer>) -> bool {
+        let begun_at = || hearer.as_ref().map_or_else(|| self.messages.begun_at.get(&id.1).copied(), |it| it.begun_at);
+        age_ms > 0 && begun_at() > self.polled_at.uptime.checked_sub(Duration::from_millis(age_ms.into()))
+    }
+
+    /// Closes the subscribers of an interest, here or at a field cell.
+    fn end_hearer(&mut self, id: &FeedId) {
+        if id.0 == self.post.cell {
+            return self.drop_interest(id.1);
         }
+        self.messages.remove(id);
+        self.post.tell(id, Tell::Hearing(false));
+    }
+
+    /// Closes the subscribers that a message was for. Those at its own field cell have had it.
+    pub(super) fn close_hearers(&mut self, Loss { stamp, channel, age_ms }: &Loss) {
+        let hearers = &self.messages.hearers;
+        let topics = match channel {
+            Some(channel) => Topic::matching(hearers, channel).collect_vec(),
+            None => hearers.iter().filter(|(topic, _)| !topic.is_of_keys()).map(|(_, ids)| ids).collect_vec(),
+        };
+        let missed = topics.into_iter().flatten();
+        let missed = missed.filter(|(id, hearer)| !stamp.actor.is_of(&id.0) && !self.began_after(*age_ms, id, hearer));
+        missed.map(|(id, _)| id.clone()).collect_vec().iter().for_each(|id| self.end_hearer(id));
     }
 
     /// The cells that are sent the messages which come to this one first.
@@ -337,18 +371,30 @@ impl Notifier {
         self.post.tier == Tier::Field || behind.all(|(cell, _)| self.stalled.contains_key(cell))
     }
 
-    /// Sends on a message of this cell's client, or of a field cell. A link that is silent and full loses it.
+    /// Sends on a message of this cell's client, or of a field cell. A link between core cells that is too full [loses it](super::lost).
     fn pass_on(&mut self, mark: Postmark, publication: &Publication) {
         self.messages.passed_at = Some(self.polled_at.uptime);
         self.pass_to(&self.next_hops(), mark, publication);
     }
 
+    /// Whether a hop is a silent core cell that holds up no publisher. A field cell's publishers wait for their only one.
+    fn is_passed_over(&self, hop: &CellId) -> bool {
+        self.post.tier == Tier::Core && self.stalled.contains_key(hop)
+    }
+
+    /// Whether a hop's link takes no more messages.
+    pub(super) fn must_skip(&self, hop: &CellId) -> bool {
+        let fill_max = if self.is_passed_over(hop) { 1 } else { RELAY_FILL_MAX };
+        self.post.tier == Tier::Core && self.post.links[hop].1.is_overfull(fill_max)
+    }
+
     pub(super) fn pass_to(&mut self, hops: &[CellId], (stamp, age_ms): Postmark, publication: &Publication) {
         let user = self.executor.users.named(&publication.user);
-        let takes_it = |cell: &&CellId| {
-            !self.post.links[*cell].1.is_overfull(if self.stalled.contains_key(*cell) { 1 } else { RELAY_FILL_MAX })
-        };
-        for cell in hops.iter().filter(takes_it).collect_vec() {
+        for cell in hops {
+            if self.must_skip(cell) {
+                stamp.inspect(|it| self.pass_loss(slice::from_ref(cell), &Loss::of(*it, publication, age_ms), None));
+                continue;
+            }
             let login = user.as_ref().and_then(|user| self.post.login(cell, user));
             let (mut publication, revision) = (publication.clone(), publication.revision);
             let causes = std::mem::take(&mut publication.causes);
@@ -371,7 +417,7 @@ impl Notifier {
     pub(super) fn spread(&mut self, waker: &Waker, now: Now) -> Option<Duration> {
         let executor = self.executor.clone();
         let hops = self.next_hops();
-        while hops.iter().all(|cell| self.post.has_room(cell) || self.stalled.contains_key(cell)) {
+        while hops.iter().all(|cell| self.post.has_room(cell) || self.is_passed_over(cell)) {
             let publication = self.first_message.take().or_else(|| executor.channels.take(&executor.replica, waker))?;
             if let Some(until) = self.dial_cores(now).or(self.awaits_uplink_until(now.uptime)) {
                 self.first_message = Some(publication);

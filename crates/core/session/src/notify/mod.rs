@@ -15,6 +15,7 @@ mod channels;
 mod counts;
 mod interest;
 mod lines;
+mod lost;
 mod messages;
 mod outbox;
 mod recent;
@@ -341,6 +342,7 @@ impl Notifier {
         (self.uplink.cell.as_ref() == Some(peer)).then(|| self.lose_uplink());
         self.post.links.remove(peer);
         self.unsent.given_to.remove(peer);
+        self.messages.skipped.remove(peer);
         self.stalled.remove(peer);
         self.post.asks.retain(|((listener, _), _)| listener != peer);
         self.checks.forget(peer);
@@ -360,11 +362,11 @@ impl Notifier {
         if is_stalled {
             self.ring_bells_at(peer);
             self.stalled.entry(peer.clone()).or_insert(waivers);
-            self.wake();
         } else if self.stalled.remove(peer).is_some_and(|before| before != waivers) {
             let listening = self.interests.iter().filter(|(_, interest)| interest.listens_to(peer));
             listening.for_each(|(id, _)| self.subscribers.close(*id));
         }
+        self.wake();
     }
 
     /// Takes a message from a linked cell's notifier. After an error the link must be closed.
@@ -406,6 +408,7 @@ impl Notifier {
             self.has_handed_over = self.post.is_stopping;
         }
         self.follow_uplink(now.uptime);
+        self.tell_skipped(now);
         self.send_unsent(now);
         self.send_again(now);
         is_level.then(|| self.take_asks(waker, now));
@@ -447,6 +450,7 @@ impl Notifier {
                 | Ask::PublishStamped { login: Some(login), .. }
                 | Ask::PublishAgain { login: Some(login), .. }
                 | Ask::Count { login: Some(login), .. }
+                | Ask::Lost { login: Some(login), .. }
                 | Ask::Publish { login: Some(login), .. } => {
                     self.checks.poll(&self.executor.users, &id.0, login, waker)
                 }

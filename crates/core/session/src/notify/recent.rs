@@ -10,13 +10,17 @@ use std::time::Duration;
 use cellmesh_crdt::{Actor, Dot, Vector};
 
 use super::channels::Publication;
+use super::lost::Losses;
+use super::wire::Loss;
 
 /// A new link makes up for this much time without one. It is longer than it takes to give up a silent link.
 pub(super) const GAP_MAX: Duration = Duration::from_secs(10);
 /// Messages may also have queued for a slow link before it ended.
 const KEPT_TIME: Duration = Duration::from_secs(60);
 /// A run is remembered for far longer than any cell keeps its messages.
-pub(super) const REMEMBERED_TIME: Duration = Duration::from_secs(600);
+const REMEMBERED_TIME: Duration = Duration::from_secs(600);
+/// Of a younger message, other cells still know whether they have had it.
+pub(super) const REPEAT_AGE_MAX: Duration = Duration::from_secs(REMEMBERED_TIME.as_secs() / 2);
 const RUNS_MAX: usize = 4096;
 
 /// The last number that has come from each run, and when.
@@ -58,6 +62,11 @@ impl Kept {
         now.saturating_sub(self.came_at) + self.age_then
     }
 
+    fn loss(&self, now: Duration) -> Option<Loss> {
+        let age = Some(self.age(now)).filter(|age| *age < REPEAT_AGE_MAX)?;
+        Some(Loss::of(self.stamp, &self.publication, age.as_millis() as u32))
+    }
+
     fn is_pinned(&self, from: Option<u64>) -> bool {
         from.is_some_and(|first| first <= self.stamp.sequence)
     }
@@ -68,6 +77,8 @@ pub(super) struct Recent {
     pub heard: Heard,
     /// The last of each run that is kept no more.
     pub dropped: Heard,
+    /// The same by channel.
+    pub lost: Losses,
     /// A field cell keeps its messages from this number on, and sends them again, however old or many they are.
     pub pinned_from: Option<u64>,
     kept: VecDeque<Kept>,
@@ -98,6 +109,7 @@ impl Recent {
         }) {
             self.bytes -= old.publication.bytes();
             self.dropped.note(old.stamp, now);
+            old.loss(now).into_iter().for_each(|loss| self.lost.note(loss, now));
         }
         true
     }
@@ -119,6 +131,18 @@ impl Recent {
         self.note_overtaken(actor, stamp.sequence + 1..numbers.end);
         self.dropped.note(stamp, now);
         true
+    }
+
+    /// Returns whether a message that will not be sent has not come another way.
+    pub fn take_loss(&mut self, stamp: Dot, now: Duration) -> bool {
+        self.heard.last(stamp.actor) < stamp.sequence || self.take_overtaken(stamp, now)
+    }
+
+    /// Those that are kept no more, or have this age.
+    pub fn losses(&self, age: Duration, now: Duration) -> impl Iterator<Item = Loss> + use<> {
+        let mut all = self.lost.clone();
+        self.kept.iter().filter(|it| it.age(now) >= age).flat_map(|it| it.loss(now)).for_each(|it| all.note(it, now));
+        all.into_kept(now)
     }
 
     /// Those below this age whose stamps are wanted, in their order, each with its age in milliseconds.

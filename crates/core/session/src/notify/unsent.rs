@@ -1,6 +1,7 @@
 //! The messages that a stop has had no time to send. They wait on disk, and leave first after the next start.
 //!
 //! They keep their stamps and ages. So no cell delivers one twice, or to a subscriber that came after it.
+//! One that has become too old for that is told of as [lost](super::lost).
 
 use std::collections::BTreeSet;
 use std::task::Waker;
@@ -11,12 +12,11 @@ use cellmesh_map::Stretch;
 use cellmesh_replica::{Note, Refusal, Replica};
 use serde::{Deserialize, Serialize};
 
-use super::recent::REMEMBERED_TIME;
+use super::recent::REPEAT_AGE_MAX;
+use super::wire::Loss;
 use super::{Notifier, Publication};
 
 const NOTE: &[u8] = b"notify/unsent";
-/// Other cells must still know which of them they have had.
-const AGE_MAX: Duration = Duration::from_secs(REMEMBERED_TIME.as_secs() / 2);
 
 #[derive(Serialize, Deserialize)]
 struct Saved {
@@ -33,12 +33,14 @@ pub(super) struct Unsent {
     messages: Vec<Saved>,
     /// The cells whose present links have been given them.
     pub given_to: BTreeSet<CellId>,
+    /// When this run first had a hop for them.
+    linked_at: Option<Duration>,
 }
 
 impl Unsent {
     pub fn open(replica: &Replica) -> Self {
         let saved = replica.note(NOTE).ok().flatten().and_then(|note| postcard::from_bytes(&note).ok());
-        Self { messages: saved.unwrap_or_default(), given_to: BTreeSet::new() }
+        Self { messages: saved.unwrap_or_default(), ..Self::default() }
     }
 }
 
@@ -73,24 +75,29 @@ impl Notifier {
         if self.unsent.messages.is_empty() {
             return;
         }
-        let Unsent { mut messages, mut given_to } = std::mem::take(&mut self.unsent);
-        let age = |it: &Saved| Duration::from_millis(now.unix_ms.abs_diff(it.published_ms).max(1));
-        messages.retain(|it| age(it) < AGE_MAX);
-        if messages.is_empty() {
-            // A note that stays has only messages that are too old.
+        let Unsent { messages, mut given_to, linked_at } = std::mem::take(&mut self.unsent);
+        if linked_at.is_some_and(|at| now.uptime >= at + REPEAT_AGE_MAX) {
+            // A note that stays can at most close some subscribers after the next start.
             return drop(self.executor.replica.put_notes(vec![Note { name: NOTE.into(), value: None }]));
         }
         self.dial_cores(now);
         let hops = Vec::from_iter(self.next_hops().into_iter().filter(|hop| !given_to.contains(hop)));
+        let linked_at = linked_at.or((!hops.is_empty()).then_some(now.uptime));
         let mut users = messages.iter().filter_map(|it| self.executor.users.named(&it.publication.user));
         if !hops.is_empty() && (!self.executor.is_field() || users.all(|user| !user.credentials().name.is_empty())) {
-            for it in &messages {
-                let publication =
-                    Publication { revision: it.revision, causes: it.causes.clone(), ..it.publication.clone() };
-                self.pass_to(&hops, (Some(it.stamp), age(it).as_millis() as u32), &publication);
-            }
+            messages.iter().for_each(|it| self.pass_saved(&hops, it, now));
             given_to.extend(hops);
         }
-        self.unsent = Unsent { messages, given_to };
+        self.unsent = Unsent { messages, given_to, linked_at };
+    }
+
+    fn pass_saved(&mut self, hops: &[CellId], saved: &Saved, now: Now) {
+        let age_ms = now.unix_ms.abs_diff(saved.published_ms).clamp(1, u32::MAX.into()) as u32;
+        if Duration::from_millis(age_ms.into()) >= REPEAT_AGE_MAX {
+            let user = self.executor.users.named(&saved.publication.user);
+            return self.pass_loss(hops, &Loss::of(saved.stamp, &saved.publication, age_ms), user.as_deref());
+        }
+        let (revision, causes) = (saved.revision, saved.causes.clone());
+        self.pass_to(hops, (Some(saved.stamp), age_ms), &Publication { revision, causes, ..saved.publication.clone() });
     }
 }

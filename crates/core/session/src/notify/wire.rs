@@ -65,6 +65,21 @@ pub(crate) enum Ask {
         channels: Vec<Blob>,
         login: Option<Credentials>,
     },
+    /// From protocol 7 on, to a core cell.
+    Lost {
+        loss: Loss,
+        login: Option<Credentials>,
+    },
+}
+
+/// A message that will not be sent. It comes before any later one of its run.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Loss {
+    pub stamp: Dot,
+    /// Without one, it stands for earlier messages on any channel too.
+    pub channel: Option<Blob>,
+    /// How long ago it was published, at the least.
+    pub age_ms: u32,
 }
 
 /// The [recent](super::recent) messages that a new uplink is to send first.

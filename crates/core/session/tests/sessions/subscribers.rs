@@ -165,11 +165,10 @@ fn messages_that_queue_for_a_slow_link_outlast_their_own_cells_restart() {
     }
 }
 
-/// See `journal/bugs/wclients-7-a-new-uplink-loses-queued-messages.md`.
 #[test]
-#[should_panic(expected = "the stop has lost messages")]
 fn a_subscriber_learns_of_queued_messages_whose_cell_stays_down_for_long() {
     let mut world = World::new();
+    let bystander = listen(&mut world, "c", "SUBSCRIBE other");
     let listener = listen(&mut world, "c", "SUBSCRIBE news");
     world.hold(UPLINK, TaskKind::Notify, true);
     let messages = publish(&mut world, (FIELD, "news"), 80, 10_000);
@@ -182,4 +181,74 @@ fn a_subscriber_learns_of_queued_messages_whose_cell_stays_down_for_long() {
     world.hold(UPLINK, TaskKind::Notify, false);
     world.pass(SECOND * 2);
     assert!(world.take(listener) == messages || world.is_closed(listener), "the stop has lost messages");
+    assert!(!world.is_closed(bystander));
+}
+
+/// Has a cell take its link to a peer for silent, and that peer take no message. Or ends both.
+fn silence(world: &mut World, (cell, peer): (&str, &str), is_silent: bool) {
+    world.hold(peer, TaskKind::Notify, is_silent);
+    world[cell].service.handle_link_stall(&peer.into(), is_silent, world.clock(cell));
+}
+
+#[test]
+fn a_silent_depot_closes_just_those_subscribers_whose_messages_found_no_room() {
+    for (from, relay) in [("b", "b"), (FIELD, UPLINK)] {
+        let mut world = World::new();
+        let [listener, bystander] = ["news", "other"].map(|it| listen(&mut world, "c", &format!("SUBSCRIBE {it}")));
+        let earlier = publish(&mut world, (from, "other"), 1, 0);
+        world.pass(SECOND);
+        silence(&mut world, (relay, "c"), true);
+        publish(&mut world, (from, "news"), 24, 500_000);
+        world.pass(SECOND);
+        silence(&mut world, (relay, "c"), false);
+        world.pass(SECOND);
+        assert!(world.is_closed(listener), "from {from}");
+        let next = listen(&mut world, "c", "SUBSCRIBE news");
+        let [news, other] = ["news", "other"].map(|channel| publish(&mut world, (from, channel), 1, 0));
+        assert_hears(&mut world, next, &news);
+        assert_hears(&mut world, bystander, &format!("{earlier}; {other}"));
+    }
+}
+
+#[test]
+fn a_depots_new_link_closes_just_those_subscribers_whose_messages_are_not_sent_again() {
+    for (count, bytes, gap) in [(12, 500_000, SECOND), (1, 0, SECOND * 20)] {
+        let mut world = World::new();
+        let listeners = ["a", FIELD].map(|cell| listen(&mut world, cell, "PSUBSCRIBE n*"));
+        let bystanders = ["a", FIELD].map(|cell| listen(&mut world, cell, "SUBSCRIBE other"));
+        let earlier = publish(&mut world, ("b", "other"), 1, 0);
+        world.pass(SECOND);
+        world.isolate("b");
+        publish(&mut world, ("b", "news"), count, bytes);
+        world.pass(gap);
+        let late = listen(&mut world, "c", "SUBSCRIBE news");
+        world.rejoin("b");
+        world.pass(SECOND);
+        assert!(listeners.into_iter().all(|listener| world.is_closed(listener)) && !world.is_closed(late));
+        let messages = earlier + "; " + &publish(&mut world, ("b", "other"), 1, 0);
+        bystanders.into_iter().for_each(|bystander| assert_hears(&mut world, bystander, &messages));
+    }
+}
+
+#[test]
+fn a_subscriber_is_closed_for_a_lost_message_among_those_of_very_many_channels() {
+    let mut world = World::new();
+    let listener = listen(&mut world, "a", "SUBSCRIBE news0");
+    world.isolate("b");
+    world.run_at("b", &(0..5000).map(|number| format!("PUBLISH news{number} 1")).join(";"));
+    world.pass(SECOND * 20);
+    world.rejoin("b");
+    world.pass(SECOND);
+    assert!(world.is_closed(listener));
+}
+
+#[test]
+fn a_ship_whose_uplink_is_silent_for_a_moment_loses_no_message() {
+    let mut world = World::new();
+    let listener = listen(&mut world, "c", "SUBSCRIBE news");
+    silence(&mut world, (FIELD, UPLINK), true);
+    let messages = publish(&mut world, (FIELD, "news"), 150, 10_000);
+    world.pass(SECOND);
+    silence(&mut world, (FIELD, UPLINK), false);
+    assert_hears(&mut world, listener, &messages);
 }
