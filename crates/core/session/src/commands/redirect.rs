@@ -1,5 +1,6 @@
 //! What a connection to the cluster port does before it runs a command: it sends the client to the keys' leader.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::task::Waker;
@@ -18,6 +19,9 @@ use crate::leaders::{Layout, Lead, NOT_TAKEN_OVER, handover};
 
 /// The commands that cover all the hash slots that a cell leads.
 const LISTINGS: [&str; 6] = ["scan", "keys", "dbsize", "randomkey", "flushall", "flushdb"];
+
+/// Enough for a pipeline to wait out a change of leader.
+const REDIRECT_TIME_MAX: Duration = Duration::from_secs(10);
 
 /// The port that a client has connected to, with this cell's end of the connection.
 #[derive(Clone, Copy, Debug)]
@@ -47,6 +51,34 @@ pub(crate) struct Pass {
     layout: Option<Arc<Layout>>,
     /// When it was compared with the latest in this turn. The turn's requests had all been read by then.
     checked_at: Option<Duration>,
+    redirects: Redirects,
+}
+
+/// The hash slots for which the present pipeline has had `MOVED`. Its client sends those commands again after all the others, so
+/// none that follows them on such a slot may run, even if this cell has come to lead it.
+#[derive(Default)]
+struct Redirects {
+    errors: BTreeMap<u16, String>,
+    /// They hold for this [burst](Session::burst), and until this uptime, since that of a shared connection may never end.
+    burst: u64,
+    ends_at: Duration,
+}
+
+impl Redirects {
+    #[inline]
+    fn earlier(&mut self, positions: &[Position], burst: u64, now: Duration) -> Option<&String> {
+        if burst != self.burst || now >= self.ends_at {
+            self.errors.clear();
+        }
+        positions.iter().find_map(|at| self.errors.get(&at.hash_slot()))
+    }
+
+    fn note(&mut self, positions: &[Position], error: &str, burst: u64, now: Duration) {
+        if self.errors.is_empty() {
+            (self.burst, self.ends_at) = (burst, now + REDIRECT_TIME_MAX);
+        }
+        self.errors.extend(positions.iter().map(|at| (at.hash_slot(), error.to_owned())));
+    }
 }
 
 impl Session {
@@ -155,6 +187,11 @@ impl Session {
     }
 
     pub fn detour_for(&mut self, positions: &[Position], now: Now) -> Option<Detour> {
+        let burst = self.burst();
+        if let Some(error) = self.pass.redirects.earlier(positions, burst, now.uptime).cloned() {
+            self.pass.redirects.note(positions, &error, burst, now.uptime);
+            return Some(Detour::Refusal(Reply::error(error)));
+        }
         let (Some(checked_at), Some(layout)) = (self.check_pass(now), &self.pass.layout) else {
             return Some(Detour::Later);
         };
@@ -168,11 +205,13 @@ impl Session {
                 "CROSSSLOT these keys have several leaders; give them a common hash tag",
             )));
         }
-        let moved = || Detour::Refusal(Reply::error(moved(hash_slot, layout)));
-        let detour = self.handover_among(indexes(), checked_at);
-        let detour = detour.or_else(|| (leader.cell != self.service.executor.cell).then(moved));
-        if detour.is_some() {
-            return detour;
+        if let Some(detour) = self.handover_among(indexes(), checked_at) {
+            return Some(detour);
+        }
+        if leader.cell != self.service.executor.cell {
+            let error = moved(hash_slot, layout);
+            self.pass.redirects.note(positions, &error, burst, now.uptime);
+            return Some(Detour::Refusal(Reply::error(error)));
         }
         self.holding.note_keys(positions);
         indexes().any(|index| layout.leads[index].debt.is_owed()).then_some(Detour::Debt)

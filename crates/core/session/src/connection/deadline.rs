@@ -61,6 +61,8 @@ pub(crate) struct Deadline {
     received_bytes: u64,
     used_bytes: u64,
     impatient_bytes: u64,
+    /// How many had come when all of them had last run.
+    pub(super) drained_bytes: u64,
 }
 
 /// Requests that came at once.
@@ -94,6 +96,9 @@ impl Deadline {
 
     /// Takes more input, which may be the rest of a request.
     pub(super) fn note_input(&mut self, bytes: usize, is_rest: bool, now: Duration) {
+        if !is_rest {
+            self.drained_bytes = self.received_bytes;
+        }
         self.received_bytes += bytes as u64;
         // A client that sends more while it waits does not time its requests together.
         self.pipeline.take_if(|pipeline| now >= pipeline.began_at + PAUSE);

@@ -52,6 +52,11 @@ impl Holding {
 }
 
 impl Session {
+    /// A number that stays the same for as long as the connection's commands follow each other without a gap.
+    pub fn burst(&self) -> u64 {
+        self.deadline.drained_bytes
+    }
+
     /// Notes a write of this cell, or of that other. Its reply may leave once the returned place in the log is synced.
     #[inline]
     pub(super) fn note_write(&mut self, writer: Option<&CellId>, dot: Dot, positions: &[Position]) -> Lsn {

@@ -512,3 +512,21 @@ fn a_core_cell_with_no_map_names_no_ordinary_port_to_a_cluster_client() {
     let slots = world.run(client, "CLUSTER SLOTS");
     assert!(slots.starts_with("[[0 ") && !slots.contains("127.0.0.1"), "{slots}");
 }
+
+#[test]
+fn a_pipeline_is_redirected_for_a_key_to_its_end_though_its_cell_comes_to_lead_that() {
+    let mut world = World::meshed(3);
+    let old = leader_among(&mut world, &CORES, "k");
+    let clients = Vec::from_iter(others(old).into_iter().map(|cell| {
+        let own = (0..).map(|it| format!("q{it}")).find(|key| leader_among(&mut world, &CORES, key) == cell).unwrap();
+        (world.connect_to_cluster_port(cell), own)
+    }));
+    clients.iter().for_each(|(client, own)| world.send(*client, &format!("GET k; BLPOP {own} 4; SET k 1")));
+    world.pass(SECOND / 2);
+    world.crash(old);
+    let new = leader_among(&mut world, &others(old), "k");
+    let (client, _) = clients[others(old).iter().position(|cell| *cell == new).unwrap()];
+    // Its client sends the read again, which would then show the write.
+    assert_eq!(world.receive(client, 3), "-MOVED; nil; -MOVED");
+    assert_eq!(world.run(client, "GET k"), "nil");
+}
