@@ -3,9 +3,21 @@
 use crate::Command;
 use crate::arguments::keyword;
 
-const ALWAYS: [&str; 13] = [
-    "setnx", "msetnx", "hsetnx", "rename", "renamenx", "getset", "getdel", "hgetdel", "delifeq", "spop", "smove",
-    "zpopmin", "zpopmax",
+const ALWAYS: [&str; 14] = [
+    "setnx",
+    "msetnx",
+    "hsetnx",
+    "rename",
+    "renamenx",
+    "getset",
+    "getdel",
+    "hgetdel",
+    "delifeq",
+    "spop",
+    "smove",
+    "zpopmin",
+    "zpopmax",
+    "json.arrpop",
 ];
 
 /// When a command decides.
