@@ -278,6 +278,10 @@ impl Leases {
             return round.refusal_count += 1;
         };
         round.grants.insert(home.clone(), (streak, is_sure));
+        // Most homes have answered, but too late for this term. That holds whether or not the others ever do.
+        if round.grants.len() == tenure.seat.others.len().div_ceil(2) && now >= round.ends_at {
+            self.term.note_delay(now.saturating_sub(round.asked_at), now);
+        }
         // In an unbroken streak it has neither led nor kept another leader's copy, and its plain writes may be a backlog.
         let known = known.filter(|_| tenure.streaks.get(home) != Some(&streak));
         tenure.streaks.extend(holds.then(|| (home.clone(), streak)));
