@@ -34,6 +34,11 @@ impl Config {
         self.wait_max / 2
     }
 
+    /// The greatest lag of one of two homes at which a decision can still wait for both their disks.
+    pub fn lag_borne(&self) -> Duration {
+        self.wait_max / 4
+    }
+
     /// The last part of its wait, in which a request for a held key goes to a home that has what no fetch has brought.
     pub fn standby_time(&self) -> Duration {
         self.wait_max / 4

@@ -1,7 +1,7 @@
 //! Chooses the home that deciding work is sent to: the first in its key's succession that can take it. It then goes as any request to that replica.
 //!
 //! A wrong choice only costs time, since a home runs such work under a lease or sends it back.
-//! Work that passes a slow home, or keeps coming back, *insists*: its home then takes the lease.
+//! Work that passes a slow home, or has no time left to be sent back, *insists*: its home then takes the lease.
 
 mod unfinished_upgrade;
 
@@ -16,6 +16,8 @@ use crate::{Failure, Work, succession_at};
 
 /// The least time between two tries of deciding work that a home keeps sending back. It grows while its session gets no answer.
 const RESEND_PAUSE: Duration = Duration::from_millis(5);
+/// A connection waits a little longer than this past a request's time for an answer that is under way.
+const ANSWER_GRACE: Duration = Duration::from_millis(200);
 
 impl Routes {
     /// The way of a request that would otherwise take this one.
@@ -52,10 +54,10 @@ impl Routes {
             );
         }
         let (mut chosen, mut slow, mut last_resort, mut awaited) = (None, None, None, None);
-        let mut has_common_home = false;
+        let (mut has_common_home, mut has_passed_unlinked) = (false, false);
         let succession = succession_at(&map, position);
         // Of two homes a decision needs both, and taking the lease from a slow one needs it several times more.
-        let lag_borne = if succession.len() == 2 { peers.config.wait_max / 4 } else { Duration::ZERO };
+        let lag_borne = if succession.len() == 2 { peers.config.lag_borne() } else { Duration::ZERO };
         for home in succession {
             let (peer, routes) = (peers.index_of(home), || indexes.iter().map(|index| &self.list[*index]));
             let has_all = routes().all(|route| match peer {
@@ -100,6 +102,7 @@ impl Routes {
                 } else if peers.may_link_soon(peer, now) {
                     awaited = awaited.or(Some(Failure::NoReplica));
                 }
+                has_passed_unlinked |= !peers.is_linked(peer);
             }
         }
         // The routes may still share a server that is no longer a home of them all.
@@ -112,10 +115,16 @@ impl Routes {
         // A refusal is still true now. Sent, it would run and its answer would come too late.
         let round_trip = peers[peer].link.as_ref().map_or(Duration::ZERO, |link| link.facts.round_trip);
         let due_at = request.due_at.max(answered_at + peers.config.wait_max);
-        if peer != HERE && now >= request.made_at + peers.config.leader_wait() && now + round_trip > due_at {
+        if peer != HERE
+            && now >= request.made_at + peers.config.leader_wait()
+            && now + round_trip > due_at + ANSWER_GRACE
+        {
             return Way::None(Failure::Behind);
         }
-        let is_unwelcome = request.has_come_back && !is_patient;
+        // On a long link no time is left to be sent back once more.
+        let last_try = if request.has_come_back { now.saturating_sub(request.sent_at) } else { Duration::ZERO };
+        let is_last_try = !is_patient || now + last_try >= request.made_at + peers.config.leader_wait();
+        let is_unwelcome = is_last_try && (request.has_come_back || has_passed_unlinked);
         request.job.work.set_insisting(is_unwelcome || slow.is_some_and(|it| it != peer));
         if matches!(way, Way::Usual(server) if server == peer) { way } else { Way::Detour(peer) }
     }

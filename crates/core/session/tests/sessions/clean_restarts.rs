@@ -122,9 +122,7 @@ fn a_home_that_has_stopped_is_not_named_again_on_old_news_of_its_links() {
     }
 }
 
-/// A known bug: see `journal/bugs/rolling-4-a-far-ships-lock-is-sent-back.md`.
 #[test]
-#[should_panic(expected = "it was sent back until it was late")]
 fn a_far_ship_takes_a_lock_while_it_dials_a_leader_that_has_just_come_back() {
     let mut world = World::meshed(2);
     let leader = leader_among(&mut world, &CORES, "k");
