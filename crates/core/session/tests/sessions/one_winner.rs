@@ -578,3 +578,58 @@ fn a_slow_disk_fails_no_decision_while_another_home_can_save_it() {
         assert_eq!(race(&mut world, &[first], "{lock}", 200), ["OK"; 200]);
     }
 }
+
+#[test]
+fn homes_that_are_a_second_apart_decide_while_a_third_is_down() {
+    let mut world = World::meshed(3);
+    let [first, second, third] = homes_of(&world, "{lock}");
+    world.crash(third);
+    world.delay(second, first, SECOND * 11 / 10);
+    world.pass(SECOND * 15);
+    world.run_at(first, "LPOP {lock}none; LPOP {lock}none");
+    assert_eq!(world.run_at(first, "SET {lock} 1 NX"), "OK");
+}
+
+#[test]
+fn each_element_of_a_documents_array_is_popped_once() {
+    let mut world = World::meshed(3);
+    assert_eq!(world.run_at(FIELD, &format!("JSON.SET jobs $ [{}]", (0..40).join(","))), "OK");
+    world.pass(SECOND);
+    let clients = ["a", "b", "c", FIELD].map(|cell| world.connect(cell));
+    let given = Vec::from_iter((0..10).flat_map(|_| {
+        clients.iter().for_each(|client| world.send(*client, "JSON.ARRPOP jobs"));
+        clients.map(|client| world.receive(client, 1))
+    }));
+    assert_eq!(given.into_iter().sorted().collect_vec(), (0..40).map(|it| it.to_string()).sorted().collect_vec());
+}
+
+#[test]
+fn behind_a_backlog_a_pop_gets_what_its_depot_has_shown_with_a_token_or_without() {
+    for (cell, prefix) in CORES.into_iter().cartesian_product(["", "MESH ONCE t "]) {
+        let mut world = World::meshed(2);
+        world.return_with("RPUSH {own}queue next");
+        // A write waits for no backlog.
+        CORES.into_iter().for_each(|cell| assert_eq!(world.run_at(cell, "LPOP {own}queue"), "nil"));
+        assert_eq!(world.run_at(cell, "MESH READS STRICT; LLEN {own}queue"), "OK; 1");
+        assert_eq!(world.run_at(cell, &format!("{prefix}LPOP {{own}}queue")), "next", "{prefix}at {cell}");
+    }
+}
+
+#[test]
+fn a_far_pop_that_leaves_late_is_sent_while_its_answer_can_still_come() {
+    let mut world = World::new();
+    let [first, second] = homes_of(&world, "jobs");
+    assert_eq!(world.run_at(first, "RPUSH jobs old a; LPOP jobs"), "2; old");
+    world.isolate(FIELD);
+    world.handshake = SECOND * 6 / 10;
+    world.delay(FIELD, first, SECOND * 6 / 10);
+    world.rejoin(FIELD);
+    world.stick_disk(FIELD, true);
+    let client = world.connect(FIELD);
+    world.send(client, "LPOP jobs");
+    world.pass(SECOND * 21 / 10);
+    world.stick_disk(FIELD, false);
+    world.pass(SECOND * 64 / 100);
+    world.replicate(first, second);
+    assert_eq!(world.receive(client, 1), "a");
+}
