@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
-use cellmesh_harness::{Client, Cluster, Command, Cut, may_fail, render};
+use cellmesh_harness::{Client, Cluster, Command, Cut, render};
 use futures_util::future::try_join_all;
 use itertools::Itertools;
 
@@ -63,8 +63,7 @@ async fn one_cell_wins_each_lock_and_each_job_while_their_slot_moves() -> Result
         }
         Ok(())
     };
-    // A known bug: see `journal/bugs/tests-6-three-tests-fail-now-and-then.md`.
-    may_fail("UNCERTAIN the write was forwarded", race_during(&cluster, &cluster.names(), &["{east}"], moves).await)
+    race_during(&cluster, &cluster.names(), &["{east}"], moves).await
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -203,6 +203,9 @@ impl Handler for Forwarding {
     }
 
     fn stall_changed(&self, link: &Link) {
+        if link.is_stalled() {
+            tracing::info!(peer = %link.peer(), "link stalled, so writes that were forwarded over it may be uncertain");
+        }
         self.service.note_round_trip(link.peer(), link.round_trip());
         self.service.handle_link_stall(link.peer(), link.is_stalled(), self.clock.now());
     }
