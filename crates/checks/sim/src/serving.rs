@@ -271,6 +271,10 @@ impl World {
     pub(crate) fn poll_home(&mut self, cell: usize, peer: usize) {
         let now = self.cells[cell].now(self.now);
         let process = self.process(cell);
+        let (step, busy_until) = *process.surroundings.turn_clock.lock();
+        if !step.is_zero() && now.uptime < busy_until {
+            return self.run_again(cell, Task::Home(peer), Some(busy_until));
+        }
         let Some(end) = process.ends.get_mut(&peer) else { return };
         let wake_at = end.home.poll(&process.surroundings.waker(Task::Home(peer)), now);
         let messages = Vec::from_iter(std::iter::from_fn(|| end.home.poll_transmit()));

@@ -1,7 +1,7 @@
 //! How jobs get to the router, and outcomes get back.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::task::Waker;
 use std::time::Duration;
 
@@ -49,6 +49,8 @@ pub struct Submission<W> {
 pub struct Mailbox {
     outcomes: Queue<(Ticket, Outcome)>,
     has_ended: AtomicBool,
+    /// Zero if there is none.
+    limit_ms: AtomicU64,
 }
 
 impl Mailbox {
@@ -62,6 +64,17 @@ impl Mailbox {
     /// Takes the outcomes that have come. `waker` is woken for the next, and when the session is ended.
     pub fn collect(&self, waker: &Waker) -> Vec<(Ticket, Outcome)> {
         self.outcomes.collect(waker)
+    }
+
+    /// Names the uptime at which the session's waits end whatever replies come, or says that each starts them again.
+    #[inline]
+    pub fn set_limit(&self, at: Option<Duration>) {
+        self.limit_ms.store(at.map_or(0, |at| at.as_millis() as u64), Ordering::Relaxed);
+    }
+
+    #[inline]
+    pub(super) fn limit(&self) -> Option<Duration> {
+        Some(self.limit_ms.load(Ordering::Relaxed)).filter(|at_ms| *at_ms > 0).map(Duration::from_millis)
     }
 
     pub(super) fn deliver(&self, outcomes: Vec<(Ticket, Outcome)>) {

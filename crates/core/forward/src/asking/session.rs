@@ -339,6 +339,9 @@ impl<W: Work> Session<W> {
                 return Some(request);
             }
         }
+        if self.answered_at > request.made_at {
+            request.due_at = request.due_at.max(self.renewed_due_at(peers));
+        }
         let flight = &mut self.flight;
         if !flight.peers.contains(&peer) {
             flight.peers.push(peer);
@@ -354,9 +357,6 @@ impl<W: Work> Session<W> {
         flight.has_detour |= request.job.work.further_reach().is_some();
         flight.unanswered_count += 1;
         request.is_usual = is_usual;
-        if self.answered_at > request.made_at {
-            request.due_at = request.due_at.max(self.answered_at + peers.config.wait_max);
-        }
         let is_spared = peer == HERE
             && request.job.is_write
             && !self.has_asked_by_name
@@ -393,6 +393,12 @@ impl<W: Work> Session<W> {
         }
         link.send(request, (flight.stream, flight.id), is_spared, user, is_upgraded, now);
         None
+    }
+
+    /// When its waits end, counted from its last answer. A replica must not be promised more time than the connection gives.
+    #[inline]
+    fn renewed_due_at(&self, peers: &Destinations<W>) -> Duration {
+        (self.answered_at + peers.config.wait_max).min(self.mailbox.limit().unwrap_or(Duration::MAX))
     }
 
     /// Whether one of its requests is under way at a replica that is no longer the server of its keys.
@@ -504,7 +510,7 @@ impl<W: Work> Session<W> {
         if !request.may_wait {
             return self.fail(&request, Failure::Behind);
         }
-        let is_renewed = self.answered_at + peers.config.wait_max > request.due_at + peers.config.ask_interval;
+        let is_renewed = self.renewed_due_at(peers) > request.due_at + peers.config.ask_interval;
         if is_renewed && !request.is_question() {
             return self.put_back(request);
         }

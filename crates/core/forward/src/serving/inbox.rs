@@ -41,6 +41,8 @@ pub struct Asked<W> {
     pub starts_by: Option<Duration>,
     /// Whether it has had to wait for anything but other work: for knowledge, for the disk or for a crowded link.
     pub was_held: bool,
+    /// Since when it has waited only for other work. On a crowded link that cannot be told.
+    queued_at: Option<Duration>,
     /// What it is to show, beside its stream's need.
     pub causes: Vec<Cause>,
 }
@@ -156,7 +158,8 @@ impl<W: Work> Inbox<W> {
     ) {
         let grace_ms = if let Ask::Run(run) = &ask { run.grace_ms } else { None };
         let starts_by = grace_ms.map(|grace_ms| lease_end + Duration::from_millis(grace_ms.into()));
-        self.queue.push_back(Asked { ask, stream, arrived_at, starts_by, was_held: false, causes });
+        let queued_at = Some(arrived_at);
+        self.queue.push_back(Asked { ask, stream, arrived_at, starts_by, was_held: false, queued_at, causes });
     }
 
     /// Whether to give it the next messages. While it is stuck they may be what frees it.
@@ -177,7 +180,7 @@ impl<W: Work> Inbox<W> {
         for asked in &mut self.queue {
             let Ask::Run(run) = &asked.ask else { continue };
             let is_served = run.flight() == served;
-            asked.was_held = true;
+            (asked.was_held, asked.queued_at) = (true, None);
             if is_served {
                 asked.arrived_at = now.uptime;
             }
@@ -211,7 +214,9 @@ impl<W: Work> Inbox<W> {
         if count > HELD_FEW && now < due_at {
             return Err(due_at);
         }
-        self.held.drain(..).rev().for_each(|asked| self.queue.push_front(asked));
+        for asked in self.held.drain(..).rev() {
+            self.queue.push_front(Asked { queued_at: asked.queued_at.and(Some(now)), ..asked });
+        }
         self.held_keys.clear();
         self.held_whole.clear();
         (self.holds_token, self.rewound_at) = (false, now);
@@ -248,8 +253,9 @@ impl<W: Work> Inbox<W> {
     /// Whether other work has kept a request from its turn until its answer would be late. This bounds the queue by its delay.
     #[inline]
     pub fn is_overloaded(&self, asked: &Asked<W>, run: &Run<W>, now: Now) -> bool {
-        let time_max = Duration::from_millis(run.patience_ms.into()).saturating_sub(ANSWER_MARGIN).max(QUEUE_TIME_FREE);
-        now.uptime >= asked.arrived_at + time_max && !asked.was_held && !self.refused_flights.contains(&run.flight())
+        now.uptime >= Self::due_at(asked, run)
+            && asked.queued_at.is_some_and(|at| now.uptime >= at + QUEUE_TIME_FREE)
+            && !self.refused_flights.contains(&run.flight())
     }
 
     /// Answers those requests ahead of their turn, and sends back what follows them. Others may have more time left.
@@ -259,7 +265,7 @@ impl<W: Work> Inbox<W> {
         if !stands || now.uptime < self.swept_at + SWEEP_GAP {
             return;
         }
-        let mut queue = std::mem::take(&mut self.queue);
+        let (count, mut queue) = (self.queue.len(), std::mem::take(&mut self.queue));
         queue.retain(|asked| {
             let Ask::Run(run) = &asked.ask else { return true };
             if self.is_overloaded(asked, run, now) {
@@ -272,7 +278,11 @@ impl<W: Work> Inbox<W> {
             }
             false
         });
-        (self.queue, self.swept_at) = (queue, now.uptime);
+        // The messages that there is room for now may be as late.
+        if queue.len() > count - count / 8 || count < QUEUE_SHORT {
+            self.swept_at = now.uptime;
+        }
+        self.queue = queue;
     }
 
     /// Whether a request is too old to start, or follows one that was sent back. Then it is to be sent back too.

@@ -334,6 +334,9 @@ impl Session {
             let submission = Submission { session, user, protocol, mailbox, jobs, written_here, made_at, due_at };
             self.service.forwarder.post(Letter::Jobs(submission));
         }
+        if let Some(mailbox) = &self.mailbox {
+            mailbox.set_limit(self.deadline.whole_pipeline().map(|_| self.deadline.due_at(now.uptime)));
+        }
         self.replies.end_batch(self.waited_since);
         self.wake_at.into_iter().chain(self.result_due_at(waker, now)).min()
     }

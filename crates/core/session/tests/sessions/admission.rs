@@ -208,6 +208,26 @@ fn a_home_with_costly_requests_sends_its_first_answers_before_it_runs_the_rest()
 }
 
 #[test]
+fn a_flood_that_is_forwarded_is_refused_as_overload_and_nothing_of_it_is_uncertain() {
+    for (connections, depth, held_steps) in [(8, 100, 0), (32, 500, 0), (16, 100, 40)] {
+        let (mut world, pair) = (World::new(), if held_steps > 0 { "INCRBY k 0; INCR k" } else { "GET k; INCR k" });
+        let ([home, _], clients) = (world.homes("k"), (0..connections).map(|_| world.connect(FIELD)).collect_vec());
+        assert_eq!(world.run_at(FIELD, "SET k 0"), "OK");
+        // Requests are also held for a moment by a new home, which lacks the old one's last writes.
+        let hold = world[home].replica.hold_writes();
+        clients.iter().for_each(|client| world.send(*client, &repeated(pair, depth)));
+        world.pass(STEP * held_steps);
+        drop(hold);
+        world[home].surroundings.turn_clock.lock().0 = Duration::from_millis(2);
+        let replies = clients.iter().map(|client| world.receive(*client, 2 * depth)).join("; ");
+        let errors = replies.split("; ").filter(|reply| reply.starts_with('-')).unique().collect_vec();
+        assert_eq!(errors, ["-OVERLOAD"], "with {connections} connections");
+        let saved = replies.split("; ").skip(1).step_by(2).filter(|reply| !reply.starts_with('-')).count();
+        assert_eq!(world.run_at(FIELD, "GET k"), saved.to_string());
+    }
+}
+
+#[test]
 fn a_store_that_holds_up_other_cells_writes_counts_as_lag_and_a_hold_does_not() {
     let mut world = World::new();
     world.set_unwritten_bytes_max(4096);
