@@ -51,6 +51,7 @@ pub struct Mailbox {
     has_ended: AtomicBool,
     /// Zero if there is none.
     limit_ms: AtomicU64,
+    asked_at_ms: AtomicU64,
 }
 
 impl Mailbox {
@@ -75,6 +76,16 @@ impl Mailbox {
     #[inline]
     pub(super) fn limit(&self) -> Option<Duration> {
         Some(self.limit_ms.load(Ordering::Relaxed)).filter(|at_ms| *at_ms > 0).map(Duration::from_millis)
+    }
+
+    /// Says when the client last sent anything, as of its latest jobs. Those may leave much later, in a long pipeline.
+    #[inline]
+    pub fn set_asked_at(&self, at: Duration) {
+        self.asked_at_ms.store(at.as_millis() as u64, Ordering::Relaxed);
+    }
+
+    pub(super) fn asked_at(&self) -> Duration {
+        Duration::from_millis(self.asked_at_ms.load(Ordering::Relaxed))
     }
 
     pub(super) fn deliver(&self, outcomes: Vec<(Ticket, Outcome)>) {

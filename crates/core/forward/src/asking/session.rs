@@ -120,8 +120,6 @@ pub(super) struct Session<W> {
     has_given_up: bool,
     /// When a replica last ran one of its requests, which starts the wait of the others again.
     answered_at: Duration,
-    /// When it last made a request.
-    pub asked_at: Duration,
     /// Until then none of its requests waits for a silent home, since many callers share its connection.
     pub shared_until: Duration,
     /// The requests up to this place stood behind one that was refused for overload.
@@ -179,7 +177,6 @@ impl<W: Work> Session<W> {
             lost,
             has_given_up,
             answered_at: Duration::ZERO,
-            asked_at: Duration::ZERO,
             shared_until: Duration::ZERO,
             last_shed: 0,
             has_asked_by_name,

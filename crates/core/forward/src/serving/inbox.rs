@@ -265,7 +265,7 @@ impl<W: Work> Inbox<W> {
         if !stands || now.uptime < self.swept_at + SWEEP_GAP {
             return;
         }
-        let (count, mut queue) = (self.queue.len(), std::mem::take(&mut self.queue));
+        let mut queue = std::mem::take(&mut self.queue);
         queue.retain(|asked| {
             let Ask::Run(run) = &asked.ask else { return true };
             if self.is_overloaded(asked, run, now) {
@@ -278,11 +278,7 @@ impl<W: Work> Inbox<W> {
             }
             false
         });
-        // The messages that there is room for now may be as late.
-        if queue.len() > count - count / 8 || count < QUEUE_SHORT {
-            self.swept_at = now.uptime;
-        }
-        self.queue = queue;
+        (self.queue, self.swept_at) = (queue, now.uptime);
     }
 
     /// Whether a request is too old to start, or follows one that was sent back. Then it is to be sent back too.

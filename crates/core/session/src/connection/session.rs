@@ -111,6 +111,8 @@ pub(crate) struct Session {
     pub(super) admission: Admission,
     /// Where the command at hand starts in the turn's input.
     pub(super) command_offset: usize,
+    /// When the client last sent anything.
+    pub(super) heard_at: Option<Duration>,
     /// Since when the client has waited for the replies of this turn.
     pub(super) waited_since: Duration,
     /// Whether the last turn left a command waiting for this cell's replica.
@@ -176,6 +178,7 @@ impl Session {
             deadline: Deadline::new(service.config.forward.wait_max),
             admission: Admission::default(),
             command_offset: 0,
+            heard_at: None,
             waited_since: Duration::ZERO,
             is_waiting_here: false,
             awaits_disk: false,
@@ -204,6 +207,7 @@ impl Session {
         std::mem::swap(&mut fresh.deadline, &mut self.deadline);
         std::mem::swap(&mut fresh.admission, &mut self.admission);
         (fresh.presence, fresh.waited_since, fresh.entrance) = (self.presence, self.waited_since, self.entrance);
+        fresh.heard_at = self.heard_at;
         *self = fresh;
     }
 
@@ -327,6 +331,7 @@ impl Session {
         self.end_timing(!self.outbox.is_empty(), now);
         if let (false, Some(user)) = (self.outbox.is_empty(), &self.user) {
             let mailbox = self.mailbox.get_or_insert_with(|| Arc::new(Mailbox::new(waker)));
+            mailbox.set_asked_at(self.heard_at.unwrap_or(now.uptime));
             self.service.counts.forwarded.fetch_add(self.outbox.len() as u64, Ordering::Relaxed);
             let jobs = std::mem::take(&mut self.outbox);
             let (session, user, protocol, mailbox) = (self.id, user.clone(), self.protocol, mailbox.clone());

@@ -241,6 +241,19 @@ fn a_key_that_only_a_silent_home_has_does_not_hold_up_a_shared_connection() {
 }
 
 #[test]
+fn a_pipeline_that_leaves_in_parts_is_not_taken_for_a_shared_connection() {
+    let (mut world, depot, server) = freeze_a_depots_server();
+    let (client, other) = (world.connect(depot), world.homes("{t}").into_iter().find(|it| *it != server).unwrap());
+    world[depot].service.handle_link_stall(&server.into(), true, world.clock(depot));
+    world.delay(other, depot, Duration::from_millis(80));
+    world.send(client, &["GET {t}old; GET {t}old; GET {t}old; GET {t}last"; 2].join("; "));
+    world.pass(Duration::from_secs(1));
+    world.muted.clear();
+    world[depot].service.handle_link_stall(&server.into(), false, world.clock(depot));
+    assert_eq!(world.receive(client, 8), ["1"; 8].join("; "));
+}
+
+#[test]
 fn a_forwarded_read_passes_another_clients_forwarded_write_that_waits_for_the_disk() {
     let mut world = World::new();
     let ([home, _], [writer, reader]) = (world.homes("k"), [(); 2].map(|()| world.connect(FIELD)));
