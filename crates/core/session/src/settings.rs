@@ -27,6 +27,7 @@ const INDEX_PREFIX: &str = "index/";
 /// Libraries look for just these words.
 pub(crate) const UNKNOWN_INDEX: &str = "Unknown index name";
 const INDEX_EXISTS: &str = "Index already exists";
+const INDEX_REPLACED: &str = "ERR another index has just been given this name, so nothing was dropped";
 /// Each write-back compares every changed key with the prefixes of each.
 const INDEXES_MAX: usize = 256;
 /// Half of what the settings may take. Making an index needs no admin right, so it must leave room for those who have that.
@@ -73,7 +74,8 @@ pub(crate) enum Edit {
     ResetPassword(String, Blob, u64),
     /// Its name and its definition.
     CreateIndex(String, Blob),
-    DropIndex(String),
+    /// Its name, and the definition by which the drop was allowed and its keys were chosen.
+    DropIndex(String, Option<Blob>),
     Revoke(CellId),
     /// The cell, and the words of `MESH LIMIT`.
     Limit(CellId, Vec<Blob>),
@@ -142,7 +144,7 @@ impl Draft<'_> {
         };
         let (changed, reply) = match edit {
             Edit::CreateIndex(name, definition) => return self.set_index(name, Some(definition.clone())),
-            Edit::DropIndex(name) => return self.set_index(name, None),
+            Edit::DropIndex(name, judged) => return self.drop_index(name, judged.as_ref()),
             Edit::Revoke(cell) => return self.revoke(cell),
             Edit::Limit(cell, words) => return self.limit(cell, words),
             Edit::Flush(is_on) => {
@@ -205,6 +207,13 @@ impl Draft<'_> {
             }
         }
         Ok(())
+    }
+
+    fn drop_index(&mut self, name: &str, judged: Option<&Blob>) -> Result<Reply, String> {
+        match self.seen.value(&format!("{INDEX_PREFIX}{name}")).zip(judged) {
+            Some((present, judged)) if present != judged => Err(INDEX_REPLACED.into()),
+            _ => self.set_index(name, None),
+        }
     }
 
     fn set_index(&mut self, name: &str, definition: Option<Blob>) -> Result<Reply, String> {

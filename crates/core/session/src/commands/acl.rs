@@ -97,16 +97,15 @@ fn parse_edit(args: &[&[u8]]) -> Result<Edit, Reply> {
 
 /// Has the voters make a change to the settings, and answers once this cell goes by it. `args` say the same to a core cell.
 pub(super) fn change(session: &mut Session, edit: Edit, args: Vec<Blob>, now: Now) -> Result<Next, Reply> {
-    change_and(session, (edit, args), now, |_| async { Ok(async { Ok(()) }) })
+    change_and(session, now, |_| async { Ok(((edit, args), async { Ok(()) })) })
 }
 
-/// The same, unless `prepare` refuses. That gives what is left to do once the change is made.
+/// The same, unless `prepare` refuses. That gives the change, and what is left to do once it is made.
 pub(super) fn change_and<
-    P: Future<Output = Result<F, Reply>> + Send,
+    P: Future<Output = Result<((Edit, Vec<Blob>), F), Reply>> + Send,
     F: Future<Output = Result<(), Failure>> + Send,
 >(
     session: &mut Session,
-    (edit, args): (Edit, Vec<Blob>),
     now: Now,
     prepare: impl FnOnce(Port) -> P + Send + 'static,
 ) -> Result<Next, Reply> {
@@ -115,7 +114,7 @@ pub(super) fn change_and<
     Ok(session.task(async move |port| {
         port.lift_deadline();
         let executor = port.service.executor.clone();
-        let making = async {
+        let making = async |(edit, args): (Edit, Vec<Blob>)| {
             if matches!(edit, Edit::Revoke(_) | Edit::FinishUpgrade { .. }) {
                 port.sleep(FLEET_NEWS_TIME).await;
             }
@@ -125,7 +124,7 @@ pub(super) fn change_and<
             }
         };
         let made = match port.until_stop(prepare(port.clone())).await.unwrap_or(Err(STOPPING)) {
-            Ok(rest) => match port.until_stop(making).await.unwrap_or(Ok(STOPPING)) {
+            Ok((change, rest)) => match port.until_stop(making(change)).await.unwrap_or(Ok(STOPPING)) {
                 Ok(reply) if !reply.is_error() => rest.await.map(|()| reply),
                 unmade => unmade,
             },

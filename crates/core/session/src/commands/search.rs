@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use answer::Asking;
+use cellmesh_crdt::protocol::V7;
 use cellmesh_crdt::{Blob, Now};
 use cellmesh_query::{Form, Positions, Schema};
 use cellmesh_resp::Reply;
@@ -55,6 +56,8 @@ pub(super) fn list(session: &mut Session, _: &[&[u8]], _: Now) -> Result<Next, R
 }
 
 /// The change to the settings that a request makes, if it is `FT.CREATE` or `FT.DROPINDEX` with its name in lower case.
+///
+/// A drop ends with the definition that it has gone by.
 pub(super) fn index_edit(request: &[&[u8]]) -> Option<Result<Edit, String>> {
     let name = |name: &[u8]| {
         let name = str::from_utf8(name).ok().filter(|name| (1..=NAME_BYTES_MAX).contains(&name.len()));
@@ -64,7 +67,8 @@ pub(super) fn index_edit(request: &[&[u8]]) -> Option<Result<Edit, String>> {
         [CREATE, index, words @ ..] => Some(
             Schema::parse(words).and_then(|schema| Ok(Edit::CreateIndex(name(index)?, schema.definition().clone()))),
         ),
-        [DROP, index] => Some(name(index).map(Edit::DropIndex)),
+        [DROP, index] => Some(name(index).map(|name| Edit::DropIndex(name, None))),
+        [DROP, index, judged] => Some(name(index).map(|name| Edit::DropIndex(name, Some(Blob::from(*judged))))),
         _ => None,
     }
 }
@@ -96,20 +100,23 @@ pub(super) fn drop_index(session: &mut Session, args: &[&[u8]], now: Now) -> Res
     };
     let (name, user, is_led) = (Blob::from(args[0]), session.user.clone(), session.is_on_cluster_port());
     let is_strict = session.ahead.mode == ReadMode::Strict;
-    acl::change_and(session, change_in(&[DROP, args[0]]).or(Err(error(UNKNOWN_INDEX)))?, now, async move |port| {
+    acl::change_and(session, now, async move |port| {
         // The name may have been given to an index of other keys.
         voters::catch_up(&port).await;
         let (executor, user) = (&port.service.executor, user.as_deref());
         let schema = schema_of(executor, &name)?;
         check_owner(user, &schema)?;
+        // A core cell of 0.6 takes no definition from a field cell.
+        let judged = (!executor.is_field() || executor.replica.allows(V7)).then_some(&**schema.definition());
+        let change = change_in(&Vec::from_iter([DROP, &name].into_iter().chain(judged)))?;
         let doomed = deletes.then(|| doomed_keys(executor, user, schema)).transpose()?;
-        Ok(async move {
+        Ok((change, async move {
             let Some(asking) = doomed else { return Ok(()) };
             let search = Search { is_strict, ..asking.search };
             delete_keys(&port, Asking { search, is_led, ..asking }).await.map_err(|failure| {
                 format!("UNCERTAIN the index is dropped, but some of its keys may be left: {failure}").into()
             })
-        })
+        }))
     })
 }
 

@@ -68,6 +68,22 @@ fn dropping_an_index_with_its_keys_deletes_none_of_an_earlier_index_of_that_name
 }
 
 #[test]
+fn a_drop_that_a_new_index_of_that_name_has_overtaken_changes_nothing() {
+    let mut world = World::new();
+    assert_eq!(run(&mut world, FIELD, &create("{t}old")), "OK");
+    world.run_at(FIELD, "HSET {t}old kg 1");
+    assert_eq!([run(&mut world, "c", "FT.DROPINDEX lots"), run(&mut world, "c", &create("{t}new"))], ["OK"; 2]);
+    // The field cell goes on by the earlier definition, as if it had asked just before those two.
+    CORES.iter().for_each(|core| world[*core].service.handle_settings(&world.map.settings()));
+    let client = world.connect(FIELD);
+    world.send(client, "FT.DROPINDEX lots DD");
+    world.pass(MOMENT * 100);
+    let proposed = CORES.map(|core| std::mem::take(&mut *world[core].surroundings.proposed.lock())).concat();
+    assert!(proposed.iter().all(|change| *change == Change::NOTHING), "the new index is dropped");
+    assert_eq!([world.receive(client, 1), world.run_at(FIELD, "EXISTS {t}old")], ["-ERR", "1"]);
+}
+
+#[test]
 fn a_slot_is_halved_just_after_another_cell_has_made_it() {
     let mut world = World::new();
     for cell in ["a", "b", FIELD] {
