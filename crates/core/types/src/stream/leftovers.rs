@@ -2,13 +2,16 @@
 //!
 //! Release 0.6 left an expired group's deliveries stored when it made another of that name, and a delivery does not name its birth.
 //! So in a group from before protocol 7, an expired delivery needs its entry, and an expired consumer needs a delivery.
+//! A delivery from before that protocol also needs the group to have been given its entry.
 
 use std::collections::BTreeMap;
 
 use cellmesh_crdt::{Blob, Dot, Key, Version};
+use itertools::Itertools;
 
 use super::entries::Stamp;
 use super::id::Id;
+use super::lanes::Ticket;
 use super::layout::{self, Role};
 use super::pending::Delivery;
 use super::progress::{Birth, Progress};
@@ -27,11 +30,17 @@ enum Leftover {
 fn of(key: &mut dyn Key, unit_name: &[u8]) -> Option<Leftover> {
     let (unit, group) = (key.unit(unit_name)?.clone(), layout::group_and_rest(unit_name).0);
     let Delivery { ticket, holder } = Delivery::of(&unit)?;
-    if unit.versions(ASSIGNMENT).iter().all(|delivery| is_before_group(key, group, delivery.dot)) {
+    let deliveries = unit.versions(ASSIGNMENT);
+    if deliveries.iter().all(|delivery| is_before_group(key, group, delivery.dot)) {
         return Some(Leftover::OfEarlierGroup);
     }
     match Stamp::read(key, Id::ending(unit_name)) {
-        Some(stamp) => (stamp.ticket != ticket).then_some(Leftover::OfEarlierGroup),
+        Some(stamp) => {
+            let is_foreign = |it: &Version| {
+                !is_of_protocol_7(it) && (stamp.ticket != ticket || was_never_given(key, group, it.dot, ticket))
+            };
+            deliveries.iter().all(is_foreign).then_some(Leftover::OfEarlierGroup)
+        }
         None => Some(Leftover::WithoutEntry(holder.consumer)),
     }
 }
@@ -51,6 +60,24 @@ fn is_before_group(key: &mut dyn Key, group: &[u8], delivery: Dot) -> bool {
                 .is_some_and(|it: Progress| it.readers.get(&delivery.actor) < Some(&delivery.sequence))
     };
     are_all(Role::Birth, &is_made_since) || are_all(Role::Progress, &lacks_it)
+}
+
+/// Whether no read of this group can have made the delivery, nor the import that has made the group.
+fn was_never_given(key: &mut dyn Key, group: &[u8], delivery: Dot, ticket: Ticket) -> bool {
+    let births = key.unit(&Role::Birth.name(group)).map_or(&[][..], |unit| unit.versions(ASSIGNMENT));
+    let birth = births.iter().exactly_one().ok().filter(|birth| birth.dot.actor != delivery.actor);
+    let Some(birth) = birth.and_then(payload::decode::<Birth>).filter(|it| !it.is_moved) else { return false };
+    let sides: Vec<Progress> = layout::read(key, &Role::Progress.name(group));
+    sides.iter().all(|side| side.births == birth.names && !side.given(key, &birth).has(ticket.into()))
+}
+
+/// In a group that may have leftovers, protocol 7 ends a delivery with its [earlier dots](super::saved::dots_of), even if it has none.
+pub(super) fn encode_delivery(delivery: &Delivery) -> Blob {
+    payload::encode(&(delivery, Vec::<Dot>::new()))
+}
+
+fn is_of_protocol_7(delivery: &Version) -> bool {
+    payload::decode::<(Delivery, Vec<Dot>)>(delivery).is_some()
 }
 
 /// Adds a ruling against each delivery of an earlier group. Returns those that are only to be hidden, with their consumers.

@@ -12,6 +12,7 @@ use super::group::Group;
 use super::id::Id;
 use super::lanes::Ticket;
 use super::layout::{self, Role};
+use super::leftovers;
 use crate::entry::Entry;
 use crate::index::sorted;
 use crate::payload::{self, Buffer};
@@ -96,7 +97,9 @@ impl Group<'_> {
             None => {}
         }
         self.note_pending(entry.shown());
-        entry.put(&name, ASSIGNMENT, time_ms, payload::encode(delivery));
+        let is_marked = self.may_annex && !self.birth.annex.is_clean;
+        let payload = if is_marked { leftovers::encode_delivery(delivery) } else { payload::encode(delivery) };
+        entry.put(&name, ASSIGNMENT, time_ms, payload);
         self.is_changed = true;
     }
 

@@ -186,21 +186,62 @@ fn the_lag_is_what_a_dark_deletion_has_left_to_read() {
     }
 }
 
-/// A known bug: see `journal/bugs/wops-3-an-upgrade-revives-pending-entries.md`.
-#[test]
-#[should_panic(expected = "the expired group's delivery shows")]
-fn a_group_that_0_6_has_made_anew_has_no_old_delivery_of_an_entry_that_outlived_the_deadline() {
+/// What is pending once 0.6 has made a group anew at this id, and has read one entry. The expired group had entry 2
+/// pending, which has outlived the deadline.
+fn pending_after_0_6_starts_anew(start: &str) -> String {
     let mut cells = sites::<2>();
     cells.iter_mut().for_each(|cell| cell.protocol = 6);
     run(&mut cells[0], "XGROUP CREATE s g $ MKSTREAM; EXPIRE s 1");
-    run(&mut cells[1], "XADD s 1 n a");
+    run(&mut cells[1], "XADD s 1 n done; XADD s 2 n a");
     merge_all(&mut cells);
-    run(&mut cells[1], "XREADGROUP GROUP g yesterday STREAMS s >");
+    run(&mut cells[1], "XREADGROUP GROUP g yesterday STREAMS s >; XACK s g 1");
     merge_all(&mut cells);
     cells.iter_mut().for_each(|cell| cell.clock_ms += 5000);
-    run_as_0_6(&mut cells[0], "XGROUP CREATE s g $ MKSTREAM; XADD s 2 n b", &CONSUMERS_AND_PENDING);
+    run_as_0_6(&mut cells[0], &format!("XGROUP CREATE s g {start} MKSTREAM; XADD s 3 n b"), &CONSUMERS_AND_PENDING);
     merge_all(&mut cells);
-    run_as_0_6(&mut cells[1], "XREADGROUP GROUP g c NOACK STREAMS s >", &CONSUMERS_AND_PENDING);
+    run_as_0_6(&mut cells[1], "XREADGROUP GROUP g c COUNT 1 NOACK STREAMS s >", &CONSUMERS_AND_PENDING);
     cells[1].protocol = 7;
-    assert_eq!(cells[1].run("XPENDING s g"), "[0, nil, nil, nil]", "the expired group's delivery shows");
+    let pending = cells[1].run("XPENDING s g");
+    assert!(cells[1].with_key("s", |key| delete_expired(key, u64::MAX)));
+    assert_eq!(cells[1].run("XPENDING s g"), pending);
+    pending
+}
+
+#[test]
+fn a_group_that_0_6_has_made_anew_has_no_old_delivery_of_an_entry_that_it_was_not_given() {
+    assert_eq!(["$", "0"].map(pending_after_0_6_starts_anew), ["[0, nil, nil, nil]"; 2]);
+}
+
+/// A known bug: see `journal/bugs/wops-3-an-upgrade-revives-pending-entries.md`.
+#[test]
+#[should_panic(expected = "the expired group's delivery shows")]
+fn a_group_that_0_6_has_made_anew_has_no_old_delivery_of_an_entry_that_it_read_with_no_ack() {
+    assert_eq!(pending_after_0_6_starts_anew("1"), "[0, nil, nil, nil]", "the expired group's delivery shows");
+}
+
+#[test]
+fn a_group_from_before_the_upgrade_that_outlives_a_deadline_keeps_its_own_deliveries() {
+    let (read, force) = ("XREADGROUP GROUP g c COUNT 1 STREAMS s >", "XCLAIM s g c 0 1 FORCE");
+    let import = r#"XGROUP CREATECONSUMER s g c; KEY.PUT s stream ["pending","g","1-0"] ["c",0,1]"#;
+    for (start, taker, protocol, taking, meanwhile) in [
+        ("0", 1, 6, read, "EXISTS s"),
+        ("0", 1, 6, read, "XGROUP SETID s g $; XGROUP SETID s g 0"),
+        ("$", 0, 6, import, "EXISTS s"),
+        ("$", 1, 7, import, "EXISTS s"),
+        ("$", 1, 7, force, "EXISTS s"),
+    ] {
+        let mut cells = sites::<3>();
+        cells.iter_mut().for_each(|cell| cell.protocol = 6);
+        run(&mut cells[0], &format!("XADD s 1 n a; XGROUP CREATE s g {start}"));
+        let [maker, other, dark] = &mut cells;
+        dark.hear(maker);
+        run(dark, meanwhile);
+        run(other, "XADD s 2 n b; EXPIRE s 1");
+        merge_all(&mut cells[..2]);
+        cells[taker].protocol = protocol;
+        run(&mut cells[taker], taking);
+        merge_all(&mut cells);
+        (cells[0].protocol, cells[0].clock_ms) = (7, cells[0].clock_ms + 5000);
+        assert_eq!(cells[0].run("XPENDING s g"), "[1, 1-0, 1-0, [[c, 1]]]", "{taking} at {taker}, {meanwhile}");
+    }
 }
