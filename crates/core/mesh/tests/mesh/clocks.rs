@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
+use cellmesh_replica::Access;
 use cellmesh_replica::memory::MemoryDisk;
 use cellmesh_sim::World as Simulator;
+use cellmesh_types::Command;
+use cellmesh_types::testing::show;
 
 use cellmesh_mesh::TimeSource;
 
@@ -95,8 +98,8 @@ fn a_restart_in_the_dark_keeps_the_time() {
 }
 
 /// The cell reads the same clock and note as one that is still 20 s fast and was off for 5 s.
-#[test]
-fn a_time_that_is_guessed_after_a_reboot_says_so_and_shows_its_error_once_a_link_tells_it() {
+/// The ship's clock was 20 s fast, and has been set right while its machine was off. It is still dark.
+fn with_a_clock_set_right() -> World {
     let mut world = World::new(1, 1, &[field("ship", &["*"])]);
     (world.cell("ship").keeps_running, world.cell("ship").clock_error_ms) = (false, 20_000);
     world.restart("ship");
@@ -109,6 +112,33 @@ fn a_time_that_is_guessed_after_a_reboot_says_so_and_shows_its_error_once_a_link
     world.cell("ship").clock_error_ms = 0;
     world.restart("ship");
     world.run_for(Duration::from_secs(2));
+    world
+}
+
+fn run(world: &mut World, cell: &str, line: &str) -> String {
+    let (args, now) = (Vec::from_iter(line.split(' ').map(str::as_bytes)), world.clock(cell));
+    let (now, command) = (now.corrected(world.view(cell).clock_origin_ms), Command::find(args[0]).unwrap());
+    let (access, replica) = (if command.is_write { Access::Write } else { Access::Read }, &world.cell(cell).replica);
+    let reply = replica.execute(&args[1..2], access, now, |keys, _| command.run(&args, keys)).unwrap().value;
+    replica.settle().unwrap();
+    show(&reply)
+}
+
+/// A known bug: see `journal/bugs/values-8-fast-clock-set-right-loses-a-write.md`.
+#[test]
+#[should_panic(expected = "it has expired early")]
+fn a_key_lasts_its_time_though_a_dark_ships_fast_clock_was_set_right() {
+    let mut world = with_a_clock_set_right();
+    assert_eq!([run(&mut world, "ship", "SET k v EX 18"), run(&mut world, "ship", "SET lasting v")], ["OK"; 2]);
+    world.dark.clear();
+    world.run_for(Duration::from_secs(15));
+    assert_eq!(run(&mut world, "c0", "GET lasting"), "v");
+    assert_eq!(run(&mut world, "c0", "GET k"), "v", "it has expired early");
+}
+
+#[test]
+fn a_time_that_is_guessed_after_a_reboot_says_so_and_shows_its_error_once_a_link_tells_it() {
+    let mut world = with_a_clock_set_right();
     let time_ms = world.clock("ship").corrected(world.view("ship").clock_origin_ms).unix_ms;
     let lag_ms = world.true_ms().saturating_sub(time_ms);
     assert_eq!((world.view("ship").time_source, world.view("ship").time_guess_lag_ms), (TimeSource::Guessed, None));

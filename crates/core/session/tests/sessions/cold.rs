@@ -56,3 +56,18 @@ fn a_member_of_a_large_key_is_read_first_too() {
     assert_eq!((world.run_at(FIELD, "HGET {own}h f1"), world.take(waiting)), ("1".into(), String::new()));
     assert_eq!((disk.hold_reads(), world.receive(waiting, 1)), (1, "2".into()));
 }
+
+/// A known bug: see `journal/bugs/P27-leaving-the-cache-trips-a-watch.md`.
+#[test]
+#[should_panic(expected = "the watch is tripped")]
+fn a_watched_key_that_only_leaves_the_cache_trips_nothing() {
+    let mut world = World::new();
+    let client = world.connect(FIELD);
+    assert_eq!(world.run(client, "SET {own}k 1; WATCH {own}k"), "OK; OK");
+    world[FIELD].replica.set_cache_share(0.0);
+    for number in 0..20 {
+        world.run_at(FIELD, &format!("SET {{own}}{number} {}", "x".repeat(50_000)));
+        while world[FIELD].replica.write_back().unwrap() {}
+    }
+    assert_eq!(world.run(client, "MULTI; SET {own}k 2; EXEC"), "OK; QUEUED; [OK]", "the watch is tripped");
+}

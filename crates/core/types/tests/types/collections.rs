@@ -106,8 +106,16 @@ fn a_bound_may_lie_beyond_the_floats() {
     );
 }
 
-/// Valkey 9.1 gives 21.751830000000002 and 0, which are the same floats. See `journal/bugs/data-15-small-differences.md`.
 #[test]
-fn a_score_is_spelled_with_the_fewest_digits_and_a_zero_keeps_its_sign() {
-    crate::script::play("a: ZADD k 21.75183 m -0 n; a: ZMSCORE k m n = [21.75183, -0]");
+fn a_score_reads_back_as_the_same_number() {
+    let [mut cell, ..] = crate::script::play("a: ZADD k 21.75183 m -0 n");
+    assert_eq!(["m", "n"].map(|member| cell.run(&format!("ZSCORE k {member}")).parse()), [Ok(21.75183), Ok(0.0)]);
+}
+
+/// A known bug: see `journal/bugs/data-15-small-differences.md`.
+#[test]
+#[should_panic(expected = "spelled otherwise")]
+fn a_score_is_spelled_as_in_valkey() {
+    let [mut cell, ..] = crate::script::play("a: ZADD k 21.75183 m -0 n");
+    assert_eq!(cell.run("ZMSCORE k m n"), "[21.751830000000002, 0]", "spelled otherwise");
 }

@@ -26,13 +26,20 @@ fn a_life_that_saw_the_first_window_keeps_all_the_later_ones_with_no_doubt() {
     ));
 }
 
-/// See `journal/bugs/values-9-an-expired-edit-shows.md`.
+const EDIT_BESIDE_A_TEXT: &str =
+    r#"a: JSON.SET k $ {"n":1}; merge; a: EXPIRE k 5; a: JSON.SET k $.m 2; b: JSON.SET k $ {"n":3}; wait 6; merge"#;
+
+/// A known bug: see `journal/bugs/values-9-an-expired-edit-shows.md`.
 #[test]
-fn an_edit_under_a_deadline_stays_on_a_concurrent_text_and_ends_with_that() {
-    play(
-        r#"a: JSON.SET k $ {"n":1}; merge; a: EXPIRE k 5; a: JSON.SET k $.m 2; b: JSON.SET k $ {"n":3}; wait 6;
-           all: JSON.GET k = {"n":3,"m":2}; b: EXPIRE k 5; wait 6; all: EXISTS k = 0"#,
-    );
+#[should_panic(expected = "the expired edit shows")]
+fn an_edit_under_a_deadline_ends_though_a_concurrent_text_stays() {
+    let [mut cell, ..] = play(EDIT_BESIDE_A_TEXT);
+    assert_eq!(cell.run("JSON.GET k"), r#"{"n":3}"#, "the expired edit shows");
+}
+
+#[test]
+fn an_edit_under_a_deadline_does_not_outlast_a_concurrent_text() {
+    play(&format!("{EDIT_BESIDE_A_TEXT}; all: JSON.GET k $.n = [3]; b: EXPIRE k 5; wait 6; all: EXISTS k = 0"));
 }
 
 #[test]
