@@ -68,8 +68,13 @@ pub(crate) fn is_expired_dependent(unit: &Unit, has_ended: impl Fn(Dot) -> bool)
             .all(|version| has_ended(version.dot))
 }
 
-/// Removes those of these dependent units that describe nothing in the stored key.
-pub(crate) fn remove_orphans(stored: &mut dyn Key, unit_names: &[Blob], has_ended: &dyn Fn(Dot) -> bool) {
+/// Removes those of these dependent units that describe nothing in the stored key, or only what has ended of them.
+pub(crate) fn remove_orphans(
+    stored: &mut dyn Key,
+    unit_names: &[Blob],
+    spares_reads: bool,
+    has_ended: &dyn Fn(Dot) -> bool,
+) {
     let mut has_links = false;
     for name in unit_names {
         let group = match Role::of(name) {
@@ -80,7 +85,10 @@ pub(crate) fn remove_orphans(stored: &mut dyn Key, unit_names: &[Blob], has_ende
             Some(Role::Progress) => layout::rest_of(name),
             _ => layout::group_and_rest(name).0,
         };
-        if !group::exists(stored, group) || leftovers::is_over(stored, name, has_ended) {
+        let is_orphan = !group::exists(stored, group);
+        if is_orphan && spares_reads {
+            removal::remove_plain_versions(stored, name, b"", |_, dot| has_ended(dot));
+        } else if is_orphan || leftovers::is_over(stored, name, has_ended) {
             removal::remove_unit(stored, name);
         }
     }

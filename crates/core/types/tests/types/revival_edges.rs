@@ -169,17 +169,42 @@ fn a_saved_increment_that_outlived_the_deletion_counts_once() {
     }
 }
 
+/// The ship has read an entry, and returns after the mistake. The keeper then deletes what has expired.
+fn check_read_before_the_undelete(mistake: &str) {
+    let mut cells = play("a: XADD k 1 n 1; a: XGROUP CREATE k g 0; merge; b: XREADGROUP GROUP g c STREAMS k >");
+    let saved = pages(&mut cells[0]);
+    cells[0].run(mistake);
+    merge_all(&mut cells);
+    cells[0].clock_ms += 10_000;
+    assert!(cells[0].with_key("k", |key| delete_expired(key, u64::MAX)));
+    assert_eq!([cells[0].run("EXISTS k"), revive(&mut cells[0], &saved[0])], ["0", "1"]);
+    assert_eq!(cells[0].run("XREADGROUP GROUP g d STREAMS k >"), "nil", "delivered again");
+    assert_eq!(cells[0].run("XPENDING k g"), "[1, 1-0, 1-0, [[c, 1]]]");
+}
+
+#[test]
+fn a_returned_ships_read_counts_though_a_deadline_in_the_past_was_cleared_away() {
+    check_read_before_the_undelete("EXPIRE k 0");
+}
+
 /// A known bug: see `journal/bugs/undelete-4-a-deletion-by-expire.md`.
 #[test]
 #[should_panic(expected = "delivered again")]
 fn a_returned_ships_read_counts_though_the_expired_stream_was_cleared_away() {
-    let mut cells = play("a: XADD k 1 n 1; a: XGROUP CREATE k g 0; merge; b: XREADGROUP GROUP g c STREAMS k >");
-    let saved = pages(&mut cells[0]);
-    cells[0].run("EXPIRE k 0");
-    merge_all(&mut cells);
-    cells[0].with_key("k", |key| delete_expired(key, u64::MAX));
-    assert_eq!(revive(&mut cells[0], &saved[0]), "1");
-    assert_eq!(cells[0].run("XREADGROUP GROUP g d STREAMS k >"), "nil", "delivered again");
+    check_read_before_the_undelete("EXPIRE k 5");
+}
+
+#[test]
+fn a_deadline_in_the_past_leaves_of_a_stream_just_what_a_deletion_does() {
+    let made = "a: XADD k 1 n 1; a: XADD k 2 n 2; a: XGROUP CREATE k g 0; merge; a: XREADGROUP GROUP g c STREAMS k >";
+    for dark in ["EXISTS k", "XREADGROUP GROUP g c COUNT 1 STREAMS k >"] {
+        let [deleted, expired] = ["DEL k", "EXPIRE k 0"].map(|removal| {
+            let [mut cell, ..] = play(&format!("{made}; b: {dark}; a: {removal}; merge; wait 10"));
+            cell.with_key("k", |key| delete_expired(key, u64::MAX));
+            cell.units("k")
+        });
+        assert_eq!(expired, deleted, "{dark}");
+    }
 }
 
 /// Compares a history with one in which the depot deletes the key and brings it back, before its last command.
