@@ -119,6 +119,15 @@ fn work(cells: &[&str], count: usize) -> impl Strategy<Value = Vec<String>> + us
     vec(select(commands.chain(merges).collect_vec()), 0..count)
 }
 
+/// The jobs that are pending at a cell, and those that are pending or new.
+fn pending_and_open(cell: &Cell) -> [Vec<usize>; 2] {
+    ["EXISTS k", "XREADGROUP GROUP g w STREAMS k >"].map(|first| {
+        let mut copy = backup_of(cell);
+        copy.run(first);
+        (1..=JOBS).filter(|job| copy.run(&format!("XACK k g {job}-1")) == "1").collect()
+    })
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: 3000, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default() })]
 
@@ -169,5 +178,33 @@ proptest! {
             (1..=JOBS).filter(|job| cell.run(&format!("XACK k g {job}-1")) == "1").collect_vec()
         });
         prop_assert!(due.iter().all(|job| got.contains(job)), "of {due:?}, only {got:?} are left");
+    }
+
+    #[test]
+    fn an_acknowledged_job_comes_again_only_as_the_manual_says(
+        (before, since, dark) in (work(&["a", "b", "c"], 12), work(&["a", "b", "c"], 16), work(&["b"], 16)),
+        mistake in select(&["DEL k", "EXPIRE k 0"][..]),
+        returns_early in any::<bool>(),
+    ) {
+        let jobs = (1..=JOBS).map(|job| format!("a: XADD k {job}-1 n 1")).join("; ");
+        let mut cells = play(&format!("{jobs}; a: XGROUP CREATE k g 0; merge"));
+        take_steps(&mut cells, &before);
+        merge_all(&mut cells);
+        let [pending_in_backup, open_in_backup] = pending_and_open(&cells[0]);
+        let page = back_up_before(&mut cells, &since);
+        let mut doubted = 1..=JOBS;
+        for step in &dark {
+            let [pending, open] = pending_and_open(&cells[1]);
+            if step.contains("XREADGROUP") && pending != open {
+                doubted = pending.first().copied().unwrap_or(0)..=pending.last().copied().unwrap_or(0);
+            }
+            take_steps(&mut cells, std::slice::from_ref(step));
+        }
+        let [_, open_at_ship] = pending_and_open(&cells[1]);
+        undo_mistake(&mut cells, mistake, &page, returns_early);
+        for job in &pending_and_open(&cells[0])[1] {
+            let may_come = [&open_at_ship, &pending_in_backup].iter().any(|it| it.contains(job)) || doubted.contains(job);
+            prop_assert!(open_in_backup.contains(job) && may_come, "{job} comes again");
+        }
     }
 }
