@@ -15,7 +15,7 @@
 
 Each score reads back as the same float as Valkey's. Valkey spells 335 of 200,000 random ones otherwise, as 21.751830000000002 for 21.75183, since it does not always find the shortest digits.
 The `dtoa` crate was tried, and differed from Valkey in 24,561. For a score of -0 Valkey gives `0` in a small list and `-0` in a large one, by its encoding, and cellmesh always gives `-0`.
-`collections::a_score_is_spelled_with_the_fewest_digits_and_a_zero_keeps_its_sign` shows both.
+`collections::a_score_is_spelled_as_in_valkey` has both, and is expected to fail.
 
 **Tests.** `merges::an_increment_of_an_infinite_score_is_no_assignment`, `collections::a_bound_may_lie_beyond_the_floats` and
 `expiry::the_largest_deadline_is_rounded_as_in_valkey`.

@@ -15,8 +15,10 @@
 A field cell asks through a core cell. The question makes no new version of the map.
 
 **What stays.** A cell that reaches no majority refuses by what it has. Queries, `FT.INFO` and `FLUSHALL` go by their cell's settings, which are promised within 10 s.
-A drop that runs at the same moment as another cell's drop and new definition can still drop the new index and delete the old one's keys.
+
+**A drop that is overtaken.** Another cell could drop the index and make it anew between the question and the change. The new index then went, and the old one's keys, by the rights for the old one.
+Now a drop names the definition that it has gone by, and is refused if the voters have another. A field cell names it only once the upgrade is finished, since a depot of 0.6.0 would refuse the request.
 
 **Cost.** One round of the voters for such a command, or up to 15 s if they are linked and do not answer.
 
-**Tests.** `access::old_news::` in `sessions`. The test that found it no longer waits for the drop to spread.
+**Tests.** `access::old_news::` in `sessions`, with `a_drop_that_a_new_index_of_that_name_has_overtaken_changes_nothing`. The test that found it no longer waits for the drop to spread.

@@ -14,7 +14,7 @@ It ends when those tokens have had their 7 days of running time.
 **Still open.**
 
 - A neighbour's writes that came by way of the core. The store has the same bytes whether the ship was spared a receipt or the write had no token. A floor over those would also cover all that a ship carries for a dark neighbour. No home could fill that, so cluster clients
-  would get no token through for 7 days, after an upgrade with no fault. `once::a_ship_of_the_third_release_gets_no_floor_over_the_writes_of_a_neighbor` shows the limit.
+  would get no token through for 7 days, after an upgrade with no fault. `once::a_ship_that_0_3_0_may_have_spared_gets_a_floor_over_the_writes_of_a_neighbor` is expected to fail.
 - A folder that 0.4.0 or 0.5.0 has opened no longer says that it was of 0.3.0.
 - Voids that 0.3.0 joined. A home could make their steps again from its receipts, by reading all of those once. That was not built, and has no test.
 

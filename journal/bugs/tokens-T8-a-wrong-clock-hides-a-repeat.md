@@ -39,7 +39,8 @@ So it traded a wrong answer for a likelier one. The second row allows no fix: ev
 **Tests.** In `sessions`: `once::a_repeat_counts_once_though_the_restored_cells_clock_is_30_days_off` fails without the fix, and
 `once::a_new_use_of_a_token_counts_though_the_restored_cells_clock_is_30_days_off` shows the other side.
 `once::a_repeat_whose_clock_is_set_right_while_its_cell_is_off_for_as_long_counts_again_and_is_listed` and
-`once::a_new_use_of_a_token_whose_first_was_dated_30_days_ahead_is_taken_for_a_repeat_and_listed` show the limit and its notice.
+`once::a_new_use_of_a_token_whose_first_was_dated_30_days_ahead_is_listed_if_it_is_taken_for_a_repeat` show the limit and its notice.
+`once::a_new_use_of_a_token_counts_though_its_first_was_dated_30_days_ahead` is expected to fail.
 
 **The notice.** The verdicts are as before, and a doubtful one is listed in `MESH CONFLICTS`. The ship lists its run if it was taken for a new use, was written in the dark before a restart, and the running time
 does not show 7 days between the two. A home lists a run that was taken for a repeat if the first receipt reached it before the date that it bears, and over 7 days before the second's.

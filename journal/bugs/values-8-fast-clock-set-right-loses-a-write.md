@@ -27,6 +27,7 @@ A ship that links could mend its deadlines. That is the second option here, and 
 
 **The notice.** `MESH STATUS` has `time_source`, which is `guessed` from a reboot until core cells have agreed on the time, and then `time_guess_lag_ms`, which says how far off the guess was.
 
-**Test.** The mesh's `clocks::a_time_that_is_guessed_after_a_reboot_says_so_and_shows_its_error_once_a_link_tells_it`.
+**Test.** The mesh's `clocks::a_time_that_is_guessed_after_a_reboot_says_so_and_shows_its_error_once_a_link_tells_it` shows the notice.
+**Expected to fail:** `clocks::a_key_lasts_its_time_though_a_dark_ships_fast_clock_was_set_right`.
 
 **A second model's verdict.** A ship that links could be mended, so [that part is open](../weakened-promises.md#limits-that-were-doubted).

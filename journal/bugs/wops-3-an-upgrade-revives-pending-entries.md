@@ -10,6 +10,13 @@
 
 **Tried and undone.** The same rule for all groups failed seed 658 of `random_queues`. Letting all of an old group's deliveries expire would lose jobs, since its progress lasts.
 
-**Left.** By the code, an old delivery still shows if its entry outlived the deadline, another run made the new group, and the old reader has read that too.
+**Second fix.** An old delivery still showed if its entry outlived the deadline, another run made the new group, and the old reader had read that too. Now an expired delivery from before protocol 7
+also needs the group to have been given its entry. An import's deliveries are spared, since the group's maker wrote them. So are those of a group that was set or made twice.
+In such a group protocol 7 ends each delivery with one more byte, and none of those is judged by its ticket. That also keeps those of `XCLAIM FORCE`, whose new ticket had passed for an earlier group's.
 
-**Test.** `a_group_that_0_6_has_made_anew_has_nothing_of_the_expired_one` in `types`. `a_group_that_0_6_has_made_anew_has_no_old_delivery_…` shows what is left, and is expected to fail. Dropping the expired deliveries of entries that the group had passed over would fix it, but could lose those of an import or of `XCLAIM FORCE`.
+**Cost.** A delivery that `XCLAIM FORCE` has made before the finish ends at its deadline, as it did in 0.6.0.
+
+**Open.** The old delivery still shows if the new group read that very entry with `NOACK` on 0.6.0, or was set with `SETID`. No delivery names its birth, and no birth says what its maker had seen.
+So the key has the same records as if the group had been made beside the `EXPIRE`, and had given the entry out under the deadline. That delivery must last, or its job is lost.
+
+**Tests.** In `types`: the three `stream_groups::a_group_that_0_6_has_made_anew_…`, of which the one with `NOACK` is expected to fail, and `a_group_from_before_the_upgrade_that_outlives_a_deadline_keeps_its_own_deliveries`.

@@ -10,4 +10,6 @@
 
 **Open.** A file of JSON Lines that is cut to 0 bytes still equals an empty export, also of 0.6.0. Any mark would be a line that programs which read `export --since` do not expect.
 
+**Two histories.** `export --since` finds no change, and the manual's loop imports that file, which must succeed. Or a copy of a full export is cut to nothing, which must fail. The import gets 0 bytes in both.
+
 **Test.** `an_export_that_is_cut_in_its_header_or_at_the_end_of_a_row_is_refused` in `cells`. `json_lines_that_are_cut_to_nothing_are_refused` is expected to fail.

@@ -10,6 +10,15 @@
 
 **Cost.** The mesh waits for one flush, at the finish and at a cell's first join.
 
-**Left.** By the code, a link may bring a new form in the moment before its cell has saved the finish. No run has shown that. `no_cell_stores_a_write_from_after_the_finish_before_it_has_the_finish` in `mesh` looks for it with each depot cut off in turn, and passes.
+**Open.** Nothing orders a link's data behind the finish, which comes on another lane and takes a flush to save. A cell that crashes in that moment may have a new form in its log. That does harm only if the old program
+is then started on it, which the manual rules out after the finish. No run of real cells has shown it. `no_cell_stores_a_write_from_after_the_finish_before_it_has_the_finish` in `mesh` passes, since the finish comes first there.
+
+| option | why it was not built |
+| --- | --- |
+| A mark ahead of the first batch, on which the receiver finishes too | A stolen ship could finish a mixed core. Fills, fetches and a leader's results would each need their own mark. |
+| The receiver holds back what follows that mark until it has the finish | The same marks, and all sync would stop at a cell that does not get the finish or believe its signer. |
+| A finished cell sends nothing until its peer says that it has finished too | It needs a new message of the mesh, and stops every link for a flush and a round trip. |
+| 0.6.0 is refused every folder of a crashed cell | A crash is the likeliest reason to go back. |
 
 **Test.** `the_old_program_refuses_the_folder_of_a_cell_that_was_killed_right_after_the_finish` in `cells`.
+**Expected to fail:** `recovery::a_cell_saves_no_write_from_after_the_finish_while_its_disk_is_of_the_last_release` in `links`.
