@@ -68,7 +68,7 @@ impl Config {
         2 * self.strict
     }
 
-    /// A field cell whose own last word is this old is disconnected, and is then kept out for `merged`.
+    /// A field cell that sends all but its word for this long is disconnected, and is then kept out for `merged`.
     pub(crate) fn withholding_max(&self) -> Duration {
         self.merged + 2 * self.patience()
     }

@@ -282,7 +282,7 @@ impl Speaker {
         }
     }
 
-    /// Reads wait at every replica while one is late with its word, so a field cell must not go on like that.
+    /// Reads wait at every replica while one is late with its word, so a field cell whose line is clear must not go on like that.
     fn shun_withholders(&mut self, neighbors: &[Neighbor], step: &mut WordsStep, now: Duration) {
         self.shunned.retain(|_, until| now < *until);
         for from in neighbors.iter().filter(|from| !from.link.is_uplink() && !from.link.is_in_core()) {

@@ -9,7 +9,7 @@ use cellmesh_sim::SimLane;
 use crate::ahead::{FAR, HOME, SHIP, SHORT_HISTORY, late, read_in};
 use crate::costs::fill;
 use crate::net::{LANES, Net, TICK, everything};
-use crate::words::{answers_at_once, assert_never_old, calm, seconds, sync};
+use crate::words::{answers_at_once, assert_never_old, calm, seconds, sync, withhold};
 
 /// Runs with pings, which keep the links from falling silent.
 fn run_with_pings(net: &mut Net, links: &[(usize, usize)], time: Duration) {
@@ -175,12 +175,12 @@ fn the_time_that_a_ships_own_link_takes_to_fail_is_not_held_against_its_neighbou
     let until = net.now + seconds(1000);
     net.hold_back(HOME, SHIP, &LANES, until);
     run_with_pings(&mut net, &[(SHIP, neighbour), (neighbour, HOME)], seconds(35));
-    net.congest(neighbour, SHIP, seconds(1000));
-    net.run(seconds(5));
+    withhold(&mut net, (neighbour, SHIP), seconds(5));
     net.cut(SHIP, HOME);
-    net.run(seconds(65));
+    sync(&mut net, (SHIP, neighbour), everything());
+    withhold(&mut net, (neighbour, SHIP), seconds(65));
     assert!(net.is_linked(SHIP, neighbour), "it is disconnected though it was late for only 70 s");
-    net.run(seconds(20));
+    withhold(&mut net, (neighbour, SHIP), seconds(20));
     assert!(!net.is_linked(SHIP, neighbour));
 }
 

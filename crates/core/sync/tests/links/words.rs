@@ -50,6 +50,16 @@ pub fn assert_never_old(net: &mut Net, mode: Mode, cells: &[usize], key: &str, t
     }
 }
 
+/// Runs while a cell's pings reach a peer on time, and none of its words does.
+pub fn withhold(net: &mut Net, (from, to): (usize, usize), time: Duration) {
+    let end = net.now + time;
+    net.hold_back(from, to, &[SimLane::Goals], end + seconds(1000));
+    while net.now < end {
+        net.note_late_bytes(to, from, true);
+        net.run(20 * TICK);
+    }
+}
+
 /// A ship, its home and a far home that have long agreed on the key.
 pub fn calm(key: &str) -> Net {
     let mut net = Net::new(3, SHORT_HISTORY);
@@ -757,12 +767,28 @@ fn a_field_cell_that_goes_on_withholding_its_word_is_disconnected() {
     let [key] = late();
     let mut net = calm(&key);
     net.may_withhold = true;
-    net.congest(SHIP, HOME, seconds(1000));
-    net.run(seconds(60));
+    let until = net.now + seconds(1000);
+    net.hold_back(SHIP, HOME, &[SimLane::SyncBulk], until);
+    net.set(SHIP, "backlog", b"1");
+    net.run(seconds(5));
+    // It has said that another word is to follow.
+    withhold(&mut net, (SHIP, HOME), seconds(60));
     assert!(net.is_linked(HOME, SHIP) && !answers_at_once(&net, FAR, &key, Mode::Merged));
-    net.run(seconds(30));
+    withhold(&mut net, (SHIP, HOME), seconds(30));
     assert!(!net.is_linked(HOME, SHIP));
     assert!([HOME, FAR].iter().all(|cell| answers_at_once(&net, *cell, &key, Mode::Merged)));
+}
+
+#[test]
+fn reads_wait_for_a_field_cell_whose_bytes_are_minutes_late() {
+    let [key] = late();
+    let mut net = calm(&key);
+    net.may_withhold = true;
+    net.congest(SHIP, HOME, seconds(200));
+    net.set(SHIP, &key, b"new");
+    net.run(seconds(60));
+    assert_never_old(&mut net, Mode::Merged, &[HOME, FAR], &key, seconds(150));
+    assert!(net.is_linked(HOME, SHIP) && [HOME, FAR].iter().all(|it| answers_at_once(&net, *it, &key, Mode::Merged)));
 }
 
 #[test]
