@@ -3,7 +3,7 @@
 //! They are stored beside the element, since keys cross links in any order. Whoever pops it must be able to read them.
 
 use cellmesh_crdt::protocol::V7;
-use cellmesh_crdt::{Blob, Dot, Key};
+use cellmesh_crdt::{Blob, Dot, Key, Unit};
 use cellmesh_resp::Reply;
 use serde::{Deserialize, Serialize};
 
@@ -46,11 +46,19 @@ pub(crate) fn store(entry: &mut Entry, unit: &[u8], element: &[u8]) {
 /// Tells the cell those of an element that a pop takes.
 pub(crate) fn hand_out(entry: &mut Entry, unit: &[u8]) {
     let Some(precedence) = entry.precedence else { return };
-    let stored = entry.read(unit, |unit, _| {
-        let version = unit.versions(PRECEDENTS).first()?;
-        Some((version.dot, postcard::from_bytes::<(u64, Vec<Precedent>)>(&version.payload).ok()?))
-    });
-    if let Some((push, (second, precedents))) = stored {
+    if let Some((push, (second, precedents))) = entry.read(unit, |unit, _| stored(unit)) {
         precedence.hand_out(push, entry.clock_ms().saturating_sub(second.saturating_mul(1000)), precedents);
     }
+}
+
+/// What a copy of the element is to store. That is another write, so it names the push.
+pub(crate) fn for_copy(unit: &Unit) -> Option<Blob> {
+    let (push, (second, mut precedents)) = stored(unit)?;
+    precedents.iter_mut().for_each(|it| it.dot = it.dot.or((!push.is_pending()).then_some(push)));
+    Some(payload::encode(&(second, precedents)))
+}
+
+fn stored(unit: &Unit) -> Option<(Dot, (u64, Vec<Precedent>))> {
+    let version = unit.versions(PRECEDENTS).first()?;
+    Some((version.dot, postcard::from_bytes(&version.payload).ok()?))
 }

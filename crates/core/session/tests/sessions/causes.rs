@@ -297,6 +297,23 @@ fn another_connection_finds_a_job_in_a_backlog_however_it_was_saved() {
 }
 
 #[test]
+fn a_list_that_is_renamed_or_copied_keeps_the_jobs_of_its_elements() {
+    let producers =
+        [&["HSET JOB state queued", "RPUSH {q}new ID"][..], &["MULTI; HSET JOB state queued; RPUSH {q}new ID; EXEC"]];
+    for (producer, change) in producers.into_iter().cartesian_product(["RENAME", "COPY"]) {
+        let mut world = World::new();
+        let homes @ [leader, other] = homes_in_order(&world, "{q}");
+        let id = world.key_where(|id| world.homes(&format!("job:{id}")).iter().all(|home| homes.contains(home)));
+        let (job, client) = (format!("job:{id}"), world.connect(leader));
+        producer.iter().for_each(|it| _ = world.run(client, &it.replace("JOB", &job).replace("ID", &id)));
+        world.run_at(leader, &format!("{change} {{q}}new {{q}}ready"));
+        assert_eq!(world.run_at(other, "LPOP {q}ready"), id);
+        let read = read_before_sync(&mut world, (other, &format!("HGET {job} state")), &homes);
+        assert_eq!(read, "queued", "after {producer:?} and {change}");
+    }
+}
+
+#[test]
 fn jobs_that_are_out_of_reach_neither_hold_up_nor_reorder_pops() {
     let jobs = (0..30).map(|id| format!("SET {{own}}job:{id} x; RPUSH {{own}}queue {id}")).join("; ");
     let mut world = world_with_a_stranded_queue(&jobs);
@@ -440,4 +457,40 @@ fn a_script_does_not_wait_for_one_part_of_a_split_tag_to_catch_up_with_the_other
     world.send(client, r#"EVAL "return redis.call('incr', ARGV[1])" 1 {own}named {own}found"#);
     world.pass(MOMENT * 2);
     assert_eq!(world.take(client), "1");
+}
+
+/// What a worker reads of a job under another hash tag, once it has taken that job's id from the queue.
+fn job_under_another_tag(producer: &str, pop: &str) -> String {
+    let mut world = World::new();
+    let homes @ [leader, other] = homes_in_order(&world, "queue");
+    let job = world.key_where(|key| {
+        world.slot_of(key) != world.slot_of("queue") && world.homes(key).iter().all(|home| homes.contains(home))
+    });
+    world.run_at(leader, "XGROUP CREATE {queue}log workers 0 MKSTREAM");
+    assert!(!world.run_at(leader, &producer.replace("JOB", &job)).contains("-ERR"));
+    assert!(world.run_at(other, pop).contains(&job));
+    read_before_sync(&mut world, (other, &format!("HGET {job} state")), &homes)
+}
+
+/// See `journal/bugs/causes-1-jobs-that-a-pop-does-not-wait-for.md`, also for the next two.
+#[test]
+#[should_panic(expected = "the job of a popped id is missing")]
+fn a_sorted_sets_id_is_not_popped_before_its_job_under_another_tag() {
+    let job = job_under_another_tag("MULTI; HSET JOB state queued; ZADD queue 1 JOB; EXEC", "ZPOPMIN queue");
+    assert_ne!(job, "nil", "the job of a popped id is missing");
+}
+
+#[test]
+#[should_panic(expected = "the job of a popped id is missing")]
+fn a_sets_id_is_not_popped_before_its_job_under_another_tag() {
+    let job = job_under_another_tag("MULTI; HSET JOB state queued; SADD queue JOB; EXEC", "SPOP queue");
+    assert_ne!(job, "nil", "the job of a popped id is missing");
+}
+
+#[test]
+#[should_panic(expected = "the job of a popped id is missing")]
+fn a_group_is_not_given_an_id_before_its_job_under_another_tag() {
+    let producer = "MULTI; HSET JOB state queued; XADD {queue}log * job JOB; EXEC";
+    let job = job_under_another_tag(producer, "XREADGROUP GROUP workers one STREAMS {queue}log >");
+    assert_ne!(job, "nil", "the job of a popped id is missing");
 }

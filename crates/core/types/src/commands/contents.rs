@@ -7,6 +7,7 @@ use cellmesh_crdt::{Blob, Key};
 use crate::entry::Entry;
 use crate::expiry::{self, End};
 use crate::kind::Kind;
+use crate::precedents::{self, PRECEDENTS};
 use crate::stream::portable;
 use crate::value::{self, ASSIGNMENT};
 
@@ -17,11 +18,13 @@ pub(super) struct Contents {
     pub deadline_ms: Option<u64>,
     /// One for each member, unless they all end whole at the deadline.
     pub ends: Vec<End>,
+    /// Those of a list's elements that have any.
+    pub precedents: BTreeMap<Blob, Blob>,
 }
 
 impl Contents {
     pub fn endless(kind: Kind, members: Vec<(Blob, Blob)>) -> Self {
-        Self { kind, members, deadline_ms: None, ends: Vec::new() }
+        Self { kind, members, deadline_ms: None, ends: Vec::new(), precedents: BTreeMap::new() }
     }
 
     pub fn read(entry: &mut Entry) -> Option<Self> {
@@ -32,7 +35,8 @@ impl Contents {
         if ends.iter().all(|end| !end.is_in_parts && end.last_ms == deadline_ms) {
             ends.clear();
         }
-        Some(Self { kind, members, deadline_ms, ends })
+        let precedents = (kind == Kind::List).then(|| entry.members(kind, |unit, _| precedents::for_copy(unit)));
+        Some(Self { kind, members, deadline_ms, ends, precedents: precedents.into_iter().flatten().collect() })
     }
 
     /// Whether some value will change at a deadline. No assignment does that.
@@ -46,13 +50,13 @@ impl Contents {
             return false;
         }
         entry.delete();
-        let Self { kind, members, deadline_ms, ends } = self;
+        let Self { kind, members, deadline_ms, ends, precedents } = self;
         if ends.is_empty() {
-            put(entry, kind, members);
+            put(entry, kind, members, &precedents);
             deadline_ms.inspect(|_| entry.set_deadline(deadline_ms));
         } else {
             for (end_ms, members) in by_end(ends.iter().map(|end| end.last_ms).zip(members)) {
-                entry.write_until(end_ms, |entry| put(entry, kind, members));
+                entry.write_until(end_ms, |entry| put(entry, kind, members, &precedents));
             }
         }
         true
@@ -61,7 +65,7 @@ impl Contents {
     /// Adds the members that the collection lacks, under the deadline that it has.
     pub fn add_absent(mut self, entry: &mut Entry) {
         self.members.retain(|(member, _)| !entry.has_unit(&self.kind.unit_name(member)));
-        put(entry, self.kind, self.members);
+        put(entry, self.kind, self.members, &self.precedents);
     }
 }
 
@@ -72,12 +76,13 @@ pub(super) fn by_end<T>(things: impl Iterator<Item = (Option<u64>, T)>) -> BTree
     groups
 }
 
-fn put(entry: &mut Entry, kind: Kind, members: Vec<(Blob, Blob)>) {
+fn put(entry: &mut Entry, kind: Kind, members: Vec<(Blob, Blob)>, precedents: &BTreeMap<Blob, Blob>) {
     let time_ms = if kind == Kind::Set { 0 } else { entry.hybrid_time_ms() };
     for (member, payload) in members {
         match kind {
             Kind::Document => crate::json::replace(entry, &payload),
             _ => entry.put(&kind.unit_name(&member), ASSIGNMENT, time_ms, payload),
         }
+        precedents.get(&member).inspect(|it| entry.put(&kind.unit_name(&member), PRECEDENTS, 0, (*it).clone()));
     }
 }
