@@ -341,7 +341,7 @@ impl Notifier {
         self.take_tells(self.polled_at);
         (self.uplink.cell.as_ref() == Some(peer)).then(|| self.lose_uplink());
         self.post.links.remove(peer);
-        self.unsent.given_to.remove(peer);
+        self.unsent.handle_link_down(peer);
         self.messages.skipped.remove(peer);
         self.stalled.remove(peer);
         self.post.asks.retain(|((listener, _), _)| listener != peer);

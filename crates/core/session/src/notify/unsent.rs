@@ -3,7 +3,7 @@
 //! They keep their stamps and ages. So no cell delivers one twice, or to a subscriber that came after it.
 //! One that has become too old for that is told of as [lost](super::lost).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::task::Waker;
 use std::time::Duration;
 
@@ -27,20 +27,40 @@ struct Saved {
     causes: Vec<(Stretch, Dot)>,
 }
 
+impl Saved {
+    fn age_ms(&self, now: Now) -> u32 {
+        now.unix_ms.abs_diff(self.published_ms).clamp(1, u32::MAX.into()) as u32
+    }
+
+    fn is_too_old(&self, now: Now) -> bool {
+        Duration::from_millis(self.age_ms(now).into()) >= REPEAT_AGE_MAX
+    }
+}
+
 /// Those of earlier runs.
 #[derive(Default)]
 pub(super) struct Unsent {
     messages: Vec<Saved>,
-    /// The cells whose present links have been given them.
-    pub given_to: BTreeSet<CellId>,
-    /// When this run first had a hop for them.
-    linked_at: Option<Duration>,
+    /// For each of their users.
+    givings: BTreeMap<String, Giving>,
+}
+
+#[derive(Default)]
+struct Giving {
+    /// The cells whose present links have been given the user's messages.
+    hops: BTreeSet<CellId>,
+    began_at: Option<Duration>,
 }
 
 impl Unsent {
     pub fn open(replica: &Replica) -> Self {
         let saved = replica.note(NOTE).ok().flatten().and_then(|note| postcard::from_bytes(&note).ok());
-        Self { messages: saved.unwrap_or_default(), ..Self::default() }
+        let messages: Vec<Saved> = saved.unwrap_or_default();
+        Self { givings: messages.iter().map(|it| (it.publication.user.clone(), Giving::default())).collect(), messages }
+    }
+
+    pub fn handle_link_down(&mut self, peer: &CellId) {
+        self.givings.values_mut().for_each(|giving| _ = giving.hops.remove(peer));
     }
 }
 
@@ -72,32 +92,49 @@ impl Notifier {
 
     /// Gives them to each hop that lacks them. A field cell can show a user's password only once a client has given it.
     pub(super) fn send_unsent(&mut self, now: Now) {
-        if self.unsent.messages.is_empty() {
+        if self.unsent.givings.is_empty() {
             return;
         }
-        let Unsent { messages, mut given_to, linked_at } = std::mem::take(&mut self.unsent);
-        if linked_at.is_some_and(|at| now.uptime >= at + REPEAT_AGE_MAX) {
+        let Unsent { mut messages, mut givings } = std::mem::take(&mut self.unsent);
+        let is_over = |_: &String, it: &mut Giving| it.began_at.is_some_and(|at| now.uptime >= at + REPEAT_AGE_MAX);
+        givings.extract_if(.., is_over).for_each(|(user, _)| messages.retain(|it| it.publication.user != user));
+        if messages.is_empty() {
             // A note that stays can at most close some subscribers after the next start.
             return drop(self.executor.replica.put_notes(vec![Note { name: NOTE.into(), value: None }]));
         }
         self.dial_cores(now);
-        let hops = Vec::from_iter(self.next_hops().into_iter().filter(|hop| !given_to.contains(hop)));
-        let linked_at = linked_at.or((!hops.is_empty()).then_some(now.uptime));
-        let mut users = messages.iter().filter_map(|it| self.executor.users.named(&it.publication.user));
-        if !hops.is_empty() && (!self.executor.is_field() || users.all(|user| !user.credentials().name.is_empty())) {
-            messages.iter().for_each(|it| self.pass_saved(&hops, it, now));
-            given_to.extend(hops);
+        let is_shown = |name: &str| {
+            !self.executor.is_field()
+                || self.executor.users.named(name).is_none_or(|it| !it.credentials().name.is_empty())
+        };
+        // Messages must keep their order. Losses have none.
+        if givings.keys().all(|name| is_shown(name)) || messages.iter().rev().all(|it| it.is_too_old(now)) {
+            let (hops, mut lacking) = (self.next_hops(), BTreeMap::new());
+            for (name, giving) in givings.iter_mut().filter(|(name, _)| is_shown(name)) {
+                let new = Vec::from_iter(hops.iter().filter(|hop| giving.hops.insert((*hop).clone())).cloned());
+                if !new.is_empty() {
+                    giving.began_at.get_or_insert(now.uptime);
+                    lacking.insert(name, new);
+                }
+            }
+            for saved in messages.iter().take_while(|_| !lacking.is_empty()) {
+                lacking.get(&saved.publication.user).inspect(|hops| self.pass_saved(hops, saved, now));
+            }
         }
-        self.unsent = Unsent { messages, given_to, linked_at };
+        self.unsent = Unsent { messages, givings };
     }
 
     fn pass_saved(&mut self, hops: &[CellId], saved: &Saved, now: Now) {
-        let age_ms = now.unix_ms.abs_diff(saved.published_ms).clamp(1, u32::MAX.into()) as u32;
-        if Duration::from_millis(age_ms.into()) >= REPEAT_AGE_MAX {
+        if saved.is_too_old(now) {
             let user = self.executor.users.named(&saved.publication.user);
-            return self.pass_loss(hops, &Loss::of(saved.stamp, &saved.publication, age_ms), user.as_deref());
+            return self.pass_loss(
+                hops,
+                &Loss::of(saved.stamp, &saved.publication, saved.age_ms(now)),
+                user.as_deref(),
+            );
         }
-        let (revision, causes) = (saved.revision, saved.causes.clone());
-        self.pass_to(hops, (Some(saved.stamp), age_ms), &Publication { revision, causes, ..saved.publication.clone() });
+        let publication =
+            Publication { revision: saved.revision, causes: saved.causes.clone(), ..saved.publication.clone() };
+        self.pass_to(hops, (Some(saved.stamp), saved.age_ms(now)), &publication);
     }
 }

@@ -101,8 +101,8 @@ fn messages_that_queue_for_a_slow_link_outlast_the_uplink() {
     }
 }
 
-#[test]
-fn messages_that_a_new_uplink_has_overtaken_are_heard_once() {
+/// Returns what a subscriber at a third depot has heard, and what was published.
+fn overtake_messages() -> [String; 2] {
     let mut world = World::new();
     let listener = listen(&mut world, "c", "SUBSCRIBE news");
     world.hold_messages(UPLINK, "c", SECOND * 5);
@@ -111,8 +111,21 @@ fn messages_that_a_new_uplink_has_overtaken_are_heard_once() {
     let messages = messages + "; " + &publish(&mut world, (FIELD, "news"), 1, 0);
     world.cut(FIELD, &[UPLINK]);
     world.pass(SECOND * 60);
-    let sorted = |text: &str| text.replace('x', "").split("; ").sorted().join("; ");
-    assert_eq!(sorted(&world.take(listener)), sorted(&messages));
+    [world.take(listener), messages].map(|text| text.replace('x', ""))
+}
+
+#[test]
+fn messages_that_a_new_uplink_has_overtaken_are_heard_once() {
+    let [heard, published] = overtake_messages().map(|text| text.split("; ").sorted().join("; "));
+    assert_eq!(heard, published);
+}
+
+/// See `journal/bugs/found-aclients-4-a-new-uplink-overtakes-messages.md`.
+#[test]
+#[should_panic(expected = "the messages are out of order")]
+fn messages_that_a_new_uplink_has_overtaken_keep_their_order() {
+    let [heard, published] = overtake_messages();
+    assert!(published.starts_with(&heard), "the messages are out of order");
 }
 
 #[test]
@@ -182,6 +195,29 @@ fn a_subscriber_learns_of_queued_messages_whose_cell_stays_down_for_long() {
     world.pass(SECOND * 2);
     assert!(world.take(listener) == messages || world.is_closed(listener), "the stop has lost messages");
     assert!(!world.is_closed(bystander));
+}
+
+#[test]
+fn a_subscriber_learns_of_a_ships_queued_messages_though_their_user_signs_in_late_and_another_never() {
+    let mut world = World::with(Config::default(), &[("app", "one", "~* &* +@all"), ("gone", "two", "~* &* +@all")]);
+    let listener = listen(&mut world, "c", "AUTH app one; SUBSCRIBE news");
+    world.hold(UPLINK, TaskKind::Notify, true);
+    for login in ["gone two", "app one"] {
+        world.run_at(FIELD, &format!("AUTH {login}; PUBLISH news {}", "x".repeat(40_000)));
+    }
+    world[FIELD].service.begin_stop();
+    world.pass(SECOND * 6);
+    world[FIELD].service.notifier().save_unsent().unwrap();
+    world[FIELD].replica.settle().unwrap();
+    world.restart(FIELD);
+    world.hold(UPLINK, TaskKind::Notify, false);
+    world.pass(SECOND);
+    world.sleep(SECOND * 400);
+    world.pass(SECOND);
+    assert!(!world.is_closed(listener));
+    world.run_at(FIELD, "AUTH app one; PUBLISH other 1");
+    world.pass(SECOND);
+    assert!(world.is_closed(listener));
 }
 
 /// Has a cell take its link to a peer for silent, and that peer take no message. Or ends both.
