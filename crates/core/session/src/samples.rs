@@ -5,7 +5,7 @@ use cellmesh_samples::Samples;
 use cellmesh_types::KeyCopy;
 
 use crate::notify;
-use crate::wire::{Account, ChangesPage, Consent, Found, Grant, Held, Holding, Page, Recalled, Rivalry, Work};
+use crate::wire::{Account, ChangesPage, Consent, Found, Grant, Held, Holding, Page, Recalled, Rivalry, Walks, Work};
 
 #[test]
 fn the_wire_agrees_with_its_saved_samples() {
@@ -23,6 +23,7 @@ fn the_wire_agrees_with_its_saved_samples() {
         .message::<Vec<Option<Grant>>>("grants")
         .message::<Vec<Held>>("held")
         .message::<Rivalry>("rivalry")
+        .message::<Option<Walks>>("walks")
         .message::<Found>("found")
         .message::<notify::wire::Message>("notification")
         .message::<Account>("account")

@@ -48,7 +48,7 @@ pub(crate) enum Work {
     Agrees(RangeInclusive<u16>),
     /// Whether it takes the asking cell for the leader of each of these: a `Vec<Option<Consent>>`.
     Leads(#[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<Claim>),
-    /// Has it list these hash slots to cluster clients that scan: a `()`.
+    /// Has it list these hash slots to cluster clients that scan: an `Option<Walks>`, which protocol 6 lacks.
     Share(Share),
     /// A [`Found`].
     Search(Box<Search>),
@@ -444,8 +444,15 @@ pub(crate) struct Consent {
 pub(crate) struct Share {
     #[serde(deserialize_with = "cellmesh_forward::metered_list")]
     pub stretches: Vec<Stretch>,
-    /// Whether a walk begins there.
+    /// Whether a walk begins there, and the earlier scans seem to have ended.
     pub is_new: bool,
+}
+
+/// How many walks of one cell have had their first page, and their last.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Walks {
+    pub begun: u64,
+    pub ended: u64,
 }
 
 /// One try.

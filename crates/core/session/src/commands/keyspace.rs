@@ -67,9 +67,11 @@ pub(super) fn scan_page(
     // As in Redis, the right to `SCAN` is the right to all keys' names.
     let (mode, reader) = (session.ahead.mode, session.user.clone().filter(|_| is_held_only));
     Ok(session.task(async move |port| {
-        let share = if is_shared { scans::share_out(&port, walk.from == Position(0)).await } else { None };
+        let is_first = walk.from == Position(0);
+        let share = if is_shared { scans::share_out(&port, is_first).await } else { None };
         let mut page =
             Walk { is_led: share.is_some(), within: share.unwrap_or(walk.within), ..walk }.run(&port, mode).await?;
+        is_shared.then(|| port.service.executor.scans.note_page(is_first, page.next.is_none()));
         page.keys.retain(|key| reader.as_ref().is_none_or(|user| user.may_read(key)));
         Ok(Reply::Array(vec![
             Reply::bulk((page.next.unwrap_or_default().0 / CURSOR_STEP).to_string()),

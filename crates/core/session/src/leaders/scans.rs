@@ -2,18 +2,22 @@
 //!
 //! Such a client walks each cell apart, and leaders may change meanwhile. So before a scan's first page, every leader is told
 //! its share of the ring. It lists that beside what it leads until a scan has come to it and scans have paused, also across a restart.
+//! No request says which scan it belongs to. But while some cells have been walked more often than others, one may be resting.
 
 use std::time::Duration;
 
+use cellmesh_crdt::protocol::V7;
 use cellmesh_crdt::{CellId, Spans};
 use cellmesh_map::Stretch;
 use cellmesh_replica::{Lsn, Note, Refusal, Replica, StorageError};
+use itertools::Itertools;
 use parking_lot::Mutex;
 
-use super::relay;
+use super::{Layout, relay};
 use crate::connection::Port;
-use crate::forward::Job;
+use crate::forward::{Job, decode_value};
 pub(crate) use crate::wire::Share;
+use crate::wire::Walks;
 use crate::work::Work;
 
 const NOTE: &[u8] = b"scan-share1";
@@ -23,6 +27,8 @@ const PAUSE: Duration = Duration::from_secs(75);
 const RENEWAL: Duration = Duration::from_secs(15);
 /// A leader that needs longer to answer learns its share from the next cell that the scan comes to.
 const ANSWER_TIME: Duration = Duration::from_millis(1500);
+/// A scan that has been unfinished for this long counts as given up.
+const REST_MAX: Duration = Duration::from_hours(1);
 
 pub(crate) struct Scans(Mutex<State>);
 
@@ -31,6 +37,13 @@ struct State {
     share: Spans,
     saved_at: Lsn,
     heard_at: Duration,
+    /// When scans last went on after a pause, unless the earlier ones have since been found to have ended.
+    resumed_at: Option<Duration>,
+    /// Those of the earlier scans, if this cell had a share in them, and those since.
+    earlier_walks: Option<Walks>,
+    walks: Walks,
+    /// When this cell first found an earlier scan unfinished.
+    unfinished_since: Option<Duration>,
     /// Whether a scan has come here since scans last paused. If none has, one is still to come, however long it rests.
     is_walked: bool,
     /// The number of the layout that this cell last shared out, and when that was.
@@ -46,19 +59,44 @@ impl Scans {
         })))
     }
 
-    /// Returns the place in the log from which on a restart keeps it.
-    pub fn take(&self, share: &Share, replica: &Replica, now: Duration) -> Result<Lsn, Refusal> {
+    /// Returns the walks before the last pause, and the place in the log from which on a restart keeps the share.
+    pub fn take(&self, share: &Share, replica: &Replica, now: Duration) -> Result<(Option<Walks>, Lsn), Refusal> {
         let state = &mut *self.0.lock();
-        let has_paused = share.is_new && now >= state.heard_at + PAUSE;
-        let is_over = has_paused && std::mem::take(&mut state.is_walked);
+        if now >= std::mem::replace(&mut state.heard_at, now) + PAUSE {
+            state.resume(now);
+        }
+        let have_ended = state.resumed_at.take_if(|at| share.is_new && now < *at + RENEWAL).is_some();
+        if have_ended {
+            (state.earlier_walks, state.unfinished_since) = (None, None);
+        }
+        let is_over = have_ended && std::mem::take(&mut state.is_walked);
         let mut spans = if is_over { Spans::new() } else { state.share.clone() };
         spans.extend(share.stretches.iter().map(|stretch| stretch.span()));
-        state.heard_at = now;
         if std::mem::replace(&mut state.share, spans) != state.share {
             let value = postcard::to_stdvec(&state.share).expect("notes are plain data").into();
             state.saved_at = replica.put_notes_in_reserve(vec![Note { name: NOTE.into(), value: Some(value) }])?;
         }
-        Ok(state.saved_at)
+        Ok((state.earlier_walks, state.saved_at))
+    }
+
+    /// Counts a page that has been given.
+    pub fn note_page(&self, is_first: bool, is_last: bool) {
+        let walks = &mut self.0.lock().walks;
+        *walks = Walks { begun: walks.begun + u64::from(is_first), ended: walks.ended + u64::from(is_last) };
+    }
+
+    /// Whether the earlier scans have ended, by what each cell has answered, or have rested for too long.
+    fn have_ended(&self, answers: Option<Vec<Option<Walks>>>, now: Duration) -> bool {
+        let are_whole = |all: Vec<Option<Walks>>| all.iter().flatten().flat_map(|it| [it.begun, it.ended]).all_equal();
+        answers.is_some_and(are_whole) || now >= *self.0.lock().unfinished_since.get_or_insert(now) + REST_MAX
+    }
+}
+
+impl State {
+    fn resume(&mut self, now: Duration) {
+        let (earlier, last) = (self.earlier_walks.unwrap_or_default(), std::mem::take(&mut self.walks));
+        let all = Walks { begun: earlier.begun + last.begun, ended: earlier.ended + last.ended };
+        (self.resumed_at, self.earlier_walks) = (Some(now), (!self.share.is_empty()).then_some(all));
     }
 }
 
@@ -68,16 +106,30 @@ pub(crate) async fn share_out(port: &Port, is_new: bool) -> Option<Vec<Stretch>>
     let layout = Some(executor.leaders.layout.load_full()).filter(|layout| !layout.leads.is_empty())?;
     let (scans, is_fresh) = (&executor.scans, |(number, at)| number == layout.number && now < at + RENEWAL);
     if !scans.0.lock().told.is_some_and(is_fresh) {
-        let others = Vec::from_iter(executor.leaders.up().into_iter().filter(|cell| *cell != executor.cell));
-        let tell =
-            |cell: &CellId| Job::ask(Work::Share(Share { stretches: layout.stretches_of(cell), is_new }), cell.clone());
-        relay::run_all(port, others.iter().map(tell).collect(), Some(ANSWER_TIME)).await;
-        // A cell whose disk has failed still lists.
-        drop(scans.take(&Share { stretches: layout.stretches_of(&executor.cell), is_new }, &executor.replica, now));
+        let follows_pause = is_new && now >= scans.0.lock().heard_at + PAUSE;
+        // A cell of protocol 6 counts no walks.
+        let are_counted = executor.replica.allows(V7);
+        let answers = tell_all(port, &layout, follows_pause && !are_counted).await;
+        if follows_pause && are_counted && scans.have_ended(answers, now) {
+            tell_all(port, &layout, true).await;
+        }
         scans.0.lock().told = Some((layout.number, now));
-        port.renew_deadline();
     }
     let state = &mut *scans.0.lock();
     state.is_walked = true;
     Some(state.share.iter().filter_map(Stretch::around).collect())
+}
+
+/// Returns each cell's earlier walks, if all have answered.
+async fn tell_all(port: &Port, layout: &Layout, is_new: bool) -> Option<Vec<Option<Walks>>> {
+    let executor = &port.service.executor;
+    let share = |cell: &CellId| Share { stretches: layout.stretches_of(cell), is_new };
+    let others = executor.leaders.up().into_iter().filter(|cell| *cell != executor.cell);
+    let jobs = others.map(|cell| Job::ask(Work::Share(share(&cell)), cell)).collect();
+    let answers = relay::run_all(port, jobs, Some(ANSWER_TIME)).await;
+    port.renew_deadline();
+    // A cell whose disk has failed still lists.
+    let own = executor.scans.take(&share(&executor.cell), &executor.replica, port.now().uptime);
+    let others = answers.into_iter().map(|answer| decode_value(&answer.ok()?).ok());
+    others.chain([own.ok().map(|(walks, _)| walks)]).collect()
 }

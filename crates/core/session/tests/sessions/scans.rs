@@ -17,19 +17,23 @@ fn filled_world(copies: usize) -> World {
     world
 }
 
+/// Adds the keys of one page, and returns the next cursor unless it was the last.
+fn page(world: &mut World, cell: &str, cursor: &str, keys: &mut Vec<String>) -> Option<String> {
+    let page = run_at_cluster_port(world, cell, &format!("SCAN {cursor} COUNT 5")).replace(['[', ']'], "");
+    let mut words = page.split_whitespace().map(str::to_owned);
+    let next = words.next().filter(|cursor| cursor.parse::<u64>().expect(&page) != 0);
+    keys.extend(words);
+    next
+}
+
 /// The keys of one cell's whole walk, with this much time after each page.
 fn walk(world: &mut World, cell: &str, rest: Duration) -> Vec<String> {
     let (mut cursor, mut keys) = ("0".to_owned(), Vec::new());
-    loop {
-        let page = run_at_cluster_port(world, cell, &format!("SCAN {cursor} COUNT 5")).replace(['[', ']'], "");
-        let mut words = page.split_whitespace().map(str::to_owned);
-        cursor = words.next().unwrap();
-        keys.extend(words);
-        if cursor.parse::<u64>().expect(&page) == 0 {
-            return keys;
-        }
+    while let Some(next) = page(world, cell, &cursor, &mut keys) {
+        cursor = next;
         world.pass(rest);
     }
+    keys
 }
 
 fn walk_all(world: &mut World, cells: &[&str]) -> Vec<String> {
@@ -179,9 +183,7 @@ fn a_scan_has_every_key_though_it_rests_for_minutes_while_leaders_change() {
     }
 }
 
-/// A known bug: see `journal/bugs/known-27-a-resting-scan-misses-keys.md`.
 #[test]
-#[should_panic(expected = "keys are missing")]
 fn a_resting_scan_has_every_key_though_another_has_walked_its_last_cell() {
     let mut world = filled_world(2);
     let mut keys = walk_all(&mut world, &["a", "b"]);
@@ -192,15 +194,56 @@ fn a_resting_scan_has_every_key_though_another_has_walked_its_last_cell() {
     assert_eq!(keys.iter().unique().count(), KEY_COUNT, "keys are missing");
 }
 
-/// The same bug.
 #[test]
-#[should_panic(expected = "keys are missing")]
 fn a_resting_scan_has_every_key_though_another_ended_just_before_it() {
     let mut world = filled_world(2);
     walk_all(&mut world, &CORES);
     let mut keys = walk_all(&mut world, &["a", "b"]);
     world.command(Change::Drain("c".into()));
     world.pass(Duration::from_secs(120));
+    keys.extend(walk(&mut world, "c", Duration::ZERO));
+    assert_eq!(keys.iter().unique().count(), KEY_COUNT, "keys are missing");
+}
+
+#[test]
+fn a_scan_that_rests_in_the_middle_of_a_cell_has_every_key_though_another_runs() {
+    let mut world = filled_world(2);
+    let mut keys = walk_all(&mut world, &["a", "b"]);
+    let cursor = page(&mut world, "c", "0", &mut keys);
+    world.command(Change::Drain("c".into()));
+    world.pass(Duration::from_secs(120));
+    walk_all(&mut world, &CORES);
+    std::iter::successors(cursor, |cursor| page(&mut world, "c", cursor, &mut keys)).for_each(drop);
+    assert_eq!(keys.iter().unique().count(), KEY_COUNT);
+}
+
+#[test]
+fn a_scan_that_was_given_up_makes_keys_come_twice_for_an_hour() {
+    let mut world = filled_world(2);
+    walk_all(&mut world, &CORES);
+    walk(&mut world, "a", Duration::ZERO);
+    world.command(Change::Drain("c".into()));
+    world.pass(Duration::from_secs(80));
+    assert!(walk_all(&mut world, &CORES).len() > KEY_COUNT);
+    rest_for_an_hour(&mut world);
+    assert_eq!(walk_all(&mut world, &CORES).len(), KEY_COUNT);
+}
+
+fn rest_for_an_hour(world: &mut World) {
+    world.sim.run_for(Duration::from_hours(1));
+}
+
+/// A known bug: see `journal/bugs/known-27-a-resting-scan-misses-keys.md`.
+#[test]
+#[should_panic(expected = "keys are missing")]
+fn a_scan_has_every_key_though_it_rests_for_over_an_hour_while_others_run() {
+    let mut world = filled_world(2);
+    let mut keys = walk_all(&mut world, &["a", "b"]);
+    world.command(Change::Drain("c".into()));
+    world.pass(Duration::from_secs(80));
+    walk_all(&mut world, &CORES);
+    rest_for_an_hour(&mut world);
+    walk_all(&mut world, &CORES);
     keys.extend(walk(&mut world, "c", Duration::ZERO));
     assert_eq!(keys.iter().unique().count(), KEY_COUNT, "keys are missing");
 }
