@@ -156,9 +156,7 @@ async fn a_clean_stop_hands_over_a_write_that_takes_seconds_to_cross() -> Result
     stop_after_a_large_write(400_000.0).await
 }
 
-/// wcore-6
 #[tokio::test]
-#[should_panic(expected = "the write was not handed over")]
-async fn a_clean_stop_hands_over_a_write_that_takes_a_minute_to_cross() {
-    stop_after_a_large_write(20_000.0).await.unwrap();
+async fn a_clean_stop_hands_over_a_write_that_takes_a_minute_to_cross() -> Result<()> {
+    stop_after_a_large_write(20_000.0).await
 }

@@ -159,6 +159,8 @@ pub(crate) struct LinkState {
     pub(crate) orders: [Order; Lane::ALL.len()],
     pub(crate) round_trip: Duration,
     pub(crate) rate_bytes_per_second: u64,
+    /// For each [`Carrier`].
+    pub(crate) unacknowledged_bytes: [u64; 2],
 }
 
 impl Link {
@@ -201,6 +203,7 @@ impl Link {
             orders: Default::default(),
             round_trip,
             rate_bytes_per_second: 0,
+            unacknowledged_bytes: [0; 2],
         };
         let (account, (wake, second_wanted, borrower, calling)) =
             (Account::new(buffers, peer.tier), Default::default());
@@ -268,6 +271,11 @@ impl Link {
             .filter(|_| !(is_known && open) || carriers != [Carrier::First])
             .for_each(|carrier| self.wake(*carrier));
         open
+    }
+
+    /// The bytes of all lanes that had gone to the socket and not arrived, when the peer was last heard.
+    pub fn unacknowledged_bytes(&self) -> u64 {
+        self.state().unacknowledged_bytes.iter().sum()
     }
 
     /// Bytes on this lane that have not gone to the socket yet.
