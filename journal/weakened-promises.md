@@ -39,7 +39,7 @@ It read the manual, the journal and the tests, and ran nothing. P and X numbers 
 | L5 | `XREAD` misses late entries, and with no group a trim takes them first. | By design: the interface has both. |
 | L6 | Two depots that only a field cell joins give old values. | By design: W4. |
 | L7 | Reads are old until word of a returned link has crossed. | Sound ([tlast-3](bugs/tlast-3-a-restarted-lone-depot-misses-an-old-backlog.md)). Refusing for 10 s is no way out, since the interface has reads answer at once while a link is down. |
-| L8 | A field cell whose word is 80 s late is disconnected, and reads answer without it. | **Open** (P16). The interface says that congestion is not darkness. Reads could go on getting `BEHIND`, but one late or stolen ship would then shut its ranges until it is retired. |
+| L8 | A field cell whose word is 80 s late is disconnected, and reads answer without it. | Fixed: [L8](bugs/L8-a-late-ship-is-shut-out.md). |
 | L11 | A wrong clock makes a token's repeat count twice, or voids a new use. | Sound if the cell was off meanwhile. **Open** for a new use at a ship that runs on until it links, which needs a new form of receipts ([tokens-T8](bugs/tokens-T8-a-wrong-clock-hides-a-repeat.md)). |
 | L12 | A fast clock that is set right in the dark expires keys early. | Sound while the cell is dark, for couriers and for a lone depot. **Open** for a ship that links, which could move its deadlines ([values-8](bugs/values-8-fast-clock-set-right-loses-a-write.md)). |
 | L13 | A dark cell's longer life loses expired data beyond a budget. | Sound: [values-3](bugs/values-3-longer-life-loses-when-made-apart.md). |
@@ -57,8 +57,9 @@ A narrowing is an open bug, unless the changelog records it as a fix's cost or a
 | P34 | `undelete` does not bring back values that had lost. | **Open**, with [its other losses](undelete.md#what-cannot-be-known). |
 | P67 | After a password is removed, a ship's open connection is refused `PUBLISH`, and forwarded keys on a new link. | **Open**: [rights-6](bugs/found-rights-6-messages-after-a-password-roll.md). Its two histories hold only while a ship proves a user by the password itself. A ticket from the core, given while the password was good, would tell them apart. |
 | P67 | Restored voters can lose a new user. | **Open**: [rights-11](bugs/found-rights-11-indexes-fill-the-settings.md). |
-| P74 | A transaction's or a script's messages may be lost if its client has gone, or its reply is `UNCERTAIN`. | **Open.** The first needs no fault. |
-| P74 | A stopped cell's queued messages can be lost, and after a change of uplink some come out of order. | **Open**, since a clean restart is no fault: [wclients-7](bugs/wclients-7-a-new-uplink-loses-queued-messages.md), [aclients-4](bugs/found-aclients-4-a-new-uplink-overtakes-messages.md). |
+| P74 | A transaction's or a script's messages may be lost if its client has gone, or its reply is `UNCERTAIN`. | The first is fixed: [P74](bugs/P74-messages-go-with-their-client.md). The second takes a fault. |
+| P74 | A stopped cell's queued messages can be lost, and after a change of uplink some come out of order. | The first now closes the subscribers: [wclients-7](bugs/wclients-7-a-new-uplink-loses-queued-messages.md). The second is **open**: [aclients-4](bugs/found-aclients-4-a-new-uplink-overtakes-messages.md). |
+| P126 | A depot's stop takes over 15 s while writes that only it has are crossing. | The price of P125: [wcore-6](bugs/found-wcore-6-a-clean-stop-keeps-a-large-write.md). No cell can keep both on a slow link. |
 | P78 | A leader is left after up to 5 s and not 1.3 s, and an unconfirmed decision gets `UNCERTAIN`. | Recorded. But far homes do not take over at all, which is **open**: [bclients-2](bugs/found-bclients-2-far-homes-decide-nothing-with-one-down.md). |
 | P82, P101 | A script or query has less than 64 MiB at a small cell. | Recorded. |
 | P119 | A key is merged from all backups, and left if one has seen it go. | Recorded. |

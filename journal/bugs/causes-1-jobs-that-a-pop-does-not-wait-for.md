@@ -7,6 +7,8 @@
 **Fix, for lists.** An element stores its *precedents*: up to four keys that it names and that its transaction or connection has just saved, or else the key that its transaction changed last.
 A pop makes them [causes](../causes.md) for its client's whole cell. No other key waits, and neither does a push or a pop. Storing all of a connection's last writes would have grown every element of a mixed load.
 
+`RENAME` and `COPY` dropped them, as a model tester saw in the code. A copy now keeps them, each with the name of its write (`a_list_that_is_renamed_or_copied_…`).
+
 **Tried and undone.** Pops passed over elements whose precedents had not come. That kept a dark ship's jobs, but a model tester found four new bugs:
 
 | find | what happened |
@@ -21,7 +23,8 @@ A sound form would have to hide such elements from every command. The tester als
 **Still open.**
 
 - A ship that goes dark again in mid-backlog can leave an id whose job is out of reach.
-- By the code, a job under another tag can still be missed if its id is in a set, a sorted set or a stream, or if no precedent is stored. That is so for a push outside a transaction whose element names no key, or that is pipelined behind an unanswered, forwarded write.
+- A job under another tag can still be missed if its id is in a set, a sorted set or a stream, or if no precedent is stored. That is so for a push outside a transaction whose element names no key, or that is pipelined behind an unanswered, forwarded write.
 
 **Tests,** in `sessions/causes.rs`. `who_has_popped_an_id_finds_a_job_with_another_hash_tag`, `a_job_with_no_tag_is_found_…` and `another_connection_finds_…` show the fix, and `jobs_that_are_out_of_reach_neither_hold_up_nor_reorder_pops` guards the undoing.
 `an_id_is_not_popped_while_its_job_is_out_of_reach` and `a_sorted_sets_id_is_not_popped_…` are expected to fail.
+So are the three `…_before_its_job_under_another_tag`, for a set, a sorted set and a group.

@@ -42,3 +42,6 @@ A cursor could carry its replica's place in the log, and so give away a snapshot
 A consumer that keeps a page's reads only with its cursor, as the manual's does, is not affected. `changes::a_read_of_a_page_that_was_given_up_…` is expected to fail, and so is seed 1900002071.
 
 **A second model's verdict.** The histories hold, but they rule out only a fix that costs nothing. A precautionary rescan after each restart of a range's replica would mend the copy, and rescans already go beyond the budget for a ship's lost disk. So this is an open bug, whose fix costs every consumer a rescan for each restart.
+
+**A third look.** Seed 1900002071 shrinks to just the second history: one lone cell, a snapshot, a write, and a start on that snapshot. The precaution was not built. It would break the interface's promise about rescans
+at every restart of every replica, for consumers that this bug cannot touch, and 0.6.0's `export --since` would fail after each. A peer's word for the disk does not spare it: the lost run may have ended before any peer heard of it.

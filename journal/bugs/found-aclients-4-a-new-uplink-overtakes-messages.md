@@ -11,4 +11,4 @@ and its subscribers are closed.
 
 **Not built.** To keep the order, later messages would have to wait for ones that may never come.
 
-**Test.** `subscribers::messages_that_a_new_uplink_has_overtaken_are_heard_once` in `sessions`.
+**Test.** `subscribers::messages_that_a_new_uplink_has_overtaken_are_heard_once` in `sessions`. `…_keep_their_order` is expected to fail.

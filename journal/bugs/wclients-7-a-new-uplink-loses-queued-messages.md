@@ -11,7 +11,8 @@ A cell that stops waits up to 6 s for its queues to empty. It saves what is left
 
 **Wrong at first.** Nothing was saved for a link so slow that it seemed silent, as a model tester found (bcore-7).
 
-**Still open.** Messages that are 5 minutes old by then are dropped, since other cells could soon no longer tell a repeat. No subscriber is told.
+**Old messages.** Those that are 5 minutes old by then cannot be sent, since other cells could soon no longer tell a repeat. They were dropped, and no subscriber was told.
+Now each is [told of as lost](messages-1-a-paused-depot-misses-messages.md), which closes its subscribers. A ship keeps each user's until that user has signed in.
+A depot that has forgotten the run also closes the subscribers of a message that it had had.
 
-**Test.** `messages_that_queue_for_a_slow_link_outlast_the_uplink` and the next in `sessions/subscribers.rs`.
-`messages_that_queue_for_a_slow_link_outlast_their_own_cells_restart` shows the restart, and the test after it is expected to fail.
+**Tests,** in `sessions/subscribers.rs`: the two `messages_that_queue_for_a_slow_link_outlast_…`, and the two `a_subscriber_learns_of_…`.

@@ -1,0 +1,19 @@
+# messages-1: a paused depot missed messages, and its subscriber stayed open
+
+**Fixed. Found by** a model tester, in one run of two.
+
+**How it showed.** A depot that was paused for 2 s missed 176 of 854 messages of 30 kB.
+
+**Cause.** A silent link holds up no publisher, and took no more messages once 8 MiB had queued, or 1 MiB at a ship. Nobody was told.
+Nor was anybody when a new link between depots came too late for the kept 4 MiB or 10 s.
+
+**Fix.** A core cell notes the stamp, the channel and the age of the last such message of each run and channel, and sends those before any later message (`notify/lost.rs`).
+A depot that has not had that stamp closes the subscribers that began before it. A ship has only one way for its messages, so its publishers now wait for a silent uplink as for a slow one.
+
+**Not chosen.** If a depot's publishers waited too, one paused depot would hold up all others. A gap in the stamps would need no new message, but names no channel, and shows no loss at the end.
+
+**Limits.** A loss is kept for 5 minutes, as long as a depot surely remembers what it has had. Beyond 256 KiB of channels' names, it counts for all channels. A dark ship's subscribers are told nothing, as the manual says.
+
+**Cost.** One message of protocol 7, and an entry in a table for each message that leaves the kept ones. A split of the core now closes the subscribers that missed a message.
+
+**Tests,** in `sessions/subscribers.rs`: `a_silent_depot_closes_…`, `a_depots_new_link_closes_…`, `a_subscriber_is_closed_for_a_lost_message_…` and `a_ship_whose_uplink_is_silent_…`.
