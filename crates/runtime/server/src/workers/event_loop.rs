@@ -170,7 +170,7 @@ impl EventLoop {
         };
         start_thread(|| {
             event_loop.crew.storage.pace().note_busy();
-            event_loop.bench.clone().serve(Some(Box::new(event_loop)));
+            event_loop.bench.clone().serve(Box::new(event_loop));
         })?;
         let listener = worker.clone();
         crew.storage.listen(move || listener.follow_log(&replica));

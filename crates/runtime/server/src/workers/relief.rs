@@ -4,10 +4,13 @@
 //! event loop is left on a [`Bench`] during each turn, and keeps putting off a timer. If that rings, a watching thread wakes,
 //! and the loop goes on in another thread. The old one stands by after its turn, since a new thread must fill a new heap.
 //! A thread that has only lost its processor is left alone, since a new one would wait for it too.
+//! Nor is one started while another stands by or is on its way, however long that waits for a processor: each keeps megabytes.
 
 use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Duration;
 
@@ -27,6 +30,8 @@ pub(super) struct Bench<T> {
     /// Gives the number of a long turn to the first of the threads that stand by, if any does.
     calls: SyncSender<u64>,
     stand_by: Mutex<Receiver<u64>>,
+    /// How many threads stand by, or have yet to start.
+    spare_count: AtomicUsize,
 }
 
 struct Seat<T> {
@@ -54,7 +59,7 @@ impl<T: Relieved> Bench<T> {
         let seat = Mutex::new(Seat { waiting: None, turn: 0, thread: None, renew_at: Duration::ZERO });
         let (timer, (calls, stand_by)) =
             (timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?, sync_channel(0));
-        let bench = Arc::new(Self { seat, timer, calls, stand_by: stand_by.into() });
+        let bench = Arc::new(Self { seat, timer, calls, stand_by: stand_by.into(), spare_count: 0.into() });
         let own = bench.clone();
         std::thread::Builder::new().name("relief".into()).spawn(move || own.watch())?;
         Ok(bench)
@@ -100,15 +105,37 @@ impl<T: Relieved> Bench<T> {
     }
 
     /// Runs the loop on this thread, and again whenever it is called back.
-    pub fn serve(&self, mut waiting: Option<Box<T>>) {
+    pub fn serve(&self, waiting: Box<T>) {
+        self.spare_count.fetch_add(1, SeqCst);
+        self.serve_as_spare(Some(waiting));
+    }
+
+    /// The same on a thread that has been counted as a spare.
+    fn serve_as_spare(&self, mut waiting: Option<Box<T>>) {
         loop {
-            waiting.into_iter().for_each(T::run);
+            if let Some(waiting) = waiting {
+                self.spare_count.fetch_sub(1, SeqCst);
+                waiting.run();
+                self.spare_count.fetch_add(1, SeqCst);
+            }
             let Some(Ok(turn)) =
                 self.stand_by.try_lock_for(STAND_BY_TIME).map(|calls| calls.recv_timeout(STAND_BY_TIME))
             else {
+                self.spare_count.fetch_sub(1, SeqCst);
                 return;
             };
             waiting = self.take(turn);
+        }
+    }
+
+    /// Calls a thread for this turn. A spare that is not listening yet gets a later call.
+    fn call(self: &Arc<Self>, turn: u64) {
+        if self.calls.try_send(turn).is_err() && self.spare_count.compare_exchange(0, 1, SeqCst, SeqCst).is_ok() {
+            // It is taken only by a thread that has started, so it stays where it is if none can be.
+            let own = self.clone();
+            if start_thread(move || own.serve_as_spare(own.take(turn))).is_err() {
+                self.spare_count.fetch_sub(1, SeqCst);
+            }
         }
     }
 
@@ -123,10 +150,8 @@ impl<T: Relieved> Bench<T> {
             let (used_before, mut gap) = (thread.used(), GAP);
             while let Some(wants_relief) = self.is_in(turn) {
                 let is_due = wants_relief && is_held_up(thread, used_before);
-                if is_due && self.calls.try_send(turn).is_err() {
-                    // It is taken only by a thread that has started, so it stays where it is if none can be.
-                    let own = self.clone();
-                    let _ = start_thread(move || own.serve(own.take(turn)));
+                if is_due {
+                    self.call(turn);
                 }
                 // Looking must not add much to a shortage of processors.
                 std::thread::sleep(if is_due { GAP } else { gap });
@@ -158,10 +183,11 @@ pub(super) fn start_thread(run: impl FnOnce() + Send + 'static) -> io::Result<()
 #[cfg(test)]
 mod tests {
     use std::sync::mpsc;
+    use std::thread::{self, ThreadId};
 
     use super::*;
 
-    struct Waiting(mpsc::Sender<()>);
+    struct Waiting(mpsc::Sender<ThreadId>);
 
     impl Relieved for Waiting {
         fn wants_relief(&self) -> bool {
@@ -169,11 +195,11 @@ mod tests {
         }
 
         fn run(self: Box<Self>) {
-            self.0.send(()).unwrap();
+            self.0.send(thread::current().id()).unwrap();
         }
     }
 
-    fn is_relieved(turn: impl FnOnce(mpsc::Receiver<()>)) -> bool {
+    fn is_relieved(turn: impl FnOnce(mpsc::Receiver<ThreadId>)) -> bool {
         let (bench, (sender, relieved)) = (Bench::start().unwrap(), mpsc::channel());
         bench.take_seat();
         bench.during(Box::new(Waiting(sender)), Duration::ZERO, || turn(relieved)).1.is_none()
@@ -192,6 +218,25 @@ mod tests {
 
     #[test]
     fn a_thread_that_is_blocked_is_relieved() {
-        assert!(is_relieved(|relieved| relieved.recv().unwrap()));
+        assert!(is_relieved(|relieved| _ = relieved.recv().unwrap()));
+    }
+
+    #[test]
+    fn no_thread_is_started_while_a_spare_one_waits_for_a_processor() {
+        let (bench, (sender, relieved)) = (Bench::start().unwrap(), mpsc::channel());
+        let waiting = || Box::new(Waiting(sender.clone()));
+        bench.take_seat();
+        // No spare can listen meanwhile.
+        let stand_by = bench.stand_by.lock();
+        let (spare, _) = bench.during(waiting(), Duration::ZERO, || relieved.recv().unwrap());
+        while bench.spare_count.load(SeqCst) == 0 {
+            thread::yield_now();
+        }
+        let (next, _) = bench.during(waiting(), GAP, || {
+            thread::sleep(GAP * 50);
+            drop(stand_by);
+            relieved.recv().unwrap()
+        });
+        assert_eq!(next, spare);
     }
 }
