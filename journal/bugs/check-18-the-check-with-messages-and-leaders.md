@@ -41,7 +41,8 @@ The home says that a backlog may hold a newer value. It is not traced. One cause
 
 On `5d9c2961` it was 2 of 41,236 requests. On simulated time with round trips of 240 ms, moves and splits alone refused no read, but with drains 1 of 24 runs did. That depot's reads had waited 42 times for doubts and twice for keys. No fix was tried.
 
-This run is expected to fail:
+With drains, admissions, holds and releases as well, 2 of 20 seeds refuse a read at 240 ms, and 9 of 20 at 480 ms. Nearly all their waits are for doubts.
+`squalls::drains_and_holds_beside_other_changes_over_far_links_refuse_no_strict_read` in `backlogs` is expected to fail, and so is this run:
 
     tests/promises/check.py --trials none --faults split,move,hold,drain,latency --seconds 70 --gap 0.4 --tail 0 --seed 2002 --pace 0.5
 

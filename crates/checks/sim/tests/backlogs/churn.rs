@@ -17,7 +17,7 @@ use crate::voyage::{BYSTANDER, DEPOTS, SHIP, Voyage, key, seconds};
 /// `CELLMESH_CHURN_SEEDS` sets another count.
 const SEEDS: u64 = 24;
 
-fn churn(seed: u64) {
+fn churn(seed: u64) -> Voyage {
     let (random, copies) = (&mut Xoshiro256PlusPlus::seed_from_u64(seed), 1 + seed as usize % 3);
     let held_lanes = &[SimLane::SyncBulk, SimLane::Fetch][..random.random_range(0..=2)];
     let mut voyage = Voyage::new(copies, held_lanes, seconds(61));
@@ -52,11 +52,13 @@ fn churn(seed: u64) {
     let answered = voyage.answered;
     voyage.pass(seconds(8));
     assert!(voyage.answered > answered || held_lanes.len() > 1, "reads are refused for good");
+    voyage
 }
 
 #[test]
-fn no_read_gives_an_old_value_while_the_map_keeps_changing() {
+fn no_read_gives_an_old_value_while_the_map_keeps_changing_and_all_moves_end_after_the_backlog() {
     let seeds = std::env::var("CELLMESH_CHURN_SEEDS").map_or(SEEDS, |count| count.parse().unwrap());
-    let failed: Vec<u64> = (0..seeds).into_par_iter().filter(|seed| catch_unwind(|| churn(*seed)).is_err()).collect();
+    let failed: Vec<u64> =
+        (0..seeds).into_par_iter().filter(|seed| catch_unwind(|| churn(*seed).end()).is_err()).collect();
     assert!(failed.is_empty(), "these seeds fail: {failed:?}");
 }

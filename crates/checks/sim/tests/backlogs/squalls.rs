@@ -36,6 +36,9 @@ enum Event {
     Move(usize, usize, usize),
     Split(usize, usize),
     Drain(usize),
+    Admit(usize),
+    /// A ship takes a tag, or gives it up if it has it.
+    Swap(usize, usize),
 }
 
 struct Squall {
@@ -150,6 +153,12 @@ impl Squall {
                 self.sim.command(Change::Move { slot: slot.id, from, to });
             }
             Event::Drain(depot) => self.sim.command(Change::Drain(self.sim.cells[depot].spec.name.clone())),
+            Event::Admit(depot) => self.sim.command(Change::Admit(self.sim.cells[depot].spec.name.clone())),
+            Event::Swap(ship, tag) => {
+                let (cell, at) = (&self.sim.cells[ship], Position::of(format!("{}0", TAGS[tag]).as_bytes()));
+                let change = if cell.view().serves(at) { Change::Release } else { Change::Hold };
+                self.sim.command(change(cell.spec.name.clone(), TAGS[tag].parse().unwrap()));
+            }
             Event::Split(tag, key) => {
                 let at = Position::of(format!("{}{key}", TAGS[tag]).as_bytes());
                 self.sim.command(Change::Split { slot: self.sim.map.slot_at(at).id, at });
@@ -260,5 +269,23 @@ fn a_drained_depots_backlog_refuses_no_default_read_in_its_first_55_seconds() {
         // A play goes on for 4 s after its last event.
         let events = [(0, Event::Crawl(depot)), (4000, Event::Drain(depot)), (51_000, Event::Crawl(depot))];
         Squall::new(Mode::Merged, 3, TICK).play(&events).unwrap();
+    }
+}
+
+/// A known bug: see `journal/bugs/check-18-the-check-with-messages-and-leaders.md`. About every other seed shows it.
+#[test]
+#[should_panic(expected = "refuses a read")]
+fn drains_and_holds_beside_other_changes_over_far_links_refuse_no_strict_read() {
+    for seed in (10..100).step_by(4) {
+        let random = &mut Xoshiro256PlusPlus::seed_from_u64(seed);
+        let drains = series(random, |random| {
+            let depot = random.random_range(0..DEPOTS);
+            vec![(2000, Event::Drain(depot)), (6000, Event::Admit(depot))]
+        });
+        let holds = series(random, |random| {
+            vec![(3000, Event::Swap(random.random_range(DEPOTS..CELLS), random.random_range(0..TAGS.len())))]
+        });
+        let events = [changes_of_the_map(random, 800), drains, holds].concat();
+        Squall::new(Mode::Strict, 2, Duration::from_millis(240)).play(&events).unwrap();
     }
 }

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use cellmesh_ahead::{Freshness, Mode, Read};
 use cellmesh_crdt::{Position, Tier};
-use cellmesh_map::{CellSpec, Change};
+use cellmesh_map::{CellSpec, Change, Range, Status};
 use cellmesh_replica::Access;
-use cellmesh_sim::{Limits, SimLane, Timing, World};
+use cellmesh_sim::{Cell, Limits, SimLane, Timing, World};
 use cellmesh_types::{Command, testing};
 use itertools::Itertools;
 
@@ -112,6 +112,26 @@ impl Voyage {
             self.follow_links();
             self.sim.tick(&[]);
             (0..self.readers.len()).for_each(|reader| self.poll_reader(reader));
+        }
+    }
+
+    /// Lets the backlog cross at full speed. Within a minute all moves must have ended, and all links have caught up.
+    pub fn end(mut self) {
+        self.last_link = u64::MAX;
+        for cell in self.sim.cells[SHIP].ends.keys().copied().collect_vec() {
+            self.sim.cells[SHIP].ends[&cell].link.set_rate_limit(None);
+            self.sim.wake_link(SHIP, cell);
+            self.held_lanes.iter().for_each(|lane| self.delay((SHIP, cell), *lane, Duration::ZERO));
+        }
+        let has_ended = |sim: &World| {
+            let is_level = |cell: &Cell| cell.ends.values().all(|end| end.link.status(&cell.replica).caught_up);
+            let is_settled = |range: &Range| range.members().iter().all(|member| member.status == Status::Active);
+            sim.cells.iter().all(is_level) && sim.map.ranges().all(is_settled)
+        };
+        let end = self.sim.now + seconds(60);
+        while !has_ended(&self.sim) {
+            assert!(self.sim.now < end, "a move or a merge has not ended");
+            self.pass(seconds(1));
         }
     }
 

@@ -44,3 +44,20 @@ fn a_large_read_crosses_once_though_its_home_is_a_second_late() {
     let after = served(&world);
     assert!(after[0] == before[0] || after[1] == before[1], "the value has crossed twice");
 }
+
+/// A known bug: see `journal/bugs/found-cclients-2-a-ships-dependent-job-never-runs.md`.
+#[test]
+#[should_panic(expected = "the job waits for a parent that has finished")]
+fn a_job_that_a_ship_makes_depend_on_another_is_queued_or_seen_by_that_ones_worker() {
+    let mut world = World::meshed(2);
+    let [home, _] = world.homes("{own}");
+    assert_eq!(world.run_at(FIELD, "HSET {own}parent status queued"), "1");
+    world.pass(SECOND * 3);
+    let [producer, worker] = [FIELD, home].map(|cell| world.connect(cell));
+    assert_eq!(world.run(producer, "WATCH {own}parent; HGET {own}parent status"), "OK; queued");
+    assert_eq!(world.run(worker, "WATCH {own}dependents; SMEMBERS {own}dependents"), "OK; []");
+    world.send(worker, "MULTI; HSET {own}parent status finished; EXEC");
+    world.send(producer, "MULTI; SADD {own}dependents child; EXEC");
+    let have_run = [worker, producer].map(|client| !world.receive(client, 3).ends_with("nil"));
+    assert_ne!(have_run, [true; 2], "the job waits for a parent that has finished");
+}

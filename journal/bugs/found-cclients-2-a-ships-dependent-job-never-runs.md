@@ -1,0 +1,15 @@
+# cclients-2: a job that a ship makes depend on another never runs
+
+**Open. Found by** a model tester. 0.6.0 has it too.
+
+**How it showed.** A linked ship that held RQ's tag enqueued a job, and up to 0.3 s later one that `depends_on` it. The workers were at depots. 27 of 95 stayed `deferred` for good, with no error.
+None did if the producer was at a depot, or at a ship that did not hold the tag.
+
+**Cause.** The ship judges `WATCH` of the parent by itself. It sees `queued`, and adds to the parent's dependents, which the worker's transaction has already found empty.
+
+**No fix was tried.** The interface has a field cell decide by itself on the keys that it holds, and promise 5 forbids it to wait for a link.
+It has the same bytes whether or not the parent has just finished at the core, and its `EXEC` must give nil in only one of those cases.
+
+**Beside it.** With everything at depots, 21% of dependents waited for RQ's maintenance, against 0.1% on Redis. RQ gives up after one failed watch on its shared registry, and a watch lasts longer here.
+
+**Expected to fail.** `slow_links::a_job_that_a_ship_makes_depend_on_another_is_queued_or_seen_by_that_ones_worker` in `sessions`.
