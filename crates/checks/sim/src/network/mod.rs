@@ -214,7 +214,11 @@ impl World {
             self.open_end(cell, peer, plan);
         }
         for (cell, peer) in [(one, other), (other, one)] {
-            self.receive_forwarded(cell, peer, &greeting(self.clock(peer)));
+            let greeting = greeting(self.clock(peer));
+            match self.network.forward_delays.contains_key(&(peer, cell)) {
+                true => self.send(peer, cell, SimLane::Forward, greeting.into()),
+                false => self.receive_forwarded(cell, peer, &greeting),
+            }
         }
     }
 

@@ -113,7 +113,8 @@ impl Routes {
             return awaited.map_or(Way::None(Failure::NoReplica), Way::Awaited);
         };
         // A refusal is still true now. Sent, it would run and its answer would come too late.
-        let round_trip = peers[peer].link.as_ref().map_or(Duration::ZERO, |link| link.facts.round_trip);
+        let round_trip =
+            peers[peer].link.as_ref().map_or(Duration::ZERO, |it| it.facts.round_trip.min(it.greeting_time));
         let due_at = request.due_at.max(answered_at + peers.config.wait_max);
         if peer != HERE
             && now >= request.made_at + peers.config.leader_wait()

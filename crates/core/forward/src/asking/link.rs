@@ -54,6 +54,9 @@ pub(super) struct LinkForwarder<W> {
     /// What the peer has said that it has memory for.
     pub request_bytes_max: Option<usize>,
     pub health: Health,
+    /// When it came up, and how much later the peer's greeting came. For the side that dialed that is one round trip, while the handshake can take two.
+    pub up_at: Duration,
+    pub greeting_time: Duration,
     pub leases: Leases,
     streams: [Stream; STREAMS],
     /// The messages that have ended, and those that also have their lease.
@@ -106,6 +109,8 @@ impl<W: Work> LinkForwarder<W> {
             shown,
             request_bytes_max,
             health: Health::default(),
+            up_at: Duration::ZERO,
+            greeting_time: Duration::ZERO,
             leases,
             streams,
             sealed,

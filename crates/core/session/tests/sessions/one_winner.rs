@@ -234,7 +234,7 @@ fn a_pop_is_refused_if_it_cannot_leave_in_time_for_an_answer() {
     assert_eq!(world.run_at(first, "RPUSH jobs old a; LPOP jobs"), "2; old");
     world.isolate(FIELD);
     world.handshake = SECOND;
-    world.delay(FIELD, first, SECOND);
+    world.delay(first, FIELD, SECOND);
     world.rejoin(FIELD);
     // A write leaves only once the disk has where it goes.
     world.stick_disk(FIELD, true);
@@ -621,15 +621,16 @@ fn a_far_pop_that_leaves_late_is_sent_while_its_answer_can_still_come() {
     let [first, second] = homes_of(&world, "jobs");
     assert_eq!(world.run_at(first, "RPUSH jobs old a; LPOP jobs"), "2; old");
     world.isolate(FIELD);
-    world.handshake = SECOND * 6 / 10;
-    world.delay(FIELD, first, SECOND * 6 / 10);
+    // A handshake can take two round trips.
+    world.handshake = SECOND * 12 / 10;
+    world.delay(first, FIELD, SECOND * 6 / 10);
     world.rejoin(FIELD);
     world.stick_disk(FIELD, true);
     let client = world.connect(FIELD);
     world.send(client, "LPOP jobs");
     world.pass(SECOND * 21 / 10);
     world.stick_disk(FIELD, false);
-    world.pass(SECOND * 64 / 100);
+    world.pass(SECOND / 20);
     world.replicate(first, second);
     assert_eq!(world.receive(client, 1), "a");
 }

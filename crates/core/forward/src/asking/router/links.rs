@@ -24,7 +24,9 @@ impl<W: Work> Router<W> {
         facts.round_trip = facts.round_trip.min(self.peers.config.dial_wait);
         self.handle_link_down(&facts.peer, now);
         let peer = self.peers.index_of(&facts.peer);
-        self.start_using(peer, LinkForwarder::new(facts, self.peers.stamp + 1), now.uptime);
+        let mut link = LinkForwarder::new(facts, self.peers.stamp + 1);
+        link.up_at = now.uptime;
+        self.start_using(peer, link, now.uptime);
     }
 
     pub fn handle_link_down(&mut self, cell: &CellId, now: Now) {

@@ -141,7 +141,9 @@ impl<W: Work> Router<W> {
                     Ok(())
                 }
                 Item::Clock(reading) => {
-                    self.has_news |= !link.takes_writes();
+                    if !link.takes_writes() {
+                        (self.has_news, link.greeting_time) = (true, now.uptime.saturating_sub(link.up_at));
+                    }
                     link.leases.hear(reading, now.uptime);
                     Ok(())
                 }
