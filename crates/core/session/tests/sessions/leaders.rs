@@ -211,8 +211,10 @@ fn what_a_leader_has_shown_outlives_it() {
 }
 
 /// See `journal/bugs/sessions-13-a-dead-leaders-last-writes.md`.
+/// A known bug: see `journal/bugs/sessions-13-a-dead-leaders-last-writes.md`.
 #[test]
-fn a_write_that_only_its_dead_leader_has_is_missing_until_that_is_back() {
+#[should_panic(expected = "an answered write was missing while its leader was down")]
+fn a_write_that_was_answered_while_sync_was_late_outlives_its_leader() {
     let mut world = World::meshed(3);
     let old = leader_among(&mut world, &CORES, "k");
     world.hold(old, TaskKind::Send, true);
@@ -223,7 +225,7 @@ fn a_write_that_only_its_dead_leader_has_is_missing_until_that_is_back() {
     world.hold(old, TaskKind::Send, false);
     world.start_meshed(old);
     assert_eq!(world.run_at(new, "GET k"), "1");
-    assert_eq!(value, "nil");
+    assert_eq!(value, "1", "an answered write was missing while its leader was down");
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod doubts;
 mod late_copies;
+mod open_bugs;
 mod several_tags;
 
 use std::time::Duration;
