@@ -52,6 +52,9 @@ pub trait Work: Serialize + DeserializeOwned {
     /// Whether its write gives its client an element, which may name other keys.
     fn hands_out(&self) -> bool;
 
+    /// Whether it is a pop whose client is ready to wait, and has no token by which to get a lost answer again.
+    fn is_waiting_pop(&self) -> bool;
+
     /// Lets any replica run it. That is only for a cluster that may have homes of protocol 6.
     fn waive_leader(&mut self);
 

@@ -129,6 +129,11 @@ impl cellmesh_forward::Work for Work {
         ) || matches!(self, Self::Script(script) if script.reads.mode == ReadMode::Strict)
     }
 
+    fn is_waiting_pop(&self) -> bool {
+        self.script().is_none_or(|script| !script.is_transaction && script.attempt.is_none())
+            && self.commands().any(|(command, args)| command.is_write && command.blocking(&args).is_some())
+    }
+
     fn hands_out(&self) -> bool {
         // The cell of a program's client does not learn what it has called.
         let may_pop =

@@ -635,3 +635,36 @@ fn a_far_pop_that_leaves_late_is_sent_while_its_answer_can_still_come() {
     world.replicate(first, second);
     assert_eq!(world.receive(client, 1), "a");
 }
+
+#[test]
+fn a_waiting_pop_gets_its_element_though_its_leader_was_silent_for_a_while() {
+    for lag in [Duration::ZERO, SECOND / 10] {
+        let mut world = World::meshed(3);
+        let [first] = homes_of(&world, "jobs");
+        CORES.into_iter().for_each(|home| world[home].service.announce_lag(lag));
+        assert_eq!(world.run_at(FIELD, "RPUSH jobs old a; LPOP jobs"), "2; old");
+        world.hold_answers(first, FIELD, SECOND * 2);
+        let client = world.connect(FIELD);
+        world.send(client, "BRPOP jobs 0");
+        for is_stalled in [true, false] {
+            world.pass(SECOND * 9 / 10);
+            world[FIELD].service.handle_link_stall(&first.into(), is_stalled, world.clock(FIELD));
+        }
+        assert!(!world.is_closed(client), "its element has gone with the answer");
+        assert_eq!(world.receive(client, 1), "[jobs a]");
+    }
+}
+
+#[test]
+fn a_waiting_pop_whose_leader_stays_silent_hangs_up_within_a_requests_wait() {
+    let mut world = World::meshed(3);
+    let [first] = homes_of(&world, "jobs");
+    assert_eq!(world.run_at(FIELD, "RPUSH jobs old a; LPOP jobs"), "2; old");
+    world.hold_answers(first, FIELD, SECOND * 10);
+    let client = world.connect(FIELD);
+    world.send(client, "BRPOP jobs 0");
+    world.pass(SECOND * 3 / 4);
+    world[FIELD].service.handle_link_stall(&first.into(), true, world.clock(FIELD));
+    world.pass(SECOND * 9 / 4);
+    assert!(world.is_closed(client));
+}

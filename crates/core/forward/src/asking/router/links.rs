@@ -18,6 +18,11 @@ use crate::{Failure, LinkFacts, Lull, SessionId, Work};
 /// A silent home's writes are waited for this many times the lag that it has announced.
 const LAGS_BORNE: u32 = 4;
 
+/// A waiting pop's element would be lost with its answer, so it is given up only with the link, or when its connection's time is over.
+fn outwaits_silence<W: Work>(sent: &Sent<W>) -> bool {
+    matches!(sent, Sent::Request(it) if it.job.work.is_waiting_pop())
+}
+
 impl<W: Work> Router<W> {
     pub fn handle_link_up(&mut self, mut facts: LinkFacts, now: Now) {
         // It is that of the handshake, which an outage may have held up.
@@ -41,7 +46,8 @@ impl<W: Work> Router<W> {
         // A depot that was paused finds all its links closed, and has them again in a moment.
         let until = now.uptime + self.peers.config.dial_wait * u32::from(is_redialed && !self.peers.is_field);
         self.peers[peer].want.iter_mut().for_each(|want| want.hoped_until = until);
-        self.stop_bearing(peer, now.uptime);
+        let spared = self.peers.abandon(peer, |_| true, now.uptime);
+        self.retry_or_fail(spared);
         (self.peers[peer].silent_link, self.peers[peer].silence) = (None, None);
         self.silent.remove(&peer);
         self.stopping.remove(&peer);
@@ -152,9 +158,9 @@ impl<W: Work> Router<W> {
         self.has_news = true;
     }
 
-    /// Gives up the requests that were spared when the peer fell silent.
+    /// Gives up the sessions that were spared when the peer fell silent.
     fn stop_bearing(&mut self, peer: PeerIndex, now: Duration) {
-        let spared = self.peers.abandon(peer, |_| true, now);
+        let spared = self.peers.abandon(peer, |sent| !outwaits_silence(sent), now);
         self.retry_or_fail(spared);
     }
 
@@ -164,7 +170,7 @@ impl<W: Work> Router<W> {
             return;
         }
         let is_spared = |sent: &Sent<W>| matches!(sent, Sent::Request(it) if spared.contains(&it.session));
-        let unanswered = self.peers.abandon(peer, |sent| !is_spared(sent), now);
+        let unanswered = self.peers.abandon(peer, |sent| !is_spared(sent) && !outwaits_silence(sent), now);
         self.peers.fences.ask_again(peer);
         let want = self.peers[peer].want.as_mut();
         let was_in_use =
