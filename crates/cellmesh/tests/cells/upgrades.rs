@@ -156,3 +156,20 @@ async fn a_finished_ship_does_not_split_a_core_that_has_gone_back_and_is_upgrade
     upgrade(&cluster, "core-2").await?;
     cluster.wait_for_reply_everywhere("GET cargo", "rice").await
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_ship_that_was_linked_at_the_finish_does_not_bring_it_to_a_core_that_has_gone_back() -> Result<()> {
+    let cluster = Cluster::start(plan(1, 1)).await?;
+    let backup = cluster.back_up("core-1").await?;
+    upgrade(&cluster, "core-1").await?;
+    cluster.wait_for("the finish", || cluster.run("core-1", "MESH UPGRADE FINISH FORCE")).await?;
+    let is_refused = || cluster.log("field-1").is_ok_and(|log| log.contains("needs an upgrade"));
+    cluster.wait_until("the ship to be refused", is_refused).await?;
+    cluster.restore("core-1", &backup).await?;
+    cluster.run("field-1", "SET cargo rice").await?;
+    cluster.wait_for_reply("core-1", "GET cargo", "rice").await?;
+    cluster.wait_until_caught_up().await?;
+    upgrade(&cluster, "core-1").await?;
+    assert!(!is_finished(&cluster, "core-1").await?);
+    Ok(())
+}

@@ -297,6 +297,11 @@ impl KnownSettings {
         }
     }
 
+    /// The same as [`Settings::protocol_in_force`], of all that it may show to a peer.
+    pub fn protocol_heard(&self) -> u8 {
+        self.joined.protocol_in_force()
+    }
+
     pub fn watches_replica(&self) -> bool {
         matches!(self.saving, Saving::Logged(_))
     }

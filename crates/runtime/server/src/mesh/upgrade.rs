@@ -15,11 +15,13 @@ pub(crate) fn release() -> Release {
 }
 
 impl Driver {
-    /// Call it before a step's effects. So no client or cell hears of the finish from this one before it holds here.
+    /// Call it before a step's effects. So no client hears of the finish from this cell before it holds here, and no cell of an
+    /// earlier release ever does. That one would keep it, and bring it to a core that has gone back.
     pub(super) fn follow_upgrade(&self) {
         let (replica, view) = (self.storage.replica(), self.mesh.view());
         let in_force = view.settings.protocol_in_force().max(replica.format_version());
-        self.network.require_protocol(in_force);
+        let heard = if in_force < protocol::latest() { self.mesh.protocol_heard() } else { in_force };
+        self.network.require_protocol(in_force.max(heard));
         self.network.set_core_mixed(view.map.as_ref().is_some_and(|map| self.mesh.fleet().has_earlier_core_cell(map)));
         // A disk that takes no writes is tried again in each step.
         if !replica.allows(in_force) && replica.allow_format(in_force).is_ok() {
