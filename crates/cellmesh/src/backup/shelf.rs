@@ -14,7 +14,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, bail, ensure};
 use cellmesh_crdt::CellId;
 use cellmesh_durable::{sync, sync_name};
-use cellmesh_server::Holdings;
+use cellmesh_server::{Archive, Holdings};
 use humantime::{format_rfc3339_nanos, format_rfc3339_seconds};
 use indicatif::ProgressBar;
 use serde::{Deserialize, Serialize};
@@ -256,16 +256,19 @@ fn lacked_by(holdings: &Holdings, backups: &[Backup]) -> Vec<u32> {
         if judged.is_some_and(|later| !later.lacks_writes_of(backup)) {
             continue;
         }
-        let Ok(theirs) = backup.holdings() else {
+        let judge = |archive: &Archive| {
+            let later = lacked.iter().flat_map(|(_, later)| later).chain([holdings]);
+            let verdicts: Vec<bool> = later.map(|later| archive.has_writes_beyond(later)).collect::<Result<_>>()?;
+            (!verdicts.contains(&false)).then(|| archive.holdings(&backup.manifest.cell)).transpose()
+        };
+        let Ok(theirs) = inspect(&backup.data(), judge) else {
             // One that has rotted can be restored no more. Any other may open next time.
             let is_sound = backup.manifest.files.iter().all(|file| file.is_in(&backup.data(), &ProgressBar::hidden()));
             lacked.extend(is_sound.then_some((backup.manifest.number, None)));
             continue;
         };
         judged = judged.or(backup.manifest.lacks.as_ref().map(|_| backup));
-        if !lacked.iter().flat_map(|(_, later)| later).chain([holdings]).any(|later| later.takes_in(&theirs)) {
-            lacked.push((backup.manifest.number, Some(theirs)));
-        }
+        lacked.extend(theirs.map(|theirs| (backup.manifest.number, Some(theirs))));
     }
     lacked.into_iter().map(|(number, _)| number).collect()
 }

@@ -155,3 +155,35 @@ async fn a_backup_that_has_writes_which_its_cell_has_lost_is_kept_and_never_pass
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_disk_that_has_lost_nothing_makes_no_earlier_backup_needed() -> Result<()> {
+    let (cluster, drive) = (start(4, 0).await?, tempfile::tempdir()?);
+    for key in 0..30 {
+        cluster.run(CELL, format!("MSET {{{key}}}kept 1 {{{key}}}gone 1")).await?;
+        cluster.run(CELL, format!("DEL {{{key}}}gone")).await?;
+    }
+    cluster.wait_until_caught_up().await?;
+    back_up(&cluster, drive.path(), &[]).await?;
+    cluster.stop(CELL).await?;
+    cluster.wipe(CELL)?;
+    cluster.serve(CELL).await?;
+    cluster.wait_until_caught_up().await?;
+    back_up(&cluster, drive.path(), &["--keep", "1"]).await?;
+    assert_eq!(backup_count(drive.path()), 1);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_is_kept_if_its_cell_has_lost_only_a_deletion() -> Result<()> {
+    let (cluster, drive) = (start(1, 0).await?, tempfile::tempdir()?);
+    cluster.run(CELL, "SET day 1").await?;
+    let before = cluster.back_up(CELL).await?;
+    cluster.run(CELL, "DEL day").await?;
+    back_up(&cluster, drive.path(), &[]).await?;
+    cluster.restore(CELL, &before).await?;
+    cluster.wait_for_reply(CELL, "GET day", "1").await?;
+    back_up(&cluster, drive.path(), &["--keep", "1"]).await?;
+    assert_eq!(backup_count(drive.path()), 2);
+    Ok(())
+}

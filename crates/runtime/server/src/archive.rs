@@ -1,6 +1,7 @@
 //! Reads a data folder that no cell runs on, such as a backup's, and leaves it as it is.
 
 use std::fs;
+use std::ops::ControlFlow;
 use std::os::unix::fs::symlink;
 use std::path::Path;
 
@@ -93,6 +94,30 @@ impl Archive {
             known: self.disk.replica().latest(&RING).0.over(self.whole.iter()),
         })
     }
+
+    /// Whether it has a write or a removal that a later archive of its cell lacks, in the ranges that the cell still kept.
+    ///
+    /// More knowledge does not show that. A cell counts its own writes over all its ranges, and a refill brings only each range's last.
+    pub fn has_writes_beyond(&self, later: &Holdings) -> Result<bool> {
+        const REMOVAL_BYTES_MAX: usize = 1 << 20;
+        let snapshot = self.disk.replica().snapshot(&RING)?;
+        let known = snapshot.knowledge().over((&self.whole & &later.due).iter());
+        for (mut rest, base, _) in later.known.gains(&known) {
+            while !rest.is_empty() {
+                let difference = snapshot.difference(&rest, base, REMOVAL_BYTES_MAX)?;
+                let mut is_beyond = difference.removals.named.iter().any(|removal| !base.has(removal.dot));
+                snapshot.scan_difference(&difference, |unit| {
+                    is_beyond |= unit.is_beyond(base);
+                    if is_beyond { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+                })?;
+                if is_beyond {
+                    return Ok(true);
+                }
+                rest.start = difference.span.end;
+            }
+        }
+        Ok(false)
+    }
 }
 
 /// The writes that an archive has.
@@ -102,13 +127,6 @@ pub struct Holdings {
     /// The ranges that its cell was to keep.
     due: Spans,
     known: Knowledge,
-}
-
-impl Holdings {
-    /// Whether it has seen all that an earlier archive of its cell had, in the ranges that the cell still kept.
-    pub fn takes_in(&self, earlier: &Self) -> bool {
-        self.known.covers_all(&earlier.known.over(self.due.iter()))
-    }
 }
 
 pub(crate) fn read_command(arguments: &[&[u8]]) -> Result<&'static Command> {
