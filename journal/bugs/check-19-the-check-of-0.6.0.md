@@ -11,7 +11,7 @@ One round used a real disk, and the other parts a file system in memory.
 | no excuse | busy processors | promise | what |
 | --- | --- | --- | --- |
 | 78 | | P22 | Requests were refused in the trials `deciding` (72) and `absent-leaders` (6), seed 7. The six that were printed got `NOREPLICA` within 1.3 s of their own cell's clean restart. That fits [rolling-1](rolling-1-noreplica-around-a-clean-restart.md), since fixed. |
-| 4 | | P51 | Cells passed their 256 MiB, one with 324 MiB, in `--seed 1004 --copies 2 --gap 0.3 --faults upgrade,move,split`. It is not traced, and may be [memory-1](memory-1-what-passes-the-budget.md). |
+| 4 | | P51 | Cells passed their 256 MiB, one with 324 MiB, in `--seed 1004 --copies 2 --gap 0.3 --faults upgrade,move,split`. That was [check-19a](check-19a-spare-threads-fill-the-memory.md), since fixed. |
 | 1 | 9 | P22 | Refusals in that round. |
 | 1 | | P63 | In `retiring`, `WAIT OWN` gave 0 after 30 s at a ship that reached one depot. That may have been a home no longer, so the trial now looks again. It is not traced. |
 | | 2 | P18 | Late replies in a flood: [overload-3](overload-3-late-refusals.md). |

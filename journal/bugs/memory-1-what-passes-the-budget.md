@@ -38,7 +38,7 @@ Making links take turns for the whole crossing was rejected: one slow ship would
 **A start on a full disk** kept all that it replayed. It now writes back once the room is used, and stops with an error if the disk refuses that.
 
 **Left.** Fills do not borrow. They have a fixed part of the budget, and leave rows of over 4 MiB to frames. A command on several keys, or on a collection of many rows, loads a value before it borrows for it.
-Overload on a small budget was not worked on.
+Overload on a small budget was not worked on, but for [its spare threads](check-19a-spare-threads-fill-the-memory.md).
 
 **Test.** `memory::` of the cells and of the sessions, the replica's `loans::`, and the links' `oversize::a_large_value_waits_…` and `oversize::values_beyond_the_senders_memory_…`.
 

@@ -30,4 +30,4 @@ But the simulator's voters went on from a map that no disk had, so its operator 
 On real cells `MESH FLEET` shows the depot as retired, and a second `MESH ADMIT` mends it.
 Tests: `a_restored_depot_links_to_one_that_was_admitted…` in `seeds`, and `disks::an_admission_that_went_with_both_depots_disks_…` in `cells`.
 
-**faults-3** was seen once, on real cells, and may be either of the first two. It did not come back in 11 more runs of the suite with a long backlog, on a busy machine.
+[faults-3](faults-3-a-move-that-did-not-end.md) may be either of the first two.
