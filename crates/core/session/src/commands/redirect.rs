@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
+use cellmesh_crdt::protocol::V7;
 use cellmesh_crdt::{Blob, Border, Now, Position};
 use cellmesh_map::Stretch;
 use cellmesh_resp::Reply;
@@ -15,6 +16,7 @@ use smallvec::SmallVec;
 
 use super::{Builtin, Transaction, error, transaction, without_token};
 use crate::connection::{Ending, Next, Session, Task};
+use crate::leaders::roll::{Call, LEADER_IS_SILENT};
 use crate::leaders::{Layout, Lead, NOT_TAKEN_OVER, handover};
 
 /// The commands that cover all the hash slots that a cell leads.
@@ -41,6 +43,8 @@ pub(crate) enum Detour {
     Handover(usize),
     /// This leader lacks some of what the keys have shown before.
     Debt,
+    /// The other leaders have to answer first.
+    RollCall(Call),
     /// Commands that passed under an older layout have to end first.
     Later,
 }
@@ -107,7 +111,7 @@ impl Session {
         }
         if self.transaction.is_none() {
             let is_listing = LISTINGS.iter().any(|listing| name.eq_ignore_ascii_case(listing.as_bytes()));
-            let detour = is_listing.then(|| self.detour_for_listing(now)).flatten();
+            let detour = is_listing.then(|| self.detour_for_listing(call, now)).flatten();
             // A walk whose steps go to their leaders may wait for the next one, which waits for this pass.
             let needs_pass = detour.is_some() || (is_listing && !name.eq_ignore_ascii_case(b"scan"));
             if !needs_pass && self.is_settled() && self.once_batch.is_empty() {
@@ -123,12 +127,22 @@ impl Session {
         self.detour_for_keys(&positions, keys, waker, now)
     }
 
-    fn detour_for_listing(&mut self, now: Now) -> Option<Detour> {
+    fn detour_for_listing(&mut self, call: &[&[u8]], now: Now) -> Option<Detour> {
         let Some(checked_at) = self.check_pass(now) else { return Some(Detour::Later) };
         let is_own = |lead: &Lead| lead.leader.cell == self.service.executor.cell;
         let leads = &self.pass.layout.as_ref()?.leads;
         let debt = || leads.iter().any(|lead| lead.debt.holds_up_listings()).then_some(Detour::Debt);
-        self.handover_among(leads.iter().positions(is_own), checked_at).or_else(debt)
+        self.handover_among(leads.iter().positions(is_own), checked_at).or_else(debt).or_else(|| self.roll_call(call))
+    }
+
+    /// The later pages of a scan are sent to named cells, so a client notices if one is gone.
+    fn roll_call(&self, call: &[&[u8]]) -> Option<Detour> {
+        let (executor, is) = (&self.service.executor, |name: &[u8]| call[0].eq_ignore_ascii_case(name));
+        let is_added_up =
+            if is(b"scan") { call.get(1).is_some_and(|cursor| *cursor == b"0") } else { !is(b"randomkey") };
+        // A cell of protocol 6 would not pass the question on.
+        let layout = self.pass.layout.as_ref().filter(|_| is_added_up && executor.replica.allows(V7))?;
+        executor.leaders.roll.due(layout, &executor.cell, self.waited_since).map(Detour::RollCall)
     }
 
     /// Takes the latest layout if it can, and returns since when it is known to have that.
@@ -231,10 +245,12 @@ impl Session {
     }
 
     pub fn take_detour(&mut self, detour: Detour, now: Now) -> Next {
-        let is_refused =
-            matches!(detour, Detour::Handover(_) | Detour::Debt) && self.is_settled() && self.must_stop_waiting(now);
+        let is_refused = matches!(detour, Detour::Handover(_) | Detour::Debt | Detour::RollCall(_))
+            && self.is_settled()
+            && self.must_stop_waiting(now);
         match (detour, self.pass.layout.clone()) {
             (Detour::Refusal(reply), _) => transaction::refuse(self, reply).into(),
+            (Detour::RollCall(_), _) if is_refused => error(LEADER_IS_SILENT).into(),
             _ if is_refused => transaction::refuse(self, error(NOT_TAKEN_OVER)).into(),
             (Detour::Handover(index), Some(layout)) if self.is_settled() => {
                 if layout.leads[index].leader.cell == self.service.executor.cell {
@@ -243,6 +259,13 @@ impl Session {
                 }
                 Next::Prelude(Task::new(self.service.clone(), self.protocol, async move |port| {
                     handover::confirm_other(layout, index, port).await;
+                    Ok(Ending::Nothing)
+                }))
+            }
+            (Detour::RollCall(call), _) if self.is_settled() => {
+                self.return_pass(false);
+                Next::Prelude(Task::new(self.service.clone(), self.protocol, async move |port| {
+                    call.run(&port).await;
                     Ok(Ending::Nothing)
                 }))
             }

@@ -114,7 +114,7 @@ pub(crate) struct Session {
     /// When the client last sent anything.
     pub(super) heard_at: Option<Duration>,
     /// Since when the client has waited for the replies of this turn.
-    pub(super) waited_since: Duration,
+    pub waited_since: Duration,
     /// Whether the last turn left a command waiting for this cell's replica.
     pub(super) is_waiting_here: bool,
     /// Whether this turn leaves a write that the replica is too busy for.

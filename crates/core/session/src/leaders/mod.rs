@@ -10,6 +10,7 @@ pub(crate) mod handover;
 mod layout;
 mod lease;
 pub(crate) mod relay;
+pub(crate) mod roll;
 pub(crate) mod scans;
 mod silence;
 pub(crate) mod walks;
@@ -52,6 +53,7 @@ pub(crate) struct Leaders {
     pub copies: Copies,
     pub deciding: Deciding,
     pub silence: Mutex<Silence>,
+    pub roll: roll::Roll,
     is_stopping: AtomicBool,
     facts: Mutex<Facts>,
     /// Whether a cluster client has come since the leases were last polled, and whether one waits for a lease.
@@ -91,9 +93,9 @@ struct Facts {
 
 impl Leaders {
     pub fn new(cell: CellId, run: Actor) -> Self {
-        let (layout, copies, silence, is_stopping, facts, is_used, is_awaited, waker) = Default::default();
+        let (layout, copies, silence, roll, is_stopping, facts, is_used, is_awaited, waker) = Default::default();
         let deciding = Deciding::new(run);
-        Self { cell, layout, copies, deciding, silence, is_stopping, facts, is_used, is_awaited, waker }
+        Self { cell, layout, copies, deciding, silence, roll, is_stopping, facts, is_used, is_awaited, waker }
     }
 
     /// Has this cell's leases kept for a while longer.

@@ -247,3 +247,28 @@ fn a_scan_has_every_key_though_it_rests_for_over_an_hour_while_others_run() {
     keys.extend(walk(&mut world, "c", Duration::ZERO));
     assert_eq!(keys.iter().unique().count(), KEY_COUNT, "keys are missing");
 }
+
+#[test]
+fn the_living_cells_list_a_dead_leaders_keys_or_fail() {
+    for (listing, stays_named) in ["SCAN 0 COUNT 1000", "KEYS *", "DBSIZE"].into_iter().cartesian_product([false, true])
+    {
+        let mut world = filled_world(3);
+        world.tell_fleets();
+        walk_all(&mut world, &CORES);
+        // The fleet's reports go on naming it for a while.
+        world.crash("c");
+        let clients = ["a", "b"].map(|cell| world.connect_to_cluster_port(cell));
+        clients.iter().for_each(|client| world.send(*client, listing));
+        world.pass(Duration::from_millis(300));
+        for cell in ["a", "b"].into_iter().filter(|_| !stays_named) {
+            world[cell].service.handle_fleet(&Default::default(), world.clock(cell));
+        }
+        world.pass(Duration::from_secs(3));
+        let replies = clients.map(|client| world.take(client));
+        let count = |reply: &String| reply.parse().unwrap_or(reply.matches('k').count());
+        match stays_named {
+            true => assert_eq!(replies, ["-BEHIND"; 2], "{listing}"),
+            false => assert_eq!(replies.iter().map(count).sum::<usize>(), KEY_COUNT, "{listing}: {replies:?}"),
+        }
+    }
+}
