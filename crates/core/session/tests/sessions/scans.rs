@@ -272,3 +272,15 @@ fn the_living_cells_list_a_dead_leaders_keys_or_fail() {
         }
     }
 }
+
+/// A known bug: see `journal/bugs/found-cclients-1-a-listing-lacks-a-dead-leaders-keys.md`.
+#[test]
+#[should_panic(expected = "keys are missing")]
+fn a_client_that_asks_each_listed_cell_once_counts_the_keys_of_one_that_dies_in_between() {
+    let mut world = filled_world(3);
+    let counts = ["a", "b"].map(|cell| run_at_cluster_port(&mut world, cell, "DBSIZE").parse::<usize>().unwrap());
+    world.crash("c");
+    world.pass(Duration::from_secs(5));
+    let has_cell_to_ask = run_at_cluster_port(&mut world, "a", "CLUSTER INFO").contains("cluster_size:3");
+    assert!(has_cell_to_ask || counts.iter().sum::<usize>() == KEY_COUNT, "keys are missing");
+}

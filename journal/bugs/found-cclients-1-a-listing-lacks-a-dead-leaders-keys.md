@@ -1,0 +1,19 @@
+# cclients-1: a cluster client's listing lacked a dead depot's keys
+
+**Fixed but for a death in mid-command. Found by** a model tester, in 9 runs of 9. 0.6.0 has it too.
+
+**How it showed.** Just after one of four depots was killed, redis-py's `SCAN`, `KEYS`, `DBSIZE` and `FLUSHALL` covered 441 to 552 of 600 keys, with a fresh list and no error.
+
+**Cause.** For a moment the list still names the dead depot, and the others reply for their old shares. redis-py keeps those replies, and asks only the cells of its next list that have not replied.
+In Redis Cluster that is a replica with a new address. Here the slots go to cells that have replied.
+
+**Fix.** Before those commands, and a scan's first page, a cell asks every other leader that it names (`leaders/roll.rs`). It waits until all have answered or it names others, or gives `BEHIND`.
+Looking at its links would not do, since it may have none to that leader, or one that has yet to fail. It needs the upgrade finished, since 0.6.0 would not pass the question round a cut link.
+
+**Cost.** One round trip to all leaders for each such command, and a wait of some seconds at every cluster port while a leader is paused or has just died.
+
+**Still open.** Take a client that has had the replies of all cells but the last. In one history the last then replies. In the other it dies. The others' replies are the same in both, and right only in the first.
+They are not asked again, so only a list that goes on naming the dead depot could make that client fail, and then no client would find the new leaders.
+So a client must check that its list is the same after the command as before.
+
+**Tests,** in `sessions/scans.rs`: `the_living_cells_list_a_dead_leaders_keys_or_fail`. `a_client_that_asks_each_listed_cell_once_…` is expected to fail.
