@@ -64,6 +64,8 @@ pub(crate) enum Work {
     Rivals(Option<DiskId>, #[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<Doubted>),
     /// A step that it takes only as the leader of cluster clients there. The reply is that of the same work without this.
     Led(WalkStep),
+    /// What it has shared out to this cell, for the scans that may still go on: a `Vec<Stretch>`.
+    SharedOut(CellId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -555,7 +555,7 @@ impl Home {
 /// Whether core cells ask it of each other for their own ends, whichever client gave them cause.
 fn is_among_leaders(work: &Work) -> bool {
     matches!(work, Work::Agrees(_) | Work::Leads(_) | Work::Share(_) | Work::Bids(_) | Work::Hurry | Work::Express(_))
-        || matches!(work, Work::Rivals(..))
+        || matches!(work, Work::Rivals(..) | Work::SharedOut(_))
         || matches!(work, Work::Change(args) if relay::is_asked(args))
 }
 

@@ -77,7 +77,7 @@ pub(crate) fn pass_on(args: &[Blob], service: &Arc<Service>, now: Duration) -> R
     let cell = linked.find(|cell| *cell.as_str().as_bytes() == **name).ok_or(Failure::NoReplica)?;
     let job = |bytes: &Blob| {
         let is_of_scan = |work: &Work| {
-            matches!(work, Work::Share(_) | Work::Search(_) | Work::Agrees(_))
+            matches!(work, Work::Share(_) | Work::SharedOut(_) | Work::Search(_) | Work::Agrees(_))
                 || matches!(work, Work::Led(step) if !step.clone().into_job().is_write)
                 || matches!(work, Work::Scan(it) if it.purpose == Purpose::List)
         };

@@ -4,6 +4,7 @@
 //! its share of the ring. It lists that beside what it leads until a scan has come to it and scans have paused, also across a restart.
 //! No request says which scan it belongs to. But while some cells have been walked more often than others, one may be resting.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cellmesh_crdt::protocol::V7;
@@ -18,7 +19,7 @@ use crate::connection::Port;
 use crate::forward::{Job, decode_value};
 pub(crate) use crate::wire::Share;
 use crate::wire::Walks;
-use crate::work::Work;
+use crate::work::{Executor, Work};
 
 const NOTE: &[u8] = b"scan-share1";
 /// A scan that begins after no cell has had one for this long finds the earlier ones ended.
@@ -48,6 +49,10 @@ struct State {
     is_walked: bool,
     /// The number of the layout that this cell last shared out, and when that was.
     told: Option<(u64, Duration)>,
+    /// All that it has shared out to each other cell, whose disk may go back before that.
+    shared_out: BTreeMap<CellId, Spans>,
+    /// Whether it has asked the others for the same since its start.
+    has_recalled: bool,
 }
 
 impl Scans {
@@ -67,7 +72,7 @@ impl Scans {
         }
         let have_ended = state.resumed_at.take_if(|at| share.is_new && now < *at + RENEWAL).is_some();
         if have_ended {
-            (state.earlier_walks, state.unfinished_since) = (None, None);
+            (state.earlier_walks, state.unfinished_since, state.shared_out) = Default::default();
         }
         let is_over = have_ended && std::mem::take(&mut state.is_walked);
         let mut spans = if is_over { Spans::new() } else { state.share.clone() };
@@ -77,6 +82,10 @@ impl Scans {
             state.saved_at = replica.put_notes_in_reserve(vec![Note { name: NOTE.into(), value: Some(value) }])?;
         }
         Ok((state.earlier_walks, state.saved_at))
+    }
+
+    pub fn shared_out(&self, cell: &CellId) -> Vec<Stretch> {
+        self.0.lock().shared_out.get(cell).into_iter().flat_map(Spans::iter).filter_map(Stretch::around).collect()
     }
 
     /// Counts a page that has been given.
@@ -109,6 +118,9 @@ pub(crate) async fn share_out(port: &Port, is_new: bool) -> Option<Vec<Stretch>>
         let follows_pause = is_new && now >= scans.0.lock().heard_at + PAUSE;
         // A cell of protocol 6 counts no walks.
         let are_counted = executor.replica.allows(V7);
+        if are_counted && !scans.0.lock().has_recalled {
+            recall(port).await;
+        }
         let answers = tell_all(port, &layout, follows_pause && !are_counted).await;
         if follows_pause && are_counted && scans.have_ended(answers, now) {
             tell_all(port, &layout, true).await;
@@ -120,16 +132,35 @@ pub(crate) async fn share_out(port: &Port, is_new: bool) -> Option<Vec<Stretch>>
     Some(state.share.iter().filter_map(Stretch::around).collect())
 }
 
+/// Takes back the shares that an empty or old disk lacks.
+async fn recall(port: &Port) {
+    let executor = &port.service.executor;
+    let jobs = others(executor).map(|cell| Job::ask(Work::SharedOut(executor.cell.clone()), cell)).collect();
+    let answers = relay::run_all(port, jobs, Some(ANSWER_TIME)).await;
+    port.renew_deadline();
+    let shares = answers.into_iter().map(|answer| decode_value::<Vec<Stretch>>(&answer.ok()?).ok()).collect_vec();
+    let state = &mut *executor.scans.0.lock();
+    state.has_recalled = shares.iter().all(Option::is_some);
+    state.share.extend(shares.into_iter().flatten().flatten().map(|stretch| stretch.span()));
+}
+
+fn others(executor: &Executor) -> impl Iterator<Item = CellId> {
+    executor.leaders.up().into_iter().filter(|cell| *cell != executor.cell)
+}
+
 /// Returns each cell's earlier walks, if all have answered.
 async fn tell_all(port: &Port, layout: &Layout, is_new: bool) -> Option<Vec<Option<Walks>>> {
     let executor = &port.service.executor;
     let share = |cell: &CellId| Share { stretches: layout.stretches_of(cell), is_new };
-    let others = executor.leaders.up().into_iter().filter(|cell| *cell != executor.cell);
-    let jobs = others.map(|cell| Job::ask(Work::Share(share(&cell)), cell)).collect();
+    let jobs = others(executor).map(|cell| Job::ask(Work::Share(share(&cell)), cell)).collect();
     let answers = relay::run_all(port, jobs, Some(ANSWER_TIME)).await;
     port.renew_deadline();
     // A cell whose disk has failed still lists.
     let own = executor.scans.take(&share(&executor.cell), &executor.replica, port.now().uptime);
-    let others = answers.into_iter().map(|answer| decode_value(&answer.ok()?).ok());
-    others.chain([own.ok().map(|(walks, _)| walks)]).collect()
+    let shared_out = &mut executor.scans.0.lock().shared_out;
+    for lead in layout.leads.iter().filter(|lead| lead.leader.cell != executor.cell) {
+        shared_out.entry(lead.leader.cell.clone()).or_default().insert(lead.stretch().span());
+    }
+    let counts = answers.into_iter().map(|answer| decode_value(&answer.ok()?).ok());
+    counts.chain([own.ok().map(|(walks, _)| walks)]).collect()
 }

@@ -18,6 +18,7 @@ use crate::commands::Builtin;
 
 /// A depot works on so many bytes of field cells' questions at once.
 const RELAYED_BYTES_MAX: usize = 16 << 20;
+const LOOK_GAP: Duration = Duration::from_millis(50);
 
 enum Asker {
     Client(Arc<User>, Option<Waker>),
@@ -131,7 +132,8 @@ impl Notifier {
 
     /// Sends the new questions, and passes on the sums. Returns when to go on, if any waits for links to come up.
     pub(super) fn advance_counts(&mut self, now: Now) -> Option<Duration> {
-        let dials_until = self.counts.0.values().any(|it| it.awaited.is_none()).then(|| self.dial_cores(now)).flatten();
+        let dials_until =
+            self.counts.0.values().any(|it| it.awaited.is_none()).then(|| self.await_cores(now)).flatten();
         let mut counts = std::mem::take(&mut self.counts);
         counts.0.retain(|id, count| {
             if count.awaited.is_none() && dials_until.is_none() {
@@ -150,6 +152,13 @@ impl Notifier {
         });
         self.counts = counts;
         dials_until
+    }
+
+    /// A depot that has just started has yet to hear which others are running. Returns when to look again.
+    fn await_cores(&mut self, now: Now) -> Option<Duration> {
+        let is_early = self.post.tier == Tier::Core && self.executor.leaders.awaits_links(now.uptime);
+        let dials_until = self.dial_cores(now);
+        is_early.then_some(now.uptime + LOOK_GAP).or(dials_until)
     }
 
     fn ask_for_count(&mut self, id: InterestId, count: &mut Count) {

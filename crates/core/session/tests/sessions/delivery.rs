@@ -155,6 +155,19 @@ fn numsub_gives_no_count_while_a_linked_depot_is_silent() {
 }
 
 #[test]
+fn numsub_waits_for_the_links_of_a_depot_that_has_just_started() {
+    let mut world = World::meshed(2);
+    listen(&mut world, "a");
+    world.crash("b");
+    world.start_meshed_apart("b", &["a", "c", FIELD]);
+    let client = world.connect("b");
+    world.send(client, "PUBSUB NUMSUB news");
+    world.pass(SECOND / 10);
+    world.cut("b", &[]);
+    assert_eq!(world.receive(client, 1), "[news 1]");
+}
+
+#[test]
 fn the_counts_of_the_cluster_ports_add_up() {
     let mut world = World::meshed(2);
     _ = ["a", "b", FIELD].map(|cell| listen(&mut world, cell));

@@ -218,6 +218,22 @@ fn a_scan_that_rests_in_the_middle_of_a_cell_has_every_key_though_another_runs()
 }
 
 #[test]
+fn a_scan_has_every_key_though_its_last_cell_is_back_on_an_empty_or_old_disk() {
+    for is_empty in [true, false] {
+        let mut world = filled_world(2);
+        let disk = if is_empty { Default::default() } else { world["c"].disk.copy() };
+        let mut keys = walk_all(&mut world, &["a", "b"]);
+        world.command(Change::Drain("c".into()));
+        world.pass(Duration::from_secs(20));
+        world.reboot_on("c", disk);
+        world.pass(Duration::from_secs(20));
+        assert_eq!(run_at_cluster_port(&mut world, "c", "DBSIZE"), "0");
+        keys.extend(walk(&mut world, "c", Duration::ZERO));
+        assert_eq!(keys.iter().unique().count(), KEY_COUNT, "{is_empty}");
+    }
+}
+
+#[test]
 fn a_scan_that_was_given_up_makes_keys_come_twice_for_an_hour() {
     let mut world = filled_world(2);
     walk_all(&mut world, &CORES);
