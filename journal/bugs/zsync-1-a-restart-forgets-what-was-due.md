@@ -20,5 +20,7 @@ Others that it lacks and the ship names are due at once, for its own reads alone
 the disk and every peer are as if it had never come. Only giving no grace after any restart is then safe, and [restarts-1](restarts-1-no-minute-after-a-short-blackout.md)'s tests require that grace.
 `old_values::a_home_that_restarts_after_its_disk_has_failed_gets_no_new_minute_from_a_writer_whose_neighbour_was_back_first` is expected to fail.
 A depot could note its wall clock every few seconds, as a ship does, and so bound for how long its disk had failed. An idle depot would then flush its store that often, and a wrong clock would defeat it. That was not built.
+Nor was a second idea: a ship could tell a depot that has just started whether it had neighbours. By the code, its writes can as well have come through a courier or an earlier contact with another depot.
+So it would have to know on disk, before each leaves, which of its writes have ever left it.
 
 **Tests.** In the links' `doubts`: `a_restarted_home_gets_no_new_minute_from_a_lately_returned_ship_that_is_the_only_source`, which was the expected failure, and `a_restarted_home_gets_no_new_minute_for_writes_that_were_not_due_yet`.
