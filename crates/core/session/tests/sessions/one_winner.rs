@@ -1,5 +1,6 @@
 //! Each lock, pop and script has one winner unless the homes are cut apart, and no confirmed one is undone.
 
+mod debts;
 mod doubts;
 mod late_copies;
 mod open_bugs;

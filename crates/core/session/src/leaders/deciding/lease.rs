@@ -68,7 +68,7 @@ pub(super) struct SeatState {
     promised: BTreeMap<CellId, Duration>,
     /// How long the first answer to the last round took.
     pub round_trip: Duration,
-    /// What each home had when it promised, unless this one is known to have that too.
+    /// What each home had when it promised, unless this one is known to have that too. It counts while that home is not away.
     pub owed: BTreeMap<CellId, Knowledge>,
     /// The runs that have made only plain writes there, each with the time from which on those are owed no longer.
     bystanders: BTreeMap<Actor, Duration>,
@@ -113,6 +113,8 @@ struct Tenure {
     rounds: Vec<Round>,
     /// Each home's streak of promises, as of a moment at which the lease held.
     streaks: BTreeMap<CellId, (Actor, u64)>,
+    /// The homes that have promised in a streak in which this one has yet to take note of what they have.
+    untold: BTreeSet<CellId>,
     wanted_at: Duration,
     /// Until then it has work that some home before it could not run.
     needed_until: Duration,
@@ -185,8 +187,9 @@ impl Leases {
         let is_alone = others.is_empty() && self.promises.holders(stretch, now).next().is_none();
         let state = SeatState { until: if is_alone { Duration::MAX } else { Duration::ZERO }, ..SeatState::default() };
         let seat = Arc::new(Seat { others, state: Mutex::new(state), express: Arc::default() });
-        let (rounds, streaks, wanted_at, needed_until, kept_until, oldest, is_closing) = Default::default();
-        let tenure = Tenure { stretch, seat, rounds, streaks, wanted_at, needed_until, kept_until, oldest, is_closing };
+        let (rounds, streaks, untold, wanted_at, needed_until, kept_until, oldest, is_closing) = Default::default();
+        let tenure =
+            Tenure { stretch, seat, rounds, streaks, untold, wanted_at, needed_until, kept_until, oldest, is_closing };
         self.tenures.insert(start, tenure);
         start
     }
@@ -283,7 +286,8 @@ impl Leases {
             self.term.note_delay(now.saturating_sub(round.asked_at), now);
         }
         // In an unbroken streak it has neither led nor kept another leader's copy, and its plain writes may be a backlog.
-        let known = known.filter(|_| tenure.streaks.get(home) != Some(&streak));
+        tenure.untold.extend((tenure.streaks.get(home) != Some(&streak)).then(|| home.clone()));
+        let known = known.filter(|_| tenure.untold.contains(home));
         tenure.streaks.extend(holds.then(|| (home.clone(), streak)));
         let state = &mut *tenure.seat.state.lock();
         if round.grants.len() == 1 {
@@ -298,6 +302,7 @@ impl Leases {
         // One that is back and serves may have decided while it was cut off.
         if let Some(known) = known.as_ref().filter(|_| !holds || takes_copies) {
             state.owed.insert(home.clone(), known.clone());
+            tenure.untold.remove(home);
         } else if let Some((known, owed)) = known.zip(state.owed.get_mut(home)) {
             // A restart takes what it had not saved.
             *owed = owed.meet(&known);
@@ -348,9 +353,12 @@ impl Leases {
                 false => BidKind::Takeover,
             };
             for home in if is_plea { holders } else { tenure.seat.others.iter().collect() } {
+                // A home answers a renewal with what it has only once, and that answer may have been lost or come too early.
+                let must_tell =
+                    holds && tenure.untold.contains(home) && !tenure.seat.state.lock().without_copies.contains(home);
                 messages.entry(home.clone()).or_insert_with(blank).bids.push(Bid {
                     stretch: tenure.stretch,
-                    kind,
+                    kind: if must_tell { BidKind::Takeover } else { kind },
                     waits_since_ms: tenure.waits_since_ms(now),
                 });
             }

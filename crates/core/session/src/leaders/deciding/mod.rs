@@ -304,7 +304,8 @@ impl Executor {
         if state.owed.is_empty() && state.uncopied.is_none() {
             return true;
         }
-        let owed = Knowledge::joined(state.owed.values());
+        let in_reach = state.owed.iter().filter(|(home, _)| self.leaders.reach(home) != Reach::Away);
+        let owed = Knowledge::joined(in_reach.map(|(_, owed)| owed));
         drop(state);
         (only_appends || self.keeps_up(seat, now)) && self.poll_cover(key, &owed, writer, Waker::noop(), now)
     }

@@ -10,7 +10,7 @@ use cellmesh_map::Stretch;
 use cellmesh_replica::Lsn;
 
 use super::express::Sent;
-use super::lease::{Reach, Seat};
+use super::lease::Seat;
 use super::{comes_before, other_homes};
 use crate::Service;
 use crate::forward::{Job, Ticket};
@@ -67,10 +67,7 @@ impl Rounds {
         leases.review(|stretch, Seat { others, state, .. }| {
             let span = stretch.span();
             state.lock().forgive_bystanders(uptime);
-            state
-                .lock()
-                .owed
-                .retain(|home, owed| reach(home) != Reach::Away && !executor.replica.latest(&span).0.covers_all(owed));
+            state.lock().owed.retain(|_, owed| !executor.replica.latest(&span).0.covers_all(owed));
             map.ranges_in(stretch).all(|range| other_homes(range, &executor.cell).eq(others))
                 && view.served.gaps(&span).next().is_none()
                 && !executor.must_give_way(map.range_at(stretch.start))
