@@ -232,7 +232,6 @@ impl Service {
     /// Tells linked cells for about how long this one's disk or processor keeps holding up requests, or zero if they do not.
     pub fn announce_lag(&self, lag: Duration) {
         self.forwarder.announce_lag(lag);
-        self.executor.leaders.deciding.is_stalled.store(lag > self.config.forward.lag_borne(), Ordering::Release);
     }
 
     /// Whether other cells' writes wait because the store is behind. A hold for another home's sake would be no shorter elsewhere.

@@ -118,8 +118,6 @@ pub(crate) struct Held {
     pub known: Vector,
     /// How far its disk has the writes of the actor that was asked about.
     pub saved_sequence: u64,
-    /// Whether it has announced a lag at which no decision could wait for its disk.
-    pub is_stalled: bool,
 }
 
 /// What a home asks of another, so as to run deciding work.

@@ -1,8 +1,6 @@
 //! A decision's reply waits until a second home has it on disk, and leaves only if the lease has held up to then.
 //!
 //! So the next leader hears of every decision that was confirmed, however this one ends, and however long it was held up.
-//! If all other homes say that their disks stall, it is enough that they have it in memory. It is then lost only if they crash as well,
-//! as it would be if they had been dead already.
 //! Work that writes nothing may show an earlier decision, and then waits in the same way.
 
 use std::collections::VecDeque;
@@ -116,14 +114,7 @@ impl Executor {
         let (uptime, state) = (self.host.uptime(now), seat.state.lock());
         let is_copied = holders.iter().any(|cell| state.is_promised_by(cell, uptime));
         drop(state);
-        let mut homes = if is_copied { SmallVec::new() } else { self.takers_of_copies(seat) };
-        let has_it_in_memory = |home: &&CellId| {
-            let has_it = seat.express.lock().is_stalled_with(home, write);
-            has_it && seat.state.lock().is_promised_by(home, uptime)
-        };
-        if waited >= COPY_TIME && homes.iter().all(has_it_in_memory) {
-            homes.clear();
-        }
+        let homes = if is_copied { SmallVec::new() } else { self.takers_of_copies(seat) };
         homes.iter().for_each(|home| self.host.hurry_to(home));
         match homes.is_empty() {
             _ if waited < SYNC_TIME => {}

@@ -4,7 +4,6 @@
 //! It goes as forwarded work, which passes bulk sync. The answer waits for no disk, and says how much is saved.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -102,11 +101,6 @@ impl Express {
         let held = self.keys.get(key).filter(|it| it.dot.actor == dot.actor).into_iter().flat_map(|it| &it.held);
         held.filter(move |(_, it)| it.saved_sequence >= dot.sequence).map(|(home, _)| home)
     }
-
-    /// Whether a home has said that it has merged a write, and that its disk stalls.
-    pub fn is_stalled_with(&self, home: &CellId, (key, dot): &(Blob, Dot)) -> bool {
-        self.keys.get(key).and_then(|it| it.held.get(home)).is_some_and(|it| it.is_stalled && it.known.has(*dot))
-    }
 }
 
 /// One message for a home that has confirmed so much to sync, with its bytes and the place in the log that it waits for.
@@ -198,7 +192,6 @@ impl Executor {
 
     /// Merges what a leader has sent, and says what this home then has.
     pub fn take_express(&self, keys: &[Expressed], reader: u64, now: Now) -> Ran {
-        let is_stalled = self.leaders.deciding.is_stalled.load(Ordering::Acquire);
         let held = keys.iter().map(|Expressed { key, dot, cargo }| {
             match cargo {
                 Cargo::Nothing => {}
@@ -209,7 +202,7 @@ impl Executor {
             let span = Border::around_key(Position::of(key), key);
             let saved = self.replica.known_since(&span, self.replica.synced());
             let saved_sequence = if saved.1 <= self.replica.synced() { saved.0.least(&span).get(dot.actor) } else { 0 };
-            Held { known: self.replica.latest(&span).0.least(&span), saved_sequence, is_stalled }
+            Held { known: self.replica.latest(&span).0.least(&span), saved_sequence }
         });
         let held = Vec::from_iter(held);
         self.replica.expect_sync(Lsn::MAX);

@@ -49,8 +49,6 @@ pub(crate) struct Deciding {
     errands: Mutex<Vec<express::Errand>>,
     /// Whether the leases are to be looked at before their time.
     has_news: AtomicBool,
-    /// Whether this cell has announced a lag at which no decision could wait for its disk.
-    pub is_stalled: AtomicBool,
     waker: OnceLock<Waker>,
 }
 
@@ -114,8 +112,8 @@ impl<'a> Motion<'a> {
 
 impl Deciding {
     pub fn new(run: Actor) -> Self {
-        let (seats_without_lease, doubts, errands, has_news, is_stalled, waker) = Default::default();
-        Self { leases: Mutex::new(Leases::new(run)), seats_without_lease, doubts, errands, has_news, is_stalled, waker }
+        let (seats_without_lease, doubts, errands, has_news, waker) = Default::default();
+        Self { leases: Mutex::new(Leases::new(run)), seats_without_lease, doubts, errands, has_news, waker }
     }
 
     /// Has the leases looked at soon.

@@ -14,7 +14,7 @@ fn load(world: &mut World, cell: &str) {
 }
 
 /// Writing to the store would sync the log too.
-fn stop_disk(world: &mut World, cell: &str, is_stopped: bool) {
+pub fn stop_disk(world: &mut World, cell: &str, is_stopped: bool) {
     world.stick_disk(cell, is_stopped);
     world.hold(cell, TaskKind::WriteBack, is_stopped);
 }
@@ -105,52 +105,9 @@ fn a_leader_whose_disk_is_slow_loses_its_lease() {
 }
 
 #[test]
-fn of_two_homes_a_leader_whose_disk_is_slow_loses_its_lease_too() {
-    assert_eq!(pass_over_a_leader_whose_disk_stands_still(2), ["OK nil nil"; 40]);
-}
-
-/// Has a home's disk stand still, and that home say so, as a server does after a second.
-fn stall(world: &mut World, home: &str) {
-    stop_disk(world, home, true);
-    world[home].service.announce_lag(SECOND);
-}
-
-#[test]
-fn a_second_home_that_says_that_its_disk_stalls_stops_no_decision() {
-    let mut world = World::meshed(2);
-    let [first, second] = homes_of(&world, "{lock}");
-    assert_eq!(race(&mut world, &[first], "{lock}before", 1), ["OK"]);
-    stall(&mut world, second);
-    assert_eq!(race(&mut world, &[first, FIELD], "{lock}", 200), ["OK nil"; 200]);
-}
-
-#[test]
-fn beside_a_home_whose_disk_stalls_the_leaders_crash_undoes_no_decision() {
-    let mut world = World::meshed(2);
-    let [first, second] = homes_of(&world, "{q}");
-    assert_eq!(world.run_at(first, "RPUSH {q} old a b; LPOP {q}"), "3; old");
-    stall(&mut world, second);
-    world.hold(first, TaskKind::Send, true);
-    assert_eq!(world.run_at(first, "LPOP {q}"), "a");
-    world.crash(first);
-    stop_disk(&mut world, second, false);
-    world.pass(SECOND * 5);
-    assert_eq!(world.run_at(second, "LPOP {q}"), "b");
-}
-
-#[test]
-fn a_home_whose_disk_stalls_does_not_stand_in_for_one_that_can_save() {
-    let mut world = World::meshed(3);
-    let [first, second, third] = homes_of(&world, "{q}");
-    assert_eq!(world.run_at(first, "RPUSH {q} old a b; LPOP {q}"), "3; old");
-    stall(&mut world, second);
-    stop_disk(&mut world, third, true);
-    let popper = world.connect(first);
-    world.send(popper, "LPOP {q}");
-    world.pass(SECOND * 2);
-    assert_eq!(world.take(popper), "");
-    stop_disk(&mut world, third, false);
-    assert_eq!(world.receive(popper, 1), "a");
+fn no_lock_is_won_while_only_one_home_can_save_it() {
+    let races = pass_over_a_leader_whose_disk_stands_still(2);
+    assert!(!races.concat().contains("OK"), "{races:?}");
 }
 
 #[test]

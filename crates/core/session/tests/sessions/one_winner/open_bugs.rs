@@ -78,3 +78,16 @@ fn a_home_that_asks_has_the_result_before_it_replies_though_its_sync_is_late() {
         assert_eq!(length, "OK; 0", "the home has replied without the result");
     }
 }
+
+/// See `journal/bugs/found-tdecide-6-a-slow-second-home-stops-decisions.md`.
+#[test]
+#[should_panic(expected = "a decision waits for the second home's disk")]
+fn a_second_homes_slow_disk_fails_decisions_no_longer_than_its_death() {
+    let mut world = World::meshed(2);
+    let [first, second] = homes_of(&world, "{lock}");
+    assert_eq!(race(&mut world, &[first], "{lock}before", 1), ["OK"]);
+    late_copies::stop_disk(&mut world, second, true);
+    world[second].service.announce_lag(SECOND);
+    let races = race(&mut world, &[first], "{lock}", 200);
+    assert!(races[100..].iter().all(|it| it == "OK"), "a decision waits for the second home's disk: {races:?}");
+}
