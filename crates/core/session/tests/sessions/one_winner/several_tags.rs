@@ -98,3 +98,45 @@ fn of_two_transactions_that_read_what_the_other_writes_one_sees_that() {
     let replies = clients.map(|client| world.receive(client, 4));
     assert!(replies.iter().any(|reply| reply.ends_with("[OK 1]")), "each has missed the other");
 }
+
+#[test]
+fn of_two_deciding_transactions_that_each_write_what_the_other_reads_one_fails() {
+    for (first, second, won) in
+        [("WATCH A; GET A", "MULTI; SET B 1; EXEC", "[OK]"), ("PING", "MULTI; SETNX A 1; SET B 1; EXEC", "[1 OK]")]
+    {
+        let mut world = World::meshed(3);
+        let [one, other, _] = led_keys(&world);
+        assert_eq!(world.run_at("c", &format!("LPOP {one}; LPOP {other}")), "nil; nil");
+        let sides = [("a", &one, &other), ("b", &other, &one)].map(|(cell, read, written)| {
+            let (client, name) = (world.connect(cell), |form: &str| {
+                form.replace(" A", &format!(" {read}")).replace(" B", &format!(" {written}"))
+            });
+            world.run(client, &name(first));
+            (client, name(second))
+        });
+        sides.iter().for_each(|(client, commands)| world.send(*client, commands));
+        let replies = sides.map(|(client, _)| world.receive(client, second.split(';').count()));
+        assert!(replies.iter().filter(|it| it.ends_with(won)).count() <= 1, "{replies:?}");
+        assert!(!replies.concat().contains('-'), "{replies:?}");
+    }
+}
+
+#[test]
+fn a_transactions_entry_gets_its_id_in_order_whichever_tag_comes_first() {
+    for opening in ["SET KEY 1 NX", "XADD KEY * a 1"] {
+        let mut world = World::meshed(3);
+        let [key, stream, _] = led_keys(&world);
+        // Only the lease can then put the later entry after the earlier.
+        world.set_clock_error("b", 200);
+        world.run_at("b", &format!("XADD {stream} * a old"));
+        world.run_at("a", &opening.replace("KEY", &key));
+        world.pass(SECOND);
+        world.hold("b", TaskKind::Send, true);
+        world.run_at("b", &format!("XADD {stream} * a earlier"));
+        world.run_at("a", &format!("MULTI; {}; XADD {stream} * a later; EXEC", opening.replace("KEY", &key)));
+        world.hold("b", TaskKind::Send, false);
+        world.pass(SECOND * 2);
+        let last = world.run_at("c", &format!("XREVRANGE {stream} + - COUNT 1"));
+        assert!(last.contains("later"), "{opening}: {last}");
+    }
+}
