@@ -200,6 +200,15 @@ fn a_restored_depot_links_to_one_that_was_admitted_after_its_backup_and_has_lost
     }
 }
 
+/// seeds-7: the stand-in for Raft gives an admitted voter its map with no link, and so with no warrant.
+#[test]
+#[should_panic(expected = "core-0 is still Joining")]
+fn a_depot_that_was_admitted_just_before_a_restore_joins() {
+    let script = "seed 2100015330 cores 2 fields 0 copies 1 keys 6 members 1: wipe 0; retire 0; wait 5582; retire 2; \
+                  wait 500; backup 1; retire 2; wait 500; admit 0; drain 1; wait 3; retire 641 6 38; wait 2; restore 1";
+    run(&script.parse().unwrap(), false).unwrap();
+}
+
 /// They are kept apart from the known cases, since each new one of those changes the script of every third seed.
 #[test]
 fn the_shrunk_scripts_of_seeds_that_once_failed_pass() {
