@@ -23,7 +23,7 @@ It read the manual, the journal and the tests, and ran nothing. P and X numbers 
 | W13 | Reads may fail when a depot dies or freezes. | Sound for a key whose last change only that depot has, since the other answer is an older value. **Open** as R3: nobody has shown that [the storms' refusals](leaving-a-silent-home.md) were all of that kind. |
 | W14 | A token's repeat gets `UNCERTAIN` during a clean restart of the home that ran it. | **Open** (P125). A home that stops could hand over its recent replies, as it does its writes. |
 | W15 | A depot's deciding write waits for a link. | By design: the interface says so, and the guarantees now list it. |
-| W16 | The guarantees say that SIGTERM fails no request, though some failed. | Narrowed, and **open**: [rolling-4](bugs/rolling-4-a-far-ships-lock-is-sent-back.md), [overload-1](bugs/overload-1-late-reads-and-replies.md). |
+| W16 | The guarantees say that SIGTERM fails no request, though some failed. | Narrowed, and **open**: [overload-1](bugs/overload-1-late-reads-and-replies.md). |
 | W17 | The README no longer said that a starved storm ends in refusals. | It says so again. The bug is **open**: [storm-2](bugs/storm-2-words-are-late-in-a-large-merge.md). |
 | W18 | Windows of sync grew. | Those between homes are back to 75 ms. The rest is a cost, within P58. |
 | W19 | An expired edit that stays became the rule. | **Open**: L19. |
@@ -34,7 +34,7 @@ It read the manual, the journal and the tests, and ran nothing. P and X numbers 
 | | the limit | now |
 | --- | --- | --- |
 | L2 | A client that resends counts twice. | Sound ([sessions-14](bugs/sessions-14-a-late-reply-is-sent-again.md)), also for a pipeline that pauses during a stop ([sess-4](bugs/sess-4-clean-stop-doubles-a-pipeline.md)). The late replies that provoke it are **open**: [overload-3](bugs/overload-3-late-refusals.md). |
-| L3 | Two cells win one lock or pop. | Sound across a cut, and fixed for several tags. A linked field cell and `JSON.SET NX` are the interface's. **Open** for `JSON.ARRPOP`: two linked depots can pop one element, against P73. It could decide, as other pops do. |
+| L3 | Two cells win one lock or pop. | Sound across a cut, and fixed for several tags. A linked field cell and `JSON.SET NX` are the interface's. [Fixed](bugs/L3-two-depots-pop-one-element-of-a-document.md) for `JSON.ARRPOP`. |
 | L4 | A dead home's last answered writes are missing until it is back. | The interface allows it for pools. **Open** for cluster clients (P24): after 0.4 s a leader answers alone, though another home is linked ([sessions-13](bugs/sessions-13-a-dead-leaders-last-writes.md)). It could give `UNCERTAIN` instead, as it does for a decision. |
 | L5 | `XREAD` misses late entries, and with no group a trim takes them first. | By design: the interface has both. |
 | L6 | Two depots that only a field cell joins give old values. | By design: W4. |
@@ -60,7 +60,7 @@ A narrowing is an open bug, unless the changelog records it as a fix's cost or a
 | P74 | A transaction's or a script's messages may be lost if its client has gone, or its reply is `UNCERTAIN`. | The first is fixed: [P74](bugs/P74-messages-go-with-their-client.md). The second takes a fault. |
 | P74 | A stopped cell's queued messages can be lost, and after a change of uplink some come out of order. | The first now closes the subscribers: [wclients-7](bugs/wclients-7-a-new-uplink-loses-queued-messages.md). The second is **open**: [aclients-4](bugs/found-aclients-4-a-new-uplink-overtakes-messages.md). |
 | P126 | A depot's stop takes over 15 s while writes that only it has are crossing. | The price of P125: [wcore-6](bugs/found-wcore-6-a-clean-stop-keeps-a-large-write.md). No cell can keep both on a slow link. |
-| P78 | A leader is left after up to 5 s and not 1.3 s, and an unconfirmed decision gets `UNCERTAIN`. | Recorded. But far homes do not take over at all, which is **open**: [bclients-2](bugs/found-bclients-2-far-homes-decide-nothing-with-one-down.md). |
+| P78 | A leader is left after up to 5 s and not 1.3 s, and an unconfirmed decision gets `UNCERTAIN`. | Recorded. Far homes did not take over at all, which is fixed: [bclients-2](bugs/found-bclients-2-far-homes-decide-nothing-with-one-down.md). |
 | P82, P101 | A script or query has less than 64 MiB at a small cell. | Recorded. |
 | P119 | A key is merged from all backups, and left if one has seen it go. | Recorded. |
 | P129 | Large work waits while another client's unsent replies hold the room, and can get `BEHIND`. | **Open**: [wroom-5](bugs/found-wroom-limits-that-refused-too-much.md). |

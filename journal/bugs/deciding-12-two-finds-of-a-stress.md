@@ -1,8 +1,16 @@
 # deciding-12: two finds of a stress of moves and clean restarts
 
-**Both are open and untraced, and have no test.** They came in one run of three, on a machine whose disk and processors were overloaded.
+**The first is open and untraced, and has no test. The second is fixed.** They came in one run of three, on a machine whose disk and processors were overloaded.
 
 **A false report of lost writes.** Two seconds after a depot's clean restart, cells logged `lost writes: their disk is gone` for it. No disk was lost, and the check missed no write.
 
 **A cluster client's pipeline out of order.** During a stop and a move, redis-py sent a read, a write and a read of one key. The first read showed that write, and more than the second did.
-A guess is that only the first was redirected, and was sent again after the others had run.
+
+**Cause.** The first got `MOVED`, the cell then came to lead the key, and the others ran. A cluster client sends redirected commands again after all the rest.
+The first find was not traced, but a model tester has since seen just that with 300 pushes (ccore-6).
+
+**Fix.** A connection that has given `MOVED` for a hash slot gives it again until it has run all its input, for at most 10 s.
+
+**Left.** A pipeline that arrives in parts, with a gap just between two commands, looks like two pipelines. Holding the redirect over a gap would send a client that follows it round in circles.
+
+**Test.** `leaders::a_pipeline_is_redirected_for_a_key_to_its_end_…` in `sessions`.

@@ -11,3 +11,4 @@
 **Left.** If that home's own map lacks the leader too, it cannot ask it to give way, and the answer is still `BEHIND`.
 
 **Test.** `one_winner::a_cell_whose_map_lacks_the_new_leader_can_decide` in `sessions`. Its world has no sync, so it now brings the new leader's write to the old home by hand.
+`one_winner::open_bugs::a_cell_can_decide_though_…` shows what is left, and is expected to fail. That home must also have no link to the leader, or it knows it by its own promise.

@@ -14,3 +14,4 @@ Three heals among real depots gave `UNCERTAIN` twice before, and never after.
 **Left.** A write that takes longer than that at its home.
 
 **Tests.** `dial::tests::a_route_that_is_quicker_…` in `net`, and `deciding::no_answer_is_lost_when_a_carried_link_…` in `cells`.
+`one_winner::open_bugs::a_write_that_waits_at_its_home_…` in `sessions` shows what is left, and is expected to fail. The simulator has no carried links, so it replaces a link by hand.

@@ -8,4 +8,8 @@
 
 **Test.** `a_token_that_repeats_a_pop_on_a_new_connection_finds_its_job` in `sessions/causes.rs`. Only the tester's script shows the recall.
 
-**Not traced.** That test first ran at every depot. At one that had not fetched the queue from the backlog, the first pop under a token gave nil, where a plain pop gives the element.
+**A nil that is no bug.** That test first ran at every depot. At one that had not fetched the queue from the backlog, the first pop under a token gave nil, where a plain pop gave the element.
+A trace showed that only the leader differed. The plain pop ran at the first home, which had fetched the queue. The one with the token ran at the asking home, which had got the idle lease first.
+
+A write waits for no backlog, so both kinds give nil at every depot while none has fetched the queue. Both give the element at any depot that has shown it, which is the promise:
+`one_winner::behind_a_backlog_a_pop_gets_what_its_depot_has_shown_…` in `sessions`. No code was changed.

@@ -13,3 +13,4 @@
 **Left.** A decision from another cell still needs up to three such round trips, and so can miss its deadline. 0.6.0 needs two, and misses it less often.
 
 **Tests.** `one_winner::a_backlog_of_other_keys_stops_no_decision` and `one_winner::late_copies::` in `sessions`.
+`one_winner::open_bugs::a_forwarded_decision_is_answered_…` shows what is left, and is expected to fail.

@@ -32,3 +32,8 @@ Its disk is the same. In the second it must decide within 5 s, so in the first i
 Three tests that had demanded a confirmation with one disk now demand it with two.
 
 **A second model's verdict.** The histories hold for a copy in memory. They do not make the refusals unavoidable: a leader already decides alone beside a dead or full home, at the same risk, and a slow home could declare itself unable to write. Refusing is the safer choice, but it leaves the first find open with two homes (P128), and the three earlier tests were not wrong.
+
+**Built and taken back again** (`90ad2875`). If every other home had announced a lag of over 0.65 s, a copy in their memory counted after 0.4 s. Decisions went on, and the leader's crash alone undid none.
+But the first history above remained, so it traded a refusal for a wrong answer. A slow home that declares itself unable to write has the same loss after one crash.
+
+**Open.** `one_winner::open_bugs::a_second_homes_slow_disk_…` in `sessions` is expected to fail.

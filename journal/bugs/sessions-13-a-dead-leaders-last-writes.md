@@ -17,9 +17,15 @@ A dead leader also took with it what it had read ahead of a ship's backlog. So a
 though a dark cell must take writes. The leader could only have withheld its reply, though a write must not wait on a dark link. The contract excepts a write that only a cell out of reach has.
 
 **Tests.** In the `sessions` tests, `leaders::what_a_leader_has_shown_outlives_it`, `a_new_leader_shows_what_a_dead_one_had_read_ahead_of_a_backlog` and `leaders::homes_that_confirm_nothing_hold_up_one_reply_for_a_moment_and_no_other`.
-`leaders::a_write_that_only_its_dead_leader_has_is_missing_until_that_is_back` shows what is left, and shows the limit.
+`leaders::a_write_that_was_answered_while_sync_was_late_outlives_its_leader` shows what is left, and is expected to fail.
 
 **Cost.** A write on the cluster port takes a round trip to the nearest home and that home's sync longer, and its sync between homes is no longer batched. 128 KiB for each leader.
 After a failover beside a backlog, cluster clients wait for each key that the backlog has changed, writes too. That is the open bug [tsess-4](tsess-4-a-failover-refuses-writes-beside-a-backlog.md).
 
 **A second model's verdict.** The argument holds for a leader with no linked home. With one linked, the 0.4 s are a choice, so [that part is open](../weakened-promises.md#limits-that-were-doubted).
+
+| weighed for that part, and not built | why not |
+| --- | --- |
+| Hold the reply to its deadline, and then give `UNCERTAIN` or `BEHIND` | Behind a backlog between homes, all cluster clients of a written hash slot would fail for as long as that lasts. So they would in the first seconds of a silent cut. |
+| Send late keys by express, as for decisions | A home takes about 8,000 keys that way until the backlog has passed. Plain writes use that up in seconds, and decisions would then fail too. |
+| Have the leader tell the homes that it answers alone | The next leader could only refuse the whole range until the dead one is back. |
