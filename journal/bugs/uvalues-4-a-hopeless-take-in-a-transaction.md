@@ -24,7 +24,7 @@ The second read is now made only after a failed errand.
 
 **Still open.** If the failed errand takes over 0.65 s, there is no time for a second, and the small take is `SHORT`. One errand that brings a part of what it asks for would need a new link message.
 `stock::over_a_very_slow_link_a_hopeless_take_leaves_a_small_one_its_stock_too` is expected to fail.
-If the takes that fit all shares need a dark ship's, the last errand fails too, and one that a linked ship could cover is `SHORT`. That has no test.
+If the takes that fit all shares need a dark ship's, the last errand fails too, and one that a linked ship could cover is `SHORT`. `stock::a_take_that_needs_a_dark_ships_share_…` is expected to fail too.
 
 **Test.** `stock::a_hopeless_take_in_a_transaction_leaves_a_small_one_its_stock` in `cells` fails without the fix.
 

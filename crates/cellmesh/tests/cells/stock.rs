@@ -141,6 +141,23 @@ async fn over_a_very_slow_link_a_hopeless_take_leaves_a_small_one_its_stock_too(
     assert_eq!(small, 0.into());
 }
 
+/// The same bug.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the small take is short")]
+async fn a_take_that_needs_a_dark_ships_share_leaves_a_small_one_that_of_a_linked_ship() {
+    let cluster = &start(1, 3).await.unwrap();
+    cluster.run("core-1", "STOCK.ADD rice 110").await.unwrap();
+    cluster.wait_for_reply("core-1", "STOCK.GIVE rice field-2 10", "100").await.unwrap();
+    cluster.wait_for_reply("core-1", "STOCK.GIVE rice field-3 100", "0").await.unwrap();
+    cluster.wait_until_caught_up().await.unwrap();
+    cluster.relay.isolate("field-3", Cut::Reset);
+    let order = ["MULTI", "STOCK.TAKE rice 5", "STOCK.TAKE rice 50", "STOCK.TAKE rice 500", "EXEC"].map(Command::from);
+    let replies = cluster.connect("field-1").await.unwrap().pipeline(&order).await.unwrap();
+    let small = &replies[4].as_list().unwrap()[0];
+    assert_ne!(cellmesh_harness::ReplyExt::error_code(small), Some("SHORT"), "the small take is short");
+    assert_eq!(*small, 0.into());
+}
+
 /// The reply to the small take, at a round trip that leaves no time for a second errand.
 async fn take_beside_a_hopeless_take() -> Result<Reply> {
     let cluster = &start(1, 1).await?;
