@@ -10,14 +10,14 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
-use cellmesh_crdt::{CellId, Dot, Now, Tier, Vector, protocol};
+use cellmesh_crdt::{Actor, CellId, Dot, Now, Tier, Vector, protocol};
 use itertools::Itertools;
 
 use super::announcer::FeedId;
 use super::causes::PastCauses;
 use super::channels::Publication;
 use super::lost::Losses;
-use super::recent::{GAP_MAX, Heard, Recent};
+use super::recent::{GAP_MAX, Heard, RUNS_MAX, Recent};
 use super::resuming::Resuming;
 use super::topic::Event;
 use super::wire::{Ask, InterestId, Loss, Missed, Tell};
@@ -43,7 +43,8 @@ pub(super) struct FieldHearer {
     user: Arc<User>,
     /// When it began, unless that was before this cell's start.
     begun_at: Option<Duration>,
-    wants_stamps: bool,
+    /// How far earlier uplinks had come, if it wants stamps.
+    heard: Option<Vector>,
     subscriber_count: u32,
 }
 
@@ -65,6 +66,8 @@ pub(super) struct Messages {
     pub begun_at: BTreeMap<InterestId, Duration>,
     pub resuming: Resuming,
     pub recent: Recent,
+    /// The core cell that each run's last message came from, while that link stands.
+    pub carriers: BTreeMap<Actor, CellId>,
     /// What each link has had no room for.
     pub skipped: BTreeMap<CellId, Losses>,
     past_causes: PastCauses,
@@ -147,9 +150,7 @@ impl Notifier {
         let hops = self.next_hops().into_iter().filter(|hop| new_hops.contains(hop)).collect_vec();
         if !hops.is_empty() {
             if self.post.tier == Tier::Core {
-                let (losses, is_first_stop) = (self.messages.recent.losses(GAP_MAX, now.uptime), self.is_first_stop());
-                let losses = losses.filter(move |it| is_first_stop(it.stamp)).collect_vec();
-                losses.iter().for_each(|loss| self.pass_loss(&hops, loss, None));
+                self.untold_losses(now).iter().for_each(|loss| self.pass_loss(&hops, loss, None));
             }
             for (stamp, publication, age_ms) in self.came_here_first(GAP_MAX, now) {
                 self.pass_to(&hops, (Some(stamp), age_ms), &publication);
@@ -158,6 +159,14 @@ impl Notifier {
         if self.messages.passed_at.is_some_and(|at| now.uptime < at + GAP_MAX) {
             self.dial_cores(now);
         }
+    }
+
+    /// What a new link will not be sent again. That is all of a run that no linked cell speaks for.
+    fn untold_losses(&self, now: Now) -> Vec<Loss> {
+        let (Messages { recent, carriers, .. }, is_first_stop) = (&self.messages, self.is_first_stop());
+        let is_orphan = |stamp: Dot| !is_first_stop(stamp) && !carriers.contains_key(&stamp.actor);
+        let old = recent.losses(GAP_MAX, now.uptime).filter(|it| is_first_stop(it.stamp));
+        old.chain(recent.losses(Duration::ZERO, now.uptime).filter(|it| is_orphan(it.stamp))).collect()
     }
 
     /// The kept messages below this age of this cell's clients and of its field cells, each with its age in milliseconds.
@@ -189,7 +198,7 @@ impl Notifier {
                 let is_missed = |stamp: Dot| !heard.has(stamp) && !stamp.actor.is_of(&id.0);
                 let has_gap = must_be_whole && self.messages.recent.dropped.stamps().dots().any(is_missed);
                 let within = Duration::from_millis(within_ms.into());
-                if !self.add_hearer(&id, topic, user.filter(|_| !has_gap), Some(within)) {
+                if !self.add_hearer(&id, topic, user.filter(|_| !has_gap), Some((within, heard.clone()))) {
                     return;
                 }
                 let causes = self.messages.past_causes.of(&self.messages.topics[&id], now.uptime);
@@ -235,15 +244,22 @@ impl Notifier {
 
     /// Returns whether the field cell's user may hear the topic. If not, it is told so.
     ///
-    /// Only an interest that wants stamps gives its age.
-    fn add_hearer(&mut self, id: &FeedId, topic: Topic, user: Option<Arc<User>>, age: Option<Duration>) -> bool {
+    /// Only an interest that wants stamps gives its age, and what it has heard.
+    fn add_hearer(
+        &mut self,
+        id: &FeedId,
+        topic: Topic,
+        user: Option<Arc<User>>,
+        past: Option<(Duration, Vector)>,
+    ) -> bool {
         let has_room = self.messages.bytes() < self.executor.config.notification_bytes_max;
         let Some(user) = user.filter(|user| has_room && topic.is_open_to(user)) else {
             self.post.tell(id, Tell::Hearing(false));
             return false;
         };
-        let (wants_stamps, begun_at) = (age.is_some(), self.polled_at.uptime.checked_sub(age.unwrap_or_default()));
-        self.messages.add(id.clone(), topic, Some(FieldHearer { user, begun_at, wants_stamps, subscriber_count: 1 }));
+        let (age, heard) = past.unzip();
+        let begun_at = self.polled_at.uptime.checked_sub(age.unwrap_or_default());
+        self.messages.add(id.clone(), topic, Some(FieldHearer { user, begun_at, heard, subscriber_count: 1 }));
         true
     }
 
@@ -256,6 +272,9 @@ impl Notifier {
         now: Now,
     ) {
         if !self.post.is_field(from) {
+            if let Some(stamp) = stamp.filter(|_| self.messages.carriers.len() < RUNS_MAX) {
+                self.messages.carriers.insert(stamp.actor, from.clone());
+            }
             // A depot that returns has old users for a moment.
             let later = publication.revision.and_then(|it| self.executor.users.later_than(&publication.user, it));
             if later.is_none_or(|user| publication.check(&user).is_ok()) {
@@ -264,6 +283,7 @@ impl Notifier {
         } else if stamp.is_none_or(|it| it.actor.is_of(from))
             && let Some(user) = user.filter(|it| publication.check(it).is_ok())
         {
+            stamp.inspect(|it| _ = self.messages.carriers.remove(&it.actor));
             publication.causes.retain(|cause| self.may_name(from, &user, cause));
             self.dial_cores(now);
             self.take_in(mark, &publication, Some(from), now);
@@ -313,7 +333,7 @@ impl Notifier {
                         && self.post.keeps_up(&id.0)
                         && it.user.may_subscribe(&publication.channel, false) =>
                 {
-                    let tell = match stamp.filter(|_| it.wants_stamps) {
+                    let tell = match stamp.filter(|_| it.heard.is_some()) {
                         Some(stamp) => {
                             self.post.tell_causes(id, &publication.causes);
                             Tell::Published(stamp, event.clone())
@@ -350,7 +370,10 @@ impl Notifier {
             Some(channel) => Topic::matching(hearers, channel).collect_vec(),
             None => hearers.iter().filter(|(topic, _)| !topic.is_of_keys()).map(|(_, ids)| ids).collect_vec(),
         };
-        let missed = topics.into_iter().flatten();
+        // This cell has forgotten what it had before its start. A field cell's stamps tell only of its own channels.
+        let is_vague = channel.is_none() && Duration::from_millis((*age_ms).into()) > self.polled_at.uptime;
+        let has_had = |it: &FieldHearer| is_vague || it.heard.as_ref().is_some_and(|heard| heard.has(*stamp));
+        let missed = topics.into_iter().flatten().filter(|(_, hearer)| !hearer.as_ref().is_some_and(has_had));
         let missed = missed.filter(|(id, hearer)| !stamp.actor.is_of(&id.0) && !self.began_after(*age_ms, id, hearer));
         missed.map(|(id, _)| id.clone()).collect_vec().iter().for_each(|id| self.end_hearer(id));
     }

@@ -343,6 +343,7 @@ impl Notifier {
         self.post.links.remove(peer);
         self.unsent.handle_link_down(peer);
         self.messages.skipped.remove(peer);
+        self.messages.carriers.retain(|_, carrier| carrier != peer);
         self.stalled.remove(peer);
         self.post.asks.retain(|((listener, _), _)| listener != peer);
         self.checks.forget(peer);

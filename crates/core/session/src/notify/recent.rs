@@ -21,7 +21,7 @@ const KEPT_TIME: Duration = Duration::from_secs(60);
 const REMEMBERED_TIME: Duration = Duration::from_secs(600);
 /// Of a younger message, other cells still know whether they have had it.
 pub(super) const REPEAT_AGE_MAX: Duration = Duration::from_secs(REMEMBERED_TIME.as_secs() / 2);
-const RUNS_MAX: usize = 4096;
+pub(super) const RUNS_MAX: usize = 4096;
 
 /// The last number that has come from each run, and when.
 #[derive(Default)]

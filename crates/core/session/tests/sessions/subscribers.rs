@@ -267,6 +267,43 @@ fn a_depots_new_link_closes_just_those_subscribers_whose_messages_are_not_sent_a
 }
 
 #[test]
+fn a_depot_that_was_cut_off_learns_of_missed_messages_whose_cell_is_dark_or_has_restarted() {
+    for (from, gap) in [FIELD, "b"].into_iter().cartesian_product([SECOND, SECOND * 20]) {
+        let mut world = World::new();
+        let [listener, bystander] = ["news", "other"].map(|it| listen(&mut world, "c", &format!("SUBSCRIBE {it}")));
+        publish(&mut world, (from, "other"), 1, 0);
+        world.pass(SECOND);
+        world.isolate("c");
+        publish(&mut world, (from, "news"), 3, 0);
+        world.pass(gap);
+        world.crash(from);
+        world.rejoin("c");
+        world.pass(SECOND);
+        assert!(world.is_closed(listener) && !world.is_closed(bystander), "from {from} after {gap:?}");
+    }
+}
+
+#[test]
+fn an_uplink_that_has_restarted_closes_no_subscriber_for_what_its_ship_had_heard() {
+    for (from, other_count) in ["a", "b"].into_iter().cartesian_product([1, 5000]) {
+        let mut world = World::new();
+        let listener = listen(&mut world, FIELD, "SUBSCRIBE news");
+        let earlier = publish(&mut world, (from, "news"), 1, 0);
+        world.run_at(from, &(0..other_count).map(|number| format!("PUBLISH other{number} 1")).join(";"));
+        world.pass(SECOND * 20);
+        world.isolate(FIELD);
+        world.start_unlinked(UPLINK);
+        for peer in [FIELD, "b", "c"] {
+            world.link(UPLINK, peer);
+            world.pass(SECOND);
+        }
+        let later = publish(&mut world, (from, "news"), 1, 0);
+        assert!(!world.is_closed(listener), "from {from} beside {other_count} channels");
+        assert_hears(&mut world, listener, &format!("{earlier}; {later}"));
+    }
+}
+
+#[test]
 fn a_subscriber_is_closed_for_a_lost_message_among_those_of_very_many_channels() {
     let mut world = World::new();
     let listener = listen(&mut world, "a", "SUBSCRIBE news0");
