@@ -102,6 +102,15 @@ impl Config {
         self.tick() * time.div_duration_f64(self.tick()) as u32
     }
 
+    /// Dates are rounded down to this. Each cell that passes one on does so again, and all of that must take little of the minute.
+    pub(crate) fn step(&self) -> Duration {
+        self.tick() / 2
+    }
+
+    pub(crate) fn start_of_step(&self, time: Duration) -> Duration {
+        self.step() * time.div_duration_f64(self.step()) as u32
+    }
+
     /// A key that is being read and keeps changing is fetched this often.
     pub(crate) fn renewal(&self) -> Duration {
         self.due() / 2

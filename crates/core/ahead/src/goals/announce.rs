@@ -183,12 +183,13 @@ impl Announcer {
             return None;
         }
         let all = Knowledge::joined(losses.iter().map(|(_, writes)| &writes.0).chain([&told]));
-        let (mut dates, timeline) = (news.dating.dates(&all, [&confirmed, &self.told]), &reach.timeline);
-        dates.extend(news.dating.dates(&stragglers, [&self.stragglers.1, &timeline.dated.due]));
+        let (is_in_core, timeline) = (to.link.is_in_core(), &reach.timeline);
+        let mut dates = news.dating.dates(&all, [&confirmed, &self.told], is_in_core);
+        dates.extend(news.dating.dates(&stragglers, [&self.stragglers.1, &timeline.dated.due], is_in_core));
         self.stragglers =
             (reach.stragglers.count, Knowledge::joined([&self.stragglers.1.over(spans.iter()), &stragglers]));
         // A new home passes on what it has been filled with, and a peer may have forgotten an age that this cell has not.
-        let new_spans = if to.link.is_in_core() { without(&spans, &self.spans) } else { Spans::new() };
+        let new_spans = if is_in_core { without(&spans, &self.spans) } else { Spans::new() };
         let (mut due, unknown) = (timeline.dated.due.over(new_spans.iter()), news.of_unknown_age());
         let undated = Knowledge::joined([&unknown.meet(&all), &unknown.over(new_spans.iter())]);
         let undated = Packed(undated.lacked_by(&timeline.dated.due));

@@ -35,7 +35,7 @@ struct Stretch {
     span: Span,
     writes: Vector,
     by_lead: [OnceLock<Vector>; 3],
-    /// The last tick in which a read asked, and which of the writes were due in it.
+    /// The last step in which a read asked, and which of the writes were due in it.
     due: RwLock<(Option<Duration>, Knowledge)>,
 }
 
@@ -44,9 +44,9 @@ impl Stretch {
         self.span.start <= span.start && span.end <= self.span.end
     }
 
-    fn due(&self, span: &Span, schedules: &[Schedule; 2], tick: Duration) -> Vector {
+    fn due(&self, span: &Span, schedules: &[Schedule; 2], step: Duration) -> Vector {
         if let (Some(last), due) = &*self.due.read()
-            && *last >= tick
+            && *last >= step
         {
             return due.most(span);
         }
@@ -56,11 +56,11 @@ impl Stretch {
         };
         for schedule in schedules {
             match *last {
-                Some(last) => schedule.parts_between(last, tick.max(last)).for_each(&mut add),
-                None => schedule.parts_by(tick).for_each(&mut add),
+                Some(last) => schedule.parts_between(last, step.max(last)).for_each(&mut add),
+                None => schedule.parts_by(step).for_each(&mut add),
             }
         }
-        *last = Some(tick).max(*last);
+        *last = Some(step).max(*last);
         due.most(span)
     }
 }
@@ -127,7 +127,7 @@ impl Arrears {
     /// The span's writes that are due now: at least those that are lacking. A read costs no more when the speaker is late.
     pub(super) fn due(&self, span: &Span, now: Duration) -> Vector {
         match self.stretches_over(span) {
-            [one] if one.contains(span) => one.due(span, &self.schedules, self.config.start_of_tick(now)),
+            [one] if one.contains(span) => one.due(span, &self.schedules, self.config.start_of_step(now)),
             _ => self.due_parts(span, now).iter().fold(Vector::default(), |all, part| all.join(part)),
         }
     }
