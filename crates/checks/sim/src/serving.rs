@@ -38,6 +38,12 @@ pub struct Surroundings {
 }
 
 impl Surroundings {
+    /// When the turns end that have taken time by that clock, unless they have.
+    fn busy_until(&self, now: Now) -> Option<Duration> {
+        let (step, last) = *self.turn_clock.lock();
+        (!step.is_zero() && now.uptime < last).then_some(last)
+    }
+
     pub fn new(woken: mpsc::Sender<Task>, has_mesh: bool) -> Arc<Self> {
         Arc::new(Self {
             links: Mutex::default(),
@@ -271,9 +277,8 @@ impl World {
     pub(crate) fn poll_home(&mut self, cell: usize, peer: usize) {
         let now = self.cells[cell].now(self.now);
         let process = self.process(cell);
-        let (step, busy_until) = *process.surroundings.turn_clock.lock();
-        if !step.is_zero() && now.uptime < busy_until {
-            return self.run_again(cell, Task::Home(peer), Some(busy_until));
+        if let Some(end) = process.surroundings.busy_until(now) {
+            return self.run_again(cell, Task::Home(peer), Some(end));
         }
         let Some(end) = process.ends.get_mut(&peer) else { return };
         let wake_at = end.home.poll(&process.surroundings.waker(Task::Home(peer)), now);
@@ -286,6 +291,9 @@ impl World {
     pub(crate) fn poll_own_home(&mut self, cell: usize) {
         let now = self.cells[cell].now(self.now);
         let process = self.process(cell);
+        if let Some(end) = process.surroundings.busy_until(now) {
+            return self.run_again(cell, Task::OwnHome, Some(end));
+        }
         let again = process.own_home.poll(&process.surroundings.waker(Task::OwnHome), now);
         self.run_again(cell, Task::OwnHome, again);
     }

@@ -38,6 +38,9 @@ use crate::{Pending, Service};
 /// Changes to the map, and questions that are passed on, that one link may have waiting.
 const CHANGES_MAX: usize = 64;
 
+/// A queue that has taken turns for this long without an end is no mere pause of the cell. One turn counts for less.
+const SPELL_MIN: Duration = Duration::from_millis(250);
+
 /// What held requests wait for. A later one calls for more looks.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Awaited {
@@ -74,6 +77,8 @@ pub struct Home {
     awaited: Awaited,
     /// They get no turn before this. One that waits for memory does a part of its work at each try, and undoing that wakes the home.
     rests_until: Duration,
+    /// For how long it has worked with requests left over, and when the last of those turns ended.
+    spell: Option<(Duration, Duration)>,
     /// The answers in the present batch that are for no client.
     lease_answer_count: usize,
     /// Where a walk has been turned away since the disk last took writes.
@@ -101,6 +106,7 @@ impl Home {
             unconfirmed: Unconfirmed::default(),
             awaited: Awaited::Nothing,
             rests_until: Duration::ZERO,
+            spell: None,
             lease_answer_count: 0,
             turned_away: Spans::new(),
         }
@@ -144,8 +150,7 @@ impl Home {
         let rewound = if now.uptime < self.rests_until { Err(self.rests_until) } else { self.inbox.rewind(now.uptime) };
         let mut batches = self.outbox.start(self.inbox.upcoming().len(), &executor.replica);
         batches.prompt.answers.extend(self.inbox.take_withdrawn().into_iter().map(|number| (number, Answer::SentBack)));
-        // This cell's own requests are not given up for lateness, since a pause of the whole cell may be all that was wrong.
-        if !self.is_own {
+        if self.sheds() {
             self.inbox.shed(&mut batches.prompt.answers, now);
         }
         self.preload.note_put_back(rewound.unwrap_or(0));
@@ -180,6 +185,10 @@ impl Home {
         }
         let more_at =
             yielded_at.or(batches.is_full().then_some(now.uptime)).filter(|_| self.inbox.upcoming().len() > 0);
+        self.spell = more_at.map(|at| {
+            let (length, last) = self.spell.unwrap_or((Duration::ZERO, now.uptime));
+            (length + at.saturating_sub(last).min(SPELL_MIN / 4), at)
+        });
         self.changes.retain_mut(|(number, change)| match change.as_mut().poll(&mut Context::from_waker(waker)) {
             Poll::Ready(reply) => {
                 batches.saved.reply(*number, (None, None), |message| reply.write(Protocol::Resp2, message));
@@ -237,6 +246,12 @@ impl Home {
         self.outbox.overdue_at(self.service.executor.replica.synced()).is_some_and(|at| at <= now.uptime)
     }
 
+    /// Whether late requests are refused. This cell's own are not if a pause of the whole cell may be all that was wrong.
+    #[inline]
+    fn sheds(&self) -> bool {
+        !self.is_own || self.spell.is_some_and(|(length, _)| length >= SPELL_MIN)
+    }
+
     /// Answers an ask, or holds it.
     #[inline]
     fn take(&mut self, asked: Asked<Work>, batches: &mut Batches, waker: &Waker, now: Now) {
@@ -245,7 +260,7 @@ impl Home {
             Ask::Probe(number, stretch) => return self.probe(*number, *stretch, &mut batches.saved),
             Ask::Login(..) => return,
         };
-        if !self.is_own && self.inbox.is_overloaded(&asked, run, now) {
+        if self.sheds() && self.inbox.is_overloaded(&asked, run, now) {
             self.inbox.refuse(run);
             return batches.prompt.answers.push((run.number, Answer::Overloaded));
         }

@@ -37,6 +37,23 @@ fn pipelines_tokens_and_transactions_on_many_keys_need_no_link() {
 }
 
 #[test]
+fn a_flood_that_it_serves_itself_is_refused_as_overload_and_nothing_of_it_is_uncertain() {
+    let (mut world, [home, _]) = lag();
+    world.pass(STEP * 60);
+    let clients = (0..16).map(|_| world.connect(home)).collect_vec();
+    assert_eq!(world.run_at(home, "SET {t}new 0"), "OK");
+    world.hold(home, TaskKind::OwnHome, true);
+    clients.iter().for_each(|client| world.send(*client, &["INCR {t}new"; 200].join(";")));
+    world.pass(STEP * 4);
+    world.hold(home, TaskKind::OwnHome, false);
+    world[home].surroundings.turn_clock.lock().0 = STEP / 2;
+    let replies = clients.iter().map(|client| world.receive(*client, 200)).join("; ");
+    let (errors, sums): (Vec<_>, Vec<_>) = replies.split("; ").partition(|reply| reply.starts_with('-'));
+    assert_eq!(errors.into_iter().unique().collect_vec(), ["-OVERLOAD"]);
+    assert_eq!(world.run_at(home, "GET {t}new"), sums.len().to_string());
+}
+
+#[test]
 fn what_it_has_served_itself_is_shown_by_requests_that_go_to_the_other_home() {
     let many = (0..100).map(|key| format!("{{t}}new{key}")).join(" ");
     for (read, reply) in [("MGET {t}0 {t}new0", "[1 1]"), ("KEYS {t}new0", "[{t}new0]"), ("EXISTS {t}0 _", "101")] {
