@@ -261,15 +261,13 @@ fn a_new_homes_first_writes_are_not_due_at_a_ship_that_has_just_returned() {
     });
 }
 
-/// A known bug: see `journal/bugs/faults-5-the-suite-on-a-crowded-machine.md`.
 #[test]
-#[should_panic(expected = "refuses a read")]
 fn a_drained_depots_backlog_refuses_no_default_read_in_its_first_55_seconds() {
-    for depot in 0..DEPOTS {
+    (0..DEPOTS).into_par_iter().for_each(|depot| {
         // A play goes on for 4 s after its last event.
         let events = [(0, Event::Crawl(depot)), (4000, Event::Drain(depot)), (51_000, Event::Crawl(depot))];
         Squall::new(Mode::Merged, 3, TICK).play(&events).unwrap();
-    }
+    });
 }
 
 /// A known bug: see `journal/bugs/check-18-the-check-with-messages-and-leaders.md`. About every other seed shows it.
