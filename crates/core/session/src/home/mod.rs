@@ -150,7 +150,7 @@ impl Home {
         let rewound = if now.uptime < self.rests_until { Err(self.rests_until) } else { self.inbox.rewind(now.uptime) };
         let mut batches = self.outbox.start(self.inbox.upcoming().len(), &executor.replica);
         batches.prompt.answers.extend(self.inbox.take_withdrawn().into_iter().map(|number| (number, Answer::SentBack)));
-        if self.sheds() {
+        if self.sheds(now) {
             self.inbox.shed(&mut batches.prompt.answers, now);
         }
         self.preload.note_put_back(rewound.unwrap_or(0));
@@ -248,8 +248,10 @@ impl Home {
 
     /// Whether late requests are refused. This cell's own are not if a pause of the whole cell may be all that was wrong.
     #[inline]
-    fn sheds(&self) -> bool {
-        !self.is_own || self.spell.is_some_and(|(length, _)| length >= SPELL_MIN)
+    fn sheds(&self, now: Now) -> bool {
+        !self.is_own
+            || self.spell.is_some_and(|(length, _)| length >= SPELL_MIN)
+            || self.service.late_crowd.is_there(now.uptime)
     }
 
     /// Answers an ask, or holds it.
@@ -260,7 +262,7 @@ impl Home {
             Ask::Probe(number, stretch) => return self.probe(*number, *stretch, &mut batches.saved),
             Ask::Login(..) => return,
         };
-        if self.sheds() && self.inbox.is_overloaded(&asked, run, now) {
+        if self.sheds(now) && self.inbox.is_overloaded(&asked, run, now) {
             self.inbox.refuse(run);
             return batches.prompt.answers.push((run.number, Answer::Overloaded));
         }
