@@ -413,3 +413,15 @@ async fn a_retired_ship_stays_retired_beside_retired_depots_and_wait_confirms_no
     cluster.serve("field-1").await?;
     cluster.wait_for("the admission", || says("field-1", false)).await
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn verify_passes_without_a_retired_cell_and_not_without_a_stopped_one() -> Result<()> {
+    let cluster = start(1, 1).await?;
+    let file = cluster.file_path().display().to_string();
+    cluster.stop("field-1").await?;
+    assert!(output_of(&["verify", &file]).await.is_err());
+    cluster.run("core-1", "MESH RETIRE field-1 FORCE").await?;
+    let report = output_of(&["verify", &file]).await?;
+    assert!(report.contains("field-1 is retired"), "{report}");
+    Ok(())
+}

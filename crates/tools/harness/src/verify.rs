@@ -33,14 +33,16 @@ type Views = BTreeMap<String, String>;
 /// The result of a comparison.
 #[derive(Debug, Default, Serialize)]
 pub struct Report {
-    /// Every cell was reached, and no key differs.
+    /// Every cell in service was reached, and no key differs.
     pub passed: bool,
     keys_compared: u64,
     /// Keys that never stood still long enough to be compared.
     keys_in_flux: usize,
     /// Too many keys differed to go on.
     stopped_early: bool,
-    /// For each cell that was left out, why.
+    /// The cells that are no replicas any more.
+    retired: Vec<String>,
+    /// For each other cell that was left out, why.
     unreachable: BTreeMap<String, String>,
     /// For each key that differs, the type, digest and expiry that each replica shows.
     differing: BTreeMap<String, Views>,
@@ -65,6 +67,9 @@ pub async fn run(cells: &BTreeMap<String, String>, password: Option<&str>, patie
             Err(error) => _ = report.unreachable.insert(name.clone(), format!("{error:#}")),
         }
     }
+    report.retired = replicas.retired().await?;
+    report.unreachable.retain(|name, _| !report.retired.contains(name));
+    replicas.0.retain(|name, _| !report.retired.contains(name));
 
     let first_views = replicas.find_suspects(&mut report).await?;
     let (mut suspects, deadline) = (first_views.clone(), Instant::now() + patience);
@@ -88,6 +93,22 @@ pub async fn run(cells: &BTreeMap<String, String>, password: Option<&str>, patie
 struct Replicas(BTreeMap<String, Client>);
 
 impl Replicas {
+    /// The cells that the latest map has as retired.
+    async fn retired(&mut self) -> Result<Vec<String>> {
+        let mut by_version = BTreeMap::new();
+        for client in self.0.values_mut() {
+            by_version.entry(client.status().await?.map_version).or_insert(client);
+        }
+        let Some((_, client)) = by_version.pop_last() else { return Ok(Vec::new()) };
+        // A cell with no map, or a user with no right to ask, names none.
+        let rows: Vec<serde_json::Value> = client.call("MESH FLEET ALL").await?.json().unwrap_or_default();
+        Ok(rows
+            .iter()
+            .filter(|row| row["state"] == "retired")
+            .filter_map(|row| Some(row["name"].as_str()?.into()))
+            .collect())
+    }
+
     /// Scans what each cell holds, since a key may be missing from any of its replicas. It keeps a hash of each key.
     async fn find_suspects(&mut self, report: &mut Report) -> Result<BTreeMap<Key, Views>> {
         let (mut suspects, mut compared) = (BTreeMap::new(), HashSet::new());
@@ -217,6 +238,7 @@ fn absorb(digest: u64, element: &Reply) -> u64 {
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.retired.iter().try_for_each(|cell| writeln!(formatter, "{cell} is retired, and was left out"))?;
         for (cell, reason) in &self.unreachable {
             writeln!(formatter, "{cell} was left out: {reason}")?;
         }

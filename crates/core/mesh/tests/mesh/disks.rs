@@ -273,6 +273,38 @@ fn a_slot_that_lost_its_only_home_waits_for_the_operator_while_a_holder_is_dark(
 }
 
 #[test]
+fn a_former_home_that_recovers_a_slot_does_not_take_its_disk_for_an_old_one() {
+    for holders in [Vec::new(), vec![field("ship", &["{east}"])]] {
+        check_recovery_at_a_former_home(World::new(3, 1, &holders));
+    }
+}
+
+fn check_recovery_at_a_former_home(mut world: World) {
+    let slot = world.map.slot_at(Position::of(KEY.as_bytes())).id;
+    let move_to = |world: &mut World, to: &str| {
+        let from = world.homes(KEY).remove(0);
+        if from != to {
+            world.order("c0", Change::Move { slot, from: from.as_str().into(), to: to.into() }).unwrap();
+            world.settle();
+        }
+    };
+    move_to(&mut world, "c0");
+    assert!(world.write("c0", KEY));
+    move_to(&mut world, "c1");
+    world.run_for(A_WHILE);
+    world.restart("c0");
+    world.settle();
+    world.kill("c1");
+    world.run_for(A_WHILE);
+    world.order("c0", Change::Recover(slot)).unwrap();
+    world.run_until(|world| world.serves("c0", KEY));
+    world.run_for(A_WHILE);
+    world.restart("c1");
+    world.settle();
+    assert_eq!((world.known_writes("c0", KEY), world.view("c0").lost_disks.iter().count()), (1, 0));
+}
+
+#[test]
 fn the_only_home_on_a_disk_from_before_it_was_filled_can_be_recovered() {
     let mut world = World::new(2, 1, &[]);
     let heir = if world.homes(KEY) == ["c0"] { "c1" } else { "c0" };
