@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cellmesh_crdt::{Frame, Knowledge};
+use cellmesh_crdt::{Frame, Knowledge, Span, Vector};
 use cellmesh_replica::{Replica, Voucher};
 
 use super::Compared;
@@ -31,6 +31,8 @@ pub(super) struct Load {
     /// In place of frames, a piece of an oversize one and its given bytes.
     piece: Option<(Piece, Vec<u8>)>,
     pub is_sweep: bool,
+    /// The span and `upto` of each frame that is to stay whole for the sake of its transactions.
+    pub transactions: Vec<(Span, Vector)>,
 }
 
 impl Load {
@@ -106,7 +108,7 @@ impl Load {
 
     /// Raises the knowledge by all that the batch tells. From here on it counts as sent.
     pub fn seal(self, number: u64, told: &mut Knowledge) -> (Sealed, Flight) {
-        let Self { parcels, sent, weight, piece, is_sweep } = self;
+        let Self { parcels, sent, weight, piece, is_sweep, .. } = self;
         sent.iter().for_each(|frame| told.raise(&frame.span, &frame.upto));
         (Sealed { number, parcels, piece, weight, is_sweep }, Flight { frames: sent, weight, wire_bytes: 0 })
     }
