@@ -43,6 +43,9 @@ pub trait Work: Serialize + DeserializeOwned {
     /// The key whose leader must run it, if any.
     fn decided_at(&self) -> Option<Position>;
 
+    /// Whether it wants a leader only to put its entries in order.
+    fn only_appends(&self) -> bool;
+
     /// Whether it waits for the [causes](crate::Causes) at its keys.
     fn follows_causes(&self) -> bool;
 

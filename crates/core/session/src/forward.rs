@@ -11,6 +11,7 @@ use itertools::Itertools;
 
 use crate::access::User;
 use crate::connection::ReadMode;
+use crate::leaders::Stake;
 use crate::notify::Publication;
 use crate::wire::WalkStep;
 use crate::work::{Step, Work};
@@ -108,6 +109,12 @@ impl cellmesh_forward::Work for Work {
     #[inline]
     fn decided_at(&self) -> Option<Position> {
         self.script()?.decided_at
+    }
+
+    fn only_appends(&self) -> bool {
+        self.script().is_some_and(|script| script.watched.is_empty() && !self.has_program())
+            && self.commands().any(|(command, args)| command.only_appends(&args))
+            && self.commands().all(|(command, args)| Stake::of(command, &args) == Stake::Order)
     }
 
     fn follows_causes(&self) -> bool {

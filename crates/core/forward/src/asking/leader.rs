@@ -53,6 +53,7 @@ impl Routes {
                 now,
             );
         }
+        // At a depot, work that only appends waits for no dial. If that home is alive and leads, the next sends it back.
         let (mut chosen, mut slow, mut last_resort, mut awaited) = (None, None, None, None);
         let (mut has_common_home, mut has_passed_unlinked) = (false, false);
         let succession = succession_at(&map, position);
@@ -97,7 +98,10 @@ impl Routes {
                     last_resort = last_resort.or(Some(peer));
                 } else if peers.takes_requests(peer) {
                     awaited = Some(Failure::Loading);
-                } else if peers.is_dialing(peer, now) && is_patient {
+                } else if peers.is_dialing(peer, now)
+                    && is_patient
+                    && (peers.is_field || !request.job.work.only_appends())
+                {
                     return Way::Awaited(Failure::Behind);
                 } else if peers.may_link_soon(peer, now) {
                     awaited = awaited.or(Some(Failure::NoReplica));

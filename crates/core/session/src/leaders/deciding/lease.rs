@@ -35,6 +35,8 @@ const RETRY: Duration = Duration::from_millis(10);
 const LAST_HOME_WAIT: Duration = Duration::from_millis(500);
 /// A new leader waits only this long for the writes of a home that has never led. They may be a backlog.
 const PLAIN_WAIT: Duration = Duration::from_millis(200);
+/// A home that has refused a bid for this long is taken to stand by one that is out of reach.
+const REFUSAL_TIME: Duration = Duration::from_millis(400);
 /// Work that waits tries again well within this.
 const TRY_GAP: Duration = Duration::from_millis(50);
 /// A lease is kept for this long after its last use, and a bid that has not won for the second time.
@@ -210,6 +212,25 @@ impl Leases {
         {
             tenure.oldest = (since_ms.min(tenure.waits_since_ms(now)), now + TRY_GAP);
         }
+    }
+
+    /// Whether this home has promised a position to one that it does not hear.
+    pub fn is_bound_to_unheard(&self, position: Position, is_heard: impl Fn(&CellId) -> bool, now: Duration) -> bool {
+        !self.promises.holders(Stretch { start: position, end: position }, now).all(is_heard)
+    }
+
+    /// The seat of a bid for which nothing more is to be had from the homes that are heard. It gives no right to decide.
+    pub fn seat_among_heard(
+        &self,
+        position: Position,
+        is_heard: impl Fn(&CellId) -> bool,
+        now: Duration,
+    ) -> Option<Arc<Seat>> {
+        let Tenure { seat, rounds, .. } =
+            &self.tenures[&self.starts_in(Stretch { start: position, end: position }).next()?];
+        let is_refused = rounds.iter().any(|it| it.refusal_count > 0 && now >= it.asked_at + REFUSAL_TIME);
+        let has_promised = |home: &CellId| seat.state.lock().is_promised_by(home, now);
+        (is_refused || seat.others.iter().filter(|home| is_heard(home)).all(has_promised)).then(|| seat.clone())
     }
 
     /// Takes what another home has given up.

@@ -236,17 +236,16 @@ impl Executor {
         let mut must_wait = false;
         let needs_lease = |(key, at): &(&&[u8], &Position)| tag.contains(at) || decisive.binary_search(key).is_ok();
         for (key, &at) in keys.iter().zip(&positions).filter(needs_lease) {
-            let has_unheard_home = || other_homes(range, &self.cell).any(|it| self.leaders.reach(it) != Reach::Heard);
             let is_ready = match self.seat(map, (at, is_needed(at)), now) {
                 Ok(seat) => {
                     let is_level = self.is_level(&seat, key, (writer, mandate.only_appends), now);
                     mandate.seats.push((seat, Blob::new(key)));
                     is_level
                 }
-                Err(Stop::Busy) => false,
+                Err(Stop::Busy) => mandate.only_appends && self.may_append(map.range_at(at), (key, at), writer, now),
                 Err(stop) => return Err(stop),
             };
-            must_wait |= !(is_ready || (mandate.only_appends && has_unheard_home()));
+            must_wait |= !is_ready;
         }
         if must_wait {
             let (mut leases, since_ms) =
@@ -295,6 +294,22 @@ impl Executor {
         }
     }
 
+    /// Whether work that only appends may do without the lease, which a home that is not heard may be holding up.
+    /// It still waits until those that are heard have given way, and for their entries.
+    fn may_append(&self, range: &Range, (key, at): (&[u8], Position), writer: u64, now: Now) -> bool {
+        let (is_heard, uptime) = (|home: &CellId| self.leaders.reach(home) == Reach::Heard, self.host.uptime(now));
+        if other_homes(range, &self.cell).all(is_heard) {
+            return false;
+        }
+        let leases = self.leaders.deciding.leases.lock();
+        if leases.is_bound_to_unheard(at, is_heard, uptime) {
+            return true;
+        }
+        let seat = leases.seat_among_heard(at, is_heard, uptime);
+        drop(leases);
+        seat.is_some_and(|seat| self.is_level(&seat, key, (writer, true), now))
+    }
+
     /// Whether this home has what the others had of the key, and a second one keeps up with its decisions.
     #[inline]
     fn is_level(&self, seat: &Seat, key: &[u8], (writer, only_appends): (u64, bool), now: Now) -> bool {
@@ -302,7 +317,11 @@ impl Executor {
         if state.owed.is_empty() && state.uncopied.is_none() {
             return true;
         }
-        let in_reach = state.owed.iter().filter(|(home, _)| self.leaders.reach(home) != Reach::Away);
+        let in_reach = state.owed.iter().filter(|(home, _)| match self.leaders.reach(home) {
+            Reach::Heard => true,
+            Reach::Unheard => !only_appends,
+            Reach::Away => false,
+        });
         let owed = Knowledge::joined(in_reach.map(|(_, owed)| owed));
         drop(state);
         (only_appends || self.keeps_up(seat, now)) && self.poll_cover(key, &owed, writer, Waker::noop(), now)
