@@ -3,7 +3,6 @@
 //! It is merged at once, which cuts the knowledge around the key until the backlog has passed there.
 
 use std::sync::Arc;
-use std::task::Waker;
 
 use cellmesh_crdt::{Blob, Border, Frame, KeyDelta, Now, Position, Span, Spans, Vector, Version, probe};
 use cellmesh_replica::{Lsn, Origin, Record, Refusal, Replica};
@@ -96,11 +95,19 @@ impl ReadAhead {
         Excerpts { ahead: self, records: Vec::new(), from: self.overlay.replica.published().history.end }
     }
 
-    /// Goes on to get these writes to a key for which no excerpt can be made.
-    pub fn fetch_and_merge(&self, key: &[u8], writes: &Vector, reader: u64, now: Now) {
-        if self.poll_cover(key, writes, reader, Waker::noop(), now).is_ready() {
-            drop(self.overlay.merge(key, now));
-        }
+    /// Merges what has been fetched of a key for which no excerpt can be made.
+    pub fn merge_fetched(&self, key: &[u8], now: Now) -> Result<(), Refusal> {
+        self.overlay.merge(key, now)
+    }
+
+    /// Whether the replica has room for an excerpt of a key and all that it builds on, or needs it no longer.
+    pub fn takes_excerpt(&self, key: &Blob, excerpt: &[u8]) -> bool {
+        let (replica, span) = (&*self.overlay.replica, Border::around_key(Position::of(key), key));
+        // An excerpt begins with these two.
+        postcard::take_from_bytes::<(Vector, Vector)>(excerpt).is_ok_and(|((base, upto), _)| {
+            let known = replica.latest(&span).0;
+            known.covers(&span, &upto) || (known.covers(&span, &base) && has_room_for(&span, replica))
+        })
     }
 
     /// Merges a core cell's excerpt of a key. The replica's knowledge says how far that has worked.
@@ -109,8 +116,7 @@ impl ReadAhead {
         let Ok(Excerpt { base, upto, content, receipts, closings }) = postcard::from_bytes(excerpt) else {
             return Ok(());
         };
-        let known = replica.latest(&span).0;
-        if !known.covers(&span, &base) || known.covers(&span, &upto) || !has_room_for(&span, replica) {
+        if !self.takes_excerpt(key, excerpt) || replica.latest(&span).0.covers(&span, &upto) {
             return Ok(());
         }
         probe!("ahead: a key passes a backlog between homes");

@@ -100,6 +100,8 @@ pub(crate) struct Expressed {
     /// The last write that is waited for.
     pub dot: Dot,
     pub cargo: Cargo,
+    /// Whether decisions join it to the key before it, so that both are merged or neither.
+    pub is_joined: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -118,6 +120,8 @@ pub(crate) struct Held {
     pub known: Vector,
     /// How far its disk has the writes of the actor that was asked about.
     pub saved_sequence: u64,
+    /// Whether it has fetched a key that is too large for an excerpt. It may still wait for those that are joined to it.
+    pub is_fetched: bool,
 }
 
 /// What a home asks of another, so as to run deciding work.

@@ -1,10 +1,12 @@
 //! Each lock, pop and script has one winner unless the homes are cut apart, and no confirmed one is undone.
 
+mod appends;
 mod debts;
 mod doubts;
 mod late_copies;
 mod open_bugs;
 mod several_tags;
+mod whole_moves;
 
 use std::time::Duration;
 

@@ -13,6 +13,7 @@ use cellmesh_replica::{Lsn, Notes};
 use smallvec::SmallVec;
 
 use super::doubts::Pending;
+use super::express::Writes;
 use super::lease::{Reach, Seat};
 use super::{Mandate, byte_of};
 use crate::work::Executor;
@@ -29,6 +30,8 @@ pub(crate) struct Decision {
     /// The keys that no second home is known to have, each with the index of its lease and the last write that it needs.
     uncopied: SmallVec<[(usize, (Blob, Dot)); 1]>,
     is_expressed: bool,
+    /// The writes that go by express only together.
+    _joined: SmallVec<[Arc<Writes>; 1]>,
     /// Where it is among the unconfirmed of each lease.
     counted: SmallVec<[(usize, u8); 1]>,
     doubt: Option<Pending>,
@@ -63,7 +66,8 @@ impl Mandate {
     #[inline]
     pub fn into_decision(self, (dot, lsn): (Dot, Lsn), executor: &Executor, now: Now) -> Option<Box<Decision>> {
         self.needs_copy().then_some(())?;
-        let (mut seats, mut uncopied) = (SmallVec::<[_; 1]>::new(), SmallVec::new());
+        let (mut seats, mut uncopied) =
+            (SmallVec::<[Arc<Seat>; 1]>::new(), SmallVec::<[(usize, (Blob, Dot)); 1]>::new());
         // A write to several ranges raises the knowledge of only those that it has changed.
         let dot_in = |span: Span| {
             let sequence = executor.replica.latest(&span).0.most(&span).get(dot.actor).min(dot.sequence);
@@ -79,7 +83,13 @@ impl Mandate {
             counted.extend(has_written.then(|| (index, byte_of(&key))));
             uncopied.extend(dot_in(Border::around_key(Position::of(&key), &key)).map(|dot| (index, (key, dot))));
         }
+        let several = seats.iter().enumerate().filter(|_| has_written && uncopied.len() > 1).map(|(index, seat)| {
+            let writes = Arc::from_iter(uncopied.iter().filter(|it| it.0 == index).map(|it| it.1.clone()));
+            seat.express.lock().join(&writes);
+            writes
+        });
         Some(Box::new(Decision {
+            _joined: several.collect(),
             seats,
             uncopied,
             is_expressed: false,
@@ -95,11 +105,10 @@ impl Executor {
     /// Whether no decision under this lease is overdue for its copy.
     pub(super) fn keeps_up(&self, seat: &Seat, now: Now) -> bool {
         let Some(write) = seat.state.lock().uncopied.clone() else { return true };
+        seat.express.lock().want(&write, now.uptime);
         let is_copied = self.poll_copy(seat, &write, COPY_TIME, now);
         if is_copied {
             seat.state.lock().uncopied = None;
-        } else {
-            seat.express.lock().want(&write, now.uptime);
         }
         is_copied
     }
@@ -117,8 +126,8 @@ impl Executor {
         let homes = if is_copied { SmallVec::new() } else { self.takers_of_copies(seat) };
         homes.iter().for_each(|home| self.host.hurry_to(home));
         match homes.is_empty() {
-            _ if waited < SYNC_TIME => {}
             true => seat.express.lock().settle(write),
+            false if waited < SYNC_TIME => {}
             false => self.send_express(seat, &homes, now),
         }
         homes.is_empty()

@@ -2,9 +2,12 @@
 //!
 //! The leader sends every other home an [excerpt](Excerpts) of the key, from what that home is known to have.
 //! It goes as forwarded work, which passes bulk sync. The answer waits for no disk, and says how much is saved.
+//!
+//! An excerpt has all writes to its key. So the keys that unconfirmed decisions join form a *group*, of which a home merges all or none.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Weak};
+use std::task::Waker;
 use std::time::Duration;
 
 use cellmesh_ahead::Excerpts;
@@ -23,6 +26,8 @@ const PAUSE: Duration = Duration::from_millis(10);
 /// The keys of one message, and the bytes that may be under way to one home. Bids wait behind those.
 const KEYS_MAX: usize = 1024;
 const BYTES_MAX: usize = 64 << 10;
+/// A group of more bytes, or of more keys than a message has, goes in parts.
+const GROUP_BYTES_MAX: usize = 1 << 20;
 /// A key is forgotten this long after a decision last wanted it.
 const WANT_TIME: Duration = Duration::from_secs(3);
 
@@ -30,6 +35,8 @@ const WANT_TIME: Duration = Duration::from_secs(3);
 #[derive(Default)]
 pub(super) struct Express {
     keys: BTreeMap<Blob, Wanted>,
+    /// The decisions on several keys that are in no group yet. Most have ended before anything goes this way.
+    ungrouped: VecDeque<Weak<Writes>>,
     unanswered_bytes: BTreeMap<CellId, usize>,
     /// Messages that may leave once the log is synced so far.
     unsynced: Vec<(Lsn, Errand)>,
@@ -40,6 +47,8 @@ struct Wanted {
     /// The last write that is or was waited for, and the first that still may be.
     dot: Dot,
     open_from: Option<u64>,
+    /// While any is, the number of its group's first write.
+    group: u64,
     wanted_at: Duration,
     held: BTreeMap<CellId, Held>,
     /// The last write about which each home has yet to answer.
@@ -47,13 +56,19 @@ struct Wanted {
 }
 
 struct Due {
-    /// The first of its writes that is waited for, and the last.
-    first: u64,
+    group: u64,
+    /// The last of its writes that is waited for.
     dot: Dot,
     key: Blob,
     /// What the home has last said of it.
     told: Option<Vector>,
+    is_fetched: bool,
+    /// Whether the home has yet to answer about that write. The key is then only named, for the sake of its group.
+    is_asked: bool,
 }
+
+/// The keys of one decision under one lease, each with the last write that it needs.
+pub(super) type Writes = [(Blob, Dot)];
 
 /// A message, and what takes its answer.
 pub(super) type Errand = (Job, Sent);
@@ -66,11 +81,40 @@ pub(super) struct Sent {
 }
 
 impl Express {
-    pub fn want(&mut self, (key, dot): &(Blob, Dot), now: Duration) {
-        let new = || Wanted { dot: *dot, open_from: None, wanted_at: now, held: [].into(), asked: [].into() };
+    /// Takes the writes of a decision on several keys, for as long as that lasts.
+    pub fn join(&mut self, writes: &Arc<Writes>) {
+        while self.ungrouped.pop_front_if(|it| it.strong_count() == 0).is_some() {}
+        self.ungrouped.push_back(Arc::downgrade(writes));
+    }
+
+    /// Wants all their keys, since the excerpt of any may have a part of them.
+    fn form_groups(&mut self, now: Duration) {
+        for writes in std::mem::take(&mut self.ungrouped).iter().filter_map(Weak::upgrade) {
+            let open = writes.iter().filter_map(|(key, _)| self.keys.get(key)).filter(|it| it.open_from.is_some());
+            let groups = BTreeSet::from_iter(open.map(|it| it.group));
+            let last = writes.iter().map(|(_, dot)| dot.sequence).max();
+            let Some(group) = groups.first().copied().or(last) else { continue };
+            if groups.len() > 1 {
+                self.keys.values_mut().filter(|it| groups.contains(&it.group)).for_each(|it| it.group = group);
+            }
+            writes.iter().for_each(|write| self.open(write, group, now));
+        }
+    }
+
+    pub fn want(&mut self, write: &(Blob, Dot), now: Duration) {
+        self.form_groups(now);
+        self.open(write, write.1.sequence, now);
+    }
+
+    /// A key that is open already stays in its group.
+    fn open(&mut self, (key, dot): &(Blob, Dot), group: u64, now: Duration) {
+        let new = || Wanted { dot: *dot, open_from: None, group, wanted_at: now, held: [].into(), asked: [].into() };
         let wanted = self.keys.entry(key.clone()).or_insert_with(new);
         if wanted.dot.actor != dot.actor {
             *wanted = new();
+        }
+        if wanted.open_from.is_none() {
+            wanted.group = group;
         }
         (wanted.dot, wanted.wanted_at) = (wanted.dot.max(*dot), now);
         wanted.open_from = Some(wanted.open_from.unwrap_or(u64::MAX).min(dot.sequence));
@@ -84,16 +128,31 @@ impl Express {
         }
     }
 
-    /// What a home has yet to be asked about and the leader has published, the oldest first.
+    /// One that no home has stays for as long as its group is wanted, also if its own decision was given up.
+    fn forget_unwanted(&mut self, now: Duration) {
+        let is_wanted = |it: &Wanted| now < it.wanted_at + WANT_TIME;
+        let is_lacked = |it: &Wanted| it.open_from.is_some() && !it.held.values().any(|held| held.known.has(it.dot));
+        let open = self.keys.values().filter(|it| is_wanted(it) && it.open_from.is_some());
+        let groups = BTreeSet::from_iter(open.map(|it| it.group));
+        self.keys.retain(|_, it| is_wanted(it) || (is_lacked(it) && groups.contains(&it.group)));
+    }
+
+    /// The groups that a home has yet to be asked about, as far as the leader has published them, the oldest first.
     fn due_for(&self, home: &CellId, published: &Knowledge) -> Vec<Due> {
-        let due = self.keys.iter().filter_map(|(key, wanted)| {
+        let is_asked = |wanted: &Wanted, dot: &Dot| wanted.asked.get(home) >= Some(dot);
+        let open = Vec::from_iter(self.keys.iter().filter_map(|(key, wanted)| {
             let first = wanted.open_from?;
             let sendable = published.least(&Border::around_key(Position::of(key), key)).get(wanted.dot.actor);
             let dot = Dot { sequence: wanted.dot.sequence.min(sendable), ..wanted.dot };
-            let is_due = first <= dot.sequence && wanted.asked.get(home) < Some(&dot);
-            is_due.then(|| Due { first, key: key.clone(), dot, told: wanted.held.get(home).map(|it| it.known.clone()) })
+            (first <= dot.sequence).then_some((key, wanted, dot))
+        }));
+        let groups = BTreeSet::from_iter(open.iter().filter(|(_, it, dot)| !is_asked(it, dot)).map(|it| it.1.group));
+        let due = open.into_iter().filter(|(_, it, _)| groups.contains(&it.group)).map(|(key, wanted, dot)| {
+            let held = wanted.held.get(home);
+            let (told, is_fetched) = (held.map(|it| it.known.clone()), held.is_some_and(|it| it.is_fetched));
+            Due { group: wanted.group, key: key.clone(), dot, told, is_fetched, is_asked: is_asked(wanted, &dot) }
         });
-        due.sorted_by_key(|due| due.first).collect()
+        due.sorted_by_key(|due| due.group).collect()
     }
 
     /// The homes that have said that they have a write on their disks.
@@ -111,28 +170,42 @@ fn pack(
     excerpts: &mut Excerpts,
     now: Now,
 ) -> (Vec<Expressed>, usize, Lsn) {
-    let (mut keys, mut bytes, mut lsn) = (Vec::new(), 0, Lsn::default());
-    // The keys of one decision stay together.
-    for together in due.chunk_by(|one, next| one.first == next.first).flat_map(|it| it.chunks(KEYS_MAX)) {
+    let (mut keys, mut bytes, mut lsn) = (Vec::<Expressed>::new(), 0, Lsn::default());
+    let groups = due.chunk_by(|one, next| one.group == next.group).flat_map(|it| it.chunks(KEYS_MAX));
+    for group in groups.filter(|group| !group.iter().all(|it| it.is_asked)) {
         if keys.len() >= KEYS_MAX || bytes >= room_bytes {
             break;
         }
-        for Due { key, dot, told, .. } in together {
+        let (start, mut cargo_bytes, mut is_complete) = (keys.len(), 0, true);
+        for Due { key, dot, told, is_fetched, is_asked, .. } in group {
+            if cargo_bytes >= GROUP_BYTES_MAX {
+                break;
+            }
             let base =
                 confirmed.least(&Border::around_key(Position::of(key), key)).join(&told.clone().unwrap_or_default());
             // A link that does not sync the key says nothing of it.
             let (need, is_guess) = (Vector::from_iter([*dot]), told.is_none() && base.is_empty());
-            let is_lacking = !base.has(*dot) && bytes < 16 * BYTES_MAX;
+            let is_lacking = !base.has(*dot) && !is_asked;
             let cargo = match is_lacking.then(|| excerpts.make(key, [&base, &need], is_guess, now)) {
+                None => Cargo::Nothing,
                 Some(Some((excerpt, made_at))) => {
-                    (bytes, lsn) = (bytes + excerpt.len(), lsn.max(made_at));
+                    (cargo_bytes, lsn) = (cargo_bytes + excerpt.len(), lsn.max(made_at));
                     Cargo::Excerpt(excerpt)
                 }
-                Some(None) if told.is_some() => Cargo::TooLarge,
-                _ => Cargo::Nothing,
+                Some(None) => {
+                    is_complete &= is_fetched;
+                    if told.is_some() { Cargo::TooLarge } else { Cargo::Nothing }
+                }
             };
             bytes += key.len() + size_of::<Dot>();
-            keys.push(Expressed { key: key.clone(), dot: *dot, cargo });
+            keys.push(Expressed { key: key.clone(), dot: *dot, cargo, is_joined: keys.len() > start });
+        }
+        if is_complete {
+            bytes += cargo_bytes;
+        } else {
+            // They would be turned down, and only slow the fetch.
+            let made = keys[start..].iter_mut().filter(|it| matches!(it.cargo, Cargo::Excerpt(_)));
+            made.for_each(|it| it.cargo = Cargo::Nothing);
         }
     }
     (keys, bytes, lsn)
@@ -160,8 +233,9 @@ impl Executor {
         let Some(mut express) = seat.express.try_lock().filter(|it| now.uptime >= it.due_at) else { return };
         // No other thread sends until this one is done.
         express.due_at = Duration::MAX;
-        express.keys.retain(|_, wanted| now.uptime < wanted.wanted_at + WANT_TIME);
         let (published, mut excerpts) = (self.replica.published().knowledge, self.ahead.excerpts());
+        express.form_groups(now.uptime);
+        express.forget_unwanted(now.uptime);
         for &home in homes {
             let room_bytes = BYTES_MAX.saturating_sub(express.unanswered_bytes.get(home).copied().unwrap_or(0));
             let due = if room_bytes > 0 { express.due_for(home, &published) } else { Vec::new() };
@@ -192,20 +266,38 @@ impl Executor {
 
     /// Merges what a leader has sent, and says what this home then has.
     pub fn take_express(&self, keys: &[Expressed], reader: u64, now: Now) -> Ran {
-        let held = keys.iter().map(|Expressed { key, dot, cargo }| {
-            match cargo {
-                Cargo::Nothing => {}
-                // What the replica refuses comes again.
-                Cargo::Excerpt(excerpt) => drop(self.ahead.merge_excerpt(key, excerpt, now)),
-                Cargo::TooLarge => self.ahead.fetch_and_merge(key, &Vector::from_iter([*dot]), reader, now),
-            }
+        let groups = keys.chunk_by(|_, next| next.is_joined);
+        let are_fetched = groups.flat_map(|group| self.take_group(group, reader, now));
+        let held = Vec::from_iter(keys.iter().zip(are_fetched).map(|(Expressed { key, dot, .. }, is_fetched)| {
             let span = Border::around_key(Position::of(key), key);
             let saved = self.replica.known_since(&span, self.replica.synced());
             let saved_sequence = if saved.1 <= self.replica.synced() { saved.0.least(&span).get(dot.actor) } else { 0 };
-            Held { known: self.replica.latest(&span).0.least(&span), saved_sequence }
-        });
-        let held = Vec::from_iter(held);
+            Held { known: self.replica.latest(&span).0.least(&span), saved_sequence, is_fetched }
+        }));
         self.replica.expect_sync(Lsn::MAX);
         Ran::value(&held, Lsn::default(), &[])
+    }
+
+    /// Merges a group once all of it is at hand. Returns whether each key has been fetched.
+    fn take_group(&self, group: &[Expressed], reader: u64, now: Now) -> Vec<bool> {
+        let is_large = |it: &Expressed| matches!(it.cargo, Cargo::TooLarge);
+        let are_at_hand = Vec::from_iter(group.iter().map(|Expressed { key, dot, cargo, .. }| {
+            let (span, need) = (Border::around_key(Position::of(key), key), Vector::from_iter([*dot]));
+            match cargo {
+                Cargo::Nothing => self.replica.latest(&span).0.covers(&span, &need),
+                Cargo::Excerpt(excerpt) => self.ahead.takes_excerpt(key, excerpt),
+                Cargo::TooLarge => self.ahead.poll_cover(key, &need, reader, Waker::noop(), now).is_ready(),
+            }
+        }));
+        if !are_at_hand.contains(&false) {
+            // What the replica refuses comes again. That is most likely a large key, so those go first.
+            let mut in_order = group.iter().sorted_by_key(|it| !is_large(it));
+            drop(in_order.try_for_each(|Expressed { key, cargo, .. }| match cargo {
+                Cargo::Nothing => Ok(()),
+                Cargo::Excerpt(excerpt) => self.ahead.merge_excerpt(key, excerpt, now),
+                Cargo::TooLarge => self.ahead.merge_fetched(key, now),
+            }));
+        }
+        group.iter().zip(are_at_hand).map(|(it, is_at_hand)| is_at_hand && is_large(it)).collect()
     }
 }
