@@ -1,7 +1,7 @@
 //! The drill, the fault suite, `verify` and `bench` pass on the real program, and fail when something is wrong with it.
 
-use anyhow::{Context, Result, anyhow};
-use cellmesh_harness::{CellPlan, Cluster, Cut, Shape, may_fail, room_for, unused_loopback};
+use anyhow::{Context, Result};
+use cellmesh_harness::{CellPlan, Cluster, Cut, Shape, room_for, unused_loopback};
 use futures_util::future::join_all;
 use rand::distr::{Alphanumeric, SampleString};
 use serde_json::Value;
@@ -22,12 +22,6 @@ async fn report(arguments: &str, bug: &str) -> Result<Value> {
     let report: Value = serde_json::from_slice(&output.stdout).context("there is no report")?;
     assert_eq!(report["passed"], output.status.success());
     Ok(report)
-}
-
-/// The examples of a broken promise, if no other is broken.
-fn breaches_of_only<'a>(report: &'a Value, promise: &str) -> Vec<&'a str> {
-    let only = report["broken"].as_object().filter(|all| all.len() == 1).and_then(|all| all.get(promise));
-    only.and_then(|it| it["examples"].as_array()).into_iter().flatten().filter_map(Value::as_str).collect()
 }
 
 #[tokio::test]
@@ -99,12 +93,6 @@ async fn the_storm_catches_a_doubled_increment() -> Result<()> {
 #[tokio::test]
 async fn every_promise_holds_in_a_short_run_of_faults() -> Result<()> {
     let report = report(&format!("{FAULTS} --round 5s --duration 30s"), "").await?;
-    // A known bug: see `journal/bugs/tests-6-three-tests-fail-now-and-then.md`.
-    const REFUSED: &str = "Read, BEHIND the cell that holds the key is too far behind";
-    let breaches = breaches_of_only(&report, "held_keys_are_served");
-    if (1..=4).contains(&breaches.len()) && breaches.iter().all(|it| it.contains(REFUSED)) {
-        return may_fail(REFUSED, Err(anyhow!("{report:#}")));
-    }
     let saved = ["saved", "saved and confirmed by WAIT"].map(|kind| report["requests"][kind].as_u64().unwrap_or(0));
     assert!(report["passed"] == true && saved[0] + saved[1] > 1000, "{report:#}");
     Ok(())
@@ -131,12 +119,6 @@ async fn clean_restarts_and_a_slow_home_fail_no_request_at_other_cells() -> Resu
 #[tokio::test]
 async fn a_flooded_cell_refuses_in_time_and_applies_nothing_that_it_refused() -> Result<()> {
     let report = report(&format!("{FAULTS} --round 8s --duration 1ms --only overload"), "").await?;
-    // A known bug: see `journal/bugs/tests-6-three-tests-fail-now-and-then.md`.
-    for words in ["gave UNCERTAIN the write was forwarded", "gave BEHIND"] {
-        if breaches_of_only(&report, "refused_means_not_applied").first().is_some_and(|it| it.contains(words)) {
-            return may_fail(words, Err(anyhow!("{report:#}")));
-        }
-    }
     assert!(report["passed"] == true && report["faults"]["overload"] == 1, "{report:#}");
     Ok(())
 }
