@@ -12,7 +12,7 @@ No grace applied, since the date was in the cell's own timeline. It was traced i
 
 **Cost.** Timelines have more stretches. That was not measured.
 
-**Test.** `squalls::a_new_homes_first_writes_are_not_due_at_a_ship_that_has_just_returned` in `backlogs`. The suite's `removal` [still fails](faults-5-the-suite-on-a-crowded-machine.md), but no longer before the 49th second.
+**Test.** `squalls::a_new_homes_first_writes_are_not_due_at_a_ship_that_has_just_returned` in `backlogs`. The suite's `removal` then failed no sooner than the 49th second, for [another cause](faults-5-the-suite-on-a-crowded-machine.md).
 
 **A failed attempt.** A link keeps its cell's *blanks* for life, so a restarted peer's writes can be due at once on a link that is as old as the cell's run.
 Dropping blanks 26 s after their end gave old values in two tests of `words`, and no test showed a gain. It was taken back.

@@ -1,6 +1,6 @@
 # faults-5: the fault suite on a crowded machine
 
-**Open.** The two runs of `make faults` were repeated beside compilers and other clusters, at a load of 100 to 300 on 32 processors. One of 13 passed. None showed an old value, a lost write or a move that did not end.
+**Fixed for `removal` and `overload`, and open for requests that time out.** The two runs of `make faults` were repeated beside compilers and other clusters, at a load of 100 to 300 on 32 processors. One of 13 passed. None showed an old value, a lost write or a move that did not end.
 The last three had the fix of [faults-4](faults-4-a-returning-ship-refuses-held-keys.md), and two of those also its failed attempt. Two more runs were stopped by hand.
 
 | seed | ran for | what broke |
@@ -19,11 +19,38 @@ The last three had the fix of [faults-4](faults-4-a-returning-ship-refuses-held-
 | 2 | 940 s | 31 requests failed beside a slow home, and one reply was late. |
 | 2 | 647 s | Reads were refused 52 s into `removal`. |
 
-The timeouts were not traced further. They fit [moves-3](moves-3-a-depot-stalls-while-slots-arrive.md) and [overload-3](overload-3-late-refusals.md). Two failures need no crowd.
+## `removal`
 
-**`removal`.** The suite allows a refusal from a backlog's 55th second, so a read may begin to wait at 52.4 s. Writes are due after 54 s. But each cell rounds a date down by up to 0.5 s, or 2 s in a large timeline, and that adds up along the way.
-A smaller margin or rounding up would risk old values, and finer steps make every word dearer. Neither was built.
-`squalls::a_drained_depots_backlog_refuses_no_default_read_in_its_first_55_seconds` in `backlogs` is expected to fail.
+The suite allows a refusal from a backlog's 55th second, so a read may begin to wait at 52.4 s. Writes are due after 54 s, but reads waited from the 49th.
 
-**`overload`.** The flooded depot gave up a slot 9 s into the flood, which fits the balancer. Pipelines from that moment got `BEHIND`, as forwarded ones do whose wait runs out.
-The suite allows only `OVERLOAD` there, and files any other reply under `RefusedMeansNotApplied`. It has no test of its own.
+| cause | fix |
+| --- | --- |
+| A new home is told of a whole minute's writes, and that word's dates were joined over 2.5 s. It passed them on to cells that lacked only the last writes. | Words between core cells keep their dates, up to 8,192 dots. |
+| A timeline of over 2,048 stretches had steps of 2 s, and each cell on the way rounded down again. The suite's has 3,500, with few writers each. | Its size is counted in dots, which is what a word walks. A small one has steps of 0.25 s. |
+
+A trace of the simulated case showed the first, which the earlier guess had missed. The second was not seen in a trace of its own. The margin of 6 s is as it was, and no date is rounded up.
+
+**Tests.** `squalls::a_drained_depots_backlog_refuses_no_default_read_in_its_first_55_seconds` in `backlogs`, which failed with only the second fix, and `the_schedule_of_a_small_cluster_…` in `timeline.rs`.
+
+**Cost.** Not measured. A small cluster's timeline has up to 216 steps where it had 27 to 108, and a new link's first word between depots is up to five times as large.
+
+**What is left.** A large cluster keeps the wide steps and joined dates. And a read whose pipeline has used up its time is refused as soon as its key is due, which can be before the 55th second.
+Dating a cell's own writes 2.5 s later was weighed and not built: it spends the margin, and does nothing for writes that are passed on.
+
+## `overload`
+
+See [faults-7](faults-7-a-forwarded-flood-is-not-refused-in-time.md).
+
+## Requests that time out
+
+They fit [moves-3](moves-3-a-depot-stalls-while-slots-arrive.md) and [overload-3](overload-3-late-refusals.md), and are not traced. They have no test, since none has repeated.
+In the one later case, a pipeline at a depot that was taking over its slot needed 2.45 s for its first replies, so its last two writes got `BEHIND`. Two other depots logged that they were slow, and compilers shared the cluster's five processors.
+
+## Later runs
+
+Each had five processors, which compilers and tests shared, on a machine with a load of 80 to 140.
+
+| seed | fixes | ran for | what broke |
+| --- | --- | --- | --- |
+| 1 | faults-6, a part of faults-7 | 316 s | 14 requests of one session after a home's death: [faults-8](faults-8-a-pipeline-is-taken-for-a-shared-connection.md). |
+| 1 | also faults-8 and `removal` | 964 s | The two writes above. |
