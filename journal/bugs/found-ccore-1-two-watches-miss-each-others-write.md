@@ -5,10 +5,13 @@
 **How it showed.** `WATCH y; GET y; MULTI; SET x 1; EXEC` at one depot and its mirror image at another both committed, in 132 of 200 rounds.
 A reader of a stream missed 138 of 626 entries that `MULTI; SET order 1 NX; XADD events * …; EXEC` had added, since their ids were out of order.
 
-**Cause.** A key of another tag that a transaction only wrote needed its lease only if a read stood inside `MULTI`. A watch or a condition is such a read too. And a stream never needed it.
+**Cause.** A key of another tag that a transaction only wrote needed its lease only if a read stood inside `MULTI`. A watch is such a read too. And a stream never needed it.
 
-**Fix.** A transaction that decides takes the leases of all its keys. One that only appends takes those of its streams.
+**Fix.** A transaction under `WATCH` takes the leases of all its keys, and any transaction those of its streams.
+
+**Wrong at first (dcore-1).** Every deciding transaction took all its keys' leases. A model tester found that one with `LTRIM` and plain writes to untagged keys then ran 9 to 35 times slower, and was refused on long links.
+So a plain write beside a condition takes none again. As the manual says, it is not ordered with a decision at another cell.
 
 **Cost.** More transactions over several tags move leases, at two round trips and up to 50 ms each time that another home has used one.
 
-**Tests.** `one_winner::several_tags::of_two_deciding_transactions_…` and `a_transactions_entry_gets_its_id_in_order_…` in `sessions`.
+**Tests.** In `one_winner::several_tags` of `sessions`: `of_two_transactions_that_each_write_what_the_other_watches_…`, `a_transactions_entry_gets_its_id_in_order_…` and `a_transaction_that_reads_nothing_…`.

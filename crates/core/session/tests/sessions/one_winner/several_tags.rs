@@ -100,24 +100,33 @@ fn of_two_transactions_that_read_what_the_other_writes_one_sees_that() {
 }
 
 #[test]
-fn of_two_deciding_transactions_that_each_write_what_the_other_reads_one_fails() {
-    for (first, second, won) in
-        [("WATCH A; GET A", "MULTI; SET B 1; EXEC", "[OK]"), ("PING", "MULTI; SETNX A 1; SET B 1; EXEC", "[1 OK]")]
-    {
+fn of_two_transactions_that_each_write_what_the_other_watches_one_fails() {
+    let mut world = World::meshed(3);
+    let [one, other, _] = led_keys(&world);
+    let clients = [("a", &one), ("b", &other)].map(|(cell, watched)| {
+        let client = world.connect(cell);
+        assert_eq!(world.run(client, &format!("WATCH {watched}; GET {watched}")), "OK; nil");
+        client
+    });
+    for (client, written) in clients.into_iter().zip([&other, &one]) {
+        world.send(client, &format!("MULTI; SET {written} 1; EXEC"));
+    }
+    let replies = clients.map(|client| world.receive(client, 3));
+    assert_eq!(replies.iter().sorted().join(", "), "OK; QUEUED; [OK], OK; QUEUED; nil");
+}
+
+#[test]
+fn a_transaction_that_reads_nothing_takes_no_lease_for_a_plain_write() {
+    for opening in ["LTRIM KEY 0 9", "SET KEY 1 NX"] {
         let mut world = World::meshed(3);
-        let [one, other, _] = led_keys(&world);
-        assert_eq!(world.run_at("c", &format!("LPOP {one}; LPOP {other}")), "nil; nil");
-        let sides = [("a", &one, &other), ("b", &other, &one)].map(|(cell, read, written)| {
-            let (client, name) = (world.connect(cell), |form: &str| {
-                form.replace(" A", &format!(" {read}")).replace(" B", &format!(" {written}"))
-            });
-            world.run(client, &name(first));
-            (client, name(second))
-        });
-        sides.iter().for_each(|(client, commands)| world.send(*client, commands));
-        let replies = sides.map(|(client, _)| world.receive(client, second.split(';').count()));
-        assert!(replies.iter().filter(|it| it.ends_with(won)).count() <= 1, "{replies:?}");
-        assert!(!replies.concat().contains('-'), "{replies:?}");
+        let [key, other, _] = led_keys(&world);
+        assert_eq!(world.run_at("c", &format!("LPOP {key}; LPOP {other}")), "nil; nil");
+        // That lease now takes half a second to come.
+        world.delay("b", "a", SECOND / 2);
+        let (commands, began_at) =
+            (format!("MULTI; {}; SET {other} 1; EXEC", opening.replace("KEY", &key)), world.sim.now);
+        assert!(world.run_at("a", &commands).ends_with("[OK OK]"));
+        assert!(world.sim.now < began_at + SECOND / 4, "{opening} has taken {:?}", world.sim.now - began_at);
     }
 }
 
