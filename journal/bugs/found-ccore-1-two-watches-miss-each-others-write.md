@@ -13,5 +13,9 @@ A reader of a stream missed 138 of 626 entries that `MULTI; SET order 1 NX; XADD
 So a plain write beside a condition takes none again. As the manual says, it is not ordered with a decision at another cell.
 
 **Cost.** More transactions over several tags move leases, at two round trips and up to 50 ms each time that another home has used one.
+In the tester's stress, twelve clients at three depots each watched a key and wrote eight untagged ones. They committed 37 times a second with no delay, and 71 of 518 `EXEC`s gave nil although nobody had written their key.
+
+**Open (dcore-1).** At round trips of 80 ms that stress got `BEHIND` for 10 of 133 transactions, and one lone lock did too. Each must take several leases in turn, and a watch cannot go to where they are.
+`one_winner::open_bugs::far_depots_answer_all_watched_…` in `sessions` is expected to fail.
 
 **Tests.** In `one_winner::several_tags` of `sessions`: `of_two_transactions_that_each_write_what_the_other_watches_…`, `a_transactions_entry_gets_its_id_in_order_…` and `a_transaction_that_reads_nothing_…`.

@@ -91,3 +91,23 @@ fn a_second_homes_slow_disk_fails_decisions_no_longer_than_its_death() {
     let races = race(&mut world, &[first], "{lock}", 200);
     assert!(races[100..].iter().all(|it| it == "OK"), "a decision waits for the second home's disk: {races:?}");
 }
+
+/// See `journal/bugs/found-ccore-1-two-watches-miss-each-others-write.md`.
+#[test]
+#[should_panic(expected = "the leases go round for too long")]
+fn far_depots_answer_all_watched_transactions_over_many_tags() {
+    let mut world = World::meshed(3);
+    for (one, other) in CORES.into_iter().cartesian_product(CORES).filter(|(one, other)| one != other) {
+        world.delay(one, other, SECOND * 3 / 10);
+    }
+    let clients = Vec::from_iter(CORES.into_iter().cycle().take(12).map(|cell| world.connect(cell)));
+    for (number, client) in clients.iter().enumerate() {
+        assert_eq!(world.run(*client, &format!("WATCH own{number}")), "OK");
+    }
+    for (number, client) in clients.iter().enumerate() {
+        let writes = (0..7).map(|key| format!("SET job{number}.{key} 1")).join("; ");
+        world.send(*client, &format!("MULTI; {writes}; INCR count; EXEC"));
+    }
+    let replies = Vec::from_iter(clients.into_iter().map(|client| world.receive(client, 10)));
+    assert!(!replies.concat().contains('-'), "the leases go round for too long: {replies:?}");
+}
