@@ -187,3 +187,14 @@ async fn a_backup_is_kept_if_its_cell_has_lost_only_a_deletion() -> Result<()> {
     assert_eq!(backup_count(drive.path()), 2);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_after_one_that_was_cut_off_does_not_ask_to_stop_the_cell() -> Result<()> {
+    let (cluster, drive) = (start(1, 0).await?, tempfile::tempdir()?);
+    back_up(&cluster, drive.path(), &[]).await?;
+    cluster.stop(CELL).await?;
+    fs::create_dir(cluster.folder(CELL).join("data").join(cellmesh_settings::CellFolder::RESTORE_STAGE))?;
+    let complaint = complaint_of(&["restore", "--dir", &text(cluster.folder(CELL)), "--from", &text(&drive)]).await?;
+    assert!(complaint.contains("was cut off") && !complaint.contains("stop the cell"), "{complaint}");
+    Ok(())
+}
