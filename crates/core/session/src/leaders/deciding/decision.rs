@@ -1,4 +1,5 @@
 //! A decision's reply waits until a second home has it on disk, and leaves only if the lease has held up to then.
+//! A waiting pop whose lease has not may still be cleared by the homes, as a [doubt](super::doubts).
 //!
 //! So the next leader hears of every decision that was confirmed, however this one ends, and however long it was held up.
 //! Work that writes nothing may show an earlier decision, and then waits in the same way.
@@ -153,6 +154,11 @@ impl Decision {
         }
     }
 
+    /// Whether it stands although its lease is lost, once that is known.
+    fn poll_verdict(&self, executor: &Executor) -> Option<bool> {
+        self.doubt.as_ref().map_or(Some(false), |doubt| doubt.poll_verdict(&executor.leaders.deciding))
+    }
+
     fn is_confirmed(&mut self, executor: &Executor, now: Now) -> bool {
         if self.lsn > executor.replica.synced() {
             return false;
@@ -202,14 +208,18 @@ impl<T> Unconfirmed<T> {
                     decision.seats[*index].state.lock().unconfirmed_counts.entry(*byte).and_modify(|count| *count -= 1);
                 }
                 due.push((reply, Ok(decision.doubt.map(|it| it.confirm(&executor.replica)).unwrap_or_default())));
-            } else if now.uptime >= decision.made_at + executor.config.forward.wait_max
-                || decision.seats.iter().any(|seat| seat.state.lock().is_void)
-            {
-                probe!("session: a decision is not confirmed");
-                due.push((reply, Err(Blob::new(UNCONFIRMED))));
             } else {
-                waiting.push(seat);
-                self.0.push_back((decision, reply));
+                let is_void = decision.seats.iter().any(|seat| seat.state.lock().is_void);
+                let stands = is_void.then(|| decision.poll_verdict(executor)).flatten();
+                if stands == Some(true) {
+                    due.push((reply, Ok(Lsn::default())));
+                } else if stands.is_some() || now.uptime >= decision.made_at + executor.config.forward.wait_max {
+                    probe!("session: a decision is not confirmed");
+                    due.push((reply, Err(Blob::new(UNCONFIRMED))));
+                } else {
+                    waiting.extend((!is_void).then_some(seat));
+                    self.0.push_back((decision, reply));
+                }
             }
         }
         due

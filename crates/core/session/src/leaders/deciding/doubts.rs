@@ -3,10 +3,12 @@
 //! That is noted in the decision's own record. A doubt may outlast its lease or its cell's run. Then the other homes are asked, and it ends once
 //! all have the write and none has made a *rival*: a decision on one of its keys, of which neither saw the other. With a rival it stays for good.
 //!
+//! A waiting pop with no token has a doubt too, in memory only. If its lease is lost, its reply waits for the homes' verdict, since its element would go with it.
+//!
 //! So a leader notes its decisions' keys, unless every other home has promised it the lease and said that it has no doubt there.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use cellmesh_crdt::{Actor, Blob, Border, CellId, Dot, Now, Position, Span, Vector, probe};
@@ -17,7 +19,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::lease::Seat;
-use super::{Mandate, other_homes};
+use super::{Deciding, Mandate, other_homes};
 use crate::forward::{Job, Outcome};
 use crate::wire::{Doubted, Rivalry};
 use crate::work::{Executor, Ran, Stop, Token, Work, disk_of};
@@ -34,6 +36,12 @@ const ASK_PAUSE: Duration = Duration::from_millis(100);
 pub(crate) struct Doubt {
     origin: CellId,
     token: Token,
+    grounds: Grounds,
+}
+
+/// What the homes judge a decision by.
+#[derive(Serialize, Deserialize)]
+struct Grounds {
     run: Actor,
     /// Where its keys lie, and which writes of core cells it saw there.
     seen: Vec<(Position, Vector)>,
@@ -57,7 +65,10 @@ pub(super) struct Doubts {
 }
 
 struct Case {
-    doubt: Doubt,
+    grounds: Grounds,
+    /// That of its note, if it has a token.
+    name: Option<Blob>,
+    stands: Arc<OnceLock<bool>>,
     /// None until it has run.
     writes: Option<Vec<Doubted>>,
     /// Once its decision is waited for no longer.
@@ -71,8 +82,8 @@ struct Inquiry {
     due_at: Duration,
 }
 
-/// A doubt whose decision may yet be confirmed. If it is dropped, the homes are asked.
-pub(super) struct Pending(Arc<Mutex<Doubts>>, u64);
+/// A doubt whose decision may yet be confirmed. If a token's is dropped, the homes are asked.
+pub(super) struct Pending(Arc<Mutex<Doubts>>, u64, Arc<OnceLock<bool>>);
 
 /// What goes into a decision's record if it writes.
 #[derive(Default)]
@@ -89,11 +100,9 @@ impl Doubt {
         let whose = postcard::to_stdvec(&(origin, &token.user)).expect("a name is plain data");
         [DOUBT_PREFIX, &whose, &token.text].concat().into()
     }
+}
 
-    fn note(&self, value: Option<Blob>) -> Note {
-        Note { name: Self::name(&self.origin, &self.token), value }
-    }
-
+impl Grounds {
     fn writes(&self, dot_at: impl Fn(Position) -> Option<Dot>) -> Vec<Doubted> {
         let write = |(position, seen): &(Position, Vector)| {
             Some(Doubted { position: *position, dot: dot_at(*position)?, seen: seen.clone() })
@@ -104,7 +113,7 @@ impl Doubt {
 
 impl Doubts {
     pub fn lie_in(&self, stretch: Stretch) -> bool {
-        self.cases.values().flat_map(|case| &case.doubt.seen).any(|(at, _)| stretch.contains(*at))
+        self.cases.values().flat_map(|case| &case.grounds.seen).any(|(at, _)| stretch.contains(*at))
     }
 }
 
@@ -113,8 +122,8 @@ impl Minutes {
     pub fn close(self, has_written: bool, dot_at: impl Fn(Position) -> Option<Dot>) -> Option<Pending> {
         let noted = self.noted.into_iter().filter(|_| has_written);
         noted.for_each(|(seat, stretch)| _ = seat.state.lock().noted.insert(stretch));
-        let Pending(doubts, number) = self.pending.as_ref()?;
-        doubts.lock().cases.entry(*number).and_modify(|case| case.writes = Some(case.doubt.writes(dot_at)));
+        let Pending(doubts, number, _) = self.pending.as_ref()?;
+        doubts.lock().cases.entry(*number).and_modify(|case| case.writes = Some(case.grounds.writes(dot_at)));
         self.pending
     }
 }
@@ -123,15 +132,31 @@ impl Pending {
     /// Ends the doubt. Returns the place in the log from which on a repeat gets the reply.
     pub fn confirm(self, replica: &Replica) -> Lsn {
         let case = self.0.lock().cases.remove(&self.1);
+        let Some(name) = case.and_then(|case| case.name) else { return Lsn::default() };
         // A disk that fails now has the homes asked after its restart.
-        replica.put_notes_in_reserve(Vec::from_iter(case.map(|case| case.doubt.note(None)))).unwrap_or_default()
+        replica.put_notes_in_reserve(vec![Note { name, value: None }]).unwrap_or_default()
+    }
+
+    /// Whether a decision whose lease is lost stands all the same. It is not known while the homes are asked.
+    pub fn poll_verdict(&self, deciding: &Deciding) -> Option<bool> {
+        let cases = &mut self.0.lock().cases;
+        let Some(case) = cases.get_mut(&self.1) else { return Some(self.2.get() == Some(&true)) };
+        // A token's client can ask again.
+        if case.name.is_some() || case.writes.as_ref().is_none_or(Vec::is_empty) {
+            return Some(false);
+        }
+        if case.inquiry.is_none() {
+            case.inquiry = Some(Inquiry::default());
+            deciding.stir();
+        }
+        None
     }
 }
 
 impl Drop for Pending {
     fn drop(&mut self) {
         let cases = &mut self.0.lock().cases;
-        match cases.get_mut(&self.1).filter(|case| case.writes.is_some()) {
+        match cases.get_mut(&self.1).filter(|case| case.writes.is_some() && case.name.is_some()) {
             Some(case) => case.inquiry = Some(Inquiry::default()),
             None => drop(cases.remove(&self.1)),
         }
@@ -152,28 +177,34 @@ impl Executor {
     pub fn reopen_doubts(&self) -> Result<(), Refusal> {
         let doubts = &mut *self.leaders.deciding.doubts.lock();
         for (_, value) in self.replica.notes(DOUBT_PREFIX, b"", usize::MAX)? {
-            let Ok(Some::<Doubt>(doubt)) = self.tokens.value_of(&value) else { continue };
-            let mut writes = doubt.writes(|at| self.tokens.own_write(&doubt.origin, &doubt.token, at));
+            let Ok(Some(Doubt { origin, token, grounds })) = self.tokens.value_of(&value) else { continue };
+            let mut writes = grounds.writes(|at| self.tokens.own_write(&origin, &token, at));
             // A loser has written nothing, and may have shown any write of its run.
             if writes.is_empty() {
-                writes = doubt.writes(|at| {
+                writes = grounds.writes(|at| {
                     let span = Border::around(at..=at);
-                    self.replica.latest(&span).0.most(&span).dots().find(|dot| dot.actor == doubt.run)
+                    self.replica.latest(&span).0.most(&span).dots().find(|dot| dot.actor == grounds.run)
                 });
             }
             // Its range has gone, so nobody can be asked.
             if !writes.is_empty() {
                 doubts.count += 1;
-                doubts
-                    .cases
-                    .insert(doubts.count, Case { doubt, writes: Some(writes), inquiry: Some(Inquiry::default()) });
+                let (name, writes, inquiry) =
+                    (Some(Doubt::name(&origin, &token)), Some(writes), Some(Inquiry::default()));
+                doubts.cases.insert(doubts.count, Case { grounds, name, stands: Arc::default(), writes, inquiry });
             }
         }
         Ok(())
     }
 
     /// Prepares the notes of a decision, which may be under a token that `origin` took. Ask [`Mandate::holds`] after it.
-    pub fn take_minutes(&self, mandate: &mut Mandate, (origin, token): (&CellId, Option<&Token>), now: Now) {
+    pub fn take_minutes(
+        &self,
+        mandate: &mut Mandate,
+        (origin, token): (&CellId, Option<&Token>),
+        is_waiting: bool,
+        now: Now,
+    ) {
         let view = self.view.load();
         let Some(map) = view.map.as_ref().filter(|_| mandate.needs_copy()) else { return };
         let seen_in = |span: &Span| {
@@ -206,29 +237,37 @@ impl Executor {
                 minutes.noted.push((seat.clone(), stretch));
             }
         }
-        let Some(token) = token else { return };
+        if token.is_none() && !is_waiting {
+            return;
+        }
         let seen = mandate.seats.iter().map(|(_, key)| (Position::of(key), seen_in(&span_of(key)))).collect();
         let homes = mandate.seats.iter().flat_map(|(seat, _)| &seat.others).unique();
         let homes = homes.map(|home| (home.clone(), disk_of(home, &view))).collect();
-        let doubt = Doubt { origin: origin.clone(), token: token.clone(), run: self.replica.actor(), seen, homes };
-        minutes.doubt_note = Some(doubt.note(Some(self.tokens.outlasting(&Some(&doubt), now))));
+        let (mut grounds, name) =
+            (Grounds { run: self.replica.actor(), seen, homes }, token.map(|it| Doubt::name(origin, it)));
+        if let Some((token, name)) = token.zip(name.clone()) {
+            let doubt = Doubt { origin: origin.clone(), token: token.clone(), grounds };
+            minutes.doubt_note = Some(Note { name, value: Some(self.tokens.outlasting(&Some(&doubt), now)) });
+            grounds = doubt.grounds;
+        }
+        let stands = Arc::<OnceLock<bool>>::default();
         let doubts = &mut *self.leaders.deciding.doubts.lock();
         doubts.count += 1;
-        doubts.cases.insert(doubts.count, Case { doubt, writes: None, inquiry: None });
-        minutes.pending = Some(Pending(self.leaders.deciding.doubts.clone(), doubts.count));
+        doubts.cases.insert(doubts.count, Case { grounds, name, stands: stands.clone(), writes: None, inquiry: None });
+        minutes.pending = Some(Pending(self.leaders.deciding.doubts.clone(), doubts.count, stands));
     }
 
     /// Ends the doubts that all have cleared. Returns the questions that are due, each with its doubt's number and its cell, and when to call again.
     pub(super) fn inquire(&self, now: Now) -> (Vec<(Job, u64, CellId)>, Option<Duration>) {
         let (view, mut questions, mut due_at) = (self.view.load(), Vec::new(), None);
         let Some(map) = &view.map else { return (questions, None) };
-        self.leaders.deciding.doubts.lock().cases.retain(|number, Case { doubt, writes, inquiry }| {
+        self.leaders.deciding.doubts.lock().cases.retain(|number, Case { grounds, name, stands, writes, inquiry }| {
             let Some((writes, inquiry)) = writes.as_ref().zip(inquiry.as_mut()) else {
                 due_at = Some(now.uptime + ASK_PAUSE);
                 return true;
             };
             let ranges = || writes.iter().map(|write| map.range_at(write.position));
-            let homes = ranges().flat_map(|range| other_homes(range, &self.cell)).chain(doubt.homes.keys());
+            let homes = ranges().flat_map(|range| other_homes(range, &self.cell)).chain(grounds.homes.keys());
             // Any core cell may have been a home meanwhile.
             let mut cells = self.leaders.up();
             cells.extend(homes.filter(|home| map.cell(home).is_some_and(|it| !it.is_retired())).cloned());
@@ -236,13 +275,13 @@ impl Executor {
             // Leaders note nothing for the sake of a cell that is no home.
             let is_home = ranges().all(|range| range.member(&self.cell).is_some());
             if cells.is_empty() || !is_home {
-                self.end_doubt(doubt, is_home, now);
+                self.end_doubt((name, stands), is_home, now);
                 return false;
             }
             if now.uptime >= inquiry.due_at {
                 inquiry.due_at = now.uptime + ASK_PAUSE;
                 for cell in cells.into_iter().filter(|cell| inquiry.asked.insert(cell.clone())) {
-                    let work = Work::Rivals(doubt.homes.get(&cell).copied().flatten(), writes.clone());
+                    let work = Work::Rivals(grounds.homes.get(&cell).copied().flatten(), writes.clone());
                     questions.push((Job::ask(work, cell.clone()), *number, cell));
                 }
             }
@@ -259,16 +298,20 @@ impl Executor {
         inquiry.asked.remove(&cell);
         match outcome.into_value() {
             Ok(Rivalry::None) => _ = inquiry.cleared.insert(cell),
-            Ok(Rivalry::Possible) => cases.remove(&number).iter().for_each(|it| self.end_doubt(&it.doubt, false, now)),
+            Ok(Rivalry::Possible) => {
+                cases.remove(&number).iter().for_each(|it| self.end_doubt((&it.name, &it.stands), false, now))
+            }
             Ok(Rivalry::NotYetKnown) | Err(_) => {}
         }
     }
 
-    fn end_doubt(&self, doubt: &Doubt, stands: bool, now: Now) {
+    fn end_doubt(&self, (name, verdict): (&Option<Blob>, &OnceLock<bool>), stands: bool, now: Now) {
+        verdict.get_or_init(|| stands);
+        let Some(name) = name.clone() else { return };
         probe!("session: the homes settle a token's doubt");
         let value = (!stands).then(|| self.tokens.outlasting(&None::<Doubt>, now));
         // A disk that fails now has them asked again after its restart.
-        drop(self.replica.put_notes_in_reserve(vec![doubt.note(value)]));
+        drop(self.replica.put_notes_in_reserve(vec![Note { name, value }]));
     }
 
     /// Says whether this cell has made a rival of another's decision. `disk` is the one that it had then, if it was a home.

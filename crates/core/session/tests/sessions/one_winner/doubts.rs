@@ -64,3 +64,59 @@ fn a_confirmed_decision_is_repeated_after_a_crash_with_no_other_home() {
     world.start_meshed(first);
     assert_eq!(world.run_at(first, "MESH ONCE t LPOP {q}"), "a");
 }
+
+/// Pauses the leader this long once its waiting pop has run, while the next home pops. Returns what each of the two has got, and what is left.
+fn pop_beside_a_paused_leader(asker: usize, is_copied: bool, pause: Duration) -> [String; 3] {
+    let mut world = World::meshed(3);
+    let [first, second, third] = homes_of(&world, "{q}");
+    let asker = [first, second, third, FIELD][asker];
+    assert_eq!(world.run_at(asker, "RPUSH {q} old a b c; LPOP {q}"), "4; old");
+    world.pass(SECOND);
+    world.hold(first, TaskKind::Send, true);
+    let (client, before) = (world.connect(asker), world[first].replica.published().history.end);
+    world.send(client, "BLPOP {q} 0");
+    while world[first].replica.published().history.end == before {
+        world.step();
+    }
+    // `World::pause` would end its links at once.
+    let leader = world.sim.cells.iter_mut().find(|cell| cell.spec.name.as_str() == first).unwrap();
+    leader.process.as_mut().unwrap().paused_until = world.sim.now + pause;
+    is_copied.then(|| world.replicate(first, second));
+    world.pass(SECOND * 3 / 4);
+    let stall = |world: &mut World, is_stalled| {
+        for cell in [second, third, FIELD] {
+            world[cell].service.handle_link_stall(&first.into(), is_stalled, world.clock(cell));
+        }
+    };
+    stall(&mut world, true);
+    let other = world.run_at(second, "LPOP {q}");
+    while world.is_paused(first) {
+        world.step();
+    }
+    world.hold(first, TaskKind::Send, false);
+    stall(&mut world, false);
+    world.pass(SECOND * 3);
+    [world.take(client), other, world.run_at(second, "LRANGE {q} 0 -1")]
+}
+
+#[test]
+fn a_waiting_pop_gets_what_its_paused_leader_took_and_the_next_has_not_given() {
+    for asker in 0..4 {
+        assert_eq!(pop_beside_a_paused_leader(asker, true, SECOND * 2), ["[{q} a]", "b", "[c]"], "{asker}");
+    }
+}
+
+#[test]
+fn a_waiting_pop_does_not_get_what_the_next_leader_has_given() {
+    for asker in 0..4 {
+        assert_eq!(pop_beside_a_paused_leader(asker, false, SECOND * 2), ["", "a", "[b c]"], "{asker}");
+    }
+}
+
+/// See `journal/bugs/deciding-11-plain-pops-that-lose-their-answers.md`.
+#[test]
+#[should_panic(expected = "the element has gone with the answer")]
+fn a_waiting_pop_gets_what_its_leader_took_before_a_long_pause() {
+    let [given, ..] = pop_beside_a_paused_leader(2, true, SECOND * 7 / 2);
+    assert_eq!(given, "[{q} a]", "the element has gone with the answer");
+}

@@ -102,3 +102,25 @@ fn a_move_of_an_element_that_crosses_in_pieces_is_whole_or_absent() {
         assert_eq!(copies_left(world, SECOND * 3 / 5, &job, &["{t}q", "{t}work"]), [1, 1], "{mode}");
     }
 }
+
+/// See `journal/bugs/found-ccore-2-a-move-is-torn-on-its-way-to-a-second-home.md`.
+#[test]
+#[should_panic(expected = "a transaction is torn")]
+fn a_decision_does_not_carry_half_of_a_plain_transaction() {
+    let (mut world, client) = queue(&["old".into()]);
+    push(&mut world, client, "{t}bulk", &backlog());
+    assert_eq!(world.run(client, "MULTI; RPUSH {t}q job; RPUSH {t}log job; EXEC"), "OK; QUEUED; QUEUED; [2 1]");
+    assert_eq!(world.run(client, "LPOP {t}q"), "old");
+    assert!(!copies_left(world, Duration::ZERO, "job", &["{t}q", "{t}log"]).contains(&1), "a transaction is torn");
+}
+
+/// See the same.
+#[test]
+#[should_panic(expected = "a transaction is torn")]
+fn a_move_is_whole_or_absent_while_an_earlier_element_of_its_target_crosses_in_pieces() {
+    let (mut world, client) = queue(&["job".into()]);
+    push(&mut world, client, "{t}work", &[noise(600_000, 0)]);
+    world.pass(SECOND / 5);
+    world.send(client, "LMOVE {t}q {t}work LEFT RIGHT");
+    assert_eq!(copies_left(world, SECOND, "job", &["{t}q", "{t}work"]), [1, 1], "a transaction is torn");
+}
