@@ -5,6 +5,10 @@ use std::time::Duration;
 use cellmesh_crdt::Position;
 use cellmesh_map::{Change, Status};
 use cellmesh_replica::memory::MemoryDisk;
+use cellmesh_sim::TaskKind;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
 
 use crate::world::World;
 
@@ -60,4 +64,33 @@ fn it_refills_a_new_home_that_loses_its_disk_before_the_map_has_removed_the_leav
         world.run_until(|world| world.serves(&heir, KEY));
         assert_eq!(world.known_writes(&heir, KEY), 1);
     }
+}
+
+/// Depots restart on their own disks while slots move, and while merges and disks stall.
+fn restart_beside_moves(seed: u64) {
+    const DEPOTS: [&str; 4] = ["c0", "c1", "c2", "c3"];
+    let (mut world, random) = (World::new(DEPOTS.len(), 2, &[]), &mut StdRng::seed_from_u64(seed));
+    for _ in 0..60 {
+        let (depot, key) = (*DEPOTS.choose(random).unwrap(), *["a", "b"].choose(random).unwrap());
+        DEPOTS.into_iter().for_each(|depot| _ = world.write(depot, key));
+        let (index, slot) = (world.index(depot), world.map.slot_at(Position::of(key.as_bytes())).clone());
+        match random.random_range(0..5) {
+            0 | 1 => {
+                let from = slot.homes.choose(random).unwrap().clone();
+                world.command(Change::Move { slot: slot.id, from, to: depot.into() });
+            }
+            2 => world.restart(depot),
+            3 => world.clogged = random.random_bool(0.7).then(|| depot.into()).into_iter().collect(),
+            _ => world.slow(index, TaskKind::WriteLog, random.random_bool(0.5).then_some(Duration::from_secs(3))),
+        }
+        for _ in 0..random.random_range(1..60) {
+            world.tick();
+            DEPOTS.into_iter().for_each(|depot| assert_eq!(world.cell(depot).mesh().fleet().losses, [], "seed {seed}"));
+        }
+    }
+}
+
+#[test]
+fn restarts_beside_moves_and_stalls_list_no_lost_writes() {
+    (0..4).for_each(restart_beside_moves);
 }

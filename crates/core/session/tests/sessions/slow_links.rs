@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use cellmesh_crdt::Position;
+use cellmesh_forward::succession_at;
 use cellmesh_sim::TaskKind;
 
 use crate::world::{FIELD, World};
@@ -60,4 +62,21 @@ fn a_job_that_a_ship_makes_depend_on_another_is_queued_or_seen_by_that_ones_work
     world.send(producer, "MULTI; SADD {own}dependents child; EXEC");
     let have_run = [worker, producer].map(|client| !world.receive(client, 3).ends_with("nil"));
     assert_ne!(have_run, [true; 2], "the job waits for a parent that has finished");
+}
+
+/// A known bug: see `journal/bugs/found-cclients-7-a-finished-job-is-marked-failed.md`.
+#[test]
+#[should_panic(expected = "the script is refused")]
+fn a_script_that_finishes_a_job_is_not_refused_for_the_next_jobs_slow_link() {
+    let mut world = World::meshed(2);
+    let home = succession_at(&world.sim.map, Position::of(b"{own}"))[0].to_string();
+    assert_eq!(world.run_at(&home, "RPUSH {own}active 16"), "1");
+    world.return_with("HSET {own}job:17 state queued; RPUSH {own}wait 17");
+    assert_eq!(world.run_at(&home, "MESH READS STRICT; LLEN {own}wait"), "OK; 1");
+    world.hold(FIELD, TaskKind::Ahead, true);
+    let script = "local done = redis.call('lrem', KEYS[1], 1, 16) local id = redis.call('rpop', KEYS[2]) \
+        if id then redis.call('hgetall', '{own}job:' .. id) end return done";
+    let reply = world.run_at(&home, &format!("EVAL \"{script}\" 2 {{own}}active {{own}}wait"));
+    assert_ne!(reply, "-BEHIND", "the script is refused");
+    assert_eq!(reply, "1");
 }

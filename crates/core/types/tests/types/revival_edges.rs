@@ -269,3 +269,21 @@ fn jobs_that_a_dark_worker_has_finished_beside_a_stuck_one_do_not_come_again() {
     merge_all(&mut cells);
     assert_eq!(cells[0].run("XREADGROUP GROUP g w STREAMS k >"), "[[k, [[1-0, [n, 1]]]]]");
 }
+
+/// A known bug: see `journal/undelete.md`.
+#[test]
+#[should_panic(expected = "the undelete shows")]
+fn a_member_that_a_dark_cell_has_removed_stays_removed() {
+    check_like_no_deletion("a: SADD k m n; merge; b: SREM k m", "EXISTS k");
+}
+
+/// A known bug: see `journal/undelete.md`.
+#[test]
+#[should_panic(expected = "the value that had lost is gone")]
+fn a_value_that_had_lost_a_conflict_is_still_listed() {
+    let [mut cell, ..] = play("a: HSET k f 1; b: HSET k f 2; merge");
+    let listed = cell.conflicts("k");
+    assert_eq!(listed.len(), 1);
+    delete_and_revive(&mut cell, &[]);
+    assert_eq!(cell.conflicts("k"), listed, "the value that had lost is gone");
+}
