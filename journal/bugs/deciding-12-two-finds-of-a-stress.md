@@ -1,8 +1,9 @@
 # deciding-12: two finds of a stress of moves and clean restarts
 
-**The first is open and untraced, and has no test. The second is fixed.** They came in one run of three, on a machine whose disk and processors were overloaded.
+**The first is open and untraced, and no test shows it. The second is fixed.** They came in one run of three, on a machine whose disk and processors were overloaded.
 
 **A false report of lost writes.** Two seconds after a depot's clean restart, cells logged `lost writes: their disk is gone` for it. No disk was lost, and the check missed no write.
+It did not repeat in 120 seeds of the mesh's `leavers::restarts_beside_moves_and_stalls_list_no_lost_writes`, which restarts four depots at random beside moves, stalled merges and slow logs.
 
 **A cluster client's pipeline out of order.** During a stop and a move, redis-py sent a read, a write and a read of one key. The first read showed that write, and more than the second did.
 

@@ -34,7 +34,7 @@ A trace of the simulated case showed the first, which the earlier guess had miss
 
 **Cost.** Not measured. A small cluster's timeline has up to 216 steps where it had 27 to 108, and a new link's first word between depots is up to five times as large.
 
-**What is left.** A large cluster keeps the wide steps and joined dates. And a read whose pipeline has used up its time is refused as soon as its key is due, which can be before the 55th second.
+**What is left.** A large cluster keeps the wide steps and joined dates. And a read whose pipeline has used up its time is refused as soon as its key is due, which can be before the 55th second. That is known only from the code: no run has shown it, and no test was written.
 Dating a cell's own writes 2.5 s later was weighed and not built: it spends the margin, and does nothing for writes that are passed on.
 
 ## `overload`

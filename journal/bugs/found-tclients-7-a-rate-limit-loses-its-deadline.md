@@ -20,6 +20,6 @@ first writer had replaced. The find's script then locked nobody out in 4 runs. B
 
 Setting the deadline again a moment later would only move the race, since a new life takes the time from the writes that it has not seen.
 
-**Tests.** `sessions/rate_limits.rs` has the recipe, and the bug as an expected failure.
+**Tests.** `sessions/rate_limits.rs` has the recipe, and `a_counter_keeps_the_deadline_that_its_first_writer_gave_it` is expected to fail.
 
 **A second model's verdict.** The histories hold: the two writes are concurrent in both, and the merge table demands this result. Holding back a new counter's first increment for a window would make it rarer, since the other depot would count 1 and set its own deadline. That would not end it, and a lone write must leave at once (P58).

@@ -1,16 +1,23 @@
 # Leads that nobody has followed
 
-**Open.** Model testers saw each once or twice, on or soon after `7e190bd6`. None has a test.
+**Open.** Model testers saw each once or twice. None has a test.
 
-- Eight clients had socket timeouts of 60 s, in a comparison with Valkey under restarts and large values. The script did not record which server was silent.
-- A depot that was paused for 2 s missed 176 of 854 messages of 30 kB, and its subscriber stayed open.
-- Behind a backlog, one or two of BullMQ's delayed jobs ran twice, and once seven that had run were marked as failed.
-- `MESH ONCE … BRPOP` over two tags got `CROSSSLOT` while depots were killed.
-- `RENAME` of a list drops the keys that its elements name, so an id can be popped before its job.
-- By the code, `XADD *` takes no lease while a home is down, so a follower by `XREAD` may miss entries.
-- After `undelete`, 50 acknowledged entries of 250 streams came again. Not all were compared with what the manual allows.
+- `MESH ONCE … BRPOP` over two tags got `CROSSSLOT` while depots were killed. It did not repeat in 7,240 jobs with kills and moves.
+- Behind a backlog, one or two of BullMQ's delayed jobs ran twice. In later runs only those that BullMQ reported as stalled did.
+- An RQ worker's connection was closed when another depot was killed, and its job stayed `queued` and did not run.
+- A Celery client at a ship never heard of a chord that had run, near a clean restart and a pause of a depot. Ten more clean restarts did not show it.
+- After a core went back by its backups and was upgraded again, the return of a ship that had the finish listed all three depots as `restored` anew, after their `MESH ACCEPTLOSS`. A second script did not repeat it.
 
 ## Listed bugs with no marked test
 
-P74, sessions-13, L3, L8, values-8, values-9, tokens-T8, tokens-T12, the race of `FT.DROPINDEX`, deciding-6, 8, 11 and 12, acore-9, storm-2, shortcuts-3, memory-1, wops-6, causes-1 across tags,
-limits-1, U14, check-11, 18 and 19, R3, aclients-1 and 5, overload-3, guards-15, wroom-5, rights-6, W14, P27, X83, tdecide-5 and 6, bclients-2, satellite-1, peers-3, faults-3, seeds-6, tests-5 and data-15.
+Each file says what was tried.
+
+| bug | why |
+| --- | --- |
+| [faults-3](faults-3-a-move-that-did-not-end.md) | It was seen once, and has not repeated. |
+| [deciding-12](deciding-12-two-finds-of-a-stress.md), the false report | The same. |
+| [faults-5](faults-5-the-suite-on-a-crowded-machine.md) | Its timeouts have not repeated, and its early refusal is known only from the code. |
+| [deciding-11](deciding-11-plain-pops-that-lose-their-answers.md) | Its losses were not traced. |
+
+Some rows have a marked test for only a part: the overload of [memory-1](memory-1-what-passes-the-budget.md), some waits of [held-1](held-1-writes-to-held-keys-wait-for-links.md), the late replies of [overload-3](overload-3-late-refusals.md),
+the multiplied entries of [guards-8](guards-8-floods-on-two-lanes.md) and the full size of [storm-2](storm-2-words-are-late-in-a-large-merge.md) have none.
