@@ -22,6 +22,6 @@ These were weighed on paper, and none was built.
 
 **What works.** A `jobId` of the producer's own, as `docs/libraries.md` says.
 
-**Tests.** `tests/clients/test_bullmq.py` has that recipe, and the bug as an expected failure.
+**Tests.** `tests/clients/test_bullmq.py` has that recipe, and its `test_each_job_that_bullmq_numbers_runs_once` is expected to fail.
 
 **A second model's verdict.** The histories hold, since the interface judges `INCR`'s reply on what its cell has seen. A linked ship that holds the queue also decides by itself, so by that rule its ids can collide too, within a window of sync.
