@@ -1,6 +1,6 @@
 # cclients-1: a cluster client's listing lacked a dead depot's keys
 
-**Fixed but for a death in mid-command. Found by** a model tester, in 9 runs of 9. 0.6.0 has it too.
+**Fixed but for a change of leaders in mid-command. Found by** a model tester, in 9 runs of 9. 0.6.0 has it too.
 
 **How it showed.** Just after one of four depots was killed, redis-py's `SCAN`, `KEYS`, `DBSIZE` and `FLUSHALL` covered 441 to 552 of 600 keys, with a fresh list and no error.
 
@@ -14,6 +14,10 @@ Looking at its links would not do, since it may have none to that leader, or one
 
 **Still open.** Take a client that has had the replies of all cells but the last. In one history the last then replies. In the other it dies. The others' replies are the same in both, and right only in the first.
 They are not asked again, so only a list that goes on naming the dead depot could make that client fail, and then no client would find the new leaders.
-So a client must check that its list is the same after the command as before.
+So a client must check that `CLUSTER SLOTS` is the same after the command as before.
 
-**Tests,** in `sessions/scans.rs`: `the_living_cells_list_a_dead_leaders_keys_or_fail`. `a_client_that_asks_each_listed_cell_once_…` is expected to fail.
+**The fix made a like case more frequent** (dclients-2). A move or a clean restart between two ports' replies also leaves keys out, or counts them twice, in all but `SCAN`. redis-py asks the ports in turn, and each now takes a round trip.
+With 20 ms between depots and none to the client, 28 moves and splits gave 18 wrong answers of 924 and 12 of 1,014, against 5 of 2,107 before. The fix was kept, since each death gave wrong answers for over a second.
+Trusting links that seem to work would save the round trip, but not notice a depot that has lost power.
+
+**Tests,** in `sessions/scans.rs`: `the_living_cells_list_a_dead_leaders_keys_or_fail`. The two `a_client_that_asks_each_listed_cell_once_…` are expected to fail.

@@ -300,3 +300,15 @@ fn a_client_that_asks_each_listed_cell_once_counts_the_keys_of_one_that_dies_in_
     let has_cell_to_ask = run_at_cluster_port(&mut world, "a", "CLUSTER INFO").contains("cluster_size:3");
     assert!(has_cell_to_ask || counts.iter().sum::<usize>() == KEY_COUNT, "keys are missing");
 }
+
+/// The same bug.
+#[test]
+#[should_panic(expected = "the count is wrong")]
+fn a_client_that_asks_each_listed_cell_once_counts_the_keys_that_change_leaders_in_between() {
+    let mut world = filled_world(2);
+    let count = |world: &mut World, cell| run_at_cluster_port(world, cell, "DBSIZE").parse::<usize>().unwrap();
+    let earlier = count(&mut world, "a") + count(&mut world, "b");
+    world.command(Change::Drain("c".into()));
+    world.pass(Duration::from_secs(20));
+    assert_eq!(earlier + count(&mut world, "c"), KEY_COUNT, "the count is wrong");
+}
