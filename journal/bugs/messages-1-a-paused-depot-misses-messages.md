@@ -11,7 +11,7 @@ Nor was anybody when a new link between depots came too late for the kept 4 MiB 
 A depot that has not had that stamp closes the subscribers that began before it. A ship has only one way for its messages, so its publishers now wait for a silent uplink as for a slow one.
 
 **Wrong at first.** Only the cell that a message came to first told of its loss. So nobody did if that had restarted, or the message's ship was dark, as a model tester found (dclients-1).
-Now each depot also tells of the runs that no linked cell speaks for. And an uplink that had restarted closed its ships' subscribers for messages that they had heard. It now goes by their own stamps.
+Now each depot also tells of the runs that no linked cell speaks for. And an uplink that had restarted closed its ships' subscribers for messages that they had heard (dclients-4). It now goes by their own stamps.
 
 **Not chosen.** If a depot's publishers waited too, one paused depot would hold up all others. A gap in the stamps would need no new message, but names no channel, and shows no loss at the end.
 
