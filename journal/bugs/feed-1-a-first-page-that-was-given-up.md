@@ -45,3 +45,5 @@ A consumer that keeps a page's reads only with its cursor, as the manual's does,
 
 **A third look.** Seed 1900002071 shrinks to just the second history: one lone cell, a snapshot, a write, and a start on that snapshot. The precaution was not built. It would break the interface's promise about rescans
 at every restart of every replica, for consumers that this bug cannot touch, and 0.6.0's `export --since` would fail after each. A peer's word for the disk does not spare it: the lost run may have ended before any peer heard of it.
+
+**A second model's verdict on the third look.** The histories hold: nothing that is left names the lost key, so only a rescan mends the copy, and the first history would get one too. Leaving the precaution out is a choice between two promises, and it keeps a wrong copy for a few consumers to spare all of them a rescan. So the bug is open, with a known fix.

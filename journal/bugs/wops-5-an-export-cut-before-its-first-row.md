@@ -13,3 +13,5 @@
 **Two histories.** `export --since` finds no change, and the manual's loop imports that file, which must succeed. Or a copy of a full export is cut to nothing, which must fail. The import gets 0 bytes in both.
 
 **Test.** `an_export_that_is_cut_in_its_header_or_at_the_end_of_a_row_is_refused` in `cells`. `json_lines_that_are_cut_to_nothing_are_refused` is expected to fail.
+
+**A second model's verdict.** The histories hold for the importer, and for files of 0.6.0. They do not bind the exporter, which could mark an empty export as it does in CSV, so that 0 bytes could be refused. That would refuse 0.6.0's empty exports and surprise programs that read the lines, so this stays open for compatibility, and not because no fix exists.
