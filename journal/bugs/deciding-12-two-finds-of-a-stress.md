@@ -12,6 +12,8 @@ The first find was not traced, but a model tester has since seen just that with 
 
 **Fix.** A connection that has given `MOVED` for a hash slot gives it again until it has run all its input, for at most 10 s.
 
-**Left.** A pipeline that arrives in parts, with a gap just between two commands, looks like two pipelines. Holding the redirect over a gap would send a client that follows it round in circles.
+**Missed at first (dcore-2).** redis-py writes a pipeline of over 6 kB in chunks of whole commands. For that client a redirect now also holds if the next input follows such a chunk within 0.1 s.
 
-**Test.** `leaders::a_pipeline_is_redirected_for_a_key_to_its_end_…` in `sessions`.
+**Left.** Any other client's pipeline that arrives in parts, with a gap just between two commands, looks like two pipelines. Holding the redirect over a gap would send a client that follows it round in circles.
+
+**Tests.** `leaders::a_pipeline_is_redirected_for_a_key_to_its_end_…` and `a_pipeline_that_redis_py_writes_in_chunks_…` in `sessions`.

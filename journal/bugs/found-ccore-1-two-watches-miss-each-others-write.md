@@ -14,6 +14,7 @@ So a plain write beside a condition takes none again. As the manual says, it is 
 
 **Cost.** More transactions over several tags move leases, at two round trips and up to 50 ms each time that another home has used one.
 In the tester's stress, twelve clients at three depots each watched a key and wrote eight untagged ones. They committed 37 times a second with no delay, and 71 of 518 `EXEC`s gave nil although nobody had written their key.
+Stock RQ with untagged keys, at round trips of 80 ms, got no error, and did 109 jobs in 30 s where it had done 216.
 
 **Open (dcore-1).** At round trips of 80 ms that stress got `BEHIND` for 10 of 133 transactions, and one lone lock did too. Each must take several leases in turn, and a watch cannot go to where they are.
 `one_winner::open_bugs::far_depots_answer_all_watched_…` in `sessions` is expected to fail.

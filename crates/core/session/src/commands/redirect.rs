@@ -24,6 +24,9 @@ const LISTINGS: [&str; 6] = ["scan", "keys", "dbsize", "randomkey", "flushall", 
 
 /// Enough for a pipeline to wait out a change of leader.
 const REDIRECT_TIME_MAX: Duration = Duration::from_secs(10);
+/// Each chunk of a pipeline but the last has more bytes than this, and the next follows sooner than that.
+const CHUNK_BYTES_MIN: u64 = 4096;
+const CHUNK_GAP_MAX: Duration = Duration::from_millis(100);
 
 /// The port that a client has connected to, with this cell's end of the connection.
 #[derive(Clone, Copy, Debug)]
@@ -63,23 +66,30 @@ pub(crate) struct Pass {
 #[derive(Default)]
 struct Redirects {
     errors: BTreeMap<u16, String>,
-    /// They hold for this [burst](Session::burst), and until this uptime, since that of a shared connection may never end.
+    /// They hold for this [burst](Session::burst) and any chunks that follow it, and until this uptime, since that of a shared connection may never end.
     burst: u64,
     ends_at: Duration,
+    /// How many commands of that burst have been judged, and when the last was.
+    command_count: usize,
+    judged_at: Duration,
 }
 
 impl Redirects {
     #[inline]
-    fn earlier(&mut self, positions: &[Position], burst: u64, now: Duration) -> Option<&String> {
-        if burst != self.burst || now >= self.ends_at {
+    fn earlier(&mut self, positions: &[Position], (burst, in_chunks): (u64, bool), now: Duration) -> Option<&String> {
+        let was_chunk = in_chunks && self.command_count > 1 && burst >= self.burst + CHUNK_BYTES_MIN;
+        let goes_on = burst == self.burst || (was_chunk && now < self.judged_at + CHUNK_GAP_MAX);
+        if !goes_on || now >= self.ends_at {
             self.errors.clear();
         }
+        self.command_count = if burst == self.burst { self.command_count + 1 } else { 1 };
+        (self.burst, self.judged_at) = (burst, now);
         positions.iter().find_map(|at| self.errors.get(&at.hash_slot()))
     }
 
-    fn note(&mut self, positions: &[Position], error: &str, burst: u64, now: Duration) {
+    fn note(&mut self, positions: &[Position], error: &str, now: Duration) {
         if self.errors.is_empty() {
-            (self.burst, self.ends_at) = (burst, now + REDIRECT_TIME_MAX);
+            self.ends_at = now + REDIRECT_TIME_MAX;
         }
         self.errors.extend(positions.iter().map(|at| (at.hash_slot(), error.to_owned())));
     }
@@ -201,9 +211,9 @@ impl Session {
     }
 
     pub fn detour_for(&mut self, positions: &[Position], now: Now) -> Option<Detour> {
-        let burst = self.burst();
+        let burst = (self.burst(), self.writes_in_chunks());
         if let Some(error) = self.pass.redirects.earlier(positions, burst, now.uptime).cloned() {
-            self.pass.redirects.note(positions, &error, burst, now.uptime);
+            self.pass.redirects.note(positions, &error, now.uptime);
             return Some(Detour::Refusal(Reply::error(error)));
         }
         let (Some(checked_at), Some(layout)) = (self.check_pass(now), &self.pass.layout) else {
@@ -224,7 +234,7 @@ impl Session {
         }
         if leader.cell != self.service.executor.cell {
             let error = moved(hash_slot, layout);
-            self.pass.redirects.note(positions, &error, burst, now.uptime);
+            self.pass.redirects.note(positions, &error, now.uptime);
             return Some(Detour::Refusal(Reply::error(error)));
         }
         self.holding.note_keys(positions);

@@ -57,6 +57,11 @@ impl Session {
         self.deadline.drained_bytes
     }
 
+    /// Whether its client is redis-py, which writes a long pipeline in chunks of whole commands, and follows redirects one command at a time.
+    pub fn writes_in_chunks(&self) -> bool {
+        self.resends() && self.deadline.times_each_reply
+    }
+
     /// Notes a write of this cell, or of that other. Its reply may leave once the returned place in the log is synced.
     #[inline]
     pub(super) fn note_write(&mut self, writer: Option<&CellId>, dot: Dot, positions: &[Position]) -> Lsn {

@@ -532,3 +532,23 @@ fn a_pipeline_is_redirected_for_a_key_to_its_end_though_its_cell_comes_to_lead_t
     assert_eq!(world.receive(client, 3), "-MOVED; nil; -MOVED");
     assert_eq!(world.run(client, "GET k"), "nil");
 }
+
+#[test]
+fn a_pipeline_that_redis_py_writes_in_chunks_is_redirected_to_its_end_and_its_resend_is_not() {
+    let mut world = World::meshed(3);
+    let old = leader_among(&mut world, &CORES, "k");
+    let clients = Vec::from_iter(others(old).into_iter().map(|cell| world.connect_to_cluster_port(cell)));
+    let chunk = vec![format!("SET k {}", "x".repeat(3000)); 2].join("; ");
+    for client in &clients {
+        assert_eq!(world.run(*client, &format!("CLIENT SETINFO LIB-NAME redis-py; {chunk}")), "OK; -MOVED; -MOVED");
+    }
+    world.crash(old);
+    for _ in 0..60 {
+        clients.iter().for_each(|client| world.send(*client, &chunk));
+        world.pass(SECOND / 20);
+    }
+    let replies = Vec::from_iter(clients.iter().map(|client| world.receive(*client, 120)));
+    assert!(!replies.concat().contains("OK"), "a command has run ahead of one that was redirected");
+    let resends = clients.iter().map(|client| [(); 2].map(|()| world.run(*client, "SET k 1"))[1].clone());
+    assert_eq!(resends.filter(|reply| reply == "OK").count(), 1);
+}
