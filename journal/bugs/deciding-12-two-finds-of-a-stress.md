@@ -1,6 +1,6 @@
 # deciding-12: two finds of a stress of moves and clean restarts
 
-**The first is open and untraced, and no test shows it. The second is fixed.** They came in one run of three, on a machine whose disk and processors were overloaded.
+**The first is open and untraced, and no test shows it. The second is fixed for pipelines that come at once.** They came in one run of three, on a machine whose disk and processors were overloaded.
 
 **A false report of lost writes.** Two seconds after a depot's clean restart, cells logged `lost writes: their disk is gone` for it. No disk was lost, and the check missed no write.
 It did not repeat in 120 seeds of the mesh's `leavers::restarts_beside_moves_and_stalls_list_no_lost_writes`, which restarts four depots at random beside moves, stalled merges and slow logs.
@@ -15,5 +15,6 @@ The first find was not traced, but a model tester has since seen just that with 
 **Missed at first (dcore-2).** redis-py writes a pipeline of over 6 kB in chunks of whole commands. For that client a redirect now also holds if the next input follows such a chunk within 0.1 s.
 
 **Left.** Any other client's pipeline that arrives in parts, with a gap just between two commands, looks like two pipelines. Holding the redirect over a gap would send a client that follows it round in circles.
+`leaders::any_clients_pipeline_that_comes_in_parts_…` is expected to fail.
 
 **Tests.** `leaders::a_pipeline_is_redirected_for_a_key_to_its_end_…` and `a_pipeline_that_redis_py_writes_in_chunks_…` in `sessions`.

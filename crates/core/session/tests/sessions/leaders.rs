@@ -552,3 +552,20 @@ fn a_pipeline_that_redis_py_writes_in_chunks_is_redirected_to_its_end_and_its_re
     let resends = clients.iter().map(|client| [(); 2].map(|()| world.run(*client, "SET k 1"))[1].clone());
     assert_eq!(resends.filter(|reply| reply == "OK").count(), 1);
 }
+
+/// A known bug: see `journal/bugs/deciding-12-two-finds-of-a-stress.md`.
+#[test]
+#[should_panic(expected = "a command has run ahead of one that was redirected")]
+fn any_clients_pipeline_that_comes_in_parts_is_redirected_to_its_end() {
+    let mut world = World::meshed(3);
+    let old = leader_among(&mut world, &CORES, "k");
+    let clients = Vec::from_iter(others(old).into_iter().map(|cell| world.connect_to_cluster_port(cell)));
+    clients.iter().for_each(|client| assert_eq!(world.run(*client, "GET k"), "-MOVED"));
+    world.crash(old);
+    for _ in 0..60 {
+        clients.iter().for_each(|client| world.send(*client, "SET k 1"));
+        world.pass(SECOND / 20);
+    }
+    let replies = Vec::from_iter(clients.iter().map(|client| world.receive(*client, 60)));
+    assert!(!replies.concat().contains("OK"), "a command has run ahead of one that was redirected");
+}
