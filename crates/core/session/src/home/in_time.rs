@@ -1,15 +1,24 @@
 //! Ends a Lua script that has waited for so long that its reply would come too late.
 //!
 //! It is undone while its client can still be told that it has not run. Otherwise the client would get `UNCERTAIN`.
+//! For the same reason a waiting pop does not start so late.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use cellmesh_crdt::Now;
-use cellmesh_forward::Failure;
+use cellmesh_forward::{Asked, Failure, Inbox, Run, Work as _};
 
 use crate::Config;
-use crate::work::{Ran, Script, Stop, Work};
+use crate::work::{Executor, Ran, Script, Stop, Work};
+
+/// Whether it is a waiting pop whose answer could not wait for its copy. It would lose its element, whereas after a refusal its cell asks again.
+#[inline]
+pub(super) fn would_lose_element(asked: &Asked<Work>, run: &Run<Work>, executor: &Executor, now: Now) -> bool {
+    let time_left = Inbox::due_at(asked, run).saturating_sub(now.uptime);
+    time_left < executor.config.forward.leader_wait()
+        && run.work.decided_at().is_some_and(|at| run.work.is_waiting_pop() && time_left < executor.copy_time(at))
+}
 
 /// Runs work that arrived at the start of `time`, and is to be answered by its end.
 #[inline]

@@ -269,6 +269,9 @@ impl Home {
         if self.inbox.is_spoiled(&asked, run, now) {
             return batches.prompt.answers.push((run.number, Answer::SentBack));
         }
+        if in_time::would_lose_element(&asked, run, &self.service.executor, now) {
+            return batches.prompt.answers.push((run.number, Answer::Failed(Failure::Behind.to_string())));
+        }
         // Fetches are shared out among the connections of all cells.
         let reader = self.peer_hash ^ run.session;
         let executor = &self.service.executor;

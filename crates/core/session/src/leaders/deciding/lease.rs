@@ -214,6 +214,12 @@ impl Leases {
         }
     }
 
+    /// How long the first answer to the last bid for a position took.
+    pub fn round_trip_at(&self, position: Position) -> Option<Duration> {
+        let start = self.starts_in(Stretch { start: position, end: position }).next()?;
+        Some(self.tenures[&start].seat.state.lock().round_trip)
+    }
+
     /// Whether this home has promised a position to one that it does not hear.
     pub fn is_bound_to_unheard(&self, position: Position, is_heard: impl Fn(&CellId) -> bool, now: Duration) -> bool {
         !self.promises.holders(Stretch { start: position, end: position }, now).all(is_heard)

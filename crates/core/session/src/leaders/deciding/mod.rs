@@ -185,6 +185,11 @@ impl Executor {
         positions.first().copied().filter(|_| !positions.iter().all(is_by_itself))
     }
 
+    /// The least that a decision on this position would wait for its copy.
+    pub fn copy_time(&self, position: Position) -> Duration {
+        self.leaders.deciding.leases.lock().round_trip_at(position).unwrap_or_default()
+    }
+
     /// Gets the leases for work that has found these keys in an earlier try, or begins to if it cannot run yet.
     pub fn prepare_mandate(
         &self,

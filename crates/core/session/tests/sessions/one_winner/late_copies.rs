@@ -258,3 +258,21 @@ fn a_losers_repeat_is_told_of_a_winner_that_has_stood() {
     world.start_meshed(first);
     assert_eq!(world.run_at(first, &format!("DEL {{k}}; {LOSER}")), "1; first");
 }
+
+#[test]
+fn a_waiting_pop_does_not_start_so_late_that_its_copy_would_outlast_its_answer() {
+    let given = [600, 700, 800, 900, 950].map(|delay_ms| {
+        let mut world = World::meshed(3);
+        let [first, second, third] = homes_of(&world, "{q}");
+        assert_eq!(world.run_at(first, "RPUSH {q} old job; LPOP {q}"), "2; old");
+        world.pass(SECOND);
+        world.delay(second, third, Duration::from_millis(delay_ms));
+        world.hold(second, TaskKind::Send, true);
+        world.crash(first);
+        let client = world.connect(second);
+        world.send(client, "BLPOP {q} 0");
+        world.pass(SECOND * 8);
+        world.take(client)
+    });
+    assert_eq!(given, ["[{q} job]"; 5]);
+}
