@@ -117,13 +117,13 @@ impl Routes {
             return awaited.map_or(Way::None(Failure::NoReplica), Way::Awaited);
         };
         // A refusal is still true now. Sent, it would run and its answer would come too late.
-        let round_trip =
-            peers[peer].link.as_ref().map_or(Duration::ZERO, |it| it.facts.round_trip.min(it.greeting_time));
+        let time_needed = peers[peer].link.as_ref().map_or(Duration::ZERO, |link| match peers.is_field {
+            true => link.facts.round_trip.min(link.greeting_time).saturating_sub(ANSWER_GRACE),
+            // Where depots are far apart, the leader's copy takes as long again.
+            false => link.facts.round_trip,
+        });
         let due_at = request.due_at.max(answered_at + peers.config.wait_max);
-        if peer != HERE
-            && now >= request.made_at + peers.config.leader_wait()
-            && now + round_trip > due_at + ANSWER_GRACE
-        {
+        if peer != HERE && now >= request.made_at + peers.config.leader_wait() && now + time_needed > due_at {
             return Way::None(Failure::Behind);
         }
         // On a long link no time is left to be sent back once more.
