@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cellmesh_crdt::Position;
 use cellmesh_forward::succession_at;
-use cellmesh_sim::TaskKind;
+use cellmesh_sim::{SimLane, TaskKind};
 
 use crate::world::{FIELD, World};
 
@@ -79,4 +79,25 @@ fn a_script_that_finishes_a_job_is_not_refused_for_the_next_jobs_slow_link() {
     let reply = world.run_at(&home, &format!("EVAL \"{script}\" 2 {{own}}active {{own}}wait"));
     assert_ne!(reply, "-BEHIND", "the script is refused");
     assert_eq!(reply, "1");
+}
+
+/// A known bug: see `journal/bugs/found-dclients-3-a-ships-hung-disk-has-reads-refused.md`.
+#[test]
+#[should_panic(expected = "the core refuses a key that nobody has written")]
+fn a_linked_ship_whose_disk_hangs_has_no_other_key_refused_at_the_core() {
+    let mut world = World::meshed(2);
+    let [home, _] = world.homes("{own}");
+    // No simulated task can block, so this holds what a real ship then no longer sends: its last write and its lists.
+    world.hold(FIELD, TaskKind::Send, true);
+    let ship = world.sim.index_of(&FIELD.into());
+    for core in Vec::from_iter(world.sim.cells[ship].ends.keys().copied()) {
+        world.sim.hold_back(ship, core, &[SimLane::Fetch], world.sim.now + SECOND * 3600);
+    }
+    assert_eq!(world.run_at(FIELD, "INCR {own}k"), "1");
+    world.pass(SECOND / 10);
+    world.stick_disk(FIELD, true);
+    world.pass(SECOND * 70);
+    let reply = world.run_at(home, "GET {own}other");
+    assert_ne!(reply, "-BEHIND", "the core refuses a key that nobody has written");
+    assert_eq!(reply, "nil");
 }
