@@ -13,7 +13,7 @@ In sync, a frame of up to 1 MB that has transactions crosses in pieces as a whol
 
 **Tests.** `one_winner::whole_moves::` in `sessions`.
 
-**Open.** Two tests there are expected to fail. In both, the halves meet again unless the leader's disk is lost, which is reported.
+**Open.** Two tests there are expected to fail: `a_decision_does_not_carry_half_of_a_plain_transaction` and `a_move_is_whole_or_absent_while_an_earlier_element_of_its_target_crosses_in_pieces`. In both, the halves meet again unless the leader's disk is lost, which is reported.
 
 - A decision's excerpt carries its key's part of an earlier plain transaction. Carrying all that is joined to a busy key would be the whole backlog that express is to pass.
 - A transaction passes one of its keys that is set aside for an earlier large value, since that position is not followed meanwhile.

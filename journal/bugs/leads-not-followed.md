@@ -17,7 +17,6 @@ Each file says what was tried.
 | [faults-3](faults-3-a-move-that-did-not-end.md) | It was seen once, and has not repeated. |
 | [deciding-12](deciding-12-two-finds-of-a-stress.md), the false report | The same. |
 | [faults-5](faults-5-the-suite-on-a-crowded-machine.md) | Its timeouts have not repeated, and its early refusal is known only from the code. |
-| [deciding-11](deciding-11-plain-pops-that-lose-their-answers.md) | Its losses were not traced. |
 
 Some rows have a marked test for only a part: the overload of [memory-1](memory-1-what-passes-the-budget.md), some waits of [held-1](held-1-writes-to-held-keys-wait-for-links.md), the late replies of [overload-3](overload-3-late-refusals.md),
 the multiplied entries of [guards-8](guards-8-floods-on-two-lanes.md) and the full size of [storm-2](storm-2-words-are-late-in-a-large-merge.md) have none.
