@@ -1,6 +1,6 @@
 # faults-5: the fault suite on a crowded machine
 
-**Fixed for `removal` and `overload`, and open for requests that time out.** The two runs of `make faults` were repeated beside compilers and other clusters, at a load of 100 to 300 on 32 processors. One of 13 passed. None showed an old value, a lost write or a move that did not end.
+**Fixed for `overload`, narrowed for `removal`, and open for late replies and requests that time out.** The two runs of `make faults` were repeated beside compilers and other clusters, at a load of 100 to 300 on 32 processors. One of 13 passed. None showed an old value, a lost write or a move that did not end.
 The last three had the fix of [faults-4](faults-4-a-returning-ship-refuses-held-keys.md), and two of those also its failed attempt. Two more runs were stopped by hand.
 
 | seed | ran for | what broke |
@@ -34,12 +34,21 @@ A trace of the simulated case showed the first, which the earlier guess had miss
 
 **Cost.** Not measured. A small cluster's timeline has up to 216 steps where it had 27 to 108, and a new link's first word between depots is up to five times as large.
 
-**What is left.** A large cluster keeps the wide steps and joined dates. And a read whose pipeline has used up its time is refused as soon as its key is due, which can be before the 55th second. That is known only from the code: no run has shown it, and no test was written.
+**What is left.** Of four `removal` rounds since, one refused six reads of one tag that had waited from 51.7 s on. It was not traced, and has no test: the simulated case passes.
+Words to and from ships still have their dates joined, which would fit. A large cluster keeps the wide steps and joined dates. And a read whose pipeline has used up its time is refused as soon as its key is due, which can be before the 55th second. That is known only from the code: no run has shown it, and no test was written.
 Dating a cell's own writes 2.5 s later was weighed and not built: it spends the margin, and does nothing for writes that are passed on.
 
 ## `overload`
 
 See [faults-7](faults-7-a-forwarded-flood-is-not-refused-in-time.md).
+
+## Late replies
+
+In one `removal` round a reply took over 3 s. The suite's stock client sent its increment again, and that counted twice, as in [sessions-14](sessions-14-a-late-reply-is-sent-again.md), which names the test.
+A connection gives up after 2.85 s, as many do in that round, so a delay of 0.15 s is enough.
+
+With a log of such waits, one round had none over 2.93 s. Another had 20, of which three were over 3 s, and the longest 3.03 s. Few alarms rang late in it.
+So the time goes before a connection's clock starts, after its reply is made, or in the suite's own process. Which of those was not traced.
 
 ## Requests that time out
 
@@ -48,9 +57,12 @@ In the one later case, a pipeline at a depot that was taking over its slot neede
 
 ## Later runs
 
-Each had five processors, which compilers and tests shared, on a machine with a load of 80 to 140.
+Each had five processors, which compilers and tests shared in the first two, on a machine with a load of 30 to 140. Only the run of one round passed.
 
 | seed | fixes | ran for | what broke |
 | --- | --- | --- | --- |
 | 1 | faults-6, a part of faults-7 | 316 s | 14 requests of one session after a home's death: [faults-8](faults-8-a-pipeline-is-taken-for-a-shared-connection.md). |
 | 1 | also faults-8 and `removal` | 964 s | The two writes above. |
+| 2 | all | 581 s | **An increment counted twice**, after a late reply. |
+| 2 | all, with the log, and only `removal` | 134 s | Nothing. |
+| 2 | all, with the log | 579 s | Six reads were refused 54.3 to 55 s into `removal`. |
