@@ -228,15 +228,15 @@ mod tests {
         bench.take_seat();
         // No spare can listen meanwhile.
         let stand_by = bench.stand_by.lock();
-        let (spare, _) = bench.during(waiting(), Duration::ZERO, || relieved.recv().unwrap());
+        bench.during(waiting(), Duration::ZERO, || relieved.recv().unwrap());
         while bench.spare_count.load(SeqCst) == 0 {
             thread::yield_now();
         }
-        let (next, _) = bench.during(waiting(), GAP, || {
-            thread::sleep(GAP * 50);
+        let (_, kept) = bench.during(waiting(), GAP, || {
+            assert!(relieved.recv_timeout(GAP * 50).is_err(), "a new thread has taken over");
             drop(stand_by);
             relieved.recv().unwrap()
         });
-        assert_eq!(next, spare);
+        assert!(kept.is_none());
     }
 }
