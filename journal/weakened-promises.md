@@ -21,7 +21,7 @@ It read the manual, the journal and the tests, and ran nothing. P and X numbers 
 | W11 | A change of users that a retired depot signed counts only at ships. | Sound once all signers are retired. **Open** for courier files, which carry only one signature ([known-20](bugs/known-20-a-removed-user-comes-back.md)). |
 | W12 | Large commands, and a restart in mid-merge, may pass `--memory`. | Narrowed, and **open**: [memory-1](bugs/memory-1-what-passes-the-budget.md). |
 | W13 | Reads may fail when a depot dies or freezes. | Sound for a key whose last change only that depot has, since the other answer is an older value. **Open** as R3: nobody has shown that [the storms' refusals](leaving-a-silent-home.md) were all of that kind. |
-| W14 | A token's repeat gets `UNCERTAIN` during a clean restart of the home that ran it. | **Open** (P125). A home that stops could hand over its recent replies, as it does its writes. |
+| W14 | A token's repeat gets `UNCERTAIN` during a clean restart of the home that ran it. | **Open** (P125): [W14](bugs/W14-a-repeat-during-a-clean-restart.md). A home that stops could hand over its recent replies, as it does its writes. |
 | W15 | A depot's deciding write waits for a link. | By design: the interface says so, and the guarantees now list it. |
 | W16 | The guarantees say that SIGTERM fails no request, though some failed. | Narrowed, and **open**: [overload-1](bugs/overload-1-late-reads-and-replies.md). |
 | W17 | The README no longer said that a starved storm ends in refusals. | It says so again. The bug is **open**: [storm-2](bugs/storm-2-words-are-late-in-a-large-merge.md). |
@@ -55,10 +55,14 @@ A narrowing is an open bug, unless the changelog records it as a fix's cost or a
 | P27 | Some server commands abort `MULTI`. Values and scripts' texts have lower limits. | Recorded. |
 | P27 | A key's leaving the cache can trip `WATCH`, with no writer. | **Open.** It came with the fix for a change that was taken back. |
 | P34 | `undelete` does not bring back values that had lost. | **Open**, with [its other losses](undelete.md#what-cannot-be-known). |
+| P62 | After `undelete`, entries come again that a dark cell acknowledged after its last read in the dark. | **Open**, as one of a dark cell's removals: [undelete-6](bugs/undelete-6-acknowledged-entries-come-again.md). The manual was narrowed, and the code was not changed. |
 | P67 | After a password is removed, a ship's open connection is refused `PUBLISH`, and forwarded keys on a new link. | **Open**: [rights-6](bugs/found-rights-6-messages-after-a-password-roll.md). Its two histories hold only while a ship proves a user by the password itself. A ticket from the core, given while the password was good, would tell them apart. |
 | P67 | Restored voters can lose a new user. | **Open**: [rights-11](bugs/found-rights-11-indexes-fill-the-settings.md). |
-| P74 | A transaction's or a script's messages may be lost if its client has gone, or its reply is `UNCERTAIN`. | The first is fixed: [P74](bugs/P74-messages-go-with-their-client.md). The second takes a fault. |
+| P74 | A transaction's or a script's messages may be lost if its client has gone, or its reply is `UNCERTAIN`. | The first is fixed: [P74](bugs/P74-messages-go-with-their-client.md). The second is **open**. |
 | P74 | A stopped cell's queued messages can be lost, and after a change of uplink some come out of order. | The first now closes the subscribers: [wclients-7](bugs/wclients-7-a-new-uplink-loses-queued-messages.md). The second is **open**: [aclients-4](bugs/found-aclients-4-a-new-uplink-overtakes-messages.md). |
+| P74 | A depot that has missed messages closes their subscribers only if it is back within 5 minutes. | **Open**: [messages-1](bugs/messages-1-a-paused-depot-misses-messages.md). |
+| P8 | A cluster client's pipeline that comes in parts can run ahead of its own `MOVED`. | **Open** but for redis-py: [deciding-12](bugs/deciding-12-two-finds-of-a-stress.md). |
+| P144 | A change of leaders in mid-command makes a cluster client's listing wrong. | **Open**: [cclients-1](bugs/found-cclients-1-a-listing-lacks-a-dead-leaders-keys.md). |
 | P126 | A depot's stop takes over 15 s while writes that only it has are crossing. | The price of P125: [wcore-6](bugs/found-wcore-6-a-clean-stop-keeps-a-large-write.md). No cell can keep both on a slow link. |
 | P78 | A leader is left after up to 5 s and not 1.3 s, and an unconfirmed decision gets `UNCERTAIN`. | Recorded. Far homes did not take over at all, which is fixed: [bclients-2](bugs/found-bclients-2-far-homes-decide-nothing-with-one-down.md). |
 | P82, P101 | A script or query has less than 64 MiB at a small cell. | Recorded. |

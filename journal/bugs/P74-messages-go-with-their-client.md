@@ -1,6 +1,6 @@
 # P74: a forwarded transaction's messages were lost if its client hung up
 
-**Fixed. Found by** a model, in the manual, which had it as a limit.
+**Fixed for a client that hangs up. Found by** a model, in the manual, which had it as a limit.
 
 **How it showed.** A client sent `MULTI`, a write, `PUBLISH` and `EXEC` to a ship that forwards the key, and closed with replies unread. The write was saved, and no subscriber heard of it.
 

@@ -1,6 +1,6 @@
 # An old ship brought the finish to a core that had gone back
 
-**Fixed. Found by** a model tester, on real cells of two releases.
+**Fixed but beside an old depot. Found by** a model tester, on real cells of two releases.
 
 **How it showed.** `MESH UPGRADE FINISH FORCE` ran while a ship of 0.6.0 was linked, and the core then went back by backups. In the next upgrade the first new depot finished at its start, and refused the other depots. Two depots popped one element.
 

@@ -1,6 +1,6 @@
 # cclients-5: a cluster client's `SCAN` missed keys after a depot's new disk
 
-**Fixed. Found by** a model tester, in 2 runs of 2. 0.6.0 has it too.
+**Fixed but for one case. Found by** a model tester, in 2 runs of 2. 0.6.0 has it too.
 
 **How it showed.** Three cluster ports were walked, and the fourth was wiped and started. Its walk ended with 477 of 600 keys in all.
 

@@ -12,3 +12,5 @@
 
 **Left.** One run at 700 ms still lost 4 of 802. Twelve connections closed, four of them 3 s after a stop. That was not traced, and has no test of its own.
 The likely cure is that of [deciding-11](deciding-11-plain-pops-that-lose-their-answers.md): to wait for a pop that has run for as long as its link stands.
+
+In four restarts at 600 ms, `SET NX` also got `UNCERTAIN` 6 times and `BEHIND` once. That was one run, and has no test either.

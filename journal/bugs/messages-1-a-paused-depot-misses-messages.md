@@ -1,6 +1,6 @@
 # messages-1: a paused depot missed messages, and its subscriber stayed open
 
-**Fixed. Found by** two model testers, the second as cclients-4, each in one run of two.
+**Fixed within the limits below. Found by** two model testers, the second as cclients-4, each in one run of two.
 
 **How it showed.** A depot that was paused for 2 s missed 176 of 854 messages of 30 kB.
 
