@@ -13,3 +13,5 @@
 **Wrong at first.** The test's client closed its side in order, which always worked. It takes a reset.
 
 **Tests.** `scripts::a_forwarded_transaction_or_script_publishes_though_its_client_hangs_up` in `cells`, and `messages::a_forwarded_transaction_publishes_though_its_connection_is_killed` in `sessions`.
+
+Two in `sessions` are expected to fail for what is left: `messages::a_subscriber_learns_of_the_message_of_a_transaction_that_ran_and_got_uncertain` and `…_whose_connection_is_ended_for_memory`.

@@ -13,3 +13,4 @@
 **Cost.** One question of protocol 7, once in a run.
 
 **Test.** `scans::a_scan_has_every_key_though_its_last_cell_is_back_on_an_empty_or_old_disk` in `sessions`.
+`scans::a_scan_has_every_key_though_its_last_cell_is_back_on_an_empty_disk_and_the_walked_ones_have_restarted` is expected to fail for what is left. It gets 55 of 90 keys.

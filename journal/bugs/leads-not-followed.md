@@ -20,8 +20,6 @@ Each file says what was tried, if anything was.
 | [faults-5](faults-5-the-suite-on-a-crowded-machine.md) | Its timeouts have not repeated, its late replies are not traced, and the simulated case of its early refusals passes. |
 | [dcore-3](found-dcore-3-a-far-leaders-return-loses-popped-jobs.md), at 700 ms, and its locks | They are not traced. |
 | [cops-1](cops-1-an-old-ship-brings-the-finish.md), with an old depot | It is known only from the code, and no test was written. |
-| [cclients-5](found-cclients-5-a-new-disk-loses-its-share-of-a-scan.md), if all restart | The same. |
-| What is left of [P74](P74-messages-go-with-their-client.md) and [messages-1](messages-1-a-paused-depot-misses-messages.md) | The same. |
 | [cclients-2](found-cclients-2-a-ships-dependent-job-never-runs.md), the delay at depots | No test was written. |
 
 Some rows have a marked test for only a part: the overload of [memory-1](memory-1-what-passes-the-budget.md), some waits of [held-1](held-1-writes-to-held-keys-wait-for-links.md), the late replies of [overload-3](overload-3-late-refusals.md),

@@ -20,3 +20,6 @@ Now each depot also tells of the runs that no linked cell speaks for. And an upl
 **Cost.** One message of protocol 7, and an entry in a table for each message that leaves the kept ones. A split of the core now closes the subscribers that missed a message.
 
 **Tests,** in `sessions/subscribers.rs`: `a_silent_depot_closes_…`, `a_depots_new_link_closes_…`, `a_depot_that_was_cut_off_…`, `an_uplink_that_has_restarted_…`, `a_subscriber_is_closed_for_a_lost_message_…` and `a_ship_whose_uplink_is_silent_…`.
+
+Two more there are expected to fail for the limits: `a_depot_that_was_cut_off_for_over_five_minutes_…` and `a_depot_that_was_cut_off_learns_of_missed_messages_though_all_others_have_restarted`.
+Each first checks the case within the limit: a gap of 260 s, or a restart of one depot.

@@ -3,9 +3,10 @@
 use std::task::Waker;
 use std::time::Duration;
 
+use cellmesh_session::Config;
 use itertools::Itertools;
 
-use crate::world::{CORES, FIELD, World};
+use crate::world::{CORES, Client, FIELD, World};
 
 fn numbered(numbers: std::ops::Range<usize>) -> String {
     numbers.map(|number| format!("[message news {number}]")).join("; ")
@@ -63,4 +64,44 @@ fn a_forwarded_transaction_publishes_though_its_connection_is_killed() {
     drop(publisher);
     world.pass(Duration::from_secs(1));
     assert_eq!(world.take(listener), numbered(0..1));
+}
+
+/// Has the field cell forward a transaction that publishes, and the answer wait. Returns the subscriber and the publisher.
+fn publish_with_a_late_answer(world: &mut World, delay: Duration) -> [Client; 2] {
+    let [listener, publisher] = ["c", FIELD].map(|cell| world.connect(cell));
+    world.run(listener, "SUBSCRIBE news");
+    let home = world.homes("k")[0];
+    world.hold_answers(home, FIELD, delay);
+    world.send(publisher, "MULTI; INCR k; PUBLISH news 0; EXEC");
+    world.pass(Duration::from_millis(100));
+    assert_eq!(world.run_at(home, "GET k"), "1");
+    [listener, publisher]
+}
+
+#[track_caller]
+fn assert_hears_or_is_closed(world: &mut World, listener: Client) {
+    world.pass(Duration::from_secs(20));
+    assert!(world.take(listener) == numbered(0..1) || world.is_closed(listener), "the message is lost untold");
+}
+
+/// A known bug: see `journal/bugs/P74-messages-go-with-their-client.md`.
+#[test]
+#[should_panic(expected = "the message is lost untold")]
+fn a_subscriber_learns_of_the_message_of_a_transaction_that_ran_and_got_uncertain() {
+    let mut world = World::new();
+    let [listener, publisher] = publish_with_a_late_answer(&mut world, Duration::from_secs(5));
+    assert_eq!(world.receive(publisher, 4), "OK; QUEUED; QUEUED; -UNCERTAIN");
+    assert_hears_or_is_closed(&mut world, listener);
+}
+
+/// The same bug.
+#[test]
+#[should_panic(expected = "the message is lost untold")]
+fn a_subscriber_learns_of_the_message_of_a_transaction_whose_connection_is_ended_for_memory() {
+    let mut world = World::with(Config { buffered_bytes_max: 1 << 20, ..Config::default() }, &[]);
+    let [listener, publisher] = publish_with_a_late_answer(&mut world, Duration::from_millis(500));
+    world.send_bytes(publisher, format!("*2\r\n$4\r\nECHO\r\n$4000000\r\n{}", "x".repeat(2 << 20)).as_bytes());
+    world.pass(Duration::from_secs(1));
+    assert!(world.is_closed(publisher));
+    assert_hears_or_is_closed(&mut world, listener);
 }

@@ -233,6 +233,25 @@ fn a_scan_has_every_key_though_its_last_cell_is_back_on_an_empty_or_old_disk() {
     }
 }
 
+/// A known bug: see `journal/bugs/found-cclients-5-a-new-disk-loses-its-share-of-a-scan.md`.
+#[test]
+#[should_panic(expected = "keys are missing")]
+fn a_scan_has_every_key_though_its_last_cell_is_back_on_an_empty_disk_and_the_walked_ones_have_restarted() {
+    let mut world = filled_world(2);
+    let mut keys = walk_all(&mut world, &["a", "b"]);
+    world.command(Change::Drain("c".into()));
+    world.pass(Duration::from_secs(20));
+    for cell in ["a", "b"] {
+        world.crash(cell);
+        world.start_meshed(cell);
+    }
+    world.reboot_on("c", Default::default());
+    world.pass(Duration::from_secs(20));
+    keys.extend(walk(&mut world, "c", Duration::ZERO));
+    assert_eq!(walk_all(&mut world, &CORES).iter().unique().count(), KEY_COUNT);
+    assert_eq!(keys.iter().unique().count(), KEY_COUNT, "keys are missing");
+}
+
 #[test]
 fn a_scan_that_was_given_up_makes_keys_come_twice_for_an_hour() {
     let mut world = filled_world(2);

@@ -325,3 +325,37 @@ fn a_ship_whose_uplink_is_silent_for_a_moment_loses_no_message() {
     silence(&mut world, (FIELD, UPLINK), false);
     assert_hears(&mut world, listener, &messages);
 }
+
+/// Cuts off a subscriber's depot while a message is published. Says whether the subscriber has it or is closed in the end.
+fn learns_of_a_missed_message(meanwhile: impl FnOnce(&mut World)) -> bool {
+    let mut world = World::new();
+    let listener = listen(&mut world, "c", "SUBSCRIBE news");
+    world.isolate("c");
+    let message = publish(&mut world, ("b", "news"), 1, 0);
+    world.pass(SECOND * 20);
+    meanwhile(&mut world);
+    world.rejoin("c");
+    world.pass(SECOND * 20);
+    world.take(listener) == message || world.is_closed(listener)
+}
+
+/// A known bug: see `journal/bugs/messages-1-a-paused-depot-misses-messages.md`.
+#[test]
+#[should_panic(expected = "the message is lost untold")]
+fn a_depot_that_was_cut_off_for_over_five_minutes_learns_of_missed_messages() {
+    assert!(learns_of_a_missed_message(|world| world.sleep(SECOND * 240)));
+    assert!(learns_of_a_missed_message(|world| world.sleep(SECOND * 360)), "the message is lost untold");
+}
+
+/// The same bug.
+#[test]
+#[should_panic(expected = "the message is lost untold")]
+fn a_depot_that_was_cut_off_learns_of_missed_messages_though_all_others_have_restarted() {
+    let restart = |world: &mut World, cells: &[&'static str]| {
+        cells.iter().for_each(|cell| world.start_unlinked(cell));
+        [("a", "b"), (FIELD, "a"), (FIELD, "b")].into_iter().for_each(|(cell, peer)| world.link(cell, peer));
+        world.pass(SECOND);
+    };
+    assert!(learns_of_a_missed_message(|world| restart(world, &["b"])));
+    assert!(learns_of_a_missed_message(|world| restart(world, &["a", "b"])), "the message is lost untold");
+}
