@@ -10,7 +10,14 @@
 
 **Test.** `one_winner::late_copies::a_waiting_pop_does_not_start_so_late_…` in `sessions`.
 
-**Left.** One run at 700 ms still lost 4 of 802. Twelve connections closed, four of them 3 s after a stop. That was not traced, and has no test of its own.
+**Left.** One run at 700 ms still lost 4 of 802. Twelve connections closed, four of them 3 s after a stop. That was not traced.
 The likely cure is that of [deciding-11](deciding-11-plain-pops-that-lose-their-answers.md): to wait for a pop that has run for as long as its link stands.
 
-In four restarts at 600 ms, `SET NX` also got `UNCERTAIN` 6 times and `BEHIND` once. That was one run, and has no test either.
+In four restarts at 600 ms, `SET NX` also got `UNCERTAIN` 6 times and `BEHIND` once. That was one run.
+
+**Expected to fail,** in `sessions`, where a command comes every 100 ms during one restart:
+
+- `one_winner::far_restarts::no_job_is_lost_at_a_round_trip_of_700_ms` loses 2 jobs, and none at 600 ms. The two pops were sent in the last 300 ms before the stop began, at the depot that is last in line, and their connections closed.
+- `one_winner::far_restarts::no_lock_fails_at_a_round_trip_of_600_or_700_ms` gets `UNCERTAIN` once at 600 ms, about 2 s after the leader's start. At 700 ms it gets it twice at the stop and three times after the start. It shows no `BEHIND`.
+
+At 700 ms the stopping leader's peers have not parted within its 6 s. At 600 ms they have within 2 s.

@@ -18,7 +18,6 @@ Each file says what was tried, if anything was.
 | [faults-3](faults-3-a-move-that-did-not-end.md) | It was seen once, and has not repeated. |
 | [deciding-12](deciding-12-two-finds-of-a-stress.md), the false report | The same. |
 | [faults-5](faults-5-the-suite-on-a-crowded-machine.md) | Its timeouts have not repeated, its late replies are not traced, and the simulated case of its early refusals passes. |
-| [dcore-3](found-dcore-3-a-far-leaders-return-loses-popped-jobs.md), at 700 ms, and its locks | They are not traced. |
 | [cops-1](cops-1-an-old-ship-brings-the-finish.md), with an old depot | It is known only from the code, and no test was written. |
 | [cclients-2](found-cclients-2-a-ships-dependent-job-never-runs.md), the delay at depots | No test was written. |
 

@@ -21,7 +21,7 @@ direct test: `moves::a_range_that_is_reserved_after_its_offer_wakes_the_fills` i
 **The slow link.** That seed shrinks each link's share to one byte. A stream then crosses two links, an item at a time. No frame loops, and all agree after 75 s. The check is unchanged.
 Traced again on `7e3b961f`, it agrees after 86 s. In that time the slowest link carries 504 batches, of 44 kB in all, which is one for each round trip of about 170 ms.
 With batches and shares of 1,000 bytes, the same seed has agreed at the check's first look, after 21 s. A real link's share is at least 1 MiB, so the time comes from the simulator's limit.
-It has no marked test, since any change of timing could bring it under the minute.
+`the_replicas_agree_within_a_minute_in_seed_1577001643` in `seeds` is expected to fail. Any change of timing could bring it under the minute, so its passing would show no fix.
 No cell can have such a link: a share is at least 1 MiB and a batch may have 32 KiB, whatever the settings. With those, 2,000 entries cross two far links within 6 s:
 the links' `costs::with_the_least_share_of_a_real_cell_…`. So this is no known issue.
 

@@ -209,6 +209,13 @@ fn a_depot_that_was_admitted_just_before_a_restore_joins() {
     run(&script.parse().unwrap(), false).unwrap();
 }
 
+/// Its links carry one item for each round trip, which no real cell's do. See `journal/bugs/seeds-6-moves-that-never-end.md`.
+#[test]
+#[should_panic(expected = "no convergence: the replicas know different things")]
+fn the_replicas_agree_within_a_minute_in_seed_1577001643() {
+    run(&Script::from_seed(1_577_001_643), false).unwrap();
+}
+
 /// They are kept apart from the known cases, since each new one of those changes the script of every third seed.
 #[test]
 fn the_shrunk_scripts_of_seeds_that_once_failed_pass() {

@@ -3,6 +3,7 @@
 mod appends;
 mod debts;
 mod doubts;
+mod far_restarts;
 mod late_copies;
 mod open_bugs;
 mod several_tags;
