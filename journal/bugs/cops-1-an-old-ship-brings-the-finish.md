@@ -9,5 +9,6 @@
 **Fix.** A cell ends those links as soon as its map or its settings have the finish, before it sends anything more.
 
 **Not covered.** An old voter gets the finish through Raft, before any cell knows it to be decided. That takes `FORCE` while a depot is still old, and the manual has every depot upgraded first.
+It has no test. Simulated cells are all of one release and run no Raft, so it takes real cells.
 
 **Test.** `upgrades::an_old_ship_that_was_linked_at_the_finish_does_not_bring_it_to_a_core_that_has_gone_back` in `cells`.

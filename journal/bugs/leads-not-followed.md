@@ -18,9 +18,13 @@ Each file says what was tried, if anything was.
 | [faults-3](faults-3-a-move-that-did-not-end.md) | It was seen once, and has not repeated. |
 | [deciding-12](deciding-12-two-finds-of-a-stress.md), the false report | The same. |
 | [faults-5](faults-5-the-suite-on-a-crowded-machine.md) | Its timeouts have not repeated, its late replies are not traced, and the simulated case of its early refusals passes. |
-| [cops-1](cops-1-an-old-ship-brings-the-finish.md), with an old depot | It is known only from the code, and no test was written. |
+| [cops-1](cops-1-an-old-ship-brings-the-finish.md), with an old depot | It is known only from the code. Simulated cells are all of one release and run no Raft, so it takes real cells. No such test was written. |
 | [cclients-2](found-cclients-2-a-ships-dependent-job-never-runs.md), the delay at depots | No test was written. |
+
+Two have only a test of real cells that `may_fail`, which passes either way: the late values at 400 kbit/s of [merges-6](merges-6-forwarded-reads-collapse.md), whose slowed link has a marked test,
+and the copy by `rsync --inplace` of [tvalues-4](tvalues-4-a-restore-by-rsync.md).
 
 Some rows have a marked test for only a part: the overload of [memory-1](memory-1-what-passes-the-budget.md), some waits of [held-1](held-1-writes-to-held-keys-wait-for-links.md), the late replies of [overload-3](overload-3-late-refusals.md),
 the evened counts of [known-27](known-27-a-resting-scan-misses-keys.md), the backlog and dead home of [deciding-11](deciding-11-plain-pops-that-lose-their-answers.md),
+the `BEHIND` of [dcore-3](found-dcore-3-a-far-leaders-return-loses-popped-jobs.md), the scripts of [P74](P74-messages-go-with-their-client.md), the `OOM` of `DEL` in [known-10](vtools-6-damage-costs-a-whole-key.md),
 the multiplied entries of [guards-8](guards-8-floods-on-two-lanes.md) and the full size of [storm-2](storm-2-words-are-late-in-a-large-merge.md) have none.

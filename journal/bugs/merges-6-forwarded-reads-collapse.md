@@ -17,6 +17,7 @@ on the way now counts.
 **Left.** A link that has just become far slower is paced at its old rate for up to 20 s. The first test shaped a link that was up, and failed for that reason in two runs of six. At 400 kbit/s the line's own
 queue takes half of the deadline, so under overload about half of the 20 kB values that cross are still late.
 `forwarding::few_values_that_cross_a_thin_far_link_come_too_late` may fail for that reason. In its short run, over a quarter were late in 2 of 16 tries.
+That has no marked test on simulated time, since the simulator's links run no pacer and carry forwarded replies at any rate.
 
 `pacer::tests::a_link_that_slows_down_is_paced_anew_within_seconds` is expected to fail for the first.
 

@@ -16,7 +16,7 @@ If `place` was given its owner or mode again after the copy was made, it is stil
 `place::tests::a_copy_that_is_put_back_long_after_a_new_mode_shows_too` holds the rule.
 
 **Limit, where no fix is possible.** If the owner or mode really changed, rsync puts the old one back on every file. The folder then has the same bytes, inodes and times as one that was stopped at the time of the copy and given
-that mode just now, which must issue its share. That is the argument for a snapshot. `stock::a_copy_that_is_written_into_a_ships_files_and_takes_back_a_new_mode_issues_nothing` is expected to fail.
+that mode just now, which must issue its share. That is the argument for a snapshot. `stock::a_copy_that_is_written_into_a_ships_files_and_takes_back_a_new_mode_issues_nothing` may fail for that reason.
 An rsync that replaces files on a file system without seals is like a snapshot too.
 
 **Test.** `a_file_of_an_earlier_release_keeps_its_number_until_the_changing_file_is_replaced` in the settings.
