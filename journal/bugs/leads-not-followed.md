@@ -26,5 +26,5 @@ and the copy by `rsync --inplace` of [tvalues-4](tvalues-4-a-restore-by-rsync.md
 
 Some rows have a marked test for only a part: the overload of [memory-1](memory-1-what-passes-the-budget.md), some waits of [held-1](held-1-writes-to-held-keys-wait-for-links.md), the late replies of [overload-3](overload-3-late-refusals.md),
 the evened counts of [known-27](known-27-a-resting-scan-misses-keys.md), the backlog and dead home of [deciding-11](deciding-11-plain-pops-that-lose-their-answers.md),
-the `BEHIND` of [dcore-3](found-dcore-3-a-far-leaders-return-loses-popped-jobs.md), the scripts of [P74](P74-messages-go-with-their-client.md), the `OOM` of `DEL` in [known-10](vtools-6-damage-costs-a-whole-key.md),
+the `BEHIND` of [dcore-3](found-dcore-3-a-far-leaders-return-loses-popped-jobs.md), the scripts of [P74](P74-messages-go-with-their-client.md), the `OOM` of `DEL` in [vtools-6](vtools-6-damage-costs-a-whole-key.md),
 the multiplied entries of [guards-8](guards-8-floods-on-two-lanes.md) and the full size of [storm-2](storm-2-words-are-late-in-a-large-merge.md) have none.
