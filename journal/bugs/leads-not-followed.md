@@ -15,6 +15,7 @@ Each file says what was tried, if anything was.
 
 | bug | why |
 | --- | --- |
+| [trims](trims-a-trim-keeps-more-than-a-lone-cell.md) | It was seen once, and is not traced. |
 | [faults-3](faults-3-a-move-that-did-not-end.md) | It was seen once, and has not repeated. |
 | [deciding-12](deciding-12-two-finds-of-a-stress.md), the false report | The same. |
 | [faults-5](faults-5-the-suite-on-a-crowded-machine.md) | Its timeouts have not repeated, its late replies are not traced, and the simulated case of its early refusals passes. |

@@ -216,6 +216,29 @@ fn the_replicas_agree_within_a_minute_in_seed_1577001643() {
     run(&Script::from_seed(1_577_001_643), false).unwrap();
 }
 
+/// seeds-8
+#[test]
+#[cfg(feature = "planted")]
+#[should_panic(expected = "a span that was rejected twice is repaired")]
+fn cuts_a_full_disk_and_a_retirement_need_no_repair() {
+    let script = "seed 2110019080 cores 4 fields 1 copies 3 keys 4 members 1: cut 536 42 16; wait 194; admit 511 35 \
+                  24; wait 5453; wait 693; reset 729 48 22; wait 4752; cut 645 43 56; wait 5492; delete 96 30 53; \
+                  wait 1224; reset 410 3 7; wait 4137; add 234 13 27; wait 2145; wait 168; cut-one-way 318 11 22; \
+                  wait 1711; wait 2156; wait 4764; cut 614 40 45; wait 5844; burst 142 35 33; wait 253; fill 282 27; \
+                  wait 1166; add 727 27 55; wait 311; add 562 47 56; wait 474; connect 457 1 45; wait 534; add 174 \
+                  58; wait 547; restart 398 48 43; wait 4817; connect 401 8 59; wait 621; wait 1857; retire 379 15 \
+                  28";
+    run(&script.parse().unwrap(), false).unwrap();
+}
+
+/// seeds-8
+#[test]
+#[should_panic(expected = "consumer Some(2) has None for")]
+fn a_consumer_at_a_slow_ship_catches_up_in_time() {
+    let script = "seed 2110006508 cores 2 fields 1 copies 2 keys 34 members 24: wait 58; burst 309 53 35";
+    run(&script.parse().unwrap(), false).unwrap();
+}
+
 /// They are kept apart from the known cases, since each new one of those changes the script of every third seed.
 #[test]
 fn the_shrunk_scripts_of_seeds_that_once_failed_pass() {
