@@ -13,7 +13,8 @@
 **Left.** One run at 700 ms still lost 4 of 802. Twelve connections closed, four of them 3 s after a stop. That was not traced.
 The likely cure is that of [deciding-11](deciding-11-plain-pops-that-lose-their-answers.md): to wait for a pop that has run for as long as its link stands.
 
-In four restarts at 600 ms, `SET NX` also got `UNCERTAIN` 6 times and `BEHIND` once. That was one run.
+**A regression that stays (ecore-1).** In four restarts at 600 ms, `SET NX` gets `UNCERTAIN` for 2.3% of about 700 locks (7 runs), against 0.6% on `d9c1faf8` (6 runs). `BEHIND` fell from 21 to 11 in all, and at 400 ms there was no `UNCERTAIN`.
+By reading, the fix of satellite-1 (`903f2f2e`) insists sooner, so a home runs the command too late for its answer. That fix is kept, since its bug refused far ships' pops with no fault.
 
 **Expected to fail,** in `sessions`, where a command comes every 100 ms during one restart:
 
