@@ -6,10 +6,12 @@
 use crate::planted;
 
 /// The earliest that it speaks.
-pub const OLDEST: u8 = 6;
-/// That of release 0.7. What it has brought waits for this number.
+pub const OLDEST: u8 = V7;
+/// That of release 0.7.
 pub const V7: u8 = 7;
-const LATEST: u8 = V7;
+/// That of release 0.8. What it has brought waits for this number.
+pub const V8: u8 = 8;
+const LATEST: u8 = V8;
 
 /// Its own.
 pub fn latest() -> u8 {
