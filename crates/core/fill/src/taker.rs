@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::{Border, Now, Spans, probe, protocol};
+use cellmesh_crdt::{Border, Now, Spans, probe};
 use cellmesh_replica::{Positions, Refusal, Replica, RowSink, SinkError};
 
 use crate::plan::{Pace, Piece, State, Surveyed, Task, Ticket, Turn};
@@ -83,7 +83,7 @@ impl Taker {
         if offered.is_empty() {
             self.give_back(replica);
         }
-        self.note_progress(replica, now.uptime, &mut step);
+        self.note_progress(now.uptime, &mut step);
         let has_answer = answer.is_some();
         let answer = answer.filter(|(job, ..)| *job == self.job);
         if let Some((ticket, work)) = self.work.take_if(|(_, it)| answer.is_some() || matches!(it, Work::Ingesting(..)))
@@ -126,7 +126,7 @@ impl Taker {
     }
 
     /// Tells the plan how far a piece is, and gives up one that has been taken over. It comes before each ingestion.
-    fn note_progress(&mut self, replica: &Replica, now: Duration, step: &mut Step) {
+    fn note_progress(&mut self, now: Duration, step: &mut Step) {
         let (ticket, state) = match self.work {
             None | Some((_, Work::Surveying(_))) => return,
             Some((ticket, Work::Ingesting(..))) => (ticket, State::Whole),
@@ -135,8 +135,7 @@ impl Taker {
         self.pace = Pace { bytes: self.come_bytes, time: now.saturating_sub(self.began_at) };
         if self.fills.plan.lock().state_of(ticket).map(|planned| *planned = state).is_none() {
             (self.job, self.work) = (self.job + 1, None);
-            // A giver of 0.6 stops when its credit is spent.
-            step.messages.extend(replica.allows(protocol::V7).then(|| self.request(ToGiver::Stop)));
+            step.messages.push(self.request(ToGiver::Stop));
         }
     }
 

@@ -58,9 +58,6 @@ pub trait Work: Serialize + DeserializeOwned {
     /// Whether it is a pop whose client is ready to wait, and has no token by which to get a lost answer again.
     fn is_waiting_pop(&self) -> bool;
 
-    /// Lets any replica run it. That is only for a cluster that may have homes of protocol 6.
-    fn waive_leader(&mut self);
-
     /// Says whether the home that it is sent to must take the lease from any that comes before it.
     fn set_insisting(&mut self, insists: bool);
 

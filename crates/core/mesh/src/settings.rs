@@ -7,7 +7,7 @@ mod seconds;
 
 use std::collections::BTreeMap;
 
-use cellmesh_crdt::{CellId, Tier, probe, protocol};
+use cellmesh_crdt::{CellId, Tier, probe};
 use cellmesh_map::{Change, Map, Revision, Settings, Version};
 use cellmesh_replica::{Keys, Lsn, Note, Replica};
 use xxhash_rust::xxh3::xxh3_64;
@@ -276,10 +276,10 @@ impl KnownSettings {
         if matches!(self.saving, Saving::Due | Saving::Refused) && replica.health().is_ok() {
             let note = Note { name: NOTE.into(), value: Some(encode(&(&self.joined, &self.signed)).into()) };
             let mut notes = vec![note];
-            if !self.signed.is_empty() && replica.allows(protocol::V7) {
+            if !self.signed.is_empty() {
                 notes.push(Note { name: seconds::NOTE.into(), value: Some(encode(&self.seconds).into()) });
             }
-            if !self.met.is_empty() && replica.allows(protocol::V7) {
+            if !self.met.is_empty() {
                 let newest = BTreeMap::from_iter(self.met.iter().map(|(cell, met)| (cell, met.newest)));
                 notes.push(Note { name: MET_NOTE.into(), value: Some(encode(&newest).into()) });
             }

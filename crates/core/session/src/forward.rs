@@ -149,12 +149,6 @@ impl cellmesh_forward::Work for Work {
             || self.script().is_some_and(|script| script.programs().any(|it| it.is_write && may_pop(&it.source)))
     }
 
-    fn waive_leader(&mut self) {
-        if let Self::Script(script) = self {
-            script.decided_at = None;
-        }
-    }
-
     fn set_insisting(&mut self, insists: bool) {
         match self {
             Self::Script(script) if insists && !script.insists() => script.steps.insert(0, Step::Insist),

@@ -194,8 +194,7 @@ impl Service {
         let leases_at = if self.executor.is_field() { None } else { self.poll_leases(waker, now) };
         let mut transmits = self.forwarder.poll(waker, now);
         let stopping = transmits.stopping.iter().chain(self.is_stopping().then_some(&self.executor.cell));
-        // A cell of protocol 6 names a leader until its link ends, and all must name the same.
-        for cell in stopping.filter(|_| self.executor.replica.allows(cellmesh_crdt::protocol::V7)) {
+        for cell in stopping {
             self.executor.leaders.handle_stop(cell, now.uptime);
         }
         if transmits.has_new_table && self.executor.is_field() {

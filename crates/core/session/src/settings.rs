@@ -7,7 +7,7 @@ use std::future::poll_fn;
 use std::sync::Arc;
 
 use cellmesh_crdt::{Blob, CellId, Now, protocol};
-use cellmesh_map::{Change, Limit, Map, Refusal, Revision, Setting, Settings};
+use cellmesh_map::{Change, Map, Refusal, Revision, Setting, Settings};
 use cellmesh_mesh::ProposalError;
 use cellmesh_resp::Reply;
 use itertools::Itertools;
@@ -149,9 +149,7 @@ impl Draft<'_> {
             Edit::Limit(cell, words) => return self.limit(cell, words),
             Edit::Flush(is_on) => {
                 self.edits.set_flush_switch(*is_on, self.revision);
-                if *is_on || self.executor.replica.allows(protocol::V7) {
-                    self.edits.set_flush_bans(*is_on, self.revision, self.seen);
-                }
+                self.edits.set_flush_bans(*is_on, self.revision, self.seen);
                 return Ok(Reply::OK);
             }
             Edit::FinishUpgrade { is_forced } => return self.finish_upgrade(*is_forced),
@@ -249,10 +247,6 @@ impl Draft<'_> {
 
     fn limit(&mut self, cell: &CellId, words: &[Blob]) -> Result<Reply, String> {
         let limits = limit::parse(&words.iter().map(Blob::as_ref).collect_vec())?;
-        // The quota of knowledge needs no new message, and may have to be raised in mid-upgrade.
-        if limits.iter().any(|(limit, _)| *limit != Limit::Knowledge) && self.seen.protocol_in_force() < protocol::V7 {
-            return Err(UNFINISHED.into());
-        }
         self.executor.view.load().map.iter().try_for_each(|map| check_field_cell(cell, map))?;
         limits.into_iter().rev().unique_by(|(limit, _)| limit.word()).for_each(|(limit, value)| {
             self.edits.set_limit(cell, limit, value, self.revision);

@@ -2,7 +2,6 @@
 //!
 //! They are stored beside the element, since keys cross links in any order. Whoever pops it must be able to read them.
 
-use cellmesh_crdt::protocol::V7;
 use cellmesh_crdt::{Blob, Dot, Key, Unit};
 use cellmesh_resp::Reply;
 use serde::{Deserialize, Serialize};
@@ -37,7 +36,7 @@ pub trait Precedence {
 /// Stores those of an element that has just been pushed.
 pub(crate) fn store(entry: &mut Entry, unit: &[u8], element: &[u8]) {
     let precedents = entry.precedence.map(|it| it.of_push(element)).unwrap_or_default();
-    if !precedents.is_empty() && entry.allows(V7) {
+    if !precedents.is_empty() {
         let stored = payload::encode(&(entry.clock_ms() / 1000, precedents));
         entry.put(unit, PRECEDENTS, 0, stored);
     }

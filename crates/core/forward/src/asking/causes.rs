@@ -12,7 +12,7 @@ use cellmesh_map::Stretch;
 use foldhash::HashMap;
 use parking_lot::{RwLock, RwLockWriteGuard};
 
-use super::peers::{Destinations, HERE, PeerIndex};
+use super::peers::{Destinations, PeerIndex};
 use super::routes::around;
 use crate::{Cause, Handout, Job, SessionId, Table, Work};
 
@@ -251,9 +251,8 @@ impl<W: Work> Destinations<W> {
     #[inline]
     pub(super) fn causes_for(&self, job: &Job<W>, session: SessionId, peer: PeerIndex, now: Duration) -> Vec<Cause> {
         let (causes, places) = (&self.census.causes, job.places());
-        let is_concerned = places.iter().any(|place| causes.may_concern(place.stretch, now))
-            && job.work.follows_causes()
-            && (peer == HERE || self.targets.is_upgraded());
+        let is_concerned =
+            places.iter().any(|place| causes.may_concern(place.stretch, now)) && job.work.follows_causes();
         let Some(link) = self[peer].link.as_ref().filter(|_| is_concerned) else { return Vec::new() };
         let spans = Vec::from_iter(Spans::from_iter(places.iter().map(|place| place.stretch.span())));
         causes.lacked_by(&link.shown.get(), &spans, session, now)

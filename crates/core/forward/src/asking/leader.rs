@@ -3,8 +3,6 @@
 //! A wrong choice only costs time, since a home runs such work under a lease or sends it back.
 //! Work that passes a slow home, or has no time left to be sent back, *insists*: its home then takes the lease.
 
-mod unfinished_upgrade;
-
 use std::time::Duration;
 
 use super::peers::{Destinations, HERE};
@@ -43,16 +41,6 @@ impl Routes {
             }
         }
         let is_patient = request.may_wait && now < request.made_at + peers.config.leader_wait();
-        request.must_run_there = false;
-        if !peers.targets.is_upgraded() {
-            return self.way_in_upgrade(
-                (request, is_patient),
-                (way, indexes),
-                &succession_at(&map, position),
-                peers,
-                now,
-            );
-        }
         // At a depot, work that only appends waits for no dial. If that home is alive and leads, the next sends it back.
         let (mut chosen, mut slow, mut last_resort, mut awaited) = (None, None, None, None);
         let (mut has_common_home, mut has_passed_unlinked) = (false, false);

@@ -174,7 +174,6 @@ impl<W: Work> LinkForwarder<W> {
         (stream, flight): (usize, u32),
         is_spared: bool,
         user: Option<&dyn Login>,
-        is_upgraded: bool,
         now: Duration,
     ) {
         // Field cells get stolen, so passwords go to the core alone.
@@ -191,10 +190,7 @@ impl<W: Work> LinkForwarder<W> {
             session: request.session,
             flight,
             may_wait: request.may_wait,
-            expects_writable: is_upgraded
-                && !self.health.is_unwritable
-                && self.facts.id != OWN_LINK
-                && !request.is_question(),
+            expects_writable: !self.health.is_unwritable && self.facts.id != OWN_LINK && !request.is_question(),
             grace_ms: request.job.is_write.then_some(request.grace.as_millis() as u16),
             patience_ms: u16::try_from(patience.as_millis()).unwrap_or(u16::MAX),
             is_free: request.is_free,

@@ -60,8 +60,6 @@ pub(super) struct Request<W> {
     pub has_come_back: bool,
     /// When it last left.
     pub sent_at: Duration,
-    /// Whether it decides, and a home of protocol 6 would keep sending it back to another that cannot run it.
-    pub must_run_there: bool,
 }
 
 impl<W: Work> Request<W> {
@@ -378,17 +376,13 @@ impl<W: Work> Session<W> {
                 now >= self.shared_until || !indexes.iter().any(|it| routes.list[*it].is_stranded(peers));
         }
         peers.want(peer, now);
-        let is_upgraded = peers.targets.is_upgraded();
-        let user = if peers.is_field { Some(&*self.user) } else { self.user.as_vouched().filter(|_| is_upgraded) };
+        let user = if peers.is_field { Some(&*self.user) } else { self.user.as_vouched() };
         let (passed_ms, causes) = (peers.fences.passed_ms, peers.causes_for(&request.job, request.session, peer, now));
         let link = peers[peer].link.as_mut().expect("a way has a link");
         link.tell_time_to_pass(flight.stream, passed_ms);
         link.tell_causes(flight.stream, causes);
         request.sent_at = now;
-        if request.must_run_there {
-            request.job.work.waive_leader();
-        }
-        link.send(request, (flight.stream, flight.id), is_spared, user, is_upgraded, now);
+        link.send(request, (flight.stream, flight.id), is_spared, user, now);
         None
     }
 
@@ -420,14 +414,11 @@ impl<W: Work> Session<W> {
             peers.want(peer, now)
         }
         let (flight, is_dialing) = (self.next_flight_id(), peers.is_dialing(peer, now));
-        let is_upgraded = peers.targets.is_upgraded();
-        let user = if peers.is_field { Some(&*self.user) } else { self.user.as_vouched().filter(|_| is_upgraded) };
+        let user = if peers.is_field { Some(&*self.user) } else { self.user.as_vouched() };
         // A cell that has been left may show writes that it will not hand over before it stops.
         let is_too_late = peers.standing(peer) == Standing::Left && !request.job.positions.is_empty();
         match &mut peers[peer].link {
-            Some(link) if !self.has_given_up && !is_too_late => {
-                link.send(request, (stream, flight), false, user, is_upgraded, now)
-            }
+            Some(link) if !self.has_given_up && !is_too_late => link.send(request, (stream, flight), false, user, now),
             None if is_dialing && !self.has_given_up => return Some(request),
             _ => self.fail(&request, Failure::NoReplica),
         }

@@ -44,11 +44,6 @@ pub struct Targets {
 }
 
 impl Targets {
-    /// Whether this cell may send what protocol 7 has brought.
-    pub(super) fn is_upgraded(&self) -> bool {
-        self.replica.allows(cellmesh_crdt::protocol::V7)
-    }
-
     /// Those that earlier runs have left.
     pub fn open(replica: Arc<Replica>) -> Result<Self, Refusal> {
         let (earlier, suspects) = (load::<Target, _>(&replica, TARGET_PREFIX)?, load(&replica, SUSPECT_PREFIX)?);

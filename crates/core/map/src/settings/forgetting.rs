@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use cellmesh_crdt::{Blob, protocol};
+use cellmesh_crdt::Blob;
 use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -69,7 +69,7 @@ impl Settings {
         let table = seen.joined(self);
         let removals = table.under(kind).filter(|(_, it)| it.value.is_none()).map(|(_, it)| it.revision);
         let removals = removals.sorted().collect_vec();
-        let Some(middle) = removals.get(removals.len() / 2).filter(|_| seen.protocol_in_force() >= protocol::V7) else {
+        let Some(middle) = removals.get(removals.len() / 2) else {
             return false;
         };
         let upto = table.forgotten_upto(kind).max(*middle);

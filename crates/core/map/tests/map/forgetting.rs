@@ -62,11 +62,6 @@ fn the_removals_of_two_histories_hold_whichever_has_forgotten_them() {
 }
 
 #[test]
-fn nothing_is_forgotten_until_the_upgrade_is_finished() {
-    assert!(forgetting(&after(&first_table(protocol::OLDEST), 20, "-bob"), 30).is_empty());
-}
-
-#[test]
 fn the_map_and_its_diffs_forget_as_the_table_does() {
     let (mut map, old) = (formed(1, [core(0)]), first_table(protocol::V7));
     let mut earlier = Vec::new();

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cellmesh_crdt::{CellId, Knowledge, protocol};
+use cellmesh_crdt::{CellId, Knowledge};
 use cellmesh_map::{Revision, Version};
 
 use super::links::{LinkBacklog, LinkState, Usage};
@@ -82,7 +82,7 @@ impl Line {
     pub fn take_reading(&mut self, peer: &CellId, unsent: &mut Unsent, around: &Surroundings) {
         self.readings = self.readings.saturating_add(1);
         self.announced = around.announced(peer).or(self.announced);
-        self.is_put_off = around.replica.allows(protocol::V7) && around.replica.has_put_off(peer);
+        self.is_put_off = around.replica.has_put_off(peer);
         let overdue = self.note_missing(peer, unsent, around);
         self.is_overdue = overdue.stretch_count() > 0;
         self.waiting = std::mem::take(&mut self.fresh);

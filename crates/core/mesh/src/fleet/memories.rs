@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cellmesh_crdt::{CellId, Spans, Tier, protocol};
+use cellmesh_crdt::{CellId, Spans, Tier};
 use cellmesh_map::{Map, Stretch, Version};
 use cellmesh_replica::{MemoryLimit, Replica};
 
@@ -159,9 +159,8 @@ impl Memories {
         // A full disk is tried again at the next look.
         self.is_unsaved = (self.is_unsaved || self.table.has_news())
             && write(around.replica, NOTE, &(self.table.to_vec(), &self.smaller)).is_err();
-        let peers = around.peers.keys().filter(|_| around.replica.allows(protocol::V7));
         let mut messages = Vec::new();
-        for peer in peers {
+        for peer in around.peers.keys() {
             let words = match around.own.is_core() && around.peers[peer].tier == Tier::Core {
                 true => self.rows_for(peer, board, around),
                 false => Vec::from_iter(self.word_for(peer, own_bytes, around)),

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::time::Duration;
 
-use cellmesh_crdt::{CellId, Knowledge, Spans, protocol};
+use cellmesh_crdt::{CellId, Knowledge, Spans};
 use cellmesh_map::{Change, Map, Range, SlotId, Version};
 use itertools::Itertools;
 
@@ -136,9 +136,6 @@ impl Survey {
         };
         if let Err(refusal) = Map::clone(&map).apply(&Change::Retire(cell.clone())) {
             return Some(Err(refusal.into()));
-        }
-        if !local.replica.allows(protocol::V7) {
-            return Some(Err(Objection::UpgradeUnfinished(cell).into()));
         }
         self.was_linked |= local.has_passed(self.began_at + STOP_KNOWN_AFTER) && roster.fleet.is_linked(&cell);
         let known = roster.fleet.objection_to_retiring(&map, &cell);

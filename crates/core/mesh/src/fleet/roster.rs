@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::{Actor, CellId, Knowledge, Now, Tier, protocol};
+use cellmesh_crdt::{Actor, CellId, Knowledge, Now, Tier};
 use cellmesh_map::{Cell, Map, Revision, Stretch};
 use cellmesh_replica::Replica;
 
@@ -386,9 +386,8 @@ impl Roster {
         times.into_iter().flatten().min()
     }
 
-    /// A cell of 0.6 knows no calls.
     fn send_calls(&mut self, around: &Surroundings) {
-        for call in std::mem::take(&mut self.calls.unsent).into_iter().filter(|_| around.replica.allows(protocol::V7)) {
+        for call in std::mem::take(&mut self.calls.unsent) {
             self.outbox.extend(self.calls.pass_on(call, &self.lines, &self.board.sightings, around));
         }
         for (call, known) in std::mem::take(&mut self.calls.unsent_answers) {

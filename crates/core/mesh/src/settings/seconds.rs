@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cellmesh_crdt::{CellId, Tier, protocol};
+use cellmesh_crdt::{CellId, Tier};
 use cellmesh_map::Cell;
 use cellmesh_replica::Signature;
 use itertools::Itertools;
@@ -74,7 +74,7 @@ impl KnownSettings {
     /// With each peer that has the same table.
     pub(super) fn exchange_seconds(&mut self, local: &mut Local) {
         let digest = self.summary.digest;
-        let Some(all) = self.seconds.get(&digest).filter(|_| local.replica.allows(protocol::V7)) else { return };
+        let Some(all) = self.seconds.get(&digest) else { return };
         let mut messages = Vec::new();
         for (cell, exchange) in self.exchanges.iter_mut().filter(|(_, exchange)| exchange.heard == self.summary) {
             let Some(peer) = local.peers.get(cell).filter(|peer| peer.disk.is_some()) else { continue };

@@ -76,13 +76,8 @@ impl Recap {
 }
 
 /// The lines for a block's content. Releases before 0.7.0 cannot read one that repeats it.
-pub(crate) fn lines_of(
-    content: &[u8],
-    merged: &[Merged],
-    config: &Config,
-    may_repeat: bool,
-) -> Result<Option<Vec<u8>>, StorageError> {
-    let repeated = if may_repeat { repeat(content, config)? } else { None };
+pub(crate) fn lines_of(content: &[u8], merged: &[Merged], config: &Config) -> Result<Option<Vec<u8>>, StorageError> {
+    let repeated = repeat(content, config)?;
     if repeated.is_some() { Ok(repeated) } else { summarize(content, merged) }
 }
 

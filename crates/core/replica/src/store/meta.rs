@@ -122,7 +122,7 @@ impl Foundation {
     /// Adds the row to a batch, with a new foundation if that is due. Start anew if the batch cannot be written.
     pub fn add_rows(&mut self, batch: &mut Batch, version: u8, lsn: Lsn, knowledge: &Knowledge, actors: &ActorTable) {
         let pays = actors.count() >= FOUNDED_ACTORS_MIN && knowledge.stretch_count() <= FOUNDED_STRETCHES_MAX;
-        if version < protocol::V7 || !pays {
+        if !pays {
             return batch.set(Table::Meta, ROW_KEY, Some(&Meta::encode(version, lsn, knowledge, actors)));
         }
         let row_on = |under: &Self| {

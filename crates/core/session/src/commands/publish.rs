@@ -7,7 +7,6 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::task::Poll;
 
-use cellmesh_crdt::protocol::V7;
 use cellmesh_crdt::{Blob, Now, Position};
 use cellmesh_forward::Login;
 use cellmesh_replica::Lsn;
@@ -149,7 +148,7 @@ fn count_subscribers(session: &Session, names: &[&[u8]]) -> Result<Next, Reply> 
         )
     };
     // A cluster client asks every core cell, and adds the counts up.
-    if session.is_on_cluster_port() || session.transaction.is_some() || !session.service.executor.replica.allows(V7) {
+    if session.is_on_cluster_port() || session.transaction.is_some() {
         let counts = session.service.notifier().count_here(&channels, None);
         return Ok(reply(channels, counts).into());
     }

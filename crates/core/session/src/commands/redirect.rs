@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
-use cellmesh_crdt::protocol::V7;
 use cellmesh_crdt::{Blob, Border, Now, Position};
 use cellmesh_map::Stretch;
 use cellmesh_resp::Reply;
@@ -150,8 +149,7 @@ impl Session {
         let (executor, is) = (&self.service.executor, |name: &[u8]| call[0].eq_ignore_ascii_case(name));
         let is_added_up =
             if is(b"scan") { call.get(1).is_some_and(|cursor| *cursor == b"0") } else { !is(b"randomkey") };
-        // A cell of protocol 6 would not pass the question on.
-        let layout = self.pass.layout.as_ref().filter(|_| is_added_up && executor.replica.allows(V7))?;
+        let layout = self.pass.layout.as_ref().filter(|_| is_added_up)?;
         executor.leaders.roll.due(layout, &executor.cell, self.waited_since).map(Detour::RollCall)
     }
 

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use answer::Asking;
-use cellmesh_crdt::protocol::V7;
 use cellmesh_crdt::{Blob, Now};
 use cellmesh_query::{Form, Positions, Schema};
 use cellmesh_resp::Reply;
@@ -106,9 +105,7 @@ pub(super) fn drop_index(session: &mut Session, args: &[&[u8]], now: Now) -> Res
         let (executor, user) = (&port.service.executor, user.as_deref());
         let schema = schema_of(executor, &name)?;
         check_owner(user, &schema)?;
-        // A core cell of 0.6 takes no definition from a field cell.
-        let judged = (!executor.is_field() || executor.replica.allows(V7)).then_some(&**schema.definition());
-        let change = change_in(&Vec::from_iter([DROP, &name].into_iter().chain(judged)))?;
+        let change = change_in(&[DROP, &name, schema.definition()])?;
         let doomed = deletes.then(|| doomed_keys(executor, user, schema)).transpose()?;
         Ok((change, async move {
             let Some(asking) = doomed else { return Ok(()) };

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use cellmesh_crdt::protocol::V7;
 use cellmesh_crdt::{Blob, Now, Position};
 use cellmesh_forward::succession_at;
 use cellmesh_resp::{Protocol, Reply};
@@ -149,7 +148,7 @@ impl Transaction {
     fn leading_key(&self, session: &Session) -> Option<Position> {
         let executor = &session.service.executor;
         // Two of those could each miss the other's write.
-        let writes_and_counts = self.is_write && (self.has_count || self.has_program()) && executor.replica.allows(V7);
+        let writes_and_counts = self.is_write && (self.has_count || self.has_program());
         let first = self.decided_at.or(self.positions.first().copied().filter(|_| writes_and_counts))?;
         executor.decided_at(&self.positions, session.ahead.mode)?;
         let is_free = writes_and_counts && self.watched.is_empty();
@@ -170,7 +169,7 @@ impl Transaction {
         session.add_precedents(&mut script);
         if script.programs().next().is_some() {
             let executor = &session.service.executor;
-            script.steps.extend(executor.replica.allows(V7).then(|| Step::Reach(Vec::new())));
+            script.steps.push(Step::Reach(Vec::new()));
             script.passed = match session.is_on_cluster_port() {
                 // Its client has other connections for other keys.
                 true => Some(Table { local: vec![true], ..Table::empty() }.into()),

@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use cellmesh_crdt::protocol::V7;
 use cellmesh_crdt::{Dot, Now, Position};
 use cellmesh_forward::CAUSE_LIFE;
 use cellmesh_map::Stretch;
@@ -100,7 +99,7 @@ impl Trail {
 impl Session {
     /// Gives a script the connection's earlier writes that its pushes or its programs' arguments name.
     pub fn add_precedents(&self, script: &mut Script) {
-        if self.trail.keys.is_empty() || self.trail.names.is_empty() || !self.service.executor.replica.allows(V7) {
+        if self.trail.keys.is_empty() || self.trail.names.is_empty() {
             return;
         }
         let of_pushes = script.commands().flat_map(|(command, args)| self.trail.precedents_of_push(command, &args));

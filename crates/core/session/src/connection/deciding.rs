@@ -119,8 +119,7 @@ impl Session {
         }
         let (view, pause) = (executor.view.load(), executor.config.tick.max(pause * 2));
         self.deciding.hurry = (now.uptime + pause, pause);
-        let map = view.map.iter().filter(|_| executor.replica.allows(cellmesh_crdt::protocol::V7));
-        let homes = map.flat_map(|map| map.range_at(position).active_homes());
+        let homes = view.map.iter().flat_map(|map| map.range_at(position).active_homes());
         let homes = homes.filter(|home| view.linked.contains(home));
         self.outbox.extend(homes.map(|home| (Ticket::Nobody, Job::ask(Work::Hurry, home.clone()), true)));
     }

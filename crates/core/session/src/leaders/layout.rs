@@ -9,7 +9,6 @@ use cellmesh_crdt::{CellId, Position, Spans, overlap};
 use cellmesh_forward::successions;
 use cellmesh_map::{Cell, Map, Slot, Stretch};
 use itertools::Itertools;
-use parking_lot::Mutex;
 
 use super::debt::Debt;
 
@@ -35,8 +34,6 @@ pub(crate) struct Lead {
     pub debt: Debt,
     /// In milliseconds of uptime, or 0 before the handover. For this cell's own lead, it is the end of its lease.
     confirmed_until: AtomicU64,
-    /// Since when deciding work has kept waiting for that, and when it last did.
-    awaited: Mutex<Option<[Duration; 2]>>,
 }
 
 impl Lead {
@@ -48,14 +45,6 @@ impl Lead {
     #[inline]
     pub fn is_confirmed(&self, now: Duration) -> bool {
         (now.as_millis() as u64) < self.confirmed_until_ms()
-    }
-
-    /// Notes that deciding work waits for the lead, and returns for how long some has.
-    pub fn note_wait(&self, now: Duration) -> Duration {
-        let mut awaited = self.awaited.lock();
-        let since = awaited.filter(|[_, last]| now < *last + super::lease::LEASE).map_or(now, |[since, _]| since);
-        *awaited = Some([since, now]);
-        now.saturating_sub(since)
     }
 
     pub fn confirm_until(&self, end: Duration) {
@@ -105,8 +94,8 @@ impl Layout {
         let runs = shares.chunk_by(|first, next| first.1 == next.1);
         let joined = runs.map(|run| (*run[0].0.start()..=*run[run.len() - 1].0.end(), run[0].1.clone()));
         let lead = |(hash_slots, leader)| {
-            let (former, named_at, bound_until, debt, confirmed_until, awaited) = Default::default();
-            Lead { hash_slots, leader, former, named_at, bound_until, debt, confirmed_until, awaited }
+            let (former, named_at, bound_until, debt, confirmed_until) = Default::default();
+            Lead { hash_slots, leader, former, named_at, bound_until, debt, confirmed_until }
         };
         Self { leads: joined.map(lead).collect(), number: 0 }
     }

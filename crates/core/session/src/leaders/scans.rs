@@ -7,7 +7,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cellmesh_crdt::protocol::V7;
 use cellmesh_crdt::{CellId, Spans};
 use cellmesh_map::Stretch;
 use cellmesh_replica::{Lsn, Note, Refusal, Replica, StorageError};
@@ -116,13 +115,11 @@ pub(crate) async fn share_out(port: &Port, is_new: bool) -> Option<Vec<Stretch>>
     let (scans, is_fresh) = (&executor.scans, |(number, at)| number == layout.number && now < at + RENEWAL);
     if !scans.0.lock().told.is_some_and(is_fresh) {
         let follows_pause = is_new && now >= scans.0.lock().heard_at + PAUSE;
-        // A cell of protocol 6 counts no walks.
-        let are_counted = executor.replica.allows(V7);
-        if are_counted && !scans.0.lock().has_recalled {
+        if !scans.0.lock().has_recalled {
             recall(port).await;
         }
-        let answers = tell_all(port, &layout, follows_pause && !are_counted).await;
-        if follows_pause && are_counted && scans.have_ended(answers, now) {
+        let answers = tell_all(port, &layout, false).await;
+        if follows_pause && scans.have_ended(answers, now) {
             tell_all(port, &layout, true).await;
         }
         scans.0.lock().told = Some((layout.number, now));

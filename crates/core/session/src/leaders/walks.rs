@@ -7,7 +7,6 @@
 use std::task::Waker;
 use std::time::Duration;
 
-use cellmesh_crdt::protocol::V7;
 use cellmesh_crdt::{Blob, CellId, Now, Position};
 use cellmesh_map::Stretch;
 use itertools::Itertools;
@@ -101,11 +100,11 @@ impl Executor {
         self.leaders.layout.load().leader_at(start).filter(|leader| self.can_ask(leader, start, false)).cloned()
     }
 
-    /// A leader that is no home forwards only reads, and one of protocol 6 not even those.
+    /// A leader that is no home forwards only reads.
     fn can_ask(&self, leader: &CellId, start: Position, is_write: bool) -> bool {
         let is_home =
             || self.view.load().map.as_ref().is_some_and(|it| it.range_at(start).active_homes().contains(leader));
-        *leader != self.cell && ((self.replica.allows(V7) && !is_write) || is_home())
+        *leader != self.cell && (!is_write || is_home())
     }
 
     /// The job for one try of a step, unless this cell leads there and its gate is shut.
@@ -118,9 +117,7 @@ impl Executor {
         if self.can_ask(leader, job.positions[0], job.is_write) {
             job.goal = Goal::Ask(leader.clone());
             job.positions.retain(|_| job.is_write);
-            if self.replica.allows(V7) {
-                job.work = Work::Led(step);
-            }
+            job.work = Work::Led(step);
         }
         Some(job)
     }

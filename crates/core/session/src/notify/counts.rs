@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, CellId, Now, Tier, protocol};
+use cellmesh_crdt::{Blob, CellId, Now, Tier};
 
 use super::announcer::FeedId;
 use super::wire::{Ask, InterestId, Tell};
@@ -112,7 +112,7 @@ impl Notifier {
 
     /// Tells a field cell's uplink how many subscribers an interest has.
     pub(super) fn tell_subscriber_count(&mut self, id: InterestId) {
-        if let Some(uplink) = self.uplink.cell.as_ref().filter(|_| self.executor.replica.allows(protocol::V7)) {
+        if let Some(uplink) = &self.uplink.cell {
             self.post.ask(uplink, id, Ask::Subscribers(self.subscribers.count(id) as u32));
             self.wake();
         }

@@ -2,7 +2,8 @@
 //!
 //! A core cell sends each of its own messages to every other. A field cell has one core cell as its *uplink*, which does that for
 //! it, and sends it only the messages that it has subscribers for. So each message takes one way to each cell, and keeps its order.
-//! On a new link, both ends send again what is [recent](super::recent). That takes stamps, which protocol 6 lacks.
+//! On a new link, both ends send again what is [recent](super::recent).
+//! That takes stamps, which a cell leaves out until it has heard of the finish of 0.7.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::slice;
@@ -10,7 +11,7 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
-use cellmesh_crdt::{Actor, CellId, Dot, Now, Tier, Vector, protocol};
+use cellmesh_crdt::{Actor, CellId, Dot, Now, Tier, Vector};
 use itertools::Itertools;
 
 use super::announcer::FeedId;
@@ -446,12 +447,12 @@ impl Notifier {
                 self.first_message = Some(publication);
                 return Some(until);
             }
-            let stamp = executor.replica.allows(protocol::V7).then_some(self.next_stamp());
-            if let Some(stamp) = stamp.filter(|_| self.uplink.cell.is_some() || self.expects_uplink(now.uptime)) {
+            let stamp = self.next_stamp();
+            if self.uplink.cell.is_some() || self.expects_uplink(now.uptime) {
                 self.messages.recent.pinned_from.get_or_insert(stamp.sequence);
             }
-            self.take_in((stamp, 0), &publication, None, now);
-            self.pass_on((stamp, 0), &publication);
+            self.take_in((Some(stamp), 0), &publication, None, now);
+            self.pass_on((Some(stamp), 0), &publication);
         }
         None
     }

@@ -425,12 +425,9 @@ impl Notifier {
         {
             waker.wake_by_ref();
         }
-        let (can_relay, is_upgraded) = (self.can_relay(), replica.allows(cellmesh_crdt::protocol::V7));
+        let can_relay = self.can_relay();
         let transmit = |(peer, (tier, outbox)): (&CellId, &mut (Tier, Outbox))| {
-            Some((
-                peer.clone(),
-                outbox.poll_transmit(can_relay || *tier == Tier::Core, is_upgraded && *tier == Tier::Field)?,
-            ))
+            Some((peer.clone(), outbox.poll_transmit(can_relay || *tier == Tier::Core, *tier == Tier::Field)?))
         };
         let messages = self.post.links.iter_mut().filter_map(transmit).collect();
         self.pin_untaken(now.uptime);

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::task::Waker;
 use std::time::Duration;
 
-use cellmesh_crdt::{CellId, Dot, Now, protocol};
+use cellmesh_crdt::{CellId, Dot, Now};
 use cellmesh_map::Stretch;
 use cellmesh_replica::{Note, Refusal, Replica};
 use serde::{Deserialize, Serialize};
@@ -70,7 +70,7 @@ impl Notifier {
         let (executor, now) = (self.executor.clone(), self.polled_at);
         // A stop does not wait for a link that seems silent.
         let is_sent = self.is_drained() && self.post.links.values().all(|(_, outbox)| !outbox.awaits_confirmation());
-        if (is_sent && !self.expects_uplink(now.uptime)) || !executor.replica.allows(protocol::V7) {
+        if is_sent && !self.expects_uplink(now.uptime) {
             return Ok(());
         }
         let mut all = self.came_here_first(Duration::MAX, now);

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use cellmesh_crdt::{CellId, Tier, protocol};
+use cellmesh_crdt::{CellId, Tier};
 
 use super::Notifier;
 use super::recent::{GAP_MAX, Heard};
@@ -91,14 +91,8 @@ impl Notifier {
             within_ms: time.as_millis().try_into().unwrap_or(u32::MAX),
         };
         self.messages.unconfirmed.extend((!topic.is_of_keys()).then_some(id));
-        let ask = match self.executor.replica.allows(protocol::V7) {
-            true => {
-                self.messages.resuming.awaited.extend((missed.within_ms > 0).then_some(id));
-                Ask::HearStamped { topic, login, missed }
-            }
-            false => Ask::Hear { topic, login },
-        };
-        self.post.ask(uplink, id, ask);
+        self.messages.resuming.awaited.extend((missed.within_ms > 0).then_some(id));
+        self.post.ask(uplink, id, Ask::HearStamped { topic, login, missed });
         (self.subscribers.count(id) > 1).then(|| self.tell_subscriber_count(id));
     }
 

@@ -27,7 +27,7 @@ impl Work {
 }
 
 impl Script {
-    /// What it reaches beside the tags of its keys. A cell of protocol 6 sets no bounds.
+    /// What it reaches beside the tags of its keys. A cell that has not heard of the finish of 0.7 sets no bounds.
     pub fn further_reach(&self) -> Option<&[Stretch]> {
         if let Some(Step::Reach(stretches)) = self.steps.last() { Some(stretches) } else { None }
     }

@@ -282,7 +282,6 @@ impl Executor {
 
     fn send_messages(&self, script: &Script, changed: &[Position], publications: Vec<Publication>, ran: Ran) -> Ran {
         if script.returns_messages
-            && self.replica.allows(cellmesh_crdt::protocol::V7)
             && !(publications.is_empty() && changed.is_empty())
             && let reply = Publication::attach(changed, &publications, &ran.reply)
             && reply.len() <= self.config.reply_bytes_max

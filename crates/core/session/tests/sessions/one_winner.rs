@@ -375,7 +375,7 @@ fn no_home_decides_beside_a_leader_that_stops_during_an_upgrade() {
 }
 
 #[test]
-fn homes_decide_as_the_last_release_did_until_the_upgrade_is_finished() {
+fn a_lock_has_one_winner_at_each_stage_of_an_upgrade() {
     let mut world = world_in_upgrade();
     let [first, second] = homes_of(&world, "{lock}");
     let race = |world: &mut World, name: &str| {
@@ -393,7 +393,7 @@ fn homes_decide_as_the_last_release_did_until_the_upgrade_is_finished() {
     race(&mut world, "stopped");
     world.pass(SECOND * 5);
     for cell in [FIELD, second] {
-        world[cell].replica.allow_format(protocol::V7).unwrap();
+        world[cell].replica.allow_format(protocol::latest()).unwrap();
         race(&mut world, cell);
     }
 }

@@ -188,5 +188,5 @@ fn a_cell_saves_no_write_from_after_the_finish_while_its_disk_is_of_the_last_rel
     net.run(Duration::from_secs(5));
     let [writer, other] = [0, 1].map(|cell| &net.cells[cell].replica);
     let has_saved_it = other.published().knowledge.covers_all(&writer.published().knowledge);
-    assert!(!has_saved_it || other.allows(protocol::V7), "the last release would open it");
+    assert!(!has_saved_it || other.allows(protocol::latest()), "the last release would open it");
 }

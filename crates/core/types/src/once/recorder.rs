@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use cellmesh_crdt::protocol::V7;
 use cellmesh_crdt::{Actor, Blob, Closings, Dot, Index, Key, Memo, NAME_BYTES, Step, Unit, Vector, Version};
 
 use super::{Addition, Rerun, Stage, Summary};
@@ -74,7 +73,7 @@ impl<'a> Recorder<'a> {
         let additions = self.additions();
         self.has_changed().then_some(())?;
         let (digest, minute) = ((digest as u16).to_le_bytes(), self.key.clock_ms() / 60_000);
-        let stages = Annex(if self.key.allows(V7) { self.stages } else { Vec::new() });
+        let stages = Annex(self.stages);
         Some(payload::encode(&Summary {
             digest,
             minute,

@@ -7,7 +7,6 @@
 mod merged;
 mod page;
 
-use cellmesh_crdt::protocol::V7;
 use cellmesh_crdt::{Dot, Key};
 use cellmesh_resp::Reply;
 use itertools::Itertools;
@@ -49,9 +48,6 @@ fn unfinished(entry: &mut Entry, _: Args) -> Outcome {
 /// `page`. Gives 0 unless it is the page that the key needs next, or else 1, and 2 if a group was left out.
 fn revive(entry: &mut Entry, args: Args) -> Outcome {
     let page = Page::parse(args[0]).ok_or(Failure::new("ERR that is no reply of KEY.SAVED"))?;
-    if !entry.allows(V7) {
-        return Err(Failure::new("ERR this command works only after MESH UPGRADE FINISH"));
-    }
     let Page { kind, from, next, deadline_ms, lives, heirs, last_unit, mut items, mut numbers } = page;
     let earlier = entry.unfinished().filter(|it| Some(&it.cursor) == from.as_ref());
     let fits = match from {

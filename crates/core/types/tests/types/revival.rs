@@ -311,13 +311,6 @@ fn backups_of_which_neither_has_seen_the_other_are_merged() {
 }
 
 #[test]
-fn a_page_is_refused_until_the_upgrade_is_finished() {
-    let (mut cell, saved) = deleted(["SET k v".into()]);
-    cell.protocol = 6;
-    assert!(revive(&mut cell, &saved[0]).contains("UPGRADE FINISH") && cell.units("k").is_empty());
-}
-
-#[test]
 fn a_garbled_page_stops_no_cell() {
     for lines in [
         r#"JSON.SET k $ {"a":[1,{"b":"c"}]}; JSON.ARRAPPEND k $.a [2]; JSON.DEL k $.a[0]"#,

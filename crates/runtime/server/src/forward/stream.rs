@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use cellmesh_crdt::{Now, Tier, protocol};
+use cellmesh_crdt::{Now, Tier};
 use cellmesh_net::{Lane, Link};
 use cellmesh_session::{Home, KeptChunks, LinkUsers, OwnHome, STREAMS, SentChunks, Service, WireError};
 use parking_lot::Mutex;
@@ -51,7 +51,7 @@ impl Inbox {
 
 impl Streams {
     pub fn new(link: Link, own: Tier) -> Self {
-        let shortens = (own, link.peer_tier()) == (Tier::Core, Tier::Field) && link.protocol() >= protocol::V7;
+        let shortens = (own, link.peer_tier()) == (Tier::Core, Tier::Field);
         let sent_chunks = shortens.then(|| Arc::new(Mutex::new(SentChunks::new(rand::random()))));
         Self {
             link,

@@ -10,7 +10,6 @@ mod promises;
 mod rounds;
 #[cfg(test)]
 mod tests;
-mod unfinished_upgrade;
 
 use std::cell::{Cell, LazyCell};
 use std::collections::BTreeMap;
@@ -33,7 +32,7 @@ use parking_lot::Mutex;
 pub(crate) use rounds::Rounds;
 use smallvec::SmallVec;
 
-use super::{Layout, Leaders};
+use super::Leaders;
 use crate::connection::ReadMode;
 use crate::work::{Executor, Stop, Work};
 
@@ -61,7 +60,6 @@ pub(crate) struct Mandate {
     minutes: Minutes,
     has_written: Cell<bool>,
     has_saved_doubt: Cell<bool>,
-    _layout: Option<Arc<Layout>>,
 }
 
 /// What work wants a leader for. Several commands want the greatest that any does.
@@ -198,8 +196,7 @@ impl Executor {
         (writer, waited): (u64, Duration),
         now: Now,
     ) -> Result<(), Stop> {
-        let script = work.script().filter(|_| self.replica.allows(cellmesh_crdt::protocol::V7));
-        let Some((script, position)) = script.zip(work.decided_at()) else { return Ok(()) };
+        let Some((script, position)) = work.script().zip(work.decided_at()) else { return Ok(()) };
         let named = work.keys();
         let keys = &named.iter().chain(found).map(Blob::as_ref).sorted().collect_vec()[..];
         let (stake, decisive) = if work.has_program() { (Stake::Decision, keys) } else { (Stake::Order, &[][..]) };
@@ -215,10 +212,6 @@ impl Executor {
         }
         let view = self.view.load();
         let map = view.map.as_ref().ok_or(Stop::NotServed)?;
-        if !self.replica.allows(cellmesh_crdt::protocol::V7) {
-            self.leaders.deciding.leases.lock().ever_wanted.insert(cellmesh_crdt::RING.clone());
-            return self.mandate_in_upgrade(map, position, keys, writer, now);
-        }
         let positions = SmallVec::<[_; 2]>::from_iter(keys.iter().map(|key| Position::of(key)));
         if !positions.iter().all(|at| view.serves(*at)) {
             return Err(Stop::NotServed);
