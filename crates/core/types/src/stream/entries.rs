@@ -150,7 +150,7 @@ pub(crate) fn id_at(key: &mut dyn Key, rank: usize) -> Option<Id> {
 }
 
 /// The highest entry that is not above this id.
-fn top_up_to(key: &mut dyn Key, last: Id) -> Option<Listed> {
+pub(super) fn top_up_to(key: &mut dyn Key, last: Id) -> Option<Listed> {
     let id = Id::ending(&sorted(key).last_up_to(&entry_name(last), &Role::Entry.prefix())?);
     Some(Listed { id, ticket: Stamp::read(key, id)?.ticket })
 }

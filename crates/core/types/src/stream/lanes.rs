@@ -23,6 +23,9 @@ pub(crate) struct Ticket {
 }
 
 impl Ticket {
+    /// No entry has it.
+    pub const NONE: Self = Self { lane: Actor(0), number: 0 };
+
     pub fn fresh(key: &mut dyn Key) -> Self {
         let Self { lane, number } = Self::starting(&key.fresh_name());
         Self { lane, number: number + 1 }

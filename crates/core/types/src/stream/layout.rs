@@ -35,10 +35,12 @@ pub(crate) enum Role {
     Link,
     /// By its last ticket: a run of late entries that [trims](super::trim) spare.
     Reprieve,
+    /// From protocol 8 on, by id: the stamp of a deleted entry that is a [bridge](super::bridges).
+    Bridge,
 }
 
 impl Role {
-    const ALL: [Self; 8] = [
+    const ALL: [Self; 9] = [
         Self::Entry,
         Self::Header,
         Self::Birth,
@@ -47,6 +49,7 @@ impl Role {
         Self::Progress,
         Self::Link,
         Self::Reprieve,
+        Self::Bridge,
     ];
 
     pub fn of(unit_name: &[u8]) -> Option<Self> {

@@ -5,6 +5,7 @@
 //! `journal/streams.md`.
 
 pub(crate) mod backlog;
+pub(crate) mod bridges;
 mod doubts;
 pub(crate) mod entries;
 pub(crate) mod group;

@@ -21,7 +21,8 @@ use crate::{payload, value};
 
 /// The members and payloads of a stream that shows what this one does, under any dots.
 pub(crate) fn copy(entry: &mut Entry) -> Vec<(Blob, Blob)> {
-    let is_plain = |unit: &Unit| matches!(Role::of(&unit.name), Some(Role::Entry | Role::Link | Role::Reprieve));
+    let is_plain =
+        |unit: &Unit| matches!(Role::of(&unit.name), Some(Role::Entry | Role::Link | Role::Reprieve | Role::Bridge));
     let mut members = entry.members(Kind::Stream, |unit, _| value::assigned(unit).filter(|_| is_plain(unit)).cloned());
     let mut add = |unit_name: &[u8], payload| members.push((Blob::new(&unit_name[1..]), payload));
     let key = entry.shown();
@@ -87,7 +88,8 @@ impl<'a> Exporter<'a> {
                 return Some([json!(["stream"]), figures].map(|json| json.to_string()));
             }
             Role::Birth => (layout::rest_of(unit_name), &[][..]),
-            _ => layout::group_and_rest(unit_name),
+            Role::Consumer | Role::Pending => layout::group_and_rest(unit_name),
+            Role::Progress | Role::Link | Role::Reprieve | Role::Bridge => return None,
         };
         self.group = self.group.take().filter(|group| group.name == name).or_else(|| Group::read(entry, name));
         let key = entry.shown();

@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use cellmesh_crdt::{Actor, Key, probe};
 use serde::{Deserialize, Serialize};
 
+use super::bridges;
 use super::entries::{self, Header, Stamp};
 use super::group::{self, Group, Standing};
 use super::id::Id;
@@ -74,6 +75,7 @@ impl Trim {
         entry.set_deleting(true);
         entries::remove(entry, &gone, |header| &mut header.trimmed);
         remove_spent_reprieves(entry, &gone);
+        bridges::remove_spent(entry);
         entry.set_deleting(false);
         gone.len()
     }
@@ -180,12 +182,12 @@ impl Judge<'_> {
         let added = self.heads.iter().filter(|head| head.ticket.lane != ticket.lane).filter_map(|head| {
             let below = (head.id < id).then(|| lanes::last_up_to(key, head.ticket.lane, id)).flatten();
             let above = below.map_or(Some(*head), |it| lanes::first_after(key, it.ticket.lane, it.ticket.number))?;
-            let previous = Stamp::read(key, above.id)?.previous;
+            let stamp @ Stamp { previous, .. } = Stamp::read(key, above.id)?;
             let deleted = annex.deleted.filter(|(id, _)| *id == previous).map(|(_, ticket)| ticket);
             let seen = lanes::Marks::from_iter(deleted.into_iter().chain([above.ticket]));
             let follows_it = |key: &mut dyn Key| seen.with_followed(key).covers(ticket);
-            // The entry that would tell may have gone.
-            (previous < id || (Stamp::read(key, previous).is_none() && !follows_it(key))).then_some(above.id)
+            // The entry that would tell may have gone, and left no bridge.
+            (previous < id || (bridges::last_seen(key, stamp) < id && !follows_it(key))).then_some(above.id)
         });
         added.chain(given).chain([trimmed]).max().filter(|witness| *witness > id)
     }

@@ -3,6 +3,9 @@
 use cellmesh_crdt::{KeyDelta, Position};
 use cellmesh_types::events;
 use cellmesh_types::testing::merge_all;
+use itertools::Itertools;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 
 use crate::queues::{after_a_blackout, read_all, sites};
 
@@ -87,9 +90,11 @@ fn an_entry_below_a_deleted_one_of_its_cell_can_still_be_late() {
     assert_eq!(depot.run("XTRIM s MAXLEN 1"), "0");
 }
 
+/// Protocol 7 has no bridges.
 #[test]
 fn entries_that_deletions_have_put_in_doubt_are_spared_only_while_they_are_pending() {
     let [mut depot, mut ship] = sites();
+    depot.protocol = 7;
     let earlier = [(); 200].map(|()| depot.run("XADD s * n depot"));
     ship.hear(&depot);
     let later = [(); 3].map(|()| ship.run("XADD s * n ship"));
@@ -144,4 +149,68 @@ fn the_copy_of_an_empty_stream_is_an_event() {
     cell.run("RENAME s t");
     let delta = KeyDelta { position: Position::of(b"t"), key: "t".into(), whole: false, units: cell.units("t").into() };
     assert_eq!(events(&delta, || None), ["xsetid"]);
+}
+
+/// Three cells take turns, and each has all that the others wrote. So no entry is late, whatever is deleted.
+#[test]
+fn a_stream_that_cells_write_in_turn_is_trimmed_as_at_a_lone_cell() {
+    for seed in 0..400 {
+        let (mut cells, mut random) = (sites::<3>(), StdRng::seed_from_u64(seed));
+        let (mut live, mut here, mut last) = (Vec::new(), 0, 0);
+        cells[0].run("XGROUP CREATE s g $ MKSTREAM");
+        for _ in 0..80 {
+            let cell = &mut cells[here];
+            last += 1;
+            match random.random_range(0..40) {
+                0..8 => {
+                    merge_all(&mut cells);
+                    here = random.random_range(0..cells.len());
+                }
+                8..25 => live.push(cell.run(&format!("XADD s {last} n 1"))),
+                25 => assert_eq!(cell.run(&format!("XSETID s {last}")), "OK"),
+                26 => _ = read_all(cell),
+                27 => {
+                    let count = random.random_range(0..=live.len() / 2);
+                    live.drain(..count);
+                    assert_eq!(cell.run(&format!("XTRIM s MAXLEN {}", live.len())), count.to_string(), "seed {seed}");
+                }
+                _ => {
+                    let share = 1.0 / (live.len() + 1) as f64;
+                    let gone = live.extract_if(.., |_| random.random_bool(share)).join(" ");
+                    cell.run(&format!("XDEL s 0-1 {gone}"));
+                }
+            }
+        }
+        assert_eq!(cells[here].run("XTRIM s MAXLEN 0"), live.len().to_string(), "seed {seed}");
+    }
+}
+
+#[test]
+fn entries_that_two_cells_delete_at_once_make_no_earlier_one_late() {
+    for deleted in [[9, 10], [10, 11], [11, 12], [9, 12]] {
+        let mut cells = sites::<2>();
+        cells[0].run("XGROUP CREATE s g $ MKSTREAM");
+        for id in 1..=20 {
+            cells[usize::from(id > 10)].run(&format!("XADD s {id} n 1"));
+            merge_all(&mut cells);
+        }
+        cells.iter_mut().zip(deleted).for_each(|(cell, id)| _ = cell.run(&format!("XDEL s {id} 20")));
+        merge_all(&mut cells);
+        assert_eq!(cells[0].run("XTRIM s MAXLEN 1"), "16", "{deleted:?}");
+    }
+}
+
+#[test]
+fn deletions_behind_an_entry_that_stays_leave_one_record_at_most() {
+    let mut cells = sites::<2>();
+    for id in 1..=200 {
+        cells[id % 2].run(&format!("XADD s {id} n 1"));
+        if id > 2 {
+            cells[id % 2].run(&format!("XDEL s {}", id - 1));
+        }
+        merge_all(&mut cells);
+    }
+    assert_eq!(cells[0].units("s").len(), 4, "two entries, the header and a bridge");
+    cells[0].run("XDEL s 1");
+    assert_eq!(cells[0].units("s").len(), 2);
 }

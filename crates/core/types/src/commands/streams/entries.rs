@@ -13,10 +13,10 @@ use crate::entry::Entry;
 use crate::failure::{Failure, Outcome};
 use crate::kind::Kind;
 use crate::stream::entries::{self, Header, Stamp, Summary, Tail};
-use crate::stream::group;
 use crate::stream::id::Id;
 use crate::stream::lanes::Listed;
 use crate::stream::trim::{Threshold, Trim, remove_spent_reprieves};
+use crate::stream::{bridges, group};
 
 const NOT_ABOVE: Failure =
     Failure::new("ERR The ID specified in XADD is equal or smaller than the target stream top item");
@@ -173,10 +173,13 @@ pub(super) fn delete(entry: &mut Entry, args: Args) -> Outcome {
         return Ok(Reply::count(0));
     }
     let ids: Vec<Id> = args.iter().map(|text| Id::parse(text)).try_collect()?;
-    let listed = |id| Some(Listed { id, ticket: Stamp::read(entry.shown(), id)?.ticket });
-    let gone = ids.into_iter().sorted().dedup().filter_map(listed).collect_vec();
+    let stamps = ids.into_iter().sorted().dedup().filter_map(|id| Some((id, Stamp::read(entry.shown(), id)?)));
+    let stamps = stamps.collect_vec();
+    let gone = stamps.iter().map(|&(id, Stamp { ticket, .. })| Listed { id, ticket }).collect_vec();
     entries::remove(entry, &gone, |header| &mut header.deleted);
     remove_spent_reprieves(entry, &gone);
+    bridges::build(entry, &stamps);
+    bridges::remove_spent(entry);
     Ok(Reply::count(gone.len()))
 }
 
@@ -214,6 +217,10 @@ pub(super) fn set_id(entry: &mut Entry, args: Args) -> Outcome {
     header.trimmed = header.trimmed.min(id);
     header.deleted = if deleted == Id::MIN { header.deleted } else { deleted };
     header.write(entry);
+    if Stamp::read(entry.shown(), id).is_none() {
+        let top = entries::top(entry.shown()).map_or(Id::MIN, |top| top.id);
+        bridges::build(entry, &[(id, bridges::of_no_lane(top))]);
+    }
     Ok(Reply::OK)
 }
 
