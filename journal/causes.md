@@ -34,6 +34,6 @@ A message names single keys, and only cells with a subscriber note them. Those h
 ## Cost
 
 - After a pop, a read of that tag waits for the next window if its replica lacks what the leader had. Behind a backlog the popping connection's read takes a fetch, also in the first minute.
-- A message grows by about 30 bytes for each of its connection's last 8 keys, or up to 64 after many writes.
+- A message grows by about 30 bytes for each of its connection's last 8 keys, or up to 256 after many writes. [Beyond that it names ranges.](bugs/causes-2-messages-after-many-writes.md)
 - A new subscription at the core searches the causes of the last minute's messages, at most 4 MiB.
 - Each write is noted in its connection, and each read looks at one atomic number. For a minute after a pop or a message, reads near its keys take a shared lock.

@@ -89,7 +89,7 @@ impl Session {
 
     fn post(&mut self, mut messages: Vec<Publication>, lsn: Lsn) {
         for message in &mut messages {
-            message.causes = self.trail.tell(self.publishers.jobs.is_empty(), self.turn_began_at);
+            self.add_causes(message, self.publishers.jobs.is_empty());
         }
         self.service.executor.channels.post(messages, lsn);
     }

@@ -9,13 +9,16 @@ use cellmesh_map::Stretch;
 use cellmesh_types::{Command, Precedent};
 use itertools::Itertools;
 
+use super::own_writes::OwnWrites;
 use super::{ReadMode, Session};
 use crate::commands::without_token;
+use crate::notify::Publication;
+use crate::notify::wire::PublisherId;
 use crate::work::precedents::{NAME_BYTES_MAX, PRECEDENTS_MAX, names, pushes, saves, words};
 use crate::work::{Script, Step};
 
-/// A message names at most this many keys. It names no ranges, which would hold up reads of keys that nobody wrote.
-const KEYS_MAX: usize = 64;
+/// A message names at most this many keys. For the rest it names ranges, which hold up reads of keys that nobody wrote.
+const KEYS_MAX: usize = 256;
 /// This many of them go with later messages too.
 const KEYS_KEPT: usize = 8;
 /// A connection keeps between half of this and all of it, of the names of the keys that it has saved last.
@@ -25,6 +28,11 @@ const NAMES_BYTES_MAX: usize = 2048;
 #[derive(Default)]
 pub(crate) struct Trail {
     keys: VecDeque<(Position, Dot, Duration)>,
+    /// For each run with writes that found no room there since the last message: the first of those, and the time of the last.
+    dropped: Vec<(Dot, Duration)>,
+    /// How many of the first `keys` a message has named.
+    told_count: usize,
+    has_told: bool,
     /// Each name after its length, in one byte.
     names: Vec<u8>,
 }
@@ -34,9 +42,22 @@ impl Trail {
     pub fn note(&mut self, dot: Dot, positions: &[Position], now: Duration) {
         for position in positions {
             if self.keys.len() == KEYS_MAX {
-                self.keys.pop_front();
+                self.drop_oldest();
             }
             self.keys.push_back((*position, dot, now));
+        }
+    }
+
+    #[inline]
+    fn drop_oldest(&mut self) {
+        let Some((_, dot, at)) = self.keys.pop_front() else { return };
+        if self.told_count > 0 {
+            self.told_count -= 1;
+        } else if let Some(known) = self.dropped.iter_mut().find(|(first, _)| first.actor == dot.actor) {
+            *known = (known.0.min(dot), at);
+        } else {
+            self.dropped.retain(|(_, last_at)| at < *last_at + CAUSE_LIFE);
+            self.dropped.push((dot, at));
         }
     }
 
@@ -86,17 +107,31 @@ impl Trail {
     }
 
     /// The causes of a message. Unless it `is_last` of those under way, they are kept for the rest.
-    pub fn tell(&mut self, is_last: bool, now: Duration) -> Vec<(Stretch, Dot)> {
+    fn tell(&mut self, own_writes: &OwnWrites, is_last: bool, now: Duration) -> Vec<(Stretch, Dot)> {
         let recent = self.keys.iter().filter(|(.., at)| now < *at + CAUSE_LIFE);
         let last = recent.map(|&(position, dot, _)| ((position, dot.actor), dot)).into_grouping_map().max();
+        let mut causes = last.into_iter().map(|((at, _), dot)| (Stretch::from(at..=at), dot)).collect_vec();
+        for (first, _) in self.dropped.iter().filter(|(_, at)| now < *at + CAUSE_LIFE) {
+            causes.extend(own_writes.last_from(*first));
+        }
         if is_last {
             self.keys.drain(..self.keys.len().saturating_sub(KEYS_KEPT));
+            self.told_count = self.keys.len();
+            self.dropped.clear();
         }
-        last.into_iter().map(|((at, _), dot)| (Stretch::from(at..=at), dot)).sorted_unstable().collect()
+        self.has_told |= !causes.is_empty();
+        causes.sort_unstable();
+        causes
     }
 }
 
 impl Session {
+    /// Has a message name the writes that it comes after. Unless it `is_last` of those under way, the rest name them too.
+    pub fn add_causes(&mut self, message: &mut Publication, is_last: bool) {
+        message.publisher = PublisherId::new(self.id, self.trail.has_told);
+        message.causes = self.trail.tell(&self.own_writes, is_last, self.turn_began_at);
+    }
+
     /// Gives a script the connection's earlier writes that its pushes or its programs' arguments name.
     pub fn add_precedents(&self, script: &mut Script) {
         if self.trail.keys.is_empty() || self.trail.names.is_empty() {

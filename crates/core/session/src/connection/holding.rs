@@ -87,7 +87,7 @@ impl Session {
             self.holding.note_keys(positions);
         }
         let mut note = |writer: &CellId, table: &Table| {
-            for position in positions {
+            for position in positions.iter().chain(if changed == positions { &[] } else { changed }) {
                 self.own_writes.note(writer, dot, table.stretch(table.index_of(*position)), &executor.answered);
             }
             executor.answered.note(writer, dot, positions, table)

@@ -88,6 +88,12 @@ impl OwnWrites {
         self.tidied_count = self.entries.len();
     }
 
+    /// The last write in each range where this one's run has made it or a later one.
+    pub fn last_from(&self, first: Dot) -> impl Iterator<Item = (Stretch, Dot)> {
+        let all = self.entries.iter().map(|(&(stretch, actor), it)| (stretch, Dot { actor, sequence: it.sequence }));
+        all.filter(move |(_, dot)| dot.actor == first.actor && dot.sequence >= first.sequence)
+    }
+
     /// All of them, each with one list of replicas. There are none on a connection that has made no write.
     pub fn list(&self, map: &Map, disks: &Disks) -> Option<Vec<Writes>> {
         let writes = self.entries.iter().flat_map(|(&(whole, actor), entry)| {

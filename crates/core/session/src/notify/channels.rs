@@ -34,7 +34,7 @@ impl Publication {
             return Err(Reply::error("NOPERM the core would refuse this user's messages; sign in again"));
         }
         let revision = account.map(|user| user.vouched.edition());
-        Ok(Self { channel: channel.into(), text: text.into(), user: user.into(), revision, causes: Vec::new() })
+        Ok(Self { channel: channel.into(), text: text.into(), user: user.into(), revision, ..Self::default() })
     }
 
     pub fn check_size(bytes: usize) -> Result<(), Reply> {

@@ -15,13 +15,13 @@ use cellmesh_crdt::{Actor, CellId, Dot, Now, Tier, Vector};
 use itertools::Itertools;
 
 use super::announcer::FeedId;
-use super::causes::PastCauses;
 use super::channels::Publication;
 use super::lost::Losses;
+use super::past::PastCauses;
 use super::recent::{GAP_MAX, Heard, RUNS_MAX, Recent};
 use super::resuming::Resuming;
 use super::topic::Event;
-use super::wire::{Ask, InterestId, Loss, Missed, Tell};
+use super::wire::{Ask, InterestId, Loss, Missed, PublisherId, Tell};
 use super::{Notifier, Topic};
 use crate::access::User;
 
@@ -71,7 +71,7 @@ pub(super) struct Messages {
     pub carriers: BTreeMap<Actor, CellId>,
     /// What each link has had no room for.
     pub skipped: BTreeMap<CellId, Losses>,
-    past_causes: PastCauses,
+    pub past_causes: PastCauses,
     /// That of the last message of this cell's clients.
     last_stamp: Option<Dot>,
     /// A core cell's first message waits until then for links to the others.
@@ -132,7 +132,7 @@ impl Notifier {
         self.messages.add((self.post.cell.clone(), id), self.interests[&id].topic.clone(), None);
         self.messages.begun_at.insert(id, now);
         // A client may subscribe just too late for a message, and then read.
-        self.note_causes(&self.messages.past_causes.of(&self.interests[&id].topic, now), now);
+        self.tell_causes_of_topic(&(self.post.cell.clone(), id), &self.interests[&id].topic.clone(), now);
         self.messages.heard.remove(&id);
         self.ask_uplink(id, Duration::ZERO, now);
     }
@@ -202,8 +202,7 @@ impl Notifier {
                 if !self.add_hearer(&id, topic, user.filter(|_| !has_gap), Some((within, heard.clone()))) {
                     return;
                 }
-                let causes = self.messages.past_causes.of(&self.messages.topics[&id], now.uptime);
-                self.post.tell_causes(&id, &causes);
+                self.tell_causes_of_topic(&id, &self.messages.topics[&id].clone(), now.uptime);
                 for (stamp, publication, _) in self.messages.recent.among(is_missed, within, now.uptime) {
                     self.deliver((Some(stamp), 0), &publication, true, |hearer| *hearer == id);
                 }
@@ -217,7 +216,7 @@ impl Notifier {
                 self.take_published(
                     &id.0,
                     (Some(stamp), 0),
-                    Publication { revision, causes, ..publication },
+                    Publication { revision, causes, publisher: PublisherId(id.1), ..publication },
                     user,
                     now,
                 );
@@ -226,7 +225,7 @@ impl Notifier {
                 self.take_published(
                     &id.0,
                     (Some(stamp), age_ms),
-                    Publication { revision, causes, ..publication },
+                    Publication { revision, causes, publisher: PublisherId(id.1), ..publication },
                     user,
                     now,
                 );
@@ -300,14 +299,18 @@ impl Notifier {
         let recent = &mut self.messages.recent;
         let is_in_turn = stamp.is_none_or(|stamp| recent.add((stamp, mark.1), publication, bytes_max, now.uptime));
         if is_in_turn || (mark.1 == 0 && stamp.is_some_and(|stamp| recent.take_overtaken(stamp, now.uptime))) {
-            let hearers = Topic::matching(&self.messages.hearers, &publication.channel);
-            let is_heard = hearers.flatten().any(|(_, field_hearer)| field_hearer.is_none());
-            // The publisher's own cell shows its writes anyway.
-            if is_heard && stamp.is_some() && !is_source(&own) {
-                self.note_causes(&publication.causes, now.uptime);
-            }
-            if self.post.tier == Tier::Core {
-                self.messages.past_causes.add(publication, now.uptime);
+            if let Some(Dot { actor, .. }) = stamp.filter(|_| self.post.tier == Tier::Core) {
+                self.messages.past_causes.add(actor, publication, &self.executor.table.load(), now.uptime);
+                // The publisher's own cell shows its writes anyway.
+                let hearers = Topic::matching(&self.messages.hearers, &publication.channel).flatten();
+                let others = hearers.filter(|(id, hearer)| {
+                    !publication.causes.is_empty()
+                        && !is_source(&id.0)
+                        && hearer.as_ref().is_none_or(|it| it.heard.is_some())
+                });
+                for id in others.map(|(id, _)| id.clone()).collect_vec() {
+                    self.tell_causes_of_message(&id, (actor, publication), now.uptime);
+                }
             }
             self.deliver(mark, publication, is_in_turn, |(cell, _)| *cell == own || !is_source(cell));
         }
@@ -335,10 +338,7 @@ impl Notifier {
                         && it.user.may_subscribe(&publication.channel, false) =>
                 {
                     let tell = match stamp.filter(|_| it.heard.is_some()) {
-                        Some(stamp) => {
-                            self.post.tell_causes(id, &publication.causes);
-                            Tell::Published(stamp, event.clone())
-                        }
+                        Some(stamp) => Tell::Published(stamp, event.clone()),
                         None => Tell::Event(event.clone()),
                     };
                     self.post.tell(id, tell);
@@ -421,13 +421,13 @@ impl Notifier {
             }
             let login = user.as_ref().and_then(|user| self.post.login(cell, user));
             let (mut publication, revision) = (publication.clone(), publication.revision);
-            let causes = std::mem::take(&mut publication.causes);
+            let (causes, publisher) = (std::mem::take(&mut publication.causes), publication.publisher);
             let ask = match stamp {
                 Some(stamp) if age_ms == 0 => Ask::PublishStamped { stamp, publication, revision, causes, login },
                 Some(stamp) => Ask::PublishAgain { stamp, publication, revision, causes, age_ms, login },
                 None => Ask::Publish { publication, login },
             };
-            self.post.ask(cell, FOR_PUBLISHING, ask);
+            self.post.ask(cell, publisher.0, ask);
             if let Some(stamp) = stamp.filter(|_| self.post.tier == Tier::Field) {
                 // One of an earlier run comes before all of this one's.
                 let is_of_this_run = self.messages.last_stamp.is_some_and(|last| last.actor == stamp.actor);

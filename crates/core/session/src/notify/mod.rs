@@ -18,6 +18,7 @@ mod lines;
 mod lost;
 mod messages;
 mod outbox;
+mod past;
 mod recent;
 mod resuming;
 mod subscribers;
@@ -343,6 +344,7 @@ impl Notifier {
         self.post.links.remove(peer);
         self.unsent.handle_link_down(peer);
         self.messages.skipped.remove(peer);
+        self.messages.past_causes.forget_told(peer);
         self.messages.carriers.retain(|_, carrier| carrier != peer);
         self.stalled.remove(peer);
         self.post.asks.retain(|((listener, _), _)| listener != peer);
@@ -499,10 +501,16 @@ impl Notifier {
                 Tell::Hearing(_)
                     | Tell::HearingAfter(_)
                     | Tell::Published(..)
-                    | Tell::Causes(_)
                     | Tell::Event(Event { is_message: true, .. })
             );
             let is_from_uplink = self.uplink.cell.as_ref() == Some(&source);
+            // They are told only once, and so count even if their interest has ended.
+            if let Tell::Causes(causes) = &tell
+                && self.post.tier == Tier::Field
+                && !self.post.is_field(&source)
+            {
+                self.note_causes(causes, now.uptime);
+            }
             let is_asked_for =
                 |it: &&mut Interest| if is_of_messages { is_from_uplink } else { it.listens_to(&source) };
             let Some(interest) = self.interests.get_mut(&id).filter(is_asked_for) else { continue };
@@ -519,7 +527,6 @@ impl Notifier {
                     self.subscribers.handle_begun(id, true);
                     self.messages.confirm(id, &stamps, now);
                 }
-                Tell::Causes(causes) => self.note_causes(&causes, now.uptime),
                 Tell::Published(stamp, event) => {
                     if event.is_message && self.messages.is_new(id, stamp, now) {
                         self.messages.resuming.hold(stamp, id, event);
@@ -544,7 +551,7 @@ impl Notifier {
                     interest.refusing.insert(source);
                     self.unsettled.insert(id);
                 }
-                Tell::Counted(_) => {}
+                Tell::Counted(_) | Tell::Causes(_) => {}
                 Tell::Denied => {
                     interest.handle_ended(&source, None, None);
                     self.drop_interest(id);

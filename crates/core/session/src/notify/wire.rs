@@ -136,7 +136,7 @@ pub(crate) enum Message {
 }
 
 /// One message.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Publication {
     pub channel: Blob,
     pub text: Blob,
@@ -148,6 +148,27 @@ pub(crate) struct Publication {
     /// Its publisher's last writes, which reads must show wherever it has passed.
     #[serde(skip)]
     pub causes: Vec<(Stretch, Dot)>,
+    #[serde(skip)]
+    pub publisher: PublisherId,
+}
+
+/// Names a message's connection at its cell. It crosses links in place of an [`InterestId`], which a cell of 0.7 sends as 0 and ignores.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct PublisherId(pub u64);
+
+impl PublisherId {
+    pub fn new(connection: u64, has_told_before: bool) -> Self {
+        Self(connection << 1 | u64::from(has_told_before))
+    }
+
+    pub fn connection(self) -> u64 {
+        self.0 >> 1
+    }
+
+    /// Whether an earlier message of that connection had causes.
+    pub fn has_told_before(self) -> bool {
+        self.0 & 1 == 1
+    }
 }
 
 /// A channel, or a pattern of channels.

@@ -401,18 +401,57 @@ fn a_sorted_sets_id_is_not_popped_while_its_job_is_out_of_reach() {
     assert_ne!(replies, ["[17 1]", "nil"], "the job of a popped id is missing");
 }
 
-/// See `journal/bugs/causes-2-messages-after-many-writes.md`.
+fn sets(prefix: &str, count: usize) -> String {
+    (0..count).map(|key| format!("SET {{own}}{prefix}{key} x")).join("; ")
+}
+
 #[test]
-#[should_panic(expected = "the message has overtaken a write")]
-fn who_has_got_a_message_reads_the_first_of_a_hundred_writes_before_it() {
-    let mut world = World::new();
-    let ([home, _], listener) = (world.homes("{own}"), world.connect(FIELD));
-    world.run(listener, "SUBSCRIBE news");
-    let writes = (0..100).map(|key| format!("SET {{own}}{key} x")).join("; ");
-    world.run_at(home, &format!("{writes}; PUBLISH news done"));
-    assert_eq!(world.receive(listener, 1), "[message news done]");
-    let read = read_before_sync(&mut world, (FIELD, "GET {own}0"), &[home, FIELD]);
-    assert_ne!(read, "nil", "the message has overtaken a write");
+fn who_has_got_a_message_or_subscribes_too_late_reads_the_first_of_any_number_of_writes_before_it() {
+    let rounds = |count: usize, keys: usize, channel: &str| {
+        (0..count).map(|round| format!("{}; PUBLISH {channel} more", sets(&format!("{round}."), keys))).join("; ")
+    };
+    let script = r#"EVAL "for i = 0, 5000 do redis.call('set', '{own}0.' .. i, 'x') end" 1 {own}"#;
+    let histories = [
+        sets("0.", 100),
+        sets("0.", 1000),
+        script.to_owned(),
+        rounds(3, 20, "other"),
+        rounds(60, 20, "other"),
+        rounds(60, 20, "news"),
+    ];
+    let [home, other_home] = World::new().homes("{own}");
+    for ((index, history), (from, to), is_late) in
+        itertools::iproduct!(histories.iter().enumerate(), [(home, FIELD), (FIELD, other_home)], [false, true])
+    {
+        let mut world = World::new();
+        let listener = world.connect(to);
+        world.run(listener, if is_late { "PING" } else { "SUBSCRIBE news" });
+        world.run_at(from, &format!("{history}; PUBLISH news done"));
+        world.pass(MOMENT * 4);
+        if is_late {
+            world.run(listener, "SUBSCRIBE news");
+        }
+        let read = read_before_sync(&mut world, (to, "GET {own}0.0"), &[home, other_home, FIELD]);
+        assert_eq!(read, "x", "history {index} at {to}, late: {is_late}");
+    }
+}
+
+#[test]
+fn causes_that_other_messages_have_crowded_out_still_count() {
+    for is_late in [false, true] {
+        let mut world = World::new();
+        let ([home, _], listener) = (world.homes("{own}"), world.connect(FIELD));
+        let publisher = world.connect(home);
+        world.run(listener, "SUBSCRIBE news");
+        world.run(publisher, &format!("{}; PUBLISH early done", sets("", 20)));
+        world.run_at(home, &format!("{}; {}", sets("crowd", 8), ["PUBLISH crowd more"; 12_000].join("; ")));
+        match is_late {
+            true => world.run(listener, "SUBSCRIBE early"),
+            false => world.run(publisher, "PUBLISH news done"),
+        };
+        world.pass(MOMENT * 4);
+        assert_eq!(read_before_sync(&mut world, (FIELD, "GET {own}0"), &[home, FIELD]), "x", "late: {is_late}");
+    }
 }
 
 #[test]
