@@ -28,7 +28,14 @@ A count of retirements in each cell's entry would have told the same. But it cha
 
 **Cost.** About 15 bytes of the map for each retirement.
 
-**Open.** A retirement that a release up to 0.5 made has an ordinary token. After a new disk and 1,024 changes, two histories have the same maps: the voters were restored from before it, or they had it and admitted the cell.
-Giving such a map a lasting token at its upgrade would help only if the restore came later. It would also pass for an operator's decision, and so keep lost priorities from being recalled. That was not built.
+## Retirements by 0.5 or earlier
 
-**Expected to fail:** `recall::a_lost_retirement_by_0_5_is_made_again_though_the_thief_has_brought_a_new_disk_long_ago`.
+Those have an ordinary token. After a new disk and 1,024 changes, two histories had the same maps: the voters were restored from before the retirement, or they had it and admitted the cell.
+
+**Fix.** The finish of the upgrade to 0.8 leaves one lasting token in a map that has a retired cell. One is enough for all of them, since a history that lacks it is compared whole.
+
+**Test.** `recall::a_lost_retirement_by_0_5_is_made_again_though_the_thief_has_brought_a_new_disk_long_ago`.
+
+**Cost.** Voters that are restored and finish that upgrade before they meet the lost map do not recall its priorities.
+
+**What is left needs a thief.** If the voters were restored before that finish, and had taken a new disk from the retired cell's certificate, the two histories are still alike. `MESH FLEET` shows that cell in service.

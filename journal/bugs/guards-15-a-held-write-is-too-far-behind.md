@@ -25,4 +25,4 @@ A writer is a connection at any cell, and its transactions and tokens count too.
 
 **Cost.** Half of what may be unwritten, as memory. What the store lacks stays there, so a cell whose store takes nothing must still refuse small writes in the end.
 
-**Still open.** A store that stalls for seconds refuses a bulk writer's held writes (P9, P123). `a_bulk_writer_is_only_slowed_by_a_store_that_stalls_for_five_times_its_wait` is expected to fail. `data::load` in `cells` sends such writes again.
+**Still open.** A store that stalls for seconds refuses a bulk writer's held writes (P9, P123). `a_bulk_writer_is_only_slowed_by_a_store_that_stalls_for_five_times_its_wait` is expected to fail.

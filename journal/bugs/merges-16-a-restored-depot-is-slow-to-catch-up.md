@@ -25,8 +25,7 @@ those gets only its fair share of the processors, and took 0.5 to 2.5 s for a me
 
 **Still open.** A backlog slows no writer, so with still less processor time it lasts until the load falls.
 The links' `throttle::a_home_that_returns_with_too_little_processor_time_catches_up_under_load` is expected to fail.
-In `disks::a_depot_that_is_restored_while_clients_write_…` it must catch up once the load has fallen.
-What an overloaded machine refuses of its first load, by [guards-15](guards-15-a-held-write-is-too-far-behind.md), is sent again.
+In `disks::a_depot_that_is_restored_while_clients_write_…` it must catch up under that load.
 With three copies of it on one processor of a busy machine, all caught up within 60 s. With ten, one did.
 
 **Failed attempt.** Backlogs between core cells no longer gave way to clients' writes at a crowded disk, and merged at the same priority as clients. Five copies with that and five without shared one processor.

@@ -8,13 +8,14 @@ It ends when those tokens have had their 7 days of running time.
 **Fix, for bindings.** A home that has run for 7 days no longer says that it never ran a try with no ticket, so the retry gets `UNCERTAIN`.
 `once::a_home_that_has_let_a_reply_expire_does_not_deny_a_write_that_0_3_0_bound_with_no_ticket` in `sessions` fails without that.
 
-**Fix, for floors.** A field cell that opens a store of 0.3.0 or earlier assumes a floor over all writes that must have come by way of the core: those of every cell but itself and its neighbours. A note that is written with the store's new version keeps that due across a crash.
+**Fix, for floors.** A field cell that opens a store of 0.3.0 or earlier assumes a floor over the writes of every cell but itself. A note that is written with the store's new version keeps that due across a crash.
 `once::a_ship_that_0_3_0_may_have_spared_gets_a_floor_over_the_writes_of_the_core` and `once::a_ship_that_0_3_0_may_have_spared_gets_a_floor_over_the_writes_of_another_ship` show the floor.
+
+Neighbours' writes were first left out. The store has the same bytes whether the ship was spared a receipt or the write had no token, and no home can fill a floor over what a ship carries for a dark neighbour.
+So cluster clients may get no token through there for 7 days. That refusal is better than a double count: `once::a_ship_that_0_3_0_may_have_spared_gets_a_floor_over_the_writes_of_a_neighbor`.
 
 **Still open.**
 
-- A neighbour's writes that came by way of the core. The store has the same bytes whether the ship was spared a receipt or the write had no token. A floor over those would also cover all that a ship carries for a dark neighbour. No home could fill that, so cluster clients
-  would get no token through for 7 days, after an upgrade with no fault. `once::a_ship_that_0_3_0_may_have_spared_gets_a_floor_over_the_writes_of_a_neighbor` is expected to fail.
 - A folder that 0.4.0 or 0.5.0 has opened no longer says that it was of 0.3.0.
 - Voids that 0.3.0 joined. A home could make their steps again from its receipts, by reading all of those once. That was not built, and has no test.
 

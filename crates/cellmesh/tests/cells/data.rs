@@ -1,7 +1,5 @@
 //! Bulk data for tests, and checks on it.
 
-use std::collections::VecDeque;
-
 use anyhow::{Result, ensure};
 use cellmesh_harness::{Cluster, ClusterPlan, Command, Reply, ReplyExt, command};
 use rand::distr::Alphanumeric;
@@ -11,9 +9,6 @@ use rand::{RngExt, SeedableRng};
 use crate::plan;
 
 pub const PIPELINE: usize = 2000;
-
-/// What a bulk writer is told if an overloaded machine stalls the store for seconds. The write has not run.
-const STORE_STALLED: &str = "BEHIND the cell that holds the key is too far behind with earlier writes";
 
 /// Text that follows from `seed`. Compression saves a quarter of it.
 pub fn noise(seed: usize, size_bytes: usize) -> String {
@@ -45,28 +40,6 @@ pub async fn run_all(cluster: &Cluster, cell: &str, commands: impl IntoIterator<
     Ok(())
 }
 
-/// The same for a bulk load whose order does not matter. It sends again what a stalled store has refused.
-pub async fn load(cluster: &Cluster, cell: &str, commands: impl IntoIterator<Item = Command>) -> Result<()> {
-    /// Each takes about 3 s.
-    const REFUSALS_MAX: usize = 20;
-    let (mut client, mut refusals) = (cluster.connect(cell).await?, 0);
-    let mut commands = VecDeque::from_iter(commands);
-    while !commands.is_empty() {
-        let pipeline = Vec::from_iter(commands.drain(..commands.len().min(PIPELINE)));
-        let (replies, left_count) = (client.pipeline(&pipeline).await?, commands.len());
-        for (command, reply) in pipeline.into_iter().zip(replies) {
-            match reply.accepted() {
-                Err(error) if format!("{error:#}").contains(STORE_STALLED) && refusals < REFUSALS_MAX => {
-                    commands.push_back(command)
-                }
-                outcome => drop(outcome?),
-            }
-        }
-        refusals += usize::from(commands.len() > left_count);
-    }
-    Ok(())
-}
-
 /// The keys `{crates}:0`…, each set to its own noise.
 #[derive(Clone, Copy)]
 pub struct Crates {
@@ -84,11 +57,8 @@ impl Crates {
     }
 
     pub async fn write(self, cluster: &Cluster, cell: &str) -> Result<()> {
-        run_all(cluster, cell, self.commands()).await
-    }
-
-    pub fn commands(self) -> impl Iterator<Item = Command> {
-        (0..self.count).map(move |index| command!["SET", Self::key(index), noise(index, self.size_bytes)])
+        let set = |index| command!["SET", Self::key(index), noise(index, self.size_bytes)];
+        run_all(cluster, cell, (0..self.count).map(set)).await
     }
 
     /// Fails unless `cell` stores exactly those of the keys that are `wanted`.

@@ -14,7 +14,7 @@ use futures_util::future::{join_all, try_join_all};
 use itertools::Itertools;
 use tokio::time::sleep;
 
-use crate::data::{Crates, load, run_all, run_when_ready};
+use crate::data::{Crates, run_all, run_when_ready};
 use crate::forwarding::wait_until_cut_off;
 use crate::{cellmesh, plan, start};
 
@@ -529,12 +529,11 @@ async fn a_snapshot_that_nothing_gives_away_answers_no_read_with_an_old_value() 
     Ok(())
 }
 
-/// With no processor time to spare it stays behind until then: see `journal/bugs/merges-16-a-restored-depot-is-slow-to-catch-up.md`.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_depot_that_is_restored_while_clients_write_as_fast_as_they_can_catches_up_once_they_stop() -> Result<()> {
+async fn a_depot_that_is_restored_while_clients_write_as_fast_as_they_can_catches_up() -> Result<()> {
     let cluster = start(3, 1).await?;
     let old = cluster.back_up("core-2").await?;
-    load(&cluster, "core-1", Crates { count: 5000, size_bytes: 2000 }.commands()).await?;
+    Crates { count: 5000, size_bytes: 2000 }.write(&cluster, "core-1").await?;
     cluster.wait_until_caught_up().await?;
     let write = async |cell| -> Result<()> {
         let mut client = cluster.connect(cell).await?;
@@ -549,14 +548,11 @@ async fn a_depot_that_is_restored_while_clients_write_as_fast_as_they_can_catche
             ensure!(cluster.connect("core-2").await?.status().await?.caught_up, "it is behind");
             Ok(())
         };
-        // They write until it has caught up, or for as long as that is waited for.
-        drop(cluster.wait_for("the restored depot to catch up", is_caught_up).await);
-        anyhow::Ok(())
+        cluster.wait_for("the restored depot to catch up", is_caught_up).await
     };
     tokio::select! {
         outcome = restore => outcome?,
         ended = try_join_all(["core-1", "core-3", "field-1"].map(write)) => drop(ended?),
     }
-    // Once the load has fallen, nothing excuses it.
     cluster.wait_until_caught_up().await
 }

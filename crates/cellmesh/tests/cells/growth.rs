@@ -313,7 +313,7 @@ async fn no_path_takes_a_cell_far_past_its_memory() -> Result<()> {
 async fn deleting_very_many_counters_stays_within_memory() -> Result<()> {
     let serve_arguments = vec!["--threads=2".into(), "--memory=128MiB".into()];
     let cluster = Cluster::start(ClusterPlan { serve_arguments, ..plan(1, 0) }).await?;
-    crate::data::load(&cluster, "core-1", (0..400_000).map(|field| command!["HINCRBY", "tally", field, 1])).await?;
+    crate::data::run_all(&cluster, "core-1", (0..400_000).map(|field| command!["HINCRBY", "tally", field, 1])).await?;
     assert_eq!(cluster.run("core-1", "DEL tally").await?, "1");
     let peak = peak_mebibytes(&cluster, "core-1")?;
     ensure!(peak < 128 + 64, "the deletion took the cell to {peak} MiB");
@@ -325,11 +325,8 @@ async fn deleting_another_cells_counters_stays_within_memory_and_merges_exactly(
     let cluster = with_many_counters(Some("10s".into())).await?;
     wait_through_steps(&cluster, "field-1", "HLEN {a}tally", "400000").await?;
     cluster.relay.isolate("field-1", Cut::Reset);
-    // The counters are another cell's, so each needs a pledge first. That may outlast the deadline, so it is sent again.
-    // See `journal/bugs/storage-10-deleting-counters.md`.
-    let first_try = cluster.run("field-1", "DEL {a}tally").await;
-    ensure!(!format!("{first_try:?}").contains("OOM"), "{first_try:?}");
-    ensure!(!first_try.is_ok_and(|reply| reply != "1"), "the first DEL found no key");
+    // The counters are another cell's, so each needs a pledge first.
+    assert_eq!(cluster.run("field-1", "DEL {a}tally").await?, "1");
     wait_through_steps(&cluster, "field-1", "DEL {a}tally", "0").await?;
     cluster.run("core-1", "HINCRBY {a}tally 7 3").await?;
     check_peaks(&cluster)?;

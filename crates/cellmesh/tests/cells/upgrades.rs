@@ -65,7 +65,11 @@ async fn what_a_release_brings_waits_until_the_upgrade_is_finished_and_then_no_c
     upgrade(&cluster, "field-1").await?;
     assert!(!is_finished(&cluster, "core-1").await?);
     assert!(reply("core-1", "MESH NEXT").await?.contains("only after MESH UPGRADE FINISH"));
-    for (cell, command) in [("field-1", "MESH UPGRADE FINISH"), ("core-2", "MESH UPGRADE FINISH FORCE")] {
+    for (cell, command) in [
+        ("field-1", "MESH UPGRADE FINISH"),
+        ("core-1", "MESH UPGRADE FINISH FORCE"),
+        ("core-2", "MESH UPGRADE FINISH FORCE"),
+    ] {
         let refusal = reply(cell, command).await?;
         assert!(refusal.contains("not known to be upgraded: core-2;"), "{refusal}");
     }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{CellId, HASH_SLOTS, Tier};
 
 use crate::{Cell, Change, Map, Refusal, Step, Version};
@@ -78,7 +79,13 @@ impl Map {
             Change::Collect(home, steps) => self.step_rounds(home, steps),
             Change::Restored(cell, claims) => self.note_restored(cell, claims),
             Change::AwaitFieldCells => self.await_field_cells(),
-            Change::EditSettings { seen, edits } => self.edit_settings(seen, edits)?,
+            Change::EditSettings { seen, edits } => {
+                let finished_before = self.settings().finished_protocol();
+                self.edit_settings(seen, edits)?;
+                if finished_before < Some(V8) && self.settings().finished_protocol() >= Some(V8) {
+                    self.keep_earlier_retirements();
+                }
+            }
             Change::RecallSettings(settings) => self.join_settings(settings),
             Change::Heard(cells) => self.note_heard(cells),
             Change::Relist(cell, claims) => self.relist(cell, claims)?,

@@ -3,7 +3,9 @@
 //! They keep a proposal that is sent again from taking effect twice, and show which decisions a history lacks. The map
 //! remembers the latest, and those of retirements for good: a stolen cell must stay out however much has happened since.
 
-use crate::{Change, Map, Version};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::{Cell, Change, Map, Version};
 
 /// How many recent tokens the map remembers. A proposal is retried for seconds, and these take minutes to make.
 pub(crate) const TOKENS_MAX: usize = 1024;
@@ -39,6 +41,16 @@ impl Map {
             self.tokens.remove(index);
         }
         self.tokens.push_back((token, version));
+    }
+
+    /// Releases up to 0.5 gave a retirement an ordinary token. One that lasts stands in for all of those, since a history that
+    /// lacks it is compared whole. All voters must make the same, and another history another.
+    pub(crate) fn keep_earlier_retirements(&mut self) {
+        if self.cells().any(Cell::is_retired) {
+            let last_token = self.tokens.back().map_or(0, |(token, _)| *token);
+            let bits = xxh3_64_with_seed(&self.version.to_le_bytes(), last_token);
+            self.remember_token(bits | (RETIREMENT_PREFIX << PREFIX_SHIFT), self.version);
+        }
     }
 
     /// The tokens between which none has been forgotten, oldest first.

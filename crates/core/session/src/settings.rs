@@ -265,9 +265,13 @@ impl Draft<'_> {
         if self.seen.finished_protocol() >= Some(latest) {
             return Ok(Reply::OK);
         }
-        let old = fleet.cells_before(latest, map).iter().join(" ");
+        let old_cells = fleet.cells_before(latest, map);
+        let old = old_cells.iter().join(" ");
+        let has_old_core_cell = old_cells.iter().any(|name| map.cell(name).is_some_and(|cell| cell.is_core()));
         let advice = match is_forced {
             _ if latest > protocol::latest() => "send this to a core cell that is upgraded",
+            // An old voter would get the finish through Raft, and keep it if the others went back.
+            _ if has_old_core_cell => "retire each core cell among them that is lost",
             false if !old.is_empty() => "add FORCE to leave them dark until they are",
             _ => {
                 self.edits.set_finished_protocol(latest, self.revision);

@@ -181,7 +181,8 @@ impl Connector {
     async fn serve(&mut self, Agreed { secured, role, stamp }: Agreed) -> Option<Replacement> {
         let started = Instant::now();
         let (buffers, pulse) = (self.network.buffers.clone(), self.network.pulse.clone());
-        let link = Link::new(self.network.next_link_id(), secured.peer, secured.round_trip, buffers, pulse);
+        let (id, finish) = (self.network.next_link_id(), self.network.finish.clone());
+        let link = Link::new(id, secured.peer, secured.round_trip, buffers, pulse, finish);
         link.state().is_in_core = (self.network.tier, link.peer_tier()) == (Tier::Core, Tier::Core);
         link.state().protocol = secured.protocol;
         link.state().meter = match (self.network.tier, link.peer_tier()) {

@@ -17,6 +17,7 @@ mod delay;
 mod detour;
 mod dial;
 mod error;
+mod finish;
 mod flow;
 mod handshake;
 mod lane;

@@ -12,6 +12,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
 use crate::buffers::{Account, Buffers};
+use crate::finish::Finish;
 use crate::flow::{PING_INTERVAL, PING_SLACK};
 use crate::lane::{Carrier, Lane};
 use crate::loan::Loan;
@@ -105,6 +106,7 @@ struct Shared {
     state: Mutex<LinkState>,
     account: Arc<Account>,
     pulse: Arc<Pulse>,
+    finish: Arc<Finish>,
     /// For each [`Carrier`].
     wake: [Notify; 2],
     second_wanted: Notify,
@@ -179,6 +181,7 @@ impl Link {
         round_trip: Duration,
         buffers: Arc<Buffers>,
         pulse: Arc<Pulse>,
+        finish: Arc<Finish>,
     ) -> Self {
         let state = LinkState {
             outbox: Outbox::default(),
@@ -213,6 +216,7 @@ impl Link {
             state: Mutex::new(state),
             account,
             pulse,
+            finish,
             wake,
             second_wanted,
             borrower,
@@ -400,7 +404,7 @@ impl Link {
         self.0.wake[carrier as usize].notified().await;
     }
 
-    fn wake(&self, carrier: Carrier) {
+    pub(crate) fn wake(&self, carrier: Carrier) {
         if carrier == Carrier::First
             && let Borrower { waker: Some(waker), is_woken } = &mut *self.0.borrower.lock()
         {
@@ -442,6 +446,10 @@ impl Link {
 
     pub(crate) fn pulse(&self) -> &Pulse {
         &self.0.pulse
+    }
+
+    pub(crate) fn finish(&self) -> &Finish {
+        &self.0.finish
     }
 
     pub(crate) fn account(&self) -> Arc<Account> {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use cellmesh_crdt::{CellId, Tier, protocol};
@@ -19,7 +19,9 @@ use crate::buffers::Buffers;
 use crate::connector::{Connector, Incoming};
 use crate::detour::{CARRIED_PER_PEER_MAX, Route, carry};
 use crate::dial::HANDSHAKE_TIME_MAX;
+use crate::finish::Finish;
 use crate::handshake::{Hello, Secured, Stamp};
+use crate::lane::Carrier;
 use crate::meter::Meter;
 use crate::pulse::Pulse;
 use crate::socket::{Socket, Traffic};
@@ -107,7 +109,7 @@ pub(crate) struct Shared {
     runtime: Handle,
     process: u64,
     sequence: AtomicU64,
-    oldest_protocol: AtomicU8,
+    pub(crate) finish: Arc<Finish>,
     is_core_mixed: AtomicBool,
     tls: RwLock<Tls>,
     via: BTreeMap<CellId, Address>,
@@ -142,7 +144,7 @@ impl Network {
             runtime: Handle::current(),
             process: rand::random(),
             sequence: AtomicU64::new(1),
-            oldest_protocol: AtomicU8::new(protocol::OLDEST),
+            finish: Arc::default(),
             is_core_mixed: AtomicBool::new(false),
             tls: RwLock::new(tls),
             via,
@@ -236,9 +238,24 @@ impl Network {
     /// Links from now on only to cells that speak this protocol, as far as this release does itself.
     pub fn require_protocol(&self, protocol: u8) {
         let protocol = protocol.min(protocol::latest());
-        if self.0.oldest_protocol.fetch_max(protocol, Ordering::Relaxed) < protocol {
+        if self.0.finish.oldest.fetch_max(protocol, Ordering::SeqCst) < protocol {
             self.links().iter().for_each(|link| self.0.enforce_admission(link));
         }
+    }
+
+    /// Holds back the data of each peer that has finished an upgrade beyond this protocol. Until the first call none is held.
+    pub fn take_forms_up_to(&self, protocol: u8) {
+        if self.0.finish.taken.swap(protocol, Ordering::SeqCst) < protocol {
+            for link in self.links() {
+                link.wake(Carrier::First);
+                link.wake(Carrier::Second);
+            }
+        }
+    }
+
+    /// The latest protocol that some peer says it has finished.
+    pub fn protocol_of_peers(&self) -> u8 {
+        self.0.finish.heard.load(Ordering::SeqCst).min(protocol::latest())
     }
 
     /// Says whether some core cell runs an earlier release. A field cell that has finished an upgrade which this cell has not is
@@ -373,7 +390,7 @@ impl Shared {
     }
 
     pub(crate) fn oldest_protocol(&self) -> u8 {
-        self.oldest_protocol.load(Ordering::Relaxed)
+        self.finish.oldest.load(Ordering::SeqCst)
     }
 
     fn enforce_admission(&self, link: &Link) {

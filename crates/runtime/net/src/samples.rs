@@ -24,10 +24,13 @@ fn the_wire_agrees_with_its_saved_samples() {
     wire::put_rate(out, Some(50_000));
     let retiring = &mut BytesMut::new();
     wire::put_retiring(retiring);
+    let finished = &mut BytesMut::new();
+    wire::put_finished(finished, 8);
     Samples::default()
         .message::<Hello>("hello")
         .message::<Answer>("answer")
         .exact("pieces", out.to_vec())
         .exact("retiring", retiring.to_vec())
+        .exact("finished", finished.to_vec())
         .check("net");
 }

@@ -26,6 +26,7 @@ const CLOCK: u8 = 0x84;
 const GRACE: u8 = 0x85;
 const RATE: u8 = 0x86;
 const RETIRING: u8 = 0x87;
+const FINISHED: u8 = 0x88;
 const ACK_BYTES: u16 = 20;
 /// Milliseconds, for 34 years.
 const CLOCK_BYTES: u16 = 5;
@@ -65,6 +66,8 @@ pub(crate) enum Piece {
     Rate(Option<u64>),
     /// The sender is about to replace the link, and what is then unanswered is lost. Nor is this acknowledged.
     Retiring,
+    /// What follows may have the forms of this protocol. Nor is this acknowledged.
+    Finished(u8),
 }
 
 pub(crate) fn put_data(out: &mut BytesMut, lane: Lane, last: bool, payload: &[u8]) {
@@ -84,6 +87,10 @@ pub(crate) fn put_lossy(out: &mut BytesMut) {
 
 pub(crate) fn put_retiring(out: &mut BytesMut) {
     out.put_slice(&[RETIRING, 0, 0]);
+}
+
+pub(crate) fn put_finished(out: &mut BytesMut, protocol: u8) {
+    out.put_slice(&[FINISHED, 0, 1, protocol]);
 }
 
 pub(crate) fn put_clock(out: &mut BytesMut, reading: Duration) {
@@ -137,6 +144,7 @@ impl Decoder {
             (RELEASE, 0) => Piece::Release,
             (LOSSY, 0) => Piece::Lossy,
             (RETIRING, 0) => Piece::Retiring,
+            (FINISHED, 1) => Piece::Finished(payload.get_u8()),
             (CLOCK, CLOCK_BYTES) => Piece::Clock(Duration::from_millis(payload.get_uint(CLOCK_BYTES.into()))),
             (GRACE, 1) => Piece::Grace(Duration::from_secs(payload.get_u8().into())),
             (RATE, 8) => Piece::Rate(Some(payload.get_u64()).filter(|rate| *rate > 0)),

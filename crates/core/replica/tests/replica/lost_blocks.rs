@@ -83,7 +83,7 @@ fn a_drop_in_a_lost_block_holds_and_one_after_it_ends_the_damage() {
 fn the_first_block_of_a_run_names_the_keys_of_the_last_run() {
     let mut cell = Cell::unrepeated(1);
     [["a"], ["b"]].iter().for_each(|writes| commit(&cell, writes));
-    cell = Cell::open(cell.disk.clone(), tiny(), 2);
+    cell = Cell::open(cell.disk.clone(), crate::support::unrepeated(), 2);
     commit(&cell, &["c"]);
     lose_block(&cell.disk, 1);
     cell = Cell::open(cell.disk.clone(), tiny(), 3);

@@ -384,6 +384,7 @@ fn a_lock_has_one_winner_at_each_stage_of_an_upgrade() {
         assert_eq!(clients.map(|client| world.receive(client, 1)).iter().sorted().join(" "), "OK nil", "{name}");
     };
     race(&mut world, "before");
+    world.replicate(first, second);
     world[first].service.begin_stop();
     world.pass(SECOND * 5);
     race(&mut world, "stopping");

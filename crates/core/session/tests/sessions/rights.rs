@@ -104,17 +104,19 @@ fn an_error_shows_no_password_that_shares_an_argument_with_a_rule() {
     assert!(reply.contains("modifier 'on >'") && !reply.contains("hunter2"), "{reply}");
 }
 
-/// The names of about this many kibibytes of removed entries.
-fn removed(prefix: &str, kibibytes: usize) -> Settings {
+/// About this many kibibytes of entries, which cannot be forgotten.
+fn standing(prefix: &str, kibibytes: usize) -> Settings {
     let mut settings = Settings::default();
-    (0..kibibytes * 8).for_each(|it| settings.put(format!("{prefix}{it:0107}"), Setting { revision: 7, value: None }));
+    (0..kibibytes * 8).for_each(|it| {
+        settings.put(format!("{prefix}{it:0107}"), Setting { revision: 7, value: Some(Default::default()) })
+    });
     settings
 }
 
 #[test]
 fn indexes_leave_half_of_the_settings_to_operators() {
     let mut world = World::new();
-    world["a"].service.handle_settings(&removed("index/", 250));
+    world["a"].service.handle_settings(&standing("index/", 250));
     let prefix = "x".repeat(20_000);
     assert_eq!(world.run_at("a", &format!("FT.CREATE more PREFIX 1 {prefix} SCHEMA t TAG")), "-ERR");
 }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use cellmesh_crdt::{Actor, Position, Spans, protocol};
-use cellmesh_replica::memory::{Fault, MemoryDisk};
+use cellmesh_crdt::{Actor, Position, Spans};
+use cellmesh_replica::memory::Fault;
 use cellmesh_sim::TaskKind;
 
 use crate::costs::{LONG_HISTORY, NO_HISTORY, fill, forgetful_pair};
@@ -174,19 +174,4 @@ fn a_failed_disk_sends_a_burst_that_outran_history() {
             assert_eq!(net.payloads(1, key).len(), usize::from(key != "stored:0"), "{key}");
         }
     }
-}
-
-/// A known bug: see `journal/bugs/wops-6-the-old-program-opens-a-finished-folder.md`.
-#[test]
-#[should_panic(expected = "the last release would open it")]
-fn a_cell_saves_no_write_from_after_the_finish_while_its_disk_is_of_the_last_release() {
-    let (mut net, disk) = (Net::new(2, LONG_HISTORY), MemoryDisk::default());
-    disk.keep_to_last_release();
-    net.restart(1, disk);
-    net.set(0, "key", b"a new form");
-    net.connect(0, 1);
-    net.run(Duration::from_secs(5));
-    let [writer, other] = [0, 1].map(|cell| &net.cells[cell].replica);
-    let has_saved_it = other.published().knowledge.covers_all(&writer.published().knowledge);
-    assert!(!has_saved_it || other.allows(protocol::latest()), "the last release would open it");
 }

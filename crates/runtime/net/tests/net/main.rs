@@ -7,7 +7,7 @@ mod rig;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellmesh_crdt::Tier;
+use cellmesh_crdt::{Tier, protocol};
 use cellmesh_harness::{Cut, Relay};
 use cellmesh_net::Lane;
 use rig::{Cluster, Event};
@@ -70,6 +70,33 @@ async fn a_field_cell_and_a_core_cell_that_dial_each_other_at_once_end_with_one_
             () = repeat => {}
             message = a.next_message() => assert_eq!(message.1, "from ship"),
         }
+    }
+}
+
+#[tokio::test]
+async fn data_from_after_a_finish_waits_until_the_receiver_has_it_too() {
+    let cluster = Cluster::new();
+    let (a, mut b) = (cluster.start("a").await, cluster.start("b").await);
+    b.network.take_forms_up_to(protocol::OLDEST);
+    let link = a.connect(&b).await;
+    link.send(Lane::SyncBulk, "old form");
+    assert_eq!(b.next_message().await, (Lane::SyncBulk, "old form".into()));
+
+    a.network.require_protocol(protocol::latest());
+    let held = [Lane::Forward, Lane::Fetch, Lane::SyncBulk, Lane::SyncBulk, Lane::Fill, Lane::Courier];
+    for (index, lane) in held.into_iter().enumerate() {
+        link.send(lane, index.to_string());
+    }
+    while b.network.protocol_of_peers() < protocol::latest() {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    for lane in [Lane::Control, Lane::Raft, Lane::Goals] {
+        link.send(lane, "passes");
+        assert_eq!(b.next_message().await, (lane, "passes".into()));
+    }
+    b.network.take_forms_up_to(protocol::latest());
+    for (index, lane) in held.into_iter().enumerate() {
+        assert_eq!(b.next_message().await, (lane, index.to_string().into()));
     }
 }
 
