@@ -41,6 +41,7 @@ pub(crate) use redirect::Pass;
 pub(crate) use scripts::Library;
 pub(crate) use subscribe::Subscriptions;
 pub(crate) use transaction::Transaction;
+pub(crate) use watch::LoneWatch;
 
 use self::scripts::eval;
 use crate::access::Action;

@@ -11,6 +11,33 @@ use crate::work::Sighting;
 
 const KEYS_MAX: usize = 10_000;
 
+/// The first `WATCH` of a transaction, until it has succeeded or another request has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum LoneWatch {
+    /// In this turn.
+    Begun,
+    Awaited,
+}
+
+impl Session {
+    /// Ends a turn that has run `used` bytes and left `rest`.
+    ///
+    /// A client that has waited for the reply to its `WATCH` learns of a refusal, and puts the connection back in its pool with no
+    /// `UNWATCH`. So such a watch ends there. What was sent behind a `WATCH` still counts on it.
+    #[inline]
+    pub fn end_refused_watch(&mut self, used: usize, rest: &[u8]) {
+        let Some(watch) = self.lone_watch.take() else { return };
+        match (watch, self.has_task()) {
+            _ if !rest.is_empty() => {}
+            (LoneWatch::Begun, true) => self.lone_watch = Some(LoneWatch::Awaited),
+            (LoneWatch::Begun, false) => {}
+            (LoneWatch::Awaited, _) if used > 0 => {}
+            (LoneWatch::Awaited, true) => self.lone_watch = Some(watch),
+            (LoneWatch::Awaited, false) => self.watched.clear(),
+        }
+    }
+}
+
 fn sighting(outcome: Outcome) -> Result<Option<Sighting>, Failure> {
     // `EXEC` says that.
     if matches!(outcome, Outcome::Failed(Failure::CrossSlot)) {
@@ -33,6 +60,7 @@ pub(super) fn watch(session: &mut Session, keys: &[&[u8]], now: Now) -> Result<N
     if session.watched.len() + keys.len() > KEYS_MAX {
         return Err(Reply::error(format!("ERR a connection may watch {KEYS_MAX} keys at most")));
     }
+    session.lone_watch = session.watched.is_empty().then_some(LoneWatch::Begun);
     let first = session.first_watched(keys.first().map(|key| Position::of(key)));
     // A key with no sighting trips the watch, so a pipeline whose `WATCH` has failed commits nothing.
     session.watched.extend(keys.iter().map(|key| (key.clone(), None)));
@@ -42,6 +70,7 @@ pub(super) fn watch(session: &mut Session, keys: &[&[u8]], now: Now) -> Result<N
         let found: Vec<_> = port.run_all(jobs).await.into_iter().map(sighting).try_collect()?;
         Ok(Ending::Change(Box::new(|session| {
             session.watched.extend(keys.into_iter().zip(found));
+            session.lone_watch = None;
             Reply::OK
         })))
     }))

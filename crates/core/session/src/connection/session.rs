@@ -34,7 +34,7 @@ use super::timekeeping::Presence;
 use super::unsaved::Basis;
 use crate::Service;
 use crate::access::User;
-use crate::commands::{self, Batch, Entrance, Pass, Publishers, Subscriptions, Transaction, without_token};
+use crate::commands::{self, Batch, Entrance, LoneWatch, Pass, Publishers, Subscriptions, Transaction, without_token};
 use crate::directory::Listing;
 use crate::forward::{Failure, Goal, Job, Letter, Mailbox, Outcome, SessionId, Submission, Table, Ticket, Written};
 use crate::leaders::Decision;
@@ -86,6 +86,7 @@ pub(crate) struct Session {
     pub transaction: Option<Transaction>,
     /// The keys of `WATCH`, until a transaction takes them over.
     pub watched: BTreeMap<Blob, Option<Sighting>>,
+    pub lone_watch: Option<LoneWatch>,
     pub subscriptions: Subscriptions,
     pub publishers: Publishers,
     /// `MESH ONCE` writes that will be forwarded together, when another command comes or the turn ends.
@@ -160,6 +161,7 @@ impl Session {
             are_queries_held: false,
             transaction: None,
             watched: BTreeMap::new(),
+            lone_watch: None,
             subscriptions: Subscriptions::default(),
             publishers: Publishers::default(),
             once_batch: Batch::default(),
