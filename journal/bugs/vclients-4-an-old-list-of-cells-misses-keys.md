@@ -16,4 +16,7 @@ Neither of these partial ways was built:
 | Cover what the cell has led since the connection began | A client that has the fresh list and an old connection then counts those keys twice, which is as wrong. |
 | Refuse an old connection's first listing | Only `CLUSTERDOWN` or a closed connection makes redis-py fetch the list, and either makes a client send a whole pipeline again. Clients that are right would be refused after each restart too. |
 
-**Test.** `scans::a_flush_by_an_old_list_of_cells_leaves_the_keys_of_one_that_has_returned_and_the_ordinary_port_does_not` in `sessions`, which shows the limit.
+**Fixed for `FLUSHALL`, after 0.7.0.** That argument does not hold for a command whose parts may overlap. A flush at a cluster port now walks the whole ring, and each step goes to its leader, since only that is sure to have
+what cluster clients were answered. A client that asks n ports pays for n walks, of which all but the first find little. A flush fails while its cell has no link to some leader, since writes are not passed round a cut.
+
+**Tests.** `scans::a_flush_by_an_old_list_of_cells_deletes_the_keys_of_one_that_has_returned` and `scans::a_flush_at_one_cluster_port_deletes_what_another_leader_has_just_answered` in `sessions`.

@@ -32,7 +32,9 @@ pub(super) fn flush(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Nex
     session.service.executor.check_flush(0).map_err(Reply::error)?;
     // Its steps name only their first positions.
     session.written_here = Sectors::ALL;
-    let (walk, address) = (Walk::everything(Filter::default(), Purpose::Delete).of(session), session.address.clone());
+    // A cluster client's list of cells may be old, so it flushes the whole ring too. Only leaders are sure to have its keys.
+    let walk = Walk { is_led: session.is_on_cluster_port(), ..Walk::everything(Filter::default(), Purpose::Delete) };
+    let address = session.address.clone();
     Ok(session.task(async move |port| {
         let note = |event: FlushEvent| port.service.executor.host.note_flush(&user.name, &address, event);
         note(FlushEvent::Began);

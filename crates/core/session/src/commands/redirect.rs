@@ -19,7 +19,7 @@ use crate::leaders::roll::{Call, LEADER_IS_SILENT};
 use crate::leaders::{Layout, Lead, NOT_TAKEN_OVER, handover};
 
 /// The commands that cover all the hash slots that a cell leads.
-const LISTINGS: [&str; 6] = ["scan", "keys", "dbsize", "randomkey", "flushall", "flushdb"];
+const LISTINGS: [&str; 4] = ["scan", "keys", "dbsize", "randomkey"];
 
 /// Enough for a pipeline to wait out a change of leader.
 const REDIRECT_TIME_MAX: Duration = Duration::from_secs(10);

@@ -150,9 +150,8 @@ fn a_scan_of_all_cells_has_every_key_though_one_that_the_first_cannot_ask_is_dra
     assert_eq!(keys.iter().unique().count(), KEY_COUNT);
 }
 
-/// As in Redis Cluster. See `journal/bugs/vclients-4-an-old-list-of-cells-misses-keys.md`.
 #[test]
-fn a_flush_by_an_old_list_of_cells_leaves_the_keys_of_one_that_has_returned_and_the_ordinary_port_does_not() {
+fn a_flush_by_an_old_list_of_cells_deletes_the_keys_of_one_that_has_returned() {
     let mut world = filled_world(3);
     let key = (0..).map(|key| format!("k{key}")).find(|key| leader_among(&mut world, &CORES, key) == "c").unwrap();
     world.crash("c");
@@ -161,10 +160,21 @@ fn a_flush_by_an_old_list_of_cells_leaves_the_keys_of_one_that_has_returned_and_
     world.start_meshed("c");
     assert_eq!(clients.map(|client| world.run(client, "FLUSHALL")), ["OK", "OK"]);
     world.pass(Duration::from_secs(1));
-    assert_eq!(run_at_cluster_port(&mut world, "c", &format!("EXISTS {key}")), "1");
-    assert_eq!(world.run_at("a", "FLUSHALL"), "OK");
-    world.pass(Duration::from_secs(1));
     assert_eq!(run_at_cluster_port(&mut world, "c", &format!("EXISTS {key}")), "0");
+    assert_eq!(world.run_at("a", "DBSIZE"), "0");
+}
+
+#[test]
+fn a_flush_at_one_cluster_port_deletes_what_another_leader_has_just_answered() {
+    let mut world = filled_world(3);
+    let key = (0..).map(|key| format!("new{key}")).find(|key| leader_among(&mut world, &CORES, key) == "c").unwrap();
+    world.hold("c", cellmesh_sim::TaskKind::Send, true);
+    assert_eq!(run_at_cluster_port(&mut world, "c", &format!("SET {key} 1")), "OK");
+    assert_eq!(run_at_cluster_port(&mut world, "a", "FLUSHALL"), "OK");
+    assert_eq!(run_at_cluster_port(&mut world, "c", &format!("EXISTS {key}")), "0");
+    world.hold("c", cellmesh_sim::TaskKind::Send, false);
+    world.pass(Duration::from_secs(2));
+    assert_eq!(world.run_at("b", "DBSIZE"), "0");
 }
 
 #[test]
