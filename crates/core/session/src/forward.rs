@@ -123,7 +123,7 @@ impl cellmesh_forward::Work for Work {
             Self::Script(it) => {
                 // A lock or an `XADD` must not wait for a ship's link because a queue of its tag was popped.
                 let takes = || self.commands().any(|(it, _)| hands_out(it) || matches!(it.name, "getdel" | "hgetdel"));
-                it.reads.mode != ReadMode::Local && (!it.reads.keys.is_empty() || (it.decided_at.is_some() && takes()))
+                it.reads.mode != ReadMode::Local && (it.looks_at_keys() || (it.decided_at.is_some() && takes()))
             }
             _ => false,
         }

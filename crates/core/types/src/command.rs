@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 
 use crate::arguments::{self, Args};
 use crate::commands::streams::reading::Request;
-use crate::deciding::Decides;
+use crate::deciding::{Dependence, Depends};
 use crate::entry::Entry;
 use crate::failure::{Failure, Outcome};
 use crate::kind::Kind;
@@ -99,7 +99,7 @@ pub struct Command {
     pub only_removes: bool,
     /// Filled in from the table of families.
     group: &'static str,
-    pub(crate) decides: Decides,
+    pub(crate) depends: Depends,
     handler: Handler,
 }
 
@@ -144,7 +144,8 @@ pub(crate) enum KeyLayout {
 
 impl Command {
     const fn new(name: &'static str, arity: i32, is_write: bool, handler: Handler) -> Self {
-        Self { name, arity, is_write, only_removes: false, group: "", decides: Decides::Never, handler }
+        let depends = Depends::Always(Dependence::Decides);
+        Self { name, arity, is_write, only_removes: false, group: "", depends, handler }
     }
 
     /// The same command over many keys, with another handler.
@@ -175,7 +176,7 @@ impl Command {
             let grouped = |&(group, family): &(_, &'static [Command])| {
                 family.iter().map(move |command| Command {
                     group,
-                    decides: Decides::of(command, group),
+                    depends: Depends::of(command),
                     only_removes: REMOVALS.contains(&command.name),
                     ..*command
                 })

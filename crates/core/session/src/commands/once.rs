@@ -71,7 +71,10 @@ pub(super) fn start(session: &mut Session, (attempt, mut job): (Attempt, Job), n
     }
     // A repeat may give the element that another connection has popped.
     job.work.hands_out().then(|| executor.causes.add_taker(session.id, now.uptime));
-    if session.is_local(&job.positions) && executor.tokens.claim([&attempt.token]) {
+    if session.is_local(&job.positions)
+        && session.is_current_for(&job.work, now)
+        && executor.tokens.claim([&attempt.token])
+    {
         let is_unbound = executor.tokens.binding(&attempt).is_ok_and(|binding| binding.is_none());
         Publishers::prepare(&mut job);
         let outcome = is_unbound.then(|| session.run_here(&job, now));

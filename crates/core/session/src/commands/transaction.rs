@@ -24,7 +24,9 @@ const QUEUED: Reply = Reply::status("QUEUED");
 pub(crate) struct Transaction {
     steps: Vec<Step>,
     positions: Vec<Position>,
-    reads: Reads,
+    /// The keys that follow the rule for reads, and whether it reads any other than to decide on it.
+    read_keys: Vec<Blob>,
+    looks_at_keys: bool,
     watched: Vec<(Blob, Option<Sighting>)>,
     is_write: bool,
     /// The first key of its first watch or deciding step.
@@ -71,7 +73,10 @@ impl Transaction {
         self.is_write |= command.is_write;
         self.is_additive |= is_additive(command);
         self.has_count |= command.counts_members();
-        self.reads.keys.extend(keys.iter().filter(|_| !command.is_write).map(|&key| Blob::from(key)));
+        if command.reads(args) {
+            self.read_keys.extend(keys.iter().map(|&key| Blob::from(key)));
+            self.looks_at_keys |= !command.decides(args);
+        }
         self.add(Step::Command(encode_request(args)));
     }
 
@@ -122,18 +127,18 @@ impl Transaction {
         self.decide_at(program.keys.first().map(Blob::as_ref).filter(|_| program.is_write));
         self.is_write |= program.is_write;
         self.is_additive |= program.is_write;
-        self.reads.keys.extend_from_slice(&program.keys);
+        self.read_keys.extend_from_slice(&program.keys);
+        self.looks_at_keys |= !program.keys.is_empty();
         self.add(Step::Program(program.into()));
     }
 
     /// The job that finds what `WATCH` keeps of a key, at the leader of the first that is watched.
     pub(super) fn sighting(key: &Blob, first: Option<Position>, session: &Session) -> Job {
-        let reads = Reads { keys: vec![key.clone()], mode: session.ahead.mode };
         Self {
             steps: vec![Step::Watch(key.clone())],
             positions: first.into_iter().chain([Position::of(key)]).dedup().collect(),
             decided_at: first,
-            reads,
+            read_keys: vec![key.clone()],
             ..Self::default()
         }
         .into_job(false, session)
@@ -163,7 +168,8 @@ impl Transaction {
 
     fn into_job(self, is_transaction: bool, session: &Session) -> Job {
         let decided_at = self.leading_key(session);
-        let Self { steps, positions, reads, watched, is_write, .. } = self;
+        let Self { steps, positions, read_keys, watched, is_write, .. } = self;
+        let reads = Reads { keys: read_keys, mode: session.ahead.mode };
         let ends_by = session.resends_at().filter(|_| self.is_additive);
         let mut script = Script { steps, is_transaction, reads, decided_at, watched, ends_by, ..Script::default() };
         session.add_precedents(&mut script);
@@ -236,20 +242,22 @@ impl Transaction {
             self.decided_at = self.decided_at.or(self.positions.first().copied().filter(|_| may_write));
             self.cover_split_tags(session);
         }
-        if self.leading_key(session).is_some() || !self.reads.keys.is_empty() {
+        if self.leading_key(session).is_some() || self.looks_at_keys {
             session.follow_causes(&self.positions, now);
         }
         let has_room = session.is_local(&self.positions) || session.replies.has_room_for_read();
         if !has_room || !session.can_start(&self.positions) || (token.is_some() && !session.is_settled()) {
             return Err(self.into());
         }
-        self.reads.mode = session.ahead.mode;
-        Ok(match (session.read_ahead(&self.reads.names(), now), token) {
-            (Some(Next::Later), _) => return Err(self.into()),
-            (Some(refusal), _) => refusal,
-            (None, Some(token)) => once::start(session, self.into_attempt(is_transaction, token, session), now),
-            (None, None) => session.run_job(self.into_job(is_transaction, session), now),
-        })
+        // A repeat gets its first reply whatever its keys lack, since a refusal would say that it has not run.
+        if let Some(token) = token {
+            return Ok(once::start(session, self.into_attempt(is_transaction, token, session), now));
+        }
+        match session.read_ahead(&self.read_keys.iter().map(Blob::as_ref).collect_vec(), now) {
+            Some(Next::Later) => Err(self.into()),
+            Some(refusal) => Ok(refusal),
+            None => Ok(session.run_job(self.into_job(is_transaction, session), now)),
+        }
     }
 }
 

@@ -1,4 +1,4 @@
-//! Reads of keys that a backlog may hold something newer for: `MESH READS`.
+//! Reads of keys that a backlog may hold something newer for: `MESH READS`. Every command but a plain write is such a read.
 
 use std::collections::VecDeque;
 use std::task::{Poll, Waker};
@@ -7,13 +7,14 @@ use std::time::Duration;
 pub(crate) use cellmesh_ahead::Mode as ReadMode;
 use cellmesh_ahead::{Freshness, Read};
 use cellmesh_crdt::{Blob, Now, Position};
+use cellmesh_forward::Work as _;
 use cellmesh_resp::{Reply, RequestParser};
-use cellmesh_types::Command;
+use cellmesh_types::{Command, KeyNames};
 use itertools::Itertools;
 
 use super::{Next, Session};
 pub(crate) use crate::wire::Reads;
-use crate::work::{Executor, Work};
+use crate::work::{Executor, Work, encode_request};
 
 /// The reply to a read that would break the promise of its mode.
 pub(crate) const BEHIND_A_BACKLOG: &str =
@@ -21,12 +22,18 @@ pub(crate) const BEHIND_A_BACKLOG: &str =
 
 impl Work {
     /// The work for a command's request, for a replica that may have to fetch first.
-    pub(super) fn of_command(command: &Command, request: Blob, mode: ReadMode) -> Self {
-        if command.is_write || mode == ReadMode::Local { Self::Command(request) } else { Self::Read(request, mode) }
+    pub(super) fn of_command(command: &Command, args: &[&[u8]], mode: ReadMode) -> Self {
+        let request = encode_request(args);
+        if mode != ReadMode::Local && command.reads(args) { Self::Read(request, mode) } else { Self::Command(request) }
     }
 }
 
 impl Reads {
+    pub fn of_command(command: &Command, args: &[&[u8]], mode: ReadMode) -> Self {
+        let keys = if command.reads(args) { command.keys(args) } else { KeyNames::new() };
+        Self { keys: keys.into_iter().map(Blob::from).collect(), mode }
+    }
+
     pub fn names(&self) -> Vec<&[u8]> {
         self.keys.iter().map(Blob::as_ref).collect()
     }
@@ -93,6 +100,14 @@ impl Session {
         }
     }
 
+    /// Whether work that has not been through [`Self::read_ahead`] may run here now. If not, it is to wait in the router.
+    #[inline]
+    pub fn is_current_for(&self, work: &Work, now: Now) -> bool {
+        let is_current = |reads: Reads| reads.poll(&self.service.executor, (self.id, now.uptime), Waker::noop(), now);
+        !(self.service.executor.ahead.is_active() || work.is_strict())
+            || is_current(work.reads()) == Poll::Ready(Freshness::Current)
+    }
+
     fn fetch(&self, keys: &[&[u8]], since: Duration, now: Now) -> Poll<Freshness> {
         let Some(waker) = self.ahead.waker.as_ref().filter(|_| self.ahead.mode != ReadMode::Local) else {
             return Poll::Ready(Freshness::Current);
@@ -120,8 +135,10 @@ impl Session {
         while let Some(Ok(Some(request))) = rest.get((end - start) as usize..).map(|rest| parser.parse(rest)) {
             end += request.length as u64;
             self.ahead.started.push_back((end, now.uptime));
-            let read = request.args.first().and_then(|name| Command::find(name)).filter(|command| !command.is_write);
-            if let Some(Ok(keys)) = read.map(|command| self.admit(command, &request.args)) {
+            if let Some(command) = request.args.first().and_then(|name| Command::find(name))
+                && let Ok(keys) = self.admit(command, &request.args)
+                && command.reads(&request.args)
+            {
                 let _ = self.fetch(&keys, now.uptime, now);
             }
         }

@@ -25,7 +25,7 @@ use crate::access::User;
 use crate::commands::{Batch, NOT_AUTHENTICATED};
 use crate::forward::{Failure, Goal, Job};
 use crate::notify::{Bell, BellState, Place, Yield};
-use crate::work::{Attempt, Executor, Work, encode_request};
+use crate::work::{Attempt, Executor, Work};
 
 /// While no replica has taken a bell, as when none is in reach, the client looks this often, and so gets the error.
 const UNSET_BELL_PAUSE: Duration = Duration::from_secs(1);
@@ -74,7 +74,7 @@ impl Search {
             let positions: SmallVec<_> = command.keys(&args).iter().map(|key| Position::of(key)).collect();
             let work = match port.service.executor.decided_at(&positions, mode).filter(|_| command.is_write) {
                 Some(at) => Work::deciding(command, &args, at, mode),
-                None => Work::of_command(command, encode_request(&args), mode),
+                None => Work::of_command(command, &args, mode),
             };
             Job { work, positions, is_write: command.is_write, goal: Goal::Run }
         };

@@ -554,6 +554,11 @@ impl Session {
             }
             // The other cells' steps of its query would not leave until it had ended.
             Goal::Run if matches!(job.work, Work::Search(_)) && !self.outbox.is_empty() => {}
+            Goal::Run | Goal::RunAt(_)
+                if is_local && matches!(ticket, Ticket::Task(..)) && !self.is_current_for(&job.work, now) =>
+            {
+                diverts = true;
+            }
             Goal::Run | Goal::RunAt(_) if is_local => match self.run_here(&job, now) {
                 Ok(outcome) => return self.deliver_own(ticket, outcome),
                 Err(Stop::Beyond(found)) => {

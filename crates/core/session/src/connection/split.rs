@@ -11,8 +11,7 @@ use itertools::Itertools;
 use super::ReadMode;
 use super::replies::Part;
 use crate::forward::{Failure, Goal, Job, decode_value};
-use crate::work::Work;
-use crate::work::{Executor, encode_request};
+use crate::work::{Executor, Work};
 
 /// How the replies of a command's jobs make its own.
 pub(crate) enum Join {
@@ -106,7 +105,7 @@ impl Split {
         }
         let jobs = parts.into_iter().map(|(mut args, positions)| {
             args.extend_from_slice(shared);
-            let work = Work::of_command(command, encode_request(&args), mode);
+            let work = Work::of_command(command, &args, mode);
             Job { work, positions: positions.into(), is_write: command.is_write, goal: Goal::Run }
         });
         Some(Self { jobs: jobs.collect(), join })

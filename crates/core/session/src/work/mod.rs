@@ -61,11 +61,8 @@ impl Work {
 
     /// A data command for the leader of that key.
     pub fn deciding(command: &Command, args: &[&[u8]], position: Position, mode: ReadMode) -> Self {
-        let keys = command.keys(args).into_iter().filter(|_| !command.is_write).map(Blob::from).collect();
-        let steps = vec![Step::Command(encode_request(args))];
-        Self::Script(
-            Script { steps, reads: Reads { keys, mode }, decided_at: Some(position), ..Script::default() }.into(),
-        )
+        let (steps, reads) = (vec![Step::Command(encode_request(args))], Reads::of_command(command, args, mode));
+        Self::Script(Script { steps, reads, decided_at: Some(position), ..Script::default() }.into())
     }
 
     pub fn script(&self) -> Option<&Script> {
@@ -135,6 +132,13 @@ impl Script {
 
     pub fn programs(&self) -> impl Iterator<Item = &Program> {
         self.steps.iter().filter_map(|step| if let Step::Program(program) = step { Some(&**program) } else { None })
+    }
+
+    /// Whether it reads keys other than to decide on them.
+    pub fn looks_at_keys(&self) -> bool {
+        !self.reads.keys.is_empty()
+            && (self.other_keys().next().is_some()
+                || self.commands().any(|(command, args)| command.reads(&args) && !command.decides(&args)))
     }
 
     pub fn insists(&self) -> bool {

@@ -180,6 +180,10 @@ fn one_that_ran_unheard_does_not_undo_a_later_write_of_another_kind() {
     ] {
         let mut world = World::new();
         let client = world.connect(FIELD);
+        // A write that decides runs unheard only under a lease that its home has already.
+        if write.starts_with("APPEND") {
+            assert_eq!(world.run(client, "GETDEL k"), "nil");
+        }
         let [first, _] = lose_answer(&mut world, client, write);
         assert_eq!(world.run(client, "EXISTS k"), "0");
         world.rejoin(first);

@@ -32,7 +32,11 @@ fn a_scheduler_can_read_the_job_of_each_id_that_it_has_listed() {
 fn a_large_read_crosses_once_though_its_home_is_a_second_late() {
     let mut world = World::new();
     let ([first, second], client) = (world.homes("photo"), world.connect(FIELD));
-    assert_eq!(world.run(client, "SETRANGE photo 499999 x"), "500000");
+    world.send_bytes(
+        client,
+        format!("*3\r\n$3\r\nSET\r\n$5\r\nphoto\r\n$500000\r\n{}\r\n", "x".repeat(500_000)).as_bytes(),
+    );
+    assert_eq!(world.receive(client, 1), "OK");
     world.replicate(first, second);
     let served = |world: &World| [first, second].map(|it| world[it].service.status()["served_for_peers"].as_u64());
     let before = served(&world);

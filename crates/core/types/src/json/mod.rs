@@ -35,6 +35,7 @@ pub(crate) use self::conflicts::conflicts;
 pub(crate) use self::counts::Counts;
 pub(crate) use self::finished::Finished;
 pub(crate) use self::live_texts::{LiveTexts, hiding, replacers};
+pub(crate) use self::path::{has_filter, has_filter_or_rank};
 use self::stored::Document;
 use crate::Kind;
 use crate::arguments::{self, Args};

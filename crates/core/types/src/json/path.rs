@@ -106,6 +106,21 @@ impl<'a> Path<'a> {
     }
 }
 
+/// Whether the path chooses by values. One that is malformed chooses nothing.
+#[inline]
+pub fn has_filter(source: &[u8]) -> bool {
+    source.contains(&b'?') && has_selector(source, |it| matches!(it, Selector::Filter(_)))
+}
+
+/// The same, or by places in an array.
+pub fn has_filter_or_rank(source: &[u8]) -> bool {
+    has_selector(source, |it| !matches!(it, Selector::Key(_) | Selector::All))
+}
+
+fn has_selector(source: &[u8], is_wanted: fn(&Selector) -> bool) -> bool {
+    Path::parse(source).is_ok_and(|path| path.segments.iter().flat_map(|segment| &segment.selectors).any(is_wanted))
+}
+
 impl Segment {
     /// Its selector, if it can match only one child.
     pub fn definite(&self) -> Option<&Selector> {

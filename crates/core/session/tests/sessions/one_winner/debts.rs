@@ -30,8 +30,11 @@ fn a_leader_that_was_cut_off_still_owes_what_it_lacked() {
     for seconds in [12, 80] {
         let (mut world, first, rest) = leader_that_lacks_a_lock();
         world.cut(first, &rest);
+        // A cell that takes no turn of words refuses every decision, whatever it owes.
+        world.hold(first, TaskKind::Ahead, false);
         pass(&mut world, SECOND * seconds);
         assert_eq!(world.run_at(first, "SET {t}dark 1 NX"), "OK");
+        world.hold(first, TaskKind::Ahead, true);
         world.cut(first, &[]);
         pass(&mut world, SECOND * 12);
         assert_lock_stays_taken(&mut world, first);
