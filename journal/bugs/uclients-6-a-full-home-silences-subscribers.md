@@ -15,7 +15,7 @@ does not serve. The asking cell then asks all replicas, and prefers one that tak
 
 **Tests.** `notifications::a_listing_has_what_a_sound_home_took_while_the_other_has_a_full_disk` and `notifications::the_feed_and_a_listing_of_the_ring_have_what_a_sound_home_took_beside_a_full_one` fail without that.
 
-**What stays, at the full cell itself.** It is like a replica behind a backlog. Its listings and its feed have what it has merged, a `STRICT` listing gets `BEHIND`, and its subscribers and cursors get every change once the disk has room.
+**What stays, at the full cell itself.** It is like a replica behind a backlog. Its feed has what it has merged, a default listing gets `BEHIND` once a write that it lacks is overdue, a `STRICT` listing gets `BEHIND`, and its subscribers and cursors get every change once the disk has room.
 `notifications::a_full_homes_own_clients_miss_nothing_once_it_has_room` shows that. Its subscribers cannot listen to another home as they are, since their reads would not wait for what it announces.
 Sending all its requests to the other homes would end the delay, and was not built.
 
@@ -32,4 +32,4 @@ A field cell asks another only in an open cluster, and sends it no password.
 
 **Cost.** A dark ship's `SUBSCRIBE` waits for such a neighbour's answer, and its subscriber is closed when that link begins anew.
 
-`notifications::a_listing_at_a_home_with_a_full_disk_has_what_the_other_took` in `sessions` is expected to fail, for the full home's own clients.
+`notifications::a_listing_at_a_home_with_a_full_disk_is_refused_once_it_lacks_an_overdue_write` in `sessions` holds the full home's own listings to [the rule for reads](../one-rule-for-reads.md).

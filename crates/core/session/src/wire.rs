@@ -17,7 +17,7 @@ use crate::notify::wire::Publication;
 pub(crate) enum Work {
     /// One data command, as its RESP request.
     Command(Blob),
-    /// The same for a read that may wait for a fetch.
+    /// The same for one that reads, and so may wait for a fetch.
     Read(Blob, ReadMode),
     Script(Box<Script>),
     /// Looks for the reply that was saved under a token, served here or not: a [`Recalled`].
@@ -26,7 +26,7 @@ pub(crate) enum Work {
         #[serde(deserialize_with = "cellmesh_forward::metered_list")]
         positions: Vec<Position>,
     },
-    /// A [`Page`].
+    /// A [`Page`], and then whether the replica lacked an overdue write there, which 0.7 neither sends nor reads.
     Scan(Box<Scan>),
     /// A [`ChangesPage`].
     Changes(Box<Changes>),
@@ -50,7 +50,7 @@ pub(crate) enum Work {
     Leads(#[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<Claim>),
     /// Has it list these hash slots to cluster clients that scan: an `Option<Walks>`, which protocol 6 lacks.
     Share(Share),
-    /// A [`Found`].
+    /// A [`Found`], its time, and the same as after a [`Page`].
     Search(Box<Search>),
     /// A `Vec<Option<Grant>>`, with one for each bid.
     Bids(Box<Bids>),

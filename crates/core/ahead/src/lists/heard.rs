@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cellmesh_crdt::{Blob, Border, Knowledge, Position, Span, Spans, Vector, without};
+use cellmesh_crdt::{Blob, Border, Dot, Knowledge, Position, Span, Spans, Vector, without};
 
 use super::mark::Mark;
 use super::{NAME_BYTES_MAX, NAMES_MAX, Page};
@@ -128,6 +128,15 @@ impl List {
             }
             _ => Listing { cleared: listed, is_marked: false },
         }
+    }
+
+    /// Whether it says that no key in the span lacks this write, or an earlier one of its actor, at a replica that knows this much.
+    pub fn clears(&self, span: &Span, write: Dot, known: &Knowledge) -> bool {
+        let is_spared = |(mark, _): (Mark, bool)| {
+            let (Marked { first, last, .. }, span) = (&self.marks[&mark], mark.span());
+            first.before.least(&span).has(write) || known.least(&span).covers(&last.after.most(&span))
+        };
+        self.listed.least(span).has(write) && !self.void.overlaps(span) && self.marks(span, 0..0).all(is_spared)
     }
 
     pub(super) fn begin_round(&mut self) {

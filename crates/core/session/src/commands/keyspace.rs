@@ -1,12 +1,14 @@
 //! Commands over all keys of the cluster. They walk the ring range by range, and a cursor names a position on it.
 
+mod backlog;
 mod walk;
 
+pub(super) use backlog::{Demand, wait_for_backlog};
 use cellmesh_crdt::{Blob, Now, Position, hash_tag};
 use cellmesh_map::Stretch;
 use cellmesh_resp::Reply;
 use cellmesh_types::check_pattern;
-pub(super) use walk::{Walk, wait_for_backlog};
+pub(super) use walk::Walk;
 
 use super::{SYNTAX, error, integer, keyword};
 use crate::connection::{Next, Session};
@@ -65,7 +67,7 @@ pub(super) fn scan_page(
     let walk = Walk { from: Position(walk.from.0.checked_mul(CURSOR_STEP).unwrap_or(0)), is_held_only, ..walk };
     let is_shared = !is_held_only && session.is_on_cluster_port();
     // As in Redis, the right to `SCAN` is the right to all keys' names.
-    let (mode, reader) = (session.ahead.mode, session.user.clone().filter(|_| is_held_only));
+    let (mode, reader) = (session.mode_of_walks(), session.user.clone().filter(|_| is_held_only));
     Ok(session.task(async move |port| {
         let is_first = walk.from == Position(0);
         let share = if is_shared { scans::share_out(&port, is_first).await } else { None };
@@ -84,20 +86,20 @@ pub(super) fn scan_page(
 pub(super) fn keys(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Next, Reply> {
     let walk = Walk::everything(Filter { pattern: Some(pattern_of(args[0])?), ..Filter::default() }, Purpose::List)
         .of(session);
-    let mode = session.ahead.mode;
+    let mode = session.mode_of_walks();
     Ok(session.task(async move |port| Ok(list(walk.run(&port, mode).await?.keys).into())))
 }
 
 pub(super) fn size(session: &mut Session, _: &[&[u8]], _: Now) -> Result<Next, Reply> {
     let walk = Walk::everything(Filter::default(), Purpose::Count).of(session);
-    let mode = session.ahead.mode;
+    let mode = session.mode_of_walks();
     Ok(session.task(async move |port| Ok(Reply::count(walk.run(&port, mode).await?.wanted_count).into())))
 }
 
 pub(super) fn random_key(session: &mut Session, _: &[&[u8]], now: Now) -> Result<Next, Reply> {
     let random = Position::of(&(now.uptime.as_nanos() ^ u128::from(session.id)).to_le_bytes());
     let walk_from = |from| Walk { from, count: 0, ..Walk::everything(Filter::default(), Purpose::List) }.of(session);
-    let (walks, mode) = ([random, Position(0)].map(walk_from), session.ahead.mode);
+    let (walks, mode) = ([random, Position(0)].map(walk_from), session.mode_of_walks());
     Ok(session.task(async move |port| {
         for mut walk in walks {
             loop {

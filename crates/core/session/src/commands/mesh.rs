@@ -83,11 +83,12 @@ pub(super) fn mesh(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Ne
             Reply::OK
         }
         ("queries", [scope]) => {
-            session.are_queries_held = match &*keyword(scope) {
-                "held" => true,
-                "all" => false,
-                _ => return Err(error("ERR MESH QUERIES takes HELD or ALL")),
-            };
+            match &*keyword(scope) {
+                "held" => session.are_queries_held = true,
+                "partial" => session.are_queries_partial = true,
+                "all" => (session.are_queries_held, session.are_queries_partial) = (false, false),
+                _ => return Err(error("ERR MESH QUERIES takes HELD, PARTIAL or ALL")),
+            }
             Reply::OK
         }
         ("conflicts", [key]) => {
@@ -191,7 +192,7 @@ fn list_conflicts(session: &mut Session, cursor: &[u8], options: &[&[u8]]) -> Re
     let is_led = !is_held_only && session.is_on_cluster_port();
     let mut walk = Walk { is_held_only, is_led, ..Walk::parse(cursor, options, CONFLICT_PAGE_KEYS)? };
     walk.filter.has_conflicts = true;
-    let (mode, user) = (session.ahead.mode, session.user.clone());
+    let (mode, user) = (session.mode_of_upkeep(), session.user.clone());
     Ok(session.task(async move |port| {
         let mut page = walk.run(&port, mode).await?;
         page.keys.retain(|key| user.as_ref().is_some_and(|user| user.may_read(key)));

@@ -98,7 +98,7 @@ pub(super) fn drop_index(session: &mut Session, args: &[&[u8]], now: Now) -> Res
         _ => return Err(SYNTAX),
     };
     let (name, user, is_led) = (Blob::from(args[0]), session.user.clone(), session.is_on_cluster_port());
-    let is_strict = session.ahead.mode == ReadMode::Strict;
+    let mode = session.mode_of_upkeep();
     acl::change_and(session, now, async move |port| {
         // The name may have been given to an index of other keys.
         voters::catch_up(&port).await;
@@ -109,8 +109,7 @@ pub(super) fn drop_index(session: &mut Session, args: &[&[u8]], now: Now) -> Res
         let doomed = deletes.then(|| doomed_keys(executor, user, schema)).transpose()?;
         Ok((change, async move {
             let Some(asking) = doomed else { return Ok(()) };
-            let search = Search { is_strict, ..asking.search };
-            delete_keys(&port, Asking { search, is_led, ..asking }).await.map_err(|failure| {
+            delete_keys(&port, Asking { mode, is_led, ..asking }).await.map_err(|failure| {
                 format!("UNCERTAIN the index is dropped, but some of its keys may be left: {failure}").into()
             })
         }))
@@ -126,9 +125,9 @@ fn doomed_keys(executor: &Executor, user: Option<&User>, schema: Arc<Schema>) ->
     Asking::of_user(executor, user, schema, Form::Aggregate, &[b"*"])
 }
 
-async fn delete_keys(port: &Port, Asking { search, positions, is_led, .. }: Asking) -> Result<(), Failure> {
+async fn delete_keys(port: &Port, Asking { search, positions, mode, is_led, .. }: Asking) -> Result<(), Failure> {
     port.renew_deadline();
-    let mut gathering = Gathering::new(port, Search { scope: Scope::All, ..search }, positions, is_led);
+    let mut gathering = Gathering::new(port, Search { scope: Scope::All, ..search }, positions, (mode, is_led));
     while !gathering.is_done() {
         let keys = gathering
             .round(None)
@@ -194,8 +193,9 @@ async fn survey(port: &Port, Asking { search, positions, is_led, .. }: Asking) -
         // A small tag is a part of the ring that no float could tell from none.
         if lacking > 0.0 { (1.0 - lacking / share(&positions)).clamp(0.0, 0.99) } else { 1.0 }
     };
-    let search = Search { is_strict: false, asks_how_far_behind: true, ..search };
-    let (mut gathering, mut key_count) = (Gathering::new(port, search, positions.clone(), is_led), 0_u64);
+    let search = Search { asks_how_far_behind: true, ..search };
+    let (mut gathering, mut key_count) =
+        (Gathering::new(port, search, positions.clone(), (ReadMode::Local, is_led)), 0_u64);
     let mut has_failed = false;
     while !gathering.is_done() && !has_failed && port.now().uptime < began + COUNTING_TIME_MAX {
         match gathering.round(None).await {

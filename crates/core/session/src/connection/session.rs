@@ -83,6 +83,8 @@ pub(crate) struct Session {
     pub ahead: Ahead,
     /// Whether its queries cover only what a field cell holds.
     pub are_queries_held: bool,
+    /// Whether its queries and listings go by what has merged, also behind an overdue backlog.
+    pub are_queries_partial: bool,
     pub transaction: Option<Transaction>,
     /// The keys of `WATCH`, until a transaction takes them over.
     pub watched: BTreeMap<Blob, Option<Sighting>>,
@@ -159,6 +161,7 @@ impl Session {
             name: None,
             ahead: Ahead::default(),
             are_queries_held: false,
+            are_queries_partial: false,
             transaction: None,
             watched: BTreeMap::new(),
             lone_watch: None,

@@ -104,8 +104,10 @@ impl Executor {
             Scope::InPlaceOf(known) => !self.knowledge_in(stretches.iter().copied()).covers_all(known),
             _ => false,
         };
+        let is_overdue = stretches.iter().any(|stretch| self.ahead.is_overdue(&stretch.span(), now.uptime));
         if lacks_writes || (search.is_strict && has_backlog()) {
-            return Ok(Ran::value(&Found { is_put_off: true, ..Found::default() }, Lsn::default(), &[]));
+            let put_off = Found { is_put_off: true, ..Found::default() };
+            return Ok(Ran::value(&(put_off, Duration::ZERO, is_overdue), Lsn::default(), &[]));
         }
         let behind_seconds = if search.asks_how_far_behind && has_backlog() { self.backlog_seconds() } else { 0 };
         let user = caller.user.filter(|user| !caller.is_trusted && !user.may_use_all_keys(false));
@@ -127,7 +129,7 @@ impl Executor {
             return Err(Stop::NotServed);
         }
         let time = here.began.map_or(Duration::ZERO, |began| self.host.uptime(now).saturating_sub(began));
-        Ok(Ran::value(&(Found { behind_seconds, ..found }, time), here.lsn, &starts))
+        Ok(Ran::value(&(Found { behind_seconds, ..found }, time, is_overdue), here.lsn, &starts))
     }
 
     fn take_step(&self, query: &Query, mut asked: Positions, here: &mut Here) -> Result<Found, cellmesh_query::Stop> {

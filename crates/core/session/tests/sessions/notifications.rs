@@ -409,14 +409,12 @@ fn a_subscriber_hears_a_ship_while_no_home_is_in_reach() {
     assert_eq!(world.receive(listener, 1), "[message __keyspace@0__:{own}k set]");
 }
 
-/// A known bug: see `journal/bugs/uclients-6-a-full-home-silences-subscribers.md`.
 #[test]
-#[should_panic(expected = "the full home's own listing lacks it")]
-fn a_listing_at_a_home_with_a_full_disk_has_what_the_other_took() {
+fn a_listing_at_a_home_with_a_full_disk_is_refused_once_it_lacks_an_overdue_write() {
     let mut world = World::meshed(2);
     let [full, sound] = world.homes("{t}k");
     world.fill_disk(full);
     assert_eq!(world.run_at(sound, "SET {t}k 1"), "OK");
-    world.pass(Duration::from_secs(10));
-    assert_eq!(world.run_at(full, "KEYS {t}*"), "[{t}k]", "the full home's own listing lacks it");
+    world.pass(Duration::from_secs(60));
+    assert_eq!(world.run_at(full, "KEYS {t}*; MESH QUERIES PARTIAL; KEYS {t}*"), "-BEHIND; OK; []");
 }

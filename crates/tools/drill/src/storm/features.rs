@@ -78,6 +78,8 @@ impl Errand for Query {
     async fn run(&self, client: &mut Client) -> Result<()> {
         let least = rand::random_range(1..2 * ETA_MIN);
         let query = format!("@eta:[{least} {}]", least + 20);
+        // A board of progress goes on through a long merge. Release 0.7 refuses the setting, and needs none.
+        client.call("MESH QUERIES PARTIAL").await?;
         client.run(command!["FT.SEARCH", "progress", query, "NOCONTENT", "SORTBY", "eta"]).await.map(drop)
     }
 }

@@ -1,20 +1,17 @@
 //! A walk over the ring. It asks for as many ranges at once as it expects to need, so a page takes about two round trips.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use cellmesh_crdt::Position;
 use cellmesh_map::Stretch;
 use cellmesh_resp::Reply;
 
-use super::stretch_of_pattern;
-use crate::connection::{BEHIND_A_BACKLOG, Port, ReadMode, Session};
+use super::{Demand, stretch_of_pattern};
+use crate::connection::{Port, ReadMode, Session};
 use crate::forward::{Failure, decode_value};
 use crate::leaders::walks::{self, WalkStep};
 use crate::work::{Filter, Page, Purpose, Scan, is_at_cursor};
 
-/// How often a step is tried while it waits for a backlog.
-const RETRY: Duration = Duration::from_millis(20);
 /// The keys that one round may look at beyond its first step, in pages.
 const PAGES_PER_ROUND: usize = 4;
 
@@ -61,7 +58,7 @@ impl Walk {
         };
         let mut steps =
             VecDeque::from_iter(self.within.iter().filter_map(clip).flat_map(|rest| self.steps_in(rest, port)));
-        let (mut all, mut bytes, mut walked_share) = (Page::default(), 0, 0.0);
+        let (mut all, mut bytes, mut walked_share, mut demand) = (Page::default(), 0, 0.0, Demand::new(mode));
         let hidden_max = self.count.max(port.service.config.scan_page_keys_max);
         let has_room = |all: &Page| all.seen_count <= self.count && all.hidden_count < hidden_max;
         // A range may end where no cursor can point.
@@ -77,12 +74,12 @@ impl Walk {
                         (walked_share > 0.0).then(|| (all.seen_count + all.hidden_count) as f64 / walked_share);
                     // One more than asked for, so that a page that holds all the rest also ends the scan.
                     let count = self.count.saturating_sub(all.seen_count).saturating_add(1);
-                    self.take_steps(&mut steps, count, density, mode == ReadMode::Strict, port).await;
+                    self.take_steps(&mut steps, count, density, &mut demand, port).await;
                     continue;
                 }
             }?;
             if page.is_put_off {
-                wait_for_backlog(port).await?;
+                Demand::wait(port).await?;
                 steps.push_front((stretch, None));
                 continue;
             }
@@ -115,11 +112,11 @@ impl Walk {
         steps: &mut VecDeque<Step>,
         count: usize,
         density: Option<f64>,
-        is_strict: bool,
+        demand: &mut Demand,
         port: &Port,
     ) {
         let (is_write, page_keys) = (self.purpose == Purpose::Delete, port.service.config.scan_page_keys_max);
-        let mut expected = 0.0;
+        let (mut expected, is_strict) = (0.0, demand.begin_round());
         let is_needed = |(stretch, _): &&mut Step| {
             let before = expected;
             expected += density.filter(|_| !is_write).map_or(f64::INFINITY, |density| density * stretch.share());
@@ -134,15 +131,14 @@ impl Walk {
             WalkStep::Scan(Scan { stretch, count, hidden_max, filter, purpose, is_strict, flush_revision }.into())
         });
         let answers = walks::take_steps(port, scans.collect(), self.is_led, None).await;
-        chosen.iter_mut().zip(answers).for_each(|((_, page), it)| *page = Some(it.and_then(|it| decode_value(&it))));
+        for ((_, page), answer) in chosen.iter_mut().zip(answers) {
+            *page = Some(answer.and_then(|it| decode_page(&it, demand)));
+        }
     }
 }
 
-/// Pauses before a strict step that was put off is tried again, unless the command's time is up.
-pub(in crate::commands) async fn wait_for_backlog(port: &Port) -> Result<(), Failure> {
-    if port.now().uptime + RETRY >= port.deadline() {
-        return Err(BEHIND_A_BACKLOG.to_owned().into());
-    }
-    port.sleep(RETRY).await;
-    Ok(())
+/// A replica of 0.7 does not say whether its page is overdue.
+fn decode_page(answer: &[u8], demand: &mut Demand) -> Result<Page, Failure> {
+    let (page, is_overdue) = decode_value(answer).or_else(|_| decode_value(answer).map(|page| (page, false)))?;
+    Ok(if demand.rejects(is_overdue) { Page { is_put_off: true, ..Page::default() } } else { page })
 }

@@ -27,6 +27,7 @@ pub(super) struct Asking {
     pub query: Query,
     pub search: Search,
     pub positions: Positions,
+    pub mode: ReadMode,
     /// Whether it is a cluster client's.
     pub is_led: bool,
 }
@@ -44,8 +45,7 @@ impl Asking {
             };
             positions = &positions & &positions_of(map.ranges().filter(is_held).map(|range| &range.stretch));
         }
-        let search = Search { is_strict: session.ahead.mode == ReadMode::Strict, ..search };
-        Ok(Self { query, search, positions, is_led: session.is_on_cluster_port() })
+        Ok(Self { query, search, positions, mode: session.mode_of_walks(), is_led: session.is_on_cluster_port() })
     }
 
     /// As on an ordinary connection that has chosen nothing.
@@ -70,7 +70,7 @@ impl Asking {
             is_strict: false,
             asks_how_far_behind: false,
         };
-        Ok(Self { query, search, positions: schema.positions(), is_led: false })
+        Ok(Self { query, search, positions: schema.positions(), mode: ReadMode::Merged, is_led: false })
     }
 
     pub async fn answer(self, port: Port) -> Result<Reply, Failure> {
@@ -81,6 +81,7 @@ impl Asking {
         let mut course = Course {
             port: &port,
             query: &self.query,
+            mode: self.mode,
             is_led: self.is_led,
             began: port.now().uptime,
             time_max,
@@ -101,6 +102,7 @@ impl Asking {
 struct Course<'a> {
     port: &'a Port,
     query: &'a Query,
+    mode: ReadMode,
     is_led: bool,
     began: Duration,
     time_max: Duration,
@@ -111,7 +113,8 @@ struct Course<'a> {
 
 impl Course<'_> {
     async fn gather(&mut self, search: Search, positions: Positions) -> Result<Table, Failure> {
-        let (mut gathering, mut all) = (Gathering::new(self.port, search, positions, self.is_led), Table::default());
+        let (mut gathering, mut all) =
+            (Gathering::new(self.port, search, positions, (self.mode, self.is_led)), Table::default());
         let Limits { bytes_max, step_time, .. } = self.port.service.config.query;
         // A step that has begun in time may go on until its pause.
         let ends_at = Some(self.began + self.time_max + step_time);

@@ -11,8 +11,8 @@ use cellmesh_map::Stretch;
 use cellmesh_query::{Positions, Table};
 use itertools::Itertools;
 
-use crate::commands::keyspace::wait_for_backlog;
-use crate::connection::Port;
+use crate::commands::keyspace::Demand;
+use crate::connection::{Port, ReadMode};
 use crate::forward::{Failure, Goal, Job, Outcome, decode_value};
 use crate::leaders::walks::{self, WalkStep};
 use crate::work::{Found, Scope, Search, Work, positions_of, stretches_of};
@@ -53,6 +53,7 @@ enum Part {
 pub(super) struct Gathering<'a> {
     port: &'a Port,
     search: Search,
+    demand: Demand,
     is_led: bool,
     /// What is to be asked with the search's own scope, and what with [`Scope::All`].
     unasked: Positions,
@@ -69,17 +70,26 @@ pub(super) struct Gathering<'a> {
     pub step_time: Duration,
 }
 
-fn decode_found(reply: &[u8]) -> Result<Found, Failure> {
-    decode_value(reply).map(|(found, time)| Found { time, ..found }).or_else(|_| decode_value(reply))
+/// A replica of 0.7 does not say whether its answer is overdue, nor gives the time of one that it has put off.
+fn decode_found(reply: &[u8], demand: &mut Demand) -> Result<Found, Failure> {
+    let (found, time, is_overdue) = decode_value(reply)
+        .or_else(|_| decode_value(reply).map(|(found, time)| (found, time, false)))
+        .or_else(|_| decode_value(reply).map(|found| (found, Duration::ZERO, false)))?;
+    Ok(if demand.rejects(is_overdue) {
+        Found { is_put_off: true, ..Found::default() }
+    } else {
+        Found { time, ..found }
+    })
 }
 
 impl<'a> Gathering<'a> {
     /// The search's limits are shared out among the jobs of a round.
-    pub fn new(port: &'a Port, search: Search, unasked: Positions, is_led: bool) -> Self {
+    pub fn new(port: &'a Port, search: Search, unasked: Positions, (mode, is_led): (ReadMode, bool)) -> Self {
         let (to_read, handed_back, judged, lost_route, unindexed, behind_seconds, step_time) = Default::default();
         Self {
             port,
             search,
+            demand: Demand::new(mode),
             is_led,
             unasked,
             to_read,
@@ -114,9 +124,10 @@ impl<'a> Gathering<'a> {
             Err(failure) => self.note_failure(failure).map(|()| Vec::new())?,
         };
         let (mut tables, mut must_wait) = (Vec::new(), false);
+        self.search.is_strict = self.demand.begin_round();
         let answers = self.ask(&parts, ends_at).await;
         for (part, answer) in parts.into_iter().zip(answers) {
-            let mut found = match (answer.and_then(|it| decode_found(&it)), &part) {
+            let mut found = match (answer.and_then(|it| decode_found(&it, &mut self.demand)), &part) {
                 (Ok(found), _) => found,
                 (Err(_), Part::StandIn(_)) => Found::default(),
                 (Err(failure), _) => self.note_failure(failure).map(|()| Found::default())?,
@@ -137,7 +148,7 @@ impl<'a> Gathering<'a> {
             }
             self.port.sleep(REROUTING_PAUSE).await;
         } else if must_wait {
-            wait_for_backlog(self.port).await?;
+            Demand::wait(self.port).await?;
         }
         Ok(tables)
     }
