@@ -19,8 +19,10 @@ use rand::RngExt;
 use crate::clients::Session;
 use crate::driver::{Task, TaskKind};
 use crate::network::End;
+use crate::processors::Load;
 use crate::serving::Surroundings;
 use crate::signing::SimKeys;
+use crate::socket::Socket;
 use crate::world::World;
 
 /// One cell. While it runs, it also stands for its [`Process`].
@@ -110,6 +112,7 @@ pub struct Process {
     pub(crate) sessions: BTreeMap<usize, Session>,
     /// What each session's client has sent since the session's last poll.
     pub(crate) inputs: BTreeMap<usize, Vec<u8>>,
+    pub(crate) sockets: Vec<Socket>,
     /// When each scheduled task is due.
     pub(crate) due: BTreeMap<Task, Duration>,
     pub(crate) replica_events: mpsc::Receiver<cellmesh_replica::Event>,
@@ -118,7 +121,7 @@ pub struct Process {
     pub(crate) unsaved: Vec<(Lsn, usize)>,
     /// It runs nothing before then.
     pub paused_until: Duration,
-    pub(crate) processor: Processor,
+    pub(crate) load: Load,
     started_at: Duration,
 }
 
@@ -260,6 +263,7 @@ impl World {
             surroundings,
             sessions: BTreeMap::new(),
             inputs: BTreeMap::new(),
+            sockets: Vec::new(),
             forwards_to: BTreeSet::new(),
             listens_to: BTreeSet::new(),
             woken,
@@ -275,7 +279,7 @@ impl World {
             replica_events,
             unsaved: Vec::new(),
             paused_until: Duration::ZERO,
-            processor: Processor::default(),
+            load: Load::default(),
             started_at: self.now,
         });
         self.trace(format_args!(
@@ -318,25 +322,5 @@ impl World {
         self.crash(index);
         self.cells[index].disk = disk;
         self.start(index);
-    }
-}
-
-/// A cell's budget of processor time. Tasks take none, but while it is starved.
-#[derive(Default)]
-pub(crate) struct Processor {
-    pub starved_until: Duration,
-    /// What each task takes until then. They run one after another.
-    pub task_time: Duration,
-    busy_until: Duration,
-}
-
-impl Processor {
-    /// Starts a task, or says when the one before it ends.
-    pub fn start_task(&mut self, now: Duration) -> Result<(), Duration> {
-        if now < self.busy_until {
-            return Err(self.busy_until);
-        }
-        self.busy_until = (now + self.task_time).min(self.starved_until);
-        Ok(())
     }
 }

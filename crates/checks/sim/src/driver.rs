@@ -14,6 +14,7 @@ use rand::RngExt;
 
 use crate::cell::Process;
 use crate::network::SimLane;
+use crate::socket::Socket;
 use crate::world::{Event, World};
 
 const WRITE_BACK_DELAY: Duration = Duration::from_secs(2);
@@ -45,6 +46,8 @@ pub enum Task {
     Session(usize),
     Notify,
     BuildIndexes,
+    Socket(usize),
+    Gauge,
 }
 
 /// A half of reading ahead.
@@ -98,7 +101,7 @@ impl World {
         if paused_until > self.now {
             return self.run_at(cell, task, paused_until);
         }
-        if let Err(free_at) = process.processor.start_task(self.now) {
+        if let Err(free_at) = self.start_task(cell) {
             probe!("sim: a task waits for its processor");
             return self.run_at(cell, task, free_at);
         }
@@ -129,8 +132,11 @@ impl World {
             Task::Home(peer) => self.poll_home(cell, peer),
             Task::OwnHome => self.poll_own_home(cell),
             Task::Notify => self.poll_notifier(cell),
+            Task::Gauge => self.gauge_lag(cell),
+            Task::Socket(index) => self.poll_socket(cell, index),
             Task::Session(session) => self.poll_session(cell, session),
         }
+        self.end_task(cell);
         if matches!(task, Task::Receive(_) | Task::MergeStaged | Task::KEYS | Task::PrepareLog) {
             self.check_keys_are_whole(cell);
         }
@@ -192,6 +198,7 @@ impl World {
         tasks.extend(process.notifier_awaits_log.then_some(Task::Notify));
         tasks.extend(process.own_home.awaited_lsn().map(|_| Task::OwnHome));
         tasks.extend(sessions.map(|(&index, _)| Task::Session(index)));
+        tasks.extend(process.sockets.iter().positions(Socket::awaits_sync).map(Task::Socket));
         for (&peer, end) in &process.ends {
             tasks.extend(end.home.awaited_lsn().map(|_| Task::Home(peer)));
             for (half, wait) in [Half::Send, Half::Receive].into_iter().zip(&end.waits) {

@@ -25,14 +25,6 @@ impl World {
         }
     }
 
-    /// Has the tasks of a cell that is awake run one after another for this long, and each take `task_time`.
-    pub fn starve_tasks(&mut self, cell: usize, time: Duration, task_time: Duration) {
-        if self.awake(cell).is_some() {
-            let (until, processor) = (self.now + time, &mut self.process(cell).processor);
-            (processor.starved_until, processor.task_time) = (until, task_time);
-        }
-    }
-
     pub(crate) fn inflict(&mut self, action: Action, cell: usize, second: usize, third: usize) {
         let other = second % self.cells.len();
         let others = (0..self.cells.len()).filter(move |&other| other != cell);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::process::ExitCode;
 
-use cellmesh_sim::{Script, run, shrink};
+use cellmesh_sim::{Limping, Report, Script, run_both, run_sessions, shrink};
 use clap::Parser;
 use indicatif::ParallelProgressIterator;
 use rayon::prelude::*;
@@ -22,7 +22,12 @@ enum Command {
         /// The first
         #[arg(long, default_value_t = 0)]
         from: u64,
+        /// Only the second play of each, which checks the session guarantees
+        #[arg(long)]
+        sessions: bool,
     },
+    /// Measure how requests fare while some depots are short of processors
+    Limp(Limping),
     /// Cut a failing seed down to the steps that matter, and print that script
     Shrink { seed: u64 },
     /// Run a script, or a seed's, and print all that happens
@@ -38,23 +43,29 @@ fn script_or_seed(text: &str) -> Result<Script, String> {
 
 fn main() -> ExitCode {
     let command = Command::parse();
-    if !matches!(command, Command::Trace { .. }) {
+    if !matches!(command, Command::Trace { .. } | Command::Limp(_)) {
         std::panic::set_hook(Box::new(|_| ()));
     }
     let passed = match command {
-        Command::Seeds { count, from } => run_seeds(from, count),
-        Command::Trace { script } => {
-            run(&script, true).map(|report| report.probes.keys().for_each(|probe| println!("reached {probe}"))).is_ok()
+        Command::Seeds { count, from, sessions } => {
+            run_seeds(from, count, if sessions { run_sessions } else { run_both })
+        }
+        Command::Trace { script } => run_both(&script, true)
+            .map(|report| report.probes.keys().for_each(|probe| println!("reached {probe}")))
+            .is_ok(),
+        Command::Limp(plan) => {
+            println!("{}", plan.run(|second, tally| println!("second {second}: {tally}")));
+            true
         }
         Command::Shrink { seed } => {
             let script = shrink(Script::from_seed(seed));
-            run(&script, false).inspect_err(|failure| println!("{script}\n{failure}")).is_ok()
+            run_both(&script, false).inspect_err(|failure| println!("{script}\n{failure}")).is_ok()
         }
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn run_seeds(from: u64, count: u64) -> bool {
+fn run_seeds(from: u64, count: u64, run: fn(&Script, bool) -> Result<Report, String>) -> bool {
     let run_seed = |seed: u64| {
         let script = Script::from_seed(seed);
         let report = run(&script, false)?;

@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 
 use crate::driver::Task;
 use crate::network::SimLane;
+use crate::processors::Processors;
 use crate::world::World;
 
 const FOR_EVER: Duration = Duration::from_hours(1_000_000);
@@ -35,6 +36,8 @@ pub struct Surroundings {
     awaiting_voters: Arc<Mutex<Option<Vec<Waker>>>>,
     /// How much time passes in a turn with each look at the clock, and what the last look gave.
     pub turn_clock: Mutex<(Duration, Duration)>,
+    /// With these, a turn takes as long as its work instead.
+    pub(crate) processors: Mutex<Option<Processors>>,
 }
 
 impl Surroundings {
@@ -53,6 +56,7 @@ impl Surroundings {
             proposed: Mutex::default(),
             awaiting_voters: Arc::default(),
             turn_clock: Mutex::default(),
+            processors: Mutex::default(),
         })
     }
 
@@ -111,6 +115,9 @@ impl Host for Surroundings {
     }
 
     fn uptime(&self, turn: Now) -> Duration {
+        if let Some(processors) = *self.processors.lock() {
+            return turn.uptime + processors.time_of_chores();
+        }
         let (step, last) = &mut *self.turn_clock.lock();
         *last = if step.is_zero() { turn.uptime } else { turn.uptime.max(*last) + *step };
         *last

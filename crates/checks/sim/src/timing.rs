@@ -27,6 +27,11 @@ pub(crate) fn round_up(time: Duration, step: Duration) -> Duration {
 }
 
 impl World {
+    /// The length of a tick, or none in a run without ticks.
+    pub(crate) fn tick_time(&self) -> Duration {
+        if let Timing::Ticks(tick) = self.timing { tick } else { Duration::ZERO }
+    }
+
     /// A random time up to `most`, or none in a run without chance.
     pub(crate) fn up_to(&mut self, most: Duration) -> Duration {
         match self.timing {

@@ -1,4 +1,4 @@
-//! Planted bugs, which show that the checkers can fail, and probes, which show that rare paths ran.
+//! Planted bugs, which show that the checkers can fail; probes, which show that rare paths ran; and counts of work.
 //!
 //! A test can also plant the next release. Without the `planted` feature all of it compiles to nothing.
 
@@ -27,10 +27,20 @@ pub enum Bug {
     UnraisedFloor,
     /// The pieces of a key are merged as they come.
     TornKey,
+    /// What a forwarded read has shown is forgotten when its range goes to another replica.
+    ForgottenRead,
+    /// A session goes on although what it has seen is out of reach.
+    UnendedWitness,
+    /// A request leaves for one replica while an earlier one of its session is under way at another.
+    OvertakenRequest,
+    /// A cell that restarts forgets the writes that it had forwarded.
+    ForgottenForwards,
+    /// A write does not wait for an earlier one that was given up.
+    UnfencedWrite,
 }
 
 impl Bug {
-    /// Every bug, with the name that `CELLMESH_PLANT` gives it.
+    /// The bugs, each with the name that `CELLMESH_PLANT` gives it.
     pub const ALL: [(Self, &'static str); 9] = [
         (Self::ReplyBeforeSync, "reply-before-sync"),
         (Self::LostDelta, "lost-delta"),
@@ -42,6 +52,24 @@ impl Bug {
         (Self::UnraisedFloor, "unraised-floor"),
         (Self::TornKey, "torn-key"),
     ];
+
+    /// The same for those that only sessions which turn between homes can notice.
+    pub const OF_TURNS: [(Self, &'static str); 5] = [
+        (Self::ForgottenRead, "forgotten-read"),
+        (Self::UnendedWitness, "unended-witness"),
+        (Self::OvertakenRequest, "overtaken-request"),
+        (Self::ForgottenForwards, "forgotten-forwards"),
+        (Self::UnfencedWrite, "unfenced-write"),
+    ];
+}
+
+/// A piece of work that the simulator charges a cell's processors for.
+#[derive(Clone, Copy, Debug)]
+pub enum Chore {
+    /// A home looks at a forwarded request.
+    Look,
+    /// A command runs.
+    Command,
 }
 
 /// Whether this build has the `planted` feature.
@@ -49,11 +77,12 @@ pub const ENABLED: bool = cfg!(feature = "planted");
 
 static IN_PROCESS: LazyLock<Option<Bug>> = LazyLock::new(|| {
     let wanted = std::env::var("CELLMESH_PLANT").ok()?;
-    Bug::ALL.into_iter().find_map(|(bug, name)| (name == wanted).then_some(bug))
+    Bug::ALL.into_iter().chain(Bug::OF_TURNS).find_map(|(bug, name)| (name == wanted).then_some(bug))
 });
 
 thread_local! {
     static IN_THREAD: Cell<Option<Bug>> = const { Cell::new(None) };
+    static CHORES: [Cell<u32>; 2] = const { [const { Cell::new(0) }; 2] };
     static PROBES: RefCell<BTreeMap<&'static str, u64>> = const { RefCell::new(BTreeMap::new()) };
 }
 
@@ -86,6 +115,24 @@ pub fn count(probe: &'static str) {
 /// Takes the calling thread's counts of rare paths.
 pub fn take_probes() -> BTreeMap<&'static str, u64> {
     PROBES.take()
+}
+
+/// Counts a piece of work.
+#[inline]
+pub fn count_chore(chore: Chore) {
+    if ENABLED {
+        CHORES.with(|counts| counts[chore as usize].update(|count| count.wrapping_add(1)));
+    }
+}
+
+/// How many of these the calling thread has counted since it last [forgot](forget_chores) them.
+pub fn chore_count(chore: Chore) -> u32 {
+    CHORES.with(|counts| counts[chore as usize].get())
+}
+
+/// Counts afresh.
+pub fn forget_chores() {
+    CHORES.with(|counts| counts.iter().for_each(|count| count.set(0)));
 }
 
 /// Marks a rare path, so that the simulator can show that it ran.

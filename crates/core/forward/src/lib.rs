@@ -22,6 +22,7 @@
 
 mod asking;
 mod config;
+mod gauge;
 mod job;
 mod lists;
 mod repeats;
@@ -37,6 +38,7 @@ pub use asking::{
     Transmits, is_one_key,
 };
 pub use config::Config;
+pub use gauge::LagGauge;
 pub use job::{Failure, Goal, Job, Login, Outcome, Ticket, Work, Written, decode_value};
 pub use lists::{begin_message, decode_metered, metered_list};
 pub use repeats::{KeptChunks, SentChunks};

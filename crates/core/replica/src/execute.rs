@@ -2,7 +2,7 @@
 
 use std::mem::take;
 
-use cellmesh_crdt::planted::{self, Bug};
+use cellmesh_crdt::planted::{self, Bug, Chore};
 use cellmesh_crdt::{Dot, Key, Now, Position};
 use itertools::Itertools;
 use smallvec::SmallVec;
@@ -71,6 +71,7 @@ impl Replica {
         now: Now,
         command: impl FnOnce(&mut [&mut dyn Key], &mut Notes) -> R,
     ) -> Result<Executed<R>, Refusal> {
+        planted::count_chore(Chore::Command);
         self.cache.set_second(now.uptime.as_secs() as u32);
         // The entry's steps are announced only now that the keys are unlocked.
         let allowance = self.allowance(access);

@@ -34,7 +34,8 @@ mod work;
 
 pub use access::{FirstUser, LinkUsers, Passwords, RulesError, Secret, Users, UsersSetup, check_rules};
 pub use cellmesh_forward::{
-    Direction, KeptChunks, LinkFacts, Lull, STREAMS, SentChunks, Transmits, WireError, greeting, limit_requests,
+    Direction, KeptChunks, LagGauge, LinkFacts, Lull, STREAMS, SentChunks, Transmits, WireError, greeting,
+    limit_requests,
 };
 pub use commands::{Entrance, FlushEvent, stretch_of_pattern};
 pub use config::Config;

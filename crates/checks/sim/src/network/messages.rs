@@ -34,6 +34,7 @@ pub enum SimLane {
 impl World {
     pub(crate) fn send(&mut self, from: usize, to: usize, lane: SimLane, bytes: Bytes) {
         self.note((from, to, lane, &bytes));
+        self.charge_message(from, bytes.len());
         self.network.bytes_sent += bytes.len();
         self.network.messages_sent[lane as usize] += 1;
         let Some(near) = self.cells[from].ends.get_mut(&to).filter(|_| !self.network.muted.contains(&from)) else {
@@ -81,6 +82,7 @@ impl World {
         let end = process.ends.get_mut(&peer).expect("the end is open");
         end.heard_at = self.now;
         let bytes = end.incoming[lane as usize].0.pop_front().expect("each arrival has its message");
+        let byte_count = bytes.len();
         let task = match lane {
             SimLane::Control => {
                 process.mesh().handle_message(&name, &bytes, now);
@@ -118,6 +120,7 @@ impl World {
                 )
             }
         };
+        self.charge_message(cell, byte_count);
         self.run_soon(cell, task);
     }
 }

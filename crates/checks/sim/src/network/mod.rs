@@ -242,7 +242,11 @@ impl World {
     }
 
     fn plan_link(&self, cell: usize, peer: usize) -> LinkPlan {
-        let pace = if self.cells[cell].is_core() && self.cells[peer].is_core() { Pace::CORE } else { Pace::FIELD };
+        let pace = if self.cells[cell].is_core() && self.cells[peer].is_core() {
+            self.limits.core_pace.unwrap_or(Pace::CORE)
+        } else {
+            Pace::FIELD
+        };
         let sync = cellmesh_sync::Config {
             pace,
             shares_line: !self.cells[cell].is_core() && self.cells[peer].is_core(),

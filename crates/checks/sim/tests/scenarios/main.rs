@@ -6,6 +6,7 @@
 
 mod ending;
 mod large_keys;
+mod limping;
 mod lost_payloads;
 mod numbers;
 mod scripts;

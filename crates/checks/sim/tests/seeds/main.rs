@@ -1,5 +1,7 @@
 //! A slice of the simulator's seeds, its known cases, and proof that its checks can fail.
 
+mod sessions;
+
 use std::collections::BTreeSet;
 
 use cellmesh_crdt::planted::{self, Bug};

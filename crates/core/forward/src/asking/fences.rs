@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use cellmesh_crdt::planted::{self, Bug};
 use cellmesh_map::Stretch;
 
 use super::peers::PeerIndex;
@@ -56,6 +57,9 @@ impl Fences {
     }
 
     pub fn raise(&mut self, places: &[Option<Place>], ask: AskId, fence: Fence) {
+        if planted::on(Bug::UnfencedWrite) {
+            return;
+        }
         self.has_changed = true;
         self.standing.extend(places.iter().map(|place| ((*place, ask), fence)));
     }

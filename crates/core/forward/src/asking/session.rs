@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cellmesh_crdt::planted::{self, Bug};
 use cellmesh_crdt::{Position, probe};
 use cellmesh_map::Stretch;
 use cellmesh_resp::Protocol;
@@ -324,7 +325,7 @@ impl<W: Work> Session<W> {
             }
             let flight = &self.flight;
             keeps_order &= !flight.sides.could_overtake(&request.job, peer);
-            keeps_order |= flight.peers[..] == [peer];
+            keeps_order |= flight.peers[..] == [peer] || planted::on(Bug::OvertakenRequest);
             if flight.is_closed || !keeps_order || stream.is_some_and(|stream| stream != flight.stream) {
                 return Some(request);
             }

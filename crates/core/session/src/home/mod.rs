@@ -15,6 +15,7 @@ use std::sync::atomic::Ordering;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
+use cellmesh_crdt::planted::{self, Chore};
 use cellmesh_crdt::{Blob, CellId, Now, Position, Spans, Tier};
 use cellmesh_forward::{Answer, Ask, Asked, Batch, Batches, Failure, Inbox, Outbox, Run, SessionId, Sight, WireError};
 use cellmesh_map::{Change, Stretch};
@@ -179,6 +180,7 @@ impl Home {
             && let Some(asked) = self.inbox.pop()
         {
             self.preload.note_taken();
+            planted::count_chore(Chore::Look);
             self.take(asked, &mut batches, waker, now);
             // Answers leave only between turns, and the next requests must be judged by the time as it is then.
             yielded_at = Some(executor.host.uptime(now)).filter(|at| *at >= now.uptime + service.config.turn_time_max);

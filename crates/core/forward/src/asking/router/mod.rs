@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
+use cellmesh_crdt::planted::{self, Bug};
 use cellmesh_crdt::{Blob, CellId, Knowledge, Now, Position, Span, Vector, probe};
 use cellmesh_map::Stretch;
 use cellmesh_mesh::View;
@@ -172,6 +173,7 @@ impl<W: Work> Router<W> {
                         self.routes.cover(&mut request.job);
                         request.job.work.is_walk().then(|| link.exposure.add_all());
                         match answer {
+                            Answer::Done { dot: None, .. } if planted::on(Bug::ForgottenRead) => {}
                             Answer::Done { as_of, .. } => self.peers.note_used(peer, &request.job.places(), as_of),
                             Answer::Failed(_) => self.peers.note_used(peer, &request.job.places(), None),
                             // One that was sent back has shown nothing.
@@ -451,7 +453,9 @@ impl<W: Work> Router<W> {
     fn handle_loss(&mut self, index: usize, (loss, part): (Loss, LostPart), now: Duration) {
         let route = &self.routes.list[index];
         // Their withdrawals go before the lower need on their streams.
-        self.sessions.end_witnesses(route, &loss, part, &mut self.peers);
+        if !planted::on(Bug::UnendedWitness) {
+            self.sessions.end_witnesses(route, &loss, part, &mut self.peers);
+        }
         let stretch = route.stretch;
         let told = self.peers.links().flat_map(|(peer, link)| {
             Vec::from_iter(

@@ -1,0 +1,81 @@
+//! The second play of the first seeds, and proof that each of its checks can fail.
+
+use std::collections::BTreeSet;
+
+use cellmesh_crdt::planted::{self, Bug};
+use cellmesh_sim::{Script, run_sessions};
+use rayon::prelude::*;
+
+const SEEDS: u64 = 150;
+/// Each planted bug shows in about one seed of a hundred, or in more.
+const SEEDS_MAX: u64 = 2000;
+
+const PROBES: [&str; 8] = [
+    "session: a forwarded write is uncertain",
+    "session: a home is back with writes that were out of reach",
+    "session: a home is slow",
+    "session: a home refuses a forwarded request",
+    "session: a request takes a detour",
+    "session: a session is ended",
+    "session: a write waits for one that was given up",
+    "sim: a pool is owed a write during a fault",
+];
+
+#[test]
+fn sessions_and_pools_see_their_past_in_the_first_seeds() {
+    let probes_of = |seed| match run_sessions(&Script::from_seed(seed), false) {
+        Ok(report) => report.probes.into_keys(),
+        Err(failure) => panic!("seed {seed}: {failure}"),
+    };
+    let reached: BTreeSet<_> = (0..SEEDS).into_par_iter().flat_map_iter(probes_of).collect();
+    assert_eq!(Vec::from_iter(PROBES.iter().filter(|probe| !reached.contains(*probe))), [&""; 0]);
+}
+
+#[test]
+fn the_second_play_replays_exactly() {
+    for script in (0..4).map(Script::from_seed) {
+        assert_eq!(run_sessions(&script, false), run_sessions(&script, false), "seed {}", script.seed);
+    }
+}
+
+/// Runs seeds with the bug until each of these faults has been found.
+fn assert_caught(bug: Bug, faults: &[&str]) {
+    let mut missing = faults.to_vec();
+    let width = rayon::current_num_threads() as u64;
+    for first in (0..SEEDS_MAX).step_by(width as usize) {
+        let failure_of = |seed| {
+            planted::plant(Some(bug));
+            let failure = run_sessions(&Script::from_seed(seed), false).err();
+            planted::plant(None);
+            failure
+        };
+        let failures = Vec::from_par_iter((first..first + width).into_par_iter().filter_map(failure_of));
+        missing.retain(|fault| !failures.iter().any(|failure| failure.starts_with(fault)));
+        if missing.is_empty() {
+            return;
+        }
+    }
+    panic!("with {bug:?}, no seed finds that {missing:?}");
+}
+
+#[test]
+fn a_turn_that_owes_nothing_is_caught_by_every_check() {
+    let faults = [
+        "a session misses its own write",
+        "a session misses its own removal",
+        "a session goes back before a write",
+        "a session goes back before a removal",
+        "a pool misses an answered write",
+        "a pool misses an answered removal",
+    ];
+    assert_caught(Bug::StaleSessionRead, &faults);
+}
+
+#[test]
+fn each_planted_bug_of_turning_is_caught_by_the_check_that_it_breaks() {
+    assert_caught(Bug::ForgottenRead, &["a session goes back"]);
+    assert_caught(Bug::UnendedWitness, &["a session goes back"]);
+    assert_caught(Bug::OvertakenRequest, &["a pipeline runs out of order"]);
+    assert_caught(Bug::ForgottenForwards, &["a pool misses"]);
+    assert_caught(Bug::UnfencedWrite, &["a session misses its own removal"]);
+}
