@@ -37,6 +37,7 @@ const IDLE_TIME: Duration = Duration::from_secs(60);
 #[derive(Default)]
 pub(crate) struct Leases {
     line: Line,
+    heeds_reports_at: Duration,
     rounds: BTreeMap<u64, Round>,
     round_count: u64,
     asked_at: Option<Duration>,
@@ -131,11 +132,14 @@ impl Leases {
         self.used_at = is_used.then_some(now.uptime).or(self.used_at.filter(|at| now.uptime < *at + IDLE_TIME));
         self.is_awaited |= is_awaited;
         let counts_at = leaders.silence.lock().count(now.uptime);
-        counts_at.inspect(|_| leaders.heed_reports(now.uptime));
+        if now.uptime >= self.heeds_reports_at {
+            self.heeds_reports_at = now.uptime + RENEWAL;
+            leaders.heed_reports(now.uptime);
+        }
         let outcomes = self.line.collect(waker);
         if self.used_at.is_none() {
             self.rounds.clear();
-            return counts_at;
+            return Some(counts_at);
         }
         let mut has_news = !outcomes.is_empty();
         outcomes.into_iter().for_each(|(ticket, outcome)| self.hear(ticket, outcome));

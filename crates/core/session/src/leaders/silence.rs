@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use cellmesh_crdt::CellId;
 
-use super::lease::{LEASE, RENEWAL};
+use super::lease::LEASE;
 
 const LINK_TIMEOUT: Duration = Duration::from_secs(4);
 /// What is left of that once a link has been found to stall.
@@ -20,16 +20,20 @@ const ROUND_TRIP_MAX: Duration = Duration::from_secs(2);
 /// Up to this one a whole dial fits in the rest of the timeout.
 const ROUND_TRIP_SHORT: Duration = Duration::from_millis(700);
 
+/// A depot counts this often, also when it is idle. So a gap of a whole [`LEASE`] is a pause.
+const TICK: Duration = Duration::from_millis(400);
+const _: () = assert!(TICK.as_millis() * 2 < LEASE.as_millis());
+
 /// Its times are those of a clock that stands while the cell is paused.
 #[derive(Default)]
 pub(crate) struct Silence {
     run_time: Duration,
     /// The uptime at which that was last counted.
-    counted_at: Duration,
-    resumed_at: Duration,
+    counted_at: Option<Duration>,
+    /// When the last pause ended. All that this cell knew of the others, or reads of them just then, is old news.
+    resumed_at: Option<Duration>,
     /// Since when each cell has been silent, if it is. One that is not listed has been since the start.
     since: BTreeMap<CellId, Option<Duration>>,
-    latest: Duration,
     round_trips: BTreeMap<CellId, Duration>,
     timed_out: BTreeSet<CellId>,
     /// When a core cell last answered a dial. Any may carry a link to the others.
@@ -41,10 +45,7 @@ impl Silence {
         self.count(now);
         let since = self.since.entry(cell.clone()).or_insert(Some(Duration::ZERO));
         *since = (!is_heard).then(|| since.unwrap_or(self.run_time));
-        let since = *since;
         self.timed_out.remove(cell);
-        let further = self.dial_time(cell).saturating_sub(LINK_TIMEOUT);
-        self.latest = self.latest.max(since.map_or(Duration::ZERO, |since| since + further));
     }
 
     pub fn note_round_trip(&mut self, cell: &CellId, round_trip: Duration) {
@@ -69,15 +70,15 @@ impl Silence {
         self.long_round_trip(cell).unwrap_or_default() * DIAL_ROUND_TRIPS
     }
 
-    /// Lets the clock run. Returns when to call again, if some cell is about to become dark.
+    /// Lets the clock run. Returns when to call again.
     #[inline]
-    pub(super) fn count(&mut self, now: Duration) -> Option<Duration> {
-        match now.saturating_sub(self.counted_at) {
+    pub(super) fn count(&mut self, now: Duration) -> Duration {
+        match now.saturating_sub(self.counted_at.unwrap_or(now)) {
             gap if gap < LEASE => self.run_time += gap,
-            _ => self.resumed_at = self.run_time,
+            _ => self.resumed_at = Some(self.run_time),
         }
-        self.counted_at = self.counted_at.max(now);
-        (self.run_time < self.latest + LINK_TIMEOUT).then_some(now + RENEWAL)
+        self.counted_at = self.counted_at.max(Some(now));
+        now + TICK
     }
 
     /// One that has stopped is dark at once. Its next run waits a whole timeout before it leads without this cell's word.
@@ -89,18 +90,26 @@ impl Silence {
     pub(super) fn of_link(&self, cell: &CellId) -> (bool, bool) {
         let since = self.since.get(cell);
         let is_answered = since.is_some_and(|since| self.answered_at >= *since);
-        let time = match self.long_round_trip(cell) {
-            _ if is_answered => REST_OF_TIMEOUT.max(self.dial_time(cell)),
-            _ if self.timed_out.contains(cell) => REDIAL_TIME,
-            Some(_) => FIRST_ANSWER_TIME,
-            None => REST_OF_TIMEOUT,
+        let time = match self.timed_out.contains(cell) && !is_answered {
+            true => REDIAL_TIME,
+            false => self.linking_time(cell, is_answered),
         };
         (since == Some(&None), self.has_lasted(cell, time))
     }
 
-    /// A cell may have come back during a pause of this one, so its link gets a moment to come up.
+    /// How long a link to a cell that runs takes to come up, at most.
+    fn linking_time(&self, cell: &CellId, is_answered: bool) -> Duration {
+        match self.long_round_trip(cell) {
+            Some(_) if is_answered => REST_OF_TIMEOUT.max(self.dial_time(cell)),
+            Some(_) => FIRST_ANSWER_TIME,
+            None => REST_OF_TIMEOUT,
+        }
+    }
+
+    /// A cell may have come back during a pause of this one, and gone on without it. So after a pause each is looked for anew.
     fn has_lasted(&self, cell: &CellId, time: Duration) -> bool {
         let since = self.since.get(cell).copied().unwrap_or(Some(Duration::ZERO));
-        since.is_some_and(|since| self.run_time >= (since + time).max(self.resumed_at + LEASE))
+        let sought_until = self.resumed_at.map(|at| at + self.linking_time(cell, self.answered_at >= Some(at)));
+        since.is_some_and(|since| Some(self.run_time) >= sought_until.max(Some(since + time)))
     }
 }

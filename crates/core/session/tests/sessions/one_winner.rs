@@ -7,6 +7,7 @@ mod far_restarts;
 mod late_copies;
 mod open_bugs;
 mod several_tags;
+mod thawing;
 mod whole_moves;
 
 use std::time::Duration;

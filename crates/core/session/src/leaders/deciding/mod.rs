@@ -166,9 +166,10 @@ fn comes_before(map: &Map, position: Position, one: &CellId, other: &CellId) -> 
 impl Leaders {
     fn reach(&self, home: &CellId) -> Reach {
         let (is_heard, is_cut) = self.silence.lock().of_link(home);
+        let is_gone = || self.has_stopped(home) && self.silence.lock().is_dark(home, true);
         if is_heard {
             Reach::Heard
-        } else if self.has_stopped(home) || (is_cut && !self.is_up(home)) {
+        } else if is_gone() || (is_cut && !self.is_up(home)) {
             Reach::Away
         } else {
             Reach::Unheard
