@@ -5,7 +5,7 @@ use std::time::Duration;
 /// Every duration of this crate. None of them decides what an answer shows.
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
-    /// How long a reply may wait for other cells. go-redis sends a request again after 3 s, and redis-py after 5 s.
+    /// How long a reply may wait for other cells. A session whose client may soon send it again has less.
     pub wait_max: Duration,
     /// How long a forwarded write may take to start before it has to be sent again, on a link that is short and idle.
     pub write_lease: Duration,

@@ -22,7 +22,7 @@ impl Routes {
     #[inline]
     pub(super) fn way_to_leader<W: Work>(
         &mut self,
-        (request, answered_at): (&mut Request<W>, Duration),
+        (request, answered_at, wait_max): (&mut Request<W>, Duration, Duration),
         (way, indexes): (Way, &[usize]),
         peers: &mut Destinations<W>,
         now: Duration,
@@ -110,7 +110,7 @@ impl Routes {
             // Where depots are far apart, the leader's copy takes as long again.
             false => link.facts.round_trip,
         });
-        let due_at = request.due_at.max(answered_at + peers.config.wait_max);
+        let due_at = request.due_at.max(answered_at + wait_max);
         if peer != HERE && now >= request.made_at + peers.config.leader_wait() && now + time_needed > due_at {
             return Way::None(Failure::Behind);
         }

@@ -52,6 +52,8 @@ pub struct Mailbox {
     /// Zero if there is none.
     limit_ms: AtomicU64,
     asked_at_ms: AtomicU64,
+    /// Zero if it is the longest that any session has.
+    wait_max_ms: AtomicU64,
 }
 
 impl Mailbox {
@@ -76,6 +78,17 @@ impl Mailbox {
     #[inline]
     pub(super) fn limit(&self) -> Option<Duration> {
         Some(self.limit_ms.load(Ordering::Relaxed)).filter(|at_ms| *at_ms > 0).map(Duration::from_millis)
+    }
+
+    /// Says for how long each of the session's waits may last.
+    #[inline]
+    pub fn set_wait_max(&self, time: Duration) {
+        self.wait_max_ms.store(time.as_millis() as u64, Ordering::Relaxed);
+    }
+
+    #[inline]
+    pub(super) fn wait_max(&self) -> Option<Duration> {
+        Some(self.wait_max_ms.load(Ordering::Relaxed)).filter(|ms| *ms > 0).map(Duration::from_millis)
     }
 
     /// Says when the client last sent anything, as of its latest jobs. Those may leave much later, in a long pipeline.

@@ -226,8 +226,12 @@ impl<W: Work> Session<W> {
         let lags_since = indexes.iter().filter_map(|it| routes.list[*it].lags_since).max();
         let standby = request.wants_standby.then(|| routes.standby_for(&request.job, peers, now)).flatten();
         request.stays_here = false;
-        let (peer, is_usual) = match routes.way_to_leader((&mut request, self.answered_at), (way, &indexes), peers, now)
-        {
+        let (peer, is_usual) = match routes.way_to_leader(
+            (&mut request, self.answered_at, self.wait_max(peers)),
+            (way, &indexes),
+            peers,
+            now,
+        ) {
             Way::Usual(HERE) => standby.map_or((HERE, true), |peer| (peer, false)),
             Way::Usual(peer)
                 if lags_since.is_some()
@@ -390,7 +394,12 @@ impl<W: Work> Session<W> {
     /// When its waits end, counted from its last answer. A replica must not be promised more time than the connection gives.
     #[inline]
     fn renewed_due_at(&self, peers: &Destinations<W>) -> Duration {
-        (self.answered_at + peers.config.wait_max).min(self.mailbox.limit().unwrap_or(Duration::MAX))
+        (self.answered_at + self.wait_max(peers)).min(self.mailbox.limit().unwrap_or(Duration::MAX))
+    }
+
+    #[inline]
+    fn wait_max(&self, peers: &Destinations<W>) -> Duration {
+        self.mailbox.wait_max().unwrap_or(peers.config.wait_max)
     }
 
     /// Whether one of its requests is under way at a replica that is no longer the server of its keys.

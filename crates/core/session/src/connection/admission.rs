@@ -39,6 +39,8 @@ pub(crate) struct Admission {
     reads_ahead: bool,
     /// When it last had a turn, and the end of the last pause of the whole cell in which a request came.
     looked_at: Duration,
+    /// For how long after its arrival a request can start and still be answered within its wait.
+    start_time: Duration,
     resumed_at: Duration,
     shedding: Shedding,
     /// Where the first request starts that was last shed for its own wait.
@@ -137,8 +139,15 @@ impl Admission {
 
     /// Later requests are younger, so only the first of a turn is judged.
     #[inline]
-    pub(super) fn begin_turn(&mut self, (id, obstacle): (u64, Obstacle), service: &Service, now: Duration) {
+    pub(super) fn begin_turn(
+        &mut self,
+        (id, obstacle): (u64, Obstacle),
+        service: &Service,
+        wait_max: Duration,
+        now: Duration,
+    ) {
         let Service { config, unread_crowd, late_crowd, .. } = service;
+        self.start_time = wait_max.saturating_sub(config.answer_time);
         let too_long = |since: Option<Duration>| {
             let spell = since.map(|since| since + config.queue_time_max..now);
             spell.filter(|spell| {
@@ -164,7 +173,7 @@ impl Admission {
             self.unread_since = self.unread_since.map(|_| now);
         }
         self.oldest_of_turn = self.next_arrived_at().filter(|_| late_crowd.is_there(now));
-        if obstacle != Obstacle::Timed && self.oldest_of_turn.is_some_and(|at| now >= start_by(at, config)) {
+        if obstacle != Obstacle::Timed && self.oldest_of_turn.is_some_and(|at| now >= at + self.start_time) {
             probe!("session: a queue is shed");
             self.first_shed = (self.shedding == Shedding::Nothing).then_some(self.used_bytes).or(self.first_shed);
             self.shed();
@@ -217,13 +226,8 @@ impl Admission {
         }
         while self.arrivals.pop_front_if(|(end, _)| *end <= self.used_bytes).is_some() {}
         let arrived_at = self.next_arrived_at().filter(|_| matches!(obstacle, Obstacle::Work | Obstacle::Timed))?;
-        [arrived_at + config.queue_time_max, start_by(arrived_at, config)].into_iter().find(|at| *at > now)
+        [arrived_at + config.queue_time_max, arrived_at + self.start_time].into_iter().find(|at| *at > now)
     }
-}
-
-/// The last moment at which a request can start and still be answered within its wait.
-fn start_by(arrived_at: Duration, config: &Config) -> Duration {
-    arrived_at + config.forward.wait_max.saturating_sub(config.answer_time)
 }
 
 impl Session {

@@ -16,11 +16,13 @@
 
 use std::time::Duration;
 
-/// The time for refusals to come back. With `wait_max` it stays under the 3 s of go-redis.
-const GRACE: Duration = Duration::from_millis(250);
+use super::libraries::Library;
+
+/// The time for refusals to come back. With `wait_max` it stays under the [library's](Library) timeout.
+pub(super) const GRACE: Duration = Duration::from_millis(250);
 /// The part of it that a held write gets.
 const SAVING_TIME: Duration = Duration::from_millis(200);
-/// What is left of 2.9 s after the grace, but for the time to send a reply.
+/// What a held write at a field cell may still take after the grace.
 const LAST_MOMENT: Duration = Duration::from_millis(40);
 /// What a client sends without such a pause it has sent at once: the parts of a pipeline, or a request and, as `nc` does,
 /// the end of its input.
@@ -45,7 +47,7 @@ pub(super) struct Output {
 
 #[derive(Debug, Default)]
 pub(crate) struct Deadline {
-    wait_max: Duration,
+    pub(super) wait_max: Duration,
     /// Whether the client is known not to time a pipeline as a whole.
     pub(super) times_each_reply: bool,
     /// For a client that is known to send a write again, the wait after which none of its writes may start.
@@ -91,7 +93,13 @@ struct RunOut {
 
 impl Deadline {
     pub fn new(wait_max: Duration) -> Self {
-        Self { wait_max, ..Self::default() }
+        Self { wait_max: Library::UNKNOWN.wait_max(wait_max), ..Self::default() }
+    }
+
+    /// No library's requests wait longer than `most`.
+    pub(super) fn set_library(&mut self, library: Library, most: Duration) {
+        self.wait_max = library.wait_max(most);
+        (self.times_each_reply, self.patience) = (library.times_each_reply, library.patience);
     }
 
     /// Takes more input, which may be the rest of a request.

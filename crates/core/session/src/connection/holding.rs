@@ -150,7 +150,7 @@ impl Session {
         let first_byte = std::mem::replace(made_bytes, self.replies.made_bytes());
         if first_byte < *made_bytes {
             let writes = Vec::from_iter(positions.iter().filter_map(|at| executor.leaders.copies.shown_at(*at)));
-            let ends_at = (now.uptime + HOLD_MAX).min(self.waited_since + self.service.config.forward.wait_max);
+            let ends_at = (now.uptime + HOLD_MAX).min(self.waited_since + self.deadline.wait_max);
             holds.extend((!writes.is_empty()).then_some(Hold { first_byte, writes, ends_at }));
         }
         // Commands that are still unanswered are among the last.

@@ -336,6 +336,7 @@ impl Session {
         self.end_timing(!self.outbox.is_empty(), now);
         if let (false, Some(user)) = (self.outbox.is_empty(), &self.user) {
             let mailbox = self.mailbox.get_or_insert_with(|| Arc::new(Mailbox::new(waker)));
+            mailbox.set_wait_max(self.deadline.wait_max);
             mailbox.set_asked_at(self.heard_at.unwrap_or(now.uptime));
             self.service.counts.forwarded.fetch_add(self.outbox.len() as u64, Ordering::Relaxed);
             let jobs = std::mem::take(&mut self.outbox);
@@ -444,7 +445,7 @@ impl Session {
             Progress::Ended(ending) => ending,
             Progress::Waiting { jobs, wake_at } => {
                 // A push starts the clock again, so it waits for the end of a step, which may take a whole wait.
-                let period = self.service.config.forward.wait_max / if task.has_deadline() { 2 } else { 1 };
+                let period = self.deadline.wait_max / if task.has_deadline() { 2 } else { 1 };
                 if task.keepalive.is_due(is_renewed || !task.has_deadline(), period, now.uptime) {
                     let push = self.service.directory.line(self.id).as_ref().and_then(keepalive::push_for);
                     push.inspect(|push| self.replies.push(push, self.protocol));

@@ -6,17 +6,11 @@ use cellmesh_crdt::{Now, probe};
 
 use super::Session;
 use super::deadline::{Alarm, Output, PAUSE};
+use super::libraries::Library;
 use super::passing::Passable;
 use super::task::Task;
 use super::unsaved::StandIns;
 use crate::forward::Letter;
-
-/// These wait for a pipeline for as long as replies keep coming. Any other may be like go-redis.
-const LIBRARIES_THAT_TIME_EACH_REPLY: [&str; 3] = ["redis-py", "ioredis", "node-redis"];
-
-/// These send a request again after 5 s and 3 s. A write that started after this long might be answered too late.
-const LIBRARIES_THAT_RESEND: [(&str, Duration); 2] =
-    [("redis-py", Duration::from_secs(4)), ("go-redis", Duration::from_millis(2900))];
 
 /// What a client's socket says of the client.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,10 +26,7 @@ pub(super) enum Presence {
 impl Session {
     /// The client has named its library.
     pub fn note_library(&mut self, name: &[u8]) {
-        self.deadline.times_each_reply =
-            LIBRARIES_THAT_TIME_EACH_REPLY.iter().any(|it| name.starts_with(it.as_bytes()));
-        let resending = LIBRARIES_THAT_RESEND.iter().find(|(it, _)| name.starts_with(it.as_bytes()));
-        self.deadline.patience = resending.map(|(_, patience)| *patience);
+        self.deadline.set_library(Library::named(name), self.service.config.forward.wait_max);
     }
 
     /// Whether that library sends a whole pipeline again if it is not answered in time.
@@ -51,7 +42,7 @@ impl Session {
     /// The uptime by which the requests of this turn must be answered.
     pub fn due_at(&self, now: Now) -> Duration {
         let due_at = self.deadline.due_at(now.uptime);
-        self.admission.waits_since().map_or(due_at, |since| due_at.min(since + self.service.config.forward.wait_max))
+        self.admission.waits_since().map_or(due_at, |since| due_at.min(since + self.deadline.wait_max))
     }
 
     /// Whether the command at hand may wait for a replica.
