@@ -1,4 +1,3 @@
-# Every target uses the release profile, so that RocksDB is compiled once.
 PACKAGES := g++ libclang-dev make
 GO_PACKAGES := golang-go golang-gopkg-redis.v5-dev
 SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
@@ -10,6 +9,8 @@ TARGET := $(ARCH)-unknown-linux-gnu
 VENV := target/python
 # ioredis needs it. Debian 12 has only 18.
 NODE_MIN := 20
+NEXTEST_VERSION := 0.9.143
+TESTED := --locked --workspace --all-features
 install = { $(SUDO) apt-get update && $(SUDO) apt-get install -y $(1); }
 need = @command -v $(1) >/dev/null || $(call install,$(2))
 # For each of two runs. Old disks need a horizon longer than their age, and frequent folds a short one.
@@ -18,7 +19,7 @@ PROMISES ?= --seconds 600
 # A test of real cells runs several servers, and their limits on time hold only with processors to spare.
 TEST_THREADS ?= $(shell threads=$$(($$(nproc) / 4)); echo $$((threads < 2 ? 2 : threads)))
 
-.PHONY: archives clients jobs example build cross-build crowded drill failed-calls faults promises test samples lint dist packages
+.PHONY: short-faults short-promises tools archives clients jobs example build cross-build crowded drill failed-calls faults promises test samples lint dist packages
 
 build: packages
 	cargo build --release --locked
@@ -32,15 +33,20 @@ faults: build
 
 # Fails each call to the disk in turn. FAILED_CALLS picks the cases that have its words, and NTH_MAX bounds those of one kind.
 failed-calls: packages
-	cargo test --release --locked --workspace --all-features --test cells -- --ignored --nocapture each_call_fails_in_turn
+	cargo test --profile quick $(TESTED) --test cells -- --ignored --nocapture each_call_fails_in_turn
 
-promises: build $(VENV)/ready
-	$(call need,ip,iproute2)
+promises: build tools $(VENV)/ready
 	CELLMESH=target/release/cellmesh $(VENV)/bin/python tests/promises/check.py $(PROMISES)
 
-test: packages
-	$(call need,chromium,chromium)
-	scripts/test.sh --release --locked --workspace --all-features --no-fail-fast -- --test-threads $(TEST_THREADS)
+short-faults: build
+	target/release/cellmesh faults --duration 1m --seed 1
+
+short-promises: build $(VENV)/ready
+	$(MAKE) promises PROMISES='--trials none --seconds 40 --seed 1'
+
+test: packages tools
+	cargo nextest run --cargo-profile quick $(TESTED); status=$$?; \
+		scripts/test.sh --profile quick $(TESTED) --test cells -- --test-threads $(TEST_THREADS) && exit $$status
 
 # The same tests on an overloaded machine, where cells meet faults that no test has planned.
 crowded:
@@ -49,19 +55,18 @@ crowded:
 # Writes this release's folders, backup and courier file, which later releases must open.
 archives: build
 	cp target/release/cellmesh target/released
-	CELLMESH=$(CURDIR)/target/released cargo test --release --locked --workspace --all-features --test cells -- --ignored write_a_releases
+	CELLMESH=$(CURDIR)/target/released cargo test --profile quick $(TESTED) --test cells -- --ignored write_a_releases
 
 # Saves the samples of a new protocol. Those of a release never change: see docs/upgrades.md.
 samples: packages
-	CELLMESH_SAVE_SAMPLES=1 cargo test --release --locked --workspace --all-features --lib --test types saved_samples
+	CELLMESH_SAVE_SAMPLES=1 cargo test --profile quick $(TESTED) --lib --test types saved_samples
 
 lint: packages
 	cargo fmt --all --check
 	cargo clippy --release --locked --workspace --all-targets --all-features -- -D warnings
 
 # Stock Redis clients against real cells, the linters and type checkers for Python and JavaScript, and the self-test of `promises`.
-clients: build $(VENV)/ready
-	$(call need,redis-cli,redis-tools)
+clients: build tools $(VENV)/ready
 	@command -v npm >/dev/null || { $(SUDO) apt-get update && $(SUDO) apt-get satisfy -y 'nodejs (>= $(NODE_MIN)), npm'; } || true
 	@node -e 'process.exit(parseInt(process.versions.node) < $(NODE_MIN) ? 1 : 0)' || \
 		{ echo "These tests need Node $(NODE_MIN) or later, with npm. Get it from https://nodejs.org."; exit 1; }
@@ -105,6 +110,13 @@ dist:
 	mkdir -p dist/$(ARCHIVE)
 	cp -r $(PROGRAM) LICENSE README.md CHANGELOG.md deploy docs dist/$(ARCHIVE)
 	tar -C dist -czf dist/$(ARCHIVE).tar.gz $(ARCHIVE)
+
+# What only the tests need.
+tools:
+	$(call need,chromium,chromium)
+	$(call need,ip,iproute2)
+	$(call need,redis-cli,redis-tools)
+	@command -v cargo-nextest >/dev/null || cargo install --locked cargo-nextest@$(NEXTEST_VERSION)
 
 packages:
 	@dpkg -s $(PACKAGES) >/dev/null 2>&1 || $(call install,$(PACKAGES))
