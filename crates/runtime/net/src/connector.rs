@@ -217,6 +217,7 @@ impl Connector {
         };
         link.state().is_replaced = replacement.is_some();
         link.state().has_timed_out = replacement.is_none() && matches!(cause, NetError::Silent);
+        self.note_end(&link, started.elapsed(), &cause);
         self.network.link_down(&link, &handlers, &cause);
         self.expects_welcome = started.elapsed() >= HEALTHY_AFTER && !matches!(cause, NetError::Refused(_));
         if self.expects_welcome {
@@ -228,6 +229,17 @@ impl Connector {
             self.spare_attempts = attempts;
         }
         replacement
+    }
+
+    /// Only a field cell narrows its packets. Links between depots also stall under overload, and need large ones.
+    fn note_end(&self, link: &Link, life: Duration, cause: &NetError) {
+        let has_stalled = matches!(cause, NetError::Silent) || link.unacknowledged_bytes() > 0;
+        let now = Instant::now().into_std();
+        if self.network.tier == Tier::Field
+            && let Some(bytes) = self.network.stalls.lock().note_end(&self.name, life, has_stalled, now)
+        {
+            tracing::warn!(peer = %self.name, bytes, "links come up and stall, as if the line dropped large packets; trying smaller ones");
+        }
     }
 }
 

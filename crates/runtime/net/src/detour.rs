@@ -48,9 +48,11 @@ pub(crate) async fn carry(network: Arc<Shared>, mut from: Secured, to: CellId) -
     });
     let permit = network.permit_to_carry(&from.peer.name).filter(|_| may_carry);
     let Some(permit) = permit else { return from.refuse(format!("{} carries no link to {to}", network.name)).await };
-    let onward =
-        first_of_addresses(&network, &to, |network, address, turn| async move { open(&network, &address, turn).await })
-            .await?;
+    let onward = first_of_addresses(&network, &to, |network, address, turn| {
+        let to = to.clone();
+        async move { open(&network, &to, &address, turn).await }
+    })
+    .await?;
     from.write(&Answer::Welcome(network.next_stamp())).await?;
     tokio::spawn(async move {
         let ended = splice(leave(from.stream), onward).await;

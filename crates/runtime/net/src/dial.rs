@@ -11,7 +11,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cellmesh_crdt::CellId;
-use tokio::net::TcpStream;
+use socket2::SockRef;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::error::Elapsed;
@@ -117,7 +118,7 @@ async fn prefer<T, E>(
 pub(crate) async fn connect(network: Arc<Shared>, peer: CellId) -> Result<Secured, NetError> {
     first_of_addresses(&network, &peer, |network, address, turn| {
         let peer = peer.clone();
-        async move { secure(&network, open(&network, &address, turn).await?, &peer, &address).await }
+        async move { secure(&network, open(&network, &peer, &address, turn).await?, &peer, &address).await }
     })
     .await
 }
@@ -144,13 +145,29 @@ async fn first_success<T: 'static>(mut tries: JoinSet<Result<T, NetError>>) -> R
     result
 }
 
-pub(crate) async fn open(network: &Shared, address: &str, turn: usize) -> Result<Socket, NetError> {
+pub(crate) async fn open(network: &Shared, peer: &CellId, address: &str, turn: usize) -> Result<Socket, NetError> {
     let mut found = resolve(address).await?;
     // A name server may turn them too.
     found.sort_unstable();
     let first = turn.checked_rem(found.len()).unwrap_or(0);
     found.rotate_left(first);
-    Ok(Socket::new(TcpStream::connect(&found[..]).await?, network.traffic.clone())?)
+    let segment_bytes = network.stalls.lock().segment_bytes(peer, Instant::now().into_std());
+    let mut result = Err(io::Error::new(io::ErrorKind::InvalidInput, "the name has no address"));
+    for address in found {
+        result = connect_to(address, segment_bytes).await;
+        if result.is_ok() {
+            break;
+        }
+    }
+    Ok(Socket::new(result?, network.traffic.clone())?)
+}
+
+async fn connect_to(address: SocketAddr, segment_bytes: Option<u32>) -> io::Result<TcpStream> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    if let Some(bytes) = segment_bytes {
+        SockRef::from(&socket).set_tcp_mss(bytes)?;
+    }
+    socket.connect(address).await
 }
 
 pub(crate) async fn secure(network: &Shared, socket: Socket, peer: &CellId, place: &str) -> Result<Secured, NetError> {

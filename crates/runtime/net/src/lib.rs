@@ -26,6 +26,7 @@ mod loan;
 mod lobby;
 mod lull;
 mod meter;
+mod narrow;
 mod network;
 mod order;
 mod outbox;

@@ -126,6 +126,7 @@ pub(crate) struct Shared {
     pub(crate) returned_at: watch::Sender<Option<tokio::time::Instant>>,
     last_link_down_at: Mutex<Option<Instant>>,
     pub(crate) refused_dials: Mutex<crate::refused::RefusedDials>,
+    pub(crate) stalls: Mutex<crate::narrow::Stalls>,
 }
 
 impl Network {
@@ -158,6 +159,7 @@ impl Network {
             started: watch::Sender::new(false),
             returned_at: watch::Sender::new(None),
             last_link_down_at: Mutex::default(),
+            stalls: Mutex::default(),
             refused_dials: Mutex::default(),
         })))
     }
