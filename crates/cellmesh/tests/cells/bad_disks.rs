@@ -24,7 +24,7 @@ async fn give_small_disk(cluster: &Cluster, cell: &str) -> Result<(Child, PathBu
 /// Gives a provisioned cell a disk of so many MiB, 48 of them taken by the file whose path is returned.
 ///
 /// The disk is mounted in a namespace of its own, which needs no root, and lasts as long as the returned process.
-async fn give_disk(cluster: &Cluster, cell: &str, mebibytes: usize) -> Result<(Child, PathBuf)> {
+pub async fn give_disk(cluster: &Cluster, cell: &str, mebibytes: usize) -> Result<(Child, PathBuf)> {
     let (data, mount_point) = (cluster.folder(cell).join("data"), cluster.folder(cell).join("small"));
     fs::create_dir(&mount_point)?;
     let script = &format!("mount -t tmpfs -o size={mebibytes}m none \"$0\" && echo && read -r _");

@@ -25,6 +25,8 @@ pub(crate) struct Bookings {
     /// How far the last look found room.
     limit: AtomicU64,
     flushed: AtomicU64,
+    /// Those of other cells that a field cell has [let in](crate::own_room), and may not have booked yet.
+    pub admitted: AtomicU64,
     /// Whether a change waits for the log to shrink, and whether one was refused since the last flush.
     awaits_shrinking: AtomicBool,
     has_refused: AtomicBool,
@@ -35,10 +37,20 @@ impl Bookings {
         self.booked.load(Relaxed)
     }
 
+    pub fn unflushed(&self) -> u64 {
+        self.booked().saturating_sub(self.flushed.load(Relaxed))
+    }
+
     /// Whether the caller must shrink the log.
     pub fn take_wish(&self) -> bool {
         self.awaits_shrinking.swap(false, Relaxed)
     }
+}
+
+/// What these changes of a frame are booked as.
+pub(crate) fn merged_bytes(deltas: &[KeyDelta]) -> usize {
+    let part_count = |delta: &KeyDelta| delta.units.iter().map(|unit| unit.parts.len()).sum::<usize>();
+    deltas.iter().map(|delta| delta.content_bytes() + part_count(delta) * VERSION_BYTES).sum()
 }
 
 impl Replica {
@@ -57,11 +69,8 @@ impl Replica {
 
     /// The same for some keys of a frame, unless that only takes away.
     pub(crate) fn book_merge(&self, frame: &Frame, deltas: &[KeyDelta]) -> Result<(), Refusal> {
-        let part_count = |delta: &KeyDelta| delta.units.iter().map(|unit| unit.parts.len()).sum::<usize>();
         match Use::of(frame) {
-            Use::Merging => {
-                self.book(deltas.iter().map(|it| it.content_bytes() + part_count(it) * VERSION_BYTES).sum())
-            }
+            Use::Merging => self.book(merged_bytes(deltas)),
             Use::Freeing => Ok(()),
         }
     }
@@ -70,10 +79,20 @@ impl Replica {
     pub fn can_book(&self, bytes: usize) -> bool {
         let room_bytes = self.space().map_or(u64::MAX, |space| space.room_for(Use::Freeing));
         let lacking_bytes = (COPIES * bytes as u64).saturating_sub(room_bytes);
-        lacking_bytes == 0 || {
-            let log_bytes: usize = self.log.segments.device.list().unwrap_or_default().iter().map(|(_, it)| it).sum();
-            lacking_bytes <= log_bytes.saturating_sub(SHRUNK_LOG_SEGMENTS * self.config.segment_bytes_min) as u64
-        }
+        lacking_bytes == 0 || lacking_bytes <= self.spare_log_bytes()
+    }
+
+    /// What the log would give back if it shrank.
+    pub(crate) fn spare_log_bytes(&self) -> u64 {
+        let log_bytes: usize = self.log.segments.device.list().unwrap_or_default().iter().map(|(_, it)| it).sum();
+        log_bytes.saturating_sub(SHRUNK_LOG_SEGMENTS * self.config.segment_bytes_min) as u64
+    }
+
+    /// Has the log shrink, and returns what tells a change to wait for that.
+    pub(crate) fn await_shrinking(&self) -> Refusal {
+        self.bookings.awaits_shrinking.store(true, Relaxed);
+        self.health.announce(Event::SpareNeeded);
+        Refusal::Busy
     }
 
     #[cold]
@@ -89,9 +108,7 @@ impl Replica {
             bookings.has_refused.store(true, Relaxed);
             return Err(Refusal::DiskFull);
         }
-        bookings.awaits_shrinking.store(true, Relaxed);
-        self.health.announce(Event::SpareNeeded);
-        Err(Refusal::Busy)
+        Err(self.await_shrinking())
     }
 
     /// The store has flushed all that was booked up to here.

@@ -22,6 +22,8 @@ pub struct Space {
     pub free_bytes: u64,
     /// With less than this free, it counts as full.
     pub reserve_bytes: u64,
+    /// The size of the disk.
+    pub total_bytes: u64,
 }
 
 impl Space {
@@ -104,7 +106,8 @@ impl Replica {
     ///
     /// A whole frame, written three times, can be half of a small disk's reserve.
     pub(crate) fn tight_piece_bytes(&self, frame_bytes: usize) -> Option<usize> {
-        let Space { free_bytes, reserve_bytes } = (frame_bytes >= WATCHED_FRAME_BYTES_MIN).then(|| self.space())??;
+        let Space { free_bytes, reserve_bytes, .. } =
+            (frame_bytes >= WATCHED_FRAME_BYTES_MIN).then(|| self.space())??;
         (free_bytes < 2 * reserve_bytes + COPIES * frame_bytes as u64)
             .then_some((reserve_bytes / PIECES_PER_RESERVE) as usize)
     }

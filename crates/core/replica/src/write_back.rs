@@ -234,7 +234,7 @@ impl Replica {
     pub fn prepare_log(&self) -> Result<(), Refusal> {
         self.health.check_not_stopped()?;
         if self.bookings.take_wish()
-            || self.log.segments.is_too_large()
+            || self.log.segments.is_too_large(self.kept_bytes())
             || (self.health().is_ok() && self.owes_more_than_fits())
         {
             // The log would take the room that the store is about to need.

@@ -15,7 +15,7 @@ use rocksdb::{BottommostLevelCompaction, CompactOptions};
 use crate::aside::names_in;
 use crate::options::table_name;
 use crate::rocks::{RocksStore, Written, family, holds_payloads, storage_error};
-use crate::segment_files::{free_bytes, has_room_for};
+use crate::segment_files::{free_bytes, is_short_of_room};
 
 /// Blob files are emptied once this many hundredths of them are garbage, or on a disk with little room at least this many.
 const GARBAGE_PERCENT_MAX: u64 = 40;
@@ -81,12 +81,13 @@ impl Reclaimer {
     fn due_sweep(&mut self, store: &RocksStore) -> Result<Option<Sweep>, StorageError> {
         self.payloads += store.take_flushed(Table::Payloads);
         self.items += store.take_flushed(Table::Items);
-        let (free_bytes, is_full) = (free_bytes(&self.folder)?, !has_room_for(&self.folder, 0));
+        let (free_bytes, is_short) = (free_bytes(&self.folder)?, is_short_of_room(&self.folder));
         let [all_bytes, garbage_bytes, rows] =
             ["rocksdb.live-blob-file-size", "rocksdb.live-blob-file-garbage-size", "rocksdb.estimate-num-keys"]
                 .map(|name| store.property(Table::Payloads, name));
+        let spare_bytes = if is_short { 0 } else { free_bytes / 2 };
         let allowed_of =
-            |bytes| (free_bytes / 2).clamp(bytes / 100 * GARBAGE_PERCENT_MIN, bytes / 100 * GARBAGE_PERCENT_MAX);
+            |bytes| spare_bytes.clamp(bytes / 100 * GARBAGE_PERCENT_MIN, bytes / 100 * GARBAGE_PERCENT_MAX);
         let allowed_bytes = allowed_of(all_bytes);
         self.is_emptying = garbage_bytes > if self.is_emptying { allowed_bytes / 2 } else { allowed_bytes };
         let rests_until =
@@ -95,7 +96,7 @@ impl Reclaimer {
         let unknown_bytes = self.payloads.rows * ((all_bytes + table_bytes) / rows.max(1));
         // A look rewrites ingested tables, so those count as what it may hide in.
         let is_look_due = unknown_bytes > allowed_of(all_bytes + table_bytes) / 4
-            || (unknown_bytes > 0 && (is_full || Instant::now() >= rests_until));
+            || (unknown_bytes > 0 && (is_short || Instant::now() >= rests_until));
         let sweep = |table, last_emptied| Sweep { table, from: Vec::new(), last_emptied, took: Duration::ZERO };
         let room_bytes = free_bytes / ROOM_SHARE;
         let last_emptied = if self.is_emptying { self.oldest(all_bytes / FILES_SHARE, room_bytes)? } else { None };
@@ -104,7 +105,7 @@ impl Reclaimer {
             return Ok(Some(sweep(Table::Payloads, last_emptied)));
         }
         // RocksDB compacts the items as they grow, which they do not on a full disk.
-        let are_items_due = is_full && self.items.deletions > 0;
+        let are_items_due = is_short && self.items.deletions > 0;
         Ok(are_items_due.then(|| self.items = Written::default()).map(|()| sweep(Table::Items, None)))
     }
 

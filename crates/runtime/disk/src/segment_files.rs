@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use cellmesh_durable::{sync, sync_name};
-use cellmesh_replica::{LogDevice, Lsn, Space, StorageError};
+use cellmesh_replica::{Inflow, LogDevice, Lsn, Space, StorageError};
 use parking_lot::Mutex;
 
 use crate::aside::make_way;
@@ -80,7 +80,22 @@ pub(crate) fn free_bytes(folder: &Path) -> io::Result<u64> {
 
 /// The free space below which the disk counts as full.
 pub(crate) fn reserve_bytes(folder: &Path) -> u64 {
-    rustix::fs::statvfs(folder).map_or(RESERVE_BYTES, |disk| RESERVE_BYTES.min(disk.f_blocks * disk.f_frsize / 20))
+    space_of(folder).map_or(RESERVE_BYTES, |space| space.reserve_bytes)
+}
+
+pub(crate) fn space_of(folder: &Path) -> io::Result<Space> {
+    let disk = rustix::fs::statvfs(folder)?;
+    let total_bytes = disk.f_blocks * disk.f_frsize;
+    Ok(Space {
+        free_bytes: disk.f_bavail * disk.f_frsize,
+        reserve_bytes: RESERVE_BYTES.min(total_bytes / 20),
+        total_bytes,
+    })
+}
+
+/// Whether a field cell with this disk would soon merge no more. Room that can be given back is then worth any work.
+pub(crate) fn is_short_of_room(folder: &Path) -> bool {
+    space_of(folder).is_ok_and(|space| space.free_bytes < space.floor_for(Inflow::Merged) / 2 * 3)
 }
 
 /// Whether so many more bytes would leave the reserve free.
@@ -223,8 +238,7 @@ impl LogDevice for SegmentFiles {
     fn space(&self) -> Option<Space> {
         let known = self.ample_space.lock().filter(|(at, _)| at.elapsed() < AMPLE_TIME);
         known.map(|(_, space)| space).or_else(|| {
-            let space =
-                Space { free_bytes: free_bytes(&self.folder).ok()?, reserve_bytes: reserve_bytes(&self.folder) };
+            let space = space_of(&self.folder).ok()?;
             *self.ample_space.lock() = (space.free_bytes >= AMPLE_BYTES).then(|| (Instant::now(), space));
             Some(space)
         })

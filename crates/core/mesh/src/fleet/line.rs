@@ -2,13 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cellmesh_crdt::{CellId, Knowledge};
+use cellmesh_crdt::{CellId, Knowledge, Tier, without};
 use cellmesh_map::{Revision, Version};
 
 use super::links::{LinkBacklog, LinkState, Usage};
 use super::telling::Told;
 use super::unsent::{Unsent, own_writes_beyond};
 use super::{Program, Surroundings};
+
+/// New writes cross a link that keeps up within so many readings.
+const OWED_READINGS_MAX: u32 = 5;
 
 #[derive(Default)]
 pub(super) struct Line {
@@ -31,6 +34,9 @@ pub(super) struct Line {
     waiting: Knowledge,
     is_overdue: bool,
     is_put_off: bool,
+    /// The writes of this home that a field cell lacked at one reading, and the number of that. A peer that has no room for
+    /// them has been sent all that it may be, so the link's backlog does not show them.
+    owed: Option<(Knowledge, u32)>,
     /// A backlog's size may come before the peer has said which of its writes are in it, if any. Shown that early, it
     /// would vanish if the link ended.
     is_incoming_known: bool,
@@ -43,6 +49,8 @@ impl Line {
     /// A new link has yet to show that it has no backlog. A disk that the map does not have yet is still to be filled.
     pub fn link(&self) -> LinkState {
         let is_merging = self.readings < 2 || self.announced.is_none() || self.is_overdue || self.backlog.seconds > 0;
+        let is_merging =
+            is_merging || self.owed.as_ref().is_some_and(|(_, at)| self.readings >= at + OWED_READINGS_MAX);
         let incoming_bytes = if self.is_incoming_known { self.backlog.incoming_bytes } else { 0 };
         let backlog =
             LinkBacklog { incoming_bytes: incoming_bytes.saturating_add(self.held_back_bytes), ..self.backlog };
@@ -69,13 +77,23 @@ impl Line {
     }
 
     pub fn needs_reading(&self) -> bool {
-        self.link().is_merging || self.is_put_off || self.fresh.stretch_count() + self.waiting.stretch_count() > 0
+        let is_waiting = self.owed.is_some() || self.fresh.stretch_count() + self.waiting.stretch_count() > 0;
+        self.link().is_merging || self.is_put_off || is_waiting
     }
 
     /// The peer has this on its disk.
     pub fn note_known(&mut self, peer: &CellId, theirs: &Knowledge, around: &Surroundings) {
         self.fresh.join(&own_writes_beyond(peer, theirs, around));
         self.announced = around.announced(peer).or(self.announced);
+    }
+
+    /// The peer has confirmed all this on its link.
+    pub fn note_confirmed(&mut self, peer: &CellId, theirs: &Knowledge, around: &Surroundings) {
+        let Some(peer) = around.peers.get(peer).filter(|peer| peer.tier == Tier::Field) else { return };
+        let sent = without(&peer.synced, &peer.withheld);
+        let lacked = |writes: &Knowledge| Some(writes.over(sent.iter())).filter(|writes| !theirs.covers_all(writes));
+        let still_owed = self.owed.take().and_then(|(writes, at)| Some((lacked(&writes)?, at)));
+        self.owed = still_owed.or_else(|| Some((lacked(&around.known)?, self.readings)));
     }
 
     /// Notes the writes that were missing at the last reading and still are. Steady writes arrive sooner.

@@ -210,6 +210,11 @@ impl Roster {
         self.note_known(cell, theirs, around);
         if around.own.is_core() {
             self.sole_writes.note_confirmed(cell, theirs, around);
+            if let Some(line) = self.lines.get_mut(cell) {
+                let before = line.link();
+                line.note_confirmed(cell, theirs, around);
+                self.is_changed |= line.link() != before;
+            }
         }
     }
 

@@ -127,11 +127,12 @@ impl Segments {
     }
 
     /// Whether the log has grown, and the disk would be short if it grew on and the store then took all that it has.
-    pub fn is_too_large(&self) -> bool {
+    /// It is short with less than `kept_bytes` beyond its reserve.
+    pub fn is_too_large(&self, kept_bytes: usize) -> bool {
         let next_bytes = self.next.lock().bytes;
         let spare_bytes: usize = self.spares.lock().iter().map(|spare| spare.bytes).sum();
         let has_grown = next_bytes.max(spare_bytes).max(self.closed_bytes()) > self.bytes_min * SMALL_SEGMENT_FACTOR;
-        has_grown && !self.device.has_room(2 * next_bytes + self.closed_bytes())
+        has_grown && !self.device.has_room(2 * next_bytes + self.closed_bytes() + kept_bytes)
     }
 
     /// Makes a spare if there is none. Each is twice the size of the last, up to the limit.

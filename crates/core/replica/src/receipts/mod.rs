@@ -24,6 +24,9 @@ pub use rows::{Effect, Receipt, Taker, TokenId};
 use crate::notes::UnstoredNotes;
 use crate::{Note, Notes, Refusal, Replica, Source};
 
+/// About what one receipt takes on disk.
+const BOOKED_BYTES: usize = 256;
+
 /// A page ends with the receipt that takes its effects past this size.
 const PAGE_EFFECT_BYTES: usize = 256 << 10;
 /// How many receipts are read from the store at a time, whatever their size.
@@ -179,6 +182,9 @@ impl Replica {
     /// Saves receipts from another cell.
     pub fn add_receipts(&self, receipts: &[Receipt]) -> Result<(), Refusal> {
         self.check_reserve_for_receipts()?;
+        if !receipts.is_empty() {
+            self.book_for_others(receipts.len() * BOOKED_BYTES)?;
+        }
         while !self.try_to_add_receipts(receipts)? {}
         Ok(())
     }

@@ -143,6 +143,11 @@ impl Replica {
         Ok(())
     }
 
+    /// That of the cell, once it has been given its keys.
+    pub(crate) fn tier(&self) -> Option<Tier> {
+        self.vouchers.signer.get().map(|signer| signer.tier)
+    }
+
     /// Those that it was given.
     pub fn keys(&self) -> Option<&dyn Keys> {
         self.vouchers.signer.get().map(|signer| &*signer.keys)

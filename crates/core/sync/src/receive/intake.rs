@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cellmesh_crdt::{Border, KeyDelta, Position, Spans};
-use cellmesh_replica::{Replica, Source};
+use cellmesh_replica::{Inflow, Replica, Source};
 
 use super::bases::Bases;
 use super::unfit::Unfit;
@@ -45,7 +45,8 @@ pub(super) struct Intake {
 }
 
 struct Arriving {
-    partial: Partial,
+    /// None if even the pieces would take a field cell's own room. They are then thrown away, and the frame is rejected.
+    partial: Option<Partial>,
     left_bytes: u64,
     bytes: usize,
     weight: usize,
@@ -97,6 +98,11 @@ impl Intake {
         let Some(offer) = may_respond.then(|| self.next_offer(now, replica)).flatten() else { return Ok(None) };
         let Offer { id, key, unit, dot, bytes, weight } = offer;
         let seed = now.subsec_micros() ^ id as u32;
+        if !self.leaves_own_room(bytes, replica) {
+            self.arriving
+                .insert(id, Arriving { partial: None, left_bytes: bytes as u64, bytes, weight, is_unfit: true });
+            return Ok(Some((id, Response { seed, signature: Signature::of(&mut io::empty(), seed)? })));
+        }
         let position = Position::of(&key);
         let has_basis = wanted.contains(&Border::at(position, &key, &unit)) && !self.misled.contains(&position);
         let shelved = has_basis.then(|| self.spool.unshelve(&key, &unit)).flatten();
@@ -120,17 +126,31 @@ impl Intake {
         })?;
         self.arriving.insert(
             id,
-            Arriving { partial, left_bytes: bytes as u64, bytes, weight, is_unfit: !replica.can_book(bytes) },
+            Arriving {
+                partial: Some(partial),
+                left_bytes: bytes as u64,
+                bytes,
+                weight,
+                is_unfit: !replica.can_book(bytes),
+            },
         );
         Ok(Some((id, Response { seed, signature })))
     }
 
     /// The first that the disk has room for, or that has waited [for long enough](super::unfit).
     fn next_offer(&mut self, now: Duration, replica: &Replica) -> Option<Offer> {
-        let index = self.offers.iter_mut().position(|(offer, waits_until)| {
-            replica.can_book(offer.bytes) || now >= *waits_until.get_or_insert_with(|| self.unfit.begin_wait(now))
+        let index = (0..self.offers.len()).find(|index| {
+            let bytes = self.offers[*index].0.bytes;
+            (replica.can_book(bytes) && self.leaves_own_room(bytes, replica))
+                || now >= *self.offers[*index].1.get_or_insert_with(|| self.unfit.begin_wait(now))
         })?;
         self.offers.remove(index).map(|(offer, _)| offer)
+    }
+
+    /// Whether a field cell can take a frame of this size beside those that are arriving.
+    fn leaves_own_room(&self, bytes: usize, replica: &Replica) -> bool {
+        let kept = self.arriving.values().filter(|arriving| arriving.partial.is_some());
+        replica.has_room_for_others(Inflow::Merged, bytes + kept.map(|arriving| arriving.bytes).sum::<usize>())
     }
 
     fn ended_by(&self, delivery: &Delivery) -> Option<&Arriving> {
@@ -173,14 +193,18 @@ impl Intake {
         let (given, _) = self.unpacker.decompress(&delivery.batch)?;
         let unknown = Malformed("a piece belongs to no offer");
         let Arriving { partial, left_bytes, .. } = self.arriving.get_mut(offer).ok_or(unknown)?;
-        let mut out = io::BufWriter::with_capacity(COPIED_BYTES, &mut partial.arrived);
-        *left_bytes -= difference::apply(runs, &given, &mut partial.basis, &mut out, *left_bytes)?;
-        out.into_inner().map_err(io::Error::from)?;
+        if let Some(Partial { basis, arrived, .. }) = partial {
+            let mut out = io::BufWriter::with_capacity(COPIED_BYTES, arrived);
+            *left_bytes -= difference::apply(runs, &given, basis, &mut out, *left_bytes)?;
+            out.into_inner().map_err(io::Error::from)?;
+        }
         if *then == Then::More {
             return Ok(Vec::new());
         }
-        let Arriving { mut partial, left_bytes, bytes, weight, is_unfit } =
-            self.arriving.remove(offer).ok_or(unknown)?;
+        let Arriving { partial, left_bytes, bytes, weight, is_unfit } = self.arriving.remove(offer).ok_or(unknown)?;
+        let Some(mut partial) = partial else {
+            return Ok(if matches!(then, Then::Done(_)) { vec![None] } else { Vec::new() });
+        };
         let Then::Done(checksum) = then else {
             self.spool.shelve(partial);
             return Ok(Vec::new());
@@ -202,6 +226,7 @@ impl Intake {
 
 impl Drop for Intake {
     fn drop(&mut self) {
-        std::mem::take(&mut self.arriving).into_values().for_each(|arriving| self.spool.shelve(arriving.partial));
+        let partials = std::mem::take(&mut self.arriving).into_values().filter_map(|arriving| arriving.partial);
+        partials.for_each(|partial| self.spool.shelve(partial));
     }
 }

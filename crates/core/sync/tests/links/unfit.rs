@@ -12,7 +12,11 @@ const VALUE_BYTES: usize = 1 << 20;
 
 fn held_up(history_bytes: usize) -> Net {
     let mut net = Net::new(2, history_bytes);
-    net.cells[1].disk.set_space(Space { free_bytes: 2 * VALUE_BYTES as u64, reserve_bytes: 1000 });
+    net.cells[1].disk.set_space(Space {
+        free_bytes: 2 * VALUE_BYTES as u64,
+        reserve_bytes: 1000,
+        total_bytes: 1 << 30,
+    });
     net.connect(0, 1);
     net.catch_up();
     fill(&mut net, 0, "film", 1, VALUE_BYTES);
@@ -35,7 +39,7 @@ fn it_crosses_ever_more_rarely_and_is_merged_once_there_is_room() {
     let mut net = held_up(LONG_HISTORY);
     net.run(Duration::from_secs(200));
     assert!(net.take_bytes() < 6 * VALUE_BYTES);
-    net.cells[1].disk.set_space(Space { free_bytes: 1 << 30, reserve_bytes: 1000 });
+    net.cells[1].disk.set_space(Space { free_bytes: 1 << 30, reserve_bytes: 1000, total_bytes: 1 << 30 });
     assert!(net.catch_up() < Duration::from_secs(10));
 }
 

@@ -1,0 +1,115 @@
+//! The end of a field cell's disk, which is kept for its own clients.
+//!
+//! What other cells write can wait at a home, but a dark cell has nowhere else to put its own writes. So all that comes from
+//! others stops short of that room: merges first, and then the keys that reads fetch in their place. Deletions never stop.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use cellmesh_crdt::{Frame, Tier};
+
+use crate::bookings::merged_bytes;
+use crate::reserve::{COPIES, Use};
+use crate::{Refusal, Replica, Space};
+
+/// The room is this part of the disk, but no more than so much.
+const DISK_SHARE: u64 = 10;
+const BYTES_MAX: u64 = 1 << 30;
+/// The log is freed for others' writes only if that gains this part of the room, since clients' writes wait meanwhile.
+const GAIN_SHARE_MIN: u64 = 64;
+
+/// How other cells' writes come.
+#[derive(Clone, Copy, Debug)]
+pub enum Inflow {
+    /// In frames or a fill.
+    Merged,
+    /// Ahead of those, as fetched keys and receipts do.
+    Ahead,
+}
+
+impl Space {
+    /// What must stay free on a field cell's disk. The part beyond its own room is for the store's upkeep, and for later inflows.
+    pub fn floor_for(self, inflow: Inflow) -> u64 {
+        let margin_share = match inflow {
+            Inflow::Merged => 4,
+            Inflow::Ahead => 16,
+        };
+        self.own_bytes() + self.own_bytes() / margin_share
+    }
+
+    fn own_bytes(self) -> u64 {
+        (self.total_bytes / DISK_SHARE).min(BYTES_MAX)
+    }
+}
+
+/// Counts a frame against the room until it is booked, so that several links cannot each take the same.
+pub(crate) struct Admission<'a>(&'a AtomicU64, u64);
+
+impl Drop for Admission<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(self.1, Relaxed);
+    }
+}
+
+impl Replica {
+    /// The disk's space, if the cell keeps room for its own writes.
+    fn guarded_space(&self) -> Option<Space> {
+        if self.tier() == Some(Tier::Field) { self.space() } else { None }
+    }
+
+    /// What others' merges leave free beyond the disk's reserve.
+    pub(crate) fn kept_bytes(&self) -> usize {
+        self.guarded_space().map_or(0, |space| space.floor_for(Inflow::Merged).saturating_sub(space.reserve_bytes))
+            as usize
+    }
+
+    /// Whether so much of other cells' writes would leave the cell its own room, at least once the log is freed.
+    pub fn has_room_for_others(&self, inflow: Inflow, bytes: usize) -> bool {
+        self.guarded_space()
+            .is_none_or(|space| self.check_room_for_others(space, inflow, bytes as u64) != Err(Refusal::DiskFull))
+    }
+
+    /// The same, with the log as it is.
+    pub(crate) fn has_room_for_others_now(&self, bytes: usize) -> bool {
+        self.guarded_space().is_none_or(|space| self.check_room_for_others(space, Inflow::Merged, bytes as u64).is_ok())
+    }
+
+    /// Books the room for what comes ahead of frames, if that leaves the cell its own.
+    pub fn book_for_others(&self, bytes: usize) -> Result<(), Refusal> {
+        let Some(space) = self.guarded_space() else { return Ok(()) };
+        self.let_in(space, Inflow::Ahead, bytes as u64).and_then(|_admission| self.book(bytes))
+    }
+
+    /// Keep what it returns until the frame is merged.
+    pub(crate) fn admit_frame(&self, frame: &Frame, inflow: Inflow) -> Result<Option<Admission<'_>>, Refusal> {
+        match self.guarded_space() {
+            Some(space) if matches!(Use::of(frame), Use::Merging) => {
+                self.let_in(space, inflow, merged_bytes(&frame.keys) as u64).map(Some)
+            }
+            _ => Ok(None),
+        }
+    }
+
+    fn let_in(&self, space: Space, inflow: Inflow, bytes: u64) -> Result<Admission<'_>, Refusal> {
+        let admitted = &self.bookings.admitted;
+        let (others, admission) = (admitted.fetch_add(bytes, Relaxed), Admission(admitted, bytes));
+        match self.check_room_for_others(space, inflow, bytes + others) {
+            Ok(()) => Ok(admission),
+            Err(Refusal::Busy) => Err(self.await_shrinking()),
+            Err(refusal) => Err(refusal),
+        }
+    }
+
+    /// It is [`Refusal::Busy`] if they fit only once the log is freed.
+    fn check_room_for_others(&self, space: Space, inflow: Inflow, bytes: u64) -> Result<(), Refusal> {
+        // A key that arrives in pieces cannot stop once it has begun to merge.
+        let needed_bytes = space.floor_for(inflow) + self.staged_bytes() + COPIES * bytes;
+        let unflushed_bytes = self.bookings.unflushed();
+        if space.free_bytes >= needed_bytes + COPIES * unflushed_bytes {
+            return Ok(());
+        }
+        let gain_bytes_min = space.own_bytes() / GAIN_SHARE_MIN;
+        let fits_later = space.free_bytes + self.spare_log_bytes() >= needed_bytes + unflushed_bytes + gain_bytes_min;
+        Err(if fits_later { Refusal::Busy } else { Refusal::DiskFull })
+    }
+}
