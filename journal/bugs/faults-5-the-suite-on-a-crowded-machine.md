@@ -34,9 +34,14 @@ A trace of the simulated case showed the first, which the earlier guess had miss
 
 **Cost.** Not measured. A small cluster's timeline has up to 216 steps where it had 27 to 108, and a new link's first word between depots is up to five times as large.
 
-**What is left.** Of four `removal` rounds since, one refused six reads of one tag that had waited from 51.7 s on. It was not traced, and has no test: the simulated case passes.
-Words to and from ships still have their dates joined, which would fit. A large cluster keeps the wide steps and joined dates. And a read whose pipeline has used up its time is refused as soon as its key is due, which can be before the 55th second. That is known only from the code: no run has shown it, and no test was written.
-Dating a cell's own writes 2.5 s later was weighed and not built: it spends the margin, and does nothing for writes that are passed on.
+**A third cause.** Of four `removal` rounds since, one refused six reads of one tag that had waited from 51.7 s on. A ship that turns to a new home tells it of a whole minute's writes too, and that word still had its dates joined over 2.5 s.
+`dates::a_ships_first_word_to_a_new_home_makes_no_write_due_with_older_ones` in `links` shows it. A ship's first word for a span now keeps its dates, up to 2,048 dots. The round itself was not traced, so this only fits it.
+
+**What is left.** In 20 simulated drains with round trips of 40 and 240 ms, the first read waited after 53 to 54 s, or none did. So a client that waits for under 2 s can still be refused just before the 55th second, and a read whose pipeline has used up its time as soon as its key is due.
+A large cluster keeps the wide steps and joined dates. Two ways further were weighed and not built:
+
+- Dating a cell's own writes at 58 s does nothing for writes that a hub has passed on, and those fall due first in a drain.
+- A margin of under 5 s would hold for any wait. But the suite itself allows a returning link 5 s, and two links that each trail by 2 s would use it up. That would trade a refusal for an old value.
 
 ## `overload`
 

@@ -183,7 +183,7 @@ impl Cell {
 
 impl Process {
     /// Whether any part of it wants a link to this cell.
-    pub(crate) fn wants(&self, cell: &CellId) -> bool {
+    pub fn wants(&self, cell: &CellId) -> bool {
         [&self.dials, &self.forwards_to, &self.listens_to].iter().any(|wanted| wanted.contains(cell))
     }
 

@@ -236,6 +236,9 @@ impl World {
         self.process(cell).words_await_history = step.on_history;
         step.messages.into_iter().for_each(|(link, word)| self.send_over(cell, link, SimLane::Goals, word));
         step.has_work_for_keys.then(|| self.run_soon(cell, Task::KEYS));
+        if step.has_work_for_mesh {
+            self.run_soon(cell, Task::Mesh);
+        }
         self.run_again(cell, Task::WORDS, step.again);
         let shunned = self.peers_of(cell, step.failures.iter().map(|(link, _)| *link));
         shunned.into_iter().for_each(|peer| self.close_end(cell, peer));

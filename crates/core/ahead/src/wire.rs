@@ -18,7 +18,7 @@ pub(crate) enum Message {
 /// A message on the lane for goals.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Word {
-    /// What a cell says first.
+    /// What a cell says first. Any later one only keeps the link from falling silent.
     Greeting(Tenure),
     Holdings(Holdings),
     Inventory(Inventory),

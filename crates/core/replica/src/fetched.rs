@@ -49,6 +49,16 @@ impl Replica {
         self.unheard.lock().clone()
     }
 
+    /// Sets what [`Self::pressing`] gives. Only reading ahead knows when writes are due.
+    pub fn set_pressing(&self, spans: Spans) {
+        *self.pressing.lock() = spans;
+    }
+
+    /// Where this cell or its home lacks writes that reads must show, now or within seconds.
+    pub fn pressing(&self) -> Spans {
+        self.pressing.lock().clone()
+    }
+
     /// Sets what [`Self::merge_fetched`] calls. Only reading ahead has the keys.
     pub fn merge_fetched_by(&self, merge: impl Fn(&Span, Now) -> Result<bool, Refusal> + Send + Sync + 'static) {
         assert!(self.health.fetched_merger.set(Box::new(merge)).is_ok(), "one overlay has a replica's fetched keys");

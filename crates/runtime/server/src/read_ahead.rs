@@ -213,6 +213,9 @@ impl Driver {
             tracing::warn!(?age, cell, is_passed_on, is_lost, "default reads wait for a replica's word");
         }
         step.has_work_for_keys.then(|| self.keys_waker.wake_by_ref());
+        if step.has_work_for_mesh {
+            self.syncer.note_flow_change();
+        }
         step
     }
 

@@ -224,6 +224,11 @@ impl Syncer {
         self.0.pending_changed.clone()
     }
 
+    /// Wakes whoever waits for [`Self::flow_changed`].
+    pub(crate) fn note_flow_change(&self) {
+        self.0.flow_changed.notify_one();
+    }
+
     pub(crate) async fn flow_changed(&self) {
         self.0.flow_changed.notified().await;
     }

@@ -4,6 +4,7 @@
 
 mod churn;
 mod moves;
+mod silent_depots;
 mod small_cells;
 mod squalls;
 mod voyage;

@@ -51,6 +51,7 @@ struct Squall {
     /// Since when a read has waited, by cell and tag.
     waiting: BTreeMap<(usize, usize), Duration>,
     tick_count: usize,
+    read_time_max: Duration,
 }
 
 impl Squall {
@@ -68,7 +69,8 @@ impl Squall {
         sim.all().for_each(|cell| sim.start(cell));
         sim.command(Change::Balance(false));
         let (cut, crawling, restarted, waiting) = Default::default();
-        let mut new = Self { sim, mode, cut, crawling, restarted, waiting, tick_count: 0 };
+        let mut new =
+            Self { sim, mode, cut, crawling, restarted, waiting, tick_count: 0, read_time_max: READ_TIME_MAX };
         // A new cluster has a minute of grace. By its end, the dates of an early backlog between the depots have passed.
         while new.sim.now < seconds(80) {
             if new.sim.now == seconds(8) {
@@ -122,7 +124,7 @@ impl Squall {
                 || process.ahead.poll_current(&[key.as_bytes()], read, now) == Poll::Ready(Freshness::Current)
             {
                 self.waiting.remove(&(cell, tag));
-            } else if now.uptime >= since + READ_TIME_MAX {
+            } else if now.uptime >= since + self.read_time_max {
                 let waits = process.ahead.totals().waits_by_cause();
                 return Err(format!("{} refuses a read of {key} from {since:?}: {waits:?}", process.spec.name));
             }
@@ -266,7 +268,9 @@ fn a_drained_depots_backlog_refuses_no_default_read_in_its_first_55_seconds() {
     (0..DEPOTS).into_par_iter().for_each(|depot| {
         // A play goes on for 4 s after its last event.
         let events = [(0, Event::Crawl(depot)), (4000, Event::Drain(depot)), (51_000, Event::Crawl(depot))];
-        Squall::new(Mode::Merged, 3, TICK).play(&events).unwrap();
+        // Some clients wait for less than 2 s.
+        let read_time_max = Duration::from_millis(1500);
+        Squall { read_time_max, ..Squall::new(Mode::Merged, 3, TICK) }.play(&events).unwrap();
     });
 }
 

@@ -19,6 +19,7 @@ const KEYS: usize = 300;
 const BYTES_PER_SECOND: u64 = 30;
 const FOR_EVER: Duration = Duration::from_hours(1);
 const READ_TIME_MAX: Duration = Duration::from_millis(2700);
+const LANES: &[SimLane] = &[SimLane::Control, SimLane::SyncControl, SimLane::Goals, SimLane::Fetch, SimLane::SyncBulk];
 
 pub fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
@@ -45,6 +46,10 @@ pub struct Voyage {
     /// The ship's links so far.
     last_link: u64,
     held_lanes: &'static [SimLane],
+    /// For how long an idle link is silent between two pings.
+    pub ping_gap: Duration,
+    /// A cell that neither sends nor reads, though its links have not ended.
+    pub frozen: Option<usize>,
 }
 
 impl Voyage {
@@ -61,7 +66,8 @@ impl Voyage {
         // Only reads fetch keys, so each read finds one that has yet to come.
         sim.cells.iter().for_each(|cell| cell.ahead.rest_until(FOR_EVER));
         sim.command(Change::Balance(false));
-        let mut new = Self { sim, answered: 0, readers: Vec::new(), keys_read: 0, last_link: 0, held_lanes };
+        let (answered, readers, keys_read, last_link, ping_gap, frozen) = Default::default();
+        let mut new = Self { sim, answered, readers, keys_read, last_link, held_lanes, ping_gap, frozen };
         new.pass(seconds(15));
         new.write_all(BYSTANDER);
         new.pass(seconds(15));
@@ -116,7 +122,7 @@ impl Voyage {
     }
 
     /// Lets the backlog cross at full speed. Within a minute all moves must have ended, and all links have caught up.
-    pub fn end(mut self) {
+    pub fn end(&mut self) {
         self.last_link = u64::MAX;
         for cell in self.sim.cells[SHIP].ends.keys().copied().collect_vec() {
             self.sim.cells[SHIP].ends[&cell].link.set_rate_limit(None);
@@ -139,8 +145,14 @@ impl Voyage {
     fn follow_links(&mut self) {
         let (now, last_link) = (self.sim.now, self.last_link);
         for (cell, peer) in self.sim.links().filter(|(cell, peer)| self.sim.has_way(*peer, *cell)).collect_vec() {
+            if self.frozen.is_some_and(|frozen| [cell, peer].contains(&frozen)) {
+                self.sim.hold_back(peer, cell, LANES, now + FOR_EVER);
+                continue;
+            }
+            // Whatever arrives is acknowledged.
+            let acknowledged_at = self.sim.cells[peer].ends.get(&cell).map_or(Duration::ZERO, |end| end.heard_at);
             let end = self.sim.cells[cell].ends.get_mut(&peer).unwrap();
-            end.heard_at = now;
+            end.heard_at = if now >= end.heard_at + self.ping_gap { now } else { end.heard_at.max(acknowledged_at) };
             if peer == SHIP && end.connection > last_link {
                 self.last_link = self.last_link.max(end.connection);
                 self.sim.cells[SHIP].ends.get(&cell).inspect(|end| end.link.set_rate_limit(Some(BYTES_PER_SECOND)));
@@ -151,7 +163,7 @@ impl Voyage {
 
     fn poll_reader(&mut self, number: usize) {
         let Reader { cell, mode, ref key, since } = self.readers[number];
-        let Some(waited) = self.sim.now.checked_sub(since) else { return };
+        let Some(waited) = self.sim.now.checked_sub(since).filter(|_| self.frozen != Some(cell)) else { return };
         let (process, now, keys) = (&self.sim.cells[cell], self.sim.clock(cell), [key.as_bytes()]);
         let read = Read { mode, since: now.uptime.saturating_sub(waited), reader: number as u64, waker: Waker::noop() };
         let is_current = process.view().serves(Position::of(keys[0]))

@@ -6,6 +6,7 @@ use std::time::Duration;
 use cellmesh_crdt::{Knowledge, Spans, without};
 
 use super::backlog::Slow;
+use super::dating::ExactDots;
 use super::doubts::{DoubtsOutline, Kind};
 use super::ledger::{Report, Told};
 use super::news::News;
@@ -184,8 +185,13 @@ impl Announcer {
         }
         let all = Knowledge::joined(losses.iter().map(|(_, writes)| &writes.0).chain([&told]));
         let (is_in_core, timeline) = (to.link.is_in_core(), &reach.timeline);
-        let mut dates = news.dating.dates(&all, [&confirmed, &self.told], is_in_core);
-        dates.extend(news.dating.dates(&stragglers, [&self.stragglers.1, &timeline.dated.due], is_in_core));
+        let exact = match () {
+            () if is_in_core => ExactDots::IN_CORE,
+            () if to.link.is_uplink() && !without(&spans, &self.spans).is_empty() => ExactDots::FIRST_WORD,
+            () => ExactDots::NONE,
+        };
+        let mut dates = news.dating.dates(&all, [&confirmed, &self.told], exact);
+        dates.extend(news.dating.dates(&stragglers, [&self.stragglers.1, &timeline.dated.due], exact));
         self.stragglers =
             (reach.stragglers.count, Knowledge::joined([&self.stragglers.1.over(spans.iter()), &stragglers]));
         // A new home passes on what it has been filled with, and a peer may have forgotten an age that this cell has not.

@@ -13,9 +13,18 @@ use crate::knowledge::Packed;
 
 /// A word that has more dates gives those that lie close together the earliest of them. Lateness would otherwise make words dearer.
 const EXACT_DATES_MAX: usize = 4;
-/// Between core cells it does so only if they have more dots than this. A new home is told of a whole minute's writes, and passes
-/// their dates on to cells that lack only the last.
-const EXACT_DOTS_MAX: usize = 8192;
+
+/// How many dots a word's dates may have and still stay apart. A new home is told of a whole minute's writes, and passes their
+/// dates on to cells that lack only the last.
+#[derive(Clone, Copy)]
+pub(super) struct ExactDots(usize);
+
+impl ExactDots {
+    pub const IN_CORE: Self = Self(8192);
+    /// A field cell's line is thin, so only its first word for a span gets any.
+    pub const FIRST_WORD: Self = Self(2048);
+    pub const NONE: Self = Self(0);
+}
 
 /// One step of a schedule, in a piece of a stretch or all over it.
 struct Step {
@@ -136,7 +145,7 @@ impl<'a> Dating<'a> {
     }
 
     /// The time until each of these writes is due, but for those that one of `dated` covers.
-    pub fn dates(&self, writes: &Knowledge, dated: [&Knowledge; 2], is_in_core: bool) -> Vec<Dated> {
+    pub fn dates(&self, writes: &Knowledge, dated: [&Knowledge; 2], exact: ExactDots) -> Vec<Dated> {
         let (mut dates, mut stretches) = (BTreeMap::<Duration, ByPlace>::new(), self.stretches.borrow_mut());
         let mut add = |time_left, Span { start, end }, dots: Vec<Dot>| {
             dates.entry(time_left).or_default().entry((start, end)).or_default().extend(dots);
@@ -156,7 +165,7 @@ impl<'a> Dating<'a> {
             }
         }
         let dot_count = || dates.values().flat_map(ByPlace::values).map(Vec::len).sum::<usize>();
-        let is_exact = dates.len() <= EXACT_DATES_MAX || (is_in_core && dot_count() <= EXACT_DOTS_MAX);
+        let is_exact = dates.len() <= EXACT_DATES_MAX || (exact.0 > 0 && dot_count() <= exact.0);
         let width = if is_exact { Duration::ZERO } else { self.config.lag() };
         let pack = |places: ByPlace| {
             let mut writes = Knowledge::default();
@@ -179,8 +188,11 @@ mod tests {
         let writes =
             |sequence| Knowledge::from(vec![(RING.clone(), Vector::from_iter([Dot { actor: Actor(1), sequence }]))]);
         (1..=60).for_each(|step| schedule.add(config.tick() * step, &writes(step.into()), &config));
-        let dates =
-            Dating::new(&schedule, &config, Duration::ZERO).dates(&writes(60), [&Knowledge::default(); 2], false);
+        let dates = Dating::new(&schedule, &config, Duration::ZERO).dates(
+            &writes(60),
+            [&Knowledge::default(); 2],
+            ExactDots::NONE,
+        );
         assert_eq!(dates.len(), 10);
         for step in 1..=60 {
             let (told, _) = dates.iter().find(|(_, due)| due.0.covers_all(&writes(step.into()))).expect("it is dated");

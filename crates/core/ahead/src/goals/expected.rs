@@ -36,7 +36,7 @@ impl Holdings {
 #[derive(Default)]
 pub(super) struct Expected {
     pub spans: Spans,
-    has_heard: bool,
+    pub has_heard: bool,
     pub held: Spans,
     unplaced: Spans,
     pub is_unsettled: bool,
@@ -85,6 +85,11 @@ impl Expected {
     /// What the peer holds, and no core cell speaks for there.
     pub fn unplaced(&self) -> &Spans {
         &self.unplaced
+    }
+
+    /// All that the link may come to sync, however long that has been so.
+    pub fn open(&self) -> &Spans {
+        &self.open.0
     }
 
     /// When the next of the spans that the peer has just placed needs its word no longer.

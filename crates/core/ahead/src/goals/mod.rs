@@ -23,6 +23,7 @@
 mod announce;
 mod arrears;
 mod backlog;
+mod barren;
 mod blanks;
 mod darkness;
 mod dating;

@@ -8,6 +8,7 @@ use cellmesh_crdt::{Knowledge, RING, Spans, without};
 use cellmesh_replica::Replica;
 
 use super::arrears::Arrears;
+use super::barren::Barren;
 use super::blanks::Blanks;
 use super::doubts::{Doubts, DoubtsOutline, Kind};
 use super::ledger::{Hiding, Ledger};
@@ -58,6 +59,7 @@ pub(crate) struct Reach {
     /// The spans of this cell's failing links, and until when they count. Other links take them up only once those have ended.
     pub(super) failing: (Spans, Duration),
     severed: Severed,
+    barren: Barren,
     /// What its uplinks will not take up, for its daily quota.
     pub(super) paused: Spans,
     /// The doubts that this cell raises towards all its peers, and those together with each link's lateness.
@@ -120,7 +122,11 @@ impl Reach {
             if source.is_failing(now) || (source.has_ended && !had_ended) {
                 self.severed.note(source, &config, now);
             }
+            if source.has_ended && !had_ended {
+                self.barren.note_held(source);
+            }
             source.note_lost_words(&mut self.ledger, now);
+            source.note_yield(&mut self.barren, &mut self.ledger, known, now);
             source.note_losses(&mut self.losses, known, now);
         }
         self.gather_stragglers(now);
@@ -139,12 +145,15 @@ impl Reach {
         self.find_unheard(accepted, now);
         let hiding = self.hiding(now);
         self.ledger.expire(&hiding, now);
-        if self.losses.expire(&hiding.anywhere, &config, now) {
+        // A run of links that never speak says nothing of what an earlier one had named.
+        let hidden = self.ledger.hidden_words(&hiding);
+        let or_late = |words: &Expiries| hiding.anywhere.iter().chain(words.iter()).collect::<Expiries>();
+        if !self.losses.is_empty() && self.losses.expire(&or_late(&self.lost_words), &config, now) {
             self.timeline.retain(&Knowledge::joined([&**known, &named, &self.losses.whole()]));
         }
         self.await_recalled(accepted, &named, now);
         let mut outlook = Outlook { writes: named, words: self.words.clone() };
-        self.losses.add_hidden(&mut outlook.writes, &hiding.anywhere, &config);
+        self.losses.add_hidden(&mut outlook.writes, &or_late(&hidden), &config);
         self.in_reach = outlook.writes.clone();
 
         let (lost, schedules) = (self.lost(), [&self.timeline.dated, &self.timeline.guessed]);
@@ -165,7 +174,7 @@ impl Reach {
             unheard: self.unheard_merged.clone(),
             late: self.unheard_strict.clone(),
             outlook: Outlook { words: outlook.words.over(accepted), ..outlook },
-            hidden: self.ledger.hidden_words(&hiding).over(accepted).later_by(config.lost_word_grace()),
+            hidden: hidden.over(accepted).later_by(config.lost_word_grace()),
             lost: Outlook { words: lost.words.later_by(config.lost_word_grace()), ..lost },
             slow: self.slow(),
             arrears,
@@ -232,7 +241,7 @@ impl Reach {
         let mut holdings = Holdings::new(accepted, &timely, is_unsettled || may_turn || timely != placed, hears);
         holdings.relays = self.relays();
         (holdings != *self.holdings).then(|| self.holdings = holdings.into());
-        self.raise_doubts(accepted, now);
+        self.raise_doubts(accepted, &lost, now);
     }
 
     /// Whether it is a field cell that syncs any span over two links.
@@ -247,9 +256,12 @@ impl Reach {
         })
     }
 
-    /// Gathers the doubts that this cell raises, and all the words that are missing.
-    fn raise_doubts(&mut self, accepted: &Spans, now: Duration) {
-        let (severed, expiry) = (self.severed.follow(&self.sources, &self.config, now), now + self.config.word_life());
+    /// Gathers the doubts that this cell raises, and all the words that are missing. `lost` is where writes that may be due
+    /// have gone out of reach.
+    fn raise_doubts(&mut self, accepted: &Spans, lost: &Spans, now: Duration) {
+        let (config, expiry) = (&self.config, now + self.config.word_life());
+        let coming = &self.severed.turning(&self.sources, config, now) | &self.barren.follow(config, now);
+        let severed = &self.severed.follow(&self.sources, config, now) | &(&coming & lost);
         self.common_doubts = self.ledger.astray(now);
         self.common_doubts.raise(Kind::Late, &(&severed & accepted), expiry);
         self.common_doubts.raise(Kind::Unsettled, &self.failing.0, expiry);
@@ -281,6 +293,11 @@ impl Reach {
     /// Where the replica lacks writes that are due.
     pub(super) fn overdue(&self, known: &Knowledge, now: Duration) -> Spans {
         self.timeline.overdue(&self.in_reach, known, now)
+    }
+
+    /// Where it lacks writes that are due by then, in reach or just out of it.
+    pub(super) fn lacked_and_due(&self, known: &Knowledge, time: Duration) -> Spans {
+        if self.lacks_any() { self.timeline.overdue(&self.lacked(), known, time) } else { Spans::new() }
     }
 
     /// The writes in reach, and those that still have their age if they come back.

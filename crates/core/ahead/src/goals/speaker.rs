@@ -18,7 +18,7 @@ use super::news::News;
 use super::overdue::Overdue;
 use super::own::Own;
 use super::reach::Outline;
-use super::{Holdings, Offers, Reach, Source, Tenures};
+use super::{Holdings, Offers, Reach, Source, Tenure, Tenures};
 use crate::wire::Word;
 use crate::{Config, LinkMessage, Neighbor, ReadAhead, WordsStep};
 
@@ -47,6 +47,8 @@ struct Channel {
     has_told_inventory: bool,
     /// Packed words, in order.
     unsent: Vec<Bytes>,
+    /// When the last of them left.
+    spoke_at: Duration,
 }
 
 impl Channel {
@@ -106,6 +108,9 @@ pub(crate) struct Speaker {
     unread: Vec<LinkMessage>,
     /// When an expired word may next be reported.
     report_at: Duration,
+    /// Where this cell or a peer lacks writes that are nearly due, and when that is next worked out.
+    pressing: Spans,
+    pressing_at: Duration,
 }
 
 impl Speaker {
@@ -158,6 +163,10 @@ impl Speaker {
             self.tick_at = if ticks { uptime + config.tick() } else { self.tick_at };
             (self.has_news || ticks).then(|| self.announce(replica, neighbors, uptime));
         }
+        if ticks {
+            step.has_work_for_mesh = self.find_pressing(replica, neighbors, uptime);
+            self.keep_links_heard(replica, neighbors, uptime);
+        }
         if ticks && uptime >= self.report_at {
             step.expired_word = self.reach.expired_word(uptime);
             step.expired_word.inspect(|_| self.report_at = uptime + config.patience());
@@ -166,6 +175,7 @@ impl Speaker {
             step.has_work_for_keys = self.publish_offers(ahead) || has_lost_link;
         }
         for (link, channel) in &mut self.channels {
+            channel.spoke_at = if channel.unsent.is_empty() { channel.spoke_at } else { uptime };
             step.messages.extend(channel.unsent.drain(..).map(|word| (*link, word)));
         }
         let pause = Some(config.pause(neighbors.len())).filter(|pause| !pause.is_zero());
@@ -201,7 +211,7 @@ impl Speaker {
         let word = channel(&mut self.channels, from).read(bytes)?;
         let Reach { sources, timeline, ledger, .. } = &mut self.reach;
         let source = sources.get_mut(&from.id).expect("every link is a source");
-        self.has_heard = true;
+        self.has_heard |= !matches!(word, Word::Greeting(_)) || source.is_new;
         match word {
             Word::Greeting(tenure) => source.handle_greeting(tenure),
             Word::Holdings(said) => source.handle_holdings(said, now),
@@ -289,7 +299,42 @@ impl Speaker {
             if self.reach.sources[&from.id].withholds(now) {
                 self.shunned.insert(from.link.source(), now + self.reach.config.merged);
             }
-            step.failures.extend(self.shunned.contains_key(&from.link.source()).then_some((from.id, Error::Withheld)));
+            if self.shunned.contains_key(&from.link.source()) {
+                self.reach.sources.get_mut(&from.id).expect("every link is a source").is_shunned = true;
+                step.failures.push((from.id, Error::Withheld));
+            }
+        }
+    }
+
+    /// Returns whether the mesh must hear of it.
+    fn find_pressing(&mut self, replica: &Replica, neighbors: &[Neighbor], now: Duration) -> bool {
+        if now < self.pressing_at {
+            return false;
+        }
+        let (reach, soon) = (&self.reach, now + self.reach.config.gap());
+        self.pressing_at = now + reach.config.lag();
+        let mut pressing = reach.lacked_and_due(&self.known, soon);
+        for to in neighbors.iter().filter(|to| to.link.is_uplink()) {
+            let told = &self.channels[&to.id].announcer.told;
+            if !told.is_empty() {
+                pressing.extend(reach.timeline.overdue(told, &to.link.confirmed(), soon));
+            }
+        }
+        let has_changed = std::mem::replace(&mut self.pressing, pressing) != self.pressing;
+        if has_changed {
+            replica.set_pressing(self.pressing.clone());
+        }
+        has_changed && neighbors.iter().any(|to| to.link.is_uplink())
+    }
+
+    /// An idle link is silent between two pings for as long as one that is down. So while reads may come to depend on one, this
+    /// cell says something now and then, which the network acknowledges. A second greeting means nothing else.
+    fn keep_links_heard(&mut self, replica: &Replica, neighbors: &[Neighbor], now: Duration) {
+        for to in neighbors.iter().filter(|to| !self.pressing.is_empty() && !to.link.is_to_holder()) {
+            let channel = channel(&mut self.channels, to);
+            if channel.unsent.is_empty() && now >= channel.spoke_at + self.reach.config.lag() {
+                channel.send(&Word::Greeting(Tenure::default()), replica);
+            }
         }
     }
 
@@ -345,7 +390,7 @@ impl Speaker {
         let next = if self.own.is_cut_up() { self.tick_at } else { step.rest_until.max(now) };
         let due_at = if self.has_news || self.has_heard {
             next
-        } else if (!is_linked || has_said_all()) && reach.is_idle() {
+        } else if (!is_linked || has_said_all()) && reach.is_idle() && self.pressing.is_empty() {
             return (step.on_history, step.again) = (is_linked, reach.next_missed_ping(now));
         } else {
             self.tick_at

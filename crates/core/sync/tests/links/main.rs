@@ -1,10 +1,12 @@
 //! Links and reading ahead in the simulator's world.
 
 mod ahead;
+mod barren;
 mod bounds;
 mod bulk_reads;
 mod costs;
 mod crowds;
+mod dates;
 mod doubts;
 mod faults;
 mod forgotten;

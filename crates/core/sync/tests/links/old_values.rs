@@ -102,19 +102,24 @@ fn a_home_that_restarts_after_its_disk_has_failed_gets_no_new_minute() {
     restart_behind_an_overdue_backlog(everything(), Fault::FailingSync);
 }
 
+#[test]
+fn a_home_that_restarts_after_its_disk_has_failed_gets_no_new_minute_from_a_writer_whose_neighbour_was_back_first() {
+    restart_between_a_neighbour_and_the_writer(Fault::FailingSync, false);
+}
+
 /// A known bug: see `journal/bugs/zsync-1-a-restart-forgets-what-was-due.md`.
 #[test]
 #[should_panic(expected = "Merged at")]
-fn a_home_that_restarts_after_its_disk_has_failed_gets_no_new_minute_from_a_writer_whose_neighbour_was_back_first() {
-    restart_between_a_neighbour_and_the_writer(Fault::FailingSync);
+fn nor_does_it_if_that_writer_has_restarted_too() {
+    restart_between_a_neighbour_and_the_writer(Fault::FailingSync, true);
 }
 
 #[test]
 fn a_home_that_restarts_gets_no_new_minute_from_a_writer_whose_neighbour_was_back_first() {
-    restart_between_a_neighbour_and_the_writer(Fault::None);
+    restart_between_a_neighbour_and_the_writer(Fault::None, false);
 }
 
-fn restart_between_a_neighbour_and_the_writer(fault: Fault) {
+fn restart_between_a_neighbour_and_the_writer(fault: Fault, restarts_writer: bool) {
     let [key] = late();
     let mut net = calm(&key);
     let neighbour = net.add_cell();
@@ -131,6 +136,9 @@ fn restart_between_a_neighbour_and_the_writer(fault: Fault) {
     hold_backlog(&mut net, neighbour, FAR);
     net.run(seconds(65));
     [HOME, neighbour].into_iter().for_each(|cell| net.cut(cell, FAR));
+    if restarts_writer {
+        net.restart(SHIP, net.cells[SHIP].disk.clone());
+    }
     net.cells[FAR].set_fault(Fault::None);
     net.restart(FAR, net.cells[FAR].disk.clone());
     net.connect(SHIP, FAR);
