@@ -9,9 +9,11 @@ Merges could even go 40% into the reserve at which clients' writes stop. That su
 | --- | --- |
 | fetched keys and receipts | They stop a little later than frames, so reads go on for a while after merging has stopped. One that cannot be merged is given to a home, as on a full disk. |
 | a large value's pieces | They lie in the spool before any frame exists. A value that does not fit is thrown away as it arrives, and rejected. Leaving it on offer would never show that it has been deleted since. |
-| a key on the stage | It cannot stop once it is shut, so its pieces count twice from their arrival. |
+| a key on the stage | It cannot stop once it is shut, so its pieces count twice from their arrival, and its merge waits for the log to shrink. Without that wait, hashes of 90 MB left 2 MB of 250 free for a moment. |
+| compactions | What one may copy counts as taken: all the store's tables, up to 16 memtables. Values of 1 KiB or more lie outside those. |
+| stowed lots and fills | They need 4 GiB free. At first they only had to fit, and the compaction that later copied them all at once filled the disk, so that own writes were refused. |
 | the log's segments | They shrink as they do on a nearly full disk. |
-| garbage | Any disk with under 19% or 1.9 GiB free reclaims it at once, so that a deletion or a release lets merging go on. |
+| garbage | Any disk with under 19% or 1.9 GiB free, beside what a compaction may copy, reclaims it at once, so that a deletion or a release lets merging go on. |
 
 | option | why not |
 | --- | --- |
@@ -20,6 +22,6 @@ Merges could even go 40% into the reserve at which clients' writes stop. That su
 
 **Showing it.** A link's backlog is the time that the line needs, which is nearly nothing on a fast one, and leaves out what has been sent and waits at the peer. So a home now also shows a field cell as `merging` once it has lacked a write for five readings.
 
-**Not held.** The store's own compactions may take from the room for a moment. A request that a dark neighbour forwards is this cell's own write: refusing it would also refuse the repeat of a token that has run.
+**Not held.** A request that a dark neighbour forwards is this cell's own write: refusing it would also refuse the repeat of a token that has run.
 
 **Tests.** `own_room` in `cells`, on a disk of 96 MiB. Without the rule, others' writes left 2.9 to 6.2 MB of the 10 MB.

@@ -17,6 +17,8 @@ const DISK_SHARE: u64 = 10;
 const BYTES_MAX: u64 = 1 << 30;
 /// The log is freed for others' writes only if that gains this part of the room, since clients' writes wait meanwhile.
 const GAIN_SHARE_MIN: u64 = 64;
+/// More than the room, with the most that a store copies at once.
+const AMPLE_BYTES: u64 = 4 << 30;
 
 /// How other cells' writes come.
 #[derive(Clone, Copy, Debug)]
@@ -69,9 +71,19 @@ impl Replica {
             .is_none_or(|space| self.check_room_for_others(space, inflow, bytes as u64) != Err(Refusal::DiskFull))
     }
 
-    /// The same, with the log as it is.
-    pub(crate) fn has_room_for_others_now(&self, bytes: usize) -> bool {
-        self.guarded_space().is_none_or(|space| self.check_room_for_others(space, Inflow::Merged, bytes as u64).is_ok())
+    /// Whether so much of them may go to the store as sorted files. It later copies many of those in one go.
+    pub(crate) fn may_ingest(&self, bytes: u64) -> bool {
+        self.guarded_space().is_none_or(|space| space.free_bytes >= AMPLE_BYTES + bytes)
+    }
+
+    /// Has a key that is shut wait for the log to shrink, if its merge would otherwise take from the room. It never stops.
+    pub(crate) fn pace_shut_key(&self) -> Result<(), Refusal> {
+        let unflushed_bytes = self.bookings.unflushed();
+        let is_due = |space: Space| {
+            space.free_bytes < space.floor_for(Inflow::Merged) + COPIES * unflushed_bytes
+                && unflushed_bytes >= space.own_bytes() / GAIN_SHARE_MIN
+        };
+        if self.guarded_space().is_some_and(is_due) { Err(self.await_shrinking()) } else { Ok(()) }
     }
 
     /// Books the room for what comes ahead of frames, if that leaves the cell its own.
@@ -105,6 +117,8 @@ impl Replica {
         // A key that arrives in pieces cannot stop once it has begun to merge.
         let needed_bytes = space.floor_for(inflow) + self.staged_bytes() + COPIES * bytes;
         let unflushed_bytes = self.bookings.unflushed();
+        let is_ample = space.free_bytes >= needed_bytes + COPIES * unflushed_bytes + AMPLE_BYTES;
+        let needed_bytes = needed_bytes + if is_ample { 0 } else { self.cache.backing.store.upkeep_bytes() };
         if space.free_bytes >= needed_bytes + COPIES * unflushed_bytes {
             return Ok(());
         }

@@ -68,6 +68,11 @@ impl StoreConfig {
         [self.memtable_bytes().max(4 * MIB), (4 * self.memtable_bytes()).max(32 * MIB)].map(|bytes| bytes as u64)
     }
 
+    /// About the most that one compaction takes in: the first level and the flushed files, or a file and those below it.
+    pub(crate) fn compaction_bytes_max(&self) -> u64 {
+        4 * self.first_level_bytes()[1]
+    }
+
     /// What suits flushes like this one, in a store of this size.
     pub(crate) fn first_level(&self, items: Written, payloads: Written, stored_bytes: u64) -> FirstLevel {
         let is_large = items.rows as usize >= self.memtable_bytes() / LARGE_FLUSH_BYTES_PER_ROW

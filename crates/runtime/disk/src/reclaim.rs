@@ -9,7 +9,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use cellmesh_replica::{StorageError, Table};
+use cellmesh_replica::{StorageError, Store, Table};
 use rocksdb::{BottommostLevelCompaction, CompactOptions};
 
 use crate::aside::names_in;
@@ -81,7 +81,7 @@ impl Reclaimer {
     fn due_sweep(&mut self, store: &RocksStore) -> Result<Option<Sweep>, StorageError> {
         self.payloads += store.take_flushed(Table::Payloads);
         self.items += store.take_flushed(Table::Items);
-        let (free_bytes, is_short) = (free_bytes(&self.folder)?, is_short_of_room(&self.folder));
+        let (free_bytes, is_short) = (free_bytes(&self.folder)?, is_short_of_room(&self.folder, store.upkeep_bytes()));
         let [all_bytes, garbage_bytes, rows] =
             ["rocksdb.live-blob-file-size", "rocksdb.live-blob-file-garbage-size", "rocksdb.estimate-num-keys"]
                 .map(|name| store.property(Table::Payloads, name));

@@ -94,8 +94,8 @@ pub(crate) fn space_of(folder: &Path) -> io::Result<Space> {
 }
 
 /// Whether a field cell with this disk would soon merge no more. Room that can be given back is then worth any work.
-pub(crate) fn is_short_of_room(folder: &Path) -> bool {
-    space_of(folder).is_ok_and(|space| space.free_bytes < space.floor_for(Inflow::Merged) / 2 * 3)
+pub(crate) fn is_short_of_room(folder: &Path, upkeep_bytes: u64) -> bool {
+    space_of(folder).is_ok_and(|space| space.free_bytes < space.floor_for(Inflow::Merged) / 2 * 3 + upkeep_bytes)
 }
 
 /// Whether so many more bytes would leave the reserve free.

@@ -107,6 +107,7 @@ impl Replica {
                 break;
             }
             self.check_writable()?;
+            self.pace_shut_key()?;
             if let Some(piece) = self.saved_piece(id, index, &strip)? {
                 self.merge_into_shut_key(&piece, Source(strip.source))?;
                 unit_count += piece.keys.iter().map(|delta| delta.units.len()).sum::<usize>();

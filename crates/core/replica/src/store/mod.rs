@@ -107,6 +107,11 @@ pub trait Store: Rows {
     /// Whether it has so much to compact that more files would hold up batches.
     fn is_behind(&self) -> bool;
 
+    /// The most that its upkeep may copy at once, before it frees the originals.
+    fn upkeep_bytes(&self) -> u64 {
+        0
+    }
+
     /// The rows as they are now.
     fn snapshot(&self) -> Box<dyn Rows>;
 
