@@ -4,14 +4,16 @@
 //! its share of the ring. It lists that beside what it leads until a scan has come to it and scans have paused, also across a restart.
 //! No request says which scan it belongs to. But while some cells have been walked more often than others, one may be resting.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{CellId, Spans};
 use cellmesh_map::Stretch;
 use cellmesh_replica::{Lsn, Note, Refusal, Replica, StorageError};
 use itertools::Itertools;
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 
 use super::{Layout, relay};
 use crate::connection::Port;
@@ -21,6 +23,7 @@ use crate::wire::Walks;
 use crate::work::{Executor, Work};
 
 const NOTE: &[u8] = b"scan-share1";
+const SHARED_OUT_NOTE: &[u8] = b"scan-shared-out1";
 /// A scan that begins after no cell has had one for this long finds the earlier ones ended.
 const PAUSE: Duration = Duration::from_secs(75);
 /// How often a cell says that a scan goes on there.
@@ -50,17 +53,16 @@ struct State {
     told: Option<(u64, Duration)>,
     /// All that it has shared out to each other cell, whose disk may go back before that.
     shared_out: BTreeMap<CellId, Spans>,
-    /// Whether it has asked the others for the same since its start.
-    has_recalled: bool,
+    /// What its note has of that.
+    saved_shared_out: BTreeMap<CellId, Spans>,
+    /// The cells that have told it the same since its start.
+    recalled: BTreeSet<CellId>,
 }
 
 impl Scans {
     pub fn open(replica: &Replica) -> Result<Self, Refusal> {
-        let share = replica.note(NOTE)?.map(|note| postcard::from_bytes(&note)).transpose();
-        Ok(Self(Mutex::new(State {
-            share: share.map_err(StorageError::from)?.unwrap_or_default(),
-            ..State::default()
-        })))
+        let (share, shared_out) = (saved(replica, NOTE)?, saved::<BTreeMap<_, _>>(replica, SHARED_OUT_NOTE)?);
+        Ok(Self(Mutex::new(State { share, saved_shared_out: shared_out.clone(), shared_out, ..State::default() })))
     }
 
     /// Returns the walks before the last pause, and the place in the log from which on a restart keeps the share.
@@ -72,6 +74,7 @@ impl Scans {
         let have_ended = state.resumed_at.take_if(|at| share.is_new && now < *at + RENEWAL).is_some();
         if have_ended {
             (state.earlier_walks, state.unfinished_since, state.shared_out) = Default::default();
+            state.save_shared_out(replica);
         }
         let is_over = have_ended && std::mem::take(&mut state.is_walked);
         let mut spans = if is_over { Spans::new() } else { state.share.clone() };
@@ -100,7 +103,22 @@ impl Scans {
     }
 }
 
+fn saved<T: DeserializeOwned + Default>(replica: &Replica, name: &[u8]) -> Result<T, Refusal> {
+    let value = replica.note(name)?.map(|note| postcard::from_bytes(&note)).transpose();
+    Ok(value.map_err(StorageError::from)?.unwrap_or_default())
+}
+
 impl State {
+    /// A cell whose disk has failed still lists.
+    fn save_shared_out(&mut self, replica: &Replica) {
+        if self.shared_out != self.saved_shared_out && replica.allows(V8) {
+            let value = postcard::to_stdvec(&self.shared_out).expect("notes are plain data").into();
+            if replica.put_notes_in_reserve(vec![Note { name: SHARED_OUT_NOTE.into(), value: Some(value) }]).is_ok() {
+                self.saved_shared_out = self.shared_out.clone();
+            }
+        }
+    }
+
     fn resume(&mut self, now: Duration) {
         let (earlier, last) = (self.earlier_walks.unwrap_or_default(), std::mem::take(&mut self.walks));
         let all = Walks { begun: earlier.begun + last.begun, ended: earlier.ended + last.ended };
@@ -115,9 +133,7 @@ pub(crate) async fn share_out(port: &Port, is_new: bool) -> Option<Vec<Stretch>>
     let (scans, is_fresh) = (&executor.scans, |(number, at)| number == layout.number && now < at + RENEWAL);
     if !scans.0.lock().told.is_some_and(is_fresh) {
         let follows_pause = is_new && now >= scans.0.lock().heard_at + PAUSE;
-        if !scans.0.lock().has_recalled {
-            recall(port).await;
-        }
+        recall(port).await;
         let answers = tell_all(port, &layout, false).await;
         if follows_pause && scans.have_ended(answers, now) {
             tell_all(port, &layout, true).await;
@@ -132,13 +148,20 @@ pub(crate) async fn share_out(port: &Port, is_new: bool) -> Option<Vec<Stretch>>
 /// Takes back the shares that an empty or old disk lacks.
 async fn recall(port: &Port) {
     let executor = &port.service.executor;
-    let jobs = others(executor).map(|cell| Job::ask(Work::SharedOut(executor.cell.clone()), cell)).collect();
+    let cells = others(executor).filter(|cell| !executor.scans.0.lock().recalled.contains(cell)).collect_vec();
+    if cells.is_empty() {
+        return;
+    }
+    let jobs = cells.iter().map(|cell| Job::ask(Work::SharedOut(executor.cell.clone()), cell.clone())).collect();
     let answers = relay::run_all(port, jobs, Some(ANSWER_TIME)).await;
     port.renew_deadline();
-    let shares = answers.into_iter().map(|answer| decode_value::<Vec<Stretch>>(&answer.ok()?).ok()).collect_vec();
     let state = &mut *executor.scans.0.lock();
-    state.has_recalled = shares.iter().all(Option::is_some);
-    state.share.extend(shares.into_iter().flatten().flatten().map(|stretch| stretch.span()));
+    for (cell, answer) in cells.into_iter().zip(answers) {
+        if let Ok(share) = answer.and_then(|answer| decode_value::<Vec<Stretch>>(&answer)) {
+            state.share.extend(share.iter().map(|stretch| stretch.span()));
+            state.recalled.insert(cell);
+        }
+    }
 }
 
 fn others(executor: &Executor) -> impl Iterator<Item = CellId> {
@@ -154,10 +177,11 @@ async fn tell_all(port: &Port, layout: &Layout, is_new: bool) -> Option<Vec<Opti
     port.renew_deadline();
     // A cell whose disk has failed still lists.
     let own = executor.scans.take(&share(&executor.cell), &executor.replica, port.now().uptime);
-    let shared_out = &mut executor.scans.0.lock().shared_out;
+    let state = &mut *executor.scans.0.lock();
     for lead in layout.leads.iter().filter(|lead| lead.leader.cell != executor.cell) {
-        shared_out.entry(lead.leader.cell.clone()).or_default().insert(lead.stretch().span());
+        state.shared_out.entry(lead.leader.cell.clone()).or_default().insert(lead.stretch().span());
     }
+    state.save_shared_out(&executor.replica);
     let counts = answers.into_iter().map(|answer| decode_value(&answer.ok()?).ok());
     counts.chain([own.ok().map(|(walks, _)| walks)]).collect()
 }

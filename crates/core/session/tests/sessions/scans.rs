@@ -243,9 +243,7 @@ fn a_scan_has_every_key_though_its_last_cell_is_back_on_an_empty_or_old_disk() {
     }
 }
 
-/// A known bug: see `journal/bugs/found-cclients-5-a-new-disk-loses-its-share-of-a-scan.md`.
 #[test]
-#[should_panic(expected = "keys are missing")]
 fn a_scan_has_every_key_though_its_last_cell_is_back_on_an_empty_disk_and_the_walked_ones_have_restarted() {
     let mut world = filled_world(2);
     let mut keys = walk_all(&mut world, &["a", "b"]);
