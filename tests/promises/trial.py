@@ -9,7 +9,7 @@ from collections.abc import Awaitable, Callable, Iterable
 from typing import Any
 
 from faults import Faults, between
-from judge_refusals import BEHIND, REFUSALS
+from judge_refusals import AFTERMATH, BEHIND, DEADLINE, REFUSALS
 from layout import CELLS
 from resp import BROKEN, Command, Connection, Error, ask, ask_all
 from settling import admit_all, why_not_level
@@ -69,16 +69,17 @@ class Trial:
     def age(self) -> float:
         return time.monotonic() - self.faults.record.start
 
-    def had_a_fault(self, since: float = 0) -> bool:
+    def had_a_fault(self, since: float) -> bool:
         record = self.faults.record
         return any(not fault.is_routine and fault.end > record.start + since for fault in record.faults)
 
     def is_served(self, reply: object, what: str) -> bool:
-        """An error must be a refusal, and needs a fault."""
+        """An error must be a refusal. It needs a fault during its request, or just before it."""
         if isinstance(reply, Error):
             what = f"{self.age():.1f} s in, {what} gets {reply}"
             self.holds("P19", reply.startswith((*REFUSALS, "ERR the query has passed its time limit")), what)
-            self.holds("P22", self.had_a_fault(), what)
+            lasts = AFTERMATH if reply.startswith("BEHIND a backlog") else GRACE
+            self.holds("P22", self.had_a_fault(since=self.age() - DEADLINE - lasts), what)
         return not isinstance(reply, Error)
 
     async def everywhere(self, promise: str, due: object, *command: str | int) -> None:
