@@ -21,7 +21,7 @@ It read the manual, the journal and the tests, and ran nothing. P and X numbers 
 | W11 | A change of users that a retired depot signed counts only at ships. | Sound once all signers are retired. **Open** for courier files, which carry only one signature ([known-20](bugs/known-20-a-removed-user-comes-back.md)). |
 | W12 | Large commands, and a restart in mid-merge, may pass `--memory`. | Narrowed, and **open**: [memory-1](bugs/memory-1-what-passes-the-budget.md). |
 | W13 | Reads may fail when a depot dies or freezes. | Sound for a key whose last change only that depot has, since the other answer is an older value. **Open** as R3: nobody has shown that [the storms' refusals](leaving-a-silent-home.md) were all of that kind. |
-| W14 | A token's repeat gets `UNCERTAIN` during a clean restart of the home that ran it. | **Open** (P125): [W14](bugs/W14-a-repeat-during-a-clean-restart.md). A home that stops could hand over its recent replies, as it does its writes. |
+| W14 | A token's repeat gets `UNCERTAIN` during a clean restart of the home that ran it. | Restored (P125): [W14](bugs/W14-a-repeat-during-a-clean-restart.md). The asking cell saves the reply too. |
 | W15 | A depot's deciding write waits for a link. | By design: the interface says so, and the guarantees now list it. |
 | W16 | The guarantees say that SIGTERM fails no request, though some failed. | Narrowed, and **open**: [overload-1](bugs/overload-1-late-reads-and-replies.md). |
 | W17 | The README no longer said that a starved storm ends in refusals. | It says so again. The bug is **open**: [storm-2](bugs/storm-2-words-are-late-in-a-large-merge.md). |
@@ -35,7 +35,7 @@ It read the manual, the journal and the tests, and ran nothing. P and X numbers 
 | --- | --- | --- |
 | L2 | A client that resends counts twice. | Sound ([sessions-14](bugs/sessions-14-a-late-reply-is-sent-again.md)), also for a pipeline that pauses during a stop ([sess-4](bugs/sess-4-clean-stop-doubles-a-pipeline.md)). The late replies that provoke it are **open**: [overload-3](bugs/overload-3-late-refusals.md). |
 | L3 | Two cells win one lock or pop. | Sound across a cut, and fixed for several tags. A linked field cell and `JSON.SET NX` are the interface's. [Fixed](bugs/L3-two-depots-pop-one-element-of-a-document.md) for `JSON.ARRPOP`. |
-| L4 | A dead home's last answered writes are missing until it is back. | The interface allows it for pools. **Open** for cluster clients (P24): after 0.4 s a leader answers alone, though another home is linked ([sessions-13](bugs/sessions-13-a-dead-leaders-last-writes.md)). It could give `UNCERTAIN` instead, as it does for a decision. |
+| L4 | A dead home's last answered writes are missing until it is back. | The interface allows it for pools. For cluster clients (P24) the next leader refuses those keys, if another home was linked ([sessions-13](bugs/sessions-13-a-dead-leaders-last-writes.md)). |
 | L5 | `XREAD` misses late entries, and with no group a trim takes them first. | By design: the interface has both. |
 | L6 | Two depots that only a field cell joins give old values. | By design: W4. |
 | L7 | Reads are old until word of a returned link has crossed. | Sound ([tlast-3](bugs/tlast-3-a-restarted-lone-depot-misses-an-old-backlog.md)). Refusing for 10 s is no way out, since the interface has reads answer at once while a link is down. |

@@ -5,7 +5,9 @@ use cellmesh_samples::Samples;
 use cellmesh_types::KeyCopy;
 
 use crate::notify;
-use crate::wire::{Account, ChangesPage, Consent, Found, Grant, Held, Holding, Page, Recalled, Rivalry, Walks, Work};
+use crate::wire::{
+    Account, ChangesPage, Consent, Found, Grant, Held, Holding, Noticed, Page, Recalled, Rivalry, Walks, Work,
+};
 
 #[test]
 fn the_wire_agrees_with_its_saved_samples() {
@@ -20,6 +22,7 @@ fn the_wire_agrees_with_its_saved_samples() {
         .message::<Option<Position>>("median")
         .message::<Vec<Holding>>("holdings")
         .message::<Vec<Option<Consent>>>("consents")
+        .message::<Vec<Noticed>>("noticed")
         .message::<Vec<Option<Grant>>>("grants")
         .message::<Vec<Held>>("held")
         .message::<Rivalry>("rivalry")

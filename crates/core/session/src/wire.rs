@@ -46,7 +46,7 @@ pub(crate) enum Work {
     Join(Blob),
     /// Whether the cell takes itself for the leader of these hash slots: a `bool`.
     Agrees(RangeInclusive<u16>),
-    /// Whether it takes the asking cell for the leader of each of these: a `Vec<Option<Consent>>`.
+    /// Whether it takes the asking cell for the leader of each of these: a `Vec<Option<Consent>>`. A `Vec<Noticed>` may follow.
     Leads(#[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<Claim>),
     /// Has it list these hash slots to cluster clients that scan: an `Option<Walks>`, which protocol 6 lacks.
     Share(Share),
@@ -66,6 +66,10 @@ pub(crate) enum Work {
     Led(WalkStep),
     /// What it has shared out to this cell, for the scans that may still go on: a `Vec<Stretch>`.
     SharedOut(CellId),
+    /// From protocol 8 on: whether the replica has these writes whole, at each of these positions: a `bool`.
+    Has(Vector, #[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<Position>),
+    /// From protocol 8 on: writes of the asking cell that it is about to show to cluster clients, though no other home has them: a `()`.
+    Notice(Box<Knowledge>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -441,6 +445,14 @@ pub(crate) struct Consent {
     /// In a takeover, what its replica has there, and what else it may have shown as their leader.
     pub merged: Knowledge,
     pub fetched: Knowledge,
+}
+
+/// Writes that a leader has given notice of, and the disk that it had then.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Noticed {
+    pub writer: CellId,
+    pub disk: Option<DiskId>,
+    pub writes: Knowledge,
 }
 
 /// What one cell is to list, for a scan at another.

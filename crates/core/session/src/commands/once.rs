@@ -2,22 +2,28 @@
 //!
 //! A token is bound to one replica on this cell's disk before the write leaves. It moves to another replica only
 //! when the first says, from the same disk, that it never ran the write and never will.
+//!
+//! A repeat asks that replica for the reply. If it cannot give it, this cell's copy stands in, once the write is found at another.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, CellId, Now, Position, probe};
+use cellmesh_crdt::protocol::V8;
+use cellmesh_crdt::{Blob, CellId, Now, Position, Vector, probe};
 use cellmesh_forward::Work as _;
 use cellmesh_replica::{Executed, Lsn};
-use cellmesh_resp::Reply;
+use cellmesh_resp::{Protocol, Reply};
 use cellmesh_types::{Command, Look};
 use itertools::Itertools;
 
 use super::transaction::{self, Transaction};
 use super::{Builtin, NOT_AUTHENTICATED, Publishers, error, wrong_arity};
 use crate::connection::{Ending, Next, Port, Session};
-use crate::forward::{Failure, Goal, Job, Outcome};
-use crate::work::{Attempt, Recalled, Sent, Token, Tokens, Work, encode_reply};
+use crate::forward::{Failure, Goal, Job, Outcome, Written, decode_value};
+use crate::work::{Attempt, Binding, PassedOn, Recalled, Sent, Token, Tokens, Work, disk_of, encode_reply};
+
+/// A longer reply is kept only by the cell that has made it.
+const PASSED_ON_BYTES_MAX: usize = 1 << 20;
 
 pub(super) fn once(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Next, Reply> {
     let [token, call @ ..] = args else { return Err(wrong_arity("mesh|once")) };
@@ -206,7 +212,7 @@ async fn ask_earlier_leaders(
         let (dots, attempt) = (dots.collect_vec(), Attempt { ticket: None, ..attempt.clone() });
         for cell in executor.leaders.up().into_iter().filter(|cell| dots.iter().any(|dot| dot.actor.is_of(cell))) {
             indexes.push(index);
-            recalls.push(Recall { cell, attempt: attempt.clone(), positions: job.positions.to_vec(), answer: None });
+            recalls.push(Recall::new(cell, attempt.clone(), job));
         }
     }
     ask(port, &mut recalls, Some(port.service.config.forward.leader_wait())).await;
@@ -233,9 +239,14 @@ struct Recall {
     /// Where `WAIT` and the session's later requests follow the write.
     positions: Vec<Position>,
     answer: Option<Result<Recalled, Failure>>,
+    written: Option<Written>,
 }
 
 impl Recall {
+    fn new(cell: CellId, attempt: Attempt, job: &Job) -> Self {
+        Self { cell, attempt, positions: job.positions.to_vec(), answer: None, written: None }
+    }
+
     fn job(&self) -> Job {
         let work = Work::Recall { attempt: self.attempt.clone().into(), positions: self.positions.clone() };
         Job { positions: self.positions[..].into(), ..Job::ask(work, self.cell.clone()) }
@@ -248,6 +259,9 @@ async fn ask(port: &Port, recalls: &mut [Recall], time_max: Option<Duration>) {
         let open = recalls.iter_mut().filter(|recall| recall.answer.is_none()).collect_vec();
         let jobs = if open.is_empty() { return } else { open.iter().map(|recall| recall.job()).collect() };
         for (recall, outcome) in open.into_iter().zip(port.run_within(jobs, time_max).await) {
+            if let Some(Outcome::Done { written, .. }) = &outcome {
+                recall.written.clone_from(written);
+            }
             match outcome.map_or(Err(Failure::Behind), Outcome::into_value) {
                 Ok(Recalled::Beyond(found)) => recall.positions.extend(found),
                 answer => recall.answer = Some(answer),
@@ -271,46 +285,90 @@ async fn earlier_replies(port: &Port, writes: &[(Attempt, Job)]) -> (Vec<Option<
     let mut lsn = Lsn::default();
     let pasts = writes.iter().map(|(attempt, job)| look_up(port, attempt, &job.positions, &mut lsn)).collect_vec();
     let recalls = writes.iter().zip(&pasts).filter_map(|((attempt, job), past)| {
-        let Ok(Past::Sent((binding, ticket))) = past else { return None };
+        let Ok(Past::Sent(sent)) = past else { return None };
         probe!("session: a token is recalled from another cell");
-        let attempt = Attempt { ticket: *ticket, ..attempt.clone() };
-        Some(Recall { cell: binding.cell.clone(), attempt, positions: job.positions.to_vec(), answer: None })
+        Some(Recall::new(sent.binding.cell.clone(), Attempt { ticket: sent.ticket, ..attempt.clone() }, job))
     });
     let mut recalls = recalls.collect_vec();
     ask(port, &mut recalls, None).await;
-    let mut answers = recalls.into_iter().map(|recall| recall.answer);
-    let (tokens, mut answered) = (&port.service.executor.tokens, Vec::new());
-    let replies = writes.iter().zip(pasts).map(|((attempt, job), past)| {
-        let (binding, ticket) = match past? {
+    let (tokens, mut recalls) = (&port.service.executor.tokens, recalls.into_iter());
+    let (mut answered, mut stand_ins) = (Vec::new(), Vec::new());
+    let replies = writes.iter().zip(pasts).enumerate().map(|(index, ((attempt, job), past))| {
+        let sent = match past? {
             Past::Settled(reply) => return Ok(reply),
             Past::Sent(sent) => sent,
         };
-        match answers.next().flatten() {
+        let Recall { answer, written, .. } = recalls.next().expect("each token that was sent is recalled");
+        match answer {
             Some(Ok(Recalled::Reply(reply))) => {
                 // Its dot has come with the answer.
                 port.note_repeat(None, &[]);
-                job.work.hands_out().then(|| note_recalled_element(port, &job.positions));
-                answered.extend(binding.disk.map(|_| (Attempt { ticket, ..attempt.clone() }, binding.cell)));
+                if job.work.hands_out() {
+                    note_recalled_element(port, &job.positions);
+                }
+                let passed_on =
+                    sent.passed_on.is_none().then(|| to_keep(port, job, &reply, written.as_ref())).flatten();
+                if sent.binding.disk.is_some() || passed_on.is_some() {
+                    let (binding, passed_on) = (Binding { disk: None, ..sent.binding }, passed_on.or(sent.passed_on));
+                    answered.push((attempt, Sent { binding, passed_on, ..sent }));
+                }
                 return Ok(Some(reply));
             }
-            Some(Ok(Recalled::Missing(disk))) if disk.is_some() && disk == binding.disk => {}
+            Some(Ok(Recalled::Missing(disk))) if disk.is_some() && disk == sent.binding.disk => {}
             Some(Ok(Recalled::Dropped)) => {}
-            _ => return Err(Failure::Uncertain),
+            _ => {
+                let fits = |it: &PassedOn| it.is_resp3 == (port.protocol == Protocol::Resp3);
+                stand_ins.extend(sent.passed_on.filter(fits).map(|it| (index, it)));
+                return Err(Failure::Uncertain);
+            }
         }
         tokens.unbind(&attempt.token)?;
         Ok(None)
     });
-    let replies = replies.map(Result::transpose).collect();
-    tokens.note_answered(answered.iter().map(|(attempt, cell)| (attempt, cell)), port.now());
+    let mut replies = replies.map(Result::transpose).collect_vec();
+    tokens.note_answered(answered, port.now());
+    for (index, PassedOn { reply, dots, positions, .. }) in those_in_reach(port, stand_ins).await {
+        probe!("session: a reply that was passed on stands in");
+        port.note_repeat(dots, &positions);
+        if writes[index].1.work.hands_out() {
+            note_recalled_element(port, &positions);
+        }
+        replies[index] = Some(Ok(reply));
+    }
     (replies, lsn)
+}
+
+/// What this cell saves of another's reply.
+fn to_keep(port: &Port, job: &Job, reply: &Blob, written: Option<&Written>) -> Option<PassedOn> {
+    let is_final = !reply.starts_with(b"-UNCERTAIN");
+    (is_final && reply.len() <= PASSED_ON_BYTES_MAX && port.service.executor.replica.allows(V8)).then(|| PassedOn {
+        reply: reply.clone(),
+        is_resp3: port.protocol == Protocol::Resp3,
+        dots: written.map(|it| it.dots.to_vec()).unwrap_or_default(),
+        positions: written.map_or(&job.positions, |it| &it.positions).to_vec(),
+    })
+}
+
+/// The replies whose writes are at the replica that now answers for their keys. Any other may be lost.
+async fn those_in_reach(port: &Port, replies: Vec<(usize, PassedOn)>) -> Vec<(usize, PassedOn)> {
+    if replies.is_empty() {
+        return replies;
+    }
+    let question = |(_, it): &(usize, PassedOn)| {
+        let work = Work::Has(Vector::from_iter(it.dots.iter().map(|(_, dot)| *dot)), it.positions.clone());
+        Job { work, positions: it.positions[..].into(), is_write: false, goal: Goal::Run }
+    };
+    let answers = port.replies_within(replies.iter().map(question).collect(), None).await;
+    let are_there = answers.into_iter().map(|answer| answer.and_then(|it| decode_value(&it)) == Ok(true));
+    replies.into_iter().zip(are_there).filter_map(|(reply, is_there)| is_there.then_some(reply)).collect()
 }
 
 /// Raises `lsn` to the place in the log that a saved reply waits for.
 fn look_up(port: &Port, attempt: &Attempt, positions: &[Position], lsn: &mut Lsn) -> Result<Past, Failure> {
     let executor = &port.service.executor;
     let sent = executor.tokens.binding(attempt).map_err(|_| Failure::Uncertain)?;
-    let own = sent.iter().flatten().find(|(binding, _)| binding.cell == executor.cell);
-    let own_try = Attempt { ticket: own.and_then(|(_, ticket)| *ticket), ..attempt.clone() };
+    let own = sent.iter().flatten().find(|sent| sent.binding.cell == executor.cell);
+    let own_try = Attempt { ticket: own.and_then(|sent| sent.ticket), ..attempt.clone() };
     let recalled = executor.recall(&executor.cell, &own_try, positions, port.protocol, port.now());
     let Executed { value, lsn: read_at, dot } = recalled.map_err(|_| Failure::Uncertain)?;
     if let Recalled::Beyond(found) = value {
@@ -318,7 +376,7 @@ fn look_up(port: &Port, attempt: &Attempt, positions: &[Position], lsn: &mut Lsn
     }
     if let Recalled::Reply(reply) = value {
         let noted = dot.map(|dot| executor.answered.note(&executor.cell, dot, positions, &executor.table.load()));
-        port.note_repeat(dot, positions);
+        port.note_repeat(dot.map(|dot| (executor.cell.clone(), dot)), positions);
         *lsn = read_at.max(noted.unwrap_or_default()).max(*lsn);
         return Ok(Past::Settled(Some(reply)));
     }
@@ -357,9 +415,10 @@ async fn send(port: &Port, writes: Vec<&(Attempt, Job)>) -> Vec<Result<Blob, Fai
         if indexes.is_empty() {
             break;
         }
-        sent_to.extend(indexes.iter().copied().zip(cells.iter().cloned()));
-        let bindings = indexes.iter().map(|index| &writes[*index].0).zip(&cells);
-        let bound = executor.tokens.bind(bindings, &executor.view.load(), port.now());
+        let view = executor.view.load_full();
+        let bindings = cells.iter().map(|cell| Binding { cell: cell.clone(), disk: disk_of(cell, &view) });
+        sent_to.extend(indexes.iter().copied().zip(bindings));
+        let bound = executor.tokens.bind(indexes.iter().map(|index| (&writes[*index].0, &sent_to[index])), port.now());
         let jobs =
             indexes.iter().zip(cells).map(|(index, cell)| Job { goal: Goal::RunAt(cell), ..writes[*index].1.clone() });
         let jobs = jobs.collect();
@@ -376,8 +435,17 @@ async fn send(port: &Port, writes: Vec<&(Attempt, Job)>) -> Vec<Result<Blob, Fai
             drop(executor.tokens.unbind(&attempt.token));
         }
     }
-    sent_to.retain(|index, _| matches!(outcomes[*index], Outcome::Done { written: Some(_), .. }));
-    executor.tokens.note_answered(sent_to.iter().map(|(index, cell)| (&writes[*index].0, cell)), port.now());
+    let answered = sent_to.into_iter().filter_map(|(index, binding)| {
+        let ((attempt, job), Outcome::Done { reply, written, .. }) = (writes[index], &outcomes[index]) else {
+            return None;
+        };
+        let passed_on = (binding.cell != executor.cell).then(|| to_keep(port, job, reply, written.as_ref())).flatten();
+        // A cell that has answered for a write is not believed if it denies that.
+        let binding = Binding { disk: binding.disk.filter(|_| written.is_none()), ..binding };
+        (written.is_some() || passed_on.is_some())
+            .then_some((attempt, Sent { binding, ticket: attempt.ticket, passed_on }))
+    });
+    executor.tokens.note_answered(answered.collect(), port.now());
     outcomes.into_iter().map(Outcome::into_reply).collect()
 }
 

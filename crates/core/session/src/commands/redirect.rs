@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Border, Now, Position};
+use cellmesh_crdt::{Blob, Border, Knowledge, Now, Position, Span};
 use cellmesh_map::Stretch;
 use cellmesh_resp::Reply;
 use cellmesh_types::Command;
@@ -14,9 +14,9 @@ use itertools::Itertools;
 use smallvec::SmallVec;
 
 use super::{Builtin, Transaction, error, transaction, without_token};
-use crate::connection::{Ending, Next, Session, Task};
+use crate::connection::{Ending, Next, ReadMode, Session, Task};
 use crate::leaders::roll::{Call, LEADER_IS_SILENT};
-use crate::leaders::{Layout, Lead, NOT_TAKEN_OVER, handover};
+use crate::leaders::{Layout, Lead, NOT_TAKEN_OVER, WITH_A_LOST_LEADER, handover};
 
 /// The commands that cover all the hash slots that a cell leads.
 const LISTINGS: [&str; 4] = ["scan", "keys", "dbsize", "randomkey"];
@@ -49,6 +49,12 @@ pub(crate) enum Detour {
     RollCall(Call),
     /// Commands that passed under an older layout have to end first.
     Later,
+}
+
+impl Detour {
+    fn is_refusal(&self) -> bool {
+        matches!(self, Self::Refusal(_))
+    }
 }
 
 /// The layout that a session's commands have passed under.
@@ -109,14 +115,19 @@ impl Session {
             command.check_arity(call.len()).ok()?;
             let positions: SmallVec<[_; 2]> = command.key_positions(call).map(|at| Position::of(call[at])).collect();
             let keys = |_: &Self| command.keys(call).into_iter().map(Blob::from).collect();
-            return self.detour_for_keys(&positions, keys, waker, now);
+            return self.detour_for_keys((&positions, || command.reads(call)), keys, waker, now);
         }
         if let Some((builtin, keys @ [_, ..])) = Builtin::find(name).map(|builtin| (builtin, builtin.keys(call))) {
             let positions = keys.iter().map(|key| Position::of(key)).collect_vec();
             if builtin.runs_script() {
                 return self.detour_for_tags(&positions, waker, now);
             }
-            return self.detour_for_keys(&positions, |_| keys.iter().map(|&key| key.into()).collect(), waker, now);
+            return self.detour_for_keys(
+                (&positions, || true),
+                |_| keys.iter().map(|&key| key.into()).collect(),
+                waker,
+                now,
+            );
         }
         if self.transaction.is_none() {
             let is_listing = LISTINGS.iter().any(|listing| name.eq_ignore_ascii_case(listing.as_bytes()));
@@ -133,7 +144,8 @@ impl Session {
             return self.detour_for_tags(&positions, waker, now);
         }
         let keys = |session: &Self| session.transaction.iter().flat_map(Transaction::keys).collect();
-        self.detour_for_keys(&positions, keys, waker, now)
+        let reads = self.transaction.as_ref().is_some_and(Transaction::reads);
+        self.detour_for_keys((&positions, || reads), keys, waker, now)
     }
 
     fn detour_for_listing(&mut self, call: &[&[u8]], now: Now) -> Option<Detour> {
@@ -141,7 +153,12 @@ impl Session {
         let is_own = |lead: &Lead| lead.leader.cell == self.service.executor.cell;
         let leads = &self.pass.layout.as_ref()?.leads;
         let debt = || leads.iter().any(|lead| lead.debt.holds_up_listings()).then_some(Detour::Debt);
-        self.handover_among(leads.iter().positions(is_own), checked_at).or_else(debt).or_else(|| self.roll_call(call))
+        let spans = leads.iter().filter(|lead| is_own(lead)).map(|lead| lead.stretch().span());
+        // A scan's steps ask for themselves, and may keep to one hash tag.
+        let mut spans = spans.filter(|_| !call[0].eq_ignore_ascii_case(b"scan"));
+        let missing = || spans.find_map(|span| self.missing_in(&span)).map(|(_, detour)| detour);
+        let handover = self.handover_among(leads.iter().positions(is_own), checked_at);
+        handover.or_else(debt).or_else(missing).or_else(|| self.roll_call(call))
     }
 
     /// The later pages of a scan are sent to named cells, so a client notices if one is gone.
@@ -176,36 +193,48 @@ impl Session {
         indexes.find(|index| !leads[*index].is_confirmed(now)).map(Detour::Handover)
     }
 
+    /// What a read lacks of earlier leaders' last writes, and what becomes of it unless that is fetched.
+    fn missing_in(&self, span: &Span) -> Option<(Knowledge, Detour)> {
+        let (writes, is_in_reach) =
+            self.service.executor.missing_in(span).filter(|_| self.ahead.mode != ReadMode::Local)?;
+        Some((writes, if is_in_reach { Detour::Debt } else { Detour::Refusal(error(WITH_A_LOST_LEADER)) }))
+    }
+
     /// Lets keys pass a debt that does not concern them, and has the others fetched.
     #[inline]
     fn detour_for_keys(
         &mut self,
-        positions: &[Position],
+        (positions, reads): (&[Position], impl FnOnce() -> bool),
         keys: impl FnOnce(&Self) -> Vec<Blob>,
         waker: &Waker,
         now: Now,
     ) -> Option<Detour> {
         let detour = self.detour_for(positions, now)?;
         let (Detour::Debt, Some(layout)) = (&detour, &self.pass.layout) else { return Some(detour) };
-        let lacks = |key: &&Blob| {
-            let position = Position::of(key);
-            let owed =
-                layout.leads[layout.index_of(position.hash_slot())].debt.within(&Border::around_key(position, key));
-            !self.service.executor.poll_cover(key, &owed, self.id, waker, now)
-        };
-        (keys(self).iter().filter(lacks).count() > 0).then_some(detour)
+        let (executor, reads) = (&self.service.executor, reads());
+        let detours = keys(self).into_iter().filter_map(|key| {
+            let position = Position::of(&key);
+            let span = Border::around_key(position, &key);
+            let lacks = |need: &Knowledge| !executor.poll_cover(&key, need, self.id, waker, now);
+            let is_owed = lacks(&layout.leads[layout.index_of(position.hash_slot())].debt.within(&span));
+            let missing = reads.then(|| self.missing_in(&span)).flatten().filter(|(writes, _)| lacks(writes));
+            missing.map(|(_, detour)| detour).or(is_owed.then_some(Detour::Debt))
+        });
+        detours.max_by_key(Detour::is_refusal)
     }
 
     /// The same for a script, which may use any key of their tags.
     fn detour_for_tags(&mut self, positions: &[Position], waker: &Waker, now: Now) -> Option<Detour> {
+        self.holding.note_script();
         let detour = self.detour_for(positions, now)?;
         let (Detour::Debt, Some(layout)) = (&detour, &self.pass.layout) else { return Some(detour) };
-        let lacks = |at: &&Position| {
+        let detours = positions.iter().filter_map(|at| {
             let tag = Border::around(at.tag_range());
             let owed = layout.leads[layout.index_of(at.hash_slot())].debt.within(&tag);
-            !self.service.executor.poll_cover_span(&tag, &owed, self.id, waker, now)
-        };
-        (positions.iter().filter(lacks).count() > 0).then_some(detour)
+            let is_owed = !self.service.executor.poll_cover_span(&tag, &owed, self.id, waker, now);
+            self.missing_in(&tag).map(|(_, detour)| detour).or(is_owed.then_some(Detour::Debt))
+        });
+        detours.max_by_key(Detour::is_refusal)
     }
 
     pub fn detour_for(&mut self, positions: &[Position], now: Now) -> Option<Detour> {
@@ -236,7 +265,9 @@ impl Session {
             return Some(Detour::Refusal(Reply::error(error)));
         }
         self.holding.note_keys(positions);
-        indexes().any(|index| layout.leads[index].debt.is_owed()).then_some(Detour::Debt)
+        let lacks = |at: &Position| self.missing_in(&Border::around(at.tag_range())).is_some();
+        let may_lack = self.service.executor.missing.has_any() && positions.iter().any(lacks);
+        (may_lack || indexes().any(|index| layout.leads[index].debt.is_owed())).then_some(Detour::Debt)
     }
 
     /// The error for a script that has found keys of further tags. It has begun, and so cannot wait.

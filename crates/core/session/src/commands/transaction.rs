@@ -58,6 +58,11 @@ impl Transaction {
         (!self.is_spoiled).then_some(&self.positions)
     }
 
+    /// Whether its outcome depends on what its keys hold.
+    pub(super) fn reads(&self) -> bool {
+        !self.read_keys.is_empty() || !self.watched.is_empty()
+    }
+
     pub(super) fn has_program(&self) -> bool {
         self.steps.iter().any(|step| matches!(step, Step::Program(_)))
     }

@@ -1,4 +1,4 @@
-//! On the cluster port, holds replies back until a second home has the writes that they show.
+//! On the cluster port, holds replies back until a second home has the writes that they show, or knows that it lacks them.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,13 +12,15 @@ use crate::forward::{Job, Outcome, Table};
 use crate::leaders::{Decision, Uncopied};
 use crate::work::Stop;
 
-/// A home that needs longer than this is not waited for.
-const HOLD_MAX: Duration = Duration::from_millis(400);
+/// If no home has confirmed a write by then, they are given notice of it.
+const COPY_TIME: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
 pub(crate) struct Holding {
     /// The keys of the commands whose replies have yet to be given to a hold.
     positions: Vec<Position>,
+    /// Whether a script is among those commands. It may use any key of its keys' hash tags.
+    has_script: bool,
     /// How many bytes of replies had been made before those.
     made_bytes: u64,
     holds: VecDeque<Hold>,
@@ -28,6 +30,8 @@ pub(crate) struct Holding {
 struct Hold {
     first_byte: u64,
     writes: Vec<Uncopied>,
+    is_late_at: Duration,
+    /// Homes that have taken no notice for a request's whole wait count as dark.
     ends_at: Duration,
 }
 
@@ -37,6 +41,10 @@ impl Holding {
         if self.positions.last().is_none_or(|last| positions != [*last]) {
             self.positions.extend_from_slice(positions);
         }
+    }
+
+    pub fn note_script(&mut self) {
+        self.has_script = true;
     }
 
     /// How many of the bytes that were ever made may go to the client.
@@ -146,32 +154,33 @@ impl Session {
     /// Ends a turn: holds its replies, and lets those go that need wait no longer.
     pub(super) fn hold_replies(&mut self, now: Now) {
         let (executor, is_settled) = (&self.service.executor, self.is_settled() && !self.has_task());
-        let Holding { positions, made_bytes, holds } = &mut self.holding;
+        let Holding { positions, has_script, made_bytes, holds } = &mut self.holding;
         let first_byte = std::mem::replace(made_bytes, self.replies.made_bytes());
         if first_byte < *made_bytes {
-            let writes = Vec::from_iter(positions.iter().filter_map(|at| executor.leaders.copies.shown_at(*at)));
-            let ends_at = (now.uptime + HOLD_MAX).min(self.waited_since + self.deadline.wait_max);
-            holds.extend((!writes.is_empty()).then_some(Hold { first_byte, writes, ends_at }));
+            let shown = |at: &Position| executor.leaders.copies.shown_at(*at, *has_script);
+            let writes = Vec::from_iter(positions.iter().filter_map(shown));
+            let ends_at = self.waited_since + self.deadline.wait_max;
+            let is_late_at = now.uptime + COPY_TIME.min(ends_at.saturating_sub(now.uptime) / 2);
+            holds.extend((!writes.is_empty()).then_some(Hold { first_byte, writes, is_late_at, ends_at }));
         }
         // Commands that are still unanswered are among the last.
         let kept_count = if is_settled { 0 } else { 2 * self.service.config.awaited_replies_max };
         positions.drain(..positions.len().saturating_sub(kept_count));
-        while let Some(hold) = holds.front_mut() {
-            let Some(write) = hold.writes.pop() else {
-                holds.pop_front();
-                continue;
-            };
-            if now.uptime >= hold.ends_at {
-                executor.note_late_copy(write);
-                continue;
+        *has_script &= !is_settled;
+        // Copies come in order, so one that is on time holds up the rest. Notices leave together.
+        'holds: for Hold { writes, is_late_at, ends_at, .. } in holds.iter_mut() {
+            for index in (0..writes.len()).rev() {
+                let is_late = now.uptime >= *is_late_at;
+                if executor.may_show(&mut writes[index], is_late) || now.uptime >= *ends_at {
+                    writes.swap_remove(index);
+                } else if !is_late && !writes[index].has_notice() {
+                    break 'holds;
+                }
             }
-            let homes = executor.homes_to_await(write);
-            if !homes.is_empty() {
-                hold.writes.push(write);
-                homes.iter().for_each(|home| executor.host.hurry_to(home));
-                self.wake_at = self.wake_at.into_iter().chain([now.uptime + self.service.config.tick / 2]).min();
-                return;
-            }
+        }
+        while holds.pop_front_if(|hold| hold.writes.is_empty()).is_some() {}
+        if !holds.is_empty() {
+            self.wake_at = self.wake_at.into_iter().chain([now.uptime + self.service.config.tick / 2]).min();
         }
     }
 }

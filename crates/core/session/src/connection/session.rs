@@ -430,11 +430,13 @@ impl Session {
         let progress = task.poll(deadline, waker, now);
         let is_renewed = task.take_renewal();
         let (executor, table) = (&self.service.executor, &self.table);
-        for (dot, positions) in task.take_repeats() {
-            dot.inspect(|dot| self.trail.note(*dot, &positions, now.uptime));
+        for (dots, positions) in task.take_repeats() {
             self.own_writes.note_unchanged();
-            for (dot, position) in dot.into_iter().flat_map(|dot| positions.iter().map(move |at| (dot, *at))) {
-                self.own_writes.note(&executor.cell, dot, table.stretch(table.index_of(position)), &executor.answered);
+            for (writer, dot) in dots {
+                self.trail.note(dot, &positions, now.uptime);
+                for &position in &positions {
+                    self.own_writes.note(&writer, dot, table.stretch(table.index_of(position)), &executor.answered);
+                }
             }
         }
         if is_renewed {

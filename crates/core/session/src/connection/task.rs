@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Dot, Now, Position};
+use cellmesh_crdt::{Blob, CellId, Dot, Now, Position};
 use cellmesh_replica::Lsn;
 use cellmesh_resp::{Protocol, Reply};
 use parking_lot::Mutex;
@@ -54,8 +54,8 @@ pub(crate) struct Port {
     exchange: Arc<Mutex<Exchange>>,
 }
 
-/// A write that got its saved reply: its dot if it ran at this cell and changed anything, and where its keys lie.
-type Repeat = (Option<Dot>, Vec<Position>);
+/// A write that got its saved reply: its dots with their cells, unless they have come with an answer, and where its keys lie.
+type Repeat = (Vec<(CellId, Dot)>, Vec<Position>);
 
 #[derive(Default)]
 struct Exchange {
@@ -172,8 +172,8 @@ impl Port {
     }
 
     /// Counts a write that got its saved reply among the connection's own.
-    pub fn note_repeat(&self, dot: Option<Dot>, positions: &[Position]) {
-        self.exchange.lock().repeats.push((dot, positions.to_vec()));
+    pub fn note_repeat(&self, dots: impl IntoIterator<Item = (CellId, Dot)>, positions: &[Position]) {
+        self.exchange.lock().repeats.push((dots.into_iter().collect(), positions.to_vec()));
     }
 
     /// Whether the cell is stopping. It waits for no task without a deadline, so one that can should answer now.

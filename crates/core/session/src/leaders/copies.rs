@@ -1,31 +1,42 @@
 //! Which of the writes that this cell has run are not known to be on a second home.
 //!
-//! A reply to a cluster client that shows one is held until it is, so that the next leader has it if this one dies. That is done only while
-//! some home confirms promptly.
+//! A reply to a cluster client that shows one is held until it is, so that the next leader has it if this one dies. While no home
+//! confirms promptly, it is held only until one has [notice](super::notices) of the write.
 
-use std::collections::BTreeMap;
-use std::sync::OnceLock;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
+use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{CellId, Dot, HASH_SLOTS, Position, Vector, overlap};
 use cellmesh_map::{Range, Stretch};
 use parking_lot::Mutex;
 
+use super::Answers;
 use crate::work::Executor;
 
 /// This cell's writes up to a sequence number, at a key.
-#[derive(Clone, Copy, Debug)]
 pub(crate) struct Uncopied {
     position: Position,
     sequence: u64,
+    /// Whether the reply may show any key of its hash tag.
+    is_of_tag: bool,
+    /// The homes that are being told of it.
+    notice: Option<(BTreeSet<CellId>, Arc<Answers>)>,
 }
 
 #[derive(Default)]
 pub(crate) struct Copies {
     /// For each hash slot the last such write, or 0. They are kept from the first cluster client on.
     last: OnceLock<Box<[AtomicU64]>>,
-    /// By the start of its range, a write that was not confirmed in time. Nothing is held there until it has been.
-    late: Mutex<BTreeMap<Position, Uncopied>>,
+    /// By the start of its range, a write that was not confirmed in time. No copy is waited for there until it has been.
+    late: Mutex<BTreeMap<Position, (Position, u64)>>,
+}
+
+impl Uncopied {
+    pub fn has_notice(&self) -> bool {
+        self.notice.is_some()
+    }
 }
 
 impl Copies {
@@ -35,9 +46,9 @@ impl Copies {
 
     /// What a reply about this key may show.
     #[inline]
-    pub fn shown_at(&self, position: Position) -> Option<Uncopied> {
+    pub fn shown_at(&self, position: Position, is_of_tag: bool) -> Option<Uncopied> {
         let sequence = self.last.get()?[usize::from(position.hash_slot())].load(Ordering::Acquire);
-        (sequence > 0).then_some(Uncopied { position, sequence })
+        (sequence > 0).then_some(Uncopied { position, sequence, is_of_tag, notice: None })
     }
 }
 
@@ -52,26 +63,41 @@ impl Executor {
         }
     }
 
-    /// The homes that a reply must still wait for one of. If there are none it may leave.
-    pub fn homes_to_await(&self, write: Uncopied) -> Vec<CellId> {
-        let view = self.view.load();
-        let Some(range) = view.map.as_ref().map(|map| map.range_at(write.position)) else { return Vec::new() };
-        let homes = Vec::from_iter(range.active_homes().filter(|home| view.linked.contains(*home)).cloned());
-        let is_settled = homes.is_empty() || self.is_copied(write, range, &homes) || self.is_behind(range, &homes);
-        if is_settled { Vec::new() } else { homes }
-    }
-
-    /// Gives up waiting for a write, and for all that follow it in its range until that has been confirmed.
-    pub fn note_late_copy(&self, write: Uncopied) {
-        if let Some(map) = self.view.load().map.as_ref().filter(|_| !self.homes_to_await(write).is_empty()) {
-            self.leaders.copies.late.lock().insert(map.range_at(write.position).stretch.start, write);
+    /// Whether a reply may show the write: a second home has it or knows of it, or none is linked. If the copy `is_late`, it
+    /// and all that follow it in its range are given notice of, until it has been confirmed.
+    pub fn may_show(&self, write: &mut Uncopied, is_late: bool) -> bool {
+        let (view, place) = (self.view.load(), (write.position, write.sequence));
+        let Some(range) = view.map.as_ref().map(|map| map.range_at(write.position)) else { return true };
+        let homes = BTreeSet::from_iter(range.active_homes().filter(|home| view.linked.contains(*home)).cloned());
+        if homes.is_empty() || self.is_copied(place, range, &homes) {
+            return true;
         }
+        match write.notice.as_ref().map(|(told, answers)| answers.have_reached(told)) {
+            Some(Some(true)) => return true,
+            Some(None) => return false,
+            // Their links may have been replaced.
+            Some(Some(false)) => {}
+            None if self.is_behind(range, &homes) => {}
+            None if is_late => _ = self.leaders.copies.late.lock().insert(range.stretch.start, place),
+            None => {
+                homes.iter().for_each(|home| self.host.hurry_to(home));
+                return false;
+            }
+        }
+        if !self.replica.allows(V8) {
+            return true;
+        }
+        let shown = if write.is_of_tag { write.position.tag_range() } else { write.position..=write.position };
+        let (start, end) = (range.stretch.start.max(*shown.start()), range.stretch.end.min(*shown.end()));
+        let answers = self.give_notice(Stretch { start, end }, write.sequence, &homes);
+        write.notice = Some((homes, answers));
+        false
     }
 
-    fn is_behind(&self, range: &Range, homes: &[CellId]) -> bool {
+    fn is_behind(&self, range: &Range, homes: &BTreeSet<CellId>) -> bool {
         let (mut late, start) = (self.leaders.copies.late.lock(), range.stretch.start);
         let is_open =
-            |write: &Uncopied| range.stretch.contains(write.position) && !self.is_copied(*write, range, homes);
+            |write: &(Position, u64)| range.stretch.contains(write.0) && !self.is_copied(*write, range, homes);
         let is_behind = late.get(&start).is_some_and(is_open);
         if !is_behind {
             late.remove(&start);
@@ -79,7 +105,7 @@ impl Executor {
         is_behind
     }
 
-    fn is_copied(&self, Uncopied { position, sequence }: Uncopied, range: &Range, homes: &[CellId]) -> bool {
+    fn is_copied(&self, (position, sequence): (Position, u64), range: &Range, homes: &BTreeSet<CellId>) -> bool {
         let hash_slot = position.hash_slot();
         let whole = Stretch::from(Position::of_hash_slots(hash_slot..=hash_slot)).span();
         let span = overlap(&whole, &range.span()).expect("both have the position");

@@ -17,9 +17,9 @@ use super::lease::{LEASE, LEASE_MAX};
 use super::{Layout, Lead};
 use crate::Service;
 use crate::connection::Port;
-use crate::forward::{Failure, Job};
+use crate::forward::{Failure, Job, Outcome, decode_value};
 use crate::wire::{Claim, Consent};
-use crate::work::{Ran, Work};
+use crate::work::{Executor, Ran, Work};
 
 /// Far more than two clocks drift apart in one lease.
 const DRIFT: Duration = Duration::from_millis(10);
@@ -59,7 +59,21 @@ pub(crate) fn answer(claims: &[Claim], leader: &CellId, service: &Service, now: 
         // The new leader's clients may wait for what this says.
         executor.host.hurry();
     }
-    Ran::value(&consents, lsn, &[])
+    let taken = claims.iter().zip(&consents).filter(|(claim, consent)| claim.is_takeover && consent.is_some());
+    let taken =
+        Vec::from_iter(taken.map(|(it, _)| Stretch::from(Position::of_hash_slots(it.hash_slots.clone())).span()));
+    match executor.missing.over(&taken) {
+        noticed if noticed.is_empty() => Ran::value(&consents, lsn, &[]),
+        noticed => Ran::value(&(consents, noticed), lsn, &[]),
+    }
+}
+
+/// Reads such an answer, and keeps what it says is missing.
+pub(super) fn hear(outcome: Outcome, executor: &Executor) -> Result<Vec<Option<Consent>>, Failure> {
+    let reply = outcome.into_reply()?;
+    let Ok((consents, noticed @ [_, ..])) = postcard::take_from_bytes(&reply) else { return decode_value(&reply) };
+    executor.missing.add(decode_value(noticed)?, &executor.replica);
+    Ok(consents)
 }
 
 /// Takes a lead over, if these answers to a question from that time allow it.
@@ -87,6 +101,7 @@ pub(super) fn take_over(
     let mut owed = Owed { announced, since: now.uptime, ..Owed::default() };
     for (cell, Consent { merged, fetched, .. }) in consents() {
         service.forwarder.owe_where_forwarded(cell, &Knowledge::joined([merged, fetched]), now);
+        service.executor.missing.bound(cell, &lead.stretch().span(), merged);
         owed.merged.join(merged);
         owed.fetched.join(fetched);
     }

@@ -16,11 +16,12 @@ use cellmesh_resp::Protocol;
 use itertools::Itertools;
 
 use super::handover::{self, Word};
+use super::notices::Notices;
 use super::{Layout, Lead, Leaders};
 use crate::Service;
 use crate::forward::{Failure, Job, Letter, Mailbox, Outcome, SessionId, Submission, Ticket};
-use crate::wire::{Claim, Consent};
-use crate::work::Work;
+use crate::wire::Claim;
+use crate::work::{Executor, Work};
 
 /// The usual term. A leader whose answers come slowly asks for more, and the next has to wait that much longer.
 pub(super) const LEASE: Duration = Duration::from_secs(1);
@@ -38,6 +39,7 @@ const IDLE_TIME: Duration = Duration::from_secs(60);
 pub(crate) struct Leases {
     line: Line,
     heeds_reports_at: Duration,
+    notices: Notices,
     rounds: BTreeMap<u64, Round>,
     round_count: u64,
     asked_at: Option<Duration>,
@@ -136,13 +138,15 @@ impl Leases {
             self.heeds_reports_at = now.uptime + RENEWAL;
             leaders.heed_reports(now.uptime);
         }
+        self.notices.poll(service, waker, now.uptime);
+        executor.review_missing(now.uptime);
         let outcomes = self.line.collect(waker);
         if self.used_at.is_none() {
             self.rounds.clear();
             return Some(counts_at);
         }
         let mut has_news = !outcomes.is_empty();
-        outcomes.into_iter().for_each(|(ticket, outcome)| self.hear(ticket, outcome));
+        outcomes.into_iter().for_each(|(ticket, outcome)| self.hear(ticket, outcome, executor));
         if now.uptime >= self.next_round_at() {
             has_news = true;
             self.ask(service, waker, now);
@@ -158,10 +162,10 @@ impl Leases {
         self.asked_at.map_or(Duration::ZERO, |at| at + if self.is_awaited { RETRY } else { RENEWAL })
     }
 
-    fn hear(&mut self, ticket: Ticket, outcome: Outcome) {
+    fn hear(&mut self, ticket: Ticket, outcome: Outcome, executor: &Executor) {
         let Ticket::Task(number, index) = ticket else { return };
         let Some(Round { bids, questions, .. }) = self.rounds.get_mut(&number) else { return };
-        let ((cell, leads), mut answer) = (&questions[index], outcome.into_value::<Vec<Option<Consent>>>());
+        let ((cell, leads), mut answer) = (&questions[index], handover::hear(outcome, executor));
         for (place, lead) in leads.iter().enumerate() {
             let word = match &mut answer {
                 Ok(consents) => consents.get_mut(place).and_then(Option::take).map_or(Word::No, Word::Yes),

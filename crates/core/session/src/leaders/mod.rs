@@ -9,6 +9,8 @@ mod deciding;
 pub(crate) mod handover;
 mod layout;
 mod lease;
+mod missing;
+mod notices;
 pub(crate) mod relay;
 pub(crate) mod roll;
 pub(crate) mod scans;
@@ -32,6 +34,8 @@ use deciding::Deciding;
 pub(crate) use deciding::{Decision, Doubt, Motion, Rounds, Stake, Unconfirmed};
 pub(crate) use layout::{Layout, Lead, Node};
 pub(crate) use lease::Leases;
+pub(crate) use missing::{Missing, WITH_A_LOST_LEADER};
+pub(crate) use notices::Answers;
 use parking_lot::Mutex;
 use silence::Silence;
 
@@ -51,6 +55,7 @@ pub(crate) struct Leaders {
     /// A session holds on to it for as long as commands that it let pass are under way.
     pub layout: ArcSwap<Layout>,
     pub copies: Copies,
+    notices: Mutex<Option<notices::Batch>>,
     pub deciding: Deciding,
     pub silence: Mutex<Silence>,
     pub roll: roll::Roll,
@@ -94,8 +99,8 @@ struct Facts {
 impl Leaders {
     pub fn new(cell: CellId, run: Actor) -> Self {
         let (layout, copies, silence, roll, is_stopping, facts, is_used, is_awaited, waker) = Default::default();
-        let deciding = Deciding::new(run);
-        Self { cell, layout, copies, deciding, silence, roll, is_stopping, facts, is_used, is_awaited, waker }
+        let (deciding, notices) = (Deciding::new(run), Mutex::default());
+        Self { cell, layout, copies, notices, deciding, silence, roll, is_stopping, facts, is_used, is_awaited, waker }
     }
 
     /// Has this cell's leases kept for a while longer.
@@ -110,8 +115,13 @@ impl Leaders {
     /// Says that a client waits for a lease.
     pub fn await_lease(&self) {
         if !self.is_awaited.swap(true, Ordering::AcqRel) {
-            self.waker.lock().iter().for_each(Waker::wake_by_ref);
+            self.wake();
         }
+    }
+
+    /// Has the leases polled.
+    fn wake(&self) {
+        self.waker.lock().iter().for_each(Waker::wake_by_ref);
     }
 
     /// Whether a client has come since the last call, and whether one waits. `waker` is woken for the next that does.

@@ -92,7 +92,9 @@ impl Executor {
                 !self.poll_cover_span(&stretch.span(), &lead.debt.within(&stretch.span()), reader, waker, now)
             }
         };
-        if parts.iter().filter(owes).count() > 0 { Gate::NotYet } else { Gate::Open }
+        let reads = matches!(step, WalkStep::Scan(_) | WalkStep::Search(_));
+        let lacks = reads && parts.iter().any(|(_, stretch)| self.missing_in(&stretch.span()).is_some());
+        if parts.iter().filter(owes).count() > 0 || lacks { Gate::NotYet } else { Gate::Open }
     }
 
     /// The other cell that a cluster client's step from this position on is sent to, if any.

@@ -6,9 +6,10 @@ use std::time::Duration;
 use cellmesh_crdt::{Blob, Border, CellId, Knowledge, Now, Position, Span, Vector};
 use cellmesh_forward::{Cause, is_one_key};
 use cellmesh_map::{Range, Stretch};
+use cellmesh_replica::Lsn;
 use itertools::Itertools;
 
-use super::Executor;
+use super::{Executor, Ran, Stop};
 
 impl Executor {
     /// Has saved writes sent at once to the homes of a stretch, and to a cell that asks about it.
@@ -17,6 +18,21 @@ impl Executor {
         let members = view.map.iter().flat_map(|map| map.ranges_in(stretch)).flat_map(Range::members);
         let cells = members.filter(|member| member.home || member.cell == *asker).map(|member| &member.cell);
         cells.filter(|cell| **cell != self.cell).unique().for_each(|cell| self.host.hurry_to(cell));
+    }
+
+    /// Answers [`Work::Has`](super::Work::Has). The session's later requests then show these writes too.
+    pub(super) fn has_whole(&self, writes: &Vector, positions: &[Position]) -> Result<Ran, Stop> {
+        let (view, mut lsn, mut has_all) = (self.view.load(), Lsn::default(), true);
+        for &at in positions {
+            if !view.serves(at) {
+                return Err(Stop::NotServed);
+            }
+            let span = Border::around(at..=at);
+            let (known, known_at) = self.replica.latest(&span);
+            has_all &= known.covers(&span, writes) && !writes.dots().any(|it| self.replica.has_lost_payload_of(at, it));
+            lsn = lsn.max(known_at);
+        }
+        Ok(Ran::value(&has_all, lsn, positions))
     }
 
     /// The writes that these keys show, over those of their hash tags that lack them. A backlog comes key by key.

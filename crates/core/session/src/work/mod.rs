@@ -32,7 +32,7 @@ pub(crate) use reach::{FOREIGN_KEY, Gate};
 pub(crate) use scan::{CURSOR_STEP, Filter, Page, Purpose, Scan, is_at_cursor};
 pub(crate) use search::{Found, Patterns, Scope, Search, positions_of, stretches_of, too_large, too_slow};
 pub(crate) use stock::is_short;
-pub(crate) use tokens::{Attempt, Recalled, Sent, Token, Tokens, disk_of};
+pub(crate) use tokens::{Attempt, Binding, PassedOn, Recalled, Sent, Token, Tokens, disk_of};
 pub(crate) use trial::Sighting;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 

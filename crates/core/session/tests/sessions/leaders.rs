@@ -210,24 +210,6 @@ fn what_a_leader_has_shown_outlives_it() {
     }
 }
 
-/// See `journal/bugs/sessions-13-a-dead-leaders-last-writes.md`.
-/// A known bug: see `journal/bugs/sessions-13-a-dead-leaders-last-writes.md`.
-#[test]
-#[should_panic(expected = "an answered write was missing while its leader was down")]
-fn a_write_that_was_answered_while_sync_was_late_outlives_its_leader() {
-    let mut world = World::meshed(3);
-    let old = leader_among(&mut world, &CORES, "k");
-    world.hold(old, TaskKind::Send, true);
-    assert_eq!(run_at_cluster_port(&mut world, old, "INCR k"), "1");
-    world.crash(old);
-    let new = leader_among(&mut world, &others(old), "k");
-    let value = run_at_cluster_port(&mut world, new, "GET k");
-    world.hold(old, TaskKind::Send, false);
-    world.start_meshed(old);
-    assert_eq!(world.run_at(new, "GET k"), "1");
-    assert_eq!(value, "1", "an answered write was missing while its leader was down");
-}
-
 #[test]
 fn a_leader_shows_a_write_of_another_port_or_cell_only_once_a_second_home_has_it() {
     for is_forwarded in [false, true] {

@@ -1,0 +1,199 @@
+//! The writes that leaders have shown to cluster clients and given [notice](super::notices) of, and that have yet to arrive here.
+//!
+//! A home keeps them on disk, and passes them to whoever takes over. A cluster client's read of such a key is refused until
+//! the write has come, or is gone for good: its cell was retired, or has lost the disk. Plain writes go on.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use cellmesh_crdt::{Blob, Border, CellId, Knowledge, Position, Span, Spans, overlap};
+use cellmesh_map::{DiskId, Map, Stretch};
+use cellmesh_mesh::View;
+use cellmesh_replica::{Note, Refusal, Replica, StorageError};
+use parking_lot::RwLock;
+
+use crate::wire::Noticed;
+use crate::work::{Executor, disk_of};
+
+pub(crate) const WITH_A_LOST_LEADER: &str =
+    "BEHIND this key's last leader is out of reach, and alone has a write that it has confirmed";
+
+/// Then a number. Each note is a `Vec<Noticed>`.
+const PREFIX: &[u8] = b"noticed1/";
+/// Past this many stretches of one writer, each grows to its hash slot.
+const STRETCHES_MAX: usize = 1 << 16;
+/// The time between two looks at what has arrived.
+const REVIEW_GAP: Duration = Duration::from_secs(1);
+
+pub(crate) struct Missing {
+    has_any: AtomicBool,
+    state: RwLock<State>,
+}
+
+#[derive(Default)]
+struct State {
+    writes: BTreeMap<(CellId, Option<DiskId>), Knowledge>,
+    notes: Vec<Blob>,
+    /// Whether those have more than is missing, or less.
+    are_notes_old: bool,
+    reviewed_at: Duration,
+}
+
+impl Missing {
+    pub fn open(replica: &Replica) -> Result<Self, Refusal> {
+        let mut state = State::default();
+        for (name, value) in replica.notes(PREFIX, b"", usize::MAX)? {
+            state.join(postcard::from_bytes(&value).map_err(StorageError::from)?);
+            state.notes.push(name);
+        }
+        Ok(Self { has_any: (!state.notes.is_empty()).into(), state: state.into() })
+    }
+
+    #[inline]
+    pub fn has_any(&self) -> bool {
+        self.has_any.load(Ordering::Acquire)
+    }
+
+    /// It waits for no disk, since a slow one is what makes sync late.
+    pub(super) fn add(&self, noticed: Vec<Noticed>, replica: &Replica) {
+        if noticed.iter().all(|it| it.writes.is_empty()) {
+            return;
+        }
+        let state = &mut *self.state.write();
+        let note = state.note_of(&noticed);
+        state.save(vec![note], replica);
+        state.join(noticed);
+        self.has_any.store(true, Ordering::Release);
+    }
+
+    /// Those that lie in these spans. Some may have arrived.
+    pub fn over(&self, spans: &[Span]) -> Vec<Noticed> {
+        let state = self.state.read();
+        let parts = state.writes.iter().map(|((writer, disk), writes)| Noticed {
+            writer: writer.clone(),
+            disk: *disk,
+            writes: writes.over(spans),
+        });
+        parts.filter(|it| !it.writes.is_empty()).collect()
+    }
+
+    /// Takes a cell's word on all that it has in a span, where it leads no longer. Any other write of its own is gone.
+    pub(super) fn bound(&self, writer: &CellId, span: &Span, known: &Knowledge) {
+        let state = &mut *self.state.write();
+        for (_, writes) in state.writes.iter_mut().filter(|((cell, _), _)| cell == writer) {
+            for (piece, _) in writes.within(span).beyond(known).iter() {
+                let kept = writes.within(piece).meet(known);
+                writes.set(piece.clone(), Default::default());
+                writes.join(&kept);
+                state.are_notes_old = true;
+            }
+        }
+    }
+}
+
+impl State {
+    fn join(&mut self, noticed: Vec<Noticed>) {
+        for Noticed { writer, disk, writes } in noticed {
+            self.writes.entry((writer, disk)).or_default().join(&writes);
+        }
+    }
+
+    fn note_of(&self, noticed: &[Noticed]) -> Note {
+        let last = self.notes.last().and_then(|name| name.last_chunk()).map_or(0, |it| u64::from_be_bytes(*it));
+        let value = postcard::to_stdvec(noticed).expect("notes are plain data").into();
+        Note { name: [PREFIX, &(last + 1).to_be_bytes()].concat().into(), value: Some(value) }
+    }
+
+    /// What a full or failed disk refuses stays in memory, and is saved once there is room.
+    fn save(&mut self, changes: Vec<Note>, replica: &Replica) -> bool {
+        let added = Vec::from_iter(changes.iter().filter(|it| it.value.is_some()).map(|it| it.name.clone()));
+        let is_saved = replica.put_notes(changes).is_ok();
+        self.notes.extend(added.into_iter().filter(|_| is_saved));
+        self.are_notes_old |= !is_saved;
+        is_saved
+    }
+
+    /// Replaces all notes by one, or by none if nothing is missing.
+    fn rewrite(&mut self, replica: &Replica) {
+        let all = self.writes.iter().map(|((writer, disk), writes)| Noticed {
+            writer: writer.clone(),
+            disk: *disk,
+            writes: writes.clone(),
+        });
+        let (all, old_count) = (Vec::from_iter(all), self.notes.len());
+        let removals = self.notes.iter().map(|name| Note { name: name.clone(), value: None });
+        let changes = removals.chain((!all.is_empty()).then(|| self.note_of(&all))).collect();
+        if self.save(changes, replica) {
+            self.notes.drain(..old_count);
+            self.are_notes_old = false;
+        }
+    }
+}
+
+fn may_still_come((writer, disk): &(CellId, Option<DiskId>), map: &Map, view: &View) -> bool {
+    map.cell(writer).is_some_and(|cell| !cell.is_retired()) && (disk.is_none() || *disk == disk_of(writer, view))
+}
+
+/// The same writes, each over all that its hash slot has of its range.
+fn widened(writes: &Knowledge, map: &Map) -> Knowledge {
+    let mut wide = Knowledge::default();
+    for (span, vector) in writes.iter() {
+        let Some(stretch) = Stretch::around(span) else { continue };
+        let hash_slots = Border::around(Position::of_hash_slots(stretch.start.hash_slot()..=stretch.end.hash_slot()));
+        for piece in map.ranges_in(stretch).filter_map(|range| overlap(&range.span(), &hash_slots)) {
+            wide.raise(&piece, vector);
+        }
+    }
+    wide
+}
+
+impl Executor {
+    pub fn take_notice(&self, writer: &CellId, writes: &Knowledge) {
+        let noticed =
+            Noticed { writer: writer.clone(), disk: disk_of(writer, &self.view.load()), writes: writes.clone() };
+        self.missing.add(vec![noticed], &self.replica);
+    }
+
+    /// What is missing in a span, and whether all of it is with cells that are running.
+    pub fn missing_in(&self, span: &Span) -> Option<(Knowledge, bool)> {
+        let noticed = self.missing.has_any().then(|| self.missing.over(std::slice::from_ref(span)));
+        let (noticed, view) = (noticed.filter(|it| !it.is_empty())?, self.view.load());
+        let (known, map) = (self.replica.latest(span).0, view.map.as_ref()?);
+        let (mut lacked, mut is_in_reach) = (Knowledge::default(), true);
+        for Noticed { writer, disk, writes } in noticed {
+            if !known.covers_all(&writes) && may_still_come(&(writer.clone(), disk), map, &view) {
+                lacked.join(&writes);
+                is_in_reach &= self.leaders.is_up(&writer);
+            }
+        }
+        (!lacked.is_empty()).then_some((lacked, is_in_reach))
+    }
+
+    /// Forgets what has arrived, never will, or lies in ranges that this cell has left.
+    #[inline]
+    pub(super) fn review_missing(&self, now: Duration) {
+        if !self.missing.has_any() || now < self.missing.state.read().reviewed_at + REVIEW_GAP {
+            return;
+        }
+        let view = self.view.load();
+        let Some(map) = view.map.as_ref() else { return };
+        let held = Spans::from_iter(map.ranges_of(&self.cell).map(|(range, _)| range.span()));
+        let known = self.replica.published().knowledge;
+        let state = &mut *self.missing.state.write();
+        let mut has_changed = false;
+        state.writes.retain(|source, writes| {
+            let mut left = writes.over(held.iter().filter(|_| may_still_come(source, map, &view))).lacked_by(&known);
+            if left.stretch_count() > STRETCHES_MAX {
+                left = widened(&left, map);
+            }
+            has_changed |= std::mem::replace(writes, left) != *writes;
+            !writes.is_empty()
+        });
+        if has_changed || state.are_notes_old || state.notes.len() > 1 {
+            state.rewrite(&self.replica);
+        }
+        state.reviewed_at = now;
+        self.missing.has_any.store(!state.writes.is_empty() || !state.notes.is_empty(), Ordering::Release);
+    }
+}
