@@ -12,10 +12,12 @@ use cellmesh_forward::Login;
 use cellmesh_replica::Lsn;
 use cellmesh_resp::Reply;
 use cellmesh_types::{check_pattern, glob_matches};
+use itertools::Itertools;
 
 use super::{NOT_AUTHENTICATED, error, keyword, transaction, unknown_subcommand};
+use crate::access::User;
 use crate::connection::{Next, Session};
-use crate::forward::{Failure, Job, Outcome, Ticket};
+use crate::forward::{Failure, Goal, Job, Outcome, Ticket};
 use crate::notify::{Counting, Publication};
 use crate::work::{Step, Work};
 
@@ -31,9 +33,35 @@ pub(crate) struct Publishers {
 }
 
 enum Publisher {
-    Running(Ticket),
+    Running(Ticket, Prospect),
     /// With the place in the log that its messages wait for.
     Ended(Vec<Publication>, Lsn),
+}
+
+/// What a job may publish.
+#[derive(Default)]
+struct Prospect {
+    channels: Vec<Blob>,
+    /// Those of its scripts. They are searched only after a fault.
+    sources: Vec<Blob>,
+}
+
+impl Prospect {
+    fn of(job: &Job) -> Self {
+        let (Work::Script(script), Goal::Run | Goal::RunAt(_)) = (&job.work, &job.goal) else { return Self::default() };
+        let channel = |step: &Step| if let Step::Publish(it, _) = step { Some(it.channel.clone()) } else { None };
+        let channels = script.steps.iter().filter_map(channel).collect();
+        Self { channels, sources: script.programs().map(|program| program.source.clone()).collect() }
+    }
+
+    /// What stands for its messages, if nobody knows whether it has run.
+    #[cold]
+    fn into_losses(self, user: Option<&User>) -> Vec<Publication> {
+        let has_word = |source: &Blob| source.windows(7).any(|word| word.eq_ignore_ascii_case(b"publish"));
+        let channels =
+            self.channels.into_iter().unique().map(Some).chain(self.sources.iter().any(has_word).then_some(None));
+        channels.map(|channel| Publication::loss(channel, user.map_or("", |user| &user.name))).collect()
+    }
 }
 
 impl Publishers {
@@ -41,7 +69,7 @@ impl Publishers {
     #[inline]
     pub fn note(&mut self, ticket: Ticket, job: &mut Job) {
         if Self::prepare(job) {
-            self.jobs.push_back(Publisher::Running(ticket));
+            self.jobs.push_back(Publisher::Running(ticket, Prospect::of(job)));
         }
     }
 
@@ -71,9 +99,12 @@ impl Session {
     /// Takes the messages out of a job's outcome. If that job could have any, returns the keys that it says it has changed.
     #[inline]
     pub(crate) fn take_messages(&mut self, ticket: Ticket, outcome: &mut Outcome) -> Option<Vec<Position>> {
-        let is_it = |it: &&mut Publisher| matches!(it, Publisher::Running(its) if *its == ticket);
+        let is_it = |it: &&mut Publisher| matches!(it, Publisher::Running(its, _) if *its == ticket);
         let publisher = self.publishers.jobs.iter_mut().find(is_it)?;
-        *publisher = Publisher::Ended(Vec::new(), Lsn::default());
+        let running = std::mem::replace(publisher, Publisher::Ended(Vec::new(), Lsn::default()));
+        if let (Outcome::Failed(Failure::Uncertain), Publisher::Running(_, prospect)) = (&*outcome, running) {
+            *publisher = Publisher::Ended(prospect.into_losses(self.user.as_deref()), Lsn::default());
+        }
         if let Outcome::Done { reply, lsn, .. } = outcome
             && let Some((length, (changed, mut messages))) = Publication::detach(reply)
         {
@@ -88,7 +119,7 @@ impl Session {
     }
 
     fn post(&mut self, mut messages: Vec<Publication>, lsn: Lsn) {
-        for message in &mut messages {
+        for message in messages.iter_mut().filter(|it| !it.is_loss()) {
             self.add_causes(message, self.publishers.jobs.is_empty());
         }
         self.service.executor.channels.post(messages, lsn);
@@ -108,11 +139,25 @@ impl Session {
             .front()
             .is_some_and(|first| matches!(first, Publisher::Ended(..)) || self.is_settled())
         {
-            if let Some(Publisher::Ended(messages, lsn)) = self.publishers.jobs.pop_front() {
-                self.publishers.has_published = !messages.is_empty();
-                self.post(messages, lsn);
-            }
+            self.send_first_messages();
         }
+    }
+
+    /// Call it when the connection ends with no regard for its jobs.
+    pub(crate) fn give_up_messages(&mut self) {
+        while !self.publishers.jobs.is_empty() {
+            self.send_first_messages();
+        }
+    }
+
+    fn send_first_messages(&mut self) {
+        let (messages, lsn) = match self.publishers.jobs.pop_front() {
+            Some(Publisher::Ended(messages, lsn)) => (messages, lsn),
+            Some(Publisher::Running(_, prospect)) => (prospect.into_losses(self.user.as_deref()), Lsn::default()),
+            None => return,
+        };
+        self.publishers.has_published = !messages.is_empty();
+        self.post(messages, lsn);
     }
 }
 

@@ -639,6 +639,7 @@ impl Session {
 impl Drop for Session {
     fn drop(&mut self) {
         self.count_unanswered();
+        self.give_up_messages();
         self.drop_subscriptions();
         if self.mailbox.is_some() {
             self.service.forwarder.post(Letter::Close(self.id));

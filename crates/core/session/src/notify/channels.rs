@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::task::Waker;
 
-use cellmesh_crdt::{Blob, Position};
+use cellmesh_crdt::{Blob, Dot, Position};
 use cellmesh_forward::Login;
 use cellmesh_replica::{Lsn, Replica};
 use cellmesh_resp::Reply;
@@ -13,6 +13,7 @@ use super::Topic;
 use crate::access::User;
 use crate::commands::Builtin;
 pub(crate) use crate::notify::wire::Publication;
+use crate::notify::wire::{Content, Loss};
 use crate::work::Executor;
 
 /// A reply names at most so many keys that its script has changed. No message names more.
@@ -37,6 +38,21 @@ impl Publication {
         Ok(Self { channel: channel.into(), text: text.into(), user: user.into(), revision, ..Self::default() })
     }
 
+    /// Stands for a message of this user that will never come. It closes the subscribers of its channel, or of all.
+    pub fn loss(channel: Option<Blob>, user: &str) -> Self {
+        let content = if channel.is_some() { Content::Loss } else { Content::LossOfAll };
+        Self { channel: channel.unwrap_or_default(), user: user.into(), content, ..Self::default() }
+    }
+
+    pub fn is_loss(&self) -> bool {
+        matches!(self.content, Content::Loss | Content::LossOfAll)
+    }
+
+    /// What a cell that will not get it is told.
+    pub(super) fn as_loss(&self, stamp: Dot, age_ms: u32) -> Loss {
+        Loss { stamp, channel: (self.content != Content::LossOfAll).then(|| self.channel.clone()), age_ms }
+    }
+
     pub fn check_size(bytes: usize) -> Result<(), Reply> {
         let refusal = || Reply::error(format!("ERR one command may publish {MESSAGE_BYTES_MAX} bytes at most"));
         (bytes <= MESSAGE_BYTES_MAX).then_some(()).ok_or_else(refusal)
@@ -44,12 +60,9 @@ impl Publication {
 
     /// Refuses a user who may not publish it.
     pub fn check(&self, user: &User) -> Result<(), String> {
-        Self::check_channel(&self.channel, user)
-    }
-
-    pub(super) fn check_channel(channel: &[u8], user: &User) -> Result<(), String> {
         user.check(Builtin::find(b"publish").expect("PUBLISH is in the table").action(b""))?;
-        user.may_subscribe(channel, false)
+        let is_of_all = self.content == Content::LossOfAll;
+        user.may_subscribe(if is_of_all { b"*" } else { &self.channel }, is_of_all)
             .then_some(())
             .ok_or_else(|| "NOPERM No permissions to access a channel".into())
     }

@@ -2,26 +2,29 @@
 //!
 //! A core cell sends each of its own messages to every other. A field cell has one core cell as its *uplink*, which does that for
 //! it, and sends it only the messages that it has subscribers for. So each message takes one way to each cell, and keeps its order.
+//! When that way changes, [turns](super::turns) restore the order.
 //! On a new link, both ends send again what is [recent](super::recent).
 //! That takes stamps, which a cell leaves out until it has heard of the finish of 0.7.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::slice;
 use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
+use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{Actor, CellId, Dot, Now, Tier, Vector};
 use itertools::Itertools;
 
 use super::announcer::FeedId;
 use super::channels::Publication;
-use super::lost::Losses;
+use super::lost::Baseline;
 use super::past::PastCauses;
-use super::recent::{GAP_MAX, Heard, RUNS_MAX, Recent};
+use super::recent::{GAP_MAX, Heard, Recent};
 use super::resuming::Resuming;
 use super::topic::Event;
-use super::wire::{Ask, InterestId, Loss, Missed, PublisherId, Tell};
+use super::turns::{Point, Turns, Verdict};
+use super::wire::{Ask, Content, InterestId, Loss, Missed, PublisherId, Tell};
 use super::{Notifier, Topic};
 use crate::access::User;
 
@@ -58,7 +61,7 @@ pub(super) struct Messages {
     /// The cells that have yet to be sent the recent messages.
     pub new_hops: Vec<CellId>,
     /// When a message was last sent on.
-    passed_at: Option<Duration>,
+    pub passed_at: Option<Duration>,
     /// The interests that the uplink has yet to confirm.
     pub unconfirmed: BTreeSet<InterestId>,
     /// How far uplinks have come with each of this cell's interests.
@@ -67,13 +70,21 @@ pub(super) struct Messages {
     pub begun_at: BTreeMap<InterestId, Duration>,
     pub resuming: Resuming,
     pub recent: Recent,
-    /// The core cell that each run's last message came from, while that link stands.
-    pub carriers: BTreeMap<Actor, CellId>,
-    /// What each link has had no room for.
-    pub skipped: BTreeMap<CellId, Losses>,
+    pub turns: Turns,
+    pub baseline: Option<Baseline>,
+    /// Each run's last message that a link has had no room for.
+    pub skipped: BTreeMap<CellId, BTreeMap<Actor, Point>>,
+    /// The field cells whose last message was refused. No cell may wait for that.
+    pub refused: BTreeSet<CellId>,
+    /// For how long each field cell may have heard nothing, before it turned to this one.
+    pub away: BTreeMap<CellId, Duration>,
+    /// Whether a link between core cells has ended since the last poll.
+    pub has_lost_core: bool,
+    /// When to tell the others what has come here, after such an end.
+    pub tells_had_at: VecDeque<Duration>,
     pub past_causes: PastCauses,
-    /// That of the last message of this cell's clients.
-    last_stamp: Option<Dot>,
+    /// That of the last message of this cell's clients, and its time.
+    pub last_stamp: Option<(Dot, Duration)>,
     /// A core cell's first message waits until then for links to the others.
     dials_until: Option<Duration>,
 }
@@ -151,9 +162,11 @@ impl Notifier {
         let hops = self.next_hops().into_iter().filter(|hop| new_hops.contains(hop)).collect_vec();
         if !hops.is_empty() {
             if self.post.tier == Tier::Core {
-                self.untold_losses(now).iter().for_each(|loss| self.pass_loss(&hops, loss, None));
+                self.tell_had(&hops, now);
+                self.tell_unrepeated(&hops, now);
             }
-            for (stamp, publication, age_ms) in self.came_here_first(GAP_MAX, now) {
+            self.tell_losses_again(now);
+            for (stamp, publication, age_ms) in self.came_here_first(GAP_MAX + self.uplink.last_gap, now) {
                 self.pass_to(&hops, (Some(stamp), age_ms), &publication);
             }
         }
@@ -162,27 +175,31 @@ impl Notifier {
         }
     }
 
-    /// What a new link will not be sent again. That is all of a run that no linked cell speaks for.
-    fn untold_losses(&self, now: Now) -> Vec<Loss> {
-        let (Messages { recent, carriers, .. }, is_first_stop) = (&self.messages, self.is_first_stop());
-        let is_orphan = |stamp: Dot| !is_first_stop(stamp) && !carriers.contains_key(&stamp.actor);
-        let old = recent.losses(GAP_MAX, now.uptime).filter(|it| is_first_stop(it.stamp));
-        old.chain(recent.losses(Duration::ZERO, now.uptime).filter(|it| is_orphan(it.stamp))).collect()
-    }
-
     /// The kept messages below this age of this cell's clients and of its field cells, each with its age in milliseconds.
+    /// Those that wait for their turn come last.
     pub(super) fn came_here_first(&self, age: Duration, now: Now) -> Vec<(Dot, Publication, u32)> {
-        self.messages.recent.among(self.is_first_stop(), age, now.uptime)
+        let is_first_stop = self.is_first_stop();
+        let mut all = self.messages.recent.among(|stamp| is_first_stop(stamp.actor), age, now.uptime);
+        let held = self.messages.turns.held(now.uptime);
+        let held = held.filter(|(stamp, it, _)| is_first_stop(stamp.actor) && it.content != Content::Refused);
+        all.extend(held.map(|(stamp, it, age_ms)| (stamp, it.clone(), age_ms)));
+        all
     }
 
-    fn is_first_stop(&self) -> impl Fn(Dot) -> bool {
+    /// Says whether a run is of this cell or of a field cell that is linked to it.
+    pub(super) fn is_first_stop(&self) -> impl Fn(Actor) -> bool + use<> {
         let fields = self.post.links.keys().filter(|cell| self.post.is_field(cell));
-        let sources = fields.chain([&self.post.cell]).collect_vec();
-        move |stamp| sources.iter().any(|cell| stamp.actor.is_of(cell))
+        let sources = fields.chain([&self.post.cell]).cloned().collect_vec();
+        move |actor| sources.iter().any(|cell| actor.is_of(cell))
     }
 
-    pub(super) fn next_stamp(&mut self) -> Dot {
-        let last = self.messages.last_stamp.get_or_insert(Dot { actor: self.executor.replica.actor(), sequence: 0 });
+    /// Stamps the next message of this cell's clients.
+    pub(super) fn stamp(&mut self, publication: &mut Publication, now: Duration) -> Dot {
+        let first = (Dot { actor: self.executor.replica.actor(), sequence: 0 }, now);
+        let (last, at) = self.messages.last_stamp.get_or_insert(first);
+        let pause_ms = now.saturating_sub(std::mem::replace(at, now)).as_millis().try_into().unwrap_or(u32::MAX);
+        // A core cell's have only one way, on which each gap is told of.
+        publication.follows_ms = (self.post.tier == Tier::Field).then_some(pause_ms);
         last.sequence += 1;
         *last
     }
@@ -197,14 +214,17 @@ impl Notifier {
             }
             Ask::HearStamped { topic, missed: Missed { heard, within_ms, must_be_whole }, .. } => {
                 let is_missed = |stamp: Dot| !heard.has(stamp) && !stamp.actor.is_of(&id.0);
-                let has_gap = must_be_whole && self.messages.recent.dropped.stamps().dots().any(is_missed);
                 let within = Duration::from_millis(within_ms.into());
+                let away = self.messages.away.get(&id.0).map_or(Duration::ZERO, |away| within.min(*away));
+                let has_gap = (must_be_whole && self.messages.recent.dropped.stamps().dots().any(is_missed))
+                    || (!topic.is_of_keys() && self.messages.turns.dropped_within(away, now.uptime).any(is_missed));
                 if !self.add_hearer(&id, topic, user.filter(|_| !has_gap), Some((within, heard.clone()))) {
                     return;
                 }
                 self.tell_causes_of_topic(&id, &self.messages.topics[&id].clone(), now.uptime);
-                for (stamp, publication, _) in self.messages.recent.among(is_missed, within, now.uptime) {
-                    self.deliver((Some(stamp), 0), &publication, true, |hearer| *hearer == id);
+                for (stamp, publication, age_ms) in self.messages.recent.among(is_missed, within, now.uptime) {
+                    let age_ms = if publication.is_loss() { age_ms } else { 0 };
+                    self.deliver((Some(stamp), age_ms), &publication, |hearer| *hearer == id);
                 }
                 if self.messages.topics.contains_key(&id) {
                     self.post.tell(&id, Tell::HearingAfter(self.messages.recent.heard.stamps()));
@@ -230,6 +250,11 @@ impl Notifier {
                     now,
                 );
             }
+            Ask::PublishNext { stamp, publication, revision, causes, age_ms, follows_ms, .. } => {
+                let (publisher, follows_ms) = (PublisherId(id.1), Some(follows_ms));
+                let publication = Publication { revision, causes, publisher, follows_ms, ..publication };
+                self.take_published(&id.0, (Some(stamp), age_ms), publication, user, now);
+            }
             Ask::Subscribers(count) => {
                 let Messages { topics, hearers, .. } = &mut self.messages;
                 if let Some(hearer) = topics.get(&id).and_then(|topic| hearers.get_mut(topic)?.get_mut(&id)?.as_mut()) {
@@ -237,7 +262,11 @@ impl Notifier {
                 }
             }
             Ask::Count { channels, .. } => self.take_count_ask(id, channels, user.as_deref(), now),
-            Ask::Lost { loss, .. } => self.take_loss(&id.0, loss, user.as_deref(), now),
+            Ask::Lost { loss: Loss { stamp, channel, age_ms }, .. } => {
+                self.take_published(&id.0, (Some(stamp), age_ms), Publication::loss(channel, ""), user, now);
+            }
+            Ask::Away(time_ms) => _ = self.messages.away.insert(id.0, Duration::from_millis(time_ms.into())),
+            Ask::Had { lasts, known_ms } => self.take_had(&id.0, lasts, known_ms, now),
             Ask::Listen { .. } | Ask::Stop(_) => {}
         }
     }
@@ -271,72 +300,91 @@ impl Notifier {
         user: Option<Arc<User>>,
         now: Now,
     ) {
+        if self.post.tier == Tier::Field || stamp.is_some_and(|it| it.actor == self.executor.replica.actor()) {
+            return;
+        }
         if !self.post.is_field(from) {
-            if let Some(stamp) = stamp.filter(|_| self.messages.carriers.len() < RUNS_MAX) {
-                self.messages.carriers.insert(stamp.actor, from.clone());
-            }
             // A depot that returns has old users for a moment.
             let later = publication.revision.and_then(|it| self.executor.users.later_than(&publication.user, it));
-            if later.is_none_or(|user| publication.check(&user).is_ok()) {
-                self.take_in(mark, &publication, None, now);
+            if later.is_some_and(|user| publication.check(&user).is_err()) {
+                publication.content = Content::Refused;
             }
+            self.take_in(mark, &publication, None, now);
         } else if stamp.is_none_or(|it| it.actor.is_of(from))
             && let Some(user) = user.filter(|it| publication.check(it).is_ok())
         {
-            stamp.inspect(|it| _ = self.messages.carriers.remove(&it.actor));
+            // A message that waits in vain closes the subscribers of every channel.
+            if self.messages.refused.remove(from) || !user.may_subscribe(b"*", true) {
+                publication.follows_ms = None;
+            }
             publication.causes.retain(|cause| self.may_name(from, &user, cause));
             self.dial_cores(now);
             self.take_in(mark, &publication, Some(from), now);
             // The last uplink may have reached only some cells.
             self.pass_on(mark, &publication);
+        } else {
+            self.messages.refused.insert(from.clone());
         }
     }
 
-    /// Delivers a message, unless it is a repeat. The field cell that it came from is left out.
-    fn take_in(&mut self, mark @ (stamp, _): Postmark, publication: &Publication, from: Option<&CellId>, now: Now) {
+    /// Delivers a message when it is its turn, unless it is a repeat. The field cell that it came from is left out.
+    pub(super) fn take_in(&mut self, mark: Postmark, publication: &Publication, from: Option<&CellId>, now: Now) {
+        let (Some(stamp), age_ms) = mark else { return self.give_turn(mark, publication, from, now) };
+        match self.messages.turns.offer(stamp, age_ms, publication, now.uptime) {
+            Verdict::Now => self.give_turn(mark, publication, from, now),
+            Verdict::TooLate if publication.content != Content::Refused => {
+                self.close_hearers(&publication.as_loss(stamp, age_ms), |_| true);
+            }
+            Verdict::NotNow | Verdict::TooLate => {}
+        }
+        self.give_due_turns(now);
+    }
+
+    pub(super) fn give_due_turns(&mut self, now: Now) {
+        while let Some((stamp, age_ms, publication)) = self.messages.turns.take_due(now.uptime) {
+            self.give_turn((Some(stamp), age_ms), &publication, None, now);
+        }
+    }
+
+    fn give_turn(&mut self, mark @ (stamp, _): Postmark, publication: &Publication, from: Option<&CellId>, now: Now) {
         let (own, bytes_max) = (self.post.cell.clone(), recent_bytes_max(self.post.tier));
         let is_source = |cell: &CellId| Some(cell) == from || stamp.is_some_and(|it| it.actor.is_of(cell));
-        let recent = &mut self.messages.recent;
-        let is_in_turn = stamp.is_none_or(|stamp| recent.add((stamp, mark.1), publication, bytes_max, now.uptime));
-        if is_in_turn || (mark.1 == 0 && stamp.is_some_and(|stamp| recent.take_overtaken(stamp, now.uptime))) {
-            if let Some(Dot { actor, .. }) = stamp.filter(|_| self.post.tier == Tier::Core) {
-                self.messages.past_causes.add(actor, publication, &self.executor.table.load(), now.uptime);
-                // The publisher's own cell shows its writes anyway.
-                let hearers = Topic::matching(&self.messages.hearers, &publication.channel).flatten();
-                let others = hearers.filter(|(id, hearer)| {
-                    !publication.causes.is_empty()
-                        && !is_source(&id.0)
-                        && hearer.as_ref().is_none_or(|it| it.heard.is_some())
-                });
-                for id in others.map(|(id, _)| id.clone()).collect_vec() {
-                    self.tell_causes_of_message(&id, (actor, publication), now.uptime);
-                }
+        if let Some(stamp) = stamp {
+            self.messages.recent.add((stamp, mark.1), publication, now.uptime);
+            while let Some((actor, point)) = self.messages.recent.drop_one(bytes_max, now.uptime) {
+                self.messages.turns.note_dropped(actor, point);
             }
-            self.deliver(mark, publication, is_in_turn, |(cell, _)| *cell == own || !is_source(cell));
         }
+        if publication.content == Content::Refused {
+            return;
+        }
+        if let Some(Dot { actor, .. }) =
+            stamp.filter(|_| self.post.tier == Tier::Core && !publication.causes.is_empty())
+        {
+            self.messages.past_causes.add(actor, publication, &self.executor.table.load(), now.uptime);
+            // The publisher's own cell shows its writes anyway.
+            let hearers = Topic::matching(&self.messages.hearers, &publication.channel).flatten();
+            let others =
+                hearers.filter(|(id, it)| !is_source(&id.0) && it.as_ref().is_none_or(|it| it.heard.is_some()));
+            for id in others.map(|(id, _)| id.clone()).collect_vec() {
+                self.tell_causes_of_message(&id, (actor, publication), now.uptime);
+            }
+        }
+        self.deliver(mark, publication, |(cell, _)| *cell == own || !is_source(cell));
     }
 
     /// Gives a message to the chosen interests, here and at field cells. One that began after it is left out.
-    ///
-    /// A field cell could not tell one that is out of turn from a repeat, so its interest ends.
-    fn deliver(
-        &mut self,
-        (stamp, age_ms): Postmark,
-        publication: &Publication,
-        is_in_turn: bool,
-        is_chosen: impl Fn(&FeedId) -> bool,
-    ) {
+    fn deliver(&mut self, (stamp, age_ms): Postmark, publication: &Publication, is_chosen: impl Fn(&FeedId) -> bool) {
+        if let Some(stamp) = stamp.filter(|_| publication.is_loss()) {
+            return self.close_hearers(&publication.as_loss(stamp, age_ms), is_chosen);
+        }
         let event = Event::message(publication.channel.clone(), publication.text.clone());
         let mut ended = Vec::new();
         for (id, hearer) in Topic::matching(&self.messages.hearers, &publication.channel).flatten() {
             match hearer {
                 _ if !is_chosen(id) || self.began_after(age_ms, id, hearer) => {}
                 None => self.subscribers.push(id.1, event.clone(), self.executor.config.notification_bytes_max),
-                Some(it)
-                    if is_in_turn
-                        && self.post.keeps_up(&id.0)
-                        && it.user.may_subscribe(&publication.channel, false) =>
-                {
+                Some(it) if self.post.keeps_up(&id.0) && it.user.may_subscribe(&publication.channel, false) => {
                     let tell = match stamp.filter(|_| it.heard.is_some()) {
                         Some(stamp) => Tell::Published(stamp, event.clone()),
                         None => Tell::Event(event.clone()),
@@ -364,18 +412,24 @@ impl Notifier {
         self.post.tell(id, Tell::Hearing(false));
     }
 
-    /// Closes the subscribers that a message was for. Those at its own field cell have had it.
-    pub(super) fn close_hearers(&mut self, Loss { stamp, channel, age_ms }: &Loss) {
+    /// Closes the chosen subscribers that a message was for. Those at its own field cell are left to that.
+    pub(super) fn close_hearers(
+        &mut self,
+        Loss { stamp, channel, age_ms }: &Loss,
+        is_chosen: impl Fn(&FeedId) -> bool,
+    ) {
         let hearers = &self.messages.hearers;
         let topics = match channel {
             Some(channel) => Topic::matching(hearers, channel).collect_vec(),
             None => hearers.iter().filter(|(topic, _)| !topic.is_of_keys()).map(|(_, ids)| ids).collect_vec(),
         };
-        // This cell has forgotten what it had before its start. A field cell's stamps tell only of its own channels.
-        let is_vague = channel.is_none() && Duration::from_millis((*age_ms).into()) > self.polled_at.uptime;
+        // A field cell's stamps tell only of its own channels.
+        let is_vague = channel.is_none() && self.may_have_had(*stamp, Duration::from_millis((*age_ms).into()));
         let has_had = |it: &FieldHearer| is_vague || it.heard.as_ref().is_some_and(|heard| heard.has(*stamp));
         let missed = topics.into_iter().flatten().filter(|(_, hearer)| !hearer.as_ref().is_some_and(has_had));
-        let missed = missed.filter(|(id, hearer)| !stamp.actor.is_of(&id.0) && !self.began_after(*age_ms, id, hearer));
+        let missed = missed.filter(|(id, hearer)| {
+            is_chosen(id) && (hearer.is_none() || !stamp.actor.is_of(&id.0)) && !self.began_after(*age_ms, id, hearer)
+        });
         missed.map(|(id, _)| id.clone()).collect_vec().iter().for_each(|id| self.end_hearer(id));
     }
 
@@ -415,24 +469,37 @@ impl Notifier {
     pub(super) fn pass_to(&mut self, hops: &[CellId], (stamp, age_ms): Postmark, publication: &Publication) {
         let user = self.executor.users.named(&publication.user);
         for cell in hops {
-            if self.must_skip(cell) {
-                stamp.inspect(|it| self.pass_loss(slice::from_ref(cell), &Loss::of(*it, publication, age_ms), None));
+            if self.must_skip(cell) || publication.is_loss() {
+                if let Some(stamp) = stamp {
+                    self.pass_loss(slice::from_ref(cell), &publication.as_loss(stamp, age_ms), user.as_deref());
+                }
                 continue;
+            }
+            let own_number = stamp.filter(|it| it.actor == self.executor.replica.actor()).map(|it| it.sequence);
+            let mut follows_ms = publication.follows_ms.filter(|_| self.executor.replica.allows(V8));
+            if let Some(number) = own_number.filter(|_| self.post.tier == Tier::Field) {
+                let first = *self.uplink.first_sent.get_or_insert(number);
+                // It was published in the dark, and later ones have gone without it.
+                if number < first {
+                    continue;
+                }
+                follows_ms.take_if(|_| number == first);
             }
             let login = user.as_ref().and_then(|user| self.post.login(cell, user));
             let (mut publication, revision) = (publication.clone(), publication.revision);
             let (causes, publisher) = (std::mem::take(&mut publication.causes), publication.publisher);
-            let ask = match stamp {
-                Some(stamp) if age_ms == 0 => Ask::PublishStamped { stamp, publication, revision, causes, login },
-                Some(stamp) => Ask::PublishAgain { stamp, publication, revision, causes, age_ms, login },
-                None => Ask::Publish { publication, login },
+            let ask = match (stamp, follows_ms) {
+                (Some(stamp), Some(follows_ms)) => {
+                    Ask::PublishNext { stamp, publication, revision, causes, age_ms, follows_ms, login }
+                }
+                (Some(stamp), _) if age_ms == 0 => Ask::PublishStamped { stamp, publication, revision, causes, login },
+                (Some(stamp), _) => Ask::PublishAgain { stamp, publication, revision, causes, age_ms, login },
+                (None, _) => Ask::Publish { publication, login },
             };
             self.post.ask(cell, publisher.0, ask);
-            if let Some(stamp) = stamp.filter(|_| self.post.tier == Tier::Field) {
+            if self.post.tier == Tier::Field {
                 // One of an earlier run comes before all of this one's.
-                let is_of_this_run = self.messages.last_stamp.is_some_and(|last| last.actor == stamp.actor);
-                self.uplink
-                    .note_sent(if is_of_this_run { stamp.sequence } else { 0 }, self.post.links[cell].1.pushed_bytes);
+                self.uplink.note_sent(own_number.unwrap_or(0), self.post.links[cell].1.pushed_bytes);
             }
         }
     }
@@ -442,14 +509,19 @@ impl Notifier {
         let executor = self.executor.clone();
         let hops = self.next_hops();
         while hops.iter().all(|cell| self.post.has_room(cell) || self.is_passed_over(cell)) {
-            let publication = self.first_message.take().or_else(|| executor.channels.take(&executor.replica, waker))?;
+            let mut publication =
+                self.first_message.take().or_else(|| executor.channels.take(&executor.replica, waker))?;
+            self.open_run(now);
             if let Some(until) = self.dial_cores(now).or(self.awaits_uplink_until(now.uptime)) {
                 self.first_message = Some(publication);
                 return Some(until);
             }
-            let stamp = self.next_stamp();
+            let stamp = self.stamp(&mut publication, now.uptime);
             if self.uplink.cell.is_some() || self.expects_uplink(now.uptime) {
                 self.messages.recent.pinned_from.get_or_insert(stamp.sequence);
+            }
+            if self.post.tier == Tier::Field && publication.is_loss() {
+                self.uplink.keep_loss(stamp, &publication, now.uptime);
             }
             self.take_in((Some(stamp), 0), &publication, None, now);
             self.pass_on((Some(stamp), 0), &publication);

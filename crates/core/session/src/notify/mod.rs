@@ -13,6 +13,7 @@ mod bells;
 mod causes;
 mod channels;
 mod counts;
+mod ends;
 mod interest;
 mod lines;
 mod lost;
@@ -23,6 +24,7 @@ mod recent;
 mod resuming;
 mod subscribers;
 mod topic;
+mod turns;
 mod unsent;
 mod uplink;
 pub(crate) mod wire;
@@ -164,6 +166,7 @@ pub struct Notifier {
     counts: counts::Counts,
     uplink: uplink::Uplink,
     unsent: unsent::Unsent,
+    ends: ends::Ends,
     /// The interests that another cell has refused or dropped. Their subscribers are closed, and the next one asks anew.
     dropped: BTreeSet<InterestId>,
     /// A message that waits for links to come up.
@@ -195,6 +198,7 @@ impl Notifier {
         let view = executor.view.load_full();
         Self {
             unsent: unsent::Unsent::open(&executor.replica),
+            ends: ends::Ends::open(&executor.replica),
             executor,
             forwarder,
             view,
@@ -341,11 +345,13 @@ impl Notifier {
         // What it said before still counts.
         self.take_tells(self.polled_at);
         (self.uplink.cell.as_ref() == Some(peer)).then(|| self.lose_uplink());
-        self.post.links.remove(peer);
+        if self.post.links.remove(peer).is_some_and(|(tier, _)| [tier, self.post.tier] == [Tier::Core; 2]) {
+            self.messages.has_lost_core = true;
+        }
         self.unsent.handle_link_down(peer);
         self.messages.skipped.remove(peer);
+        self.messages.away.remove(peer);
         self.messages.past_causes.forget_told(peer);
-        self.messages.carriers.retain(|_, carrier| carrier != peer);
         self.stalled.remove(peer);
         self.post.asks.retain(|((listener, _), _)| listener != peer);
         self.checks.forget(peer);
@@ -411,10 +417,14 @@ impl Notifier {
             self.has_handed_over = self.post.is_stopping;
         }
         self.follow_uplink(now.uptime);
+        self.take_in_earlier_runs(now);
         self.tell_skipped(now);
         self.send_unsent(now);
         self.send_again(now);
         is_level.then(|| self.take_asks(waker, now));
+        self.give_due_turns(now);
+        self.tell_had_if_due(now);
+        self.close_run_if_quiet(now);
         self.take_tells(now);
         let spread_at = self.spread(waker, now).or(self.advance_counts(now));
         let has_new_wants = std::mem::take(&mut self.has_new_wants);
@@ -433,8 +443,18 @@ impl Notifier {
         };
         let messages = self.post.links.iter_mut().filter_map(transmit).collect();
         self.pin_untaken(now.uptime);
-        let wake_at =
-            [self.retry_at, self.announcer.wake_at(), spread_at, self.pin_ends_at()].into_iter().flatten().min();
+        let wake_at = [
+            self.retry_at,
+            self.announcer.wake_at(),
+            spread_at,
+            self.pin_ends_at(),
+            self.messages.turns.wake_at(),
+            self.messages.tells_had_at.front().copied(),
+            self.ends.wake_at(),
+        ]
+        .into_iter()
+        .flatten()
+        .min();
         NotifierOutput { messages, wanted, wake_at, follows_history: !self.announcer.is_idle() }
     }
 
@@ -449,6 +469,7 @@ impl Notifier {
                 | Ask::HearStamped { login: Some(login), .. }
                 | Ask::PublishStamped { login: Some(login), .. }
                 | Ask::PublishAgain { login: Some(login), .. }
+                | Ask::PublishNext { login: Some(login), .. }
                 | Ask::Count { login: Some(login), .. }
                 | Ask::Lost { login: Some(login), .. }
                 | Ask::Publish { login: Some(login), .. } => {

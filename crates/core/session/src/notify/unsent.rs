@@ -67,6 +67,12 @@ impl Unsent {
 impl Notifier {
     /// Call it at the end of a stop. If any message still waits for a link, it saves all that may not have arrived.
     pub fn save_unsent(&mut self) -> Result<(), Refusal> {
+        let saved = self.save_messages();
+        self.close_run();
+        saved
+    }
+
+    fn save_messages(&mut self) -> Result<(), Refusal> {
         let (executor, now) = (self.executor.clone(), self.polled_at);
         // A stop does not wait for a link that seems silent.
         let is_sent = self.is_drained() && self.post.links.values().all(|(_, outbox)| !outbox.awaits_confirmation());
@@ -75,7 +81,11 @@ impl Notifier {
         }
         let mut all = self.came_here_first(Duration::MAX, now);
         let queued = std::iter::from_fn(|| executor.channels.take(&executor.replica, Waker::noop()));
-        all.extend(self.first_message.take().into_iter().chain(queued).map(|it| (self.next_stamp(), it, 0)));
+        for mut publication in self.first_message.take().into_iter().chain(queued) {
+            self.open_run(now);
+            all.push((self.stamp(&mut publication, now.uptime), publication, 0));
+        }
+        all.retain(|(_, publication, _)| !publication.is_loss());
         self.unsent.messages.extend(all.into_iter().map(|(stamp, mut publication, age_ms)| Saved {
             stamp,
             published_ms: now.unix_ms.saturating_sub(age_ms.into()),
@@ -117,21 +127,27 @@ impl Notifier {
                     lacking.insert(name, new);
                 }
             }
+            let mut lasts = BTreeMap::new();
             for saved in messages.iter().take_while(|_| !lacking.is_empty()) {
-                lacking.get(&saved.publication.user).inspect(|hops| self.pass_saved(hops, saved, now));
+                let is_after_gap =
+                    lasts.insert(saved.stamp.actor, saved.stamp.sequence).unwrap_or(0) + 1 < saved.stamp.sequence;
+                if let Some(hops) = lacking.get(&saved.publication.user) {
+                    self.pass_saved(hops, saved, is_after_gap, now);
+                }
             }
         }
         self.unsent = Unsent { messages, givings };
     }
 
-    fn pass_saved(&mut self, hops: &[CellId], saved: &Saved, now: Now) {
+    fn pass_saved(&mut self, hops: &[CellId], saved: &Saved, is_after_gap: bool, now: Now) {
+        // A field cell's gaps may be of the dark.
+        if is_after_gap && !self.executor.is_field() && saved.stamp.actor.is_of(&self.post.cell) {
+            let stamp = Dot { sequence: saved.stamp.sequence - 1, ..saved.stamp };
+            self.pass_loss(hops, &Loss { stamp, channel: None, age_ms: saved.age_ms(now) }, None);
+        }
         if saved.is_too_old(now) {
             let user = self.executor.users.named(&saved.publication.user);
-            return self.pass_loss(
-                hops,
-                &Loss::of(saved.stamp, &saved.publication, saved.age_ms(now)),
-                user.as_deref(),
-            );
+            return self.pass_loss(hops, &saved.publication.as_loss(saved.stamp, saved.age_ms(now)), user.as_deref());
         }
         let publication =
             Publication { revision: saved.revision, causes: saved.causes.clone(), ..saved.publication.clone() };

@@ -70,9 +70,30 @@ pub(crate) enum Ask {
         loss: Loss,
         login: Option<Credentials>,
     },
+    /// From protocol 8 on, in place of `PublishStamped` and `PublishAgain`: a field cell's message whose predecessor was sent too.
+    PublishNext {
+        stamp: Dot,
+        publication: Publication,
+        revision: Option<u64>,
+        #[serde(deserialize_with = "cellmesh_forward::metered_list")]
+        causes: Vec<(Stretch, Dot)>,
+        age_ms: u32,
+        /// How long after that it was published.
+        follows_ms: u32,
+        login: Option<Credentials>,
+    },
+    /// From protocol 8 on, between core cells: the last stamp that has come of each run, with its age in milliseconds.
+    Had {
+        #[serde(deserialize_with = "cellmesh_forward::metered_list")]
+        lasts: Vec<(Dot, u32)>,
+        /// It may not know of runs that have been quiet for longer.
+        known_ms: u64,
+    },
+    /// From protocol 8 on, to a new uplink: the topics that follow may have missed the messages of this many milliseconds.
+    Away(u32),
 }
 
-/// A message that will not be sent. It comes before any later one of its run.
+/// A message that will not be sent. It comes before any later one of its run, and takes its turn.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Loss {
     pub stamp: Dot,
@@ -150,6 +171,24 @@ pub(crate) struct Publication {
     pub causes: Vec<(Stretch, Dot)>,
     #[serde(skip)]
     pub publisher: PublisherId,
+    /// How long after the last message of its run it was published, if it must wait for that.
+    #[serde(skip)]
+    pub follows_ms: Option<u32>,
+    #[serde(skip)]
+    pub content: Content,
+}
+
+/// What has a turn among a run's messages.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Content {
+    #[default]
+    Message,
+    /// One that its user may no longer publish.
+    Refused,
+    /// One on its channel that will never come.
+    Loss,
+    /// The same on any channel. It stands for the earlier ones that have not come too.
+    LossOfAll,
 }
 
 /// Names a message's connection at its cell. It crosses links in place of an [`InterestId`], which a cell of 0.7 sends as 0 and ignores.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use cellmesh_session::Config;
 use itertools::Itertools;
 
-use crate::world::{CORES, Client, FIELD, World};
+use crate::world::{CORES, Client, FIELD, World, core_besides};
 
 fn numbered(numbers: std::ops::Range<usize>) -> String {
     numbers.map(|number| format!("[message news {number}]")).join("; ")
@@ -84,9 +84,7 @@ fn assert_hears_or_is_closed(world: &mut World, listener: Client) {
     assert!(world.take(listener) == numbered(0..1) || world.is_closed(listener), "the message is lost untold");
 }
 
-/// A known bug: see `journal/bugs/P74-messages-go-with-their-client.md`.
 #[test]
-#[should_panic(expected = "the message is lost untold")]
 fn a_subscriber_learns_of_the_message_of_a_transaction_that_ran_and_got_uncertain() {
     let mut world = World::new();
     let [listener, publisher] = publish_with_a_late_answer(&mut world, Duration::from_secs(5));
@@ -94,14 +92,54 @@ fn a_subscriber_learns_of_the_message_of_a_transaction_that_ran_and_got_uncertai
     assert_hears_or_is_closed(&mut world, listener);
 }
 
-/// The same bug.
 #[test]
-#[should_panic(expected = "the message is lost untold")]
 fn a_subscriber_learns_of_the_message_of_a_transaction_whose_connection_is_ended_for_memory() {
     let mut world = World::with(Config { buffered_bytes_max: 1 << 20, ..Config::default() }, &[]);
     let [listener, publisher] = publish_with_a_late_answer(&mut world, Duration::from_millis(500));
     world.send_bytes(publisher, format!("*2\r\n$4\r\nECHO\r\n$4000000\r\n{}", "x".repeat(2 << 20)).as_bytes());
     world.pass(Duration::from_secs(1));
     assert!(world.is_closed(publisher));
+    assert_hears_or_is_closed(&mut world, listener);
+}
+
+#[test]
+fn an_uncertain_write_closes_only_the_subscribers_that_it_may_have_published_to() {
+    let script = |text: &str| format!(r#"EVAL "redis.call('incr', KEYS[1]) {text}" 1 k"#);
+    let cases = [
+        ("MULTI; INCR k; PUBLISH news 0; EXEC".to_owned(), [true, false]),
+        (script("redis.call('PUBLISH', 'news', 0)"), [true, true]),
+        (script("return 1"), [false, false]),
+    ];
+    let homes = World::new().homes("k");
+    for ((commands, expected), from) in cases.into_iter().cartesian_product([FIELD, core_besides(homes)]) {
+        let mut world = World::new();
+        let listeners = CORES.into_iter().chain([FIELD]).map(|cell| {
+            ["news", "other"].map(|channel| {
+                let listener = world.connect(cell);
+                world.run(listener, &format!("SUBSCRIBE {channel}"));
+                listener
+            })
+        });
+        let listeners = listeners.collect_vec();
+        homes.iter().for_each(|home| world.hold_answers(home, from, Duration::from_secs(5)));
+        assert!(world.run_at(from, &commands).ends_with("-UNCERTAIN"));
+        // Its number must not be missed.
+        world.run_at(from, "PUBLISH third 1");
+        world.pass(Duration::from_secs(15));
+        for pair in listeners {
+            assert_eq!(pair.map(|it| world.is_closed(it)), expected, "{commands} at {from}");
+        }
+    }
+}
+
+#[test]
+fn a_ship_that_went_dark_during_a_transaction_tells_of_its_message_when_it_returns() {
+    let mut world = World::new();
+    let [listener, publisher] = publish_with_a_late_answer(&mut world, Duration::from_secs(5));
+    world.isolate(FIELD);
+    assert_eq!(world.receive(publisher, 4), "OK; QUEUED; QUEUED; -UNCERTAIN");
+    world.sleep(Duration::from_secs(3600));
+    world.run_at(FIELD, "PUBLISH other 1");
+    world.rejoin(FIELD);
     assert_hears_or_is_closed(&mut world, listener);
 }

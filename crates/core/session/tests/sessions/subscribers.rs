@@ -6,6 +6,8 @@ use cellmesh_resp::write_request;
 use cellmesh_session::Config;
 use cellmesh_sim::TaskKind;
 use itertools::Itertools;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 
 use crate::world::{CORES, Client, FIELD, World, core_besides};
 
@@ -101,31 +103,121 @@ fn messages_that_queue_for_a_slow_link_outlast_the_uplink() {
     }
 }
 
-/// Returns what a subscriber at a third depot has heard, and what was published.
-fn overtake_messages() -> [String; 2] {
-    let mut world = World::new();
-    let listener = listen(&mut world, "c", "SUBSCRIBE news");
+/// The ship turns to another depot while its messages are on a slow link to a third. Returns a subscriber there, and what was published.
+fn overtake_messages(world: &mut World) -> (Client, String) {
+    let listener = listen(world, "c", "SUBSCRIBE news");
     world.hold_messages(UPLINK, "c", SECOND * 5);
-    let messages = publish(&mut world, (FIELD, "news"), 80, 10_000);
+    let messages = publish(world, (FIELD, "news"), 80, 10_000);
     world.pass(SECOND);
-    let messages = messages + "; " + &publish(&mut world, (FIELD, "news"), 1, 0);
+    let messages = messages + "; " + &publish(world, (FIELD, "news"), 1, 0);
     world.cut(FIELD, &[UPLINK]);
+    (listener, messages)
+}
+
+#[test]
+fn messages_that_a_new_uplink_has_overtaken_are_heard_once_and_keep_their_order() {
+    let mut world = World::new();
+    let (listener, messages) = overtake_messages(&mut world);
     world.pass(SECOND * 60);
-    [world.take(listener), messages].map(|text| text.replace('x', ""))
+    assert_hears(&mut world, listener, &messages);
 }
 
 #[test]
-fn messages_that_a_new_uplink_has_overtaken_are_heard_once() {
-    let [heard, published] = overtake_messages().map(|text| text.split("; ").sorted().join("; "));
-    assert_eq!(heard, published);
+fn a_subscriber_is_closed_before_it_gets_messages_whose_predecessors_went_with_the_old_uplink() {
+    let mut world = World::new();
+    let (listener, _) = overtake_messages(&mut world);
+    world.pass(SECOND);
+    world.crash(UPLINK);
+    world.pass(SECOND * 15);
+    assert_eq!(world.take(listener), "-ERR");
+    let next = listen(&mut world, "c", "SUBSCRIBE news");
+    let messages = publish(&mut world, (FIELD, "news"), 3, 0);
+    assert_hears(&mut world, next, &messages);
 }
 
-/// See `journal/bugs/found-aclients-4-a-new-uplink-overtakes-messages.md`.
 #[test]
-#[should_panic(expected = "the messages are out of order")]
-fn messages_that_a_new_uplink_has_overtaken_keep_their_order() {
-    let [heard, published] = overtake_messages();
-    assert!(published.starts_with(&heard), "the messages are out of order");
+fn what_a_ship_has_published_in_the_dark_holds_up_and_closes_nobody() {
+    for pause in [SECOND * 5, SECOND * 30] {
+        let mut world = World::new();
+        let listeners = CORES.map(|cell| listen(&mut world, cell, "SUBSCRIBE news"));
+        let mut messages = publish(&mut world, (FIELD, "news"), 1, 0);
+        for _ in 0..2 {
+            world.pass(SECOND);
+            world.isolate(FIELD);
+            publish(&mut world, (FIELD, "other"), 3, 0);
+            world.pass(SECOND * 20);
+            publish(&mut world, (FIELD, "other"), 3, 0);
+            world.pass(pause);
+            world.rejoin(FIELD);
+            messages = messages + "; " + &publish(&mut world, (FIELD, "news"), 2, 0);
+        }
+        world.cut(FIELD, &[UPLINK]);
+        listeners.into_iter().for_each(|listener| assert_hears(&mut world, listener, &messages));
+        world.pass(SECOND * 15);
+        assert!(!listeners.iter().any(|listener| world.is_closed(*listener)));
+    }
+}
+
+#[test]
+fn a_ships_message_that_the_core_refuses_holds_up_and_closes_nobody() {
+    let mut world = World::with(Config::default(), &[("app", "one", "~* &* +@all"), ("gone", "new", "~* &* +@all")]);
+    let users = vec![("app", "one", "~* &* +@all"), ("gone", "old", "~* &* +@all")];
+    world.start(FIELD, world[FIELD].disk.copy(), users);
+    let listener = listen(&mut world, "c", "AUTH app one; SUBSCRIBE news");
+    for (number, login) in ["app one", "gone old", "app one"].iter().enumerate() {
+        world.run_at(FIELD, &format!("AUTH {login}; PUBLISH news {number}"));
+    }
+    assert_hears(&mut world, listener, "[message news 0]; [message news 2]");
+    world.pass(SECOND * 15);
+    assert!(!world.is_closed(listener));
+}
+
+#[test]
+fn a_depot_that_crashes_closes_subscribers_only_if_it_may_have_had_messages_left() {
+    for is_cut in [false, true] {
+        let mut world = World::new();
+        let listeners = ["c", FIELD].map(|cell| listen(&mut world, cell, "SUBSCRIBE news"));
+        publish(&mut world, ("b", "news"), 1, 0);
+        world.pass(SECOND * 2);
+        if is_cut {
+            world.isolate("b");
+            publish(&mut world, ("b", "news"), 1, 0);
+            world.pass(SECOND / 2);
+        }
+        world.restart("b");
+        world.pass(SECOND * 15);
+        assert_eq!(listeners.map(|listener| world.is_closed(listener)), [is_cut; 2]);
+        let next = listen(&mut world, "c", "SUBSCRIBE news");
+        world.restart("b");
+        world.pass(SECOND * 15);
+        assert!(!world.is_closed(next));
+    }
+}
+
+#[test]
+fn a_subscriber_learns_of_a_message_that_a_dead_depot_has_given_only_to_another() {
+    let mut world = World::new();
+    let [reached, missed] = ["a", "c"].map(|cell| listen(&mut world, cell, "SUBSCRIBE news"));
+    world.hold_messages("b", "c", SECOND * 5);
+    let message = publish(&mut world, ("b", "news"), 1, 0);
+    world.pass(SECOND);
+    world.crash("b");
+    world.pass(SECOND * 15);
+    assert_eq!([reached, missed].map(|listener| world.take(listener)), [&message, "-ERR"]);
+}
+
+#[test]
+fn a_ships_subscriber_is_closed_if_a_short_gap_had_more_messages_than_are_kept() {
+    for (count, is_closed) in [(4, false), (12, true)] {
+        let mut world = World::new();
+        let listener = listen(&mut world, FIELD, "SUBSCRIBE news");
+        world.isolate(FIELD);
+        let message = publish(&mut world, ("b", "news"), 1, 0);
+        publish(&mut world, ("b", "other"), count, 500_000);
+        world.pass(SECOND);
+        world.rejoin(FIELD);
+        assert_hears(&mut world, listener, if is_closed { "-ERR" } else { &message });
+    }
 }
 
 #[test]
@@ -227,10 +319,11 @@ fn silence(world: &mut World, (cell, peer): (&str, &str), is_silent: bool) {
 }
 
 #[test]
-fn a_silent_depot_closes_just_those_subscribers_whose_messages_found_no_room() {
+fn a_silent_depot_closes_its_subscribers_if_messages_found_no_room() {
     for (from, relay) in [("b", "b"), (FIELD, UPLINK)] {
         let mut world = World::new();
-        let [listener, bystander] = ["news", "other"].map(|it| listen(&mut world, "c", &format!("SUBSCRIBE {it}")));
+        let [listener, bystander] =
+            [("c", "news"), ("b", "other")].map(|(at, it)| listen(&mut world, at, &format!("SUBSCRIBE {it}")));
         let earlier = publish(&mut world, (from, "other"), 1, 0);
         world.pass(SECOND);
         silence(&mut world, (relay, "c"), true);
@@ -247,11 +340,12 @@ fn a_silent_depot_closes_just_those_subscribers_whose_messages_found_no_room() {
 }
 
 #[test]
-fn a_depots_new_link_closes_just_those_subscribers_whose_messages_are_not_sent_again() {
+fn a_depots_new_link_closes_the_subscribers_from_before_messages_that_are_not_sent_again() {
     for (count, bytes, gap) in [(12, 500_000, SECOND), (1, 0, SECOND * 20)] {
         let mut world = World::new();
         let listeners = ["a", FIELD].map(|cell| listen(&mut world, cell, "PSUBSCRIBE n*"));
-        let bystanders = ["a", FIELD].map(|cell| listen(&mut world, cell, "SUBSCRIBE other"));
+        let bystanders = [("b", "other"), ("a", "__keyspace@0__:k")]
+            .map(|(at, it)| listen(&mut world, at, &format!("SUBSCRIBE {it}")));
         let earlier = publish(&mut world, ("b", "other"), 1, 0);
         world.pass(SECOND);
         world.isolate("b");
@@ -262,7 +356,8 @@ fn a_depots_new_link_closes_just_those_subscribers_whose_messages_are_not_sent_a
         world.pass(SECOND);
         assert!(listeners.into_iter().all(|listener| world.is_closed(listener)) && !world.is_closed(late));
         let messages = earlier + "; " + &publish(&mut world, ("b", "other"), 1, 0);
-        bystanders.into_iter().for_each(|bystander| assert_hears(&mut world, bystander, &messages));
+        assert_hears(&mut world, bystanders[0], &messages);
+        assert!(!world.is_closed(bystanders[1]));
     }
 }
 
@@ -270,7 +365,7 @@ fn a_depots_new_link_closes_just_those_subscribers_whose_messages_are_not_sent_a
 fn a_depot_that_was_cut_off_learns_of_missed_messages_whose_cell_is_dark_or_has_restarted() {
     for (from, gap) in [FIELD, "b"].into_iter().cartesian_product([SECOND, SECOND * 20]) {
         let mut world = World::new();
-        let [listener, bystander] = ["news", "other"].map(|it| listen(&mut world, "c", &format!("SUBSCRIBE {it}")));
+        let [listener, bystander] = ["c", "a"].map(|cell| listen(&mut world, cell, "SUBSCRIBE news"));
         publish(&mut world, (from, "other"), 1, 0);
         world.pass(SECOND);
         world.isolate("c");
@@ -278,7 +373,7 @@ fn a_depot_that_was_cut_off_learns_of_missed_messages_whose_cell_is_dark_or_has_
         world.pass(gap);
         world.crash(from);
         world.rejoin("c");
-        world.pass(SECOND);
+        world.pass(if gap == SECOND { SECOND * 10 } else { SECOND * 3 });
         assert!(world.is_closed(listener) && !world.is_closed(bystander), "from {from} after {gap:?}");
     }
 }
@@ -339,17 +434,13 @@ fn learns_of_a_missed_message(meanwhile: impl FnOnce(&mut World)) -> bool {
     world.take(listener) == message || world.is_closed(listener)
 }
 
-/// A known bug: see `journal/bugs/messages-1-a-paused-depot-misses-messages.md`.
 #[test]
-#[should_panic(expected = "the message is lost untold")]
 fn a_depot_that_was_cut_off_for_over_five_minutes_learns_of_missed_messages() {
     assert!(learns_of_a_missed_message(|world| world.sleep(SECOND * 240)));
     assert!(learns_of_a_missed_message(|world| world.sleep(SECOND * 360)), "the message is lost untold");
 }
 
-/// The same bug.
 #[test]
-#[should_panic(expected = "the message is lost untold")]
 fn a_depot_that_was_cut_off_learns_of_missed_messages_though_all_others_have_restarted() {
     let restart = |world: &mut World, cells: &[&'static str]| {
         cells.iter().for_each(|cell| world.start_unlinked(cell));
@@ -358,4 +449,73 @@ fn a_depot_that_was_cut_off_learns_of_missed_messages_though_all_others_have_res
     };
     assert!(learns_of_a_missed_message(|world| restart(world, &["b"])));
     assert!(learns_of_a_missed_message(|world| restart(world, &["a", "b"])), "the message is lost untold");
+}
+
+/// Every cell publishes and listens, while the ship changes its depot and links are slow. With faults, depots are also cut off and killed.
+fn publish_at_random(seed: u64, has_faults: bool) {
+    let (mut world, mut random) = (World::new(), StdRng::seed_from_u64(seed));
+    let cells = ["a", "b", "c", FIELD];
+    let mut listeners = cells.map(|cell| Some(listen(&mut world, cell, "SUBSCRIBE news")));
+    let (mut counts, mut cut_off) = ([0; 4], None);
+    for _ in 0..40 {
+        let [first, second] = [(); 2].map(|()| random.random_range(0..CORES.len()));
+        match random.random_range(0..20) {
+            0..10 => {
+                let (from, padding) =
+                    (random.random_range(0..6).min(3), "x".repeat(random.random_range(0..2) * 30_000));
+                let numbers = counts[from]..counts[from] + random.random_range(1..8);
+                counts[from] = numbers.end;
+                world.run_at(cells[from], &numbers.map(|it| format!("PUBLISH news {from}:{it}{padding}")).join(";"));
+            }
+            10..13 if cut_off.is_none() => {
+                world.isolate(FIELD);
+                world.link(FIELD, CORES[first]);
+            }
+            13 | 14 if first != second && cut_off.is_none() => {
+                world.hold_messages(CORES[first], CORES[second], SECOND * 2)
+            }
+            15 if has_faults => match cut_off.take() {
+                Some(cell) => world.rejoin(cell),
+                None => {
+                    world.rejoin(FIELD);
+                    world.isolate(cut_off.insert(CORES[first]));
+                }
+            },
+            16 if has_faults && cut_off.is_none() => {
+                world.pass(SECOND / 10);
+                listeners[first] = None;
+                world.rejoin(FIELD);
+                world.restart(CORES[first]);
+            }
+            17 => world.pass(SECOND * 12),
+            _ => world.pass(SECOND / 5),
+        }
+    }
+    cut_off.inspect(|cell| world.rejoin(cell));
+    world.pass(SECOND * 25);
+    for (listener, cell) in listeners.into_iter().zip(cells).filter_map(|(it, cell)| Some((it?, cell))) {
+        let mut heard = [0; 4];
+        for message in world.take(listener).replace('x', "").split_terminator("; ").filter(|it| *it != "-ERR") {
+            let numbers = message["[message news ".len()..message.len() - 1].split(':').map(|it| it.parse().unwrap());
+            let (from, number): (usize, usize) = numbers.collect_tuple().unwrap();
+            assert_eq!(number, heard[from], "seed {seed}, from {} at {cell}", cells[from]);
+            heard[from] += 1;
+        }
+        let is_closed = world.is_closed(listener);
+        assert!(if is_closed { has_faults } else { heard == counts }, "seed {seed} at {cell}: {heard:?} of {counts:?}");
+    }
+}
+
+fn seeds() -> std::ops::Range<u64> {
+    0..std::env::var("PROPTEST_CASES").map_or(25, |count| count.parse().unwrap())
+}
+
+#[test]
+fn with_no_fault_every_subscriber_gets_every_message_once_and_in_order() {
+    seeds().for_each(|seed| publish_at_random(seed, false));
+}
+
+#[test]
+fn through_faults_a_subscriber_gets_every_message_once_and_in_order_or_is_closed() {
+    seeds().chain([144, 312]).for_each(|seed| publish_at_random(seed, true));
 }
